@@ -1,8 +1,8 @@
 use seine_model::{EventKind, EventSet, Limits, Needs, Packet, SECOND, Time, proto, tcp};
 use seine_protocols::{Error, Readers};
 
-use crate::sessions::is_telling;
 use crate::steps::Steps;
+use crate::tcp::is_telling;
 
 /// What one rule set asks of flows.
 #[derive(Debug)]
@@ -67,7 +67,7 @@ impl Config {
 
     /// Within this time no timer that a packet sets falls due, and no flow that has had one falls idle.
     pub fn longest_burst(&self) -> Time {
-        let Limits { attempt, hole, tcp_idle, other_idle, .. } = self.limits;
-        [attempt, hole, tcp_idle, other_idle].into_iter().fold(SECOND, Time::min)
+        let Limits { attempt, hole, linger, tcp_idle, other_idle, .. } = self.limits;
+        [attempt, hole, linger, tcp_idle, other_idle].into_iter().fold(SECOND, Time::min)
     }
 }

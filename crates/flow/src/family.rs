@@ -4,8 +4,8 @@ use seine_model::{SECOND, Time, prefetch};
 
 use crate::flow::Flow;
 use crate::key::{Key, Seed};
-use crate::sessions::Sessions;
 use crate::table::{Home, Place, Reaper, Table};
+use crate::tcp::Connections;
 
 /// It starts with its flow, so the address of one is that of the other.
 #[derive(Clone, Copy, Default)]
@@ -17,11 +17,11 @@ pub struct Record<K> {
 
 pub type Family<K> = Table<Record<K>>;
 
-/// Frees the flows that were forgotten before `now`, and their sessions.
+/// Frees the flows that were forgotten before `now`, and their connections.
 pub struct FlowReaper<'a> {
     pub seed: &'a Seed,
     pub now: Time,
-    pub sessions: &'a mut Sessions,
+    pub connections: &'a mut Connections,
 }
 
 impl<K: Key> Reaper<Record<K>> for FlowReaper<'_> {
@@ -39,7 +39,7 @@ impl<K: Key> Reaper<Record<K>> for FlowReaper<'_> {
 
     #[inline(always)]
     fn release(&mut self, record: &Record<K>) {
-        self.sessions.release(&record.flow);
+        self.connections.release(&record.flow);
     }
 }
 

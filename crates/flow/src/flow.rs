@@ -22,10 +22,10 @@ pub mod bit {
     pub const CLOSED: u16 = 1 << 9;
     /// `reading` is the sequence number of the SYN or SYN-ACK that began the flow.
     pub const HAS_SEQ: u16 = 1 << 10;
-    /// `reading` is the index of its session.
-    pub const HAS_SESSION: u16 = 1 << 11;
+    /// `reading` is the index of its connection.
+    pub const HAS_CONNECTION: u16 = 1 << 11;
     /// Its first bytes have passed, and it has no readers, though a later segment may bring some.
-    /// With `HAS_SEQ`, its port had none of its own, and `reading` is how far the server had got.
+    /// With `HAS_SEQ`, its port had none of its own. `reading` is how far the server had got, or else the client.
     pub const READ_OUT: u16 = 1 << 12;
     /// While a contact is awaited: a count of the opener's packets, which starts at one.
     pub const UNANSWERED: u16 = 0b11 << 13;
@@ -50,7 +50,7 @@ pub struct Flow {
     pub deadline: Time,
     /// Tells it from other flows with its key. See [`serial`].
     pub serial: u32,
-    /// See [`bit::HAS_SEQ`] and [`bit::HAS_SESSION`].
+    /// See [`bit::HAS_SEQ`] and [`bit::HAS_CONNECTION`].
     pub reading: u32,
     pub state: u16,
     /// In this burst: which of its packets must be taken one by one. See [`heed`].
@@ -77,7 +77,8 @@ impl Flow {
     /// Whether any body may matter to it, and not only a telling one.
     #[inline]
     pub fn is_read(&self) -> bool {
-        self.has(bit::HAS_SESSION) | (self.state & (bit::HAS_SEQ | bit::READ_OUT) == bit::HAS_SEQ)
+        self.has(bit::HAS_CONNECTION)
+            | (self.state & (bit::HAS_SEQ | bit::READ_OUT) == bit::HAS_SEQ)
     }
 
     /// Whether moving its deadline there takes its age past a multiple of 2 to the power of `bits`.
@@ -88,8 +89,8 @@ impl Flow {
     }
 
     #[inline]
-    pub fn session(&self) -> Option<u32> {
-        self.has(bit::HAS_SESSION).then_some(self.reading)
+    pub fn connection(&self) -> Option<u32> {
+        self.has(bit::HAS_CONNECTION).then_some(self.reading)
     }
 }
 

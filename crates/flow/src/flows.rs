@@ -8,7 +8,7 @@ use crate::family::{Family, FlowReaper, Record};
 use crate::history::History;
 use crate::key::{Ends, Key, Seed};
 use crate::plan::Plan;
-use crate::sessions::Sessions;
+use crate::tcp::Connections;
 use crate::timers::Timers;
 use crate::turns::Turns;
 use crate::{Config, Counts, Handshakes, fragments};
@@ -43,7 +43,7 @@ pub struct Flows {
     pub(crate) wide: Family<Wide>,
     pub(crate) timers: Timers,
     pub(crate) history: History,
-    pub(crate) sessions: Sessions,
+    pub(crate) connections: Connections,
     pub(crate) fragments: Defragmenter,
     pub(crate) counts: Counts,
     pub(crate) handshakes: Handshakes,
@@ -67,7 +67,7 @@ impl Flows {
     }
 
     pub(crate) fn with_seed(seed: Seed) -> Self {
-        let (history, sessions) = (History::new(seed), Sessions::new(seed.password_key()));
+        let (history, connections) = (History::new(seed), Connections::new(seed.password_key()));
         let (narrow, wide, timers, fragments, counts, now, swept_at, latest_deadlines) =
             Default::default();
         Self {
@@ -76,7 +76,7 @@ impl Flows {
             wide,
             timers,
             history,
-            sessions,
+            connections,
             fragments,
             counts,
             handshakes: Handshakes::default(),
@@ -88,20 +88,20 @@ impl Flows {
 
     /// Replaces the key of passwords' digests, which otherwise comes from the secret. It is not saved.
     pub fn set_password_key(&mut self, key: [u64; 2]) {
-        self.sessions.key = PasswordKey(key);
+        self.connections.key = PasswordKey(key);
     }
 
     /// Call it when another config takes over. Readers that this has no use for go at once: ingress
     /// stops shipping their bytes, so if rules came to need them again, they would have read filler.
     pub fn change_config(&mut self, config: &Config) {
-        fn change<K: Key>(family: &mut Family<K>, sessions: &mut Sessions, config: &Config) {
+        fn change<K: Key>(family: &mut Family<K>, connections: &mut Connections, config: &Config) {
             family.change_each(|Record { flow, key }| {
-                sessions.change_readers(flow, Ends(&key.ends()), config.readers());
+                connections.change_readers(flow, Ends(&key.ends()), config.readers());
             });
         }
-        if !self.sessions.is_empty() {
-            change(&mut self.narrow, &mut self.sessions, config);
-            change(&mut self.wide, &mut self.sessions, config);
+        if !self.connections.is_empty() {
+            change(&mut self.narrow, &mut self.connections, config);
+            change(&mut self.wide, &mut self.connections, config);
         }
     }
 
@@ -190,7 +190,7 @@ impl Flows {
         }
         plan.find(self, config, burst);
         plan.pick(self, config, burst, span);
-        let Self { timers, history, sessions, counts, handshakes, .. } = self;
+        let Self { timers, history, connections, counts, handshakes, .. } = self;
         let history = RefCell::new(history);
         let emit = &mut |event: &mut Event| history.borrow_mut().pass(config, event, emit);
         let keep_in_use = &mut |ends: &_, now, is_answered| {
@@ -202,7 +202,7 @@ impl Flows {
             burst,
             bodies,
             datagrams,
-            sessions,
+            connections,
             timers,
             counts,
             handshakes,
@@ -235,19 +235,20 @@ impl Flows {
     fn sweep(&mut self, elapsed: Time) {
         self.swept_at = self.now;
         let reaper =
-            &mut FlowReaper { seed: &self.seed, now: self.now, sessions: &mut self.sessions };
+            &mut FlowReaper { seed: &self.seed, now: self.now, connections: &mut self.connections };
         self.narrow.sweep(elapsed, reaper);
         self.wide.sweep(elapsed, reaper);
         self.timers.trim();
         // A packet may yet come with the time of the last one.
         self.history.memories.sweep(self.now - 1, elapsed);
-        self.sessions.recount();
-        if self.sessions.is_sparse() {
-            let new = Sessions::new(self.sessions.key);
-            let mut old = std::mem::replace(&mut self.sessions, new);
+        self.connections.recount();
+        if self.connections.is_sparse() {
+            let new = Connections::new(self.connections.key);
+            let mut old = std::mem::replace(&mut self.connections, new);
             if !old.is_empty() {
-                self.narrow.change_each(|held| self.sessions.take_over(&mut old, &mut held.flow));
-                self.wide.change_each(|held| self.sessions.take_over(&mut old, &mut held.flow));
+                self.narrow
+                    .change_each(|held| self.connections.take_over(&mut old, &mut held.flow));
+                self.wide.change_each(|held| self.connections.take_over(&mut old, &mut held.flow));
             }
         }
     }
@@ -271,7 +272,7 @@ impl Flows {
         self.narrow.memory_bytes()
             + self.wide.memory_bytes()
             + self.timers.memory_bytes()
-            + self.sessions.memory_bytes()
+            + self.connections.memory_bytes()
             + self.history.memories.table.memory_bytes()
             + self.fragments.memory_bytes()
     }

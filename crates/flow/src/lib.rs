@@ -5,20 +5,17 @@
 //! it is forgotten, and lookups honour that time; the sweep that frees memory changes no answer.
 //!
 //! Packets come in bursts. `plan` finds a burst's flows and applies the packets that only keep them
-//! alive. `turns` takes the rest in order, by the rules in `life` and `contact`.
+//! alive. `turns` takes the rest in order, by the rules in `life` and `contact`, and `tcp` reads their streams.
 
 mod config;
 mod contact;
-mod copies;
 mod counts;
-mod credit;
-mod duplex;
+mod datagrams;
 mod family;
 mod flow;
 mod flows;
 mod fragments;
 mod group;
-mod held;
 mod history;
 mod key;
 mod life;
@@ -27,13 +24,9 @@ mod output;
 mod plan;
 mod saved;
 mod saved_v3;
-mod session;
-mod session_v1;
-mod session_v2;
-mod sessions;
 mod steps;
-mod stream;
 mod table;
+mod tcp;
 mod timers;
 mod turns;
 

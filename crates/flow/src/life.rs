@@ -3,12 +3,12 @@
 //! What a packet does is a function of the flow's state and a few bits of the packet. It touches
 //! nothing but that state, and leaves the rest to its caller, so its results can be [kept](crate::steps).
 
-use seine_model::{EventData, EventKind, proto, sctp, tcp};
+use seine_model::{EventData, EventKind, Time, proto, sctp, tcp};
 
 use crate::flow::{Flow, Segment, bit, of};
 use crate::key::Side;
 use crate::timers::Purpose;
-use crate::{Config, contact, sessions};
+use crate::{Config, contact};
 
 const ECHO_REQUEST: u8 = 8;
 const TIMESTAMP_REQUEST: u8 = 13;
@@ -44,7 +44,7 @@ pub mod effect {
     pub const REPLIES: u16 = 1 << 3;
     /// It needs the timer that waits for an answer.
     pub const WAITS: u16 = 1 << 4;
-    /// The session that it had must go.
+    /// The connection that it had must go.
     pub const RELEASES: u16 = 1 << 5;
     /// Its readers get the packet's body, and are told of a FIN or a RST.
     pub const READS: u16 = 1 << 6;
@@ -52,14 +52,14 @@ pub mod effect {
     pub const WAS_CLOSED: u16 = 1 << 8;
     /// It has raised an event.
     pub const SPEAKS: u16 = 1 << 9;
-    /// It ends a flow that has a session.
-    pub const ENDS_SESSION: u16 = 1 << 10;
+    /// It ends a flow that has a connection.
+    pub const ENDS_CONNECTION: u16 = 1 << 10;
     /// A reply to half a handshake, which is the other half or goes on without it.
     pub const COMPLETES: u16 = 1 << 11;
     pub const SKIPS_HALF: u16 = 1 << 12;
 
     /// Without these and a body, a packet only changes a state and a deadline.
-    pub const RARE: u16 = STARTS | WAITS | RELEASES | SPEAKS | ENDS_SESSION | SKIPS_HALF;
+    pub const RARE: u16 = STARTS | WAITS | RELEASES | SPEAKS | ENDS_CONNECTION | SKIPS_HALF;
 }
 
 /// One step in the life of a flow.
@@ -91,8 +91,8 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
     pub fn packet(&mut self, packet: Input) {
         let segment = (packet.proto == proto::TCP).then(|| Segment::of(packet.flags));
         let Input { sender, flags, .. } = packet;
-        // Of a flow that has been forgotten, only its session is left.
-        let is_forgotten = self.flow.state & !bit::HAS_SESSION == 0;
+        // Of a flow that has been forgotten, only its connection is left.
+        let is_forgotten = self.flow.state & !bit::HAS_CONNECTION == 0;
         if is_forgotten {
             self.release();
             self.flow.state = 0;
@@ -103,7 +103,7 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
             }
         } else if segment == Some(Segment::Reset) && flags & (tcp::SYN | tcp::FIN) == 0 {
             // No host sends a RST with a SYN or a FIN for a connection that it does not know.
-            return;
+            return self.effects |= effect::ENDS;
         } else {
             self.start(packet, segment);
         }
@@ -144,8 +144,9 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
                 self.linger();
             }
             if flags & (tcp::FIN | tcp::RST) != 0 {
-                let has_session = self.flow.has(bit::HAS_SESSION);
-                self.effects |= effect::ENDS | if has_session { effect::ENDS_SESSION } else { 0 };
+                let has_connection = self.flow.has(bit::HAS_CONNECTION);
+                self.effects |=
+                    effect::ENDS | if has_connection { effect::ENDS_CONNECTION } else { 0 };
             }
         }
         self.settle();
@@ -241,7 +242,7 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
             };
         }
         if matches!(segment, Some(Segment::Syn | Segment::SynAck)) {
-            sessions::await_start(&mut self.flow);
+            crate::tcp::await_start(&mut self.flow);
         }
         // A SYN-ACK that comes first, through a faster tap or by forgery, proves no more.
         if segment == Some(Segment::Syn)
@@ -275,7 +276,7 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
 
     #[inline(always)]
     fn release(&mut self) {
-        if self.flow.has(bit::HAS_SESSION) {
+        if self.flow.has(bit::HAS_CONNECTION) {
             self.effects |= effect::RELEASES;
         }
     }
@@ -287,6 +288,16 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
         if self.flow.has(bit::CLOSED) && (!delays_contacts || limits.linger < limits.attempt) {
             self.report_early();
         }
+    }
+}
+
+/// Undoes a FIN or a RST that its receiver ignores. One that helps to decide an attempt or a contact
+/// stands, since a scanner is judged by what it sends.
+#[cold]
+pub fn take_back_close(flow: &mut Flow, before: u16, deadline: Time) {
+    let closing = bit::CLOSED | of(Side::Low, bit::FINISHED) | of(Side::High, bit::FINISHED);
+    if before & UNSETTLED == 0 && before != bit::HAS_CONNECTION {
+        (flow.state, flow.deadline) = (flow.state & !closing | before & closing, deadline);
     }
 }
 

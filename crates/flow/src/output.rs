@@ -26,12 +26,12 @@ pub struct Output<'a> {
 }
 
 impl Output<'_> {
-    /// `client` may differ from the flow's.
+    /// `client` may differ from the flow's, and an earlier flow may have proven its address.
     #[inline(always)]
-    pub fn event(&mut self, flow: &mut Flow, client: Side, mut data: EventData) {
+    pub fn event(&mut self, (flow, is_proven): (&Flow, bool), client: Side, mut data: EventData) {
         if let Some(spoofable) = data.spoofable() {
             // A verdict needs its request, or a handshake.
-            let is_unasked = std::mem::replace(spoofable, !has_shaken_hands(flow));
+            let is_unasked = std::mem::replace(spoofable, !is_proven && !has_shaken_hands(flow));
             if is_unasked && *spoofable && !has_only_replies(flow) {
                 return;
             }

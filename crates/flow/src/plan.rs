@@ -14,8 +14,8 @@ use crate::flow::{Flow, bit, heed};
 use crate::flows::Flows;
 use crate::key::Ends;
 use crate::life::{CONTROL, UNSETTLED};
-use crate::sessions::PREFETCH_DEPTH;
 use crate::steps::Case;
+use crate::tcp::PREFETCH_DEPTH;
 use crate::timers::Timer;
 
 const _: () = assert!(mark::SENDERS >> 8 == bit::SENT | bit::SENT << 1);
@@ -37,7 +37,7 @@ pub struct Plan {
     narrow: Searches<Narrow>,
     wide: Searches<Wide>,
     services: Vec<u64>,
-    /// The sessions that will be read.
+    /// The connections that will be read.
     read: Vec<u32>,
 }
 
@@ -81,7 +81,7 @@ impl Plan {
     /// Finds or makes a flow for each series and each due timer.
     #[inline(never)]
     pub fn find(&mut self, all: &mut Flows, config: &Config, burst: &mut Burst) {
-        let Flows { seed, narrow, wide, history, sessions, now, .. } = all;
+        let Flows { seed, narrow, wide, history, connections, now, .. } = all;
         self.services.clear();
         for (_, timer) in &self.due {
             let series = burst.series_for(burst.series.len(), &timer.ends);
@@ -91,7 +91,7 @@ impl Plan {
                     .push(history.prefetch_group(&Ends(&timer.ends).endpoints(timer.sender)));
             }
         }
-        let reaper = &mut FlowReaper { seed, now: *now, sessions };
+        let reaper = &mut FlowReaper { seed, now: *now, connections };
         self.flows.resize(burst.series.len(), std::ptr::null_mut());
         self.narrow.begin(narrow, reaper, &burst.narrow);
         self.wide.begin(wide, reaper, &burst.wide);
@@ -102,7 +102,7 @@ impl Plan {
         self.wide.finish(wide, reaper, &burst.wide, &mut self.flows);
     }
 
-    /// Applies the quiet series of a burst, picks its turns, and starts loading their sessions.
+    /// Applies the quiet series of a burst, picks its turns, and starts loading their connections.
     #[inline(never)]
     pub fn pick(
         &mut self,
@@ -126,21 +126,21 @@ impl Plan {
             if is_plain { None } else { Some(until) },
         );
         self.list_active(burst);
-        let (mut found, sessions) = (Found(&self.flows), &all.sessions);
+        let (mut found, connections) = (Found(&self.flows), &all.connections);
         self.read.resize(self.active.len(), 0);
         let mut reads = 0;
         for &series in &self.active {
             let flow = found.flow(series as usize);
             flow.heeded = 0;
             self.read[reads] = flow.reading;
-            reads += usize::from(flow.has(bit::HAS_SESSION));
+            reads += usize::from(flow.has(bit::HAS_CONNECTION));
         }
-        let prefetch_sessions =
-            |read: &[u32], depth| read.iter().for_each(|&index| sessions.prefetch(index, depth));
-        prefetch_sessions(&self.read[..reads], 0);
+        let prefetch_connections =
+            |read: &[u32], depth| read.iter().for_each(|&index| connections.prefetch(index, depth));
+        prefetch_connections(&self.read[..reads], 0);
 
         self.pick_arrivals(burst);
-        prefetch_sessions(&self.read[..reads], 1);
+        prefetch_connections(&self.read[..reads], 1);
         self.turns.clear();
         let (arrivals, series) = (&burst.arrivals[..], &burst.series[..]);
         let (flows, wanted) = (&self.flows[..], &self.wanted[..]);
@@ -156,7 +156,7 @@ impl Plan {
                 is_stirred: wanted[own] & mark::SENDERS != 0,
             }
         }));
-        (2..PREFETCH_DEPTH).for_each(|depth| prefetch_sessions(&self.read[..reads], depth));
+        (2..PREFETCH_DEPTH).for_each(|depth| prefetch_connections(&self.read[..reads], depth));
         if arrivals.first().map(|first| first.source) != arrivals.last().map(|last| last.source) {
             // Among equal times they are in merge order already.
             self.turns.sort_by_key(|turn| turn.time);

@@ -15,12 +15,12 @@ use crate::family::{Family, FlowReaper, Record};
 use crate::flow::{Flow, bit};
 use crate::key::{Key, Seed, Side, number};
 use crate::memories::{Entry, MS};
-use crate::session::Session;
-use crate::sessions::Sessions;
+use crate::tcp::Connection;
+use crate::tcp::Connections;
 use crate::timers::{Purpose, Timer};
 use crate::{Counts, Flows, saved_v3};
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 
 /// The time that a flow has left takes five bytes. This value says that eight more follow.
 const LONG_TIME: Time = (1 << 40) - 1;
@@ -87,8 +87,8 @@ impl Flows {
         out.reserve(self.memory_bytes() * 2 / 3);
         out.push(VERSION);
         put(out, &Header { seed, now, counts, epoch: self.history.memories.epoch });
-        save_family(&self.narrow, &self.sessions, now, out);
-        save_family(&self.wide, &self.sessions, now, out);
+        save_family(&self.narrow, &self.connections, now, out);
+        save_family(&self.wide, &self.connections, now, out);
         counted(out, |out| {
             let start = out.len();
             history(now.saturating_sub(1), out);
@@ -131,7 +131,7 @@ impl Flows {
             return Err(LoadError::Damaged);
         }
         let mut flows = Self { now, counts, ..Self::with_seed(seed) };
-        let reaper = &mut FlowReaper { seed: &seed, now, sessions: &mut flows.sessions };
+        let reaper = &mut FlowReaper { seed: &seed, now, connections: &mut flows.connections };
         load_family(&mut flows.narrow, reaper, input)?;
         load_family(&mut flows.wide, reaper, input)?;
         flows.history.memories.epoch = epoch;
@@ -173,21 +173,26 @@ fn save_key<K: Key>(key: &K, out: &mut Vec<u8>) {
     out.extend_from_slice(&bytes[..K::SAVED_BYTES]);
 }
 
-fn save_family<K: Key>(family: &Family<K>, sessions: &Sessions, now: Time, out: &mut Vec<u8>) {
+fn save_family<K: Key>(
+    family: &Family<K>,
+    connections: &Connections,
+    now: Time,
+    out: &mut Vec<u8>,
+) {
     counted(out, |out| {
         let alive = family
             .records()
             .filter(|Record { flow, .. }| (flow.deadline >= now) & (flow.state != 0));
         alive.fold(0, |count, Record { flow, key }| {
             save_key(key, out);
-            save_flow(flow, sessions, now, out);
+            save_flow(flow, connections, now, out);
             count + 1
         })
     });
 }
 
 #[inline(always)]
-fn save_flow(flow: &Flow, sessions: &Sessions, now: Time, out: &mut Vec<u8>) {
+fn save_flow(flow: &Flow, connections: &Connections, now: Time, out: &mut Vec<u8>) {
     out.extend_from_slice(&flow.state.to_le_bytes());
     let left = flow.deadline - now;
     out.extend_from_slice(&left.min(LONG_TIME).to_le_bytes()[..TIME_BYTES]);
@@ -195,12 +200,12 @@ fn save_flow(flow: &Flow, sessions: &Sessions, now: Time, out: &mut Vec<u8>) {
         out.extend_from_slice(&left.to_le_bytes());
     }
     out.extend_from_slice(&flow.serial.to_le_bytes());
-    if let Some(session) = sessions.get(flow) {
-        put(out, &(session, &session.copies, session.answered_to));
+    if let Some(connection) = connections.get(flow) {
+        put(out, connection);
     } else {
         // A store and a truncation cost less than a branch on a coin toss.
         out.extend_from_slice(&flow.reading.to_le_bytes());
-        out.truncate(out.len() - 4 * usize::from(!flow.has(bit::HAS_SEQ)));
+        out.truncate(out.len() - 4 * usize::from(!flow.has(bit::HAS_SEQ | bit::READ_OUT)));
     }
 }
 
@@ -213,7 +218,7 @@ pub(crate) fn load_family<K: Key>(
     family.reserve(count, reaper);
     for _ in 0..count {
         let key = K::load(input.take(K::SAVED_BYTES)?);
-        let flow = input.flow(reaper.sessions, reaper.now)?;
+        let flow = input.flow(reaper.connections, reaper.now)?;
         family.add(key.hash(reaper.seed), Record { flow, key }, reaper);
     }
     Ok(())
@@ -261,7 +266,7 @@ impl<'a> Input<'a> {
 
     /// What follows a flow's key.
     #[inline(always)]
-    pub fn flow(&mut self, sessions: &mut Sessions, now: Time) -> Result<Flow, LoadError> {
+    pub fn flow(&mut self, connections: &mut Connections, now: Time) -> Result<Flow, LoadError> {
         let mut flow = Flow { state: self.number(2)? as u16, ..Flow::default() };
         if flow.state == 0 {
             return Err(LoadError::Damaged);
@@ -275,18 +280,15 @@ impl<'a> Input<'a> {
             1 | 2 => saved_v3::convert_flow(&mut flow, now, self)?,
             _ => flow.serial = self.number(4)? as u32,
         }
-        if flow.has(bit::HAS_SESSION) {
-            let session = match self.version {
-                VERSION => {
-                    let mut session: Session = self.value()?;
-                    (session.copies, session.answered_to) = self.value()?;
-                    session
-                }
-                _ => saved_v3::session(self)?,
+        if flow.has(bit::HAS_CONNECTION) {
+            let connection = match self.version {
+                VERSION => self.value()?,
+                _ => crate::tcp::earlier::load(&flow, self)?,
             };
-            let session = Some(session).filter(Session::is_sound).ok_or(LoadError::Damaged)?;
-            sessions.attach(&mut flow, session);
-        } else if flow.has(bit::HAS_SEQ) {
+            let connection =
+                Some(connection).filter(Connection::is_sound).ok_or(LoadError::Damaged)?;
+            connections.attach(&mut flow, connection);
+        } else if flow.has(bit::HAS_SEQ) || flow.has(bit::READ_OUT) && self.version > 5 {
             flow.reading = self.number(4)? as u32;
         }
         Ok(flow)

@@ -8,13 +8,12 @@ use crate::family::FlowReaper;
 use crate::flow::{Flow, bit, serial};
 use crate::key::{Key, Seed};
 use crate::saved::{Input, LoadError, load_family};
-use crate::session::Session;
 use crate::timers::Timer;
-use crate::{Counts, Flows, session_v1, session_v2};
+use crate::{Counts, Flows};
 
 /// Version 1 saved a serial only where a rule or a timer could hold it. This bit said that an event had.
 const NAMED: u16 = 1 << 13;
-const KEEPS_SERIAL: u16 = NAMED | bit::PENDING | bit::HAS_SESSION;
+const KEEPS_SERIAL: u16 = NAMED | bit::PENDING | bit::HAS_CONNECTION;
 
 #[derive(Deserialize)]
 struct Start {
@@ -29,7 +28,7 @@ pub fn load(input: &mut Input, limits: &Limits) -> Result<Flows, LoadError> {
         let _last_serial: u32 = input.value()?;
     }
     let mut flows = Flows { now, counts: input.value::<Counts>()?, ..Flows::with_seed(seed) };
-    let reaper = &mut FlowReaper { seed: &seed, now, sessions: &mut flows.sessions };
+    let reaper = &mut FlowReaper { seed: &seed, now, connections: &mut flows.connections };
     let mut timers = Vec::new();
     load_family(&mut flows.narrow, reaper, input)?;
     load_timers::<Narrow>(&mut timers, now, input)?;
@@ -67,8 +66,8 @@ fn load_history<K: Key>(
     flows.history.memories.reserve(count);
     for _ in 0..count {
         let ends = K::load(input.take(K::SAVED_BYTES)?).ends();
-        let entry = input.flow(&mut flows.sessions, flows.now)?;
-        flows.sessions.release(&entry);
+        let entry = input.flow(&mut flows.connections, flows.now)?;
+        flows.connections.release(&entry);
         flows.history.convert(&ends, &entry, flows.now, limits);
     }
     Ok(())
@@ -86,12 +85,4 @@ pub fn convert_flow(flow: &mut Flow, now: Time, input: &mut Input) -> Result<(),
         flow.state = flow.state & !bit::DUE | if is_due { bit::DUE } else { 0 };
     }
     if flow.state == 0 { Err(LoadError::Damaged) } else { Ok(()) }
-}
-
-pub fn session(input: &mut Input) -> Result<Session, LoadError> {
-    Ok(match input.version {
-        1 => input.value::<session_v1::Session>()?.into(),
-        2 => input.value::<session_v2::Session>()?.into(),
-        _ => input.value()?,
-    })
 }

@@ -23,6 +23,8 @@ pub enum Purpose {
     Silence(u32),
     /// Tells the rules that an answer has had its time. Its `sender` is the client.
     Answer,
+    /// Keeps the connection of a closed flow that is forgotten, if that may go on.
+    Linger,
 }
 
 #[derive(Clone, Copy)]

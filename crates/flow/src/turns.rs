@@ -4,28 +4,28 @@ use std::hint::select_unpredictable;
 
 use seine_decode::Datagram;
 use seine_model::{
-    Arrival, Bodies, Burst, Endpoints, Event, EventData, EventKind, Moment, Packet, Stamp, Time,
-    mark, proto,
+    Arrival, Bodies, Body, Burst, Endpoints, Event, EventData, EventKind, Moment, Packet, Stamp,
+    Time, mark, proto,
 };
 
 use crate::flow::{Flow, bit, of, serial};
 use crate::fragments::REASSEMBLED;
 use crate::key::{Ends, Side};
-use crate::life::{Life, UNSETTLED, effect};
+use crate::life::{Life, UNSETTLED, effect, take_back_close};
 use crate::output::Output;
 use crate::plan::Plan;
-use crate::session::Wait;
-use crate::sessions::Sessions;
 use crate::steps::Case;
+use crate::tcp::Connections;
+use crate::tcp::Wait;
 use crate::timers::{Purpose, Timer, Timers};
-use crate::{Config, Counts, Handshakes};
+use crate::{Config, Counts, Handshakes, datagrams};
 
 pub struct Turns<'a> {
     pub config: &'a Config,
     pub burst: &'a Burst,
     pub bodies: &'a dyn Bodies,
     pub datagrams: &'a [Datagram],
-    pub sessions: &'a mut Sessions,
+    pub connections: &'a mut Connections,
     pub timers: &'a mut Timers,
     pub counts: &'a mut Counts,
     pub handshakes: &'a mut Handshakes,
@@ -95,7 +95,8 @@ impl<'a> Turns<'a> {
                 (due, next_timer) = (later, time_of(later));
             }
             let flow = found.flow_of(turn);
-            let known = select_unpredictable(flow.deadline > turn.time, u16::MAX, bit::HAS_SESSION);
+            let known =
+                select_unpredictable(flow.deadline > turn.time, u16::MAX, bit::HAS_CONNECTION);
             let case = turn.case.with(flow.state & known);
             let (state, effects) = config.step(case);
             let life = effects & effect::LIFE;
@@ -150,26 +151,31 @@ impl<'a> Turns<'a> {
             self.speak(ends, arrival, step.case, [old.serial, flow.serial]);
         }
         if step.has(effect::RELEASES) {
-            self.sessions.release(&old);
+            match old.deadline > arrival.time {
+                true => self.connections.bequeath(&old, flow),
+                false => self.connections.release(&old),
+            }
         }
         if step.has(effect::WAITS) {
             let purpose =
                 select_unpredictable(ends.proto == proto::TCP, Purpose::Attempt, Purpose::Probe);
             self.set_timer(flow, (ends, arrival), purpose, self.config.limits.attempt);
         }
-        if step.has(effect::READS) & arrival.has(mark::BODY)
-            && let Some(Wait { purpose, delay }) = self.read(flow, ends, arrival)
+        let is_read = step.has(effect::READS) & arrival.has(mark::BODY);
+        if (is_read | step.has(effect::ENDS) & flow.has(bit::HAS_CONNECTION))
+            && let Some(Wait { purpose, delay }) = self.read(flow, (ends, arrival), step)
             // If the flow ends at the same time, the timer that was set first wins.
-            && !(step.has(effect::WAS_CLOSED) && flow.deadline <= arrival.time.saturating_add(delay))
+            && (!step.has(effect::WAS_CLOSED)
+                || flow.deadline > arrival.time.saturating_add(delay)
+                || self.connections.outlasts(flow, self.config.readers()))
         {
             self.set_timer(flow, (ends, arrival), purpose, delay);
         }
-        if step.has(effect::ENDS) {
-            let (config, key, moment) =
-                (self.config, Ends(ends), Moment::of_packet(arrival.stamp()));
-            let emit = &mut awaiting_answers(config, ends, self.timers, self.emit);
-            let output = &mut Output { config, key, moment, emit };
-            self.sessions.end(flow, sender(arrival), self.counts, output);
+        if step.effects & effect::LIFE == effect::LINGERS
+            && flow.has(bit::CLOSED)
+            && self.connections.get(flow).is_some_and(|connection| !connection.is_over())
+        {
+            self.set_timer(flow, (ends, arrival), Purpose::Linger, self.config.limits.linger);
         }
     }
 
@@ -215,7 +221,10 @@ impl<'a> Turns<'a> {
         let &Timer { ref ends, sender, serial: flow_serial, purpose, cause } = timer;
         let (config, key, moment) = (self.config, Ends(ends), Moment { time: *time, cause });
         // A flow that is forgotten at this very time is so by a timer set no earlier than this.
-        let is_stale = flow.serial != flow_serial || flow.deadline < *time;
+        let is_of_connection = matches!(purpose, Purpose::Hole(_) | Purpose::Silence(_));
+        let is_stale = flow.deadline < *time
+            || flow.serial != flow_serial
+                && !(is_of_connection && self.connections.is_inherited(flow));
         match purpose {
             // A client does not escape its verdict by ending the flow.
             Purpose::Answer => {
@@ -226,13 +235,15 @@ impl<'a> Turns<'a> {
             Purpose::Hole(seq) => {
                 let emit = &mut awaiting_answers(config, ends, self.timers, self.emit);
                 let output = &mut Output { config, key, moment, emit };
-                return self.sessions.give_up(flow, seq, sender, self.counts, output);
+                return self.connections.give_up(flow, seq, sender, self.counts, output);
             }
             Purpose::Silence(seq) => {
                 let emit = &mut awaiting_answers(config, ends, self.timers, self.emit);
                 let output = &mut Output { config, key, moment, emit };
-                return self.sessions.end_if_silent(flow, seq, self.counts, output);
+                return self.connections.end_if_silent(flow, seq, self.counts, output);
             }
+            Purpose::Linger if flow.deadline == *time => return self.keep_connection(flow, *time),
+            Purpose::Linger => return,
             Purpose::Attempt | Purpose::Probe => {}
         }
         let say = |client, data, _| {
@@ -241,22 +252,39 @@ impl<'a> Turns<'a> {
         let mut life = Life::new(config, flow.state, ends.proto, say);
         life.timer(purpose, sender);
         let (state, effects) = (life.flow.state, life.effects);
-        if effects & effect::RELEASES != 0 {
-            self.sessions.release(flow);
-        }
-        let closed = time.saturating_add(config.limits.linger);
+        let (old, closed) = (*flow, time.saturating_add(config.limits.linger));
         flow.deadline = select_unpredictable(effects & effect::LIFE != 0, closed, flow.deadline);
         flow.state = state;
+        if effects & effect::RELEASES != 0 {
+            self.connections.bequeath(&old, flow);
+            self.keep_connection(flow, *time);
+        }
+    }
+
+    /// Forgets all of a flow but its connection, if that may go on.
+    #[cold]
+    fn keep_connection(&mut self, flow: &mut Flow, now: Time) {
+        if self.connections.outlasts(flow, self.config.readers()) {
+            let old = *flow;
+            (flow.state, flow.deadline) = (0, now.saturating_add(self.config.limits.tcp_idle));
+            self.connections.bequeath(&old, flow);
+        }
     }
 
     /// Hands a packet to its readers, if it has any. Gives the timer that they need.
     #[inline(always)]
-    fn read(&mut self, flow: &mut Flow, ends: &Endpoints, arrival: &Arrival) -> Option<Wait> {
+    fn read(
+        &mut self,
+        flow: &mut Flow,
+        (ends, arrival): (&Endpoints, &Arrival),
+        step: Step,
+    ) -> Option<Wait> {
         let (config, key, sender, bodies) = (self.config, Ends(ends), sender(arrival), self.bodies);
         let is_whole = arrival.has(REASSEMBLED);
         let mut packet = match is_whole {
             true => self.datagram(arrival),
-            false => bodies.sketch(arrival, &key.endpoints(sender)),
+            false if arrival.has(mark::BODY) => bodies.sketch(arrival, &key.endpoints(sender)),
+            false => arrival.packet(&key.endpoints(sender), &Body::default()),
         };
         let scratch = Some(&mut *self.scratch).filter(|_| !is_whole);
         let complete = |packet: &mut _| {
@@ -264,32 +292,46 @@ impl<'a> Turns<'a> {
                 bodies.complete(arrival, packet, scratch);
             }
         };
-        let cause = arrival.stamp();
+        let (cause, connections) = (arrival.stamp(), &mut *self.connections);
         let emit = &mut awaiting_answers(config, ends, self.timers, self.emit);
         let output = &mut Output { config, key, moment: Moment::of_packet(cause), emit };
+        let mut wait = None;
         match ends.proto {
-            proto::TCP if !config.readers().may_read_segment(&packet) => {}
-            proto::TCP if packet.len == 0 && packet.flags & seine_model::tcp::SYN == 0 => {}
             proto::TCP => {
-                return self.sessions.segment(
-                    flow,
-                    (&mut packet, complete),
-                    sender,
-                    self.counts,
-                    output,
-                );
+                if step.has(effect::READS)
+                    && !packet.is_header_only
+                    && config.readers().may_read_segment(&packet)
+                {
+                    wait = connections.segment(
+                        flow,
+                        (&mut packet, complete),
+                        sender,
+                        self.counts,
+                        output,
+                    );
+                }
+                if step.has(effect::ENDS)
+                    && flow.has(bit::HAS_CONNECTION)
+                    && !connections.close(flow, &packet, sender, self.counts, output)
+                {
+                    take_back_close(
+                        flow,
+                        step.case.state(),
+                        cause.time.saturating_add(config.limits.tcp_idle),
+                    );
+                }
             }
             proto::UDP => {
                 complete(&mut packet);
-                self.sessions.datagram(flow, &packet, sender, output);
+                datagrams::read(connections, flow, &packet, sender, output);
             }
             _ => {
                 complete(&mut packet);
                 let notice = config.readers().notice(&packet);
-                notice.into_iter().for_each(|data| output.event(flow, !sender, data));
+                notice.into_iter().for_each(|data| output.event((flow, false), !sender, data));
             }
         }
-        None
+        wait
     }
 
     #[cold]

@@ -135,6 +135,10 @@ declare_events! {
         routine: bool,
         reply_seq: u32,
     }
+    StreamAnomaly "stream_anomaly" "an end of a TCP connection makes it uncertain which bytes the other took" {
+        kind: &'a [u8] = "`\"conflict\"`, `\"late_login\"` or `\"ignored_reset\"`",
+        from_client: bool,
+    }
 }
 
 impl EventKind {

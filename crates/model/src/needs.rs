@@ -9,7 +9,10 @@ const NEEDED_WITH: [(&[EventKind], &[EventKind]); 2] = {
     let contacts = &[ContactMade, ContactMissed, ContactLost, PortAnnounced, PortClosed];
     [
         (contacts, contacts),
-        (&[LoginFailed, LoginSucceeded, OverlapConflict], &[LoginFailed, LoginSucceeded]),
+        (
+            &[LoginFailed, LoginSucceeded, OverlapConflict, StreamAnomaly],
+            &[LoginFailed, LoginSucceeded],
+        ),
     ]
 };
 

@@ -156,6 +156,7 @@ fn every_built_in_rule_is_planted_at_its_threshold_with_a_decoy_one_short() {
         ("rotating_port_scan", 50),
         ("rotating_slow_scan", 200),
         ("tcp_overlap", 10),
+        ("tcp_evasion", 10),
         ("protocol_scan", 25),
         ("encrypted_guessing", 25),
         ("user_enumeration", 25),

@@ -316,8 +316,7 @@ fn sound_junk_is_named_however_it_is_cut_and_summed() {
 }
 
 #[test]
-#[should_panic(expected = "the junk goes unnamed")]
-fn known_issue_sound_junk_that_is_cut_differently_hides_a_guess_over_http() {
+fn sound_junk_that_is_cut_differently_is_named_over_http() {
     let found = conflicts(connected(80), &[(&DECOY[..20], SOUND), (GUESS, SOUND)]);
     assert_eq!(found, 1, "the junk goes unnamed");
 }

@@ -70,9 +70,7 @@ fn a_forged_reset_and_syn_do_not_hide_later_logins() {
         let mut talk = Talk::ftp();
         forge(talk.guess("a").flags(UP, RST), SYN, seq_error).at(1).guess("b");
         talk.at(5001).say(DOWN, "200 ok\r\n200 ok\r\n").at(6000).guess("c").at(60_000).guess("d");
-        // A reply waits for a small hole before its command.
-        let second = if seq_error == -50 { "b@1001" } else { "b@1" };
-        assert_eq!(talk.guesses(), ["a@0", second, "c@6000", "d@60000"], "{seq_error}");
+        assert_eq!(talk.guesses(), ["a@0", "b@1", "c@6000", "d@60000"], "{seq_error}");
     }
 }
 

@@ -207,7 +207,14 @@ impl Talk {
         let stamp = Stamp { time: self.now, source: 0, tie: self.trace.len() as u32 };
         let header =
             Packet { stamp, src, dst, zone, proto, src_port, dst_port, ..Packet::default() };
-        let sum = payload.iter().fold(1u16, |sum, &byte| sum.rotate_left(5) ^ u16::from(byte));
+        let sum = Packet {
+            tcp_header: TcpHeader::Raw(&[0; 20]),
+            len: payload.len() as u32,
+            payload,
+            ..header
+        }
+        .checksum_and_sum()
+        .1;
         let (ack, checksum) = (self.seq[usize::from(!up)], Checksum::Right);
         let scale = if flags & SYN != 0 { 0 } else { Window::LARGEST.scale };
         let window = Window { scale, ..Window::LARGEST };

@@ -155,8 +155,7 @@ fn a_forged_reset_and_syn_hide_no_later_login() {
 }
 
 #[test]
-#[should_panic(expected = "the password is forgotten")]
-fn known_issue_a_forged_reset_and_syn_hide_the_login_that_awaits_its_verdict() {
+fn a_forged_reset_and_syn_hide_no_login_that_awaits_its_verdict() {
     let mut talk = Talk::ftp();
     talk.say(UP, "USER ann\r\nPASS x\r\n").flags(UP, RST).flags(UP, SYN);
     talk.say(DOWN, "331 go on\r\n530 no\r\n");
@@ -164,8 +163,7 @@ fn known_issue_a_forged_reset_and_syn_hide_the_login_that_awaits_its_verdict() {
 }
 
 #[test]
-#[should_panic(expected = "the password is forgotten")]
-fn known_issue_a_forged_reset_hides_a_login_that_pauses_until_its_flow_is_forgotten() {
+fn a_forged_reset_hides_no_login_that_pauses_until_its_flow_is_forgotten() {
     let mut talk = Talk::ftp();
     talk.say(UP, "USER ann\r\nPASS x").flags(UP, RST).at(6000).say(UP, "\r\n");
     talk.say(DOWN, "331 go on\r\n530 no\r\n");

@@ -54,8 +54,6 @@ fn send_data(rng: &mut Rng, talk: &mut Talk, up: bool, flags: u8) {
     let bytes = if talk.ends.server_port == 21 { bytes } else { vec![0xee; len] };
     let flags = if flags & SYN == 0 { flags | ACK } else { flags };
     talk.send(up, flags, seq.wrapping_sub((flags & SYN != 0).into()), &bytes);
-    // Nor does it weigh acknowledgements, and this one says nothing.
-    *talk.last().tcp_fields().0 = 0;
     if rng.u8(..30) == 0 {
         talk.last().payload.truncate(rng.usize(..len));
     }
@@ -88,6 +86,8 @@ pub fn trace(rng: &mut Rng, packets: u32) -> Vec<Sent> {
             _ => drop(talk.flags(up, pick(rng, &[0, 8]))),
         }
         let mut sent = talk.trace.pop().unwrap();
+        // The model weighs no acknowledgements, and this one says nothing.
+        *sent.tcp_fields().0 = 0;
         sent.header.stamp = Stamp { time: now, source: 1, tie };
         trace.push(sent);
     }

@@ -1,5 +1,6 @@
 //! Regular expressions over streams, each found once in a flow and direction, and over datagrams.
 
+mod alternatives;
 mod automaton;
 mod openings;
 
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use seine_model::{Direction, EventData, Packet, Pattern, PatternIndex, proto};
 use serde::{Deserialize, Serialize};
 
+pub use self::alternatives::ReversedSearch;
 use self::automaton::{AT_START, Automaton, MATCHED, MIDWAY, State, checksum};
 use self::openings::Openings;
 use crate::protocol::{Emit, Finding};

@@ -22,6 +22,7 @@ const IPV4_SUBNET_FAILURES: usize = 40;
 const SLOW_GUESSES: usize = 40;
 const ENCRYPTED_SESSIONS: usize = 25;
 const OVERLAP_CONFLICTS: usize = 10;
+const STREAM_ANOMALIES: usize = 10;
 const SPREAD_CONNECTIONS: usize = 100;
 
 const DOORS: &[Door] =
@@ -91,6 +92,21 @@ pub fn under_decoys(campaign: &mut Campaign, short: usize) {
     let times: Vec<_> = (0..OVERLAP_CONFLICTS - short).map(command).collect();
     flow.close(campaign.out, Client);
     campaign.expect("tcp_overlap", client, OVERLAP_CONFLICTS, &times);
+}
+
+/// Each command follows a RST that the server ignores.
+pub fn behind_resets(campaign: &mut Campaign, short: usize) {
+    let (client, server) = (campaign.attacker(0), campaign.victim());
+    let mut flow = knock(campaign, campaign.span.start, Door::Ftp, (client, server));
+    let command = |nth| {
+        flow.now = flow.now.max(campaign.moment(nth, STREAM_ANOMALIES));
+        flow.signal(campaign.out, Client, seine_model::tcp::RST);
+        flow.say(campaign.out, Client, "USER a\r\n");
+        flow.say(campaign.out, Server, "331 Password, please\r\n")
+    };
+    let times: Vec<_> = (0..STREAM_ANOMALIES - short).map(command).collect();
+    flow.close(campaign.out, Client);
+    campaign.expect("tcp_evasion", client, STREAM_ANOMALIES, &times);
 }
 
 /// One client and one account, on a new server and any protocol for each connection.

@@ -90,6 +90,7 @@ const RARE: &[Attack] = &[
     ("SIP extensions", management::sip_extensions),
     ("SNMP communities", management::snmp_communities),
     ("unanswered flood of subdomains", names::unanswered_flood),
+    ("commands behind resets", guessing::behind_resets),
 ];
 /// A full wave has the first and its decoy where the rest of the trace is long enough.
 const SLOW: &[Attack] = &[

@@ -4,14 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::segment::distance;
+
 /// What a waiting piece costs beyond its bytes.
 const PIECE_OVERHEAD_BYTES: usize = 80;
-
-/// How far the sequence number `to` lies after `from`.
-#[inline]
-pub fn distance(from: u32, to: u32) -> i64 {
-    i64::from(to.wrapping_sub(from) as i32)
-}
 
 /// The next part of a stream.
 pub enum Read<'a> {

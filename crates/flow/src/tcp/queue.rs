@@ -1,13 +1,11 @@
 //! Segments that are held back from their stream, until the other direction has had its turn.
 
-use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::credit::Credit;
-use crate::stream::{Payload, distance};
+use super::segment::{Header, distance};
 
 /// Every segment of a flow may have to look at each of these.
-const MAX_SEGMENTS: usize = 128;
+pub const MAX_SEGMENTS: usize = 128;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reason {
@@ -23,41 +21,8 @@ pub enum Reason {
     Damaged,
 }
 
-/// What is known of a segment with data, beside its bytes.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Header {
-    pub from_client: bool,
-    pub seq: u32,
-    pub len: u32,
-    pub ack: Option<u32>,
-    /// The offset of its urgent byte.
-    pub urgent: Option<u32>,
-    pub credit: Credit,
-    pub time: Time,
-}
-
-impl Header {
-    #[inline]
-    pub fn end(&self) -> u32 {
-        self.seq.wrapping_add(self.len)
-    }
-
-    pub fn acknowledges(&self, seq: u32) -> bool {
-        self.ack.is_some_and(|ack| distance(seq, ack) > 0)
-    }
-
-    pub fn overlaps(&self, seq: u32, len: u32) -> bool {
-        (1 - i64::from(len)..self.len.into()).contains(&distance(self.seq, seq))
-    }
-
-    #[inline]
-    pub fn payload<'a>(&self, captured: &'a [u8]) -> Payload<'a> {
-        Payload::new(captured, self.len, self.urgent)
-    }
-}
-
 #[derive(Serialize, Deserialize)]
-pub struct Segment {
+pub struct Held {
     pub header: Header,
     pub reason: Reason,
     #[serde(with = "serde_bytes")]
@@ -66,9 +31,9 @@ pub struct Segment {
 
 /// Those of both directions, in the order of their arrival.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Held(Vec<Segment>);
+pub struct Queue(Vec<Held>);
 
-impl Held {
+impl Queue {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -79,11 +44,15 @@ impl Held {
         self.0.len() < MAX_SEGMENTS && bytes + u64::from(len) < max_bytes.into()
     }
 
-    pub fn push(&mut self, segment: Segment) {
+    pub fn push(&mut self, segment: Held) {
         self.0.push(segment);
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Segment> {
+    pub fn first(&self) -> Option<&Held> {
+        self.0.first()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Held> {
         self.0.iter()
     }
 
@@ -99,14 +68,14 @@ impl Held {
         seq.wrapping_add(spans.into_iter().fold(0, join) as u32)
     }
 
-    pub fn take(&mut self, nth: usize) -> Segment {
+    pub fn take(&mut self, nth: usize) -> Held {
         let segment = self.0.remove(nth);
         self.trim();
         segment
     }
 
     #[inline]
-    pub fn take_all(&mut self, test: impl Fn(&Segment) -> bool) -> Vec<Segment> {
+    pub fn take_all(&mut self, test: impl Fn(&Held) -> bool) -> Vec<Held> {
         if self.is_empty() {
             return Vec::new();
         }
@@ -121,7 +90,7 @@ impl Held {
 
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.0.iter().map(|each| size_of::<Segment>() + each.captured.len()).sum()
+        self.0.iter().map(|each| size_of::<Held>() + each.captured.len()).sum()
     }
 
     pub fn is_sound(&self) -> bool {

@@ -1,0 +1,109 @@
+//! Which segments a stream takes, and where it starts. It takes only those that every source ships.
+
+use seine_model::Packet;
+use seine_protocols::Readers;
+
+use super::connection::{Connection, Reading};
+use super::half::Start;
+use super::segment::{NEAR_BYTES, first_seq, is_copy, known_ack};
+
+impl Connection {
+    /// Whether a direction's first bytes are still to come, for the probes to see.
+    #[inline]
+    pub(super) fn awaits_start(&self, from_client: bool) -> bool {
+        self.half(from_client).start != Start::Unknown
+            && self.audience.conversation.awaits_start(from_client)
+    }
+
+    /// Whether a direction's next segment is certain to be shipped.
+    #[inline]
+    pub(super) fn is_followed(&self, readers: &Readers, from_client: bool) -> bool {
+        self.audience.depth(readers, from_client) > 0 || self.awaits_start(from_client)
+    }
+
+    /// Whether a segment joins its stream. Ingress need not ship any other, unless a probe knows it.
+    #[inline]
+    pub(super) fn follows(&self, readers: &Readers, from_client: bool, packet: &Packet) -> bool {
+        let half = self.half(from_client);
+        let ahead = half.next_seq().map_or(0, |_| half.stream.ahead(first_seq(packet)));
+        ahead.max(0) < self.audience.depth(readers, from_client).into()
+            || self.awaits_start(from_client)
+    }
+
+    /// Whether a segment that it does not follow takes its direction up.
+    fn is_woken_by(&self, readers: &Readers, from_client: bool, packet: &Packet) -> bool {
+        // A client may follow junk with the real bytes. A server only repeats itself.
+        let next_seq = self.next_seq(from_client).filter(|_| !from_client);
+        !next_seq.is_some_and(|next_seq| is_copy(packet, next_seq))
+            && self.audience.conversation.would_recognise(readers, from_client, packet.payload)
+    }
+
+    /// Reads what waits before `seq`, which would be lost if its stream started anew, and may lead up to it.
+    #[cold]
+    fn read_before(&mut self, from_client: bool, seq: u32, reading: &mut Reading) {
+        if !self.held.is_empty() && (self.has_hole(false) || self.has_hole(true)) {
+            // Nobody has been waited for in vain.
+            let [server, client] = self.halves.each_ref().map(|half| half.is_silent);
+            self.give_up(from_client, seq, reading);
+            (self.halves[0].is_silent, self.halves[1].is_silent) = (server, client);
+        }
+    }
+
+    /// Says whether a segment with data belongs in its stream, which may start with it.
+    #[inline]
+    pub(super) fn admit(
+        &mut self,
+        from_client: bool,
+        packet: &Packet,
+        reading: &mut Reading,
+    ) -> bool {
+        let (readers, seq) = (reading.config.readers(), first_seq(packet));
+        let mut follows = self.follows(readers, from_client, packet);
+        if !follows {
+            if !self.is_woken_by(readers, from_client, packet) {
+                return false;
+            }
+            self.read_before(from_client, seq, reading);
+            if !self.follows(readers, from_client, packet) {
+                let (stream, mut reader) = self.reassembly(from_client, reading);
+                stream.read_before(seq, &mut reader);
+            }
+            follows = self.follows(readers, from_client, packet);
+        }
+        self.is_settled |= known_ack(packet).is_some();
+        let confirmed = self.is_synchronised();
+        let (half, audience) = (&mut self.halves[usize::from(from_client)], &mut self.audience);
+        let (ahead, origin) = (half.stream.ahead(seq), half.origin().unwrap_or(seq));
+        match half.start {
+            Start::Unknown => {
+                half.restart(Start::AtData, seq);
+                audience.conversation.miss_start(from_client);
+            }
+            _ if !follows => {
+                half.restart(Start::AtData, seq);
+                audience.conversation.leave(from_client);
+            }
+            Start::Announced if ahead + i64::from(packet.len) > 0 => half.start = Start::AtSyn,
+            // Anyone can forge a SYN. Trusting it would make the rest of a connection that goes on
+            // look like old data. The byte just before it is a keep-alive's.
+            Start::Announced if !confirmed && ahead < -1 => {
+                half.restart(Start::BeforeSyn, seq);
+                audience.conversation.miss_start(from_client);
+                reading.counts.false_starts += u64::from(audience.depth(readers, from_client) > 0);
+            }
+            Start::Announced => {}
+            // The SYN was real after all, and that data a leftover of an earlier connection.
+            Start::BeforeSyn if confirmed && half.stream.ahead(origin) > 0 => {
+                audience.conversation.gap(from_client, half.stream.ahead(origin) as u32);
+                half.restart(Start::AtSyn, origin);
+            }
+            // Ingress need not ship what is long past.
+            Start::AtSyn | Start::AtData | Start::BeforeSyn => {
+                return ahead + i64::from(packet.len) > -NEAR_BYTES
+                    || audience.gap(from_client).is_some_and(|gap| gap.holds(seq));
+            }
+        }
+        audience.set_gap(from_client, None);
+        true
+    }
+}

@@ -1,0 +1,163 @@
+//! All that reads a connection's streams.
+
+use seine_protocols::{Conversation, Readers, ReversedSearch};
+use serde::{Deserialize, Serialize};
+
+use super::connection::Reading;
+use super::reassembly::Read;
+use super::segment::{Header, overlap};
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Audience {
+    pub conversation: Conversation,
+    seldom: Option<Box<Seldom>>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Seldom {
+    /// Without a handshake, the end that passes for the client may be the server.
+    reversed: Option<ReversedSearch>,
+    gaps: [Option<Gap>; 2],
+}
+
+/// Spans a direction's gaps that its receiver has not acknowledged. The bytes beyond them may be
+/// junk, sent to make the real ones look old.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Gap {
+    pub seq: u32,
+    pub len: u32,
+}
+
+impl Gap {
+    pub fn holds(self, seq: u32) -> bool {
+        seq.wrapping_sub(self.seq) < self.len
+    }
+
+    pub fn overlaps(self, header: &Header) -> bool {
+        overlap((self.seq, self.len), (header.seq, header.len))
+    }
+}
+
+impl Audience {
+    pub fn new(conversation: Conversation, reversed: Option<ReversedSearch>) -> Self {
+        let seldom = reversed.is_some().then(|| Box::new(Seldom { reversed, gaps: [None; 2] }));
+        Self { conversation, seldom }
+    }
+
+    #[inline]
+    fn reversed(&mut self) -> Option<&mut ReversedSearch> {
+        self.seldom.as_mut()?.reversed.as_mut()
+    }
+
+    #[inline]
+    fn is_searched_in_reverse(&self) -> bool {
+        self.seldom.as_ref().is_some_and(|seldom| seldom.reversed.is_some())
+    }
+
+    #[inline]
+    pub fn is_searched(&self, readers: &Readers) -> bool {
+        self.conversation.is_searched(readers) || self.is_searched_in_reverse()
+    }
+
+    /// How many of a direction's next bytes something reads. `u32::MAX` stands for all.
+    #[inline]
+    pub fn depth(&self, readers: &Readers, from_client: bool) -> u32 {
+        match self.is_searched_in_reverse() {
+            true => u32::MAX,
+            false => self.conversation.depth(readers, from_client),
+        }
+    }
+
+    #[inline]
+    pub fn gap(&self, from_client: bool) -> Option<Gap> {
+        self.seldom.as_ref()?.gaps[usize::from(from_client)]
+    }
+
+    pub fn set_gap(&mut self, from_client: bool, gap: Option<Gap>) {
+        if gap.is_some() || self.seldom.is_some() {
+            self.seldom.get_or_insert_default().gaps[usize::from(from_client)] = gap;
+        }
+    }
+
+    #[inline]
+    pub fn read(&mut self, from_client: bool, read: Read, reading: &mut Reading) {
+        let Reading { config, context, counts, found } = reading;
+        let readers = config.readers();
+        match (self.reversed(), &read) {
+            (Some(search), Read::Data { bytes, .. }) => {
+                search.data(readers, !from_client, bytes, &mut |finding| found(finding, true));
+            }
+            (Some(search), Read::Cut(_) | Read::Hole { .. }) => search.gap(!from_client),
+            _ => {}
+        }
+        let found = &mut |finding: seine_protocols::Finding| found(finding, false);
+        match read {
+            Read::Data { bytes, starts_segment: true } => {
+                self.conversation.data(readers, from_client, bytes, *context, found)
+            }
+            Read::Data { bytes, .. } => {
+                self.conversation.rest(readers, from_client, bytes, *context, found)
+            }
+            Read::Urgent(byte) => self.conversation.urgent_byte(readers, byte, *context, found),
+            // It loses nothing that any reader would have had.
+            Read::Cut(len) | Read::Hole { len, .. } if self.depth(readers, from_client) == 0 => {
+                self.conversation.gap(from_client, len);
+            }
+            Read::Cut(len) => {
+                counts.cut_bytes += u64::from(len);
+                self.conversation.gap(from_client, len);
+            }
+            Read::Hole { seq, len } => {
+                counts.holes += 1;
+                counts.hole_bytes += u64::from(len);
+                self.conversation.gap(from_client, len);
+                if from_client || self.is_searched(readers) {
+                    let start = self.gap(from_client).map_or(seq, |gap| gap.seq);
+                    let len = seq.wrapping_add(len).wrapping_sub(start);
+                    self.set_gap(from_client, Some(Gap { seq: start, len }));
+                }
+            }
+        }
+    }
+
+    /// Searches bytes that the receiver may have taken in the place of those that were read.
+    pub fn search_aside(&mut self, from_client: bool, bytes: &[u8], reading: &mut Reading) {
+        let (readers, found) = (reading.config.readers(), &mut reading.found);
+        let emit = &mut |finding: seine_protocols::Finding| found(finding, false);
+        self.conversation.search_aside(readers, from_client, bytes, emit);
+        if let Some(search) = self.reversed() {
+            search.aside(readers, !from_client, bytes, &mut |finding| found(finding, true));
+        }
+    }
+
+    /// Says that a direction goes on somewhere else.
+    pub fn lose_place(&mut self, from_client: bool) {
+        self.set_gap(from_client, None);
+        self.conversation.lose_place(from_client);
+        self.reversed().into_iter().for_each(|search| search.gap(!from_client));
+    }
+
+    pub fn end(&mut self, Reading { config, context, found, .. }: &mut Reading) {
+        self.conversation.end(config.readers(), *context, &mut |finding| found(finding, false));
+    }
+
+    /// Drops what new readers have no use for, and says whether there was any.
+    pub fn drop_unwanted(&mut self, readers: &Readers) -> bool {
+        let seldom = self.seldom.as_mut();
+        let search = seldom.and_then(|it| it.reversed.take_if(|it| !it.is_wanted(readers)));
+        self.conversation.drop_unwanted(readers) || search.is_some()
+    }
+
+    #[inline]
+    pub fn is_done(&self) -> bool {
+        let reversed = self.seldom.as_ref().and_then(|seldom| seldom.reversed.as_ref());
+        self.conversation.is_done() && reversed.is_none_or(ReversedSearch::is_done)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let of_seldom = |seldom: &Seldom| {
+            size_of::<Seldom>() + seldom.reversed.as_ref().map_or(0, ReversedSearch::heap_bytes)
+        };
+        self.conversation.memory_bytes() + self.seldom.as_deref().map_or(0, of_seldom)
+    }
+}

@@ -1,0 +1,100 @@
+//! Which FINs and RSTs end a connection.
+
+use seine_model::{Checksum, Packet, tcp};
+use seine_protocols::Readers;
+
+use super::anomaly::Anomaly;
+use super::connection::{Connection, Reading};
+use super::doubt::Credit;
+use super::half::Close;
+use super::segment::{NEAR_BYTES, distance, first_seq};
+
+impl Connection {
+    /// Takes a FIN or a RST, after its data, and says whether its receiver may. Its sender is then not
+    /// waited for. A hole still is, since a slower tap may fill it, unless half a handshake may have
+    /// forged it.
+    pub(super) fn close(
+        &mut self,
+        from_client: bool,
+        packet: &Packet,
+        reading: &mut Reading,
+    ) -> bool {
+        let close = match self.may_be_taken(reading.config.readers(), from_client, packet) {
+            false => Close::Ignored,
+            true if packet.flags & tcp::RST != 0 => Close::Reset,
+            true => Close::Finished,
+        };
+        let half = self.half_mut(from_client);
+        half.close = half.close.max(close);
+        if close == Close::Reset && self.is_open && self.shown_to(from_client) == Some(packet.seq) {
+            self.oddities().reset_at[usize::from(from_client)] = Some(packet.seq);
+        }
+        if close > Close::Ignored {
+            self.end(from_client, reading);
+        }
+        close > Close::Ignored
+    }
+
+    /// Tells its readers that an end has said its last. They can read on, so a forged close hides nothing.
+    pub(super) fn end(&mut self, from_client: bool, reading: &mut Reading) {
+        let [server, client] = self.halves.each_ref().map(|half| half.has_syn);
+        if server != client || !(self.has_hole(false) || self.has_hole(true)) {
+            self.stop_waiting(!from_client, |_| true, reading);
+            self.half_mut(from_client).is_silent = true;
+        }
+        self.is_ending = true;
+        self.catch_up(reading);
+    }
+
+    /// Whether nothing shows that a close is damaged or outside the window.
+    fn may_be_taken(&self, readers: &Readers, from_client: bool, packet: &Packet) -> bool {
+        if packet.is_header_only || !self.is_established() {
+            return true;
+        }
+        let is_damaged = packet.checksum() == Checksum::Wrong
+            && Credit::of_reply(Checksum::Wrong).falls_short_of(self.trusted)
+            && self.is_mutual
+            && !self.was_flawed;
+        let (seq, peer) = (first_seq(packet).wrapping_add(packet.len), self.half(!from_client));
+        // A RST takes its number from the acknowledgement that it answers, which may be an old one.
+        let behind = if packet.flags & tcp::RST != 0 { NEAR_BYTES } else { 0 };
+        let is_within = |from| (-behind..=peer.window_bytes()).contains(&distance(from, seq));
+        let place = self.next_seq(from_client).filter(|_| self.is_followed(readers, from_client));
+        !is_damaged && (place.is_none_or(is_within) || peer.ack != 0 && is_within(peer.ack))
+    }
+
+    /// Takes the peer's acknowledgement of a direction.
+    pub(super) fn judge_reset(&mut self, from_client: bool, ack: u32, reading: &mut Reading) {
+        let shown = self.shown_to(from_client).unwrap_or(ack);
+        let is_passed = |at: &mut u32| distance(*at, ack) > 0 && distance(*at, shown) > 0;
+        if self.oddities().reset_at[usize::from(from_client)].take_if(is_passed).is_some() {
+            self.half_mut(from_client).close = Close::Ignored;
+            if self.is_synchronised() && self.is_mutual {
+                reading.accuse(from_client, Anomaly::IgnoredReset);
+            }
+        }
+    }
+
+    /// Whether both ends are known to go by its numbers.
+    pub(super) fn is_established(&self) -> bool {
+        self.is_answered || self.is_mutual
+    }
+
+    /// Whether both ends have closed it.
+    pub fn is_over(&self) -> bool {
+        self.halves.iter().all(|half| half.close > Close::Ignored)
+    }
+
+    /// Whether one end could gain by having forged its close, so that it is worth keeping. A server
+    /// hides no logins, and a scan ends before any data.
+    pub(super) fn may_go_on(&self, readers: &Readers) -> bool {
+        let [server, client] = self.halves.each_ref().map(|half| half.close > Close::Ignored);
+        self.is_established()
+            && match (server, client) {
+                (false, false) => true,
+                (true, true) => false,
+                _ if self.is_open && self.audience.is_searched(readers) => true,
+                _ => client && self.audience.conversation.has_dialogue(),
+            }
+    }
+}

@@ -1,0 +1,260 @@
+//! The state of one connection, and a segment's way through it.
+
+use seine_model::{Limits, Packet, Time};
+use seine_protocols::{Context, Finding};
+use serde::{Deserialize, Serialize};
+
+use super::audience::Audience;
+use super::doubt::Credit;
+use super::half::{Half, Start};
+use super::handshake::Offer;
+use super::queue::{Held, Queue, Reason};
+use super::reassembly::{Read, Stream};
+use super::recent::Recent;
+use super::segment::{Header, known_ack};
+use super::strays::Stray;
+use crate::key::Side;
+use crate::timers::Purpose;
+use crate::{Config, Counts};
+
+#[derive(Serialize, Deserialize)]
+pub struct Connection {
+    /// The end that its readers take for the client, which its flow may not.
+    pub(super) client: Side,
+    /// When it began, as a flow's serial counts time.
+    #[serde(with = "postcard::fixint::le")]
+    pub(super) began: u32,
+    /// The server's direction, then the client's, as in all such arrays.
+    pub(super) halves: [Half; 2],
+    pub audience: Audience,
+    /// Whether the first data has come, which opens the conversation.
+    pub is_open: bool,
+    /// Whether a SYN-ACK has acknowledged its SYN.
+    pub(super) is_answered: bool,
+    /// Whether data with an acknowledgement has chosen among its handshakes.
+    pub(super) is_settled: bool,
+    /// Whether the client's data has acknowledged what the server had just sent.
+    pub(super) is_mutual: bool,
+    /// Whether it has outlived the flow in which it began.
+    pub(super) is_inherited: bool,
+    /// Whether a FIN or a RST has overtaken segments that are held.
+    pub(super) is_ending: bool,
+    /// Whether the client's latest segment was flawed.
+    pub(super) was_flawed: bool,
+    /// The least with which segments are known to arrive.
+    pub(super) trusted: Credit,
+    pub(super) held: Queue,
+    pub(super) recent: Recent,
+    /// What the latest reply in the server's stream acknowledges.
+    pub(super) answered_to: Option<u32>,
+    pub(super) oddities: Option<Box<Oddities>>,
+}
+
+/// What few connections have.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Oddities {
+    pub offers: Vec<Offer>,
+    pub strays: Vec<Stray>,
+    /// The sequence number of the client's next urgent byte.
+    pub urgent_seq: Option<u32>,
+    /// Where a direction stood when it was reset.
+    pub reset_at: [Option<u32>; 2],
+}
+
+/// What reading needs beside the connection.
+pub struct Reading<'a> {
+    pub config: &'a Config,
+    pub context: Context,
+    pub counts: &'a mut Counts,
+    /// It is also told whether the finding takes the server for the client.
+    pub found: &'a mut dyn FnMut(Finding, bool),
+}
+
+/// A timer that a connection needs.
+#[derive(Clone, Copy)]
+pub struct Wait {
+    pub purpose: Purpose,
+    pub delay: Time,
+}
+
+impl Wait {
+    /// For a retransmission.
+    pub(super) fn long(seq: u32, limits: &Limits) -> Self {
+        Self { purpose: Purpose::Hole(seq), delay: limits.hole }
+    }
+
+    /// For an answer, or a slower tap.
+    pub(super) fn brief(seq: u32, limits: &Limits) -> Self {
+        Self { purpose: Purpose::Hole(seq), delay: limits.attempt.min(limits.hole) }
+    }
+}
+
+impl Connection {
+    pub fn new(client: Side, began: u32) -> Self {
+        Self {
+            client,
+            began,
+            halves: Default::default(),
+            audience: Audience::default(),
+            is_open: false,
+            is_answered: false,
+            is_settled: false,
+            is_mutual: false,
+            is_inherited: false,
+            is_ending: false,
+            was_flawed: false,
+            trusted: Credit::AMPLE,
+            held: Queue::default(),
+            recent: Recent::default(),
+            answered_to: None,
+            oddities: None,
+        }
+    }
+
+    #[inline]
+    pub(super) fn half(&self, from_client: bool) -> &Half {
+        &self.halves[usize::from(from_client)]
+    }
+
+    #[inline]
+    pub(super) fn half_mut(&mut self, from_client: bool) -> &mut Half {
+        &mut self.halves[usize::from(from_client)]
+    }
+
+    #[inline]
+    pub(super) fn stream(&self, from_client: bool) -> &Stream {
+        &self.half(from_client).stream
+    }
+
+    #[inline]
+    pub(super) fn next_seq(&self, from_client: bool) -> Option<u32> {
+        self.half(from_client).next_seq()
+    }
+
+    pub(super) fn oddities(&mut self) -> &mut Oddities {
+        self.oddities.get_or_insert_default()
+    }
+
+    /// Lends a stream, with the reader of whatever comes out of it.
+    #[inline(always)]
+    pub(super) fn reassembly<'a>(
+        &'a mut self,
+        from_client: bool,
+        reading: &'a mut Reading,
+    ) -> (&'a mut Stream, impl FnMut(Read)) {
+        let Self { halves, audience, .. } = self;
+        let reader = move |read: Read| audience.read(from_client, read, reading);
+        (&mut halves[usize::from(from_client)].stream, reader)
+    }
+
+    /// Takes a segment with data, and without SYN, by its length alone, if its bytes cannot matter.
+    #[inline]
+    pub(super) fn pass_over(&mut self, config: &Config, sender: Side, packet: &Packet) -> bool {
+        let (from_client, readers) = (sender == self.client, config.readers());
+        let Half { start, stream, .. } = &mut self.halves[usize::from(from_client)];
+        self.audience.conversation.skips(from_client) >= packet.len.into()
+            && self.held.is_empty()
+            && self.oddities.as_ref().is_none_or(|odd| odd.urgent_seq.is_none())
+            && packet.urgent() == 0
+            && matches!(start, Start::AtSyn | Start::AtData)
+            && packet.payload.len() >= packet.len as usize
+            && !self.audience.is_searched(readers)
+            && stream.pass_over(packet.seq, packet.len, || {
+                self.audience.conversation.pass_over(readers, from_client, packet.len)
+            })
+    }
+
+    /// Takes a segment with data.
+    pub(super) fn data(
+        &mut self,
+        from_client: bool,
+        packet: &Packet,
+        reading: &mut Reading,
+    ) -> Option<Wait> {
+        let limits = &reading.config.limits;
+        if self.is_stray(reading.config.readers(), from_client, packet)
+            && self.set_aside(from_client, packet, reading)
+        {
+            return Some(Wait::brief(Header::of(from_client, packet).seq, limits));
+        }
+        self.admit(from_client, packet, reading).then_some(())?;
+        self.half_mut(from_client).is_silent = false;
+        let (header, appraisal) = self.appraise(from_client, packet, reading.config.readers());
+        if self.stream(from_client).ahead(header.end()) > 0 {
+            self.hear(from_client, packet, reading);
+        }
+        let sent = self.compare(&header, appraisal, packet, reading);
+        let wait = self.read_or_hold(header, packet.payload, reading);
+        self.remember(sent, packet.payload, reading.config.readers());
+        wait
+    }
+
+    #[inline]
+    fn read_or_hold(
+        &mut self,
+        header: Header,
+        bytes: &[u8],
+        reading: &mut Reading,
+    ) -> Option<Wait> {
+        let limits = &reading.config.limits;
+        let outdone = self.replace_copies(&header, bytes)?;
+        let wait = match self.reason_to_hold(&header, bytes, reading) {
+            Some(reason) => {
+                let is_brief = self.waits_briefly(&header, reason, bytes, reading);
+                self.held.push(Held { header, reason, captured: bytes.into() });
+                Some(if is_brief { Wait::brief } else { Wait::long }(header.seq, limits))
+            }
+            None => self.read((&header, false), bytes, reading).map(|seq| Wait::long(seq, limits)),
+        };
+        for segment in outdone {
+            if self.held.has_room(segment.header.len, limits.hole_bytes) {
+                self.held.push(Held { reason: Reason::Outdone, ..segment });
+            }
+        }
+        self.catch_up(reading);
+        wait
+    }
+
+    /// Takes what a segment says of the other direction.
+    #[inline]
+    pub(super) fn hear(&mut self, from_client: bool, packet: &Packet, reading: &mut Reading) {
+        let Some(ack) = known_ack(packet) else { return };
+        let half = self.half_mut(from_client);
+        half.ack = ack;
+        half.window.unscaled = half.window.unscaled.max(packet.window().unscaled);
+        let is_searched = self.audience.is_searched(reading.config.readers());
+        self.recent.acknowledge(!from_client, ack, is_searched);
+        if self.oddities.is_some() {
+            self.judge_reset(!from_client, ack, reading);
+            self.judge_strays(!from_client, reading);
+        }
+    }
+
+    #[inline]
+    pub(super) fn is_done(&self) -> bool {
+        self.is_open
+            && self.audience.is_done()
+            && !self.awaits_start(false)
+            && !self.awaits_start(true)
+    }
+
+    /// The memory that it holds, beside its audience's.
+    #[inline]
+    pub(super) fn buffered_bytes(&self) -> usize {
+        let of_oddities = |odd: &Oddities| {
+            let strays = odd.strays.iter().map(Stray::memory_bytes);
+            size_of::<Oddities>() + size_of_val(&odd.offers[..]) + strays.sum::<usize>()
+        };
+        self.halves.iter().map(|half| half.stream.memory_bytes()).sum::<usize>()
+            + self.held.memory_bytes()
+            + self.recent.memory_bytes()
+            + self.oddities.as_deref().map_or(0, of_oddities)
+    }
+
+    /// Whether a loaded one keeps the bounds that reading relies on.
+    pub fn is_sound(&self) -> bool {
+        self.halves.iter().all(|half| half.stream.is_sound())
+            && self.held.is_sound()
+            && self.recent.is_sound()
+    }
+}

@@ -1,0 +1,83 @@
+//! One direction of a connection, and what its sender has said of the other.
+
+use seine_model::Window;
+use serde::{Deserialize, Serialize};
+
+use super::reassembly::Stream;
+use super::segment::NEAR_BYTES;
+
+/// What is known of where a stream starts.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Start {
+    #[default]
+    Unknown,
+    /// It has had a SYN and no data.
+    Announced,
+    /// Its data followed its SYN.
+    AtSyn,
+    /// It had data before any SYN, or was taken up again at a later segment.
+    AtData,
+    /// Its first data lay wholly before a SYN that no handshake had confirmed.
+    BeforeSyn,
+}
+
+/// The furthest that an end has gone towards closing.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Close {
+    #[default]
+    None,
+    /// It has sent a FIN or a RST that its peer does not take.
+    Ignored,
+    Finished,
+    Reset,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Half {
+    pub start: Start,
+    pub stream: Stream,
+    /// Its [origin](Self::origin), in less room than an option takes.
+    pub has_syn: bool,
+    #[serde(with = "postcard::fixint::le")]
+    pub first_seq: u32,
+    /// The largest that its sender has advertised.
+    pub window: Window,
+    /// Its sender's latest acknowledgement, or 0.
+    pub ack: u32,
+    pub close: Close,
+    /// Whether it has been waited for in vain since it last sent data.
+    pub is_silent: bool,
+}
+
+impl Default for Half {
+    fn default() -> Self {
+        let (start, stream, has_syn, first_seq, ack, close, is_silent) = Default::default();
+        let window = Window { unscaled: 0, ..Window::LARGEST };
+        Self { start, stream, has_syn, first_seq, window, ack, close, is_silent }
+    }
+}
+
+impl Half {
+    /// The number of the byte after its SYN or SYN-ACK.
+    #[inline]
+    pub fn origin(&self) -> Option<u32> {
+        self.has_syn.then_some(self.first_seq)
+    }
+
+    pub fn restart(&mut self, start: Start, seq: u32) {
+        (self.start, self.stream) = (start, Stream::starting_at(seq));
+    }
+
+    /// The sequence number of the next byte to read, if that is known.
+    #[inline]
+    pub fn next_seq(&self) -> Option<u32> {
+        (self.start != Start::Unknown).then_some(self.stream.next_seq())
+    }
+
+    /// How far beyond its acknowledgement its sender may take bytes.
+    #[inline]
+    pub fn window_bytes(&self) -> i64 {
+        let window = if self.window.unscaled == 0 { Window::LARGEST } else { self.window };
+        NEAR_BYTES.max(window.bytes().into())
+    }
+}

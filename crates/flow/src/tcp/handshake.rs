@@ -1,0 +1,284 @@
+//! Which handshake a connection follows.
+//!
+//! One pair of ports can show many: a SYN that the server ignores, two answers with SYN cookies, a
+//! firewall's renumbered copy, or the next connection. Each that differs from the first is an [`Offer`],
+//! which changes nothing until the other end bears it out.
+
+use seine_model::{Packet, SECOND, TcpHeader, Time, Window, tcp};
+use serde::{Deserialize, Serialize};
+
+use super::connection::{Connection, Reading};
+use super::half::{Close, Half, Start};
+use super::segment::{NEAR_BYTES, distance, first_seq, known_ack};
+use super::strays::Stray;
+use crate::flow::serial;
+
+/// The oldest that has no answer makes room. A connection that then goes by it is found among the strays.
+const MAX_OFFERS: usize = 4;
+
+/// Its arrays go by the present connection's roles.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Offer {
+    /// Where each direction would start.
+    origins: [Option<u32>; 2],
+    /// Those of its SYN and SYN-ACK, as far as they were seen.
+    windows: [Option<Window>; 2],
+    /// The data in its SYN, which the answer may acknowledge too.
+    early_bytes: u32,
+    /// Whether the present server is its client.
+    is_turned: bool,
+    /// Whether it came with the connection's own, and so numbers the same bytes.
+    is_twin: bool,
+}
+
+impl Offer {
+    fn of(from_client: bool, packet: &Packet) -> Self {
+        let (mut origins, mut windows) = ([known_ack(packet); 2], [None; 2]);
+        origins[usize::from(from_client)] = Some(first_seq(packet));
+        windows[usize::from(from_client)] = Some(packet.window());
+        let is_answer = packet.flags & tcp::ACK != 0;
+        let early_bytes = if is_answer { 0 } else { packet.len };
+        Self { origins, windows, early_bytes, is_turned: is_answer == from_client, is_twin: false }
+    }
+
+    fn is_whole(&self) -> bool {
+        self.windows.iter().all(Option::is_some)
+    }
+
+    fn agrees_with(&self, other: &Self) -> bool {
+        let is_same = |at: usize| {
+            let is_client = (at == 1) != self.is_turned;
+            let slack = if is_client { self.early_bytes.max(other.early_bytes) } else { 0 };
+            let both = self.origins[at].zip(other.origins[at]);
+            both.is_none_or(|(own, other)| distance(own, other).abs() <= slack.into())
+        };
+        self.is_turned == other.is_turned && is_same(0) && is_same(1)
+    }
+
+    fn join(&mut self, other: &Self) {
+        for at in [0, 1].into_iter().filter(|&at| other.windows[at].is_some()) {
+            (self.origins[at], self.windows[at]) = (other.origins[at], other.windows[at]);
+        }
+        self.early_bytes = self.early_bytes.max(other.early_bytes);
+    }
+}
+
+/// What the offers make of a segment without SYN.
+pub enum Belonging {
+    Own,
+    /// It has a twin's numbers. These are the connection's own for it.
+    Renumbered(u32, TcpHeader<'static>),
+    /// A new connection has taken over, and these earlier segments may be of that one.
+    New(Vec<Stray>),
+}
+
+/// Whether a copy of a handshake from that time may still come, through a slower tap.
+pub fn is_young(began: u32, now: Time) -> bool {
+    distance(began, serial(now.saturating_sub(SECOND), None)) <= 0
+}
+
+impl Connection {
+    /// Notes a direction's first SYN or SYN-ACK. One that comes after data has been read cannot move the stream.
+    pub(super) fn announce(&mut self, from_client: bool, origin: u32, window: Option<Window>) {
+        let has_started = self.audience.conversation.has_started(from_client);
+        let half = self.half_mut(from_client);
+        (half.has_syn, half.first_seq, half.window) = (true, origin, window.unwrap_or(half.window));
+        if half.start == Start::Unknown {
+            half.restart(Start::Announced, origin);
+        } else if !has_started
+            && half.start == Start::AtData
+            && !half.stream.has_hole()
+            && (-NEAR_BYTES..0).contains(&half.stream.ahead(origin))
+        {
+            // A faster tap has brought later data, which is still held.
+            half.restart(Start::AtSyn, origin);
+        }
+    }
+
+    /// Takes a SYN or a SYN-ACK, and says whether its data starts a stream.
+    pub(super) fn synchronise(
+        &mut self,
+        mut from_client: bool,
+        packet: &Packet,
+        reading: &mut Reading,
+    ) -> bool {
+        let (offer, origin) = (Offer::of(from_client, packet), first_seq(packet));
+        let is_young = is_young(self.began, reading.context.now);
+        let has_closed = self.halves.iter().any(|half| half.close > Close::None);
+        // In mid-stream there is no handshake that it could belong to.
+        let may_be_own = !self.is_inherited || self.half(from_client).has_syn;
+        // A client may open its next connection with the same number.
+        let is_next = has_closed && !is_young && self.is_inherited && packet.flags & tcp::ACK == 0;
+        let is_own = may_be_own && !is_next && self.own_offer().agrees_with(&offer);
+        if may_be_own && self.half(from_client).origin().is_none() {
+            self.announce(from_client, origin, Some(packet.window()));
+        }
+        self.is_answered |=
+            is_own && !from_client && self.is_synchronised() && offer.origins[1].is_some();
+        // Earlier journals do not say what a SYN-ACK answers.
+        let is_known = packet.ack() == known_ack(packet);
+        if !is_own && self.is_inherited && self.is_over() {
+            self.give_way_to(offer, reading);
+            from_client ^= offer.is_turned;
+        } else if is_known && (!is_own || self.oddities.is_some()) {
+            let is_twin = is_young && !has_closed && !offer.is_turned;
+            from_client ^= self.consider(Offer { is_twin, ..offer }, is_own, reading);
+        }
+        let half = self.half(from_client);
+        half.start == Start::Announced && half.origin() == Some(origin)
+    }
+
+    /// Whether both ends have sent their half of a handshake.
+    #[inline]
+    pub(super) fn is_synchronised(&self) -> bool {
+        self.halves.iter().all(|half| half.has_syn)
+    }
+
+    fn own_offer(&self) -> Offer {
+        let sent = self.half(true).origin().zip(self.shown_to(true));
+        let sent = sent.map_or(0, |(origin, end)| distance(origin, end).clamp(0, NEAR_BYTES));
+        Offer {
+            origins: self.halves.each_ref().map(|half| half.origin()),
+            windows: self.halves.each_ref().map(|half| half.origin().and(Some(half.window))),
+            early_bytes: sent as u32,
+            is_turned: false,
+            is_twin: true,
+        }
+    }
+
+    /// Adds a half to the offer that it agrees with, or as a new one. Says whether the roles have turned.
+    #[cold]
+    fn consider(&mut self, new: Offer, is_own: bool, reading: &mut Reading) -> bool {
+        let offers = &mut self.oddities.get_or_insert_default().offers;
+        let Some(nth) = offers.iter().position(|offer| offer.agrees_with(&new)) else {
+            if !is_own && offers.len() >= MAX_OFFERS {
+                offers.remove(offers.iter().position(|offer| !offer.is_whole()).unwrap_or(0));
+            }
+            offers.extend((!is_own).then_some(new));
+            return false;
+        };
+        offers[nth].join(&new);
+        let is_chosen = offers[nth].is_whole() && !self.is_answered && !self.is_settled;
+        if is_chosen {
+            let offer = offers.remove(nth);
+            self.give_way_to(offer, reading);
+        }
+        is_chosen && new.is_turned
+    }
+
+    /// Finds the handshake whose numbers a segment without SYN has.
+    #[inline]
+    pub(super) fn attribute(
+        &mut self,
+        from_client: bool,
+        packet: &Packet,
+        reading: &mut Reading,
+    ) -> Belonging {
+        match (&self.oddities, known_ack(packet)) {
+            (Some(odd), Some(ack)) if !odd.offers.is_empty() => {
+                let numbers = if from_client { [ack, packet.seq] } else { [packet.seq, ack] };
+                self.choose((from_client, packet), numbers, reading)
+            }
+            _ => Belonging::Own,
+        }
+    }
+
+    #[cold]
+    fn choose(
+        &mut self,
+        (from_client, packet): (bool, &Packet),
+        numbers: [u32; 2],
+        reading: &mut Reading,
+    ) -> Belonging {
+        let places = self.halves.each_ref().map(Half::next_seq);
+        let off = |at: usize, place: Option<u32>| {
+            place.or(places[at]).map_or(0, |place| distance(place, numbers[at]).abs())
+        };
+        let misfit = |places: [Option<u32>; 2]| off(0, places[0]) + off(1, places[1]);
+        let offers = self.oddities.iter().flat_map(|odd| &odd.offers);
+        let fits = offers.enumerate().filter_map(|(nth, offer)| {
+            let shifts = self.shifts(offer);
+            let expected = match shifts {
+                Some(by) => [0, 1].map(|at| places[at].map(|place| place.wrapping_add(by[at]))),
+                None => offer.origins,
+            };
+            let is_near =
+                |at: usize| offer.origins[at].is_none() || off(at, expected[at]) <= NEAR_BYTES;
+            let is_far = misfit(places) > NEAR_BYTES;
+            let may_follow = packet.len > 0
+                && is_near(0)
+                && is_near(1)
+                && self.is_borne_out(offer, from_client, is_far);
+            (shifts.is_some() || may_follow).then(|| (misfit(expected), nth, shifts))
+        });
+        match fits.min().filter(|best| best.0 < misfit(places)) {
+            None => Belonging::Own,
+            Some((_, _, Some(shifts))) => {
+                let own = |from_client| {
+                    numbers[usize::from(from_client)].wrapping_sub(shifts[usize::from(from_client)])
+                };
+                let mut header = packet.decoded_tcp_header();
+                if let TcpHeader::Decoded { ack, .. } = &mut header {
+                    *ack = own(!from_client);
+                }
+                Belonging::Renumbered(own(from_client), header)
+            }
+            Some((_, nth, None)) => {
+                let offer = self.oddities().offers.remove(nth);
+                Belonging::New(self.give_way_to(offer, reading))
+            }
+        }
+    }
+
+    /// By how much a twin's numbers are higher, if they can be told from the connection's own.
+    fn shifts(&self, offer: &Offer) -> Option<[u32; 2]> {
+        let shifts = [0, 1].map(|at| {
+            let origins = self.halves[at].origin().zip(offer.origins[at]);
+            origins.map_or(0, |(own, twin)| twin.wrapping_sub(own))
+        });
+        let is_apart = shifts.iter().any(|&shift| distance(0, shift).abs() > NEAR_BYTES);
+        let is_ignored = self.is_answered && offer.windows[0].is_none();
+        (self.is_settled && offer.is_twin && is_apart && !is_ignored).then_some(shifts)
+    }
+
+    /// Whether both ends go by an offer, as far as taps can show, if data follows it. That data may
+    /// be far from the present numbers.
+    fn is_borne_out(&self, offer: &Offer, from_client: bool, is_far: bool) -> bool {
+        let is_peers = offer.windows[usize::from(!from_client)].is_some();
+        let has_consent = is_peers || self.next_seq(!from_client).is_none();
+        match self.is_settled {
+            _ if offer.is_whole() => true,
+            true => has_consent && is_far,
+            false => has_consent || !offer.is_turned && (!from_client || !self.is_answered),
+        }
+    }
+
+    /// Reads what it still holds, and becomes the offer's connection. Gives its strays, in the new roles.
+    fn give_way_to(&mut self, offer: Offer, reading: &mut Reading) -> Vec<Stray> {
+        let (own, odd) = (self.own_offer(), self.oddities.take().unwrap_or_default());
+        let is_same = offer.is_twin && !self.is_settled;
+        let began = self.began;
+        self.start_anew(reading);
+        self.client = if offer.is_turned { !self.client } else { self.client };
+        for at in [0, 1] {
+            if let Some(origin) =
+                offer.origins[at].filter(|_| offer.windows[at].or(own.windows[at]).is_some())
+            {
+                self.announce((at == 1) != offer.is_turned, origin, offer.windows[at]);
+            }
+        }
+        self.is_answered = self.is_synchronised();
+        if is_same {
+            (self.began, self.oddities().offers) = (began, [odd.offers, vec![own]].concat());
+        }
+        Vec::from_iter(odd.strays.into_iter().map(|stray| stray.turned_if(offer.is_turned)))
+    }
+
+    /// Reads what it still holds, and forgets all but its roles.
+    pub(super) fn start_anew(&mut self, reading: &mut Reading) {
+        self.flush(reading);
+        self.audience.end(reading);
+        let began = serial(reading.context.now, None);
+        *self = Self::new(self.client, began);
+    }
+}

@@ -1,0 +1,336 @@
+//! Joins a flow to its connection, which it has only while something may read it.
+
+use seine_model::{Packet, tcp};
+use seine_protocols::{Finding, Readers, ReversedSearch};
+
+use super::audience::Audience;
+use super::connection::Reading;
+use super::handshake::{Belonging, is_young};
+use super::segment::{first_seq, is_copy, known_ack};
+use super::{Connection, Connections, Wait};
+use crate::Counts;
+use crate::flow::{Flow, bit, of};
+use crate::key::{Ends, Side};
+use crate::output::Output;
+use crate::timers::Purpose;
+
+impl Connections {
+    /// Takes a segment whose numbers are known. Says when to [`Self::give_up`], if it leaves bytes waiting.
+    #[inline(always)]
+    pub fn segment<'a>(
+        &mut self,
+        flow: &mut Flow,
+        (sketch, complete): (&mut Packet<'a>, impl FnOnce(&mut Packet<'a>)),
+        sender: Side,
+        counts: &mut Counts,
+        output: &mut Output,
+    ) -> Option<Wait> {
+        let (readers, is_syn) = (output.config.readers(), sketch.flags & tcp::SYN != 0);
+        if sketch.len == 0 && !is_syn {
+            self.acknowledgement(flow, sketch, sender, counts, output);
+            return None;
+        } else if !is_syn
+            && self.get_mut(flow).is_some_and(|it| it.pass_over(output.config, sender, sketch))
+        {
+            return None;
+        }
+        complete(sketch);
+        // Most segments belong to transfers that nothing reads.
+        if !flow.is_read() && !is_telling(readers, output.key.ports(), is_syn, sketch.payload) {
+            return None;
+        }
+        self.read_segment(flow, sketch, sender, counts, output)
+    }
+
+    #[inline(never)]
+    fn acknowledgement(
+        &mut self,
+        flow: &mut Flow,
+        packet: &mut Packet,
+        sender: Side,
+        counts: &mut Counts,
+        output: &mut Output,
+    ) {
+        self.read(flow, sender, counts, output, |connection, from_client, reading| {
+            if let Belonging::Renumbered(seq, header) =
+                connection.attribute(from_client, packet, reading)
+            {
+                (packet.seq, packet.tcp_header) = (seq, header);
+            }
+            connection.bare_acknowledgement(from_client, packet, reading);
+        });
+    }
+
+    #[inline(never)]
+    fn read_segment(
+        &mut self,
+        flow: &mut Flow,
+        packet: &mut Packet,
+        sender: Side,
+        counts: &mut Counts,
+        output: &mut Output,
+    ) -> Option<Wait> {
+        let mut earlier = Vec::new();
+        if packet.flags & tcp::SYN != 0 {
+            self.synchronise(flow, packet, sender, counts, output).filter(|&has_data| has_data)?;
+        } else if self.get(flow).is_some_and(|connection| connection.oddities.is_some()) {
+            match self.read(flow, sender, counts, output, |it, up, reading| {
+                it.attribute(up, packet, reading)
+            })? {
+                Belonging::Own => {}
+                Belonging::Renumbered(seq, header) => {
+                    (packet.seq, packet.tcp_header) = (seq, header)
+                }
+                Belonging::New(strays) => earlier = strays,
+            }
+        }
+        let needs_deadline = self.is_monologue(flow, sender, output)
+            && !self.get(flow).is_some_and(|it| it.audience.conversation.has_dialogue());
+        if !self.get(flow).is_some_and(|connection| connection.is_open) {
+            self.open(flow, output, packet, sender)?;
+        }
+        self.read(flow, sender, counts, output, |connection, from_client, reading| {
+            let replied_to = connection.next_seq(false);
+            if !earlier.is_empty() {
+                connection.replay(earlier, reading);
+            }
+            let wait = connection.data(from_client, packet, reading);
+            let (limits, conversation) =
+                (&reading.config.limits, &connection.audience.conversation);
+            // A server speaks in answer, so the client is there to acknowledge it at once.
+            let delay = if from_client { limits.hole } else { limits.attempt };
+            let has_deadline = needs_deadline && conversation.has_dialogue();
+            let silence = connection
+                .next_seq(false)
+                .filter(|&seq| Some(seq) != replied_to && conversation.holds_back());
+            wait.or(has_deadline.then_some(Wait { purpose: Purpose::Hole(packet.seq), delay }))
+                .or(silence
+                    .map(|seq| Wait { purpose: Purpose::Silence(seq), delay: limits.tcp_idle }))
+        })?
+    }
+
+    /// Takes a SYN or a SYN-ACK, and says whether it has data to read.
+    fn synchronise(
+        &mut self,
+        flow: &mut Flow,
+        packet: &Packet,
+        sender: Side,
+        counts: &mut Counts,
+        output: &mut Output,
+    ) -> Option<bool> {
+        let from_client = sender == flow.client();
+        let began_so = if from_client { bit::BEGAN_WITH_SYN } else { bit::BEGAN_WITH_SYN_ACK };
+        if flow.has(bit::READ_OUT) {
+            reuses_ports(flow, packet, sender).then_some(())?;
+            let origin = known_ack(packet).filter(|_| flow.has(of(!sender, bit::SENT)));
+            let connection = self.get_or_attach(flow)?;
+            origin.into_iter().for_each(|origin| connection.announce(true, origin, None));
+        } else if flow.has(began_so) && packet.len == 0 && !flow.has(bit::HAS_CONNECTION) {
+            // A flood of lone SYNs or of backscatter needs no connections.
+            if !flow.has(bit::HAS_SEQ) {
+                (flow.reading, flow.state) = (packet.seq, flow.state | bit::HAS_SEQ);
+            }
+            ({ flow.reading } != packet.seq).then_some(())?;
+        }
+        self.get_or_attach(flow)?;
+        self.read(flow, sender, counts, output, |connection, from_client, reading| {
+            let has_data = connection.synchronise(from_client, packet, reading) && packet.len > 0;
+            if !has_data && connection.is_open {
+                connection.catch_up(reading);
+            }
+            has_data
+        })
+    }
+
+    /// Opens a flow's conversation at this segment, if anything would read it.
+    fn open(
+        &mut self,
+        flow: &mut Flow,
+        output: &Output,
+        packet: &Packet,
+        sender: Side,
+    ) -> Option<()> {
+        let readers = output.config.readers();
+        let client = self.get(flow).map_or(flow.client(), |connection| connection.client);
+        let (from_client, is_late) = (sender == client, flow.has(bit::READ_OUT));
+        // See `bit::READ_OUT`.
+        let is_port_done = is_late && !flow.has(bit::HAS_SEQ);
+        let has_roles =
+            flow.has(bit::BEGAN_WITH_SYN | bit::BEGAN_WITH_SYN_ACK | bit::HAS_CONNECTION);
+        let is_known = || readers.knows(from_client, !is_late, packet.payload);
+        let is_reversed =
+            !has_roles && readers.knows(!from_client, !is_late, packet.payload) && !is_known();
+        let client = if is_reversed { !client } else { client };
+        let ends = output.key.endpoints(client);
+        let port = if is_port_done { 0 } else { ends.server_port };
+        let reversed =
+            (!has_roles && !is_port_done).then(|| ReversedSearch::new(readers, &ends)).flatten();
+        // Ingress need not ship a segment just because the other direction's start is awaited.
+        let is_awaited = match self.get(flow) {
+            Some(connection) => connection.next_seq(from_client).is_some(),
+            None => {
+                !is_late && flow.has(bit::HAS_SEQ) && from_client == flow.has(bit::BEGAN_WITH_SYN)
+            }
+        };
+        if !is_awaited && !readers.has_port(port) && reversed.is_none() {
+            let is_repeated =
+                is_late && !from_client && flow.has(bit::HAS_SEQ) && is_copy(packet, flow.reading);
+            (!is_repeated && (is_reversed || is_known())).then_some(())?;
+        }
+        let conversation = if is_late { readers.open(port).midway() } else { readers.open(port) };
+        let connection = self.get_or_attach(flow)?;
+        connection.audience = Audience::new(conversation, reversed);
+        (connection.is_open, connection.client) = (true, client);
+        Some(())
+    }
+
+    /// Stops waiting for whatever the sender's bytes at `seq` wait for.
+    pub fn give_up(
+        &mut self,
+        flow: &mut Flow,
+        seq: u32,
+        sender: Side,
+        counts: &mut Counts,
+        output: &mut Output,
+    ) {
+        let is_monologue = self.is_monologue(flow, sender, output);
+        self.read(flow, sender, counts, output, |connection, from_client, reading| {
+            connection.give_up_on_stray(from_client, seq, reading);
+            connection.give_up(from_client, seq, reading);
+            if is_monologue {
+                connection.audience.conversation.drop_dialogues();
+            }
+        });
+    }
+
+    /// Takes a FIN or a RST, after its data. Says whether its receiver may take it too.
+    #[inline(never)]
+    pub fn close(
+        &mut self,
+        flow: &mut Flow,
+        packet: &Packet,
+        sender: Side,
+        counts: &mut Counts,
+        output: &mut Output,
+    ) -> bool {
+        let close = |it: &mut Connection, up, reading: &mut Reading| it.close(up, packet, reading);
+        self.read(flow, sender, counts, output, close).unwrap_or(true)
+    }
+
+    /// A connection can end without a FIN or a RST. Its readers are told so if the server is still at `seq`.
+    pub fn end_if_silent(
+        &mut self,
+        flow: &mut Flow,
+        seq: u32,
+        counts: &mut Counts,
+        output: &mut Output,
+    ) {
+        if let Some(connection) = self.get(flow).filter(|it| it.next_seq(false) == Some(seq)) {
+            self.read(flow, connection.client, counts, output, Connection::end);
+        }
+    }
+
+    /// Passes the connection of a flow that has ended on to what takes its place, where only its
+    /// numbers can tell whether that is another. Otherwise it goes with its flow.
+    pub fn bequeath(&mut self, old: &Flow, new: &mut Flow) {
+        match self.get_mut(old).filter(|connection| connection.is_established()) {
+            Some(connection) => {
+                connection.is_inherited = true;
+                new.state |= bit::HAS_CONNECTION;
+            }
+            None => self.release(old),
+        }
+    }
+
+    /// Whether a closed flow's connection is kept once the flow is forgotten.
+    pub fn outlasts(&self, flow: &Flow, readers: &Readers) -> bool {
+        self.get(flow).is_some_and(|connection| connection.may_go_on(readers))
+    }
+
+    /// Whether an earlier flow's timers are still meant for this one's connection.
+    pub fn is_inherited(&self, flow: &Flow) -> bool {
+        self.get(flow).is_some_and(|connection| connection.is_inherited)
+    }
+
+    /// See [`Flows::change_config`](crate::Flows::change_config).
+    pub fn change_readers(&mut self, flow: &mut Flow, ends: Ends, readers: &Readers) {
+        if self.get_mut(flow).is_some_and(|connection| connection.audience.drop_unwanted(readers)) {
+            self.change(flow, |flow| has_port(flow, ends, readers), |_, _| {});
+        }
+    }
+
+    /// Lets a flow's connection read. It is told whether `sender` is its client.
+    #[inline]
+    fn read<T>(
+        &mut self,
+        flow: &mut Flow,
+        sender: Side,
+        counts: &mut Counts,
+        output: &mut Output,
+        read: impl FnOnce(&mut Connection, bool, &mut Reading) -> T,
+    ) -> Option<T> {
+        let (config, key, mut context) = (output.config, output.key, self.context(flow, output));
+        let has_port = |flow: &Flow| has_port(flow, key, config.readers());
+        self.change(flow, has_port, |flow, connection| {
+            let client = connection.client;
+            let is_proven =
+                connection.is_inherited && connection.is_mutual && connection.is_synchronised();
+            context.is_one_way &= !connection.is_inherited;
+            let found = &mut |finding: Finding, is_reversed| {
+                output.event(
+                    (flow, is_proven),
+                    if is_reversed { !client } else { client },
+                    finding.data,
+                )
+            };
+            read(connection, sender == client, &mut Reading { config, context, counts, found })
+        })
+    }
+
+    /// Whether nothing but its content suggests that a flow is a dialogue: no answer, handshake or port.
+    /// Anyone can forge such flows, so their dialogues are dropped unless the other side turns up.
+    fn is_monologue(&self, flow: &Flow, sender: Side, output: &Output) -> bool {
+        !flow.has(of(!sender, bit::SENT) | bit::BEGAN_WITH_SYN_ACK)
+            && !has_port(flow, output.key, output.config.readers())
+            && !self.is_inherited(flow)
+    }
+}
+
+/// Whether a segment may make a flow read.
+#[inline(always)]
+pub fn is_telling(readers: &Readers, [a, b]: [u16; 2], is_syn: bool, payload: &[u8]) -> bool {
+    is_syn | readers.has_port(a) | readers.has_port(b) | readers.may_know(payload)
+}
+
+/// Takes a SYN or a SYN-ACK that is its sender's first packet. The other side's data may have
+/// overtaken it, and shown no protocol.
+#[inline]
+pub fn await_start(flow: &mut Flow) {
+    if flow.has(bit::READ_OUT) {
+        flow.state &= !(bit::READ_OUT | bit::HAS_SEQ);
+    }
+}
+
+/// Whether half a handshake starts the next connection of a flow that is read no more. It takes the
+/// server's half, unless no tap shows the server.
+fn reuses_ports(flow: &Flow, packet: &Packet, sender: Side) -> bool {
+    let has_say = match sender == flow.client() {
+        true => packet.ack().is_none() && !flow.has(of(!sender, bit::SENT)),
+        false => known_ack(packet).is_some(),
+    };
+    let may_be_twin = is_young(flow.serial, packet.stamp.time)
+        && !flow.has(of(sender, bit::FINISHED) | of(!sender, bit::FINISHED));
+    has_say
+        && !may_be_twin
+        && first_seq(packet) != { flow.reading }
+        && !is_copy(packet, flow.reading)
+}
+
+/// Whether a flow's ports give it readers. Without a handshake, either may be the server's.
+#[inline]
+fn has_port(flow: &Flow, key: Ends, readers: &Readers) -> bool {
+    let ends = key.endpoints(flow.client());
+    readers.has_port(ends.server_port)
+        || !flow.has(bit::BEGAN_WITH_SYN | bit::BEGAN_WITH_SYN_ACK)
+            && readers.has_patterns(ends.client_port)
+}

@@ -1,0 +1,45 @@
+//! Reads from a TCP connection the bytes that its receivers took, once and in their order.
+//!
+//! A tap also sees segments that their receiver ignores, and either end can send those at will. But
+//! neither can forge what the other says. So **no segment ends or moves a stream on its sender's word
+//! alone**: the receiver's numbers decide, and a timer stands in for them where no tap shows them.
+//! What they leave open is an [`Anomaly`](anomaly::Anomaly).
+//!
+//! A flow starts and ends by flags, since that is how a scanner's tries are counted. Its
+//! [`Connection`] goes by numbers, and may outlive it.
+//!
+//! | A segment passes | which decides |
+//! |---|---|
+//! | [`link`] | whether its flow has or needs a connection |
+//! | [`handshake`], [`closing`] | which connection it belongs to, and whether that ends |
+//! | [`strays`] | what becomes of it outside the window |
+//! | [`admission`] | whether a stream takes it |
+//! | [`overlaps`] | whether another copy disagrees |
+//! | [`doubt`], [`order`] | whether it waits in the [`queue`] for the other direction |
+//! | [`reassembly`] | whether it waits behind a hole |
+//! | [`audience`] | what it means |
+//!
+//! A worker must decide as the reference does, so only segments that every source ships have a say.
+
+mod admission;
+mod anomaly;
+mod audience;
+mod closing;
+mod connection;
+mod doubt;
+pub mod earlier;
+mod half;
+mod handshake;
+mod link;
+mod order;
+mod overlaps;
+mod pool;
+mod queue;
+mod reassembly;
+mod recent;
+mod segment;
+mod strays;
+
+pub use connection::{Connection, Wait};
+pub use link::{await_start, is_telling};
+pub use pool::{Connections, PREFETCH_DEPTH};

@@ -1,0 +1,131 @@
+//! Second copies of bytes. No tap can tell which of two sound ones the receiver took. So the first is
+//! read, patterns are sought in both, and their sender is named.
+
+use seine_model::{Packet, SECOND, Time};
+use seine_protocols::Readers;
+
+use super::anomaly::Anomaly;
+use super::connection::{Connection, Reading};
+use super::doubt::Appraisal;
+use super::half::Start;
+use super::recent::Sent;
+use super::segment::Header;
+
+/// No stack sends a keep-alive sooner after its data.
+const KEEP_ALIVE_AFTER: Time = SECOND / 2;
+
+impl Connection {
+    /// Holds a segment against the recent ones. Gives what to [remember](Self::remember) of it.
+    #[inline]
+    pub(super) fn compare(
+        &mut self,
+        header: &Header,
+        Appraisal { sum, is_proven }: Appraisal,
+        packet: &Packet,
+        reading: &mut Reading,
+    ) -> Option<Sent> {
+        let &Header { from_client, seq, len, time, credit, .. } = header;
+        let is_searched = self.audience.is_searched(reading.config.readers());
+        (from_client || is_searched).then_some(())?;
+        let ahead = self.stream(from_client).ahead(seq);
+        let depth = self.audience.conversation.whole_depth([packet.src_port, packet.dst_port]);
+        let is_whole = is_searched || ahead.max(0) + i64::from(len) <= depth.into();
+        let (is_flawed, is_named, bytes) = (credit.is_flawed(), false, Box::default());
+        let mut new = Sent {
+            from_client,
+            seq,
+            len,
+            time,
+            sum,
+            is_flawed,
+            is_proven,
+            is_whole,
+            is_named,
+            bytes,
+        };
+        let is_late = self.audience.gap(from_client).is_some_and(|gap| gap.overlaps(header));
+        if is_late || self.recent.iter().any(|old| old.overlaps(&new)) {
+            (!self.is_keep_alive(&new, packet.payload)).then_some(())?;
+            new.is_named = self.dispute((&new, header), is_late, packet.payload, reading);
+        }
+        // Old bytes may lie before the readers' stretch, where a source leaves some out.
+        new.is_whole &= is_searched || depth == u32::MAX || ahead + i64::from(len) > 0;
+        Some(new)
+    }
+
+    /// Call it once the segment has been read, since that may bring its readers.
+    #[inline]
+    pub(super) fn remember(&mut self, sent: Option<Sent>, captured: &[u8], readers: &Readers) {
+        if let Some(sent) = sent.filter(|_| self.has_all_copies(readers)) {
+            self.recent.add(sent, captured);
+        }
+    }
+
+    /// A keep-alive repeats the last byte, with any value.
+    fn is_keep_alive(&self, new: &Sent, captured: &[u8]) -> bool {
+        let is_idle = |old: &Sent| new.time.saturating_sub(old.time) >= KEEP_ALIVE_AFTER;
+        new.len == 1
+            && self.shown_to(new.from_client) == Some(new.end())
+            && (captured == [0]
+                || self.half(!new.from_client).ack == new.end()
+                || self.recent.iter().filter(|old| old.overlaps(new)).all(is_idle))
+    }
+
+    /// Says whether it has raised an anomaly.
+    #[cold]
+    fn dispute(
+        &mut self,
+        (new, header): (&Sent, &Header),
+        is_late: bool,
+        captured: &[u8],
+        reading: &mut Reading,
+    ) -> bool {
+        let (readers, bytes) = (reading.config.readers(), new.comparable(captured));
+        let overlapped = || self.recent.iter().filter(|old| old.overlaps(new));
+        let is_same = |old: &Sent| (old.seq, old.len, old.sum) == (new.seq, new.len, new.sum);
+        let is_comparable = new.is_whole
+            && overlapped().all(|old| old.is_whole && old.bytes.len() == old.len as usize);
+        let mut differs = self.recent.differs_in_bytes(new, bytes);
+        if !self.has_all_copies(readers) || is_comparable && !differs && !is_late {
+            return false;
+        }
+        let is_repeat = overlapped().any(|old| old.is_named && is_same(old));
+        let is_proven = new.is_proven || overlapped().any(|old| old.is_proven);
+        let [first, last] = self.recent.readings(new, bytes);
+        let holds_try = |bytes| new.from_client && self.audience.conversation.holds_try(bytes);
+        // Honest senders cut a retransmission anew, but not with another quality.
+        let is_recut_junk = |old: &Sent| {
+            old.overlaps(new)
+                && (old.seq, old.len) != (new.seq, new.len)
+                && old.is_flawed != new.is_flawed
+        };
+        differs = differs
+            || !is_comparable
+                && (self.recent.differs_in_sum(new)
+                    || self.recent.iter().next_back().is_some_and(is_recut_junk)
+                    || first != last && holds_try(&last) && !holds_try(&first));
+        let is_late_login = is_late && holds_try(&last);
+        if (differs || is_late) && header.ack.is_some() && !self.is_surely_junk(header.credit) {
+            self.audience.search_aside(new.from_client, &last, reading);
+        }
+        let is_anomaly = (differs || is_late_login) && is_proven;
+        if is_anomaly && !is_repeat {
+            self.recent.name(new);
+            reading.accuse(
+                new.from_client,
+                if differs { Anomaly::Conflict } else { Anomaly::LateLogin },
+            );
+        }
+        is_anomaly
+    }
+
+    /// Whether every tap ships the client's segments. One that junk alone has made a dialogue looks
+    /// like a mere transfer to the others.
+    #[inline]
+    fn has_all_copies(&self, readers: &Readers) -> bool {
+        let conversation = &self.audience.conversation;
+        self.audience.is_searched(readers)
+            || conversation.is_dialogue(true)
+                && (self.half(true).start == Start::AtSyn || conversation.is_dialogue(false))
+    }
+}

@@ -1,0 +1,192 @@
+//! The latest segments, kept until they are acknowledged, and what they say of a new copy.
+
+use seine_model::Time;
+use serde::{Deserialize, Serialize};
+
+use super::segment::{distance, overlap};
+
+/// Of each direction. Every segment may have to look at each of these.
+const MAX_SEGMENTS: usize = 32;
+const MAX_BYTES: usize = 4096;
+/// So many acknowledged bytes of a searched stream are kept, since a match may begin in them.
+const CONTEXT_BYTES: u32 = 128;
+/// A packet broker may put a stamp or a checksum of its own in the last bytes of a frame that it cuts.
+const TRAILER_BYTES: usize = 32;
+/// Sums of the Internet checksum add up modulo this.
+const SUM_MODULUS: u32 = u16::MAX as u32;
+
+#[derive(Serialize, Deserialize)]
+pub struct Sent {
+    pub from_client: bool,
+    pub seq: u32,
+    pub len: u32,
+    pub time: Time,
+    /// That of its bytes, or 0 if it is not known.
+    pub sum: u16,
+    pub is_flawed: bool,
+    /// Whether it shows that its sender hears its peer, and so has not forged its address.
+    pub is_proven: bool,
+    /// Whether every source ships all its bytes. Otherwise only what a reader makes of them is certain.
+    pub is_whole: bool,
+    /// Whether it has been part of an anomaly, which a repeat of it does not raise again.
+    pub is_named: bool,
+    #[serde(with = "serde_bytes")]
+    pub bytes: Box<[u8]>,
+}
+
+impl Sent {
+    /// Those of its captured bytes that are kept and compared.
+    pub fn comparable<'a>(&self, captured: &'a [u8]) -> &'a [u8] {
+        let len = self.len as usize;
+        let sound =
+            if captured.len() < len { captured.len().saturating_sub(TRAILER_BYTES) } else { len };
+        &captured[..sound]
+    }
+
+    #[inline]
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.from_client == other.from_client
+            && overlap((self.seq, self.len), (other.seq, other.len))
+    }
+
+    pub fn end(&self) -> u32 {
+        self.seq.wrapping_add(self.len)
+    }
+
+    /// What it adds to the sum of any stretch that starts at an even number.
+    fn aligned_sum(&self) -> u32 {
+        u32::from(if self.seq.is_multiple_of(2) { self.sum } else { self.sum.swap_bytes() })
+    }
+}
+
+/// Those of both directions, the oldest first.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Recent(Vec<Sent>);
+
+impl Recent {
+    #[inline]
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Sent> {
+        self.0.iter()
+    }
+
+    fn of(&self, from_client: bool) -> impl DoubleEndedIterator<Item = &Sent> {
+        self.iter().filter(move |old| old.from_client == from_client)
+    }
+
+    pub fn add(&mut self, new: Sent, captured: &[u8]) {
+        let (from_client, bytes) = (new.from_client, new.comparable(captured));
+        let bytes = &bytes[..bytes.len().min(MAX_BYTES)];
+        let (mut segments, mut held) = self.load(from_client);
+        self.0.retain(|old| {
+            let is_full = segments >= MAX_SEGMENTS || held + bytes.len() > MAX_BYTES;
+            let goes = old.from_client == from_client && is_full;
+            (segments, held) =
+                if goes { (segments - 1, held - old.bytes.len()) } else { (segments, held) };
+            !goes
+        });
+        self.0.reserve_exact(1);
+        self.0.push(Sent { bytes: bytes.into(), ..new });
+    }
+
+    /// Forgets a direction's bytes before `ack`. The last segment's sum stays, since the
+    /// acknowledgement may have overtaken another copy.
+    #[inline]
+    pub fn acknowledge(&mut self, from_client: bool, ack: u32, is_searched: bool) {
+        let (from, mut left) = (
+            ack.wrapping_sub(CONTEXT_BYTES * u32::from(is_searched)),
+            self.of(from_client).count(),
+        );
+        if left == 0 {
+            return;
+        }
+        self.0.retain_mut(|old| {
+            if old.from_client != from_client {
+                return true;
+            }
+            left -= 1;
+            let passed = distance(old.seq, from);
+            if passed >= old.len.into() {
+                (old.bytes, old.is_whole) = Default::default();
+                return left == 0;
+            } else if is_searched && passed > CONTEXT_BYTES.into() {
+                old.bytes = old.bytes.get(passed as usize..).unwrap_or_default().into();
+                (old.seq, old.len, old.sum) = (from, old.len - passed as u32, 0);
+            }
+            true
+        });
+        self.0.shrink_to(2 * self.0.len());
+    }
+
+    /// Marks those that a new one overlaps.
+    pub fn name(&mut self, new: &Sent) {
+        self.0.iter_mut().for_each(|old| old.is_named |= old.overlaps(new));
+    }
+
+    /// Whether one has other bytes than a new segment, where both are whole.
+    pub fn differs_in_bytes(&self, new: &Sent, bytes: &[u8]) -> bool {
+        self.iter().filter(|old| old.overlaps(new) && old.is_whole && new.is_whole).any(|old| {
+            let ahead = distance(old.seq, new.seq);
+            let olds = old.bytes.get(ahead.max(0) as usize..).unwrap_or_default();
+            let news = bytes.get((-ahead).max(0) as usize..).unwrap_or_default();
+            let shared = olds.len().min(news.len());
+            olds[..shared] != news[..shared]
+        })
+    }
+
+    /// Whether their sums give a new segment's stretch another sum than its own. They give one if its
+    /// start leads to its end from bound to bound, forwards or backwards, so however the copies are cut.
+    pub fn differs_in_sum(&self, new: &Sent) -> bool {
+        let mut unused = Vec::from_iter(self.of(new.from_client).filter(|old| old.sum != 0));
+        let mut reached = Vec::from_iter((new.sum != 0).then_some((new.seq, 0)));
+        while let Some((seq, sum)) = reached.pop() {
+            if seq == new.end() {
+                return sum % SUM_MODULUS != new.aligned_sum() % SUM_MODULUS;
+            }
+            for old in unused.extract_if(.., |old| old.seq == seq || old.end() == seq) {
+                reached.push(match old.seq == seq {
+                    true => (old.end(), sum + old.aligned_sum()),
+                    false => (old.seq, sum + SUM_MODULUS - old.aligned_sum()),
+                });
+            }
+        }
+        false
+    }
+
+    /// The unbroken stretch around a new segment: as the first copy of each byte has it, and as the last does.
+    pub fn readings(&self, new: &Sent, bytes: &[u8]) -> [Vec<u8>; 2] {
+        let olds = self.of(new.from_client).map(|old| (distance(new.seq, old.seq), &*old.bytes));
+        let copies = Vec::from_iter(olds.chain([(0, bytes)]));
+        let mut spans =
+            Vec::from_iter(copies.iter().map(|&(at, bytes)| at..at + bytes.len() as i64));
+        spans.sort_unstable_by_key(|span| span.start);
+        spans.dedup_by(|next, last| {
+            let joins = next.start <= last.end;
+            last.end = if joins { last.end.max(next.end) } else { last.end };
+            joins
+        });
+        let span = spans.into_iter().rfind(|span| span.start <= 0).unwrap_or_default();
+        let within = || copies.iter().filter(|(at, _)| span.contains(at));
+        let lay = |mut stretch: Vec<u8>, &(at, bytes): &(i64, &[u8])| {
+            stretch[(at - span.start) as usize..][..bytes.len()].copy_from_slice(bytes);
+            stretch
+        };
+        let blank = || vec![0; (span.end - span.start) as usize];
+        [within().rev().fold(blank(), lay), within().fold(blank(), lay)]
+    }
+
+    /// A direction's segments and bytes.
+    fn load(&self, from_client: bool) -> (usize, usize) {
+        self.of(from_client)
+            .fold((0, 0), |(count, bytes), old| (count + 1, bytes + old.bytes.len()))
+    }
+
+    #[inline]
+    pub fn memory_bytes(&self) -> usize {
+        self.iter().map(|old| size_of::<Sent>() + old.bytes.len()).sum()
+    }
+
+    pub fn is_sound(&self) -> bool {
+        let fits = |(segments, bytes)| segments <= MAX_SEGMENTS && bytes <= MAX_BYTES;
+        fits(self.load(false)) && fits(self.load(true))
+    }
+}
