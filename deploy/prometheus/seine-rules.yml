@@ -93,6 +93,12 @@ groups:
         annotations:
           summary: Memory for state is full on {{ $labels.subject }}, so frames are refused.
 
+      - alert: SeineFloodRefused
+        expr: max by (job, kind, subject) (seine_cluster_problem{kind="flood_refused"}) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: A flood to or from {{ $labels.subject }} is refused, so attacks that start among it are missed.
+
       - alert: SeineSkippedMalformed
         expr: max by (job, kind, subject) (seine_cluster_problem{kind="skipped_malformed"}) == 1
         labels: { severity: critical }

@@ -127,6 +127,10 @@ impl Cursor {
         Ok((kind, &self.slice[head.at..end]))
     }
 
+    pub fn unread_bytes(&self) -> usize {
+        self.slice.len().saturating_sub(self.place.at)
+    }
+
     /// The payload of a record that this cursor read.
     #[inline]
     pub fn payload<'a>(&'a self, record: &Record, scratch: &'a mut Vec<u8>) -> &'a [u8] {

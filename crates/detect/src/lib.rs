@@ -12,7 +12,8 @@ mod slices;
 mod tournament;
 
 pub use blindness::{
-    BlindSpot, Conversations, GROUPS, Group, Grouper, Groups, Loss, Ranking, Reach,
+    BlindSpot, Conversations, Flood, FloodKind, GROUPS, Group, Grouper, Groups, Loss, Ranking,
+    Reach, Traits,
 };
 pub use detector::{CompileError, Detector};
 pub use eve::{eve_json, eve_timestamp, provisional_eve_json};

@@ -1,11 +1,12 @@
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use seine_capture::{Refusal, Zones};
-use seine_model::Time;
+use seine_model::{Packet, Time};
 use seine_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlindSpot, Groups, Reach};
+use crate::{BlindSpot, Flood, Grouper, Groups, Reach, Traits};
 
 /// What ingress did with each frame. With it, the reference gives the cluster's alerts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -168,7 +169,7 @@ impl BlindSpan {
 }
 
 /// Frames are numbered from 1, and both ends are included.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "ListedRange", into = "ListedRange")]
 pub struct RefusedRange {
     pub first: u64,
@@ -178,16 +179,34 @@ pub struct RefusedRange {
     pub share: Option<Share>,
 }
 
-/// The frames of some groups of address pairs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The frames of some groups of address pairs, and those of some floods.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Share {
     pub groups: Groups,
     pub count: u64,
+    #[serde(default)]
+    pub floods: Arc<[Flood]>,
+    /// The frames that match a flood and were accepted, ascending. The range's first frame is 0.
+    #[serde(default)]
+    pub spared: Vec<u64>,
 }
 
 impl RefusedRange {
     pub fn count(&self) -> u64 {
-        self.share.map_or(self.last.saturating_add(1).saturating_sub(self.first), |s| s.count)
+        let all = self.last.saturating_add(1).saturating_sub(self.first);
+        self.share.as_ref().map_or(all, |share| share.count)
+    }
+
+    /// Whether it lists the frame of this number, in which a peek finds this packet.
+    pub fn has(&self, number: u64, packet: Option<Packet>, grouper: &Grouper) -> bool {
+        let is_in = |share: &Share| {
+            let is_flood =
+                |it: Packet| share.floods.iter().any(|flood| flood.matches(&Traits::of(&it)));
+            share.groups.has(grouper.group(packet.map(|it| (it.src, it.dst))))
+                || packet.is_some_and(is_flood)
+                    && share.spared.binary_search(&(number - self.first)).is_err()
+        };
+        (self.first..=self.last).contains(&number) && self.share.as_ref().is_none_or(is_in)
     }
 }
 
@@ -195,16 +214,37 @@ impl RefusedRange {
 #[derive(Serialize, Deserialize)]
 #[serde(untagged, expecting = "a refusal needs a `reason`, and `first` and `last` or a `count`")]
 enum ListedRange {
-    Whole { first: u64, last: u64, reason: Refusal },
-    Share { among: [u64; 2], groups: Groups, count: u64, reason: Refusal },
+    Whole {
+        first: u64,
+        last: u64,
+        reason: Refusal,
+    },
+    Share {
+        among: [u64; 2],
+        groups: Groups,
+        #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
+        floods: Arc<[Flood]>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        spared: Vec<u64>,
+        count: u64,
+        reason: Refusal,
+    },
 }
 
 impl From<ListedRange> for RefusedRange {
     fn from(listed: ListedRange) -> Self {
         match listed {
             ListedRange::Whole { first, last, reason } => Self { first, last, reason, share: None },
-            ListedRange::Share { among: [first, last], groups, count, reason } => {
-                Self { first, last, reason, share: Some(Share { groups, count }) }
+            ListedRange::Share {
+                among: [first, last],
+                groups,
+                floods,
+                mut spared,
+                count,
+                reason,
+            } => {
+                spared.sort_unstable();
+                Self { first, last, reason, share: Some(Share { groups, count, floods, spared }) }
             }
         }
     }
@@ -214,8 +254,8 @@ impl From<RefusedRange> for ListedRange {
     fn from(RefusedRange { first, last, reason, share }: RefusedRange) -> Self {
         match share {
             None => Self::Whole { first, last, reason },
-            Some(Share { groups, count }) => {
-                Self::Share { among: [first, last], groups, count, reason }
+            Some(Share { groups, count, floods, spared }) => {
+                Self::Share { among: [first, last], groups, floods, spared, count, reason }
             }
         }
     }

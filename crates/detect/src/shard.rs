@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::blindness::BlindSpots;
 use crate::{Conversations, Detector, Grouper, Loss, Ranking, Slices};
 
-/// Version 1 had no blind spots, and version 2 did not know their sources.
-const VERSION: u8 = 3;
+/// Version 1 had no blind spots, version 2 did not know their sources, and version 3 no floods.
+const VERSION: u8 = 4;
 /// In the place of the version, before a layer and its length as a `u64`.
 const LAYER: u8 = 0x80;
 
@@ -245,6 +245,7 @@ impl Shard {
         match *bytes.split_off_first().ok_or(ShardError::Malformed)? {
             1 => {}
             2 => blind.load_version_2(&mut bytes).ok_or(ShardError::Malformed)?,
+            3 => blind.load_version_3(&mut bytes).ok_or(ShardError::Malformed)?,
             VERSION => blind.load(&mut bytes).ok_or(ShardError::Malformed)?,
             version => return Err(ShardError::Version(version)),
         }

@@ -46,7 +46,8 @@ fn refusing(tap: usize, spans: &[(Time, Time)], groups: Groups) -> SourceReceipt
             [span.0, span.1].map(|ms| spec().start_time() + ms * SECOND / 1000);
         let [before, last] =
             [from_ns, until_ns].map(|end| times.partition_point(|t| *t < end) as u64);
-        let share = (groups != Groups::ALL).then_some(Share { groups, count: 1 });
+        let share =
+            (groups != Groups::ALL).then_some(Share { groups, count: 1, ..Share::default() });
         let reason = Refusal::Overload;
         receipt.refusals.push(RefusedRange { first: before + 1, last, reason, share });
         receipt.blind_spots.push(BlindSpot { groups, ..BlindSpot::of_all(from_ns..until_ns) });

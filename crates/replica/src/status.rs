@@ -14,6 +14,8 @@ pub struct Status {
     pub caught_up: Vec<MemberId>,
     /// The members that have not answered for some seconds. Only the leader knows.
     pub out_of_reach: Vec<MemberId>,
+    /// The followers that apply the log all along. Only the leader knows.
+    pub standbys: Box<[MemberId]>,
     /// Has not yet got back all that it may have held before it started.
     pub rejoining: bool,
     /// Should be able to lead soon, and has too much to load or apply first.

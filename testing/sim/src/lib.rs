@@ -14,6 +14,8 @@ mod cuts;
 mod elections;
 mod faults;
 #[cfg(test)]
+mod floods;
+#[cfg(test)]
 mod garbled;
 #[cfg(test)]
 mod idle;

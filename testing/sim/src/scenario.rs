@@ -1,6 +1,7 @@
 //! What a seed decides before its run starts.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -88,6 +89,8 @@ pub struct Scenario {
     pub worker_clock: fn() -> Duration,
     /// It is then the run's only fault.
     pub overload: Option<Overload>,
+    /// The packet time of a flood. Nothing else may then be refused.
+    pub flood: Option<Range<Time>>,
 }
 
 pub fn pick<T: Copy>(rng: &mut Rng, options: &[T]) -> T {
@@ -156,6 +159,7 @@ impl Scenario {
             sync_time: Duration::from_micros(pick(rng, &[100, 1_000, 8_000])),
             worker_clock: Duration::default,
             overload: None,
+            flood: None,
         }
     }
 

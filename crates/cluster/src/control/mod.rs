@@ -290,7 +290,7 @@ impl StateMachine for Control {
         if time.is_none() {
             sources.hold.untold_at = now;
         }
-        gauge.read(self, sources, scheduler, now);
+        gauge.read(self, sources, scheduler, placer, now);
         let all_led = placer.are_all_groups_led(self, now);
         let review_at = unheard.review(self, sources, &gauge.pressure, all_led, context);
         let unreached =

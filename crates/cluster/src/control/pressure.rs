@@ -7,10 +7,12 @@ use std::time::Duration;
 use seine_capture::Refusal;
 
 use super::disks::{Disks, Room};
+use super::placement::Placer;
 use super::scheduler::Scheduler;
 use super::scout::Spare;
 use super::sources::SourceTracker;
 use super::{Control, total};
+use crate::message::control::Saved;
 use crate::message::map::{GroupId, KeeperId, Pressure, ShardId};
 use crate::message::memory::MemoryLimit;
 use crate::message::status::Memory;
@@ -21,8 +23,10 @@ const READ_EVERY: Duration = ms(50);
 pub(super) const SATURATED: f32 = 0.7;
 /// A quiet source brings this many times less than an even share of what the workers get through.
 const QUIET: u64 = 8;
-/// Once full, memory must fall to this share, so that frames are accepted in long runs.
-const RESUME_AT: f64 = 0.9;
+/// The reasons for a refusal that say what the cluster lacks.
+const LACKS: [Refusal; 2] = [Refusal::NoMemory, Refusal::Overload];
+/// Floods are accepted up to this share of a limit, which leaves the rest to everything else.
+const FLOODS_UP_TO: f64 = 0.8;
 /// A hot shard has this many times the packets of the median one.
 const HOT: u32 = 16;
 const MAX_HOT_SHARDS: usize = 16;
@@ -38,8 +42,8 @@ pub(super) struct PressureGauge {
     pub disk_room: Room,
     pub spare: Spare,
     keeper_limits: BTreeMap<KeeperId, MemoryLimit>,
-    /// Frames refused as overload, and when that count last grew.
-    refused: Option<(u64, Option<Duration>)>,
+    /// Refused frames, and when their count last grew.
+    refused: BTreeMap<Refusal, (u64, Option<Duration>)>,
     read_at: Option<Duration>,
 }
 
@@ -48,8 +52,14 @@ impl PressureGauge {
         self.keeper_limits.extend(limit.map(|limit| (keeper, limit)));
     }
 
-    pub fn is_refusing(&self, now: Duration) -> bool {
-        self.refused.and_then(|(_, at)| at).is_some_and(|at| now - at < REFUSAL_SHOWS_FOR)
+    pub fn refusing(&self, now: Duration) -> Option<Refusal> {
+        let is_recent = |reason: &Refusal| {
+            let grew_at = self.refused.get(reason).and_then(|(_, at)| *at);
+            grew_at.is_some_and(|at| now - at < REFUSAL_SHOWS_FOR)
+        };
+        (self.pressure.affordable() < 1.0)
+            .then_some(Refusal::NoMemory)
+            .or(LACKS.into_iter().find(is_recent))
     }
 
     pub fn read(
@@ -57,6 +67,7 @@ impl PressureGauge {
         control: &Control,
         sources: &SourceTracker,
         scheduler: &Scheduler,
+        placer: &Placer,
         now: Duration,
     ) {
         self.pressure.lag = sources.lag(now);
@@ -65,23 +76,22 @@ impl PressureGauge {
         }
         self.read_at = Some(now);
         let latest = || control.progress.keys().map(|&source| sources.latest(control, source));
-        let refused = latest().filter_map(|source| source.totals.refused.get(&Refusal::Overload));
-        let refused = total(refused.copied());
-        let (before, at) = self.refused.unwrap_or((refused, None));
-        self.refused = Some((refused, if refused > before { Some(now) } else { at }));
+        for reason in LACKS {
+            let refused = total(latest().filter_map(|it| it.totals.refused.get(&reason)).copied());
+            let (before, at) = self.refused.entry(reason).or_insert((refused, None));
+            if refused > std::mem::replace(before, refused) {
+                *at = Some(now);
+            }
+        }
 
-        let fills = [worker_fills(control, scheduler), self.keeper_fills(control, sources)];
-        let rooms = fills.each_ref().map(|fills| {
-            let room = fills.iter().map(|(memory, share)| {
-                (memory.state_limit_bytes.saturating_sub(memory.state_bytes) as f64 / share) as u64
-            });
-            room.min()
-        });
+        let keepers = self.keeper_fills(control, sources.latest_saved(control), placer, now);
+        let fills = [worker_fills(control, scheduler), keepers];
+        let (rooms, fills) = (fills.each_ref().map(|fills| room_below(1.0, fills)), fills.concat());
         let open = latest().filter(|source| !source.standing.is_sealed()).count().max(1) as u64;
-        let room_bytes_per_source = rooms.iter().flatten().min().map(|room| room / open);
-        let fills = fills.into_iter().flatten().map(|(memory, _)| memory);
+        let room_bytes_per_source = room_below(1.0, &fills).map(|room| room / open);
+        let spare_bytes = room_below(FLOODS_UP_TO, &fills);
+        let fills = fills.into_iter().map(|(memory, _)| memory);
         self.fullest = fills.max_by(|a, b| a.share().total_cmp(&b.share()));
-        let full_from = if self.pressure.memory_is_full { RESUME_AT } else { 1.0 };
         self.disk_room = self.disks.room(&control.map, sources.checkpoint_bytes());
         let applied_per_s = total(scheduler.packets_per_s.values().map(|&rate| rate.into()));
         self.pressure = Pressure {
@@ -91,8 +101,9 @@ impl PressureGauge {
             hot_shards: hot_shards(control, scheduler),
             has_open_tap: (control.map.sources.values().zip(latest()))
                 .any(|(info, progress)| info.live && !progress.standing.is_sealed()),
-            memory_is_full: self.fullest.as_ref().is_some_and(|node| node.share() >= full_from),
+            memory_share: self.fullest.as_ref().map_or(0.0, Memory::share),
             room_bytes_per_source,
+            spare_bytes,
             // Half stays free for the checkpoints that will trim it.
             disk_bytes_per_source: (self.disks.least_free_bytes(&control.map))
                 .map(|free| free / 2 / open),
@@ -104,26 +115,66 @@ impl PressureGauge {
         self.spare = Spare { worker_bytes, store_bytes, has_disk, has_time };
     }
 
-    fn keeper_fills(&self, control: &Control, sources: &SourceTracker) -> Vec<(Memory, f64)> {
-        let (map, saved) = (&control.map, sources.latest_saved(control));
+    /// A keeper must have room for the state that it holds, and for more when another keeper fails.
+    fn keeper_fills(
+        &self,
+        control: &Control,
+        saved: &Saved,
+        placer: &Placer,
+        now: Duration,
+    ) -> Vec<(Memory, f64)> {
+        let map = &control.map;
         let central =
             saved.tally.store_bytes.saturating_sub(total(saved.partition_bytes.iter().copied()));
         let partitions = (0..).map(GroupId::Partition).zip(saved.partition_bytes.iter().copied());
-        let mut held = BTreeMap::<KeeperId, (u64, f64)>::new();
+        let mut loads = BTreeMap::<KeeperId, KeeperLoad>::new();
         for (group, bytes) in partitions.chain([(GroupId::Central, central)]) {
+            let health = placer.fresh_health(group, now);
             for keeper in map.groups.get(&group).into_iter().flat_map(|group| group.holders()) {
-                let (state_bytes, share) = held.entry(keeper).or_default();
-                *state_bytes = state_bytes.saturating_add(bytes);
-                *share = (*share + 1.0 / f64::from(map.shape.partitions)).min(1.0);
+                let load = loads.entry(keeper).or_default();
+                let part = match health.map(|it| (it.led_by, &it.replica.standbys[..])) {
+                    Some((leader, [])) if leader != keeper => {
+                        load.inherited.entry(leader).or_default()
+                    }
+                    Some((leader, standbys)) if leader != keeper && !standbys.contains(&keeper) => {
+                        continue;
+                    }
+                    _ => &mut load.held,
+                };
+                *part =
+                    (part.0.saturating_add(bytes), part.1 + u32::from(group != GroupId::Central));
             }
         }
-        let fills = held.into_iter().filter_map(|(keeper, (state_bytes, share))| {
-            let state_limit_bytes = self.keeper_limits.get(&keeper)?.keeper_state_bytes();
-            let node = map.keepers.get(&keeper)?.name.clone();
-            Some((Memory { node, state_bytes, state_limit_bytes }, share))
+        let fills = loads.into_iter().filter_map(|(keeper, KeeperLoad { held, inherited })| {
+            let (limit, node) = (self.keeper_limits.get(&keeper)?, &map.keepers.get(&keeper)?.name);
+            let fill = |(state_bytes, partitions): (u64, u32), state_limit_bytes| {
+                let share = f64::from(partitions.max(1)) / f64::from(map.shape.partitions);
+                (Memory { node: node.clone(), state_bytes, state_limit_bytes }, share)
+            };
+            let more = inherited.into_values().max().unwrap_or_default();
+            let after_failure = (held.0.saturating_add(more.0), held.1 + more.1);
+            Some([
+                fill(held, limit.keeper_state_bytes()),
+                fill(after_failure, limit.heir_state_bytes()),
+            ])
         });
-        fills.collect()
+        fills.flatten().collect()
     }
+}
+
+/// Bytes of state, and the number of partitions that they are of.
+#[derive(Default)]
+struct KeeperLoad {
+    /// As a leader or a standby, or while a group has no leader.
+    held: (u64, u32),
+    /// What it may have to build if that leader fails.
+    inherited: BTreeMap<KeeperId, (u64, u32)>,
+}
+
+/// How much new state brings the first of these nodes to this share of its limit.
+fn room_below(mark: f64, fills: &[(Memory, f64)]) -> Option<u64> {
+    let left = |memory: &Memory| mark * memory.state_limit_bytes as f64 - memory.state_bytes as f64;
+    fills.iter().map(|(memory, share)| (left(memory) / share) as u64).min()
 }
 
 /// Each node's memory, with the share of all new state that it gets.

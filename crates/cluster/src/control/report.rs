@@ -3,8 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seine_capture::Refusal;
-
 use super::{Control, Leader, problems, total, waiting};
 use crate::group::state_machine::Context;
 use crate::message::ledger::Standing;
@@ -60,10 +58,7 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
         worker_state_bytes: saved.tally.worker_bytes,
         store_state_bytes: saved.tally.store_bytes,
         memory: leader.gauge.fullest.clone(),
-        refusing: match leader.gauge.pressure.memory_is_full {
-            true => Some(Refusal::NoMemory),
-            false => leader.gauge.is_refusing(now).then_some(Refusal::Overload),
-        },
+        refusing: leader.gauge.refusing(now),
         hot_shards: leader.gauge.pressure.hot_shards.clone(),
         zones: map.shape.zones,
         rules: Rules {
@@ -111,6 +106,9 @@ fn sources(control: &Control, leader: &Leader, context: &Context) -> Vec<Source>
             card_drops: progress.totals.card_drops,
             blind_ns: progress.totals.blind,
             blind_spans: progress.blind_spans.iter().copied().collect(),
+            floods: (progress.floods.iter().map(|(flood, _)| *flood))
+                .filter(|_| progress.standing == Standing::Open)
+                .collect(),
             link_down: health.link_down,
             clock_offset_ns: health.clock_offset_ns,
             recent_clock_offset_ns: worst_offset,

@@ -74,7 +74,7 @@ impl UnheardSources {
             self.due.retain(|Unheard { source, next_batch, .. }| {
                 next_batch.is_none()
                     || control.map.shape.tuning.leave_source_after_ms.is_some()
-                    || pressure.memory_is_full
+                    || pressure.affordable() < 1.0
                     || control.map.sources.keys().filter(|id| *id != source).any(is_pressed)
             });
         }

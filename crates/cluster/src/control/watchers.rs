@@ -112,7 +112,8 @@ impl Watchers {
         let (now, version) = (context.now.uptime, control.map.moment());
         let map_mark =
             mark((version, control.trim, unheard, time.is_some(), scout.map(|it| it.id)));
-        let is_full = [pressure.memory_is_full, pressure.disks_are_full];
+        let is_full =
+            [pressure.spare_bytes == Some(0), pressure.affordable() < 1.0, pressure.disks_are_full];
         let passed = scout.map_or(0, |it| it.passed);
         let ahead = scout.map(|it| (it.id, it.horizon));
         let saved_mark = mark((version, sources.saved.until, passed, is_full, time.is_some()));

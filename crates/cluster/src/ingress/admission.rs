@@ -3,13 +3,16 @@
 use std::time::Duration;
 
 use seine_capture::{Frame, Refusal};
-use seine_model::{SECOND, Time};
+use seine_detect::Groups;
+use seine_model::{Packet, SECOND, Time};
 
 use super::backlog::Sample;
+use super::flood::{Floodgate, Means};
 use super::intake::Intake;
 use super::lanes::Route;
 use super::outgoing::Outgoing;
-use super::ration::Ration;
+use super::ration::{Budget, Ration};
+use super::refusals::{Terms, Verdict};
 use super::shedding::{Position, Shedder};
 use crate::actor::Now;
 use crate::message::map::View;
@@ -22,7 +25,7 @@ const LEAST_CREDIT_BYTES: u64 = 64 << 10;
 /// A paced file reads on through a fault, with this many times the credit. Work that it put off
 /// would compete with the recovery.
 const PACED_CREDITS: u64 = 8;
-/// While memory is full, a file or a spool is refused this far at a time, and a file then gives the
+/// While memory is full, a file or a spool is rationed this far at a time, and a file then gives the
 /// state this long to expire. Otherwise all of it would be gone before the first flow had.
 const EXPIRY_STEP: Time = SECOND;
 const EXPIRY_WAIT: Duration = ms(1_000);
@@ -59,7 +62,7 @@ pub(super) struct Permit<'a> {
 
 enum Taken<'a> {
     All,
-    Ration(&'a mut Ration),
+    Part(&'a mut Sieve),
     Nothing(Refusal),
 }
 
@@ -80,7 +83,7 @@ impl Permit<'_> {
     #[inline(always)]
     pub fn takes(&mut self, intake: &mut Intake, frame: &Frame, number: u64, time: Time) -> bool {
         // A copy, so that the caller's frame can stay in registers on the common path.
-        self.takes_all() || self.judge(intake, intake.route(&{ *frame }), number, time)
+        self.takes_all() || self.judge(intake, Frame { time, ..*frame }, None, number)
     }
 
     /// Keeps the frames to be accepted, with their routes, and gives the places of the others.
@@ -95,7 +98,7 @@ impl Permit<'_> {
         for place in 0..frames.len() {
             let (frame, route) = (frames[place], routes[place]);
             (frames[place - refused.len()], routes[place - refused.len()]) = (frame, route);
-            if !self.judge(intake, route, (first + place) as u64 + 1, frame.time) {
+            if !self.judge(intake, frame, Some(route), (first + place) as u64 + 1) {
                 refused.push(first + place);
             }
         }
@@ -103,19 +106,84 @@ impl Permit<'_> {
         refused
     }
 
-    #[inline]
-    fn judge(&mut self, intake: &mut Intake, route: Route, number: u64, time: Time) -> bool {
+    #[inline(never)]
+    fn judge(
+        &mut self,
+        intake: &mut Intake,
+        frame: Frame,
+        route: Option<Route>,
+        number: u64,
+    ) -> bool {
         match &mut self.taken {
             Taken::All => true,
-            Taken::Ration(ration) => {
-                let shed = ration.shed_at(route.group, route.shard);
-                !intake.shed_by_group(number, time, route.group, shed)
+            Taken::Part(sieve) => {
+                let packet = if sieve.floodgate.is_open() { None } else { intake.peek(&frame) };
+                let route = || route.unwrap_or_else(|| intake.route(&frame));
+                let (terms, verdict) = sieve.judge(packet.as_ref(), route, frame.time);
+                intake.refusals.note(number, frame.time, &terms, verdict);
+                if verdict.is_refusal() {
+                    intake.pass(frame.time);
+                }
+                !verdict.is_refusal()
             }
             Taken::Nothing(reason) => {
-                intake.shed(number, time, *reason);
+                intake.shed(number, frame.time, *reason);
                 false
             }
         }
+    }
+}
+
+/// Refuses floods, and groups of address pairs where that is not enough.
+#[derive(Default)]
+struct Sieve {
+    floodgate: Floodgate,
+    /// With what is lacking.
+    ration: Option<(Box<Ration>, Refusal)>,
+}
+
+impl Sieve {
+    fn taken(&mut self) -> Taken<'_> {
+        if self.floodgate.is_open() && self.ration.is_none() {
+            Taken::All
+        } else {
+            Taken::Part(self)
+        }
+    }
+
+    fn ration(&mut self, batch: u64, budget: Option<&Budget>, affordable: f64) {
+        let ration = self.ration.take();
+        if budget.is_some() || affordable < 1.0 {
+            let mut ration = ration.map_or_else(|| Box::new(Ration::new()), |(ration, _)| ration);
+            ration.plan(batch, budget.unwrap_or(&Budget::UNLIMITED), affordable);
+            let reason = if affordable < 1.0 { Refusal::NoMemory } else { Refusal::Overload };
+            self.ration = Some((ration, reason));
+        }
+    }
+
+    #[inline]
+    fn judge(
+        &mut self,
+        packet: Option<&Packet>,
+        route: impl FnOnce() -> Route,
+        time: Time,
+    ) -> (Terms<'_>, Verdict) {
+        let mut verdict = packet.map_or(Verdict::Accepted, |it| self.floodgate.judge(it, time));
+        let mut terms = Terms {
+            reason: self.floodgate.reason(),
+            groups: &Groups::NONE,
+            floods: &self.floodgate.refused,
+        };
+        if let Some((ration, reason)) = &mut self.ration {
+            if !verdict.is_refusal()
+                && let Route { group, shard, .. } = route()
+                && ration.shed_at(group, shard).has(group)
+            {
+                verdict = Verdict::OfGroup(group);
+            }
+            (terms.reason, terms.groups) = (*reason, &ration.shed);
+        }
+        (terms, verdict)
     }
 }
 
@@ -142,8 +210,7 @@ pub(super) struct Spooled {
 #[derive(Default)]
 pub(super) struct Admission {
     shedder: Shedder,
-    /// Only during overload.
-    ration: Option<Box<Ration>>,
+    sieve: Sieve,
     /// The end of the stretch that a file is refused for lack of memory, and when it was set.
     expiry: (Time, Duration),
     /// The horizon at which another source was found to hold time.
@@ -163,21 +230,22 @@ impl Admission {
         let Applicant { manner, outgoing, .. } = *source;
         let mut permit = Permit::none(tuning.full_batch_bytes(), Refusal::Overload);
         let sheds = matches!(manner, Manner::Sheds { .. } | Manner::Live);
-        if pressure.memory_is_full {
-            permit.taken = Taken::Nothing(Refusal::NoMemory);
-            if !sheds {
-                permit.gate = self.expiry_gate(now, view, source)?;
-            }
+        let budget = sheds.then(|| self.shedder.budget(&position(now, view, source))).flatten();
+        #[cfg(feature = "planted-bugs")]
+        let budget = budget.filter(|_| !crate::planted::Bug::NeverShed.is_planted());
+        let passed = source.intake.passed();
+        self.sieve.ration(passed / (tuning.batch_ms * 1_000_000), budget, pressure.affordable());
+        let means = Means {
+            room_bytes: pressure.room_bytes_per_source,
+            spare_bytes: pressure.spare_bytes.unwrap_or(u64::MAX),
+            is_short_of_time: self.shedder.is_losing_ground(),
+            quiet_frames_per_s: pressure.quiet_frames_per_s,
+        };
+        self.sieve.floodgate.review(&source.intake.census, means, passed);
+        if !sheds && pressure.affordable() < 1.0 {
+            permit.gate = self.expiry_gate(now, view, source)?;
+            permit.taken = self.sieve.taken();
         } else if sheds {
-            match self.shedder.budget(&position(now, view, source)) {
-                Some(budget) => {
-                    let batch = source.intake.passed() / (tuning.batch_ms * 1_000_000);
-                    self.ration.get_or_insert_with(|| Box::new(Ration::new())).plan(batch, budget);
-                }
-                None => self.ration = None,
-            }
-            #[cfg(feature = "planted-bugs")]
-            self.ration.take_if(|_| crate::planted::Bug::NeverShed.is_planted());
             if let Manner::Sheds { can_wait, spool_bytes } = manner {
                 let held = outgoing.unsaved_bytes();
                 if held >= spool_bytes.min(tuning.live_credit_bytes) {
@@ -186,7 +254,7 @@ impl Admission {
                     return (!(can_wait && waits && held < spool_bytes)).then_some(permit);
                 }
             }
-            permit.taken = self.ration.as_deref_mut().map_or(Taken::All, Taken::Ration);
+            permit.taken = self.sieve.taken();
         } else {
             let paced = matches!(manner, Manner::Waits { paced: true, .. });
             let is_held = view.clock.saved >= view.clock.horizon
@@ -207,7 +275,7 @@ impl Admission {
                 && (paced || outgoing.keeps_up())
                 && !lacks_disk(view, outgoing)
             {
-                permit.taken = Taken::All;
+                permit.taken = self.sieve.taken();
             } else if manner != Manner::ShedsUnpaced
                 || pressure.lag.max(outgoing.waited(now)).max(source.blocked) < UNPACED_PATIENCE
             {
@@ -264,7 +332,7 @@ pub(super) fn may_send(view: &View, outgoing: &Outgoing) -> bool {
     let is_ahead =
         outgoing.ledger().progress.promised > view.clock.saved.saturating_add(EXPIRY_STEP);
     outgoing.keeps_up()
-        && !(is_ahead && view.clock.pressure.memory_is_full)
+        && !(is_ahead && view.clock.pressure.affordable() < 1.0)
         && outgoing.unsaved_bytes() < credit
         && !(outgoing.is_closed() || lacks_disk(view, outgoing))
 }

@@ -1,27 +1,23 @@
 //! Turns frames into the next batch.
 
-use std::collections::VecDeque;
-
 use bytes::Bytes;
 use seine_batch::Sharder;
-use seine_capture::{Clock, Frame, Refusal, Source};
-use seine_detect::{BlindSpot, Group, Grouper, Groups, Share};
-use seine_model::{Needs, SECOND, Time};
+use seine_capture::{Clock, Frame, Refusal, Source, Zones};
+use seine_detect::Grouper;
+use seine_model::{Needs, Packet, SECOND, Time};
 use seine_rules::Program;
 
+use super::flood::Census;
 use super::lanes::{Lanes, Route};
+use super::refusals::Refusals;
 use super::undecoded::Undecoded;
 use super::{IngressError, other};
 use crate::message::ledger::{Batch, Ledger, RefusedRun};
 use crate::message::map::{Map, Shape, in_force};
 
-/// What a run of refused frames adds to a batch, at most.
-const REFUSAL_BYTES: usize = 16;
-/// Refusals this close together make one blind spot.
-const ONE_SPOT_WITHIN: Time = SECOND / 10;
-
 pub(super) struct Intake {
     source: Source,
+    zones: Zones,
     group_key: u64,
     pub lanes: Lanes,
     /// The versions of the rules whose needs are shipped, oldest first.
@@ -36,8 +32,8 @@ pub(super) struct Intake {
     doubted_after: Time,
     /// What the next batch could promise.
     passed: Time,
-    refusals: VecDeque<RefusedRun>,
-    blind_spots: Vec<BlindSpot>,
+    pub refusals: Refusals,
+    pub census: Census,
     undecoded: Undecoded,
 }
 
@@ -49,6 +45,7 @@ impl Intake {
         Ok(Self {
             undecoded: Undecoded::after(source.counts().undecoded_frames()),
             source,
+            zones: shape.zones,
             group_key,
             lanes: Lanes::new(sharder, Grouper::new(group_key), shape.zones),
             rules: Vec::new(),
@@ -62,8 +59,8 @@ impl Intake {
             not_after: Time::MAX,
             doubted_after: Time::MAX,
             passed: ledger.progress.promised,
-            refusals: VecDeque::new(),
-            blind_spots: Vec::new(),
+            refusals: Refusals::default(),
+            census: Census::new(shape.secret, shape.shards),
         })
     }
 
@@ -143,54 +140,18 @@ impl Intake {
 
     pub fn refuse(&mut self, first: u64, frames: u64, reason: Refusal) {
         if frames > 0 {
-            RefusedRun::whole(first, frames, reason).join(&mut self.refusals);
+            RefusedRun::whole(first, frames, reason).join(&mut self.refusals.runs);
         }
     }
 
     /// Refuses a frame with a sound time, whatever its addresses.
     pub fn shed(&mut self, number: u64, time: Time, reason: Refusal) {
-        self.refuse(number, 1, reason);
-        self.lose(time).groups = Groups::ALL;
-    }
-
-    /// Refuses a frame if its group is one of those that are `shed`, and says whether it did. The
-    /// others are noted too, because a run may only span frames that were judged alike.
-    #[inline]
-    pub fn shed_by_group(&mut self, number: u64, time: Time, group: Group, shed: &Groups) -> bool {
-        let is_shed = shed.has(group);
-        match self.refusals.back_mut() {
-            Some(RefusedRun { first, frames, share: Some(share), .. })
-                if *first + *frames == number && share.groups == *shed =>
-            {
-                *frames += 1;
-                share.count += u64::from(is_shed);
-            }
-            _ if is_shed => self.refusals.push_back(RefusedRun {
-                share: Some(Box::new(Share { groups: *shed, count: 1 })),
-                ..RefusedRun::whole(number, 1, Refusal::Overload)
-            }),
-            _ => {}
-        }
-        if is_shed {
-            self.lose(time).groups.insert(group);
-        }
-        is_shed
-    }
-
-    /// Passes the time of a frame that was shed, and gives the blind spot that it falls in.
-    #[inline]
-    fn lose(&mut self, time: Time) -> &mut BlindSpot {
+        self.refusals.take_whole(number, time, reason);
         self.pass(time);
-        // A file's refused frames can go back in time a little.
-        let is_near = |spot: &BlindSpot| time < spot.until_ns.saturating_add(ONE_SPOT_WITHIN);
-        if !self.blind_spots.last().is_some_and(is_near) {
-            let groups = Groups::default();
-            self.blind_spots.push(BlindSpot { groups, ..BlindSpot::of_all(time..time) });
-        }
-        let spot = self.blind_spots.last_mut().expect("there is one by now");
-        spot.from_ns = spot.from_ns.min(time);
-        spot.until_ns = spot.until_ns.max(time.saturating_add(1));
-        spot
+    }
+
+    pub fn peek<'a>(&self, frame: &Frame<'a>) -> Option<Packet<'a>> {
+        Source::peek(frame, self.zones)
     }
 
     /// Notes that the source has passed this time, with no frame accepted at it.
@@ -213,12 +174,12 @@ impl Intake {
 
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.lanes.bytes() + self.refusals.len() * REFUSAL_BYTES
+        self.lanes.bytes() + self.refusals.bytes()
     }
 
     pub fn has_news(&self) -> bool {
         self.lanes.frames() > 0
-            || !self.refusals.is_empty()
+            || !self.refusals.runs.is_empty()
             || self.rules.last() != Some(&self.rules_reported)
     }
 
@@ -226,25 +187,26 @@ impl Intake {
     pub fn cut(&mut self, promise: Time) -> (Batch, Bytes) {
         let accepted = self.lanes.frames();
         let encoded = self.lanes.finish();
+        let (from, data) = (self.promised, Bytes::from(encoded.data));
         self.promised = self.promised.max(promise);
+        self.census.add(&encoded.slices, &data, accepted, from..self.promised);
+        let (refusals, blind_spots) = self.refusals.finish(from..self.promised);
         let undecoded = self.source.counts().undecoded_frames() + self.lanes.undecoded_frames();
         self.undecoded.add(self.promised, accepted, undecoded);
         self.rules_reported = self.rules.last().copied().unwrap_or(0);
-        #[cfg(feature = "planted-bugs")]
-        self.blind_spots.retain(|_| !crate::planted::Bug::HideBlindSpots.is_planted());
         let batch = Batch {
             promised: self.promised,
             last: self.source.latest().filter(|_| accepted > 0),
             rules: self.rules_reported,
             accepted,
             checksum: encoded.checksum,
-            refusals: self.refusals.drain(..).collect(),
-            blind_spots: std::mem::take(&mut self.blind_spots),
+            refusals,
+            blind_spots,
             group_key: Some(self.group_key),
             carry: self.source.take_changes(),
             slices: encoded.slices,
             ..Batch::default()
         };
-        (batch, encoded.data.into())
+        (batch, data)
     }
 }

@@ -4,12 +4,14 @@
 mod admission;
 mod backlog;
 mod closing;
+mod flood;
 mod intake;
 mod lanes;
 mod live;
 mod outgoing;
 mod ration;
 mod reading;
+mod refusals;
 mod rehearsal;
 mod report;
 mod session;

@@ -20,6 +20,11 @@ pub(super) struct Budget {
     pub hot_shards: Vec<ShardId>,
 }
 
+impl Budget {
+    pub const UNLIMITED: Self =
+        Self { frames: u64::MAX, offered: GROUPS as u64, hot_shards: Vec::new() };
+}
+
 pub(super) struct Ration {
     /// The batch that is being read, by its place on the grid.
     batch: Option<u64>,
@@ -28,7 +33,7 @@ pub(super) struct Ration {
     means: Option<[f64; GROUPS]>,
     /// That of each group's last frame, which is most often its elephant's.
     shards: [ShardId; GROUPS],
-    shed: Groups,
+    pub shed: Groups,
     /// The first group that does not fit, and how many of its frames do.
     marginal: Option<(Group, u64)>,
 }
@@ -45,8 +50,9 @@ impl Ration {
         }
     }
 
-    /// The plan for a batch stands once its first frame has been read.
-    pub fn plan(&mut self, batch: u64, budget: &Budget) {
+    /// The plan for a batch stands once its first frame has been read. Memory has room for the
+    /// `affordable` share of the frames.
+    pub fn plan(&mut self, batch: u64, budget: &Budget, affordable: f64) {
         let has_begun = self.counts != [0; GROUPS];
         match self.batch.replace(batch) {
             Some(last) if has_begun && last >= batch => return,
@@ -70,11 +76,15 @@ impl Ration {
         order.sort_by_key(|&group| (is_heavy(group), is_hot(group)));
 
         let mut left = budget.frames as f64;
-        let fitting = order.iter().take_while(|&&group| {
-            let fits = weight(group) <= left || !budget.hot_shards.is_empty() && !is_hot(group);
-            left -= if fits { weight(group) } else { 0.0 };
-            fits
-        });
+        if affordable < 1.0 {
+            left = left.min(total * affordable);
+        }
+        let fitting =
+            order.iter().take((GROUPS as f64 * affordable) as usize).take_while(|&&group| {
+                let fits = weight(group) <= left || !budget.hot_shards.is_empty() && !is_hot(group);
+                left -= if fits { weight(group) } else { 0.0 };
+                fits
+            });
         let mut unfitting = order[fitting.count()..].iter().copied();
         self.marginal = unfitting.next().map(|group| (group, left as u64));
         self.shed = unfitting.collect();
@@ -106,7 +116,7 @@ mod tests {
         budget: Budget,
         elephant: usize,
     ) -> (u64, Vec<Group>) {
-        ration.plan(batch, &budget);
+        ration.plan(batch, &budget, 1.0);
         let frames = (0..10).flat_map(|_| 0..=Group::MAX).chain(std::iter::repeat_n(3, elephant));
         let (taken, refused): (Vec<_>, Vec<_>) =
             frames.partition(|&group| !ration.shed_at(group, 7).has(group));

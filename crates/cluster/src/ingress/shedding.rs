@@ -18,6 +18,8 @@ use super::ration::Budget;
 use crate::message::map::ShardId;
 use crate::message::tuning::ms;
 
+/// More than any one stall counts for. A flood is refused from here on, before anything else is.
+const LOSING_FROM: Duration = ms(3_000);
 const TOO_LATE: Duration = ms(10_000);
 /// Where shards are hot, only their elephants pay until this much ground is lost.
 const OVERDUE: Duration = ms(15_000);
@@ -74,6 +76,10 @@ impl Shedder {
     /// Whether the cluster is away, or works off what it missed.
     pub fn awaits_recovery(&self, now: Duration) -> bool {
         self.budget.is_none() && self.backlog.follows_fault(now)
+    }
+
+    pub fn is_losing_ground(&self) -> bool {
+        self.backlog.ground_lost >= LOSING_FROM
     }
 
     /// `None` unless there is overload.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use seine_batch::Cursor;
 use seine_capture::{LastSecond, Refusal};
 use seine_detect::{
-    BlindSpan, BlindSpot, Blindness, ListedFile, RefusedRange, Share, SourceReceipt,
+    BlindSpan, BlindSpot, Blindness, Flood, ListedFile, RefusedRange, Share, SourceReceipt,
 };
 use seine_encryption::Seal;
 use seine_model::{SECOND, Time};
@@ -25,6 +25,10 @@ const LISTED_REFUSALS: usize = 4 << 20;
 /// How many of a tap's newest blind spans its receipt lists, and its status.
 const LISTED_BLIND_SPANS: usize = 65_536;
 const SHOWN_BLIND_SPANS: usize = 8;
+/// The most that a source refuses at once.
+pub(crate) const MOST_FLOODS: usize = 64;
+/// It bridges the batches in which a flood has no frame.
+const FLOOD_SHOWS_FOR: Time = 2 * SECOND;
 /// Beyond any capture's time, and any count in one batch. Sums of these do not overflow.
 pub(super) const MAX_TIME: Time = 3 << 62;
 const MAX_FRAMES: u64 = 1 << 44;
@@ -133,17 +137,27 @@ impl RefusedRun {
         self.share.as_ref().map_or(self.frames, |share| share.count)
     }
 
+    /// How many plain runs take as much room.
+    fn room(&self) -> usize {
+        1 + self.share.as_ref().map_or(0, |share| share.floods.len() + share.spared.len() / 8)
+    }
+
     pub fn join(self, runs: &mut VecDeque<Self>) {
-        let kind = |run: &Self| (run.reason, run.share.as_ref().map(|share| share.groups));
+        let kind =
+            |run: &Self| (run.reason, run.share.as_ref().map(|it| (it.groups, it.floods.clone())));
         match runs.back_mut() {
             Some(last)
                 if last.first.checked_add(last.frames) == Some(self.first)
-                    && kind(last) == kind(&self) =>
+                    && kind(last) == kind(&self)
+                    && last.room() < LISTED_REFUSALS / 1_024 =>
             {
+                if let Some((share, more)) = last.share.as_mut().zip(self.share) {
+                    share.count = share.count.saturating_add(more.count);
+                    share
+                        .spared
+                        .extend(more.spared.iter().map(|it| it.saturating_add(last.frames)));
+                }
                 last.frames = last.frames.saturating_add(self.frames);
-                last.share
-                    .iter_mut()
-                    .for_each(|share| share.count = share.count.saturating_add(self.count()));
             }
             _ => runs.push_back(self),
         }
@@ -263,6 +277,9 @@ pub(crate) struct Progress {
     /// The first digest of its newest file, and how many of that file's frames are settled.
     #[serde(default)]
     pub file: Option<(u64, u64)>,
+    /// Those that it refuses, each with the time at which it last did.
+    #[serde(default)]
+    pub floods: Vec<(Flood, Time)>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -301,6 +318,18 @@ pub(crate) struct File {
 }
 
 impl File {
+    fn list(&mut self, runs: Vec<RefusedRun>) {
+        let are_plain = runs.iter().all(|run| run.room() == 1);
+        runs.into_iter().for_each(|run| run.join(&mut self.refusals));
+        let mut room = 0;
+        let fitting = self.refusals.iter().rev().take_while(|run| {
+            room += run.room();
+            room <= LISTED_REFUSALS
+        });
+        let kept = if are_plain { LISTED_REFUSALS } else { fitting.count() };
+        self.refusals.drain(..self.refusals.len().saturating_sub(kept));
+    }
+
     /// Whether the frame after its mark was refused, for want of a next one to bear out its stamp.
     fn ends_in_doubt(&self) -> bool {
         self.refusals.back().is_some_and(|run| {
@@ -400,7 +429,12 @@ impl Ledger {
         self.progress.file =
             batch.tap.is_none().then(|| (file.mark.first_digest, file.mark.own_frames()));
         for &spot in &spots {
-            if !file.blind_spots.back_mut().is_some_and(|last| last.absorb(&spot)) {
+            let mut recent = file.blind_spots.iter_mut().rev().take(if spot.flood.is_some() {
+                MOST_FLOODS
+            } else {
+                1
+            });
+            if !recent.any(|last| last.absorb(&spot)) {
                 file.blind_spots.push_back(spot);
             }
         }
@@ -410,8 +444,8 @@ impl Ledger {
         if !spots.is_empty() || batch.tap.is_some() {
             file.group_key = batch.group_key.or(file.group_key);
         }
-        batch.refusals.into_iter().for_each(|run| run.join(&mut file.refusals));
-        file.refusals.drain(..file.refusals.len().saturating_sub(LISTED_REFUSALS));
+        file.list(batch.refusals);
+        self.progress.note_floods(&spots, batch.promised);
         for span in batch.tap.iter().flat_map(|tap| &tap.blind_spans) {
             span.join(&mut file.blind_spans, LISTED_BLIND_SPANS);
             span.join(&mut self.progress.blind_spans, SHOWN_BLIND_SPANS);
@@ -472,7 +506,7 @@ impl Ledger {
             first: run.first,
             last: run.first.saturating_add(run.frames.saturating_sub(1)),
             reason: run.reason,
-            share: run.share.as_deref().copied(),
+            share: run.share.as_deref().cloned(),
         };
         let files = self.numbered_files().unwrap_or_default();
         let accepted_before = self.progress.totals.accepted.saturating_sub(totals.accepted);
@@ -497,6 +531,15 @@ impl Ledger {
 }
 
 impl Progress {
+    fn note_floods(&mut self, spots: &[BlindSpot], promised: Time) {
+        for (flood, until) in spots.iter().filter_map(|spot| Some((spot.flood?, spot.until_ns))) {
+            self.floods.retain(|(other, _)| *other != flood);
+            self.floods.push((flood, until));
+        }
+        self.floods.retain(|(_, until)| until.saturating_add(FLOOD_SHOWS_FOR) > promised);
+        self.floods.drain(..self.floods.len().saturating_sub(MOST_FLOODS));
+    }
+
     /// What goes on when a source's number passes to another: the journal's batches and bytes.
     pub fn for_next_source(&self) -> Self {
         let totals = Totals { bytes: self.totals.bytes, ..Totals::default() };

@@ -25,9 +25,14 @@ impl MemoryLimit {
         self.spendable(processes) / 2
     }
 
-    /// A snapshot is a second copy of the state, and updates wait for the slowest shard.
+    /// The rest is for caches, the image of a cell, and updates that wait for the slowest shard.
     pub(crate) fn keeper_state_bytes(self) -> u64 {
-        self.spendable(1) / 4
+        self.spendable(1) / 5 * 3
+    }
+
+    /// With the partitions of a keeper that has failed.
+    pub(crate) fn heir_state_bytes(self) -> u64 {
+        self.spendable(1) / 3 * 2
     }
 
     pub(crate) fn keeper_cache_bytes(self) -> u64 {

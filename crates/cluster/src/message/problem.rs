@@ -50,6 +50,7 @@ kinds! {
     AlertsLate = "alerts_late", Failing;
     Overload = "overload", Failing;
     MemoryFull = "memory_full", Failing;
+    FloodRefused = "flood_refused", Failing;
     SkippedMalformed = "skipped_malformed", Failing;
     EventsWithheld = "events_withheld", Failing;
     RepliesUnseen = "replies_unseen", Failing;

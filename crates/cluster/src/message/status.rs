@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use seine_capture::{Refusal, Zones};
-pub use seine_detect::{Absence, BlindSpan, Blindness};
+pub use seine_detect::{Absence, BlindSpan, Blindness, Flood};
 use seine_model::{Role, Time};
 use serde::{Deserialize, Serialize};
 
@@ -206,6 +206,9 @@ pub struct Source {
     /// The length of all its blind spans, and the newest of them.
     pub blind_ns: Time,
     pub blind_spans: Vec<BlindSpan>,
+    /// Those that it refuses just now.
+    #[serde(default)]
+    pub floods: Vec<Flood>,
     /// This and the rest, up to `standbys`, are what its live ingress says of itself.
     pub link_down: bool,
     /// The machine's clock less the cluster's, which is corrected for.

@@ -40,6 +40,7 @@ impl Grouper {
 pub struct Groups([u64; GROUPS / 64]);
 
 impl Groups {
+    pub const NONE: Self = Self([0; GROUPS / 64]);
     pub const ALL: Self = Self([u64::MAX; GROUPS / 64]);
 
     #[inline]

@@ -2,7 +2,7 @@
 
 use seine_model::{Event, EventData, Limits, Time, proto};
 
-use super::Reach;
+use super::{BlindSpot, Reach};
 
 /// How far an answer on one tap can be stamped before its try on another.
 const TAP_SKEW: Time = seine_model::SECOND / 10;
@@ -12,6 +12,8 @@ const TAP_SKEW: Time = seine_model::SECOND / 10;
 pub(super) struct Silence {
     missing: Missing,
     pub since: Time,
+    /// Only a flood's refusal explains it, which can take all answers and leave their questions.
+    needs_flood: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,14 +50,17 @@ impl Silence {
             EventData::ContactMissed { .. }
             | EventData::AttemptUnconfirmed {}
             | EventData::ProbeUnanswered {} => (Missing::Answer, as_probe),
+            EventData::AnswerDue {} => (Missing::Answer, 0),
             _ => return None,
         };
-        Some(Self { missing, since: tried_at.saturating_sub(before.saturating_add(TAP_SKEW)) })
+        let since = tried_at.saturating_sub(before.saturating_add(TAP_SKEW));
+        Some(Self { missing, since, needs_flood: event.data == EventData::AnswerDue {} })
     }
 
     /// Whether a loss can explain it, on the source that carried the try or on another.
-    pub fn is_explained_by(self, reach: Reach, is_own: bool) -> bool {
-        match reach {
+    pub fn is_explained_by(self, spot: &BlindSpot, is_own: bool) -> bool {
+        match spot.reach {
+            _ if self.needs_flood && spot.flood.is_none() => false,
             _ if self.missing == Missing::Nothing => false,
             Reach::Everyone => is_own || self.missing != Missing::FollowUp,
             Reach::Own => is_own,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
-use super::Groups;
+use super::{Flood, Groups};
 
 /// How many misses a drop may fake, on average and at worst: a third of what names a host.
 const FAKED_MISSES: u64 = 8;
@@ -24,6 +24,9 @@ pub struct BlindSpot {
     pub trust: u8,
     #[serde(default)]
     pub reach: Reach,
+    /// With one, only the flows that it touches have lost frames.
+    #[serde(default)]
+    pub flood: Option<Flood>,
 }
 
 /// The tries whose silence a source's loss can explain.
@@ -43,7 +46,14 @@ impl BlindSpot {
     /// Everything may have been lost.
     pub fn of_all(span: Range<Time>) -> Self {
         let (from_ns, until_ns) = (span.start, span.end);
-        Self { from_ns, until_ns, groups: Groups::ALL, trust: 0, reach: Reach::Everyone }
+        Self {
+            from_ns,
+            until_ns,
+            groups: Groups::ALL,
+            trust: 0,
+            reach: Reach::Everyone,
+            flood: None,
+        }
     }
 
     /// Each dropped frame fakes at most one miss, but they come in bursts and may all be one
@@ -69,8 +79,8 @@ impl BlindSpot {
 
     /// Takes in one that differs only in time and goes on from it. Says whether it did.
     pub fn absorb(&mut self, next: &Self) -> bool {
-        let goes_on = (self.groups, self.trust, self.reach)
-            == (next.groups, next.trust, next.reach)
+        let goes_on = (self.groups, self.trust, self.reach, self.flood)
+            == (next.groups, next.trust, next.reach, next.flood)
             && (self.from_ns..=self.until_ns).contains(&next.from_ns);
         if goes_on {
             self.until_ns = self.until_ns.max(next.until_ns);

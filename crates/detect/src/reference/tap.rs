@@ -2,7 +2,7 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use seine_capture::{
-    Digests, Frame, Frames, LastSecond, Offered, Part, Refusal, Source, offer_bursts,
+    Digests, Frame, Frames, LastSecond, Offered, Part, Refusal, Source, Zones, offer_bursts,
 };
 use seine_model::{Arrival, Bodies, Burst, Endpoints, Packet, SECOND, Time};
 
@@ -39,6 +39,7 @@ pub(super) struct Tap {
     /// The part that is being read, and what those before it brought, if they can overlap.
     overlaps: Option<(Part, LastSecond)>,
     grouper: Grouper,
+    zones: Zones,
     ahead: Ahead,
     summary: SourceSummary,
 }
@@ -76,6 +77,7 @@ impl Tap {
             numbering,
             part_began_at: 0,
             grouper: Grouper::new(receipt.group_key.unwrap_or(0)),
+            zones: options.zones,
             ahead: Ahead::new(rank, &options.schedule),
             summary: SourceSummary { name, ..SourceSummary::default() },
         }
@@ -217,13 +219,12 @@ impl Tap {
         self.listed
             .last()
             .filter(|range| range.first <= number)
-            .and_then(|range| self.is_among(range, *frame).then_some(range.reason))
+            .and_then(|range| self.is_among(range, *frame, number).then_some(range.reason))
     }
 
     #[inline(never)]
-    fn is_among(&self, range: &RefusedRange, frame: Frame) -> bool {
-        let group = || self.grouper.group(self.source.peek_pair(&frame));
-        range.share.is_none_or(|share| share.groups.has(group()))
+    fn is_among(&self, range: &RefusedRange, frame: Frame, number: u64) -> bool {
+        range.has(number, Source::peek(&frame, self.zones), &self.grouper)
     }
 
     #[cold]

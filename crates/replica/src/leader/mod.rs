@@ -26,7 +26,7 @@ pub struct Leader {
     pub is_behind: bool,
     pub sync_time: Duration,
     /// The followers that keep ready to take over.
-    standbys: Vec<MemberId>,
+    pub standbys: Vec<MemberId>,
     /// Who is to take over, once it has applied its backlog.
     heir: Option<MemberId>,
     since: Duration,

@@ -315,6 +315,7 @@ impl Replica {
             learners: members.learners.iter().copied().collect(),
             caught_up: members.all().filter(caught_up).collect(),
             out_of_reach: members.all().filter(is_out_of_reach).collect(),
+            standbys: self.leader.iter().flat_map(|leader| &leader.standbys).copied().collect(),
             rejoining: !self.rejoin.backs(consensus.store().durable()),
             is_behind: self.is_behind(),
             waiting_for: self.awaited().filter(|_| self.needs_answers()).collect(),

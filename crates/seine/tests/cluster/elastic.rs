@@ -62,8 +62,14 @@ fn a_flood_fills_memory_and_is_refused_until_its_state_has_expired() {
 
 #[test]
 fn status_says_that_memory_is_full_and_a_higher_limit_ends_that() {
-    let lab = Lab::up(Dir::new(), "--workers 2 --shards 16 --memory 64MiB");
-    lab.seine("ingest -r gen:rate=100,seconds=5,taps=1,flood=50k,attacks=none --wait");
+    // No flood is to blame, so nothing is refused before the limit.
+    let rule = "rule hoard {
+        table seen[addr]: set<time, addr, addr> within 1d
+        on packet { seen[client].add(time, client, server)  if seen[client].count % 1000000 == 0 { alert client } }
+    }";
+    let options = "--workers 2 --shards 16 --memory 64MiB --rules hoard.seine";
+    let lab = Lab::up(Dir::new().with("hoard.seine", rule), options);
+    lab.seine("ingest -r gen:rate=20k,seconds=60,taps=1,attacks=none,cut --wait").exits(3);
     lab.status_when("full memory", |status| status["refusing"] == "no_memory");
     assert!(lab.seine("status").stdout.contains("memory for state is full on keeper-"));
     lab.seine("down").exits(0);

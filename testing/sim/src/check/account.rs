@@ -60,7 +60,7 @@ impl Account {
             whole.refusals.extend(receipt.refusals.iter().map(|range| RefusedRange {
                 first: range.first + before,
                 last: range.last + before,
-                ..*range
+                ..range.clone()
             }));
             whole.blind_spots.extend(&receipt.blind_spots);
             whole.group_key = whole.group_key.or(receipt.group_key);
@@ -122,10 +122,8 @@ impl Account {
         for (number, captured) in (1..).zip(self.frames.iter()) {
             while ranges.next_if(|range| range.last < number).is_some() {}
             let frame = captured.frame();
-            let group = grouper.group(source.peek_pair(&frame));
-            let is_listed = |range: &&&RefusedRange| {
-                range.first <= number && range.share.is_none_or(|share| share.groups.has(group))
-            };
+            let packet = seine_capture::Source::peek(&frame, Zones::default());
+            let is_listed = |range: &&&RefusedRange| range.has(number, packet, &grouper);
             let listed = ranges.peek().filter(is_listed).map(|range| range.reason);
             if file_starts.binary_search(&number).is_ok() {
                 earlier.extend(own.drain(..));

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use seine_detect::Reach;
+use seine_model::{SECOND, Time};
 
 use super::account::Account;
 use super::{LONGEST_DELAY, Promise, Violation, silence, tap};
@@ -13,12 +14,23 @@ use crate::users::Record;
 /// No frame is refused before alerts are this late.
 const PATIENCE: Duration = Duration::from_secs(10);
 
+const OUTLASTS_FLOOD_BY: Time = 10 * SECOND;
+
 /// The workers' time must go to packets, and none is refused outside the overload.
 pub(super) fn nothing_else_is_shed(
     scenario: &Scenario,
     record: &Record,
     accounts: &[Account],
 ) -> Result<(), Violation> {
+    if let Some(flood) = &scenario.flood {
+        let mut spots = accounts.iter().flat_map(|account| &account.counted.blind_spots);
+        let stray = spots.find(|it| {
+            it.flood.is_none()
+                || it.from_ns + SECOND < flood.start
+                || it.until_ns > flood.end + OUTLASTS_FLOOD_BY
+        });
+        return Promise::Whole.holds(stray.is_none(), || format!("{stray:?} is not of {flood:?}"));
+    }
     let Some(Overload { span, packet_cost, .. }) = &scenario.overload else { return Ok(()) };
     let stray = accounts.iter().find(|account| !tap::is_shed_in_overload(&account.counted, record));
     Promise::Whole

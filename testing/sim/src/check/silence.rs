@@ -181,11 +181,9 @@ pub(super) fn losses_in_file(account: &Account) -> (Vec<Time>, Vec<Range<Time>>)
     let mut ranges = account.receipt.refusals.iter().peekable();
     let fate = |(number, frame): (u64, seine_capture::Frame)| {
         while ranges.next_if(|range| range.last < number).is_some() {}
-        let (time, group) =
-            (source.admit(&frame, 0).ok()?, grouper.group(source.peek_pair(&frame)));
-        let is_refused = ranges.peek().is_some_and(|range| {
-            range.first <= number && range.share.is_none_or(|share| share.groups.has(group))
-        });
+        let time = source.admit(&frame, 0).ok()?;
+        let packet = seine_capture::Source::peek(&frame, Zones::default());
+        let is_refused = ranges.peek().is_some_and(|range| range.has(number, packet, &grouper));
         Some((!is_refused).then(|| source.accept(&frame, time).0.time))
     };
     let fates: Vec<_> =

@@ -108,7 +108,8 @@ pub(super) fn accepted_frames(
         let is_excused = is_only_late
             && *refused <= passed + given_up.sum::<u64>().saturating_sub(unread)
             || receipt.refusals.iter().all(|range| range.reason == Refusal::Overload)
-                && is_shed_in_overload(&receipt, record);
+                && is_shed_in_overload(&receipt, record)
+            || scenario.flood.is_some() && receipt.blind_spots.iter().all(|it| it.flood.is_some());
         let wire_end = scenario.trace.start_time() + scenario.trace.duration();
         // Once all have been told to stop, no ingress is bound to capture until one has started again.
         let follows_an_end = |gap: &&BlindSpan| {

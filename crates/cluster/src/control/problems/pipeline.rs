@@ -1,5 +1,6 @@
 //! Problems of the path from frames to alerts as a whole.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seine_capture::Refusal;
@@ -26,11 +27,12 @@ pub(super) fn find(
 ) {
     problems.extend(skips(status.skipped, control.acknowledged));
     problems.extend(refusals(status, control, leader));
+    problems.extend(floods(status));
     problems.extend(lateness(status));
     let waited = leader.delay.longest();
     let explains = |kind: Kind| {
         kind.severity() == Severity::Failing
-            && !matches!(kind, Kind::ShardSlow | Kind::FramesRefused)
+            && !matches!(kind, Kind::ShardSlow | Kind::FramesRefused | Kind::FloodRefused)
     };
     let is_explained = problems.iter().any(|problem| explains(problem.kind));
     if misses_pace(leader) && !is_explained {
@@ -111,19 +113,39 @@ fn greedy_rule(control: &Control, leader: &Leader) -> Option<(String, u64)> {
     Some((program.rule_names().nth(rule as usize)?.into(), bytes))
 }
 
+/// One for each prefix, which is its subject.
+fn floods(status: &Status) -> impl Iterator<Item = Problem> {
+    let mut prefixes = BTreeMap::<_, Vec<_>>::new();
+    for source in &status.sources {
+        for flood in &source.floods {
+            prefixes.entry(flood.prefix()).or_default().push((&source.name, flood));
+        }
+    }
+    prefixes.into_iter().map(|(prefix, floods)| {
+        let (source, flood) = floods[0];
+        let others = if floods.len() > 1 { format!(" (and {} more)", floods.len() - 1) } else { String::new() };
+        let text = format!(
+            "a flood of {flood} is refused on {source}{others}, since the cluster lacks the memory or \
+             the time for it: attacks that start among it are missed, but nothing else is"
+        );
+        Kind::FloodRefused.of(&prefix.to_string(), text)
+    })
+}
+
 fn refusals(status: &Status, control: &Control, leader: &Leader) -> Option<Problem> {
-    if status.refusing? == Refusal::NoMemory {
+    if leader.gauge.pressure.affordable() < 1.0 {
         let Memory { node, state_bytes, state_limit_bytes } = status.memory.as_ref()?;
         let (used, limit) = (state_bytes >> 20, state_limit_bytes >> 20);
         let greedy = greedy_rule(control, leader).map_or(String::new(), |(rule, bytes)| {
             format!(", or look at the rule {rule}, which holds at least {} MiB", bytes >> 20)
         });
         let text = format!(
-            "memory for state is full on {node} ({used} of {limit} MiB): frames are refused, so \
-             attacks are missed until state expires; add nodes or raise --memory{greedy}"
+            "memory for state is full on {node} ({used} of {limit} MiB): address pairs are refused, so \
+             their attacks are missed until state expires; add nodes or raise --memory{greedy}"
         );
         return Some(Kind::MemoryFull.of(node, text));
     }
+    status.refusing.filter(|reason| *reason == Refusal::Overload)?;
     let busiest = status.worker_nodes.iter().max_by(|a, b| a.busy.total_cmp(&b.busy));
     let cause = match (busiest.filter(|node| node.busy >= SATURATED), &status.hot_shards[..]) {
         (_, [shard, ..]) => format!("shard {shard} has more packets than one worker can take"),

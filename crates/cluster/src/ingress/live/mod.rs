@@ -321,7 +321,7 @@ impl TapIngress {
             && let Some(chunk) = writer.next(&mut held).map_err(|error| error.to_string())?
         {
             // A backlog was admitted while time stood, and with it the state that it causes.
-            let is_full = view.clock.pressure.memory_is_full;
+            let is_full = view.clock.pressure.affordable() == 0.0;
             let chunk = if is_full { chunk.refuse_all_for_memory() } else { chunk };
             let shown = self.observer.as_ref().map(|_| chunk.clone());
             let batch = writer.send(now, chunk);

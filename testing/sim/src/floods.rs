@@ -1,0 +1,201 @@
+//! Floods for which the cluster lacks the room or the time. They must cost nothing but themselves.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use fastrand::Rng;
+use rayon::prelude::*;
+use seine_cluster::MemoryLimit;
+use seine_cluster::status::ProblemKind;
+use seine_model::{SECOND, Time, proto, tcp};
+use seine_rules::RuleSet;
+
+use crate::check;
+use crate::run::Run;
+use crate::scenario::{FaultLevel, Feed, Scenario, WARM_UP};
+use crate::site::{Job, Site};
+use crate::traffic::{Captured, capture};
+
+const VICTIM: u32 = 0xc613_0001;
+const FTP: u16 = 21;
+const FLOODED_S: Range<u64> = 2..22;
+const TRAFFIC_S: u64 = 34;
+const FORGED_PER_S: u64 = 8_000;
+
+type End = (u32, u16);
+
+fn ip([from, to]: [u32; 2], proto: u8, fragment: u32, body: &[u8]) -> Vec<u8> {
+    let words =
+        [0x4500_0014 + body.len() as u32, fragment, 64 << 24 | u32::from(proto) << 16, from, to];
+    [&[2; 12][..], &[8, 0], words.map(u32::to_be_bytes).as_flattened(), body].concat()
+}
+
+fn ports([from, to]: [End; 2]) -> u32 {
+    u32::from(from.1) << 16 | u32::from(to.1)
+}
+
+fn segment(ends: [End; 2], flags: u8, [seq, ack]: [u32; 2], data: &[u8]) -> Vec<u8> {
+    let head = [ports(ends), seq, ack, 0x5000_ffff | u32::from(flags) << 16, 0];
+    let body = [head.map(u32::to_be_bytes).as_flattened(), data].concat();
+    ip(ends.map(|end| end.0), proto::TCP, 0, &body)
+}
+
+fn datagram(ends: [End; 2], data: &[u8]) -> Vec<u8> {
+    let head = [ports(ends), (8 + data.len() as u32) << 16];
+    let body = [head.map(u32::to_be_bytes).as_flattened(), data].concat();
+    ip(ends.map(|end| end.0), proto::UDP, 0, &body)
+}
+
+/// The prefix that names a flood, and its frames for one forged end and a random word.
+type Forgery = (&'static str, fn(End, u32) -> Vec<Vec<u8>>);
+
+const SYNS: Forgery =
+    ("198.19.0.1/32", |end, seq| vec![segment([end, (VICTIM, FTP)], tcp::SYN, [seq, 0], b"")]);
+/// Only their past tells the victim's connections from these.
+const ACKS: Forgery =
+    ("198.19.0.1/32", |end, seq| vec![segment([end, (VICTIM, FTP)], tcp::ACK, [seq, 1], b"")]);
+const FORGERIES: [Forgery; 7] = [
+    SYNS,
+    ACKS,
+    ("198.19.0.1/32", |end, seq| {
+        let answer =
+            segment([(VICTIM, FTP), end], tcp::SYN | tcp::ACK, [!seq, seq.wrapping_add(1)], b"");
+        [SYNS.1(end, seq), vec![answer]].concat()
+    }),
+    ("198.19.0.0/16", |end, word| {
+        vec![segment([end, (VICTIM ^ word >> 16, 443)], tcp::SYN, [word, 0], b"")]
+    }),
+    ("198.19.0.0/16", |end, word| {
+        vec![datagram([(end.0, 123), (VICTIM ^ word >> 16, end.1)], &[7; 48])]
+    }),
+    ("198.19.0.1/32", |end, word| {
+        vec![ip(
+            [end.0, VICTIM],
+            proto::UDP,
+            word << 16 | 0x2000,
+            &datagram([end, (VICTIM, 53)], &[1; 24])[34..],
+        )]
+    }),
+    ("198.19.0.1/32", |end, word| {
+        let name = format!("\x08{word:08x}\x06victim\x03com\0\0\x01\0\x01");
+        vec![datagram(
+            [end, (VICTIM, 53)],
+            &[&[0, 1, 1, 0, 0, 1, 0, 0, 0, 0, 0, 0], name.as_bytes()].concat(),
+        )]
+    }),
+];
+
+/// One connection to the victim, which is opened before the flood and tries a login each second.
+fn logins(client: End, start: Time, verdict: &str) -> Vec<Captured> {
+    let mut turns = vec![(0, tcp::SYN, String::new()), (1, tcp::SYN | tcp::ACK, String::new())];
+    turns.extend([(0, tcp::ACK, String::new()), (1, tcp::ACK, "220 ready\r\n".into())]);
+    for nth in 0..25 {
+        let lines = ["USER root", "331 go on", &format!("PASS guess{nth}"), verdict];
+        turns
+            .extend((0..).zip(lines).map(|(nth, line)| (nth % 2, tcp::ACK, format!("{line}\r\n"))));
+    }
+    let (ends, mut sent) = ([client, (VICTIM, FTP)], [1_000, 9_000]);
+    let frame = |(nth, (side, flags, text)): (u64, (usize, u8, String))| {
+        let data = segment(
+            [ends[side], ends[1 - side]],
+            flags,
+            [sent[side], sent[1 - side]],
+            text.as_bytes(),
+        );
+        sent[side] += text.len() as u32 + u32::from(flags & tcp::SYN != 0);
+        Captured::ethernet(start + nth / 4 * SECOND + nth % 4 * 1_000_003, data.into())
+    };
+    (0..).zip(turns).map(frame).collect()
+}
+
+/// One source carries the flood, planted attacks, and a guesser and a user of the victim.
+fn flooded((_, forge): Forgery, feed: Feed, seed: u64, lack: fn(&mut Scenario)) -> Run {
+    let mut rng = Rng::with_seed(seed);
+    let mut scenario = Scenario::draw_overloaded_for(0, &mut rng);
+    let Scenario { trace, charter, sources, .. } = &mut scenario;
+    (trace.rate, trace.seconds, trace.taps) = (100, TRAFFIC_S as f64, 1);
+    (trace.attacks, trace.alerts) = (seine_trace::Attacks::None, Some(1));
+    (charter.rules, charter.shape.retain_alerts) = (RuleSet::builtin(), None);
+    let start = trace.start_time();
+    let span = start + FLOODED_S.start * SECOND..start + FLOODED_S.end * SECOND;
+    let mut frames = capture(trace.tap(0), |time| time, false, &mut rng);
+    frames.extend(logins((0x0a63_0001, 40_001), start + SECOND, "530 no"));
+    frames.extend(logins((0x0a63_0002, 40_002), start + SECOND + 7, "230 yes"));
+    for time in span.clone().step_by((SECOND / FORGED_PER_S) as usize) {
+        let forged = forge((rng.u32(0x2000_0000..0x4000_0000), rng.u16(32_768..)), rng.u32(..));
+        frames.extend(forged.into_iter().map(|data| Captured::ethernet(time, data.into())));
+    }
+    frames.sort_by_key(Captured::due);
+    sources.truncate(1);
+    sources[0].files = vec![frames.iter().map(|it| it.misstamped(it.due())).collect()];
+    (sources[0].feed, sources[0].has_standby, scenario.flood) = (feed, false, Some(span));
+    if feed == Feed::File {
+        scenario.fault_level = FaultLevel::Storm;
+    }
+    lack(&mut scenario);
+    Run::new(Site::new(scenario, rng))
+}
+
+fn lack_room(scenario: &mut Scenario) {
+    (scenario.overload, scenario.memory) =
+        (None, Some(MemoryLimit { bytes: 24 << 20, shared: false }));
+}
+
+fn lack_time(scenario: &mut Scenario) {
+    let end = scenario.traffic_end();
+    let overload = scenario.overload.as_mut().unwrap();
+    (overload.span, overload.packet_cost) = (WARM_UP..end, Duration::from_micros(500));
+}
+
+fn named_at(run: &mut Run, second: u64) -> Vec<String> {
+    run.wait_until(WARM_UP + Duration::from_secs(second), |_| None).unwrap();
+    let problems = run.status().named_problems.into_iter();
+    problems.filter(|it| it.kind == ProblemKind::FloodRefused).map(|it| it.subject).collect()
+}
+
+/// The alerts must be those of the whole wire, as well as those of the accepted frames.
+fn assert_costs_only_itself(mut run: Run, case: &str) {
+    run.converge().and_then(|()| run.audit()).expect(case);
+    assert!(run.status().packets.refused > FORGED_PER_S, "{case}: {:?}", run.status().memory);
+    let (scenario, record) = (&run.site.scenario, &run.site.record.lock());
+    check::check(scenario, record).expect(case);
+    check::alerts_are_those_of_the_wires(scenario, record).expect(case);
+    let is_named = |client| record.alerts.values().any(|(it, _)| it.alert.subject.contains(client));
+    assert_eq!(["10.99.0.1", "10.99.0.2"].map(is_named), [true, false], "{case}");
+}
+
+fn assert_is_named_through_a_crash(mut run: Run, prefix: &str, nth: usize) {
+    named_at(&mut run, 10);
+    let id = match ["", "partition-0", "journal-0", "control"][nth % 4] {
+        "" => run.site.the(Job::Worker(0)),
+        group => run.leader_of(group),
+    };
+    run.site.world.kill(id);
+    assert_eq!(named_at(&mut run, FLOODED_S.end - 1), [prefix], "{nth}: {:?}", run.status().memory);
+    assert_eq!(named_at(&mut run, FLOODED_S.end + 10), [""; 0], "{nth}");
+    assert_costs_only_itself(run, &format!("case {nth}"));
+}
+
+#[test]
+fn a_flood_of_any_kind_that_would_fill_the_memory_costs_only_itself() {
+    FORGERIES.into_par_iter().enumerate().for_each(|(nth, forgery)| {
+        let feed = [Feed::Live, Feed::Shedding, Feed::Paced][nth % 3];
+        assert_is_named_through_a_crash(
+            flooded(forgery, feed, nth as u64, lack_room),
+            forgery.0,
+            nth,
+        );
+    });
+}
+
+#[test]
+fn so_does_one_in_a_file_at_full_speed() {
+    assert_costs_only_itself(flooded(ACKS, Feed::File, 0, lack_room), "a file");
+}
+
+#[test]
+fn so_does_one_that_the_workers_have_no_time_for() {
+    [Feed::Live, Feed::Shedding].into_par_iter().zip(1..3).for_each(|(feed, nth)| {
+        assert_is_named_through_a_crash(flooded(SYNS, feed, nth as u64, lack_time), SYNS.0, nth);
+    });
+}
