@@ -90,6 +90,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [What a break-in is, what excuses a refusal, and which replies count](what-a-break-in-is.md)
 - [Outages, invitations and closed ports](what-the-target-said.md)
 - [Signalling, management, DNS floods, more encrypted logins and more mirrors](wider-attacks.md)
+- [A packet that is seen twice counts once](seen-twice.md)
 
 ## Rules and the store
 - [Where rule state lives, and how handlers are sliced](rule-placement.md)

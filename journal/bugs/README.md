@@ -165,6 +165,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [An upgrade waited for a spare that held nothing](upgrade-waits-for-a-spare.md)
 - [An upgrade killed all nodes before it found a key missing](upgrade-without-a-key.md)
 - [Verdicts that were put off never came, or came too soon](verdicts-that-were-put-off.md)
+- [A flood that was spread over resolvers](flood-spread-over-resolvers.md)
 - [All alerts waited for a writer that could never return](waits-for-writers-that-are-gone.md)
 
 ## What the fixes cost

@@ -31,6 +31,13 @@ pub fn is_awaited(flow: &Flow) -> bool {
     flow.has(bit::UNANSWERED)
 }
 
+/// Whether it has no handshake and no answer, so that its contact goes by the count of its packets.
+#[inline(always)]
+pub fn counts_packets(state: u16) -> bool {
+    let both = of(Side::Low, bit::SENT) | of(Side::High, bit::SENT);
+    (state & bit::UNANSWERED != 0) & (state & HANDSHAKE == 0) & (state & both != both)
+}
+
 /// Lets a flow go on with the try of a failed attempt that it replaces, and make good its miss.
 #[inline]
 pub fn inherit(flow: &mut Flow, replaced: &Flow) {

@@ -196,6 +196,9 @@ impl Flows {
         let keep_in_use = &mut |ends: &_, now, is_answered| {
             history.borrow_mut().keep_in_use(ends, now, is_answered, &config.limits);
         };
+        let is_copy = &mut |ends: &_, packet, now| {
+            crate::seen_twice::is_copy(&mut history.borrow_mut().memories, ends, packet, now)
+        };
         let datagrams = &datagrams;
         Turns {
             config,
@@ -209,6 +212,7 @@ impl Flows {
             scratch: payload,
             emit,
             keep_in_use,
+            is_copy,
         }
         .take_all(plan);
         plan.end(self);

@@ -24,6 +24,7 @@ mod output;
 mod plan;
 mod saved;
 mod saved_v3;
+mod seen_twice;
 mod steps;
 mod table;
 mod tcp;

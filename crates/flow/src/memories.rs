@@ -23,6 +23,14 @@ const NAME_MASK: u64 = (1 << NAME_BITS) - 1;
 #[derive(Clone, Copy)]
 pub struct Name(u64, u64);
 
+impl Name {
+    /// One of the names under a hashed one.
+    #[inline(always)]
+    pub fn with(self, first: u64, second: u16) -> Self {
+        Self(self.0 ^ first, self.1 ^ u64::from(second))
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 #[repr(C, align(16))]
 pub struct Entry {

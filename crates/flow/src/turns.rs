@@ -4,8 +4,8 @@ use std::hint::select_unpredictable;
 
 use seine_decode::Datagram;
 use seine_model::{
-    Arrival, Bodies, Body, Burst, Endpoints, Event, EventData, EventKind, Moment, Packet, Stamp,
-    Time, mark, proto,
+    Arrival, Bodies, Body, Burst, Endpoints, Event, EventData, EventKind, Fingerprint, Moment,
+    Packet, Stamp, Time, mark, proto, tcp,
 };
 
 use crate::flow::{Flow, bit, of, serial};
@@ -18,7 +18,7 @@ use crate::steps::Case;
 use crate::tcp::Connections;
 use crate::tcp::Wait;
 use crate::timers::{Purpose, Timer, Timers};
-use crate::{Config, Counts, Handshakes, datagrams};
+use crate::{Config, Counts, Handshakes, contact, datagrams};
 
 pub struct Turns<'a> {
     pub config: &'a Config,
@@ -33,7 +33,11 @@ pub struct Turns<'a> {
     pub emit: &'a mut dyn FnMut(&mut Event),
     /// As [`History::keep_in_use`](crate::history::History::keep_in_use).
     pub keep_in_use: &'a mut dyn FnMut(&Endpoints, Time, bool),
+    pub is_copy: &'a mut IsCopy<'a>,
 }
+
+/// As [`seen_twice::is_copy`](crate::seen_twice::is_copy).
+type IsCopy<'a> = dyn FnMut(&Endpoints, (Fingerprint, u64), Time) -> bool + 'a;
 
 /// What a packet does to its flow.
 #[derive(Clone, Copy)]
@@ -97,8 +101,22 @@ impl<'a> Turns<'a> {
             let flow = found.flow_of(turn);
             let known =
                 select_unpredictable(flow.deadline > turn.time, u16::MAX, bit::HAS_CONNECTION);
-            let case = turn.case.with(flow.state & known);
-            let (state, effects) = config.step(case);
+            let mut case = turn.case.with(flow.state & known);
+            let ((mut state, mut effects), mut has_body) = (config.step(case), turn.has_body);
+            let is_counted = contact::counts_packets(state)
+                | contact::counts_packets(case.state()) & (effects & effect::REPLIES == 0);
+            if is_counted | has_body & (case.input().proto == proto::UDP)
+                && self.is_copy(&burst.arrivals[turn.arrival as usize], is_counted)
+            {
+                // It keeps its flow alive, but is not counted. A connection judges its segments itself.
+                let count = case.state() & bit::UNANSWERED;
+                case = turn.case.with(case.state() ^ count);
+                (state, effects) = config.step(case);
+                state |= count;
+                if case.input().proto == proto::UDP {
+                    (effects, has_body) = (effects & !effect::READS, false);
+                }
+            }
             let life = effects & effect::LIFE;
             let deadline = turn.time.saturating_add(lives[usize::from(life)]);
             let deadline =
@@ -111,7 +129,7 @@ impl<'a> Turns<'a> {
             {
                 self.renew_service(flow, &burst.arrivals[turn.arrival as usize]);
             }
-            if turn.has_body | (effects & effect::RARE != 0) {
+            if has_body | (effects & effect::RARE != 0) {
                 let arrival = &burst.arrivals[turn.arrival as usize];
                 self.take(flow, arrival, Step { case, state, effects, deadline });
             } else {
@@ -122,6 +140,31 @@ impl<'a> Turns<'a> {
             self.fire(found.flow(series), timer);
         }
         self.counts.one_way_flows = self.counts.one_way_flows.saturating_sub(replies);
+    }
+
+    /// Only packets that are read or counted are remembered.
+    #[inline(never)]
+    fn is_copy(&mut self, arrival: &Arrival, is_counted: bool) -> bool {
+        let ends = &Ends(&self.burst.ends(arrival.series)).endpoints(sender(arrival));
+        if ends.proto == proto::TCP {
+            // Nothing is shipped of a bare segment, so all are alike.
+            let is_bare = !arrival.has(mark::DATA | u16::from(tcp::SYN | tcp::RST));
+            return is_bare && (self.is_copy)(ends, (Fingerprint::NONE, 0), arrival.time);
+        } else if arrival.fingerprint == Fingerprint::NONE {
+            return false;
+        }
+        let (readers, key) = (self.config.readers(), self.connections.key);
+        let digest = if arrival.has(REASSEMBLED) {
+            readers.digest_of_datagram(&self.datagram(arrival), key)
+        } else if arrival.has(mark::BODY) {
+            let mut packet = self.bodies.sketch(arrival, ends);
+            self.bodies.complete(arrival, &mut packet, self.scratch);
+            readers.digest_of_datagram(&packet, key)
+        } else {
+            None
+        };
+        (is_counted || digest.is_some())
+            && (self.is_copy)(ends, (arrival.fingerprint, digest.unwrap_or(0)), arrival.time)
     }
 
     /// A lasting flow makes no new contact, though its service is in use.
@@ -292,8 +335,14 @@ impl<'a> Turns<'a> {
                 bodies.complete(arrival, packet, scratch);
             }
         };
-        let (cause, connections) = (arrival.stamp(), &mut *self.connections);
-        let emit = &mut awaiting_answers(config, ends, self.timers, self.emit);
+        let connections = &mut *self.connections;
+        let (cause, fingerprint) = (arrival.stamp(), arrival.fingerprint);
+        let seq = if fingerprint.is_numbered() { fingerprint.content().into() } else { packet.seq };
+        let mut emit = awaiting_answers(config, ends, self.timers, self.emit);
+        let emit = &mut |event: &mut Event| {
+            event.data.set_reply_seq(seq);
+            emit(event);
+        };
         let output = &mut Output { config, key, moment: Moment::of_packet(cause), emit };
         let mut wait = None;
         match ends.proto {

@@ -133,6 +133,11 @@ fn a_lone_segment_is_a_stray_miss_and_a_connection_in_mid_stream_is_nothing() {
     assert_eq!(tcp(|t| t.flags(UP, FIN | ACK).at(5).flags(DOWN, RST)), ["missed stray refused@5"]);
     assert!(tcp(|t| t.flags(UP, ACK).flags(DOWN, ACK)).is_empty());
     assert!(tcp(|t| (0..4).fold(t, |t, nth| t.at(nth * 5).flags(UP, ACK))).is_empty());
+    assert_eq!(
+        tcp(|t| (0..4).fold(t, |t, nth| t.at(nth).flags(UP, ACK))),
+        ["missed stray@1000"],
+        "copies"
+    );
 }
 
 #[test]

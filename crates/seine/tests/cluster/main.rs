@@ -24,4 +24,5 @@ mod receipts;
 mod receivers;
 mod reload;
 mod restore;
+mod seen_twice;
 mod verdicts;

@@ -10,19 +10,9 @@ use ipnet::IpNet;
 use serde_json::Value;
 
 use crate::fixture::Lab;
-use crate::offline::{Dir, metadata, shared_captures};
+use crate::offline::{Dir, Run, metadata, shared_captures};
 
 type Row = BTreeMap<String, String>;
-
-/// These need TCP's numbers.
-const AWAITED: [&str; 6] = [
-    "both-sides-of-nat-a.pcap.gz",
-    "copies-hide-scan-a.pcap.gz",
-    "span-hides-retried-scan-a.pcap.gz",
-    "firewall-renumbers-tcp-a.pcap.gz",
-    "late-copy-doubles-logins-a.pcap.gz",
-    "slice-ends-in-trailer-a.pcap.gz",
-];
 
 fn shared() -> PathBuf {
     shared_captures().parent().unwrap().into()
@@ -79,7 +69,7 @@ fn assert_all_hold(folder: &str, alerts: impl Fn(&str, &str) -> Vec<Value>) {
     let is_wrong = |(row, flags): &(Row, String)| {
         !holds(row, &alerts(&format!("-r shared/{folder}/{}", row["file"]), flags))
     };
-    let rows = rows(folder).into_iter().filter(|(row, _)| !AWAITED.contains(&&*row["file"]));
+    let rows = rows(folder).into_iter();
     assert_eq!(Vec::from_iter(rows.filter(is_wrong).map(|(row, _)| row["file"].clone())), [""; 0]);
 }
 
@@ -133,5 +123,25 @@ fn most_rows_fail_without_their_alerts_and_the_rest_with_any() {
         rows("verdicts").iter().filter(|(row, _)| row.get("count").is_none_or(|n| n != "0"))
     {
         assert!(!holds(row, &[]) || !holds(row, &any), "{row:?}");
+    }
+}
+
+/// This table is a script, which writes each scene and runs `$SEINE detect` on it.
+#[test]
+#[ignore = "needs the public captures, and Python"]
+fn every_scene_of_streams_holds_in_detect_and_on_a_cluster() {
+    let keeping = r#"cp "$2" "$4" "$(mktemp -d scene-XXXXXX)" && exec "$PROGRAM" detect "$@""#;
+    let dir = dir().with("detect", keeping);
+    let mut check = std::process::Command::new("python3");
+    check.arg("shared/cases/streams/check").current_dir(dir.path());
+    let run = Run::of(check.env("SEINE", "sh").env("PROGRAM", env!("CARGO_BIN_EXE_seine")));
+    let is_known_issue = run.stdout == "a hole at the input's end\n13 of 14 right\n";
+    assert!(run.code == 0 || is_known_issue, "{}{}", run.stdout, run.stderr);
+
+    let entries = std::fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().path());
+    let scenes = Vec::from_iter(entries.filter(|path| path.join("tap.pcap").exists()));
+    assert!(scenes.len() >= 14);
+    for scene in scenes.iter().map(|path| path.display()) {
+        on_a_cluster(&format!("-r {scene}/tap.pcap"), &format!("--rules {scene}/rules.seine"));
     }
 }

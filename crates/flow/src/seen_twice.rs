@@ -1,0 +1,42 @@
+//! Tells a second sight of a packet, as from another tap, from a packet that was sent again.
+//!
+//! A stream's bytes count once by their numbers. This is for the packets that count by themselves: UDP
+//! datagrams, and TCP segments that have neither data nor a handshake. It goes by what they say and
+//! when, and never by the source, since one capture may hold several taps' frames.
+
+use seine_model::{Endpoints, Fingerprint, Time};
+
+use crate::memories::{MS, Memories};
+
+/// The most by which two taps' stamps of one packet differ. A flow whose packets are all alike still
+/// shows a conversation's worth in a second.
+const LATEST_COPY: Time = 250 * MS;
+/// Without an ID or a router between them, only time tells copies from repeats. Voice has 10 ms or more between packets.
+const EARLIEST_REPEAT: Time = 5 * MS;
+
+/// In the place of a protocol, in the name of a packet. No event has it.
+const PACKET: u8 = u8::MAX - 1;
+
+/// Notes a packet from the client of `ends`. `digest` is that of the bytes which are read of it, so
+/// that no sender can make one datagram hide another.
+#[inline]
+pub fn is_copy(
+    memories: &mut Memories,
+    ends: &Endpoints,
+    (fingerprint, digest): (Fingerprint, u64),
+    now: Time,
+) -> bool {
+    let name = memories.hashed(&Endpoints { proto: PACKET, ..*ends });
+    let name = name.with(digest, fingerprint.content());
+    let Some(mut first) = memories.find_or_add(name, now, Some(fingerprint.hop()), LATEST_COPY)
+    else {
+        return false;
+    };
+    let is_repeat = !fingerprint.is_numbered()
+        && first.state() == fingerprint.hop()
+        && first.left() <= LATEST_COPY - EARLIEST_REPEAT;
+    if is_repeat {
+        first.set(fingerprint.hop(), LATEST_COPY);
+    }
+    !is_repeat
+}

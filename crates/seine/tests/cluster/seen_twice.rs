@@ -1,0 +1,182 @@
+//! Traffic that several taps show raises what it raises when it is seen once, in `detect` and on a cluster.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+
+use crate::fixture::Lab;
+use crate::offline::traffic::{ACK, ICMP, Packet, TCP, Traffic, pcap};
+use crate::offline::{Dir, metadata};
+
+const CLIENT: &str = "100.64.0.7";
+const SERVER: &str = "198.51.100.80";
+
+/// The rules that fire when each of these passes a tap.
+fn raised(taps: &[Vec<Packet>], rules: &str) -> String {
+    let (mut dir, mut sources) = (Dir::new().with("r.seine", rules), String::new());
+    for (nth, packets) in taps.iter().enumerate() {
+        dir = dir.with(&format!("{nth}.pcap"), pcap(packets.clone()));
+        sources += &format!("-r {nth}.pcap ");
+    }
+    let lab = Lab::up(dir, "--keepers 1 --workers 2 --shards 16 --rules r.seine");
+    lab.seine(&format!("ingest {sources}--wait")).exits(0);
+    lab.equals_reference(&format!("{sources}--rules r.seine"));
+    let alerts = lab.seine("alerts").records();
+    Vec::from_iter(BTreeSet::from_iter(alerts.iter().map(|it| metadata(it, "rule")))).join(" ")
+}
+
+fn builtin(taps: &[Vec<Packet>]) -> String {
+    raised(taps, "use builtin")
+}
+
+fn numbered(traffic: Traffic) -> Vec<Packet> {
+    Vec::from_iter((1..).zip(traffic.packets).map(|(id, it)| Packet { fragment: [id, 0], ..it }))
+}
+
+/// As four taps show them, each so many routers and milliseconds after the last.
+fn four_times(packets: &[Packet], hops: u8, late_ms: u64) -> [Vec<Packet>; 4] {
+    [0, 1, 2, 3].map(|nth| {
+        let after = |it: &Packet| it.after_ms + u64::from(nth) * late_ms;
+        packets
+            .iter()
+            .map(|it| Packet { hops: nth * hops, after_ms: after(it), ..it.clone() })
+            .collect()
+    })
+}
+
+/// Each of 60 hosts gets these datagrams, and none answers.
+fn to_many(is_v6: bool, step_ms: u64, datagrams: &[&str]) -> Vec<Packet> {
+    let mut traffic = Traffic::every(step_ms);
+    for host in 1..=60 {
+        match is_v6 {
+            true => traffic.between("2001:db8::7", &format!("2001:db8:1::{host}"), 10_001),
+            false => traffic.between(CLIENT, &format!("198.51.100.{host}"), 10_001),
+        };
+        datagrams.iter().for_each(|data| _ = traffic.datagram(true, data.as_bytes()));
+    }
+    numbered(traffic)
+}
+
+#[test]
+fn copies_of_a_probe_are_no_conversation() {
+    for (is_v6, hops, late_ms) in [(false, 0, 50), (true, 1, 50), (true, 0, 1)] {
+        let taps = four_times(&to_many(is_v6, 10, &["probe"]), hops, late_ms);
+        assert_eq!(builtin(&taps), "udp_sweep", "{is_v6} {hops} {late_ms}");
+    }
+    let mut acks = Traffic::every(10);
+    (1..=40).for_each(|port| _ = acks.between(CLIENT, SERVER, port).segment(true, ACK, 0, ""));
+    assert_eq!(builtin(&four_times(&acks.packets, 1, 0)), "port_scan");
+}
+
+#[test]
+fn real_repeats_and_bursts_are_a_conversation() {
+    let (alike, varied) = (["same"; 4], ["a", "b", "c", "d"]);
+    for (is_v6, step_ms, datagrams) in [(false, 0, alike), (true, 20, alike), (true, 0, varied)] {
+        let taps = four_times(&to_many(is_v6, step_ms, &datagrams), 1, 1);
+        assert_eq!(builtin(&taps), "", "{is_v6} {step_ms}");
+    }
+}
+
+#[test]
+fn a_datagram_is_read_once_and_hides_no_other() {
+    let rules = r#"
+        template counting { table seen[addr]: counter within 60s }
+        rule three { use counting  on datagram "get" port 7000 { seen[client].add()  if seen[client].count >= 3 { alert client } } }
+        rule four { use counting  on datagram "get" port 7000 { seen[client].add()  if seen[client].count >= 4 { alert client } } }"#;
+    // They have one length, checksum, ID and start.
+    let mut traffic = Traffic::every(0);
+    traffic.between(CLIENT, SERVER, 7000);
+    (0..3).for_each(|nth| _ = traffic.datagram(true, format!("please get {nth}").as_bytes()));
+    assert_eq!(raised(&four_times(&traffic.packets, 1, 10), rules), "three");
+}
+
+/// Each try has a connection of its own: its client, server and password, of which only "right" is.
+fn logins(step_ms: u64, tries: impl IntoIterator<Item = (String, String, String)>) -> Vec<Packet> {
+    let mut traffic = Traffic::every(step_ms);
+    for (client, server, password) in tries {
+        let verdict = if password == "right" { "230 In" } else { "530 No" };
+        let first = traffic.packets.len();
+        traffic.between(&client, &server, 21).connect().reply("220 Ready");
+        traffic.ask("USER ann", "331 Password").ask(&format!("PASS {password}"), verdict);
+        traffic.packets[first..].iter_mut().for_each(|it| shift(it, first as u32 * 1_000_003));
+    }
+    traffic.packets
+}
+
+fn shift(segment: &mut Packet, by: u32) {
+    assert_eq!(segment.proto, TCP);
+    let seq = segment.body[4..].first_chunk_mut().unwrap();
+    *seq = u32::from_be_bytes(*seq).wrapping_add(by).to_be_bytes();
+}
+
+/// Both sides of a NAT that gives the clients, or else the servers, other addresses.
+fn around_a_nat(inside: Vec<Packet>, of_clients: bool, also: fn(&mut Packet)) -> [Vec<Packet>; 2] {
+    let mut outside = inside.clone();
+    for packet in &mut outside {
+        let end = if packet.from_client == of_clients { &mut packet.src } else { &mut packet.dst };
+        let IpAddr::V4(address) = end else { unreachable!() };
+        *address = (address.to_bits() ^ 0x0f00_0000).into();
+        also(packet);
+    }
+    [inside, outside]
+}
+
+const NATS: [fn(&mut Packet); 2] = [
+    |packet| packet.body[if packet.from_client { 0 } else { 2 }] ^= 0x40,
+    |packet| shift(packet, 77_000_000),
+];
+
+fn tries_of_one(refused: u32) -> Vec<Packet> {
+    let passwords = (0..refused).map(|nth| format!("wrong{nth}")).chain(["right".into()]);
+    logins(100, passwords.map(|password| (CLIENT.into(), SERVER.into(), password)))
+}
+
+#[test]
+fn typos_on_both_sides_of_a_nat_are_no_break_in() {
+    for nat in NATS {
+        assert_eq!(builtin(&around_a_nat(tries_of_one(9), true, nat)), "");
+        assert_eq!(builtin(&around_a_nat(tries_of_one(10), true, nat)), "guess_succeeded");
+    }
+}
+
+#[test]
+fn guesses_on_both_sides_of_a_load_balancer_count_once() {
+    let found =
+        [19, 20].map(|refused| builtin(&around_a_nat(tries_of_one(refused), false, |_| {})));
+    assert_eq!(found, ["guess_succeeded", "guess_succeeded password_guessing"]);
+}
+
+#[test]
+fn clients_on_both_sides_of_a_nat_count_once_though_they_share_passwords() {
+    let of_clients = |clients: u32| {
+        let each = |nth| (format!("100.64.{nth}.1"), SERVER.into(), format!("wrong{}", nth / 5));
+        builtin(&around_a_nat(logins(1, (0..clients).map(each)), true, NATS[0]))
+    };
+    let found = [14, 19, 20].map(of_clients);
+    assert_eq!(found, ["", "account_guessing", "account_guessing distributed_guessing"]);
+}
+
+#[test]
+fn refused_quic_is_no_sweep_if_its_servers_are_reached_by_tcp_before_or_after() {
+    let with_tcp = |subnet: &str, tcp_at_ms: u64| {
+        let mut traffic = Traffic::every(0);
+        for host in 1..=200 {
+            traffic.now_ms = host * 50 + 5000;
+            traffic.between(CLIENT, &format!("198.51.100.{host}"), 443).datagram(true, b"hello");
+            let headers = [
+                [3, 3, 0, 0],
+                [0; 4],
+                [0x45, 0, 0, 33],
+                [0; 4],
+                [60, 17, 0, 0],
+                [100, 64, 0, 7],
+                [198, 51, 100, host as u8],
+            ];
+            let refusal = [headers.as_flattened(), &traffic.packets.last().unwrap().body].concat();
+            traffic.send(false, ICMP, refusal).now_ms = host * 50 + tcp_at_ms;
+            traffic.between(CLIENT, &format!("{subnet}.{host}"), 443).connect();
+        }
+        builtin(&four_times(&traffic.packets, 1, 0))
+    };
+    assert_eq!([0, 4990, 5010].map(|ms| with_tcp("198.51.100", ms)), [""; 3]);
+    assert_eq!(with_tcp("198.51.101", 5010), "udp_sweep");
+}

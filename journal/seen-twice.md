@@ -1,0 +1,49 @@
+# A packet that is seen twice counts once
+
+## The problem
+In a carrier's core one packet often passes two taps, or both sides of a NAT. Of 24 model-labelled scenes with copies, cut frames and one-way taps, 0.5.0
+got 11 right. Four sights of one UDP probe passed for a conversation, which hid a sweep. Five typos before and after a NAT made ten guesses, and the
+login that followed was a break-in of severity 1.
+
+A TCP connection's copies are known by their numbers. This page is about all else.
+
+## Copies between the same addresses
+Only the last option was built. The others fail on paper.
+
+| Option | Verdict |
+|---|---|
+| Drop copies at ingress | Two taps have two ingresses, so copies first meet in their shard. |
+| Count a flow's packets for each source | `tcpdump -i any` has all copies in one source, and a source's rank differs between a cluster and `detect`. |
+| Go by time alone | A burst of four different datagrams would be one probe, and a tap whose clock is 10 ms late would count again. |
+| Hash each payload at ingress | It would read every byte of QUIC. |
+| **Ship 16 bits from the headers, and add a keyed hash of the bytes that are read** | Chosen. |
+
+The 16 bits are a hash of the IPv4 ID, the length and the first six bytes, and three bits of the TTL. Without an ID, the checksum goes in too. A sender
+can choose all of these, so by themselves they would let one datagram hide the next from its reader. Hence the keyed hash, which takes the same bytes from
+a thinned payload as from a whole one. For a datagram that nothing reads, a sender gains nothing by passing for a copy: it only has more misses.
+
+Only packets that are read, or that count towards a conversation, are remembered, for 250 ms in the pair's history. That needed no new stored state.
+A flow's last fingerprint would not do, since a late tap shows its copies among later packets.
+
+It costs 2 bytes of journal for each UDP datagram. Nothing is shipped of a bare ACK, so those go by time alone: a one-way flow that is met in
+mid-stream, and shows only one burst of them, is now a stray miss.
+
+## Copies across a NAT
+The two sides are different address pairs, and so in different shards. They first meet in the store, in the rules that add up pairs. So those rules
+skip the copy, each with a table under the key that it already has. No table moved to another tier.
+
+The credentials alone would merge real bots that share a password. The sequence number alone would miss a firewall that shifts it, and the port alone
+a NAT that changes it. So a copy has the same credentials, and two of server, client's port and sequence number. Successes are skipped too, or a typo
+that was counted once would be taken back twice. At first every success left an entry, which broke the rule that good logins leave nothing in the store.
+Now only one that lowers a score does.
+
+## Look-alikes in the same scenes
+- **Health checks seen one way.** A RST or FIN that acknowledges something comes from a socket that was connected. A scanner can forge that, as it could
+  already forge data. It is then left to `unconfirmed_scan`.
+- **Refused QUIC.** Letting any HTTPS contact excuse a refusal would let a NAT's browsing hide a sweep. So only the same server's port does.
+- **Cut DNS names** are read only if the frame was cut, since other traffic on port 53 also ends inside a "name".
+
+## What is left
+- IPv6 copies with one TTL that are stamped over 5 ms apart count as repeats. A sender that repeats itself shows the same frames.
+- A NAT that changes both the client's port and the server's sequence numbers shows what two bots with one password show, and counts twice.
+- `subnet_guessing` and the scan rules count both sides of a load balancer, and the `packet` event counts every copy.
