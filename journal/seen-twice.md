@@ -43,6 +43,13 @@ Now only one that lowers a score does.
 - **Refused QUIC.** Letting any HTTPS contact excuse a refusal would let a NAT's browsing hide a sweep. So only the same server's port does.
 - **Cut DNS names** are read only if the frame was cut, since other traffic on port 53 also ends inside a "name".
 
+## Results
+All 24 scenes hold, in `detect` and on a cluster. The other 158 rows of verdicts also hold in `detect` with each frame of their pcaps shown four times within 73 µs,
+and twice 10 ms apart.
+
+`detect -r gen:rate=500k,seconds=8` took 3.02, 2.82 and 2.97 s of CPU, by turns with 2.83, 2.68 and 2.80 s for 0.5.0. Those are debug builds on a busy
+machine, and the new one had other changes too.
+
 ## What is left
 - IPv6 copies with one TTL that are stamped over 5 ms apart count as repeats. A sender that repeats itself shows the same frames.
 - A NAT that changes both the client's port and the server's sequence numbers shows what two bots with one password show, and counts twice.
