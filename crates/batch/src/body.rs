@@ -5,6 +5,7 @@
 //!      | seq:u32 0 BARE header, for TCP without data
 //! header = ttl bits [ack:u32] [window:u16] [sum:u16] [urgent:u16 if URG], if it may be TCP; not in version 1
 //! piece = varint skipped, varint length, bytes
+//!       | varint skipped, 0, varint length, varint period, bytes, which repeat
 //! ```
 //!
 //! Captured bytes outside the pieces cannot change an event, and are read back as `FILLER`.
@@ -32,6 +33,8 @@ mod bit {
     pub const HAS_SUM: u8 = 1 << 7;
 }
 
+const MAX_PERIOD_BYTES: usize = 32;
+
 static ALL_FILLER: [u8; 1 << 14] = [FILLER; 1 << 14];
 
 #[inline]
@@ -54,10 +57,26 @@ pub(crate) fn write(out: &mut Vec<u8>, packet: &Packet, shipment: Shipment) {
     let mut end = 0;
     for piece in kept {
         put_varint(out, piece.start - end);
-        put_varint(out, piece.end - piece.start);
-        out.extend_from_slice(&packet.payload[piece.start as usize..piece.end as usize]);
+        let mut bytes = &packet.payload[piece.start as usize..piece.end as usize];
+        if bytes.len() > 2 * MAX_PERIOD_BYTES
+            && let Some(period) = period(bytes)
+        {
+            out.push(0);
+            put_varint(out, bytes.len() as u32);
+            bytes = &bytes[..period];
+        }
+        put_varint(out, bytes.len() as u32);
+        out.extend_from_slice(bytes);
         end = piece.end;
     }
+}
+
+/// Floods are often filled with one byte, or one word.
+#[inline(never)]
+fn period(bytes: &[u8]) -> Option<usize> {
+    let word = |at: usize| bytes[at..].first_chunk::<MAX_PERIOD_BYTES>();
+    let period = (1..=MAX_PERIOD_BYTES).find(|&at| bytes[at] == bytes[0] && word(at) == word(0))?;
+    bytes.starts_with(&bytes[period..]).then_some(period)
 }
 
 #[inline(always)]
@@ -137,16 +156,21 @@ pub(crate) fn read(
     let payload = StoredPayload { captured, pieces, at: fields.at };
     let mut end = 0;
     for _ in 0..payload.pieces {
-        let (skipped, bytes) = piece(fields)?;
-        end += skipped + bytes.len();
+        let (skipped, len, _) = piece(fields)?;
+        end += skipped + len;
     }
     (end..=MAX_CAPTURED_BYTES).contains(&(captured as usize)).then_some((body, payload))
 }
 
+/// What is skipped before it, its length, and the bytes that fill that.
 #[inline(always)]
-fn piece<'a>(fields: &mut Fields<'a>) -> Option<(usize, &'a [u8])> {
-    let (skipped, len) = (fields.varint()?, fields.varint()?);
-    Some((skipped as usize, fields.bytes(len as usize)?))
+fn piece<'a>(fields: &mut Fields<'a>) -> Option<(usize, usize, &'a [u8])> {
+    let (skipped, len) = (fields.varint()? as usize, fields.varint()? as usize);
+    if len > 0 {
+        return Some((skipped, len, fields.bytes(len)?));
+    }
+    let (len, period) = (fields.varint()? as usize, fields.varint()? as usize);
+    Some((skipped, len, fields.bytes(period).filter(|_| (1..=len).contains(&period))?))
 }
 
 impl StoredPayload {
@@ -164,12 +188,16 @@ impl StoredPayload {
         let captured = self.captured as usize;
         let mut fields = Fields { data: slice, at: self.at };
         scratch.clear();
-        for (skipped, bytes) in (0..self.pieces).map_while(|_| piece(&mut fields)) {
+        for (skipped, len, bytes) in (0..self.pieces).map_while(|_| piece(&mut fields)) {
             if bytes.len() == captured {
                 return bytes;
             }
             scratch.resize(scratch.len() + skipped, FILLER);
+            let start = scratch.len();
             scratch.extend_from_slice(bytes);
+            while let missing @ 1.. = start + len - scratch.len() {
+                scratch.extend_from_within(start..scratch.len().min(start + missing));
+            }
         }
         scratch.resize(captured, FILLER);
         scratch

@@ -153,7 +153,9 @@ fn addresses() -> impl Strategy<Value = Addr> {
 fn payloads() -> impl Strategy<Value = Vec<u8>> {
     let text = prop::sample::select(vec!["USER a\r\n", "HTTP/1.1 401 No\r\n\r\n", "SSH-2.0-x\r\n"]);
     let noise = prop::collection::vec(any::<u8>(), 0..200);
-    let piece = prop_oneof![text.prop_map(|text| text.as_bytes().to_vec()), noise];
+    let fill =
+        (prop::collection::vec(0..3u8, 1..40), 0..40usize).prop_map(|(word, n)| word.repeat(n));
+    let piece = prop_oneof![text.prop_map(|text| text.as_bytes().to_vec()), noise, fill];
     prop::collection::vec(piece, 0..4).prop_map(|pieces| pieces.concat())
 }
 

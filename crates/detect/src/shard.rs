@@ -176,6 +176,10 @@ impl Shard {
         self.flows.take_handshakes()
     }
 
+    pub fn take_omissions(&mut self) -> u64 {
+        self.flows.take_omissions()
+    }
+
     /// Ignored events, by rule.
     pub fn ignored(&self) -> &Ignored {
         self.rules.ignored()

@@ -46,6 +46,13 @@ pub fn inherit(flow: &mut Flow, replaced: &Flow) {
     }
 }
 
+/// A flow that begins with the answer to another is no try.
+pub fn take_for_answer(flow: &mut Flow, sender: Side) {
+    if !flow.has(of(!sender, bit::SENT)) {
+        flow.state &= !(bit::UNANSWERED | bit::DUE);
+    }
+}
+
 /// Who awaits the contact.
 #[inline]
 fn opener(flow: &Flow) -> Side {

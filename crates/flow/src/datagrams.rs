@@ -1,8 +1,9 @@
 //! Hands UDP datagrams to their readers.
 
 use seine_model::Packet;
-use seine_protocols::Finding;
+use seine_protocols::{Finding, Notes};
 
+use crate::contact;
 use crate::flow::Flow;
 use crate::key::Side;
 use crate::output::Output;
@@ -15,6 +16,7 @@ pub fn read(
     flow: &mut Flow,
     packet: &Packet,
     sender: Side,
+    notes: Notes,
     output: &mut Output,
 ) {
     let (readers, context) = (output.config.readers(), connections.context(flow, output));
@@ -31,8 +33,10 @@ pub fn read(
                 connection.is_open = true;
                 let (conversation, datagram) =
                     (&mut connection.audience.conversation, (packet, sender == Side::Low));
-                readers
-                    .related_datagram(conversation, datagram, context, &mut |it| found(flow, it));
+                let emit = &mut |finding: Finding| found(flow, finding);
+                if readers.related_datagram(conversation, datagram, context, notes, emit) {
+                    contact::take_for_answer(flow, sender);
+                }
             },
         );
     }

@@ -192,6 +192,7 @@ impl Flows {
         plan.pick(self, config, burst, span);
         let Self { timers, history, connections, counts, handshakes, .. } = self;
         let history = RefCell::new(history);
+        let notes = &mut |ends: &_, now, name, new| history.borrow_mut().note(ends, now, name, new);
         let emit = &mut |event: &mut Event| history.borrow_mut().pass(config, event, emit);
         let keep_in_use = &mut |ends: &_, now, is_answered| {
             history.borrow_mut().keep_in_use(ends, now, is_answered, &config.limits);
@@ -209,6 +210,7 @@ impl Flows {
             timers,
             counts,
             handshakes,
+            notes,
             scratch: payload,
             emit,
             keep_in_use,
@@ -247,7 +249,8 @@ impl Flows {
         self.history.memories.sweep(self.now - 1, elapsed);
         self.connections.recount();
         if self.connections.is_sparse() {
-            let new = Connections::new(self.connections.key);
+            let mut new = Connections::new(self.connections.key);
+            new.omissions = self.connections.omissions;
             let mut old = std::mem::replace(&mut self.connections, new);
             if !old.is_empty() {
                 self.narrow
@@ -269,6 +272,11 @@ impl Flows {
     /// Those since the last call.
     pub fn take_handshakes(&mut self) -> Handshakes {
         std::mem::take(&mut self.handshakes)
+    }
+
+    /// How often since the last call a reader has needed bytes that no source ships.
+    pub fn take_omissions(&mut self) -> u64 {
+        std::mem::take(&mut self.connections.omissions)
     }
 
     /// The memory that it holds beyond its own size.

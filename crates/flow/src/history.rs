@@ -179,6 +179,22 @@ impl History {
         }
     }
 
+    /// As [`seine_protocols::Notes`], for the addresses of `ends`.
+    pub fn note(
+        &mut self,
+        ends: &Endpoints,
+        now: Time,
+        name: u64,
+        new: Option<(u8, Time)>,
+    ) -> Option<u8> {
+        let name = credentials(&self.memories, ends, &[], Digest(name));
+        let (state, life) = (new.map(|new| new.0), new.map_or(0, |new| new.1));
+        let mut known = self.memories.find_or_add(name, now, state, life)?;
+        let old = known.state();
+        state.into_iter().for_each(|state| known.set(state, life));
+        Some(old)
+    }
+
     /// Takes an entry as versions 2 and 3 saved it: as a flow, whose serial is the time of its last
     /// report. A client's port was 0, or 1 where the service's was.
     pub fn convert(&mut self, ends: &Endpoints, entry: &Flow, now: Time, limits: &Limits) {

@@ -20,6 +20,9 @@ use crate::tcp::Wait;
 use crate::timers::{Purpose, Timer, Timers};
 use crate::{Config, Counts, Handshakes, contact, datagrams};
 
+/// As [`History::note`](crate::history::History::note).
+type Notes<'a> = dyn FnMut(&Endpoints, Time, u64, Option<(u8, Time)>) -> Option<u8> + 'a;
+
 pub struct Turns<'a> {
     pub config: &'a Config,
     pub burst: &'a Burst,
@@ -29,6 +32,7 @@ pub struct Turns<'a> {
     pub timers: &'a mut Timers,
     pub counts: &'a mut Counts,
     pub handshakes: &'a mut Handshakes,
+    pub notes: &'a mut Notes<'a>,
     pub scratch: &'a mut Vec<u8>,
     pub emit: &'a mut dyn FnMut(&mut Event),
     /// As [`History::keep_in_use`](crate::history::History::keep_in_use).
@@ -372,7 +376,8 @@ impl<'a> Turns<'a> {
             }
             proto::UDP => {
                 complete(&mut packet);
-                datagrams::read(connections, flow, &packet, sender, output);
+                let notes = &mut |name, new| (self.notes)(ends, arrival.time, name, new);
+                datagrams::read(connections, flow, &packet, sender, notes, output);
             }
             _ => {
                 complete(&mut packet);

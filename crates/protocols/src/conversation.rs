@@ -1,6 +1,10 @@
 //! The state of one flow's readers.
 
-use seine_model::EventKind;
+use std::borrow::Cow;
+use std::cell::LazyCell;
+use std::ops::Range;
+
+use seine_model::{EventKind, Packet};
 use serde::{Deserialize, Serialize};
 
 use crate::lines::is_blank;
@@ -9,7 +13,7 @@ use crate::probe::PROBE_BYTES;
 use crate::protocol::{Emit, Reads, Segment};
 use crate::registry::{Reader, Sides};
 use crate::signature::limited;
-use crate::{Context, Finding, Probe, Readers, Service};
+use crate::{Context, Finding, Notes, Probe, Readers, Service, opaque_middle};
 
 /// A larger conversation is not copied to try a segment out.
 const MAX_TRIED_BYTES: usize = 2048;
@@ -29,6 +33,8 @@ pub struct Conversation {
     pub(crate) undecided: [Option<Box<Undecided>>; 2],
     pub(crate) readers: Vec<Attached>,
     pub(crate) searches: Option<Box<Searches>>,
+    #[serde(skip)]
+    pub(crate) omissions: u16,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +82,25 @@ impl Attached {
         if let Some(pairing) = self.reader.get_mut().pairing() {
             pairing.rest(service, emit);
         }
+    }
+
+    /// Says whether the reader needed the `middle` of an opaque segment.
+    #[cold]
+    fn edges(
+        &mut self,
+        from_client: bool,
+        (bytes, middle): (&[u8], Range<usize>),
+        context: Context,
+        emit: Emit,
+    ) -> bool {
+        let mut is_needed = false;
+        self.data(from_client, &bytes[..middle.start], context, emit);
+        if let taken @ 1.. = self.take(from_client, middle.len() as u32) {
+            is_needed = self.reader.get_mut().omitted(from_client, taken, context, emit);
+            self.leave_if_deep(from_client);
+        }
+        self.data(from_client, &bytes[middle.end..], context, emit);
+        is_needed
     }
 
     fn data(&mut self, from_client: bool, bytes: &[u8], context: Context, emit: Emit) {
@@ -168,8 +193,24 @@ impl Conversation {
                 }
             }
         }
+        let port = self.server_port;
+        let middle = LazyCell::new(|| {
+            opaque_middle(bytes)
+                .filter(|_| !(starts_segment && readers.knows(from_client, true, bytes)))
+        });
         self.readers.retain_mut(|attached| {
-            attached.data(from_client, bytes, context, emit);
+            let service = attached.reader.service();
+            if matches!(service.reads(from_client), Reads::All)
+                && attached.left[side] > 0
+                && !attached.reader.get().reads_sizes()
+                && let Some(middle) = middle.clone()
+                && !readers.on_port(port).has(service)
+            {
+                let is_needed = attached.edges(from_client, (bytes, middle), context, emit);
+                self.omissions = self.omissions.saturating_add(is_needed.into());
+            } else {
+                attached.data(from_client, bytes, context, emit);
+            }
             !attached.is_over()
         });
 
@@ -181,6 +222,12 @@ impl Conversation {
             self.searches = None;
         }
         self.started[usize::from(from_client)] = true;
+    }
+
+    /// How often a reader has needed the middle of an opaque segment since the last call.
+    #[inline]
+    pub fn take_omissions(&mut self) -> u64 {
+        std::mem::take(&mut self.omissions).into()
     }
 
     /// Probes the first bytes of a stream, however they are split. Some came `before` these.
@@ -278,18 +325,44 @@ impl Conversation {
         self.readers.iter().filter(reads).any(|each| each.reader.service().is_dialogue())
     }
 
-    /// How many of the client's next bytes a dialogue has from every tap with none left out. With a port
-    /// of TLS among `ports`, only a reader that is on its own port has.
-    pub fn whole_depth(&self, ports: [u16; 2]) -> u32 {
+    /// How many of the client's next bytes a dialogue has from every tap with none left out, if they come
+    /// in this segment. If that is opaque or has a port of TLS, only a reader that is on its own port has.
+    pub fn whole_depth(&self, readers: &Readers, segment: &Packet) -> u32 {
+        let ports = [segment.src_port, segment.dst_port];
         let mut of_tls = Service::Tls.registration().tcp.iter().flat_map(|tcp| tcp.encrypted_ports);
-        let is_clear = !of_tls.any(|port| ports.contains(port));
+        let is_clear = LazyCell::new(|| {
+            !of_tls.any(|port| ports.contains(port)) && opaque_middle(segment.payload).is_none()
+        });
         let needs_all = |each: &&Attached| {
             let service = each.reader.service();
             service.is_dialogue()
                 && matches!(service.reads(true), Reads::All)
-                && (is_clear || each.left[1] == u32::MAX)
+                && (readers.on_port(self.server_port).has(service) || *is_clear)
         };
         self.readers.iter().filter(needs_all).map(|each| each.left[1]).max().unwrap_or(0)
+    }
+
+    /// A segment that may be read in parts, since it overlaps another. A part does not show whether the whole
+    /// was opaque, so this takes out what a source could have. A stream that is searched needs none of this.
+    #[cold]
+    pub fn as_thinned<'a>(
+        &self,
+        readers: &Readers,
+        from_client: bool,
+        bytes: &'a [u8],
+    ) -> Cow<'a, [u8]> {
+        let reads_all = |service: Service| matches!(service.reads(from_client), Reads::All);
+        let may_be_read = self.awaits_start(from_client)
+            || self.undecided[usize::from(from_client)].is_some()
+            || self.readers.iter().any(|each| reads_all(each.reader.service()));
+        if may_be_read
+            && !readers.on_port(self.server_port).services().any(reads_all)
+            && let Some(middle) = opaque_middle(bytes)
+            && !readers.knows(from_client, true, bytes)
+        {
+            return crate::thinning::least_of_opaque(readers, bytes, middle).into();
+        }
+        bytes.into()
     }
 
     /// Whether some credentials wait for their verdict, in a reader that hears the server.
@@ -402,10 +475,13 @@ impl Conversation {
         forward: bool,
         payload: &[u8],
         context: Context,
+        notes: Notes,
         emit: Emit,
-    ) {
-        self.attach(service).reader.get_mut().datagram(forward, payload, context, emit);
+    ) -> bool {
+        let reader = self.attach(service).reader.get_mut();
+        let is_answer = reader.datagram(forward, payload, context, notes, emit);
         self.readers.retain(|attached| !attached.reader.get().is_done());
+        is_answer
     }
 
     /// Passes over `len` bytes that were not captured.

@@ -9,6 +9,9 @@ use crate::{PasswordKey, Probe, Service};
 /// A user name is cut at this length.
 pub(crate) const MAX_USER_BYTES: usize = 256;
 
+/// A datagram that needs no other is read this far, which its first fragment holds on any real link.
+pub(crate) const DATAGRAM_HEAD_BYTES: usize = 512;
+
 pub(crate) const LOGINS: &[EventKind] = &[EventKind::LoginFailed, EventKind::LoginSucceeded];
 
 /// All that the rest of Seine knows of a protocol. Each has one, as its reader's `REGISTRATION`.
@@ -86,6 +89,18 @@ pub(crate) struct Udp {
     pub read: Option<fn(&seine_model::Packet, PasswordKey, Emit)>,
 }
 
+impl Udp {
+    /// As much of a datagram as it gets.
+    #[inline(always)]
+    pub fn part_of<'a>(&self, payload: &'a [u8]) -> &'a [u8] {
+        if self.read.is_some() {
+            &payload[..payload.len().min(DATAGRAM_HEAD_BYTES)]
+        } else {
+            payload
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct Datagram<'a> {
     pub payload: &'a [u8],
@@ -114,6 +129,10 @@ pub struct Finding<'a> {
     pub from_client: bool,
 }
 
+/// What all flows between two addresses share: a number from 1 to 7 under each name. It gives the name's
+/// number, and keeps any new one for so long.
+pub type Notes<'n> = &'n mut dyn FnMut(u64, Option<(u8, Time)>) -> Option<u8>;
+
 pub(crate) type Emit<'e> = &'e mut dyn FnMut(Finding);
 
 /// One flow's reader. [`Conversation`](crate::Conversation) describes the methods.
@@ -122,14 +141,28 @@ pub(crate) trait Protocol {
 
     fn gap(&mut self, from_client: bool, len: u32);
 
+    /// Takes the [middle of an opaque segment](crate::opaque_middle), and says whether it needed that. A
+    /// reader of lengths and binary fields keeps its place.
+    fn omitted(&mut self, from_client: bool, len: u32, context: Context, emit: Emit) -> bool {
+        self.data(from_client, &vec![crate::FILLER; len as usize], context, emit);
+        false
+    }
+
+    /// Whether it goes only by the size and the first byte of each segment.
+    fn reads_sizes(&self) -> bool {
+        false
+    }
+
     /// It has had as much of this direction as its probe asked for. If it gets more, that will be
     /// from a segment which the probe knows.
     fn leave(&mut self, from_client: bool) {
         self.gap(from_client, u32::MAX);
     }
 
-    /// `forward` only tells the flow's two senders apart.
-    fn datagram(&mut self, _forward: bool, _payload: &[u8], _context: Context, _emit: Emit) {}
+    /// `forward` only tells the two senders apart. Says whether it answers a datagram of any flow.
+    fn datagram(&mut self, _forward: bool, _payload: &[u8], _: Context, _: Notes, _: Emit) -> bool {
+        false
+    }
 
     fn missed_greeting(&mut self) {}
 

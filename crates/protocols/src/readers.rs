@@ -12,7 +12,7 @@ use crate::registry::Sides;
 use crate::signature::{Prefilter, probe};
 use crate::thinning::Kept;
 use crate::unreachable::{QUOTE_BYTES, closed_port};
-use crate::{Context, Conversation, Finding, PasswordKey, Probe, Service};
+use crate::{Context, Conversation, Finding, Notes, PasswordKey, Probe, Service};
 
 /// The readers that one rule set needs.
 #[derive(Debug)]
@@ -156,6 +156,16 @@ impl Readers {
             | self.datagram_pattern_ports.has(packet.dst_port)
     }
 
+    pub(crate) fn searches_datagrams(&self) -> bool {
+        self.wanted.has(EventKind::DatagramMatch)
+    }
+
+    pub(crate) fn reads_beyond_head(&self, packet: &Packet) -> bool {
+        let mut reads_all = self.searches_datagram(packet);
+        self.for_each_of_datagram(packet, |_, udp| reads_all |= udp.read.is_none());
+        reads_all
+    }
+
     /// Searches a UDP datagram for patterns.
     pub fn search_datagram(
         &self,
@@ -196,7 +206,7 @@ impl Readers {
     }
 
     #[inline]
-    fn on_port(&self, server_port: u16) -> Sides {
+    pub(crate) fn on_port(&self, server_port: u16) -> Sides {
         let listed = self.has_port(server_port).then(|| self.on_port.get(&server_port));
         listed.flatten().copied().unwrap_or_default()
     }
@@ -238,7 +248,7 @@ impl Readers {
         }
         let mut is_read = false;
         self.for_each_of_datagram(packet, |_, udp| {
-            (udp.keep)(packet.payload, kept);
+            (udp.keep)(udp.part_of(packet.payload), kept);
             is_read = true;
         });
         is_read
@@ -269,7 +279,10 @@ impl Readers {
             packet,
             #[inline(always)]
             |_, udp| match udp.read {
-                Some(read) => read(packet, key, &mut self.only_wanted(emit)),
+                Some(read) => {
+                    let head = Packet { payload: udp.part_of(packet.payload), ..*packet };
+                    read(&head, key, &mut self.only_wanted(emit))
+                }
                 None => needs_others = true,
             },
         );
@@ -277,20 +290,24 @@ impl Readers {
     }
 
     /// Reads a UDP datagram together with the earlier ones of its flow. `forward` tells the flow's
-    /// two senders apart.
+    /// two senders apart. Says whether it answers a datagram of any flow between its addresses.
     pub fn related_datagram(
         &self,
         conversation: &mut Conversation,
         (packet, forward): (&Packet, bool),
         context: Context,
+        notes: Notes,
         emit: &mut impl FnMut(Finding),
-    ) {
+    ) -> bool {
+        let mut is_answer = false;
         for service in self.services_of_datagram(packet).services() {
             if service.registration().udp.as_ref().is_some_and(|udp| udp.read.is_none()) {
                 let emit = &mut self.only_wanted(emit);
-                conversation.datagram(service, forward, packet.payload, context, emit);
+                is_answer |=
+                    conversation.datagram(service, forward, packet.payload, context, notes, emit);
             }
         }
+        is_answer
     }
 
     #[inline(always)]
@@ -315,7 +332,7 @@ impl Readers {
                 )]
                 let is_listed = |port| udp.ports.iter().any(|&listed| listed == port);
                 let datagram = Datagram {
-                    payload: packet.payload,
+                    payload: udp.part_of(packet.payload),
                     from_port: is_listed(packet.src_port),
                     to_port: is_listed(packet.dst_port),
                     wanted: self.wanted,

@@ -11,6 +11,8 @@ use crate::waiting::Pairing;
 pub(crate) trait Cleartext {
     const SERVICE: Service;
     const LIMITS: Limits;
+    /// Whether any byte can end a message.
+    const HAS_LINES: bool = false;
 
     /// Takes at least one byte, and at most to the end of one message.
     fn read(&mut self, from_client: bool, bytes: &mut &[u8], context: Context, emit: Emit) -> Next;
@@ -85,6 +87,18 @@ impl<C: Cleartext> Protocol for StartTls<C> {
             Self::Cleartext(reader) => reader.gap(from_client, len),
             Self::Encrypted(session) => session.gap(from_client, len, &C::LIMITS),
         }
+    }
+
+    fn omitted(&mut self, from_client: bool, len: u32, context: Context, emit: Emit) -> bool {
+        match C::HAS_LINES {
+            true => self.gap(from_client, len),
+            false => self.data(from_client, &vec![crate::FILLER; len as usize], context, emit),
+        }
+        C::HAS_LINES
+    }
+
+    fn reads_sizes(&self) -> bool {
+        matches!(self, Self::Encrypted(_))
     }
 
     fn missed_greeting(&mut self) {

@@ -40,12 +40,14 @@ enum Field {
     Done,
     /// The end of a hello that names no server.
     End,
+    /// A length was omitted, so names are known by their headers, which are held.
+    Sought,
 }
 
 impl Field {
     fn bytes(self) -> u64 {
         match self {
-            Self::Done | Self::End => 0,
+            Self::Done | Self::End | Self::Sought => 0,
             Self::SessionIdLength | Self::CompressionLength => 1,
             Self::CipherSuitesLength => 2,
             Self::NameTypeAndLength => 3,
@@ -56,8 +58,15 @@ impl Field {
 }
 
 impl Tls {
+    fn lost() -> Self {
+        Self { field: Field::Sought, record_left: u64::MAX, ..Self::default() }
+    }
+
     fn handshake(&mut self, mut bytes: &[u8], emit: Emit) {
         while !self.is_done() {
+            if self.field == Field::Sought {
+                return self.seek(bytes, emit);
+            }
             take(&mut bytes, &mut self.skip);
             let mut missing = self.field.bytes().saturating_sub(self.held.len() as u64);
             self.held.extend(take(&mut bytes, &mut missing));
@@ -66,6 +75,27 @@ impl Tls {
             }
             self.finish_field(emit);
         }
+    }
+
+    /// It goes on after a name, which may be a decoy.
+    fn seek(&mut self, bytes: &[u8], emit: Emit) {
+        self.held.extend(bytes);
+        let mut rest = &self.held[..];
+        while let Some((header, after)) = rest.split_first_chunk::<9>() {
+            let number = |at: usize| usize::from(header[at]) << 8 | usize::from(header[at + 1]);
+            let len = number(7);
+            let is_name =
+                [number(0), number(2), number(4), header[6].into()] == [0, len + 5, len + 3, 0];
+            if !is_name || !(1..=MAX_NAME_BYTES).contains(&(len as u64)) {
+                rest = &rest[1..];
+                continue;
+            }
+            let Some((name, after)) = after.split_at_checked(len) else { break };
+            let name = &name.to_ascii_lowercase();
+            emit(Finding { data: EventData::TlsHello { name }, from_client: true });
+            rest = after;
+        }
+        self.held = rest.into();
     }
 
     fn finish_field(&mut self, emit: Emit) {
@@ -95,6 +125,10 @@ impl Tls {
             }
             _ => (0, Field::Done),
         };
+        // Another copy of the bytes before has cut into an opaque segment.
+        if self.field == Field::ExtensionTypeAndLength && self.skip > self.hello_left + 2 {
+            *self = Self::lost();
+        }
         match self.hello_left.checked_sub(self.skip + self.field.bytes()) {
             Some(left) => self.hello_left = left,
             None if self.field == Field::ExtensionTypeAndLength => {
@@ -152,6 +186,17 @@ impl Protocol for Tls {
                 _ => self.field = Field::Done,
             }
         }
+    }
+
+    fn omitted(&mut self, _: bool, len: u32, _: Context, emit: Emit) -> bool {
+        let len = u64::from(len);
+        if len <= self.skip.min(self.record_left) {
+            (self.skip, self.record_left) = (self.skip - len, self.record_left - len);
+            self.handshake(&[], emit);
+        } else if !self.is_done() {
+            *self = Self::lost();
+        }
+        self.field == Field::Sought
     }
 
     fn gap(&mut self, from_client: bool, _len: u32) {

@@ -218,6 +218,7 @@ impl StateMachine for Control {
                     Watcher::Worker(beat) => {
                         if let Some(load) = &beat.load {
                             leader.replies.hear(load.conversations, load.handshakes, now);
+                            leader.replies.count_omissions(load.omissions);
                         }
                         leader.scheduler.hear(beat, caller.connection, now)
                     }

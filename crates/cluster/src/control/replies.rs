@@ -15,12 +15,17 @@ const LEAST_UNSEEN: u64 = 10;
 #[derive(Default)]
 pub(super) struct Replies {
     recent: VecDeque<(Duration, Conversations, Handshakes)>,
+    pub omissions: u64,
 }
 
 impl Replies {
     pub fn hear(&mut self, conversations: Conversations, handshakes: Handshakes, now: Duration) {
         while self.recent.pop_front_if(|(at, ..)| now - *at >= SHOWS_FOR).is_some() {}
         self.recent.push_back((now, conversations, handshakes));
+    }
+
+    pub fn count_omissions(&mut self, count: u64) {
+        self.omissions = self.omissions.saturating_add(count);
     }
 
     /// The percentage of recent handshakes that lacked a half, if most did.

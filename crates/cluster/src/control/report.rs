@@ -53,6 +53,7 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
         lag_ms: leader.sources.lag(now).as_millis() as u64,
         delay_ms: leader.delay.longest().max(leader.sources.lag(now)).as_millis() as u64,
         journal_bytes: total(latest().map(|progress| progress.totals.bytes)),
+        stream_omissions: leader.replies.omissions,
         store_updates: saved.tally.updates,
         checkpoint_bytes: leader.sources.checkpoint_bytes(),
         worker_state_bytes: saved.tally.worker_bytes,

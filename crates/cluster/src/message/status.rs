@@ -49,6 +49,8 @@ pub struct Status {
     pub lag_ms: u64,
     /// The longest that a packet has waited in the last two seconds, for slower sources too.
     pub delay_ms: u64,
+    /// How often a reader has needed bytes that no source ships, since control's last election.
+    pub stream_omissions: u64,
     /// Written since the cluster began, for each copy.
     pub journal_bytes: u64,
     pub store_updates: u64,

@@ -101,6 +101,7 @@ pub(crate) struct Load {
     /// Since the last load.
     pub conversations: Conversations,
     pub handshakes: Handshakes,
+    pub omissions: u64,
 }
 
 /// A worker node's part.

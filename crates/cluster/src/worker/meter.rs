@@ -159,6 +159,7 @@ impl Meter {
         self.measured = (now, (self.clocks.cpu)(), self.total_busy);
         self.slow_shard = self.watchdog.take_slow_shard(elapsed).or(self.loading.take());
         let (mut conversations, mut handshakes) = (Conversations::default(), Handshakes::default());
+        let omissions = slots.iter_mut().map(|(_, slot)| slot.shard.take_omissions()).sum();
         let rates = slots.iter_mut().map(|(id, slot)| {
             let packets = slot.take_recent_packets();
             conversations += slot.shard.take_conversations();
@@ -170,6 +171,7 @@ impl Meter {
             packets_per_s: rates.collect(),
             conversations,
             handshakes,
+            omissions,
             busy: (self.total_busy - busy_then).div_duration_f32(elapsed),
             cores: (self.measured.1 - cpu_then).div_duration_f32(elapsed),
         })

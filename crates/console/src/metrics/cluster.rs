@@ -25,6 +25,7 @@ pub(crate) fn cluster(metrics: &mut Metrics, status: Option<&Status>) {
     let fullest = status.memory.as_ref().map(|memory| ([], memory.share()));
     metrics.family("cluster_state_limit_ratio", "State over its limit, on the node where that is highest.", [], fullest);
     metrics.one("cluster_hot_shards", "Shards with more packets than their node gets through.", status.hot_shards.len() as f64);
+    metrics.one("cluster_stream_omissions_total", "Times that a reader needed bytes which ingress leaves out.", status.stream_omissions as f64);
     metrics.one("cluster_store_updates_total", "Updates to shared rule state.", status.store_updates as f64);
     metrics.one("cluster_journal_bytes_total", "Bytes written to journals, for each copy.", status.journal_bytes as f64);
     metrics.one("cluster_workers", "Workers that run.", status.workers.into());

@@ -120,11 +120,15 @@ impl<F: FnMut(Alert)> Reference<F> {
         reference.flush();
         let sources = taps.into_iter().map(Tap::summary).collect();
         let Self { mut flows, blind, rules, alerts, .. } = reference;
-        Summary {
+        let mut summary = Summary {
             withheld: blind.withheld(),
             handshakes: flows.take_handshakes(),
             ..Summary::new(sources, flows.counts(), alerts, rules.ignored())
+        };
+        if let count @ 1.. = flows.take_omissions() {
+            summary.unread.insert("stream_omissions", count);
         }
+        summary
     }
 
     fn new(mut upcoming: Vec<(Time, Arc<Detector>)>, blind: BlindSpots, on_alert: F) -> Self {

@@ -96,6 +96,12 @@ impl Connection {
         }
         let now = std::mem::replace(&mut reading.context.now, header.time);
         let hole_bytes = reading.config.limits.hole_bytes;
+        let (readers, stream) = (reading.config.readers(), self.stream(header.from_client));
+        let may_be_cut = stream.has_hole() || stream.ahead(header.seq) != 0;
+        let bytes = &*match may_be_cut && !self.audience.is_searched(readers) {
+            true => self.audience.conversation.as_thinned(readers, header.from_client, bytes),
+            false => bytes.into(),
+        };
         let waiting = {
             let (stream, mut reader) = self.reassembly(header.from_client, reading);
             stream.segment(header.seq, header.payload(bytes), hole_bytes, &mut reader)

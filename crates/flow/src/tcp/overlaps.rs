@@ -28,7 +28,7 @@ impl Connection {
         let is_searched = self.audience.is_searched(reading.config.readers());
         (from_client || is_searched).then_some(())?;
         let ahead = self.stream(from_client).ahead(seq);
-        let depth = self.audience.conversation.whole_depth([packet.src_port, packet.dst_port]);
+        let depth = self.audience.conversation.whole_depth(reading.config.readers(), packet);
         let is_whole = is_searched || ahead.max(0) + i64::from(len) <= depth.into();
         let (is_flawed, is_named, bytes) = (credit.is_flawed(), false, Box::default());
         let mut new = Sent {

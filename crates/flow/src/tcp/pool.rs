@@ -69,11 +69,19 @@ pub struct Connections {
     stale: BTreeSet<u32>,
     /// What the connections themselves hold.
     held_bytes: usize,
+    pub omissions: u64,
 }
 
 impl Connections {
     pub fn new(key: PasswordKey) -> Self {
-        Self { key, slots: Vec::new(), free: Vec::new(), stale: BTreeSet::new(), held_bytes: 0 }
+        Self {
+            key,
+            slots: Vec::new(),
+            free: Vec::new(),
+            stale: BTreeSet::new(),
+            held_bytes: 0,
+            omissions: 0,
+        }
     }
 
     /// Starts one of the loads that lead to a flow's readers, once those before it have arrived.
@@ -104,6 +112,7 @@ impl Connections {
         let index = flow.connection()?;
         let connection = self.slots[index as usize].as_mut()?;
         let outcome = change(flow, connection);
+        self.omissions += connection.audience.conversation.take_omissions();
         self.held_bytes -= connection.bytes();
         if !connection.count(false) {
             self.stale.insert(index);

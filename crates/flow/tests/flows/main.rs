@@ -11,5 +11,7 @@ mod order;
 mod random;
 mod readers;
 mod saved;
+mod sip;
 mod streams;
+mod thinned_fragments;
 mod thinning;

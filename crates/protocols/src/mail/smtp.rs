@@ -137,6 +137,7 @@ impl Session {
 
 impl Cleartext for Session {
     const SERVICE: Service = Service::Smtp;
+    const HAS_LINES: bool = true;
     const LIMITS: Limits = Limits::SMTP;
 
     fn read(&mut self, from_client: bool, bytes: &mut &[u8], context: Context, emit: Emit) -> Next {

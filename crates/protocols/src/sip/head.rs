@@ -8,9 +8,9 @@ use siphasher::sip::SipHasher13;
 use super::target::Target;
 use crate::Probe;
 use crate::digest::parameter;
-use crate::lines::{after, number};
+use crate::lines::{after, number, run_of};
 use crate::protocol::cut_user;
-use crate::thinning::Kept;
+use crate::thinning::{Kept, is_control};
 
 const VERSION: &str = "SIP/2.0 ";
 const MAX_METHOD_BYTES: usize = 16;
@@ -84,7 +84,9 @@ pub(super) fn keep(datagram: &[u8], kept: &mut Kept) {
         if is_first {
             kept.add(0..line.len().min(MAX_METHOD_BYTES + " sips:".len()));
         } else if is_read || is_last {
-            kept.add(start - 1..start + line.len());
+            let end = start + line.len();
+            kept.add(start - 1..end.min(start + text_of(line).len() + 1));
+            kept.add(end - usize::from(line.ends_with(b"\n"))..end);
         }
         if is_last {
             return;
@@ -93,13 +95,33 @@ pub(super) fn keep(datagram: &[u8], kept: &mut Kept) {
     }
 }
 
+/// The same of a piece from anywhere in a datagram, whose edges can cut any line.
+pub(crate) fn keep_of_piece(piece: &[u8], kept: &mut Kept) {
+    let mut start = 0usize;
+    for end in memchr::memchr_iter(b'\n', piece).chain([piece.len()]) {
+        let line = &piece[start..end];
+        let is_cut = start == 0 || end == piece.len() && line.len() <= "Proxy-Authorization".len();
+        let is_read = || HEADERS.iter().any(|(name, _)| is_named(line, name));
+        if is_cut || matches!(line, [] | [b'\r']) || is_folded(line) || is_read() {
+            kept.add(start.saturating_sub(1)..start + text_of(line).len() + 1);
+            kept.add(end..end + 1);
+        }
+        start = end + 1;
+    }
+}
+
+/// A header is read up to its first control character, so that noise need not be shipped.
+fn text_of(line: &[u8]) -> &[u8] {
+    &line[..run_of(line, |byte| !is_control(byte) | (byte == b'\x0c'))]
+}
+
 fn is_named(line: &[u8], name: &str) -> bool {
     after(line, name)
         .is_some_and(|rest| matches!(rest.trim_ascii_start().first(), None | Some(b':')))
 }
 
 /// Stands for a value that is only compared.
-fn fingerprint(value: impl Hash) -> u64 {
+pub(super) fn fingerprint(value: impl Hash) -> u64 {
     let mut hasher = SipHasher13::new();
     value.hash(&mut hasher);
     hasher.finish()
@@ -171,7 +193,8 @@ impl Head {
         } else {
             HEADERS.iter().any(|(name, _)| is_named(line, name))
         };
-        for word in line.split(u8::is_ascii_whitespace).filter(|word| is_read && !word.is_empty()) {
+        let text = if is_read { text_of(line) } else { &[] };
+        for word in text.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty()) {
             let room = MAX_HEADER_BYTES.saturating_sub(self.header.len());
             self.header.extend(word.iter().chain(b" ").take(room));
         }

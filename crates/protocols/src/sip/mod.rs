@@ -1,6 +1,7 @@
 //! SIP logins with Digest authentication, and users that are turned away, over UDP and TCP.
 
 mod head;
+mod ports;
 mod target;
 mod transactions;
 
@@ -9,11 +10,12 @@ use seine_model::EventKind::{
 };
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::head::keep_of_piece;
 use self::head::{Head, keep};
 use self::transactions::Transactions;
 use crate::Probe;
 use crate::lines::Lines;
-use crate::protocol::{Context, Emit, Protocol, Registration, Tcp, Udp, take};
+use crate::protocol::{Context, Emit, Notes, Protocol, Registration, Tcp, Udp, take};
 
 const PORTS: &[u16] = &[5060];
 
@@ -93,16 +95,25 @@ impl Protocol for Sip {
         }
     }
 
-    fn datagram(&mut self, forward: bool, payload: &[u8], context: Context, emit: Emit) {
+    fn datagram(
+        &mut self,
+        forward: bool,
+        payload: &[u8],
+        context: Context,
+        notes: Notes,
+        emit: Emit,
+    ) -> bool {
         let mut lines = payload
             .split(|&byte| byte == b'\n')
             .map(|line| line.strip_suffix(b"\r").unwrap_or(line));
         let mut head = Head::new(lines.next().unwrap_or_default());
         lines.take_while(|line| !line.is_empty()).chain([&[][..]]).for_each(|line| head.line(line));
+        let is_answer = self.transactions.share(forward, &head, context.now, notes);
         if let Some(status) = head.status {
             head.target.judge(status, self.transactions.takes_answer(forward, &head), emit);
         }
         self.transactions.message(forward, head, context.now, emit);
+        is_answer
     }
 
     /// A close that comes before any data may be forged, so it leaves the streams to be read.

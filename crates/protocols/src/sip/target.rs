@@ -11,11 +11,20 @@ pub(super) struct Target {
     user: Box<[u8]>,
     /// Whether the method is one whose response says if the user exists.
     is_asked_for: bool,
+    /// Only a datagram needs it, and that is read at once.
+    #[serde(skip)]
+    is_registered: bool,
 }
 
 impl Target {
     pub fn set_method(&mut self, method: &[u8]) {
         self.is_asked_for = is_one_of(method, "REGISTER INVITE OPTIONS");
+        self.is_registered = is_one_of(method, "REGISTER");
+    }
+
+    /// The user, if that is who sent the request.
+    pub fn sender(&self) -> Option<&[u8]> {
+        self.is_registered.then_some(&self.user)
     }
 
     /// Takes the value of `To`, which a response repeats.

@@ -20,7 +20,7 @@ const BAD_REQUESTS: [u16; 9] = [400, 413, 414, 416, 420, 482, 483, 505, 513];
 /// One beyond this many takes the place of the oldest. A trunk has many at once.
 const MAX_REMEMBERED: usize = 256;
 /// RFC 3261 gives up a transaction after this time.
-const FRESH: Time = 32 * SECOND;
+pub(super) const FRESH: Time = 32 * SECOND;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Transactions {
@@ -67,11 +67,15 @@ fn remember<T>(list: &mut VecDeque<T>, entry: T) {
 }
 
 impl Transactions {
-    pub fn message(&mut self, forward: bool, head: Head, now: Time, emit: Emit) {
+    pub fn expire(&mut self, now: Time) {
         let is_fresh = |time: Time| now.saturating_sub(time) < FRESH;
         self.nonces.retain(|nonce| is_fresh(nonce.time));
         self.requests
             .retain(|each| each.judged.is_none_or(is_fresh) || !each.answer.user.is_empty());
+    }
+
+    pub fn message(&mut self, forward: bool, head: Head, now: Time, emit: Emit) {
+        self.expire(now);
         match (head.status, &head.credentials) {
             (None, Some(answer)) => self.request(forward, head.transaction, answer, emit),
             (Some(status @ 200..), _) => self.response(forward, status, &head, now, emit),
@@ -86,23 +90,38 @@ impl Transactions {
             && response.status.is_some_and(|status| !BAD_REQUESTS.contains(&status))
     }
 
+    /// The status of this flow's fresh challenge with that nonce.
+    pub fn challenge(&self, value: u64) -> Option<u16> {
+        self.nonces.iter().find(|nonce| nonce.value == value).map(|nonce| nonce.status)
+    }
+
+    pub fn add_challenge(&mut self, value: u64, status: u16, time: Time) {
+        remember(&mut self.nonces, Nonce { value, status, time });
+    }
+
+    pub fn has_request(&self, transaction: u64, response: Option<u64>) -> bool {
+        let is_same = |earlier: &Request| {
+            earlier.transaction == transaction
+                && response.is_none_or(|it| it == earlier.answer.response)
+        };
+        self.requests.iter().any(is_same)
+    }
+
+    pub fn add_request(&mut self, forward: bool, transaction: u64, answer: Answer) {
+        remember(&mut self.requests, Request { transaction, forward, answer, judged: None });
+    }
+
     fn knows(&self, value: u64) -> bool {
         self.nonces.iter().any(|nonce| nonce.value == value)
     }
 
     fn request(&mut self, forward: bool, transaction: u64, answer: &Answer, emit: Emit) {
-        let is_same = |earlier: &Request| {
-            (earlier.transaction, earlier.answer.response) == (transaction, answer.response)
-        };
-        if !self.requests.iter().any(is_same) {
+        if !self.has_request(transaction, Some(answer.response)) {
             // The final response may be long in coming.
             if self.knows(answer.nonce) {
                 emit(challenge_met(&answer.user, true, false));
             }
-            remember(
-                &mut self.requests,
-                Request { transaction, forward, answer: answer.clone(), judged: None },
-            );
+            self.add_request(forward, transaction, answer.clone());
         }
     }
 
@@ -119,7 +138,7 @@ impl Transactions {
             let is_challenge = challenges(status) && !head.is_stale;
             // Calls that are made together may share a nonce.
             if is_challenge || was_known && status >= 300 && !challenges(status) {
-                remember(&mut self.nonces, Nonce { value, status, time: now });
+                self.add_challenge(value, status, now);
             }
             // Whoever has been let in is forbidden for some other reason than the password.
             let was_let_in = |earlier: &Request| {
@@ -148,7 +167,7 @@ impl Transactions {
             }
         }
         for &value in &head.challenges {
-            remember(&mut self.nonces, Nonce { value, status, time: now });
+            self.add_challenge(value, status, now);
         }
     }
 

@@ -1,11 +1,9 @@
 //! What one segment shows by itself, whatever came before it.
 
-use super::{Kept, is_control, run};
+use super::is_control;
 
 /// This many bytes in a row with no high bit are not ciphertext, but for one place in 65,536.
 const PLAIN_BYTES: usize = 16;
-/// A segment up to this long cannot be told from the binary message of a login.
-const SHORT_BYTES: usize = 128;
 
 /// How a segment starts.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,15 +34,4 @@ pub(super) fn is_text(payload: &[u8]) -> bool {
         Some(start) => all_text(start),
         None => !payload.is_empty() && all_text(payload),
     }
-}
-
-/// Keeps all of a segment unless it passes for ciphertext, and then what could be plain at its edges.
-pub(super) fn keep_unless_ciphertext(payload: &[u8], kept: &mut Kept) {
-    let mut stretches = payload.windows(PLAIN_BYTES).step_by(PLAIN_BYTES / 2);
-    if payload.len() <= SHORT_BYTES || stretches.any(<[u8]>::is_ascii) {
-        return kept.all();
-    }
-    kept.add(0..run(payload, usize::MAX, |byte| byte.is_ascii()));
-    let last = payload.iter().rev().take_while(|byte| byte.is_ascii()).count();
-    kept.add(payload.len() - last..payload.len());
 }

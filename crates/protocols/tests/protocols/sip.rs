@@ -26,6 +26,7 @@ pub fn over_udp_with(readers: &Readers, port: u16, script: &[Step]) -> Vec<Strin
                         &mut conversation,
                         datagram,
                         context,
+                        &mut |_, _| None,
                         &mut |finding| found.push(describe(finding)),
                     );
                     conversation = postcard::from_bytes(&saved(&conversation)).unwrap();

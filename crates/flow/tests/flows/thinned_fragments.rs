@@ -1,0 +1,81 @@
+//! Workers find in the fragments that taps ship what the reference finds in whole ones.
+
+use fastrand::Rng;
+use seine_model::EventKind::*;
+use seine_model::{Addr, Fragment, Packet, SECOND, proto};
+use seine_protocols::Thinner;
+
+use crate::harness::*;
+
+/// The turns of an exchange, and its server's port.
+fn exchange(rng: &mut Rng) -> (u16, [Vec<u8>; 2]) {
+    let mut padding = || {
+        let bytes = [&b"a"[..], b"a \r\0\x90", b"abc\x90\x90\x90\x01:\t"][rng.usize(..3)];
+        let len = rng.usize(..1500);
+        Vec::from_iter((0..len).map(|_| bytes[rng.usize(..bytes.len())]))
+    };
+    let mut sip = |first: &str, last: &str| {
+        let lines = ["i: call", "CSeq:\r\n 2 REGISTER", last];
+        let padded =
+            lines.map(|line| [b"X: ", &padding()[..], b"\r\n", line.as_bytes(), b"\r\n"].concat());
+        [first.as_bytes(), &padded.concat(), b"\r\ni: body\r\n"].concat()
+    };
+    let answer = "Authorization: Digest nonce=\"n\",\r\n\tusername=\"ann\", response=\"r\"";
+    let sip = [sip("REGISTER sip:x SIP/2.0\r\n", answer), sip("SIP/2.0 403 No\r\n", "l: 0")];
+    let dns = [b"\x01\0", b"\x81\x83"].map(|flags| {
+        [b"id", &flags[..], b"\0\x01\0\0\0\0\0\x01\x01a\x03org\0\0\x01\0\x01", &padding()].concat()
+    });
+    let snmp = [0xa0, 0xa2]
+        .map(|kind| [b"\x30\x20\x02\x01\x01\x04\x01c", &[kind, 9, 2, 1][..], &padding()].concat());
+    rng.choice([(5060, sip.clone()), (7777, sip), (53, dns), (161, snmp)]).unwrap()
+}
+
+fn fragments(rng: &mut Rng, Sent { header, payload }: &Sent) -> Vec<Sent> {
+    let udp = [header.src_port, header.dst_port, 8 + payload.len() as u16, 0].map(u16::to_be_bytes);
+    let (bytes, len) = ([udp.as_flattened(), payload].concat(), 8 * rng.usize(1..180));
+    let fragment = |(nth, part): (usize, &[u8])| {
+        let (offset_bytes, more) = ((nth * len) as u16, (nth + 1) * len < bytes.len());
+        let fragment = Some(Fragment { id: 7, offset_bytes, more });
+        let (&Packet { src, dst, proto, .. }, len) = (header, part.len() as u32);
+        Sent {
+            header: Packet { src, dst, proto, fragment, len, ..Packet::default() },
+            payload: part.into(),
+        }
+    };
+    bytes.chunks(len).enumerate().map(fragment).collect()
+}
+
+#[test]
+fn fragments_may_come_in_any_order_over_any_tap_or_among_decoys() {
+    let config = config(&[LoginFailed, Nxdomain, DnsQuery, CommunitySent, CommunityAccepted]);
+    let mut found = 0;
+    for seed in 0..10_000 {
+        let rng = &mut Rng::with_seed(seed);
+        let (is_v6, has_decoys, is_shuffled) = (rng.bool(), rng.bool(), rng.bool());
+        let talks = [exchange(rng), exchange(rng)].map(|(port, [request, reply])| {
+            let mut talk = Talk::new(proto::UDP, port);
+            if is_v6 {
+                (talk.ends.client, talk.ends.server) = (Addr(0x2001 << 112), Addr(0x2002 << 112));
+            }
+            talk.say(UP, request).say(DOWN, reply);
+            talk.trace
+        });
+        let mut trace = Vec::new();
+        for turn in 0..2 {
+            let talks = talks.iter().take(1 + usize::from(has_decoys));
+            let mut parts = Vec::from_iter(talks.flat_map(|talk| fragments(rng, &talk[turn])));
+            if is_shuffled {
+                rng.shuffle(&mut parts);
+            }
+            trace.extend(parts);
+        }
+        trace.iter_mut().zip(1..).for_each(|(sent, nth)| sent.header.stamp.time = nth * 1000);
+        let mut taps = [(); 2].map(|()| Thinner::new(config.needs(), 7));
+        let ship = |sent: &Sent| sent.shipped(&mut taps[usize::from(!has_decoys && rng.bool())]);
+        let shipped = Vec::from_iter(trace.iter().map(ship));
+        let expected = whole(&config, &trace, SECOND);
+        assert_eq!(whole(&config, &shipped, SECOND), expected, "seed {seed}");
+        found += expected.0.len();
+    }
+    assert!(found > 10_000, "{found}");
+}

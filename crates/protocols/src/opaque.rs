@@ -1,0 +1,42 @@
+//! Segments that pass for ciphertext.
+//!
+//! Anyone can forge such a segment, and a source that has missed a direction's start cannot tell who reads
+//! it. So away from its usual ports no reader gets the middle of one, in the reference as on a worker, and no
+//! source needs to ship it. Thinning only takes signs away, so an opaque segment is still opaque after it.
+
+use std::ops::Range;
+
+use seine_model::with_wide_vectors;
+
+use crate::thinning::run;
+
+/// A segment up to this long cannot be told from the binary message of a login.
+const SHORT_BYTES: usize = 128;
+/// These can hold the header of a TLS hello's name, and the start of one before its three zeros.
+const HEAD_BYTES: usize = 9;
+const TAIL_BYTES: usize = 4;
+
+/// All but the edges of a segment that has no text and no small number: no 16 bytes of ASCII at a multiple
+/// of 8, and no two zeros before a 0 or a 1. One in 350 full segments of ciphertext has either.
+#[inline]
+pub(crate) fn opaque_middle(segment: &[u8]) -> Option<Range<usize>> {
+    let is_opaque = segment.len() > SHORT_BYTES && !segment[..16].is_ascii() && !has_signs(segment);
+    // A name that the segment before began goes on here.
+    let text_bytes = || run(&segment[HEAD_BYTES..], usize::MAX, |byte| byte.is_ascii());
+    is_opaque.then(|| HEAD_BYTES + text_bytes()..segment.len() - TAIL_BYTES)
+}
+
+fn has_signs(segment: &[u8]) -> bool {
+    with_wide_vectors(
+        #[inline(always)]
+        || {
+            let high_bits = |word: &[u8; 8]| u64::from_le_bytes(*word) & 0x8080_8080_8080_8080;
+            let words = segment.as_chunks().0;
+            let pairs = words.iter().zip(&words[1..]);
+            let has_text =
+                pairs.fold(false, |any, (a, b)| any | (high_bits(a) | high_bits(b) == 0));
+            let triples = segment.iter().zip(&segment[1..]).zip(&segment[2..]);
+            has_text | (triples.fold(u8::MAX, |least, ((a, b), c)| least.min(a | b | c & !1)) == 0)
+        },
+    )
+}
