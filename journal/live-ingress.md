@@ -1,4 +1,5 @@
 # Live taps: one mechanism for outages, standbys, restarts and clocks
+Control's choice of a writer, and the timers that gave its frames up, were replaced by [streams](streams.md).
 
 ## The problem
 Checked from outside, 0.1.0 lost or doubled live frames in nine ways: an outage over 20 s, a cut over 4.5 s, a planned

@@ -73,7 +73,7 @@ These are single runs on a busy machine, and the 5 kpps run before had a long st
 
 ## The rule as it stands
 Ingress refuses only while the cluster is up and loses ground. A failover, a pause or an outage is one stall, which the journal
-and the [spool](../docs/live-taps.md#the-spool) absorb. So ingress leaves the longest stall out, and looks at the pace at which
+and the [spool](../docs/capture.md#the-spool) absorb. So ingress leaves the longest stall out, and looks at the pace at which
 alerts were saved in the rest of the time. It refuses once a new frame's alerts would be too late at that pace.
 
 | What else ingress sees | The pace is judged over | Too late is |

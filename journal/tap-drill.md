@@ -112,7 +112,7 @@ tap's writer was killed, with its standby on that machine. All 90,000 frames cou
 
 **The independent capture** is always tcpdump's. One of over 1 GiB is piped into `seine detect` and never stored.
 
-**Both [ways to capture](../docs/live-taps.md#mirror-ports)** are in each case, because one of every two ingresses may not use eBPF.
+**Both [ways to capture](../docs/capture.md#mirror-ports)** are in each case, because one of every two ingresses may not use eBPF.
 
 **A wrong clock** belongs to one ingress. libfaketime shifts its wall clock, and the sender shifts the kernel's stamps on
 its frames with `SO_TXTIME`. tcpdump then captures the sending end, which has the true times. The machine's own clock is

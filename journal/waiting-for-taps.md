@@ -1,4 +1,6 @@
 # Waiting for a tap that is away
+Control's choice of a writer, and the timers that gave its frames up, were replaced by [streams](streams.md).
+
 **The problem.** Time went on without a tap after 13 s, and its intact frames were then refused as `late`. A pause of 45 s cost 93 alerts, and a
 cut of 24 s cost 1,049 of 1,201. The promise is "late, never missing".
 

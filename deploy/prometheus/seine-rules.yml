@@ -204,6 +204,13 @@ groups:
         annotations:
           summary: The ingress of {{ $labels.subject }} cannot write to its spool, so an outage would cost frames.
 
+      - alert: SeineStandbyLost
+        expr: max by (job, kind, subject) (seine_cluster_problem{kind="standby_lost"}) == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: An ingress of {{ $labels.subject }} is silent. Saved alerts will wait for it at the tap's next gap or stop.
+
       - alert: SeineTapSilent
         expr: max by (job, kind, subject) (seine_cluster_problem{kind="tap_silent"}) == 1
         for: 30s

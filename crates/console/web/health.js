@@ -30,6 +30,7 @@ const TAP_PROBLEMS = {
   frames_refused: "refusing",
   tap_silent: "silent",
   source_behind: "behind",
+  standby_lost: "standby lost",
   spool_failing: "no spool",
   spool_filling: "spooling",
   clock_offset: "clock off",

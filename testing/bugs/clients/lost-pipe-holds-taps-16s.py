@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""A killed pipe or file ingest holds a live tap's alerts for 15 s, not 13 s, so they come 16 s after their packets.
+"""A killed pipe or file ingest must not hold a live tap's alerts for over 15 s.
 
-A tap sees a scan every 0.2 s. A pipe that gets a frame every 20 ms is ingested beside it, and its ingest is killed. No alert may take
-over 15 s. With `quiet`, nothing is killed and the pipe only pauses for 3 s: the limit is then 2 s. `control` has neither.
+A tap sees a scan every 0.2 s. A pipe that gets a frame every 20 ms is ingested beside it, and its ingest is killed. Provisional alerts count,
+except with `tuned`, which sets a deadline of 13 s. With `quiet`, nothing is killed and the pipe only pauses for 3 s: the limit is then 2 s.
+`control` has neither.
 """
 
 import json
@@ -19,12 +20,13 @@ from lib.taps import veth
 
 
 def body():
-    up()
+    up(*["--tune", "leave_source_after_ms=13000"] * ("tuned" in sys.argv))
     wire = veth("east")
     spawn("tap", S, "ingest", "--dir", D, "-i", "east", "--ring", "96MiB")
     time.sleep(2)
     quiet = "quiet" in sys.argv
-    follow, seen, sent = spawn("follow", S, "alerts", "--dir", D, "--follow", stdout=sp.PIPE), {}, {}
+    flags = [] if sys.argv[1:] else ["--provisional"]
+    follow, seen, sent = spawn("follow", S, "alerts", "--dir", D, "--follow", *flags, stdout=sp.PIPE), {}, {}
     threading.Thread(
         target=lambda: [seen.setdefault(json.loads(line)["src_ip"], time.time()) for line in follow.stdout], daemon=True
     ).start()

@@ -66,8 +66,8 @@ def start(*names, **k):
         N[n]["pid"] = spawn(n, *N[n]["command"], **k).pid
 
 
-def follow():
-    p = spawn("follow", base.S, "alerts", "--dir", D, "--follow", stdout=sp.PIPE)
+def follow(*flags):
+    p = spawn("follow", base.S, "alerts", "--dir", D, "--follow", *flags, stdout=sp.PIPE)
 
     def read():
         for line in p.stdout:

@@ -1,19 +1,21 @@
 #!/usr/bin/env python3
 """East has a writer and a standby on two copies of a mirror. Both links go down, as when the switch restarts, and the writer's machine
-dies meanwhile. The links return, and the standby captures again. It never takes over, so the alerts of all taps stop, though the
-writer had said that its link was down. With `control` the writer dies after the links have returned."""
+dies meanwhile. The links return, and the standby captures again. The scans on both taps must be named, if only provisionally.
+With `sealed` the operator gives the writer up, and they must be saved. With `control` the writer dies after the links have returned."""
+
+import sys
 
 from lib import live as rig
-from lib.base import CONTROL, T, main
+from lib.base import CONTROL, T, main, must
 from lib.live import at, await_sources, delays, ingest, link, scans, traffic, up
-from lib.local import follow, status
+from lib.local import cli, follow, status
 from lib.taps import tap
 
 
 def body():
     up()
     tap("east", "copy", "west", witness=False)
-    follow()
+    follow(*([] if sys.argv[1:] else ["--provisional"]))
     writer = ingest("writer", "east")
     ingest("west", "west")
     await_sources("east", "west")
@@ -29,6 +31,8 @@ def body():
     [link(n, "up") for n in ("east", "copy")]
     at(13)
     writer.kill()
+    at(19)
+    "sealed" in sys.argv and must(cli("seal", "east", "--silent"))
     at(35)
     print([p["text"] for p in status()["named_problems"]])
     due = sum(15 <= round(t - rig.t0, 1) < 20 for _, t in list(scans.values()))

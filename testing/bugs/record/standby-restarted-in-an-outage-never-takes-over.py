@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/live-taps.md: a standby takes over when the writer crashes, and a crashed ingress leaves the roster after 11 s.
+"""A standby takes over when the writer crashes, unless it lacks frames that the writer's spool may hold.
 While two keepers are paused, the standby crashes and is started again with its spool. Then the writer crashes for good, and the keepers wake.
 The standby runs, but both taps' alerts wait until `seine seal`. With `control` the standby does not crash."""
 

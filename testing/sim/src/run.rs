@@ -41,11 +41,15 @@ impl Run {
             _ if has_wait => Scenario::draw_waiting,
             _ => Scenario::draw,
         };
-        let has_stops = seed >= 500 && (30..50).contains(&(seed % 100));
-        let favoured = has_stops.then_some(Nemesis::stop_amid_cut as Action);
-        let mut run = Self { favoured, ..Self::new(Site::new(draw(&mut rng), rng)) };
-        run.opening = has_wait.then_some(Nemesis::cut_tap_for_long as Action);
-        run
+        let (mut scenario, kind) = (draw(&mut rng), if seed < 500 { 0 } else { seed % 100 });
+        let favoured = match kind {
+            30..50 => Some(Nemesis::stop_amid_cut as Action),
+            70..75 => Some(Nemesis::give_up_amid_cut as Action),
+            _ => None,
+        };
+        scenario.sources.iter_mut().for_each(|it| it.are_neighbours = (75..85).contains(&kind));
+        let opening = has_wait.then_some(Nemesis::cut_tap_for_long as Action);
+        Self { favoured, opening, ..Self::new(Site::new(scenario, rng)) }
     }
 
     pub fn new(site: Site) -> Self {

@@ -52,6 +52,8 @@ pub struct Source {
     pub rotates: bool,
     /// Whether a live source's second machine stands by from the start.
     pub has_standby: bool,
+    /// Whether the ingresses of its two interfaces can tell that another has ended.
+    pub are_neighbours: bool,
     /// Whether some frames come again and again on its wire.
     pub has_repeats: bool,
     /// How late each of its two machines gets the wire.
@@ -208,6 +210,7 @@ impl Scenario {
             files: vec![capture(trace.tap(tap), |time| time, feed != Feed::Live, rng).into()],
             rotates: false,
             has_standby: feed == Feed::Live && rng.bool(),
+            are_neighbours: false,
             has_repeats: false,
             mirror_delays: [0; 2],
             ring_frames: usize::MAX,
@@ -368,6 +371,7 @@ fn sources(trace: &Spec, fault_level: FaultLevel, is_tight: bool, rng: &mut Rng)
             files,
             rotates: !is_live && trace.seed >> tap & 1 == 1,
             has_standby: is_live && rng.bool(),
+            are_neighbours: false,
             has_repeats,
             mirror_delays,
             ring_frames: if is_storm && rng.u8(..4) == 0 { 100 } else { usize::MAX },

@@ -206,6 +206,12 @@ impl Site {
             || record.status.iter().any(|(_, it)| it.waiting.is_some())
     }
 
+    pub fn silent_streams(&self, record: &Record, source: usize) -> Vec<u64> {
+        let shown = record.status.iter().flat_map(|(_, status)| &status.sources);
+        let named = shown.filter(|it| it.name == self.scenario.sources[source].name);
+        named.flat_map(|it| it.silent_streams.clone()).collect()
+    }
+
     /// A registration can take effect after its writer has gone, and the source is then open again.
     fn needs_feeder(&self, source: usize) -> bool {
         let record = self.record.lock();
@@ -218,12 +224,8 @@ impl Site {
         // While a tap has traffic, each of its machines keeps an ingress running.
         let is_on_air = self.scenario.sources[source].feed == Feed::Live
             && self.world.now < self.scenario.end_of(source);
-        // An ingress that lacks frames waits for the machine that may hold them.
-        let awaits_other_machine =
-            record.status.iter().flat_map(|(_, it)| &it.named_problems).any(|it| {
-                it.subject == self.scenario.sources[source].name
-                    && it.text.contains("may hold its next frames")
-            });
+        // No gap is passed, and no source ends, without the machine that may hold more frames.
+        let awaits_other_machine = !self.silent_streams(&record, source).is_empty();
         is_on_air
             || awaits_other_machine
             || record.has_registered

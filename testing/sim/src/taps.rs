@@ -236,30 +236,21 @@ fn takeovers(mirror_delays: [Time; 2], kept: usize) -> Run {
     run
 }
 
-/// Control may hear of the writer's stop first. The standby then takes over, finds no mark and ends.
+/// The standby finds no mark, so it must not take over before the writer has sent all.
 #[test]
-fn a_writer_that_outlasts_its_standby_refuses_only_the_frames_of_their_gap() {
-    let refuses = |step: &u32| {
+fn a_writer_that_is_stopped_just_before_its_standby_has_no_frame_refused() {
+    (0..12).into_par_iter().for_each(|step| {
         let mut run = pair_amid_repeats([0, 0], 0);
         let writer = run.site.the(Job::Feeder(0));
-        for (id, at) in [(writer, 0), (writer + 1, *step)] {
+        for (id, at) in [(writer, 0), (writer + 1, step)] {
             run.wait_until(FAULT_AT * 2 + Duration::from_millis(20) * at, |_| None).unwrap();
             run.site.world.stop(id);
         }
         run.site.down_until[writer + 1] = Duration::MAX;
-        run.converge().and_then(|()| run.audit()).unwrap();
-        let (scenario, record) = (&run.site.scenario, &mut run.site.record.lock());
-        check::check(scenario, record).unwrap();
-        let receipt = record.sources[0].tap.receipt.as_mut().unwrap();
-        if receipt.refused == 0 {
-            return false;
-        }
-        assert_eq!(receipt.offered + receipt.missed, scenario.sources[0].files[0].len() as u64);
-        receipt.blind_spans[0].from_ns += SECOND / 2;
-        assert_eq!(check::check(scenario, record).unwrap_err().promise, check::Promise::Whole);
-        true
-    };
-    assert!((0..12).into_par_iter().filter(refuses).count() > 0, "the writer never goes on");
+        let frames = run.site.scenario.sources[0].files[0].len() as u64;
+        let (receipt, _) = receipt(run);
+        assert_eq!((receipt.refused, receipt.accepted + receipt.missed), (0, frames), "{step}");
+    });
 }
 
 #[test]
@@ -268,7 +259,7 @@ fn takeovers_are_whole_if_a_frame_is_unique_and_list_a_short_gap_if_none_is() {
         assert!(receipt(takeovers(delays, 100)).1, "{delays:?}");
         let (receipt, _) = receipt(takeovers(delays, 0));
         let gaps: Vec<_> = receipt.blind_spans.iter().map(|gap| gap.frames).collect();
-        assert_eq!(gaps, [None, None], "{delays:?}");
+        assert_eq!(gaps, [None], "{delays:?}");
     }
 }
 
@@ -294,6 +285,13 @@ fn late_standbys(taps: usize, delay: Time, adjust: fn(&mut Scenario)) -> impl It
     })
 }
 
+/// The first tap would not end without its dead machine, so an operator gives that up at the last.
+fn give_up_at_the_end(mut run: Run) -> Run {
+    run.wait_until(run.site.scenario.end_of(0), |_| None).unwrap();
+    run.site.give_up_silent_streams(0);
+    run
+}
+
 fn kill_writer(mut run: Run) -> Run {
     let writer = run.site.the(Job::Feeder(0));
     run.site.world.kill(writer);
@@ -305,8 +303,11 @@ fn kill_writer(mut run: Run) -> Run {
 fn a_late_mirror_stays_in_step_with_the_tap_that_has_the_other_halves() {
     for delay in [SECOND * 13 / 10, 2 * SECOND] {
         let run = || kill_writer(late_standbys(2, delay, |_| {}).next().unwrap());
-        assert!(receipt(run()).1);
-        assert_eq!(Bug::JumpAtSeam.during(|| outcome(run()).0), Some(check::Promise::Innocent));
+        assert!(receipt(give_up_at_the_end(run())).1);
+        assert_eq!(
+            Bug::JumpAtSeam.during(|| outcome(give_up_at_the_end(run())).0),
+            Some(check::Promise::Innocent)
+        );
     }
 }
 
@@ -314,7 +315,7 @@ fn a_late_mirror_stays_in_step_with_the_tap_that_has_the_other_halves() {
 #[track_caller]
 fn assert_keeps_the_wires_times(run: Run) {
     let (record, wire) = (run.site.record.clone(), run.site.scenario.sources[0].files[0].clone());
-    assert!(receipt(run).1);
+    assert!(receipt(give_up_at_the_end(run)).1);
     let batches = &record.lock().sources[0].tap.batches;
     let stamps = batches.values().flat_map(|batch| &batch.frames).map(|(time, _)| *time);
     let in_order = wire.iter().zip(stamps).filter(|(it, _)| it.frame().time == it.due());
@@ -376,7 +377,7 @@ fn what_a_writer_has_counted_as_dropped_is_not_sent_by_its_standby() {
         run.site.world.processes[writer].paused_until = FAULT_AT * 2 + Duration::from_millis(1_200);
         run.wait_until(FAULT_AT * 2 + Duration::from_secs(2), |_| None).unwrap();
         let frames = run.site.scenario.sources[0].files[0].len() as u64;
-        let (receipt, _) = receipt(kill_writer(run));
+        let (receipt, _) = receipt(give_up_at_the_end(kill_writer(run)));
         assert!(receipt.kernel_drops > 0 && receipt.offered + receipt.kernel_drops == frames);
     }
 }
@@ -403,7 +404,7 @@ fn a_loss_beside_a_listed_gap_and_a_needless_gap_are_noticed() {
         assert!(violation.detail.contains("frames were sent"), "{violation:?}");
         violation.promise
     };
-    let forget_one = |tap: &mut TapRecord| tap.receipt.as_mut().unwrap().blind_spans.truncate(1);
+    let forget_one = |tap: &mut TapRecord| tap.receipt.as_mut().unwrap().blind_spans.clear();
     assert_eq!(broken_by(0, forget_one), check::Promise::RefusalsCounted);
     let add_one = |tap: &mut TapRecord| {
         let (from_ns, cause) = (tap.starts[0] + 5 * SECOND, Blindness::NoCapture);
@@ -514,6 +515,8 @@ fn what_a_standby_dropped_before_its_takeover_is_not_counted_against_the_source(
         run.wait_until(dies_at, |_| None).unwrap();
         run.site.world.kill(writer);
         run.site.down_until[writer] = Duration::MAX;
+        run.wait_until(dies_at + Duration::from_secs(8), |_| None).unwrap();
+        run.site.give_up_silent_streams(0);
         assert!(!receipt(run).1 || wakes_after_ms == 0, "the ring has not overflowed");
     }
 }

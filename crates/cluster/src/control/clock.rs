@@ -180,7 +180,7 @@ fn witnessed(
 ) -> impl Iterator<Item = Time> {
     let standing = control.progress.iter().filter(move |(_, it)| it.observed() <= found + FAR);
     standing.filter_map(move |(id, progress)| {
-        let counted = taps.of(&control.map.sources[id].name)?.counted_since(found)?;
+        let counted = taps.of(&control.map.sources[id].name).counted_since(found)?;
         // While the cluster ran without it, it may have counted faster than the others.
         let apart = found.saturating_sub(progress.observed()) + (now - found_at).as_nanos() as Time;
         Some(counted.saturating_sub(apart / LEAD_SHRINKS))

@@ -38,7 +38,7 @@ pub(super) struct Hold {
 
 impl Hold {
     pub fn hear(&mut self, report: &TapReport, now: Duration) {
-        if !report.knows_time && !report.standby {
+        if !report.knows_time && !report.stance.is_standby {
             self.starts.entry(report.source.clone()).or_insert(now);
         }
     }

@@ -165,9 +165,7 @@ impl StateMachine for Control {
                 self.advance(progress, trim, limit)
             }
             Command::Pool(change) => self.pool.apply(change, index)?,
-            Command::Rosters(changes) => {
-                changes.into_iter().for_each(|(source, it)| self.change_roster(source, it))
-            }
+            Command::Rosters(_) => {}
             Command::Lead(lead) => self.lead = lead,
             Command::Wait(wait) => self.wait = wait,
             Command::Target(workers) => self.pool.aim_at(workers),
@@ -244,7 +242,7 @@ impl StateMachine for Control {
                         let health = placement::Health { at: now, led_by, placed_since, replica };
                         leader.placer.health.insert(group, health);
                     }
-                    Note::Journal(progress) => leader.sources.hear_journal(progress, now),
+                    Note::Journal(progress) => leader.sources.hear_journal(self, progress, now),
                     Note::Vault { number, oldest, bytes } => {
                         leader.sources.hear_vault(number, oldest, bytes)
                     }
@@ -287,13 +285,12 @@ impl StateMachine for Control {
         let Leader { watchers, sources, scheduler, placer, gauge, scaler, unheard, wall, .. } =
             leader;
         let now = context.now.uptime;
-        sources.taps.date_closes(now);
         if time.is_none() {
             sources.hold.untold_at = now;
         }
         gauge.read(self, sources, scheduler, placer, now);
         let all_led = placer.are_all_groups_led(self, now);
-        let review_at = unheard.review(self, sources, &gauge.pressure, all_led, context);
+        let review_at = unheard.review(self, sources, all_led, context);
         let unreached =
             &Vec::from_iter(placer.unreached.keys().copied().filter(|id| placer.is_up(*id, now)));
         let bulletin =

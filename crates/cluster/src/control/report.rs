@@ -85,13 +85,15 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
 fn sources(control: &Control, leader: &Leader, context: &Context) -> Vec<Source> {
     let sources = control.map.sources.iter().map(|(&id, info)| {
         let (progress, now) = (leader.sources.latest(control, id), context.now.uptime);
-        let taps = leader.sources.taps.of(&info.name).filter(|_| info.live);
+        let taps = info.live.then(|| leader.sources.taps.of(&info.name));
+        let silent = taps.into_iter().flat_map(|taps| taps.silent(progress, context.since, now));
         let (health, worst_offset) =
             taps.and_then(|taps| taps.health(progress, now)).unwrap_or_default();
         Source {
             name: info.name.clone(),
             live: info.live,
-            session: info.session,
+            session: total([info.session, taps.map_or(0, |_| progress.streams.takeovers)]),
+            opening: info.session,
             // The journal seals a session only once, but the operator has ended this one.
             standing: match progress.standing {
                 Standing::LeftBehind if info.abandoned => Standing::Ended,
@@ -118,6 +120,8 @@ fn sources(control: &Control, leader: &Leader, context: &Context) -> Vec<Source>
             spool_fails: health.spool_fails,
             spooled_ms: health.spooled_for.as_millis() as u64,
             standbys: taps.map_or(0, |taps| taps.standbys(progress, now)),
+            streams: progress.streams.open.values().map(|stream| stream.serial).collect(),
+            silent_streams: silent.map(|(stream, _)| stream.serial).collect(),
             rules_version: progress.rules,
             file: progress.file,
         }

@@ -117,7 +117,7 @@ impl Lookout {
         self.review_at = now + REVIEW_EVERY;
         let (mut wait, saved) = (control.wait.clone(), sources.latest_saved(control).until);
         self.close_holes(control, &mut wait);
-        let stalled = self.stalled(control, sources, present, now);
+        let stalled = self.stalled(control, sources, present, context);
         for &source in &stalled {
             let progress = &control.progress[&source];
             if present.saturating_sub(progress.promised) >= MISSING_AFTER {
@@ -168,12 +168,16 @@ impl Lookout {
         control: &Control,
         sources: &SourceTracker,
         present: Time,
-        now: Duration,
+        context: &Context,
     ) -> Vec<SourceId> {
+        let now = context.now.uptime;
         let passed = self.scout(control).map_or(0, |it| it.passed).max(sources.saved.until);
         let (earlier, mut furthest) = (std::mem::take(&mut self.stands), 0);
+        let has_tap = control.progress.keys().any(|&source| sources.is_heard(control, source, now));
         for (&source, progress) in &control.progress {
-            if !control.map.sources[&source].live || progress.standing.is_sealed() {
+            // Beside a tap, a file that has lost its ingest is missed as a tap is.
+            let is_lost = has_tap && !sources.is_attended(control, source, context);
+            if !(control.map.sources[&source].live || is_lost) || progress.standing.is_sealed() {
                 furthest = furthest.max(progress.promised);
             } else if !control.wait.holes.is_missing(source) {
                 let (promised, is_heard) =

@@ -8,7 +8,7 @@ use seine_model::Time;
 use super::disks::Room;
 use super::hold::Hold;
 use super::state::merged_time;
-use super::taps::{Candidates, Patience, Taps};
+use super::taps::{Ingresses, Taps};
 use super::{Control, total};
 use crate::group::state_machine::Context;
 use crate::message::control::{Command, Saved, Witness};
@@ -22,7 +22,6 @@ use crate::message::watch::Schedule;
 /// as the pool grows.
 const STEP_EVERY: Duration = ms(20);
 const STEP_PER_NODE: Duration = Duration::from_micros(120);
-const ROLL_CALL_EVERY: Duration = ms(50);
 const UNATTENDED_AFTER: Duration = ms(2_000);
 /// Journal bytes between two checkpoints of a shard, for each byte that all checkpoints have.
 const JOURNAL_PER_CHECKPOINT: u64 = 3;
@@ -41,7 +40,6 @@ pub(super) struct SourceTracker {
     pub undecoded: BTreeMap<SourceId, (Duration, u8)>,
     pub hold: Hold,
     pub taps: Taps,
-    roll_call_at: Duration,
     /// Each source's session, and when its journal was first heard to have it.
     opened: BTreeMap<SourceId, (u64, Duration)>,
     /// Each vault's oldest checkpoint, and its size.
@@ -57,12 +55,23 @@ pub(super) struct SourceTracker {
 }
 
 impl SourceTracker {
-    pub fn hear_journal(&mut self, progress: BTreeMap<SourceId, Progress>, now: Duration) {
+    pub fn hear_journal(
+        &mut self,
+        control: &Control,
+        progress: BTreeMap<SourceId, Progress>,
+        now: Duration,
+    ) {
         for (source, progress) in progress {
             if self.opened.get(&source).is_none_or(|(session, _)| *session < progress.session) {
                 self.opened.insert(source, (progress.session, now));
             }
-            if self.heard.get(&source).is_none_or(|heard| heard.rank() <= progress.rank()) {
+            let heard = self.heard.get(&source);
+            if heard.is_none_or(|heard| heard.rank() <= progress.rank()) {
+                if let Some(info) = control.map.sources.get(&source)
+                    && heard.is_none_or(|heard| heard.streams != progress.streams)
+                {
+                    self.taps.note_change(&info.name);
+                }
                 self.heard.insert(source, progress);
             }
         }
@@ -145,31 +154,31 @@ impl SourceTracker {
         now - heard_at < UNATTENDED_AFTER || self.is_heard(control, source, now)
     }
 
-    fn candidates(&self, control: &Control, source: SourceId) -> Option<&Candidates> {
+    fn ingresses(&self, control: &Control, source: SourceId) -> Option<&Ingresses> {
         let info = &control.map.sources[&source];
-        self.taps.of(&info.name).filter(|_| info.live)
+        info.live.then(|| self.taps.of(&info.name))
     }
 
     /// Whether it is a tap, and this leader hears one of its ingresses.
     pub fn is_heard(&self, control: &Control, source: SourceId, now: Duration) -> bool {
-        self.candidates(control, source).is_some_and(|taps| taps.is_attended(now))
+        self.ingresses(control, source).is_some_and(|taps| taps.is_attended(now))
     }
 
     /// Whether no ingress that may hold this tap's next frames is heard.
     pub fn is_away(&self, control: &Control, source: SourceId, now: Duration) -> bool {
-        let (progress, roster) = (self.latest(control, source), control.roster(source));
-        self.candidates(control, source).is_none_or(|taps| taps.are_away(progress, roster, now))
+        let progress = self.latest(control, source);
+        self.ingresses(control, source).is_none_or(|taps| taps.are_away(progress, now))
     }
 
     pub fn health(&self, control: &Control, source: SourceId, now: Duration) -> Option<TapHealth> {
-        Some(self.candidates(control, source)?.health(self.latest(control, source), now)?.0)
+        Some(self.ingresses(control, source)?.health(self.latest(control, source), now)?.0)
     }
 
     /// Whether it will lose frames unless time goes on soon.
     pub fn is_pressed(&self, control: &Control, source: SourceId, now: Duration) -> bool {
         let file = self.writers.get(&source).filter(|(at, ..)| now - *at < UNATTENDED_AFTER);
         file.is_some_and(|&(.., is_pressed)| is_pressed)
-            || self.health(control, source, now).is_some_and(|health| health.is_pressed)
+            || self.ingresses(control, source).is_some_and(|taps| taps.is_pressed(now))
     }
 
     /// What to tell one of a tap's ingresses.
@@ -180,27 +189,22 @@ impl SourceTracker {
         capture: CaptureId,
         now: Duration,
     ) -> TapNews {
-        let source = control.map.source_named(name).map(|(source, _)| source);
-        let progress = source.map(|source| self.latest(control, source));
-        let opened_at = match source.and_then(|source| self.opened.get(&source)).zip(progress) {
-            Some((&(session, at), progress)) if session == progress.session => at,
-            _ => now,
-        };
-        let patience = match source.zip(progress) {
-            Some((file, progress)) if !control.map.sources[&file].live => {
-                let heard_at = self.writers.get(&file).map_or(opened_at, |(at, ..)| *at);
-                let is_read =
-                    progress.standing == Standing::Open && now - heard_at < UNATTENDED_AFTER;
-                if is_read { Patience::Endless } else { Patience::None }
-            }
-            Some((_, progress)) if !progress.may_have_spool() => Patience::None,
-            _ if control.map.shape.tuning.leave_source_after_ms.is_some() => Patience::Limited,
-            _ => Patience::Endless,
-        };
-        let roster = source.map(|source| control.roster(source).clone()).unwrap_or_default();
-        let news =
-            |taps: &Candidates| taps.news(capture, progress, roster, opened_at, patience, now);
-        self.taps.of(name).map(news).unwrap_or_default()
+        let source = control.map.source_named(name);
+        let may_open = source.is_none_or(|(source, info)| {
+            let standing = self.latest(control, source).standing;
+            let opened = self.opened.get(&source).filter(|(session, _)| *session == info.session);
+            let heard_at = self.writers.get(&source).map(|it| it.0).max(opened.map(|it| it.1));
+            let is_read = heard_at.is_none_or(|at| now - at < UNATTENDED_AFTER);
+            standing != Standing::Open || !info.live && !is_read
+        });
+        let taps = self.taps.of(name);
+        TapNews {
+            line: source.map(|(source, _)| self.latest(control, source).line()),
+            // A file of its name has the source for as long as the tap's frames can wait.
+            may_open: may_open || source.is_some_and(|(_, it)| !it.live) && taps.is_pressed(now),
+            peers: taps.peers_of(capture, now),
+            changed: taps.changed,
+        }
     }
 
     pub fn clock(&self, control: &Control, pressure: Pressure) -> Clock {
@@ -231,7 +235,6 @@ impl SourceTracker {
             self.steps.push_back((control.horizon, now));
         }
         self.disk_room = disk_room;
-        self.call_the_roll(control, context);
         self.call_for_checkpoints(control);
 
         let all_vaults = self.vaults.len() == usize::from(control.map.shape.vaults);
@@ -262,24 +265,6 @@ impl SourceTracker {
         let wait = ms(control.map.shape.tuning.batch_ms) * u32::from(!is_worth_a_round);
         let due = (self.stepped_at + step_every).max(*self.news_since.get_or_insert(now) + wait);
         if now < due { due } else { self.step(control, (trim, limit), wall, context) }
-    }
-
-    fn call_the_roll(&mut self, control: &Control, context: &mut Context) {
-        let (now, since) = (context.now.uptime, context.since);
-        if now < self.roll_call_at {
-            return;
-        }
-        self.roll_call_at = now + ROLL_CALL_EVERY;
-        let changes = Vec::from_iter(control.map.sources.keys().filter_map(|&source| {
-            let (progress, roster) = (self.latest(control, source), control.roster(source));
-            let info = &control.map.sources[&source];
-            let members =
-                self.candidates(control, source)?.members(info, progress, roster, since, now);
-            (members != roster.members).then_some((source, members))
-        }));
-        if !changes.is_empty() {
-            context.propose(&Command::Rosters(changes));
-        }
     }
 
     fn step(

@@ -21,11 +21,11 @@ use crate::message::map::{
     Charter, GroupId, KeeperId, Map, PoolSize, RulesVersion, Session, SourceId, SourceInfo,
     in_force, keeper_id,
 };
-use crate::message::roster::{Members, Roster};
 use crate::message::scout::Wait;
 use crate::message::size::{first_bytes, packed_bytes};
 use crate::message::store::Skipped;
 use crate::message::stored;
+use crate::message::streams::MAX_STREAMS;
 use crate::message::tap::Lead;
 use crate::message::wire::WireError;
 
@@ -53,8 +53,9 @@ pub(crate) struct Control {
     pub(super) acknowledged: Skipped,
     #[serde(default)]
     pub(super) activities: Activities,
+    /// The serials of the streams that an operator last gave up, for each tap.
     #[serde(default)]
-    rosters: BTreeMap<SourceId, Roster>,
+    pub(super) given_up: BTreeSet<(SourceId, u64)>,
     #[serde(default)]
     pub(super) wait: Wait,
 }
@@ -73,7 +74,7 @@ impl Control {
             lead: Lead::default(),
             acknowledged: Skipped::default(),
             activities: Activities::default(),
-            rosters: BTreeMap::new(),
+            given_up: BTreeSet::new(),
             wait: Wait::default(),
         }
     }
@@ -125,17 +126,16 @@ impl Control {
                 return self.set_rules(rules);
             }
             Request::Seal { source, session } => {
-                let unknown = || {
-                    Rejection(format!(
-                        "the cluster has no source named {source:?}; `seine status` lists them"
-                    ))
-                };
-                let (id, info) = self.map.source_named(&source).ok_or_else(unknown)?;
+                let (id, info) = self.known_source(&source)?;
                 if session.is_none_or(|session| session == info.session) {
                     self.edit_map().sources.entry(id).and_modify(|info| info.abandoned = true);
                     self.give_up_on(&source);
-                    self.change_roster(id, Members::new());
                 }
+            }
+            Request::GiveUp { source, streams } => {
+                let (id, _) = self.known_source(&source)?;
+                self.given_up.retain(|(other, _)| *other != id);
+                self.given_up.extend(streams.into_iter().take(MAX_STREAMS).map(|it| (id, it)));
             }
             Request::Scale(size) if size.is_sound() => self.pool.resize(size),
             Request::Scale(_) => return Err(Rejection(PoolSize::ADVICE.into())),
@@ -148,13 +148,12 @@ impl Control {
         Ok(Reply::Done { index: self.index })
     }
 
-    pub(super) fn roster(&self, source: SourceId) -> &Roster {
-        static EMPTY: Roster = Roster { members: Members::new(), shrank_at: 0 };
-        self.rosters.get(&source).unwrap_or(&EMPTY)
-    }
-
-    pub(super) fn change_roster(&mut self, source: SourceId, members: Members) {
-        self.rosters.entry(source).or_default().change(members, self.index);
+    fn known_source(&self, name: &str) -> Result<(SourceId, &SourceInfo), Rejection> {
+        self.map.source_named(name).ok_or_else(|| {
+            Rejection(format!(
+                "the cluster has no source named {name:?}; `seine status` lists them"
+            ))
+        })
     }
 
     fn register(&mut self, claims: Vec<Claim>, writer: u64) -> Result<Reply, Rejection> {
@@ -214,7 +213,7 @@ impl Control {
         };
         self.end_absence(&name);
         if !live {
-            self.rosters.remove(&source);
+            self.given_up.retain(|(other, _)| *other != source);
         }
         let map = self.edit_map();
         let journal = (source % u32::from(map.shape.journals)) as u16;

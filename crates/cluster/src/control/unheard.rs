@@ -1,9 +1,9 @@
-//! Decides when time goes on without a source.
+//! Decides when time goes on without a source, or a source without one of its streams.
 //!
-//! A tap that is left behind loses the frames that it holds, and nothing tells a cut from a crash.
-//! So it is waited for until that would cost another source frames, unless the cluster is tuned to
-//! go on. A lone tap, or all taps together, are always waited for.
-//! A file is ended only for the sake of a live tap, and only if it has no frames to offer.
+//! Either gives up the frames that an ingress may still hold, and nothing tells a cut from a crash.
+//! So it takes an operator, a spool that runs out of room, or a cluster that is tuned to go on.
+//! A lone tap, or all taps together, are always waited for. A file is ended only for the sake of a
+//! live tap, and without those causes only if it is known to have no frames to offer.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,7 +16,7 @@ use super::sources::SourceTracker;
 use super::{Control, total};
 use crate::group::state_machine::Context;
 use crate::message::ledger::{Progress, Standing};
-use crate::message::map::{Pressure, SourceId, Unheard};
+use crate::message::map::{SourceId, Unheard};
 use crate::message::tuning::ms;
 
 const REVIEW_EVERY: Duration = ms(50);
@@ -57,7 +57,6 @@ impl UnheardSources {
         &mut self,
         control: &Control,
         sources: &SourceTracker,
-        pressure: &Pressure,
         all_groups_led: bool,
         context: &Context,
     ) -> Duration {
@@ -69,14 +68,17 @@ impl UnheardSources {
             let is_idle = all_groups_led && sources.saved.until >= control.horizon;
             self.note_advances(control, sources, now);
             self.time(control, sources, is_idle, context);
-            // State expires only as time goes on, so a full memory refuses frames until it does.
-            let is_pressed = |&other: &SourceId| sources.is_pressed(control, other, now);
-            self.due.retain(|Unheard { source, next_batch, .. }| {
-                next_batch.is_none()
-                    || control.map.shape.tuning.leave_source_after_ms.is_some()
-                    || pressure.affordable() < 1.0
-                    || control.map.sources.keys().filter(|id| *id != source).any(is_pressed)
+            let all = control.map.sources.keys().copied();
+            let pressed = Vec::from_iter(all.filter(|&it| sources.is_pressed(control, it, now)));
+            let has_deadline = control.map.shape.tuning.leave_source_after_ms.is_some();
+            self.due.retain(|&Unheard { source, .. }| {
+                let is_file = !control.map.sources[&source].live;
+                has_deadline
+                    || pressed.iter().any(|other| *other != source)
+                    || sources.latest(control, source).standing == Standing::Waiting
+                    || is_file && sources.is_attended(control, source, context)
             });
+            self.due.extend(streams_to_give_up(control, sources, !pressed.is_empty(), context));
         }
         // Sources are a batch apart all the time, which is worth no wake-up.
         let is_long = |(stands, since): &(Unheard, Duration)| {
@@ -123,9 +125,7 @@ impl UnheardSources {
         let furthest = files.chain(furthest_tap).max().unwrap_or(0);
         for (&source, info) in &control.map.sources {
             let progress = sources.latest(control, source);
-            // A successor that only waits for the writer earns the source no more patience.
-            let is_heard =
-                sources.is_heard(control, source, now) && !sources.is_away(control, source, now);
+            let is_heard = sources.is_heard(control, source, now);
             let is_awaited = match info.live {
                 // It may only be waiting for a journal, or for credit unless all before it is saved.
                 true if is_heard && (!is_idle || progress.promised > sources.saved.until) => false,
@@ -168,7 +168,34 @@ impl UnheardSources {
 
 fn standing(control: &Control, source: SourceId, progress: &Progress) -> Unheard {
     let next_batch = control.map.sources[&source].live.then_some(progress.next_batch);
-    Unheard { source, session: progress.session, next_batch }
+    Unheard { source, session: progress.session, next_batch, stream: None }
+}
+
+/// Those that an operator has named, and the silent ones of taps that could go on without them.
+fn streams_to_give_up(
+    control: &Control,
+    sources: &SourceTracker,
+    lacks_room: bool,
+    context: &Context,
+) -> Vec<Unheard> {
+    let (tuning, now, mut due) = (&control.map.shape.tuning, context.now.uptime, Vec::new());
+    for (&source, info) in control.map.sources.iter().filter(|(_, info)| info.live) {
+        let (progress, taps) = (sources.latest(control, source), sources.taps.of(&info.name));
+        let goes_on = taps.is_attended(now)
+            && (tuning.leave_source_after_ms.is_some()
+                || lacks_room && taps.are_away(progress, now));
+        let silent = taps.silent(progress, context.since, now);
+        let overdue = silent.filter(|(_, silence)| goes_on && *silence >= tuning.patience());
+        let open = progress.streams.open.values();
+        let named = open.filter(|stream| control.given_up.contains(&(source, stream.serial)));
+        due.extend(named.chain(overdue.map(|(stream, _)| stream)).map(|stream| Unheard {
+            source,
+            session: progress.session,
+            next_batch: None,
+            stream: Some(stream.serial),
+        }));
+    }
+    due
 }
 
 fn committed_waits(control: &Control) -> BTreeMap<SourceId, (Unheard, Duration)> {

@@ -29,7 +29,7 @@ enum Interest {
     Map(Option<KeeperId>),
     Saved,
     Work(NodeId),
-    Tap { source: String, capture: CaptureId, writes: bool, knows_time: bool },
+    Tap { source: String, capture: CaptureId, seen_change: u64, knows_time: bool },
 }
 
 impl Interest {
@@ -65,6 +65,8 @@ struct Answered {
 pub(super) struct Watchers {
     polls: Vec<LongPoll>,
     last_answered: BTreeMap<KeeperId, Answered>,
+    /// The taps' changes when the polls were last weighed.
+    tap_changes: u64,
 }
 
 impl Watchers {
@@ -80,12 +82,14 @@ impl Watchers {
             Watcher::Keeper { me, .. } => Interest::Map(Some(me.id())),
             Watcher::Reader => Interest::Map(None),
             Watcher::Ingress { .. } => Interest::Saved,
-            Watcher::Tap(TapReport { source, capture, session, knows_time, .. }) => Interest::Tap {
-                source: source.clone(),
-                capture: *capture,
-                writes: session.is_some(),
-                knows_time: *knows_time,
-            },
+            Watcher::Tap(TapReport { source, capture, seen_change, knows_time, .. }) => {
+                Interest::Tap {
+                    source: source.clone(),
+                    capture: *capture,
+                    seen_change: *seen_change,
+                    knows_time: *knows_time,
+                }
+            }
             Watcher::Worker(beat) => Interest::Work(beat.id),
         };
         let (map_version, seen) = (watch.map_version, watch.seen);
@@ -138,16 +142,21 @@ impl Watchers {
             }
             _ => TapNews::default(),
         };
-        // A tap that is starting must not wait for the time, nor for its turn to write.
-        let is_urgent = |poll: &LongPoll| match poll.interest {
+        // A tap that is starting must not wait for the time, nor any for news of its peers.
+        let is_urgent = |poll: &LongPoll| match &poll.interest {
             Interest::Tap { knows_time: false, .. } => time.is_some(),
-            Interest::Tap { writes: false, .. } => tap_news(poll).chosen,
+            Interest::Tap { source, seen_change, .. } => {
+                sources.taps.of(source).changed != *seen_change
+            }
             _ => false,
         };
+        let has_changes =
+            std::mem::replace(&mut self.tap_changes, sources.taps.changes) != sources.taps.changes;
         let is_due = |poll: &mut LongPoll| {
             poll.seen != mark_of(poll)
                 || poll.since + poll.interest.held_for() <= now
-                || !std::mem::replace(&mut poll.is_weighed, true) && is_urgent(poll)
+                || (!std::mem::replace(&mut poll.is_weighed, true) || has_changes)
+                    && is_urgent(poll)
         };
         for poll in self.polls.extract_if(.., is_due) {
             let call = poll.caller.call.number;

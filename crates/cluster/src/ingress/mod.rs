@@ -28,7 +28,9 @@ use self::admission::{Admission, Applicant, Manner, Spooled};
 use self::intake::Intake;
 #[cfg(feature = "fuzzing")]
 pub use self::live::count_spooled_chunks;
-pub use self::live::{Machine, Shipment, SpoolDisk, TapIngress, TapOptions, frame_hash};
+pub use self::live::{
+    Machine, Neighbours, Shipment, SpoolDisk, TapIngress, TapOptions, frame_hash,
+};
 use self::outgoing::Outgoing;
 use self::reading::Recognition;
 pub use self::reading::{Cut, Opener, Reading, Tap};
@@ -98,8 +100,15 @@ enum IngressTag {
     Watch,
     Register,
     Ledger,
-    Ping,
+    /// Of this stream.
+    Word(u64),
     Append(u64),
+}
+
+impl IngressTag {
+    fn is_for_journal(self) -> bool {
+        matches!(self, Self::Ledger | Self::Word(_) | Self::Append(_))
+    }
 }
 
 pub struct Ingress {

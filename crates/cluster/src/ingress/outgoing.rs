@@ -13,6 +13,7 @@ use crate::actor::calls::Calls;
 use crate::message::journal::Command;
 use crate::message::ledger::{Batch, Ledger};
 use crate::message::map::{GroupId, Session};
+use crate::message::streams::Terms;
 use crate::message::wire::pack;
 
 /// Batches that may be on their way at once.
@@ -21,6 +22,8 @@ const WINDOW: usize = 6;
 struct Unsettled {
     batch: Batch,
     slices: Bytes,
+    /// Only a stream has them.
+    terms: Option<Terms>,
     since: Duration,
 }
 
@@ -120,14 +123,26 @@ impl Outgoing {
             self.unsaved_frames += batch.accepted;
             self.unsaved_bytes += slices.len() as u64;
         }
-        self.unsettled.push_back(Unsettled { batch, slices, since: now.uptime });
+        self.unsettled.push_back(Unsettled { batch, slices, terms: None, since: now.uptime });
         self.closed = last;
         number
     }
 
+    /// The same for a stream's batch.
+    pub fn offer(&mut self, now: Now, batch: Batch, slices: Bytes, terms: Terms) -> u64 {
+        let number = self.push(now, batch, slices, false);
+        self.unsettled.back_mut().expect("it was just pushed").terms = Some(terms);
+        number
+    }
+
     pub fn send(&mut self, journal: GroupId, calls: &mut Calls<IngressTag>) {
-        for Unsettled { batch, slices, .. } in self.unsettled.iter().take(WINDOW).skip(self.sent) {
-            let head = pack(&Command::Append(Box::new(batch.clone())));
+        for Unsettled { batch, slices, terms, .. } in
+            self.unsettled.iter().take(WINDOW).skip(self.sent)
+        {
+            let head = pack(&match (*terms, Box::new(batch.clone())) {
+                (Some(terms), batch) => Command::Offer(terms, batch),
+                (None, batch) => Command::Append(batch),
+            });
             let (body, tag) = (vec![head, slices.clone()], IngressTag::Append(batch.number));
             calls.sealed_command(journal, body, batch.seal, tag);
             self.sent += 1;

@@ -12,6 +12,7 @@ use crate::actor::subscription::NewsError;
 use crate::actor::{Actor, Now};
 use crate::message::ledger::Ledger;
 use crate::message::map::{Address, Session};
+use crate::message::streams::MAX_STREAMS;
 use crate::message::tuning::ms;
 use crate::message::wire::Port;
 
@@ -63,6 +64,11 @@ pub enum IngressError {
          for the rest; ingest it again with that file, or `seine seal` that source"
     )]
     Held,
+    #[error(
+        "this source has {MAX_STREAMS} ingresses already; stop one, or give up the silent ones with \
+         `seine seal --silent`"
+    )]
+    Crowded,
     #[error("stopped before any frame was offered")]
     NeverStarted,
     #[error("{0}")]
@@ -97,6 +103,14 @@ pub trait SourceIngress: Actor {
     /// Tells a live tap that its successor has been started on the same spool. It goes on until
     /// that one has taken over, or the cluster is silent.
     fn hand_over(&mut self) {}
+
+    /// Tells a live tap whether a newer ingress is meant to replace it, whatever its spool.
+    fn expect_successor(&mut self, _is_expected: bool) {}
+
+    /// The refusals in a tap's receipt that other ingresses made.
+    fn inherited_refusals(&self) -> u64 {
+        0
+    }
 
     /// Tells a live tap to end while its process goes on, so it waits for the cluster to take all.
     fn retire(&mut self, _now: Now) {}

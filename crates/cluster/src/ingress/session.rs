@@ -33,7 +33,7 @@ impl Ingress {
                 Verdict::Sealed(_) => return Err(IngressError::Sealed),
                 Verdict::Fenced => return Err(IngressError::Fenced),
             },
-            (IngressTag::Append(_) | IngressTag::Register | IngressTag::Ping, _) => {}
+            (IngressTag::Append(_) | IngressTag::Register | IngressTag::Word(_), _) => {}
         }
         Ok(())
     }

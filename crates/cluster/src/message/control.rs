@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::ledger::Progress;
 use crate::message::map::{GroupId, KeeperId, KeeperInfo, PoolSize, Session, ShardId, SourceId};
-use crate::message::roster::Members;
 use crate::message::scout::{Scouted, Wait};
 use crate::message::status::Status;
 use crate::message::store::{Skipped, Tally};
@@ -45,6 +44,11 @@ pub enum Request {
     },
     /// Stops listing what an operator has seen: what was skipped so far, and dead worker nodes.
     Acknowledge(Skipped),
+    /// Gives up the streams of a tap that have these serials, and the frames that only they hold.
+    GiveUp {
+        source: String,
+        streams: Vec<u64>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,7 +114,8 @@ pub(crate) enum Command {
         name: u64,
         snapshot: Option<Vec<u8>>,
     },
-    Rosters(Vec<(SourceId, Members)>),
+    /// Only in format 5, and without effect.
+    Rosters(Vec<(SourceId, BTreeMap<u64, super::stored::v5::Attendance>)>),
     Wait(Wait),
 }
 

@@ -9,7 +9,9 @@ use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::message::ledger::{Batch, Standing};
-use crate::message::map::{ShardId, SourceId};
+use crate::message::map::{Session, ShardId, SourceId};
+use crate::message::streams::{Terms, Word};
+use crate::message::tap::CaptureId;
 use crate::message::wire::{self, WireError};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -28,6 +30,12 @@ pub(crate) enum Command {
     Seal { source: SourceId, session: u64, next_batch: u64, standing: Standing },
     /// Followed by the slices of a stored batch, which are read from this entry from now on.
     Requeue(Box<Requeued>),
+    /// A stream's append. Answered with a [`Verdict`] and the source's [`Line`].
+    Offer(Terms, Box<Batch>),
+    /// Answered with the source's [`Line`].
+    Word { session: Session, stream: CaptureId, word: Word },
+    /// Closes a stream without its word.
+    GiveUp { session: Session, serial: u64 },
 }
 
 /// All that a replica must know of a stored batch, since its log may begin after the first copy.
@@ -54,8 +62,6 @@ pub(crate) enum Query {
         session: u64,
     },
     Pull(Pull),
-    /// Answered at once, with nothing.
-    Ping,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! A journal's account of one source: what was accepted and refused, and where to resume.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
@@ -15,7 +16,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use crate::message::file_mark::FileMark;
 use crate::message::map::{ShardId, SourceId};
 use crate::message::number::bounded;
-use crate::message::tap::{TapBatch, TapMark};
+use crate::message::streams::{Streams, Terms, Word};
+use crate::message::tap::{CaptureId, TapBatch, TapMark};
 use crate::message::wire::{WireError, take};
 
 /// Finished files that a source still knows again.
@@ -170,7 +172,7 @@ pub(crate) enum Verdict {
     /// An earlier batch is missing; send this one again after it.
     TooEarly,
     Sealed(Standing),
-    /// Another writer has taken the source.
+    /// Another writer has taken the source, or a stream's terms are not met.
     Fenced,
     /// It is a live source's, and the keepers' time has yet to reach its end.
     Ahead,
@@ -280,6 +282,28 @@ pub(crate) struct Progress {
     /// Those that it refuses, each with the time at which it last did.
     #[serde(default)]
     pub floods: Vec<(Flood, Time)>,
+    #[serde(default)]
+    pub streams: Streams,
+}
+
+/// Where a live source stands, as far as its streams need to know.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Line {
+    pub session: u64,
+    pub next_batch: u64,
+    pub standing: Standing,
+    /// The frames before this time are settled.
+    #[serde(deserialize_with = "bounded")]
+    pub mark: Time,
+    pub streams: Streams,
+}
+
+impl Line {
+    /// Orders what the journal and control have said.
+    pub fn rank(&self) -> impl Ord {
+        let Streams { words, closed, .. } = self.streams;
+        (self.session, self.next_batch, self.standing.is_sealed(), words, closed)
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -365,7 +389,58 @@ impl Ledger {
         if session == self.progress.session && unheard && is_open {
             (self.progress.standing, self.progress.is_cut) = (standing, false);
             self.file.finished |= standing == Standing::Ended;
+            self.progress.streams.close(|_, _| true);
         }
+    }
+
+    pub fn hear(&mut self, session: u64, stream: CaptureId, word: Word) {
+        let unfinished = self.tap.clone().filter(|_| !self.file.finished);
+        self.change_streams(session, |streams, mark| {
+            unfinished.iter().for_each(|writer| streams.inherit(writer));
+            streams.hear(stream, word, mark);
+        });
+    }
+
+    pub fn give_up(&mut self, session: u64, serial: u64) {
+        self.change_streams(session, |streams, _| streams.close(|_, it| it.serial == serial));
+    }
+
+    /// After a stream's batch has been recorded.
+    pub fn note_turn(&mut self, Terms { turn, .. }: Terms) {
+        self.change_streams(self.progress.session, |streams, mark| {
+            let last = streams.turn.replace(turn);
+            streams.takeovers += u64::from(last.is_some_and(|last| last.stream != turn.stream));
+            streams.close_spent(mark);
+        });
+    }
+
+    /// The last stream that closes ends the source.
+    fn change_streams(&mut self, session: u64, change: impl FnOnce(&mut Streams, Time)) {
+        if (self.progress.session, self.progress.standing) == (session, Standing::Open) {
+            let (mark, streams) = (self.progress.observed(), &mut self.progress.streams);
+            let closed = streams.closed;
+            change(streams, mark);
+            if streams.open.is_empty() && streams.closed != closed {
+                self.seal(session, self.progress.next_batch, Standing::Ended);
+            }
+        }
+    }
+
+    /// As [`Self::screen`], for a stream's batch. One that lost must look at the ledger again.
+    pub fn screen_offer(
+        &self,
+        terms: Terms,
+        batch: &Batch,
+        slices: &Bytes,
+    ) -> Result<Option<Verdict>, WireError> {
+        let Progress { next_batch, standing, streams, .. } = &self.progress;
+        let has_lost = match batch.number.cmp(next_batch) {
+            Ordering::Less => streams.turn != Some(terms.turn),
+            _ if *standing != Standing::Open => false,
+            Ordering::Equal => !streams.admits(terms, batch.number, self.progress.observed()),
+            Ordering::Greater => false,
+        };
+        if has_lost { Ok(Some(Verdict::Fenced)) } else { self.screen(batch, slices) }
     }
 
     /// The verdict on a batch that must not be recorded.
@@ -550,11 +625,12 @@ impl Progress {
         self.observed = self.observed();
         (self.session, self.standing, self.rules) = (session, Standing::Open, 0);
         (self.promised, self.is_cut) = (self.promised.max(start), false);
+        self.streams.close(|_, _| true);
     }
 
-    /// Whether its writer may keep frames in a spool. A file's does not, nor one of format 1.
-    pub fn may_have_spool(&self) -> bool {
-        self.observed > 0 || self.next_batch == 0
+    pub fn line(&self) -> Line {
+        let &Self { session, next_batch, standing, .. } = self;
+        Line { session, next_batch, standing, mark: self.observed(), streams: self.streams.clone() }
     }
 
     /// Its ingress has accounted for all frames before this time. A source that time has gone on
@@ -575,7 +651,8 @@ impl Progress {
     }
 
     /// Orders what successive leaders of a journal have said.
-    pub fn rank(&self) -> (u64, u64, bool, bool) {
-        (self.session, self.next_batch, self.standing.is_sealed(), !self.is_cut)
+    pub fn rank(&self) -> impl Ord {
+        let Streams { words, closed, .. } = self.streams;
+        (self.session, self.next_batch, self.standing.is_sealed(), !self.is_cut, words, closed)
     }
 }

@@ -67,6 +67,7 @@ kinds! {
     InterfaceDown = "interface_down", Failing;
     TapSilent = "tap_silent", Failing;
     NoLiveTap = "no_live_tap", Failing;
+    StandbyLost = "standby_lost", AtRisk;
     ClockOffset = "clock_offset", AtRisk;
     SpoolFilling = "spool_filling", AtRisk;
     SpoolFailing = "spool_failing", AtRisk;

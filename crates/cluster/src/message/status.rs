@@ -191,7 +191,10 @@ pub struct Rules {
 pub struct Source {
     pub name: String,
     pub live: bool,
+    /// Grows whenever another ingress goes on with it.
     pub session: u64,
+    /// Grows only when it is opened. All streams of a tap share this session.
+    pub opening: u64,
     pub standing: Standing,
     /// Whether an ingress of it has been heard in the last two seconds.
     pub attended: bool,
@@ -225,6 +228,10 @@ pub struct Source {
     pub spooled_ms: u64,
     /// Other ingresses that could take over with no frame lost.
     pub standbys: u32,
+    /// The numbers of its open streams, one for each ingress that may hold frames.
+    pub streams: Vec<u64>,
+    /// Those that are not heard. No gap is passed without them.
+    pub silent_streams: Vec<u64>,
     pub rules_version: u32,
     /// The digest of its newest file's first frame, and how many frames of that file are settled.
     pub file: Option<(u64, u64)>,

@@ -1,13 +1,13 @@
 //! What the ingresses of a live tap, its journal and control tell each other.
 
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seine_detect::{BlindSpan, Blindness};
 use seine_model::{SECOND, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::message::roster::Roster;
+use crate::message::ledger::Line;
 
 /// A tap that has been away for longer is taken to be gone, and silence counts again.
 pub(crate) const LONGEST_ABSENCE: Time = 600 * SECOND;
@@ -169,34 +169,14 @@ impl TapBatch {
     }
 }
 
-/// What a live ingress says with each watch, whether or not it is its source's writer.
+/// What a live ingress says with each watch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TapReport {
     pub source: String,
     pub capture: CaptureId,
-    pub standby: bool,
-    /// It wants to stop, once another can go on from it.
-    pub leaving: bool,
-    /// Another took its place while it was out of reach. It leaves if that one stays.
-    pub is_displaced: bool,
-    /// The session that it holds.
-    pub session: Option<u64>,
-    /// A session whose process it knows to be dead, because it has inherited that one's spool.
-    pub dead_session: Option<u64>,
-    /// Those on the roster whose spools it has inherited.
-    pub dead_captures: Vec<CaptureId>,
-    /// Since when it has captured. `None` until it knows the cluster's time, and once it has stopped.
-    pub capturing_since: Option<Time>,
-    /// Since when its link has been up without a break. The end of time while it is down.
-    pub link_up_since: Time,
-    /// Before this time it may have refused frames, or left out what the rules read.
-    pub whole_since: Time,
-    pub noted: SourceNote,
-    /// Names its interface.
-    pub port: Option<u64>,
-    /// The other spans of time whose frames it holds.
-    pub spans: Vec<Range<Time>>,
-    pub reach: JournalReach,
+    pub stance: Stance,
+    /// The last [`TapNews::changed`] that it has heard.
+    pub seen_change: u64,
     pub knows_time: bool,
     /// What it takes the cluster's time to be. It has gone on counting through any outage.
     pub time: Time,
@@ -205,24 +185,29 @@ pub(crate) struct TapReport {
     pub health: TapHealth,
 }
 
-/// What a spool keeps of the last time that its source had a writer, since control may forget.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct SourceNote {
-    /// A restored cluster may name an earlier one, whose writer is then gone.
-    pub session: u64,
-    /// The same for [`Roster::shrank_at`], and those who are on that roster.
-    pub roster_shrank_at: u64,
-    /// When it first said so. A source that has gone beyond that has had a writer since.
-    pub since: Time,
+/// What a source's ingresses hear of each other through control, so that they take turns.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Stance {
+    pub is_standby: bool,
+    /// It wants to stop, once another can go on from it.
+    pub is_leaving: bool,
+    /// `None` until it knows the cluster's time, and once it has stopped.
+    pub capturing_since: Option<Time>,
+    /// Since when it has every frame of its mirror, as the rules need it. `None` while its link is
+    /// down or its journal does not answer.
+    pub whole_since: Option<Time>,
+    /// It sends nothing because the cluster has it wait, as it would any other.
+    pub is_held: bool,
+    /// It sends nothing, so that this one can take over.
+    pub makes_way_for: Option<CaptureId>,
 }
 
-/// How an ingress's questions to its source's journal have fared of late.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum JournalReach {
-    #[default]
-    Unsure,
-    Steady,
-    Cut,
+impl Stance {
+    /// Whether the others should hear of it at once.
+    pub fn is_news_after(&self, earlier: &Self) -> bool {
+        let gist = |it: &Self| (it.is_leaving, it.whole_since.is_some(), it.makes_way_for);
+        gist(self) != gist(earlier)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -242,27 +227,14 @@ pub(crate) struct TapHealth {
 /// Control's answer to a [`TapReport`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TapNews {
-    /// The source's frames before this time are settled. `None` for a source that is not known.
-    pub settled_until: Option<Time>,
-    /// Whether the other sources wait for it.
-    pub holds_time: bool,
-    /// Whether its writer has ended it.
-    pub has_ended: bool,
-    /// This ingress is the one to go on from there.
-    pub chosen: bool,
-    /// Another ingress is the writer, and has captured all that is not settled.
-    pub relieved_by: Option<Successor>,
-    /// The source's other ingresses that mean to stay.
-    pub others: u32,
-    pub roster: Roster,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Successor {
-    Standby,
-    /// One that was started without `--standby`, after this one.
-    Newer,
-    Older,
+    /// `None` for a source that is not known.
+    pub line: Option<Line>,
+    /// Nobody feeds the source, so a tap may open it.
+    pub may_open: bool,
+    /// The source's other ingresses that control hears.
+    pub peers: BTreeMap<CaptureId, Stance>,
+    /// Differs whenever there is news of them or of the streams.
+    pub changed: u64,
 }
 
 /// Packet time had reached `time` when the keepers' clocks said `clock`, which is earlier.

@@ -127,7 +127,7 @@ fn stand_by(status: &Status, claims: &mut [Claim], taps: &mut [Reading]) -> bool
     thread::scope(|scope| {
         for (claim, tap) in claims.iter_mut().zip(taps) {
             let source = status.sources.iter().find(|source| source.name == claim.name);
-            claim.after_session = source.filter(|s| !s.attended).map(|source| source.session);
+            claim.after_session = source.filter(|s| !s.attended).map(|source| source.opening);
             if let Some(source) = source {
                 scope.spawn(move || tap.stand_by(source));
             }

@@ -2,9 +2,10 @@
 
 mod builds;
 mod files;
-mod head_start;
 mod lines;
-mod relief;
+mod neighbours;
+mod pending;
+mod post;
 mod spool;
 mod spool_place;
 mod spool_thread;
@@ -24,8 +25,7 @@ use seine_detect::Receipt;
 use seine_model::Time;
 use seine_rules::RuleSet;
 
-use self::head_start::HeadStart;
-pub use self::relief::taps_of;
+pub use self::post::taps_of;
 pub use self::succession::Roster;
 pub use self::tap::Interface;
 use self::tap::LiveTap;
@@ -113,11 +113,10 @@ pub fn ingest(
     on_event: &mut dyn FnMut(IngestEvent),
 ) -> Result<Ingested, Error> {
     let (count, has_files) = (interfaces.len(), !files.is_empty());
-    let head_starts = Vec::from_iter(interfaces.iter().map(|it| HeadStart::arm(&it.open)));
     let taps = interfaces.into_iter().map(|it| LiveTap::new(it, count, access, options));
     let taps = taps.collect::<Result<Vec<_>, _>>()?;
     let mut threads = Threads::new(access, signals.clone());
-    for (tap, (ingress, watch)) in taps.iter().zip(tap::open_all(&taps, head_starts, access)?) {
+    for (tap, (ingress, watch)) in taps.iter().zip(tap::open_all(&taps, access)?) {
         threads.spawn(ingress, Some((tap, watch)))?;
     }
     on_event(IngestEvent::Capturing);
@@ -137,7 +136,7 @@ pub fn ingest(
     let is_stopped = signals.stop.load(Ordering::Relaxed);
     let has_handed_over = !is_stopped && ends.iter().any(|end| end.has_heir);
     let has_failed = ends.iter().any(|end| matches!(end.ingress.phase(), Phase::Failed(_)));
-    for Ended { ingress, has_heir, inherited_refusals } in ends {
+    for Ended { ingress, has_heir } in ends {
         client.operator().learn(ingress.keepers());
         let (receipt, spooled) = (ingress.receipt(), ingress.left_in_spool());
         match ingress.phase() {
@@ -152,7 +151,7 @@ pub fn ingest(
             Phase::Done { cut: Some(cut) } => ingested.cuts.push((receipt.name.clone(), cut)),
             _ => {}
         }
-        ingested.has_refused |= receipt.refused > inherited_refusals;
+        ingested.has_refused |= receipt.refused > ingress.inherited_refusals();
         let is_left = spooled > 0 && !(has_handed_over && has_heir);
         ingested.spooled.extend(is_left.then(|| (receipt.name.clone(), spooled)));
         sessions.push((receipt.name.clone(), ingress.last_session(), receipt.promised_ns));
@@ -161,9 +160,6 @@ pub fn ingest(
     ingested.receipt.sources.sort_by(|a, b| a.name.cmp(&b.name));
     ingested.receipt.pace = pace;
     let is_interrupted = has_files && is_stopped;
-    if !has_handed_over && !is_stopped && ingested.failures.is_empty() && ingested.cuts.is_empty() {
-        taps.into_iter().for_each(|tap| tap.post.leave_relieved());
-    }
     let complete = |receipt: &mut Receipt, client: &mut Client| {
         receipt.lacks_settings = true;
         if !options.omits_settings {
@@ -207,7 +203,7 @@ fn all_saved(status: &Status, sessions: &[(String, Option<Session>, Time)]) -> b
         };
         let source = status.sources.iter().find(|source| source.name == *name);
         let Some(source) = source.filter(|source| {
-            (source.session, source.standing != Standing::Open) > (session.number, false)
+            (source.opening, source.standing != Standing::Open) > (session.number, false)
         }) else {
             return false;
         };

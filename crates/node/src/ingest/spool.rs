@@ -13,7 +13,6 @@ use seine_cluster::SpoolDisk;
 
 use crate::access::make_private_unsynced;
 use crate::driver::random;
-use crate::{At, Error};
 
 const SYNC_EVERY: Duration = Duration::from_millis(500);
 /// Ten minutes of 2 million packets a second, at several times the usual bytes for each.
@@ -30,14 +29,10 @@ pub(crate) struct SpoolFolder {
 }
 
 impl SpoolFolder {
-    pub fn open(root: &Path, source: &str) -> Result<Self, Error> {
-        let path = root.join(folder_name(source));
+    /// The folder is made with its first file.
+    pub fn new(root: &Path, source: &str) -> Self {
         let (locks, lengths) = Default::default();
-        let mut folder = Self { path: path.clone(), locks, lengths, syncer: None };
-        for made in make_private_unsynced(&path)? {
-            folder.sync_soon(made.into()).at(made)?;
-        }
-        Ok(folder)
+        Self { path: root.join(folder_name(source)), locks, lengths, syncer: None }
     }
 
     pub fn path(&self) -> &Path {
@@ -48,7 +43,9 @@ impl SpoolFolder {
     pub fn default_bytes(&self, sources: usize) -> u64 {
         let files = fs::read_dir(&self.path).into_iter().flatten().flatten();
         let held: u64 = files.filter_map(|file| Some(file.metadata().ok()?.len())).sum();
-        let free = rustix::fs::statvfs(&self.path).map_or(0, |disk| disk.f_bavail * disk.f_frsize);
+        let disk =
+            self.path.ancestors().find_map(|it| rustix::fs::statvfs(Path::new(".").join(it)).ok());
+        let free = disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize);
         ((free / sources as u64 + held) / 2).clamp(LEAST_DEFAULT_BYTES, DEFAULT_BYTES)
     }
 
@@ -60,9 +57,11 @@ impl SpoolFolder {
         written.send(path).map_err(io::Error::other)
     }
 
-    fn create(&self, name: &str) -> io::Result<File> {
-        // It may have been deleted to make room.
-        make_private_unsynced(&self.path).map_err(io::Error::other)?;
+    fn create(&mut self, name: &str) -> io::Result<File> {
+        // It may also have been deleted to make room.
+        for made in make_private_unsynced(&self.path.clone()).map_err(io::Error::other)? {
+            self.sync_soon(made.into())?;
+        }
         File::options().create(true).append(true).mode(0o600).open(self.path.join(name))
     }
 
@@ -124,8 +123,11 @@ fn sync_files(written: &Receiver<PathBuf>) {
 impl SpoolDisk for SpoolFolder {
     fn list(&mut self) -> io::Result<Vec<String>> {
         self.renew_deleted_locks()?;
-        let names =
-            fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().into_string().ok()));
+        let entries = match fs::read_dir(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries?,
+        };
+        let names = entries.map(|entry| Ok(entry?.file_name().into_string().ok()));
         names.filter_map(Result::transpose).collect()
     }
 
@@ -206,8 +208,7 @@ mod tests {
     #[test]
     fn a_lock_is_never_seen_free_while_its_process_starts() {
         let root = tempfile::tempdir().unwrap();
-        let [mut starting, mut running] =
-            [(); 2].map(|()| SpoolFolder::open(root.path(), "eth1").unwrap());
+        let [mut starting, mut running] = [(); 2].map(|()| SpoolFolder::new(root.path(), "eth1"));
         thread::scope(|scope| {
             let starts = scope
                 .spawn(|| (0..300).all(|number| starting.try_lock(&number.to_string()).unwrap()));
@@ -223,7 +224,7 @@ mod tests {
     #[test]
     fn a_file_that_was_deleted_takes_no_bytes_at_the_wrong_place() {
         let root = tempfile::tempdir().unwrap();
-        let mut folder = SpoolFolder::open(root.path(), "eth1").unwrap();
+        let mut folder = SpoolFolder::new(root.path(), "eth1");
         folder.append("first", b"header").unwrap();
         fs::remove_dir_all(folder.path()).unwrap();
         assert!(folder.append("first", b"chunk").is_err());
@@ -235,8 +236,7 @@ mod tests {
     #[test]
     fn a_lock_outlasts_the_deletion_of_its_folder() {
         let root = tempfile::tempdir().unwrap();
-        let [mut running, mut next] =
-            [(); 2].map(|()| SpoolFolder::open(root.path(), "eth1").unwrap());
+        let [mut running, mut next] = [(); 2].map(|()| SpoolFolder::new(root.path(), "eth1"));
         assert!(running.try_lock("lock").unwrap());
         fs::remove_dir_all(running.path()).unwrap();
         assert_eq!(running.list().unwrap(), ["lock"]);

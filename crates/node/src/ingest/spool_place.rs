@@ -38,8 +38,8 @@ pub(super) struct MovedSpool {
 }
 
 impl MovedSpool {
-    pub fn open(present: SpoolFolder, former_root: &Path, source: &str) -> Result<Self, Error> {
-        Ok(Self { present, former: SpoolFolder::open(former_root, source)? })
+    pub fn new(present: SpoolFolder, former_root: &Path, source: &str) -> Self {
+        Self { present, former: SpoolFolder::new(former_root, source) }
     }
 }
 
@@ -117,7 +117,7 @@ mod tests {
     #[test]
     fn what_the_former_folder_holds_is_taken_over_once_its_process_has_ended() {
         let dir = tempfile::tempdir().unwrap();
-        let folder = |root: &str| SpoolFolder::open(&dir.path().join(root), "eth1").unwrap();
+        let folder = |root: &str| SpoolFolder::new(&dir.path().join(root), "eth1");
         let mut old = folder("former");
         assert!(old.try_lock("old.lock").unwrap());
         old.append("old.spool", b"old").unwrap();

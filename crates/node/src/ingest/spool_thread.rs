@@ -129,7 +129,7 @@ impl Drop for SpoolThread {
 #[test]
 fn a_disk_that_hangs_fails_until_it_is_back_and_then_catches_up() {
     let root = tempfile::tempdir().unwrap();
-    let folder = || Box::new(super::spool::SpoolFolder::open(root.path(), "eth1").unwrap());
+    let folder = || Box::new(super::spool::SpoolFolder::new(root.path(), "eth1"));
     let mut disk = SpoolThread::new(folder(), folder());
     disk.append("sent", b"frames").unwrap();
     // To open a pipe for writing waits for its reader.

@@ -1,5 +1,5 @@
-//! When a live tap leaves its source to a successor. One of its own build is chosen by control,
-//! which tells the tap. One of another build cannot write until the cluster has switched to it.
+//! When a live tap leaves its source to a successor. One of its own build takes over once their
+//! captures overlap. One of another build cannot write until the cluster has switched to it.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Signals;
 use super::builds::CapturingBuilds;
+use super::pending::Pending;
 use crate::driver::{Driver, now};
 use crate::program;
 
@@ -38,7 +39,7 @@ pub(super) struct Watch {
     is_standby: bool,
     /// It is captured only until the cluster has switched to this build.
     is_dropped: bool,
-    builds: CapturingBuilds,
+    builds: Pending<CapturingBuilds>,
     show_at: Option<Instant>,
     has_switched: bool,
     is_retired: bool,
@@ -50,7 +51,7 @@ impl Watch {
         source: String,
         is_standby: bool,
         is_dropped: bool,
-        builds: CapturingBuilds,
+        builds: Pending<CapturingBuilds>,
     ) -> Self {
         let show_at = Some(Instant::now() + SHOW_BUILD_AFTER);
         Self {
@@ -66,15 +67,19 @@ impl Watch {
 
     /// Says whether a successor captures the source.
     pub fn look(&mut self, driver: &mut Driver<dyn SourceIngress>, signals: &Signals) -> bool {
-        if self.show_at.take_if(|at| *at <= Instant::now()).is_some() {
-            self.builds.show();
-        }
-        // One that the cluster has yet to admit is the successor, and waits for the switch.
-        self.builds.forget_those_gone();
-        let is_own = |build: &String| signals.successor.lock().iter().any(|it| it.build == *build);
-        let is_heir =
-            |it: &String| self.builds.contains(it) && (is_own(it) || !self.builds.came_earlier(it));
-        if driver.was_admitted && driver.refused_by().iter().any(is_heir) {
+        let has_heir = self.builds.with(|builds| {
+            if self.show_at.take_if(|at| *at <= Instant::now()).is_some() {
+                builds.show();
+            }
+            builds.forget_those_gone();
+            let is_own =
+                |build: &String| signals.successor.lock().iter().any(|it| it.build == *build);
+            let is_heir =
+                |it: &String| builds.contains(it) && (is_own(it) || !builds.came_earlier(it));
+            // One that the cluster has yet to admit is the successor, and waits for the switch.
+            driver.was_admitted && driver.refused_by().iter().any(is_heir)
+        });
+        if has_heir == Some(true) {
             self.has_switched = true;
             driver.actor.hand_over();
         } else if driver.check_build().is_err() {
@@ -83,12 +88,14 @@ impl Watch {
         if self.is_dropped && driver.was_admitted {
             self.retire(driver);
         }
-        let Some(successor) = signals.successor.lock().clone() else { return self.has_switched };
+        let successor = signals.successor.lock().clone();
+        driver.actor.expect_successor(successor.is_some());
+        let Some(successor) = successor else { return self.has_switched };
         if !successor.taps.contains_key(&self.source) {
             self.retire(driver);
             return false;
         }
-        // Control puts a newer ingress first only if neither is a standby.
+        // A newer ingress replaces this one unasked only if neither is a standby.
         if successor.build == program::build() && (self.is_standby || successor.is_standby) {
             driver.actor.hand_over();
         }

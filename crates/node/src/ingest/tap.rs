@@ -10,8 +10,9 @@ use seine_encryption::Keyring;
 
 use super::IngestOptions;
 use super::builds::CapturingBuilds;
-use super::head_start::HeadStart;
-use super::relief::Post;
+use super::neighbours::neighbours;
+use super::pending::Pending;
+use super::post::Post;
 use super::spool::SpoolFolder;
 use super::spool_place::{MovedSpool, default_root, former_root};
 use super::spool_thread::SpoolThread;
@@ -36,15 +37,7 @@ pub(super) struct LiveTap {
     /// How many taps share the disk.
     taps: usize,
     root: PathBuf,
-    pub post: Post,
-}
-
-/// What a capture needs of the disk.
-struct TapFolders {
-    spool: Box<dyn SpoolDisk>,
-    spool_bytes: u64,
-    keys: Keyring,
-    builds: CapturingBuilds,
+    pub post: Pending<Post>,
 }
 
 type Opened = (Box<dyn SourceIngress>, Watch);
@@ -61,13 +54,10 @@ impl LiveTap {
         options: &IngestOptions,
     ) -> Result<Self, Error> {
         let root = options.spool_dir.clone().map_or_else(|| default_root(access), Ok);
-        let (root, Interface { source, name, .. }) = (root.map_err(advise)?, &interface);
-        let post = Post::take(&root, source, name).map_err(advise)?;
-        if post.was_relieved {
-            tracing::warn!(
-                "{source}: a newer ingress has just taken over, so this one is a standby"
-            );
-        }
+        let root = root.map_err(advise)?;
+        let (spools, source, name) =
+            (root.clone(), interface.source.clone(), interface.name.clone());
+        let post = Pending::start(move || Post::take(&spools, &source, &name).map_err(advise));
         Ok(Self { interface, options: options.clone(), taps, root, post })
     }
 
@@ -75,42 +65,23 @@ impl LiveTap {
         &self.interface.source
     }
 
-    pub fn open_again(&self, access: &Access) -> Result<Opened, Error> {
-        let head_start = HeadStart::arm(&self.interface.open);
-        self.open(self.folders(access)?, head_start, access)
-    }
-
-    fn folders(&self, access: &Access) -> Result<TapFolders, Error> {
-        let (source, options) = (self.source(), &self.options);
-        let keys = Keyring::load_or_create(&access.dir)
-            .map_err(|error| Error::Other(error.to_string()))?;
-        let former = former_root(access, source).filter(|_| options.spool_dir.is_none());
-        let folder = SpoolFolder::open(&self.root, source).map_err(advise)?;
-        let spool_bytes = options.spool_bytes.unwrap_or_else(|| folder.default_bytes(self.taps));
-        let mut builds = CapturingBuilds::join(&self.root, source, options.standby)?;
-        if let Some(former) = &former {
-            builds.also_show_in(CapturingBuilds::join(former, source, options.standby)?);
-        }
-        let disk = |folder| -> Result<Box<dyn SpoolDisk>, Error> {
-            Ok(match &former {
-                Some(former) => Box::new(MovedSpool::open(folder, former, source)?),
-                None => Box::new(folder),
-            })
-        };
-        let reader = disk(SpoolFolder::open(&self.root, source)?)?;
-        let spool = Box::new(SpoolThread::new(reader, disk(folder)?));
-        Ok(TapFolders { spool, spool_bytes, keys, builds })
-    }
-
     /// Starts to capture. The cluster hears of it only once it is driven.
-    fn open(
-        &self,
-        folders: TapFolders,
-        head_start: HeadStart,
-        access: &Access,
-    ) -> Result<Opened, Error> {
-        let TapFolders { spool, spool_bytes, keys, builds } = folders;
-        let standby = self.options.standby || self.post.was_relieved;
+    pub fn open(&self, access: &Access) -> Result<Opened, Error> {
+        let keys = keys(access)?;
+        let former =
+            former_root(access, self.source()).filter(|_| self.options.spool_dir.is_none());
+        let builds = self.join_builds(former.clone());
+        let folder = || SpoolFolder::new(&self.root, self.source());
+        let spool_bytes =
+            self.options.spool_bytes.unwrap_or_else(|| folder().default_bytes(self.taps));
+        let disk = || -> Box<dyn SpoolDisk> {
+            match &former {
+                Some(former) => Box::new(MovedSpool::new(folder(), former, self.source())),
+                None => Box::new(folder()),
+            }
+        };
+        let spool = Box::new(SpoolThread::new(disk(), disk()));
+        let standby = self.options.standby;
         let options = TapOptions {
             source: self.source().into(),
             seeds: access.seeds.clone(),
@@ -119,56 +90,50 @@ impl LiveTap {
             patient: self.options.wait,
             spool_bytes,
             machine: machine(),
+            neighbours: neighbours(),
             threads: tap_threads(),
         };
-        let open = || match head_start.take() {
-            Some(capture) => Ok(capture),
-            None => Ok(((self.interface.open)(self.post.has_captured())?, now())),
+        let open = || {
+            self.post.wait().and(builds.wait()).map_err(|error| error.to_string())?;
+            let is_known = self.post.with(|post| post.has_captured()) == Some(true);
+            Ok(((self.interface.open)(is_known)?, now()))
         };
-        let tap = TapIngress::new(options, (spool, keys), open).map_err(Error::Other)?;
+        let tap = TapIngress::new(options, (spool, keys), open);
+        // If the folder is at fault, this says more.
+        self.post.wait()?;
+        let tap = tap.map_err(Error::Other)?;
         let is_dropped = self.options.dropped_taps.contains(&self.interface.source);
         Ok((Box::new(tap), Watch::new(self.source().into(), standby, is_dropped, builds)))
     }
+
+    fn join_builds(&self, former: Option<PathBuf>) -> Pending<CapturingBuilds> {
+        let (root, source, standby) =
+            (self.root.clone(), self.source().to_owned(), self.options.standby);
+        Pending::start(move || {
+            let mut builds = CapturingBuilds::join(&root, &source, standby)?;
+            if let Some(former) = former {
+                builds.also_show_in(CapturingBuilds::join(&former, &source, standby)?);
+            }
+            Ok(builds)
+        })
+    }
+}
+
+fn keys(access: &Access) -> Result<Keyring, Error> {
+    Keyring::load_or_create(&access.dir).map_err(|error| Error::Other(error.to_string()))
 }
 
 /// Opens all or none, so that a process which cannot start takes no source from one that runs.
-pub(super) fn open_all(
-    taps: &[LiveTap],
-    head_starts: Vec<HeadStart>,
-    access: &Access,
-) -> Result<Vec<Opened>, Error> {
-    // A slow disk must not start one tap long after another, so all folders come first.
-    let folders = taps.iter().map(|tap| tap.folders(access)).collect::<Result<Vec<_>, _>>()?;
+pub(super) fn open_all(taps: &[LiveTap], access: &Access) -> Result<Vec<Opened>, Error> {
+    // Only one may make the first key.
+    taps.first().map(|_| keys(access)).transpose()?;
     let opened: Vec<_> = thread::scope(|scope| {
-        let taps = taps.iter().zip(folders).zip(head_starts);
-        let opening = Vec::from_iter(
-            taps.map(|((tap, its), head_start)| scope.spawn(|| tap.open(its, head_start, access))),
-        );
+        let opening = Vec::from_iter(taps.iter().map(|tap| scope.spawn(|| tap.open(access))));
         opening
             .into_iter()
             .map(|thread| thread.join().expect("a panic aborts"))
             .collect::<Result<_, _>>()
     })?;
-    taps.iter().for_each(|tap| tap.post.note_capture());
+    taps.iter().for_each(|tap| _ = tap.post.with(|post| post.note_capture()));
     Ok(opened)
-}
-
-/// A tap's receipt covers all its ingresses, so this tells their refusals from this one's.
-#[derive(Default)]
-pub(super) struct Refusals {
-    is_writer: bool,
-    /// The source's total when this ingress last stopped writing.
-    left_at: u64,
-    pub inherited: u64,
-}
-
-impl Refusals {
-    pub fn look(&mut self, tap: &dyn SourceIngress) {
-        let is_writer = tap.journalled_batches().is_some();
-        match (std::mem::replace(&mut self.is_writer, is_writer), is_writer) {
-            (false, true) => self.inherited += tap.receipt().refused.saturating_sub(self.left_at),
-            (true, false) => self.left_at = tap.receipt().refused,
-            _ => {}
-        }
-    }
 }

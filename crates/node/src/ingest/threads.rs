@@ -13,7 +13,7 @@ use seine_model::{SECOND, Time};
 
 use super::lines::Lines;
 use super::succession::Watch;
-use super::tap::{LiveTap, Refusals};
+use super::tap::LiveTap;
 use super::{IngestEvent, STANDING_BY, Schedule, Signals};
 use crate::driver::{Driver, TURN, now};
 use crate::silence::why_silent;
@@ -37,8 +37,6 @@ pub(super) struct Ended {
     pub ingress: Box<dyn SourceIngress>,
     /// A successor captured the source when it ended.
     pub has_heir: bool,
-    /// The refusals in a tap's receipt that other ingresses made.
-    pub inherited_refusals: u64,
 }
 
 struct Running<'a> {
@@ -61,9 +59,10 @@ impl Running<'_> {
         let Shown { phase, is_passed_on, .. } = self.shown.lock().clone();
         self.is_sealed = phase == Phase::Failed(IngressError::Sealed);
         if self.is_sealed {
-            tap.post.note_seal();
+            tap.post.with(|post| post.note_seal());
         }
-        self.is_sealed |= is_passed_on && phase.is_over() && tap.post.is_sealed();
+        self.is_sealed |=
+            is_passed_on && phase.is_over() && tap.post.with(|post| post.is_sealed()) == Some(true);
     }
 }
 
@@ -192,7 +191,7 @@ impl<'a> Threads<'a> {
             return;
         };
         source.ended_at = Some(Instant::now());
-        let opened = tap.open_again(self.access);
+        let opened = tap.open(self.access);
         match opened.and_then(|(ingress, watch)| self.start(ingress, Some((tap, watch)))) {
             Ok(again) => {
                 tracing::warn!("{}: capturing again", again.name);
@@ -248,7 +247,6 @@ impl Source {
     fn run(self, starts: &Receiver<Pace>) -> Ended {
         let Self { mut driver, mut watch, shown, signals, abort, changed } = self;
         let (mut started, is_set) = (false, |flag: &AtomicBool| flag.load(Ordering::Relaxed));
-        let mut refusals = Refusals::default();
         loop {
             // A file that is ready has nothing to do but to be heard by control now and then.
             let is_ready = matches!(driver.actor.phase(), Phase::Ready(_));
@@ -266,9 +264,6 @@ impl Source {
                 thread::sleep(driver.time_to_turn().min(TURN));
             }
             driver.turn(TURN - patience);
-            if watch.is_some() {
-                refusals.look(&*driver.actor);
-            }
             let has_heir = watch.as_mut().is_some_and(|it| it.look(&mut driver, &signals));
             let (waited, why) = match (driver.actor.waited(now()), driver.actor.blocked(now())) {
                 (waited, _) if waited > TURN => (waited, why_silent(&driver.wire)),
@@ -286,11 +281,7 @@ impl Source {
                 let _ = changed.send(());
             }
             if phase.is_over() {
-                return Ended {
-                    ingress: driver.actor,
-                    has_heir,
-                    inherited_refusals: refusals.inherited,
-                };
+                return Ended { ingress: driver.actor, has_heir };
             }
         }
     }

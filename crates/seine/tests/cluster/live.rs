@@ -83,11 +83,28 @@ fn a_standby_takes_over_a_tap_with_no_frame_lost_or_doubled() {
         lab.status_when("the first frames", |status| accepted(status) >= 100);
         first.signal(Signal::STOP).unwrap();
         send();
-        lab.status_when("the frames of the gap", |status| accepted(status) >= 200);
+        let session = |status: &Value| status["sources"][0]["session"].as_u64();
+        let taken = lab.status_when("the frames of the gap", |status| accepted(status) >= 200);
         first.signal(Signal::CONT).unwrap();
-        finish(first).exits(1).says("taken over");
-        standby.signal(Signal::TERM).unwrap();
-        finish(standby).exits(0);
+        lab.status_when("its next turn", |status| session(status) > session(&taken));
+        standby.signal(Signal::STOP).unwrap();
+        lab.status_when("the standby's silence", |status| {
+            status["named_problems"]
+                .as_array()
+                .unwrap()
+                .iter()
+                .any(|it| it["kind"] == "standby_lost")
+        });
+        lab.seine("seal idle --silent").exits(0).says("Gave up the silent ingress");
+        let source = lab.status()["sources"][0].take();
+        assert_eq!((&source["standing"], &source["streams"]), (&"open".into(), &[1].into()));
+        standby.signal(Signal::CONT).unwrap();
+        lab.status_when("its return", |status| status["sources"][0]["standbys"] == 1);
+        for mut ingress in [first, standby] {
+            ingress.signal(Signal::TERM).unwrap();
+            finish(ingress).exits(0);
+        }
+        lab.status_when("the end", |status| standing(status, "idle") == "ended");
         assert_eq!(lab.status()["packets"]["offered"], 200);
 
         let mut never = lab.spawn("ingest -i dead --standby");

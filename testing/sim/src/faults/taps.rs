@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use seine_cluster::Request;
 use seine_model::SECOND;
 
 use super::{Nemesis, part};
@@ -30,6 +31,14 @@ impl Site {
             self.start(first);
             self.world.run_until(self.world.now + WRONG_CLOCK_OUTAGE * 2 / 3 * (1 - step as u32));
         }
+    }
+
+    /// As `seine seal --silent` does.
+    pub fn give_up_silent_streams(&self, source: usize) {
+        let mut record = self.record.lock();
+        let (streams, name) =
+            (self.silent_streams(&record, source), &self.scenario.sources[source].name);
+        record.requests.push_back(Request::GiveUp { source: name.clone(), streams });
     }
 
     /// The first of a live source's three processes.
@@ -83,6 +92,22 @@ impl Nemesis {
         let until = site.world.now + Duration::from_millis(site.world.rng.u64(9_000..19_000));
         let how = part(site, side, side.others(), until.min(self.heals_at));
         Some(format!("the tap of {} is cut off for long: {how}", site.name(id)))
+    }
+
+    /// An ingress is given up though it is only cut off, so it returns.
+    pub fn give_up_amid_cut(&mut self, site: &mut Site) -> Option<String> {
+        let source =
+            site.any_tap().and_then(|id| site.source_of(id)).filter(|_| site.is_storm())?;
+        let away = site.any(|job| job == Job::Feeder(source))?;
+        let (noticed_at, side) =
+            (site.world.now + Duration::from_millis(2_500), Side::from_iter([away]));
+        let until =
+            Some(self.soon(site).max(noticed_at)).filter(|until| *until <= self.heals_at)?;
+        let how = part(site, side, side.others(), until);
+        site.world.run_until(noticed_at);
+        site.give_up_silent_streams(source);
+        site.record.lock().sources[source].was_sealed = true;
+        Some(format!("{} is given up amid a cut: {how}", site.name(away)))
     }
 
     pub(super) fn spool_by_wrong_clock(&mut self, site: &mut Site) -> Option<String> {

@@ -8,6 +8,7 @@ use seine_cluster::status::Standing;
 use seine_model::SECOND;
 use seine_rules::RuleSet;
 
+use super::scouts::pause;
 use super::waiting::{after, kill, receipts, stall, taps};
 use super::{FAULT_AT, cut, outcome};
 use crate::run::Run;
@@ -19,7 +20,13 @@ const AWAY_FROM: f64 = 4.0;
 
 /// Two taps at that time, and the first one's writer and standby.
 fn pair(seconds: u64) -> (Run, [ProcessId; 2]) {
-    let mut run = taps(2, seconds, |it| it.sources[0].has_standby = true);
+    pair_of(false, seconds)
+}
+
+fn pair_of(neighbours: bool, seconds: u64) -> (Run, [ProcessId; 2]) {
+    let mut run = taps(2, seconds, |it| {
+        (it.sources[0].has_standby, it.sources[0].are_neighbours) = (true, neighbours);
+    });
     after(&mut run, AWAY_FROM);
     let writer = run.site.the(Job::Feeder(0));
     (run, [writer, writer + 1])
@@ -66,28 +73,32 @@ fn no_stop_costs_the_frames_of_an_ingress_that_is_away() {
         }
         stop_for_good(&mut run, stopped, stop_at);
         after(&mut run, AWAY_FROM + 21.0);
-        // A writer that was displaced, and returned before the stop, has rightly left.
-        let has_left = back_at < stop_at && !run.site.world.is_up(away);
-        if !has_left {
-            assert_eq!(lost_frames(run), 0, "{seed}");
-        }
+        assert_eq!(lost_frames(run), 0, "{seed}");
     });
 }
 
 #[test]
 fn the_last_ingress_ends_the_source_after_the_others_crash() {
-    for (crashed, stop_at) in [(0, 0.0), (0, 1.0), (0, 5.0), (1, 0.0), (1, 1.0)] {
-        let (mut run, both) = pair(26);
+    let cases = [(0, 0.0), (0, 1.0), (0, 5.0), (1, 0.0), (1, 1.0)];
+    for ((crashed, stop_at), can_tell) in cases.into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let (mut run, both) = pair_of(can_tell, 26);
         run.site.world.kill(both[crashed]);
         run.site.down_until[both[crashed]] = Duration::MAX;
         stop_for_good(&mut run, both[1 - crashed], stop_at);
         after(&mut run, AWAY_FROM + 13.0);
+        if !can_tell {
+            after(&mut run, AWAY_FROM + stop_at + 14.0);
+            assert_eq!((standing(&run), pause(&run).as_secs()), (Standing::Open, 0));
+            run.site.give_up_silent_streams(0);
+            after(&mut run, AWAY_FROM + stop_at + 15.0);
+        }
         assert_eq!((standing(&run), stall(&run)), (Standing::Ended, 0), "{crashed} {stop_at}");
     }
 }
 
 #[test]
-fn a_standby_that_returns_only_to_be_stopped_takes_its_predecessor_off_the_roster() {
+fn a_standby_that_returns_only_to_be_stopped_answers_for_its_predecessor() {
     let is_left_open = |&runs_for_ms: &u32| {
         let (mut run, [writer, standby]) = pair(26);
         run.site.world.cut_power(standby);
@@ -165,13 +176,16 @@ fn link_down_beside_a_cut(down_seconds: u64, cut_seconds: f64) -> Run {
 }
 
 #[test]
-fn a_writer_whose_link_goes_down_waits_for_a_standby_but_keeps_the_delay() {
+fn a_writer_whose_link_goes_down_waits_for_a_standby_until_that_is_given_up() {
     for down_seconds in [1, 4, 15] {
         for cut_seconds in [3.0, 6.0, 10.0] {
             assert_eq!(lost_frames(link_down_beside_a_cut(down_seconds, cut_seconds)), 0);
         }
         let mut run = link_down_beside_a_cut(down_seconds, 30.0);
         after(&mut run, AWAY_FROM + 15.0);
+        assert_eq!(pause(&run).as_secs(), 0, "{down_seconds}");
+        run.site.give_up_silent_streams(0);
+        after(&mut run, AWAY_FROM + 18.5);
         assert_eq!(stall(&run), 0, "{down_seconds}");
     }
 }
@@ -194,14 +208,14 @@ fn lost_to_a_new_rule(away: usize, applied_at: f64) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "its frames are refused")]
-fn known_issue_a_writer_that_is_cut_off_lacks_what_new_rules_read() {
-    assert!(lost_to_a_new_rule(0, 3.0) == 0, "its frames are refused");
+fn an_ingress_that_is_cut_off_keeps_what_new_rules_read() {
+    for (away, applied_at) in [(0, 3.0), (1, 3.0), (1, 0.0)] {
+        assert_eq!(lost_to_a_new_rule(away, applied_at), 0, "{away} {applied_at}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "its frames are given up")]
-fn known_issue_a_link_that_flaps_gives_up_a_standby_that_stays_away() {
+fn a_link_that_flaps_gives_up_no_standby_that_stays_away() {
     let run = link_down_beside_a_cut(1, 16.0);
     let (record, frames) = (run.site.record.clone(), run.site.scenario.sources[0].files[0].len());
     outcome(run);
@@ -210,8 +224,7 @@ fn known_issue_a_link_that_flaps_gives_up_a_standby_that_stays_away() {
 }
 
 #[test]
-#[should_panic(expected = "its frames are given up")]
-fn known_issue_a_stop_gives_up_an_ingress_that_is_away_for_over_a_minute() {
+fn a_stop_gives_up_no_ingress_that_is_away_for_over_a_minute() {
     let (mut run, [writer, standby]) = pair(80);
     cut(&mut run, [writer], away_for(70.0));
     stop_for_good(&mut run, standby, 63.0);

@@ -8,7 +8,7 @@ use seine_detect::SourceReceipt;
 use seine_model::SECOND;
 use seine_rules::RuleSet;
 
-use super::{FAULT_AT, cut_off, outcome};
+use super::{FAULT_AT, cut_off, give_up_at_the_end, outcome};
 use crate::check::{self, Promise};
 use crate::run::Run;
 use crate::scenario::{FaultLevel, Feed, Scenario};
@@ -104,14 +104,13 @@ fn a_crashed_ingress_that_is_restarted_and_a_dead_machine_with_a_standby_keep_th
     for (has_standby, back_at) in
         [(false, FAULT_AT + Duration::from_secs(5)), (true, Duration::MAX)]
     {
-        // For a minute, a stop would leave the source open for the dead machine.
         let seconds = if has_standby { 70 } else { 30 };
         let mut run = taps(2, seconds, |it| it.sources[0].has_standby = has_standby);
         after(&mut run, 3.0);
         let writer = run.site.the(Job::Feeder(0));
         run.site.world.cut_power(writer);
         run.site.down_until[writer] = back_at;
-        assert_eq!(outcome(run).0, None);
+        assert_eq!(outcome(give_up_at_the_end(run)).0, None);
     }
 }
 
@@ -161,7 +160,13 @@ fn a_second_ingress_loses_none_of_its_own_frames_when_the_writer_is_given_up() {
 
 /// A fault strikes the standby. A second later the writer crashes, and is down for 3 s.
 fn crash_after(fault: impl FnOnce(&mut Run, ProcessId)) -> Run {
-    let mut run = taps(1, 40, |it| it.sources[0].has_standby = true);
+    crash_beside(false, fault)
+}
+
+fn crash_beside(are_neighbours: bool, fault: impl FnOnce(&mut Run, ProcessId)) -> Run {
+    let mut run = taps(1, 40, |it| {
+        (it.sources[0].has_standby, it.sources[0].are_neighbours) = (true, are_neighbours);
+    });
     let standby = run.site.the(Job::Feeder(0)) + 1;
     after(&mut run, 5.0);
     fault(&mut run, standby);
@@ -175,14 +180,54 @@ fn cut_until(seconds: u64) -> impl FnOnce(&mut Run, ProcessId) {
 }
 
 #[test]
-fn a_restart_waits_for_a_standby_that_is_cut_off_and_not_as_long_for_one_that_was_killed() {
-    assert_is_whole(&receipts(crash_after(cut_until(35)))[0]);
-    let mut run = crash_after(|run, standby| {
+fn a_restart_waits_for_a_standby_that_is_cut_off_and_not_for_one_that_it_knows_to_be_dead() {
+    for are_neighbours in [false, true] {
+        assert_is_whole(&receipts(crash_beside(are_neighbours, cut_until(35)))[0]);
+    }
+    let mut run = crash_beside(true, |run, standby| {
         run.site.world.kill(standby);
         run.site.down_until[standby] = Duration::MAX;
     });
     after(&mut run, 21.0);
     assert_eq!(stall(&run), 0);
+}
+
+#[test]
+fn a_restart_waits_for_a_standby_that_was_killed_elsewhere_until_that_alone_is_given_up() {
+    let mut run = crash_after(|run, standby| {
+        run.site.world.kill(standby);
+        run.site.down_until[standby] = Duration::MAX;
+    });
+    after(&mut run, 21.0);
+    assert_names_the_first_tap_and_the_seal(&run);
+    let session = run.status().sources[0].opening;
+    run.site.give_up_silent_streams(0);
+    after(&mut run, 25.0);
+    assert_eq!((stall(&run), run.status().sources[0].opening), (0, session));
+    assert_eq!(receipts(run)[0].refused, 0);
+}
+
+#[test]
+fn a_silent_standby_is_given_up_before_a_spool_is_full_or_at_a_tuned_deadline() {
+    for has_deadline in [false, true] {
+        let mut run = taps(1, 100, |it| {
+            it.sources[0].has_standby = true;
+            if has_deadline {
+                super::leave_after_13_s(it)
+            } else {
+                it.sources[0].spool_bytes = 600_000
+            }
+        });
+        let standby = run.site.the(Job::Feeder(0)) + 1;
+        run.site.world.cut_power(standby);
+        run.site.down_until[standby] = Duration::MAX;
+        kill(&mut run, Job::Feeder(0), FAULT_AT + Duration::from_secs(3));
+        after(&mut run, 12.5);
+        assert!(stall(&run) >= 12);
+        after(&mut run, 16.0);
+        assert_eq!(stall(&run) == 0, has_deadline);
+        assert_eq!(receipts(run)[0].refused, 0);
+    }
 }
 
 #[test]
@@ -210,7 +255,13 @@ fn a_new_leader_waits_for_a_standby_that_it_has_never_heard() {
 
 #[test]
 fn a_standby_that_is_cut_off_for_over_a_minute_after_a_crash_is_waited_for() {
-    assert_is_whole(&receipts(crash_after(cut_until(75)))[0]);
+    let run = crash_after(cut_until(75));
+    let wire = run.site.scenario.sources[0].files[0].clone();
+    let mut receipt = receipts(run).remove(0);
+    // Once the traffic is over, both are stopped and started again until the cut ends.
+    receipt.blind_spans.retain(|gap| gap.from_ns <= wire[wire.len() - 1].due());
+    assert_is_whole(&receipt);
+    assert_eq!(receipt.accepted, wire.len() as u64);
 }
 
 #[test]
@@ -325,6 +376,34 @@ fn a_backlog_takes_no_more_memory_than_its_traffic_would_have() {
         fullest
     });
     assert!(fullest[0] >= 100 && fullest[1] <= fullest[0] * 3 / 2, "{fullest:?}");
+}
+
+#[test]
+fn full_memory_gives_up_no_tap() {
+    let mut run = busy_taps(2, 70, 2_000, |it| {
+        it.charter.rules = RuleSet::builtin();
+        it.memory = Some(MemoryLimit { bytes: 16 << 20, shared: false });
+    });
+    let is_full = |run: &Run| run.status().memory.filter(|it| it.share() >= 1.0).map(drop);
+    assert!(run.wait_until(FAULT_AT + Duration::from_secs(45), is_full).unwrap());
+    let (tap, until) = (run.site.the(Job::Feeder(0)), run.site.world.now + Duration::from_secs(20));
+    super::cut(&mut run, [tap], until);
+    run.wait_until(until, |_| None).unwrap();
+    assert!(run.status().sources.iter().all(|it| it.standing == Standing::Open));
+}
+
+#[test]
+fn a_file_or_pipe_that_is_cut_off_beside_a_tap_loses_nothing() {
+    for feed in [Feed::Paced, Feed::Pipe] {
+        let mut run = taps(2, 45, |it| it.sources[1].feed = feed);
+        cut_off(&mut run, |job| job == Job::Feeder(1), 30);
+        after(&mut run, 29.0);
+        assert!(run.status().sources.iter().all(|it| it.standing == Standing::Open), "{feed:?}");
+        assert!(super::scouts::pause(&run).as_secs() < 1, "{feed:?}");
+        after(&mut run, 40.0);
+        assert_eq!(run.status().packets.refused, 0, "{feed:?}");
+        assert_eq!(outcome(run).0, Some(Promise::OnTime));
+    }
 }
 
 #[test]

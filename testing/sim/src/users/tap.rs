@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use seine_cluster::{
-    Actor, Address, IngressError, Input, Machine, Now, Outbox, Phase, Shipment, SourceIngress,
-    TapIngress, TapOptions, Threads,
+    Actor, Address, IngressError, Input, Machine, Neighbours, Now, Outbox, Phase, Process,
+    Shipment, SourceIngress, TapIngress, TapOptions, Threads, Turn,
 };
 use seine_detect::SourceReceipt;
 use seine_encryption::{Key, Keyring};
@@ -27,8 +27,12 @@ const MOST_AHEAD: Time = SECOND + SECOND / 2;
 /// What is known of a live source, across all its ingresses.
 #[derive(Default)]
 pub struct TapRecord {
-    /// Those that the journal has, and any that were sent after the last of those.
+    sent: BTreeMap<Turn, Sent>,
+    /// Each lasts for as long as its ingress runs.
+    processes: Vec<Weak<Mutex<Surroundings>>>,
+    /// Those that the journal had when the source last ended.
     pub batches: BTreeMap<u64, Shipment>,
+    ended_session: u64,
     /// That of the ingress that ended the source.
     pub receipt: Option<SourceReceipt>,
     /// The frames on the wire before the capture that the journal began with.
@@ -53,7 +57,21 @@ pub struct TapRecord {
     pub links_down: BTreeMap<u64, Range<Time>>,
 }
 
+/// The batches of one turn, with its interface's series and the frames before its capture.
+type Sent = (Vec<Shipment>, u64, u64);
+
 impl TapRecord {
+    /// The journal has so many batches, and the last is of this turn.
+    fn settle(&mut self, mut batches: u64, mut last: Option<Turn>) {
+        (self.batches, self.series) = Default::default();
+        while let Some((sent, series, seen_before)) = last.map(|turn| &self.sent[&turn]) {
+            let taken = sent.iter().filter(|it| it.batch < batches);
+            self.batches.extend(taken.map(|it| (it.batch, it.clone())));
+            self.series.insert(*series);
+            (batches, last, self.seen_before) = (sent[0].batch, sent[0].follows, *seen_before);
+        }
+    }
+
     pub fn note_start(&mut self, ingress: &Address, is_gap_after_traffic: bool) {
         self.gaps_after_traffic += usize::from(is_gap_after_traffic);
         self.leaving.remove(ingress);
@@ -111,6 +129,7 @@ impl TapFeeder {
             patient: env.nonce.is_multiple_of(4),
             spool_bytes: source.spool_bytes,
             threads: Threads { first_doublings: (env.nonce / 4 % 3) as u32, ..Threads::default() },
+            neighbours: source.are_neighbours.then(|| self.neighbours()),
             machine: Machine {
                 boot_id: machine.series,
                 uptime_before: env.started - machine.booted_at,
@@ -124,26 +143,30 @@ impl TapFeeder {
         let observe = move |shipment: Shipment| {
             let ingested = &mut record.lock().sources[number];
             let tap = &mut ingested.tap;
-            if tap.batches.values().next_back().is_none_or(|last| last.session <= shipment.session)
-            {
-                tap.series.insert(device.0);
+            if tap.ended_session < shipment.session {
                 for (_, until) in &mut tap.pauses {
                     until.get_or_insert(surroundings.lock().true_wall);
                 }
-                if shipment.batch == 0 {
-                    tap.seen_before = seen_before;
-                }
-                // What an earlier session sent from here on never reached the journal.
-                tap.batches.split_off(&shipment.batch);
-                tap.batches.insert(shipment.batch, shipment);
                 ingested.finished_at = None;
             }
+            let sent = tap.sent.entry(shipment.turn).or_insert((Vec::new(), device.0, seen_before));
+            sent.0.push(shipment);
         };
         let spool = Box::new(SpoolFolder::open(machine.spool.clone()));
         let keys = Keyring::from(Key::derive(b"sim", "ingress"));
         let ingress = TapIngress::new(options, (spool, keys), || Ok((Box::new(interface), now)));
         env.tell(now, format!("captures{}", if self.standby { " as a standby" } else { "" }));
         ingress.expect("the spool can be listed").with_observer(observe)
+    }
+
+    fn neighbours(&self) -> Neighbours {
+        let (record, source) = (self.env.record.clone(), self.source);
+        let processes = &mut self.env.record.lock().sources[source].tap.processes;
+        processes.push(Arc::downgrade(&self.surroundings));
+        Neighbours::new(Process { host: 0, id: processes.len() as u32 - 1 }, move |id| {
+            let processes = &record.lock().sources[source].tap.processes;
+            processes.get(id as usize).is_some_and(|it| it.strong_count() == 0)
+        })
     }
 
     fn is_over(&self, now: Now) -> bool {
@@ -172,14 +195,12 @@ impl TapFeeder {
         self.env.tell(now, news);
         self.check_last_words(ingress, receipt.promised_ns, now);
         let ingested = &mut self.env.record.lock().sources[self.source];
-        let newest = ingested.tap.batches.values().next_back().map_or(0, |last| last.session);
+        let sessions = ingested.tap.sent.values().map(|(sent, ..)| sent[0].session);
+        let newest = sessions.fold(ingested.tap.ended_session + 1, u64::max);
         if let Some(session) = ingress.last_session().filter(|session| session.number >= newest) {
             let batches = ingress.journalled_batches().expect("it has ended the source");
-            // Its last batch is the one that ends the source, and has no frames.
-            ingested.tap.batches.split_off(&(batches - 1));
-            let (session, until) = (session.number, receipt.promised_ns);
-            let last = Shipment { session, batch: batches - 1, until, frames: Vec::new() };
-            ingested.tap.batches.insert(last.batch, last);
+            ingested.tap.settle(batches, ingress.last_turn());
+            ingested.tap.ended_session = session.number;
             ingested.promised = ingested.promised.max(receipt.promised_ns);
             ingested.tap.pauses.push((receipt.promised_ns, None));
             ingested.tap.stopped_at.get_or_insert(receipt.promised_ns);
@@ -221,7 +242,7 @@ impl Actor for TapFeeder {
         );
         match ingress.phase() {
             Phase::Done { .. } => self.finish(&ingress, now),
-            Phase::Failed(error @ (IngressError::Fenced | IngressError::Sealed)) => {
+            Phase::Failed(error @ IngressError::Sealed) => {
                 self.env.tell(now, error.to_string());
             }
             Phase::Failed(error @ IngressError::Ahead)

@@ -39,6 +39,11 @@ pub(super) fn find(
                 || held_back > BEHIND_AFTER && leader.sources.is_away(control, id, now));
         let absence = absence(source, is_away, status, furthest, held_back);
         let mut found = Vec::from_iter(absence.or(is_unstarted.then(unstarted)));
+        if !is_away && !source.silent_streams.is_empty() {
+            let what = "has an ingress that is silent, and saved alerts will wait for that one at its \
+                        next gap or stop: bring it back, or `seine seal` the source with `--silent`";
+            found.push((Kind::StandbyLost, what.into()));
+        }
         let progress = leader.sources.latest(control, id);
         let activity = control.activity_after(id, progress, leader.wall);
         let undecoded = leader.sources.undecoded.get(&id).filter(|(at, _)| now - *at < SHOWS_FOR);
@@ -82,7 +87,7 @@ fn absence(
         Standing::Open if is_away && source.attended => (
             Kind::SourceLost,
             "has lost the ingress that may hold its next frames, and all alerts wait for that one: \
-             bring it back, or `seine seal` the source to go on with its new ingress",
+             bring it back, or `seine seal` the source with `--silent` to go on with its new ingress",
         ),
         Standing::Open if is_away => (
             Kind::SourceLost,

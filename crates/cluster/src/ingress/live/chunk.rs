@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::ledger::{Batch, RefusedRun};
 use crate::message::map::Shape;
+use crate::message::streams::Gap;
 use crate::message::tap::{Boot, InterfaceCount, TapBatch, TapMark};
 
 /// Reaches to the TCP checksum of IPv6 in a tunnel over IPv6. No capture may cut a frame shorter.
@@ -137,6 +138,14 @@ impl Chunk {
             || !blind_spans.is_empty()
             || mark.unlisted_from.is_some()
             || mark.link_down
+    }
+
+    /// Another capture may have what this one lacks, if its link was down or its spool full.
+    pub fn gap(&self) -> Option<Gap> {
+        let TapMark { until, link_down, port, .. } = self.tap.mark;
+        let mut refusals = self.batch.refusals.iter();
+        let was_full = refusals.any(|run| run.reason == Refusal::Overload && run.share.is_none());
+        (link_down || was_full).then_some(Gap { until, dead_port: port.filter(|_| !was_full) })
     }
 
     /// How many frames of the interface's count it accounts for.

@@ -4,30 +4,30 @@
 //! interface ─▶ recorder ─▶ spool ─▶ writer ─▶ journal
 //! ```
 //!
-//! The recorder runs from the start, with or without a cluster. Control chooses one of a source's
-//! ingresses as its writer, which goes on from where the journal stands. So an outage, a standby, a
-//! restart and an upgrade are all one case: frames wait in a spool until a writer sends them.
+//! The recorder runs from the start, with or without a cluster. Each of a source's ingresses is a
+//! [stream](crate::message::streams), and any of them may go on from where the journal stands. So an
+//! outage, a standby, a restart and an upgrade are all one case: frames wait in a spool for a turn.
 //!
 //! **Why each frame counts once.** A capture is a row of chunks, each of which accounts for the next
 //! stretch of the wire: a frame is accepted, in a refused run, or in a blind span. Every counter,
 //! receipt and blind spot is worked out from those. The journal takes a chunk together with its
-//! *mark*, which is all that any writer knows of where the source stands, and a session fences the
-//! writer before. A writer sends the mark's next chunk, or crosses a *seam* to another capture: it
+//! *mark*, which is all that any writer knows of where the source stands, and only if it follows
+//! the last. A writer sends the mark's next chunk, or crosses a *seam* to another capture: it
 //! leaves out all that is before the mark, and where it cannot prove the place it goes on later and
 //! lists a gap. A loss that reaches across a seam takes its count from the interface, or has none.
 //! Times are the capture's less one delay, which only a seam changes, so no interval is stretched.
-//! Control's choice of a writer can therefore cost frames, which are listed, but never double one.
 
 mod chunk;
 mod clock;
 mod dating;
 #[cfg(feature = "fuzzing")]
 mod fuzzing;
+mod holdings;
 mod landmarks;
 mod leaving;
 mod losses;
+mod neighbours;
 mod originals;
-mod reach;
 mod recorder;
 mod recording;
 mod redating;
@@ -36,6 +36,8 @@ mod seam;
 mod segment;
 mod session;
 mod spool;
+mod stream;
+mod turns;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -52,21 +54,24 @@ pub use self::clock::Machine;
 use self::clock::TapClock;
 #[cfg(feature = "fuzzing")]
 pub use self::fuzzing::count_spooled_chunks;
+use self::holdings::Holdings;
 use self::leaving::Leaving;
-use self::reach::Probe;
+pub use self::neighbours::Neighbours;
 use self::recorder::Recorder;
 pub use self::report::Shipment;
 pub use self::segment::SpoolDisk;
 use self::spool::Spool;
-use self::writer::{Holdings, Writer};
+use self::turns::Turns;
+use self::writer::{Others, Writer};
 use super::admission::{self, Admission};
 use super::{Cut, IngressError, IngressTag, Threads};
 use crate::actor::calls::Calls;
 use crate::actor::subscription::Subscription;
 use crate::actor::{Actor, Input, Now, Outbox};
-use crate::message::ledger::Ledger;
-use crate::message::map::{Address, GroupId, Map, Session, View};
-use crate::message::tap::{CaptureId, NEAR, OVERLAP, TapNews};
+use crate::message::ledger::{Ledger, Line};
+use crate::message::map::{Address, Map, Session, View};
+use crate::message::streams::{Seat, Word};
+use crate::message::tap::{CaptureId, NEAR, OVERLAP, Stance, TapNews};
 use crate::message::tuning::ms;
 use crate::message::wire::Port;
 #[cfg(feature = "planted-bugs")]
@@ -89,12 +94,13 @@ pub struct TapOptions {
     pub seeds: Vec<Address>,
     /// Random, and new at each start.
     pub nonce: u64,
-    /// Take the source only when its writer stops or fails.
+    /// Append only while no other ingress does.
     pub standby: bool,
     /// Once told to stop, wait for the cluster to take all, however long it is away.
     pub patient: bool,
     pub spool_bytes: u64,
     pub machine: Machine,
+    pub neighbours: Option<Neighbours>,
     pub threads: Threads,
 }
 
@@ -112,7 +118,11 @@ pub struct TapIngress {
     /// When control last answered after a silence.
     returned_at: Option<Duration>,
     news: TapNews,
-    journal_probe: Probe,
+    /// What control was last told.
+    told: Stance,
+    /// The newest that control or the journal has said.
+    line: Line,
+    seat: Seat,
     clock: TapClock,
     /// `None` once the capture has ended.
     recorder: Option<Box<Recorder>>,
@@ -134,27 +144,35 @@ pub struct TapIngress {
     /// The frames that it has refused, and those in the spool that it has yet to send.
     refused_frames: u64,
     unsent_frames: u64,
-    claims: u16,
-    /// Whether it sent frames of its own capture in an earlier session.
-    has_written: bool,
-    /// Whether the roster has listed another, for whose frames it may have to wait.
-    has_had_a_fellow: bool,
-    /// Whether time was going on without the source when it was last claimed.
-    joins: bool,
+    /// The refusals that the journal has taken in its earlier turns.
+    own_refusals: u64,
+    claims: u64,
+    /// It has opened the source, which time was going on without, and has had no turn since.
+    has_opened: bool,
     session: Option<Session>,
+    /// A seal is meant for it. Otherwise it stood by or waited, and opens the source again.
+    ends_at_seal: bool,
+    join_at: Duration,
+    /// It has nothing to add before this time.
+    lacks_until: Time,
+    /// Whether it has a whole chunk there.
+    has_found_frames: bool,
+    turns: Turns,
     writer: Option<Writer>,
-    /// Control has let it go on from this time, also across a gap, knowing this of its link.
-    gap_at: Option<Time>,
-    link_up_since: Time,
+    /// It passes no gap until then.
+    gaps_from: Duration,
     /// It sends nothing until then, so that other taps can register or the keepers' time can come.
     hold_until: Duration,
     /// The frames before this time are settled, and since when that has been so.
     settled: (Time, Duration),
-    /// The journal's account, as of the last session.
+    /// The journal's account, as of its last turn.
     ledger: Option<Ledger>,
     leaving: Option<Leaving>,
-    /// When it first meant to leave another ingress behind as the writer.
+    /// Since when it has meant to.
     leaves_from: Option<Duration>,
+    /// The word with which it has asked to close its stream.
+    farewell: Option<Word>,
+    expects_successor: bool,
     /// It is to end while its process goes on, so it can wait for the cluster.
     is_retiring: bool,
     /// The uptime at which the capture is to end.
@@ -174,8 +192,7 @@ impl TapIngress {
     ) -> Result<Self, String> {
         let id = options.nonce;
         let spool = Spool::open(disk, keys, id, options.spool_bytes);
-        let mut spool = spool.map_err(|error| format!("cannot use the spool: {error}"))?;
-        let saved = spool.saved_map();
+        let (mut spool, saved) = spool.map_err(|error| format!("cannot use the spool: {error}"))?;
         let (frames, now) = open().inspect_err(|_| _ = spool.unlock_if_empty(id))?;
         let mut known_rules = BTreeMap::from([(0, Arc::new(RuleSet::builtin()))]);
         known_rules.extend(saved.iter().flat_map(Map::all_rules));
@@ -189,8 +206,15 @@ impl TapIngress {
             (saved.unwrap_or_else(Map::guessed), TapClock::new(now, options.machine));
         let threads = std::mem::take(&mut options.threads);
         let recorder = Recorder::new(id, frames, &map, &clock, now.uptime, threads);
+        let recorder = recorder.map_err(|error| error.to_string())?;
         Ok(Self {
-            recorder: Some(recorder.map_err(|error| error.to_string())?.into()),
+            seat: Seat {
+                folder: Some(spool.folder.name),
+                process: options.neighbours.as_ref().map(|it| it.own),
+                port: Some(recorder.losses().counters.port),
+                is_standby: options.standby,
+            },
+            recorder: Some(recorder.into()),
             read_from: now.uptime + patience,
             clock,
             options,
@@ -205,7 +229,8 @@ impl TapIngress {
             wary_until: Duration::ZERO,
             returned_at: None,
             news: TapNews::default(),
-            journal_probe: Probe::default(),
+            told: Stance::default(),
+            line: Line::default(),
             spool,
             adopt_at: now.uptime + ADOPT_EVERY,
             known_rules,
@@ -216,18 +241,23 @@ impl TapIngress {
             refused_frames: 0,
             unsent_frames: 0,
             claims: 0,
-            has_written: false,
-            has_had_a_fellow: false,
-            joins: false,
+            own_refusals: 0,
+            has_opened: false,
             session: None,
+            ends_at_seal: false,
+            join_at: Duration::ZERO,
+            lacks_until: 0,
+            has_found_frames: false,
+            turns: Turns::default(),
             writer: None,
-            gap_at: None,
-            link_up_since: 0,
+            gaps_from: Duration::ZERO,
             hold_until: Duration::ZERO,
             settled: (0, now.uptime),
             ledger: None,
             leaving: None,
             leaves_from: None,
+            farewell: None,
+            expects_successor: false,
             is_retiring: false,
             ends_at: None,
             cut: None,
@@ -240,19 +270,24 @@ impl TapIngress {
         self.heard_at.is_some_and(|at| now.uptime - at < UNHEARD_AFTER)
     }
 
+    /// Whether another ingress is heard that means to stay.
+    fn has_others(&self) -> bool {
+        self.news.peers.values().any(|stance| !stance.is_leaving)
+    }
+
     fn step(&mut self, now: Now, out: &mut dyn Outbox) -> Result<Duration, IngressError> {
         self.clock.read_wall(now);
         while let Some((tag, answer)) = self.calls.poll_answer() {
             self.take_answer(now, tag, answer)?;
         }
-        // A writer that was last heard of before an outage may have left its frames to this one.
-        if !self.is_in_touch(now) {
-            self.news.relieved_by = None;
+        if self.tend_farewell(now) {
+            return Ok(self.calls.drive(now, out).min(now.uptime + LOOK_AGAIN_AFTER));
         }
         self.tend_spool(now);
         if let Some(view) = self.control.view.clone() {
-            self.tend_session(now, &view)?;
-            self.probe_journal(now, &view);
+            self.tend_session(&view)?;
+            self.tend_stream(now, &view)?;
+            self.tend_turn(now);
             self.ship(now, &view)?;
         }
         self.tend_leaving(now);
@@ -260,7 +295,6 @@ impl TapIngress {
         // Before the read, which may wait: the clock is set by when a watch was sent.
         let due = self.calls.drive(now, out);
         self.record(now);
-        self.note_link();
         Ok(match &self.recorder {
             Some(recorder) if recorder.has_read => now.uptime,
             _ => due.min(now.uptime + LOOK_AGAIN_AFTER),
@@ -270,13 +304,28 @@ impl TapIngress {
     fn tend_spool(&mut self, now: Now) {
         if now.uptime >= self.adopt_at {
             self.adopt_at = now.uptime + ADOPT_EVERY;
-            if let Err(error) = self.spool.adopt()
+            if let Some(neighbours) = &mut self.options.neighbours
+                && self.clock.is_calibrated()
+            {
+                let open = self.line.streams.open.iter();
+                let silent = open.filter(|(id, _)| !self.news.peers.contains_key(id));
+                neighbours.look(silent, self.clock.time_at(now.uptime));
+            }
+            if let Err(error) = self.spool.adopt(&self.silent_in_folder())
                 && self.spool.write_error.is_none()
             {
                 tracing::warn!(%error, "cannot look through the spool");
             }
         }
+        if !self.spool.is_listed() {
+            (self.lacks_until, self.has_found_frames) = (0, false);
+            self.writer.iter_mut().for_each(Writer::look_again);
+        }
         self.spool.list_next();
+        // An earlier release's writer is listed only once a stream has joined, and names no folder.
+        if self.is_open() {
+            self.spool.unlock_dead(|id| self.line.streams.open.contains_key(&id));
+        }
         if let Some(calibration) = self.clock.calibration(now.uptime) {
             self.spool.calibrate(calibration);
         }
@@ -303,7 +352,10 @@ impl TapIngress {
     }
 
     fn ship(&mut self, now: Now, view: &View) -> Result<(), IngressError> {
-        let (Some(writer), Some(session)) = (&mut self.writer, self.session) else { return Ok(()) };
+        let stay = self.has_others();
+        let (Some((journal, _)), Some(writer)) = (self.journal(), &mut self.writer) else {
+            return Ok(());
+        };
         let (running, has_time) = match &self.recorder {
             Some(recorder) => (Some((self.id, recorder.cut_until())), recorder.is_idle),
             _ => (None, true),
@@ -313,12 +365,17 @@ impl TapIngress {
             return Ok(());
         }
         let sent_until = writer.until();
-        let (spool, gap_at, known_rules) = (&mut self.spool, self.gap_at, &self.known_rules);
-        let has_others = self.news.others > 0;
-        let mut held = Holdings { spool, running, gap_at, has_others, map: &view.map, known_rules };
+        let (spool, known_rules) = (&mut self.spool, &self.known_rules);
+        let mut held = Holdings { spool, running, map: &view.map, known_rules };
+        let Line { mark, ref streams, .. } = self.line;
+        let have_joined = now.uptime >= self.gaps_from || mark == 0;
+        let others =
+            Others { lack: &|gap| have_joined && streams.may_pass(self.id, gap, mark), stay };
         while held.spool.is_listed()
+            && self.turns.makes_way.is_none()
             && admission::may_send(view, &writer.outgoing)
-            && let Some(chunk) = writer.next(&mut held).map_err(|error| error.to_string())?
+            && let Some(chunk) =
+                writer.next(&mut held, others).map_err(|error| error.to_string())?
         {
             // A backlog was admitted while time stood, and with it the state that it causes.
             let is_full = view.clock.pressure.affordable() == 0.0;
@@ -326,15 +383,17 @@ impl TapIngress {
             let shown = self.observer.as_ref().map(|_| chunk.clone());
             let batch = writer.send(now, chunk);
             if let Some((observe, chunk)) = self.observer.as_mut().zip(shown) {
-                observe(Shipment::of(session, batch, &chunk));
+                observe(Shipment::of(writer, batch, &chunk));
             }
             // A backlog must not keep the ring waiting.
             if !has_time {
                 break;
             }
         }
-        let journal = view.map.sources.get(&session.source).map_or(0, |source| source.journal);
-        writer.outgoing.send(GroupId::Journal(journal), &mut self.calls);
+        for (its, end) in writer.useless.drain(..) {
+            self.spool.discard(|capture, chunk| capture == its && chunk.until <= end);
+        }
+        writer.outgoing.send(journal, &mut self.calls);
         if writer.until() > sent_until || writer.is_seeking() {
             self.count_unsent();
         }

@@ -17,10 +17,17 @@ const FILLING_FROM_PERCENT: u8 = 10;
 const QUIET_CHUNK: Time = SECOND;
 /// A writer says this much later that it ships what new rules need, so that its standbys do too.
 const STANDBYS_FOLLOW_RULES_IN: Time = SECOND;
+/// Well within that, one that has no news keeps whole frames.
+const NEWS_COMES_WITHIN: Duration = Duration::from_millis(700);
 
 impl TapIngress {
     pub(super) fn record(&mut self, now: Now) {
         let (in_touch, time_now) = (self.is_in_touch(now), self.clock.time_at(now.uptime));
+        let sheds = in_touch && self.appends_own_frames();
+        // New rules can start without its word only while another stream goes on.
+        let may_miss_rules = self.heard_at.is_some_and(|at| now.uptime - at >= NEWS_COMES_WITHIN)
+            && self.short_at < self.heard_at
+            && self.has_fellow();
         let Some(recorder) = &mut self.recorder else { return };
         let is_time =
             self.clock.is_calibrated() || self.leaving.is_some() || now.uptime >= self.read_from;
@@ -31,9 +38,9 @@ impl TapIngress {
             }
         }
         let (is_guess, is_short) = (self.followed.is_none(), self.spool.is_short_of_originals());
-        if is_short || !is_guess {
-            recorder.forgo_originals();
-        }
+        recorder.keep_originals(
+            !is_short && if is_guess { recorder.keeps_originals() } else { may_miss_rules },
+        );
         // A ring can overflow while the start waits for the disk.
         let has_overflowed = !recorder.has_read && recorder.losses().counters.kernel_drops > 0;
         let lacks_originals = is_short || is_guess && !recorder.keeps_originals();
@@ -44,7 +51,7 @@ impl TapIngress {
         let permit = match (&self.writer, &self.control.view) {
             _ if self.spool.is_full() => Permit::none(recorder.batch_bytes(), Refusal::Overload),
             // A refused frame leaves no hash, so none may lie where a seam could yet fall.
-            (Some(writer), Some(view)) if in_touch && writer.capture() == self.id => {
+            (Some(writer), Some(view)) if sheds => {
                 let oldest = self.spool.oldest_after(writer.until()).unwrap_or(time_now);
                 let waited = Duration::from_nanos(time_now.saturating_sub(oldest));
                 let (intake, outgoing) = (recorder.intake(), &writer.outgoing);
@@ -84,9 +91,10 @@ impl TapIngress {
     }
 
     fn report_rules(&mut self, newest: u32, time: Time) -> u32 {
+        let has_others = self.has_others() || self.has_fellow();
         let (reported, newer_since) = self.reported_rules.get_or_insert((newest, None));
         let may_report = *reported == newest
-            || self.news.others == 0
+            || !has_others
             || time >= *newer_since.get_or_insert(time) + STANDBYS_FOLLOW_RULES_IN;
         if may_report {
             (*reported, *newer_since) = (newest, None);

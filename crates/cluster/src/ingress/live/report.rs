@@ -6,16 +6,22 @@ use seine_detect::SourceReceipt;
 use seine_model::Time;
 
 use super::chunk::Chunk;
+use super::writer::Writer;
 use super::{Leaving, TapIngress};
 use crate::actor::Now;
 use crate::ingress::{Phase, SourceIngress};
 use crate::message::ledger::Ledger;
 use crate::message::map::{Address, Session};
+use crate::message::streams::Turn;
 use crate::message::wire::Port;
 
-/// A batch as it was sent, for a checker. Of those with one number, the last session's counts.
+/// A batch as it was sent, for a checker. The journal has those of its last turn, then
+/// the earlier ones of the turn that that one follows, and so on.
+#[derive(Clone)]
 pub struct Shipment {
     pub session: u64,
+    pub turn: Turn,
+    pub follows: Option<Turn>,
     pub batch: u64,
     pub until: Time,
     /// Each accepted frame's time and [`frame_hash`](super::frame_hash).
@@ -23,9 +29,11 @@ pub struct Shipment {
 }
 
 impl Shipment {
-    pub(super) fn of(session: Session, batch: u64, chunk: &Chunk) -> Self {
+    pub(super) fn of(writer: &Writer, batch: u64, chunk: &Chunk) -> Self {
         let frames = chunk.times().into_iter().flatten().zip(chunk.hashes()).collect();
-        Self { session: session.number, batch, until: chunk.outline.until, frames }
+        let (turn, progress) = (writer.turn, &writer.outgoing.ledger().progress);
+        let (session, follows) = (progress.session, progress.streams.turn);
+        Self { session, turn, follows, batch, until: chunk.outline.until, frames }
     }
 }
 
@@ -39,9 +47,18 @@ impl TapIngress {
         self.unsent_frames
     }
 
-    fn ledger(&self) -> Option<&Ledger> {
-        let ledger = self.writer.as_ref().map(|writer| writer.outgoing.ledger());
-        ledger.or(self.ledger.as_ref()).filter(|ledger| ledger.tap.is_some())
+    /// That of the last batch which it knows the journal to have.
+    pub fn last_turn(&self) -> Option<Turn> {
+        self.line.streams.turn
+    }
+
+    pub(super) fn ledger(&self) -> Option<&Ledger> {
+        let writer = self.writer.as_ref().filter(|writer| writer.has_appended());
+        writer.map(|writer| writer.outgoing.ledger()).or(self.ledger.as_ref())
+    }
+
+    fn taps_ledger(&self) -> Option<&Ledger> {
+        self.ledger().filter(|ledger| ledger.tap.is_some())
     }
 }
 
@@ -62,6 +79,15 @@ impl SourceIngress for TapIngress {
         self.leaving = self.leaving.max(Some(Leaving::HandingOver));
     }
 
+    fn expect_successor(&mut self, is_expected: bool) {
+        self.expects_successor = is_expected;
+    }
+
+    fn inherited_refusals(&self) -> u64 {
+        let own = self.own_refusals + self.writer.as_ref().map_or(0, Writer::refusals);
+        self.receipt().refused.saturating_sub(own)
+    }
+
     fn retire(&mut self, now: Now) {
         self.is_retiring = true;
         self.stop(now);
@@ -72,12 +98,12 @@ impl SourceIngress for TapIngress {
     }
 
     fn standing_by(&self, now: Now) -> Duration {
-        let waits = self.options.standby && self.session.is_none();
+        let waits = self.options.standby && self.writer.is_none();
         if waits { now.uptime - self.started } else { Duration::ZERO }
     }
 
     fn progress(&self) -> (u64, u64) {
-        (self.ledger().map_or(0, |ledger| ledger.file.mark.frames), 0)
+        (self.taps_ledger().map_or(0, |ledger| ledger.file.mark.frames), 0)
     }
 
     fn waited(&self, now: Now) -> Duration {
@@ -93,16 +119,18 @@ impl SourceIngress for TapIngress {
 
     fn receipt(&self) -> SourceReceipt {
         let name = self.options.source.clone();
-        SourceReceipt { name, ..self.ledger().map(Ledger::receipt).unwrap_or_default() }
+        SourceReceipt { name, ..self.taps_ledger().map(Ledger::receipt).unwrap_or_default() }
     }
 
     fn journalled_batches(&self) -> Option<u64> {
-        Some(self.writer.as_ref()?.outgoing.ledger().progress.next_batch)
+        (self.writer.is_some() || self.has_ended_source()).then_some(self.line.next_batch)
     }
 
     fn last_session(&self) -> Option<Session> {
+        let is_known =
+            self.ledger().is_some_and(|it| it.progress.next_batch == self.line.next_batch);
         self.session
-            .filter(|_| self.writer.as_ref().is_some_and(|writer| writer.outgoing.is_finished()))
+            .filter(|it| it.number == self.line.session && self.has_ended_source() && is_known)
     }
 
     fn left_in_spool(&self) -> u64 {

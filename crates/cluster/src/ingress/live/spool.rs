@@ -2,12 +2,13 @@
 //!
 //! A chunk stays in memory while the cluster keeps up, and goes to the disk when it does not.
 
+mod folder;
 mod reserve;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
-use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+use std::io::ErrorKind::{QuotaExceeded, StorageFull, TimedOut};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,22 +16,18 @@ use bytes::Bytes;
 use seine_encryption::Keyring;
 use seine_model::Time;
 
+use self::folder::Folder;
 use self::reserve::Reserve;
 use super::chunk::{Chunk, Outline};
 use super::dating::{Calibration, Dating};
 use super::segment::{self, Appender, CHUNKS, Extent, Segment, SpoolDisk};
 use crate::message::map::Map;
 use crate::message::stored;
-use crate::message::tap::{CaptureId, SourceNote, TapMark};
+use crate::message::tap::{CaptureId, TapMark};
 use crate::message::wire::pack;
 
 /// The last map that an ingress of this source heard, which says how to encode.
 const MAP_FILE: &str = "map";
-/// The last captures that have claimed the source from this folder.
-const WRITERS_FILE: &str = "writers";
-/// A [`SourceNote`]. One of another format counts as none.
-const NOTE_FILE: &str = "note";
-const LISTED_WRITERS: usize = 1_024;
 const PROBE_FILE: &str = "probe";
 const PROBE_BYTES: usize = 64 << 10;
 /// What may wait in memory while the disk takes nothing.
@@ -109,9 +106,9 @@ pub(super) struct Spool {
     dead_locks: BTreeSet<CaptureId>,
     /// Their segments that are yet to be listed. The next is last.
     unlisted: Vec<String>,
-    /// Earlier writers whose locks had gone when this process began. A restored cluster may name one.
-    ended_writers: Vec<CaptureId>,
-    pub noted: SourceNote,
+    /// The folder had segments at the start, and its disk has yet to say whose they are.
+    has_strays: bool,
+    pub folder: Folder,
     file: Appender,
     reserve: Reserve,
     dating: Option<Dating>,
@@ -126,15 +123,25 @@ pub(super) struct Spool {
     siblings: BTreeSet<CaptureId>,
 }
 
+fn unless_hung<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
+    outcome.or_else(|error| if error.kind() == TimedOut { Ok(T::default()) } else { Err(error) })
+}
+
 impl Spool {
+    /// Also gives the map that was saved there.
     pub fn open(
         mut disk: Box<dyn SpoolDisk>,
         keys: Keyring,
         own: CaptureId,
         limit_bytes: u64,
-    ) -> io::Result<Self> {
-        disk.try_lock(&segment::lock_name(own))?;
+    ) -> io::Result<(Self, Option<Map>)> {
+        // A disk that hangs takes the lock once it is back.
+        disk.set_urgent(true);
+        let files = unless_hung(disk.list())?;
+        unless_hung(disk.try_lock(&segment::lock_name(own)))?;
+        let has_map = files.iter().any(|name| name == MAP_FILE);
         let mut spool = Self {
+            folder: Folder::open(&mut *disk, &keys, &files, own),
             disk,
             keys,
             own,
@@ -142,9 +149,8 @@ impl Spool {
             runs: Vec::new(),
             adopted: BTreeSet::new(),
             dead_locks: BTreeSet::new(),
-            ended_writers: Vec::new(),
-            noted: SourceNote::default(),
             unlisted: Vec::new(),
+            has_strays: files.iter().any(|name| segment::is_segment(name)),
             file: Appender::new(own, CHUNKS, limit_bytes),
             reserve: Reserve::new(own, limit_bytes),
             dating: None,
@@ -154,17 +160,9 @@ impl Spool {
             has_sibling: false,
             siblings: BTreeSet::new(),
         };
-        // Before the listing, since a writer has its lock before it is listed here.
-        spool.ended_writers = spool.writers();
-        let names = spool.disk.list()?;
-        spool.ended_writers.retain(|&capture| !names.contains(&segment::lock_name(capture)));
-        let note = segment::read_small(&mut *spool.disk, &spool.keys, NOTE_FILE);
-        spool.noted = note
-            .and_then(|it| Some(stored::load_since_v5::<stored::v5::SourceNote, _>(&it).ok()?.0))
-            .unwrap_or_default();
-        spool.adopt()?;
-        spool.disk.set_urgent(true);
-        Ok(spool)
+        unless_hung(spool.adopt(&[]))?;
+        let map = has_map.then(|| spool.saved_map()).flatten();
+        Ok((spool, map))
     }
 
     /// Once the tap is no longer read, a slow disk is better than lost frames.
@@ -172,49 +170,27 @@ impl Spool {
         self.disk.set_urgent(false);
     }
 
-    pub fn saved_map(&mut self) -> Option<Map> {
+    fn saved_map(&mut self) -> Option<Map> {
         let packed = segment::read_small(&mut *self.disk, &self.keys, MAP_FILE)?;
         stored::load(&packed).ok().map(|(map, _)| map).filter(Map::is_sound)
     }
 
     pub fn save_map(&mut self, map: &Map) {
-        self.save_small(MAP_FILE, &pack(map));
-    }
-
-    fn writers(&mut self) -> Vec<CaptureId> {
-        let bytes = segment::read_small(&mut *self.disk, &self.keys, WRITERS_FILE);
-        bytes.unwrap_or_default().as_chunks().0.iter().copied().map(u64::from_le_bytes).collect()
-    }
-
-    /// Notes that this capture is about to claim the source.
-    pub fn enlist(&mut self) {
-        let (own, mut writers) = (self.own, self.ended_writers.clone());
-        writers.extend(self.adopted.iter().chain(&self.siblings).chain([&own]));
-        let newest = &writers[writers.len().saturating_sub(LISTED_WRITERS)..];
-        let bytes = Vec::from_iter(newest.iter().flat_map(|capture| capture.to_le_bytes()));
-        self.save_small(WRITERS_FILE, &bytes);
-    }
-
-    pub fn note(&mut self, note: SourceNote) {
-        if note != (SourceNote { since: note.since, ..self.noted }) {
-            self.noted = note;
-            self.save_small(NOTE_FILE, &pack(&note));
+        let file = self.keys.encrypt_file(MAP_FILE, &pack(map));
+        if let Err(error) = self.disk.replace(MAP_FILE, &file) {
+            tracing::warn!(%error, name = MAP_FILE, "cannot save a file in the spool");
         }
     }
 
-    fn save_small(&mut self, name: &str, bytes: &[u8]) {
-        if let Err(error) = self.disk.replace(name, &self.keys.encrypt_file(name, bytes)) {
-            tracing::warn!(%error, name, "cannot save a file in the spool");
-        }
-    }
-
-    /// Takes over what ingresses that have ended left in the folder.
-    pub fn adopt(&mut self) -> io::Result<()> {
-        let captures = |names: &[String]| -> BTreeSet<_> {
-            names.iter().filter_map(|name| segment::capture_of(name)).collect()
-        };
+    /// Takes over what ingresses that have ended left in the folder. Those that are `known` to have
+    /// worked here may have left nothing.
+    pub fn adopt(&mut self, known: &[CaptureId]) -> io::Result<()> {
+        self.disk.try_lock(&segment::lock_name(self.own))?;
+        let files = self.disk.list()?;
+        self.folder.keep_name(&mut *self.disk, &files);
+        let listed = files.iter().filter_map(|name| segment::capture_of(name));
         self.has_sibling = false;
-        for capture in captures(&self.disk.list()?) {
+        for capture in BTreeSet::from_iter(listed.chain(known.iter().copied())) {
             if capture == self.own || self.adopted.contains(&capture) {
                 continue;
             } else if !self.disk.try_lock(&segment::lock_name(capture))? {
@@ -234,16 +210,32 @@ impl Spool {
             self.adopted.insert(capture);
             self.dead_locks.insert(capture);
         }
+        self.has_strays = false;
         Ok(())
     }
 
-    /// The captures of this folder that are known to have ended.
-    pub fn dead(&self) -> impl Iterator<Item = CaptureId> {
-        self.adopted.iter().chain(&self.ended_writers).copied()
+    pub fn has_adopted(&self, capture: CaptureId) -> bool {
+        self.adopted.contains(&capture)
+    }
+
+    /// Whether it has ever tried that capture's lock.
+    pub fn knows(&self, capture: CaptureId) -> bool {
+        capture == self.own || self.has_adopted(capture) || self.siblings.contains(&capture)
+    }
+
+    /// Where the last chunk that it has adopted ends.
+    pub fn adopted_until(&self) -> Time {
+        let adopted = self.runs.iter().filter(|run| run.capture != self.own);
+        adopted.map(|run| run.span().end).max().unwrap_or(0)
+    }
+
+    /// Whether it has a chunk of that capture which ends after this time.
+    pub fn holds(&self, capture: CaptureId, time: Time) -> bool {
+        self.next_after(time).any(|(its, _)| its == capture)
     }
 
     pub fn is_listed(&self) -> bool {
-        self.unlisted.is_empty()
+        self.unlisted.is_empty() && !self.has_strays
     }
 
     /// Lists one adopted segment, so that the tap is read in between.
@@ -356,10 +348,15 @@ impl Spool {
         entries.map(|entry| &entry.outline)
     }
 
+    /// The first of them in each run.
+    pub fn next_after(&self, time: Time) -> impl Iterator<Item = (CaptureId, Outline)> {
+        let first = move |run: &Run| Some((run.capture, run.entries.get(run.after(time))?.outline));
+        self.runs.iter().filter_map(first)
+    }
+
     /// When the oldest of them ended.
     pub fn oldest_after(&self, time: Time) -> Option<Time> {
-        let oldest = self.runs.iter().filter_map(|run| run.entries.get(run.after(time)));
-        oldest.map(|entry| entry.outline.until).min()
+        self.next_after(time).map(|(_, outline)| outline.until).min()
     }
 
     fn run_of(&self, capture: CaptureId, number: u64) -> Option<usize> {

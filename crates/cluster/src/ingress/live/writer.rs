@@ -1,25 +1,23 @@
-//! The ingress that holds a live source's session sends the spool's chunks, in the wire's order and
-//! each frame once, from wherever the journal stands.
+//! In its turn, a stream sends the spool's chunks in the wire's order and each frame once, from
+//! wherever the journal stands. It stops at a gap until it may pass.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
-use bytes::Bytes;
 use seine_batch::{Sharder, SliceError};
 use seine_detect::{BlindSpan, BlindSpot, Blindness};
 use seine_model::{SECOND, Time};
-use seine_rules::{Program, RuleSet};
 
 use super::chunk::{Chunk, Fate, Outline, uncounted};
+use super::holdings::Holdings;
 use super::originals::Reencoder;
 use super::redating::Search;
 use super::seam::{Seam, Settled, Window};
 use super::spool::{Run, Spool};
 use crate::actor::Now;
 use crate::ingress::outgoing::Outgoing;
-use crate::message::ledger::{Batch, Close, FileMark, Ledger, RefusedRun};
-use crate::message::map::{Map, Session, in_force};
+use crate::message::ledger::{Batch, FileMark, Ledger, RefusedRun};
+use crate::message::map::Session;
+use crate::message::streams::{Gap, Terms, Turn};
 use crate::message::tap::{Boot, CaptureId, FAR, NEAR, OVERLAP, TapBatch, TapMark};
 #[cfg(feature = "planted-bugs")]
 use crate::planted::Bug;
@@ -29,6 +27,11 @@ const LONGEST_STEP: i64 = SECOND as i64 * 3 / 10;
 
 pub(super) struct Writer {
     pub outgoing: Outgoing,
+    pub turn: Turn,
+    /// The source's refused frames before this turn.
+    refused_before: u64,
+    /// The gap before the next chunk, and whether another look would find the same.
+    gap: Option<(Gap, bool)>,
     /// Where the source will stand once the journal has all that was sent.
     mark: TapMark,
     /// How far captures have been sent, by their own times, and what that has promised.
@@ -45,6 +48,8 @@ pub(super) struct Writer {
     /// The capture that it last looked through for the mark, and how far that went.
     sought: Option<(CaptureId, Time)>,
     search: Option<Search>,
+    /// The ends of the runs in which it has found nothing to send.
+    pub useless: Vec<(CaptureId, Time)>,
     /// Where the mark stood before a search dated it later, until that leap has been listed.
     leapt_from: Option<Time>,
     reencoder: Reencoder,
@@ -58,28 +63,28 @@ struct Entry {
     settled: Vec<bool>,
     /// What may have been lost before them.
     gap: Option<BlindSpan>,
+    /// The part of that which another stream may hold.
+    unproved: Option<Gap>,
 }
 
-/// What the writer chooses from.
-pub(super) struct Holdings<'a> {
-    pub spool: &'a mut Spool,
-    /// The capture that is still growing, and how far it has been read.
-    pub running: Option<(CaptureId, Time)>,
-    /// Control has found that no other ingress holds the frames from this time on.
-    pub gap_at: Option<Time>,
-    /// Whether the source has another ingress.
-    pub has_others: bool,
-    pub map: &'a Map,
-    /// Each version of the rules that a chunk may name.
-    pub known_rules: &'a BTreeMap<u32, Arc<RuleSet>>,
+/// What the writer knows of the source's other streams.
+#[derive(Clone, Copy)]
+pub(super) struct Others<'a> {
+    /// Whether all of them lack a gap's frames.
+    pub lack: &'a dyn Fn(Gap) -> bool,
+    /// Whether one of them is heard and means to stay.
+    pub stay: bool,
 }
 
 impl Writer {
-    pub fn new(session: Session, ledger: Ledger) -> Self {
+    pub fn new(session: Session, turn: Turn, ledger: Ledger) -> Self {
         let (progress, mut mark) = (&ledger.progress, ledger.tap.clone().unwrap_or_default());
         let (until, promised) = (progress.observed(), progress.promised);
         let delay = *mark.delay.get_or_insert(until.saturating_sub(promised));
         Self {
+            turn,
+            refused_before: refused_in(&ledger),
+            gap: None,
             mark,
             until,
             promised,
@@ -90,6 +95,7 @@ impl Writer {
             has_begun: ledger.tap.is_some(),
             sought: None,
             search: None,
+            useless: Vec::new(),
             leapt_from: None,
             reencoder: Reencoder::default(),
             outgoing: Outgoing::new(session, ledger),
@@ -106,21 +112,46 @@ impl Writer {
         self.until
     }
 
+    pub fn has_appended(&self) -> bool {
+        self.outgoing.ledger().progress.next_batch > self.turn.first_batch
+    }
+
+    /// The frames that the journal lists as refused in this turn.
+    pub fn refusals(&self) -> u64 {
+        refused_in(self.outgoing.ledger()).saturating_sub(self.refused_before)
+    }
+
+    /// The gap that it may not pass yet.
+    pub fn waits_at(&self) -> Option<Gap> {
+        self.gap.map(|(gap, _)| gap)
+    }
+
+    /// The spool has gained chunks of another capture.
+    pub fn look_again(&mut self) {
+        (self.gap, self.sought) = (None, None);
+    }
+
     /// The chunk that goes on from the last, as the journal can take it.
-    pub fn next(&mut self, held: &mut Holdings) -> Result<Option<Chunk>, SliceError> {
-        let TapMark { capture, next_chunk, seam, link_down, .. } = self.mark;
-        if let Some(chunk) = held.spool.load(capture, next_chunk) {
-            // Another ingress may hold what passed while this link was down.
-            if chunk.tap.mark.link_down && !link_down && held.gap_at != Some(self.until) {
-                return Ok(None);
-            }
-            let entry = Entry { seam, delay: self.delay(), settled: Vec::new(), gap: None };
-            return self.enter(vec![chunk], entry, held).map(Some);
+    pub fn next(
+        &mut self,
+        held: &mut Holdings,
+        others: Others,
+    ) -> Result<Option<Chunk>, SliceError> {
+        match self.gap {
+            Some((gap, _)) if (others.lack)(gap) => self.look_again(),
+            Some((_, true)) => return Ok(None),
+            _ => {}
         }
-        let (runs, until) = (held.spool.runs(), self.until);
-        let covering = runs.iter().filter(|run| run.span().contains(&until));
-        let later =
-            runs.iter().filter(|run| run.span().start > until && held.gap_at == Some(until));
+        let TapMark { capture, next_chunk, seam, .. } = self.mark;
+        if let Some(chunk) = held.spool.load(capture, next_chunk) {
+            let (settled, gap, unproved) = Default::default();
+            let entry = Entry { seam, delay: self.delay(), settled, gap, unproved };
+            return self.enter(vec![chunk], entry, held, others);
+        }
+        let is_useful = |run: &&Run| !self.useless.contains(&(run.capture, run.span().end));
+        let (runs, until) = (held.spool.runs().iter().filter(is_useful), self.until);
+        let covering = runs.clone().filter(|run| run.span().contains(&until));
+        let later = runs.filter(|run| run.span().start > until);
         let run = covering.max_by_key(|run| run.span().end);
         let run = run.or(later.min_by_key(|run| run.span().start));
         let Some(run) = run.map(|run| (run.capture, run.span())) else { return Ok(None) };
@@ -145,7 +176,7 @@ impl Writer {
             self.sought = Some((run.0, 0));
             return Ok(None);
         };
-        self.splice(Window { chunks, span: run.1, grows }, held)
+        self.splice(Window { chunks, span: run.1, grows }, held, others)
     }
 
     /// Whether it has yet to find its place in a capture.
@@ -172,7 +203,12 @@ impl Writer {
     }
 
     /// Goes over to another capture.
-    fn splice(&mut self, window: Window, held: &mut Holdings) -> Result<Option<Chunk>, SliceError> {
+    fn splice(
+        &mut self,
+        window: Window,
+        held: &mut Holdings,
+        others: Others,
+    ) -> Result<Option<Chunk>, SliceError> {
         let (mark, start) = (&self.mark, window.span.start);
         let (seam, lag) = match mark.next_chunk {
             0 if start > self.until => (Seam::Gap(Settled::default(), start), None),
@@ -195,24 +231,41 @@ impl Writer {
         }
         let gap_until =
             |end: Time| uncounted(from..end.saturating_sub(delay), Blindness::NoCapture);
-        let (settled, seam, gap) = match seam {
+        // The mark's own stream has none of the frames that it dropped.
+        let has_dropped = lag.is_some() && mark.last_drop > Some(mark.tail_time);
+        let unproved = |end: Time| {
+            let until = end.saturating_add_signed(lag.unwrap_or(0).max(0).saturating_neg());
+            let known = self.until.saturating_add(if has_dropped { NEAR } else { 0 });
+            (until > known).then_some(Gap::until(until))
+        };
+        let (settled, seam, gap, unproved) = match seam {
             Seam::Unknown { passed, is_gap } => {
-                // It has ended with no frame that is surely new.
-                let (its, end) = (window.chunks[0].tap.mark.capture, window.span.end);
-                held.spool.discard(|capture, chunk| {
-                    !window.grows && capture == its && chunk.until <= end
-                });
+                // Time would pass frames that another stream holds, or that this one is yet to see.
+                let unproved = unproved(passed);
+                self.gap =
+                    unproved.filter(|_| is_gap || !window.grows).map(|it| (it, !window.grows));
+                if unproved.is_some_and(|gap| !(others.lack)(gap)) {
+                    return Ok(None);
+                }
+                // If it has ended, it has no frame that is surely new.
+                let run = (window.chunks[0].tap.mark.capture, window.span.end);
+                self.useless.extend((!window.grows).then_some(run));
                 let gap = is_gap.then(|| gap_until(passed));
-                return Ok(self.pass(window, passed.saturating_sub(delay), gap));
+                let chunk = self.pass(window, passed.saturating_sub(delay), gap);
+                self.gap = unproved.filter(|_| chunk.is_some()).map(|gap| (gap, false));
+                return Ok(chunk);
             }
             Seam::Whole(settled) => {
                 let seam = lag.map_or(self.until, |lag| mark.until.saturating_add_signed(lag));
                 let gap = mark.unlisted_from.map(|_| uncounted(from..from, Blindness::KernelDrops));
-                (settled, seam, gap)
+                (settled, seam, gap, None)
             }
-            Seam::Gap(settled, end) => {
-                (settled, end, (self.has_begun || from < end).then(|| gap_until(end)))
-            }
+            Seam::Gap(settled, end) => (
+                settled,
+                end,
+                (self.has_begun || from < end).then(|| gap_until(end)),
+                unproved(end),
+            ),
         };
         #[cfg(feature = "planted-bugs")]
         let settled =
@@ -225,7 +278,7 @@ impl Writer {
             window.placed().take(taken.end).skip(taken.start).flat_map(|(places, _)| places);
         let settled = places.map(|place| settled.has(place)).collect();
         let chunks = window.chunks[taken].to_vec();
-        self.enter(chunks, Entry { seam, delay, settled, gap }, held).map(Some)
+        self.enter(chunks, Entry { seam, delay, settled, gap, unproved }, held, others)
     }
 
     /// A chunk that lets time go on while the mark stays, so that no alert waits for the seam.
@@ -244,18 +297,22 @@ impl Writer {
     }
 
     /// Makes one chunk of these in the source's time, with no frame that is settled or too early.
+    /// `None` if that would pass a gap too soon.
     fn enter(
         &mut self,
         mut chunks: Vec<Chunk>,
-        Entry { seam, delay, settled, gap }: Entry,
+        Entry { seam, delay, settled, gap, unproved }: Entry,
         held: &mut Holdings,
-    ) -> Result<Chunk, SliceError> {
+        others: Others,
+    ) -> Result<Option<Chunk>, SliceError> {
         let shape = &held.map.shape;
+        let new = chunks.iter().filter(|chunk| chunk.outline.until > seam);
+        let mut gaps = Vec::from_iter(new.filter_map(Chunk::gap).chain(unproved));
         for chunk in &mut chunks {
             chunk.begin_at(seam);
             chunk.adopt_groups_of(shape);
             chunk.shift_books(-(delay as i64));
-            if !is_complete(chunk, self.floor, held)
+            if !held.is_complete(chunk, self.floor)
                 && let Some(originals) = held.spool.originals(chunk)
             {
                 self.reencoder.encode(chunk, &originals, held.map);
@@ -264,10 +321,13 @@ impl Writer {
         // A frame may wait for the source's own last one, which another clock stamped. But where
         // time has gone on, that would put it out of order with the other taps' frames.
         let passed = self.passed.max(self.floor.saturating_sub(FAR));
-        let late_before = match chunks.iter().all(|chunk| is_complete(chunk, self.floor, held)) {
-            true => passed,
-            false => Time::MAX,
-        };
+        let thinned = chunks.iter().rfind(|chunk| !held.is_complete(chunk, self.floor));
+        let late_before = if thinned.is_some() { Time::MAX } else { passed };
+        gaps.extend(thinned.and(chunks.last()).map(|last| Gap::until(last.tap.mark.until)));
+        self.gap = gaps.into_iter().reduce(Gap::join).map(|gap| (gap, true));
+        if self.waits_at().is_some_and(|gap| !(others.lack)(gap)) {
+            return Ok(None);
+        }
         let fits = |only: &Chunk| {
             let is_as_encoded = delay == 0 && only.encoding.is_sharded_for(shape);
             only.first.is_none_or(|first| is_as_encoded && first >= self.floor.max(late_before))
@@ -289,7 +349,7 @@ impl Writer {
         chunk.balance(self.mark.count);
         chunk.tap.mark.latest = held.spool.latest_of(&chunk.tap.mark);
         // They may only seem late, and be in time by a standby's clock.
-        if held.has_others && chunk.tap.mark.latest.is_some() && chunk.outline.until <= passed {
+        if others.stay && chunk.tap.mark.latest.is_some() && chunk.outline.until <= passed {
             chunk.disown();
         }
         if !chunk.has_lost_frames() {
@@ -298,7 +358,7 @@ impl Writer {
         if Boot::step_from(chunk.tap.mark.boot, self.mark.boot) > LONGEST_STEP {
             chunk.batch.blind_spots.push(BlindSpot::of_all(self.promised..chunk.outline.until));
         }
-        Ok(chunk)
+        Ok(Some(chunk))
     }
 
     /// What the module's opening says of each chunk that is sent.
@@ -329,45 +389,15 @@ impl Writer {
         let mut batch = Batch { tap: Some(tap), kernel_drops: 0, ..batch };
         batch.refusals.iter_mut().for_each(|run| run.first += self.offered);
         self.offered += offered;
-        self.push(now, batch, slices, None)
-    }
-
-    /// Ends the source, so that time does not wait for it.
-    pub fn close(&mut self, now: Now) {
-        let tap = TapBatch { mark: self.mark.clone(), ..TapBatch::default() };
-        let batch = Batch { tap: Some(tap), rules: self.rules, ..Batch::default() };
-        self.push(now, batch, Default::default(), Some(Close::End));
-    }
-
-    fn push(&mut self, now: Now, batch: Batch, slices: Bytes, close: Option<Close>) -> u64 {
-        let batch = Batch {
-            promised: self.promised,
-            file: FileMark {
-                frames: self.offered,
-                frames_before: self.offered,
-                ..FileMark::default()
-            },
-            starts_file: !std::mem::replace(&mut self.has_begun, true),
-            close,
-            ..batch
-        };
-        self.outgoing.push(now, batch, slices, close.is_some())
+        let file =
+            FileMark { frames: self.offered, frames_before: self.offered, ..FileMark::default() };
+        let starts_file = !std::mem::replace(&mut self.has_begun, true);
+        let terms = Terms { turn: self.turn, gap: self.gap.take().map(|(gap, _)| gap) };
+        let batch = Batch { promised: self.promised, file, starts_file, ..batch };
+        self.outgoing.offer(now, batch, slices, terms)
     }
 }
 
-/// Whether a chunk holds all that the rules of its time can read. One that was encoded while its
-/// ingress could not hear of a change may not. No frame's time will be before `floor`.
-fn is_complete(chunk: &Chunk, floor: Time, Holdings { map, known_rules, .. }: &Holdings) -> bool {
-    let (Some(first), Some(last)) = (chunk.first, chunk.batch.last) else { return true };
-    let needs =
-        |rules: &RuleSet| Program::shared(rules).ok().map(|program| program.needs().clone());
-    let covered =
-        || chunk.encoding.rules.iter().filter_map(|number| needs(known_rules.get(number)?));
-    let from = in_force(&map.rules, first).map_or(0, |(from, _)| from);
-    chunk.encoding.zones == map.shape.zones
-        && map.rules.range(from..=last.max(floor).max(from)).all(|(_, version)| {
-            chunk.encoding.rules.contains(&version.number)
-                || needs(&version.rules)
-                    .is_some_and(|wanted| covered().any(|had| had.covers(&wanted)))
-        })
+fn refused_in(ledger: &Ledger) -> u64 {
+    ledger.progress.totals.refused.values().copied().fold(0, u64::saturating_add)
 }

@@ -63,6 +63,7 @@ shapes! {
     struct Activity { late: Option<Time>, shed: Option<Time>, dropped: Option<Time>, pauses: Pauses }
     struct Pauses { session: u64, frames: u64, since: Option<Time>, longest: Time, is_fault: bool }
     struct Roster { members: Members, shrank_at: u64 }
+    #[derive(Debug)]
     enum Attendance { Heard, HungUp, Silent { since: Time } }
     struct Map {
         version: u64, shape: Shape, keepers: BTreeMap<KeeperId, KeeperInfo>,
@@ -170,9 +171,8 @@ shapes! {
     }
 }
 
-// A spool's note, and its records in its own format 4.
+// A spool's records, in its own format 4.
 shapes! {
-    struct SourceNote { session: u64, roster_shrank_at: u64, since: Time }
     struct Encoding { secret: u64, shards: u16, zones: Zones, rules: Vec<u32> }
     struct Chunk {
         outline: Outline, encoding: Encoding, batch: Batch, tap: TapBatch, first: Option<Time>,
