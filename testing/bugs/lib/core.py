@@ -6,11 +6,12 @@ import os
 import signal
 import subprocess as sp
 import time
+from functools import partial
 
-from . import base
+from . import base, local
 from .base import D, S, T, say
 from .base import sh_or_124 as sh
-from .frames import frame
+from .frames import scan as scan
 from .local import N, headline
 
 t0 = time.time()
@@ -50,10 +51,7 @@ def nodes():
     N.update({n["name"]: n for n in json.load(open(D + "/nodes.json")) if n["name"] not in N})
 
 
-def up(*flags, t=90):
-    r = cli("up", *([] if "--memory" in flags else ["--memory", "1GiB"]), *flags, t=t)
-    assert r.returncode == 0, r.stderr
-    nodes()
+up = partial(local.up, workers=None)
 
 
 def alive(n):
@@ -106,10 +104,6 @@ def compare(got, want):
         for a in some[:2]:
             say(" ", name, json.loads(a)["timestamp"], json.dumps(json.loads(a)["alert"]["metadata"])[:400])
     return (missing or extra) and f"{len(missing)} alerts missing and {len(extra)} extra, of {len(want)}"
-
-
-def scan(src, n=30):
-    return [frame(src, f"10.200.{i}.9", 40000, 23, 2) for i in range(n)]
 
 
 def faulty_disk(name):

@@ -1,37 +1,29 @@
 """For the scripts on recorded faults: scanners and honest clients on taps, and wrong clocks."""
 
-import collections
 import os
 import signal
 import struct
 import threading
 import time
+from functools import partial
 
-from . import base, taps
-from .base import D, T, log, must, sh, spawn, stop
-from .frames import frame
-from .local import N, cli, headline, key, nodes, parse, status
-from .taps import send, sent, wires, witnesses
+from . import base, local, taps
+from .base import D, T, sh, spawn, stop
+from .frames import frame, scan
+from .local import N, cli, parse, status
+from .local import verdict as verdict
+from .reference import detect, difference, whole_captures
+from .taps import send, wires
 
 t0 = time.time()
 
 
-def verdict():
-    return headline(cli("status"))
-
-
-def up(*flags):
-    must(cli("up", "--workers", 2, *flags))
-    N.update(nodes())
+up = partial(local.up, memory=None)
 
 
 def sig(s, *names):
     [os.kill(N[n]["pid"], getattr(signal, "SIG" + s)) for n in names]
     time.sleep(0.2)
-
-
-def scan(src, flags=2, n=30):
-    return [frame(src, f"10.200.{i}.9", 40000, 23, flags, 1, 7 * (flags != 2)) for i in range(n)]
 
 
 def ingest(name, n, *flags, ring="96MiB", **k):
@@ -79,21 +71,10 @@ def finish(settle=4, rules=()):
     """Returns the reference's keys that the log lacks, the log's that the reference lacks, and each tap's count of frames."""
     stop.set()
     time.sleep(settle)
-    st, saved = status(), parse(cli("alerts").stdout)
-    for w in witnesses.values():
-        w.send_signal(signal.SIGINT)
-        w.wait()
-    assert all(f"\n{sent[n]} packets captured" in log("dump-" + n) for n in witnesses), "tcpdump lost frames"
-    ref = parse(sh(base.S, "detect", *rules, *[w for n in witnesses for w in ("-r", f"{n}={T}/{n}.pcap")]).stdout)
-    assert ref
-    got, want = collections.Counter(map(key, saved)), collections.Counter(map(key, ref))
-    count = taps.counts(st, wires)
-    missing, extra = sorted(want - got), sorted(got - want)
-    finish.saved, finish.status = saved, st
-    print(
-        f"reference {len(ref)}, log {len(saved)}, missing {len(missing)} {missing[:2]}, extra {len(extra)} {extra[:2]}\n{count}\nstatus: {verdict()}"
-    )
-    return missing, extra, count
+    finish.status, finish.saved = status(), parse(cli("alerts").stdout)
+    reference, count = detect(whole_captures(), rules), taps.counts(finish.status, wires)
+    print(f"{count}\nstatus: {verdict()}")
+    return *difference(reference, finish.saved), count
 
 
 def wrong_clock(name, seconds):

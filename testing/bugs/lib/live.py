@@ -1,18 +1,17 @@
 """For the scripts on live taps: numbered traffic, floods and delays."""
 
-import collections
 import os
-import re
-import signal
 import struct
 import subprocess as sp
 import threading
 import time
 
 from . import base
-from .base import LIB, D, T, log, must, sh, spawn, stop
-from .frames import frame, udp
-from .local import N, cli, key, nodes, parse, seen, sig, status
+from .base import LIB, D, T, log, sh, spawn, stop
+from .frames import scan, udp
+from .local import N, cli, parse, seen, sig, status
+from .local import up as up
+from .reference import detect, difference, stop_witnesses
 from .taps import counts, lock, sent, wires, witnesses
 
 t0 = time.time()
@@ -27,21 +26,12 @@ def problems(st=None):
     return [p["kind"] for p in (st or status()).get("named_problems", [])]
 
 
-def up(*flags, workers=2):
-    must(cli("up", "--workers", workers, *([] if "--memory" in flags else ["--memory", "1GiB"]), *flags))
-    N.update(nodes())
-
-
 def keepers():
     return [n for n in N if "keeper" in n]
 
 
 def workers():
     return [n for n in N if "keeper" not in n]
-
-
-def scan(src, n=30):
-    return [frame(src, f"10.{200 + i // 250 % 50}.{i % 250}.{9 + i // 12500}", 40000, 23, 2) for i in range(n)]
 
 
 scans = {}
@@ -137,24 +127,16 @@ def finish(settle=4, rules=(), names=None):
     stop.set()
     time.sleep(settle)
     st, saved, names = status(), parse(cli("alerts").stdout), names or list(witnesses)
-    for w in witnesses.values():
-        w.send_signal(signal.SIGINT)
-        w.wait()
+    captured = stop_witnesses()
     for n in names:
         assert "\n0 packets dropped by kernel" in log("dump-" + n), "tcpdump lost frames"
-        sent[n] = int(re.search(r"(\d+) packets? captured", log("dump-" + n))[1])
-    ref = parse(sh(base.S, "detect", *rules, *[w for n in names for w in ("-r", f"{n}={T}/{n}.pcap")]).stdout)
-    assert ref, "the reference has no alert"
-    got, want, count = collections.Counter(map(key, saved)), collections.Counter(map(key, ref)), counts(st, names)
-    missing, extra = sorted(want - got), sorted(got - want)
-    finish.saved, finish.status, finish.ref = saved, st, ref
-    print(
-        f"reference {len(ref)} alerts, log {len(saved)}, missing {len(missing)} {missing[:2]}, extra {len(extra)} {extra[:2]}"
-    )
+        sent[n] = captured[n]
+    finish.saved, finish.status, finish.ref = saved, st, detect(names, rules)
+    count = counts(st, names)
     for n, c in count.items():
         print(" ", n, c, gaps(source(n, st)))
     print("  problems:", problems(st), "keeping_up:", st["keeping_up"])
-    return missing, extra, count
+    return *difference(finish.ref, saved), count
 
 
 def flood(n, rate, seconds, kind="few", number=0, pre=()):

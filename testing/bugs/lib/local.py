@@ -8,7 +8,7 @@ import threading
 import time
 
 from . import base
-from .base import D, sh, spawn, until
+from .base import D, must, sh, spawn, until
 
 # The nodes by their names, and each alert that the follower has printed, with its time.
 N, seen = {}, []
@@ -52,8 +52,26 @@ def headline(r):
     return " | ".join((r.stdout + r.stderr).split("\n\n")[0].split("\n")[:6])[:700]
 
 
+def verdict():
+    return headline(cli("status"))
+
+
 def nodes(d=None):
     return {n["name"]: n for n in json.load(open((d or D) + "/nodes.json"))}
+
+
+def up(*flags, workers=2, memory="1GiB", t=90):
+    """`workers` and `memory` apply unless the flags have them. None leaves the program's own default."""
+    usual = {"--workers": workers, "--memory": memory}
+    must(
+        cli(
+            "up",
+            *[w for flag, value in usual.items() if value and flag not in flags for w in (flag, value)],
+            *flags,
+            t=t,
+        )
+    )
+    N.update(nodes())
 
 
 def sig(s, *names):

@@ -1,6 +1,5 @@
 """For the scripts on the operator's tools: an installed program, and clusters as on several machines."""
 
-import collections
 import json
 import os
 import shutil
@@ -10,9 +9,10 @@ import time
 
 from . import base, taps
 from .base import D, P, T, log, must, say, spawn, stop
-from .frames import frame, pcap
-from .local import headline, key, parse
-from .taps import send, sent, wires
+from .frames import frame, pcap, scan
+from .local import headline, parse
+from .reference import detect, difference, whole_captures
+from .taps import send, wires
 
 NEW, OLD = os.environ.get("SEINE", "seine"), os.environ.get("OLD")
 S = base.S = T + "/bin/seine"
@@ -115,10 +115,6 @@ def ready(t=40):
     assert until(lambda: (s := status()).get("settled") and s.get("workers"), t), verdict()
 
 
-def scan(src, n=30, start=0):
-    return [frame(src, f"10.200.{i}.9", 40000, 23, 2) for i in range(start, start + n)]
-
-
 def scans_file(name, net, count, start):
     """`count` scanners 10.NET.x.y, one after another, each good for one address_scan."""
     return pcap(
@@ -167,19 +163,10 @@ def finish(settle=5, reference=None, rules=(), only=None, d=None):
     """Returns the reference's keys that the log lacks, the log's that the reference lacks, and each tap's count of frames."""
     stop.set()
     time.sleep(settle)
-    st, saved = status(d), alerts(d)
-    end(*["dump-" + n for n in wires], sig=signal.SIGINT)
-    assert all(f"\n{sent[n]} packets captured" in log("dump-" + n) for n in wires), "tcpdump lost frames"
-    ref = parse(sh(reference or S, "detect", *rules, *[w for n in wires for w in ("-r", f"{n}={T}/{n}.pcap")]).stdout)
-    assert ref
-    got, want = (collections.Counter(k for k in map(key, it) if not only or k[0] in only) for it in (saved, ref))
-    count = taps.counts(st, wires)
-    missing, extra = sorted(want - got), sorted(got - want)
-    finish.saved, finish.status = saved, st
-    say(
-        f"reference {sum(want.values())}, log {sum(got.values())}, missing {len(missing)} {missing[:2]}, extra {len(extra)} {extra[:2]}\n        {count}\n        status: {verdict(d)}"
-    )
-    return missing, extra, count
+    finish.status, finish.saved = status(d), alerts(d)
+    expected, count = detect(whole_captures(), rules, reference), taps.counts(finish.status, wires)
+    say(f"{count}\n        status: {verdict(d)}")
+    return *difference(expected, finish.saved, only), count
 
 
 def main(body, program=None):
