@@ -1,4 +1,6 @@
 # J7: torn sectors, and founders that all return empty
+A [later design](../what-a-keeper-can-know.md) replaces part of what this leaves open.
+
 **Found by** the review of the specification, which only wrote both down as limits.
 
 ## A torn sector

@@ -1,4 +1,6 @@
 # K44: an API page was short before the log's end, and abandoned waits kept the API at 503
+A [later design](../what-a-keeper-can-know.md) replaces part of what this leaves open.
+
 **Found by** the check of the clients: `limit=20000` gave 10,000 of 11,000 lines, and 16 clients that hung up held all places for 60 s.
 
 **Cause.** The limit was cut down in silence, though a short page means the end. A read runs on a thread of its own, which never learnt that its request was gone.

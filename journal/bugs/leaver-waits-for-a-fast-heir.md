@@ -1,4 +1,6 @@
 # `keepers remove` hung if the keepers that stay had synced slowly
+A [later design](../what-a-keeper-can-know.md) replaces part of what this leaves open.
+
 - **Found by** CI, where `identity::after_a_change_of_authority_…` hung once. Removing the first of two keepers, while both were paused at random on a busy machine, then hung in 4 of 175 runs.
 - **Cause.** A leader that must leave handed over only to a member whose syncs were as fast as its own, or under 250 ms. An idle group never syncs again, so one slow sync barred the only heir for good. So would disks that stay slow. It has been so since 0.1.0.
 - **Fix.** Such a leader accepts the fastest of those that stay and answer. Nothing changes while one of them is fast.

@@ -17,4 +17,4 @@ Now, if no listed keeper has data, `up` first starts each removed one whose own 
 **The check of that fix** emptied the present keepers to start afresh. `up` took what a removed keeper had left behind for a restored copy, and hung or served its stale alerts (`operator/up-revives-*`).
 `keepers remove` now renames that folder. It deletes nothing, since a keeper that was dead may hold alerts that were presumed lost. Folders that 0.4.0 has left must be emptied by hand.
 
-`keepers remove` then failed where that folder is a mount point (`operator/keepers-remove-fails-on-*`). Its files now go into a folder within it (`operator/up-revives-* mounted`, which fails without that). What 0.4.0 has left looks just like a restored copy, and stays open (`old`).
+`keepers remove` then failed where that folder is a mount point (`operator/keepers-remove-fails-on-*`). Its files now go into a folder within it (`operator/up-revives-* mounted`, which fails without that). What 0.4.0 has left looks just like a restored copy, so the upgrade moves it aside, when the cluster has shown that it runs without it (`old`).

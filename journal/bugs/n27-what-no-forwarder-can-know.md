@@ -1,4 +1,6 @@
 # N27: what no forwarder can know about a rotation
+A [later design](../what-a-keeper-can-know.md) replaces part of what this leaves open.
+
 - **Found by** reading the promises: the manual excused lost and repeated lines under `copytruncate`, and without the rotated files.
 - **Fixed** as far as [K5](k5-forwarder-misled-by-neighbours.md) and [J5](j5-rotated-files-out-of-sight.md) go. `deploy/logrotate/seine.logrotate` is exact: it renames, and makes no new
   file, so nothing is compressed or deleted while the forwarder is down.

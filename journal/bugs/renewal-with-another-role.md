@@ -1,4 +1,6 @@
 # A running node took a renewal that could not work
+A [later design](../what-a-keeper-can-know.md) replaces part of what this leaves open.
+
 
 **Found by** the check of the operator's tools: `operator/damaged-renewal-is-taken.py` and `operator/damaged-renewal-kills-forwarder.py`. The other role was a lead from reading.
 

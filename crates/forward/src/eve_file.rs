@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use seine_cluster::SavedAlert;
 use seine_node::{At, Error, files};
 
+use crate::claim::release;
 use crate::edges::Mark;
 use crate::invalid;
 use crate::record::Record;
@@ -89,6 +90,7 @@ impl EveFile {
         if let Some(folder) = self.moved_to() {
             self.present.record.rotated_to = Some(folder);
         }
+        release(&self.present.file);
         self.present = recover(&self.path, &self.present.record).at(&self.path)?;
         self.save()?;
         Ok(Written::Rotated)
@@ -123,8 +125,10 @@ impl EveFile {
         self.present.file.write_all(lines.as_bytes()).at(&self.path)?;
         self.present.len += lines.len() as u64;
         let is_in_place = self.is_untouched();
+        let written = self.present.file.metadata().at(&self.path)?;
         self.present.file.sync_data().at(&self.path)?;
         if is_in_place {
+            self.present.record.note_reads(&written);
             self.present.record.confirm(offsets, Mark::of(last.eve_line().as_bytes()));
             self.save()?;
         }

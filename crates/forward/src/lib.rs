@@ -1,5 +1,6 @@
 //! Keeps a file of EVE lines equal to the alert log, or relays the log to a receiver.
 
+mod claim;
 mod edges;
 mod eve_file;
 mod record;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::edges::Mark;
 
-/// How long before a truncation its copy may have ended.
+/// What was written so long before a truncation is in doubt even if the file has been read since.
 const COPY_TO_TRUNCATION_S: i64 = 5;
 
 /// Follows a file through renames. An inode's number alone is soon given out again.
@@ -41,6 +41,9 @@ pub(crate) struct Record {
     /// The first offset that was written in each of the last Unix seconds.
     #[serde(default)]
     recent: Vec<(i64, u64)>,
+    /// When the file was last read, and the first offset that may have been written after that.
+    #[serde(default)]
+    last_read: Option<(SystemTime, u64)>,
     /// Alerts before it have been written twice as a precaution, which is not taken again.
     #[serde(default)]
     doubted_until: u64,
@@ -81,11 +84,23 @@ impl Record {
         }
     }
 
+    /// No copy has what was written after the last read. Even with `relatime`, the first read
+    /// after each write shows.
+    pub fn note_reads(&mut self, file: &Metadata) {
+        let read_at = file.accessed().ok().filter(|at| *at >= SystemTime::UNIX_EPOCH);
+        if read_at != self.last_read.map(|(at, _)| at) {
+            self.last_read = read_at.map(|at| (at, self.next));
+        }
+    }
+
     /// Goes back to the first alert that a truncation may have dropped after its copy was made.
-    pub fn doubt(&mut self, truncated_unix_s: i64) {
-        let at_risk =
-            self.recent.iter().filter(|(at, _)| *at >= truncated_unix_s - COPY_TO_TRUNCATION_S);
-        let Some(from) = at_risk.map(|(_, from)| self.first.max(*from)).min() else { return };
+    pub fn doubt(&mut self, truncated: &Metadata) {
+        self.note_reads(truncated);
+        let recent =
+            self.recent.iter().filter(|(at, _)| *at >= truncated.mtime() - COPY_TO_TRUNCATION_S);
+        let unread = self.last_read.map(|(_, from)| from.max(self.doubted_until));
+        let at_risk = recent.map(|(_, from)| *from).chain(unread);
+        let Some(from) = at_risk.map(|from| self.first.max(from)).min() else { return };
         if from < self.next {
             let alerts = self.next - from;
             tracing::warn!(alerts, "the file was emptied and no copy is in sight; writing again");

@@ -2,9 +2,12 @@
 
 use std::fs::{File, Metadata};
 use std::io;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
+use rustix::fs::{OFlags, fcntl_setfl};
+
+use crate::claim::claim;
 use crate::edges::{Edges, Held};
 use crate::record::{FileId, Record};
 use crate::rotated::{self, has_raced};
@@ -12,7 +15,7 @@ use crate::rotated::{self, has_raced};
 /// A rotation may rename or cut files while they are being read.
 const RECOVERY_TRIES: usize = 20;
 /// Alerts name users and addresses, so others may not read them.
-const FILE_MODE: u32 = 0o640;
+pub(crate) const FILE_MODE: u32 = 0o640;
 
 pub(crate) struct Present {
     pub file: File,
@@ -31,6 +34,9 @@ pub(crate) fn recover(path: &Path, was: &Record) -> io::Result<Present> {
 /// Every step can be repeated, so a crash in the middle changes nothing.
 fn try_recover(path: &Path, was: &Record) -> io::Result<Present> {
     let file = File::options().read(true).append(true).create(true).mode(FILE_MODE).open(path)?;
+    claim(&file)?;
+    // Its own reads must not pass for a copy. Only the owner may ask for that.
+    _ = fcntl_setfl(&file, OFlags::APPEND | OFlags::NOATIME);
     let foreign = || io::Error::other("it holds lines that no forwarder wrote; name another file");
     let Edges { held, whole_bytes: len } = Edges::on_disk(&file, was)?.ok_or_else(foreign)?;
     let found = file.metadata()?;
@@ -98,7 +104,7 @@ fn follow_rotation(
     }
     match (kept, truncated) {
         (Some(kept), _) => (record.next, record.last) = (kept.end(), Some(kept.last)),
-        (None, Some(file)) => record.doubt(file.mtime()),
+        (None, Some(file)) => record.doubt(file),
         (None, None) => {}
     }
     Ok(())

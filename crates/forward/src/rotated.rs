@@ -11,6 +11,7 @@ use flate2::read::MultiGzDecoder;
 
 use crate::edges::{Edges, Held, Mark};
 use crate::record::{FileId, Record};
+use crate::recovery::FILE_MODE;
 
 /// File times are coarser than the clock.
 const SLACK_S: i64 = 2;
@@ -187,6 +188,14 @@ pub(crate) fn copied(
 /// The offset after the last alert in any file that is named as a rotated one.
 pub(crate) fn furthest_end(path: &Path) -> io::Result<Option<u64>> {
     let record = Record::default();
-    let files = neighbours(path, &record)?.into_iter().filter(Neighbour::is_numbered);
+    // People name their exports so too. Rotation keeps a file's mode, and a shell gives another.
+    let dated = format!("{}-", path.file_stem().unwrap_or_default().display());
+    let is_export = |file: &Neighbour| {
+        file.path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(&dated))
+            && path.extension().is_some()
+            && file.metadata.mode() & 0o777 != FILE_MODE
+    };
+    let files =
+        neighbours(path, &record)?.into_iter().filter(|it| it.is_numbered() && !is_export(it));
     Ok(files.filter_map(|file| Some(file.edges(&record).ok()??.held?.end())).max())
 }

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -204,6 +205,8 @@ fn a_rotated_file_may_keep_its_extension_and_is_told_from_another_forwarders() {
         catch_up(&mut EveFile::open(&other, None).unwrap(), 9);
         fs::copy(&other, logs.dir.path().join("eve-2.1.json")).unwrap();
         fs::write(logs.dir.path().join(rotated), lines(0..5)).unwrap();
+        fs::set_permissions(logs.dir.path().join(rotated), fs::Permissions::from_mode(0o640))
+            .unwrap();
         let error = EveFile::open(&logs.path(""), None).err().unwrap().to_string();
         assert!(error.contains("--from 5"), "{error}");
     }
@@ -309,7 +312,9 @@ fn a_truncation_with_no_copy_in_sight_repeats_only_the_last_seconds() {
         let logs = Logs::new();
         let at = SystemTime::now() + Duration::from_secs(seconds_later);
         catch_up(&mut logs.open(), 3);
-        File::create(logs.path("")).unwrap().set_modified(at).unwrap();
+        let copied_and_emptied =
+            fs::FileTimes::new().set_accessed(at + Duration::from_secs(1)).set_modified(at);
+        File::create(logs.path("")).unwrap().set_times(copied_and_emptied).unwrap();
         assert_eq!(logs.open().next(), next);
     }
 }
@@ -325,14 +330,36 @@ fn known_issue_a_write_is_repeated_if_its_file_is_gone_after_a_kill() {
 }
 
 #[test]
-#[should_panic(expected = "lost")]
-fn known_issue_a_slow_copytruncate_whose_copy_is_out_of_sight_loses_lines() {
+fn a_slow_copytruncate_whose_copy_is_out_of_sight_loses_no_line() {
     let logs = Logs::new();
     catch_up(&mut logs.open(), 3);
     // The copy was made before those lines, and the truncation comes long after them.
     let truncated = SystemTime::now() + Duration::from_secs(3_600);
     File::create(logs.path("")).unwrap().set_modified(truncated).unwrap();
     assert!(logs.open().next() == 0, "lost");
+}
+
+#[test]
+fn a_slow_copytruncate_repeats_only_what_came_after_its_copy_and_only_once() {
+    let (logs, later) = (Logs::new(), SystemTime::now() + Duration::from_secs(3_600));
+    catch_up(&mut logs.open(), 3);
+    let copied = fs::FileTimes::new().set_accessed(SystemTime::UNIX_EPOCH);
+    File::open(logs.path("")).unwrap().set_times(copied).unwrap();
+    for next in [3, 7] {
+        catch_up(&mut logs.open(), 5);
+        catch_up(&mut logs.open(), 7);
+        File::create(logs.path("")).unwrap().set_modified(later).unwrap();
+        assert_eq!(logs.open().next(), next);
+    }
+}
+
+#[test]
+fn a_first_forwarder_starts_beside_a_dated_export() {
+    let logs = Logs::new();
+    let export = logs.dir.path().join("eve-20270107.json");
+    fs::write(&export, lines(0..5)).unwrap();
+    fs::set_permissions(export, fs::Permissions::from_mode(0o644)).unwrap();
+    assert_eq!(logs.open().next(), 0);
 }
 
 #[test]
@@ -383,7 +410,8 @@ fn a_second_forwarder_is_turned_away() {
     let _first = logs.open();
     let link = logs.path("").with_file_name("link.json");
     std::os::unix::fs::symlink(logs.path(""), &link).unwrap();
-    for path in [logs.path(""), link] {
+    fs::hard_link(logs.path(""), logs.path(".hard")).unwrap();
+    for path in [logs.path(""), link, logs.path(".hard")] {
         let error = EveFile::open(&path, None).err().unwrap();
         assert!(error.to_string().contains("another forwarder"), "{error}");
     }

@@ -203,6 +203,25 @@ impl Local {
     }
 
     fn start_all(&self, client: &mut Client) -> Result<Status, Error> {
+        let is_upgrade =
+            self.roster.nodes()?.iter().any(|it| it.build != seine_node::program::build());
+        let status = self.start_until_ready(client)?;
+        let _starts = self.lock_starts()?;
+        // Earlier builds left a removed keeper's data in place. The cluster runs without it.
+        for name in
+            self.removed_keepers()?.iter().filter(|it| is_upgrade && self.holder(it).is_some())
+        {
+            let data_dir = self.path("data").join(name);
+            move_aside(name, &data_dir).at(&data_dir)?;
+        }
+        Ok(status)
+    }
+
+    fn holder(&self, name: &str) -> Option<KeeperInfo> {
+        saved_holder(&self.path("access").join(name), &self.path("data").join(name), name)
+    }
+
+    fn start_until_ready(&self, client: &mut Client) -> Result<Status, Error> {
         let mut started = Vec::new();
         self.start_restored_keepers()?;
         loop {
@@ -234,9 +253,7 @@ impl Local {
     /// After a restore, all the data may be with keepers that were removed since and that the
     /// others have never heard of.
     fn start_restored_keepers(&self) -> Result<(), Error> {
-        let holder = |name: &String| {
-            saved_holder(&self.path("access").join(name), &self.path("data").join(name), name)
-        };
+        let holder = |name: &String| self.holder(name);
         let _starts = self.lock_starts()?;
         let restored = Vec::from_iter(self.removed_keepers()?.iter().filter_map(holder));
         if restored.is_empty() || self.roster.nodes()?.iter().any(|it| holder(&it.name).is_some()) {
@@ -295,7 +312,7 @@ impl Local {
         let _between_starts = self.lock_starts()?;
         self.signal(&gone, Signal::KILL)?;
         for node in gone.iter().filter(|node| node.role == Role::Keeper && node.data_dir.exists()) {
-            move_aside(node).at(&node.data_dir)?;
+            move_aside(&node.name, &node.data_dir).at(&node.data_dir)?;
         }
         self.roster
             .edit(|nodes| nodes.retain(|node| gone.iter().all(|gone| gone.name != node.name)))
@@ -316,7 +333,7 @@ fn has_joined(status: &Status, node: &Node) -> bool {
 }
 
 /// In its place, what a keeper leaves behind would pass for a restored copy.
-fn move_aside(Node { name, data_dir, .. }: &Node) -> std::io::Result<()> {
+fn move_aside(name: &str, data_dir: &Path) -> std::io::Result<()> {
     let aside = format!("{name}.removed-{:x}", seine_node::random());
     match fs::rename(data_dir, data_dir.with_file_name(&aside)) {
         // A disk of its own cannot be moved, so its files go into a folder on it.

@@ -26,8 +26,9 @@ impl Local {
         let only = std::slice::from_ref(node);
         if self.roster.is_running(&node.name)? {
             let signal = if node.role == Role::Keeper {
-                client.survey_until(&[], Survey::is_whole)?;
-                Signal::TERM
+                client.survey_until(&[], |it| it.is_whole() || it.runs_without(&node.name))?;
+                self.ask_to_stop(only.iter())?;
+                Signal::KILL
             } else {
                 let status = client.wait_until(|status| status.settled)?;
                 // The only worker node has nobody to hand over to, and replays the journal instead.

@@ -10,6 +10,8 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use crate::{Error, Role};
 
 const HEADER: &str = "seine credential 1";
+/// Starts a line that stays the same through a change of authority. PEM readers skip it.
+const CLUSTER: &str = "cluster ";
 
 type Invalid = Box<dyn std::error::Error + Send + Sync>;
 
@@ -53,6 +55,15 @@ impl Credential {
     /// Replaces the file in one step, and makes it readable by its owner only.
     pub fn save(&self, path: &Path) -> Result<(), Error> {
         write_private(path, &self.text)
+    }
+
+    /// Marks it, so that no running node of another cluster takes it for a renewal.
+    pub fn for_cluster(self, mark: &str) -> Self {
+        Self { text: self.text.replacen('\n', &format!("\n{CLUSTER}{mark}\n"), 1), ..self }
+    }
+
+    pub(crate) fn cluster(&self) -> Option<&str> {
+        self.text.lines().find_map(|line| line.strip_prefix(CLUSTER))
     }
 
     pub fn role(&self) -> Role {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
-use rustls::pki_types::UnixTime;
+use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
@@ -31,11 +31,19 @@ pub struct Configs {
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
     pub role: Role,
+    cluster: Option<String>,
+    authorities: Vec<CertificateDer<'static>>,
     /// Why its own authorities did not vouch for it when it was loaded.
     flaw: Option<rustls::Error>,
 }
 
 impl Configs {
+    /// In a change of authority, a node may never see the files that trust both.
+    fn is_foreign_to(&self, other: &Self) -> bool {
+        self.cluster.as_ref().zip(other.cluster.as_ref()).is_some_and(|(own, its)| own != its)
+            && !self.authorities.iter().any(|authority| other.authorities.contains(authority))
+    }
+
     fn load(path: &Path) -> Result<Self, Error> {
         Self::new(&Credential::load(path)?).map_err(|reason| Error::credential(path, reason))
     }
@@ -81,6 +89,8 @@ impl Configs {
             client: Arc::new(client),
             server: Arc::new(server),
             role: credential.role(),
+            cluster: credential.cluster().map(String::from),
+            authorities: credential.authorities().into(),
             flaw,
         })
     }
@@ -127,6 +137,9 @@ impl CredentialFile {
         let (new, role) = (Configs::load(&self.path)?, self.configs.role);
         match &new.flaw {
             Some(flaw) => Err(Error::credential(&self.path, flaw)),
+            None if new.is_foreign_to(&self.configs) => {
+                Err(Error::credential(&self.path, "it is another cluster's"))
+            }
             None if new.role == role => Ok(new),
             None => Err(Error::credential(&self.path, format!("its role is not {role}"))),
         }

@@ -8,13 +8,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use seine_cluster::{Address, Charter};
+use seine_cluster::{Address, Charter, KeeperInfo};
 use seine_encryption::Key;
 use seine_net::{Authority, Credential, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{At, Error};
-use crate::files;
+use crate::{files, later_keepers};
 
 const ADDRESSES: &str = "cluster.json";
 const CREDENTIAL: &str = "credential.pem";
@@ -155,7 +155,15 @@ impl Access {
             )));
         }
         let authority = Authority::load(&self.dir)?;
-        let credential = authority.issue(role, name)?;
+        let mut credential = authority.issue(role, name)?;
+        if let Ok(Charter { founders, .. }) = self.charter() {
+            // Not its id: a new authority may come from another `seine init` for the same keepers.
+            let mut founders =
+                Vec::from_iter(founders.iter().map(|it| format!("{}={}", it.name, it.address)));
+            founders.sort();
+            credential = credential
+                .for_cluster(&format!("{:08x}", crc32fast::hash(founders.join(" ").as_bytes())));
+        }
         make_private(dir)?;
         // Keepers store payload, and so does whoever runs an ingress. The key is derived, so that a
         // renewal gives the same one and a lost one can be granted again.
@@ -166,7 +174,13 @@ impl Access {
         let granted = Self::new(dir, self.seeds.clone());
         credential.save(&granted.credential_path())?;
         if role == Role::Keeper {
-            files::write_versioned(&dir.join(CHARTER), &self.charter()?)?;
+            let charter = self.charter()?;
+            if charter.founders.iter().all(|founder| founder.name != name) {
+                self.note_keepers(&[KeeperInfo { name: name.into(), address: "".into() }], None);
+            } else if !dir.join(CHARTER).exists() {
+                later_keepers::save(dir, charter.id, later_keepers::load(&self.dir, charter.id))?;
+            }
+            files::write_versioned(&dir.join(CHARTER), &charter)?;
         }
         granted.save_seeds()?;
         Ok(granted)

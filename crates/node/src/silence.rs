@@ -93,5 +93,6 @@ fn describe(keeper: &SurveyedKeeper) -> String {
     } else {
         "is ready".into()
     };
+    let address = if address.is_empty() { "never heard" } else { address };
     format!("  {} ({}) {state}", name.escape_debug(), address.escape_debug())
 }

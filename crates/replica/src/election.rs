@@ -7,6 +7,12 @@ use rand_pcg::Pcg64Mcg;
 
 use crate::Config;
 
+/// The candidate's vote, the voters' and the term's first entry are synced in a row. One hang of a
+/// disk must not put off the next attempt for long.
+pub fn syncs_of_an_election(election: Duration, sync_time: Duration) -> Duration {
+    sync_time.min(election) * 3
+}
+
 pub struct ElectionTimer {
     random: Pcg64Mcg,
     heartbeat: Duration,
@@ -39,8 +45,10 @@ impl ElectionTimer {
     }
 
     /// Should it go silent, members stand in the order of their `rank`. Groups that had one leader
-    /// then get one again, sooner than random timeouts would give it.
-    pub fn heard_leader(&mut self, now: Duration, rank: usize) {
+    /// then get one again, sooner than random timeouts would give it. A leader is silent while it syncs,
+    /// so `sync_time` is the lesser of its own and this member's, which would do no better.
+    pub fn heard_leader(&mut self, now: Duration, rank: usize, sync_time: Duration) {
+        let now = now + syncs_of_an_election(self.election, sync_time);
         // A first attempt fails if another member has heard the leader a little later.
         (self.lease_until, self.expedite_until) = (now + self.election, now + self.election * 2);
         let turn = self.election / 5;
@@ -48,9 +56,10 @@ impl ElectionTimer {
         self.due = self.lease_until + after_others + self.random.random_range(turn / 4..=turn / 2);
     }
 
-    pub fn wait_in_full(&mut self, now: Duration) {
+    /// A new attempt would spoil the election that has begun.
+    pub fn await_outcome(&mut self, now: Duration, sync_time: Duration) {
         self.expedite_until = now;
-        self.restart(now);
+        self.restart(now + syncs_of_an_election(self.election, sync_time));
     }
 
     pub fn restart(&mut self, now: Duration) {

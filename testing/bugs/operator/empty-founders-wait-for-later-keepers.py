@@ -2,7 +2,7 @@
 """k4 and k5 have replaced k2 and k3. After a power loss the founders come back with empty disks while those two are away. They must not found a second cluster,
 the status must name whom they wait for, and all alerts must be back once k4 and k5 are.
 With `emptied` the founders have heard k4, and then k4 and k5 are emptied too: a new cluster must be founded. With `lost` that takes `presume-lost`.
-With `control` the founders keep their disks."""
+With `regranted` their access folders are new too. With `control` the founders keep their disks."""
 
 import shutil
 import sys
@@ -32,6 +32,9 @@ def body():
     before = alerts()
     end(*FOUNDERS, *LATER)
     CONTROL or empty(FOUNDERS)
+    for k in FOUNDERS * ("regranted" in sys.argv):
+        shutil.rmtree(f"{D}/access/{k}")
+        must(cli("grant", "keeper", k, "--out", f"{D}/access/{k}"))
     [keeper(k) for k in ["k4"] * ("emptied" in sys.argv) + FOUNDERS]
     time.sleep(4)
     r = show(cli("status"))

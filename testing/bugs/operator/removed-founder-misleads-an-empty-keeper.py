@@ -1,10 +1,13 @@
 #!/usr/bin/env python3
 """The cluster moves from k1 to k3 onto k4 to k6, and k3 dies after k4 has joined. All three founders are removed. Then the site loses power. All machines come back, k4 with an
 empty disk, and the repaired k3 with its intact one. k4 takes the stale map of k3, and never believes its own cluster, which waits for it.
-"A keeper with an empty or old disk needs no command." With `control` k3 stays off."""
+"A keeper with an empty or old disk needs no command." With `control` k3 stays off. Without `reboot` only the processes end, and their memos stay."""
 
+import glob
 import json
+import os
 import shutil
+import sys
 
 from lib.base import CONTROL, D, T, must, say
 from lib.operator import ADDRESS, alerts, cli, end, init, keeper, main, ready, scans_file, status, until, worker
@@ -34,6 +37,9 @@ def body():
     must(cli("keepers", "wait"))
     before = alerts()
     end(*LATER)
+    for memos in glob.glob("/dev/shm/seine-memos-*/*") * ("reboot" in sys.argv):
+        if os.path.realpath(memos + "/data").startswith(T + "/"):
+            shutil.rmtree(memos)
     shutil.rmtree(T + "/data/k4")
     [keeper(k) for k in LATER + ["k3"] * (not CONTROL)]
     r = cli("keepers", "wait", t=25)

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Founded on k1 to k3. k4 and k5 are added, and k2 and k3 removed, so all data is on k1, k4 and k5. After a power loss the founders come back with empty disks (one
-copy in three) and new access folders, take traffic and restart twice before k4 and k5 return. The manual says that they found a second cluster, and that "later keepers keep their data, and do not join it".
+copy in three) and unused copies of the access folders that `seine init` made, take traffic and restart twice before k4 and k5 return. The manual says that they found a second cluster, and that "later keepers keep their data, and do not join it".
 At the end the founders are emptied again, so that only what k4 and k5 hold is read. With `control` k4 and k5 start first."""
 
 import shutil
@@ -15,6 +15,7 @@ FOUNDERS, LATER = ["k1", "k2", "k3"], ["k4", "k5"]
 
 def body():
     init(3, "--journals", 1, "--partitions", 1)
+    shutil.copytree(D + "/access", T + "/unused")
     for k in LATER:
         must(sh(S, "grant", "--dir", D, "keeper", k, "--out", f"{D}/access/{k}"))
     [keeper(k) for k in FOUNDERS]
@@ -29,7 +30,7 @@ def body():
     say(len(before), "alerts;", {g["name"]: g["members"] for g in status()["groups"]})
     end(*FOUNDERS, *LATER, "w1")
     [shutil.rmtree(f"{D}/access/{k}") for k in FOUNDERS]
-    [must(cli("grant", "keeper", k, "--out", f"{D}/access/{k}")) for k in FOUNDERS]
+    [shutil.copytree(f"{T}/unused/{k}", f"{D}/access/{k}") for k in FOUNDERS]
     [shutil.rmtree(f"{T}/data/{k}") for k in FOUNDERS]
     [keeper(k) for k in LATER * CONTROL + FOUNDERS]
     worker("w1")

@@ -274,6 +274,10 @@ impl StateMachine for AlertLog {
         }
     }
 
+    fn needs_quorum(query: &Query) -> bool {
+        matches!(query, Query::Search(_))
+    }
+
     fn apply(&mut self, index: u64, append: Append, bulk: Bytes) -> Result<Bytes, Rejection> {
         if !bulk.is_empty() {
             self.provisional.apply(index, &bulk, &self.keys)?;

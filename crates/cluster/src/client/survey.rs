@@ -46,12 +46,23 @@ pub struct SurveyedKeeper {
     pub unheard: Vec<String>,
 }
 
+impl SurveyedKeeper {
+    fn is_ready(&self) -> bool {
+        self.groups_not_ready.is_empty() && self.unheard.is_empty()
+    }
+}
+
 impl Survey {
     /// Whether any one keeper could stop now, and every group would go on.
     pub fn is_whole(&self) -> bool {
-        let is_ready =
-            |it: &SurveyedKeeper| it.groups_not_ready.is_empty() && it.unheard.is_empty();
-        !self.keepers.is_empty() && self.keepers.iter().all(is_ready)
+        !self.keepers.is_empty() && self.keepers.iter().all(SurveyedKeeper::is_ready)
+    }
+
+    /// Whether that keeper is silent, and all the others are ready without it.
+    pub fn runs_without(&self, name: &str) -> bool {
+        let is_as_needed =
+            |it: &SurveyedKeeper| if it.name == name { !it.up } else { it.is_ready() };
+        self.is_running && self.keepers.iter().all(is_as_needed)
     }
 
     pub fn awaited(&self) -> BTreeSet<&str> {

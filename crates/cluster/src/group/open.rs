@@ -170,6 +170,14 @@ impl<M: StateMachine> Open<M> {
                 _ => {}
             }
         }
+        while let Some((_, caller, query)) =
+            term.unconfirmed.pop_front_if(|(number, ..)| self.replica.is_confirmed(*number))
+        {
+            let (leader, mut context) = term.context(env, now, &mut self.replica, 0, out);
+            if let Err(rejection) = self.machine.query(leader, &mut context, caller, query) {
+                term.waiting.answer(caller, Err(rejection), out);
+            }
+        }
         if is_near(term.health_at, now) {
             term.health_at = now.uptime + HEALTH_EVERY;
             let note = Note::Health {

@@ -170,6 +170,12 @@ impl<M: StateMachine> Open<M> {
             Verb::Query => wire::unpack(&body).map_err(Rejection::from).and_then(|(query, _)| {
                 M::permits_query(role, &query).then_some(()).ok_or_else(forbidden)?;
                 term.waiting.hold(caller);
+                if M::needs_quorum(&query)
+                    && let Some(number) = self.replica.call_roll()
+                {
+                    term.unconfirmed.push_back((number, caller, query));
+                    return Ok(());
+                }
                 let (leader, mut context) = term.context(env, now, &mut self.replica, 0, out);
                 self.machine.query(leader, &mut context, caller, query)
             }),

@@ -21,7 +21,7 @@ use crate::message::wire::{self, CallId, Response, WireError};
 
 pub(crate) trait StateMachine: Send + 'static {
     type Command: Serialize + Stored;
-    type Query: DeserializeOwned;
+    type Query: DeserializeOwned + Send;
     /// What only a leader knows. It starts afresh with each term.
     type Leader: Default + Send;
 
@@ -34,6 +34,11 @@ pub(crate) trait StateMachine: Send + 'static {
     fn permits_command(role: Role, command: &Self::Command) -> bool;
 
     fn permits_query(role: Role, query: &Self::Query) -> bool;
+
+    /// Whether a deposed leader's answer would mislead. The query then waits for a roll call.
+    fn needs_quorum(_: &Self::Query) -> bool {
+        false
+    }
 
     /// The seal of the bytes that follow a command.
     fn seal(_: &Self::Command) -> Option<Seal> {

@@ -1,6 +1,6 @@
 //! What a replica keeps only while it leads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,6 +21,8 @@ pub(super) struct Term<M: StateMachine> {
     pub leader: M::Leader,
     pub waiting: Waiting,
     pub proposers: BTreeMap<u64, Caller>,
+    /// Queries that wait for a roll call, with its number.
+    pub unconfirmed: VecDeque<(u64, Caller, M::Query)>,
     pub proposed: u64,
     pub group_commit: GroupCommit,
     pub forwarded: Bytes,
@@ -40,6 +42,7 @@ impl<M: StateMachine> Term<M> {
             leader: M::Leader::default(),
             waiting: Waiting::default(),
             proposers: BTreeMap::new(),
+            unconfirmed: VecDeque::new(),
             proposed: 0,
             group_commit: GroupCommit::default(),
             forwarded: Bytes::new(),

@@ -319,11 +319,15 @@ fn awaits_another(view: &View, outgoing: &Outgoing) -> bool {
     outgoing.ledger().progress.promised > view.clock.horizon.saturating_add(FAR)
 }
 
-/// No checkpoint trims what lies beyond the horizon, so that has only a share of the disks.
 pub(super) fn lacks_disk(view: &View, outgoing: &Outgoing) -> bool {
+    view.clock.pressure.disks_are_full || has_spent_share(view, outgoing)
+}
+
+/// No checkpoint trims what lies beyond the horizon, so that has only a share of the disks.
+pub(super) fn has_spent_share(view: &View, outgoing: &Outgoing) -> bool {
     let pressure = &view.clock.pressure;
     let is_spent = pressure.disk_bytes_per_source.is_some_and(|it| outgoing.unsaved_bytes() >= it);
-    pressure.disks_are_full || is_spent && awaits_another(view, outgoing)
+    is_spent && awaits_another(view, outgoing)
 }
 
 /// Whether a live tap's next chunk may leave its spool.

@@ -224,6 +224,9 @@ impl Ingress {
             let passed = time_now.saturating_sub(PIPE_HOLDS_BACK);
             self.keep_up_with_taps(now, view.map.shape.tuning.on_grid(passed));
         }
+        if self.stopping && self.has_spent_its_disk() && self.can_leave_the_rest() {
+            return Err(IngressError::Held);
+        }
         // One that sheds reads on while the disks are full, and holds its batches as a spool would.
         if let Some((_, outgoing)) = &mut self.writing
             && !(self.options.shed && admission::lacks_disk(view, outgoing))

@@ -5,7 +5,7 @@ use std::time::Duration;
 use seine_detect::SourceReceipt;
 use seine_model::Time;
 
-use super::admission::HELD_AFTER;
+use super::admission::{HELD_AFTER, has_spent_share};
 use super::reading::{Cut, Recognition};
 use super::{Ingress, Pace};
 use crate::actor::subscription::NewsError;
@@ -199,15 +199,18 @@ impl SourceIngress for Ingress {
     }
 
     fn waited(&self, now: Now) -> Duration {
-        self.writing.as_ref().map_or(Duration::ZERO, |(_, outgoing)| outgoing.waited(now))
+        if self.has_spent_its_disk() { Duration::ZERO } else { self.unsettled_for(now) }
     }
 
     fn blocked(&self, now: Now) -> Duration {
-        self.blocked_at.map_or(Duration::ZERO, |at| now.uptime - at)
+        let withheld = self.unsettled_for(now) - self.waited(now);
+        self.blocked_at.map_or(Duration::ZERO, |at| now.uptime - at).max(withheld)
     }
 
     fn is_held(&self, now: Now) -> bool {
-        self.control.view.as_ref().is_some_and(|view| self.admission.is_held(view))
+        let lacks_credit =
+            self.control.view.as_ref().is_some_and(|view| self.admission.is_held(view));
+        (lacks_credit || self.has_spent_its_disk() && self.can_leave_the_rest())
             && self.waited(now).is_zero()
             && self.blocked(now) >= HELD_AFTER
     }
@@ -231,6 +234,26 @@ impl SourceIngress for Ingress {
 }
 
 impl Ingress {
+    fn unsettled_for(&self, now: Now) -> Duration {
+        self.writing.as_ref().map_or(Duration::ZERO, |(_, outgoing)| outgoing.waited(now))
+    }
+
+    /// Whether it sheds, and keeps its batches back until another source goes on.
+    pub(super) fn has_spent_its_disk(&self) -> bool {
+        self.control.view.as_ref().zip(self.writing.as_ref()).is_some_and(
+            |(view, (_, outgoing))| {
+                self.options.shed
+                    && view.clock.saved >= view.clock.horizon
+                    && has_spent_share(view, outgoing)
+            },
+        )
+    }
+
+    /// Whether a next run will come, and can read again what this one has not sent.
+    pub(super) fn can_leave_the_rest(&self) -> bool {
+        self.options.more && !self.reading.is_pipe()
+    }
+
     fn ledger(&self) -> Option<&Ledger> {
         self.writing.as_ref().filter(|_| self.file_begun).map(|(_, outgoing)| outgoing.ledger())
     }

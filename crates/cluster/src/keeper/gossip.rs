@@ -52,7 +52,8 @@ impl Gossip {
         seeds: Vec<Address>,
         later: Vec<KeeperInfo>,
     ) -> Self {
-        let seeds = seeds.into_iter().chain(later.iter().map(|it| it.address.clone())).collect();
+        let known = later.iter().map(|it| it.address.clone()).filter(|it| !it.is_empty());
+        let seeds = seeds.into_iter().chain(known).collect();
         let doubt = Doubt::new(me.id(), later);
         let ids = Map::founding(charter).groups[&GroupId::Control].founders.clone();
         let founders = charter.founders.iter().filter(|founder| ids.contains(&founder.id()));

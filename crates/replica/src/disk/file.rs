@@ -18,6 +18,7 @@ use super::{
     Disk, Part,
     direct::{Appender, Buffer},
     last_block::LastBlock,
+    note::Note,
 };
 use crate::Position;
 
@@ -34,6 +35,7 @@ pub struct FileDisk {
     directory_changed: bool,
     buffer: Buffer,
     last_block: LastBlock,
+    memo: Option<Note>,
     /// The file that has had an append since its last sync.
     unsynced: Option<String>,
     /// Spent since the last sync.
@@ -63,6 +65,7 @@ impl FileDisk {
         let mut disk = Self {
             directory: File::open(&path)?,
             last_block: LastBlock::recover(&path)?,
+            memo: None,
             unsynced: None,
             path,
             keys,
@@ -82,6 +85,11 @@ impl FileDisk {
             }
         }
         Ok(disk)
+    }
+
+    /// The file must be in memory that no reboot outlives.
+    pub fn with_memo(self, file: Option<PathBuf>) -> Self {
+        Self { memo: file.map(Note::new), ..self }
     }
 
     fn find(&self, name: &str) -> Option<usize> {
@@ -202,6 +210,14 @@ impl Disk for FileDisk {
         self.last_block.stored_end()
     }
 
+    fn load_memo(&mut self) -> Vec<u8> {
+        self.memo.as_ref().map_or(Vec::new(), Note::read)
+    }
+
+    fn save_memo(&mut self, memo: &[u8]) -> io::Result<()> {
+        self.memo.as_mut().map_or(Ok(()), |note| note.write(memo))
+    }
+
     fn sync(&mut self, name: &str) -> io::Result<Duration> {
         let start = Instant::now();
         let has_grown = self.unsynced.as_deref() == Some(name);
@@ -224,6 +240,7 @@ impl Disk for FileDisk {
         if std::mem::take(&mut self.directory_changed) {
             self.directory.sync_all()?;
         }
+        self.last_block.confirm()?;
         Ok(start.elapsed() + std::mem::take(&mut self.append_time))
     }
 }

@@ -5,6 +5,9 @@
 //! while the append before is being synced, which still needs its own copy, so two files take turns.
 //!
 //! Each copy also says where the log ends, which a file with a bad sector may no longer show.
+//!
+//! A power loss can also leave unreadable any block of the append that it cut short, and that
+//! append's copy. So each sync that has finished is noted, and one that is not may be given up.
 
 use std::{
     fs::{self, File},
@@ -15,13 +18,26 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::direct::MIN_BLOCK_BYTES;
+use super::{direct::MIN_BLOCK_BYTES, note::Note};
 use crate::{Position, encoding::serialize};
 
 const NAMES: [&str; 2] = ["last-block", "last-block-2"];
+const FINISHED: &str = "last-sync";
 
-/// Stored after its checksum.
-#[derive(Default, Serialize, Deserialize)]
+fn checksummed(value: &impl Serialize) -> Vec<u8> {
+    let body = serialize(value);
+    [&crc32fast::hash(&body).to_le_bytes()[..], &body].concat()
+}
+
+/// None if it is torn.
+fn checked<'a, T: Deserialize<'a>>(stored: &'a [u8]) -> Option<T> {
+    let (checksum, body) = stored.split_first_chunk()?;
+    let (value, junk) = postcard::take_from_bytes(body).ok()?;
+    let body = &body[..body.len() - junk.len()];
+    (crc32fast::hash(body).to_le_bytes() == *checksum).then_some(value)
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Block<'a> {
     end: Option<Position>,
     /// Empty once the copy is forgotten.
@@ -30,15 +46,7 @@ struct Block<'a> {
     bytes: &'a [u8],
 }
 
-impl<'a> Block<'a> {
-    /// None if it is torn.
-    fn decode(stored: &'a [u8]) -> Option<Self> {
-        let (checksum, body) = stored.split_first_chunk()?;
-        let (block, junk) = postcard::take_from_bytes(body).ok()?;
-        let body = &body[..body.len() - junk.len()];
-        (crc32fast::hash(body).to_le_bytes() == *checksum).then_some(block)
-    }
-
+impl Block<'_> {
     fn reach(&self) -> u64 {
         self.offset + self.bytes.len() as u64
     }
@@ -49,6 +57,20 @@ impl<'a> Block<'a> {
             other.end <= self.end && (other.file != self.file || other.reach() < self.reach())
         };
         self.reach() > 0 && other.is_some_and(is_earlier)
+    }
+
+    /// The places at which its file may be ended if the rest cannot be read, the last one first.
+    /// `finished` is where the log ended at the last sync that is known to have finished.
+    fn possible_ends(self, other: Option<&Self>, finished: Option<Position>) -> Vec<Self> {
+        let has_all_finished =
+            |it: &Self| it.file.ends_with(".log") && finished.is_some() && finished <= it.end;
+        let may_end = self.is_last_beside(other) || self.reach() > 0 && has_all_finished(&self);
+        let is_begun_after = |other: &Self| {
+            self.file.ends_with(".log") && other.file < self.file && other.end < self.end
+        };
+        let is_unfinished = other.is_some_and(|it| has_all_finished(it) && is_begun_after(it));
+        let start = Self { offset: 0, bytes: &[], ..self };
+        may_end.then_some(self).into_iter().chain(is_unfinished.then_some(start)).collect()
     }
 
     /// Makes this the end of the file, if a sector from here on cannot be read.
@@ -71,14 +93,12 @@ impl<'a> Block<'a> {
         Ok(())
     }
 
-    fn mend(&self, directory: &Path, other: Option<&Self>) -> io::Result<()> {
+    fn mend(&self, directory: &Path, ends: &[Self]) -> io::Result<()> {
         let file = match File::options().read(true).write(true).open(directory.join(self.file)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             file => file?,
         };
-        if self.is_last_beside(other)
-            && let Err(error) = self.replace_if_unreadable(&file)
-        {
+        if let Err(error) = ends.iter().try_for_each(|end| end.replace_if_unreadable(&file)) {
             tracing::warn!(file = self.file, %error, "cannot mend it, so a peer must");
         }
         let mut found = vec![0; self.bytes.len()];
@@ -100,6 +120,7 @@ pub struct LastBlock {
     saved_up_to: Option<u64>,
     /// The end of the log, for the next copy.
     pub end: Option<Position>,
+    finished: Note,
 }
 
 impl LastBlock {
@@ -107,17 +128,29 @@ impl LastBlock {
     pub fn recover(directory: &Path) -> io::Result<Self> {
         let paths = NAMES.map(|name| directory.join(name));
         let stored = [BlockCopy::read(&paths[0])?, BlockCopy::read(&paths[1])?];
-        let blocks = stored.each_ref().map(|stored| Block::decode(stored));
+        let blocks = stored.each_ref().map(|stored| checked::<Block>(stored));
+        let finished = Note::new(directory.join(FINISHED));
+        let finished_at = checked(&finished.read());
         let recover = |nth: usize| -> io::Result<_> {
             let (block, other) = (blocks[nth].as_ref(), blocks[1 - nth].as_ref());
             let end = block.and_then(|block| block.end);
             let block = block.filter(|block| !block.file.is_empty());
-            block.iter().try_for_each(|block| block.mend(directory, other))?;
+            block.iter().try_for_each(|block| {
+                block.mend(directory, &block.possible_ends(other, finished_at))
+            })?;
             let of = block.map(|block| block.file.to_owned());
             Ok(BlockCopy { path: paths[nth].clone(), file: None, of, end })
         };
-        let recovered = Self { copies: [recover(0)?, recover(1)?], saved_up_to: None, end: None };
+        let [first, second] = blocks.map(|block| block.map(|it| (it.end, it.reach())));
+        let newer = usize::from(first < second);
+        let copies = [recover(newer)?, recover(1 - newer)?];
+        let recovered = Self { copies, saved_up_to: None, end: None, finished };
         Ok(Self { end: recovered.stored_end(), ..recovered })
+    }
+
+    /// Notes that a sync has finished. To sync this too would double the time of a commit.
+    pub fn confirm(&mut self) -> io::Result<()> {
+        self.end.map_or(Ok(()), |end| self.finished.write(&checksummed(&end)))
     }
 
     /// It takes both copies, since a damaged one may have been the newer.
@@ -191,8 +224,7 @@ impl BlockCopy {
                 none.insert(file)
             }
         };
-        let body = serialize(block);
-        let mut stored = [&crc32fast::hash(&body).to_le_bytes()[..], &body].concat();
+        let mut stored = checksummed(block);
         stored.resize(stored.len().max(least_bytes).next_multiple_of(MIN_BLOCK_BYTES), 0);
         file.write_all_at(&stored, 0)?;
         file.sync_data()?;
@@ -216,4 +248,21 @@ fn only_the_newer_of_two_sound_copies_may_end_its_file() {
     assert!(!later.iter().any(|other| own.is_last_beside(Some(other))));
     assert!(!own.is_last_beside(None), "the damaged one may have been the newer");
     assert!(!block(6, "2.log", b"").is_last_beside(Some(&own)), "it notes only the log's end");
+}
+
+#[test]
+fn only_a_sync_that_is_not_known_to_have_finished_is_given_up() {
+    let at = |index| Some(Position { term: 1, index });
+    let block = |index, file, offset| Block { end: at(index), file, offset, bytes: b"tail" };
+    let (older, newer) = (block(5, "1.log", 0), block(6, "1.log", 8192));
+    for other in [None, Some(&newer)] {
+        assert_eq!(older.possible_ends(other, at(5)), [older]);
+        assert_eq!(older.possible_ends(other, at(6)), []);
+        assert_eq!(older.possible_ends(other, None), []);
+    }
+    let begun = block(6, "2.log", 8192);
+    let reaches =
+        |finished| begun.possible_ends(Some(&older), finished).into_iter().map(|it| it.reach());
+    assert!(reaches(at(5)).eq([8196, 0]) && reaches(at(6)).eq([8196]));
+    assert_eq!(block(5, "5.snapshot", 0).possible_ends(None, at(5)), []);
 }

@@ -30,6 +30,7 @@ struct State {
     syncs: u64,
     has_met_bad_sector: bool,
     unsynced_end: Option<Position>,
+    memo: Vec<u8>,
 }
 
 #[derive(Clone, Default)]
@@ -57,6 +58,7 @@ impl MemoryDisk {
 
     /// Loses or tears what was not synced. Drop the replica first.
     pub fn power_loss(&self, seed: u64) {
+        self.state().memo.clear();
         let mut random = Pcg64Mcg::seed_from_u64(seed);
         let Files { present, removed, .. } = &mut self.state().files;
         for file in present.values_mut() {
@@ -246,6 +248,15 @@ impl Disk for MemoryDisk {
 
     fn noted_end(&self) -> Option<Position> {
         self.state().files.end
+    }
+
+    fn load_memo(&mut self) -> Vec<u8> {
+        self.state().memo.clone()
+    }
+
+    fn save_memo(&mut self, memo: &[u8]) -> io::Result<()> {
+        memo.clone_into(&mut self.state().memo);
+        Ok(())
     }
 
     fn sync(&mut self, name: &str) -> io::Result<Duration> {

@@ -4,6 +4,7 @@ mod direct;
 mod file;
 mod last_block;
 mod memory;
+mod note;
 
 use std::{io, time::Duration};
 
@@ -74,6 +75,16 @@ pub trait Disk: Send {
 
     /// No less than what was noted before the last sync. None if that cannot be read.
     fn noted_end(&self) -> Option<Position>;
+
+    /// What was last saved in this boot of the machine, if anything. Junk may follow it.
+    fn load_memo(&mut self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    /// Keeps up to a page of bytes apart from the files, so that no copy of those carries them.
+    fn save_memo(&mut self, _memo: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Makes durable this file's content, and which files were created, renamed and removed. Returns how long
     /// that took, with the appends to it.

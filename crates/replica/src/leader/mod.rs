@@ -1,14 +1,17 @@
 //! A leader's duties for one term: replicate to the followers, change the membership, and know when to go.
 
 mod follower;
+mod roll_call;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use follower::Follower;
+use roll_call::RollCall;
 
 use crate::{
     Config, Error, MemberId,
     consensus::Consensus,
+    election::syncs_of_an_election,
     encoding::serialize,
     rounds::PeerChange,
     wire::{Body, Fitness},
@@ -25,6 +28,7 @@ pub struct Leader {
     /// Its user has too much to load or apply before it can serve.
     pub is_behind: bool,
     pub sync_time: Duration,
+    pub roll_call: RollCall,
     /// The followers that keep ready to take over.
     pub standbys: Vec<MemberId>,
     /// Who is to take over, once it has applied its backlog.
@@ -57,6 +61,7 @@ impl Leader {
             term: consensus.term(),
             is_behind: false,
             sync_time: Duration::ZERO,
+            roll_call: RollCall::default(),
             standbys: Vec::new(),
             heir: None,
             since: now,
@@ -96,11 +101,14 @@ impl Leader {
             // The gap is only its own if this leader was running meanwhile.
             let was_running = now <= self.reconfigured_at + config.heartbeat * 5 / 4;
             let silent_since = follower.heard_at.unwrap_or(follower.steady_since);
-            if was_running && now > silent_since + config.heartbeat + config.slow_sync {
+            // One answer can wait for the sync that is under way, and for its own.
+            let sync_time = Duration::from_millis(fitness.sync_ms.into());
+            let syncs = config.slow_sync.max(sync_time * 2);
+            if was_running && now > silent_since + config.heartbeat + syncs {
                 follower.steady_since = now;
             }
             follower.heard_at = Some(now);
-            follower.sync_time = Duration::from_millis(fitness.sync_ms.into());
+            follower.sync_time = sync_time;
             follower.backlog_bytes = fitness.backlog_bytes;
         }
     }
@@ -119,8 +127,11 @@ impl Leader {
     /// them would wait before an election.
     pub fn has_quorum(&self, config: &Config, consensus: &Consensus, now: Duration) -> bool {
         consensus.members().has_majority(|id| {
-            let heard_at = self.followers.get(&id).and_then(|follower| follower.heard_at);
-            id == config.id || now < heard_at.unwrap_or(self.since) + config.election * 2
+            let (heard_at, sync_time) =
+                self.followers.get(&id).map(|it| (it.heard_at, it.sync_time)).unwrap_or_default();
+            let syncs =
+                syncs_of_an_election(config.election, sync_time.min(consensus.store().sync_time()));
+            id == config.id || now < heard_at.unwrap_or(self.since) + config.election * 2 + syncs
         })
     }
 
@@ -226,9 +237,10 @@ impl Leader {
             consensus.propose(true, serialize(&next).into(), None);
         } else {
             self.heir = self.better_leader(config, consensus, now, wanted);
-            let until = now + config.election;
+            let syncs = |to| syncs_of_an_election(config.election, self.followers[&to].sync_time);
+            let until = |to| now + config.election + syncs(to);
             self.handover = (self.heir.filter(|id| self.followers[id].has_applied(config)))
-                .map(|to| LeadershipTransfer { to, until, invited: false });
+                .map(|to| LeadershipTransfer { to, until: until(to), invited: false });
         }
     }
 
@@ -250,8 +262,9 @@ impl Leader {
             let Some(follower) = self.followers.get(id) else { return false };
             let is_preferred =
                 wanted.first() == Some(id) && follower.sync_time < config.slow_sync / 2;
+            let would_hand_back = wanted.contains(&config.id) && !wanted.contains(id);
             let is_wanted_now = (is_preferred
-                || is_slow && follower.sync_time < own_sync / 2
+                || is_slow && !would_hand_back && follower.sync_time < own_sync / 2
                 || leaves && wanted.contains(id) && follower.sync_time <= bearable)
                 && now
                     >= self
@@ -298,6 +311,11 @@ impl Leader {
             // Heartbeats that are nearly due go along, to save a wake-up.
             let beat = announce || now >= follower.sent_at + config.heartbeat / 2;
             follower.replicate(id, config, consensus, now, beat, send)?;
+        }
+        if let Some(number) = self.roll_call.due(config, consensus.members(), now) {
+            self.followers
+                .keys()
+                .for_each(|&id| send(id, Body::RollCall { term: self.term, number }));
         }
         if let Some(handover) = self.handover.as_mut().filter(|handover| !handover.invited)
             && consensus.progress(handover.to).matched == consensus.last().index

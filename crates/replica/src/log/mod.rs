@@ -156,6 +156,10 @@ impl LogStore {
         Ok(())
     }
 
+    pub fn disk(&mut self) -> &mut dyn Disk {
+        &mut *self.disk
+    }
+
     pub fn metadata(&self) -> &LogMetadata {
         &self.metadata
     }

@@ -4,11 +4,13 @@
 //! all that it may have promised in earlier runs. It then casts no vote in their highest term, and
 //! backs no candidate, itself included, whose log ends below their best, the *floor*.
 
+mod memo;
 #[cfg(test)]
 mod model;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use memo::Memo;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -84,6 +86,16 @@ impl Rejoin {
 
     pub fn is_settled(&self) -> bool {
         self.floor.is_some()
+    }
+
+    pub fn floor(&self) -> Option<Position> {
+        self.floor
+    }
+
+    /// Settles as the last run was, if its memo allows that.
+    pub fn resume(&mut self, memo: &Memo) {
+        let inherited = memo.inherited_floor(self.id, &self.group_state.members);
+        self.floor = self.floor.or(inherited.map(|floor| floor.max(self.group_state.committed)));
     }
 
     /// Whether a log that ends at `last` has all that this member may have helped to commit.

@@ -35,6 +35,7 @@ impl Replica {
     }
 
     fn work(&mut self, send: Outbox) -> Result<(), Error> {
+        self.save_memo()?;
         self.ask_and_answer(send);
         if self.is_unreadable() {
             return self.give_up_unreadable_if_safe();
@@ -64,7 +65,16 @@ impl Replica {
         if let Some((to, index, blocks)) = self.snapshot_ack.take() {
             self.sender(send)(to, Body::SnapshotAck { index, blocks });
         }
+        if let Some((to, term, number)) = self.roll_call.take()
+            && term >= self.consensus.term()
+        {
+            self.sender(send)(to, Body::Present { term, number });
+        }
         Ok(())
+    }
+
+    fn save_memo(&mut self) -> Result<(), Error> {
+        self.memo.save(self.rounds.current().nonce, self.rejoin.floor(), self.consensus.store_mut())
     }
 
     fn sender<'a>(&'a self, send: Outbox<'a>) -> impl FnMut(MemberId, Body) + 'a {
@@ -89,6 +99,7 @@ impl Replica {
         // Until it is settled a member writes nothing, so a full disk does not keep it from answering.
         if self.rejoin.is_settled() {
             self.consensus.flush()?;
+            self.save_memo()?;
             self.track_role();
         }
         Ok(())
@@ -112,6 +123,9 @@ impl Replica {
         for to in std::mem::take(&mut self.rejoin_requesters) {
             let answer = self.rejoin.answer(self.consensus.store().durable());
             self.sender(send)(to, Body::RejoinResponse(answer));
+            if let Some(nonce) = self.memo.former_run_of(to) {
+                self.sender(send)(to, Body::FormerRun { nonce });
+            }
         }
         let round = self.rounds.current();
         let is_due = self.asked.is_none_or(|(asked_in, asked_at)| {
@@ -138,7 +152,10 @@ impl Replica {
         if !is_due || self.leader.is_some() || !self.rejoin.is_settled() {
             return;
         }
-        self.election.restart(self.now);
+        match invited {
+            true => self.election.await_outcome(self.now, self.consensus.store().sync_time()),
+            false => self.election.restart(self.now),
+        }
         let is_voter = self.consensus.members().voters.contains(&self.config.id);
         if is_voter && self.rejoin.backs(self.consensus.last()) {
             self.consensus.campaign(invited);

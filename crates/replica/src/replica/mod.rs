@@ -21,7 +21,7 @@ use crate::{
     log::{LogStore, SnapshotHead},
     membership::MAX_MEMBERS,
     position::Entry,
-    rejoin::{GroupState, Rejoin},
+    rejoin::{GroupState, Memo, Rejoin},
     rounds::{Round, Rounds},
     transfer::SnapshotReceiver,
 };
@@ -50,11 +50,14 @@ pub struct Replica {
     consensus: Consensus,
     rounds: Rounds,
     rejoin: Rejoin,
+    memo: Memo,
     election: ElectionTimer,
     leader: Option<Leader>,
     opened_at: Duration,
     now: Duration,
     has_input: bool,
+    /// Of the message that is being taken.
+    senders_sync_time: Duration,
     /// Found while taking a message or reading, and returned by the next `drive`.
     failure: Option<Error>,
     wanted: Vec<MemberId>,
@@ -69,6 +72,8 @@ pub struct Replica {
     receiving: Option<SnapshotReceiver>,
     /// Who is owed word of the blocks received, of which snapshot, and how many.
     snapshot_ack: Option<(MemberId, u64, u64)>,
+    /// The leader that is owed an answer to its roll call, its term, and the number.
+    roll_call: Option<(MemberId, u64, u64)>,
     compaction: Option<Compaction>,
     /// The last index that `poll_committed` has handed out.
     applied: u64,
@@ -92,7 +97,8 @@ impl Replica {
     /// Reads and checks all files, drops what is damaged, and starts to rejoin the group.
     pub fn open(config: Config, disk: Box<dyn Disk>, now: Duration) -> Result<Self, Error> {
         config.check()?;
-        let (store, snapshot) = LogStore::open(&config, disk)?;
+        let (mut store, snapshot) = LogStore::open(&config, disk)?;
+        let memo = Memo::inherit(&mut store);
         let consensus = Consensus::new(config.id, store);
         let replica = Self {
             rounds: Rounds::new(config.seed),
@@ -100,10 +106,12 @@ impl Replica {
             election: ElectionTimer::new(&config, now),
             config,
             consensus,
+            memo,
             leader: None,
             opened_at: now,
             now,
             has_input: true,
+            senders_sync_time: Duration::ZERO,
             failure: None,
             wanted: Vec::new(),
             lost: Vec::new(),
@@ -113,6 +121,7 @@ impl Replica {
             timeout_now_term: None,
             receiving: None,
             snapshot_ack: None,
+            roll_call: None,
             compaction: None,
             applied: 0,
             backlog_bytes: 0,
@@ -256,6 +265,21 @@ impl Replica {
             .as_ref()
             .filter(|leader| leader.is_ready(self.applied))
             .map(|leader| leader.term)
+    }
+
+    /// Asks the voters whether this member still leads, which costs no write. The number that it
+    /// returns holds for this term.
+    pub fn call_roll(&mut self) -> Option<u64> {
+        self.has_input = true;
+        Some(self.leader.as_mut()?.roll_call.request())
+    }
+
+    /// Whether no other leader had been elected when that call was made.
+    pub fn is_confirmed(&self, number: u64) -> bool {
+        let members = self.consensus.members();
+        self.leader
+            .as_ref()
+            .is_some_and(|it| it.roll_call.is_answered(&self.config, members, number))
     }
 
     pub fn leader(&self) -> Option<MemberId> {

@@ -21,8 +21,10 @@ impl Replica {
             return tracing::debug!(from, "ignored a malformed replication message");
         };
         (self.now, self.has_input) = (now, true);
+        self.senders_sync_time = Duration::from_millis(sender.sync_ms.into());
         let change = self.rounds.observe(from, &header);
         if change != PeerChange::None {
+            self.memo.hear_run(from, header.round.nonce);
             self.consensus.recount();
             if let Some(leader) = &mut self.leader {
                 leader.new_round(now, from, change);
@@ -40,8 +42,21 @@ impl Replica {
                 self.rejoin.hear(from, header.echo, answer);
                 self.conclude_rejoin();
             }
-            Body::RejoinRequest | Body::RejoinResponse(_) => {}
+            Body::FormerRun { nonce } if header.echo.nonce == round.nonce => {
+                self.memo.hear_witness(from, nonce);
+                self.conclude_rejoin();
+            }
+            Body::RejoinRequest | Body::RejoinResponse(_) | Body::FormerRun { .. } => {}
             _ if !self.rejoin.is_settled() => {}
+            Body::RollCall { term, number } => self.roll_call = Some((from, term, number)),
+            Body::Present { term, number } => {
+                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == term)
+                    && header.echo.nonce == round.nonce
+                    && self.consensus.members().contains(from)
+                {
+                    leader.roll_call.hear(from, number);
+                }
+            }
             Body::Raft { term, step } => {
                 if let (
                     Some(leader),
@@ -82,6 +97,7 @@ impl Replica {
         }
         let was_settled = self.rejoin.is_settled();
         self.rejoin.conclude(self.rounds.current(), &self.lost);
+        self.rejoin.resume(&self.memo);
         if self.rejoin.is_settled() && !was_settled {
             self.consensus.abstain(self.rejoin.group_state().term);
             self.consensus.learn_commit(self.rejoin.group_state().committed);
@@ -119,12 +135,16 @@ impl Replica {
             self.failure = Some(error);
         }
         if is_append && term == self.consensus.term() {
-            self.election.heard_leader(self.now, self.rank(Some(from)));
+            self.heard_leader(from);
         } else if is_election && self.consensus.term() != term_before {
-            // A real election takes two syncs in a row, and a new attempt would spoil it.
-            self.election.wait_in_full(self.now);
+            self.election.await_outcome(self.now, self.consensus.store().sync_time());
         }
         self.track_role();
+    }
+
+    fn heard_leader(&mut self, leader: MemberId) {
+        let sync_time = self.consensus.store().sync_time().min(self.senders_sync_time);
+        self.election.heard_leader(self.now, self.rank(Some(leader)), sync_time);
     }
 
     fn take_block(
@@ -138,7 +158,7 @@ impl Replica {
         if term != self.consensus.term() || self.leader() != Some(from) {
             return;
         }
-        self.election.heard_leader(self.now, self.rank(Some(from)));
+        self.heard_leader(from);
         let index = head.last.index;
         let held =
             self.consensus.committed().index.max(self.consensus.store().saving().unwrap_or(0));

@@ -61,6 +61,20 @@ pub enum Body {
         index: u64,
         blocks: u64,
     },
+    /// The last run of the receiver that the sender heard before the present one.
+    FormerRun {
+        nonce: u64,
+    },
+    /// The leader of this term asks whether it still is.
+    RollCall {
+        term: u64,
+        number: u64,
+    },
+    /// The sender knows of no later term.
+    Present {
+        term: u64,
+        number: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,6 +165,7 @@ impl Body {
     fn is_valid(&self) -> bool {
         match self {
             Self::RejoinRequest | Self::TimeoutNow { .. } | Self::SnapshotAck { .. } => true,
+            Self::FormerRun { .. } | Self::RollCall { .. } | Self::Present { .. } => true,
             Self::RejoinResponse(RejoinResponse { group_state, .. }) => group_state.is_valid(),
             Self::Raft { term, step } => (1..MAX_NUMBER).contains(term) && step.is_valid(*term),
             Self::SnapshotBlock { head, number, data, .. } => {

@@ -75,6 +75,8 @@ impl Forger {
                     SnapshotHead { last, members, data_bytes: self.number(), block_bytes: 2 };
                 Body::SnapshotBlock { term, head, number: self.number() % 2, data: "ab".into() }
             }
+            6 if self.0.random() => Body::RollCall { term, number: self.number() },
+            6 => Body::Present { term, number: self.number() },
             _ => Body::Raft { term, step: self.step(term) },
         };
         let round = Round { nonce: self.0.random_ratio(1, 99).into(), number: self.number() };

@@ -3,5 +3,6 @@
 mod backlogs;
 mod bad_sectors;
 mod harness;
+mod memos;
 mod scenarios;
 mod simulation;

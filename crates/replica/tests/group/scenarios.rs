@@ -21,6 +21,11 @@ pub fn commit(group: &mut Group, len: usize) -> u64 {
     index
 }
 
+fn reboot(group: &mut Group, id: MemberId, downtime: std::time::Duration) {
+    group.stop(id, downtime);
+    group.member(id).disk.power_loss(id);
+}
+
 fn wipe(group: &mut Group, id: MemberId) {
     group.stop(id, ms(0));
     group.member(id).disk.roll_back(&MemoryDisk::new());
@@ -169,7 +174,7 @@ fn four_of_five_with_one_damaged_disk_lose_nothing_once_the_fifth_is_presumed_lo
     group.network.cut_both_ways(1, &[4, 5]);
     let committed = commit(&mut group, 10);
     wipe(&mut group, 2);
-    (3..=5).for_each(|id| group.stop(id, ms(0)));
+    (3..=5).for_each(|id| reboot(&mut group, id, ms(0)));
     group.stop(1, ms(600_000));
     assert!(!group.run_until(ms(30_000), |group| group.leader().is_some()));
     (2..=5).for_each(|id| group.replica(id).presume_lost(&[1]));
@@ -190,7 +195,7 @@ fn four_of_five_founders_do_not_found_a_group() {
 fn three_wait_for_a_dead_member_until_it_is_presumed_lost() {
     let mut group = running(3);
     group.stop(3, ms(600_000));
-    group.stop(2, ms(0));
+    reboot(&mut group, 2, ms(0));
     group.run(ms(10_000));
     assert_eq!(group.leader(), None);
     group.replica(2).presume_lost(&[3]);
@@ -202,7 +207,7 @@ fn three_wait_for_a_dead_member_until_it_is_presumed_lost() {
 fn a_member_that_dies_after_its_answer_set_the_floor_is_awaited_until_it_is_presumed_lost() {
     let mut group = running(3);
     let committed = commit(&mut group, 10);
-    [2, 3].into_iter().for_each(|id| group.stop(id, ms(5000)));
+    [2, 3].into_iter().for_each(|id| reboot(&mut group, id, ms(5000)));
     let tail = group.propose(1, 10).unwrap();
     group.run(ms(5020));
     let awaited = |group: &mut Group| [2, 3].map(|id| group.status(id).waiting_for);
@@ -223,7 +228,7 @@ fn a_member_that_dies_after_its_answer_set_the_floor_is_awaited_until_it_is_pres
 #[test]
 fn a_member_whose_answer_set_the_floor_is_not_awaited_while_it_answers() {
     let mut group = running(5);
-    (2..=5).for_each(|id| group.stop(id, ms(5000)));
+    (2..=5).for_each(|id| reboot(&mut group, id, ms(5000)));
     let tail = group.propose(1, 10).unwrap();
     group.run(ms(5020));
     [1, 2].into_iter().for_each(|id| group.network.cut_both_ways(id, &[3, 4, 5]));
@@ -441,4 +446,19 @@ fn the_only_member_that_can_win_tries_again_soon_if_it_stood_too_early() {
     group.network.cut_both_ways(1, &[3]);
     assert!(group.run_until(ms(1_200), |group| group.replica(2).leading().is_some()));
     assert_recovers(group);
+}
+
+#[test]
+fn a_roll_call_writes_nothing_and_confirms_no_leader_that_is_cut_off() {
+    let mut group = running(3);
+    let syncs = |group: &Group| group.members.values().map(|it| it.disk.syncs()).sum::<u64>();
+    let (before, first) = (syncs(&group), group.replica(1).call_roll().unwrap());
+    assert!(!group.replica(1).is_confirmed(first));
+    group.run(ms(2));
+    assert!(group.replica(1).is_confirmed(first) && syncs(&group) == before);
+    group.network.cut_both_ways(1, &[2, 3]);
+    let second = group.replica(1).call_roll().unwrap();
+    assert!(!group.run_until(ms(300), |group| group.replica(1).is_confirmed(second)));
+    group.network.heal();
+    assert!(group.run_until(ms(300), |group| group.replica(1).is_confirmed(second)));
 }

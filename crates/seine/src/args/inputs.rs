@@ -55,6 +55,8 @@ pub struct Input {
     pub live: bool,
     origin: Origin,
     is_sorted_first: bool,
+    /// A path such as `.`, which was itself the name up to 0.5.0.
+    former_name: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -113,10 +115,19 @@ impl Input {
             Some((name, path)) => (Some(name.to_owned()), path),
             None => (None, argument),
         };
-        let input = |name, origin| Self { name, live: false, origin, is_sorted_first: false };
+        let input = |name, origin| Self {
+            name,
+            live: false,
+            origin,
+            is_sorted_first: false,
+            former_name: None,
+        };
         let Some(text) = generator(path) else {
-            let name = name.unwrap_or_else(|| base_name(path));
-            return Ok(vec![input(name, Origin::Path(path.into()))]);
+            let is_nameless = name.is_none() && path.file_name().is_none();
+            let former_name = is_nameless.then(|| base_name(path));
+            let folder = is_nameless.then(|| path.canonicalize().ok()).flatten();
+            let name = name.unwrap_or_else(|| base_name(folder.as_deref().unwrap_or(path)));
+            return Ok(vec![Self { former_name, ..input(name, Origin::Path(path.into())) }]);
         };
         let spec: Spec = text.parse().map_err(usage)?;
         if let Some(name) = name {
@@ -133,7 +144,13 @@ impl Input {
             return Err(usage(format!("`-i {argument}` lacks a name; give IFACE or NAME=IFACE")));
         }
         let origin = Origin::Interface { name: interface.into(), ring_bytes };
-        Ok(Self { name: name.into(), live: true, origin, is_sorted_first: false })
+        Ok(Self {
+            name: name.into(),
+            live: true,
+            origin,
+            is_sorted_first: false,
+            former_name: None,
+        })
     }
 
     /// Another tap with this one's ring.
@@ -210,6 +227,23 @@ impl Input {
     fn is_standard_input(&self) -> bool {
         matches!(&self.origin, Origin::Path(path) if path.as_os_str() == "-")
     }
+}
+
+/// Keeps the names by which a cluster or a receipt knows these sources already.
+pub fn keep_former_names(
+    inputs: &mut [Input],
+    known: impl FnOnce() -> anyhow::Result<Vec<String>>,
+) -> anyhow::Result<()> {
+    if inputs.iter().any(|input| input.former_name.is_some()) {
+        let known = known()?;
+        for input in &mut *inputs {
+            if let Some(former) = input.former_name.take_if(|former| known.contains(former)) {
+                input.name = former;
+            }
+        }
+        inputs.sort_by(|a, b| a.name.cmp(&b.name));
+    }
+    Ok(())
 }
 
 /// An argument of `-r`, with a relative path taken to start at `folder`.

@@ -7,5 +7,5 @@ mod rules;
 
 pub use cluster::{ANSWER_WITHIN, ClusterArgs, ShapeArgs, memory, patience};
 pub use http::HttpArgs;
-pub use inputs::{Input, InputArgs, RingArgs, source_from};
+pub use inputs::{Input, InputArgs, RingArgs, keep_former_names, source_from};
 pub use rules::{RuleArgs, check_new, compile};

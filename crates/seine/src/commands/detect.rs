@@ -57,8 +57,10 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     crate::heap::settle_on_huge_pages();
     let started = Instant::now();
-    let inputs = args.inputs.inputs_with(&args.ring)?;
+    let mut inputs = args.inputs.inputs_with(&args.ring)?;
     let mut options = options(&args, &inputs)?;
+    let listed = options.receipt.iter().flat_map(|receipt| &receipt.sources);
+    crate::args::keep_former_names(&mut inputs, || Ok(listed.map(|it| it.name.clone()).collect()))?;
     let sources =
         inputs.iter().map(|it| open(it, inputs.len() > 1)).collect::<anyhow::Result<_>>()?;
     let receipt = options.receipt.clone().unwrap_or_default();

@@ -160,6 +160,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     // Before the run, so that a wrong path costs no frames, and stands for no file of its own.
     let destination = args.receipt.as_deref().map(receipt::Destination::check).transpose()?;
     let (access, mut inputs) = (args.cluster.access()?, args.inputs.inputs_with(&args.ring)?);
+    crate::args::keep_former_names(&mut inputs, || {
+        let sources = Client::connect(&access, patience(None))?.status()?.sources;
+        Ok(sources.into_iter().map(|source| source.name).collect())
+    })?;
     let dropped = succession::inherit(&mut inputs)?;
     let thinning_bytes = seine_node::memory::usable_bytes() / MEMORY_PER_THINNING_BYTE;
     seine_protocols::limit_thinning_memory(thinning_bytes as usize);

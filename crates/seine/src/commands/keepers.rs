@@ -55,7 +55,7 @@ enum Action {
     },
     /// Last resort: let restarted keepers go on without dead ones that they wait for
     ///
-    /// A keeper that restarts cannot tell an intact disk from an old one, so it waits until others
+    /// After a reboot a keeper cannot tell an intact disk from an old one, so it waits until others
     /// vouch for it. With three replicas it needs both of the others. This command vouches in their
     /// place. It works without a quorum, and only with an operator's credential.
     PresumeLost {
@@ -75,16 +75,22 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Action::Add { cluster } => add(&cluster)?,
         Action::Remove { cluster, keeper } => remove(&cluster, keeper)?,
         Action::Restore { cluster, keeper } => restore(&cluster, &keeper)?,
-        Action::Wait { cluster } => {
-            Client::connect(&cluster.access()?, patience(None))?
-                .survey_until(&[], Survey::is_whole)?;
-            eprintln!("Every replica has caught up.");
-        }
+        Action::Wait { cluster } => wait(&cluster)?,
         Action::PresumeLost { cluster, keepers, disks_are_intact } => {
             presume_lost(&cluster, &keepers, disks_are_intact)?;
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn wait(cluster: &ClusterArgs) -> anyhow::Result<()> {
+    let access = cluster.access()?;
+    let survey = Client::connect(&access, patience(None))?.survey_until(&[], Survey::is_whole)?;
+    let seen =
+        survey.keepers.into_iter().map(|it| KeeperInfo { name: it.name, address: it.address });
+    access.note_keepers(&Vec::from_iter(seen), None);
+    eprintln!("Every replica has caught up.");
+    Ok(())
 }
 
 fn add(cluster: &ClusterArgs) -> anyhow::Result<()> {
@@ -154,6 +160,7 @@ fn remove(cluster: &ClusterArgs, name: String) -> anyhow::Result<()> {
     if let Some(local) = Local::open(&cluster.dir)? {
         local.remove(|node| node.name == name)?;
     }
+    cluster.access()?.note_keepers(&[], Some(&name));
     eprintln!("{name} holds nothing now.");
     Ok(())
 }

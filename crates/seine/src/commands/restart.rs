@@ -14,7 +14,7 @@ Examples:
 
 /// Restart the nodes of a cluster on this machine one at a time, while traffic runs
 ///
-/// A node is stopped only when the others can do without it, and one that is down is started
+/// A node is stopped only when the others can do without it, and one that is down or hangs goes
 /// first. If the cluster runs another build than this program, it does what `seine upgrade` does.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -51,7 +51,10 @@ pub fn run(Args { cluster, names }: Args) -> anyhow::Result<ExitCode> {
     let mut client = cluster.patient_client()?;
     local.await_ready(&mut client, &started)?;
     started.iter().for_each(|node| report(node, began));
-    nodes.sort_by_cached_key(is_running);
+    // No other keeper can be spared while one hangs.
+    let survey = client.survey()?;
+    let answers = |node: &Node| survey.keepers.iter().all(|it| it.up || it.name != node.name);
+    nodes.sort_by_cached_key(|node| (is_running(node), answers(node)));
     for node in &nodes {
         let began = Instant::now();
         local.restart(&mut client, node)?;

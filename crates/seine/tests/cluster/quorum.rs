@@ -8,7 +8,7 @@ use crate::fixture::{Lab, until};
 use crate::http::{get, url};
 use crate::offline::{Capture, Dir, SECOND_US};
 
-/// A cluster that has saved the first half of a scan, and whose keepers have all been killed.
+/// A cluster that has saved the first half of a scan, and whose keepers have all lost power.
 fn after_a_blackout(keepers: u8) -> (Lab, Vec<Node>) {
     let probe = |all: Capture, host: u8| all.syn(u64::from(host) * SECOND_US / 10, host);
     let files = [("first", 1..=15), ("second", 16..=30), ("all", 1..=30)];
@@ -22,6 +22,7 @@ fn after_a_blackout(keepers: u8) -> (Lab, Vec<Node>) {
     lab.seine("keepers wait").exits(0);
     let keepers = lab.nodes("keeper");
     keepers.iter().for_each(|keeper| keeper.kill().unwrap());
+    keepers.iter().for_each(|keeper| keeper.lose_power());
     (lab, keepers)
 }
 

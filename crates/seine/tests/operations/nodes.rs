@@ -66,6 +66,7 @@ fn an_operator_ends_the_wait_for_a_dead_keeper() {
     let keepers = lab.nodes("keeper");
     keepers[2].kill().unwrap();
     keepers[1].kill().unwrap();
+    keepers[1].lose_power();
     lab.seine("keepers presume-lost keeper-2 keeper-3").exits(1).says("no majority");
     lab.cluster.start(&keepers[1]).unwrap();
     let is_up = format!("keeper-2 ({}) is up", keepers[1].address);
@@ -93,6 +94,7 @@ fn up_says_which_keeper_it_lacks() {
     let keepers = lab.nodes("keeper");
     keepers[0].signal(Signal::STOP).unwrap();
     keepers[1..].iter().for_each(|keeper| keeper.kill().unwrap());
+    keepers[1..].iter().for_each(|keeper| keeper.lose_power());
     let up = lab.spawn("up");
     until("the reason", || up.stderr().contains("waits for keeper-1"));
     keepers[0].signal(Signal::CONT).unwrap();

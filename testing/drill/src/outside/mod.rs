@@ -108,6 +108,15 @@ impl Node {
         Path::new("/proc").join(self.pid.to_string()).join(file)
     }
 
+    /// Takes from a stopped keeper what only its machine's memory holds.
+    pub fn lose_power(&self) {
+        let data = fs::canonicalize(&self.data_dir).unwrap_or_default();
+        let memos = format!("/dev/shm/seine-memos-{}", rustix::process::geteuid().as_raw());
+        let folders = fs::read_dir(memos).into_iter().flatten().flatten().map(|it| it.path());
+        let own = folders.filter(|it| fs::read_link(it.join("data")).is_ok_and(|it| it == data));
+        own.for_each(|folder| _ = fs::remove_dir_all(folder));
+    }
+
     /// The command line tells the node from a process that has since got its id.
     pub fn is_running(&self) -> bool {
         let arguments = self.command[1..].join("\0") + "\0";

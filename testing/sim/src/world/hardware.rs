@@ -214,6 +214,14 @@ impl Disk for Folder {
         self.files.noted_end()
     }
 
+    fn load_memo(&mut self) -> Vec<u8> {
+        self.files.load_memo()
+    }
+
+    fn save_memo(&mut self, memo: &[u8]) -> io::Result<()> {
+        self.files.save_memo(memo)
+    }
+
     fn sync(&mut self, name: &str) -> io::Result<Duration> {
         let mut state = self.hardware.operate()?;
         let took =

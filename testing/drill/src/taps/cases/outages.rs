@@ -139,6 +139,7 @@ fn four_of_five_return(rig: &mut Rig) -> Outcome {
     rig.begin_with(&["--keepers", "5", "--replicas", "5"], &[])?;
     rig.outage("keepers away", |rig| {
         let mut keepers = rig.kill_all("keeper")?;
+        keepers.iter().for_each(crate::Node::lose_power);
         let fifth = keepers.remove(rig.plan.seed as usize % keepers.len());
         rig.restart(&keepers)?;
         rig.hold()?;
@@ -152,6 +153,7 @@ fn two_of_three_return(rig: &mut Rig) -> Outcome {
     rig.outage("no quorum", |rig| {
         let last = rig.expect_alert("presume-lost", |rig| {
             let mut keepers = rig.kill_all("keeper")?;
+            keepers.iter().for_each(crate::Node::lose_power);
             let last = keepers.remove(rig.plan.seed as usize % keepers.len());
             rig.restart(&keepers)?;
             rig.hold().map(|()| last)

@@ -1,4 +1,4 @@
-use seine_cluster::GroupId;
+use seine_cluster::{GroupId, Tuning};
 use seine_replica::{Disk, MemoryDisk};
 
 use super::*;
@@ -13,12 +13,17 @@ const fn seconds(count: u64) -> Duration {
 
 /// Its founders have saved some alerts, and no spare has been added.
 fn founded(replicas: u8, spares: usize) -> Run {
+    founded_with(replicas, spares, |_| {})
+}
+
+fn founded_with(replicas: u8, spares: usize, tune: fn(&mut Tuning)) -> Run {
     let (mut scenario, rng) = Scenario::long_and_calm(|scenario| {
         scenario.charter.shape.retain_alerts.is_none() && scenario.trace.rate < 150
     });
     (scenario.fault_level, scenario.spare_keepers) = (FaultLevel::Storm, spares);
     scenario.charter.founders = (0..replicas.into()).map(keeper).collect();
     scenario.charter.shape.replicas = replicas;
+    tune(&mut scenario.charter.shape.tuning);
     let mut run = Run::new(Site::new(scenario, rng));
     run.converge().unwrap();
     assert!(run.status().alerts > 0);
@@ -128,7 +133,7 @@ fn empty_founders_that_hear_from_no_later_keeper_wait_for_them() {
     }
 }
 
-/// Their access folders are granted afresh.
+/// Their access folders are as `seine init` made them.
 fn rebuild_machines(run: &Run, keepers: &[ProcessId]) {
     keepers.iter().for_each(|&id| run.site.hardware(id).state().later_keepers.clear());
 }
@@ -164,7 +169,7 @@ fn empty_founders_start_over_once_the_later_keeper_is_emptied_too_or_presumed_lo
 
 #[test]
 #[should_panic(expected = "founded a second cluster")]
-fn known_issue_empty_founders_with_new_access_folders_found_a_second_cluster() {
+fn known_issue_empty_founders_with_unused_access_folders_found_a_second_cluster() {
     let (mut run, founders) = moved(3);
     rebuild_machines(&run, &founders);
     assert!(!return_empty_and_cut_off(&mut run, &founders), "they founded a second cluster");
@@ -235,6 +240,8 @@ fn a_second_cluster_on_keepers_that_the_first_still_needs_is_kept_apart_from_it(
     // The follower would say that the log has stepped back, and the administrator that its totals have.
     let follower = [run.site.the(Job::Follower)];
     stop(&mut run, &[&later[..], &follower].concat());
+    // Their machines reboot, or the two would go on by themselves.
+    put_back(&run, &later, copy_disks(&run, &later));
     run.site.record.lock().status = None;
     wipe(&mut run, &founders);
     rebuild_machines(&run, &founders);
@@ -447,4 +454,22 @@ fn a_rebuild_onto_a_keeper_that_is_cut_off_in_mid_copy_goes_to_another() {
     resume(&mut run, &[sound], 0);
     wait(&mut run, 30);
     assert!(run.status().groups.iter().all(|group| !group.rebuilding));
+}
+
+#[test]
+fn a_leader_leaves_to_keepers_whose_syncs_take_most_of_an_election() {
+    // With tiny files, each turn would take many syncs.
+    let mut run = founded_with(3, 1, |tuning| {
+        (tuning.log_file_bytes, tuning.snapshot_after_bytes) = (32 << 20, 8 << 20)
+    });
+    run.grow().unwrap();
+    let leaver = run.leader_of("control");
+    for id in
+        run.site.all(|job| matches!(job, Job::Keeper(_))).into_iter().filter(|&id| id != leaver)
+    {
+        run.site.hardware(id).state().sync_time = Duration::from_millis(600);
+    }
+    run.retire(&[leaver]);
+    let has_left = |run: &Run| copies(run, leaver).is_empty().then_some(());
+    assert!(run.wait_until(run.site.world.now + seconds(120), has_left).unwrap());
 }

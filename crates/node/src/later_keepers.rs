@@ -1,0 +1,53 @@
+//! The keepers that may have a cluster's data when its founders have none.
+//!
+//! A running founder lists them in its access folder. The operator's folder lists each one that it
+//! has granted or seen, and passes them on to any new folder for a founder.
+
+use std::path::Path;
+
+use seine_cluster::KeeperInfo;
+use seine_net::Authority;
+use serde::{Deserialize, Serialize};
+
+use crate::{Access, Error, files};
+
+const FILE: &str = "later-keepers.json";
+
+#[derive(Serialize, Deserialize)]
+struct LaterKeepers {
+    cluster: u64,
+    /// One that has only been granted has an empty address.
+    keepers: Vec<KeeperInfo>,
+}
+
+pub(crate) fn load(dir: &Path, cluster: u64) -> Vec<KeeperInfo> {
+    let saved = files::read_versioned::<LaterKeepers>(&dir.join(FILE)).ok();
+    saved.filter(|saved| saved.cluster == cluster).map_or(Vec::new(), |it| it.keepers)
+}
+
+pub(crate) fn save(dir: &Path, cluster: u64, keepers: Vec<KeeperInfo>) -> Result<(), Error> {
+    if load(dir, cluster) == keepers {
+        return Ok(());
+    }
+    files::write_versioned(&dir.join(FILE), &LaterKeepers { cluster, keepers })
+}
+
+impl Access {
+    /// In a folder that can grant, lists the `present` keepers, and no longer the `removed` one.
+    pub fn note_keepers(&self, present: &[KeeperInfo], removed: Option<&str>) {
+        let can_grant = self.dir.join(Authority::FILE_NAME).exists();
+        let Some(charter) = self.charter().ok().filter(|_| can_grant) else { return };
+        let mut later = load(&self.dir, charter.id);
+        for keeper in present {
+            match later.iter_mut().find(|known| known.name == keeper.name) {
+                Some(known) if !keeper.address.is_empty() => *known = keeper.clone(),
+                Some(_) => {}
+                None => later.push(keeper.clone()),
+            }
+        }
+        let is_founder = |name: &str| charter.founders.iter().any(|founder| founder.name == name);
+        later.retain(|keeper| !is_founder(&keeper.name) && Some(&*keeper.name) != removed);
+        // An authority may be kept where nothing can be written.
+        _ = save(&self.dir, charter.id, later);
+    }
+}

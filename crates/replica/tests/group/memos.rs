@@ -1,0 +1,66 @@
+//! Restarts within one boot, beside a member that is dead.
+
+use seine_replica::MemoryDisk;
+
+use crate::harness::{Group, ms};
+use crate::scenarios::{assert_recovers, commit, running};
+
+fn gets_a_leader(group: &mut Group) -> bool {
+    group.run(ms(5_000));
+    group.leader().is_some()
+}
+
+#[test]
+fn a_majority_goes_on_however_many_of_it_restart() {
+    for size in [3, 5] {
+        let mut group = running(size);
+        (size / 2 + 2..=size).for_each(|id| group.stop(id, ms(25_000)));
+        for restarted in [2..=2, 1..=1, 1..=2, 1..=size / 2 + 1] {
+            restarted.for_each(|id| group.stop(id, ms(0)));
+            assert!(gets_a_leader(&mut group));
+            commit(&mut group, 10);
+        }
+        assert_recovers(group);
+    }
+}
+
+/// Only members 1 and 2 have the last entry, and both stop.
+fn commit_without_the_third(group: &mut Group) {
+    group.network.cut_both_ways(3, &[1]);
+    commit(group, 10);
+    group.stop(1, ms(12_000));
+    group.stop(2, ms(0));
+}
+
+fn assert_waits_for_the_first(mut group: Group) {
+    for _ in 0..2 {
+        assert!(!gets_a_leader(&mut group));
+        [2, 3].into_iter().for_each(|id| group.stop(id, ms(0)));
+    }
+    assert_recovers(group);
+}
+
+#[test]
+fn a_disk_that_lacks_one_entry_of_its_memo_is_not_trusted() {
+    let mut group = running(3);
+    let old = group.member(2).disk.deep_copy();
+    commit_without_the_third(&mut group);
+    group.member(2).disk.roll_back(&old);
+    assert_waits_for_the_first(group);
+}
+
+#[test]
+fn a_memo_is_void_once_its_member_has_run_on_another_machine() {
+    for witness_restarts in [false, true] {
+        let mut group = running(3);
+        group.stop(2, ms(0));
+        let first_machine = std::mem::replace(&mut group.member(2).disk, MemoryDisk::new());
+        assert!(group.converges(ms(5_000)));
+        commit_without_the_third(&mut group);
+        if witness_restarts {
+            group.stop(3, ms(0));
+        }
+        group.member(2).disk = first_machine;
+        assert_waits_for_the_first(group);
+    }
+}

@@ -1,0 +1,47 @@
+# What a keeper can know at its start
+
+## The problem
+0.5.0 listed several faults as beyond repair, because two runs that need different answers left a keeper with the same files and frames. Each such argument holds only for
+the evidence that it counts. For most of them there was a place that the fault does not reach, in which more could be left.
+
+| Fault | The two runs | What now tells them apart |
+|---|---|---|
+| [A restart beside a dead keeper](bugs/n26-restart-beside-a-dead-keeper.md) | An intact disk, and an old copy | A memo in the machine's memory |
+| [A torn last block](bugs/j7-torn-sectors-and-empty-founders.md) | An append that a power loss cut short, and a confirmed one with a bad sector | A note after each finished sync |
+| Empty founders with new folders | A first start, and a rebuilt site | The operator's folder, which granted every later keeper |
+| [A deposed leader's short page](bugs/k44-short-pages-and-abandoned-waits.md) | Silent followers, and followers that have elected another | A roll call |
+| [A slow `copytruncate`](bugs/n27-what-no-forwarder-can-know.md) | A copy before the last lines, and one after them | The file's access time |
+
+## The memo
+| Option | Verdict |
+|---|---|
+| A mark on the disk, or the folder's inode | Both go back with a snapshot of the disk. |
+| A memo in `/dev/shm`, trusted alone | Unsafe. The keeper may have run on another machine in between, and promised more there. |
+| The memo as a floor, whatever the disk has | Safe, but a restore within one boot would then wait for entries that no disk has. |
+| **A memo that the disk must match, and a majority that heard no run in between** | Chosen. |
+
+A run elsewhere was settled by most of the other voters, so every majority has one that heard it. Each member names the run that it heard before the present one, and keeps that in its own memo,
+so two can restart at once. A member that knows nothing names nothing, so all doubt ends in the old wait. It costs one write to memory for each sync.
+
+The small models do not have the memo. The group's random runs and the cluster's simulator do, and `tests/group/memos.rs` plays the old disk and the other machine. A reboot beside a dead keeper still waits.
+
+## The note of a sync
+To sync the note would put two syncs in a row, which [was tried for the copy](bugs/slow-syncs-count-twice.md). So it is only written. After a power loss it can be old, and a bad sector in the very
+last append is then taken for torn, as readable junk there always was. That loses a confirmed entry only if it befalls most of a group's disks. No real disk was made to tear.
+
+## Handovers on slow disks
+An [earlier try](bugs/leaver-waits-for-a-fast-heir.md) let slow syncs explain an heir's silences, and left groups with no leader. The cause was a second fault: an invited candidate kept the short timer
+of a pre-vote, so it gave up its own election while it was still syncing its vote. Every election and handover now gets the time of three syncs on top.
+
+That was not enough: the removal had not ended after 60 s. Followers deposed a leader for two syncs in a row, though their own disks were as slow, so they now wait longer by the lesser of the two times. One of three removals
+still took over 60 s. The logs then showed the main cause: the slow heir handed the lead back to the fast leaver, again and again. A member that stays no longer hands over to one that leaves, and the whole script took 37, 38 and 39 s, of which about 11 are its set-up.
+
+## Another cluster's credential
+To name the cluster's id in the file [had broken](bugs/renewal-with-another-role.md) 0.4.0's steps for a change of authority, which take the files from a second `seine init`. That has the same first keepers, so the file names those.
+
+## What stays
+| Case | The two runs with the same files and frames |
+|---|---|
+| Empty founders with unused copies of the folders from `seine init` | The first start, and a rebuilt site whose later keepers are away |
+| Later keepers undo a restore | [An old disk whose peers were replaced, and the first restored keeper](bugs/two-histories-mix.md) |
+| A removed founder misleads an empty keeper | A founder that died and was removed, and the same founder restored from a snapshot of just before its death, beside a keeper whose copy is missing. Control could record the last map that a dead keeper had, but those two have the same, and the second run's restore would be undone. |
