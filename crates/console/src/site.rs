@@ -38,6 +38,7 @@ const PAGE: &[(&str, &str, &str)] = files! {
     "main.js": SCRIPT,
     "plots.js": SCRIPT,
     "problems.js": SCRIPT,
+    "provisional.js": SCRIPT,
     "record.js": SCRIPT,
     "rules.js": SCRIPT,
     "shards.js": SCRIPT,
@@ -117,6 +118,18 @@ impl Site {
                 reply.headers_mut().insert("seine-oldest-offset", lines.oldest.into());
                 let mark = lines.mark.map(|mark| mark.to_string()).unwrap_or_default();
                 reply.headers_mut().insert("seine-log-mark", mark.parse().expect("it is ASCII"));
+                Ok(reply)
+            }
+            ("/api/provisional", _) => {
+                let (filter, read): (_, alerts::ReadProvisional) =
+                    query(&uri, &alerts::ReadProvisional::NAMES)?;
+                let (records, cursor) =
+                    self.search(move |access, asked| read.run(access, &filter, asked)).await?;
+                let lines = String::from_iter(records.iter().map(|record| record.eve_line()));
+                let mut reply = reply("application/x-ndjson", lines);
+                reply
+                    .headers_mut()
+                    .insert("seine-cursor", cursor.to_string().parse().expect("it is ASCII"));
                 Ok(reply)
             }
             (path, _) => {

@@ -10,7 +10,7 @@ import { readAlert } from "./record.js";
 import { changeView, view, watchView } from "./view.js";
 
 const PAGE_ALERTS = 15;
-const COLUMNS = 7;
+export const COLUMNS = 7;
 const TYPING_MS = 200;
 /** A search that nobody has asked for waits this many times as long as it takes. */
 const REST_FACTOR = 4;
@@ -46,17 +46,20 @@ const chosenRules = () =>
 /** The offset that the list ends below, or nothing if it has the newest alerts. */
 const before = () => view().get("before") ?? "";
 
-/**
- * Asks for one alert more than a page holds, which shows whether another page follows.
- * @param {Record<string, string>} place
- */
-function queryAt(place) {
-  const wanted = new URLSearchParams({ limit: String(PAGE_ALERTS + 1), ...place });
+/** @param {Record<string, string>} others */
+export function filterQuery(others) {
+  const wanted = new URLSearchParams(others);
   for (const name of ["rule", ...inputs.map((input) => input.name)]) {
     for (const value of view().getAll(name)) wanted.append(name, value);
   }
   return wanted.toString();
 }
+
+/**
+ * Asks for one alert more than a page holds, which shows whether another page follows.
+ * @param {Record<string, string>} place
+ */
+const queryAt = (place) => filterQuery({ limit: String(PAGE_ALERTS + 1), ...place });
 
 const wantedQuery = () => queryAt(before() ? { before: before() } : {});
 
@@ -178,17 +181,18 @@ function facet(rule, count) {
 }
 
 /** @param {Alert} alert */
-function row(alert) {
+export function row(alert) {
   const [tone, severity] = SEVERITIES[alert.record.alert.severity - 1] ?? ["idle", "low"];
   const cell = (/** @type {string} */ text) => titled(el("td", "mono", text), text);
   const doubt = alert.spoofable === "true" ? [" ", el("span", "badge idle", "spoofable")] : [];
   const way = alert.direction ? [" ", el("span", "badge blue", alert.direction)] : [];
+  const mark = alert.isProvisional ? [" ", el("span", "badge warn", "provisional")] : [];
   const line = el(
     "tr",
     "",
     el("td", "mono note", alert.time),
     el("td", "", el("span", `badge ${tone}`, severity ?? "")),
-    titled(el("td", "", alert.title, ...way), alert.rule),
+    titled(el("td", "", alert.title, ...way, ...mark), alert.rule),
     cell(alert.subject),
     el("td", "", alert.summary, ...doubt),
     cell(alert.client),

@@ -31,6 +31,7 @@ export function openAlert(alert) {
 
 /** @param {string} offset */
 async function fetchAlert(offset) {
+  if (offset.startsWith("provisional")) throw new Error("A provisional alert has no lasting link.");
   if (!/^\d+$/.test(offset)) throw new Error("An alert's offset is a whole number.");
   const path = `api/alerts?from=${encodeURIComponent(offset)}&limit=1`;
   const line = await askText(path).catch((/** @type {Error} */ error) => {

@@ -10,6 +10,7 @@ import { bytes, short, utc, whole } from "./format.js";
 import { showHealth } from "./health.js";
 import { plot } from "./plots.js";
 import { fetchAdvice, judge } from "./problems.js";
+import { refreshProvisional } from "./provisional.js";
 import { refreshRules } from "./rules.js";
 import { showShards } from "./shards.js";
 
@@ -55,6 +56,7 @@ function show(status) {
   showHealth(status, rate);
   refreshEvidence();
   void refreshAlerts(status.alerts);
+  void refreshProvisional(status.waiting);
   void refreshRules(status.rules).then(arrive);
 }
 

@@ -17,9 +17,11 @@ export function readAlert(line) {
   const parsed = JSON.parse(line);
   const record = /** @type {EveRecord} */ (parsed);
   const text = (/** @type {string} */ name) => record.alert.metadata[name]?.join(" ") ?? "";
+  const isProvisional = "provisional" in record.alert.metadata;
   return {
     record,
-    offset: text("log_offset"),
+    isProvisional,
+    offset: isProvisional ? `provisional ${text("rule")} ${text("subject")}` : text("log_offset"),
     time: record.timestamp.slice(0, 23).replace("T", " "),
     rule: text("rule"),
     title: record.alert.signature,

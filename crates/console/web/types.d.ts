@@ -1,10 +1,18 @@
 // What the API answers. `Status` is the part of `seine status --json` that the page uses.
 
+export interface Waiting {
+  taps: { name: string; since_ns: number }[];
+  behind_ms: number;
+  repairing: boolean;
+  no_provisional: "memory" | "disks" | "workers" | null;
+}
+
 export interface Status {
   sampled_unix_ms: number;
   server_id: string;
   keeping_up: boolean;
   named_problems: Problem[];
+  waiting: Waiting | null;
   workers: number;
   workers_wanted: number;
   shards: number;

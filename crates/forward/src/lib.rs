@@ -3,6 +3,7 @@
 mod claim;
 mod edges;
 mod eve_file;
+mod provisional;
 mod record;
 mod recovery;
 mod relay;
@@ -15,6 +16,7 @@ use seine_node::{Access, Alerts, Error, Patience};
 
 use self::edges::Mark;
 pub use self::eve_file::{EveFile, Written};
+pub use self::provisional::ProvisionalFile;
 pub use self::relay::{Credentials, Receiver, Relay, RelayError, Target};
 
 /// Unless it follows, it returns once the file holds the whole log.

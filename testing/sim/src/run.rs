@@ -44,6 +44,7 @@ impl Run {
         let (mut scenario, kind) = (draw(&mut rng), if seed < 500 { 0 } else { seed % 100 });
         let favoured = match kind {
             30..50 => Some(Nemesis::stop_amid_cut as Action),
+            55..60 => Some(Nemesis::tune as Action),
             70..75 => Some(Nemesis::give_up_amid_cut as Action),
             _ => None,
         };

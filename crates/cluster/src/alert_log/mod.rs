@@ -22,7 +22,7 @@ use self::index::{Index, Slot};
 use self::keys::Keys;
 use crate::group::state_machine::{Caller, Context, Rejection, StateMachine};
 use crate::message::alert_log::{Append, Offer, Page, Query, SavedAlert, Taken};
-use crate::message::map::Shape;
+use crate::message::map::{Shape, View};
 use crate::message::provisional::ProvisionalQuery;
 use crate::message::search::{LogMark, Search, Want};
 use crate::message::size::packed_bytes;
@@ -333,6 +333,12 @@ impl StateMachine for AlertLog {
         due.sort_by_key(|(nth, _)| *nth);
         readers.splice(..0, due.into_iter().map(|(_, reader)| reader));
         readers.iter().map(|reader| self.due_at(reader)).fold(provisional_due, Duration::min)
+    }
+
+    /// A saved map may be from before the retention was raised, so it waits for control's word.
+    fn observe(&mut self, view: &View) {
+        self.retain = view.map.shape.retain_alerts.filter(|_| view.clock.index > 0);
+        self.retain.into_iter().for_each(|retain| self.drop_oldest(retain));
     }
 
     fn snapshot(&self) -> Bytes {

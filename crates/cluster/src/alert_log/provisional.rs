@@ -120,7 +120,7 @@ impl Stream {
                     pack(&())
                 }
                 ProvisionalQuery::Read(Some(at))
-                    if at.next >= self.len && now < *since + POLL_FOR =>
+                    if (self.len..u64::MAX).contains(&at.next) && now < *since + POLL_FOR =>
                 {
                     return true;
                 }

@@ -62,6 +62,8 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
         refusing: leader.gauge.refusing(now),
         hot_shards: leader.gauge.pressure.hot_shards.clone(),
         zones: map.shape.zones,
+        tuning: map.shape.tuning.clone(),
+        retain_alerts: map.shape.retain_alerts,
         rules: Rules {
             version: scheduled.number,
             from_ns,

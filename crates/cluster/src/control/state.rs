@@ -140,6 +140,17 @@ impl Control {
             Request::Scale(size) if size.is_sound() => self.pool.resize(size),
             Request::Scale(_) => return Err(Rejection(PoolSize::ADVICE.into())),
             Request::Retire { keeper, retired } => self.retire(&keeper, retired)?,
+            Request::Tune { settings, retain_alerts } => {
+                let mut shape = self.map.shape.clone();
+                for (name, value) in settings {
+                    shape
+                        .tuning
+                        .set(&name, value)
+                        .map_err(|why| Rejection(format!("{name}: {why}")))?;
+                }
+                shape.retain_alerts = retain_alerts.map_or(shape.retain_alerts, |it| it.0);
+                self.edit_map().shape = shape;
+            }
             Request::Acknowledge(skipped) => {
                 self.acknowledged = self.acknowledged.latest(skipped);
                 self.pool.dead.clear();

@@ -45,7 +45,8 @@ pub(super) fn status(control: &Control, leader: &Leader, sources: &[Source]) -> 
         repairing: saved < control.horizon,
         provisional_ns: leader.lookout.scout(control).map(|scout| scout.passed.max(saved)),
         no_provisional: leader.lookout.hindrance,
-        room_s: room_s(control, leader, sources),
+        room_s: room_s(control, leader, sources)
+            .filter(|_| holes.values().any(|it| it.until.is_none())),
     })
 }
 

@@ -140,8 +140,10 @@ impl<M: StateMachine> Actor for Group<M> {
     fn handle(&mut self, now: Now, input: Input, out: &mut dyn Outbox) {
         match &input {
             Input::View(view) => {
-                // Its machine was made for a charter that is not the cluster's.
-                self.open.take_if(|_| view.map.shape != self.env.view.map.shape);
+                // Its machine was made for a charter that is not the cluster's, or for other sizes.
+                let (old, new) = (&self.env.view.map.shape, &view.map.shape);
+                let is_resized = old.tuning.of_replicas() != new.tuning.of_replicas();
+                self.open.take_if(|_| is_resized || !old.is_like(new));
                 self.env.view = view.clone();
             }
             Input::Message { role: Role::Keeper, message, .. } => match message.kind {

@@ -136,7 +136,7 @@ impl Gossip {
                 out.send(from, wire::frame(Port::Node, Kind::Gossip(blank), None));
             }
             let (theirs, _): (Arc<Map>, _) = wire::unpack(&body).ok()?;
-            return (theirs.is_sound() && theirs.shape == mine.shape).then_some(theirs);
+            return (theirs.is_sound() && theirs.shape.is_like(&mine.shape)).then_some(theirs);
         } else if version.index <= mine.version && !mine.history.holds(version) {
             out.send(from, self.frame(Kind::Stranger, mine, None));
             self.note_stranger(now, sender);

@@ -8,7 +8,9 @@ use seine_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
 use crate::message::ledger::Progress;
-use crate::message::map::{GroupId, KeeperId, KeeperInfo, PoolSize, Session, ShardId, SourceId};
+use crate::message::map::{
+    GroupId, KeeperId, KeeperInfo, PoolSize, Retention, Session, ShardId, SourceId,
+};
 use crate::message::scout::{Scouted, Wait};
 use crate::message::status::Status;
 use crate::message::store::{Skipped, Tally};
@@ -48,6 +50,11 @@ pub enum Request {
     GiveUp {
         source: String,
         streams: Vec<u64>,
+    },
+    /// Changes settings of the [`Tuning`](super::tuning::Tuning) by name, and perhaps the retention.
+    Tune {
+        settings: Vec<(String, Option<u64>)>,
+        retain_alerts: Option<Retention>,
     },
 }
 

@@ -31,6 +31,11 @@ pub struct ProvisionalCursor {
     pub began: u64,
 }
 
+impl ProvisionalCursor {
+    /// Gets a page at once, with no records.
+    pub const END: Self = Self { next: u64::MAX, began: u64::MAX };
+}
+
 impl fmt::Display for ProvisionalCursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}", self.next, self.began)

@@ -12,6 +12,7 @@ pub use crate::message::ledger::Standing;
 use crate::message::map::{Address, PoolSize};
 pub use crate::message::problem::{Problem, ProblemKind, Severity};
 pub use crate::message::store::Skipped;
+use crate::message::tuning::Tuning;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -64,6 +65,10 @@ pub struct Status {
     /// Shards with more packets than their worker node gets through.
     pub hot_shards: Vec<u16>,
     pub zones: Zones,
+    #[serde(default)]
+    pub tuning: Tuning,
+    #[serde(default)]
+    pub retain_alerts: Option<u64>,
     pub rules: Rules,
     pub builds: Builds,
     pub sources: Vec<Source>,

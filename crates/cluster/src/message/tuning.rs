@@ -1,8 +1,11 @@
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
+
+use crate::message::stored::by_name;
 
 use crate::message::tap::LONGEST_STALL;
 
@@ -95,6 +98,31 @@ impl Tuning {
             "suspect_worker_after_ms" => 1_000..=60_000,
             _ => 1..=ANY,
         }
+    }
+
+    /// Each setting by its name. One that is off has no value.
+    pub fn settings(&self) -> BTreeMap<String, Option<u64>> {
+        by_name(self).expect("every setting is a number")
+    }
+
+    /// Refuses what is not [allowed](Self::allowed).
+    pub fn set(&mut self, name: &str, value: Option<u64>) -> Result<(), String> {
+        let (mut settings, (least, most)) = (self.settings(), Self::allowed(name).into_inner());
+        let wrong = || format!("give from {least} to {most}");
+        *settings.get_mut(name).ok_or("there is no such setting")? = value;
+        value.is_none_or(|it| (least..=most).contains(&it)).then_some(()).ok_or_else(wrong)?;
+        *self = by_name(&settings).map_err(|_| wrong())?;
+        Ok(())
+    }
+
+    /// What a replica reads only as it opens.
+    pub(crate) fn of_replicas(&self) -> [u64; 4] {
+        [
+            self.journal_cache_bytes,
+            self.log_file_bytes,
+            self.snapshot_after_bytes,
+            self.transfer_piece_bytes,
+        ]
     }
 
     /// What the code takes for granted. An earlier release may have stored more than is allowed.

@@ -3,12 +3,14 @@
 
 mod browse;
 mod parameters;
+mod provisional;
 mod read;
 mod results;
 
 pub(crate) use self::browse::Browse;
 pub(crate) use self::parameters::read_filter;
 pub use self::parameters::{When, read_severity, time_range};
+pub(crate) use self::provisional::ReadProvisional;
 pub(crate) use self::read::Read;
 pub(crate) use self::results::{Asker, StillAsked};
 pub use self::results::{Results, SearchError};

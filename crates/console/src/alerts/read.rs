@@ -9,8 +9,8 @@ use serde::Deserialize;
 use super::{Results, SearchError, StillAsked};
 use crate::cluster::ANSWER_WITHIN;
 
-const MAX_LIMIT: usize = 10_000;
-const MAX_WAIT_S: u64 = 60;
+pub(super) const MAX_LIMIT: usize = 10_000;
+pub(super) const MAX_WAIT_S: u64 = 60;
 
 #[derive(Deserialize)]
 #[serde(default)]

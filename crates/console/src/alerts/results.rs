@@ -21,6 +21,8 @@ pub enum SearchError {
     Abandoned,
     #[error("mark: {0}")]
     WrongMark(&'static str),
+    #[error("cursor: {0}")]
+    WrongCursor(&'static str),
     #[error(transparent)]
     Cluster(#[from] seine_node::Error),
 }
@@ -78,7 +80,7 @@ impl Results {
 }
 
 /// A rule with no alerts must be one that the cluster runs, or is about to.
-fn check_rules(access: &Access, wanted: &[String]) -> Result<(), SearchError> {
+pub(super) fn check_rules(access: &Access, wanted: &[String]) -> Result<(), SearchError> {
     let (_, rules) = Client::connect(access, Patience::silent(ANSWER_WITHIN))?.newest_rules()?;
     let program =
         Program::shared(&rules).map_err(|errors| seine_node::Error::Other(errors.to_string()))?;

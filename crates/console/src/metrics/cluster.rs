@@ -33,9 +33,19 @@ pub(crate) fn cluster(metrics: &mut Metrics, status: Option<&Status>) {
     metrics.one("cluster_worker_nodes", "Worker nodes that have joined.", status.worker_nodes.len() as f64);
     metrics.one("cluster_moving_shards", "Shards on their way to another node.", status.moving_shards as f64);
     problems(metrics, status);
+    waiting(metrics, status);
     packets(metrics, status);
     taps(metrics, status);
     members(metrics, status);
+}
+
+#[rustfmt::skip]
+fn waiting(metrics: &mut Metrics, status: &Status) {
+    let waiting = status.waiting.as_ref();
+    metrics.one("cluster_wait_behind_seconds", "How far the saved alerts are behind, in a wait for a tap or its repair.", waiting.map_or(0.0, |it| it.behind_ms as f64 / 1e3));
+    metrics.one("cluster_provisional", "Whether provisional alerts are being raised.", waiting.is_some_and(|it| it.provisional_ns.is_some()).into());
+    let room = waiting.and_then(|it| it.room_s).map(|room| ([], room as f64));
+    metrics.family("cluster_wait_room_seconds", "How long there is room to wait for the missing taps.", [], room);
 }
 
 /// A kind that nothing has reads 0, so that a dashboard or a rule can tell it from a misspelling.

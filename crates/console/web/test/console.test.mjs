@@ -174,6 +174,36 @@ inPage(
     }),
 );
 
+let waiting = {
+  taps: [{ name: MARKUP, since_ns: 1e18 }],
+  behind_ms: 42e3,
+  repairing: false,
+  no_provisional: null,
+};
+
+inPage(
+  "provisional alerts stand apart and marked, for as long as the log waits",
+  async (page, shows) => {
+    await shows("#provisional-note", `wait for ${MARKUP}`);
+    await shows("#provisional-rows .badge", "provisional");
+    await page.click("#provisional-rows tr");
+    await shows("#evidence-fields", "east");
+    await page.keyboard.press("Escape");
+    waiting = null;
+    await page.waitForSelector("#provisional", { state: "hidden" });
+  },
+  async (page) => {
+    const [record] = cluster.alerts();
+    delete record.alert.metadata.log_offset;
+    record.alert.metadata.provisional = ["east"];
+    await page.route("**/api/provisional?*", (route) => route.fulfill({ json: record }));
+    await page.route("**/api/status", async (route) => {
+      const status = await (await fetch(route.request().url())).json();
+      await route.fulfill({ json: { ...status, waiting } });
+    });
+  },
+);
+
 inPage(
   "figures stop looking live as soon as their keeper is paused",
   async (page, shows) => {

@@ -5,6 +5,7 @@
 
 mod http;
 mod position;
+mod provisional;
 mod stdout;
 mod syslog;
 mod target;
@@ -41,7 +42,7 @@ impl From<&SavedAlert> for Message {
 }
 
 /// After an error a sink starts afresh, and all that was not confirmed must be sent again.
-trait Sink {
+trait Sink: Send {
     fn send(&mut self, messages: &[Message]) -> io::Result<()>;
 
     /// Returns once the receiver has all that was sent.

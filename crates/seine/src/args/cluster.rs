@@ -154,27 +154,33 @@ impl ShapeArgs {
     }
 
     fn tuning(&self, base: &Tuning) -> anyhow::Result<Tuning> {
-        let mut settings: serde_json::Map<_, _> =
-            serde_json::from_value(serde_json::to_value(base)?)?;
-        for setting in &self.tune {
-            let place =
-                crate::config::place_of(setting).map(|(file, line)| format!("{file}:{line}: "));
-            let usage = |why: String| usage(place.clone().unwrap_or_default() + &why);
-            let parsed = setting
-                .split_once('=')
-                .and_then(|(name, value)| Some((name, value.parse::<u64>().ok()?)));
-            let wrong = || usage(format!("--tune {setting}: give NAME=NUMBER, from 1 up"));
-            let (name, value) = parsed.ok_or_else(wrong)?;
-            if !settings.contains_key(name) {
-                let advice = suggest(name, settings.keys().cloned());
-                return Err(usage(format!("--tune has no setting `{name}`; {advice}")));
-            }
-            let (least, most) = Tuning::allowed(name).into_inner();
-            if !(least..=most).contains(&value) {
-                return Err(usage(format!("--tune {setting}: give from {least} to {most}")));
-            }
-            settings.insert(name.into(), value.into());
+        let mut tuning = base.clone();
+        for (name, value) in settings(&self.tune)? {
+            tuning.set(&name, value).map_err(usage)?;
         }
-        Ok(serde_json::from_value(settings.into())?)
+        Ok(tuning)
     }
+}
+
+/// Reads and checks each `--tune`.
+pub fn settings(flags: &[String]) -> anyhow::Result<Vec<(String, Option<u64>)>> {
+    let known = Tuning::default().settings();
+    let read = |setting: &String| {
+        let place = crate::config::place_of(setting).map(|(file, line)| format!("{file}:{line}: "));
+        let usage = |why: String| usage(place.clone().unwrap_or_default() + &why);
+        let parsed = setting.split_once('=').and_then(|(name, value)| {
+            Some((name, (value != "off").then(|| value.parse::<u64>()).transpose().ok()?))
+        });
+        let wrong = || usage(format!("--tune {setting}: give NAME=NUMBER, from 1 up"));
+        let (name, value) = parsed.ok_or_else(wrong)?;
+        if !known.contains_key(name) {
+            let advice = suggest(name, known.keys().cloned());
+            return Err(usage(format!("--tune has no setting `{name}`; {advice}")));
+        }
+        Tuning::default()
+            .set(name, value)
+            .map_err(|why| usage(format!("--tune {setting}: {why}")))?;
+        Ok((name.into(), value))
+    };
+    flags.iter().map(read).collect()
 }

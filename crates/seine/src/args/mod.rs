@@ -5,7 +5,7 @@ mod http;
 mod inputs;
 mod rules;
 
-pub use cluster::{ANSWER_WITHIN, ClusterArgs, ShapeArgs, memory, patience};
+pub use cluster::{ANSWER_WITHIN, ClusterArgs, ShapeArgs, memory, patience, settings};
 pub use http::HttpArgs;
 pub use inputs::{Input, InputArgs, RingArgs, keep_former_names, source_from};
 pub use rules::{RuleArgs, check_new, compile};

@@ -1,11 +1,13 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, mpsc};
 
 use clap::builder::{OsStringValueParser, TypedValueParser};
-use seine_forward::{Credentials, EveFile, Receiver, Relay, RelayError, Target, forward};
-use seine_node::Patience;
+use seine_forward::{
+    Credentials, EveFile, ProvisionalFile, Receiver, Relay, RelayError, Target, forward,
+};
+use seine_node::{Access, Patience};
 use signal_hook::consts::SIGHUP;
 
 use crate::args::{ANSWER_WITHIN, ClusterArgs};
@@ -14,7 +16,7 @@ use crate::succession::follow_upgrade;
 
 const EXAMPLES: &str = "\
 Examples:
-  seine forward --dir reader-access --to /var/log/seine/eve.json
+  seine forward --dir reader-access --to /var/log/seine/eve.json --provisional
   seine forward --dir cluster --to eve.json --once
   seine forward --dir reader-access --to syslog+tls://siem.example.net --ca siem-ca.pem";
 
@@ -32,6 +34,10 @@ pub struct Args {
     /// A file, - for standard output, or a syslog://, syslog+tls://, http:// or https:// address
     #[arg(long, value_name = "TARGET", value_parser = OsStringValueParser::new().try_map(Target::parse))]
     to: Target,
+
+    /// Also send the alerts that are raised while the log waits for a tap, and their withdrawals. Beside a file, they get a second one [default: provisional-FILE]
+    #[arg(long, value_name = "SECOND_FILE")]
+    provisional: Option<Option<PathBuf>>,
 
     /// The log offset at which to begin, the first time [default: 0]
     #[arg(long, value_name = "OFFSET")]
@@ -54,6 +60,8 @@ pub struct Args {
     authorization: Option<PathBuf>,
 }
 
+type Stream = Box<dyn FnOnce(&Access) -> Result<(), RelayError> + Send>;
+
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.ca.is_some() && !matches!(&args.to, Target::Receiver(to) if to.has_tls()) {
         return Err(usage("--ca needs a syslog+tls:// or https:// target"));
@@ -61,27 +69,47 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.authorization.is_some() && !matches!(args.to, Target::Receiver(Receiver::Http(_))) {
         return Err(usage("--authorization needs an http:// or https:// target"));
     }
+    if matches!((&args.provisional, &args.to), (Some(Some(_)), Target::Receiver(_))) {
+        return Err(usage("--provisional takes a file only if the target is one"));
+    }
     crate::logs::start()?;
     // Rotation scripts send this out of habit. Other signals may end it: no moment is unsafe.
     signal_hook::flag::register(SIGHUP, Arc::<AtomicBool>::default())?;
     let access = args.cluster.access()?;
     let limit = args.once.then_some(ANSWER_WITHIN);
-    let patience = || Patience::new(limit, |why| tracing::warn!(why, "waiting for the cluster"));
+    let patience =
+        move || Patience::new(limit, |why| tracing::warn!(why, "waiting for the cluster"));
+    // Neither stream waits for the other, and the first failure ends both.
+    let (done, results) = mpsc::channel();
+    let start = move |stream: Stream| {
+        let (access, done) = (access.clone(), done.clone());
+        std::thread::spawn(move || done.send(stream(&access)).ok());
+    };
     match args.to {
         Target::File(path) => {
-            forward(&access, &mut EveFile::open(&path, args.from)?, !args.once, patience)
-                .map_err(follow_upgrade)?;
+            let (mut file, follow) = (EveFile::open(&path, args.from)?, !args.once);
+            if let Some(second) = args.provisional {
+                let mut file =
+                    ProvisionalFile::open(&second.unwrap_or(ProvisionalFile::beside(&path)))?;
+                start(Box::new(move |access| Ok(file.forward(access, follow, patience)?)));
+            }
+            start(Box::new(move |access| Ok(forward(access, &mut file, follow, patience)?)));
         }
         Target::Receiver(receiver) => {
             let credentials =
                 Credentials { authorities: args.ca, authorization: args.authorization };
             let state = args.state.unwrap_or_else(|| args.cluster.dir.join("forwarded"));
             let mut relay = Relay::open(receiver, &credentials, &state, args.from.unwrap_or(0))?;
-            relay.run(&access, limit, patience).map_err(|error| match error {
-                RelayError::Log(error) => anyhow::Error::from(follow_upgrade(error)),
-                failure => failure.into(),
-            })?;
+            if let Some(relay) = args.provisional.map(|_| relay.provisional(&state)) {
+                start(Box::new(move |access| relay.run(&credentials, access, limit, patience)));
+            }
+            start(Box::new(move |access| relay.run(access, limit, patience)));
         }
     }
+    drop(start);
+    results.into_iter().collect::<Result<(), _>>().map_err(|error| match error {
+        RelayError::Log(error) => anyhow::Error::from(follow_upgrade(error)),
+        failure => failure.into(),
+    })?;
     Ok(ExitCode::SUCCESS)
 }

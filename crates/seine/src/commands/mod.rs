@@ -17,6 +17,7 @@ pub mod ingest;
 mod init;
 mod keepers;
 mod node;
+mod reshape;
 mod restart;
 mod rules;
 mod scale;
@@ -43,6 +44,7 @@ pub enum Command {
     Acknowledge(acknowledge::Args),
     Console(console::Args),
     Scale(scale::Args),
+    Reshape(reshape::Args),
     Restart(restart::Args),
     Upgrade(upgrade::Args),
     Seal(seal::Args),
@@ -73,6 +75,7 @@ impl Command {
             Self::Acknowledge(args) => acknowledge::run(args),
             Self::Console(args) => console::run(args),
             Self::Scale(args) => scale::run(args),
+            Self::Reshape(args) => reshape::run(args),
             Self::Restart(args) => restart::run(args),
             Self::Upgrade(args) => upgrade::run(args),
             Self::Supervise(args) => supervise::run(args),

@@ -109,7 +109,8 @@ impl Pool {
         if !flags.is_empty() {
             return Err(usage(format!(
                 "the cluster exists, and was made with another {}; leave that out, or give a new \
-                 --dir. Only its nodes can change, with `seine scale` and `seine keepers`",
+                 --dir. Its nodes change with `seine scale` and `seine keepers`, and its settings \
+                 with `seine reshape`",
                 flags.join(" and ")
             )));
         } else if self.worker_nodes.is_some() {

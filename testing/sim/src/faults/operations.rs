@@ -31,6 +31,24 @@ impl Nemesis {
         Some(format!("scale to {workers}..{}", size.max))
     }
 
+    pub fn tune(&mut self, site: &mut Site) -> Option<String> {
+        site.is_storm().then_some(())?;
+        let choices: [(&str, [u64; 2]); 7] = [
+            ("batch_ms", [70, 450]),
+            ("batch_bytes", [4_096, 5_000]),
+            ("pull_bytes", [300, 50_000]),
+            ("checkpoint_after_ms", [500, 4_000]),
+            ("live_credit_bytes", [5_000, 1 << 30]),
+            ("log_file_bytes", [4_096, 30_000]),
+            ("snapshot_after_bytes", [2_000, 40_000]),
+        ];
+        let (name, values) = pick(&mut site.world.rng, &choices);
+        let value = pick(&mut site.world.rng, &values);
+        let settings = vec![(name.into(), Some(value))];
+        site.record.lock().requests.push_back(Request::Tune { settings, retain_alerts: None });
+        Some(format!("{name} is tuned to {value}"))
+    }
+
     /// The first worker node stays, so that there is always one to hand over to.
     fn drain(&mut self, site: &mut Site) -> Option<String> {
         let id = site.any(|job| matches!(job, Job::Worker(1..)))?;

@@ -1,9 +1,12 @@
 //! The status, for a person to read.
 
 use std::io::{self, Write};
+use std::time::Duration;
 
-use indicatif::{HumanBytes, HumanCount};
-use seine_cluster::status::{Blindness, Problem, Source, Standing, Status};
+use indicatif::{HumanBytes, HumanCount, HumanDuration};
+use seine_cluster::status::{
+    Blindness, MissingTap, NoScout, Problem, Source, Standing, Status, Waiting,
+};
 
 /// A larger pool is summed up; --json has every node.
 const LISTED_NODES: usize = 24;
@@ -63,6 +66,7 @@ pub fn print(status: &Status, out: &mut impl Write) -> io::Result<()> {
         time(status.saved_ns),
         status.delay_ms
     )?;
+    status.waiting.iter().try_for_each(|waiting| print_wait(waiting, out))?;
     let waiting = status.rules.waiting.map(|next| format!("; version {next} waits for ingress"));
     let (version, from) = (status.rules.version, time(status.rules.from_ns));
     writeln!(out, "Rules    version {version}, from {from}{}", waiting.unwrap_or_default())?;
@@ -141,6 +145,37 @@ pub fn print(status: &Status, out: &mut impl Write) -> io::Result<()> {
             "{:<24} {state:<8} {:>8} {leads:>6} {free:>11}  {}",
             keeper.name, keeper.replicas, keeper.address
         )?;
+    }
+    Ok(())
+}
+
+fn print_wait(waiting: &Waiting, out: &mut impl Write) -> io::Result<()> {
+    let doing = if waiting.repairing { "Repair " } else { "Waiting" };
+    writeln!(out, "{doing}  the saved alerts are {} s behind the taps", waiting.behind_ms / 1000)?;
+    for MissingTap { name, since_ns, until_ns } in &waiting.taps {
+        let since = time(*since_ns);
+        match until_ns.map(time) {
+            Some(until) => writeln!(out, "         {name:?} was missing from {since} to {until}")?,
+            None => writeln!(out, "         {name:?} is missing since {since}")?,
+        }
+    }
+    if let Some(until) = waiting.provisional_ns.map(time) {
+        writeln!(
+            out,
+            "         provisional alerts go on, up to {until}: `seine alerts --provisional`"
+        )?;
+    } else if let Some(lack) = waiting.no_provisional {
+        let lack = match lack {
+            NoScout::Memory => "memory",
+            NoScout::Disks => "disk space",
+            NoScout::Workers => "workers",
+        };
+        writeln!(out, "         no provisional alerts, for lack of {lack}")?;
+    }
+    if let Some(room) = waiting.room_s.map(Duration::from_secs).map(HumanDuration) {
+        let whose =
+            if waiting.provisional_ns.is_some() { "the keepers' disks" } else { "the spools" };
+        writeln!(out, "         {whose} have room to wait for about {room}")?;
     }
     Ok(())
 }

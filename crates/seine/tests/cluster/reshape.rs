@@ -1,0 +1,46 @@
+//! Settings that change while the cluster runs.
+
+use serde_json::Value;
+
+use crate::fixture::{Lab, finish};
+use crate::offline::Dir;
+
+#[test]
+fn tuning_changes_under_traffic_and_outlasts_a_restart() {
+    let lab = Lab::up(Dir::new(), "--workers 2");
+    lab.seine("reshape").exits(2);
+    lab.seine("reshape --tune batch=5").exits(2).says("has no setting");
+    lab.seine("reshape --tune batch_ms=off").exits(2).says("give from 1 to 1000");
+    let trace = "-r gen:rate=2k,seconds=6,alerts=10";
+    let ingest = lab.spawn(&format!("ingest {trace} --pace realtime --wait"));
+    lab.status_when("traffic", |status| status["packets"]["applied"].as_u64() > Some(0));
+    lab.seine("reshape --tune batch_ms=70 --tune leave_source_after_ms=600000")
+        .exits(0)
+        .says("leave_source_after_ms is now 600000, and was off");
+    lab.seine("reshape --tune transfer_piece_bytes=65536").exits(0);
+    finish(ingest).exits(0);
+    assert!(lab.equals_reference(trace) > 0);
+    lab.seine("down").exits(0);
+    lab.seine("up").exits(0);
+    assert_eq!(lab.status()["tuning"]["batch_ms"], 70);
+    lab.seine("reshape --tune leave_source_after_ms=off").exits(0);
+    assert_eq!(lab.status()["tuning"]["leave_source_after_ms"], Value::Null);
+}
+
+#[test]
+fn retention_can_be_set_and_lifted() {
+    let lab = Lab::up(Dir::new(), "--workers 1 --keepers 1");
+    let ingest = |hour: u64| {
+        let start = 1_768_464_000 + 3_600 * hour;
+        lab.seine(&format!("ingest -r gen:rate=2k,seconds=3,alerts=10,start={start} --wait"))
+            .exits(0);
+        lab.status()["alerts"].as_u64().unwrap() as usize
+    };
+    let kept = || lab.seine("alerts").stdout.lines().count();
+    let all = ingest(0).max(ingest(1));
+    lab.seine("reshape --retain-alerts 1").exits(0);
+    crate::fixture::until("the oldest to go", || kept() < all);
+    let dropped = all - kept();
+    lab.seine("reshape --retain-alerts all").exits(0);
+    assert_eq!(ingest(2) - kept(), dropped);
+}
