@@ -154,17 +154,17 @@ impl Cluster {
 
 /// The unsliced program's alerts, and whether the cluster's were the same.
 fn compare(seed: u64, lay_out: fn(&Rule) -> Layout) -> (Vec<Alert>, bool) {
-    compare_with(&[], seed, lay_out)
+    compare_with(|_| {}, seed, lay_out)
 }
 
 fn compare_with(
-    settings: &[(String, String)],
+    edit: impl Fn(&mut RuleSet),
     seed: u64,
     lay_out: fn(&Rule) -> Layout,
 ) -> (Vec<Alert>, bool) {
     let rng = &mut Rng::with_seed(seed);
     let compile = |mut rules: RuleSet| {
-        rules.settings.extend_from_slice(settings);
+        edit(&mut rules);
         Arc::new(Program::compile_with(&rules, lay_out).unwrap())
     };
     let mut rules = [(); RULES].map(|()| rng.u64(..));
@@ -213,11 +213,28 @@ fn sliced_and_sharded_equals_unsliced() {
 fn subscribers_are_sliced_and_sharded_as_addresses_are() {
     let (blocks, mut named) = ([crate::Networks::port_block("10.0.0.0/23=2@1").unwrap()], 0);
     for seed in seeds() {
-        let (expected, equal) = compare_with(&blocks, seed, Layout::of);
+        let (expected, equal) =
+            compare_with(|rules| rules.settings.extend_from_slice(&blocks), seed, Layout::of);
         assert!(equal, "seed {seed}");
         named += expected.iter().filter(|alert| alert.subject.contains(":3-4")).count();
     }
     assert!(named > seeds().count(), "too few subscribers were named to prove much: {named}");
+}
+
+#[test]
+fn what_shards_drop_as_a_repeat_within_a_second_changes_no_alert() {
+    let mut alerts = 0;
+    for (seed, key) in
+        seeds().step_by(3).zip(["client", "server, server_port", "client, server"].iter().cycle())
+    {
+        let test = format!("\nif once_a_second({key}) and ");
+        let edit =
+            |rules: &mut RuleSet| rules.files[0].1 = rules.files[0].1.replace("\nif ", &test);
+        let (expected, equal) = compare_with(edit, seed, Layout::of);
+        assert!(equal, "seed {seed}");
+        alerts += expected.len();
+    }
+    assert!(alerts > seeds().count(), "too few alerts to prove much: {alerts}");
 }
 
 #[test]

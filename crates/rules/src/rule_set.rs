@@ -48,6 +48,10 @@ pub struct RuleSet {
     /// must not change.
     #[serde(default = "stored_without_this_field")]
     pub literal_settings: bool,
+    /// Whether an IPv6 host chooses its partition by its /64 in every rule. That is so only for rules
+    /// stored up to 0.5.0, whose state lies there.
+    #[serde(default = "stored_without_this_field")]
+    pub routes_by_network: bool,
 }
 
 fn stored_without_this_field() -> bool {

@@ -26,6 +26,8 @@ pub struct Context {
     pub in_order: bool,
     /// Whether the event's zone ends every key.
     pub zoned: bool,
+    /// Whether an IPv6 address chooses its partition by all of its bits.
+    pub spreads_hosts: bool,
 }
 
 pub struct Sliced {

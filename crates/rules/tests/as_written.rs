@@ -130,7 +130,8 @@ fn stored_rules_keep_the_layout_in_which_no_param_followed() {
     let first_table = |rules: &RuleSet| {
         Program::compile(rules).unwrap().stored_layout().lines().next().unwrap().to_owned()
     };
-    let new = rule_set(rules, &["r.window=5m"]);
+    let rule_set = |rules, sets| RuleSet { routes_by_network: true, ..rule_set(rules, sets) };
+    let new = rule_set(rules, &["r.window=5m"][..]);
     let stored =
         serde_json::json!({"files": new.files, "settings": new.settings, "zoneless_keys": false});
     let stored = first_table(&serde_json::from_value(stored).unwrap());

@@ -138,7 +138,11 @@ fn a_site_pays_2_answers_for_a_miss() {
             reach(run, host(nth), 22)
         });
     price("rotating_port_scan", 50, 2, 1).holds(
-        &|run, nth| run.miss(in_site(nth), SERVER, 1024 + (nth % 30_000) as u16),
+        &|run, nth| {
+            // A port is new again only in another second.
+            run.now += u64::from(nth % 30_000 == 0) * seine_model::SECOND;
+            run.miss(in_site(nth), SERVER, 1024 + (nth % 30_000) as u16)
+        },
         &|run, _| reach(run, SERVER, 50_000),
     );
 }

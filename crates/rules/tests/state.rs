@@ -2,10 +2,12 @@
 
 mod common;
 
-use common::{NOTHING, Run, START, addr, compile, event, host, with_texts};
+use std::sync::Arc;
+
+use common::{NOTHING, Run, START, addr, compile, event, host, rule_set, with_texts};
 use fastrand::Rng;
 use seine_model::{Addr, Event, EventData, EventKind, Order, SECOND};
-use seine_rules::{Central, Keyed, Local, StateError, Whole};
+use seine_rules::{Central, Keyed, Local, Program, RuleSet, StateError, Whole};
 
 /// The sample's rules are its own, so that the built-in ones can change.
 const RULES: &str = "rule r {
@@ -33,6 +35,46 @@ fn sample() -> Vec<u8> {
     saved
 }
 
+fn as_stored(rules: &str) -> Arc<Program> {
+    Program::compile(&RuleSet { routes_by_network: true, ..rule_set(rules, &[]) }).unwrap().into()
+}
+
+/// Their state lies in the partitions of their networks, where the new rules do not look.
+#[test]
+fn only_ipv6_hosts_lose_their_counts_when_stored_rules_are_applied_anew() {
+    let rules = "rule r {
+        table tries[addr]: counter within window
+        on attempt_failed { tries[client].add()  if tries[client].count > 1 { alert client } }
+    }";
+    let (mut whole, mut alerts) = (Whole::new(as_stored(rules)), Vec::new());
+    for _ in 0..2 {
+        for client in ["192.0.2.1", "2001:db8::1"] {
+            whole.event(&event(EventKind::AttemptFailed, addr(client), host(2), 22), &mut alerts);
+        }
+        whole.set_program(compile(rules, &[]), 0);
+    }
+    assert!(alerts.iter().map(|alert| &alert.subject).eq(["192.0.2.1"]), "{alerts:?}");
+}
+
+#[test]
+fn once_a_second_counts_one_event_of_all_shards_and_sends_one_from_each() {
+    let rules = "rule r {
+        table seconds[addr]: counter within window
+        on attempt_failed {
+            if not once_a_second(server) { return }
+            seconds[server].add()
+            if seconds[server].count == 3 { alert client }
+        }
+    }";
+    let mut run = Run::new(rules, &[]);
+    for nth in 0..300 {
+        run.now = START + u64::from(nth) * SECOND / 100;
+        run.send(event(EventKind::AttemptFailed, host(nth), addr("192.0.2.1"), 22));
+    }
+    assert_eq!(run.raised(), [format!("r {}", host(200))]);
+    assert_eq!(run.updates.len(), 3 * run.shards.len());
+}
+
 #[test]
 fn a_saved_sample_still_opens() {
     let path =
@@ -41,7 +83,7 @@ fn a_saved_sample_still_opens() {
         std::fs::write(path(2), sample()).unwrap();
     }
     for saved in [1, 2].map(|version| std::fs::read(path(version)).unwrap()) {
-        let mut whole = Whole::load(compile(RULES, &[]), &saved).unwrap();
+        let mut whole = Whole::load(as_stored(RULES), &saved).unwrap();
         let mut failure = event(EventKind::LoginFailed, host(1), host(2), 21);
         failure.moment.time = START + 10 * SECOND;
         let failure = with_texts(failure, &[("user", b"old")]);
@@ -198,21 +240,32 @@ fn a_handler_of_alerts_uses_its_own_keys_though_its_code_equals_an_events() {
     assert_eq!(run.raised(), ["a 10.0.0.1", "b 10.0.0.1"]);
 }
 
-/// A network's updates share a route, so that rules can count for the host and its network at once.
+/// The percentage of a flood's updates that the busiest of 8 partitions gets. Clients and servers
+/// are this far apart.
+fn busiest_share(client_step: u128, server_step: u128) -> usize {
+    let (mut shard, mut routed) = (Local::new(compile("", &[]), 1), Vec::new());
+    for nth in 0..1_000 {
+        let client = Addr(addr("2001:db8::").0 + nth * client_step);
+        let server = Addr(addr("2001:db9::").0 + nth * server_step);
+        shard.event(&event(EventKind::ContactMissed, client, server, 22), &mut routed);
+    }
+    let load = |partition| routed.iter().filter(|(route, ..)| route % 8 == partition).count();
+    100 * (0..8).map(load).max().unwrap() / routed.len()
+}
+
+#[test]
+fn a_flood_at_one_victim_loads_all_partitions_alike_even_from_one_network() {
+    for client_step in [1 << 80, 1 << 64, 1] {
+        let share = busiest_share(client_step, 0);
+        assert!(share < 25, "one partition of 8 gets {share}%");
+    }
+}
+
+/// It is a scan by that network, whose one score must count each miss in order.
 #[test]
 #[should_panic(expected = "one partition")]
-fn known_issue_a_flood_from_one_network_loads_one_partition() {
-    let busiest_share = |shift: u32| {
-        let (mut shard, mut routed) = (Local::new(compile("", &[]), 1), Vec::new());
-        for nth in 0..1_000 {
-            let client = Addr(addr("2001:db8::").0 + (nth << shift));
-            let server = Addr(addr("2001:db9::").0 + (nth << 80));
-            shard.event(&event(EventKind::ContactMissed, client, server, 22), &mut routed);
-        }
-        let load = |partition| routed.iter().filter(|(route, ..)| route % 8 == partition).count();
-        100 * (0..8).map(load).max().unwrap() / routed.len()
-    };
-    let [of_many, of_one] = [80, 0].map(busiest_share);
+fn known_issue_a_flood_from_one_network_at_ever_new_servers_loads_one_partition() {
+    let [of_many, of_one] = [1 << 80, 1].map(|client_step| busiest_share(client_step, 1 << 80));
     assert!(of_many < 25, "{of_many}%");
     assert!(of_one < 25, "one partition of 8 gets {of_one}%");
 }

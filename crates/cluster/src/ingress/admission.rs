@@ -238,6 +238,7 @@ impl Admission {
         let means = Means {
             room_bytes: pressure.room_bytes_per_source,
             spare_bytes: pressure.spare_bytes.unwrap_or(u64::MAX),
+            can_wait: !sheds,
             is_short_of_time: self.shedder.is_losing_ground(),
             quiet_frames_per_s: pressure.quiet_frames_per_s,
         };

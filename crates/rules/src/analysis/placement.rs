@@ -16,7 +16,8 @@ use crate::table::Kind;
 use crate::types::Type;
 
 /// An address chooses its partition by its prefix of this length. Tables keyed by a client and by
-/// its subnet then meet in one partition, and one update serves them all.
+/// its subnet then meet in one partition, and one update serves them all. A /64 can hold any number of
+/// hosts, so those are spread wherever a rule does not [need them together](Layout::joins_networks).
 pub const ROUTE_V4_BITS: u8 = 24;
 pub const ROUTE_V6_BITS: u8 = 64;
 
@@ -70,6 +71,17 @@ impl Layout {
     /// The word of a keyed table's key that chooses its partition.
     pub fn route(&self, table: usize) -> Option<usize> {
         if let Reason::Routed(word) = self.tables[table].reason { Some(word) } else { None }
+    }
+
+    /// Whether a partition must have the tables of a network together with those of its hosts.
+    pub fn joins_networks(&self, rule: &Rule) -> bool {
+        (0..self.tables.len()).any(|table| {
+            let is_network = |used: Use, column: usize| {
+                routes_as(&used.handler.graph, used.entry.key[column]) != used.entry.key[column]
+            };
+            self.route(table)
+                .is_some_and(|column| uses(rule, table).any(|used| is_network(used, column)))
+        })
     }
 
     /// Equal for two tables exactly when equal keys have the same owner in both.

@@ -15,8 +15,9 @@ pub fn explain(
     keeps: &[Option<u64>],
     sources: &Sources,
 ) -> Vec<Explanation> {
-    let (fired, declared): (Vec<usize>, Vec<usize>) =
+    let (mut fired, declared): (Vec<usize>, Vec<usize>) =
         (0..rule.tables.len()).partition(|&table| rule.tables[table].kind == Kind::Fired);
+    fired.retain(|&table| rule.tables[table].name != crate::check::ONCE_A_SECOND);
     let explanation = |state: &str, scope, tier: Tier, reason: &str, keeps, notes| Explanation {
         rule: rule.facts.name.clone(),
         state: state.to_owned(),

@@ -1,14 +1,12 @@
 //! The `alert` statement: its subject, its sentence and its evidence.
 
-use super::Table;
 use super::statements::Body;
 use crate::diagnostics::{Checked, Error, Span};
-use crate::graph::{Access, Action, Entry, Typed};
+use crate::graph::{Action, Typed};
 use crate::sentence::{SUMMARY, Sentence};
 use crate::syntax::ast::{self, Expr, Name};
 use crate::table::Kind;
 use crate::types::Type;
-use crate::wire::Repr;
 
 const MAX_EVIDENCE: usize = 16;
 
@@ -33,20 +31,7 @@ impl Body<'_> {
             return Err(Error::new(span, format!("a subject cannot hold `{ty}`"))
                 .help("use addresses, prefixes, numbers and text"));
         }
-        let (table, trail) = (self.tables.len(), self.trail.clone());
-        self.tables.push(Table {
-            name: "fired".into(),
-            span,
-            kind: Kind::Fired,
-            key: vec![subject.ty.clone()],
-            item: Type::Bool,
-            window_ns: self.settings.window_ns(),
-            keep: None,
-            forget: None,
-        });
-        let key = subject.words.iter().copied().chain(self.key_suffix).collect();
-        let entry = Entry { table, key, span, trail };
-        let first = self.access(entry, Access::Claim, Vec::new(), &[Repr::Int], span)[0];
+        let first = self.claim(("fired", Kind::Fired), &subject, self.settings.window_ns(), span);
         self.given(first, true, |body| {
             let evidence = body.evidence(evidence)?;
             let sentence = saying.map(|saying| body.sentence(saying)).transpose()?;

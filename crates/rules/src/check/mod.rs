@@ -7,6 +7,7 @@ mod definitions;
 mod events;
 mod members;
 mod networks;
+mod once;
 mod rule;
 mod settings;
 mod statements;
@@ -18,6 +19,7 @@ use seine_model::Limits;
 
 use self::change::{Change, EVERY_RULE, FLOW_LIMITS};
 use self::constants::Constants;
+pub use self::once::ONCE_A_SECOND;
 pub use self::rule::{Facts, Handler, Rule, Table, Trigger};
 pub use self::settings::InForce;
 use self::settings::Settings;

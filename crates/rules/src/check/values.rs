@@ -150,10 +150,13 @@ impl Body<'_> {
     }
 
     fn function(&mut self, name: &Name, arguments: &[Expr]) -> Checked<Typed> {
-        const FUNCTIONS: [&str; 2] = ["min", "max"];
+        const FUNCTIONS: [&str; 3] = ["min", "max", "once_a_second"];
         if !FUNCTIONS.contains(&name.text.as_str()) {
             let known = self.scope.names().chain(FUNCTIONS);
             return Err(Error::unknown(name.span, "function", &name.text, known));
+        }
+        if name.text == "once_a_second" {
+            return self.once_a_second(name.span, arguments);
         }
         let [first, second] = arguments else {
             return Err(Error::new(name.span, format!("`{}` takes two values", name.text)));

@@ -180,6 +180,7 @@ impl<'a> Writer<'a> {
             fields: fields.collect(),
             route,
             in_order: sliced.context.in_order,
+            spreads_hosts: route.is_some() && sliced.context.spreads_hosts,
             handler,
             field_set: carried.fields,
             inputs: self.pieces(None, inputs).into(),

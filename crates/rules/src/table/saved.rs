@@ -3,13 +3,14 @@
 //! A saved table is its chunks, each with its start, its end, its records as they lie in memory, and
 //! then the items of its long records. Damaged bytes can give wrong items, but no unsound table.
 
-use seine_model::{Time, put_varint};
+use seine_model::{Addr, Time, put_varint};
 
 use super::key::may_be_digest;
 use super::log::{Chunk, MAX_CHUNK_BYTES, PADDING};
 use super::long::Long;
 use super::record::{Amount, Head, Record};
 use super::{Entry, KeyHasher, Spec, Table};
+use crate::subscriber::host;
 use crate::wire::{Buffer, Decoder, Padded, Repr, StateError, Texts, Word, put_bytes};
 
 /// An entry's items, on their way into a table.
@@ -135,7 +136,7 @@ impl Table {
         &self,
         spec: &Spec,
         parts: usize,
-        part_of: impl Fn(Repr, Word, &Texts) -> usize,
+        part_of: impl Fn((Repr, Word), bool, &Texts) -> usize,
     ) -> Vec<Self> {
         let mut parts = Vec::from_iter((0..parts).map(|_| Self::new(self.hasher)));
         let (mut loose, mut texts) = (Loose::default(), Texts::default());
@@ -144,7 +145,7 @@ impl Table {
                 texts.clear();
                 self.loosen(chunk, record, &mut loose);
                 let route = route_of(record.key().bytes(), spec, &mut texts);
-                let chosen = route.map(|(repr, word)| part_of(repr, word, &texts));
+                let chosen = route.map(|value| part_of(value, spec.spreads_hosts, &texts));
                 for part in chosen.map_or(0..parts.len(), |part| part..part + 1) {
                     parts[part].insert(spec, record.key(), &loose, chunk.end);
                 }
@@ -154,11 +155,17 @@ impl Table {
     }
 
     /// What it holds at `now` under `old`, as a table of `new`. What has expired by then must not
-    /// come back in a wider window, or answers would depend on when memory was freed.
+    /// come back in a wider window, or answers would depend on when memory was freed. A key that now belongs
+    /// to another partition starts afresh there, and so it must in the reference.
     pub fn carried_over(&self, old: &Spec, new: &Spec, now: Time) -> Self {
+        let stays = |(_, record): &(usize, Record)| {
+            let route = || route_of(record.key().bytes(), old, &mut Texts::default());
+            old.spreads_hosts == new.spreads_hosts
+                || route().is_some_and(|(_, word)| Addr(host(word)).is_v4())
+        };
         let (mut table, mut loose) = (Self::new(self.hasher), Loose::default());
         for chunk in &self.log.chunks {
-            for (_, record) in chunk.records() {
+            for (_, record) in chunk.records().filter(stays) {
                 self.loosen(chunk, record, &mut loose);
                 loose.items.retain(|&(time, ..)| old.window(now).holds(time));
                 let sum = || loose.iter().map(|(_, item)| u128::from(item.number())).sum();

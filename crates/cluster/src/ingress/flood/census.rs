@@ -41,6 +41,7 @@ pub(in crate::ingress) struct Census {
 struct Round {
     span: Time,
     frames: u64,
+    bytes: usize,
     samples: Vec<Sample>,
 }
 
@@ -92,7 +93,7 @@ impl Census {
         // A file's first batch begins long before its first frame.
         let first = samples.iter().map(|it| it.time.saturating_sub(SHORTEST_SPAN)).min();
         let span = times.end.saturating_sub(times.start.max(first.unwrap_or(0)));
-        self.rounds.push_back(Round { span, frames, samples });
+        self.rounds.push_back(Round { span, frames, bytes: data.len(), samples });
 
         let (mut span, mut count) = (0, 0);
         let oldest = self.rounds.iter().rposition(|round| {
@@ -119,11 +120,9 @@ impl Census {
             }
             let traits = Traits::of(packet);
             let is_new = self.sightings.note(self.sightings.flow_of(packet), time, true);
-            // A stream's bytes are read and gone, but those of a datagram can stay as they are.
-            let kept = match traits.kind {
-                FloodKind::Udp | FloodKind::Fragment => cursor.payload(&record, &mut scratch).len(),
-                _ => 0,
-            };
+            // A running stream's bytes are read and gone, but those of a datagram can stay as they are.
+            let stays = is_new || matches!(traits.kind, FloodKind::Udp | FloodKind::Fragment);
+            let kept = if stays { cursor.payload(&record, &mut scratch).len() } else { 0 };
             let bytes = kept as f64 + if is_new { FLOW_BYTES } else { 0.0 };
             samples.extend((bytes > 0.0).then_some(Sample { traits, time, bytes, packets, pairs }));
         }
@@ -138,6 +137,10 @@ impl Census {
 
     pub(super) fn frames_per_s(&self) -> f64 {
         self.rounds.iter().map(|round| round.frames as f64).sum::<f64>() / self.seconds()
+    }
+
+    pub(super) fn journal_bytes_per_s(&self) -> f64 {
+        self.rounds.iter().map(|round| round.bytes as f64).sum::<f64>() / self.seconds()
     }
 
     /// The heaviest, of those that start at least this much state. Some samples may be `left_out`.

@@ -39,6 +39,9 @@ const NARROW_FROM_BITS: u8 = 12;
 const WIDE_DISCOUNT: f64 = 4.0;
 /// To be blamed for a lack of time, it must start a flow with one in this many of its source's frames.
 const FRAMES_PER_BLAMED_FLOW: f64 = 8.0;
+/// A source that cannot wait may fill the journal at this rate, or with this much for each frame.
+const FREE_JOURNAL_BYTES_PER_S: f64 = 16e6;
+const JOURNAL_BYTES_PER_FRAME: f64 = 100.0;
 /// Fewer are no flood, however little is left.
 const LEAST_FLOWS_PER_S: f64 = 500.0;
 /// A flood has ended once it has stayed under half of its rate for this long.
@@ -56,6 +59,7 @@ pub(super) struct Means {
     /// What all sources together can add before room is short.
     pub spare_bytes: u64,
     pub is_short_of_time: bool,
+    pub can_wait: bool,
     /// So few are no burden to the cluster.
     pub quiet_frames_per_s: u64,
 }
@@ -136,16 +140,26 @@ impl Floodgate {
         let too_fast =
             if means.is_short_of_time { blamed_flows * FLOW_BYTES } else { f64::INFINITY };
         let refused_from = too_large.min(too_fast).max(LEAST_FLOWS_PER_S * FLOW_BYTES);
+        let journal = census.journal_bytes_per_s();
+        let allowed = FREE_JOURNAL_BYTES_PER_S.max(JOURNAL_BYTES_PER_FRAME * census.frames_per_s());
+        let too_bulky =
+            if journal > allowed && !means.can_wait { journal / 2.0 } else { f64::INFINITY };
         let is_answered = |traits: &Traits, time| {
             let mut refused = self.watches.iter().filter(|it| it.spared > Spared::All);
             refused.any(|it| time <= it.since && it.flood.matches(traits))
         };
-        let least = refused_from.min(room / WATCHED_WITHIN_S).max(LEAST_FLOWS_PER_S * FLOW_BYTES);
+        let least = refused_from
+            .min(too_bulky)
+            .min(room / WATCHED_WITHIN_S)
+            .max(LEAST_FLOWS_PER_S * FLOW_BYTES);
         for Suspect { flood, bytes_per_s, packets_per_s, example } in
             census.suspects(least, is_answered)
         {
             let is_wide = flood.prefix().prefix_len() < NARROW_FROM_BITS;
             let weight = bytes_per_s / if is_wide { WIDE_DISCOUNT } else { 1.0 };
+            // Honest first packets are small, and ever so many of them are not bulky.
+            let is_bulky = bytes_per_s - 2.0 * FLOW_BYTES * packets_per_s >= too_bulky;
+            let refused_from = if is_bulky { 0.0 } else { refused_from };
             let known = self.watches.iter().position(|it| it.flood.matches(&example));
             let spared = match known.map(|at| self.watches[at].spared) {
                 None if (least..refused_from).contains(&weight) => Spared::All,

@@ -10,6 +10,7 @@ const SHORT: Means = Means {
     room_bytes: Some(20 << 20),
     spare_bytes: 0,
     is_short_of_time: false,
+    can_wait: false,
     quiet_frames_per_s: 0,
 };
 
@@ -95,4 +96,18 @@ fn repeating_each_forged_segment_does_not_get_a_flood_through() {
         last
     });
     assert_eq!(outcome, stopped(&["198.19.0.1/32"]));
+}
+
+#[test]
+fn a_flood_that_the_journal_would_take_whole_is_refused_unless_its_source_can_wait() {
+    let text = &*Vec::from_iter((0..1_400).map(|nth| b'a' + (nth * nth % 1_009 % 26) as u8)).leak();
+    let forge = |rng: &mut Rng| Packet {
+        flags: tcp::ACK,
+        dst_port: 21,
+        len: 1_400,
+        payload: text,
+        ..syn(anyone(rng), VICTIM, rng)
+    };
+    assert_eq!(flood(Means::default(), forge), stopped(&["198.19.0.1/32"]));
+    assert_eq!(flood(Means { can_wait: true, ..Means::default() }, forge), (Vec::new(), 100_000));
 }

@@ -75,7 +75,8 @@ pub fn apply(
     lines.extend(changed_networks(&old, &new));
     let same_settings = new.settings.len() == old.settings.len()
         && new.settings.iter().all(|setting| old.settings.contains(setting));
-    let meaning = |rules: &RuleSet| (rules.zoneless_keys, rules.literal_settings);
+    let meaning =
+        |rules: &RuleSet| (rules.zoneless_keys, rules.literal_settings, rules.routes_by_network);
     let same_meaning = amends || meaning(&new) == meaning(&old);
     if lines.is_empty() && same_settings && same_meaning && new.files == old.files {
         eprintln!("Version {version} already has these rules. Nothing changed.");
