@@ -1,7 +1,7 @@
 use std::cell::RefCell;
 
 use seine_decode::Defragmenter;
-use seine_model::{Bodies, Body, Burst, Event, Narrow, Packet, SECOND, Time, Wide};
+use seine_model::{Bodies, Body, Burst, Event, Narrow, Packet, SECOND, Stamp, Time, Wide};
 use seine_protocols::PasswordKey;
 
 use crate::family::{Family, FlowReaper, Record};
@@ -172,6 +172,26 @@ impl Flows {
         }
         self.now = self.now.max(until);
         self.upkeep();
+    }
+
+    /// Reads at `now` the bytes that still wait, of the packets whose source has ended. Call it after
+    /// all earlier packets, and before any of that time.
+    pub fn end_sources(
+        &mut self,
+        config: &Config,
+        now: Time,
+        has_ended: impl Fn(Stamp) -> bool,
+        emit: &mut dyn FnMut(&Event),
+    ) {
+        self.advance(config, now, emit);
+        SCRATCH.with_borrow_mut(|scratch| {
+            scratch.plan.due.clear();
+            self.timers.take_early(now, has_ended, &mut scratch.plan.due);
+            if !scratch.plan.due.is_empty() {
+                let (mut none, no_bodies) = (Burst::default(), &Body::default());
+                self.take(config, scratch, (&mut none, no_bodies), (now, now), emit);
+            }
+        });
     }
 
     fn take(

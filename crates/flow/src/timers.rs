@@ -27,6 +27,12 @@ pub enum Purpose {
     Linger,
 }
 
+impl Purpose {
+    pub fn is_of_stream(self) -> bool {
+        matches!(self, Self::Hole(_) | Self::Silence(_))
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Timer {
     /// With the low side as client.
@@ -107,6 +113,24 @@ impl Timers {
             let count = 1 + later.take_while(|timer| moment(timer) < end).count();
             due.extend(timers.drain(..count).map(|timer| (moment(&timer).time, timer)));
         }
+    }
+
+    /// Moves those that are due at `now` to `due`, and all that streams have set for packets that pass `test`.
+    pub fn take_early(
+        &mut self,
+        now: Time,
+        test: impl Fn(Stamp) -> bool,
+        due: &mut Vec<(Time, Timer)>,
+    ) {
+        self.take_due(now.saturating_add(1), usize::MAX, due);
+        for Queue { timers, .. } in &mut self.queues {
+            timers.retain(|timer| {
+                let is_taken = timer.purpose.is_of_stream() && test(timer.cause);
+                due.extend(is_taken.then_some((now, *timer)));
+                !is_taken
+            });
+        }
+        due.sort_by_key(|(_, timer)| (timer.cause, timer.purpose.is_of_stream()));
     }
 
     #[inline]

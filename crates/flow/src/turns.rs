@@ -268,10 +268,9 @@ impl<'a> Turns<'a> {
         let &Timer { ref ends, sender, serial: flow_serial, purpose, cause } = timer;
         let (config, key, moment) = (self.config, Ends(ends), Moment { time: *time, cause });
         // A flow that is forgotten at this very time is so by a timer set no earlier than this.
-        let is_of_connection = matches!(purpose, Purpose::Hole(_) | Purpose::Silence(_));
         let is_stale = flow.deadline < *time
             || flow.serial != flow_serial
-                && !(is_of_connection && self.connections.is_inherited(flow));
+                && !(purpose.is_of_stream() && self.connections.is_inherited(flow));
         match purpose {
             // A client does not escape its verdict by ending the flow.
             Purpose::Answer => {

@@ -3,6 +3,7 @@
 use seine_model::Packet;
 use seine_protocols::Readers;
 
+use super::audience::Gap;
 use super::connection::{Connection, Reading};
 use super::half::Start;
 use super::segment::{NEAR_BYTES, first_seq, is_copy, known_ack};
@@ -31,7 +32,12 @@ impl Connection {
     }
 
     /// Whether a segment that it does not follow takes its direction up.
-    fn is_woken_by(&self, readers: &Readers, from_client: bool, packet: &Packet) -> bool {
+    pub(super) fn is_woken_by(
+        &self,
+        readers: &Readers,
+        from_client: bool,
+        packet: &Packet,
+    ) -> bool {
         // A client may follow junk with the real bytes. A server only repeats itself.
         let next_seq = self.next_seq(from_client).filter(|_| !from_client);
         !next_seq.is_some_and(|next_seq| is_copy(packet, next_seq))
@@ -80,8 +86,14 @@ impl Connection {
                 audience.conversation.miss_start(from_client);
             }
             _ if !follows => {
+                // If this is junk, the bytes that its readers still await will come.
+                let len = audience.depth(readers, from_client);
+                let gap =
+                    (from_client && len > 0).then(|| Gap { seq: half.stream.next_seq(), len });
                 half.restart(Start::AtData, seq);
                 audience.conversation.leave(from_client);
+                audience.set_gap(from_client, audience.gap(from_client).or(gap));
+                return true;
             }
             Start::Announced if ahead + i64::from(packet.len) > 0 => half.start = Start::AtSyn,
             // Anyone can forge a SYN. Trusting it would make the rest of a connection that goes on

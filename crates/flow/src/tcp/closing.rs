@@ -66,7 +66,9 @@ impl Connection {
     /// Takes the peer's acknowledgement of a direction.
     pub(super) fn judge_reset(&mut self, from_client: bool, ack: u32, reading: &mut Reading) {
         let shown = self.shown_to(from_client).unwrap_or(ack);
-        let is_passed = |at: &mut u32| distance(*at, ack) > 0 && distance(*at, shown) > 0;
+        let is_passed = |at: &mut u32| {
+            (1..=NEAR_BYTES).contains(&distance(*at, ack)) && distance(*at, shown) > 0
+        };
         if self.oddities().reset_at[usize::from(from_client)].take_if(is_passed).is_some() {
             self.half_mut(from_client).close = Close::Ignored;
             if self.is_synchronised() && self.is_mutual {

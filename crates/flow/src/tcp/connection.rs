@@ -57,6 +57,8 @@ pub(super) struct Oddities {
     pub strays: Vec<Stray>,
     /// The sequence number of the client's next urgent byte.
     pub urgent_seq: Option<u32>,
+    /// Where the data of the client's SYN ends.
+    pub early_end: Option<u32>,
     /// Where a direction stood when it was reset.
     pub reset_at: [Option<u32>; 2],
 }
@@ -176,6 +178,9 @@ impl Connection {
             && self.set_aside(from_client, packet, reading)
         {
             return Some(Wait::brief(Header::of(from_client, packet).seq, limits));
+        }
+        if from_client {
+            self.drop_early_data(packet);
         }
         self.admit(from_client, packet, reading).then_some(())?;
         self.half_mut(from_client).is_silent = false;

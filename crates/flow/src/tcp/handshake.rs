@@ -47,10 +47,13 @@ impl Offer {
 
     fn agrees_with(&self, other: &Self) -> bool {
         let is_same = |at: usize| {
-            let is_client = (at == 1) != self.is_turned;
-            let slack = if is_client { self.early_bytes.max(other.early_bytes) } else { 0 };
-            let both = self.origins[at].zip(other.origins[at]);
-            both.is_none_or(|(own, other)| distance(own, other).abs() <= slack.into())
+            let Some((own, others)) = self.origins[at].zip(other.origins[at]) else { return true };
+            let answers = |answer: &Self, syn: &Self, ahead| {
+                answer.windows[at].is_none() && syn.early_bytes == ahead
+            };
+            own == others
+                || answers(self, other, own.wrapping_sub(others))
+                || answers(other, self, others.wrapping_sub(own))
         };
         self.is_turned == other.is_turned && is_same(0) && is_same(1)
     }
@@ -125,7 +128,28 @@ impl Connection {
             from_client ^= self.consider(Offer { is_twin, ..offer }, is_own, reading);
         }
         let half = self.half(from_client);
-        half.start == Start::Announced && half.origin() == Some(origin)
+        let starts =
+            half.start == Start::Announced && half.origin() == Some(origin) && packet.len > 0;
+        if starts && from_client {
+            self.oddities().early_end = Some(origin.wrapping_add(packet.len));
+        }
+        starts
+    }
+
+    /// Most servers drop the data of a SYN, and its client then starts again, with any bytes.
+    #[inline]
+    pub(super) fn drop_early_data(&mut self, packet: &Packet) {
+        let half = &mut self.halves[1];
+        if let Some(odd) = &mut self.oddities
+            && known_ack(packet).is_some()
+            && half.origin() == Some(packet.seq)
+            && odd.early_end.take() == half.next_seq()
+            && self.audience.conversation.is_dialogue(true)
+            && self.answered_to.is_none_or(|to| to == packet.seq)
+        {
+            half.restart(Start::AtSyn, packet.seq);
+            self.audience.lose_place(true);
+        }
     }
 
     /// Whether both ends have sent their half of a handshake.
@@ -194,7 +218,9 @@ impl Connection {
         let off = |at: usize, place: Option<u32>| {
             place.or(places[at]).map_or(0, |place| distance(place, numbers[at]).abs())
         };
-        let misfit = |places: [Option<u32>; 2]| off(0, places[0]) + off(1, places[1]);
+        let misfit = |expected: [Option<u32>; 2]| -> i64 {
+            (0..2).filter(|&at| places[at].is_some()).map(|at| off(at, expected[at])).sum()
+        };
         let offers = self.oddities.iter().flat_map(|odd| &odd.offers);
         let fits = offers.enumerate().filter_map(|(nth, offer)| {
             let shifts = self.shifts(offer);

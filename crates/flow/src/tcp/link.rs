@@ -134,7 +134,7 @@ impl Connections {
         }
         self.get_or_attach(flow)?;
         self.read(flow, sender, counts, output, |connection, from_client, reading| {
-            let has_data = connection.synchronise(from_client, packet, reading) && packet.len > 0;
+            let has_data = connection.synchronise(from_client, packet, reading);
             if !has_data && connection.is_open {
                 connection.catch_up(reading);
             }

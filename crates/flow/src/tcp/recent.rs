@@ -9,7 +9,7 @@ use super::segment::{distance, overlap};
 const MAX_SEGMENTS: usize = 32;
 const MAX_BYTES: usize = 4096;
 /// So many acknowledged bytes of a searched stream are kept, since a match may begin in them.
-const CONTEXT_BYTES: u32 = 128;
+const CONTEXT_BYTES: u32 = 64;
 /// A packet broker may put a stamp or a checksum of its own in the last bytes of a frame that it cuts.
 const TRAILER_BYTES: usize = 32;
 /// Sums of the Internet checksum add up modulo this.
@@ -154,7 +154,14 @@ impl Recent {
 
     /// The unbroken stretch around a new segment: as the first copy of each byte has it, and as the last does.
     pub fn readings(&self, new: &Sent, bytes: &[u8]) -> [Vec<u8>; 2] {
-        let olds = self.of(new.from_client).map(|old| (distance(new.seq, old.seq), &*old.bytes));
+        // It reaches only so far that the work stays in proportion to the segment.
+        let reach = i64::from(CONTEXT_BYTES) + bytes.len() as i64;
+        let olds = self.of(new.from_client).filter_map(|old| {
+            let at = distance(new.seq, old.seq);
+            let [from, to] = [-reach, bytes.len() as i64 + reach]
+                .map(|edge| (edge - at).clamp(0, old.bytes.len() as i64));
+            (from < to).then(|| (at + from, &old.bytes[from as usize..to as usize]))
+        });
         let copies = Vec::from_iter(olds.chain([(0, bytes)]));
         let mut spans =
             Vec::from_iter(copies.iter().map(|&(at, bytes)| at..at + bytes.len() as i64));

@@ -88,12 +88,15 @@ impl Connection {
     pub(super) fn is_stray(&self, readers: &Readers, from_client: bool, packet: &Packet) -> bool {
         let half = self.half(from_client);
         let ahead = half.stream.ahead(first_seq(packet));
+        let is_known = || {
+            self.is_followed(readers, from_client) && self.is_woken_by(readers, from_client, packet)
+        };
         if ahead.abs() <= NEAR_BYTES || half.start == Start::Unknown || known_ack(packet).is_none()
         {
             return false;
         } else if ahead > 0 {
             return ahead > self.half(!from_client).window_bytes()
-                && self.follows(readers, from_client, packet);
+                && (self.follows(readers, from_client, packet) || is_known());
         }
         let is_repeat = match (half.start, half.origin()) {
             (Start::AtSyn | Start::AtData, Some(origin)) => {
@@ -106,7 +109,7 @@ impl Connection {
         let is_shipped =
             self.audience.depth(readers, from_client) == u32::MAX || self.awaits_start(from_client);
         !is_repeat
-            && is_shipped
+            && (is_shipped || is_known())
             && !self.audience.gap(from_client).is_some_and(|gap| gap.holds(packet.seq))
     }
 
@@ -173,9 +176,12 @@ impl Connection {
         } else if stray.is_near(peer.ack)
             || !self.is_awaited(readers, !from_client)
             || peer.next_seq().is_none()
-            || self.audience.is_searched(readers)
+            || !self.audience.conversation.has_dialogue()
         {
             self.follow_strays(from_client, seq, reading);
+        } else {
+            let bytes = stray.captured.clone();
+            self.audience.search_aside(from_client, &bytes, reading);
         }
     }
 

@@ -7,8 +7,8 @@ use seine_flow::{Config, Counts, Flows};
 use seine_model::EventKind::{self, *};
 pub use seine_model::tcp::{ACK, FIN, RST, SYN};
 use seine_model::{
-    Addr, Body, Burst, Checksum, Endpoints, Event, Fragment, Moment, Needs, Packet, Stamp,
-    TcpHeader, Time, Value, Window, mark, proto,
+    Addr, Body, Burst, Checksum, Direction, Endpoints, Event, Fragment, Moment, Needs, Packet,
+    Pattern, Stamp, TcpHeader, Time, Value, Window, mark, proto,
 };
 use seine_protocols::{FILLER, Shipment, Thinner};
 
@@ -22,6 +22,13 @@ pub fn needs(events: &[EventKind]) -> Needs {
 
 pub fn config(events: &[EventKind]) -> Config {
     Config::new(&needs(events)).unwrap()
+}
+
+/// With a pattern for both directions of a TCP port.
+pub fn searching(regex: &str, port: u16, events: &[EventKind]) -> Config {
+    let (regex, server_ports, direction) = (regex.into(), vec![port], Direction::Either);
+    let patterns = vec![Pattern { proto: proto::TCP, regex, server_ports, direction }];
+    Config::new(&Needs { patterns, ..needs(events) }).unwrap()
 }
 
 /// An event that owns its text.
@@ -41,7 +48,7 @@ impl Seen {
     pub fn of(event: &Event) -> Self {
         let &Event { moment, endpoints: ends, flow_serial, data } = event;
         let field = |names: &[&str]| names.iter().find_map(|name| data.field(name));
-        let text = field(&["user", "domain", "name"]).map_or(&[][..], Value::text).into();
+        let text = field(&["user", "domain", "name", "kind"]).map_or(&[][..], Value::text).into();
         let number = field(&["flags", "pattern"]).map_or(0, Value::number) as u32;
         let mut marks =
             vec!["answered", "late", "stray", "refused", "followed_up", "repeated", "routine"];
