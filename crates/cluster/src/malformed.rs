@@ -224,6 +224,7 @@ fn rules_are_refused_before_the_map_outgrows_a_frame() {
         progress: vec![(0, progress.clone())],
         trim,
         limit: None,
+        notes_file_ends: true,
         witness: None,
     };
     for command in [advance(0), set(70)] {
@@ -309,6 +310,7 @@ fn a_damaged_snapshot_is_an_error_or_harmless() {
                 progress: Vec::new(),
                 trim: 1,
                 limit: None,
+                notes_file_ends: true,
                 witness: None,
             };
             for command in [register(), rules, advance, control::Command::Target(2)] {

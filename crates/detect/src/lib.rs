@@ -18,8 +18,8 @@ pub use blindness::{
 pub use detector::{CompileError, Detector};
 pub use eve::{eve_json, eve_timestamp, provisional_eve_json};
 pub use receipt::{
-    Absence, BlindSpan, Blindness, ListedFile, Pace, Receipt, RefusedRange, ScheduledRules, Share,
-    SourceReceipt,
+    Absence, BlindSpan, Blindness, FileEnd, ListedFile, Pace, Receipt, RefusedRange,
+    ScheduledRules, Share, SourceReceipt,
 };
 pub use reference::{Mismatch, Options, Progress, Reference, Refused, SourceSummary, Summary};
 pub use seine_flow::Handshakes;

@@ -23,6 +23,9 @@ pub struct Receipt {
     /// The live taps that time went on without.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub absences: Vec<Absence>,
+    /// Where sources of files have ended, if only to go on later.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub file_ends: Vec<FileEnd>,
     /// The time up to which 0.4.0 or an earlier release judged the cluster's frames.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub upgraded_at_ns: Option<Time>,
@@ -62,6 +65,24 @@ impl Receipt {
             .flat_map(|source| source.blind_spots.iter().map(|&spot| (source.name.as_str(), spot)));
         let absences = self.absences.iter().filter(|gone| gone.from_ns < gone.until_ns);
         own.chain(absences.map(|gone| (gone.source.as_str(), gone.blind_spot())))
+    }
+}
+
+/// The time at which the bytes that a source of files has left waiting are read.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FileEnd {
+    pub at_ns: Time,
+    pub source: String,
+}
+
+impl FileEnd {
+    /// Beyond so many, a cluster drops the first, once no replay can need them.
+    pub const MOST_LISTED: usize = 256;
+
+    /// That of a source with this last frame, unless its time has gone on without frames.
+    pub fn of(source: &str, last: Option<Time>, promised: Time) -> Option<Self> {
+        let at_ns = last?.checked_add(seine_model::SECOND).filter(|&at| at >= promised)?;
+        Some(Self { at_ns, source: source.into() })
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use seine_batch::{Sum, Unpacked};
 use seine_flow::Flows;
-use seine_model::{Event, Time, prefetch_whole};
+use seine_model::{Event, Stamp, Time, prefetch_whole};
 use seine_rules::{Ignored, Local, Updates};
 use serde::{Deserialize, Serialize};
 
@@ -152,6 +152,19 @@ impl Shard {
         }
         self.blind.advance(span.end);
         self.rules.expire(span.end);
+    }
+
+    /// As [`Flows::end_sources`], between the spans that meet at `now`.
+    pub fn end_sources(
+        &mut self,
+        now: Time,
+        has_ended: impl Fn(Stamp) -> bool,
+        out: &mut impl Updates,
+    ) {
+        let Self { detector, flows, blind, rules, .. } = self;
+        flows.end_sources(&detector.config, now, has_ended, &mut |event| {
+            blind.pass(&detector.needs().limits, event, |event| rules.queue(event, out));
+        });
     }
 
     pub fn tally(&self) -> Tally {

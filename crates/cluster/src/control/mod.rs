@@ -8,6 +8,7 @@ mod builds;
 mod clock;
 mod delay;
 mod disks;
+mod file_ends;
 mod hold;
 mod placement;
 mod pool;
@@ -158,7 +159,10 @@ impl StateMachine for Control {
         match command {
             Command::Era { name, snapshot } => self.begin_era(name, snapshot, last_index)?,
             Command::Request(request) => return Ok(pack(&self.grant(request)?)),
-            Command::Advance { progress, trim, limit, witness } => {
+            Command::Advance { progress, trim, limit, witness, notes_file_ends } => {
+                if notes_file_ends {
+                    self.note_file_ends(&progress);
+                }
                 if let Some(witness) = witness {
                     self.record_activity(&progress, *witness);
                 }

@@ -73,6 +73,7 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
         waiting: waiting::status(control, leader, &sources),
         sources,
         absences: map.absences.clone(),
+        file_ends: map.file_ends.clone(),
         upgraded_at_ns: map.upgraded_at,
         worker_nodes: worker_nodes(control, leader),
         keepers: keepers(control, leader, now),

@@ -282,7 +282,13 @@ impl SourceTracker {
         let links_down = progress.iter().map(|(source, _)| *source).filter(is_down).collect();
         let witness = Witness { at, saved: self.latest_saved(control).clone(), links_down };
         let (limit, witness) = (Some(limit), Some(Box::new(witness)));
-        context.propose(&Command::Advance { progress, trim, limit, witness });
+        context.propose(&Command::Advance {
+            progress,
+            trim,
+            limit,
+            witness,
+            notes_file_ends: true,
+        });
         (self.stepped_at, self.news_since) = (now, None);
         Duration::MAX
     }

@@ -223,6 +223,7 @@ impl Control {
             None => self.free_number(),
         };
         self.end_absence(&name);
+        self.take_back_file_end(&name);
         if !live {
             self.given_up.retain(|(other, _)| *other != source);
         }

@@ -96,6 +96,9 @@ pub(crate) enum Command {
         /// Formats up to 4 have none.
         #[serde(default)]
         witness: Option<Box<Witness>>,
+        /// Formats up to 5 note none.
+        #[serde(default)]
+        notes_file_ends: bool,
     },
     Pool(Change),
     Keeper(KeeperInfo),

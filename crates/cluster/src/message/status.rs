@@ -78,6 +78,8 @@ pub struct Status {
     /// When live taps were missing, so that silence did not count.
     #[serde(default)]
     pub absences: Vec<Absence>,
+    #[serde(default)]
+    pub file_ends: Vec<seine_detect::FileEnd>,
     /// The packet time up to which 0.4.0 or an earlier release ran this cluster, or 0.
     #[serde(default)]
     pub upgraded_at_ns: Time,

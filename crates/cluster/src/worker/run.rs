@@ -134,6 +134,7 @@ impl Run {
         });
         let holes = view.clock.holes.losses().filter(|_| self.scout.is_some());
         Ok(Round {
+            file_ends: map.file_ends_in(&span),
             to: span.end,
             ranks: self.feed.ranks(ranking),
             rules: rules.number,

@@ -25,6 +25,8 @@ pub(super) struct Round {
     /// Those of missing taps.
     pub losses: Vec<Loss>,
     pub ranking: Ranking,
+    /// The sources whose [ends](seine_detect::FileEnd) are at each time.
+    pub file_ends: std::collections::BTreeMap<Time, Vec<u32>>,
     /// Up to this time an earlier release may have reported for the shards.
     pub upgraded_at: Time,
 }
@@ -131,7 +133,18 @@ impl Slot {
         });
         self.shard.add_losses(losses, &round.ranking, &span);
         self.losses.retain(|loss| loss.spot.until_ns > round.to);
-        self.shard.run(&mut self.slices, span, &mut self.output);
+        let mut from = span.start;
+        for (&at, sources) in round.file_ends.range(span.clone()) {
+            self.shard.run(
+                &mut self.slices,
+                std::mem::replace(&mut from, at)..at,
+                &mut self.output,
+            );
+            let has_ended =
+                |stamp| round.ranking.source_of(stamp).is_some_and(|it| sources.contains(&it));
+            self.shard.end_sources(at, has_ended, &mut self.output);
+        }
+        self.shard.run(&mut self.slices, from..span.end, &mut self.output);
         if self.slices.last_fault() > self.output.skipped.slice_ns {
             self.output.skipped.slice_ns = self.slices.last_fault();
             let (shard, time) = (self.id, self.slices.last_fault());

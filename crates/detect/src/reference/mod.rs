@@ -6,7 +6,7 @@ mod numbering;
 mod summary;
 mod tap;
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -72,6 +72,8 @@ pub struct Reference<F> {
     next_chore: Time,
     /// The names of the sources, by rank.
     sources: Vec<String>,
+    /// The [ends](crate::FileEnd) to come, each with its source's rank.
+    file_ends: BTreeSet<(Time, u16)>,
     raised: Vec<Alert>,
     /// The keys of all alerts, if the rules ever change. Rules forget a key after its window, and a wider
     /// window with the same start would bring it again. The alert log also takes each once.
@@ -110,6 +112,10 @@ impl<F: FnMut(Alert)> Reference<F> {
             ranked.map(|(rank, input)| Tap::new(rank, input, &options)).collect();
         let mut reference = Self::new(options.schedule.clone(), blind, on_alert);
         reference.sources = sources;
+        for end in options.receipt.iter().flat_map(|receipt| &receipt.file_ends) {
+            let rank = reference.sources.iter().position(|name| *name == end.source);
+            reference.file_ends.extend(rank.map(|rank| (end.at_ns, rank as u16)));
+        }
         reference.last_earlier_change =
             options.receipt.as_ref().and_then(Receipt::last_earlier_change);
         reference.merge(&mut taps, &mut options);
@@ -147,6 +153,7 @@ impl<F: FnMut(Alert)> Reference<F> {
             rules,
             next_chore: 0,
             sources: Vec::new(),
+            file_ends: BTreeSet::new(),
             raised,
             alerts: 0,
             on_alert,
@@ -172,6 +179,7 @@ impl<F: FnMut(Alert)> Reference<F> {
                 (options.on_progress)(progress);
                 next_report = progress.frames + FRAMES_BETWEEN_REPORTS;
             }
+            self.file_ends.extend(tap.file_end().map(|at| (at, rank)));
         }
     }
 
@@ -183,6 +191,8 @@ impl<F: FnMut(Alert)> Reference<F> {
             self.advance(first);
         }
         let next_change = self.upcoming.last().map_or(Time::MAX, |&(from, _)| from);
+        self.end_files(first.saturating_add(1));
+        let next_change = self.file_ends.first().map_or(next_change, |end| next_change.min(end.0));
         let end = first.saturating_add(self.detector.config.longest_burst()).min(next_change);
         let last = last.min(((end - 1).max(first), u16::MAX));
         let mut latest = first;
@@ -224,7 +234,25 @@ impl<F: FnMut(Alert)> Reference<F> {
         }
     }
 
+    fn end_files(&mut self, until: Time) {
+        while let Some(&(at, _)) = self.file_ends.first().filter(|end| end.0 < until) {
+            let later = self.file_ends.split_off(&(at + 1, 0));
+            let ended = std::mem::replace(&mut self.file_ends, later);
+            let limits = &self.detector.needs().limits;
+            let emit = &mut |event: &Event| {
+                self.blind.pass(limits, event, |event| self.rules.queue(event, &mut self.raised));
+            };
+            self.flows.end_sources(
+                &self.detector.config,
+                at,
+                |it| ended.contains(&(at, it.source)),
+                emit,
+            );
+        }
+    }
+
     fn fire_timers(&mut self, until: Time) {
+        self.end_files(until);
         let limits = &self.detector.needs().limits;
         let emit = &mut |event: &Event| {
             self.blind.pass(limits, event, |event| self.rules.queue(event, &mut self.raised));

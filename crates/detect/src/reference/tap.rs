@@ -92,6 +92,12 @@ impl Tap {
         self.promised
     }
 
+    /// Once a file has been read.
+    pub fn file_end(&self) -> Option<Time> {
+        let last = self.latest().filter(|_| self.frames.is_none() && !self.live);
+        Some(crate::FileEnd::of(&self.summary.name, last, self.promised)?.at_ns)
+    }
+
     /// The time of the next packet that it has read.
     pub fn next_time(&self) -> Option<Time> {
         self.ahead.next_time()

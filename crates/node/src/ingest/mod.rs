@@ -185,6 +185,7 @@ pub fn ingest(
 fn add_settings(receipt: &mut Receipt, client: &mut Client) -> Result<(), Error> {
     let (status, schedule) = (client.status()?, client.rules()?);
     (receipt.zones, receipt.absences) = (status.zones, status.absences);
+    receipt.file_ends = status.file_ends;
     receipt.upgraded_at_ns = Some(status.upgraded_at_ns).filter(|&time| time > 0);
     if status.rules.version > 1 || schedule.iter().any(|from| from.rules != RuleSet::builtin()) {
         receipt.rules = schedule;

@@ -135,8 +135,7 @@ fn every_scene_of_streams_holds_in_detect_and_on_a_cluster() {
     let mut check = std::process::Command::new("python3");
     check.arg("shared/cases/streams/check").current_dir(dir.path());
     let run = Run::of(check.env("SEINE", "sh").env("PROGRAM", env!("CARGO_BIN_EXE_seine")));
-    let is_known_issue = run.stdout == "a hole at the input's end\n13 of 14 right\n";
-    assert!(run.code == 0 || is_known_issue, "{}{}", run.stdout, run.stderr);
+    assert!(run.code == 0, "{}{}", run.stdout, run.stderr);
 
     let entries = std::fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().path());
     let scenes = Vec::from_iter(entries.filter(|path| path.join("tap.pcap").exists()));

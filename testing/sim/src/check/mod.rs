@@ -81,7 +81,8 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
     each_alert_is_saved_once(scenario, record, status)?;
     provisional::each_is_settled(scenario, record)?;
     let sources = accounts.iter().map(|account| account.receipt.clone()).collect();
-    let receipt = Receipt { sources, absences: status.absences.clone(), ..Receipt::default() };
+    let (absences, file_ends) = (status.absences.clone(), status.file_ends.clone());
+    let receipt = Receipt { sources, absences, file_ends, ..Receipt::default() };
     let inputs = accounts.iter().map(Account::input).collect();
     let (alerts, withheld) = reference(inputs, receipt.clone(), schedule);
     alerts_equal_the_references(record, alerts)?;
