@@ -132,14 +132,16 @@ fn a_reader_cannot_store_bytes_in_the_alert_log() {
 #[test]
 fn the_alert_log_takes_each_key_once_and_only_from_a_keeper() {
     let mut log = LoneReplica::new(GroupId::AlertLog, |view| AlertLog::new(&view.map.shape));
+    let mark = alert_log::OfferMark { serial: 3, output: 7 };
     let mut offer = |role, subjects: &[&str]| {
         let alerts = subjects.iter().map(|subject| alert("scan", "10.0.0.1", subject, &[]));
-        let offer = alert_log::Query::Offer(Offer { mark: 7, alerts: alerts.collect() });
+        let offer =
+            alert_log::Query::Offer(Offer { mark, alerts: alerts.collect(), attempts: Vec::new() });
         let answer = log.call(role, Path::Direct, Verb::Query, pack(&offer)).ok()?;
         Some(wire::unpack::<Taken>(&answer).unwrap().0)
     };
     for (subjects, len) in [(&["a", "b"][..], 2), (&["c", "b", "c", "a"], 3), (&["a"], 3)] {
-        assert_eq!(offer(Role::Keeper, subjects), Some(Taken { mark: 7, len }));
+        assert_eq!(offer(Role::Keeper, subjects), Some(Taken { mark, len }));
     }
     for role in Role::ALL {
         assert_eq!(offer(role, &[]).is_some(), role == Role::Keeper);
@@ -152,7 +154,7 @@ fn the_alert_log_takes_each_key_once_and_only_from_a_keeper() {
 fn a_request_or_an_answer_that_is_too_large_fails_its_call() {
     let mut log = LoneReplica::new(GroupId::AlertLog, |view| AlertLog::new(&view.map.shape));
     let alerts = vec![alert("scan", "10.0.0.1", &"x".repeat(MAX_FRAME_BYTES), &[])];
-    let offer = pack(&alert_log::Query::Offer(Offer { mark: 0, alerts }));
+    let offer = pack(&alert_log::Query::Offer(Offer { alerts, ..Offer::default() }));
     let mut calls = Calls::new(Port::Node, vec!["k".into()], 1);
     calls.query(GroupId::Control, offer.clone(), ());
     assert_eq!(calls.drive(log.now, &mut log.answer), log.now.uptime);

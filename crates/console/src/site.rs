@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hyper::{StatusCode, Uri};
+use hyper::{Method, StatusCode, Uri};
 use seine_cluster::Filter;
 use seine_node::{Access, vitals};
 use serde::de::DeserializeOwned;
@@ -10,14 +10,13 @@ use tokio::sync::Semaphore;
 
 use crate::alerts::{self, Asker, SearchError, StillAsked};
 use crate::cluster::Cluster;
-use crate::http::{Refusal, Reply, json, reply};
+use crate::http::{Refusal, Reply, TEXT, json, reply};
 use crate::metrics::{self, Metrics};
-use crate::{advice, health};
+use crate::{advice, health, triage};
 
 /// Each has a thread and connections of its own while it lasts.
 const MAX_ALERT_READS: usize = 16;
 
-const TEXT: &str = "text/plain; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 macro_rules! files {
@@ -35,6 +34,8 @@ const PAGE: &[(&str, &str, &str)] = files! {
     "evidence.js": SCRIPT,
     "format.js": SCRIPT,
     "health.js": SCRIPT,
+    "incident.js": SCRIPT,
+    "incidents.js": SCRIPT,
     "main.js": SCRIPT,
     "plots.js": SCRIPT,
     "problems.js": SCRIPT,
@@ -42,6 +43,7 @@ const PAGE: &[(&str, &str, &str)] = files! {
     "record.js": SCRIPT,
     "rules.js": SCRIPT,
     "shards.js": SCRIPT,
+    "silences.js": SCRIPT,
     "view.js": SCRIPT,
 };
 
@@ -87,9 +89,27 @@ impl Site {
         }
     }
 
-    pub(crate) async fn answer(self: &Arc<Self>, uri: Uri) -> Result<Reply, Refusal> {
+    pub(crate) async fn answer(
+        self: &Arc<Self>,
+        method: &Method,
+        uri: Uri,
+    ) -> Result<Reply, Refusal> {
         let missing = |why: &str| Refusal(StatusCode::NOT_FOUND, why.into());
+        let request = triage::Request::read(method, uri.path(), uri.query().unwrap_or_default());
+        let request = request.map_err(|why| Refusal(StatusCode::BAD_REQUEST, why))?;
+        if let Some(request) = request.filter(|_| self.host != Host::Worker) {
+            let now = self.blocking(|site| Ok(site.cluster.sample()?.status.saved_ns)).await?;
+            let answer = self.search(move |access, _| request.answer(access, now)).await;
+            // The log denies these only for the role.
+            return answer.map_err(|refusal| match refusal {
+                Refusal(StatusCode::CONFLICT, why) => Refusal(StatusCode::FORBIDDEN, why),
+                other => other,
+            });
+        }
         match (uri.path(), self.host) {
+            _ if method == Method::POST => {
+                Err(Refusal(StatusCode::METHOD_NOT_ALLOWED, "this path is read-only".into()))
+            }
             ("/healthz", _) => verdict(health::why_unhealthy(&vitals::readings())),
             ("/readyz", Host::Reader) => {
                 self.blocking(|site| site.cluster.sample()).await.and_then(|_| verdict(Vec::new()))

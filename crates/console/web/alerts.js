@@ -3,27 +3,33 @@
 /** @import { Alert } from "./record.js" */
 /** @import { Found } from "./types" */
 
-import { ask, askText, byId, el, emptyRow, fill, keyed, reason, titled, toggle } from "./dom.js";
+import {
+  ask,
+  askText,
+  byId,
+  el,
+  emptyRow,
+  fill,
+  keyed,
+  onChoice,
+  reason,
+  severityBadge,
+  titled,
+  toggle,
+} from "./dom.js";
 import { openAlert } from "./evidence.js";
 import { short, whole } from "./format.js";
 import { readAlert } from "./record.js";
-import { changeView, view, watchView } from "./view.js";
+import { bindForm, changeView, view, watchView } from "./view.js";
 
 const PAGE_ALERTS = 15;
 export const COLUMNS = 7;
-const TYPING_MS = 200;
 /** A search that nobody has asked for waits this many times as long as it takes. */
 const REST_FACTOR = 4;
 /** A list that has been due for longer is dimmed. */
 const OUTDATED_AFTER_MS = 3000;
-const SEVERITIES = [
-  ["bad", "high"],
-  ["warn", "medium"],
-  ["idle", "low"],
-];
 
-const form = /** @type {HTMLFormElement} */ (byId("filters"));
-const inputs = /** @type {HTMLInputElement[]} */ ([...form.elements]);
+const filterNames = bindForm("filters", "alerts", { before: [] });
 const list = byId("alert-list");
 
 /** The search that the list stands for. */
@@ -36,7 +42,6 @@ let asked = 0;
 let restUntil = 0;
 let lastTook = 0;
 let upToDateAt = 0;
-let typing = 0;
 
 const chosenRules = () =>
   view()
@@ -49,7 +54,7 @@ const before = () => view().get("before") ?? "";
 /** @param {Record<string, string>} others */
 export function filterQuery(others) {
   const wanted = new URLSearchParams(others);
-  for (const name of ["rule", ...inputs.map((input) => input.name)]) {
+  for (const name of ["rule", ...filterNames]) {
     for (const value of view().getAll(name)) wanted.append(name, value);
   }
   return wanted.toString();
@@ -107,6 +112,7 @@ function offer(found) {
   const rows = alerts.slice(0, PAGE_ALERTS).map(row);
   const none = emptyRow(COLUMNS, found.kept.end ? "No alert matches." : "No alerts yet.");
   fill("alert-rows", rows.length ? rows : [none]);
+  offerLink(alerts[0]);
   const counts = Object.entries(found.by_rule).map(
     ([rule, count]) => /** @type {const} */ ([rule, short(count) + (found.counted_all ? "" : "+")]),
   );
@@ -141,7 +147,21 @@ function showControls(counts, lastShown) {
 }
 
 /** @param {string} before */
-const turnTo = (before) => changeView("alerts", { before: [before] });
+function turnTo(before) {
+  changeView("alerts", { before: [before] });
+  if (byId("alerts").getBoundingClientRect().top < 0) byId("alerts").scrollIntoView();
+}
+
+/**
+ * The newest page moves on, so a link to it names where it ends.
+ * @param {Alert | undefined} newest
+ */
+function offerLink(newest) {
+  const pinned = view();
+  pinned.set("before", String(Number(newest?.offset) + 1));
+  byId("pinned").hidden = !newest;
+  byId("pinned").setAttribute("href", `?${pinned.toString()}#alerts`);
+}
 
 /** The log may have grown since this page was left, so it is asked which alerts adjoin. */
 async function turnToNewer() {
@@ -182,16 +202,15 @@ function facet(rule, count) {
 
 /** @param {Alert} alert */
 export function row(alert) {
-  const [tone, severity] = SEVERITIES[alert.record.alert.severity - 1] ?? ["idle", "low"];
   const cell = (/** @type {string} */ text) => titled(el("td", "mono", text), text);
   const doubt = alert.spoofable === "true" ? [" ", el("span", "badge idle", "spoofable")] : [];
-  const way = alert.direction ? [" ", el("span", "badge blue", alert.direction)] : [];
+  const way = alert.direction ? [" ", el("span", `badge ${alert.direction}`, alert.direction)] : [];
   const mark = alert.isProvisional ? [" ", el("span", "badge warn", "provisional")] : [];
   const line = el(
     "tr",
     "",
     el("td", "mono note", alert.time),
-    el("td", "", el("span", `badge ${tone}`, severity ?? "")),
+    el("td", "", severityBadge(alert.record.alert.severity)),
     titled(el("td", "", alert.title, ...way, ...mark), alert.rule),
     cell(alert.subject),
     el("td", "", alert.summary, ...doubt),
@@ -199,15 +218,7 @@ export function row(alert) {
     cell(alert.server),
   );
   line.dataset["offset"] = alert.offset;
-  line.tabIndex = 0;
-  line.onclick = () => openAlert(alert);
-  line.onkeydown = (event) => {
-    if (event.key !== "Enter" || event.repeat) return;
-    // Otherwise the same key would go on to press the dialog's Close.
-    event.preventDefault();
-    openAlert(alert);
-  };
-  return keyed(line, alert.offset);
+  return onChoice(line, alert.offset, () => openAlert(alert));
 }
 
 /**
@@ -223,10 +234,6 @@ export async function refreshAlerts(saved) {
 }
 
 watchView(() => {
-  for (const input of inputs) {
-    const value = view().get(input.name) ?? "";
-    if (input.value.trim() !== value) input.value = value;
-  }
   if (query === wantedQuery()) return;
   [query, found, shown] = [wantedQuery(), null, null];
   list.ariaBusy = "true";
@@ -234,18 +241,6 @@ watchView(() => {
   void search();
 });
 
-function applyFilters() {
-  clearTimeout(typing);
-  const typed = inputs.map(({ name, value }) => /** @type {const} */ ([name, value.trim()]));
-  const changes = Object.fromEntries(typed.map(([name, value]) => [name, [value]]));
-  changeView("alerts", { ...changes, before: [] }, "typing");
-}
-
-form.oninput = () => {
-  clearTimeout(typing);
-  typing = setTimeout(applyFilters, TYPING_MS);
-};
-form.onsubmit = (/** @type {Event} */ event) => event.preventDefault();
 byId("show-new").onclick = () => {
   shown = null;
   if (found) offer(found);

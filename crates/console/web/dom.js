@@ -55,6 +55,35 @@ export function keyed(element, key) {
 }
 
 /**
+ * Lets a click or Enter choose a row. To drag over its text is only to select that.
+ * @param {HTMLElement} row
+ * @param {string} key
+ * @param {() => void} choose
+ */
+export function onChoice(row, key, choose) {
+  row.tabIndex = 0;
+  row.onclick = () => {
+    const selection = getSelection();
+    if (!selection?.toString() || !selection.containsNode(row, true)) choose();
+  };
+  row.onkeydown = (event) => {
+    if (event.key !== "Enter" || event.repeat) return;
+    // Otherwise the same key would go on to press the dialog's Close.
+    event.preventDefault();
+    choose();
+  };
+  return keyed(row, key);
+}
+
+/** @param {number} severity */
+export const severityBadge = (severity) =>
+  el(
+    "span",
+    `badge ${["bad", "warn"][severity - 1] ?? "idle"}`,
+    ["high", "medium"][severity - 1] ?? "low",
+  );
+
+/**
  * Leaves unchanged children alone, so that a selection, a tooltip or the focus outlives a refresh.
  * @param {string} id
  * @param {Node[]} children
@@ -86,11 +115,14 @@ export function emptyRow(columns, text) {
 /** Long enough for a search that has to read much of a large log. */
 const ANSWER_WITHIN_MS = 60_000;
 
-/** @param {string} path */
-export async function askText(path) {
+/**
+ * @param {string} path
+ * @param {RequestInit} how
+ */
+export async function askText(path, how = {}) {
   // Not relative to the document: its address may hold a password, which fetch refuses.
   const url = new URL(path, location.origin + location.pathname);
-  const response = await fetch(url, { signal: AbortSignal.timeout(ANSWER_WITHIN_MS) });
+  const response = await fetch(url, { ...how, signal: AbortSignal.timeout(ANSWER_WITHIN_MS) });
   if (!response.ok) throw new Error((await response.text()).trim(), { cause: response.status });
   return response.text();
 }
@@ -100,6 +132,17 @@ export async function askText(path) {
  * @returns {Promise<unknown>}
  */
 export const ask = (path) => askText(path).then(JSON.parse);
+
+/**
+ * Makes a change, and then tells whatever lists incidents or silences.
+ * @param {string} path
+ * @param {Record<string, string>} parameters
+ */
+export async function decide(path, parameters) {
+  const query = new URLSearchParams(parameters).toString();
+  await askText(`${path}?${query}`, { method: "POST", headers: { "Seine-Write": "1" } });
+  dispatchEvent(new Event("decided"));
+}
 
 /** @param {unknown} error */
 export const reason = (error) => (error instanceof Error ? error.message : String(error));

@@ -5,7 +5,7 @@
 import { askText, byId, el, reason } from "./dom.js";
 import { readAlert } from "./record.js";
 import { describeRules } from "./rules.js";
-import { changeView, view, watchView } from "./view.js";
+import { bindDialog, changeView, view } from "./view.js";
 
 const STEP = "alert";
 /** The API's status for an offset that the log has not reached. */
@@ -96,17 +96,7 @@ export function refreshEvidence() {
   if (isUnanswered && offset !== null) void load(offset);
 }
 
-watchView(() => {
-  const offset = view().get("alert");
-  if (offset === null) dialog.close();
-  else if (chosen?.offset === offset) show(offset, chosen);
+bindDialog(dialog, STEP, "alerts", (offset) => {
+  if (chosen?.offset === offset) show(offset, chosen);
   else void load(offset);
 });
-
-byId("evidence-close").onclick = () => dialog.close();
-dialog.onclose = () => {
-  if (dialog.open || !view().has("alert")) return;
-  // A shared link has no step of ours to go back to.
-  if (history.state === STEP) history.back();
-  else changeView("alerts", { alert: [] });
-};

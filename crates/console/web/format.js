@@ -30,3 +30,6 @@ export function duration(ms) {
 
 /** @param {number} unixMs */
 export const utc = (unixMs) => new Date(unixMs).toISOString().replace("T", " ").slice(0, -1);
+
+/** @param {string} time as in a record, or from `utc` */
+export const minute = (time) => time.slice(0, 16).replace("T", " ");

@@ -8,11 +8,13 @@ import { ask, byId, el, fill, reason } from "./dom.js";
 import { refreshEvidence } from "./evidence.js";
 import { bytes, short, utc, whole } from "./format.js";
 import { showHealth } from "./health.js";
+import { refreshIncidents } from "./incidents.js";
 import { plot } from "./plots.js";
 import { fetchAdvice, judge } from "./problems.js";
 import { refreshProvisional } from "./provisional.js";
 import { refreshRules } from "./rules.js";
 import { showShards } from "./shards.js";
+import { refreshSilences } from "./silences.js";
 
 const REFRESH_MS = 1000;
 /** An answer that takes longer leaves the figures on the page too old to pass for live. */
@@ -23,7 +25,8 @@ const ELSEWHERE = "every keeper serves the same console";
 
 /** @type {Status[]} */
 let recent = [];
-let hasArrived = false;
+/** @type {Promise<void> | undefined} */
+let arrival;
 
 /** @param {Status} status */
 function show(status) {
@@ -57,13 +60,13 @@ function show(status) {
   refreshEvidence();
   void refreshAlerts(status.alerts);
   void refreshProvisional(status.waiting);
-  void refreshRules(status.rules).then(arrive);
+  const parts = [refreshIncidents(status.saved_ns), refreshSilences(), refreshRules(status.rules)];
+  arrival ??= Promise.all(parts).then(arrive);
 }
 
 /** The browser's own jump to a section comes before the page has its height. */
 function arrive() {
-  if (!hasArrived) document.getElementById(location.hash.slice(1))?.scrollIntoView();
-  hasArrived = true;
+  document.getElementById(location.hash.slice(1))?.scrollIntoView();
 }
 
 /** @param {string} why */
@@ -93,7 +96,7 @@ async function refresh() {
     if (recent.some((old) => old.server_id !== status.server_id)) return location.reload();
     show(status);
   } catch (error) {
-    const gone = `this node does not answer; ${ELSEWHERE}`;
+    const gone = `this node does not answer; ${ELSEWHERE}, and \`seine up\` starts a cluster that was stopped`;
     showSilence(error instanceof TypeError || error instanceof DOMException ? gone : reason(error));
   } finally {
     clearTimeout(overdue);

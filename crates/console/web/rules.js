@@ -44,10 +44,10 @@ function colour(line, states) {
  * @param {string} line
  * @param {Rule} rule
  */
-function override(line, { settings }) {
-  const [, parameter, written] = /^\s*param\s+(\w+)[^=]*=([^#]*)/.exec(line) ?? [];
+function override(line, { settings, changed }) {
+  const [, parameter = ""] = /^\s*param\s+(\w+)/.exec(line) ?? [];
   const value = settings.find(({ name }) => name === parameter)?.value;
-  return value && value !== written?.trim()
+  return value && changed.includes(parameter)
     ? [" ", el("span", "badge warn", `in force: ${value}`)]
     : [];
 }
@@ -59,11 +59,23 @@ function card({ state, scope, placement, reason }) {
   return el("div", scope, heading, el("p", "note", reason));
 }
 
+/** @param {Rule} rule */
+function description({ description, settings, changed }) {
+  const values = settings.filter(({ name }) => changed.includes(name.replace(/@.*/, "")));
+  const inForce = values.map(({ name, value }) => `${name} = ${value}`).join(", ");
+  return description && inForce
+    ? `${description} That is with its defaults. In force: ${inForce}.`
+    : description;
+}
+
 /** Gives each element that names a rule in `data-describes` that rule's description. */
 export function describeRules() {
   for (const element of document.querySelectorAll("[data-describes]")) {
     const name = element.getAttribute("data-describes");
-    element.textContent = known.rules.find((rule) => rule.name === name)?.description ?? "";
+    element.textContent = known.rules
+      .filter((rule) => rule.name === name)
+      .map(description)
+      .join();
   }
 }
 
@@ -81,6 +93,7 @@ function show() {
   fill("rule-list", buttons);
   byId("rule-title").textContent =
     rule?.title ?? (known.rules.length ? `No rule is named “${chosen ?? ""}”.` : "");
+  if (rule?.enabled === false) byId("rule-title").append(el("span", "badge idle", "disabled"));
   byId("rule-description").dataset["describes"] = rule?.name ?? "";
   describeRules();
   if (!rule) return ["rule-source", "rule-state"].forEach((id) => fill(id, []));

@@ -198,8 +198,13 @@ export function showShards(status) {
   describe();
 }
 
-canvas.onpointermove = canvas.onpointerleave = (/** @type {PointerEvent} */ event) => {
-  pointer = event.type === "pointermove" ? { x: event.offsetX, y: event.offsetY } : null;
-  describe();
-};
+canvas.onpointerdown =
+  canvas.onpointermove =
+  canvas.onpointerleave =
+    (/** @type {PointerEvent} */ event) => {
+      // A finger leaves as soon as it has pointed.
+      if (event.type !== "pointerleave") pointer = { x: event.offsetX, y: event.offsetY };
+      else if (event.pointerType === "mouse") pointer = null;
+      describe();
+    };
 new ResizeObserver(arrange).observe(canvas);

@@ -95,6 +95,41 @@ export interface Found {
   counted_all: boolean;
 }
 
+export interface Listing {
+  incidents: Incident[];
+  total: number;
+  severe: number;
+  plot: { start_s: number; step_s: number; alerts: number[] };
+}
+
+export interface Incident {
+  id: string;
+  source: string;
+  client_ports: string | null;
+  target: string | null;
+  zone: number | null;
+  direction: string | null;
+  first_seen: string;
+  last_seen: string;
+  active: boolean;
+  handled: boolean;
+  returned: boolean;
+  provisional: boolean;
+  severity: number;
+  rules: string[];
+  alerts: number;
+  attempts: number;
+}
+
+export interface Silence {
+  id: string;
+  rule: string | null;
+  client: string | null;
+  server: string | null;
+  expires: string;
+  why: string;
+}
+
 export interface EveRecord {
   timestamp: string;
   src_ip: string;
@@ -125,6 +160,7 @@ export interface Rule {
   file: string;
   lines: { start: number; end: number }[];
   settings: { name: string; value: string }[];
+  changed: string[];
 }
 
 export interface State {

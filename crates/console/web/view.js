@@ -1,5 +1,9 @@
 // What the page shows is in its address, so that it can be reloaded, shared and gone back to.
 
+import { byId } from "./dom.js";
+
+const TYPING_MS = 200;
+
 /** @type {(() => void)[]} */
 const watchers = [];
 
@@ -29,6 +33,56 @@ export function changeView(section, changes, step = "") {
   if (step && history.state === step) history.replaceState(step, "", address);
   else history.pushState(step, "", address);
   notify();
+}
+
+/**
+ * Keeps each field of a form equal to the address's parameter of its name. Returns those names.
+ * @param {string} id
+ * @param {string} section
+ * @param {Record<string, string[]>} also what else changes with them
+ */
+export function bindForm(id, section, also) {
+  const form = /** @type {HTMLFormElement} */ (byId(id));
+  const inputs = /** @type {HTMLInputElement[]} */ ([...form.elements]);
+  const apply = () => {
+    const typed = Object.fromEntries(inputs.map(({ name, value }) => [name, [value.trim()]]));
+    changeView(section, { ...typed, ...also }, "typing");
+  };
+  let typing = 0;
+  form.oninput = () => {
+    clearTimeout(typing);
+    typing = setTimeout(apply, TYPING_MS);
+  };
+  form.onsubmit = (/** @type {Event} */ event) => event.preventDefault();
+  watchView(() => {
+    for (const input of inputs) {
+      const value = view().get(input.name) ?? "";
+      if (input.value.trim() !== value) input.value = value;
+    }
+  });
+  return inputs.map(({ name }) => name);
+}
+
+/**
+ * Has a dialog open just while the address has this parameter, which also names its step.
+ * @param {HTMLDialogElement} dialog
+ * @param {string} name
+ * @param {string} section
+ * @param {(value: string) => void} open
+ */
+export function bindDialog(dialog, name, section, open) {
+  byId(`${dialog.id}-close`).onclick = () => dialog.close();
+  dialog.onclose = () => {
+    if (dialog.open || !view().has(name)) return;
+    // A shared link has no step of ours to go back to.
+    if (history.state === name) history.back();
+    else changeView(section, { [name]: [] });
+  };
+  watchView(() => {
+    const value = view().get(name);
+    if (value === null) dialog.close();
+    else open(value);
+  });
 }
 
 function notify() {

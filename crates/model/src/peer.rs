@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub type ConnectionId = u64;
 
 #[derive(Debug, thiserror::Error)]
-#[error("unknown role {0:?}: use keeper, worker, ingress, operator or reader")]
+#[error("unknown role {0:?}: use keeper, worker, ingress, operator, analyst or reader")]
 pub struct UnknownRole(String);
 
 /// What a credential's holder is.
@@ -21,11 +21,13 @@ pub enum Role {
     Ingress,
     Operator,
     Reader,
+    /// A reader who may also silence alerts and mark incidents.
+    Analyst,
 }
 
 impl Role {
-    pub const ALL: [Role; 5] =
-        [Self::Keeper, Self::Worker, Self::Ingress, Self::Operator, Self::Reader];
+    pub const ALL: [Role; 6] =
+        [Self::Keeper, Self::Worker, Self::Ingress, Self::Operator, Self::Reader, Self::Analyst];
 
     pub fn as_str(self) -> &'static str {
         match self {
@@ -34,6 +36,7 @@ impl Role {
             Self::Ingress => "ingress",
             Self::Operator => "operator",
             Self::Reader => "reader",
+            Self::Analyst => "analyst",
         }
     }
 }

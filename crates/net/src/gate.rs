@@ -34,7 +34,8 @@ impl Gate {
 
     /// Turns a stranger into a member, unless its role has too many connections.
     pub fn admit(&mut self, id: ConnectionId, host: IpAddr, role: Role) -> bool {
-        let limit = if role == Role::Reader { MAX_READERS } else { MAX_PER_ROLE };
+        let limit =
+            if matches!(role, Role::Reader | Role::Analyst) { MAX_READERS } else { MAX_PER_ROLE };
         if self.members[role as usize] >= limit {
             return false;
         }

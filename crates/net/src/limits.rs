@@ -8,7 +8,7 @@ pub const fn max_frame_bytes(role: Role) -> usize {
         // Whatever entry a log holds, which is up to 1 GiB, must reach the other replicas.
         Role::Keeper => (1 << 30) + (1 << 20),
         Role::Worker | Role::Ingress | Role::Operator => 256 << 20,
-        Role::Reader => 64 << 10,
+        Role::Reader | Role::Analyst => 64 << 10,
     }
 }
 
@@ -18,6 +18,6 @@ pub const fn max_queue_bytes(role: Role) -> usize {
         // A worker's largest frame must not crowd out the small ones behind it.
         Role::Keeper | Role::Worker => 320 << 20,
         Role::Ingress | Role::Operator => 64 << 20,
-        Role::Reader => 8 << 20,
+        Role::Reader | Role::Analyst => 8 << 20,
     }
 }

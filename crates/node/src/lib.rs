@@ -2,6 +2,7 @@
 
 mod access;
 mod client;
+mod desk;
 mod driver;
 mod error;
 pub mod files;
@@ -22,6 +23,7 @@ mod worker;
 
 pub use access::{Access, found};
 pub use client::{Alerts, Client, Patience, ProvisionalAlerts, problems};
+pub use desk::Desk;
 pub use driver::{Driver, random};
 pub use error::{At, Error};
 pub use ingest::{

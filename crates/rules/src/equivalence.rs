@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fastrand::Rng;
+use seine_incidents::Attempts;
 use seine_model::{
     Addr, Alert, Endpoints, Event, EventData, EventKind, Moment, Order, SECOND, Stamp, Time, Value,
 };
@@ -171,11 +172,16 @@ fn compare_with(
     let mut program = compile(rule_set(&rules, None));
     let (mut whole, mut cluster) = (Whole::new(program.clone()), Cluster::new(&program, rng));
     let (mut expected, mut found, mut moment) = (Vec::new(), Vec::new(), Moment::default());
+    let [mut all_attempts, mut found_attempts] = [(); 2].map(|()| BTreeMap::new());
+    let by_window = |it: Attempts| ((it.actor, it.rule, it.window_start_s), (it.count, it.latest));
+    whole.tally_attempts();
     for _ in 0..12 {
         let count = rng.u32(1..120);
         let events = events(rng, count, &mut moment);
         events.iter().for_each(|event| whole.event(event, &mut expected));
         cluster.run(&events, &mut found);
+        all_attempts.extend(whole.take_attempts().map(by_window));
+        found_attempts.extend(cluster.central.take_attempts().map(by_window));
         cluster.disturb(&program, moment.time, rng);
         if rng.u8(..5) == 0 {
             rules[rng.usize(..RULES)] = rng.u64(..);
@@ -188,7 +194,12 @@ fn compare_with(
     for alerts in [&mut expected, &mut found] {
         alerts.sort_by(|a, b| a.rule.cmp(&b.rule));
     }
-    let equal = expected == found && *whole.ignored() == cluster.ignored();
+    let equal = expected == found
+        && *whole.ignored() == cluster.ignored()
+        && all_attempts == found_attempts;
+    assert!(
+        all_attempts.values().map(|(count, _)| *count as usize).sum::<usize>() >= expected.len()
+    );
     (expected, equal)
 }
 

@@ -79,6 +79,8 @@ pub struct RuleInfo {
     pub first_line: u32,
     pub source: String,
     pub settings: Vec<Setting>,
+    /// The params whose settings differ from its text.
+    pub changed: Vec<String>,
 }
 
 /// A value that `--set RULE.NAME=VALUE` can change, as it is in force.

@@ -53,6 +53,13 @@ impl Networks {
         rules.settings.iter().any(|(key, _)| Self::is_setting(key))
     }
 
+    /// Those of rules that compile.
+    pub fn of(rules: &RuleSet) -> Self {
+        let mut networks = Builder::default();
+        rules.settings.iter().for_each(|(key, value)| _ = networks.add(key, value));
+        networks.finish()
+    }
+
     pub fn name_of(&self, addr: Addr) -> Option<&str> {
         self.names.as_ref()?.name(addr.0)
     }

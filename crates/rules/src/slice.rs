@@ -11,7 +11,7 @@ use crate::Tier;
 use crate::analysis::{Layout, live};
 use crate::check::Handler;
 use crate::code::Slot;
-use crate::graph::{Condition, Effect, FALSE, Node, TRUE, Value, field};
+use crate::graph::{Action, Condition, Effect, FALSE, Node, TRUE, Typed, Value, field};
 use crate::operators::Binary;
 use crate::wire::Repr;
 
@@ -116,6 +116,19 @@ impl Sliced {
     #[inline(always)]
     pub fn carried(&self, tier: Option<Tier>) -> &Carried {
         if tier == Some(Tier::Keyed) { &self.keyed } else { &self.central }
+    }
+
+    /// Whether its firings are tallied. A packet is no attempt, and must not cost an update.
+    pub fn counts_attempts(&self) -> bool {
+        self.event != Some(EventKind::Packet)
+    }
+
+    /// The first alert from this effect on: its index, and its subject.
+    pub fn next_subject(&self, effect: usize) -> Option<(usize, &Typed)> {
+        (effect..).zip(&self.source.effects[effect..]).find_map(|(index, it)| match &it.action {
+            Action::Raise { subject, .. } => Some((index, subject)),
+            _ => None,
+        })
     }
 
     pub fn slot(&self, register: Value) -> Slot {

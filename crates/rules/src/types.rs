@@ -51,6 +51,11 @@ impl Type {
         }
     }
 
+    /// Stands for it in stored keys.
+    pub fn tag(&self) -> u16 {
+        crate::table::stable_hash(0, self.to_string().as_bytes()) as u16
+    }
+
     /// Whether this is `other`, or a tuple with `other` somewhere inside.
     pub fn holds(&self, other: &Self) -> bool {
         match self {

@@ -151,7 +151,27 @@ fn a_batch_gives_what_its_sound_updates_give_one_by_one() {
     }
     let batch: Vec<_> = updates.iter().map(|(_, order, bytes)| (*order, &bytes[..])).collect();
     assert_eq!(batched.apply(&batch, &mut found), Err(StateError::Malformed));
+    assert!(found.iter().all(|update| expected.contains(update)));
+    [&mut found, &mut expected].into_iter().for_each(|all| all.retain(|it| !common::is_report(it)));
     assert!(expected.len() > 500 && found == expected);
+}
+
+#[test]
+fn a_batch_of_a_scanners_attempts_costs_the_central_tier_one_report_for_each_rule() {
+    let program = compile("", &[]);
+    let (mut shard, mut updates, mut onward) = (Local::new(program.clone(), 1), vec![], vec![]);
+    for nth in 0..5000 {
+        let mut miss = event(EventKind::ContactMissed, host(1), host(nth << 8), 22);
+        miss.moment.time = START + u64::from(nth);
+        shard.event(&miss, &mut updates);
+    }
+    let batch = Vec::from_iter(updates.iter().map(|(_, order, bytes)| (*order, &bytes[..])));
+    Keyed::new(program.clone(), 1).apply(&batch, &mut onward).unwrap();
+    let batch = Vec::from_iter(onward.iter().map(|(_, order, bytes)| (*order, &bytes[..])));
+    let (mut central, mut alerts) = (Central::new(program, 1), Vec::new());
+    central.apply(&batch, &mut alerts).unwrap();
+    assert_eq!((alerts.len(), onward.len()), (2, 4));
+    assert_eq!(central.take_attempts().filter(|tally| tally.count == 5000).count(), 2);
 }
 
 #[test]

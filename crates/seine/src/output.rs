@@ -1,4 +1,4 @@
-//! Files that a user names for output.
+//! Files that a user names for output, and tables and JSON on standard output.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -29,4 +29,28 @@ pub fn inherited(path: &Path) -> io::Result<Option<File>> {
     let mut file = File::from(unsafe { BorrowedFd::borrow_raw(number) }.try_clone_to_owned()?);
     // This fails if it is open only for reading.
     file.write(&[]).map(|_| Some(file))
+}
+
+pub fn print_json(value: &impl serde::Serialize) -> io::Result<()> {
+    io::stdout().write_all((serde_json::to_string_pretty(value)? + "\n").as_bytes())
+}
+
+/// Control characters are escaped, so that nobody's text can command the terminal.
+pub fn print_table<const N: usize>(
+    heading: [&str; N],
+    rows: impl Iterator<Item = [String; N]>,
+) -> io::Result<()> {
+    let escaped =
+        |c: char| if c.is_control() { c.escape_default().collect() } else { c.to_string() };
+    let rows = rows.map(|row| row.map(|cell| cell.chars().map(escaped).collect::<String>()));
+    let rows = Vec::from_iter([heading.map(String::from)].into_iter().chain(rows));
+    let widths: [_; N] =
+        std::array::from_fn(|at| rows.iter().fold(0, |most, row| row[at].len().max(most)));
+    let mut out = io::BufWriter::new(io::stdout().lock());
+    for row in &rows {
+        let line: String =
+            row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        writeln!(out, "{}", line.trim_end())?;
+    }
+    out.flush()
 }

@@ -106,3 +106,22 @@ fn a_new_leader_has_the_totals_though_the_store_is_away() {
     assert!(after.alerts >= before.alerts && after.packets.applied >= before.packets.applied);
     assert!(after.delay_ms > 5_000 && before.packets.applied > 0);
 }
+
+#[test]
+fn a_new_leader_does_not_call_the_keepers_down_that_have_elected_it() {
+    let has_three = |it: &Scenario| {
+        is_steady(it) && it.charter.founders.len() == 3 && it.charter.shape.replicas == 3
+    };
+    for (nth, (scenario, rng)) in (0..12).zip(Scenario::all_long_and_calm(has_three)) {
+        let mut run = Run::new(Site::new(scenario, rng));
+        run.wait_until(WARM_UP + Duration::from_millis(1_000 + 83 * nth), |_| None).unwrap();
+        let leader = run.leader_of("control");
+        run.site.world.processes[leader].paused_until = Duration::from_secs(60);
+        let has_no_majority =
+            |run: &Run| (run.status().keepers.iter().filter(|it| it.up).count() < 2).then_some(());
+        assert!(
+            !run.wait_until(run.site.world.now + Duration::from_secs(5), has_no_majority).unwrap(),
+            "run {nth}"
+        );
+    }
+}

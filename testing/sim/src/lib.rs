@@ -78,6 +78,9 @@ pub fn simulate(seed: u64) -> Outcome {
     let mut run = Run::of_seed(seed);
     let verdict = catch_unwind(AssertUnwindSafe(|| {
         run.play()?;
+        if seed.is_multiple_of(4) {
+            run.audit_after_a_rest()?;
+        }
         check::check(&run.site.scenario, &run.site.record.lock())
     }));
     let Site { world, scenario, record, .. } = &run.site;

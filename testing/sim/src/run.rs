@@ -207,6 +207,13 @@ impl Run {
         }
     }
 
+    /// By then, even a store that has just lost its leader has saved all tallies.
+    pub fn audit_after_a_rest(&mut self) -> Result<(), Violation> {
+        self.site.world.run_until(self.site.world.now + crate::check::LONGEST_DELAY);
+        self.site.record.lock().has_rested = true;
+        self.audit()
+    }
+
     /// Fetches the rules' schedule and, with a new reader, the whole log.
     pub fn audit(&mut self) -> Result<(), Violation> {
         let auditor = self.site.the(Job::Auditor);

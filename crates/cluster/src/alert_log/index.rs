@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use postcard::experimental::serialized_size;
-use seine_model::{Alert, PortBlock, Time, Way};
+use seine_model::{Alert, Hosts, PortBlock, Time, Way};
 
 use super::postings::{Postings, Slots};
-use crate::message::search::{Filter, Hosts, Term, Word, ends, for_each_term};
+use crate::message::search::{Filter, Term, Word, ends, for_each_term};
 
 /// The index tells slots apart, and a search reads whole slots.
 const SLOT_ALERTS: u64 = 32;

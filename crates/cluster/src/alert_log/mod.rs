@@ -3,6 +3,7 @@
 //! whatever order alerts are offered, and whichever rules or build raised them.
 
 mod entry;
+mod incidents;
 mod index;
 mod keys;
 mod postings;
@@ -15,13 +16,16 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use bytes::Bytes;
+use seine_incidents::Incidents;
 use seine_model::{Alert, Role, Time};
 
 use self::entry::Entry;
+use self::incidents::{Analysts, put_marked, take_marked};
 use self::index::{Index, Slot};
 use self::keys::Keys;
 use crate::group::state_machine::{Caller, Context, Rejection, StateMachine};
 use crate::message::alert_log::{Append, Offer, Page, Query, SavedAlert, Taken};
+use crate::message::incidents::{Annotation, Question};
 use crate::message::map::{Shape, View};
 use crate::message::provisional::ProvisionalQuery;
 use crate::message::search::{LogMark, Search, Want};
@@ -53,11 +57,13 @@ pub(crate) struct AlertLog {
     index: Index,
     keys: Keys,
     provisional: provisional::Stream,
+    incidents: Incidents,
 }
 
 #[derive(Default)]
 pub(crate) struct Leader {
     offers: VecDeque<(Caller, Offer)>,
+    analysts: Analysts,
     /// In the order in which they came.
     readers: Vec<Reader>,
     provisional: provisional::Queries,
@@ -70,8 +76,8 @@ impl AlertLog {
     pub fn new(shape: &Shape) -> Self {
         let (retain, keys) = (shape.retain_alerts, Keys::new(shape.secret));
         let page_bytes = shape.tuning.message_bytes();
-        let (runs, index, provisional) = Default::default();
-        Self { retain, page_bytes, len: 0, runs, index, keys, provisional }
+        let (runs, index, provisional, incidents) = Default::default();
+        Self { retain, page_bytes, len: 0, runs, index, keys, provisional, incidents }
     }
 
     fn kept(&self) -> Range<u64> {
@@ -95,11 +101,21 @@ impl AlertLog {
     }
 
     fn take_offers(&self, offers: &mut VecDeque<(Caller, Offer)>, context: &mut Context) {
-        while let Some((caller, offer)) = offers.front().filter(|_| context.settled) {
+        while let Some((caller, offer)) = offers.front_mut().filter(|_| context.settled) {
             let alerts = self.new_among(&offer.alerts);
-            if !alerts.is_empty() {
-                let saved_at = context.now.wall;
-                return context.propose(&Append { offset: self.len, saved_at, alerts });
+            if !alerts.is_empty() || !offer.attempts.is_empty() {
+                if !alerts.is_empty() {
+                    context.propose(&Append {
+                        offset: self.len,
+                        saved_at: context.now.wall,
+                        alerts,
+                    });
+                }
+                let tallies = Annotation::Attempts(offer.attempts.clone());
+                if !offer.attempts.is_empty() && incidents::propose(&tallies, context) {
+                    offer.attempts.clear();
+                }
+                return;
             }
             context.answer(*caller, &Taken { mark: offer.mark, len: self.len }, Vec::new());
             offers.pop_front();
@@ -114,6 +130,7 @@ impl AlertLog {
         self.index.extend(self.len, alerts);
         alerts.iter().for_each(|alert| self.keys.add(alert));
         alerts.iter().for_each(|alert| self.provisional.close(self.keys.of(alert)));
+        alerts.iter().for_each(|alert| self.incidents.add_alert(alert, saved_at));
         self.len += alerts.len() as u64;
     }
 
@@ -251,7 +268,12 @@ fn overlap(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
 }
 
 fn may_read(role: Role) -> bool {
-    matches!(role, Role::Reader | Role::Operator | Role::Keeper)
+    role == Role::Reader || may_decide(role)
+}
+
+/// A keeper decides for those whom its console admits.
+fn may_decide(role: Role) -> bool {
+    matches!(role, Role::Analyst | Role::Operator | Role::Keeper)
 }
 
 impl StateMachine for AlertLog {
@@ -267,6 +289,8 @@ impl StateMachine for AlertLog {
 
     fn permits_query(role: Role, query: &Query) -> bool {
         match query {
+            Query::Analyst(Question::Decide(_)) => may_decide(role),
+            Query::Analyst(_) => may_read(role),
             Query::Search(_) | Query::Provisional(ProvisionalQuery::Read(_)) => may_read(role),
             Query::Offer(_) | Query::Provisional(ProvisionalQuery::Offer(_)) => {
                 role == Role::Keeper
@@ -279,7 +303,9 @@ impl StateMachine for AlertLog {
     }
 
     fn apply(&mut self, index: u64, append: Append, bulk: Bytes) -> Result<Bytes, Rejection> {
-        if !bulk.is_empty() {
+        if let Some(annotation) = take_marked(&bulk)? {
+            incidents::apply(annotation, append.saved_at, &mut self.incidents);
+        } else if !bulk.is_empty() {
             self.provisional.apply(index, &bulk, &self.keys)?;
         }
         // Before format 4, an entry could begin with alerts that the log already had.
@@ -300,6 +326,7 @@ impl StateMachine for AlertLog {
         query: Query,
     ) -> Result<(), Rejection> {
         match query {
+            Query::Analyst(question) => leader.analysts.asking.push_back((caller, question)),
             Query::Search(it) => leader.readers.push((caller, *it, context.now.uptime + POLL_FOR)),
             Query::Offer(offer) => leader.offers.push_back((caller, offer)),
             Query::Provisional(it) => leader.provisional.push((caller, it, context.now.uptime)),
@@ -308,7 +335,9 @@ impl StateMachine for AlertLog {
     }
 
     fn lead(&mut self, leader: &mut Leader, context: &mut Context) -> Duration {
-        let Leader { offers, readers, provisional } = leader;
+        let Leader { offers, analysts, readers, provisional } = leader;
+        let has_more = analysts.serve(&self.incidents, self.provisional.open_alerts(), context)
+            && !analysts.asking.is_empty();
         self.take_offers(offers, context);
         context.settled &= offers.is_empty();
         let provisional_due = self.provisional.lead(provisional, &self.keys, context);
@@ -332,6 +361,9 @@ impl StateMachine for AlertLog {
         });
         due.sort_by_key(|(nth, _)| *nth);
         readers.splice(..0, due.into_iter().map(|(_, reader)| reader));
+        if has_more {
+            return Duration::ZERO;
+        }
         readers.iter().map(|reader| self.due_at(reader)).fold(provisional_due, Duration::min)
     }
 
@@ -342,12 +374,13 @@ impl StateMachine for AlertLog {
     }
 
     fn snapshot(&self) -> Bytes {
-        [pack(&self.len), self.provisional.snapshot()].concat().into()
+        put_marked(&self.incidents, [pack(&self.len), self.provisional.snapshot()].concat())
     }
 
     fn restore(&mut self, snapshot: Bytes) -> Result<(), Rejection> {
         let (len, rest) = stored::load(&snapshot)?;
-        self.provisional = provisional::Stream::restore(&rest)?;
+        let (provisional, rest) = provisional::Stream::restore(&rest)?;
+        (self.provisional, self.incidents) = (provisional, take_marked(&rest)?.unwrap_or_default());
         (self.len, self.runs) = (len, VecDeque::new());
         self.index = Index::default();
         self.keys.clear();

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use seine_model::{SECOND, Time};
+use seine_model::{Alert, SECOND, Time};
 
 use super::keys::Keys;
 use crate::group::state_machine::{Caller, Context, Rejection};
@@ -33,8 +33,8 @@ struct Entry {
 pub(super) struct Stream {
     len: u64,
     entries: VecDeque<Entry>,
-    /// The open alerts: their times by their offsets, and their offsets by their keys.
-    open: BTreeMap<u64, Time>,
+    /// The open alerts: by their offsets, and their offsets by their keys.
+    open: BTreeMap<u64, Alert>,
     offsets: BTreeMap<u128, u64>,
 }
 
@@ -47,9 +47,15 @@ impl Stream {
         pack(&self.len)
     }
 
-    pub fn restore(snapshot: &Bytes) -> Result<Self, WireError> {
-        let len = if snapshot.is_empty() { 0 } else { wire::unpack(snapshot)?.0 };
-        Ok(Self { len, ..Self::default() })
+    /// Also returns the bytes that follow its own.
+    pub fn restore(snapshot: &Bytes) -> Result<(Self, Bytes), WireError> {
+        let (len, rest) =
+            if snapshot.is_empty() { Default::default() } else { wire::unpack(snapshot)? };
+        Ok((Self { len, ..Self::default() }, rest))
+    }
+
+    pub fn open_alerts(&self) -> impl Iterator<Item = &Alert> {
+        self.open.values()
     }
 
     pub fn oldest_needed(&self) -> Option<u64> {
@@ -65,8 +71,8 @@ impl Stream {
         for Provisional { alert, withdrawn_at, .. } in records {
             self.close(keys.of(&alert));
             if withdrawn_at.is_none() {
-                self.open.insert(self.len, alert.time);
                 self.offsets.insert(keys.of(&alert), self.len);
+                self.open.insert(self.len, alert);
             }
             self.len += 1;
         }
@@ -164,7 +170,7 @@ impl Stream {
     fn overtaken(&self, context: &mut Context) -> Result<Vec<Provisional>, Rejection> {
         let (clock, withdrawn_at) = (&context.view.clock, Some(context.now.wall));
         let grace = if clock.holes.0.is_empty() { 0 } else { CONFIRMED_WITHIN };
-        let is_due = |time: &Time| time.saturating_add(grace) < clock.saved;
+        let is_due = |alert: &Alert| alert.time.saturating_add(grace) < clock.saved;
         let Some((&first, _)) = self.open.first_key_value().filter(|(_, time)| is_due(time)) else {
             return Ok(Vec::new());
         };

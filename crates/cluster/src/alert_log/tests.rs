@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use fastrand::Rng;
-use seine_model::{Alert, Endpoints, Label, Way};
+use seine_model::{Alert, Endpoints, Hosts, Label, Way};
 
 use super::*;
 use crate::message::search::{Filter, Subject};
@@ -122,7 +122,7 @@ fn an_address_with_a_port_finds_only_that_subscriber() {
     assert_eq!(found(naming("192.0.2.50:20555")), [0, 2, 4]);
     assert_eq!(found(naming("192.0.2.50")), [0, 1, 2, 3, 4]);
     assert_eq!(
-        found(Filter { client: "192.0.2.50:20555".parse().ok(), ..Filter::default() }),
+        found(Filter { client: Hosts::read("192.0.2.50:20555"), ..Filter::default() }),
         [0, 2]
     );
     assert_eq!(found(Filter { port: "4607".parse().ok(), ..Filter::default() }), [3]);
@@ -147,7 +147,7 @@ fn the_index_changes_no_answer_about_a_flow() {
     };
     log.append(0, (0..5_000).map(random));
     let fruitful = (0..400).filter(|_| {
-        let mut hosts = || format!("{}/{}", host(rng), rng.u8(22..60)).parse().ok();
+        let mut hosts = || Hosts::read(&format!("{}/{}", host(rng), rng.u8(22..60)));
         let filter = Filter {
             client: hosts(),
             server: hosts(),

@@ -40,6 +40,7 @@ use self::watchers::Bulletin;
 use crate::group::state_machine::{Caller, Context, Rejection, StateMachine};
 use crate::message::control::{Command, Note, Query, Reply, Request};
 use crate::message::ledger::Progress;
+use crate::message::map::GroupId;
 use crate::message::stored::{self, stored};
 use crate::message::watch::{Watch, Watcher};
 use crate::message::wire::{WireError, pack};
@@ -83,7 +84,11 @@ impl Leader {
         let is_open_tap = |(id, source): (_, &Progress)| {
             control.map.sources[id].live && !source.standing.is_sealed()
         };
+        // A majority has elected it, so it must not call them down while they are still looking for it.
+        let voters = &control.map.groups[&GroupId::Control].wanted;
+        let heard = voters.iter().filter(|id| self.placer.is_up(**id, context.now.uptime));
         let has_totals = self.sources.has_heard_saved
+            && 2 * heard.count() > voters.len()
             && (knows_time || !control.progress.iter().any(is_open_tap));
         let informed_at =
             context.since + if has_totals { Self::INFORMED_AFTER } else { Self::TOTALS_AFTER };

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use seine_incidents::Attempts;
 use seine_model::{Alert, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::message::incidents::Question;
 use crate::message::provisional::ProvisionalQuery;
 use crate::message::search::{LogMark, Search};
 
@@ -46,18 +48,28 @@ pub(crate) enum Query {
     /// Answered with [`Taken`], once the log has the key of each alert.
     Offer(Offer),
     Provisional(ProvisionalQuery),
+    Analyst(Question),
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OfferMark {
+    pub serial: u64,
+    /// How much of the caller's output it has passed.
+    pub output: u64,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Offer {
     /// The caller's own note of how far it has got.
-    pub mark: u64,
+    pub mark: OfferMark,
     pub alerts: Vec<Alert>,
+    /// They are stored after the alerts, which may name their actors.
+    pub attempts: Vec<Attempts>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Taken {
-    pub mark: u64,
+    pub mark: OfferMark,
     /// Of the log.
     pub len: u64,
 }

@@ -7,6 +7,7 @@ pub(crate) mod checkpoint;
 pub(crate) mod control;
 pub(crate) mod file_mark;
 pub(crate) mod history;
+pub(crate) mod incidents;
 pub(crate) mod journal;
 pub(crate) mod ledger;
 pub(crate) mod map;

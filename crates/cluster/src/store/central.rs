@@ -3,43 +3,68 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use seine_incidents::Attempts;
 use seine_model::{Alert, Order, Role, Time};
 use seine_rules::{Program, StateError};
 
+use super::attempts::Outgoing;
 use super::catalog::Catalog;
 use super::cell::{Tier, upkeep};
 use super::engine::Engine;
 use super::scout::Scout;
 use super::{Central, Stage};
 use crate::group::state_machine::{Context, LeaderTag, Notifier};
-use crate::message::alert_log::{Offer, Query, Taken};
+use crate::message::alert_log::{Offer, OfferMark, Query, Taken};
 use crate::message::control::{Note, Saved};
 use crate::message::map::{GroupId, Shape, View};
-use crate::message::size::first_bytes;
+use crate::message::size::packed_bytes;
 use crate::message::wire::pack;
 
 const OFFER_ALERTS: usize = 2_048;
 
+pub(crate) enum Output {
+    Alert(Alert),
+    Attempts(Attempts),
+}
+
+impl Output {
+    pub fn alert(&self) -> Option<&Alert> {
+        if let Self::Alert(alert) = self { Some(alert) } else { None }
+    }
+
+    pub fn time(&self) -> Time {
+        match self {
+            Self::Alert(alert) => alert.time,
+            Self::Attempts(tally) => tally.latest,
+        }
+    }
+}
+
 impl Tier for seine_rules::Central {
-    type Output = Alert;
+    type Output = Output;
     type EarlierOutput = (u64, Vec<Alert>);
 
     upkeep!();
 
-    fn time_of(alert: &Alert) -> Time {
-        alert.time
+    fn time_of(output: &Output) -> Time {
+        output.time()
     }
 
-    fn convert((_first_number, alerts): Self::EarlierOutput) -> (Time, Vec<Alert>) {
-        (0, alerts)
+    fn convert((_first_number, alerts): Self::EarlierOutput) -> (Time, Vec<Output>) {
+        (0, alerts.into_iter().map(Output::Alert).collect())
     }
 
     fn apply(
         &mut self,
         updates: &[(Order, &[u8])],
-        out: &mut Vec<Alert>,
+        out: &mut Vec<Output>,
     ) -> Result<(), StateError> {
-        self.apply(updates, out)
+        let (first, mut alerts) = (out.len(), Vec::new());
+        let applied = self.apply(updates, &mut alerts);
+        out.extend(alerts.into_iter().map(Output::Alert));
+        out.extend(self.take_attempts().map(Output::Attempts));
+        out[first..].sort_by_key(Output::time);
+        applied
     }
 
     fn divide(self, _: u64) -> Vec<Self> {
@@ -51,11 +76,53 @@ pub(crate) struct ToAlertLog;
 
 #[derive(Default)]
 pub(crate) struct Progress {
-    /// How many alerts this leader has dropped from those held. Its marks count from there.
+    /// How much of its output this leader has dropped from that held, and how much it is done with.
     dropped: u64,
+    passed: u64,
+    offers: u64,
+    attempts: Outgoing,
     /// What the inputs had reached when it began. Up to there, it may offer what was saved before.
     began_at: Option<Time>,
     notifier: Notifier,
+}
+
+impl Progress {
+    fn unsaved<'a>(&self, held: &'a [Output]) -> &'a [Output] {
+        held.get(self.passed.saturating_sub(self.dropped) as usize..).unwrap_or_default()
+    }
+
+    /// Returns when the next is due, if none is made now.
+    fn offer(&mut self, held: &[Output], may_rest: bool, context: &mut Context) -> Duration {
+        let (View { map, clock }, now) = (context.view, context.now.uptime);
+        let (most, mut bytes) = (map.shape.tuning.message_bytes(), 0);
+        let (mut alerts, mut output) = (Vec::new(), self.passed);
+        for next in self.unsaved(held) {
+            match next {
+                Output::Attempts(tally) => self.attempts.add(tally.clone()),
+                _ if bytes >= most || alerts.len() == OFFER_ALERTS => break,
+                // Only below the horizon is it sure which sources there are.
+                Output::Alert(it) if it.cause.is_some_and(|it| it.time >= clock.horizon) => break,
+                Output::Alert(alert) => {
+                    let mut alert = alert.clone();
+                    alert.name_tap(|cause| map.source_of(cause));
+                    bytes += packed_bytes(&alert);
+                    alerts.push(alert);
+                }
+            }
+            output += 1;
+        }
+        let due = self.attempts.due_at(may_rest);
+        // A new leader makes an offer even with nothing in it, to learn the log's length.
+        if alerts.is_empty() && now < due && context.forwarded::<Taken>().is_some() {
+            self.passed = output;
+            return due;
+        }
+        self.offers += 1;
+        let attempts = if due <= now { self.attempts.offer(now, most) } else { Vec::new() };
+        let offer = Offer { mark: OfferMark { serial: self.offers, output }, alerts, attempts };
+        context.calls.query(GroupId::AlertLog, pack(&Query::Offer(offer)), LeaderTag::Forward);
+        Duration::MAX
+    }
 }
 
 impl Central {
@@ -83,23 +150,22 @@ impl Stage for ToAlertLog {
         context: &mut Context,
     ) -> Duration {
         let answer: Option<Taken> = context.forwarded();
-        let saved = answer.map_or(0, |taken| taken.mark.saturating_sub(progress.dropped) as usize);
-        let saved = saved.min(engine.held.len());
-        let unsaved = &engine.held[saved..];
-        // Only below the horizon is it sure which sources there are.
-        let View { map, clock } = context.view;
-        let is_nameable = |alert: &&Alert| alert.cause.is_none_or(|it| it.time < clock.horizon);
-        let has_news = unsaved.first().filter(is_nameable).is_some();
-        // A new leader makes an offer even with no alerts, to learn the log's length.
-        if (answer.is_none() || has_news) && !context.is_running(LeaderTag::Forward) {
-            let alerts = first_bytes(unsaved, map.shape.tuning.message_bytes()).take(OFFER_ALERTS);
-            let mut alerts = Vec::from_iter(alerts.take_while(is_nameable).cloned());
-            alerts.iter_mut().for_each(|alert| alert.name_tap(|cause| map.source_of(cause)));
-            let offer = Offer { mark: progress.dropped + (saved + alerts.len()) as u64, alerts };
-            context.calls.query(GroupId::AlertLog, pack(&Query::Offer(offer)), LeaderTag::Forward);
+        if let Some(taken) = answer.filter(|taken| taken.mark.serial == progress.offers) {
+            progress.passed = progress.passed.max(taken.mark.output);
+            progress.attempts.confirm();
         }
-        let until = unsaved.first().map_or(engine.applied(), |alert| alert.time);
-        engine.held_from = engine.held_from.max(until);
+        // With files alone, whoever waits for the alerts gets their tallies too.
+        let may_rest = context.view.map.sources.values().any(|source| source.live);
+        let due = match context.is_running(LeaderTag::Forward) {
+            true => Duration::MAX,
+            false => progress.offer(&engine.held, may_rest, context),
+        };
+        let unsaved = progress.unsaved(&engine.held);
+        let saved = engine.held.len() - unsaved.len();
+        let alerts_until = unsaved.first().map_or(engine.applied(), Output::time);
+        let all_until = progress.attempts.unsaved_since().unwrap_or(Time::MAX).min(alerts_until);
+        let until = if may_rest { alerts_until } else { all_until };
+        engine.held_from = engine.held_from.max(all_until);
         // Moving the rest up then costs no more than was saved.
         if saved >= unsaved.len() {
             engine.held.drain(..saved);
@@ -107,10 +173,10 @@ impl Stage for ToAlertLog {
         }
         let is_news = until >= *progress.began_at.get_or_insert(catalog.reached());
         let Some(Taken { len: alerts, .. }) = answer.filter(|_| is_news) else {
-            return Duration::MAX;
+            return due;
         };
         let partition_bytes = catalog.inputs.tallies.iter().map(|it| it.store_bytes).collect();
         let saved = Saved { until, alerts, tally: engine.tally(catalog), partition_bytes };
-        progress.notifier.tell(context, Note::Saved(saved))
+        progress.notifier.tell(context, Note::Saved(saved)).min(due)
     }
 }

@@ -7,6 +7,7 @@ use seine_rules::Keyed;
 
 use super::catalog::{Catalog, Schedule};
 use super::cell::{Cell, Rules, Tier};
+use super::central::Output;
 use super::engine::{Engine, MOST_THREADS, UPDATE_BYTES};
 use super::pending::Pending;
 use crate::group::Background;
@@ -190,9 +191,10 @@ impl Scout<Keyed> {
 impl Scout<seine_rules::Central> {
     pub(super) fn offer(&mut self, context: &mut Context) -> Duration {
         let (map, holes) = (&context.view.map, &context.view.clock.holes);
+        self.output.retain(|output| output.alert().is_some());
         // Until this keeper has heard of the hole, it could not name the tap.
         if !(self.output.is_empty() || holes.0.is_empty() || context.is_running(LeaderTag::Scout)) {
-            let raised = self.output.iter().map(|alert| Provisional {
+            let raised = self.output.iter().filter_map(Output::alert).map(|alert| Provisional {
                 alert: alert.clone(),
                 missing: holes.names_at(alert.time, map),
                 withdrawn_at: None,
@@ -203,7 +205,7 @@ impl Scout<seine_rules::Central> {
             let offer = pack(&Query::Provisional(ProvisionalQuery::Offer(raised)));
             context.calls.query(GroupId::AlertLog, offer, LeaderTag::Scout);
         }
-        let passed = self.output.first().map_or(self.applied(), |alert| alert.time);
+        let passed = self.output.first().map_or(self.applied(), Output::time);
         if passed == 0 {
             return Duration::MAX;
         }

@@ -12,5 +12,5 @@ pub(crate) use self::parameters::read_filter;
 pub use self::parameters::{When, read_severity, time_range};
 pub(crate) use self::provisional::ReadProvisional;
 pub(crate) use self::read::Read;
-pub(crate) use self::results::{Asker, StillAsked};
+pub(crate) use self::results::{Asker, StillAsked, check_rules};
 pub use self::results::{Results, SearchError};

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use jiff::civil::DateTime;
 use jiff::tz::TimeZone;
 use jiff::{Span, Timestamp};
-use seine_cluster::Filter;
+use seine_cluster::{Filter, read_hosts};
 use seine_model::{SECOND, Time};
 
 const DAY: Time = 24 * 3600 * SECOND;
@@ -20,8 +20,8 @@ pub(crate) fn read_filter<'a>(
                 "rule" => filter.rules.extend(value.split(',').map(String::from)),
                 "subject" if filter.subject != Default::default() => Err("give it once")?,
                 "subject" => filter.subject = value.parse()?,
-                "client" => once(&mut filter.client, value.parse()?)?,
-                "server" => once(&mut filter.server, value.parse()?)?,
+                "client" => once(&mut filter.client, read_hosts(value)?)?,
+                "server" => once(&mut filter.server, read_hosts(value)?)?,
                 "port" => once(&mut filter.port, value.trim().parse()?)?,
                 "direction" => once(&mut filter.direction, value.parse()?)?,
                 "severity" => filter.severity = Some(read_severity(value)?),

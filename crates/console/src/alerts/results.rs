@@ -24,6 +24,8 @@ pub enum SearchError {
     #[error("cursor: {0}")]
     WrongCursor(&'static str),
     #[error(transparent)]
+    Refused(#[from] seine_incidents::Refusal),
+    #[error(transparent)]
     Cluster(#[from] seine_node::Error),
 }
 
@@ -80,7 +82,7 @@ impl Results {
 }
 
 /// A rule with no alerts must be one that the cluster runs, or is about to.
-pub(super) fn check_rules(access: &Access, wanted: &[String]) -> Result<(), SearchError> {
+pub(crate) fn check_rules(access: &Access, wanted: &[String]) -> Result<(), SearchError> {
     let (_, rules) = Client::connect(access, Patience::silent(ANSWER_WITHIN))?.newest_rules()?;
     let program =
         Program::shared(&rules).map_err(|errors| seine_node::Error::Other(errors.to_string()))?;

@@ -28,6 +28,9 @@ const REREAD_AFTER: Duration = Duration::from_secs(1);
 const OPEN_PATHS: [&str; 2] = ["/healthz", "/readyz"];
 /// Without tokens, a monitor that runs as another user may read it too.
 const METRICS_PATH: &str = "/metrics";
+const WRITE_PATHS: [&str; 2] = ["/api/incidents/", "/api/silences/"];
+/// A browser lets another site's page send it only after an `OPTIONS` request, which is refused.
+const WRITE_HEADER: &str = "seine-write";
 
 #[derive(Clone, Debug, Default)]
 pub struct KeyFiles {
@@ -97,9 +100,14 @@ impl Keys {
     pub fn admit(&self, head: &Parts) -> Result<Admitted, Refusal> {
         let header = |name| head.headers.get(name).and_then(|value| value.to_str().ok());
         let refuse = |status, why: &str| Err(Refusal(status, why.into()));
+        let is_changeable = |path: &&str| head.uri.path().starts_with(path);
+        let writes = head.method == Method::POST && WRITE_PATHS.iter().any(is_changeable);
         match &self.tokens {
-            _ if !matches!(head.method, Method::GET | Method::HEAD) => {
-                refuse(StatusCode::METHOD_NOT_ALLOWED, "everything here is read-only")
+            _ if !writes && !matches!(head.method, Method::GET | Method::HEAD) => {
+                refuse(StatusCode::METHOD_NOT_ALLOWED, "this path does not take that method")
+            }
+            _ if writes && !head.headers.contains_key(WRITE_HEADER) => {
+                refuse(StatusCode::FORBIDDEN, "a change needs the header `Seine-Write: 1`")
             }
             // A web page could otherwise point its own name at 127.0.0.1 and read the answers.
             None if !header(header::HOST).is_some_and(names_loopback) => refuse(
@@ -111,9 +119,14 @@ impl Keys {
             None => Ok(Admitted::OwnUserAndRoot),
             Some(tokens) => {
                 let shown = header(header::AUTHORIZATION).and_then(shown_token).unwrap_or_default();
-                match tokens.iter().any(|token| token.as_bytes().ct_eq(&shown).into()) {
-                    true => Ok(Admitted::Anyone),
-                    false => refuse(
+                let is_shown = |line: &&String| token_of(line).0.as_bytes().ct_eq(&shown).into();
+                match tokens.iter().filter(is_shown).map(|line| token_of(line).1).max() {
+                    Some(false) if writes => refuse(
+                        StatusCode::FORBIDDEN,
+                        "this token may only read; one that may write has `write` before it in its file",
+                    ),
+                    Some(_) => Ok(Admitted::Anyone),
+                    None => refuse(
                         StatusCode::UNAUTHORIZED,
                         "give a token, as the password or as a bearer token",
                     ),
@@ -143,12 +156,20 @@ fn shown_token(authorization: &str) -> Option<Vec<u8>> {
     }
 }
 
+/// A line's token, and whether it may write.
+fn token_of(line: &str) -> (&str, bool) {
+    match line.split_once(char::is_whitespace) {
+        Some(("write", token)) => (token.trim_start(), true),
+        _ => (line, false),
+    }
+}
+
 fn read_tokens(path: &Path) -> Result<Vec<String>, Error> {
     let text = fs::read_to_string(path).at(path)?;
     let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
     let tokens: Vec<_> =
         lines.filter(|line| !line.is_empty() && !line.starts_with('#')).map(String::from).collect();
-    if tokens.iter().any(|token| token.len() < MIN_TOKEN_BYTES) {
+    if tokens.iter().any(|line| token_of(line).0.len() < MIN_TOKEN_BYTES) {
         let advice = "make one with `openssl rand -hex 24`";
         return Err(Error::file(
             path,
@@ -209,6 +230,23 @@ mod tests {
         assert_eq!(ask("/metrics", &format!("Bearer {}", &TOKEN[1..])), 401);
         assert_eq!(ask("/healthz", ""), 200);
         assert_eq!(status(Some(&[]), "/", "authorization", "Bearer "), 401);
+    }
+
+    #[test]
+    fn a_change_needs_a_token_that_may_write_and_a_header_that_no_other_site_can_send() {
+        let reading = TOKEN.replace('0', "x");
+        let keys =
+            Keys { tls: None, tokens: Some(vec![reading.clone(), format!("write {TOKEN}")]) };
+        let ask = |method, token: &str, header| {
+            let request = hyper::Request::builder().method(method).uri("/api/silences/add");
+            let request =
+                request.header("authorization", format!("Bearer {token}")).header(header, "1");
+            let admitted = keys.admit(&request.body(()).unwrap().into_parts().0);
+            admitted.map_or_else(|refusal| refusal.0.as_u16(), |_| 200)
+        };
+        assert_eq!([ask("POST", TOKEN, WRITE_HEADER), ask("GET", TOKEN, "accept")], [200; 2]);
+        assert_eq!([ask("POST", &reading, WRITE_HEADER), ask("POST", TOKEN, "accept")], [403; 2]);
+        assert_eq!(ask("OPTIONS", TOKEN, WRITE_HEADER), 405);
     }
 
     #[test]

@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 pub use self::gate::KeyFiles;
 use self::gate::{Admitted, Gate};
 use self::peer::Peer;
-pub(crate) use self::reply::{Refusal, Reply, json, reply};
+pub(crate) use self::reply::{Refusal, Reply, TEXT, json, reply};
 use crate::{Error, Site};
 
 pub const DEFAULT_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7480);
@@ -125,7 +125,7 @@ async fn converse(
                 peer.vouch().await?;
             }
             has_asked.get_or_init(|| ());
-            let answer = site.answer(head.uri.clone()).await;
+            let answer = site.answer(&head.method, head.uri.clone()).await;
             // A token may be revoked while its request waits for alerts.
             gate.keys().admit(&head).and(answer)
         };

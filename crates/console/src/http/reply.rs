@@ -8,6 +8,8 @@ use serde::Serialize;
 
 pub(crate) type Reply = Response<Full<Bytes>>;
 
+pub(crate) const TEXT: &str = "text/plain; charset=utf-8";
+
 /// With trusted types required and none defined, every way to turn a string into markup throws.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
@@ -43,7 +45,7 @@ impl Refusal {
     }
 
     pub fn into_reply(self) -> Reply {
-        let mut reply = reply("text/plain; charset=utf-8", self.1 + "\n");
+        let mut reply = reply(TEXT, self.1 + "\n");
         *reply.status_mut() = self.0;
         let advice = match self.0 {
             StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Basic realm=\"Seine\""),

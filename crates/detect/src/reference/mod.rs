@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use seine_capture::{Frames, Zones};
 use seine_flow::Flows;
+use seine_incidents::{Clocks, Incidents, Selection};
 use seine_model::{Alert, Burst, Event, SECOND, Time};
 use seine_rules::Whole;
 
@@ -34,6 +35,8 @@ pub struct Options {
     pub receipt: Option<Receipt>,
     /// The names of the sources whose time follows the clock while they are idle.
     pub live: Vec<String>,
+    /// Whether the summary lists incidents.
+    pub incidents: bool,
     /// Setting it ends every source.
     pub stop: Arc<AtomicBool>,
     pub on_progress: Box<dyn FnMut(Progress) + Send>,
@@ -46,6 +49,7 @@ impl Options {
             zones: Zones::default(),
             receipt: None,
             live: Vec::new(),
+            incidents: false,
             stop: Arc::default(),
             on_progress: Box::new(drop),
         }
@@ -79,6 +83,7 @@ pub struct Reference<F> {
     /// window with the same start would bring it again. The alert log also takes each once.
     keys: Option<HashSet<(String, String, u64, u32)>>,
     alerts: u64,
+    incidents: Option<Incidents>,
     on_alert: F,
 }
 
@@ -116,6 +121,10 @@ impl<F: FnMut(Alert)> Reference<F> {
             let rank = reference.sources.iter().position(|name| *name == end.source);
             reference.file_ends.extend(rank.map(|rank| (end.at_ns, rank as u16)));
         }
+        if options.incidents {
+            reference.incidents = Some(Incidents::default());
+            reference.rules.tally_attempts();
+        }
         reference.last_earlier_change =
             options.receipt.as_ref().and_then(Receipt::last_earlier_change);
         reference.merge(&mut taps, &mut options);
@@ -125,8 +134,10 @@ impl<F: FnMut(Alert)> Reference<F> {
         reference.advance(taps.iter().map(Tap::promised).fold(end, Time::max));
         reference.flush();
         let sources = taps.into_iter().map(Tap::summary).collect();
-        let Self { mut flows, blind, rules, alerts, .. } = reference;
+        let Self { mut flows, blind, rules, alerts, incidents, .. } = reference;
+        let (all, now) = (Selection::default(), Clocks { packet: end, wall: 0 });
         let mut summary = Summary {
+            incidents: incidents.unwrap_or_default().list(&all, now, []).incidents,
             withheld: blind.withheld(),
             handshakes: flows.take_handshakes(),
             ..Summary::new(sources, flows.counts(), alerts, rules.ignored())
@@ -156,6 +167,7 @@ impl<F: FnMut(Alert)> Reference<F> {
             file_ends: BTreeSet::new(),
             raised,
             alerts: 0,
+            incidents: None,
             on_alert,
         }
     }
@@ -279,7 +291,11 @@ impl<F: FnMut(Alert)> Reference<F> {
         self.alerts += self.raised.len() as u64;
         for mut alert in self.raised.drain(..) {
             alert.name_tap(|cause| self.sources.get(usize::from(cause.source)).map(String::as_str));
+            self.incidents.iter_mut().for_each(|incidents| incidents.add_alert(&alert, 0));
             (self.on_alert)(alert);
+        }
+        if let Some(incidents) = &mut self.incidents {
+            self.rules.take_attempts().for_each(|tally| incidents.add_attempts(&tally));
         }
     }
 }

@@ -17,6 +17,9 @@ fn handshake_totals<S: serde::Serializer>(
 /// What a run of the reference read, refused and could not read.
 #[derive(Debug, Default, Serialize)]
 pub struct Summary {
+    /// Only if they were asked for.
+    #[serde(skip)]
+    pub incidents: Vec<seine_incidents::Incident>,
     /// Every frame, refused or not.
     pub frames: u64,
     /// Those with an IP header.
@@ -86,6 +89,7 @@ impl Summary {
             *undecoded.entry(reason).or_default() += count;
         }
         Self {
+            incidents: Vec::new(),
             frames: total(|source| source.frames),
             ip_frames: total(|source| source.ip_frames),
             refused: total(|source| source.refused),

@@ -23,6 +23,7 @@ pub struct Rule {
     /// Whether every key ends with the event's zone.
     pub zoned: bool,
     pub settings: Vec<InForce>,
+    pub changed: Vec<String>,
     /// Those declared, then one of kind `Fired` for each `alert`.
     pub tables: Vec<Table>,
     pub handlers: Vec<Handler>,
@@ -122,6 +123,7 @@ impl Rule {
             enabled: settings.enabled,
             zoned: addressing.zoned,
             settings: settings.in_force(),
+            changed: settings.changed(),
             tables,
             handlers,
         })

@@ -51,6 +51,7 @@ pub type InForce = (String, Vec<Arc<str>>);
 struct Param {
     name: String,
     value: Constant,
+    default: Constant,
     is_set: bool,
     by_prefix: Vec<(IpNet, i64)>,
     /// The address that `by_prefix` is searched for.
@@ -98,6 +99,7 @@ impl Settings {
         self.constants.declare(name, value.clone())?;
         self.params.push(Param {
             name: name.text.clone(),
+            default: value.clone(),
             value,
             is_set: false,
             by_prefix: Vec::new(),
@@ -134,6 +136,13 @@ impl Settings {
         let varying = self.params.iter().filter(|param| !param.by_prefix.is_empty());
         self.constants.varying = varying.map(|param| param.name.clone()).collect();
         Ok(())
+    }
+
+    /// The params that differ from what the rule's text gives them.
+    pub fn changed(&self) -> Vec<String> {
+        let changed =
+            self.params.iter().filter(|it| it.value != it.default || !it.by_prefix.is_empty());
+        changed.map(|param| param.name.clone()).collect()
     }
 
     pub fn window_ns(&self) -> u64 {

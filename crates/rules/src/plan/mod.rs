@@ -104,6 +104,17 @@ impl<'a> Writer<'a> {
         };
         self.code.push(op);
         self.ready.extend(&effect.results);
+        if let Some((entry, Access::Claim)) = effect.access()
+            && self.folding.handler.counts_attempts()
+            && let Some((effect, subject)) = self.folding.handler.next_subject(index)
+        {
+            entry.key.iter().for_each(|&word| self.put_in_place(word));
+            self.code.push(Op::Fire {
+                handler: self.handler,
+                effect: effect as u16,
+                subject_type: subject.ty.tag(),
+            });
+        }
     }
 
     /// Saves looking an entry up again for the count that an earlier access gave.

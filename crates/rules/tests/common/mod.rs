@@ -69,6 +69,11 @@ pub fn compile(text: &str, sets: &[&str]) -> Arc<Program> {
     Arc::new(Program::compile(&rule_set(text, sets)).unwrap())
 }
 
+/// Whether a partition's update is a report of attempts. It makes one for a key and a batch.
+pub fn is_report((_, order, _): &(u64, seine_model::Order, Vec<u8>)) -> bool {
+    order.step == u32::MAX
+}
+
 pub struct Run {
     pub whole: Whole,
     pub shards: [Local; 3],
@@ -78,7 +83,8 @@ pub struct Run {
     /// If not, only the unsliced program runs, which is faster.
     pub is_sliced: bool,
     pub alerts: Vec<Alert>,
-    /// The sizes of the updates that shards have sent, and how many reached the central tier.
+    /// The sizes of the updates that shards have sent, and how many reached the central tier,
+    /// apart from reports.
     pub updates: Vec<usize>,
     pub central_updates: usize,
     /// The `answer_due` events that flows would raise, by their time and their order.
@@ -146,7 +152,7 @@ impl Run {
             self.updates.push(bytes.len());
             self.partitions[route as usize % 3].apply(&[(order, &bytes)], &mut onward).unwrap();
         }
-        self.central_updates += onward.len();
+        self.central_updates += onward.iter().filter(|update| !is_report(update)).count();
         onward.iter().for_each(|(_, order, bytes)| {
             self.central.apply(&[(*order, bytes)], &mut found).unwrap()
         });

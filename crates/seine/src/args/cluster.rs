@@ -5,7 +5,7 @@ use bytesize::ByteSize;
 use seine_capture::Zones;
 use seine_cluster::{Charter, KeeperInfo, MemoryLimit, PoolSize, Shape, Tuning};
 use seine_local::Local;
-use seine_node::{Access, Client, Patience, random};
+use seine_node::{Access, Client, Desk, Patience, random};
 use seine_rules::RuleSet;
 
 use crate::exit::usage;
@@ -33,6 +33,10 @@ impl ClusterArgs {
     /// A client that gives up on a cluster that does not answer.
     pub fn client(&self) -> anyhow::Result<Client> {
         Ok(Client::connect(&self.access()?, patience(Some(ANSWER_WITHIN)))?)
+    }
+
+    pub fn desk(&self) -> anyhow::Result<Desk> {
+        Ok(Desk::connect(&self.access()?, patience(Some(ANSWER_WITHIN)))?)
     }
 
     /// A client for changes that take their time, once the cluster has shown that it is there.

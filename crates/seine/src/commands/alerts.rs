@@ -4,11 +4,11 @@ use std::process::ExitCode;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use jiff::Timestamp;
-use seine_cluster::{Filter, Hosts, LogMark, ProvisionalCursor, Search, Subject};
+use seine_cluster::{Filter, LogMark, ProvisionalCursor, Search, Subject, read_hosts};
 use seine_console::{Results, SearchError, When, read_severity, time_range};
 use seine_detect::eve_timestamp;
 use seine_drill::unix_now;
-use seine_model::{Alert, PortBlock, Way};
+use seine_model::{Alert, Hosts, PortBlock, Way};
 use seine_node::{Access, Patience, ProvisionalAlerts};
 
 use crate::args::{ANSWER_WITHIN, ClusterArgs, patience};
@@ -54,11 +54,11 @@ pub struct Args {
     subject: Option<Subject>,
 
     /// Only those of this client: an address, a prefix, or a subscriber such as 192.0.2.50:20555
-    #[arg(long, value_name = "PREFIX")]
+    #[arg(long, value_name = "PREFIX", value_parser = read_hosts)]
     client: Option<Hosts>,
 
     /// Only those whose flow has this server
-    #[arg(long, value_name = "PREFIX")]
+    #[arg(long, value_name = "PREFIX", value_parser = read_hosts)]
     server: Option<Hosts>,
 
     /// Only those with this port at either end, or in their client's port block

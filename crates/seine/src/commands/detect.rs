@@ -45,6 +45,10 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     summary: Option<PathBuf>,
 
+    /// Print the incidents at the end, as `seine incidents --json` does, and no alerts
+    #[arg(long)]
+    incidents: bool,
+
     /// Keep flows apart by these ids, where addresses are reused: none, vlan, tunnel or both
     #[arg(long)]
     zones: Option<Zones>,
@@ -77,8 +81,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let shown = progress.clone();
     options.on_progress = Box::new(move |read| shown.update(read.frames, read.captured_bytes));
     let mut printed = Ok(());
-    let summary = Reference::run(sources, options, |alert| {
-        if printed.is_ok() {
+    let mut summary = Reference::run(sources, options, |alert| {
+        if printed.is_ok() && !args.incidents {
             let line = eve_json(&alert, None) + "\n";
             printed = progress.suspend(|| io::stdout().write_all(line.as_bytes()));
             stop.fetch_or(printed.is_err(), Ordering::Relaxed);
@@ -86,6 +90,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     });
     progress.finish();
     printed.context("cannot print an alert")?;
+    if args.incidents {
+        super::incidents::print_as_json(std::mem::take(&mut summary.incidents))?;
+    }
 
     if let Some(mut file) = summary_file {
         let json = serde_json::to_string_pretty(&summary)?;
@@ -111,6 +118,7 @@ fn open(input: &Input, has_others: bool) -> anyhow::Result<(String, Box<dyn Fram
 fn options(args: &Args, inputs: &[Input]) -> anyhow::Result<Options> {
     let mut options = Options::new(args.rules.compile()?.1);
     options.live = inputs.iter().filter(|i| i.live).map(|input| input.name.clone()).collect();
+    options.incidents = args.incidents;
     options.zones = Zones::default().with(args.zones, args.mirror_port);
     let Some(path) = &args.receipt else { return Ok(options) };
 

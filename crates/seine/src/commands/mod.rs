@@ -3,6 +3,7 @@
 mod acknowledge;
 mod alerts;
 mod bench;
+mod blocklist;
 mod check;
 mod completions;
 mod console;
@@ -13,6 +14,7 @@ mod drill;
 mod forward;
 mod generate;
 mod grant;
+mod incidents;
 pub mod ingest;
 mod init;
 mod keepers;
@@ -22,6 +24,7 @@ mod restart;
 mod rules;
 mod scale;
 mod seal;
+mod silence;
 mod status;
 mod supervise;
 pub mod up;
@@ -39,6 +42,9 @@ pub enum Command {
     Down(down::Args),
     Ingest(ingest::Args),
     Alerts(Box<alerts::Args>),
+    Incidents(Box<incidents::Args>),
+    Silence(silence::Args),
+    Blocklist(blocklist::Args),
     Forward(forward::Args),
     Status(status::Args),
     Acknowledge(acknowledge::Args),
@@ -70,6 +76,9 @@ impl Command {
             Self::Down(args) => down::run(args),
             Self::Ingest(args) => ingest::run(args),
             Self::Alerts(args) => alerts::run(*args),
+            Self::Incidents(args) => incidents::run(*args),
+            Self::Silence(args) => silence::run(args),
+            Self::Blocklist(args) => blocklist::run(args),
             Self::Forward(args) => forward::run(args),
             Self::Status(args) => status::run(args),
             Self::Acknowledge(args) => acknowledge::run(args),

@@ -13,6 +13,7 @@ mod exact;
 mod file_model;
 mod http;
 mod identity;
+mod incidents;
 mod ingest;
 mod live;
 mod networks;

@@ -1,6 +1,7 @@
 //! One checker for each promise. They see only what users sent and got back.
 
 mod account;
+mod incidents;
 mod overload;
 mod provisional;
 mod silence;
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use seine_cluster::status::Status;
-use seine_detect::{Detector, Options, Receipt, Reference, ScheduledRules};
+use seine_detect::{Detector, Options, Receipt, Reference, ScheduledRules, Summary};
 use seine_model::Alert;
 
 use self::account::{Account, Input};
@@ -84,8 +85,10 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
     let (absences, file_ends) = (status.absences.clone(), status.file_ends.clone());
     let receipt = Receipt { sources, absences, file_ends, ..Receipt::default() };
     let inputs = accounts.iter().map(Account::input).collect();
-    let (alerts, withheld) = reference(inputs, receipt.clone(), schedule);
+    let (alerts, Summary { withheld, incidents, .. }) =
+        reference(inputs, receipt.clone(), schedule);
     alerts_equal_the_references(record, alerts)?;
+    incidents::equal_the_references(record, &incidents)?;
     Promise::AppliedOnce.holds(status.withheld_events == withheld, || {
         format!("{withheld} events are withheld, and {} counted", status.withheld_events)
     })?;
@@ -173,12 +176,11 @@ fn each_alert_is_saved_once(
     Promise::SavedOnce.holds(repeat.is_none(), || format!("repeated: {repeat:?}"))
 }
 
-/// The alerts, and how many events were withheld.
 fn reference(
     inputs: Vec<Input>,
     receipt: Receipt,
     schedule: &[ScheduledRules],
-) -> (Vec<Alert>, u64) {
+) -> (Vec<Alert>, Summary) {
     let compile = |scheduled: &ScheduledRules| {
         let detector = Detector::compile(&scheduled.rules).expect("the cluster took these rules");
         (scheduled.from_ns, Arc::new(detector))
@@ -187,12 +189,13 @@ fn reference(
     let options = Options {
         schedule: schedule.clone(),
         receipt: Some(receipt),
+        incidents: true,
         ..Options::new(schedule[0].1.clone())
     };
     let inputs = inputs.into_iter().map(|(name, all)| (name, Box::new(File::whole(all)) as _));
     let mut alerts = Vec::new();
     let summary = Reference::run(inputs.collect(), options, |alert| alerts.push(alert));
-    (alerts, summary.withheld)
+    (alerts, summary)
 }
 
 fn alerts_equal_the_references(record: &Record, expected: Vec<Alert>) -> Result<(), Violation> {

@@ -1,6 +1,7 @@
 //! The cluster's users, and their record of what they sent and saw.
 
 mod feeder;
+mod incidents;
 mod operator;
 mod provisional;
 mod reader;
@@ -51,6 +52,9 @@ pub struct Record {
     /// How many alerts the last reader of the whole log found.
     pub audited: Option<u64>,
     pub provisional: ProvisionalRecord,
+    /// What it then found, and whether the tallies of live taps had had their time.
+    pub incidents: Vec<seine_incidents::Incident>,
+    pub has_rested: bool,
 }
 
 impl Record {

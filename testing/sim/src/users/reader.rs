@@ -8,6 +8,7 @@ use seine_cluster::{
 };
 
 use super::ClientEnv;
+use super::incidents::IncidentReader;
 use crate::check::Promise;
 use crate::world::Program;
 
@@ -19,6 +20,8 @@ pub struct AlertPrinter {
     saved_before: u64,
     /// What it searches for, once it has read all. The offsets are those that are left.
     search: Option<Search>,
+    /// Once it has searched.
+    incidents: Option<IncidentReader>,
 }
 
 impl AlertPrinter {
@@ -27,7 +30,7 @@ impl AlertPrinter {
         let saved_before = env.record.lock().saved();
         let next = if follow { saved_before.saturating_sub(5) } else { 0 };
         let log = AlertReader::new(env.seeds(), env.nonce, Search::all_from(next), follow);
-        Self { env, log, next, saved_before, search: None }
+        Self { env, log, next, saved_before, search: None, incidents: None }
     }
 
     fn see(&mut self, now: Now, saved: SavedAlert) -> Result<(), String> {
@@ -82,10 +85,21 @@ impl AlertPrinter {
 
 impl Actor for AlertPrinter {
     fn handle(&mut self, now: Now, input: Input, out: &mut dyn Outbox) {
-        self.log.handle(now, input, out);
+        match &mut self.incidents {
+            Some(incidents) => incidents.analyst.handle(now, input, out),
+            None => self.log.handle(now, input, out),
+        }
     }
 
     fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
+        if let Some(incidents) = &mut self.incidents {
+            let due = incidents.drive(&self.env, now, out);
+            if incidents.is_done {
+                let mut record = self.env.record.lock();
+                (record.audited, record.incidents) = (Some(self.next), incidents.read.clone());
+            }
+            return due;
+        }
         let due = self.log.drive(now, out);
         while let Some(page) = self.log.poll() {
             if let Err(detail) = page.and_then(|page| self.take(now, page)) {
@@ -100,7 +114,8 @@ impl Actor for AlertPrinter {
                 let detail = format!("the log of {} shrank to {}", self.saved_before, self.next);
                 self.env.complain(now, Promise::SavedOnce, detail);
             }
-            self.env.record.lock().audited = Some(self.next);
+            self.incidents = Some(IncidentReader::new(&self.env));
+            return self.drive(now, out);
         }
         due
     }
@@ -108,6 +123,6 @@ impl Actor for AlertPrinter {
 
 impl Program for AlertPrinter {
     fn has_exited(&self) -> bool {
-        self.log.is_done()
+        self.incidents.as_ref().is_some_and(|incidents| incidents.is_done)
     }
 }

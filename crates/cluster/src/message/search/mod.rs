@@ -1,17 +1,15 @@
 //! Which alerts a reader wants. The command line, the API and the console all search with this.
 
-mod hosts;
 mod term;
 
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
-use seine_model::{Alert, PortBlock, Time, Way};
+use seine_model::{Alert, Hosts, PortBlock, Time, Way};
 use serde::{Deserialize, Serialize};
 
-pub use self::hosts::Hosts;
-pub use self::term::Subject;
+pub use self::term::{Subject, read_hosts};
 pub(crate) use self::term::{Term, Word, ends, for_each_term};
 
 /// An alert must pass every part that is given.

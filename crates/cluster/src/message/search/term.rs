@@ -4,10 +4,8 @@ use std::borrow::Cow;
 use std::net::Ipv4Addr;
 use std::str::FromStr;
 
-use seine_model::{Alert, PortBlock};
+use seine_model::{Alert, Hosts, PortBlock};
 use serde::{Deserialize, Serialize};
-
-use super::Hosts;
 
 const MAX_WORDS: usize = 8;
 const SERVICE_PORTS: PortBlock = PortBlock { first: 0, last: 1023 };
@@ -67,13 +65,10 @@ impl FromStr for Subject {
     }
 }
 
-impl FromStr for Hosts {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let advice = "give an address, a prefix such as 192.0.2.0/24, or an address and a port";
-        Ok(Word::typed(text.trim())?.addresses.ok_or(advice)?)
-    }
+/// Takes them dressed in any way that a search does.
+pub fn read_hosts(text: &str) -> Result<Hosts, String> {
+    let advice = "give an address, a prefix such as 192.0.2.0/24, or an address and a port";
+    Ok(Word::typed(text.trim())?.addresses.ok_or(advice)?)
 }
 
 impl Word {

@@ -3,8 +3,9 @@
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr};
 
-use seine_model::{Addr, PortBlock};
 use serde::{Deserialize, Serialize};
+
+use crate::{Addr, PortBlock};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Hosts {
@@ -20,7 +21,7 @@ impl Hosts {
     }
 
     /// Reads what alerts print, and an address with one port.
-    pub(crate) fn read(word: &str) -> Option<Self> {
+    pub fn read(word: &str) -> Option<Self> {
         if let Ok(address) = word.parse::<IpAddr>() {
             return Some(Self::at(address.into(), None));
         }
@@ -40,7 +41,7 @@ impl Hosts {
     }
 
     /// The bits in which its addresses differ.
-    pub(crate) fn open(&self) -> u128 {
+    pub fn open(&self) -> u128 {
         self.first.0 ^ self.last.0
     }
 

@@ -1,0 +1,56 @@
+//! Incidents, silences and the block list, for the command line, the API and the page.
+
+mod api;
+mod block_list;
+mod shown;
+
+use jiff::{Span, SpanRelativeTo};
+use seine_incidents::{Decision, Id, Silence};
+use seine_model::{Hosts, Time};
+use seine_node::{Access, Desk};
+
+pub(crate) use self::api::Request;
+pub use self::block_list::{BlockFormat, DEFAULT_BLOCK_FOR};
+pub use self::shown::{ShownIncident, ShownSilence};
+use crate::SearchError;
+use crate::alerts::check_rules;
+
+/// A silence as its author gives it.
+#[derive(Default)]
+pub struct NewSilence {
+    pub rule: Option<String>,
+    pub client: Option<Hosts>,
+    pub server: Option<Hosts>,
+    pub lasts: Time,
+    pub why: String,
+}
+
+impl NewSilence {
+    pub fn add(self, access: &Access, desk: &mut Desk) -> Result<Id, SearchError> {
+        let Self { rule, client, server, lasts, why } = self;
+        check_rules(access, rule.as_slice())?;
+        let id = Id(seine_node::random());
+        let silence = Silence { id, rule, client, server, why, added_at: 0, lasts };
+        desk.decide(Decision::Silence(silence.into()))??;
+        Ok(id)
+    }
+}
+
+/// Such as `90s`, `8h`, `1h30m` or `7d`. A bare number is seconds.
+pub fn read_duration(text: &str) -> Result<Time, &'static str> {
+    let text = text.trim();
+    let span = text.parse::<Span>().or_else(|_| format!("{text}s").parse());
+    let length = span.and_then(|span| span.to_duration(SpanRelativeTo::days_are_24_hours()));
+    let length = length.ok().and_then(|length| Time::try_from(length.as_nanos()).ok());
+    length.filter(|&ns| ns > 0).ok_or("give a duration such as 30m, 8h or 7d")
+}
+
+#[test]
+fn a_duration_has_a_fixed_length_above_zero() {
+    let seconds = |text| read_duration(text).ok().map(|ns| ns / seine_model::SECOND);
+    assert_eq!(
+        ["90", "2s", "1h30m", "7d", "1w"].map(seconds),
+        [90, 2, 5400, 604_800, 604_800].map(Some)
+    );
+    assert_eq!(["", "0s", "-1h", "1mo", "soon", "999999d"].map(seconds), [None; 6]);
+}

@@ -1,0 +1,81 @@
+//! Incidents and silences as JSON has them.
+
+use seine_detect::eve_timestamp;
+use seine_incidents::{Actor, Incident, Silence};
+use seine_model::{Hosts, Way};
+use serde::Serialize;
+
+#[derive(Serialize)]
+pub struct ShownIncident {
+    pub id: String,
+    pub source: String,
+    pub client_ports: Option<String>,
+    /// The subject of its alerts, if they blame no one source.
+    pub target: Option<String>,
+    pub zone: Option<u32>,
+    pub direction: Option<Way>,
+    pub first_seen: String,
+    pub last_seen: String,
+    pub active: bool,
+    pub handled: bool,
+    pub returned: bool,
+    pub severity: u8,
+    pub rules: Vec<String>,
+    pub alerts: u64,
+    pub provisional: bool,
+    pub attempts: u64,
+}
+
+impl From<Incident> for ShownIncident {
+    fn from(incident: Incident) -> Self {
+        let Incident { direction, active, handled, returned, severity, alerts, attempts, .. } =
+            incident;
+        let (source, ports, target) = match incident.actor {
+            Actor::Hosts(hosts) => (Hosts { ports: None, ..hosts }.to_string(), hosts.ports, None),
+            Actor::Crowd { subject, .. } => ("many".into(), None, Some(subject)),
+        };
+        Self {
+            id: incident.id.to_string(),
+            source,
+            client_ports: ports.map(|ports| ports.to_string()),
+            target,
+            zone: Some(incident.zone).filter(|&zone| zone != 0),
+            direction,
+            first_seen: eve_timestamp(incident.first_seen),
+            last_seen: eve_timestamp(incident.last_seen),
+            active,
+            handled,
+            returned,
+            severity,
+            rules: incident.rules,
+            alerts,
+            provisional: incident.provisional_alerts > 0,
+            attempts,
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub struct ShownSilence {
+    pub id: String,
+    pub rule: Option<String>,
+    pub client: Option<String>,
+    pub server: Option<String>,
+    pub added: String,
+    pub expires: String,
+    pub why: String,
+}
+
+impl From<Silence> for ShownSilence {
+    fn from(silence: Silence) -> Self {
+        Self {
+            id: silence.id.to_string(),
+            client: silence.client.map(|hosts| hosts.to_string()),
+            server: silence.server.map(|hosts| hosts.to_string()),
+            added: eve_timestamp(silence.added_at),
+            expires: eve_timestamp(silence.expires_at()),
+            rule: silence.rule,
+            why: silence.why,
+        }
+    }
+}

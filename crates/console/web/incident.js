@@ -1,0 +1,121 @@
+// The dialog of one incident. It is open whenever the page's address names one.
+
+/** @import { Found, Incident, Listing } from "./types" */
+
+import { ask, byId, decide, el, fill, reason } from "./dom.js";
+import { counted, whole } from "./format.js";
+import { readAlert } from "./record.js";
+import { offerSilence } from "./silences.js";
+import { bindDialog, changeView, view } from "./view.js";
+
+const NEWEST_ALERTS = 5;
+/** Those that would hide some of its alerts. */
+const OTHER_FILTERS = ["server", "port", "direction", "severity", "since", "until", "before"];
+
+/** @param {Incident} incident */
+const clientOf = ({ source, client_ports, target }) =>
+  target === null ? source + (client_ports ? `:${client_ports}` : "") : "";
+
+/** @param {Incident} incident */
+export const actorOf = (incident) =>
+  (clientOf(incident) || `many, on ${incident.target ?? ""}`) +
+  (incident.zone ? ` in zone ${incident.zone}` : "");
+
+/** @param {Incident} incident */
+export function stateBadges({ active, handled, returned, provisional }) {
+  const states = [
+    active ? ["warn", "active"] : ["idle", "quiet"],
+    ...(handled ? [["calm", "handled"]] : []),
+    ...(returned ? [["bad", "returned"]] : []),
+    ...(provisional ? [["violet", "provisional"]] : []),
+  ];
+  return states.flatMap(([tone = "", text = ""]) => [el("span", `badge ${tone}`, text), " "]);
+}
+
+/** @param {string} id */
+export const openIncident = (id) => changeView("incidents", { incident: [id] }, "incident");
+
+/**
+ * The search for its alerts.
+ * @param {Incident} incident
+ */
+const searchOf = (incident) => ({
+  rule: incident.rules,
+  client: [clientOf(incident)],
+  subject: [incident.target?.trim() ?? ""],
+});
+
+/** @param {Incident} incident */
+async function newestAlerts(incident) {
+  const query = new URLSearchParams({ limit: String(NEWEST_ALERTS) });
+  for (const [name, values] of Object.entries(searchOf(incident))) {
+    for (const value of values.filter(Boolean)) query.append(name, value);
+  }
+  const { alerts } = /** @type {Found} */ (await ask(`api/search?${query.toString()}`));
+  return alerts.map(readAlert).map(({ time, title, summary }) => {
+    const text = summary ? `${title}: ${summary}` : title;
+    return el("li", "", el("span", "mono note", time.slice(0, 19)), " ", text);
+  });
+}
+
+/** @param {Incident} incident */
+function show(incident) {
+  const time = (/** @type {string} */ text) => `${text.slice(0, 19).replace("T", " ")} UTC`;
+  const fields = Object.entries({
+    state: stateBadges(incident),
+    attempts: [whole(incident.attempts)],
+    rules: [incident.rules.join(", ")],
+    direction: [incident.direction ?? "unknown, since no --network is named"],
+    "first seen": [time(incident.first_seen)],
+    "last seen": [time(incident.last_seen)],
+    id: [incident.id],
+  });
+  byId("incident-title").textContent = actorOf(incident);
+  fill(
+    "incident-fields",
+    fields.flatMap(([name, value]) => [el("dt", "", name), el("dd", "", ...value)]),
+  );
+  byId("incident-actions").hidden = false;
+  byId("incident-mark").textContent = incident.handled ? "Reopen" : "Mark as handled";
+  byId("incident-mark").onclick = () =>
+    decide(`api/incidents/${incident.handled ? "reopen" : "handle"}`, { id: incident.id }).then(
+      () => dialog.close(),
+      fail,
+    );
+  byId("incident-silence").onclick = () => {
+    const client = clientOf(incident);
+    offerSilence({ client, rule: client ? "" : incident.rules.join() }, () => dialog.close());
+  };
+  byId("incident-search").textContent = `Show its ${counted(incident.alerts, "alert")}`;
+  byId("incident-search").onclick = () => {
+    const cleared = Object.fromEntries([...OTHER_FILTERS, "incident"].map((name) => [name, []]));
+    changeView("alerts", { ...cleared, ...searchOf(incident) });
+    byId("alerts").scrollIntoView();
+  };
+}
+
+/** @param {unknown} error */
+function fail(error) {
+  byId("incident-error").textContent = reason(error);
+}
+
+/** @param {string} id */
+async function load(id) {
+  const isWanted = () => view().get("incident") === id;
+  byId("incident-title").textContent = "Incident";
+  byId("incident-actions").hidden = true;
+  for (const part of ["fields", "alerts", "error"]) fill(`incident-${part}`, []);
+  const listing = /** @type {Listing} */ (await ask(`api/incidents?id=${encodeURIComponent(id)}`));
+  const [incident] = listing.incidents;
+  if (!isWanted()) return;
+  if (!incident) throw new Error("This incident is silenced, or this cluster has no such one.");
+  show(incident);
+  const alerts = await newestAlerts(incident);
+  if (isWanted()) fill("incident-alerts", alerts);
+}
+
+const dialog = /** @type {HTMLDialogElement} */ (byId("incident"));
+bindDialog(dialog, "incident", "incidents", (id) => {
+  if (!dialog.open) dialog.showModal();
+  load(id).catch(fail);
+});

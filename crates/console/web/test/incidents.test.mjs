@@ -1,0 +1,182 @@
+// An analyst's work in the console, and what the page must not hide or misstate meanwhile.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { after, before } from "node:test";
+
+import { offsetOf, offsets, testsAt } from "./browser.mjs";
+import { Cluster, MARKUP } from "./cluster.mjs";
+
+const PHONE = { width: 390, height: 800 };
+
+const cluster = new Cluster();
+const inPage = testsAt(() => cluster.url());
+
+before(() => {
+  const settings = "--set slow_guessing.threshold=99 --set tcp_overlap.enabled=false";
+  cluster.start(` --network victims=10.0.0.0/8 --set scan_outbreak.threshold=2 ${settings}`);
+});
+after(() => cluster.stop());
+
+const list = (command) => JSON.parse(cluster.seine(`${command} --json`));
+const rowOf = ({ id }) => `#incident-rows [data-key="${id}"]`;
+
+const comesToList = (page, incidents) =>
+  page.waitForFunction(
+    (ids) =>
+      `${[...document.querySelector("#incident-rows").rows].map((it) => it.dataset.key)}` === ids,
+    `${incidents.map(({ id }) => id)}`,
+  );
+
+const withStatus = (change) => (page) =>
+  page.route("**/api/status", async (route) => {
+    const status = await (await fetch(route.request().url())).json();
+    await route.fulfill({ json: { ...status, ...change(status) } });
+  });
+
+inPage("it opens on the heaviest incidents, and filters as the command does", async (page) => {
+  await comesToList(page, list("incidents --top 10"));
+  assert.ok((await page.locator("#incidents").boundingBox()).y < 200);
+  const plotted = await page.$$eval("#alert-bars span", (bars) =>
+    bars.map((it) => parseInt(it.title)),
+  );
+  assert.equal(
+    plotted.reduce((sum, count) => sum + count),
+    cluster.alerts().length,
+  );
+  await page.click("#more-incidents");
+  await comesToList(page, list("incidents --top 40"));
+  await page.selectOption("[name=way]", "inbound");
+  await comesToList(page, list("incidents --top 10 --direction inbound"));
+  await page.click("#severe");
+  await page.reload();
+  await comesToList(page, list("incidents --top 10 --direction inbound --severity 1"));
+});
+
+inPage("an incident leads to its alerts, and leaves the list once handled", async (page, shows) => {
+  const all = list("incidents --top 11");
+  const incident = all.find(({ target }) => target === null);
+  await page.click(rowOf(incident));
+  await shows("#incident-alerts li");
+  await page.click("#incident-search");
+  await shows("#alerts-note", new RegExp(`^${incident.alerts} of`));
+  await page.click(rowOf(incident));
+  await page.click("#incident-mark");
+  await comesToList(
+    page,
+    all.filter((it) => it !== incident),
+  );
+  assert.equal(list("incidents").find(({ id }) => id === incident.id).handled, true);
+  await page.goto(`${cluster.url()}?incident=${incident.id}`);
+  await page.getByRole("button", { name: "Reopen" }).click();
+  await comesToList(page, all.slice(0, 10));
+});
+
+inPage(
+  "a silence hides an incident until it is removed, and its reason stays text",
+  async (page, shows) => {
+    const all = list("incidents --top 10");
+    const incident = all.find(({ target }) => target === null);
+    await page.click(rowOf(incident));
+    await page.click("#incident-silence");
+    await page.fill("[name=why]", MARKUP);
+    await page.fill("[name=for]", "a while");
+    await page.keyboard.press("Enter");
+    await shows("#silence-error", "give a duration");
+    await page.fill("[name=for]", "2h");
+    await page.keyboard.press("Enter");
+    await shows("#silence-rows td", MARKUP);
+    await page.locator(rowOf(incident)).waitFor({ state: "detached" });
+    assert.deepEqual(
+      list("silence list").map(({ client }) => client),
+      [incident.source],
+    );
+    await page.getByRole("button", { name: "Remove" }).click();
+    await comesToList(page, all);
+  },
+);
+
+inPage("another site's page can change nothing", async (page) => {
+  const site = createServer((_, answer) => answer.end()).listen(0, "127.0.0.1");
+  await once(site, "listening");
+  await page.goto(`http://127.0.0.1:${site.address().port}/`).finally(() => site.close());
+  const url = `${cluster.url()}api/silences/add?for=1h&why=x`;
+  const send = (how) =>
+    page.evaluate(
+      ([url, how]) =>
+        fetch(url, how).then(
+          () => "sent",
+          () => "stopped",
+        ),
+      [url, how],
+    );
+  assert.equal(
+    await send({ method: "POST", mode: "no-cors", headers: { "Seine-Write": "1" } }),
+    "stopped",
+  );
+  assert.equal(await send({ method: "POST", headers: { "Seine-Write": "1" } }), "stopped");
+  assert.deepEqual(list("silence list"), []);
+});
+
+inPage("a rule says what was changed, and only that", async (page, shows) => {
+  await page.goto(`${cluster.url()}?source=slow_guessing`);
+  await shows("#rule-description", "In force: threshold = 99.");
+  const badges = await page.locator("#rule-source .badge").allTextContents();
+  assert.deepEqual([...new Set(badges)], ["in force: 99"]);
+  await page.click("#rule-list [data-key=tcp_overlap]");
+  await shows("#rule-title", "disabled");
+});
+
+inPage("a page of alerts can be linked to, and its text selected", async (page, shows) => {
+  await shows("#pinned[href]");
+  const [newest] = await offsets(page);
+  assert.match(await page.getAttribute("#pinned", "href"), new RegExp(`before=${newest + 1}#`));
+  await shows("#incident-rows [data-key]");
+  const client = page.locator("#alert-rows td:nth-child(6)").first();
+  const y = (await client.boundingBox()).height / 2;
+  await client.dragTo(client, { sourcePosition: { x: 1, y }, targetPosition: { x: 60, y } });
+  assert.notEqual(await page.evaluate(() => window.getSelection().toString()), "");
+  assert.doesNotMatch(page.url(), /alert=/);
+});
+
+inPage(
+  "a phone turns pages from their top, gives figures, and shows a stop",
+  async (page, shows) => {
+    await page.setViewportSize(PHONE);
+    await shows("#incident-rows [data-key]");
+    await shows("#older[aria-disabled=false]");
+    await page.click("#older");
+    const first = page.locator(`[data-offset="${offsetOf(cluster.alerts()[15])}"]`);
+    const isInSight = ({ y }) => y >= 0 && y < PHONE.height;
+    assert.ok(isInSight(await first.boundingBox()));
+    const { x, y } = await page.locator("#map").boundingBox();
+    for (const touch of ["pointerdown", "pointerleave"]) {
+      await page.dispatchEvent("#map", touch, {
+        pointerType: "touch",
+        clientX: x + 9,
+        clientY: y + 9,
+      });
+    }
+    await shows("#map-detail", "512 shards");
+    await page.route("**/api/status", (route) => route.abort());
+    await shows("#problems", "seine up");
+    assert.ok(isInSight(await page.locator("#verdict").boundingBox()));
+  },
+);
+
+inPage(
+  "many problems of one kind hide no other",
+  async (page, shows) => {
+    await shows("#problems button", "Show all 41 problems");
+    assert.ok((await page.getByText("a worker is dead").boundingBox()).y < 300);
+    await page.click("#problems button");
+    await shows("#problems", "tap 39");
+  },
+  withStatus(() => ({
+    named_problems: [
+      ...Array.from({ length: 40 }, (_, nth) => ({ kind: "tap_silent", text: `tap ${nth}` })),
+      { kind: "worker_node_down", text: "a worker is dead" },
+    ],
+  })),
+);

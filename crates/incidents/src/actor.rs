@@ -1,0 +1,64 @@
+//! Whom an alert blames.
+
+use std::fmt;
+use std::str::FromStr;
+
+use seine_model::{Alert, Hosts, Time};
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Actor {
+    /// A client, a subscriber or a subnet.
+    Hosts(Hosts),
+    /// Whoever took part. The subject is their victim, and an alert's client only the last of them.
+    Crowd { rule: String, subject: String },
+}
+
+impl Actor {
+    /// The first word of its subject that holds its client.
+    pub fn of(alert: &Alert) -> Self {
+        let mut named = alert.subject.split(' ').filter_map(Hosts::read);
+        let crowd = || Self::Crowd { rule: alert.rule.clone(), subject: alert.subject.clone() };
+        named.find(|hosts| hosts.holds(alert.endpoints.client)).map_or_else(crowd, Self::Hosts)
+    }
+
+    /// That of its incident, in every cluster and in the reference.
+    pub fn id(&self, zone: u32) -> Id {
+        Id(digest(&(self, zone)))
+    }
+}
+
+pub(crate) fn digest(value: &impl Serialize) -> u64 {
+    SipHasher13::new().hash(&postcard::to_allocvec(value).expect("a Vec grows"))
+}
+
+/// Of an incident or a silence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Id(pub u64);
+
+impl fmt::Display for Id {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for Id {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let digits = text.trim().trim_matches('"');
+        u64::from_str_radix(digits, 16).map(Self).or(Err("give an id as it is listed"))
+    }
+}
+
+/// How many attempts a rule has counted of an actor in one of its windows. It replaces all earlier
+/// tallies of that window, so any but the last may be lost or repeated.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempts {
+    pub actor: Id,
+    pub rule: String,
+    pub window_start_s: u64,
+    pub count: u64,
+    pub latest: Time,
+}

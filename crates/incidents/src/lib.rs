@@ -1,0 +1,19 @@
+//! Incidents: one for each actor, made of its alerts and its tallies of attempts.
+//!
+//! [`Incidents`] is a function of what it is given, and asks no clock. So each keeper gets the same
+//! from the alert log, and the reference gets the same from its rules. All that it serialises is stored.
+
+mod actor;
+mod block_list;
+mod decision;
+mod listing;
+mod record;
+mod timeline;
+mod view;
+
+pub use actor::{Actor, Attempts, Id};
+pub use block_list::Blocked;
+pub use decision::{Decision, Refusal, Silence};
+pub use listing::{Clocks, Incident, Listing, Selection};
+pub use timeline::Plot;
+pub use view::Incidents;

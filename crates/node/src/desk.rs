@@ -1,0 +1,85 @@
+//! A blocking client for an analyst's questions and decisions.
+
+use std::time::Instant;
+
+use seine_cluster::{Analyst, Answer, Question};
+use seine_incidents::{Blocked, Decision, Incident, Listing, Refusal, Selection, Silence};
+use seine_model::Time;
+
+use crate::client::unexpected;
+use crate::driver::{Driver, TURN, random};
+use crate::silence::why_silent;
+use crate::{Access, Error, Patience};
+
+pub struct Desk {
+    driver: Driver<Analyst>,
+    patience: Patience,
+}
+
+impl Desk {
+    pub fn connect(access: &Access, patience: Patience) -> Result<Self, Error> {
+        let analyst = Analyst::new(access.keepers(), random());
+        Ok(Self { driver: Driver::dialing(Box::new(analyst), access)?, patience })
+    }
+
+    /// The heaviest first. Here and below, `now` is the status's `saved_ns`.
+    pub fn incidents(&mut self, mut selection: Selection, now: Time) -> Result<Listing, Error> {
+        let (wanted, mut all) = (selection.top.unwrap_or(usize::MAX), Vec::new());
+        loop {
+            let question = Question::Incidents { selection: selection.clone().into(), now };
+            let Answer::Incidents(mut page) = self.ask(question)? else { return Err(unexpected()) };
+            selection.after = page.incidents.last().map(|last| last.id);
+            let is_whole = page.incidents.len() == wanted.min(page.total as usize);
+            all.append(&mut page.incidents);
+            if is_whole || selection.after.is_none() {
+                all.sort_by_key(Incident::rank);
+                all.truncate(wanted);
+                return Ok(Listing { incidents: all, ..page });
+            }
+        }
+    }
+
+    /// In the order of their addresses, and each once.
+    pub fn block_list(&mut self, lasts: Time, now: Time) -> Result<Vec<Blocked>, Error> {
+        let mut all: Vec<Blocked> = Vec::new();
+        loop {
+            let after = all.last().map(|last| last.incident);
+            match self.ask(Question::BlockList { lasts, after, now })? {
+                Answer::BlockList(page) if page.is_empty() => break,
+                Answer::BlockList(page) => all.extend(page),
+                _ => return Err(unexpected()),
+            }
+        }
+        all.sort_by_key(|it| (it.address, !it.seconds_left));
+        all.dedup_by_key(|it| it.address);
+        Ok(all)
+    }
+
+    pub fn silences(&mut self) -> Result<Vec<Silence>, Error> {
+        match self.ask(Question::Silences)? {
+            Answer::Silences(silences) => Ok(silences),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub fn decide(&mut self, decision: Decision) -> Result<Result<(), Refusal>, Error> {
+        match self.ask(Question::Decide(decision))? {
+            Answer::Decided(taken) => Ok(taken),
+            _ => Err(unexpected()),
+        }
+    }
+
+    fn ask(&mut self, question: Question) -> Result<Answer, Error> {
+        let began = Instant::now();
+        self.driver.actor.ask(question);
+        self.driver.wake();
+        loop {
+            self.driver.turn(TURN);
+            if let Some(answer) = self.driver.actor.poll() {
+                return answer.map_err(Error::Denied);
+            }
+            let why = || why_silent(&self.driver.wire);
+            self.patience.bear(began.elapsed(), why).map_err(Error::Unreachable)?;
+        }
+    }
+}

@@ -1,0 +1,289 @@
+//! Tallies the attempts of named actors. Each firing of an `alert` is one, also when its key has
+//! fired before.
+//!
+//! A shard sends each of its firings on. A keyed partition keeps a running count of each key's
+//! firings, and reports it once for all the updates that it is given together, in the place of the
+//! last firing. Which reports are made thus depends on batches, but a key's last firing always makes
+//! one, and that replaces the others. So the totals are exact through any replay, and a busy scanner
+//! costs the central tier one update a round.
+
+use seine_incidents::{Actor, Attempts, Id};
+use seine_model::{Alert, EventKind, Order, SECOND, Time, put_varint, take_varint};
+
+use super::Updates;
+use super::outbox::Outbox;
+use super::registers::Registers;
+use super::state::State;
+use crate::check::Facts;
+use crate::graph::{Typed, field};
+use crate::slice::Sliced;
+use crate::table::{Entry, Kind, Spec, stable_hash};
+use crate::types::Type;
+use crate::wire::{Buffer, Decoder};
+use crate::{Program, StateError, Tier};
+
+/// A rule's index, then the type and the words of a subject, and its zone.
+type Key<'a> = &'a [u8];
+
+/// The kinds of entry in a rule's table of attempts.
+#[derive(Clone, Copy)]
+enum Row {
+    /// In a partition, by key and window: its origin and its count. One key can fire in several
+    /// partitions, so each names its count after the place of its first firing.
+    Counted,
+    /// By key, window and origin: the last count that was reported.
+    Reported,
+    /// By key, while it has fired within a window: its actor.
+    Named,
+    /// By actor and window: its attempts.
+    Total,
+}
+
+/// What a runtime has yet to hand on. It is empty between calls, but for `tallies`.
+#[derive(Default)]
+pub struct Tallying {
+    /// Whether firings are left out.
+    pub is_off: bool,
+    pub tallies: Vec<Attempts>,
+    /// By key, followed by the window.
+    unreported: foldhash::HashMap<Vec<u8>, Unreported>,
+    scratch: Buffer,
+}
+
+struct Unreported {
+    count: u64,
+    first: Order,
+    last: Order,
+}
+
+/// The keys that have fired for the event that is under way.
+#[derive(Default)]
+pub struct Firings {
+    bytes: Buffer,
+    ends: Vec<usize>,
+}
+
+pub fn table_of(rule: &Facts) -> Spec {
+    let item = Type::Tuple(vec![Type::Int; 2]);
+    let mut spec = Spec::new(Kind::Value, &[Type::Text], &item, rule.window_ns);
+    spec.identity = stable_hash(0, format!("attempts {} {}", rule.name, rule.window_ns).as_bytes());
+    spec.lineage = spec.identity;
+    spec
+}
+
+/// In the place of a handler's index, it begins an update that is a firing or a report.
+fn marker(program: &Program) -> u64 {
+    program.handlers.len() as u64
+}
+
+/// What follows the marker.
+#[inline(always)]
+pub fn unmarked<'a>(program: &Program, update: &'a [u8]) -> Option<&'a [u8]> {
+    let mut unread = Decoder(update);
+    (unread.varint() == Ok(marker(program))).then_some(unread.0)
+}
+
+fn put_key(
+    handler: &Sliced,
+    (subject, tag): (&Typed, u16),
+    registers: &Registers,
+    out: &mut Buffer,
+) {
+    out.varint(handler.context.rule as u64);
+    out.extend(&tag.to_le_bytes());
+    for &word in subject.words.iter().chain(handler.context.zoned.then_some(&field::ZONE)) {
+        out.value(handler.slot(word).repr, registers.get(word), &registers.texts);
+    }
+}
+
+impl Firings {
+    #[inline(never)]
+    pub fn add(&mut self, handler: &Sliced, (effect, tag): (usize, u16), registers: &Registers) {
+        let Some((_, subject)) = handler.next_subject(effect) else { return };
+        put_key(handler, (subject, tag), registers, &mut self.bytes);
+        self.ends.push(self.bytes.len());
+    }
+
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty()
+    }
+}
+
+impl State {
+    /// At the end of their event. With no tier, the program is unsliced.
+    #[inline(never)]
+    pub fn take_firings(
+        &mut self,
+        firings: &mut Firings,
+        tier: Option<Tier>,
+        order: Order,
+        outbox: &mut Outbox,
+    ) {
+        let mut start = 0;
+        for end in firings.ends.drain(..) {
+            let key = &firings.bytes.since(0).bytes()[std::mem::replace(&mut start, end)..end];
+            // Only a key from another process can be malformed.
+            match tier {
+                Some(Tier::Shard) => outbox.add_apart(marker(&self.program), key),
+                Some(Tier::Keyed) => _ = self.count_firing(key, order),
+                _ => _ = self.add_firings(key, 1, order.moment.time),
+            }
+        }
+        firings.bytes.truncate(0);
+    }
+
+    /// In a keyed partition.
+    pub fn count_firing(&mut self, key: Key, order: Order) -> Result<(), StateError> {
+        let window = self.window_of(self.rule_of(key)?, order.moment.time);
+        let Tallying { unreported, scratch, .. } = &mut self.tallying;
+        scratch.truncate(0);
+        scratch.extend(key);
+        scratch.extend(&window.to_le_bytes());
+        let key = scratch.since(0).bytes();
+        match unreported.get_mut(key) {
+            Some(Unreported { count, first, last }) => {
+                (*count, *first, *last) = (*count + 1, order.min(*first), order.max(*last));
+            }
+            None => {
+                _ = unreported
+                    .insert(key.into(), Unreported { count: 1, first: order, last: order })
+            }
+        }
+        Ok(())
+    }
+
+    pub fn report_firings(&mut self, out: &mut impl Updates) {
+        let mut all = Vec::from_iter(self.tallying.unreported.drain());
+        all.sort_unstable_by(|a, b| (a.1.last, &a.0).cmp(&(b.1.last, &b.0)));
+        for (key_and_window, Unreported { count, first, last }) in all {
+            let key = &key_and_window[..key_and_window.len() - size_of::<Time>()];
+            let rule = self.rule_of(key).expect("it was read when it was counted");
+            let counted = self.update(
+                (rule, last.moment.time),
+                (Row::Counted, &[], &key_and_window),
+                |known| {
+                    let [origin, before] = known.unwrap_or_else(|| [origin_of(first), 0]);
+                    Some([origin, before + count])
+                },
+            );
+            let mut report = Vec::new();
+            let numbers = [marker(&self.program)].into_iter().chain(counted.unwrap_or_default());
+            numbers.for_each(|number| put_varint(&mut report, number));
+            report.extend(key);
+            // It must follow the alert that the same firing may have raised.
+            out.push(0, Order { step: u32::MAX, ..last }, &report);
+        }
+    }
+
+    /// In the central tier.
+    pub fn take_report(&mut self, report: &[u8], now: Time) -> Result<(), StateError> {
+        let mut unread = Decoder(report);
+        let (origin, count, key) = (unread.varint()?, unread.varint()?, unread.0);
+        let (rule, mut news) = (self.rule_of(key)?, 0);
+        self.update(
+            (rule, now),
+            (Row::Reported, &[self.window_of(rule, now), origin], key),
+            |known| {
+                news = count.saturating_sub(known.map_or(0, |[count, _]| count));
+                (news > 0).then_some([count, 0])
+            },
+        );
+        self.add_firings(key, news, now)
+    }
+
+    /// Where alerts are raised.
+    fn add_firings(&mut self, key: Key, count: u64, now: Time) -> Result<(), StateError> {
+        let rule = self.rule_of(key)?;
+        if let Some([actor, _]) = self.update((rule, now), (Row::Named, &[], key), |known| known) {
+            self.add_attempts(rule, Id(actor), count, now);
+        }
+        Ok(())
+    }
+
+    /// Has the alert's actor tallied from now on. If its key was not firing, the tally starts at the
+    /// alert's `count`, unless that is of the guesses before a login, which have their own rules.
+    pub fn name_actor(
+        &mut self,
+        handler: &Sliced,
+        subject: &Typed,
+        registers: &Registers,
+        alert: Option<&Alert>,
+    ) {
+        if self.tallying.is_off || !handler.counts_attempts() {
+            return;
+        }
+        let (rule, mut key, mut is_new) = (handler.context.rule, Buffer::default(), false);
+        put_key(handler, (subject, subject.ty.tag()), registers, &mut key);
+        let (at, row) = ((rule, registers.now()), (Row::Named, &[][..], key.since(0).bytes()));
+        // Another statement has raised this key. The name must still last until the window's reports.
+        let Some(alert) = alert else {
+            self.update(at, row, |known| known);
+            return;
+        };
+        let actor = Actor::of(alert).id(alert.endpoints.zone);
+        self.update(at, row, |known| {
+            is_new = known.is_none();
+            Some([actor.0, 0])
+        });
+        let is_login =
+            matches!(handler.event, Some(EventKind::LoginSucceeded | EventKind::LoginRedirected));
+        let count = alert.shows("count").and_then(|count| count.parse::<u64>().ok());
+        if let Some(count @ 2..) = count.filter(|_| is_new && !is_login) {
+            self.add_attempts(rule, actor, count - 1, alert.time);
+        }
+    }
+
+    fn add_attempts(&mut self, rule: usize, actor: Id, more: u64, latest: Time) {
+        let (window, mut count) = (self.window_of(rule, latest), more);
+        self.update((rule, latest), (Row::Total, &[window, actor.0], &[]), |known| {
+            count = known.map_or(more, |[before, _]| before.saturating_add(more));
+            Some([count, 0])
+        });
+        let (rule, window_start_s) = (self.program.rules[rule].name.clone(), window / SECOND);
+        self.tallying.tallies.push(Attempts { actor, rule, window_start_s, count, latest });
+    }
+
+    fn rule_of(&self, key: Key) -> Result<usize, StateError> {
+        let rule = Decoder(key).varint()? as usize;
+        (rule < self.program.rules.len()).then_some(rule).ok_or(StateError::Malformed)
+    }
+
+    fn window_of(&self, rule: usize, time: Time) -> Time {
+        time - time % self.program.rules[rule].window_ns
+    }
+
+    /// Gives an entry of a rule's table what `change` makes of it, if anything, and returns that.
+    fn update(
+        &mut self,
+        (rule, now): (usize, Time),
+        (row, numbers, key): (Row, &[u64], Key),
+        change: impl FnOnce(Option<[u64; 2]>) -> Option<[u64; 2]>,
+    ) -> Option<[u64; 2]> {
+        // The rule's index is left out, since it moves as other rules come and go.
+        let mut rest = key;
+        take_varint(&mut rest);
+        let Self { program, tables, tallying, .. } = self;
+        let (index, bytes) = (program.first_table_of_attempts() + rule, &mut tallying.scratch);
+        bytes.truncate(0);
+        bytes.varint((1 + size_of_val(numbers) + rest.len()) as u64);
+        bytes.extend(&[row as u8]);
+        numbers.iter().for_each(|number| bytes.extend(&number.to_le_bytes()));
+        bytes.extend(rest);
+        tables.hasher.finish(bytes, 0);
+        let (key, spec, mut known) =
+            (tables.hasher.key(bytes.since(0)), &program.tables[index], None);
+        Entry::new(tables.get_or_add(index), &key, spec, now).newest(|value| {
+            let mut value = Decoder(value);
+            known = Some([(); 2].map(|()| value.int().unwrap_or(0) as u64));
+        });
+        let (changed, mut item) = (change(known)?, Buffer::default());
+        item.write(|pen| changed.iter().for_each(|&number| pen.int(number as i64)));
+        Entry::new(tables.get_or_add(index), &key, spec, now).put(item.since(0));
+        Some(changed)
+    }
+}
+
+fn origin_of(first_firing: Order) -> u64 {
+    stable_hash(0, &postcard::to_allocvec(&first_firing).expect("a Vec grows"))
+}

@@ -1,0 +1,142 @@
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use seine_cluster::read_hosts;
+use seine_console::{ShownIncident, When, read_severity, time_range};
+use seine_incidents::{Decision, Id, Incident, Selection};
+use seine_model::{Hosts, Way};
+
+use crate::args::ClusterArgs;
+use crate::exit::usage;
+use crate::output::{print_json, print_table};
+
+const EXAMPLES: &str = "\
+Examples:
+  seine incidents --dir cluster --since 8h --top 20
+  seine incidents --dir cluster --direction outbound --json
+  seine incidents handle --dir cluster 5f0c9d2e7a41b386";
+
+/// List incidents, one for each actor, the heaviest first
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES, subcommand_negates_reqs = true)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Option<Action>,
+
+    #[command(flatten)]
+    cluster: Option<ClusterArgs>,
+
+    /// Only those last seen at or after this packet time, such as 2027-01-04T06:00:00Z or 8h
+    #[arg(long, value_name = "TIME")]
+    since: Option<When>,
+
+    /// Only inbound, outbound, internal or transit ones
+    #[arg(long, value_name = "WAY")]
+    direction: Option<Way>,
+
+    /// Only those of this address, prefix or subscriber
+    #[arg(long, value_name = "PREFIX", value_parser = read_hosts)]
+    client: Option<Hosts>,
+
+    /// Only those of this severity or a worse one; 1 is the worst
+    #[arg(long, value_name = "N", value_parser = read_severity)]
+    severity: Option<u8>,
+
+    /// Leave out the handled ones
+    #[arg(long)]
+    unhandled: bool,
+
+    /// Only so many
+    #[arg(long, value_name = "N")]
+    top: Option<usize>,
+
+    /// Print a JSON list, not a table
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Mark an incident as handled, until it gets worse
+    Handle(Chosen),
+    /// Take that mark back
+    Reopen(Chosen),
+}
+
+#[derive(clap::Args)]
+struct Chosen {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+
+    /// As `seine incidents` lists it
+    id: Id,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let (cluster, decision) = match args.action {
+        None => return list(args),
+        Some(Action::Handle(Chosen { cluster, id })) => (cluster, Decision::Handle(id)),
+        Some(Action::Reopen(Chosen { cluster, id })) => (cluster, Decision::Reopen(id)),
+    };
+    cluster.desk()?.decide(decision)?.map_err(usage)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn list(args: Args) -> anyhow::Result<ExitCode> {
+    let Args { client: source, direction, severity, top, .. } = args;
+    let cluster = args.cluster.ok_or_else(|| usage("give the cluster's folder with --dir"))?;
+    let (since, handled) = (time_range(args.since, None).0, args.unhandled.then_some(false));
+    let selection =
+        Selection { source, since, direction, severity, handled, top, ..Selection::default() };
+    let listing = cluster.desk()?.incidents(selection, cluster.client()?.status()?.saved_ns)?;
+    if args.json {
+        print_as_json(listing.incidents)?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let count = listing.incidents.len();
+    let heading = [
+        "id",
+        "source",
+        "direction",
+        "severity",
+        "attempts",
+        "alerts",
+        "first seen (UTC)",
+        "last seen",
+        "state",
+        "rules",
+    ];
+    print_table(heading, listing.incidents.into_iter().map(ShownIncident::from).map(row))?;
+    writeln!(io::stderr(), "{count} of {} incidents.", listing.total)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn print_as_json(mut incidents: Vec<Incident>) -> io::Result<()> {
+    incidents.sort_by_key(Incident::rank);
+    print_json(&Vec::from_iter(incidents.into_iter().map(ShownIncident::from)))
+}
+
+fn row(it: ShownIncident) -> [String; 10] {
+    let ports = it.client_ports.map(|ports| format!(":{ports}"));
+    let target = it.target.map(|target| format!(", on {target}"));
+    let zone = it.zone.map(|zone| format!(" in zone {zone}"));
+    let states = [
+        (it.active, "active"),
+        (!it.active, "quiet"),
+        (it.handled, "handled"),
+        (it.returned, "returned"),
+        (it.provisional, "provisional"),
+    ];
+    [
+        it.id,
+        [Some(it.source), ports, target, zone].into_iter().flatten().collect(),
+        it.direction.map_or("-", Way::name).into(),
+        it.severity.to_string(),
+        it.attempts.to_string(),
+        it.alerts.to_string(),
+        it.first_seen[..19].replace('T', " "),
+        it.last_seen[..19].replace('T', " "),
+        Vec::from_iter(states.iter().filter(|state| state.0).map(|state| state.1)).join(","),
+        it.rules.join(","),
+    ]
+}
