@@ -150,8 +150,7 @@ impl Streams {
                 it.ends_at = Some(it.ends_at.map_or(holds_until, |end| end.min(holds_until)));
             }
             (Word::LeaveTo(heir), Some(_)) => {
-                let stays = |it: &Stream| it.ends_at.is_none() && it.lacks_until <= mark;
-                if heir != id && self.open.get(&heir).is_some_and(stays) {
+                if heir != id && self.open.get(&heir).is_some_and(|it| it.ends_at.is_none()) {
                     self.close(|other, _| other == id);
                 }
             }

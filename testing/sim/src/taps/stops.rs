@@ -190,6 +190,24 @@ fn a_writer_whose_link_goes_down_waits_for_a_standby_until_that_is_given_up() {
     }
 }
 
+#[test]
+fn either_ingress_can_be_stopped_while_both_links_are_down() {
+    for stopped in [0, 1] {
+        let (mut run, both) = pair(30);
+        for id in both {
+            let (series, from) = (run.site.tap_machine(id).unwrap().series, run.site.world.wall());
+            run.site.record.lock().sources[0]
+                .tap
+                .links_down
+                .insert(series, from..from + 20 * SECOND);
+        }
+        stop_for_good(&mut run, both[stopped], 3.0);
+        assert_eq!(stall(&run), 0);
+        after(&mut run, AWAY_FROM + 12.0);
+        assert_eq!((run.site.world.is_up(both[stopped]), stall(&run)), (false, 0), "{stopped}");
+    }
+}
+
 /// One ingress is cut off for 10 s. So long into that a rule comes to read more, and then the
 /// other crashes.
 fn lost_to_a_new_rule(away: usize, applied_at: f64) -> u64 {

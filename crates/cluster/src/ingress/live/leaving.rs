@@ -44,14 +44,16 @@ impl TapIngress {
     fn heir(&self, now: Now) -> Option<CaptureId> {
         let (id, stream) = self.line.streams.appender()?;
         let stance = self.news.peers.get(&id).filter(|_| self.is_in_touch(now))?;
+        let has_all =
+            stance.whole_since.is_some_and(|it| it.max(stream.lacks_until) <= self.line.mark);
         // It may have died a moment ago, and then only this one has the last frames.
         let is_done = self.leaves_from.is_some_and(|at| {
-            self.settled.0 >= self.clock.time_at(at) || now.uptime - at >= STOP_PATIENCE
+            self.settled.0 >= self.clock.time_at(at) || has_all && now.uptime - at >= STOP_PATIENCE
         });
-        // One that could stay does not make way for one that will not.
-        let would_desert = stance.is_leaving && self.leaving == Some(Leaving::HandingOver);
-        let has_all = stream.lacks_until.max(stance.whole_since?) <= self.line.mark;
-        (has_all && (is_done && !would_desert || self.is_replaced_by(stream, stance))).then_some(id)
+        // One that could stay does not make way for one that will not, or that lacks frames.
+        let would_desert =
+            (stance.is_leaving || !has_all) && self.leaving == Some(Leaving::HandingOver);
+        (is_done && !would_desert || has_all && self.is_replaced_by(stream, stance)).then_some(id)
     }
 
     /// It captures for as long as it waits for anything, so that no wait costs a frame.
@@ -71,7 +73,9 @@ impl TapIngress {
         let is_stuck = now.uptime - self.settled.1.max(told_at) >= STOP_PATIENCE;
         let gives_up = is_stuck && !self.is_retiring && (has_successor || !self.options.patient);
         let recorded = self.recorder.as_ref().map_or(0, |recorder| recorder.cut_until());
-        let is_level = self.writer.is_some() && self.settled.0.saturating_add(SECOND) >= recorded;
+        let has_had_its_chance =
+            self.writer.is_some() || now.uptime >= told_at + SUCCESSOR_PATIENCE;
+        let is_level = has_had_its_chance && self.settled.0.saturating_add(SECOND) >= recorded;
         let due = match has_successor {
             // In an outage it can neither take over nor learn that it is to leave too.
             true => self.returned_at.unwrap_or(told_at).max(told_at) + SUCCESSOR_PATIENCE,
@@ -99,7 +103,7 @@ impl TapIngress {
             && self.spool.oldest_after(self.settled.0).is_none();
         let is_speaking = self.is_in_touch(now)
             && self.calls.any(|tag| matches!(tag, IngressTag::Word(_)))
-            && now.uptime < self.ends_at.unwrap_or_default() + LAST_WORD_PATIENCE;
+            && now.uptime < self.settled.1.max(told_at) + STOP_PATIENCE + LAST_WORD_PATIENCE;
         if has_nothing_to_add || gives_up && !is_speaking {
             self.outcome = Some(Ok(()));
         }
