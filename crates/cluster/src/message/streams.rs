@@ -150,9 +150,8 @@ impl Streams {
                 it.ends_at = Some(it.ends_at.map_or(holds_until, |end| end.min(holds_until)));
             }
             (Word::LeaveTo(heir), Some(_)) => {
-                if heir != id && self.open.get(&heir).is_some_and(|it| it.ends_at.is_none()) {
-                    self.close(|other, _| other == id);
-                }
+                let stays = self.open.get(&heir).is_some_and(|it| it.ends_at.is_none());
+                self.close(|other, _| other == id && heir != id && stays);
             }
             _ => {}
         }

@@ -382,13 +382,14 @@ fn a_backlog_takes_no_more_memory_than_its_traffic_would_have() {
 fn full_memory_gives_up_no_tap() {
     let mut run = busy_taps(2, 70, 2_000, |it| {
         it.charter.rules = RuleSet::builtin();
-        it.memory = Some(MemoryLimit { bytes: 16 << 20, shared: false });
+        it.memory = Some(MemoryLimit { bytes: 2 << 20, shared: false });
     });
-    let is_full = |run: &Run| run.status().memory.filter(|it| it.share() >= 1.0).map(drop);
+    let is_full = |run: &Run| run.status().memory.filter(|it| it.share() > 1.0).map(drop);
     assert!(run.wait_until(FAULT_AT + Duration::from_secs(45), is_full).unwrap());
     let (tap, until) = (run.site.the(Job::Feeder(0)), run.site.world.now + Duration::from_secs(20));
     super::cut(&mut run, [tap], until);
     run.wait_until(until, |_| None).unwrap();
+    assert!(is_full(&run).is_some());
     assert!(run.status().sources.iter().all(|it| it.standing == Standing::Open));
 }
 
