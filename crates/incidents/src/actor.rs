@@ -58,7 +58,8 @@ impl FromStr for Id {
 pub struct Attempts {
     pub actor: Id,
     pub rule: String,
-    pub window_start_s: u64,
+    /// The first firing in that window. Unlike the window's start, a change of rules cannot move it back.
+    pub since: Time,
     pub count: u64,
     pub latest: Time,
 }

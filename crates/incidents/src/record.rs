@@ -45,7 +45,7 @@ pub struct Part {
     pub servers: [Addr; 2],
     /// The packet time of the last alert that proved its client's address, and when that was saved.
     pub proof: Option<(Time, Time)>,
-    window_start_s: u64,
+    window_since: Time,
     in_window: u64,
     before_window: u64,
 }
@@ -74,12 +74,12 @@ impl Record {
 
     pub fn add_attempts(&mut self, tally: &Attempts) {
         let Some(part) = self.parts.iter_mut().find(|part| part.rule == tally.rule) else { return };
-        match tally.window_start_s.cmp(&part.window_start_s) {
+        match tally.since.cmp(&part.window_since) {
             Ordering::Less => {}
             Ordering::Equal => part.in_window = part.in_window.max(tally.count),
             Ordering::Greater => {
                 part.before_window = part.before_window.saturating_add(part.in_window);
-                (part.window_start_s, part.in_window) = (tally.window_start_s, tally.count);
+                (part.window_since, part.in_window) = (tally.since, tally.count);
             }
         }
         part.last_seen = part.last_seen.max(tally.latest);
@@ -129,7 +129,7 @@ impl Part {
             last_seen: alert.time,
             servers: [alert.endpoints.server; 2],
             proof: None,
-            window_start_s: 0,
+            window_since: 0,
             in_window: 0,
             before_window: 0,
         }

@@ -39,8 +39,8 @@ fn id(alert: &Alert) -> Id {
     Actor::of(alert).id(0)
 }
 
-fn tally(alert: &Alert, window_start_s: u64, count: u64) -> Attempts {
-    Attempts { actor: id(alert), rule: alert.rule.clone(), window_start_s, count, latest: 0 }
+fn tally(alert: &Alert, since: Time, count: u64) -> Attempts {
+    Attempts { actor: id(alert), rule: alert.rule.clone(), since, count, latest: 0 }
 }
 
 fn all(view: &Incidents, wall: Time) -> Vec<Incident> {

@@ -173,7 +173,7 @@ fn compare_with(
     let (mut whole, mut cluster) = (Whole::new(program.clone()), Cluster::new(&program, rng));
     let (mut expected, mut found, mut moment) = (Vec::new(), Vec::new(), Moment::default());
     let [mut all_attempts, mut found_attempts] = [(); 2].map(|()| BTreeMap::new());
-    let by_window = |it: Attempts| ((it.actor, it.rule, it.window_start_s), (it.count, it.latest));
+    let by_window = |it: Attempts| ((it.actor, it.rule, it.since), (it.count, it.latest));
     whole.tally_attempts();
     for _ in 0..12 {
         let count = rng.u32(1..120);

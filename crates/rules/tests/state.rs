@@ -289,3 +289,18 @@ fn known_issue_a_flood_from_one_network_at_ever_new_servers_loads_one_partition(
     assert!(of_many < 25, "{of_many}%");
     assert!(of_one < 25, "one partition of 8 gets {of_one}%");
 }
+
+#[test]
+fn a_wider_window_begins_a_later_tally() {
+    let rule = "rule r { on attempt_failed { alert client } }";
+    let mut run = Run::new(rule, &["r.window=1s"]);
+    let attempt = |run: &mut Run| {
+        run.wait(seine_model::SECOND);
+        run.fail(host(1), host(2), 22);
+        run.central.take_attempts().last().unwrap()
+    };
+    let first = attempt(&mut run);
+    run.set_program(rule, &["r.window=60s"]);
+    let second = attempt(&mut run);
+    assert!(first.since < second.since && (first.count, second.count) == (1, 1));
+}

@@ -16,7 +16,7 @@ const MOST_REST: Duration = Duration::from_secs(20);
 #[derive(Default)]
 pub(super) struct Outgoing {
     /// By window first, since the log wants an actor's windows in order.
-    waiting: BTreeMap<(u64, Id, String), Attempts>,
+    waiting: BTreeMap<(Time, Id, String), Attempts>,
     /// The round that is under way, and how many of its first are on offer.
     round: Vec<Attempts>,
     offered: usize,
@@ -29,7 +29,7 @@ pub(super) struct Outgoing {
 impl Outgoing {
     pub fn add(&mut self, tally: Attempts) {
         self.waiting_since.get_or_insert(tally.latest);
-        self.waiting.insert((tally.window_start_s, tally.actor, tally.rule.clone()), tally);
+        self.waiting.insert((tally.since, tally.actor, tally.rule.clone()), tally);
     }
 
     /// A new leader must make the tallies from this time on again.

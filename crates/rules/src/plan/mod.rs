@@ -104,9 +104,10 @@ impl<'a> Writer<'a> {
         };
         self.code.push(op);
         self.ready.extend(&effect.results);
-        if let Some((entry, Access::Claim)) = effect.access()
+        if let (Some((entry, Access::Claim)), &[is_first]) = (effect.access(), &effect.results[..])
             && self.folding.handler.counts_attempts()
             && let Some((effect, subject)) = self.folding.handler.next_subject(index)
+            && self.folding.handler.source.effects[effect].conditions().last() == Some(is_first)
         {
             entry.key.iter().for_each(|&word| self.put_in_place(word));
             self.code.push(Op::Fire {

@@ -8,7 +8,7 @@
 //! costs the central tier one update a round.
 
 use seine_incidents::{Actor, Attempts, Id};
-use seine_model::{Alert, EventKind, Order, SECOND, Time, put_varint, take_varint};
+use seine_model::{Alert, EventKind, Order, Time, put_varint, take_varint};
 
 use super::Updates;
 use super::outbox::Outbox;
@@ -35,7 +35,7 @@ enum Row {
     Reported,
     /// By key, while it has fired within a window: its actor.
     Named,
-    /// By actor and window: its attempts.
+    /// By actor and window: its attempts, and the time of its first firing.
     Total,
 }
 
@@ -218,7 +218,9 @@ impl State {
         let (at, row) = ((rule, registers.now()), (Row::Named, &[][..], key.since(0).bytes()));
         // Another statement has raised this key. The name must still last until the window's reports.
         let Some(alert) = alert else {
-            self.update(at, row, |known| known);
+            if let Some([actor, _]) = self.update(at, row, |known| known) {
+                self.add_attempts(rule, Id(actor), 0, registers.now());
+            }
             return;
         };
         let actor = Actor::of(alert).id(alert.endpoints.zone);
@@ -229,19 +231,19 @@ impl State {
         let is_login =
             matches!(handler.event, Some(EventKind::LoginSucceeded | EventKind::LoginRedirected));
         let count = alert.shows("count").and_then(|count| count.parse::<u64>().ok());
-        if let Some(count @ 2..) = count.filter(|_| is_new && !is_login) {
-            self.add_attempts(rule, actor, count - 1, alert.time);
-        }
+        let earlier = count.filter(|_| is_new && !is_login).unwrap_or(0).saturating_sub(1);
+        self.add_attempts(rule, actor, earlier, alert.time);
     }
 
     fn add_attempts(&mut self, rule: usize, actor: Id, more: u64, latest: Time) {
-        let (window, mut count) = (self.window_of(rule, latest), more);
-        self.update((rule, latest), (Row::Total, &[window, actor.0], &[]), |known| {
-            count = known.map_or(more, |[before, _]| before.saturating_add(more));
-            Some([count, 0])
+        let row = (Row::Total, &[self.window_of(rule, latest), actor.0][..], &[][..]);
+        let total = self.update((rule, latest), row, |known| {
+            let [before, since] = known.unwrap_or([0, latest]);
+            Some([before.saturating_add(more), since])
         });
-        let (rule, window_start_s) = (self.program.rules[rule].name.clone(), window / SECOND);
-        self.tallying.tallies.push(Attempts { actor, rule, window_start_s, count, latest });
+        let ([count, since], rule) =
+            (total.unwrap_or_default(), self.program.rules[rule].name.clone());
+        self.tallying.tallies.push(Attempts { actor, rule, since, count, latest });
     }
 
     fn rule_of(&self, key: Key) -> Result<usize, StateError> {
