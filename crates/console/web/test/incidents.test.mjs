@@ -49,9 +49,10 @@ inPage("it opens on the heaviest incidents, and filters as the command does", as
   await comesToList(page, list("incidents --top 40"));
   await page.selectOption("[name=way]", "inbound");
   await comesToList(page, list("incidents --top 10 --direction inbound"));
+  await page.goBack();
   await page.click("#severe");
   await page.reload();
-  await comesToList(page, list("incidents --top 10 --direction inbound --severity 1"));
+  await comesToList(page, list("incidents --top 10 --severity 1"));
 });
 
 inPage("an incident leads to its alerts, and leaves the list once handled", async (page, shows) => {
