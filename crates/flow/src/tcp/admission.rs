@@ -6,7 +6,7 @@ use seine_protocols::Readers;
 use super::audience::Gap;
 use super::connection::{Connection, Reading};
 use super::half::Start;
-use super::segment::{NEAR_BYTES, first_seq, is_copy, known_ack};
+use super::segment::{MAX_LAG_BYTES, NEAR_BYTES, first_seq, is_copy, known_ack};
 
 impl Connection {
     /// Whether a direction's first bytes are still to come, for the probes to see.
@@ -84,6 +84,11 @@ impl Connection {
             Start::Unknown => {
                 half.restart(Start::AtData, seq);
                 audience.conversation.miss_start(from_client);
+                // If this is junk, the real bytes lie before it. Those further back are strays.
+                let gap = Gap { seq: seq.wrapping_sub(MAX_LAG_BYTES), len: MAX_LAG_BYTES };
+                let is_shipped = audience.depth(readers, from_client) == u32::MAX;
+                audience.set_gap(from_client, known_ack(packet).and(is_shipped.then_some(gap)));
+                return true;
             }
             _ if !follows => {
                 // If this is junk, the bytes that its readers still await will come.

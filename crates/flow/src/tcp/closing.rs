@@ -87,16 +87,12 @@ impl Connection {
         self.halves.iter().all(|half| half.close > Close::Ignored)
     }
 
-    /// Whether one end could gain by having forged its close, so that it is worth keeping. A server
-    /// hides no logins, and a scan ends before any data.
+    /// Whether a forged close could hide anything, so that it is worth keeping. A scan ends before any data.
     pub(super) fn may_go_on(&self, readers: &Readers) -> bool {
-        let [server, client] = self.halves.each_ref().map(|half| half.close > Close::Ignored);
         self.is_established()
-            && match (server, client) {
-                (false, false) => true,
-                (true, true) => false,
-                _ if self.is_open && self.audience.is_searched(readers) => true,
-                _ => client && self.audience.conversation.has_dialogue(),
-            }
+            && !self.is_over()
+            && (self.halves.iter().all(|half| half.close <= Close::Ignored)
+                || self.audience.is_searched(readers)
+                || self.audience.conversation.has_dialogue())
     }
 }

@@ -63,6 +63,7 @@ impl Offer {
             (self.origins[at], self.windows[at]) = (other.origins[at], other.windows[at]);
         }
         self.early_bytes = self.early_bytes.max(other.early_bytes);
+        self.is_twin &= other.is_twin;
     }
 }
 
@@ -118,6 +119,13 @@ impl Connection {
         }
         self.is_answered |=
             is_own && !from_client && self.is_synchronised() && offer.origins[1].is_some();
+        if self.is_answered && is_own && !from_client && packet.window().scale == 0 {
+            // Neither end scales its windows unless both do.
+            self.half_mut(true).window.scale = 0;
+        }
+        // Both ends may open it at once.
+        let is_own = is_own
+            || offer.is_turned && !is_next && self.half(from_client).origin() == Some(origin);
         // Earlier journals do not say what a SYN-ACK answers.
         let is_known = packet.ack() == known_ack(packet);
         if !is_own && self.is_inherited && self.is_over() {

@@ -163,8 +163,14 @@ impl Connections {
         let client = if is_reversed { !client } else { client };
         let ends = output.key.endpoints(client);
         let port = if is_port_done { 0 } else { ends.server_port };
-        let reversed =
-            (!has_roles && !is_port_done).then(|| ReversedSearch::new(readers, &ends)).flatten();
+        // Either end can forge half a handshake in mid-stream.
+        let may_be_reversed = !has_roles
+            || known_ack(packet).is_some()
+                && flow.has(of(!sender, bit::SENT))
+                && !self.get(flow).is_some_and(Connection::is_synchronised);
+        let reversed = (may_be_reversed && !is_port_done)
+            .then(|| ReversedSearch::new(readers, &ends))
+            .flatten();
         // Ingress need not ship a segment just because the other direction's start is awaited.
         let is_awaited = match self.get(flow) {
             Some(connection) => connection.next_seq(from_client).is_some(),
@@ -326,11 +332,9 @@ fn reuses_ports(flow: &Flow, packet: &Packet, sender: Side) -> bool {
         && !is_copy(packet, flow.reading)
 }
 
-/// Whether a flow's ports give it readers. Without a handshake, either may be the server's.
+/// Whether a flow's ports give it readers. For a pattern, either may be the server's.
 #[inline]
 fn has_port(flow: &Flow, key: Ends, readers: &Readers) -> bool {
     let ends = key.endpoints(flow.client());
-    readers.has_port(ends.server_port)
-        || !flow.has(bit::BEGAN_WITH_SYN | bit::BEGAN_WITH_SYN_ACK)
-            && readers.has_patterns(ends.client_port)
+    readers.has_port(ends.server_port) || readers.has_patterns(ends.client_port)
 }

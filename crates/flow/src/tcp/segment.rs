@@ -9,6 +9,8 @@ use super::reassembly::Payload;
 /// A window that needs no scale. Numbers that are no further apart may be of one stream, whatever
 /// its receiver has advertised.
 pub const NEAR_BYTES: i64 = 1 << 16;
+/// How far a slower tap's copy may lie behind a stream whose origin is not known.
+pub const MAX_LAG_BYTES: u32 = 1 << 24;
 
 /// How far the sequence number `to` lies after `from`.
 #[inline]

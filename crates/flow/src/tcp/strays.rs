@@ -8,10 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::connection::{Connection, Reading, Wait};
 use super::half::Start;
 use super::queue::MAX_SEGMENTS;
-use super::segment::{NEAR_BYTES, distance, first_seq, known_ack};
-
-/// How far a slower tap's copy may lie behind a stream whose origin is not known.
-const MAX_LAG_BYTES: i64 = 1 << 24;
+use super::segment::{MAX_LAG_BYTES, NEAR_BYTES, distance, first_seq, known_ack};
 
 /// All that a connection reads of a packet.
 #[derive(Serialize, Deserialize)]
@@ -104,7 +101,7 @@ impl Connection {
                 -ahead <= read + NEAR_BYTES
             }
             (Start::Announced, _) => !self.is_synchronised(),
-            _ => -ahead <= MAX_LAG_BYTES,
+            _ => -ahead <= MAX_LAG_BYTES.into(),
         };
         let is_shipped =
             self.audience.depth(readers, from_client) == u32::MAX || self.awaits_start(from_client);

@@ -291,6 +291,34 @@ fn a_flow_that_is_met_in_mid_stream_is_searched_both_ways() {
 }
 
 #[test]
+fn nor_does_a_first_segment_that_is_junk_hide_its_patterns() {
+    for (up, flags, data) in [(UP, ACK, "x"), (DOWN, SYN, ""), (UP, SYN | ACK, "")] {
+        for error in [3000, 2_000_000, FAR[1]] {
+            let mut talk = Talk::tcp(4444);
+            talk.send(up, flags, talk.seq[usize::from(up)].wrapping_add(error), data.as_bytes());
+            talk.flags(!up, ACK).at(7000).say(UP, "uid=0").say(DOWN, "uid=0").flags(UP, ACK);
+            assert_eq!(talk.matches().len(), 2, "{flags} {error}");
+        }
+    }
+}
+
+#[test]
+fn both_ends_may_open_a_connection_at_once() {
+    let mut talk = Talk::tcp(4444);
+    talk.flags(UP, SYN).flags(DOWN, SYN).flags(UP, SYN | ACK).flags(DOWN, SYN | ACK);
+    assert_eq!(talk.say(UP, "uid=0").matches(), [0]);
+}
+
+#[test]
+fn a_reset_in_the_servers_name_splits_no_login() {
+    for (mut talk, error) in cases([0, 1000, FAR[1]]) {
+        talk.connect().greet().say(UP, "USER ann\r\n").say(DOWN, "331 go on\r\n").say(UP, "PA");
+        talk.aside([error, 0], |it| it.flags(DOWN, RST)).at(6000).say(UP, "SS x\r\n");
+        assert_eq!(talk.say(DOWN, "530 no\r\n").guesses(), ["ann@6000"]);
+    }
+}
+
+#[test]
 fn credentials_that_come_after_their_hole_became_a_gap_are_an_anomaly() {
     for (late, expected) in [("PASS x", &["late_login"][..]), ("NOOP  ", &[])] {
         let mut talk = Talk::ftp();
