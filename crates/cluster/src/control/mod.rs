@@ -238,6 +238,7 @@ impl StateMachine for Control {
                             self.map.sources.iter().filter(|(_, info)| info.name == report.source)
                         {
                             leader.sources.hear_undecoded(source, report.undecoded_percent, now);
+                            leader.lookout.hear_preview(source, report.previewed, now);
                         }
                         leader.sources.hold.hear(&report, now);
                         leader.sources.taps.hear(report, caller.connection, now)
@@ -288,7 +289,8 @@ impl StateMachine for Control {
         leader.wall = time.map_or(context.now.wall, |time| time.wall);
         let present = time.map_or(self.horizon, |time| time.taps);
         leader.delay.read(self, &leader.sources, context.now.uptime, present);
-        leader.lookout.follow(self);
+        leader.lookout.follow(self, context.now.uptime);
+        let previews = &leader.lookout.previews();
         let scout = leader.lookout.scout(self);
         let status_at = leader.give_status(self, time.is_some(), context);
         let Leader { watchers, sources, scheduler, placer, gauge, scaler, unheard, wall, .. } =
@@ -302,8 +304,14 @@ impl StateMachine for Control {
         let review_at = unheard.review(self, sources, all_led, context);
         let unreached =
             &Vec::from_iter(placer.unreached.keys().copied().filter(|id| placer.is_up(*id, now)));
-        let bulletin =
-            Bulletin { pressure: &gauge.pressure, time, unheard: &unheard.due, unreached, scout };
+        let bulletin = Bulletin {
+            pressure: &gauge.pressure,
+            time,
+            unheard: &unheard.due,
+            unreached,
+            scout,
+            previews,
+        };
         let told_at = watchers.answer(self, sources, scheduler, &bulletin, context);
         if !context.settled {
             return told_at.min(status_at);

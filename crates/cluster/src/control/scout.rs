@@ -13,7 +13,7 @@ use super::state::merged_time;
 use crate::group::state_machine::Context;
 use crate::message::control::Command;
 use crate::message::map::SourceId;
-use crate::message::scout::{Hole, Scout, Scouted, Wait};
+use crate::message::scout::{Hole, Previews, Scout, Scouted, Wait};
 use crate::message::status::NoScout;
 use crate::message::tap::FAR;
 use crate::message::tuning::ms;
@@ -25,6 +25,8 @@ const MISSING_AFTER: Time = 10 * SECOND;
 const COPY_AFTER: Time = 7 * SECOND;
 /// An outage of the cluster leaves every tap behind, so each gets this long to go on.
 const LEAST_STAND: Duration = ms(1_000);
+/// A scout waits this long for a preview that has stopped.
+const PREVIEW_PAUSE: Duration = ms(2_000);
 /// A repair on busy workers must be this much faster than the traffic.
 const LEAST_REPAIR_SPEED: f64 = 1.25;
 /// It may fall short of that by half the ground whose loss makes ingress refuse frames.
@@ -56,26 +58,64 @@ pub(super) struct Lookout {
     ends_at: Option<Time>,
     /// Each open tap's promise, and since when it has been free to go on from there.
     stands: BTreeMap<SourceId, (Time, Duration)>,
+    previews: BTreeMap<SourceId, Previewed>,
     /// The exact run's last step, when it came, and how far the repair is short of its speed.
     repair: (Time, Duration, Duration),
     pub hindrance: Option<NoScout>,
     review_at: Duration,
 }
 
+/// What a tap's streams say of the frames beyond a gap.
+#[derive(Default)]
+struct Previewed {
+    until: Time,
+    heard_at: Duration,
+    /// When it last went on, or was waiting for the scout.
+    moved_at: Duration,
+}
+
 impl Lookout {
+    pub fn hear_preview(&mut self, source: SourceId, until: Option<Time>, now: Duration) {
+        let Some(until) = until else { return };
+        let known = self.previews.entry(source).or_default();
+        known.heard_at = now;
+        if until > known.until {
+            (known.until, known.moved_at) = (until, now);
+        }
+    }
+
+    pub fn previews(&self) -> Previews {
+        self.previews.iter().map(|(source, it)| (*source, it.until)).collect()
+    }
+
     pub fn hear(&mut self, scouted: Scouted) {
         let passed = if scouted.id == self.heard.id { self.heard.passed } else { 0 };
         self.heard = Scouted { passed: scouted.passed.max(passed), ..scouted };
     }
 
     /// Follows what control has committed.
-    pub fn follow(&mut self, control: &Control) {
-        let holes = &control.wait.holes;
+    pub fn follow(&mut self, control: &Control, now: Duration) {
+        let (holes, scout) = (&control.wait.holes, self.scout(control));
+        self.previews.retain(|source, it| {
+            if scout.is_some_and(|scout| scout.passed < it.until) {
+                it.moved_at = now;
+            }
+            holes.0.contains_key(source) || now - it.heard_at < PREVIEW_PAUSE
+        });
         let present = control.progress.iter().filter(|(source, _)| !holes.is_missing(**source));
-        self.front = match holes.0.is_empty() {
-            true => control.horizon,
-            false => merged_time(present.map(|(_, it)| it)).max(self.front).max(control.horizon),
-        };
+        let present = present.map(|(_, progress)| progress);
+        let previewed = self.previews.iter().filter(|(source, it)| {
+            holes.is_missing(**source) && it.until > 0 && now - it.moved_at < PREVIEW_PAUSE
+        });
+        self.front = match previewed.map(|(_, it)| it.until).min() {
+            _ if holes.0.is_empty() => 0,
+            Some(until) => {
+                let open = present.filter(|it| !it.standing.is_sealed());
+                open.map(|it| it.promised).fold(until, Time::min).max(self.front)
+            }
+            None => merged_time(present).max(self.front),
+        }
+        .max(control.horizon);
         let first_seen = || self.first_seen.unwrap_or((self.front, journal_bytes(control)));
         self.first_seen = (!holes.0.is_empty()).then(first_seen);
     }
@@ -162,7 +202,7 @@ impl Lookout {
         }
     }
 
-    /// The taps that have long kept another source waiting, and are not yet missing.
+    /// The taps that have long kept another source or their own later frames waiting, and are not yet missing.
     fn stalled(
         &mut self,
         control: &Control,
@@ -188,8 +228,8 @@ impl Lookout {
                 self.stands.insert(source, stood.copied().unwrap_or((promised, now)));
             }
         }
-        let stalled = self.stands.iter().filter(|&(_, &(promised, since))| {
-            promised < furthest
+        let stalled = self.stands.iter().filter(|&(source, &(promised, since))| {
+            (promised < furthest || self.previews.contains_key(source))
                 && now - since >= LEAST_STAND
                 && present.saturating_sub(promised) >= COPY_AFTER
         });

@@ -12,7 +12,7 @@ use crate::actor::EARLY;
 use crate::group::state_machine::{Caller, Context};
 use crate::message::history::Moment;
 use crate::message::map::{Clock, KeeperId, Pressure, Unheard};
-use crate::message::scout::Scout;
+use crate::message::scout::{Previews, Scout};
 use crate::message::tap::{CaptureId, TapNews, TapReport, TimeReading};
 use crate::message::watch::{Assignment, News, NodeId, POLL_FOR, Watch, Watcher};
 
@@ -23,6 +23,7 @@ pub(super) struct Bulletin<'a> {
     pub unheard: &'a [Unheard],
     pub unreached: &'a [KeeperId],
     pub scout: Option<Scout>,
+    pub previews: &'a Previews,
 }
 
 enum Interest {
@@ -110,7 +111,7 @@ impl Watchers {
         control: &Control,
         sources: &SourceTracker,
         scheduler: &mut Scheduler,
-        &Bulletin { pressure, time, unheard, unreached, scout }: &Bulletin,
+        &Bulletin { pressure, time, unheard, unreached, scout, previews }: &Bulletin,
         context: &mut Context,
     ) -> Duration {
         let (now, version) = (context.now.uptime, control.map.moment());
@@ -189,6 +190,7 @@ impl Watchers {
             let assignment = match poll.interest {
                 Interest::Work(node) => {
                     clock.batches.extend(control.progress.iter().map(|(id, at)| (*id, at.stored)));
+                    clock.previews = previews.clone();
                     scheduler.hand_out(control, node, now)
                 }
                 _ => Assignment::default(),

@@ -103,6 +103,7 @@ enum IngressTag {
     /// Of this stream.
     Word(u64),
     Append(u64),
+    Preview,
 }
 
 impl IngressTag {

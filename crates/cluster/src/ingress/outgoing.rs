@@ -10,10 +10,12 @@ use seine_model::Time;
 use super::{IngressError, IngressTag};
 use crate::actor::Now;
 use crate::actor::calls::Calls;
-use crate::message::journal::Command;
+use crate::message::journal::{Command, PulledBatch};
 use crate::message::ledger::{Batch, Ledger};
 use crate::message::map::{GroupId, Session};
+use crate::message::scout::Preview;
 use crate::message::streams::Terms;
+use crate::message::tap::CaptureId;
 use crate::message::wire::pack;
 
 /// Batches that may be on their way at once.
@@ -147,6 +149,25 @@ impl Outgoing {
             calls.sealed_command(journal, body, batch.seal, tag);
             self.sent += 1;
         }
+    }
+
+    /// Settles the oldest batch here alone, for a writer whose batches the journal never records.
+    pub fn take_preview(&mut self, stream: CaptureId, passed: Time) -> Option<Preview> {
+        let Unsettled { batch, slices, .. } = self.unsettled.pop_front()?;
+        let (span, times) =
+            (self.ledger.progress.promised..batch.promised, self.ledger.times_of(&batch));
+        let listed =
+            PulledBatch { key: batch.seal.map(|it| it.key), slices: batch.slices.clone(), times };
+        let blind_spots = self.ledger.record(batch, slices.len());
+        Some(Preview {
+            source: self.session.source,
+            stream,
+            span,
+            batch: listed,
+            blind_spots,
+            passed,
+            slices,
+        })
     }
 
     pub fn send_again(&mut self, calls: &mut Calls<IngressTag>) {

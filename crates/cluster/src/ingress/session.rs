@@ -33,7 +33,13 @@ impl Ingress {
                 Verdict::Sealed(_) => return Err(IngressError::Sealed),
                 Verdict::Fenced => return Err(IngressError::Fenced),
             },
-            (IngressTag::Append(_) | IngressTag::Register | IngressTag::Word(_), _) => {}
+            (
+                IngressTag::Append(_)
+                | IngressTag::Register
+                | IngressTag::Word(_)
+                | IngressTag::Preview,
+                _,
+            ) => {}
         }
         Ok(())
     }

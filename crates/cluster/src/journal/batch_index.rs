@@ -8,10 +8,12 @@ use seine_detect::BlindSpot;
 use seine_encryption::SealKey;
 use seine_model::Time;
 
+use super::previews::Previews;
 use crate::group::state_machine::{Context, Rejection};
 use crate::message::journal::{Pull, Pulled, PulledBatch, PulledSource, Requeued};
 use crate::message::ledger::Ledger;
 use crate::message::map::{ShardId, SourceId};
+use crate::message::scout::PREVIEW;
 use crate::message::size::packed_bytes;
 
 /// How much log one pull may walk for each source, so that appends do not wait behind a replay.
@@ -186,6 +188,7 @@ impl BatchIndex {
 
 pub(super) fn serve(
     batch_indexes: &mut BTreeMap<SourceId, BatchIndex>,
+    previews: &Previews,
     pull: &Pull,
     context: &mut Context,
 ) -> Result<(Pulled, Vec<Bytes>), Rejection> {
@@ -196,9 +199,12 @@ pub(super) fn serve(
     in_turn.sort_by_cached_key(|(source, wanted)| {
         batch_indexes.get(source).and_then(|it| it.promised_before(it.first_due(wanted, pull.base)))
     });
-    for (source, wanted) in in_turn {
+    for asked @ (source, wanted) in in_turn {
         if room == 0 {
             break;
+        } else if source & PREVIEW != 0 {
+            sources.push(previews.serve(asked, pull, &mut room, &mut parts));
+            continue;
         }
         let Some(batch_index) = batch_indexes.get_mut(source) else { continue };
         if wanted.start < batch_index.first && batch_index.trimmed >= Some(pull.base) {
@@ -226,7 +232,7 @@ pub(super) fn serve(
             pulled.blind_spots.extend(&batch.blind_spots);
             lists += size_of_val(&batch.blind_spots[..]);
             let mut slices = Vec::new();
-            let runs = select(batch, pull, &mut slices);
+            let runs = select((&batch.slices, batch.last), pull, &mut slices);
             if !runs.is_empty() {
                 let listed = PulledBatch { key: batch.key, slices, times: batch.times.clone() };
                 lists += packed_bytes(&listed);
@@ -246,15 +252,19 @@ pub(super) fn serve(
 }
 
 /// Lists the wanted slices of a batch, and returns the runs of bytes that hold them.
-fn select(batch: &Stored, pull: &Pull, slices: &mut Vec<(ShardId, u32)>) -> Vec<Range<usize>> {
+pub(super) fn select(
+    (all, last): (&[(ShardId, u32)], Time),
+    pull: &Pull,
+    slices: &mut Vec<(ShardId, u32)>,
+) -> Vec<Range<usize>> {
     let mut runs: Vec<Range<usize>> = Vec::new();
     let (mut wanted, mut end) = (pull.shards.iter().peekable(), 0);
-    for &(shard, len) in &batch.slices {
+    for &(shard, len) in all {
         let start = end;
         end += len as usize;
         while wanted.next_if(|(id, _)| *id < shard).is_some() {}
         let Some(&&(id, ahead)) = wanted.peek() else { break };
-        if id == shard && batch.last >= pull.base.saturating_add(ahead) {
+        if id == shard && last >= pull.base.saturating_add(ahead) {
             slices.push((shard, len));
             match runs.last_mut() {
                 Some(run) if run.end == start => run.end = end,

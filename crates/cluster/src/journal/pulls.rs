@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use super::batch_index::{self, BatchIndex};
+use super::previews::Previews;
 use crate::group::state_machine::{Caller, Context};
 use crate::message::journal::Pull;
 use crate::message::map::SourceId;
@@ -14,6 +15,7 @@ pub(super) struct Pulls {
     waiting: Vec<(Caller, Pull)>,
     /// What the replica had read from its disk when this turn began.
     read_before: u64,
+    pub previews: Previews,
 }
 
 impl Pulls {
@@ -32,7 +34,7 @@ impl Pulls {
         while context.replica.reread_bytes() - self.read_before < batch_index::disk_bytes(context)
             && let Some((caller, pull)) = self.waiting.pop()
         {
-            match batch_index::serve(batch_indexes, &pull, context) {
+            match batch_index::serve(batch_indexes, &self.previews, &pull, context) {
                 Ok((pulled, slices)) => {
                     let sealed_bytes = if pull.is_wary { 0 } else { pulled.sealed_bytes() };
                     context.answer_sealed(caller, &pulled, slices, sealed_bytes);

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::ledger::{Batch, Standing};
 use crate::message::map::{Session, ShardId, SourceId};
+use crate::message::scout::Preview;
 use crate::message::streams::{Terms, Word};
 use crate::message::tap::CaptureId;
 use crate::message::wire::{self, WireError};
@@ -62,6 +63,8 @@ pub(crate) enum Query {
         session: u64,
     },
     Pull(Pull),
+    /// Answered with nothing.
+    Preview(Box<Preview>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 //! may be lost at any time. That part is then copied again, and leaps to where the others are.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +11,9 @@ use seine_detect::{BlindSpot, Loss, Reach};
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
+use crate::message::journal::PulledBatch;
 use crate::message::map::{Map, SourceId};
+use crate::message::tap::CaptureId;
 use crate::message::tuning::ms;
 use crate::message::wire::pack;
 
@@ -47,9 +50,11 @@ impl Holes {
         self.0.get(&source).is_some_and(|hole| hole.until.is_none())
     }
 
-    pub fn losses(&self) -> impl Iterator<Item = Loss> {
+    /// As far as a tap's preview goes, that tells of its own losses.
+    pub fn losses(&self, previews: &Previews) -> impl Iterator<Item = Loss> {
         self.0.iter().map(|(&source, hole)| {
-            let span = hole.from..hole.until.unwrap_or(Time::MAX);
+            let from = previews.get(&source).map_or(hole.from, |until| hole.from.max(*until));
+            let span = from..hole.until.unwrap_or(Time::MAX);
             Loss { source: Some(source), spot: BlindSpot::of_all(span).reaching(hole.reach) }
         })
     }
@@ -74,6 +79,26 @@ pub(crate) struct Wait {
     pub scout: Option<(ScoutId, u32)>,
     /// A scout that filled the memory has no successor until the exact run has come this far.
     pub barred_until: Time,
+}
+
+/// How far the journals have each tap's frames beyond a gap.
+pub(crate) type Previews = BTreeMap<SourceId, Time>;
+
+/// With this bit, a source in a pull stands for its preview, whose batches are numbered by their promises.
+pub(crate) const PREVIEW: SourceId = 1 << 31;
+
+/// A batch from beyond a gap that its stream may not pass yet. Only a scout reads it, and it stays in the spool.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Preview {
+    pub source: SourceId,
+    pub stream: CaptureId,
+    /// From the promise before it to its own.
+    pub span: Range<Time>,
+    pub batch: PulledBatch,
+    pub blind_spots: Vec<BlindSpot>,
+    /// The scout needs nothing before this.
+    pub passed: Time,
+    pub slices: Bytes,
 }
 
 /// What central tells control.

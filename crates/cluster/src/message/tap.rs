@@ -183,6 +183,8 @@ pub(crate) struct TapReport {
     /// The share of its recent frames that gave no packet, if that is most.
     pub undecoded_percent: Option<u8>,
     pub health: TapHealth,
+    /// If it stands at a gap, or has yet to catch up after one: how far it has previewed, or 0.
+    pub previewed: Option<Time>,
 }
 
 /// What a source's ingresses hear of each other through control, so that they take turns.

@@ -15,7 +15,7 @@ use super::{Slots, WorkerTag};
 use crate::actor::calls::Calls;
 use crate::message::journal::{Pull, PulledBatch, PulledSource, Query};
 use crate::message::map::{Clock, GroupId, SourceId, View};
-use crate::message::scout::ScoutId;
+use crate::message::scout::{PREVIEW, ScoutId};
 use crate::message::tuning::ms;
 use crate::message::wire::{WireError, pack};
 
@@ -102,7 +102,7 @@ impl Feed {
         }
         let mut wanted = BTreeMap::<_, Vec<_>>::new();
         for (&source, &batches) in &view.clock.batches {
-            let journal = view.map.sources[&source].journal;
+            let journal = view.map.sources[&(source & !PREVIEW)].journal;
             if !calls.any(|tag| *tag == tag_of(journal)) {
                 let progress = self.sources.entry(source).or_default();
                 progress.join();
@@ -143,7 +143,9 @@ impl Feed {
             return Ok(());
         }
         let (asked_for, mut opened) = (trips.asked_for.clone(), opened.into_iter());
-        for PulledSource { source, next_batch, promised, batches, blind_spots } in sources {
+        for PulledSource { source: line, next_batch, promised, batches, blind_spots } in sources {
+            // A preview shares its source's lane, which passes over the frames that come again.
+            let source = line & !PREVIEW;
             if !blind_spots.is_empty() {
                 let cohort = slots.values_mut().filter(|slot| asked_for.contains(&slot.arrival));
                 let losses = blind_spots.iter().map(|&spot| Loss { source: Some(source), spot });
@@ -169,7 +171,7 @@ impl Feed {
                     None => slot.slices.note_fault(times.start),
                 }
             }
-            let progress = self.sources.entry(source).or_default();
+            let progress = self.sources.entry(line).or_default();
             let bytes = batches.iter().map(PulledBatch::bytes).sum();
             progress.record(asked_for.start, next_batch, promised, bytes);
         }

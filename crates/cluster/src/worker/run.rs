@@ -132,7 +132,7 @@ impl Run {
             let spot = absence.blind_spot().within(&span)?;
             Some(Loss { source: Some(map.source_named(&absence.source)?.0), spot })
         });
-        let holes = view.clock.holes.losses().filter(|_| self.scout.is_some());
+        let holes = view.clock.holes.losses(&view.clock.previews).filter(|_| self.scout.is_some());
         Ok(Round {
             file_ends: map.file_ends_in(&span),
             to: span.end,

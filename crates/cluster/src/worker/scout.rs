@@ -13,7 +13,7 @@ use crate::actor::{Now, Outbox};
 use crate::group::state_machine::Rejection;
 use crate::message::checkpoint::Piece;
 use crate::message::map::{Clock, ShardId, View, in_force};
-use crate::message::scout::REMIND_EVERY;
+use crate::message::scout::{PREVIEW, REMIND_EVERY};
 use crate::message::wire::WireError;
 
 /// Alerts on older frames would be overdue, and make all later ones wait.
@@ -66,7 +66,9 @@ impl Scout {
         out: &mut dyn Outbox,
     ) -> bool {
         let Some(scout) = view.clock.scout else { return false };
-        let clock = Clock { horizon: scout.horizon, ..view.clock.clone() };
+        let mut clock = Clock { horizon: scout.horizon, ..view.clock.clone() };
+        let previews = view.clock.previews.iter().filter(|it| view.map.sources.contains_key(it.0));
+        clock.batches.extend(previews.map(|(source, until)| (source | PREVIEW, *until)));
         let view = &View { map: view.map.clone(), clock };
         let start = scout.passed.max(scout.horizon.saturating_sub(LONGEST_REPLAY));
         let mut turn = || {

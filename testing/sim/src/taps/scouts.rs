@@ -1,6 +1,6 @@
 //! Provisional alerts go on while the saved ones wait for a tap.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rayon::prelude::*;
@@ -184,4 +184,59 @@ fn a_scout_that_fills_the_memory_is_dropped_and_costs_no_frame() {
     }));
     seen.dedup();
     assert_eq!(seen, [(true, None), (false, Some(NoScout::Memory))]);
+}
+
+/// The first tap's writer is cut off for 40 s. After 3 s an ingress starts on its other machine, and may
+/// not pass the frames that only the writer holds.
+fn behind_a_gap(count: u32) -> Run {
+    let mut run = busy_taps(count, 70, 200, count_flows);
+    let writer = run.site.the(Job::Feeder(0));
+    cut(&mut run, [writer], FAULT_AT + Duration::from_secs(40));
+    after(&mut run, 3.0);
+    run.site.start(writer + 1);
+    run
+}
+
+#[test]
+fn the_frames_beyond_a_gap_give_provisional_alerts_through_any_kill() {
+    let victims = ["none", "worker", "control", "journal-0", "ingress"];
+    let cases = victims.into_iter().flat_map(|it| [(it, 1), (it, 2)]);
+    Vec::from_iter(cases).into_par_iter().for_each(|(victim, count)| {
+        let mut run = behind_a_gap(count);
+        after(&mut run, 20.0);
+        match victim {
+            "none" => {}
+            "worker" => run.site.world.kill(run.site.the(Job::Worker(0))),
+            "ingress" => {
+                let second = run.site.the(Job::Feeder(0)) + 1;
+                run.site.world.kill(second);
+                run.site.start(second);
+            }
+            group => run.site.world.kill(run.leader_of(group)),
+        }
+        after(&mut run, 39.0);
+        assert!(
+            stall(&run) >= 38 && pause(&run) < Duration::from_secs(1),
+            "{victim} {count}: {:?}",
+            pause(&run)
+        );
+        assert_provisional_alerts_are_on_time(&run, 30);
+        after(&mut run, 50.0);
+        assert!(run.status().waiting.is_none(), "{victim} {count}");
+        // Each flow's start alerts in both runs, though with another count.
+        let (record, scenario) = (run.site.record.clone(), run.site.scenario.clone());
+        let from_s = if victim == "none" { 4 } else { 30 };
+        let [from, until] =
+            [from_s, 38].map(|it| scenario.wall(FAULT_AT + Duration::from_secs(it)));
+        let told = BTreeSet::from_iter(
+            record.lock().provisional.records.iter().map(|it| it.0.alert.endpoints.client),
+        );
+        let saved = Vec::from_iter(record.lock().alerts.values().map(|it| it.0.alert.clone()));
+        let due = Vec::from_iter(
+            saved.iter().filter(|it| it.rule == "each_flow" && (from..until).contains(&it.time)),
+        );
+        let untold = due.iter().filter(|it| !told.contains(&it.endpoints.client)).count();
+        assert!(due.len() > 20 && untold == 0, "{victim} {count}: {untold} of {}", due.len());
+        assert_ends_exact(run);
+    });
 }

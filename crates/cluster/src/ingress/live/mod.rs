@@ -28,6 +28,7 @@ mod leaving;
 mod losses;
 mod neighbours;
 mod originals;
+mod preview;
 mod recorder;
 mod recording;
 mod redating;
@@ -159,6 +160,7 @@ pub struct TapIngress {
     has_found_frames: bool,
     turns: Turns,
     writer: Option<Writer>,
+    previewer: Option<Box<preview::Previewer>>,
     /// It passes no gap until then.
     gaps_from: Duration,
     /// It sends nothing until then, so that other taps can register or the keepers' time can come.
@@ -250,6 +252,7 @@ impl TapIngress {
             has_found_frames: false,
             turns: Turns::default(),
             writer: None,
+            previewer: None,
             gaps_from: Duration::ZERO,
             hold_until: Duration::ZERO,
             settled: (0, now.uptime),
@@ -289,6 +292,7 @@ impl TapIngress {
             self.tend_stream(now, &view)?;
             self.tend_turn(now);
             self.ship(now, &view)?;
+            self.preview(now, &view);
         }
         self.tend_leaving(now);
         self.watch(now);

@@ -35,6 +35,7 @@ impl TapIngress {
             knows_time: self.clock.is_calibrated(),
             time: time_now,
             undecoded_percent: recorder.and_then(|recorder| recorder.intake().undecoded_percent()),
+            previewed: self.previewed(),
             health: TapHealth {
                 link_down: recorder.is_some_and(|recorder| !recorder.losses().counters.is_up),
                 clock_offset_ns: self.clock.error(),
@@ -71,6 +72,7 @@ impl TapIngress {
                 _ => {}
             },
             IngressTag::Word(_) => self.hear_line(now, answer.value()?),
+            IngressTag::Preview => {}
             IngressTag::Ledger => self.hear_ledger(now, answer.value()?),
             IngressTag::Append(number) => self.hear_verdict(now, number, answer.value()?)?,
         }
