@@ -93,7 +93,11 @@ impl AlertLog {
     /// saved and dropped, since alerts are raised in order of time.
     fn new_among(&self, alerts: &[Alert]) -> Vec<Alert> {
         let first = self.runs.front().filter(|run| run.offset > 0);
-        let (since, mut seen) = (first.map_or(0, |run| *run.times.start()), BTreeSet::new());
+        // A snapshot can have cut the oldest instant in two, but only once a later one had begun.
+        let newest = self.runs.back().map_or(0, |run| *run.times.end());
+        let since =
+            first.map(|run| *run.times.start()).map_or(0, |it| it + Time::from(it < newest));
+        let mut seen = BTreeSet::new();
         let is_new = |alert: &&Alert| {
             alert.time >= since && !self.keys.has(alert) && seen.insert(self.keys.of(alert))
         };

@@ -308,3 +308,14 @@ fn what_retention_has_dropped_is_not_taken_again_even_after_a_restart() {
     }
     assert!(!log.machine.keys.has(&nth(0)));
 }
+
+#[test]
+fn an_instant_that_a_snapshot_has_cut_in_two_is_not_saved_again() {
+    let at = |time, subject| Alert { time, ..alert("scan", "192.0.2.1", subject, &[]) };
+    let mut log = AlertLog::new(&Shape::smallest());
+    log.push(1, 0, &[at(5, "dropped")]);
+    log.restore(log.snapshot()).unwrap();
+    log.push(2, 0, &[at(5, "kept")]);
+    log.push(3, 0, &[at(6, "later")]);
+    assert_eq!(log.new_among(&[at(5, "dropped"), at(6, "new")]), [at(6, "new")]);
+}
