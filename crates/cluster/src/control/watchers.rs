@@ -11,7 +11,7 @@ use super::sources::SourceTracker;
 use crate::actor::EARLY;
 use crate::group::state_machine::{Caller, Context};
 use crate::message::history::Moment;
-use crate::message::map::{Clock, KeeperId, Pressure, Unheard};
+use crate::message::map::{Clock, KeeperId, Pressure, SourceId, Unheard};
 use crate::message::scout::{Previews, Scout};
 use crate::message::tap::{CaptureId, TapNews, TapReport, TimeReading};
 use crate::message::watch::{Assignment, News, NodeId, POLL_FOR, Watch, Watcher};
@@ -28,12 +28,20 @@ pub(super) struct Bulletin<'a> {
 
 enum Interest {
     Map(Option<KeeperId>),
-    Saved,
+    Saved(SourceId),
     Work(NodeId),
     Tap { source: String, capture: CaptureId, seen_change: u64, knows_time: bool },
 }
 
 impl Interest {
+    fn source(&self, control: &Control) -> Option<SourceId> {
+        match self {
+            Self::Saved(source) => Some(*source),
+            Self::Tap { source, .. } => Some(control.map.source_named(source)?.0),
+            _ => None,
+        }
+    }
+
     /// From then on, a poll without news is answered in any turn, which saves waking for it. The
     /// keepers hear from each other in every round anyway, and the others get their news in it.
     fn held_for(&self) -> Duration {
@@ -82,7 +90,7 @@ impl Watchers {
         let interest = match &watch.who {
             Watcher::Keeper { me, .. } => Interest::Map(Some(me.id())),
             Watcher::Reader => Interest::Map(None),
-            Watcher::Ingress { .. } => Interest::Saved,
+            Watcher::Ingress { session, .. } => Interest::Saved(session.source),
             Watcher::Tap(TapReport { source, capture, seen_change, knows_time, .. }) => {
                 Interest::Tap {
                     source: source.clone(),
@@ -134,7 +142,7 @@ impl Watchers {
                 mark((map_mark, control.horizon))
             }
             Interest::Map(_) => map_mark,
-            Interest::Saved | Interest::Tap { .. } => saved_mark,
+            Interest::Saved(_) | Interest::Tap { .. } => saved_mark,
             Interest::Work(_) => work_mark,
         };
         let tap_news = |poll: &LongPoll| match &poll.interest {
@@ -167,7 +175,7 @@ impl Watchers {
                 self.last_answered.insert(keeper, Answered { call, mark: mark_of(&poll), at: now });
             }
             let sent = time.and_then(|time| match poll.interest {
-                Interest::Saved | Interest::Tap { .. } => Some(time.taps),
+                Interest::Saved(_) | Interest::Tap { .. } => Some(time.taps),
                 Interest::Map(_) => Some(time.keepers),
                 Interest::Work(_) => None,
             });
@@ -181,9 +189,8 @@ impl Watchers {
             };
             // Frames that fit into the scout's memory will fit into the exact run's, so their credit
             // comes back.
-            if let Interest::Tap { source, .. } = &poll.interest
-                && passed > clock.saved
-                && control.map.source_named(source).is_some_and(|it| !clock.holes.is_missing(it.0))
+            if passed > clock.saved
+                && poll.interest.source(control).is_some_and(|it| !clock.holes.is_missing(it))
             {
                 clock.saved = passed;
             }
