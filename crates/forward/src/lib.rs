@@ -17,7 +17,7 @@ use seine_node::{Access, Alerts, Error, Patience};
 use self::edges::Mark;
 pub use self::eve_file::{EveFile, Written};
 pub use self::provisional::ProvisionalFile;
-pub use self::relay::{Credentials, Receiver, Relay, RelayError, Target};
+pub use self::relay::{Credentials, IncidentRelay, Receiver, Relay, RelayError, Target};
 
 /// Unless it follows, it returns once the file holds the whole log.
 pub fn forward(

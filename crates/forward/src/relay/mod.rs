@@ -3,7 +3,9 @@
 //! The saved position moves only past what the receiver has confirmed. After any failure the log is
 //! read again from there, so nothing is queued here, and a kill or an outage can only repeat alerts.
 
+mod appended;
 mod http;
+mod incidents;
 mod position;
 mod provisional;
 mod stdout;
@@ -19,6 +21,7 @@ use seine_cluster::SavedAlert;
 use seine_model::Time;
 use seine_node::{Access, Alerts, Error, Patience};
 
+pub use self::incidents::IncidentRelay;
 use self::position::Position;
 pub use self::target::{Credentials, Receiver, Target};
 
@@ -54,6 +57,27 @@ trait Sink: Send {
     fn confirms_after(&self) -> Duration {
         Duration::ZERO
     }
+
+    /// Whether another try can help after an error.
+    fn can_return(&self) -> bool {
+        true
+    }
+}
+
+/// Returns once the receiver has confirmed them all, or has failed for as long as `limit`.
+fn deliver(sink: &mut dyn Sink, messages: &[Message], limit: Option<Duration>) -> io::Result<()> {
+    let longest = messages.iter().map(|message| message.line.len()).max().unwrap_or(1);
+    for batch in messages.chunks(BATCH_BYTES.div_ceil(longest)) {
+        let began = Instant::now();
+        while let Err(error) = sink.send(batch).and_then(|()| sink.confirm()) {
+            if !sink.can_return() || limit.is_some_and(|limit| began.elapsed() >= limit) {
+                return Err(error);
+            }
+            tracing::warn!(why = %error, "waiting for the receiver");
+            thread::sleep(began.elapsed().clamp(RETRY_AFTER, STEP_WITHIN));
+        }
+    }
+    Ok(())
 }
 
 pub struct Relay {
@@ -101,7 +125,7 @@ impl Relay {
             let (before, search) = (self.position.next(), self.position.search(access, &patience)?);
             let log = Alerts::search(access, search, limit.is_none(), patience())?;
             let error = match self.send_on(log) {
-                Err(RelayError::Receiver(error)) if self.receiver.can_return() => error,
+                Err(RelayError::Receiver(error)) if self.sink.can_return() => error,
                 ended => return ended,
             };
             if self.position.next() > before {

@@ -24,12 +24,7 @@ pub(super) struct Position {
 
 impl Position {
     pub fn open(folder: &Path, from: u64) -> Result<Self, Error> {
-        fs::create_dir_all(folder).map_err(|error| {
-            invalid(folder, &format!("{error}; name a folder that it may write with --state"))
-        })?;
-        let lock = files::try_lock(&folder.join("lock"))?;
-        let lock = lock.ok_or_else(|| invalid(folder, "another forwarder uses it"))?;
-        seine_files::remove_unfinished(folder).at(folder)?;
+        let lock = lock_folder(folder)?;
         let path = folder.join("position.json");
         if !path.exists() {
             files::write_versioned(&path, &Confirmed { next: from, last: None })?;
@@ -62,4 +57,14 @@ impl Position {
         self.confirmed = Confirmed { next: alert.offset + 1, last };
         files::write_versioned(&self.path, &self.confirmed)
     }
+}
+
+pub(super) fn lock_folder(folder: &Path) -> Result<File, Error> {
+    fs::create_dir_all(folder).map_err(|error| {
+        invalid(folder, &format!("{error}; name a folder that it may write with --state"))
+    })?;
+    let lock = files::try_lock(&folder.join("lock"))?;
+    let lock = lock.ok_or_else(|| invalid(folder, "another forwarder uses it"))?;
+    seine_files::remove_unfinished(folder).at(folder)?;
+    Ok(lock)
 }

@@ -1,12 +1,12 @@
 //! Sends provisional alerts and their withdrawals to a receiver, each at least once.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use seine_cluster::{Provisional, ProvisionalCursor};
 use seine_node::{Access, Error, Patience, files};
 
-use super::{BATCH_BYTES, Credentials, Message, RETRY_AFTER, Receiver, Relay, RelayError, Sink};
+use super::{Credentials, Message, Receiver, Relay, RelayError, deliver};
 use crate::provisional::read_on;
 
 pub struct ProvisionalRelay {
@@ -33,16 +33,7 @@ impl ProvisionalRelay {
     ) -> Result<(), RelayError> {
         let (mut sink, mut saved) = (self.receiver.sink(credentials)?, self.cursor()?);
         read_on(access, saved, limit.is_none(), patience, |records, cursor| {
-            let began = Instant::now();
-            while !records.is_empty()
-                && let Err(error) = send(&mut *sink, records)
-            {
-                if !self.receiver.can_return() || limit.is_some_and(|it| began.elapsed() >= it) {
-                    return Err(error.into());
-                }
-                tracing::warn!(to = %self.receiver, %error, "provisional alerts wait for the receiver");
-                std::thread::sleep(began.elapsed().clamp(RETRY_AFTER, 10 * RETRY_AFTER));
-            }
+            deliver(&mut *sink, &Vec::from_iter(records.iter().map(message)), limit)?;
             if saved.replace(cursor) != Some(cursor) {
                 files::write_versioned(&self.cursor_path, &cursor)?;
             }
@@ -55,13 +46,6 @@ impl ProvisionalRelay {
     }
 }
 
-fn send(sink: &mut dyn Sink, records: &[Provisional]) -> std::io::Result<()> {
-    let messages = Vec::from_iter(records.iter().map(|record| Message {
-        line: record.eve_line(),
-        time: record.alert.time,
-        severity: record.alert.severity,
-    }));
-    let longest = messages.iter().map(|message| message.line.len()).max().unwrap_or(1);
-    messages.chunks(BATCH_BYTES.div_ceil(longest)).try_for_each(|batch| sink.send(batch))?;
-    sink.confirm()
+fn message(record: &Provisional) -> Message {
+    Message { line: record.eve_line(), time: record.alert.time, severity: record.alert.severity }
 }

@@ -19,6 +19,10 @@ impl Sink for Stdout {
         messages.iter().try_for_each(|message| out.write_all(message.line.as_bytes()))
     }
 
+    fn can_return(&self) -> bool {
+        false
+    }
+
     fn confirm(&mut self) -> io::Result<()> {
         let out = io::stdout();
         match FileType::from_raw_mode(fstat(&out)?.st_mode) {

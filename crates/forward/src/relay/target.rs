@@ -81,11 +81,6 @@ impl Receiver {
         matches!(self, Self::Syslog(address) | Self::Http(address) if address.has_tls)
     }
 
-    /// A pipe whose reader has gone stays broken.
-    pub(super) fn can_return(&self) -> bool {
-        !matches!(self, Self::Stdout)
-    }
-
     /// A new password leaves it the same.
     pub(super) fn folder_name(&self) -> String {
         let (Self::Syslog(address) | Self::Http(address)) = self else { return "stdout".into() };

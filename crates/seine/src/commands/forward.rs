@@ -5,7 +5,8 @@ use std::sync::{Arc, mpsc};
 
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use seine_forward::{
-    Credentials, EveFile, ProvisionalFile, Receiver, Relay, RelayError, Target, forward,
+    Credentials, EveFile, IncidentRelay, ProvisionalFile, Receiver, Relay, RelayError, Target,
+    forward,
 };
 use seine_node::{Access, Patience};
 use signal_hook::consts::SIGHUP;
@@ -39,6 +40,10 @@ pub struct Args {
     #[arg(long, value_name = "SECOND_FILE")]
     provisional: Option<Option<PathBuf>>,
 
+    /// Send incidents and not alerts: each when it opens, gets worse, is handled or ends
+    #[arg(long, conflicts_with_all = ["provisional", "from"])]
+    incidents: bool,
+
     /// The log offset at which to begin, the first time [default: 0]
     #[arg(long, value_name = "OFFSET")]
     from: Option<u64>,
@@ -47,7 +52,7 @@ pub struct Args {
     #[arg(long)]
     once: bool,
 
-    /// Where it notes how far it has come, unless the target is a file [default: DIR/forwarded]
+    /// Where it notes how far it has come, unless it keeps a file of alerts [default: DIR/forwarded]
     #[arg(long, value_name = "FOLDER")]
     state: Option<PathBuf>,
 
@@ -85,7 +90,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let (access, done) = (access.clone(), done.clone());
         std::thread::spawn(move || done.send(stream(&access)).ok());
     };
+    let credentials = Credentials { authorities: args.ca, authorization: args.authorization };
+    let state = args.state.unwrap_or_else(|| args.cluster.dir.join("forwarded"));
     match args.to {
+        target if args.incidents => {
+            let mut relay = IncidentRelay::open(target, &credentials, &state)?;
+            start(Box::new(move |access| relay.run(access, limit, patience)));
+        }
         Target::File(path) => {
             let (mut file, follow) = (EveFile::open(&path, args.from)?, !args.once);
             if let Some(second) = args.provisional {
@@ -96,9 +107,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             start(Box::new(move |access| Ok(forward(access, &mut file, follow, patience)?)));
         }
         Target::Receiver(receiver) => {
-            let credentials =
-                Credentials { authorities: args.ca, authorization: args.authorization };
-            let state = args.state.unwrap_or_else(|| args.cluster.dir.join("forwarded"));
             let mut relay = Relay::open(receiver, &credentials, &state, args.from.unwrap_or(0))?;
             if let Some(relay) = args.provisional.map(|_| relay.provisional(&state)) {
                 start(Box::new(move |access| relay.run(&credentials, access, limit, patience)));

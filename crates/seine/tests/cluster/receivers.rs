@@ -8,6 +8,7 @@ use std::process::{Command, Stdio};
 
 use seine_drill::{Process, Signal};
 use seine_local::free_address;
+use serde_json::Value;
 
 use crate::fixture::{Lab, finish, until};
 use crate::offline::{Dir, Run};
@@ -39,6 +40,33 @@ fn standard_output_gets_again_what_its_reader_left() {
 
     lab.seine("forward --to kafka://127.0.0.1").exits(2).says("a target is a file");
     lab.seine("forward --to - --ca ca.pem").exits(2).says("--ca needs");
+}
+
+#[test]
+fn an_incident_is_sent_once_and_again_when_it_changes() {
+    let lab = Lab::up(Dir::new(), "--workers 2");
+    lab.seine("ingest -r gen:rate=100,seconds=60,start=1800000000,attacks=light --wait").exits(0);
+    let listed = || -> Vec<Value> {
+        serde_json::from_str(&lab.seine("incidents --json").exits(0).stdout).unwrap()
+    };
+    let news = || lab.seine("forward --incidents --once --to -").exits(0).records();
+    let first = listed();
+    assert!(first.len() > 1);
+    assert_eq!(news(), first);
+    assert!(news().is_empty());
+
+    fs::write(lab.path("out.json"), "{\"torn").unwrap();
+    let _follower = lab.spawn("forward --incidents --to out.json");
+    let written = || -> Vec<Value> {
+        let text = fs::read_to_string(lab.path("out.json")).unwrap();
+        text.lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
+    };
+    until("the file has them", || written() == first);
+    lab.seine(&format!("incidents handle {}", first[1]["id"].as_str().unwrap())).exits(0);
+    let handled = Vec::from_iter(listed().into_iter().filter(|it| it["handled"] == true));
+    assert_eq!((handled.len(), &news()), (1, &handled));
+    let all = [first, handled].concat();
+    until("the file has the change", || written() == all);
 }
 
 /// Returns the request's head and body.

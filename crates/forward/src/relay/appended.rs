@@ -1,0 +1,25 @@
+//! Lines at the end of a file. It is opened for each batch, so any rotation works.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::PathBuf;
+
+use super::{Message, Sink};
+
+pub(super) struct Appended(pub PathBuf);
+
+impl Sink for Appended {
+    fn send(&mut self, messages: &[Message]) -> io::Result<()> {
+        let mut file =
+            File::options().read(true).append(true).create(true).mode(0o640).open(&self.0)?;
+        let mut last = [b'\n'];
+        file.read_at(&mut last, file.metadata()?.len().saturating_sub(1))?;
+        // A line that a kill has torn must not spoil the next.
+        let mut text = String::from(if last == [b'\n'] { "" } else { "\n" });
+        text.extend(messages.iter().map(|message| &*message.line));
+        file.write_all(text.as_bytes())?;
+        file.sync_data()?;
+        seine_files::sync_name(&self.0)
+    }
+}
