@@ -9,6 +9,7 @@ from pathlib import Path
 from .job import ROOT, Job
 
 DEBUG_PROGRAM = str(ROOT / "target/debug/seine")
+OUTSIDE_CASES = ["calm", "keepers3", "workers"]
 # What a script is taken to last until it has been measured.
 SCRIPT_SECONDS = 2
 
@@ -61,6 +62,8 @@ def others(seed: int) -> Iterator[Job]:
     yield Job("cost-search", ["testing/cost/run"])
     drill = f'"$0" drill taps "$TMPDIR/record" --short --seed {seed}'
     yield Job("tap-drill", ["sh", "-c", drill, DEBUG_PROGRAM])
+    for case in OUTSIDE_CASES:
+        yield Job(f"outside/{case}", ["testing/outside/check.py", "target/bugs/seine", case, "--seed", str(seed)])
     web = ROOT / "crates/console/web"
     for test in sorted(web.glob("test/*.test.mjs")):
         yield Job(f"browser/{test.name}", ["node", "--test", str(test)], web)
