@@ -29,6 +29,8 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [The journal's encoding, and reading it back](batch-encoding.md)
 - [Which payload bytes to ship](payload-thinning.md)
 - [Thinning that changes no answer, on any port](thinning-by-direction.md)
+- [A flood's price in the journal](opaque-segments.md)
+- [Replies after a gap, and in another flow](replies-after-a-gap.md)
 - [State before sharding: outer fragments and SSH marks](state-before-sharding.md)
 - [Knowing a file again](file-identity.md)
 - [Live taps: one mechanism for outages, standbys, restarts and clocks](live-ingress.md)

@@ -572,14 +572,17 @@ impl Conversation {
         });
     }
 
-    /// Takes the next `len` bytes of one direction unseen, if they lie inside a body that nothing
+    /// Takes the next segment of one direction unseen, if it lies inside a body that nothing
     /// searches. Most bytes of the flows that are read do.
     #[inline]
-    pub fn pass_over(&mut self, readers: &Readers, from_client: bool, len: u32) -> bool {
-        self.searches.is_none()
+    pub fn pass_over(&mut self, readers: &Readers, from_client: bool, segment: &Packet) -> bool {
+        let passes = self.searches.is_none()
             && !readers.has_patterns(self.server_port)
-            && self.skips(from_client) >= len.into()
-            && self.readers[0].reader.get_mut().skip(from_client, len)
+            && self.skips(from_client) >= segment.len.into();
+        if passes {
+            self.readers[0].reader.get_mut().skip(from_client, segment.len, segment.stamp.time);
+        }
+        passes
     }
 
     /// How many of this direction's next bytes are known to be a body, which is neither read nor

@@ -201,10 +201,9 @@ pub(crate) trait Protocol {
         0
     }
 
-    /// Counts off bytes that it [`skips`](Self::skips), unless it needs to know when they came.
-    fn skip(&mut self, from_client: bool, len: u32) -> bool {
+    /// Counts off bytes that it [`skips`](Self::skips).
+    fn skip(&mut self, from_client: bool, len: u32, _now: Time) {
         self.gap(from_client, len);
-        true
     }
 
     /// Whether some credentials wait for their verdict.

@@ -110,6 +110,28 @@ fn a_guesser_among_them_is_named_and_their_logins_are_no_break_in() {
 }
 
 #[test]
+fn an_unpaired_login_excuses_typos_and_is_no_break_in() {
+    let (mut logins, pair) = (Logins { shares_connection: true, ..Logins::new() }, (NAT, SERVER));
+    let users = || (0..100).map(|nth| (format!("user{nth}"), 1000 + 2 * nth));
+    for (user, password) in users() {
+        logins.send(LoginFailed, pair, &user, password + 1);
+        logins.send(EventKind::LoginUnpaired, pair, &user, password);
+        logins.sent.pop();
+    }
+    users().for_each(|(user, password)| logins.send(LoginSucceeded, pair, &user, password));
+    assert_eq!(logins.run.raised(), NOTHING);
+
+    let pair = (host(1), SERVER);
+    (1..30).for_each(|guess| logins.send(LoginFailed, pair, "boss", guess));
+    logins.rules();
+    logins.send(EventKind::LoginUnpaired, pair, "boss", 30);
+    assert_eq!(logins.run.raised(), NOTHING);
+    logins.sent.pop();
+    logins.send(LoginSucceeded, pair, "boss", 30);
+    assert_eq!(logins.rules(), ["guess_succeeded"]);
+}
+
+#[test]
 fn so_is_one_who_sprays() {
     let mut logins = Logins::new();
     for nth in 0..300 {

@@ -162,7 +162,7 @@ impl Connection {
             && packet.payload.len() >= packet.len as usize
             && !self.audience.is_searched(readers)
             && stream.pass_over(packet.seq, packet.len, || {
-                self.audience.conversation.pass_over(readers, from_client, packet.len)
+                self.audience.conversation.pass_over(readers, from_client, packet)
             })
     }
 

@@ -8,7 +8,7 @@ mod syntax;
 mod thinning;
 pub(crate) mod v1;
 
-use seine_model::EventKind;
+use seine_model::{EventKind, Time};
 use serde::{Deserialize, Serialize};
 
 use self::head::{Framing, Head, Request};
@@ -129,12 +129,9 @@ impl Protocol for Http {
         if from_client { &self.requests } else { &self.responses }.skips()
     }
 
-    fn skip(&mut self, from_client: bool, len: u32) -> bool {
-        if self.waiting.pairing.is_in_doubt() {
-            return false;
-        }
+    fn skip(&mut self, from_client: bool, len: u32, now: Time) {
+        self.waiting.pairing.silence_until(now);
         self.messages(from_client).skip(len.into());
-        true
     }
 
     fn drop_commands(&mut self) {

@@ -57,7 +57,7 @@ impl Turns {
         /// The stage in which some requests had passed unread.
         const WORKING: u32 = 2;
         saved::load(from, |list: Vec<Request>, (lines, string_bytes, stage): (Lines, u64, u32)| {
-            let mut turns = Self { lines, string_bytes, ..Self::default() };
+            let mut turns = Self { lines, string_bytes, is_surely_redis: true, ..Self::default() };
             list.into_iter().for_each(|request| turns.request(request.login()));
             if stage == WORKING {
                 turns.waiting.pairing.doubt();
@@ -212,5 +212,19 @@ impl Turns {
             + self.lines.heap_bytes()
             + user.as_ref().map_or(0, |user| user.len())
             + accepted.sum::<usize>()
+    }
+}
+
+#[test]
+fn a_login_that_waits_in_format_5_keeps_its_verdict() {
+    use seine_model::EventKind::{LoginSucceeded, LoginUnpaired};
+
+    for (stage, expected) in [(0u32, LoginSucceeded), (2, LoginUnpaired)] {
+        let old = (vec![Credentials::of_user(*b"ann")], Lines::default(), 0u64, stage);
+        let saved = postcard::to_stdvec(&old).unwrap();
+        let mut turns = Turns::load(&mut postcard::Deserializer::from_bytes(&saved)).unwrap();
+        let mut found = Vec::new();
+        turns.read_reply(&mut &b"+OK\r\n"[..], &mut |finding| found.push(finding.data.kind()));
+        assert_eq!(found, [expected]);
     }
 }

@@ -203,12 +203,18 @@ impl Pairing {
     /// Call it before any bytes are read. A client that speaks after a rest was waiting for nothing.
     #[inline]
     pub fn hear(&mut self, from_client: bool, now: Time, service: Service, emit: Emit) {
-        let Some(doubt) = &mut self.doubt else { return };
-        let silence = now.saturating_sub(doubt.heard_at);
-        doubt.heard_at += silence;
-        if from_client && silence >= REST {
+        if self.silence_until(now) >= REST && from_client {
             self.rest(service, emit);
         }
+    }
+
+    /// Notes that either end speaks, and gives how long neither has. That is only measured in doubt.
+    #[inline]
+    pub fn silence_until(&mut self, now: Time) -> Time {
+        let Some(doubt) = &mut self.doubt else { return 0 };
+        let silence = now.saturating_sub(doubt.heard_at);
+        doubt.heard_at += silence;
+        silence
     }
 
     /// No more replies are coming for now.

@@ -83,3 +83,23 @@ impl<T: DeserializeOwned> Waiting<T> {
         load(from, |list: Vec<T>, ()| list.into_iter().map(Some).collect())
     }
 }
+
+#[test]
+fn the_lists_of_format_5_load() {
+    use postcard::{Deserializer, to_stdvec};
+
+    let counted = to_stdvec(&(vec![(1u32, 7u8)], 1u64 << 40 | 1)).unwrap();
+    let mut waiting = Waiting::<u8>::load_counted(&mut Deserializer::from_bytes(&counted)).unwrap();
+    assert!(waiting.pairing.is_in_doubt());
+    assert_eq!(
+        [(); 3].map(|()| (waiting.is_empty(), waiting.pop())),
+        [None, Some(7), None].map(|it| (false, it))
+    );
+
+    let tagged = to_stdvec(&vec![(3u64, 7u8), (4, 8)]).unwrap();
+    let mut waiting =
+        Waiting::<(u64, u8)>::load_tagged(&mut Deserializer::from_bytes(&tagged)).unwrap();
+    let popped =
+        [4, 5, 3].map(|tag: u64| waiting.pop_tagged(&tag, crate::Service::Ldap, &mut |_| {}));
+    assert_eq!(popped, [Some(8), None, Some(7)]);
+}

@@ -1,0 +1,31 @@
+# A flood's price in the journal
+**Problem.** A source that has not seen a direction start shipped its first 16 KiB whole, and every fragment too. So a forged flood went into the replicated journal at its full size.
+A lone forged segment looks like the second half of a ClientHello whose first half passed another tap.
+
+| Option | Outcome |
+|---|---|
+| Ship little in doubt, as 0.4.0 did | [Workers differed](bugs/README.md) from the reference in 1,533 of 20,000 cases. |
+| The same, but only beyond a budget | Not built. A flood would make workers differ on its victim's flows. |
+| Refuse the flood | A file may not be refused, and honest flows to the victim look the same after a restart. It remains the answer to what readers do need. |
+| **Let no reader get what is not shipped, in the reference too** | Chosen. |
+
+So the test must go by one segment's bytes, and give the same after thinning. It looks for text and for small numbers, of which the header of a hello's name is one.
+Datagrams got limits of the same kind, so that a first fragment decides. Fill such as zeros is no ciphertext, and is packed without loss.
+
+**What the first build got wrong.** Workers differed in 24 runs of 3,000 cases under six routings.
+- Copies were compared byte by byte, with one of them thinned. Opaque segments are now compared by their sums.
+- A retransmission that was cut anew reached readers in parts, and a short part is not opaque. The reference now thins such a segment itself.
+
+After both, 1 of 12,000 cases differed: seed 9755, a false start, which differed before. A hello from client port 443 no longer does.
+
+| Flood of noise, 1,400 bytes a frame | Journal bytes a frame | Measured by |
+|---|---|---|
+| Segments to port 5000, or 443, from forged addresses | 62 | a local cluster's status |
+| Ten segments a flow | 48 to 50 | `crates/batch/tests/floods.rs` |
+| Reflected DNS in three fragments, also reversed with 10% lost | 39 | the same |
+| The same in order over IPv6 | 36 | the same |
+
+**Still shipped whole:** varied text, segments to a port that is read whole or has a pattern, urgent data, fragments of TCP, and IPv6 fragments out of order. The later fragments of IPv6 need not name
+their protocol truly, so thinning them by it would let TCP hide.
+
+**What an attacker gains.** On an odd port, a short command amid noise is a gap. Its refusal still counts where no other command gets one, but with no user, and its success is missed.

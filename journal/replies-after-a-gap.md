@@ -1,0 +1,42 @@
+# Replies after a gap, and in another flow
+**Problem.** After a missed segment, 0.5.0 took the gap to hold one message, and believed the pairing again after 1 or 8 turns. Where that guess was wrong, a public
+page's 200 became a guesser's break-in. IMAP, Redis, SMB and LDAP each had a queue and a rule of their own, and forgot logins beyond 64 to 1,024.
+
+| Option | Outcome |
+|---|---|
+| No success for the rest of the connection | `field/http-gap-ends-all-successes.py` records it: a proxy is named for its users' typos, and a break-in is missed. |
+| A field `uncertain` on `login_succeeded` | Rules that were written before it would take false successes for real. |
+| Read Redis whole until its login is settled | A source sees one direction, so it would ship the data of every connection. |
+| A timer of 1 s after the last reply | Not built. POP3 servers delay a refusal for longer, and the reply to USER would then pass for that to PASS. |
+| **Hold the success, and prove the count from its end** | Chosen. |
+
+If replies are owed to missed commands, the last commands' own replies find nothing waiting. So a rest without such a stray reply proves every pair since the gap.
+`login_unpaired` excuses typos meanwhile, since a busy proxy may never rest.
+
+**Wrong guesses.**
+- A close is not always a rest. With the first request and the last reply of a batch missed, the count is even by accident. So a gap that surely held a command must have had its stray reply.
+- Counting every stray `-ERR` that speaks of a password made POP3's reader count Redis's errors, since both read a flow on an odd port.
+- A reader whose stretch ended before the first reply was dropped with its logins. That hid a batch of 30 guesses behind a PING.
+
+**What it costs.** After a gap, a break-in is reported at the next pause or the close, or after `flow.tcp_idle` if the connection stays silent. A second gap before that loses it. An idle reader takes up to 32 bytes more.
+
+**What is left.**
+- A client that always keeps a request in flight loses its successes after a gap. Pairing anew from the end would find them, but only once flows tell readers that no later command was missed. Otherwise the reply to a missed QUIT would let in the last guess.
+- Such a client still gets a false login if the taps missed every sign that it pipelines, and its last reply never comes. A client that takes turns shows the same frames.
+
+## Real servers
+Each ran on the loopback interface, and `seine detect` read the capture.
+
+| Server | Sent | Found |
+|---|---|---|
+| Redis 8.8.0, which answers a batch of 25 with one reply | 100 guesses; the same behind PINGs; 99 and the right one | 100 refusals; 100; 99 and a login |
+| Redis 7.0.15, which answers each | the same | the same |
+| Dovecot 2.3.19 and Cyrus 3.6.1 by POP3 and IMAP, and Courier 1.0.16 by POP3, all asking for TLS | a login each | no refusal |
+| Kamailio 5.6.3, answering to the port in Via | 30 guesses and the right one | `password_guessing` and `guess_succeeded` |
+
+Dovecot 2.4 and Courier's IMAP were tried only by their wording.
+
+## SIP across ports
+Rewriting a request's port to the one in its Via would pair it within one flow, but breaks servers that force `rport`, and lets a sender choose the port in an alert.
+So flows share notes of 16 bytes in the pair's history: one for each challenge, and one for each request with credentials. That also judges a guesser who answers each
+challenge from a new port, which was only put off before.
