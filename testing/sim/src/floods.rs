@@ -138,7 +138,7 @@ fn flooded((_, forge): Forgery, feed: Feed, seed: u64, lack: fn(&mut Scenario)) 
 
 fn lack_room(scenario: &mut Scenario) {
     (scenario.overload, scenario.memory) =
-        (None, Some(MemoryLimit { bytes: 24 << 20, shared: false }));
+        (None, Some(MemoryLimit { bytes: 32 << 20, shared: false }));
 }
 
 fn lack_time(scenario: &mut Scenario) {

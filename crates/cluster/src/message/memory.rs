@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 
 /// Code, threads, connections and the allocator's own slack.
 const PROCESS_BYTES: u64 = 32 << 20;
+/// What a keeper has on its way while it rebuilds another, whatever its size.
+const RECOVERY_BYTES: u64 = 144 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemoryLimit {
@@ -27,12 +29,17 @@ impl MemoryLimit {
 
     /// The rest is for caches, the image of a cell, and updates that wait for the slowest shard.
     pub(crate) fn keeper_state_bytes(self) -> u64 {
-        self.spendable(1) / 5 * 3
+        self.keeper_share(2, 3)
     }
 
     /// With the partitions of a keeper that has failed.
     pub(crate) fn heir_state_bytes(self) -> u64 {
-        self.spendable(1) / 3 * 2
+        self.keeper_share(3, 4)
+    }
+
+    fn keeper_share(self, parts: u64, of: u64) -> u64 {
+        let spendable = self.spendable(1);
+        (spendable.saturating_sub(RECOVERY_BYTES) / of * parts).max(spendable / 4)
     }
 
     pub(crate) fn keeper_cache_bytes(self) -> u64 {

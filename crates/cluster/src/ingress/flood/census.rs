@@ -30,7 +30,7 @@ const SAMPLES: usize = 512;
 const SHORTEST_SPAN: Time = SECOND / 4;
 const LONGEST_SPAN: Time = 4 * SECOND;
 
-pub(in crate::ingress) struct Census {
+pub struct Census {
     pub(super) key: u64,
     shards: u16,
     sightings: Sightings,
