@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
-use seine_model::Needs;
-use seine_rules::{Diagnostics, Program, RuleSet};
+use seine_model::{Addr, Endpoints, Needs};
+use seine_rules::{Diagnostics, Networks, Program, RuleSet};
 
 /// A compiled rule set, and the flow tracking that it needs. All shards share one.
 pub struct Detector {
@@ -17,13 +17,26 @@ pub enum CompileError {
     Pattern(#[from] seine_flow::Error),
 }
 
+#[derive(Debug)]
+struct ByPortBlock(Networks);
+
+impl seine_flow::Subscribers for ByPortBlock {
+    fn client_of(&self, ends: &Endpoints) -> Addr {
+        self.0.subscriber(ends.client, ends.client_port)
+    }
+}
+
 impl Detector {
     pub fn compile(rules: &RuleSet) -> Result<Self, CompileError> {
         Self::new(Program::shared(rules)?)
     }
 
     pub fn new(program: Arc<Program>) -> Result<Self, CompileError> {
-        Ok(Self { config: seine_flow::Config::new(program.needs())?, program })
+        let mut config = seine_flow::Config::new(program.needs())?;
+        if program.networks().has_port_blocks() {
+            config.subscribers = Some(Box::new(ByPortBlock(program.networks().clone())));
+        }
+        Ok(Self { config, program })
     }
 
     pub fn program(&self) -> &Arc<Program> {

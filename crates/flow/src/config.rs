@@ -1,8 +1,16 @@
-use seine_model::{EventKind, EventSet, Limits, Needs, Packet, SECOND, Time, proto, tcp};
+use seine_model::{
+    Addr, Endpoints, EventKind, EventSet, Limits, Needs, Packet, SECOND, Time, proto, tcp,
+};
 use seine_protocols::{Error, Readers};
 
 use crate::steps::Steps;
 use crate::tcp::is_telling;
+
+/// Tells apart the clients that share a NAT address.
+pub trait Subscribers: std::fmt::Debug + Send + Sync {
+    /// An address that is the client's alone.
+    fn client_of(&self, ends: &Endpoints) -> Addr;
+}
 
 /// What one rule set asks of flows.
 #[derive(Debug)]
@@ -19,6 +27,7 @@ pub struct Config {
     pub(crate) renewal_bits: u32,
     pub(crate) limits: Limits,
     pub(crate) steps: Steps,
+    pub subscribers: Option<Box<dyn Subscribers>>,
 }
 
 impl Config {
@@ -33,7 +42,16 @@ impl Config {
             renewal_bits: needs.limits.contact.max(1).ilog2() + 1,
             limits: needs.limits,
             steps: Steps::default(),
+            subscribers: None,
         })
+    }
+
+    /// The ends by which the history knows a flow.
+    #[inline(always)]
+    pub(crate) fn remembered(&self, ends: &Endpoints) -> Endpoints {
+        self.subscribers
+            .as_ref()
+            .map_or(*ends, |it| Endpoints { client: it.client_of(ends), ..*ends })
     }
 
     pub fn needs(&self) -> &Needs {

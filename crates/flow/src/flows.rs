@@ -215,7 +215,12 @@ impl Flows {
         let notes = &mut |ends: &_, now, name, new| history.borrow_mut().note(ends, now, name, new);
         let emit = &mut |event: &mut Event| history.borrow_mut().pass(config, event, emit);
         let keep_in_use = &mut |ends: &_, now, is_answered| {
-            history.borrow_mut().keep_in_use(ends, now, is_answered, &config.limits);
+            history.borrow_mut().keep_in_use(
+                &config.remembered(ends),
+                now,
+                is_answered,
+                &config.limits,
+            );
         };
         let is_copy = &mut |ends: &_, packet, now| {
             crate::seen_twice::is_copy(&mut history.borrow_mut().memories, ends, packet, now)

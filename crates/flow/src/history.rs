@@ -72,8 +72,16 @@ impl History {
 
     #[inline(never)]
     fn admits(&mut self, config: &Config, event: &mut Event) -> bool {
-        let (ends, now, limits) = (&event.endpoints, event.moment.time, &config.limits);
+        let (ends, now, limits) =
+            (&config.remembered(&event.endpoints), event.moment.time, &config.limits);
         let memories = &mut self.memories;
+        // ICMP tells a whole NAT address that a port is closed, whichever subscriber has tried it.
+        if ends.client != event.endpoints.client && ends.proto == proto::UDP {
+            let known = memories.find_or_add(memories.service(&event.endpoints), now, None, 0);
+            if known.is_some_and(|known| known.state() == CLOSED) {
+                note_closed(memories, ends, ends.server_port, now, limits);
+            }
+        }
         if let EventData::LoginSucceeded { user, routine, .. } = &mut event.data {
             let account = credentials(memories, ends, user, Digest::UNKNOWN);
             *routine = memories.find_or_add(account, now, Some(REACHED), ROUTINE).is_some();
@@ -117,20 +125,14 @@ impl History {
                 true
             }
             &mut EventData::PortAnnounced { from_client, port } => {
+                let ends = if from_client { &event.endpoints } else { ends };
                 let ends = Ends(ends).endpoints(Side::high_if(from_client));
                 let service = memories.service(&Endpoints { server_port: port, ..ends });
                 memories.find_or_add(service, now, Some(ANNOUNCED), limits.contact);
                 true
             }
             &mut EventData::PortClosed { port } => {
-                let [by_tcp, by_udp] = [proto::TCP, proto::UDP].map(|proto| {
-                    memories.service(&Endpoints { server_port: port, proto, ..*ends })
-                });
-                // Whoever uses a port by TCP may try it by UDP, as browsers do for QUIC.
-                let known = memories.find_or_add(by_tcp, now, None, 0);
-                if known.is_none_or(|known| known.state() != REACHED) {
-                    memories.find_or_add(by_udp, now, Some(CLOSED), limits.attempt + limits.linger);
-                }
+                note_closed(memories, ends, port, now, limits);
                 true
             }
             // It may be false, so it leaves nothing that would mark a real login.
@@ -211,6 +213,16 @@ impl History {
             _ => (self.memories.service(&service), left),
         };
         self.memories.find_or_add(name, now, Some(state.min(CLOSED)), life);
+    }
+}
+
+fn note_closed(memories: &mut Memories, ends: &Endpoints, port: u16, now: Time, limits: &Limits) {
+    let [by_tcp, by_udp] = [proto::TCP, proto::UDP]
+        .map(|proto| memories.service(&Endpoints { server_port: port, proto, ..*ends }));
+    // Whoever uses a port by TCP may try it by UDP, as browsers do for QUIC.
+    let known = memories.find_or_add(by_tcp, now, None, 0);
+    if known.is_none_or(|known| known.state() != REACHED) {
+        memories.find_or_add(by_udp, now, Some(CLOSED), limits.attempt + limits.linger);
     }
 }
 

@@ -31,7 +31,7 @@ mod tcp;
 mod timers;
 mod turns;
 
-pub use config::Config;
+pub use config::{Config, Subscribers};
 pub use counts::{Counts, Handshakes};
 pub use flows::Flows;
 pub use saved::LoadError;

@@ -10,7 +10,7 @@ use seine_model::{Addr, Alert, Label, PortBlock, Way};
 
 use crate::RuleSet;
 use crate::lookup::Lookup;
-use crate::subscriber::Allotment;
+use crate::subscriber::{Allotment, join, word_of};
 use crate::wire::Texts;
 
 /// How the keys of these settings begin. No rule's name has a colon.
@@ -62,6 +62,15 @@ impl Networks {
 
     pub fn name_of(&self, addr: Addr) -> Option<&str> {
         self.names.as_ref()?.name(addr.0)
+    }
+
+    pub fn has_port_blocks(&self) -> bool {
+        self.allotments.is_some()
+    }
+
+    /// What rules get as `client`.
+    pub fn subscriber(&self, addr: Addr, port: u16) -> Addr {
+        Addr(join(addr.0, self.block_of(addr, port).map_or(0, word_of)))
     }
 
     fn block_of(&self, addr: Addr, port: u16) -> Option<PortBlock> {

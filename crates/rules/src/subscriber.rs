@@ -53,8 +53,12 @@ impl FromStr for Allotment {
 /// The block's part of a subscriber's word, or 0.
 #[inline]
 pub fn block(allotment: Word, port: Word) -> Word {
-    let block = Allotment::of_word(allotment).block_of(port as u16);
-    block.map_or(0, |PortBlock { first, last }| Word::from(first) << 16 | Word::from(last))
+    Allotment::of_word(allotment).block_of(port as u16).map_or(0, word_of)
+}
+
+#[inline]
+pub fn word_of(PortBlock { first, last }: PortBlock) -> Word {
+    Word::from(first) << 16 | Word::from(last)
 }
 
 #[inline]

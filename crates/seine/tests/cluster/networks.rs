@@ -7,6 +7,7 @@ use serde_json::Value;
 use crate::fixture::Lab;
 use crate::http::{get, url};
 use crate::offline::Dir;
+use crate::offline::traffic::{ICMP, Traffic, pcap};
 
 #[test]
 fn alerts_name_their_direction_and_tap_as_the_reference_does_and_are_found_by_them() {
@@ -35,4 +36,31 @@ fn alerts_name_their_direction_and_tap_as_the_reference_does_and_are_found_by_th
     let changes = lab.seine("rules apply --reset --unset port-block:176.0.0.0/5").exits(0).stdout;
     assert!(changes.contains("port-block:176.0.0.0/5: 16384 -> none"), "{changes}");
     assert!(changes.contains("kept     network:ours"), "{changes}");
+}
+
+#[test]
+fn a_subscribers_misses_are_its_own_whatever_its_neighbours_have_tried() {
+    let (mut traffic, nat) = (Traffic::every(20), "192.0.2.50");
+    let servers = || (1..=60).map(|host| (host, format!("198.18.0.{host}")));
+    // Each subscriber has 60 ports. The first reaches the servers, and the next two scan them.
+    servers().for_each(|(_, server)| _ = traffic.between(nat, &server, 23).connect());
+    servers().chain(servers()).for_each(|(_, server)| _ = traffic.between(nat, &server, 23).syn());
+    // Only a refusal counts on this port.
+    for (host, server) in servers() {
+        let probe = traffic.between(nat, &server, 443).datagram(true, b"").packets.last().unwrap();
+        let header = [0x45, 0, 0, 28, 0, 0, 0, 0, 64, 17, 0, 0, 192, 0, 2, 50, 198, 18, 0, host];
+        let closed = [&[3, 3, 0, 0, 0, 0, 0, 0][..], &header, &probe.body].concat();
+        traffic.send(false, ICMP, closed);
+    }
+    let dir = Dir::new().with("nat.pcap", pcap(traffic.packets));
+    let named = dir
+        .seine("detect -r nat.pcap --port-block 192.0.2.50=60@40001 --set udp_sweep.threshold=15")
+        .exits(0)
+        .alerts();
+    let expected = [
+        "address_scan 192.0.2.50:40061-40120 23",
+        "address_scan 192.0.2.50:40121-40180 23",
+        "udp_sweep 192.0.2.50:40181-40240 443",
+    ];
+    assert_eq!(named, expected);
 }
