@@ -39,6 +39,13 @@ still took over 60 s. The logs then showed the main cause: the slow heir handed 
 ## Another cluster's credential
 To name the cluster's id in the file [had broken](bugs/renewal-with-another-role.md) 0.4.0's steps for a change of authority, which take the files from a second `seine init`. That has the same first keepers, so the file names those.
 
+## Clocks
+The same idea mends three faults of the cluster's time: a tap's uptime runs on where the keepers' clocks fail.
+
+- With one keeper away, the earlier of two clocks decided, and time leapt at its return. The taps' count now picks between the two. A tap gains no say beyond that.
+- [An ingress that restarts in an outage](bugs/slow-clocks-and-a-restarted-ingress.md) now counts on from its spool, which says when the boot began. After a reboot it cannot.
+- A tap was not believed beyond 10 minutes after packet time. It now is up to 10 minutes after the clocks, and beyond that if the clocks are behind packet time and no stored lead explains that. By reading, clocks that hide over 10 minutes of a still longer outage leave alerts late, as before.
+
 ## What stays
 | Case | The two runs with the same files and frames |
 |---|---|

@@ -1,5 +1,5 @@
 # The seeds that failed in the final check of 0.5.0
-Each was traced by its frames on 3786a780, and `known_issue_a_few_fresh_seeds_fail` pins those that still fail. None loses a saved alert or applies a packet twice.
+Each was traced by its frames on 3786a780. Later changes have redrawn them. Only 7301443 still failed then, and the survey now goes by a first keeper's charter. None loses a saved alert or applies a packet twice.
 
 | Seed | Checker | Cause | Test made by hand |
 |---|---|---|---|

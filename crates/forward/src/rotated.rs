@@ -152,13 +152,17 @@ pub(crate) fn copied(
 ) -> io::Result<Option<Held>> {
     let mut files = Vec::new();
     for file in neighbours {
-        if !file.is_older(record)
-            && let Some(edges) = file.edges(record)?
-            && let Some(held) = edges.held.clone()
-            && held.first < before
-            && (file.is_numbered() || held.end() == record.next)
-        {
-            files.push((held, file, edges));
+        let edges = if file.is_older(record) { None } else { file.edges(record)? };
+        let Some(edges) = edges else { continue };
+        match edges.held.clone() {
+            Some(held)
+                if held.first < before && (file.is_numbered() || held.end() == record.next) =>
+            {
+                files.push((held, file, edges))
+            }
+            // A copy of nothing but the start of the unfinished write.
+            None if file.is_numbered() && record.writing.is_some() => file.cut_torn_end(&edges),
+            _ => {}
         }
     }
     let (first, end) = match (&record.writing, record.begun_unix_s) {

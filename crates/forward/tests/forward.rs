@@ -158,6 +158,17 @@ fn what_copytruncate_drops_is_written_again() {
     assert_eq!(logs.all(), lines(0..6));
 }
 
+#[test]
+fn a_copy_of_nothing_but_a_torn_line_is_emptied() {
+    let mut logs = Logs::new();
+    drop(logs.open());
+    logs.scribble(0..4, &lines(0..1)[..9]);
+    logs.copy();
+    logs.truncate();
+    catch_up(&mut logs.open(), 4);
+    assert_eq!(logs.all(), lines(0..4));
+}
+
 /// The copy has 0..3, the truncation dropped 3..5, and the file has 5..7.
 fn truncated_just_before_a_write() -> Logs {
     let mut logs = Logs::new();

@@ -145,12 +145,3 @@ fn an_overload_in_which_nothing_is_shed_is_caught() {
 fn a_frame_that_two_captures_both_send_is_caught() {
     assert_caught(Bug::SpliceWithoutOverlap, &[Promise::AppliedOnce]);
 }
-
-/// The journal has their causes. A change to the cluster redraws them, and then needs others.
-#[test]
-#[should_panic(expected = "fresh seeds still fail")]
-fn known_issue_a_few_fresh_seeds_fail() {
-    let seeds = [7_301_443, 7_401_180, 77_999_113, 78_008_538, 78_009_699, 78_010_198];
-    let broken = seeds.into_par_iter().filter(|&seed| simulate(seed).violation.is_some());
-    assert_eq!(broken.count(), 0, "fresh seeds still fail");
-}

@@ -132,7 +132,10 @@ impl Surveyor {
                 };
                 self.running.remove(&id);
                 self.running.extend(hears_control.then_some(id));
+                // Before a founding only the first keepers' charter counts. Others may have any.
+                let founds = map.version == 0 && map.keepers.contains_key(&id);
                 match &self.map {
+                    Some(known) if founds && known.version == 0 && known.shape != map.shape => {}
                     Some(known) if leads_to(&map, known) => return,
                     Some(known) if leads_to(known, &map) => {}
                     Some(known) if self.backing(known, now) >= self.backing(&map, now) => return,
@@ -288,6 +291,24 @@ mod tests {
         };
         assert!(!has_majority(&["a", "d", "e"]));
         assert!(has_majority(&["a", "b"]));
+    }
+
+    #[test]
+    fn before_a_founding_it_goes_by_the_charter_of_a_first_keeper() {
+        let answer = |name, journals| {
+            let founders = vec![KeeperInfo { name: "first".into(), address: "first".into() }];
+            let (shape, rules) = (Shape { journals, ..Shape::smallest() }, Default::default());
+            let map =
+                Map::founding(&Charter { id: 1, shape, founders, rules, workers: None }).into();
+            let (id, awaited, unheard) = (keeper_id(name), Vec::new(), Vec::new());
+            wire::pack(&Inspection::Keeper { id, map, hears_control: false, awaited, unheard })
+        };
+        let (first, spare) = (answer("first", 1), answer("spare", 2));
+        for answers in [[&first, &spare], [&spare, &first]] {
+            let mut surveyor = Surveyor::new(Vec::new(), 1, &[]);
+            answers.into_iter().for_each(|it| surveyor.hear(Now { uptime: ms(0), wall: 0 }, it));
+            assert_eq!(surveyor.map.unwrap().shape.journals, 1);
+        }
     }
 
     #[test]

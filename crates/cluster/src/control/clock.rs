@@ -100,16 +100,21 @@ impl ClusterClock {
         context: &mut Context,
     ) -> Option<ClusterTime> {
         let (clock, reached) =
-            (self.median(control, context.now, context.since)?, reached(control));
+            (self.median(control, taps, context.now, context.since)?, reached(control));
         // A new ingress is no witness, and dates its frames by the answer. While the clocks are
         // still behind, the stored lead is the best guess.
         let stored = control.lead.time_at(clock);
         let taps_time = taps.furthest_time(if clock < reached { stored } else { 0 });
         // Clocks that were set back in an outage hide its length, but the taps' frames are dated
-        // across it. The bound keeps one tap from throwing time far ahead.
+        // across it. The bound keeps one tap from throwing time far ahead, unless the clocks
+        // themselves show that they have gone back.
         let found = *self.found.get_or_insert((context.now.uptime, reached));
         let dated = witnessed(control, taps, found, context.now.uptime);
-        let dated = dated.filter(|it| *it <= reached.saturating_add(LONGEST_ABSENCE));
+        let explained = self.inherited.unwrap_or(control.lead).time_at(clock);
+        let were_set_back = explained.saturating_add(FAR) < found.1;
+        let dated = dated.filter(|it| {
+            were_set_back || *it <= reached.max(clock).saturating_add(LONGEST_ABSENCE)
+        });
         let least = reached.max(dated.max().unwrap_or(0));
         let time = self.carry(clock, control.lead, least, taps_time, context.now.uptime);
         let is_stored = stored.abs_diff(time) < LEAST_LEAD;
@@ -142,7 +147,7 @@ impl ClusterClock {
         }
     }
 
-    fn median(&self, control: &Control, now: Now, since: Duration) -> Option<Time> {
+    fn median(&self, control: &Control, taps: &Taps, now: Now, since: Duration) -> Option<Time> {
         let bounds = |readings: &VecDeque<Reading>| {
             let earliest = readings.iter().map(|it| it.earliest(now.uptime)).max()?;
             let latest = readings.iter().filter_map(|it| it.latest(now.uptime)).min()?;
@@ -156,14 +161,25 @@ impl ClusterClock {
         if times.len() < needed.max(1) {
             return None;
         }
-        // Of two, the earlier: packet time can leap forward, but only creep back.
-        let middle = (times.len() - 1) / 2;
+        times.sort_unstable();
+        let middle = middle_of(&times, || taps.present_time(now.uptime));
         let [median, latest] =
             [&mut times, &mut latest].map(|it| *it.select_nth_unstable(middle).1);
         // Readings that were held up, as by a slow disk, are no evidence against its own clock.
         let off_by = now.wall.abs_diff(now.wall.clamp(median, latest));
         Some(if off_by < OWN_CLOCK_WITHIN { now.wall } else { median })
     }
+}
+
+/// Of two that disagree, the one that the taps have been following. If in doubt, the earlier: packet
+/// time can leap forward, but only creep back.
+fn middle_of(sorted: &[Time], counted: impl FnOnce() -> Option<Time>) -> usize {
+    let (earlier, later) = ((sorted.len() - 1) / 2, sorted.len() / 2);
+    let follows_later = |counted: Time| {
+        counted.abs_diff(sorted[later]) < counted.abs_diff(sorted[earlier]).min(FAR)
+    };
+    let disagree = sorted[later] - sorted[earlier] >= OWN_CLOCK_WITHIN;
+    if disagree && counted().is_some_and(follows_later) { later } else { earlier }
 }
 
 fn carried(time: Time, elapsed: Duration) -> Time {
@@ -241,7 +257,7 @@ mod tests {
             let mut leader = ClusterClock::default();
             leader.hear(1, REACHED - 9 * SECOND, None, ms(1_400));
             leader.hear(1, REACHED - SECOND / 2, answered_ms.map(ms), now.uptime);
-            leader.median(&control, now, Duration::ZERO)
+            leader.median(&control, &Taps::default(), now, Duration::ZERO)
         });
         assert_eq!(times, [None, Some(REACHED), Some(REACHED - SECOND / 2)]);
     }

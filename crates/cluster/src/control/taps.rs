@@ -81,6 +81,13 @@ impl Taps {
         heard.map(|it| if it.report.knows_time { it.report.time } else { untold }).max()
     }
 
+    /// What the taps that are heard take the time to be now.
+    pub fn present_time(&self, now: Duration) -> Option<Time> {
+        let heard = self.by_source.values().flat_map(|source| source.present(now));
+        let counted = |it: &Heard| it.report.time.saturating_add((now - it.at).as_nanos() as Time);
+        heard.filter(|it| it.report.knows_time).map(counted).max()
+    }
+
     pub fn of(&self, source: &str) -> &Ingresses {
         static NONE: Ingresses = Ingresses { by_capture: BTreeMap::new(), changed: 0 };
         self.by_source.get(source).unwrap_or(&NONE)
@@ -118,8 +125,8 @@ impl Ingresses {
     /// The latest time to which an ingress has counted since it knew an earlier one.
     pub fn counted_since(&self, time: Time) -> Option<Time> {
         let reports = self.by_capture.values().map(|it| &it.report);
-        let witnesses = reports.filter(|it| it.stance.capturing_since.is_some_and(|at| at <= time));
-        witnesses.map(|it| it.time).max()
+        let is_witness = |it: &TapReport| it.stance.capturing_since.is_some_and(|at| at <= time);
+        reports.filter_map(|it| is_witness(it).then_some(it.time).or(it.inherited_time)).max()
     }
 
     pub fn is_attended(&self, now: Duration) -> bool {

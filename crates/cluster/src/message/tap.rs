@@ -180,6 +180,8 @@ pub(crate) struct TapReport {
     pub knows_time: bool,
     /// What it takes the cluster's time to be. It has gone on counting through any outage.
     pub time: Time,
+    /// Until it knows the time: what an earlier ingress of this boot would have counted by now.
+    pub inherited_time: Option<Time>,
     /// The share of its recent frames that gave no packet, if that is most.
     pub undecoded_percent: Option<u8>,
     pub health: TapHealth,

@@ -38,16 +38,28 @@ fn watches_that_reach_a_new_leader_twice_do_not_set_time_back() {
     });
 }
 
-#[test]
-#[should_panic(expected = "frames are lost")]
-fn known_issue_keepers_that_return_with_slow_clocks_misdate_a_restarted_ingress() {
+fn outage_that_sets_clocks_back() -> Run {
     let mut run = taps(1, SECONDS, |_| {});
     for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
         run.site.world.processes[id].wall_error_ns = -8 * SECOND as i64;
         let keeper = run.site.jobs[id];
         kill(&mut run, keeper, FAULT_AT + OUTAGE);
     }
-    assert_keeps_its_spool(run);
+    run
+}
+
+#[test]
+fn keepers_that_return_with_slow_clocks_go_on_from_the_spool_of_a_restarted_ingress() {
+    assert_keeps_its_spool(outage_that_sets_clocks_back());
+}
+
+#[test]
+#[should_panic(expected = "RefusalsCounted")]
+fn known_issue_keepers_that_return_with_slow_clocks_misdate_a_rebooted_ingress() {
+    let mut run = outage_that_sets_clocks_back();
+    after(&mut run, 5.0);
+    run.site.world.cut_power(run.site.the(Job::Feeder(0)));
+    receipts(run);
 }
 
 /// So the lead over slow clocks cannot simply be kept for an ingress that is no witness.

@@ -125,6 +125,13 @@ impl TapClock {
         Boot { id: self.machine.boot_id, at }
     }
 
+    /// The time by the clock of another process, if that was of this boot.
+    pub fn time_by(&self, other: Boot, uptime: Duration) -> Option<Time> {
+        let ahead = other.at.saturating_sub(self.boot().at);
+        (other.id == self.machine.boot_id)
+            .then(|| self.time_at(uptime).saturating_add_signed(ahead))
+    }
+
     pub fn time_at(&self, uptime: Duration) -> Time {
         nanos(uptime).saturating_add(self.offset).max(0) as Time
     }

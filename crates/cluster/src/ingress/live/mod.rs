@@ -121,6 +121,7 @@ pub struct TapIngress {
     news: TapNews,
     /// What control was last told.
     told: Stance,
+    has_told_inherited_time: bool,
     /// The newest that control or the journal has said.
     line: Line,
     seat: Seat,
@@ -231,6 +232,7 @@ impl TapIngress {
             wary_until: Duration::ZERO,
             returned_at: None,
             news: TapNews::default(),
+            has_told_inherited_time: false,
             told: Stance::default(),
             line: Line::default(),
             spool,

@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use seine_model::Time;
+
 use super::TapIngress;
 use crate::actor::Now;
 use crate::actor::calls::Answer;
@@ -20,7 +22,10 @@ const OTHERS_JOIN_WITHIN: Duration = ms(1_200);
 impl TapIngress {
     pub(super) fn watch(&mut self, now: Now) {
         let stance = self.stance(now);
-        if stance.is_news_after(&self.told) && !self.news.peers.is_empty() {
+        let inherited_time = self.inherited_time(now);
+        let has_inherited =
+            inherited_time.is_some() && !std::mem::replace(&mut self.has_told_inherited_time, true);
+        if has_inherited || stance.is_news_after(&self.told) && !self.news.peers.is_empty() {
             self.calls.cancel(|tag| *tag == IngressTag::Watch);
         } else if self.calls.any(|tag| *tag == IngressTag::Watch) {
             return;
@@ -34,6 +39,7 @@ impl TapIngress {
             seen_change: self.news.changed,
             knows_time: self.clock.is_calibrated(),
             time: time_now,
+            inherited_time,
             undecoded_percent: recorder.and_then(|recorder| recorder.intake().undecoded_percent()),
             previewed: self.previewed(),
             health: TapHealth {
@@ -49,6 +55,14 @@ impl TapIngress {
         tracing::trace!(?report, news = ?self.news, "watches");
         (self.asked_at, self.told) = (now.uptime, stance);
         self.control.watch(Watcher::Tap(report), &mut self.calls, IngressTag::Watch);
+    }
+
+    /// Keepers whose clocks were set back in an outage would date its frames over those of its spool.
+    fn inherited_time(&self, now: Now) -> Option<Time> {
+        let runs = if self.clock.is_calibrated() { &[] } else { self.spool.runs() };
+        let dated =
+            runs.iter().filter_map(|run| run.outlines().next_back()).filter(|it| it.is_calibrated);
+        self.clock.time_by(dated.max_by_key(|chunk| chunk.until)?.boot?, now.uptime)
     }
 
     pub(super) fn take_answer(

@@ -181,9 +181,7 @@ fn finish_the_attack_after_a_kill(release: &'static Release, flags: &str, rules_
         sample.lab.dir.json(&format!("cluster/{file}"))["format"].as_u64() > Some(release.format)
     };
     assert!(is_refused("data/keeper-1/identity.json"));
-    // Only layouts that were in clear are written anew.
-    let layout = format!("data/keeper-1/layouts/{rules_version}.json");
-    assert_eq!(is_refused(&layout), release.format < V5.format);
+    assert!(is_refused(&format!("data/keeper-1/layouts/{rules_version}.json")));
     assert!(!is_refused("local.json") && !is_refused("cluster.json"));
     sample.assert_no_node_logged_an_error();
 }
