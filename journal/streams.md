@@ -41,10 +41,12 @@ Any message may be lost, late or repeated, and one stream may be given up and re
 | The ingest of a file or pipe dies beside a tap | 13 s |
 | A tap is away while the cluster's memory is full | 13 s |
 
-Two timers still end a file beside taps, where it is known to have no frames to offer: between two files of `--more`, and when its ingest is heard to refuse all for their stamps.
+A pipe whose frames are all refused for their stamps was ended after 13 s too. Its time now follows the clock whenever it is empty, as an idle one's does, so it goes on once its
+sensor's clock is right. A source between two files of `--more` is still ended, since no ingress has it.
 
 ## Beside it
 - **A start on a hung disk** used to capture into its ring and wait. It now runs without the disk, and takes its lock when that is back. That is safe only since a dead
   predecessor stays an open stream until its spool has been read.
 - **New rules during a cut.** An ingress that has a fellow and hears no news for 0.7 s keeps whole frames, as one that starts in an outage does. To make the rules wait for it
-  instead would let one dead standby bar every change. A lone tap does not pay this, since no rules start without it.
+  instead would let one dead standby bar every change. A lone tap pays this only if it has seen the rules come to read less, since a restore may bring the earlier ones back.
+  Keeping whole frames slows the reader, so they are given up once the ring is 30% full.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/live-taps.md: a source with no frames to offer does not hold taps back, and one whose frames are all refused is ended after 13 s.
+"""docs/live-taps.md: a source with no frames to offer does not hold taps back, and one whose frames are all refused counts as idle after 13 s.
 
 A pipe from another sensor is ingested beside a live tap, and that sensor's clock is put back by an hour. Its frames are then refused as
 `out_of_order`. It is never ended, so the tap's alerts all wait for that hour. With `ahead` the clock leaps forward, and they are

@@ -2,10 +2,12 @@
 """docs/live-taps.md: an outage costs no frame. docs/operations.md: a restore loses what was accepted since the copy.
 
 A rule with a pattern is dropped after the copy was made. A scan passes while the keepers are down for the restore, and lies in the spool.
-The restored cluster refuses all of the spool as `late`, though no rule reads a byte of those SYNs. With `control` only a threshold was changed."""
+The restored cluster refuses all of the spool as `late`, though no rule reads a byte of those SYNs. With `control` only a threshold was changed.
+With `later` the scan comes 2 s into the outage, when the ingress has noticed it and keeps whole frames."""
 
 import os
 import shutil
+import sys
 import time
 
 from lib.base import CONTROL, P, T, must, say
@@ -38,6 +40,7 @@ def body():
     time.sleep(7)
 
     end(*KEEPERS)
+    time.sleep(2 * ("later" in sys.argv))
     send("east", scan("10.1.1.1"))
     time.sleep(2)
     shutil.rmtree(T + "/data")

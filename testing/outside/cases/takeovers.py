@@ -145,7 +145,7 @@ def standby_drops(r: Rig) -> None:
     for i, wire in enumerate(["late", "late", "east", "late"]):
         r.ingest(f"s{i}", "east", "--standby --ring 1MiB", wire=wire)
         sleep(5)
-        with r.fault(f"kill the writer of a paused standby on {wire}", loses="east", rest=4):
+        with r.fault(f"kill the writer of a paused standby on {wire}", loses="east", rest=2):
             r.signal("STOP", f"s{i}")
             r.wires.flood("east", 10000, 200)
             sleep(0.8)
@@ -153,6 +153,8 @@ def standby_drops(r: Rig) -> None:
             sleep(i % 2 * 0.7)
             r.signal("CONT", f"s{i}")
             writer = f"s{i}"
+            sleep(2)
+            r.must("seal", "east", "--silent")
     # Twice, 0.3 s or more of the wire passed with only the paused standby to capture it.
     r.must_lose["east"] = 300
 
@@ -218,6 +220,8 @@ def spool_and_standby(r: Rig) -> None:
         r.mirror_lags.append((time.time(), 1.8))
         sleep(3)
         r.signal("CONT", "k1", "k2")
+        sleep(5)
+        r.must("seal", "east", "--silent")
 
 
 @case()

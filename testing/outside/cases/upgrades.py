@@ -26,7 +26,7 @@ def kill_and_reinstall(r: Rig, quiet: float) -> None:
     r.wires.start(False)
 
 
-@case("0.2.0", "0.3.0")
+@case("0.2.0", "0.3.0", "0.5.0")
 def upgrade_in_place(r: Rig) -> None:
     r.up(ONE_WAY, real=False)
     r.ingest("spare", "out", "--standby")
@@ -50,7 +50,7 @@ def upgrade_after_kill(r: Rig) -> None:
         kill_and_reinstall(r, quiet=3)
 
 
-@case("0.2.0", "0.3.0")
+@case("0.2.0", "0.3.0", "0.5.0")
 def upgrade_with_spool(r: Rig) -> None:
     r.up(ONE_WAY, real=False)
     sleep(5)

@@ -72,6 +72,22 @@ fn whole_frames_cost_a_right_guess_no_room() {
 }
 
 #[test]
+fn whole_frames_are_given_up_once_the_ring_fills() {
+    let peaks = [0, 2].map(|paused_s| {
+        let mut run =
+            started_in_outage(1, |it| it.sources[0].ring_frames = it.sources[0].files[0].len() / 6);
+        let tap = run.site.the(Job::Feeder(0));
+        let spool = run.site.tap_machine(tap).unwrap().spool;
+        wait(&mut run, 4);
+        run.site.world.processes[tap].paused_until = Duration::from_secs(4 + paused_s);
+        let (broken, receipt) = receipt(run);
+        assert_eq!((broken, receipt.refused), (None, 0));
+        spool.lock().peak_bytes
+    });
+    assert!(peaks[1] < peaks[0] / 2, "{peaks:?}");
+}
+
+#[test]
 fn a_wrong_guess_loses_no_frame_until_whole_ones_fill_a_quarter_of_the_spool() {
     let text = r#"rule needle { on datagram r"needle" port 53 { alert client } }"#;
     let rules = RuleSet::from_files(vec![("needle.seine".into(), text.into())]);

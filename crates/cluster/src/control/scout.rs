@@ -215,13 +215,15 @@ impl Lookout {
         let (earlier, mut furthest) = (std::mem::take(&mut self.stands), 0);
         let has_tap = control.progress.keys().any(|&source| sources.is_heard(control, source, now));
         for (&source, progress) in &control.progress {
-            // Beside a tap, a file that has lost its ingest is missed as a tap is.
-            let is_lost = has_tap && !sources.is_attended(control, source, context);
-            if !(control.map.sources[&source].live || is_lost) || progress.standing.is_sealed() {
+            // Beside a tap, a file that stands is missed as a tap is.
+            if !(control.map.sources[&source].live || has_tap) || progress.standing.is_sealed() {
                 furthest = furthest.max(progress.promised);
             } else if !control.wait.holes.is_missing(source) {
-                let (promised, is_heard) =
-                    (progress.promised, sources.is_heard(control, source, now));
+                let promised = progress.promised;
+                let is_heard = match control.map.sources[&source].live {
+                    true => sources.is_heard(control, source, now),
+                    false => sources.is_attended(control, source, context),
+                };
                 furthest = furthest.max(if is_heard { promised } else { 0 });
                 let may_lack_credit = is_heard && passed < promised;
                 let stood = earlier.get(&source).filter(|it| it.0 == promised && !may_lack_credit);

@@ -3,17 +3,16 @@
 //! Either gives up the frames that an ingress may still hold, and nothing tells a cut from a crash.
 //! So it takes an operator, a spool that runs out of room, or a cluster that is tuned to go on.
 //! A lone tap, or all taps together, are always waited for. A file is ended only for the sake of a
-//! live tap, and without those causes only if it is known to have no frames to offer.
+//! live tap, and without those causes only between two runs, when no ingress has it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use seine_capture::Refusal;
 use seine_model::Time;
 
+use super::Control;
 use super::sources::SourceTracker;
-use super::{Control, total};
 use crate::group::state_machine::Context;
 use crate::message::ledger::{Progress, Standing};
 use crate::message::map::{SourceId, Unheard};
@@ -41,14 +40,16 @@ pub(super) struct UnheardSources {
 
 /// The last step that a file or pipe was seen to take, and what it has refused since.
 struct Advance {
-    /// Its session, its accepted frames and its promise.
-    to: (u64, u64, Time),
+    /// Its session and its accepted frames.
+    to: (u64, u64),
     mistimed: u64,
     refusing: Option<Range<Duration>>,
+    /// Its promise when that began.
+    promised: Time,
 }
 
 impl UnheardSources {
-    /// When a file or pipe first and last refused frames for their time, since it last got further.
+    /// When a file or pipe first and last refused frames for their time, since it last had one accepted.
     pub fn stuck_refusing(&self, source: SourceId) -> Option<Range<Duration>> {
         self.advances.get(&source)?.refusing.clone()
     }
@@ -72,11 +73,9 @@ impl UnheardSources {
             let pressed = Vec::from_iter(all.filter(|&it| sources.is_pressed(control, it, now)));
             let has_deadline = control.map.shape.tuning.leave_source_after_ms.is_some();
             self.due.retain(|&Unheard { source, .. }| {
-                let is_file = !control.map.sources[&source].live;
                 has_deadline
                     || pressed.iter().any(|other| *other != source)
                     || sources.latest(control, source).standing == Standing::Waiting
-                    || is_file && sources.is_attended(control, source, context)
             });
             self.due.extend(streams_to_give_up(control, sources, !pressed.is_empty(), context));
         }
@@ -95,15 +94,15 @@ impl UnheardSources {
             if *standing != Standing::Open {
                 continue;
             }
-            let reasons = [Refusal::Late, Refusal::Future, Refusal::OutOfOrder];
-            let mistimed = total(reasons.iter().filter_map(|it| totals.refused.get(it)).copied());
-            let to = (*session, totals.accepted, *promised);
+            let (to, mistimed) = ((*session, totals.accepted), totals.mistimed());
             let before = earlier.get(&source).filter(|before| before.to == to);
             let refusing = before.and_then(|it| match mistimed > it.mistimed {
                 true => Some(it.refusing.as_ref().map_or(now, |span| span.start)..now),
                 false => it.refusing.clone(),
             });
-            self.advances.insert(source, Advance { to, mistimed, refusing });
+            let promised =
+                before.filter(|it| it.refusing.is_some()).map_or(*promised, |it| it.promised);
+            self.advances.insert(source, Advance { to, mistimed, refusing, promised });
         }
     }
 
@@ -133,7 +132,9 @@ impl UnheardSources {
                 false => {
                     let has_no_frames = progress.standing == Standing::Waiting
                         || !sources.is_attended(control, source, context)
-                        || self.advances.get(&source).is_some_and(|it| it.refusing.is_some());
+                        || self.advances.get(&source).is_some_and(|it| {
+                            it.refusing.is_some() && it.promised == progress.promised
+                        });
                     has_no_frames
                         && !progress.standing.is_sealed()
                         && Some(progress.promised) < furthest_tap

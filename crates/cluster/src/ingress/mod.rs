@@ -5,6 +5,7 @@ mod admission;
 mod backlog;
 mod closing;
 mod flood;
+mod idleness;
 mod intake;
 mod lanes;
 mod live;
@@ -25,6 +26,7 @@ use std::time::Duration;
 use seine_model::{SECOND, Time};
 
 use self::admission::{Admission, Applicant, Manner, Spooled};
+use self::idleness::Idleness;
 use self::intake::Intake;
 #[cfg(feature = "fuzzing")]
 pub use self::live::count_spooled_chunks;
@@ -56,8 +58,6 @@ const BUSY_FROM_FRAMES: u64 = 100_000;
 const BUSY_READS_PER_BATCH: u32 = 8;
 /// tcpdump holds frames back for a second, so an idle pipe's time stays this far behind the taps'.
 const PIPE_HOLDS_BACK: Time = 5 * SECOND / 4;
-/// A pipe that has been empty for this long is idle.
-const PIPE_IDLE_AFTER: Duration = ms(1_500);
 
 #[derive(Clone, Debug)]
 pub struct IngressOptions {
@@ -127,8 +127,7 @@ pub struct Ingress {
     file_begun: bool,
     /// The batch that tells the journal of this file. Any before it only move time on.
     first_batch: Option<u64>,
-    /// The frames that had been taken when the pipe was last found to have more, and when that was.
-    fed: (u64, Duration),
+    idleness: Idleness,
     recognition: Option<Recognition>,
     /// The cluster's time, and when it was heard.
     cluster_time: Option<(Time, Duration)>,
@@ -159,7 +158,7 @@ impl Ingress {
             has_told_undecoded: false,
             file_begun: false,
             first_batch: None,
-            fed: (0, Duration::MAX),
+            idleness: Idleness::default(),
             pace: None,
             stopping: false,
             cut_at: Duration::ZERO,
@@ -208,7 +207,7 @@ impl Ingress {
             (Some(_), None) if self.reading.has_looked_ahead(intake) => Duration::MAX,
             (Some(_), None) => {
                 self.reading.look_ahead(intake);
-                // Control ends a file that keeps taps waiting, once it hears of its refusals.
+                // Control names a file that keeps taps waiting, once it hears of its refusals.
                 let is_due = now.uptime - self.cut_at >= ms(view.map.shape.tuning.batch_ms);
                 if has_taps && is_due && intake.has_news() && outgoing.keeps_up() {
                     let promise = intake.promised();
@@ -238,10 +237,9 @@ impl Ingress {
     }
 
     fn is_idle_pipe(&mut self, now: Now) -> bool {
-        if !self.reading.is_dry || self.fed.0 != self.reading.taken || self.fed.1 > now.uptime {
-            self.fed = (self.reading.taken, now.uptime);
-        }
-        now.uptime - self.fed.1 >= PIPE_IDLE_AFTER
+        let Some((_, outgoing)) = &self.writing else { return false };
+        let totals = &outgoing.ledger().progress.totals;
+        self.idleness.judge(self.reading.is_dry, self.reading.taken, totals, now.uptime)
     }
 
     /// Promises `time` with no frame to show for it, so any earlier one that still comes is late.

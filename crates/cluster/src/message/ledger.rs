@@ -215,6 +215,12 @@ pub(crate) struct Totals {
 }
 
 impl Totals {
+    /// The frames that were refused for their stamps.
+    pub fn mistimed(&self) -> u64 {
+        let reasons = [Refusal::Late, Refusal::Future, Refusal::OutOfOrder];
+        reasons.iter().filter_map(|it| self.refused.get(it).copied()).fold(0, u64::saturating_add)
+    }
+
     /// Adds another source's counts of frames.
     pub fn add_frames(&mut self, other: &Self) {
         self.accepted = self.accepted.saturating_add(other.accepted);

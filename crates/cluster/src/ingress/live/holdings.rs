@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use seine_model::Time;
+use seine_model::{Needs, Time};
 use seine_rules::{Program, RuleSet};
 
 use super::chunk::Chunk;
@@ -21,6 +21,17 @@ pub(super) struct Holdings<'a> {
     pub map: &'a Map,
     /// Each version of the rules that a chunk may name.
     pub known_rules: &'a BTreeMap<u32, Arc<RuleSet>>,
+}
+
+fn needs(rules: &RuleSet) -> Option<Needs> {
+    Program::shared(rules).ok().map(|program| program.needs().clone())
+}
+
+/// Whether the rules before the newest read bytes that those do not. A restore may bring them back.
+pub(super) fn were_narrowed(map: &Map, known_rules: &BTreeMap<u32, Arc<RuleSet>>) -> bool {
+    // Those of number 0 are only this ingress's guess.
+    let mut earlier = known_rules.range(1..).rev().take(2).filter_map(|(_, rules)| needs(rules));
+    needs(&map.newest_rules().rules).is_some_and(|newest| earlier.any(|it| !newest.covers(&it)))
 }
 
 impl Holdings<'_> {
@@ -54,8 +65,6 @@ impl Holdings<'_> {
     pub fn is_complete(&self, chunk: &Chunk, floor: Time) -> bool {
         let Self { map, known_rules, .. } = self;
         let (Some(first), Some(last)) = (chunk.first, chunk.batch.last) else { return true };
-        let needs =
-            |rules: &RuleSet| Program::shared(rules).ok().map(|program| program.needs().clone());
         let covered =
             || chunk.encoding.rules.iter().filter_map(|number| needs(known_rules.get(number)?));
         let from = in_force(&map.rules, first).map_or(0, |(from, _)| from);

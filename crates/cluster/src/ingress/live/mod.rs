@@ -133,9 +133,10 @@ pub struct TapIngress {
     spool: Spool,
     adopt_at: Duration,
     probe_at: Duration,
-    /// Until then chunks go to the disk at once, since a lost connection may be an outage's start.
-    wary_until: Duration,
+    /// When it last lost a connection, which may be an outage's start.
+    lost_at: Option<Duration>,
     known_rules: BTreeMap<u32, Arc<RuleSet>>,
+    rules_were_narrowed: bool,
     /// The rules that chunks say they cover, and since when there have been newer ones.
     reported_rules: Option<(u32, Option<Time>)>,
     /// The version of the map that the recorder and the spool follow.
@@ -229,7 +230,7 @@ impl TapIngress {
             heard_at: None,
             input_at: now.uptime,
             probe_at: now.uptime,
-            wary_until: Duration::ZERO,
+            lost_at: None,
             returned_at: None,
             news: TapNews::default(),
             has_told_inherited_time: false,
@@ -238,6 +239,7 @@ impl TapIngress {
             spool,
             adopt_at: now.uptime + ADOPT_EVERY,
             known_rules,
+            rules_were_narrowed: false,
             reported_rules: None,
             followed: None,
             short_at: None,
@@ -348,7 +350,9 @@ impl TapIngress {
                 || chunk.is_calibrated && chunk.until <= kept_from
         });
         let unsettled_from = if self.clock.is_calibrated() { settled } else { 0 };
-        let patience = if now.uptime < self.wary_until { 0 } else { WRITE_AFTER };
+        let is_wary =
+            self.lost_at.is_some_and(|at| now.uptime - at < Duration::from_nanos(WRITE_AFTER));
+        let patience = if is_wary { 0 } else { WRITE_AFTER };
         if self.spool.oldest_after(unsettled_from).is_some_and(|end| end + patience <= time_now) {
             self.spool.write_after(unsettled_from.saturating_sub(NEAR));
         } else if now.uptime >= self.probe_at {
@@ -425,7 +429,7 @@ impl Actor for TapIngress {
                 self.is_retiring = false;
                 self.stop(now);
             }
-            Input::Lost(_) => self.wary_until = now.uptime + Duration::from_nanos(WRITE_AFTER),
+            Input::Lost(_) => self.lost_at = Some(now.uptime),
             _ => {}
         }
         self.calls.handle(now, input);

@@ -12,6 +12,8 @@ use crate::ingress::admission::{Applicant, Manner, Permit, Spooled};
 
 /// A ring that is this full is read at once, on whatever settings there are.
 const FILLING_FROM_PERCENT: u8 = 10;
+/// Whole frames are slow to keep, and must not cost the ring any.
+const BEHIND_FROM_PERCENT: u8 = 30;
 /// While control is out of reach, a silent tap gets a chunk this often. A crash makes a blind
 /// spot of the time since the last.
 const QUIET_CHUNK: Time = SECOND;
@@ -24,10 +26,11 @@ impl TapIngress {
     pub(super) fn record(&mut self, now: Now) {
         let (in_touch, time_now) = (self.is_in_touch(now), self.clock.time_at(now.uptime));
         let sheds = in_touch && self.appends_own_frames();
-        // New rules can start without its word only while another stream goes on.
-        let may_miss_rules = self.heard_at.is_some_and(|at| now.uptime - at >= NEWS_COMES_WITHIN)
+        let is_old = |news| now.uptime - news >= NEWS_COMES_WITHIN || self.lost_at > Some(news);
+        // Wider rules start without its word only while another stream goes on, or by a restore.
+        let may_miss_rules = self.heard_at.is_some_and(is_old)
             && self.short_at < self.heard_at
-            && self.has_fellow();
+            && (self.has_fellow() || self.rules_were_narrowed);
         let Some(recorder) = &mut self.recorder else { return };
         let is_time =
             self.clock.is_calibrated() || self.leaving.is_some() || now.uptime >= self.read_from;
@@ -37,7 +40,10 @@ impl TapIngress {
                 return;
             }
         }
-        let (is_guess, is_short) = (self.followed.is_none(), self.spool.is_short_of_originals());
+        let is_behind = recorder.keeps_originals()
+            && recorder.losses().counters.ring_percent >= BEHIND_FROM_PERCENT;
+        let is_short = self.spool.is_short_of_originals() || is_behind;
+        let is_guess = self.followed.is_none();
         recorder.keep_originals(
             !is_short && if is_guess { recorder.keeps_originals() } else { may_miss_rules },
         );

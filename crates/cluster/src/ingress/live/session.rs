@@ -6,6 +6,7 @@ use std::time::Duration;
 use seine_model::Time;
 
 use super::TapIngress;
+use super::holdings::were_narrowed;
 use crate::actor::Now;
 use crate::actor::calls::Answer;
 use crate::ingress::{IngressError, IngressTag};
@@ -119,6 +120,7 @@ impl TapIngress {
         }
         if has_new_rules {
             self.known_rules.extend(view.map.all_rules());
+            self.rules_were_narrowed |= were_narrowed(&view.map, &self.known_rules);
             self.spool.save_map(&view.map);
         }
         match self.news.line.take() {
