@@ -13,6 +13,10 @@ Each was traced by its frames on 3786a780. Later changes have redrawn them. Only
 
 For 78008538, each ingress could list itself in its folder's `writers` when it first hears control, and not only when it claims the source. That was not built.
 
+## After streams had replaced the writer
+Of 3,500 fresh seeds, four never converged (91000102, 91001027, 91001031 and 92000507). A tap's last capture found no place to go on from, and gave up its chunks. It had told the journal that it
+held frames up to their end, so its stream never closed. It now says its farewell again with what it still holds. Those four pass with that, and there is no test made by hand.
+
 ## The outside check
 **`fresh_standby`.** A standby that has only just started on another mirror gives a dead writer 11 s. If it is killed before it has taken over, the next one has a gap, and waits for an ingress in the dead one's
 spool folder or for a seal. The waits add up, and to cut either short would give up frames. `record/young-standbys-that-die-*` shows 18 s.

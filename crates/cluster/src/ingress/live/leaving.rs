@@ -120,7 +120,10 @@ impl TapIngress {
     }
 
     fn say_farewell(&mut self, word: Word) {
-        if self.farewell.is_none() && self.is_open() && self.say(self.id, word) {
+        // It has given up chunks in which it found no place, and the mark will never reach their end.
+        let holds_less = matches!((word, self.farewell), (Word::Leave { holds_until }, Some(Word::Leave { holds_until: told })) if holds_until < told)
+            && self.writer.as_ref().is_none_or(|writer| writer.outgoing.is_settled());
+        if (self.farewell.is_none() || holds_less) && self.is_open() && self.say(self.id, word) {
             self.farewell = Some(word);
         }
     }
