@@ -71,6 +71,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [A forged RST and SYN in mid-session](forged-syn.md)
 - [Junk, urgent bytes and lenient servers](segments-in-doubt.md)
 - [Reading a stream once, at a bounded price](reading-once.md)
+- [Following TCP by its numbers](tcp-by-its-numbers.md)
 - [What a packet costs a worker](worker-cpu.md)
 - [Workers on a carrier's mix, and the reference's loop](cold-shards.md)
 - [The reference: how it merges, and how fast it is](reference-speed.md)

@@ -52,15 +52,15 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [Held segments were sorted several times for each new one](held-segments-were-sorted-in-vain.md)
 - [A keeper without its key changed its data folder](keyless-keeper-tidied-its-folder.md)
 - [Taps that waited for an absent one filled the keepers' disks](waiting-taps-fill-the-disks.md)
-- [A connection on the ports of a half-closed one goes unread](reused-ports-went-unread.md), which is open
+- [A connection on the ports of a half-closed one goes unread](reused-ports-went-unread.md)
 - [A pattern with a high byte in plain quotes never matched](high-byte-in-a-pattern.md)
 - [A restore of wider rules refuses a tap's spool](restore-of-wider-rules.md), which is open
 - [`seine restart` waits for the hung keeper that it is to restart](restart-of-a-hung-keeper.md), which is open
 - [A sentence compared a capped count](sentence-compared-a-capped-count.md)
-- [An ignored SYN before the real one hides a connection](ignored-syn-hides-a-connection.md), which is open
-- [An idle session on a high port escapes its pattern](idle-session-escapes-its-pattern.md), which is open
-- [Bytes that are held at the input's end are never read](held-bytes-at-the-inputs-end.md), which is open
-- [One byte beyond the window hides a stream from patterns](far-byte-hides-patterns.md), which is open
+- [An ignored SYN before the real one hides a connection](ignored-syn-hides-a-connection.md)
+- [An idle session on a high port escapes its pattern](idle-session-escapes-its-pattern.md)
+- [Bytes that are held at the input's end are never read](held-bytes-at-the-inputs-end.md)
+- [One byte beyond the window hides a stream from patterns](far-byte-hides-patterns.md)
 - [A successor that fails at its start leaves the source open](failed-successor-leaves-the-source-open.md), which is open
 - [A kill could empty the copy of a keeper's map](kill-empties-the-maps-copy.md)
 - [An election ends the warnings about a file that has been read](election-ends-the-warnings-of-a-file.md), which is open

@@ -1,4 +1,6 @@
 # A connection on the ports of a half-closed one goes unread
+What this leaves open is taken up by [following TCP by its numbers](../tcp-by-its-numbers.md).
+
 - **Found by** the check of clients. A tap missed one FIN, and 30 FTP guesses on the same ports, with lower sequence numbers, named nobody. 0.4.0 has it.
 - **Cause.** Only a RST or both FINs let a handshake replace a flow, so the new bytes pass for old ones.
 - **Tried first.** A SYN from a side that has finished started a new flow. A client could then hide a login behind a forged FIN and SYN, which `a_syn_that_the_flow_ignores_…` caught.

@@ -86,8 +86,9 @@ impl Connection {
                 audience.conversation.miss_start(from_client);
                 // If this is junk, the real bytes lie before it. Those further back are strays.
                 let gap = Gap { seq: seq.wrapping_sub(MAX_LAG_BYTES), len: MAX_LAG_BYTES };
-                let is_shipped = audience.depth(readers, from_client) == u32::MAX;
-                audience.set_gap(from_client, known_ack(packet).and(is_shipped.then_some(gap)));
+                let may_matter = audience.is_searched(readers)
+                    || from_client && audience.depth(readers, from_client) == u32::MAX;
+                audience.set_gap(from_client, known_ack(packet).and(may_matter.then_some(gap)));
                 return true;
             }
             _ if !follows => {

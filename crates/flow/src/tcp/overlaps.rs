@@ -53,10 +53,13 @@ impl Connection {
         Some(new)
     }
 
-    /// Call it once the segment has been read, since that may bring its readers.
+    /// Call it once the segment has been read, since that may bring its readers. Until its receiver has
+    /// spoken, only a pattern could gain by it, and anyone can forge such segments.
     #[inline]
     pub(super) fn remember(&mut self, sent: Option<Sent>, captured: &[u8], readers: &Readers) {
-        if let Some(sent) = sent.filter(|_| self.has_all_copies(readers)) {
+        if let Some(sent) = sent.filter(|_| self.has_all_copies(readers))
+            && (self.next_seq(!sent.from_client).is_some() || self.audience.is_searched(readers))
+        {
             self.recent.add(sent, captured);
         }
     }

@@ -52,7 +52,7 @@ impl Queue {
         self.0.first()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Held> {
+    pub fn iter(&self) -> std::slice::Iter<'_, Held> {
         self.0.iter()
     }
 
@@ -60,12 +60,19 @@ impl Queue {
     #[inline]
     pub fn whole_from(&self, from_client: bool, seq: u32) -> u32 {
         let headers = self.iter().map(|each| each.header).filter(|h| h.from_client == from_client);
-        let mut spans = Vec::from_iter(headers.map(|each| (distance(seq, each.seq), each.len)));
-        spans.sort_unstable();
-        let join = |end: i64, (start, len): (i64, u32)| {
-            if start <= end { end.max(start + i64::from(len)) } else { end }
+        let spans = headers.map(|each| (distance(seq, each.seq), i64::from(each.len)));
+        // Also gives the first start that it had to pass over.
+        let join = |(end, passed): (i64, i64), (start, len)| match start <= end {
+            true => (end.max(start + len), passed),
+            false => (end, passed.min(start)),
         };
-        seq.wrapping_add(spans.into_iter().fold(0, join) as u32)
+        let (mut end, passed) = spans.clone().fold((0, i64::MAX), join);
+        if passed <= end {
+            let mut spans = Vec::from_iter(spans);
+            spans.sort_unstable();
+            (end, _) = spans.into_iter().fold((0, i64::MAX), join);
+        }
+        seq.wrapping_add(end as u32)
     }
 
     pub fn take(&mut self, nth: usize) -> Held {

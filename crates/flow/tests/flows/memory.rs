@@ -142,6 +142,17 @@ fn a_forged_half_of_a_dialogue_is_not_kept() {
 }
 
 #[test]
+fn no_copy_is_kept_of_segments_that_nobody_has_answered() {
+    let memory_after = |header_bytes: usize| {
+        let (mut talk, mut flows) = (Talk::tcp(80), Flows::new(1));
+        talk.say(UP, format!("GET / HTTP/1.1\r\nHost: {:header_bytes$}\r\n\r\n", "a"));
+        replay(&mut flows, &config(&[LoginFailed]), &talk, 1, 0);
+        flows.memory_bytes()
+    };
+    assert_eq!(memory_after(1400), memory_after(1));
+}
+
+#[test]
 fn short_lines_that_wait_for_replies_take_little_more_than_their_size() {
     let (config, name) = (config(&[LoginFailed]), "u".repeat(256));
     let plain = format!("AUTH PLAIN AHV1{}\r\n", "dXV1".repeat(80));

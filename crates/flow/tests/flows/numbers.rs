@@ -365,3 +365,21 @@ fn the_end_of_a_source_reads_what_its_segments_have_left_waiting() {
         assert_eq!(times, [found_at]);
     }
 }
+
+#[test]
+#[should_panic(expected = "it passes for a firewall's copy")]
+fn known_issue_a_connection_that_takes_ports_within_a_second_and_with_no_close_goes_unread() {
+    let mut talk = Talk::ftp();
+    talk.guess("ann").at(500).shift([FAR[1]; 2]).connect().greet().guess("bob");
+    assert_eq!(talk.guesses(), ["ann@0", "bob@500"], "it passes for a firewall's copy");
+}
+
+#[test]
+#[should_panic(expected = "the junk goes unnamed")]
+fn known_issue_junk_with_the_real_sum_hides_a_request_in_tiny_segments() {
+    let real = format!("GET /{:x<200} HTTP/1.1\r\nAuthorization: Basic YW5uOng=\r\n\r\n", "");
+    let mut talk = Talk::tcp(80);
+    talk.connect().aside([0; 2], |it| it.say(UP, real.replace("Auth", "thAu")));
+    real.as_bytes().chunks(16).for_each(|piece| _ = talk.say(UP, piece));
+    assert_ne!(talk.found(), NONE, "the junk goes unnamed");
+}
