@@ -1,5 +1,7 @@
 //! The latest segments, kept until they are acknowledged, and what they say of a new copy.
 
+use std::ops::Range;
+
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +59,18 @@ impl Sent {
     fn aligned_sum(&self) -> u32 {
         u32::from(if self.seq.is_multiple_of(2) { self.sum } else { self.sum.swap_bytes() })
     }
+}
+
+/// Some bytes, and how far after a new segment's start they lie.
+type Placed<'a> = (i64, &'a [u8]);
+
+fn span_of((at, bytes): Placed) -> Range<i64> {
+    at..at + bytes.len() as i64
+}
+
+fn clipped<'a>((at, bytes): Placed<'a>, span: &Range<i64>) -> Option<Placed<'a>> {
+    let [from, to] = [span.start, span.end].map(|edge| (edge - at).clamp(0, bytes.len() as i64));
+    (from < to).then(|| (at + from, &bytes[from as usize..to as usize]))
 }
 
 /// Those of both directions, the oldest first.
@@ -154,17 +168,18 @@ impl Recent {
 
     /// The unbroken stretch around a new segment: as the first copy of each byte has it, and as the last does.
     pub fn readings(&self, new: &Sent, bytes: &[u8]) -> [Vec<u8>; 2] {
+        let olds = self.of(new.from_client).map(|old| (distance(new.seq, old.seq), &*old.bytes));
         // It reaches only so far that the work stays in proportion to the segment.
         let reach = i64::from(CONTEXT_BYTES) + bytes.len() as i64;
-        let olds = self.of(new.from_client).filter_map(|old| {
-            let at = distance(new.seq, old.seq);
-            let [from, to] = [-reach, bytes.len() as i64 + reach]
-                .map(|edge| (edge - at).clamp(0, old.bytes.len() as i64));
-            (from < to).then(|| (at + from, &old.bytes[from as usize..to as usize]))
-        });
-        let copies = Vec::from_iter(olds.chain([(0, bytes)]));
-        let mut spans =
-            Vec::from_iter(copies.iter().map(|&(at, bytes)| at..at + bytes.len() as i64));
+        let near = -reach..bytes.len() as i64 + reach;
+        let copies = Vec::from_iter(olds.chain([(0, bytes)]).filter_map(|it| clipped(it, &near)));
+        let mut latest = Vec::<Placed>::new();
+        for &copy in copies.iter().rev() {
+            // What a source ships of a thinned segment makes sense only together.
+            let is_apart = |&later: &Placed| clipped(later, &span_of(copy)).is_none();
+            latest.extend((new.is_whole || latest.iter().all(is_apart)).then_some(copy));
+        }
+        let mut spans = Vec::from_iter(latest.iter().copied().map(span_of));
         spans.sort_unstable_by_key(|span| span.start);
         spans.dedup_by(|next, last| {
             let joins = next.start <= last.end;
@@ -172,13 +187,13 @@ impl Recent {
             joins
         });
         let span = spans.into_iter().rfind(|span| span.start <= 0).unwrap_or_default();
-        let within = || copies.iter().filter(|(at, _)| span.contains(at));
-        let lay = |mut stretch: Vec<u8>, &(at, bytes): &(i64, &[u8])| {
-            stretch[(at - span.start) as usize..][..bytes.len()].copy_from_slice(bytes);
+        [copies, latest].map(|best_first| {
+            let mut stretch = vec![0; (span.end - span.start) as usize];
+            for (at, bytes) in best_first.into_iter().rev().filter_map(|it| clipped(it, &span)) {
+                stretch[(at - span.start) as usize..][..bytes.len()].copy_from_slice(bytes);
+            }
             stretch
-        };
-        let blank = || vec![0; (span.end - span.start) as usize];
-        [within().rev().fold(blank(), lay), within().fold(blank(), lay)]
+        })
     }
 
     /// A direction's segments and bytes.

@@ -342,6 +342,28 @@ fn copies_of_a_request_are_compared_however_they_are_cut() {
 }
 
 #[test]
+fn requests_that_are_cut_anew_are_no_anomaly_and_junk_among_them_is_judged_alike_when_thinned() {
+    let real =
+        "POST / HTTP/1.1\r\nContent-Length: 3\r\nAuthorization: Basic YW5uOng=\r\nA: b\r\n\r\nabc"
+            .repeat(2);
+    for seed in 0..2000 {
+        let (mut talk, mut rng) = (Talk::tcp(80), fastrand::Rng::with_seed(seed));
+        let first = if rng.bool() { real.clone() } else { real.replace("Auth", "thAu") };
+        talk.connect();
+        for text in [&first, &real, &real] {
+            let mut cuts = Vec::from_iter((0..rng.usize(..5)).map(|_| rng.usize(..text.len())));
+            cuts.extend([0, text.len()]);
+            cuts.sort();
+            cuts.dedup();
+            for cut in cuts.windows(2) {
+                talk.aside([0, cut[0] as u32], |it| it.say(UP, &text[cut[0]..cut[1]]));
+            }
+        }
+        assert!(talk.found().is_empty() || first != real, "{seed}");
+    }
+}
+
+#[test]
 fn keep_alives_and_late_segments_of_a_reset_connection_are_no_anomaly() {
     let mut talk = Talk::ftp();
     talk.say(UP, "NOO").say(UP, "P");
@@ -377,9 +399,9 @@ fn known_issue_a_connection_that_takes_ports_within_a_second_and_with_no_close_g
 #[test]
 #[should_panic(expected = "the junk goes unnamed")]
 fn known_issue_junk_with_the_real_sum_hides_a_request_in_tiny_segments() {
-    let real = format!("GET /{:x<200} HTTP/1.1\r\nAuthorization: Basic YW5uOng=\r\n\r\n", "");
+    let real = format!("GET / HTTP/1.1\r\nHost: {:x<200}\r\nAuthorization: Basic YW5uOng=\r\n\r\n", "");
     let mut talk = Talk::tcp(80);
     talk.connect().aside([0; 2], |it| it.say(UP, real.replace("Auth", "thAu")));
-    real.as_bytes().chunks(16).for_each(|piece| _ = talk.say(UP, piece));
+    real.as_bytes().chunks(2).for_each(|piece| _ = talk.say(UP, piece));
     assert_ne!(talk.found(), NONE, "the junk goes unnamed");
 }
