@@ -399,7 +399,8 @@ fn known_issue_a_connection_that_takes_ports_within_a_second_and_with_no_close_g
 #[test]
 #[should_panic(expected = "the junk goes unnamed")]
 fn known_issue_junk_with_the_real_sum_hides_a_request_in_tiny_segments() {
-    let real = format!("GET / HTTP/1.1\r\nHost: {:x<200}\r\nAuthorization: Basic YW5uOng=\r\n\r\n", "");
+    let real =
+        format!("GET / HTTP/1.1\r\nHost: {:x<200}\r\nAuthorization: Basic YW5uOng=\r\n\r\n", "");
     let mut talk = Talk::tcp(80);
     talk.connect().aside([0; 2], |it| it.say(UP, real.replace("Auth", "thAu")));
     real.as_bytes().chunks(2).for_each(|piece| _ = talk.say(UP, piece));
