@@ -44,3 +44,4 @@ Each change is compared with its parent commit, for ingress and worker together.
 - A second handshake within 1 s, with no close between, passes for a firewall's copy. Keeping the sum of a connection's first segment could tell some apart, but not two FTP sessions that start alike.
 - Junk in HTTP with the real bytes' sum goes unnamed if the real request comes in so many segments that no comparison sees it whole.
 - A source still judges a stream by the start that it saw, so a decoy start at one tap hides a real one at another. Shipping text after an unknown start would cover HTTP and FTP, but not SSH.
+- In a forgotten flow, a client that sends a SYN-ACK and then data passes for a server that is seen one way. Searching both ways once the other end speaks would find all but its first bytes.

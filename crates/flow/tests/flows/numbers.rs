@@ -406,3 +406,11 @@ fn known_issue_junk_with_the_real_sum_hides_a_request_in_tiny_segments() {
     real.as_bytes().chunks(2).for_each(|piece| _ = talk.say(UP, piece));
     assert_ne!(talk.found(), NONE, "the junk goes unnamed");
 }
+
+#[test]
+#[should_panic(expected = "it passes for a server")]
+fn known_issue_half_a_handshake_turns_the_roles_of_a_forgotten_flow() {
+    let mut talk = Talk::tcp(4444);
+    talk.connect().at(310_000).flags(UP, SYN | ACK).say(UP, "uid=0");
+    assert_eq!(talk.matches(), [310_000], "it passes for a server that is seen one way");
+}
