@@ -121,8 +121,11 @@ fn send_midstream(ports: std::ops::Range<u16>, from_tls: bool) {
         let ip = [0x45, 0, 4, 16, 0, 0, 0, 0, 64, 6, 0, 0, 127, 0, 0, 2, 127, 0, 0, 3];
         let ends = if from_tls { [443, port] } else { [port, 0xc000] }.map(u16::to_be_bytes);
         let tcp = [0, 0, 0, 1, 0, 0, 0, 1, 0x50, 0x10, 1, 0, 0, 0, 0, 0];
-        let frame =
-            [&ethernet[..], &ip, ends.as_flattened(), &tcp, &[0x01, 0x91].repeat(500)].concat();
+        // Text that does not repeat, since the journal packs a fill.
+        let mut random = fastrand::Rng::with_seed(port.into());
+        let text = (0..1_000).map(|_| random.alphanumeric() as u8);
+        let payload = if from_tls { [0x01, 0x91].repeat(500) } else { text.collect() };
+        let frame = [&ethernet[..], &ip, ends.as_flattened(), &tcp, &payload].concat();
         // SAFETY: an address is plain data, and each pointer comes with its length.
         unsafe {
             let mut to: libc::sockaddr_ll = std::mem::zeroed();
