@@ -46,7 +46,8 @@ impl Administrator {
         match reply {
             Ok(Reply::Status(status)) => {
                 let had_totals = record.status.as_ref().is_some_and(|(_, was)| was.saved_ns > 0);
-                let says_so = status.problems.iter().any(|text| text.contains("totals read 0"));
+                let says_so =
+                    status.problems.iter().any(|text| text.contains("totals are from before"));
                 let misleads = had_totals && status.saved_ns == 0 && !says_so;
                 record.status = Some((asked_at, *status));
                 self.next_at += ASK_EVERY;
