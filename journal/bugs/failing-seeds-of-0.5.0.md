@@ -17,6 +17,15 @@ For 78008538, each ingress could list itself in its folder's `writers` when it f
 Of 3,500 fresh seeds, four never converged (91000102, 91001027, 91001031 and 92000507). A tap's last capture found no place to go on from, and gave up its chunks. It had told the journal that it
 held frames up to their end, so its stream never closed. It now says its farewell again with what it still holds. Those four pass with that, and there is no test made by hand.
 
+Of 3,000 more, four failed. The first two below still do on 28803ba0. No test pins them, since any change to the cluster redraws them.
+
+| Seed | Checker | What is known |
+|---|---|---|
+| 93002494 | `Whole` | The writer of a nearly silent tap with repeated frames is killed for 0.1 s. Its standby finds no place to go on from, and one frame is lost. It is counted. |
+| 93001055 | `OnTime` | A keeper's turns take 30 ms each for 22 s, and it keeps the alert log's lead. An alert takes 16.1 s. It is not traced further. |
+| 93002554 | `AppliedOnce` | The checksum of a tap's frames differs. It is not traced. |
+| 93002084 | `AppliedOnce` | The checker looked for words that the status no longer has. Mended. |
+
 ## The outside check
 **`fresh_standby`.** A standby that has only just started on another mirror gives a dead writer 11 s. If it is killed before it has taken over, the next one has a gap, and waits for an ingress in the dead one's
 spool folder or for a seal. The waits add up, and to cut either short would give up frames. `record/young-standbys-that-die-*` shows 18 s.
