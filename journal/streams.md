@@ -22,13 +22,15 @@ ingress that was away still held frames, and a wrong guess was final. Each fix l
 - **An earlier release's last writer becomes a stream at the first join,** as a function of the old ledger alone, since replicas have snapshots of different ages. Its roster
   is dropped: a restored copy's standbys could never be answered for. A folder of 0.5.0 lists its writers. One of 0.4.0 lists none, so there any ingress that is no standby answers.
 
-The test `three_streams_never_double_…` visits every state of one ledger with three streams and three slots of time, for each way to give the slots to the streams: 306,834 states.
+The test `three_streams_never_double_…` visits every state of one ledger with three streams and three slots of time, for each way to give the slots to the streams. That is about 300,000 states.
 Any message may be lost, late or repeated, and one stream may be given up and return.
 
 ## Wrong guesses
 - **A standby could try as soon as no appender was open.** It then won the first batch from an ingress that started with it, and amid equal frames could never hand the source back.
   No frame was lost, and the simulator's 500 seeds passed. A test that expected a gap found none.
 - **Nobody reads `session` in the status.** Two scripts watch it for a takeover. It still grows at each, and `opening` has the number that the streams share.
+- **A chunk that waits at a gap can simply be prepared again.** The encoder of whole frames kept its state from the first time, so frames with equal stamps got later places in the merge order.
+  Two of 2,000 fresh seeds showed it, by their checksums.
 
 ## Where saved alerts now wait
 0.5.0 gave frames up in these cases. Each looks the same as an ingress that is cut off with its frames, so they now wait for `seine seal`, a lack of room or a deadline.
@@ -43,6 +45,9 @@ Any message may be lost, late or repeated, and one stream may be given up and re
 
 A pipe whose frames are all refused for their stamps was ended after 13 s too. Its time now follows the clock whenever it is empty, as an idle one's does, so it goes on once its
 sensor's clock is right. A source between two files of `--more` is still ended, since no ingress has it.
+
+## On real processes
+The short drill passed its 44 cases in both of two runs, on four cores of a busy machine. `standby_reordered` of the outside check held in six runs of six, which is too few to call a fault of one in six gone.
 
 ## Beside it
 - **A start on a hung disk** used to capture into its ring and wait. It now runs without the disk, and takes its lock when that is back. That is safe only since a dead

@@ -41,8 +41,9 @@ impl Reencoder {
         let (capture, times) = (chunk.tap.mark.capture, chunk.times().ok()?.into_iter());
         let frames: Vec<_> = times.map(|time| take(&mut originals, time)).collect::<Option<_>>()?;
         let from = frames.first()?.time;
+        // A chunk that has waited at a gap comes again, and must not follow itself.
         let mut intake = match self.0.take() {
-            Some((its, intake)) if its == capture && intake.passed() <= from => intake,
+            Some((its, intake)) if its == capture && intake.passed() < from => intake,
             _ => Intake::new(&map.shape, &Ledger::default()).ok()?.into(),
         };
         intake.follow_rules(map, 0).ok()?;
@@ -52,5 +53,38 @@ impl Reencoder {
         (chunk.slices, chunk.encoding) = (slices, Encoding::of(&map.shape, intake.rules().into()));
         self.0 = Some((capture, intake));
         Some(())
+    }
+}
+
+#[test]
+fn a_chunk_whose_frames_share_one_time_is_encoded_alike_each_time() {
+    let (map, mut originals) = (Map::guessed(), Vec::new());
+    let frames = [Frame { time: 9, link: 1, data: &[0; 14], wire_len: 14, next_time: None }; 2];
+    keep(&frames, &mut originals);
+    let mut intake = Intake::new(&map.shape, &Ledger::default()).unwrap();
+    intake.accept(&frames, &[]);
+    let (batch, slices) = intake.cut(10);
+    let recorded = Chunk {
+        outline: super::chunk::Outline {
+            number: 0,
+            from: 0,
+            until: 10,
+            accepted: 2,
+            is_calibrated: true,
+            boot: None,
+        },
+        encoding: Encoding::of(&map.shape, Vec::new()),
+        batch,
+        tap: Default::default(),
+        first: Some(9),
+        offered: 2,
+        slices,
+        hashes: Default::default(),
+        originals: Default::default(),
+    };
+    let mut reencoder = Reencoder::default();
+    for mut chunk in [recorded.clone(), recorded.clone()] {
+        reencoder.encode(&mut chunk, &originals, &map).unwrap();
+        assert_eq!(chunk.batch.checksum, recorded.batch.checksum);
     }
 }
