@@ -22,7 +22,7 @@ ingress that was away still held frames, and a wrong guess was final. Each fix l
 - **An earlier release's last writer becomes a stream at the first join,** as a function of the old ledger alone, since replicas have snapshots of different ages. Its roster
   is dropped: a restored copy's standbys could never be answered for. A folder of 0.5.0 lists its writers. One of 0.4.0 lists none, so there any ingress that is no standby answers.
 
-The test `three_streams_never_double_…` visits every state of one ledger with three streams and three slots of time, for each way to give the slots to the streams. That is about 300,000 states.
+The test `three_streams_never_double_…` visits every state of one ledger with three streams and three slots of time, for each way to give the slots to the streams. That is 306,834 states.
 Any message may be lost, late or repeated, and one stream may be given up and return.
 
 ## Wrong guesses
