@@ -458,7 +458,8 @@ fn a_login_to_redis_takes_no_other_reply_than_its_own() {
         &[(b, yes), (ping, &value), (ping, "+PONG\r\n"), (b, yes)],
     ] {
         let mut found = after_a_login(turns);
-        found.retain(|login| login != "+b" || turns[0].1 != yes);
+        assert_eq!(found.len(), 3 + turns.iter().filter(|&&turn| turn == (b, yes)).count());
+        found.retain(|login| login != "+b");
         assert_eq!(found, ["+a", "-e", "+c"], "{turns:?}");
     }
     // No probe knows the SET, whose reply comes after the AUTH.

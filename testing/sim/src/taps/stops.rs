@@ -88,7 +88,8 @@ fn the_last_ingress_ends_the_source_after_the_others_crash() {
         stop_for_good(&mut run, both[1 - crashed], stop_at);
         after(&mut run, AWAY_FROM + 13.0);
         if !can_tell {
-            after(&mut run, AWAY_FROM + stop_at + 14.0);
+            // Alerts begin to wait only with the stop.
+            after(&mut run, AWAY_FROM + stop_at + 13.0);
             assert_eq!((standing(&run), pause(&run).as_secs()), (Standing::Open, 0));
             run.site.give_up_silent_streams(0);
             after(&mut run, AWAY_FROM + stop_at + 15.0);

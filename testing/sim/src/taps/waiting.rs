@@ -199,6 +199,7 @@ fn a_restart_waits_for_a_standby_that_was_killed_elsewhere_until_that_alone_is_g
         run.site.down_until[standby] = Duration::MAX;
     });
     after(&mut run, 21.0);
+    assert_eq!(super::scouts::pause(&run).as_secs(), 0);
     assert_names_the_first_tap_and_the_seal(&run);
     let session = run.status().sources[0].opening;
     run.site.give_up_silent_streams(0);
