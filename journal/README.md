@@ -80,6 +80,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Moving shards while a pool is behind](moving-under-load.md)
 - [Sizing the pool, and moving its shards](following-the-traffic.md)
 - [Keeping a memory limit without evicting](memory-limits.md)
+- [Refusing a flood and nothing else](refusing-floods.md)
 - [Checkpoints that are even, and in layers](even-checkpoints.md)
 - [Loading checkpoints on all threads](loading-on-all-threads.md)
 

@@ -1,3 +1,5 @@
+What is refused, and the keepers' share, were replaced by [refusing floods](refusing-floods.md).
+
 # Keeping a memory limit without evicting
 
 ## What to measure

@@ -1,0 +1,50 @@
+# Refusing a flood and nothing else
+
+## The problem
+One full node made every source refuse every frame. Forged SYNs filled the store in half a minute, so a flood at one victim hid all attacks.
+A keeper gave the store a quarter of its memory, and was charged for replicas that held nothing. All updates of a /64 went to one partition.
+
+## What to refuse
+| Weighed on paper | Why not |
+|---|---|
+| Refuse at the limit | A flood's state stays for a minute, so honest traffic would have no room. Floods stop at 80%. |
+| Refuse the largest contributor while memory is high | After the flood that is honest traffic. A set is refused only if it alone would soon fill what is left. |
+| A description alone, such as SYNs to a prefix | It cannot tell forged ACKs from open connections. |
+| A filter with state, which the reference runs again | Its every detail would become a format. Receipts list the spared frames instead. |
+| Refuse each flow's first packet | It needs memory for the whole flood, and sending twice defeats it. |
+| Sample frames | Every short honest flow looks new. A shard's slice is a sample of whole pairs, and is there already. |
+| Find floods on the workers | They are behind just when it matters. |
+
+Two guesses were wrong. Refusals first began at 75% of the limit whatever the rate, and fast floods passed 100% before control's figures showed them. Ingress now looks 2 s ahead.
+And with three fifths of 256 MiB for state, a keeper in recovery reached its limit. With 144 MiB set aside first, it peaked at 173 MiB.
+
+## One network
+Five built-in rules on contacts loaded the partitions of one /64 and its /48. Those on hosts now route by the whole address. Those on networks cannot, and workers cannot add up a
+clamped score. But they can drop repeats exactly, so these rules count one miss a second for each service. IPv4 keeps its route by /24, where a flood at one service soon has only repeats,
+and a second route would double the updates of honest traffic. On a generated trace of 4,367 alerts, no alert's key changed.
+
+## Figures
+Single runs of an optimised debug build, on four cores of a busy machine.
+
+| Run | Result |
+|---|---|
+| 620 kpps of honest traffic and 500 kpps of forged SYNs on one source, 45 s, keepers of 1,056 MiB, with the first thresholds | Refused from 11 s into the flood. None of 808 attacks missed, and the slowest alert took 1.14 s. |
+| 200 kpps and 1 Mpps from one /64, 25 s, 8 partitions | Nothing refused, none of 355 attacks missed, and the keepers used 0.7, 0.5 and 0.4 cores. The slowest alert took 3.08 s, with all cores full. |
+
+## Refusing an overload at the head: built, and not kept
+A cluster that lost ground got only the frames that it would save within 9 s. The rest waited in the file or the spool, and was rationed there. A spool's culled groups stayed culled to the
+backlog's end, where the thinner started afresh, and the alerts were the reference's in every simulated run.
+
+| Step | Overload seeds over 14 s | Slowest |
+|---|---|---|
+| The first version | 20 of 24 | 33 s |
+| A writer that holds back tells its standby so, and remembers its offered rate | 17 of 36 | 24 s |
+| Hot shards pay alone for less long, and a moment's idleness releases nothing | 12 of 36 | 22 s |
+| The lag counts from the newest frame read, and no batch spans seconds | 10 of 48 | 18 s |
+
+On real processes at 3.2 times the top rate, with the last step half done, the slowest alert took 12.2 s. An earlier step never caught up at 8 times: six sources took turns at holding time, and each saw no lag.
+In five of the last 48 seeds refusals began after alerts were overdue, probably because a hot shard had no huge flow to pay. That breaks a check which holds today, so the change was left out.
+
+## Not done
+A key that is seen once costs what it did. Its three rows in the store have different keys, so they would need an index by host, and the workers' history alone takes 16 bytes.
+A flood that is already in a spool is not picked out.
