@@ -6,8 +6,8 @@ use std::ops::Bound;
 use seine_model::{Addr, Hosts, SECOND, Time, Way};
 use serde::{Deserialize, Serialize};
 
+use crate::decision::Silences;
 use crate::record::Record;
-use crate::view::unsilenced;
 use crate::{Actor, Clocks, Id, Incidents};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,11 +27,11 @@ impl Incidents {
         now: Clocks,
         after: Option<Id>,
     ) -> impl Iterator<Item = Blocked> {
-        let (silences, mut parts) = (self.silences(now.wall), Vec::new());
+        let (silences, mut parts) = (Silences::new(self.silences(now.wall)), Vec::new());
         let rest = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
         self.records.range(rest).filter_map(move |(&incident, record)| {
             let address = stranger(record)?;
-            unsilenced(record, &silences, &mut parts);
+            silences.sift(record, &mut parts);
             let (time, saved_at) = parts.iter().filter_map(|part| part.proof).max()?;
             let age = now.packet.saturating_sub(time).max(now.wall.saturating_sub(saved_at));
             let seconds_left = lasts.saturating_sub(age).div_ceil(SECOND);

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use seine_model::{Alert, Hosts, Time, Way};
 use serde::{Deserialize, Serialize};
 
+use crate::decision::Silences;
 use crate::record::{Mark, Part, QUIET, Record, attempts, way};
-use crate::view::unsilenced;
 use crate::{Actor, Id, Incidents, Plot};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -74,12 +74,13 @@ impl Incidents {
         now: Clocks,
         provisional: impl IntoIterator<Item = &'a Alert>,
     ) -> Listing {
-        let (amended, silences) = (self.amended_by(provisional), self.silences(now.wall));
+        let (amended, silences) =
+            (self.amended_by(provisional), Silences::new(self.silences(now.wall)));
         let unamended = self.records.iter().filter(|(id, _)| !amended.contains_key(id));
         let (mut listing, mut ranked, mut parts) = (Listing::default(), Vec::new(), Vec::new());
         for (&id, record) in unamended.chain(&amended).filter(|(id, it)| selection.wants(**id, it))
         {
-            unsilenced(record, &silences, &mut parts);
+            silences.sift(record, &mut parts);
             if selection.wants_parts(&parts) {
                 listing.total += 1;
                 listing.severe += u64::from(parts.iter().any(|part| part.severity == 1));
@@ -96,9 +97,9 @@ impl Incidents {
         ranked.truncate(selection.page_entries.unwrap_or(usize::MAX));
         for ((_, id), record) in ranked {
             parts.clear();
-            self.records.get(&id).into_iter().for_each(|it| unsilenced(it, &silences, &mut parts));
+            self.records.get(&id).into_iter().for_each(|it| silences.sift(it, &mut parts));
             let saved = alerts(&parts);
-            unsilenced(record, &silences, &mut parts);
+            silences.sift(record, &mut parts);
             listing.incidents.push(Incident::new(id, record, &parts, saved, now.packet));
         }
         let since = selection.since.unwrap_or(0);

@@ -6,7 +6,7 @@ use seine_model::{Alert, SECOND, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::decision::MAX_SILENCES;
-use crate::record::{Mark, Part, Record, attempts};
+use crate::record::{Mark, Record, attempts};
 use crate::timeline::Timeline;
 use crate::{Actor, Attempts, Decision, Id, Refusal, Silence};
 
@@ -93,14 +93,5 @@ impl Incidents {
     /// Those in force at this wall-clock time.
     pub fn silences(&self, wall: Time) -> Vec<&Silence> {
         self.silences.iter().filter(|silence| silence.expires_at() > wall).collect()
-    }
-}
-
-/// Fills `heard` with the record's parts that no silence covers.
-pub(crate) fn unsilenced<'a>(record: &'a Record, silences: &[&Silence], heard: &mut Vec<&'a Part>) {
-    heard.clear();
-    heard.extend(&record.parts);
-    for silence in silences.iter().filter(|silence| silence.covers_actor(&record.actor)) {
-        heard.retain(|part| !silence.covers_part(part));
     }
 }

@@ -88,6 +88,14 @@ fn every_reader_gets_provisional_alerts_and_their_withdrawals() {
         assert_eq!(["cursor=x", "rule=no", "cursor=9-9"].map(|it| api(it).code), [400, 400, 409]);
         assert_eq!((forwarded(), relayed()), ((0, raised.to_vec()), raised.to_vec()));
         assert_eq!(plain.stdout(), "");
+        let incidents = || {
+            let all: Vec<Value> =
+                serde_json::from_str(&lab.seine("incidents --json").stdout).unwrap();
+            let gist =
+                |it: &Value| format!("{} {} {}", it["target"], it["provisional"], it["alerts"]);
+            Vec::from_iter(std::collections::BTreeSet::from_iter(all.iter().map(gist)))
+        };
+        assert_eq!(incidents(), [r#""1" true 0"#, r#""7" true 0"#]);
 
         paused.signal(Signal::CONT).unwrap();
         let withdrawn = json!(["1", ["idle"], true, null]);
@@ -98,5 +106,6 @@ fn every_reader_gets_provisional_alerts_and_their_withdrawals() {
         assert_eq!(marks(&api("cursor=2-2").body), std::slice::from_ref(&withdrawn));
         assert_eq!(forwarded(), (2, [&raised[..], &[withdrawn]].concat()));
         until("the second note", || plain.stderr().contains("has caught up"));
+        assert_eq!(incidents(), [r#""2" false 1"#, r#""7" false 1"#]);
     });
 }
