@@ -121,6 +121,8 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [The config file is the flags](config-file.md)
 - [Upgrades that cannot corrupt](upgrades.md)
 - [The alert log takes each key once](alert-keys.md)
+- [Networks, subscribers and taps](networks.md)
+- [Incidents, and tallies that no batch can change](incidents.md)
 - [Sending alerts to receivers that do not acknowledge](receivers.md)
 
 ## Checking
