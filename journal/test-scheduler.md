@@ -1,0 +1,36 @@
+# One scheduler for all tests
+**Problem.** 0.5.0's CI took 40 minutes, and failed by chance in three runs of six. Its phases ran one after another, and all tests shared one disk and the kernel's lock on links.
+
+**What the time was.** With each test's duration and CPU recorded, 0.5.0's tests on real processes came to 10,500 s, but only 2,800 s of CPU. Those that only compute took 2,100 s of CPU.
+So slots were the limit, and not cores. [The manual](../testing/suite/README.md) has the design.
+
+| Choice | Why |
+|---|---|
+| A RAM disk for each test | Another test's writes cannot delay its syncs. The tests of the disk code keep the real one. |
+| `setsid` for each test | Linux shares the CPU among such groups first, so a test with many threads cannot starve one with few. `nice` has no effect across them. |
+| Cores are counted, and not pinned | A cluster works in bursts that use many cores for a moment. |
+| Companies run one after another | It is simpler than mixing them, and costs each company's tail. With no durations, one tail was 113 s. |
+| The fresh seed comes from the Rust sources | A run of a commit then says something about the next run of it. |
+| Failures are printed last | A log is often cut to its end. |
+
+An earlier scheduler of the same kind, with 38 cases of the outside check and a new seed in each run, passed twice on a quiet machine and then failed once, after 738 s. That log was lost, so
+the cause is unknown. This one takes three of those cases.
+
+## Runs
+All on 32 cores. A load is that of the machine, with other work beside the tests.
+
+| Commit | What | Load | Seconds | Result |
+|---|---|---|---|---|
+| 3e16a89's code | 1,059 tests on real processes | 70 | 553 | Passed |
+| 89dce315 | `.ci/run`, new checkout | 50 to 80 | 1,241 | 7 failed: six on new code, and one old bug that a fresh seed found |
+| 6c280efc | `.ci/run` | 75 to 230 | 1,205 | 9 failed: eight as above, and `stuttering-worker-*` |
+
+## Cases that failed by chance
+| Case | Cause | Since then |
+|---|---|---|
+| `live/waiting-successor-costs-*` | Not traced. A tap refused frames, with 40 scripts at once on a loaded machine. Its spool has little to spare. | A provisional run gives that tap its credit back. It runs among few. |
+| `the_files_hold_each_alert_once` | A real bug: a `copytruncate` of nothing but a torn line | Fixed; 24,000 cases pass |
+| `core/keeper-recovery-passes-*` | The store's larger share left a keeper at 257 MiB of 256. | It keeps room to rebuild another, and peaks at 173 MiB. |
+| `live/stuttering-worker-*` | Not traced. The load was near 230, so both of its nodes were probably starved, and neither stood out. | 36 of 36 at a load of 11 |
+
+None has had the 200 runs under load that a new case should have.
