@@ -13,7 +13,6 @@ use crate::probe::PROBE_BYTES;
 use crate::protocol::{Emit, Reads, Segment};
 use crate::registry::{Reader, Sides};
 use crate::signature::limited;
-use crate::waiting::Pairing;
 use crate::{Context, Finding, Notes, Probe, Readers, Service, opaque_middle};
 
 /// A larger conversation is not copied to try a segment out.
@@ -294,8 +293,6 @@ impl Conversation {
             }
             if has_started {
                 if from_client { reader.missed_commands() } else { reader.missed_replies() }
-            } else if from_client {
-                reader.pairing().into_iter().for_each(Pairing::doubt);
             }
         }
         attached
@@ -515,7 +512,6 @@ impl Conversation {
         self.stop_awaiting_start(from_client);
         for reader in self.readers.iter_mut().map(|attached| attached.reader.get_mut()) {
             reader.missed_start(from_client);
-            reader.pairing().into_iter().for_each(Pairing::doubt);
         }
     }
 

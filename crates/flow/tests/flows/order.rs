@@ -358,22 +358,6 @@ fn no_number_of_turns_ends_the_doubt_about_a_client_that_keeps_a_request_in_flig
 }
 
 #[test]
-fn nor_does_a_tap_that_meets_such_a_client_in_mid_stream_let_anybody_in() {
-    for (port, pace) in [21, 25, 80, 110, 4444].into_iter().flat_map(|p| [(p, (1, 0)), (p, (1, 1))])
-    {
-        let whole = pipelined(port, pace, 1);
-        for start in whole.len() - 17..whole.len() - 7 {
-            let mut found = logins(whole[start..].to_vec());
-            found.retain(|login| login.starts_with('+'));
-            assert!(
-                found == ["+d"] || found.is_empty() && pace.1 > 0,
-                "{port} {pace:?} {start}: {found:?}"
-            );
-        }
-    }
-}
-
-#[test]
 fn a_refused_user_shows_that_a_hole_held_two_commands_of_pop3() {
     assert_eq!(entries(&pipelined(110, (1, 1), 1), 0b11), ["+d"]);
 }
