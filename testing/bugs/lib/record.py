@@ -226,10 +226,10 @@ def get(k, path, t=8):
 
 def read_api(name, choose, limit=200):
     """Pages through the log as a shipper would."""
-    pages, at = R["api"].setdefault(name, []), 0
+    pages, at, mark = R["api"].setdefault(name, []), 0, ""
     while not done.is_set():
         asked, k = time.time(), choose()
-        code, head, body = get(k, f"/api/alerts?from={at}&limit={limit}&wait=1")
+        code, head, body = get(k, f"/api/alerts?from={at}&mark={mark}&limit={limit}&wait=1")
         if code == 200:
             pages.append(
                 dict(
@@ -241,7 +241,9 @@ def read_api(name, choose, limit=200):
                     lines=body.splitlines(),
                 )
             )
-            at = pages[-1]["next"]
+            at, mark = pages[-1]["next"], head["Seine-Log-Mark"]
+        elif code == 409:
+            R["notes"].append(f"A1 {k} takes offset {at} and mark {mark} for another log's at t={asked - T0:.1f}")
         time.sleep(0.4)
 
 

@@ -105,17 +105,14 @@ def body():
     chaos.join()
     time.sleep(2)
     s = status()
-    receipt = json.load(open(max((t + ".receipt" for t in TAPS), key=os.path.getmtime)))
-    json.dump(
-        {
-            **receipt,
-            "sources": [
-                {**receipt["sources"][0], "name": t, "refusals": [], "offered": total[t], "accepted": total[t]}
-                for t in TAPS
-            ],
-        },
-        open("rules.receipt", "w"),
-    )
+    # Each run's receipt numbers only its own file. This one stands for the whole captures, with nothing refused.
+    receipts = [json.load(open(p)) for p in sorted((t + ".receipt" for t in TAPS), key=os.path.getmtime)]
+    sources = [
+        dict(name=x["name"], offered=total[x["name"]], accepted=total[x["name"]], promised_ns=x["promised_ns"])
+        for receipt in receipts
+        for x in receipt["sources"]
+    ]
+    json.dump({**receipts[-1], "sources": sources}, open("rules.receipt", "w"))
     ref = detect("-r", "east=east.pcap", "-r", "west=west.pcap", "--receipt", "rules.receipt")
     got, want = set(map(whole, saved)), set(map(whole, ref))
     say(dict(runs), total, f"reference {len(ref)}, log {len(saved)}")

@@ -42,7 +42,7 @@ def upgrade_in_place(r: Rig) -> None:
         r.crash(1, "w1")
 
 
-@case("0.1.0", "0.2.0", "0.3.0")
+@case("0.1.0", "0.2.0", "0.3.0", "0.5.0")
 def upgrade_after_kill(r: Rig) -> None:
     r.up(real=False)
     sleep(30)
@@ -69,7 +69,7 @@ def upgrade_with_spool(r: Rig) -> None:
         r.must("keepers", "wait")
 
 
-@case("0.1.0", "0.2.0", "0.3.0")
+@case("0.1.0", "0.2.0", "0.3.0", "0.5.0")
 def logins_across_upgrade(r: Rig) -> None:
     """Fifteen clients have sent USER to the release, and send PASS to this build."""
     r.up("east:east", real=False, period=0, rate=20)
