@@ -303,7 +303,7 @@ impl StateMachine for AlertLog {
     }
 
     fn needs_quorum(query: &Query) -> bool {
-        matches!(query, Query::Search(_))
+        matches!(query, Query::Search(_) | Query::Provisional(ProvisionalQuery::Read(_)))
     }
 
     fn apply(&mut self, index: u64, append: Append, bulk: Bytes) -> Result<Bytes, Rejection> {

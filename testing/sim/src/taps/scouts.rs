@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use fastrand::Rng;
 use rayon::prelude::*;
-use seine_cluster::MemoryLimit;
-use seine_cluster::status::{NoScout, Waiting};
+use seine_cluster::status::{NoScout, Status, Waiting};
+use seine_cluster::{MemoryLimit, PoolSize, Request};
 use seine_detect::{Absence, Reach};
 use seine_rules::RuleSet;
 
@@ -13,8 +14,8 @@ use super::waiting::{after, busy_taps, kill, seal_the_first_tap, stall};
 use super::{FAULT_AT, cut, cut_off, outcome};
 use crate::check::{self, LONGEST_DELAY, Promise, key};
 use crate::run::Run;
-use crate::scenario::Scenario;
-use crate::site::Job;
+use crate::scenario::{Feed, Scenario};
+use crate::site::{Job, Site};
 
 /// It alerts all the time, and on other subjects if a frame or some earlier state is lacking.
 const COUNT_FLOWS: &str = "rule each_flow {
@@ -223,20 +224,80 @@ fn the_frames_beyond_a_gap_give_provisional_alerts_through_any_kill() {
         assert_provisional_alerts_are_on_time(&run, 30);
         after(&mut run, 50.0);
         assert!(run.status().waiting.is_none(), "{victim} {count}");
-        // Each flow's start alerts in both runs, though with another count.
-        let (record, scenario) = (run.site.record.clone(), run.site.scenario.clone());
-        let from_s = if victim == "none" { 4 } else { 30 };
-        let [from, until] =
-            [from_s, 38].map(|it| scenario.wall(FAULT_AT + Duration::from_secs(it)));
-        let told = BTreeSet::from_iter(
-            record.lock().provisional.records.iter().map(|it| it.0.alert.endpoints.client),
-        );
-        let saved = Vec::from_iter(record.lock().alerts.values().map(|it| it.0.alert.clone()));
-        let due = Vec::from_iter(
-            saved.iter().filter(|it| it.rule == "each_flow" && (from..until).contains(&it.time)),
-        );
-        let untold = due.iter().filter(|it| !told.contains(&it.endpoints.client)).count();
-        assert!(due.len() > 20 && untold == 0, "{victim} {count}: {untold} of {}", due.len());
+        assert_each_flow_was_told(&run, if victim == "none" { [4, 38] } else { [30, 38] });
         assert_ends_exact(run);
     });
+}
+
+/// Each flow that starts between these seconds of the fault alerts in both runs, though with another count.
+#[track_caller]
+fn assert_each_flow_was_told(run: &Run, seconds: [u64; 2]) {
+    let record = run.site.record.lock();
+    let [from, until] =
+        seconds.map(|it| run.site.scenario.wall(FAULT_AT + Duration::from_secs(it)));
+    let told = record.provisional.records.iter().map(|it| it.0.alert.endpoints.client);
+    let (told, saved) = (BTreeSet::from_iter(told), record.alerts.values().map(|it| &it.0.alert));
+    let due = Vec::from_iter(
+        saved.filter(|it| it.rule == "each_flow" && (from..until).contains(&it.time)),
+    );
+    let untold = due.iter().filter(|it| !told.contains(&it.endpoints.client)).count();
+    assert!(due.len() > 20 && untold == 0, "{untold} of {}", due.len());
+}
+
+#[test]
+fn a_tap_whose_backlog_must_wait_for_a_dead_one_gives_provisional_alerts() {
+    let mut run = three_taps(75, |it| it.charter.shape.tuning.live_credit_bytes = 10_000);
+    cut_off(&mut run, |job| job == Job::Feeder(0), 65);
+    after(&mut run, 15.0);
+    let other = run.site.all(|job| job == Job::Feeder(1));
+    cut(&mut run, other, FAULT_AT + Duration::from_secs(35));
+    after(&mut run, 64.0);
+    assert_provisional_alerts_are_on_time(&run, 50);
+    let from = run.site.scenario.wall(FAULT_AT + Duration::from_secs(40));
+    let its = BTreeSet::from_iter(run.site.scenario.sources[1].files[0].iter().map(|it| it.due()));
+    let told = run.site.record.lock().provisional.records.clone();
+    let caused = told.iter().filter(|(it, _)| it.alert.time > from && its.contains(&it.alert.time));
+    assert!(caused.count() > 10);
+    assert_ends_exact(run);
+}
+
+/// Two taps take four fifths of two workers' time, and one is cut off for 20 s. Gives the status of
+/// each second from then on.
+fn tight_repair(most_workers: u32) -> Vec<Status> {
+    let draws = (0..).map(Rng::with_seed);
+    let mut draws = draws.map(|mut rng| (Scenario::draw_overloaded_for(50, &mut rng), rng));
+    let (mut scenario, rng) =
+        draws.find(|(it, _)| it.sources.len() == 2 && it.sources[0].feed == Feed::Live).unwrap();
+    let overload = scenario.overload.as_mut().unwrap();
+    overload.packet_cost = overload.packet_cost.mul_f64(0.8 / overload.factor);
+    scenario.worker_nodes = vec![1; most_workers as usize];
+
+    let mut run = Run::new(Site::new(scenario, rng));
+    after(&mut run, 0.0);
+    cut_off(&mut run, |job| job == Job::Feeder(0), 20);
+    after(&mut run, 20.0);
+    let size = PoolSize { min: 2, max: most_workers };
+    run.site.record.lock().requests.push_back(Request::Scale(size));
+    Vec::from_iter((20..55).map(|second| {
+        after(&mut run, second.into());
+        run.status()
+    }))
+}
+
+#[test]
+fn a_slow_repair_drops_the_scout_and_costs_no_frame() {
+    let seen = tight_repair(2);
+    let mut lacks =
+        Vec::from_iter(seen.iter().flat_map(|it| &it.waiting).map(|it| it.no_provisional));
+    lacks.dedup();
+    assert_eq!((lacks, seen[34].packets.refused), (vec![None, Some(NoScout::Workers)], 0));
+}
+
+#[test]
+fn the_pool_grows_for_a_repair() {
+    let seen = tight_repair(8);
+    let workers = Vec::from_iter(seen.iter().map(|it| it.workers));
+    assert!(workers[..15].iter().any(|it| *it > workers[0]), "{workers:?}");
+    let behind = Vec::from_iter(seen.iter().map(|it| it.delay_ms / 1_000));
+    assert!(behind[27] < behind[0] && seen[34].packets.refused == 0, "{behind:?}");
 }

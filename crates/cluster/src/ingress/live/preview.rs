@@ -1,4 +1,4 @@
-//! A stream that may not pass a gap shows a scout the frames beyond it. They stay in the spool, and
+//! A stream that may not go on, as at a gap, shows a scout its later frames. They stay in the spool, and
 //! nothing counts as accepted.
 
 use seine_model::{SECOND, Time};
@@ -8,6 +8,7 @@ use super::holdings::Holdings;
 use super::writer::{Others, Writer};
 use crate::actor::Now;
 use crate::ingress::IngressTag;
+use crate::ingress::admission::may_send;
 use crate::message::journal::Query;
 use crate::message::map::{Session, View};
 use crate::message::wire::pack;
@@ -46,9 +47,15 @@ impl TapIngress {
         };
         // Once the source has passed it, its chunks are gone.
         self.previewer.take_if(|it| it.writer.until() < self.line.mark);
-        if let Some(own) =
-            self.writer.as_ref().filter(|it| it.outgoing.is_settled() && self.stands_at_gap())
-        {
+        // A backlog that exceeds its credit waits for as long as another tap holds the exact run.
+        let awaits_another = |Writer { outgoing, .. }: &Writer| {
+            view.clock.holes.0.iter().any(|(source, hole)| {
+                *source != session.source && hole.until.is_none() && hole.from == view.clock.saved
+            }) && !may_send(view, outgoing)
+        };
+        let is_stuck =
+            |it: &&Writer| it.outgoing.is_settled() && (self.stands_at_gap() || awaits_another(it));
+        if let Some(own) = self.writer.as_ref().filter(is_stuck) {
             self.previewer.get_or_insert_with(|| {
                 let writer = Writer::new(session, own.turn, own.outgoing.ledger().clone());
                 Box::new(Previewer { writer, sent: 0, taken: 0 })
