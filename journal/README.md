@@ -138,5 +138,6 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [The final check of 0.4.0](final-check.md)
 - [The final check of 0.5.0](final-check-0.5.0.md)
 - [What the checks of 0.4.0 still find](open-faults.md)
-- [Checks that the fixes of 0.4.0 changed](changed-checks.md)
+- [Checks that fixes have changed](changed-checks.md)
+- [What became of the known issues of 0.5.0](known-issues-of-0.5.0.md)
 - [One scheduler for all tests](test-scheduler.md)

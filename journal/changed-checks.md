@@ -1,4 +1,4 @@
-# Checks that the fixes of 0.4.0 changed
+# Checks that fixes have changed
 A check that is changed must stay as strict, as judged by someone who did not write the change. Where the product changed on purpose, so that the old
 assertion is false, the check holds the new behaviour from both sides. The bugs' own files cover shedding, holes in HTTP and POP3, and the model of files.
 
@@ -81,3 +81,73 @@ A check that wrote none of them judged each, the Rust tests by reading.
 | `a_tunnel_that_is_not_opened_is_named` | Its body became a function. | A known issue shares it. | As strict. |
 | `a_keeper_without_its_key_…`, `conflicts`, `a_standby_that_returns_only_…` | Each asserts more. | Their bugs are fixed. | Stricter. |
 | The sample `v5/spooled.tar.zst` | It was made again, in the same way. | The spool's note gained a field before the release. | Not judged. It has the same frames and test. |
+
+## Changed after 0.5.0
+Somebody who wrote none of these changes judged each by its diff, and ran only the three tests that c8cda7e0 tightened. Where saved alerts now wait for frames
+that used to be given up, the old limit on delay must apply to the provisional ones.
+
+### Laxer or narrower
+| Check | What changed | Verdict |
+|---|---|---|
+| `the_last_ingress_ends_the_source_…` (8c31ae93) | On two machines it judges provisional alerts, and did so 1 to 6 s later than before. | **Laxer, and tightened.** It allows the old 13 s again, but counts them from the stop, where the wait begins. In three of five cases that is 1 or 5 s after the crash. |
+| `a_restart_waits_for_a_standby_that_was_killed_elsewhere_…` (8c31ae93) | Only the case on one machine kept the old limit. | **Laxer, and tightened.** That limit now holds for provisional alerts. |
+| `a_login_to_redis_takes_no_other_reply_…` (51d846f8) | It passed over any number of one user's successes. | **Laxer, and tightened** to their exact number. |
+| `what_a_standby_dropped_…` (8c31ae93), and `standby_drops` and `spool_and_standby` in the outside check (6e1c5b74) | An operator runs `seal --silent` 2 to 8 s after the fault. | **Laxer.** Their limits hold only with that help, and none times provisional alerts. `taps::scouts` does for another gap. |
+| `a_writer_that_outlasts_its_standby_…` (8c31ae93) | Its successor allows no refusal. | Stricter on the product. **But** the checker still excuses late refusals in a gap, and nothing tests that excuse now. |
+| `a_standby_that_is_cut_off_for_over_a_minute_…` (8c31ae93) | Gaps after the wire's last frame are ignored. | **Slightly laxer** on needless gaps. Every frame must be accepted. |
+| `a_tap_is_left_behind_before_…` (2c8d65d4) | The keepers' disks turn tight at 12 s. | **Another workload**, since the old one no longer fills a spool. The same assertions. |
+| `known_issue_a_few_fresh_seeds_fail` (2246022b) | Deleted. Five of its six seeds were redrawn. | **Laxer.** Fresh seeds still fail, and no test pins one. 861a7deb lists them in the README. |
+| `slow_clocks_after_an_outage_of_over_ten_minutes_…` (2246022b) | It was expected to fail. It now judges 48 s after the outage, not 18 s. | **Laxer.** It shows that alerts do not stay late, but not that they are on time while the spools drain. |
+| `a_truncation_with_no_copy_in_sight_…`, `a_rotated_file_may_keep_its_extension_…` (89dce315) | Their files get an access time, and the forwarder's mode. | **Narrower.** The old inputs now repeat alerts, which is a known issue. |
+| `removed-founder-*`, `second-cluster-*` (89dce315) | Each has a harder fault, so that it still fails. | As strict for `second-cluster-*`, whose old fault is `empty-founders-* regranted`. **The plain `removed-founder-*` is in neither list.** |
+| `a_lone_segment_is_a_stray_miss_…`, `a_service_is_remembered_…` (fae21428) | Their four ACKs are 5 ms apart, not in one instant. | **Narrower.** The old input is now a miss, which a new assertion pins. It is a known issue. |
+| `a_flood_of_tries_is_bounded`, `…_an_idle_flow_is_small` (51d846f8) | Redis may remember 4,096 logins, not 1,024, and SMB 2,048, not 64. An idle reader may take 232 bytes, not 200. | **Laxer**, as the price of logins behind many others. |
+| `a_gap_drops_commands_…`, `any_other_gap_drops_requests_…` (51d846f8) | Each ends with a close, and expects `login_unpaired`. | **Laxer** on when a success comes, by design. The lists are exact. |
+| `known_issue_a_client_whose_first_overlap_…` (51d846f8) | Its successor forbids a false login in four protocols, and no longer asks for the true one. | **Laxer** than the old aim: no login at all passes. |
+| `a_doubt_ends_only_for_a_client_that_takes_turns` (51d846f8) | Deleted with its mechanism. | **No successor has its eight cases.** `pairing::*` and the unchanged `missing_segments_let_in_nobody_…` check the outcome. |
+| `flows_agree_with_the_model_…` (c0c56070) | Its SYNs, FINs and RSTs lost their acknowledgements. | It checks all that it did, but **not what the new engine decides by numbers**. `numbers::*` and `linux::*` do. |
+| The simulator's accounts of refusals (c7ad56c9) | They call the product's `RefusedRange::has`. | **Less independent.** Counts and checksums still test it. The new excuses apply only to the new floods. |
+| `status_says_that_memory_is_full_…` (c7ad56c9) | A rule fills the memory, not a flood. | **Another workload**, since a flood is now refused first. The same assertions, and an exit code. |
+| `floods::a_flood_of_any_kind_…` (3bed16bb) | Its memory is 32 MiB, not 24. | **An easier workload**, in a test that is new. |
+| `quiet-tap-sheds-on-time.py` (76112ecf) | The worker is relieved at a lag of 8 s, and no run is void. | Stricter on missing alerts. **Narrower** too: it used to catch a quiet tap that sheds at any lag. |
+| `nor_does_a_tap_that_meets_such_a_client_…` (a483b6a5, da8f469e) | It came with a fix, and went when that was undone. | As strict as 0.5.0, but **its bug is open with no test**. |
+| The simulator's check of totals that step back (b50a0f30) | Its excuse looked for words that the status did not have. | **Laxer**, since the excuse now applies, but as the check was meant. |
+| The scheduler's RAM disks (76112ecf) | Most tests on real processes write to a tmpfs. | **Laxer.** Their delays no longer include real syncs. Those of files, replicas, the forwarder, `restore::` and `exact::` keep the disk. |
+
+### As strict, or stricter
+| Check | What changed | Verdict |
+|---|---|---|
+| The scheduler (76112ecf, 69937982, 6c280efc, 05da580d, 5e7b8821, f52e2cf5) | One program runs every kind of test. | Nothing that CI ran is left out, and nothing is run again. Stricter: exit 77 fails, cases that ran alone have company, and three outside cases run. A failed drill no longer keeps its record. |
+| Seeds of the drill and property tests (76112ecf) | They are drawn from the Rust sources. | As strict for one run. More runs of one version try no more cases. |
+| The scripts' library (767c37e8) | One `up`, `scan` and comparison. | The same defaults, frames and assertions. |
+| `fixed.txt`, `open.txt` | Cases were added, or moved to `fixed.txt`. | None left `fixed.txt`. |
+| `known_issue_a_dead_tap_…` (2c8d65d4) | Replaced in `taps::scouts`, with three taps and a rule that always alerts. | The same fault and times. The limit applies to provisional alerts. |
+| `a_writer_whose_link_goes_down_…`, `lost-pipe-*`, `standby-never-takes-over-*` (8c31ae93), `standby-restarted-in-*` (8c31ae93, 35b3a959) | They judge provisional alerts. | The same faults and limits. `tuned`, `sealed` and `control` still judge saved ones. |
+| `a_late_mirror_…`, `what_a_writer_has_counted_…`, `a_crashed_ingress_…` (8c31ae93) | The dead machine is given up when the traffic ends. | As strict for every alert before that. |
+| `takeovers_are_whole_…`, `a_loss_beside_a_listed_gap_…`, `no_stop_costs_…`, `a_standby_takes_over_a_tap_…`, the simulator's taps (8c31ae93) | One gap, not two. A displaced writer is no excuse. | Stricter. The simulator restarts a machine whenever its stream is silent. |
+| The tests of `reach.rs` and `relief.rs` (8c31ae93) | Deleted with their mechanisms. | As strict: `writer-cut-from-its-journal-*` and `reload::*` are unchanged. |
+| Tests of a keeper's wait, in `scenarios`, `quorum`, `nodes`, `growth` and the drill (89dce315) | The keeper loses power, since a kill no longer makes it wait. | The same assertions. `memos::*` and `restart-beside-*` have the kill. |
+| The simulator's seeds and checkers (8d5dc2df, 2c8d65d4, 8c31ae93, af9d4676, 7feee143, a35b15f7) | New faults, port blocks, incidents and `Settled`. The reference is told where files ended. | Stricter. Seeds below 500 keep their kinds, but every change to the cluster redraws their runs. |
+| `round_trip`, the flows' harness, cost and fuzz traffic (a209e5eb, c0c56070, 161beb63, 9812569e) | New fields, real sums and more payloads. | Stricter. |
+| `a_forged_reset_and_syn_…` (c0c56070), `waiting_bytes_are_read_only_if_…` (66758bda) | A login comes at once. Both ends reset. | Stricter, and as strict: one end's RST no longer ends that flow. |
+| Bytes shipped of ciphertext (161beb63) | Under 25,000, not 16,000 to 50,000, and no segment is skipped. | Stricter. The lower bound pinned a deleted mechanism. |
+| `verdicts::*` (fae21428, 5cbb20bb, 7feee143), `cutting_leaves_lengths_…` (fae21428) | More tables. A new field is ignored where the payload was cut. | As strict. One scene was excused from 5cbb20bb until 7feee143. |
+| `a_scanner_costs_one_small_update_…`, `a_batch_gives_what_…` (a35b15f7) | They leave out the new reports of attempts. | As strict for the old updates. A new test bounds the reports. |
+| `a_saved_sample_still_opens`, `stored_rules_keep_…`, `a_site_pays_2_answers_…`, `known_issue_a_flood_…` (9e890cfb) | Rules are compiled as they were stored. Time moves when ports wrap. | The same samples, prices and flood. |
+| Stored formats (fd7f6f9f, 89dce315, 2246022b) | The later format is 7, and format 5 converts too. | Stricter. |
+| `quoted_bracketed_and_defanged_…` (8d5dc2df) | An address with a port stands for both. | The new meaning is pinned. |
+| Known issues that were turned round (51d846f8, 5e4c8181, 54aad16b, c0c56070, 161beb63, 8c31ae93, 89dce315, 2246022b) | They must pass. | The same scenes, but for those named above. |
+| `streams_with_no_start_in_view_ship_whole_…` (21933a54) | It sends text, since a fill is now packed. | The same limits. `batch/floods` has the fills. |
+| `load.py`, `load-files.py`, and two outside upgrades (5cbd8f84) | The reader sends its mark and notes a 409. The receipt is valid. They also start from 0.5.0. | Stricter. |
+| `known_issue_junk_with_the_real_sum_…` (7cbcb509, 1ce3a4ba) | Its segments have 2 bytes, not 16. | It is new, and still expected to fail. |
+| `the_frames_beyond_a_gap_…` (9876aad9) | Its comparison became a function. | The same spans and assertion. |
+| New tests that were mended (4dbcfc14, db6d2dc5, 20555fe7), and new variants of scripts (191124d9, 6e1c5b74) | Less memory, a wider list, a renamed field. | As strict. |
+
+4b23aeb6 only added a test.
+
+### The guarantees
+| Commit | Change to `docs/guarantees.md` | Verdict |
+|---|---|---|
+| 8c31ae93 | A file whose ingress has died no longer stops holding taps after 13 s. | **Weaker on the delay of saved alerts**, and stronger on frames. Provisional alerts keep the old limit. Saved ones now also wait at a gap for a dead standby or writer, which the page did not say. It does now. |
+| 89dce315, 191124d9 | Three exceptions became narrower. | Stronger. But within an old exception, damage to most disks' last append now loses it, where the group used to stop. |
+| c7ad56c9, 5ca78687 | Receipts list floods, and the ends of files. | No promise changed. |

@@ -1,0 +1,107 @@
+# What became of the known issues of 0.5.0
+Its README had 71 rows, and later trials found more. Each is **fixed**, a **limit** ([two cases look the same](../docs/limits.md)), or **open**.
+Somebody who wrote none of the fixes checked that each test is in the tree and in the right list, but did not run it without its fix.
+"Tried" means after 0.5.0. [Earlier attempts](bugs/README.md) have their own files.
+
+Of the 71 rows, 25 are fixed, 9 are limits or leave only one, 16 are open in part, and 21 are open. Of those 37, 30 have a part that nobody has tried.
+Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or uncovered.
+
+| Row | Issue | State | Test of the fix | What is left |
+|---|---|---|---|---|
+| 1 | Empty founders found a second cluster | fixed; open (tried) | `operator/empty-founders-* regranted` | Unused folders from `seine init`. Let founding take a command. |
+| 2 | A dead tap holds all alerts; so does a live one after an upgrade | fixed; limit | `a_dead_tap_with_no_standby_…`, `operator/tap-waits-if-*` | Saved alerts wait. |
+| 3 | A dead standby or writer holds all alerts | fixed; limit | `record/standby-stopped-in-an-outage-holds-*`, `record/standby-restarted-in-*` | Saved alerts wait for another machine. |
+| 4 | A successor fails as the old ingress ends | fixed | `live/successor-that-fails-as-*` | |
+| 5 | A seal leaves the source open | fixed | `clients/seal-says-sealed-*` | The case of a takeover has no test. |
+| 6 | A restart beside a dead keeper | fixed; limit | `core/restart-beside-*` | A reboot waits. |
+| 7 | A removed founder misleads an empty keeper | open (tried) | | It now takes a reboot. Let the empty keeper answer while in doubt, or mark a restore. |
+| 8 | The forwarder repeats a write, or loses lines | fixed; limit | `a_slow_copytruncate_…` | The repeat is the limit. The fix repeats alerts in a new case. |
+| 9 | A torn last block | fixed | `core/torn-last-block-* copy` | An append of several blocks has only a unit test. A bad sector in the last append now passes for a tear. |
+| 10 | `seine up` revives old data | fixed | `operator/up-revives-* dead old` | |
+| 11 | Later keepers undo a restore | open (not tried) | | Let a restore mark its copies. |
+| 12 | A tap joins late, or is heard late | limit; open (not tried) | | The first is the limit. Keep time further behind, and let any keeper pass a first word on. |
+| 13 | Whole frames fill a quarter of a spool | open (not tried) | | Lend them all of an explicit `--spool`. |
+| 14 | A start on a hung spool | fixed; open (not tried) | `live/hung-spool-* beside`, `live/restart-on-a-hung-*` | The exit, and frames on that disk, still wait for it. |
+| 15 | An ingress is given up by a timer | fixed | `a_stop_gives_up_no_…`, `record/stopped-standby-variants.py reset` | |
+| 16 | A young standby ousts a writer | fixed | `record/leaving-standby-ousts-* two untied` | |
+| 17 | A link that is down passes a standby | fixed | `a_link_that_flaps_…`, `record/link-down-passes-* outage`, `record/stop-after-a-link-*`, `record/writer-outruns-*` | |
+| 18 | New rules spoil a cut-off ingress's frames | fixed | `record/rule-change-spoils-*` | As far as row 13 allows. |
+| 19 | A restore of wider rules | fixed; open (tried) | `operator/restore-of-wider-* later` | The outage's first frames. Keep whole frames in every outage. |
+| 20 | Wild stamps close together | limit | | |
+| 21 | Twins at a rotation | limit | | |
+| 22 | A takeover's gap is in no count | limit | | |
+| 23 | A folder given as `.` | fixed | `clients/folder-given-*` | |
+| 24 | Fresh seeds fail | open (tried) | | One cause is fixed, and the other seeds were redrawn. [New ones fail](bugs/failing-seeds-of-0.5.0.md). |
+| 25 | A second tap's file | limit | | |
+| 26 | A forged flood fills the memory | fixed | `rules/forged-syns-*` | Not one that is already in a spool. |
+| 27 | Attacks are missed while frames are lost | open (not tried) | | Frames that nobody holds are probably a limit. For a starved worker, see row 53. |
+| 28 | A tunnel's fragments on two taps | open (not tried) | | A hop from shard to shard. |
+| 29 | Slow clocks after every ingress has restarted | fixed; open (not tried) | `keepers_that_return_with_slow_clocks_go_on_from_the_spool_…` | A reboot. |
+| 30 | Three wrong clocks | fixed; limit; open (not tried) | `record/one-slow-clock-*` | The boot is the limit. Slew small leaps forward. |
+| 31 | A stalled processor, and a loop just begun | open (not tried) | | List more frames in the mark. |
+| 32 | A busy card hides a few drops | open (not tried) | | No idea yet. |
+| 33 | A client that pipelines | fixed; limit; open (not tried) | `the_reply_to_a_missed_command_…`, `a_missed_head_…` | One that never waits: pair from the end. Doubting one that is met in mid-stream was tried, and lost real break-ins. |
+| 34 | Redis's verdicts shift | fixed; open (not tried) | `field/redis-pipelined-*`, `field/redis-replies-*` | After a gap, a refusal can go to a neighbour's user. |
+| 35 | `-i any` misses a link that is down; answers are lost with no sign | open (not tried) | | The second is probably a limit. |
+| 36 | `domain_flood` on slow or lossy domains | fixed; open (not tried) | `nor_do_the_last_losses_…` | Slow ones: wait as long as resolvers do. |
+| 37 | Different starts at two taps | fixed; open (not tried) | `a_hello_from_client_port_443_…` | Decoys, sprayed junk, long hellos and a change of rules. |
+| 38 | A guesser hides behind a RST, junk or SIP requests | fixed; open (tried) | `a_forged_reset_hides_no_…`, `copies_of_a_request_…`, `field/sip-guesser-* silent` | Junk with the real sum. Ship requests whole. |
+| 39 | An ignored SYN | fixed | `field/forged-syn-before-*`, `rules/one-byte-beyond-* synack` | |
+| 40 | A pattern misses a stream | fixed | `rules/one-byte-beyond-*`, `rules/idle-session-*` | A sibling is open: half a handshake after the pause. |
+| 41 | Bytes held at the input's end | fixed | `rules/held-bytes-*` | A stopped tap's bytes wait for time to go on. |
+| 42 | A binary value in Redis | open (not tried) | | Ship the bytes near a hole. |
+| 43 | Reused ports | fixed; open (not tried) | `field/reused-ports-*`, `field/forged-fin-before-* rst` | Within 1 s. Compare the first bytes. |
+| 44 | A link that is down hides scans | limit | | |
+| 45 | Logins behind many others; commands under TLS | fixed; open (not tried) | `a_login_among_two_thousand_…` | Successes beyond 2,048. TLS is probably a limit. |
+| 46 | Over 900 amounts | open (not tried) | | Delta-coded amounts, and keys that span cells. |
+| 47 | SSH miscounts; a lone miss | open (not tried) | | SSH is probably a limit. A lone miss costs memory. |
+| 48 | An upgrade from 0.1.0 splits flows | open (not tried) | | No idea yet. |
+| 49 | A cut-off keeper ends a page | fixed | `record/cut-keeper-ends-*` | |
+| 50 | A pattern's bytes spell UTF-8 | fixed | `rules/pattern-whose-bytes-*` | |
+| 51 | An odd wider window | fixed | `a_window_that_is_widened_to_any_width_…` | |
+| 52 | Warnings about mirrors and tunnels | fixed; limit; open (not tried) | `a_tunnel_in_esp_or_tcp_…` | An election still ends a file's warnings. |
+| 53 | Late alerts at the onset of an overload | open (tried) | | Refusing at the head left 10 of 48 seeds late. Let all groups pay for a hot shard. |
+| 54 | Taps that start in turn | fixed | `live/taps-that-start-in-turn-*` | The seed of a pair that restarts together was redrawn. |
+| 55 | A large central partition | open (not tried) | | No idea yet. |
+| 56 | Young standbys die in turn | fixed | `record/young-standbys-that-die-*` | |
+| 57 | A mirror that swaps frames | open (tried) | | It did not show again, and is not traced. |
+| 58 | A reread file, a late mirror, a quiet or slow pipe | open (not tried) | | No idea yet. |
+| 59 | A ring sorted in several runs | open (not tried) | | Keep each run's place in the ledger. |
+| 60 | Slow clocks after 10 minutes | fixed | `slow_clocks_after_an_outage_…` | |
+| 61 | A lost standby is not named | fixed | `record/lost-standby-*` | |
+| 62 | `keepers remove` on slow disks | fixed | `operator/keepers-remove-waits-for-ever-*` | |
+| 63 | A founder's replacement has another shape | fixed | `before_a_founding_…` | |
+| 64 | A restart of a hung keeper | fixed | `operator/restart-of-a-hung-*` | |
+| 65 | `--shed` on small disks | fixed; open (not tried) | `clients/shedding-run-with-more-*` | A pipe that is killed drops what it holds. |
+| 66 | Another cluster's credential | fixed | `operator/damaged-renewal-is-* foreign` | Only once the node's own has been renewed. |
+| 67 | Quick changes to large rules | open (not tried) | | No idea yet. |
+| 68 | A dated export, and a hard link | fixed | `clients/forward-takes-*`, `clients/two-forwarders-* hard` | An export is told only by its mode. |
+| 69 | 600,000 addresses in the rules | open (not tried) | | No idea yet. |
+| 70 | Slow recovery; a flood from one /64 | fixed; open (not tried) | `a_flood_at_one_victim_…` | Recovery. A flood at ever new servers was tried, and is open too. |
+| 71 | A tiny credit, and an overfull batch | open (not tried) | | No idea yet. |
+| Find | A link's blind spot lies in an earlier chunk | fixed | `a_link_that_falls_blinds_no_chunk_…` | |
+| Find | The writer dies at the upgrade | fixed | `operator/writer-dies-at-the-upgrade-*` | Only from 0.5.0. |
+| Find | A start in an outage drops frames | open (tried) | `whole_frames_are_given_up_…` | Six runs held, but the cause is not traced. |
+| Find | Forged segments fill the journal | fixed | `a_flood_with_no_start_in_view_…` | Varied text is shipped whole until it is refused. |
+| Find | Seeds 4462771324 and 4462773498 | open (not tried) | | They pass, but were redrawn. |
+| Find | Changes of large rules pass a keeper's memory limit | open (not tried) | | It has no test. |
+| Find | `forward --to` takes a URL for a file | fixed | `rsyslog_gets_…` | |
+| Find | A search drops the port | fixed | `quoted_bracketed_…` | |
+| Find | `scan_outbreak` accuses the last scanner | fixed | `scan_outbreak…` | |
+| Find | `ignore_domains` as it is pasted | fixed | `an_ignored_domain_may_be_pasted_…` | |
+| Find | `domain_flood` over 16 resolvers | fixed | `bots_gain_nothing_…` | |
+| Find | TLS records stay in doubt | fixed | `a_stream_whose_segments_all_begin_…` | |
+| Find | Six groups of faults in the console | fixed | `a_new_leader_does_not_call_…`, and the browser's tests | The contrast was not measured again. |
+| Find | The simulator allows an overload 35 to 56 s | open (tried) | | Row 53. |
+| Find | The test of floods tried only ciphertext | fixed | `a_flood_with_no_start_in_view_…` | |
+| Find | A script passes without judging | fixed | `live/quiet-tap-sheds-*` | |
+| Find | Two recorders of load do not work | fixed | None | CI does not run them. |
+| Find | CI runs none of the outside check | fixed | Three of its cases | |
+
+## Limits that were refuted
+| Claim | Why it stays a known issue |
+|---|---|
+| Slow answers look like none (36). | The answers are in the frames, 1.5 s after a deadline that the rule chose. |
+| A tap that control has not heard is no tap (12). | In one test it is 80 ms away, which fits the 2 s for an alert. In the other, two keepers can hear it. |
+| Unused folders on empty disks are a first start (1). | Only because a first start takes no command of its own. |
+| A removed founder, or later keepers, look like a restore (7, 11). | Only because a restore, which an operator makes, leaves no mark. |
