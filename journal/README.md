@@ -141,3 +141,4 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Checks that fixes have changed](changed-checks.md)
 - [What became of the known issues of 0.5.0](known-issues-of-0.5.0.md)
 - [One scheduler for all tests](test-scheduler.md)
+- [Checking the promises after streams and the TCP engine](promise-check-of-streams-and-tcp.md)
