@@ -30,6 +30,11 @@ Single runs of an optimised debug build, on four cores of a busy machine.
 |---|---|
 | 620 kpps of honest traffic and 500 kpps of forged SYNs on one source, 45 s, keepers of 1,056 MiB, with the first thresholds | Refused from 11 s into the flood. None of 808 attacks missed, and the slowest alert took 1.14 s. |
 | 200 kpps and 1 Mpps from one /64, 25 s, 8 partitions | Nothing refused, none of 355 attacks missed, and the keepers used 0.7, 0.5 and 0.4 cores. The slowest alert took 3.08 s, with all cores full. |
+| 620 kpps and 500 kpps of forged DNS queries, 35 s, keepers of 1,056 MiB | None of 606 attacks missed, and the slowest alert took 6.5 s. **A keeper peaked at 1,186 MiB.** |
+| The same with all 32 cores | None missed, 0.95 s, and a peak of 953 MiB. Refused from 6 s into the flood. |
+| The same, with half of a keeper's memory for state instead of two thirds | None missed, 0.82 s, and a peak of 646 MiB. Refused from 4 s. |
+
+So the limit is passed only while the cluster lags, probably by updates that wait, which nothing charges. A smaller share would only hide that, and was not taken.
 
 ## Refusing an overload at the head: built, and not kept
 A cluster that lost ground got only the frames that it would save within 9 s. The rest waited in the file or the spool, and was rationed there. A spool's culled groups stayed culled to the
@@ -43,7 +48,7 @@ backlog's end, where the thinner started afresh, and the alerts were the referen
 | The lag counts from the newest frame read, and no batch spans seconds | 10 of 48 | 18 s |
 
 On real processes at 3.2 times the top rate, with the last step half done, the slowest alert took 12.2 s. An earlier step never caught up at 8 times: six sources took turns at holding time, and each saw no lag.
-In five of the last 48 seeds refusals began after alerts were overdue, probably because a hot shard had no huge flow to pay. That breaks a check which holds today, so the change was left out.
+In five of the last 48 seeds refusals began after alerts were overdue, probably because a hot shard had no huge flow to pay. That breaks a check which holds today, so the change was left out. Its code is commit 31dffea8.
 
 ## Not done
 A key that is seen once costs what it did. Its three rows in the store have different keys, so they would need an index by host, and the workers' history alone takes 16 bytes.
