@@ -223,7 +223,7 @@ impl Scenario {
         let packet_cost = Duration::from_secs_f64(factor / for_each_node);
         let from = 2 * WARM_UP + up_to(Duration::from_secs(3), rng);
         let overload =
-            Some(Overload { span: from..from + Duration::from_secs(seconds), packet_cost, factor });
+            Some(Overload { span: from..from + Duration::from_secs(seconds), packet_cost });
         let (fault_level, worker_nodes) = (FaultLevel::OneFault, vec![1; 2]);
         Self {
             fault_level,

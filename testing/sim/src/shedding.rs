@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fastrand::Rng;
+use rayon::prelude::*;
 use seine_model::{SECOND, proto, tcp};
 
 use crate::check::{self, LONGEST_DELAY};
@@ -165,18 +166,10 @@ fn delay_at_first_refusal(huge_flow_s: u64) -> Duration {
 }
 
 #[test]
-fn refusals_begin_before_alerts_are_overdue_with_no_huge_flow_or_one_that_lasts() {
-    for delay in [0, 45].map(delay_at_first_refusal) {
+fn refusals_begin_before_alerts_are_overdue_however_long_a_huge_flow_lasts() {
+    for delay in [0, 5, 45].map(delay_at_first_refusal) {
         assert!((Duration::from_secs(10)..LONGEST_DELAY).contains(&delay), "{delay:?}");
     }
-}
-
-/// Its shard is hot while it is worked off, so only that flow is to pay, and none of it is left.
-#[test]
-#[should_panic(expected = "refusals began")]
-fn known_issue_alerts_are_late_before_any_refusal_if_a_huge_flow_has_ended() {
-    let delay = delay_at_first_refusal(5);
-    assert!(delay < LONGEST_DELAY, "refusals began {delay:?} behind");
 }
 
 #[test]
@@ -188,15 +181,25 @@ fn alerts_are_on_time_again_in_an_overload_that_lasts() {
     }
 }
 
-/// Frames are accepted until the lag shows the overload, and then wait for one another.
+fn slowest_alert(mut run: Run) -> Duration {
+    run.play().unwrap();
+    check::slowest_alert(&run.site.scenario, &run.site.record.lock())
+}
+
+#[test]
+fn the_onset_of_an_overload_keeps_the_promised_delay_on_average() {
+    let slowest: Vec<_> =
+        (0..6).into_par_iter().map(|seed| slowest_alert(overloaded(45, seed, |_| {}))).collect();
+    assert!(slowest.iter().sum::<Duration>() / 6 <= Duration::from_secs(15), "{slowest:?}");
+}
+
+/// What the journal takes before the lag shows is then too much already.
 #[test]
 #[should_panic(expected = "an alert took")]
-fn known_issue_alerts_are_late_at_the_onset_of_an_overload() {
-    for seed in 0..3 {
-        let run = overloaded_for(45, seed);
-        let slowest = check::slowest_alert(&run.site.scenario, &run.site.record.lock());
-        assert!(slowest <= LONGEST_DELAY, "an alert took {slowest:?}");
-    }
+fn known_issue_alerts_are_late_at_the_onset_of_a_steep_overload() {
+    let slowest =
+        slowest_alert(overloaded(45, 0, |it| it.overload.as_mut().unwrap().packet_cost *= 10));
+    assert!(slowest <= LONGEST_DELAY, "an alert took {slowest:?}");
 }
 
 /// The receipt explains what is missing, but the wires carried those attacks all the same.

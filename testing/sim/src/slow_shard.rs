@@ -27,8 +27,6 @@ pub struct SlowShard {
 pub struct Overload {
     pub span: Range<Duration>,
     pub packet_cost: Duration,
-    /// The traffic is so many times what they can take.
-    pub factor: f64,
 }
 
 thread_local! {

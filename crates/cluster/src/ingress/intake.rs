@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use seine_batch::Sharder;
 use seine_capture::{Clock, Frame, Refusal, Source, Zones};
-use seine_detect::Grouper;
+use seine_detect::{Grouper, Groups};
 use seine_model::{Needs, Packet, SECOND, Time};
 use seine_rules::Program;
 
@@ -146,8 +146,13 @@ impl Intake {
 
     /// Refuses a frame with a sound time, whatever its addresses.
     pub fn shed(&mut self, number: u64, time: Time, reason: Refusal) {
-        self.refusals.take_whole(number, time, reason);
+        self.refusals.take_whole(number, time, reason, &Groups::ALL);
         self.pass(time);
+    }
+
+    /// Whether a peek has always found the packet that was then encoded.
+    pub fn peeks_truly(&self) -> bool {
+        !self.source.has_fragmented_tunnels()
     }
 
     pub fn peek<'a>(&self, frame: &Frame<'a>) -> Option<Packet<'a>> {

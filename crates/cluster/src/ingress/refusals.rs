@@ -54,9 +54,10 @@ impl Refusals {
         self.runs.len() * RUN_BYTES + self.spared * SPARED_BYTES
     }
 
-    pub fn take_whole(&mut self, number: u64, time: Time, reason: Refusal) {
+    pub fn take_whole(&mut self, number: u64, time: Time, reason: Refusal, groups: &Groups) {
         RefusedRun::whole(number, 1, reason).join(&mut self.runs);
-        spot_at(&mut self.blind_spots, time, None).groups = Groups::ALL;
+        let spot = spot_at(&mut self.blind_spots, time, None);
+        spot.groups = spot.groups.with(groups);
     }
 
     /// Accepted frames are noted too, because a run may only span frames that were judged alike.

@@ -3,6 +3,9 @@
 //! A frame cannot be had again, and a rate says nothing of how long it will last. So nothing is
 //! refused until the cluster has really fallen [`TOO_LATE`] behind while it worked.
 //!
+//! What the journal has accepted must be applied, however long that takes. So a cluster that loses
+//! ground is given only what it will save in time, and the rest waits where it can still be refused.
+//!
 //! The rates say only how many, by the window law of FAST TCP. By Little's law a new frame waits
 //! `unsaved frames / save rate` for its alerts, and the source takes `save rate × AIM / wait` frames
 //! a second. That is more than is saved whenever the wait is under the [`AIM`], so the law probes
@@ -21,8 +24,12 @@ use crate::message::tuning::ms;
 /// More than any one stall counts for. A flood is refused from here on, before anything else is.
 const LOSING_FROM: Duration = ms(3_000);
 const TOO_LATE: Duration = ms(10_000);
-/// Where shards are hot, only their elephants pay until this much ground is lost.
-const OVERDUE: Duration = ms(15_000);
+/// Where shards are hot, only their elephants pay until alerts are about to be this late.
+const OVERDUE: Duration = ms(12_500);
+/// A frame is held back until it can be saved this long after its time, or the queue is the shortest.
+const SAVED_WITHIN: Duration = ms(9_000);
+const SHORTEST_QUEUE: Duration = ms(2_000);
+const LONGEST_QUEUE: Duration = ms(6_000);
 const AIM: Duration = ms(5_500);
 /// A shorter wait may be all latency. The save rate then only reflects what the cluster was given.
 const QUEUED_FROM: Duration = ms(4_000);
@@ -31,11 +38,19 @@ const FORGOTTEN_IN: Duration = ms(15_000);
 /// Taken on top, so that there is always a rate to measure.
 const FREE_FRAMES_PER_S: f64 = 20.0;
 
+/// Frames that wait in a spool or a file, and how long the oldest have.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Spooled {
+    pub frames: u64,
+    pub waited: Duration,
+}
+
 /// Where a source stands.
 pub(super) struct Position<'a> {
     pub sample: Sample,
     /// Accepted, but with alerts yet to be saved.
     pub unsaved_frames: u64,
+    pub spooled: Spooled,
     /// How long the oldest frame has waited for the cluster, and not for another source.
     pub lag: Duration,
     /// The packet time that a batch spans.
@@ -78,6 +93,17 @@ impl Shedder {
         self.budget.is_none() && self.backlog.follows_fault(now)
     }
 
+    /// Of the frames that the journal has. After a stall all should go there, where they are safe.
+    pub fn is_queue_full(&self, now: Duration, frames: u64, waited: Duration) -> bool {
+        let is_pressed = self.overload.is_some() || self.backlog.ground_lost >= ON_TIME;
+        let queue = SAVED_WITHIN.saturating_sub(waited).clamp(SHORTEST_QUEUE, LONGEST_QUEUE);
+        let rates = self
+            .backlog
+            .rates(now)
+            .filter(|_| is_pressed && self.backlog.stalled_for(now) < LONGEST_QUEUE);
+        rates.is_some_and(|rates| frames as f64 > rates.saved * queue.as_secs_f64())
+    }
+
     pub fn is_losing_ground(&self) -> bool {
         self.backlog.ground_lost >= LOSING_FROM
     }
@@ -99,14 +125,18 @@ impl Shedder {
 
     fn plan(&mut self, position: &Position) -> Option<Budget> {
         let (overload, at) = (self.overload.as_mut()?, position.sample.at);
-        if self.backlog.ground_lost >= OVERDUE {
+        if self.backlog.ground_lost.max(position.spooled.waited + SHORTEST_QUEUE) >= OVERDUE {
             overload.hot_shards.clear();
         } else if !(overload.hot_shards.is_empty() || position.hot_shards.is_empty()) {
             overload.hot_shards = position.hot_shards.to_vec();
         }
         let is_queued = position.is_saturated || position.lag >= QUEUED_FROM;
         let Rates { saved, offered } = self.backlog.rates(at).filter(|_| is_queued)?;
-        let wait = position.unsaved_frames.max(1) as f64 / overload.slowest_rate(saved, at);
+        let (rate, Spooled { frames, waited }) =
+            (overload.slowest_rate(saved, at), position.spooled);
+        // Those that wait will be rationed too.
+        let wait = position.unsaved_frames.max(1) as f64 / rate
+            + (frames as f64 / rate).min(waited.as_secs_f64());
         // A cluster that nearly keeps up loses little, however long the queue that a fault has left.
         let by_law = saved * (AIM.as_secs_f64() / wait).max(saved / offered);
         // One group more draws the shares of all taps together.

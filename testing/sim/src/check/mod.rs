@@ -95,9 +95,7 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
     silence::blind_spots_fit_the_losses(scenario, record, &accounts, &receipt)?;
     each_packet_is_applied_once(&accounts, status)?;
     match scenario.overload {
-        Some(_) if scenario.flood.is_none() => {
-            overload::is_shed_on_time(scenario, record, &accounts)
-        }
+        Some(_) if scenario.flood.is_none() => overload::is_shed_on_time(scenario, record),
         _ => alerts_are_on_time(scenario, record),
     }
 }

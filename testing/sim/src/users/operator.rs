@@ -48,6 +48,10 @@ impl Administrator {
                 let had_totals = record.status.as_ref().is_some_and(|(_, was)| was.saved_ns > 0);
                 let says_so = status.problems.iter().any(|text| text.contains("totals read 0"));
                 let misleads = had_totals && status.saved_ns == 0 && !says_so;
+                if status.packets.refused_by_reason.contains_key(&seine_capture::Refusal::Overload)
+                {
+                    record.shed_by.get_or_insert(asked_at);
+                }
                 record.status = Some((asked_at, *status));
                 self.next_at += ASK_EVERY;
                 drop(record);

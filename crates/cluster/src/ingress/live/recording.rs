@@ -6,9 +6,11 @@ use seine_capture::Refusal;
 use seine_model::{SECOND, Time};
 
 use super::TapIngress;
+use super::cull::Cull;
 use super::leaving::Leaving;
 use crate::actor::Now;
-use crate::ingress::admission::{Applicant, Manner, Permit, Spooled};
+use crate::ingress::admission::{Applicant, Manner, Permit};
+use crate::ingress::shedding::Spooled;
 
 /// A ring that is this full is read at once, on whatever settings there are.
 const FILLING_FROM_PERCENT: u8 = 10;
@@ -19,6 +21,8 @@ const QUIET_CHUNK: Time = SECOND;
 const STANDBYS_FOLLOW_RULES_IN: Time = SECOND;
 /// Well within that, one that has no news keeps whole frames.
 const NEWS_COMES_WITHIN: Duration = Duration::from_millis(700);
+/// A shorter backlog is not worth culling.
+const CULLED_FROM: Time = SECOND;
 
 impl TapIngress {
     pub(super) fn record(&mut self, now: Now) {
@@ -69,7 +73,17 @@ impl TapIngress {
                     blocked: Duration::ZERO,
                     next_frame: None,
                 };
-                self.admission.permit(now, view, &applicant).unwrap_or(everything)
+                let permit = self.admission.permit(now, view, &applicant).unwrap_or(everything);
+                let from = writer.until().max(self.rationed_until);
+                if let Some(reason) = permit.rationed_for()
+                    && self.cull.as_ref().is_none_or(|cull| cull.span.end <= writer.until())
+                    && from.saturating_add(CULLED_FROM) <= recorder.cut_until()
+                    && recorder.refused() == 0
+                {
+                    let span = from..recorder.start_afresh();
+                    self.cull = Some(Cull::new(span, reason, recorder.intake().peeks_truly()));
+                }
+                permit
             }
             _ => everything,
         };
@@ -85,6 +99,9 @@ impl TapIngress {
         for mut chunk in chunks {
             chunk.batch.rules = self.report_rules(chunk.batch.rules, chunk.outline.until);
             self.refused_frames += chunk.offered - chunk.outline.accepted;
+            if chunk.offered > chunk.outline.accepted {
+                self.rationed_until = chunk.outline.until;
+            }
             self.spool.push(chunk);
             self.count_unsent();
         }
