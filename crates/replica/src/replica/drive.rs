@@ -121,10 +121,6 @@ impl Replica {
         self.rejoin.learn(self.consensus.group_state());
         self.conclude_rejoin();
         for to in std::mem::take(&mut self.rejoin_requesters) {
-            // With a full disk it stops as soon as our answer settles it, and misses each regular request.
-            if self.still_awaits(to) && !self.answered.insert(to) {
-                self.sender(send)(to, Body::RejoinRequest);
-            }
             let answer = self.rejoin.answer(self.consensus.store().durable());
             self.sender(send)(to, Body::RejoinResponse(answer));
             if let Some(nonce) = self.memo.former_run_of(to) {
@@ -148,10 +144,6 @@ impl Replica {
                 self.sender(send)(to, Body::RejoinRequest);
             }
         }
-    }
-
-    fn still_awaits(&self, peer: MemberId) -> bool {
-        !self.rejoin.is_settled() && self.rejoin.silent(self.rounds.current()).any(|id| id == peer)
     }
 
     fn campaign_if_due(&mut self) {

@@ -67,8 +67,6 @@ pub struct Replica {
     /// When each member was first asked since its last answer.
     unanswered: BTreeMap<MemberId, Duration>,
     rejoin_requesters: BTreeSet<MemberId>,
-    /// Those that got an answer while they owed one.
-    answered: BTreeSet<MemberId>,
     /// The term whose leader has invited this member to take over.
     timeout_now_term: Option<u64>,
     receiving: Option<SnapshotReceiver>,
@@ -120,7 +118,6 @@ impl Replica {
             asked: None,
             unanswered: BTreeMap::new(),
             rejoin_requesters: BTreeSet::new(),
-            answered: BTreeSet::new(),
             timeout_now_term: None,
             receiving: None,
             snapshot_ack: None,
