@@ -24,6 +24,7 @@ All on 32 cores. A load is that of the machine, with other work beside the tests
 | 3e16a89's code | 1,059 tests on real processes | 70 | 553 | Passed |
 | 89dce315 | `.ci/run`, new checkout | 50 to 80 | 1,241 | 7 failed: six on new code, and one old bug that a fresh seed found |
 | 6c280efc | `.ci/run` | 75 to 230 | 1,205 | 9 failed: eight as above, and `stuttering-worker-*` |
+| da8f469e | `.ci/run`, beside builds | 10 to 25 | 1,242, of which the tests took 768 | 1 of 2,170 failed: `full-disk-leaves-*` |
 
 ## Cases that failed by chance
 | Case | Cause | Since then |
@@ -34,3 +35,11 @@ All on 32 cores. A load is that of the machine, with other work beside the tests
 | `live/stuttering-worker-*` | Not traced. The load was near 230, so both of its nodes were probably starved, and neither stood out. | 36 of 36 at a load of 11 |
 
 None has had the 200 runs under load that a new case should have.
+
+## A full disk at a restart
+`operator/full-disk-leaves-*` failed in 17 of 190 runs of da8f469e, and in 0 of 50 with 0.5.0, so this is a new bug. The keeper with the full disk opens a replica, settles, fails
+at its first write and closes it, once a second. The other two never get its answer to their rejoin.
+
+The first guess was that their requests miss its short moments. Asking it back before answering it changed nothing: 10 of 200 runs failed, and that was undone.
+The next guess is the memo, with which it settles on one peer's word, before the other has asked. A replica that stops on a disk error could drop its memo.
+Started before or after the others, it held in 70 of 70 runs each. CI runs those two orders, and the race is an open case.

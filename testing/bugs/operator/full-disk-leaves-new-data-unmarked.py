@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
 """k1's disk is full during an upgrade from $SEINE_0_4, and then gets room. Its replicas catch up in the new format, but the folder keeps the old
-format's mark. The old release then starts on it, where it must refuse. With `control` the disk always has room."""
+format's mark. The old release then starts on it, where it must refuse. With `control` the disk always has room.
+With `first` or `last`, k1 starts before or after the others. If all start at once, the others sometimes wait for k1 until it has room."""
 
 import os
 import signal
+import sys
 import time
 
 from lib.base import CONTROL, P, T, must, say
-from lib.operator import NEW, cli, end, init, install, keeper, main, ready, scans_file, sh, tail, worker
+from lib.operator import NEW, cli, end, init, install, keeper, main, ready, scans_file, sh, tail, until, verdict, worker
 
 KS = ("k1", "k2", "k3")
 
@@ -24,7 +26,16 @@ def body():
     CONTROL or sh("sh", "-c", f"cat /dev/zero > {disk}/junk")
     install(NEW)
     end(*KS, "w1")
-    [keeper(k) for k in KS]
+    if "last" in sys.argv:
+        [keeper(k) for k in KS[1:]]
+        assert until(lambda: verdict().count("waits for k1") == 2)
+        keeper("k1")
+    elif "first" in sys.argv:
+        keeper("k1")
+        assert until(lambda: "waits for k2" in verdict())
+        [keeper(k) for k in KS[1:]]
+    else:
+        [keeper(k) for k in KS]
     worker("w1")
     ready()
     must(cli("ingest", "-r", "s=" + scans_file("b", 2, 5, 1700001000), "--more"))
