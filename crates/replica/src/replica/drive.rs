@@ -26,6 +26,10 @@ impl Replica {
     pub fn drive(&mut self, now: Duration, send: Outbox) -> Result<(), Error> {
         (self.now, self.has_input) = (now, false);
         let result = self.failure.take().map_or_else(|| self.work(send), Err);
+        if result.is_err() {
+            // The next run must stay to answer every peer, since it may stop as soon as it is settled.
+            _ = self.consensus.store_mut().disk().save_memo(&[0]);
+        }
         if let (Err(_), Some(leader)) = (&result, &self.leader)
             && let Some(successor) = leader.successor(&self.config, &self.consensus, now)
         {
