@@ -350,10 +350,8 @@ impl<'a> Turns<'a> {
         let mut wait = None;
         match ends.proto {
             proto::TCP => {
-                if step.has(effect::READS)
-                    && !packet.is_header_only
-                    && config.readers().may_read_segment(&packet)
-                {
+                packet.is_header_only |= !config.readers().may_read_segment(&packet);
+                if step.has(effect::READS) && !packet.is_header_only {
                     wait = connections.segment(
                         flow,
                         (&mut packet, complete),
@@ -389,6 +387,7 @@ impl<'a> Turns<'a> {
 
     #[cold]
     fn datagram(&self, arrival: &Arrival) -> Packet<'a> {
-        self.datagrams[arrival.detail as usize].packet().unwrap_or_default()
+        let whole = self.datagrams[arrival.detail as usize].packet().unwrap_or_default();
+        self.config.readers().part_of_reassembled(whole)
     }
 }

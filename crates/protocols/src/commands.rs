@@ -12,7 +12,7 @@ use crate::sasl::Sasl;
 
 const MAX_VERB_BYTES: usize = 8;
 /// Telnet's commands, which FTP servers take out.
-const FIRST_TELNET_COMMAND: u8 = 240;
+pub(crate) const FIRST_TELNET_COMMAND: u8 = 240;
 
 pub(crate) struct Grammar {
     /// In upper case, each with what to make of its argument.

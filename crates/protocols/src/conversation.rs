@@ -93,13 +93,16 @@ impl Attached {
         context: Context,
         emit: Emit,
     ) -> bool {
-        let mut is_needed = false;
-        self.data(from_client, &bytes[..middle.start], context, emit);
-        if let taken @ 1.. = self.take(from_client, middle.len() as u32) {
-            is_needed = self.reader.get_mut().omitted(from_client, taken, context, emit);
-            self.leave_if_deep(from_client);
+        let (mut is_needed, mut from) = (false, 0);
+        for part in crate::omitted_parts(bytes, middle) {
+            self.data(from_client, &bytes[from..part.start], context, emit);
+            if let taken @ 1.. = self.take(from_client, part.len() as u32) {
+                is_needed |= self.reader.get_mut().omitted(from_client, taken, context, emit);
+                self.leave_if_deep(from_client);
+            }
+            from = part.end;
         }
-        self.data(from_client, &bytes[middle.end..], context, emit);
+        self.data(from_client, &bytes[from..], context, emit);
         is_needed
     }
 

@@ -246,6 +246,14 @@ impl Protocol for Ldap {
         }
     }
 
+    fn content_bytes(&self, from_client: bool) -> u64 {
+        match &self.messages[usize::from(from_client)] {
+            // It seeks the next message.
+            Message { field: Field::Envelope, header, .. } if header.is_empty() => u64::MAX,
+            message => message.left,
+        }
+    }
+
     fn gap(&mut self, from_client: bool, len: u32) {
         self.messages[usize::from(from_client)] = Message::default();
         if len != u32::MAX {

@@ -165,6 +165,14 @@ impl Cleartext for Handshake {
         }
     }
 
+    fn content_bytes(&self, from_client: bool) -> u64 {
+        match self.stage {
+            _ if !from_client => self.left * u64::from(self.packet.len() >= HEADER_BYTES),
+            Stage::BeforeUser | Stage::BeforeScramble => 0,
+            _ => u64::MAX,
+        }
+    }
+
     fn gap(&mut self, from_client: bool, _len: u32) {
         if !from_client {
             // The verdict may have been in it.

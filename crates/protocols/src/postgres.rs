@@ -192,6 +192,10 @@ impl Cleartext for Startup {
         }
     }
 
+    fn content_bytes(&self, from_client: bool) -> u64 {
+        self.messages[usize::from(from_client)].left
+    }
+
     fn gap(&mut self, from_client: bool, _len: u32) {
         self.messages[usize::from(from_client)] = Message::default();
         if from_client {

@@ -9,7 +9,7 @@ use crate::{PasswordKey, Probe, Service};
 /// A user name is cut at this length.
 pub(crate) const MAX_USER_BYTES: usize = 256;
 
-/// A datagram that needs no other is read this far, which its first fragment holds on any real link.
+/// A datagram that needs no other and came in fragments is read this far, which the first holds on any real link.
 pub(crate) const DATAGRAM_HEAD_BYTES: usize = 512;
 
 pub(crate) const LOGINS: &[EventKind] = &[EventKind::LoginFailed, EventKind::LoginSucceeded];
@@ -89,18 +89,6 @@ pub(crate) struct Udp {
     pub read: Option<fn(&seine_model::Packet, PasswordKey, Emit)>,
 }
 
-impl Udp {
-    /// As much of a datagram as it gets.
-    #[inline(always)]
-    pub fn part_of<'a>(&self, payload: &'a [u8]) -> &'a [u8] {
-        if self.read.is_some() {
-            &payload[..payload.len().min(DATAGRAM_HEAD_BYTES)]
-        } else {
-            payload
-        }
-    }
-}
-
 #[derive(Clone, Copy)]
 pub(crate) struct Datagram<'a> {
     pub payload: &'a [u8],
@@ -141,11 +129,27 @@ pub(crate) trait Protocol {
 
     fn gap(&mut self, from_client: bool, len: u32);
 
-    /// Takes the [middle of an opaque segment](crate::opaque_middle), and says whether it needed that. A
-    /// reader of lengths and binary fields keeps its place.
-    fn omitted(&mut self, from_client: bool, len: u32, context: Context, emit: Emit) -> bool {
-        self.data(from_client, &vec![crate::FILLER; len as usize], context, emit);
-        false
+    /// How many of a direction's next bytes are content that does not steer it, if they are noise with no
+    /// line end. For a reader of lines, all are.
+    fn content_bytes(&self, _from_client: bool) -> u64 {
+        u64::MAX
+    }
+
+    /// Takes an [omitted part](crate::omitted_parts) of an opaque segment, and says whether it needed that.
+    /// It keeps its place in content. The rest is a gap, so no length or tag is ever read from filler.
+    fn omitted(&mut self, from_client: bool, mut len: u32, context: Context, emit: Emit) -> bool {
+        // It is no text, and no command of Telnet.
+        static CONTENT: [u8; 2048] = [0x80; _];
+        while let passed @ 1.. =
+            self.content_bytes(from_client).min(len.min(CONTENT.len() as u32).into())
+        {
+            self.data(from_client, &CONTENT[..passed as usize], context, emit);
+            len -= passed as u32;
+        }
+        if len > 0 {
+            self.gap(from_client, len);
+        }
+        len > 0
     }
 
     /// Whether it goes only by the size and the first byte of each segment.

@@ -7,7 +7,7 @@ use seine_model::{EventData, EventKind, EventSet, Limits, Needs, Packet, Pattern
 use siphasher::sip::SipHasher13;
 
 use crate::patterns::{Error, Patterns};
-use crate::protocol::{Datagram, Segment, Udp};
+use crate::protocol::{DATAGRAM_HEAD_BYTES, Datagram, Segment, Udp};
 use crate::registry::Sides;
 use crate::signature::{Prefilter, probe};
 use crate::thinning::Kept;
@@ -166,6 +166,14 @@ impl Readers {
         reads_all
     }
 
+    /// As much of a packet that came in fragments as every source ships for its readers.
+    pub fn part_of_reassembled<'a>(&self, packet: Packet<'a>) -> Packet<'a> {
+        let head =
+            packet.payload.get(..DATAGRAM_HEAD_BYTES).map(|payload| Packet { payload, ..packet });
+        head.filter(|head| head.proto == proto::UDP && !self.reads_beyond_head(head))
+            .unwrap_or(packet)
+    }
+
     /// Searches a UDP datagram for patterns.
     pub fn search_datagram(
         &self,
@@ -248,7 +256,7 @@ impl Readers {
         }
         let mut is_read = false;
         self.for_each_of_datagram(packet, |_, udp| {
-            (udp.keep)(udp.part_of(packet.payload), kept);
+            (udp.keep)(packet.payload, kept);
             is_read = true;
         });
         is_read
@@ -279,10 +287,7 @@ impl Readers {
             packet,
             #[inline(always)]
             |_, udp| match udp.read {
-                Some(read) => {
-                    let head = Packet { payload: udp.part_of(packet.payload), ..*packet };
-                    read(&head, key, &mut self.only_wanted(emit))
-                }
+                Some(read) => read(packet, key, &mut self.only_wanted(emit)),
                 None => needs_others = true,
             },
         );
@@ -332,7 +337,7 @@ impl Readers {
                 )]
                 let is_listed = |port| udp.ports.iter().any(|&listed| listed == port);
                 let datagram = Datagram {
-                    payload: udp.part_of(packet.payload),
+                    payload: packet.payload,
                     from_port: is_listed(packet.src_port),
                     to_port: is_listed(packet.dst_port),
                     wanted: self.wanted,

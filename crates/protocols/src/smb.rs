@@ -201,6 +201,15 @@ impl Protocol for Smb {
         }
     }
 
+    fn content_bytes(&self, from_client: bool) -> u64 {
+        match self.streams[usize::from(from_client)] {
+            // It seeks the next message.
+            Stream { at: 0, .. } => u64::MAX,
+            Stream { at: ..RESPONSE_HEAD_BYTES, .. } => 0,
+            Stream { left, .. } => left,
+        }
+    }
+
     fn gap(&mut self, from_client: bool, len: u32) {
         self.streams[usize::from(from_client)] = Stream::default();
         if len != u32::MAX {

@@ -11,13 +11,15 @@ use crate::waiting::Pairing;
 pub(crate) trait Cleartext {
     const SERVICE: Service;
     const LIMITS: Limits;
-    /// Whether any byte can end a message.
-    const HAS_LINES: bool = false;
 
     /// Takes at least one byte, and at most to the end of one message.
     fn read(&mut self, from_client: bool, bytes: &mut &[u8], context: Context, emit: Emit) -> Next;
 
     fn gap(&mut self, from_client: bool, len: u32);
+
+    fn content_bytes(&self, _from_client: bool) -> u64 {
+        u64::MAX
+    }
 
     fn missed_greeting(&mut self) {}
 
@@ -89,12 +91,12 @@ impl<C: Cleartext> Protocol for StartTls<C> {
         }
     }
 
-    fn omitted(&mut self, from_client: bool, len: u32, context: Context, emit: Emit) -> bool {
-        match C::HAS_LINES {
-            true => self.gap(from_client, len),
-            false => self.data(from_client, &vec![crate::FILLER; len as usize], context, emit),
+    fn content_bytes(&self, from_client: bool) -> u64 {
+        if let Self::Cleartext(reader) = self {
+            reader.content_bytes(from_client)
+        } else {
+            u64::MAX
         }
-        C::HAS_LINES
     }
 
     fn reads_sizes(&self) -> bool {

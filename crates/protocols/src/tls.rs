@@ -11,7 +11,7 @@ const CLIENT_HELLO: u64 = 1;
 const SERVER_NAME_EXTENSION: u64 = 0;
 const MAX_NAME_BYTES: u64 = 255;
 /// On the wire, where a hello may be cut into many records.
-const MAX_HELLO_BYTES: u32 = 1 << 16;
+pub(crate) const MAX_HELLO_BYTES: u32 = 1 << 16;
 const VERSION_AND_RANDOM_BYTES: u64 = 34;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

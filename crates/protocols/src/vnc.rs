@@ -78,6 +78,10 @@ impl Protocol for Vnc {
         }
     }
 
+    fn content_bytes(&self, from_client: bool) -> u64 {
+        if from_client && self.choice.is_some() { u64::MAX } else { 0 }
+    }
+
     fn gap(&mut self, from_client: bool, len: u32) {
         match from_client {
             true => self.sent_bytes = self.sent_bytes.saturating_add(len),

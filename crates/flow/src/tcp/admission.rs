@@ -9,9 +9,16 @@ use super::half::Start;
 use super::segment::{MAX_LAG_BYTES, NEAR_BYTES, first_seq, is_copy, known_ack};
 
 impl Connection {
-    /// Whether a direction's first bytes are still to come, for the probes to see.
+    /// Whether a direction's first bytes are still to come, so that no source has judged it by them.
     #[inline]
     pub(super) fn awaits_start(&self, from_client: bool) -> bool {
+        let seq = self.stream(from_client).next_seq();
+        self.has_unread_start(from_client) && self.held.whole_from(from_client, seq) == seq
+    }
+
+    /// Whether the probes have yet to see them.
+    #[inline]
+    pub(super) fn has_unread_start(&self, from_client: bool) -> bool {
         self.half(from_client).start != Start::Unknown
             && self.audience.conversation.awaits_start(from_client)
     }

@@ -26,7 +26,11 @@ impl Connection {
         };
         let half = self.half_mut(from_client);
         half.close = half.close.max(close);
-        if close == Close::Reset && self.is_open && self.shown_to(from_client) == Some(packet.seq) {
+        if close == Close::Reset
+            && !packet.is_header_only
+            && self.is_open
+            && self.shown_to(from_client) == Some(packet.seq)
+        {
             self.oddities().reset_at[usize::from(from_client)] = Some(packet.seq);
         }
         if close > Close::Ignored {

@@ -239,8 +239,8 @@ impl Connection {
     pub(super) fn is_done(&self) -> bool {
         self.is_open
             && self.audience.is_done()
-            && !self.awaits_start(false)
-            && !self.awaits_start(true)
+            && !self.has_unread_start(false)
+            && !self.has_unread_start(true)
     }
 
     /// The memory that it holds, beside its audience's.

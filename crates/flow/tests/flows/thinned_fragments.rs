@@ -79,3 +79,29 @@ fn fragments_may_come_in_any_order_over_any_tap_or_among_decoys() {
     }
     assert!(found > 10_000, "{found}");
 }
+
+#[test]
+fn a_datagram_that_comes_whole_is_read_to_its_end() {
+    let question = b"\x01a\x03org\0\0\x01\0\x01";
+    let far_name = [&b"id\x01\0\0\x01\0\0\0\0\0\0\xc2\x58\0\x01\0\x01"[..], &[0; 582], question];
+    let long_community =
+        [&b"\x30\x20\x02\x01\x01\x04\x82\x02\x58"[..], &[b'c'; 600], b"\xa0\x09\x02\x01"];
+    // Its last record makes code 3 into 19.
+    let extended_code = [
+        &b"id\x81\x83\0\x01\0\0\0\x01\0\x01"[..],
+        question,
+        b"\0\0\x10\0\x01\0\0\0\0\x02\x58",
+        &[b'x'; 600],
+        b"\0\0\x29\x10\0\x01\0\0\0\0\0",
+    ];
+    let found = |port, up, parts: &[&[u8]]| {
+        Talk::new(proto::UDP, port).say(up, parts.concat()).events(&[
+            DnsQuery,
+            Nxdomain,
+            CommunitySent,
+        ])
+    };
+    assert_eq!(found(53, UP, &far_name), [(DnsQuery, 0)]);
+    assert_eq!(found(161, UP, &long_community), [(CommunitySent, 0)]);
+    assert_eq!(found(53, DOWN, &extended_code), []);
+}

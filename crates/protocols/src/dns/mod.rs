@@ -196,6 +196,12 @@ impl Protocol for Dns {
         }
     }
 
+    fn content_bytes(&self, from_client: bool) -> u64 {
+        let Stream { held, left, stopped } = &self.0[usize::from(from_client)];
+        let has_question = || walk_question(held.get(2..)?, |_, _| {});
+        if *stopped { u64::MAX } else { has_question().map_or(0, |_| *left) }
+    }
+
     fn gap(&mut self, from_client: bool, _len: u32) {
         self.0[usize::from(from_client)] = Stream { stopped: true, ..Stream::default() };
     }

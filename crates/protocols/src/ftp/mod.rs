@@ -209,7 +209,6 @@ fn announce(port: Option<u16>, from_client: bool, emit: Emit) {
 
 impl Cleartext for Control {
     const SERVICE: Service = Service::Ftp;
-    const HAS_LINES: bool = true;
     const LIMITS: Limits = Limits::FTP;
 
     fn read(&mut self, from_client: bool, bytes: &mut &[u8], context: Context, emit: Emit) -> Next {

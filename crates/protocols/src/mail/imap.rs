@@ -134,7 +134,6 @@ impl Session {
 
 impl Cleartext for Session {
     const SERVICE: Service = Service::Imap;
-    const HAS_LINES: bool = true;
     const LIMITS: Limits = Limits::IMAP;
 
     fn read(&mut self, from_client: bool, bytes: &mut &[u8], context: Context, emit: Emit) -> Next {

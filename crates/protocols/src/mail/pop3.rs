@@ -188,7 +188,6 @@ impl Session {
 
 impl Cleartext for Session {
     const SERVICE: Service = Service::Pop3;
-    const HAS_LINES: bool = true;
     const LIMITS: Limits = Limits::POP3;
 
     fn read(&mut self, from_client: bool, bytes: &mut &[u8], context: Context, emit: Emit) -> Next {

@@ -137,7 +137,6 @@ impl Session {
 
 impl Cleartext for Session {
     const SERVICE: Service = Service::Smtp;
-    const HAS_LINES: bool = true;
     const LIMITS: Limits = Limits::SMTP;
 
     fn read(&mut self, from_client: bool, bytes: &mut &[u8], context: Context, emit: Emit) -> Next {

@@ -18,7 +18,7 @@ impl Look {
     #[inline]
     pub fn of(payload: &[u8]) -> Self {
         match payload {
-            [23, 3, 1..=4, ..] => Self::TlsRecord,
+            [23, 3, 1..=4, _, _, ..] => Self::TlsRecord,
             _ if is_text(payload) => Self::Text,
             _ => Self::Binary,
         }
@@ -26,7 +26,7 @@ impl Look {
 }
 
 #[inline]
-pub(super) fn is_text(payload: &[u8]) -> bool {
+fn is_text(payload: &[u8]) -> bool {
     let all_text = |bytes: &[u8]| {
         bytes.iter().fold(true, |all, &byte| all & byte.is_ascii() & !is_control(byte))
     };

@@ -91,6 +91,11 @@ impl Slot {
         self.head & flag != 0
     }
 
+    fn may_be_read(self) -> bool {
+        self.has(flag::KNOWN | flag::KEEPS_DOUBT)
+            || Phase::of(self.head & flag::PHASE) == Phase::Missed
+    }
+
     fn age(self, now: Time) -> u32 {
         tick(now).wrapping_sub(self.run_and_tick) % (1 << AGE_BITS)
     }
@@ -133,6 +138,8 @@ pub(super) struct Table {
     segments: Vec<Segment>,
     full_slots: usize,
     details: Details,
+    /// Until then, a direction that it lacks may be one that has readers.
+    forgetful_until: Time,
 }
 
 impl Default for Table {
@@ -147,7 +154,7 @@ impl Clone for Table {
         copy.slots_mut()[..used].copy_from_slice(&self.slots()[..used]);
         (copy.directory, copy.depth) = (self.directory.clone(), self.depth);
         (copy.segments, copy.full_slots) = (self.segments.clone(), self.full_slots);
-        copy.details = self.details.clone();
+        (copy.details, copy.forgetful_until) = (self.details.clone(), self.forgetful_until);
         TAKEN_BYTES.fetch_add(copy.taken_bytes(), Relaxed);
         copy
     }
@@ -179,6 +186,7 @@ impl Table {
             segments: vec![Segment { used: 0, depth: 0 }],
             full_slots: FULL_SLOTS,
             details: Details::default(),
+            forgetful_until: 0,
         }
     }
 
@@ -228,6 +236,12 @@ impl Table {
     pub fn find(&self, key: Key) -> Option<Place> {
         let at = self.probe(key);
         (self.slots()[at].head != 0).then_some(Place(at))
+    }
+
+    /// Whether it has lately lacked room for a direction that a reader may have.
+    #[inline(always)]
+    pub fn may_have_lost(&self, now: Time) -> bool {
+        now < self.forgetful_until
     }
 
     /// The slot that has the key, or else the empty one that would.
@@ -317,7 +331,12 @@ impl Table {
             // It gives up the half that would have gone first, so a flood pushes out itself.
             let kept = slots.len() / 2;
             slots.select_nth_unstable_by_key(kept, |slot| (!slot.ticks_left(now, true), slot.head));
-            slots.split_off(kept).into_iter().for_each(|slot| self.release(slot));
+            for slot in slots.split_off(kept) {
+                if slot.may_be_read() {
+                    self.forgetful_until = now.saturating_add(Time::from(IDLE_TICKS) << TICK_BITS);
+                }
+                self.release(slot);
+            }
         }
         slots.into_iter().for_each(|slot| _ = self.put(slot));
     }
