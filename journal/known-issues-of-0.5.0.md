@@ -10,7 +10,7 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 |---|---|---|---|---|
 | 1 | Empty founders found a second cluster | fixed; open (tried) | `operator/empty-founders-* regranted` | Unused folders from `seine init`. Let founding take a command. |
 | 2 | A dead tap holds all alerts; so does a live one after an upgrade | fixed; limit | `a_dead_tap_with_no_standby_…`, `operator/tap-waits-if-*` | Saved alerts wait. |
-| 3 | A dead standby or writer holds all alerts | fixed; limit | `record/standby-stopped-in-an-outage-holds-*`, `record/standby-restarted-in-*` | Saved alerts wait for another machine. |
+| 3 | A dead standby or writer holds all alerts | fixed; limit | `a_standby_that_was_stopped_in_an_outage_…`, `a_standby_that_restarted_in_an_outage_…` | Saved alerts wait for another machine. |
 | 4 | A successor fails as the old ingress ends | fixed | `live/successor-that-fails-as-*` | |
 | 5 | A seal leaves the source open | fixed | `clients/seal-says-sealed-*` | The case of a takeover has no test. |
 | 6 | A restart beside a dead keeper | fixed; limit | `core/restart-beside-*` | A reboot waits. |
@@ -23,9 +23,9 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 13 | Whole frames fill a quarter of a spool | open (not tried) | | Lend them all of an explicit `--spool`. |
 | 14 | A start on a hung spool | fixed; open (not tried) | `live/hung-spool-* beside`, `live/restart-on-a-hung-*` | The exit, and frames on that disk, still wait for it. |
 | 15 | An ingress is given up by a timer | fixed | `a_stop_gives_up_no_…`, `record/stopped-standby-variants.py reset` | |
-| 16 | A young standby ousts a writer | fixed | `record/leaving-standby-ousts-* two untied` | |
-| 17 | A link that is down passes a standby | fixed | `a_link_that_flaps_…`, `record/link-down-passes-* outage`, `record/stop-after-a-link-*`, `record/writer-outruns-*` | |
-| 18 | New rules spoil a cut-off ingress's frames | fixed | `record/rule-change-spoils-*` | As far as row 13 allows. |
+| 16 | A young standby ousts a writer | fixed | `a_new_standby_is_stopped_…` | |
+| 17 | A link that is down passes a standby | fixed | `a_link_that_flaps_…`, `both_links_flap_in_turn_…`, `the_writer_is_stopped_after_such_a_flap`, `record/writer-outruns-*` | |
+| 18 | New rules spoil a cut-off ingress's frames | fixed | `a_rule_comes_to_read_more_…` | As far as row 13 allows. |
 | 19 | A restore of wider rules | fixed; open (tried) | `operator/restore-of-wider-* later` | The outage's first frames. Keep whole frames in every outage. |
 | 20 | Wild stamps close together | limit | | |
 | 21 | Twins at a rotation | limit | | |
@@ -37,7 +37,7 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 27 | Attacks are missed while frames are lost | open (not tried) | | Frames that nobody holds are probably a limit. For a starved worker, see row 53. |
 | 28 | A tunnel's fragments on two taps | open (not tried) | | A hop from shard to shard. |
 | 29 | Slow clocks after every ingress has restarted | fixed; open (not tried) | `keepers_that_return_with_slow_clocks_go_on_from_the_spool_…` | A reboot. |
-| 30 | Three wrong clocks | fixed; limit; open (not tried) | `record/one-slow-clock-*` | The boot is the limit. Slew small leaps forward. |
+| 30 | Three wrong clocks | fixed; limit; open (not tried) | `the_leader_reboots_beside_a_clock_…` | The boot is the limit. Slew small leaps forward. |
 | 31 | A stalled processor, and a loop just begun | open (not tried) | | List more frames in the mark. |
 | 32 | A busy card hides a few drops | open (not tried) | | No idea yet. |
 | 33 | A client that pipelines | fixed; limit; open (not tried) | `the_reply_to_a_missed_command_…`, `a_missed_head_…` | One that never waits: pair from the end. Doubting one that is met in mid-stream was tried, and lost real break-ins. |
@@ -61,9 +61,9 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 51 | An odd wider window | fixed | `a_window_that_is_widened_to_any_width_…` | |
 | 52 | Warnings about mirrors and tunnels | fixed; limit; open (not tried) | `a_tunnel_in_esp_or_tcp_…` | An election still ends a file's warnings. |
 | 53 | Late alerts at the onset of an overload | open (tried) | | Refusing at the head left 10 of 48 seeds late. Let all groups pay for a hot shard. |
-| 54 | Taps that start in turn | fixed | `live/taps-that-start-in-turn-*` | The seed of a pair that restarts together was redrawn. |
+| 54 | Taps that start in turn | fixed | `sixteen_known_taps_…` | The seed of a pair that restarts together was redrawn. |
 | 55 | A large central partition | open (not tried) | | No idea yet. |
-| 56 | Young standbys die in turn | fixed | `record/young-standbys-that-die-*` | |
+| 56 | Young standbys die in turn | fixed | `young_standbys_that_die_in_turn_…` | |
 | 57 | A mirror that swaps frames | open (tried) | | It did not show again, and is not traced. |
 | 58 | A reread file, a late mirror, a quiet or slow pipe | open (not tried) | | No idea yet. |
 | 59 | A ring sorted in several runs | open (not tried) | | Keep each run's place in the ledger. |

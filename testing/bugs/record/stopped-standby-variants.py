@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """East's writer is cut off for 14 s, and 1 s into that a standby is told to stop. The writer holds every frame, so none may be lost.
 
-With `heir`, the writer was itself started with --standby, and took over earlier. With `restart`, the stopped standby is started again once it has exited.
+With `restart`, the stopped standby is started again once it has exited.
 With `pause`, the writer is paused instead. With `reset`, the cut resets its connections, as its crash would. In `control` the standby is not stopped."""
 
 import sys
@@ -21,17 +21,11 @@ def body():
     up(rules=None)
     tap("east")
     tap("west", witness=False)
-    is_heir = "heir" in sys.argv
-    east("first" if is_heir else "writer")
+    east("writer")
     ingest("west", "west")
     until(lambda: source("east") and source("west"), 20, "the sources")
     stop = threading.Event()
     scanners("east", 1, every=0.1, stop=stop)
-    if is_heir:
-        east("writer", "--standby")
-        until(lambda: source("east").get("standbys"), 20, "the heir")
-        sig("TERM", "first")
-        procs["first"].wait(20)
     east("standby", "--standby")
     until(lambda: source("east").get("standbys"), 20, "the standby")
     time.sleep(3)

@@ -100,10 +100,15 @@ fn a_new_leader_has_the_totals_though_the_store_is_away() {
             run.site.world.processes[id].paused_until = WARM_UP + Duration::from_secs(until_s);
         }
     }
-    run.wait_until(WARM_UP + Duration::from_secs(18), |_| None).unwrap();
+    let totals = |it: &Status| [it.alerts, it.packets.accepted, it.packets.applied];
+    let has_less = |run: &Run| {
+        std::iter::zip(totals(&run.status()), totals(&before))
+            .find(|(now, was)| now < was)
+            .map(drop)
+    };
+    assert!(!run.wait_until(WARM_UP + Duration::from_secs(18), has_less).unwrap());
     let after = run.status();
     assert!(after.named_problems.iter().any(|it| it.kind.name() == "totals_unknown"));
-    assert!(after.alerts >= before.alerts && after.packets.applied >= before.packets.applied);
     assert!(after.delay_ms > 5_000 && before.packets.applied > 0);
 }
 

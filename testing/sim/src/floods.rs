@@ -34,13 +34,13 @@ fn ports([from, to]: [End; 2]) -> u32 {
     u32::from(from.1) << 16 | u32::from(to.1)
 }
 
-fn segment(ends: [End; 2], flags: u8, [seq, ack]: [u32; 2], data: &[u8]) -> Vec<u8> {
+pub fn segment(ends: [End; 2], flags: u8, [seq, ack]: [u32; 2], data: &[u8]) -> Vec<u8> {
     let head = [ports(ends), seq, ack, 0x5000_ffff | u32::from(flags) << 16, 0];
     let body = [head.map(u32::to_be_bytes).as_flattened(), data].concat();
     ip(ends.map(|end| end.0), proto::TCP, 0, &body)
 }
 
-fn datagram(ends: [End; 2], data: &[u8]) -> Vec<u8> {
+pub fn datagram(ends: [End; 2], data: &[u8]) -> Vec<u8> {
     let head = [ports(ends), (8 + data.len() as u32) << 16];
     let body = [head.map(u32::to_be_bytes).as_flattened(), data].concat();
     ip(ends.map(|end| end.0), proto::UDP, 0, &body)

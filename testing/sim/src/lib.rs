@@ -34,6 +34,8 @@ mod run;
 mod sample;
 mod scenario;
 #[cfg(test)]
+mod scenes;
+#[cfg(test)]
 mod shedding;
 mod site;
 mod slow_shard;

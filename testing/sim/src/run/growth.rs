@@ -58,7 +58,7 @@ impl Run {
         Ok(())
     }
 
-    fn members(&self, name: &str) -> Vec<ProcessId> {
+    pub fn members(&self, name: &str) -> Vec<ProcessId> {
         let record = self.site.record.lock();
         let groups = record.status.iter().flat_map(|(_, status)| &status.groups);
         let members = groups.filter(|group| group.name == name).flat_map(|group| &group.members);

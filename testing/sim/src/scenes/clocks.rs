@@ -1,0 +1,196 @@
+//! Keepers whose clocks are wrong, and are set while they are down.
+
+use std::time::Duration;
+
+use super::Mirror::First;
+use super::wires::{QUIET, Wire, honest_clients, scan, scanners};
+use super::{EAST, Scene, WEST, source, stage};
+use crate::world::ProcessId;
+
+const DAY: f64 = 86_400.0;
+
+impl Scene {
+    fn set_clocks(&mut self, keepers: &[ProcessId], error: f64) {
+        self.run.site.record.lock().keeper_clocks_were_set = true;
+        for &id in keepers {
+            self.run.site.world.processes[id].wall_error_ns = (error * 1e9) as i64;
+        }
+    }
+
+    fn reboot(&mut self, keepers: &[ProcessId], down_for: f64, clock_error: f64) {
+        self.set_clocks(keepers, clock_error);
+        self.restart(keepers, down_for);
+        self.wait_for_keepers();
+    }
+
+    #[track_caller]
+    fn assert_alerts_keep_their_times(&self, within: f64) {
+        for named in self.named() {
+            // A probe has failed once it has had no answer for a second.
+            assert!((named.dated - 1.0 - named.scanned).abs() <= within, "{named:?}");
+        }
+    }
+}
+
+/// One scan has half of its probes at second 0 and half at this one, when another has them all.
+fn scan_that_spans(second: f64) -> Wire {
+    let spanning = scan(1, 0);
+    vec![(0.0, spanning[..13].to_vec()), (second, [&spanning[13..], &scan(2, 0)].concat())]
+}
+
+#[test]
+fn the_lead_moves_between_clocks_that_are_a_little_off() {
+    stage(3, 1, [scanners(1, 0.1, 0.0..7.0)]).play(|scene| {
+        scene.reboot(&[1], 0.0, 0.2);
+        scene.reboot(&[0], 0.0, -0.2);
+        scene.at(-1.0);
+        scene.writer(EAST);
+        scene.at(1.0);
+        assert_eq!(scene.leader("control"), 0);
+        scene.restart(&[0], 2.0);
+        scene.at(10.0);
+        scene.assert_alerts_keep_their_times(5.0);
+    });
+}
+
+#[test]
+fn the_leader_reboots_beside_a_clock_that_is_five_seconds_slow() {
+    stage(3, 1, [scanners(1, 0.1, 0.0..18.0)]).play(|scene| {
+        scene.reboot(&[2], 0.0, -5.0);
+        scene.writer(EAST);
+        scene.at(1.0);
+        assert_eq!(scene.leader("control"), 0);
+        scene.restart(&[0], 12.0);
+        scene.at(21.5);
+        scene.assert_alerts_keep_their_times(5.0);
+    });
+}
+
+#[test]
+fn the_leader_reboots_beside_a_clock_that_is_a_day_slow() {
+    stage(3, 1, [scan_that_spans(13.0)]).play(|scene| {
+        scene.reboot(&[2], 0.0, -DAY);
+        scene.writer(EAST);
+        scene.at(2.0);
+        assert_eq!(scene.leader("control"), 0);
+        scene.restart(&[0], 4.0);
+        scene.at(33.0);
+        scene.assert_alerts_keep_their_times(5.0);
+    });
+}
+
+#[test]
+fn all_clocks_are_a_day_slow_and_are_then_put_right_or_nearly_so() {
+    for (error, from, until) in [(0.0, 2.0, 15.0), (-60.0, 1.0, 12.0)] {
+        stage(3, 1, [scan_that_spans(until)]).play(|scene| {
+            scene.writer(EAST);
+            scene.at(from);
+            scene.reboot(&scene.keepers(), 0.0, -DAY);
+            scene.pass(4.0);
+            scene.reboot(&scene.keepers(), 0.0, error);
+            scene.at(until + 20.0);
+            scene.assert_alerts_keep_their_times(5.0);
+        });
+    }
+}
+
+#[test]
+fn the_lead_over_slow_clocks_outlasts_a_longer_outage() {
+    stage(3, 1, [vec![(30.0, scan(1, 0))]]).play(|scene| {
+        scene.writer(EAST);
+        scene.at(0.0);
+        scene.reboot(&scene.keepers(), 0.0, -8.0);
+        scene.pass(4.0);
+        scene.reboot(&scene.keepers(), 10.0, -8.0);
+        scene.at(33.0);
+        assert_eq!(scene.named().len(), 1);
+    });
+}
+
+#[test]
+fn the_lead_over_slow_clocks_outlasts_an_outage_in_which_the_ingress_is_replaced() {
+    stage(3, 1, [scanners(1, 0.5, 0.0..35.0)]).play(|scene| {
+        let old = scene.writer(EAST);
+        let new = scene.ingress_beside(old, false);
+        scene.at(-4.0);
+        scene.reboot(&scene.keepers(), 0.0, -60.0);
+        scene.at(2.0);
+        scene.kill(&scene.keepers());
+        scene.at(8.0);
+        scene.start(&[new]);
+        scene.at(10.0);
+        scene.stop(old);
+        scene.at(16.0);
+        scene.start(&scene.keepers());
+        scene.at(39.0);
+        scene.assert_accepts_every_frame();
+        assert_eq!(scene.named().len(), 70);
+    });
+}
+
+#[test]
+fn the_only_witness_of_an_outage_is_heard_five_seconds_late() {
+    let wire = [scanners(1, 0.2, 0.0..32.0), honest_clients(0.2, 0.0..32.0)].concat();
+    stage(3, 2, [wire, QUIET]).play(|scene| {
+        let [east, west] = [EAST, WEST].map(|tap| scene.writer(tap));
+        scene.at(2.0);
+        scene.set_clocks(&scene.keepers(), -1_800.0);
+        scene.restart(&[0, 1, 2, west], 8.0);
+        scene.pause(&[east], 5.0);
+        scene.at(44.0);
+        for named in scene.named().iter().filter(|it| it.scanned >= 30.0) {
+            assert!(named.read - named.scanned <= 3.0, "{named:?}");
+        }
+    });
+}
+
+#[test]
+fn a_standby_that_was_paused_while_time_ran_slow_does_not_throw_it_ahead() {
+    let wire = [scanners(1, 0.25, 0.0..60.0), honest_clients(0.25, 0.0..60.0)].concat();
+    // A second tap is away from before the restart, so that the horizon stands.
+    for wires in [vec![wire.clone()], vec![wire, QUIET]] {
+        let has_west = wires.len() == 2;
+        stage(3, 2, wires).play(|scene| {
+            let (writer, west) = (scene.writer(EAST), has_west.then(|| scene.writer(WEST)));
+            let standby = scene.ingress_beside(writer, true);
+            scene.at(-2.0);
+            scene.start(&[standby]);
+            scene.at(0.5);
+            scene.kill(west.as_slice());
+            scene.at(1.0);
+            scene.set_clocks(&scene.keepers(), -1_800.0);
+            scene.restart(&scene.keepers(), 0.5);
+            scene.at(10.0);
+            scene.pause(&[standby], 40.0);
+            scene.at(55.0);
+            if has_west {
+                scene
+                    .request(seine_cluster::Request::Seal { source: "tap1".into(), session: None });
+            }
+            scene.at(64.0);
+            assert_eq!(scene.named().len(), 240);
+        });
+    }
+}
+
+#[test]
+fn slow_syncs_do_not_misdate_taps_that_started_in_an_outage() {
+    stage(3, 2, [1, 2].map(|net| scanners(net, 0.1, 0.0..12.0))).play(|scene| {
+        let both = [EAST, WEST].map(|tap| scene.ingress(tap, First, false));
+        let slow_until = |scene: &Scene, until| {
+            for id in scene.keepers() {
+                let hardware = scene.run.site.hardware(id);
+                let disk = &mut *hardware.state();
+                (disk.slow_sync_time, disk.slow_until) = (Duration::from_millis(200), until);
+            }
+        };
+        scene.at(-2.0);
+        scene.start(&both);
+        slow_until(scene, Duration::MAX);
+        scene.restart(&scene.keepers(), 2.0);
+        scene.until(60.0, |status| [EAST, WEST].iter().all(|&tap| source(status, tap).is_some()));
+        slow_until(scene, Duration::ZERO);
+        scene.catch_up(40.0);
+        scene.assert_is_whole();
+    });
+}

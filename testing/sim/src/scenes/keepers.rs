@@ -1,0 +1,162 @@
+//! Keepers that join, leave and return. No disk is damaged, so no saved alert may go.
+
+use std::time::Duration;
+
+use seine_cluster::status::{ProblemKind, Status};
+use seine_cluster::{Charter, Request};
+
+use super::wires::scanners;
+use super::{EAST, Scene, has_problem, stage};
+use crate::faults::is_whole;
+use crate::scenario::keeper;
+use crate::site::Job;
+use crate::world::ProcessId;
+
+impl Scene {
+    /// Adds keepers, and waits until no group has moved for 12 s.
+    fn grow(&mut self, keepers: usize) {
+        (0..keepers).for_each(|_| _ = self.add_keeper());
+        while self.shows(12.0, |status| !is_whole(status)) {
+            self.wait_for_keepers();
+        }
+    }
+
+    fn assert_the_log_stays_for(&mut self, seconds: f64) {
+        let (holders, end) = (self.members("alert-log"), self.now() + seconds);
+        self.at(end - 3.0);
+        self.until(3.0, |_| true);
+        self.at(end);
+        assert_eq!(self.members("alert-log"), holders);
+    }
+
+    /// Starts a keeper once more, at another address and with an empty disk.
+    fn namesake(&mut self, keeper: usize) -> ProcessId {
+        let id = self.run.site.add(Job::Keeper(keeper), "namesake", Duration::MAX);
+        self.start(&[id]);
+        self.until(30.0, |it| &*it.keepers[keeper].address == "namesake" && is_whole(it));
+        id
+    }
+}
+
+/// So ends a replica whose leader contradicts a committed entry.
+fn has_stopped(status: &Status) -> bool {
+    has_problem(status, ProblemKind::ReplicaStopped)
+}
+
+/// Until its first image, the central partition would offer lost alerts again.
+fn age_quickly(charter: &mut Charter) {
+    charter.shape.tuning.snapshot_after_bytes = 4_096;
+}
+
+/// With three journals, six keepers hold control and the alert log apart.
+fn add_journals(charter: &mut Charter) {
+    age_quickly(charter);
+    charter.shape.journals = 3;
+}
+
+/// The steps come between the alerts of 200 scanners and those of 10 more.
+fn play_between_alerts(founders: usize, adjust: fn(&mut Charter), steps: impl Fn(&mut Scene)) {
+    let wire = [scanners(1, 0.01, 0.0..2.0), scanners(2, 0.1, 150.0..151.0)].concat();
+    stage(founders, 1, [wire]).with(adjust).play(|scene| {
+        let writer = scene.writer(EAST);
+        scene.at(4.0);
+        let saved = scene.run.site.record.lock().saved();
+        assert!(saved >= 200);
+        scene.stop(writer);
+        steps(scene);
+        scene.audit();
+        assert_eq!(scene.run.site.record.lock().audited, Some(saved));
+        scene.at(149.0);
+        scene.start(&[writer]);
+        scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn all_keepers_of_an_alert_log_that_has_left_its_founders_are_away_for_70_seconds() {
+    for (rounds, are_frozen) in [(1, false), (1, true), (2, false)] {
+        play_between_alerts(3, if rounds == 1 { add_journals } else { age_quickly }, |scene| {
+            (0..rounds).for_each(|_| scene.grow(3));
+            let rack = scene.members("alert-log");
+            let hold_control = scene.members("control").into_iter().filter(|id| rack.contains(id));
+            assert!(rack.iter().all(|&id| id > 2) && hold_control.count() < 2);
+            if are_frozen {
+                scene.pause(&rack, 70.0)
+            } else {
+                scene.kill(&rack)
+            }
+            scene.assert_the_log_stays_for(70.0);
+            if !are_frozen {
+                scene.start(&rack);
+            }
+            scene.pass(10.0);
+        });
+    }
+}
+
+#[test]
+fn the_only_keeper_of_an_alert_log_that_has_left_its_founder_is_removed_or_reboots() {
+    for is_removed in [true, false] {
+        play_between_alerts(1, age_quickly, |scene| {
+            (0..2).for_each(|_| scene.grow(1));
+            let holder = scene.leader("alert-log");
+            assert!(holder != 0 && holder != scene.leader("control"));
+            if is_removed {
+                scene.pause(&[holder], 3.0);
+                // The third goes too, so that only the founder can take the log.
+                for number in 1..3 {
+                    scene.request(Request::Retire { keeper: keeper(number).name, retired: true });
+                }
+                scene.until(40.0, |it| it.keepers[1..].iter().all(|it| it.replicas == 0));
+            } else {
+                scene.kill(&[holder]);
+                scene.assert_the_log_stays_for(66.0);
+                scene.start(&[holder]);
+            }
+            scene.pass(5.0);
+        });
+    }
+}
+
+#[test]
+fn a_frozen_keeper_wakes_beside_its_replacement_and_the_others_pause_in_turn() {
+    stage(3, 1, [scanners(1, 0.02, 0.0..72.0)]).play(|scene| {
+        scene.writer(EAST);
+        scene.at(2.0);
+        scene.pause(&[2], 8.0);
+        scene.at(4.0);
+        scene.namesake(2);
+        scene.at(10.0);
+        scene.never(5.0, has_stopped);
+        for round in 0..6 {
+            for (keeper, seconds) in [(1, 2.0 + 0.13 * f64::from(round)), (0, 4.0)] {
+                scene.pause(&[keeper], seconds);
+                scene.never(seconds, has_stopped);
+            }
+            scene.never(3.0, has_stopped);
+        }
+        scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn a_dead_keeper_boots_beside_its_replacement_and_the_others_pause_in_turn() {
+    stage(3, 1, [scanners(1, 0.1, 0.0..85.0)]).play(|scene| {
+        scene.writer(EAST);
+        scene.at(1.0);
+        scene.kill(&[0]);
+        let moved = scene.namesake(0);
+        scene.pass(1.0);
+        scene.start(&[0]);
+        scene.pass(3.0);
+        for round in 0..14 {
+            scene.pause(&[1 + round % 2], 3.0);
+            scene.never(5.0, has_stopped);
+        }
+        scene.kill(&[0]);
+        scene.never(3.0, has_stopped);
+        scene.restart(&[moved, 1, 2], 0.0);
+        scene.never(5.0, has_stopped);
+        scene.assert_is_whole();
+    });
+}

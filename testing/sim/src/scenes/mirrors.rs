@@ -1,0 +1,127 @@
+//! A writer and its standby have a mirror each, whose links go down.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::Mirror::{self, First, Second};
+use super::wires::{busy, filler, honest_halves, scanners};
+use super::{EAST, Scene, WEST, source, stage};
+use crate::world::ProcessId;
+
+impl Scene {
+    fn link_is_down(&mut self, mirror: Mirror, seconds: Range<f64>) {
+        let [from, until] = [seconds.start, seconds.end].map(|it| {
+            self.run.site.scenario.wall(Duration::from_secs_f64(self.zero.as_secs_f64() + it))
+        });
+        let tap = &mut self.run.site.record.lock().sources[EAST].tap;
+        tap.links_down.insert(mirror.series(EAST), from..until);
+    }
+}
+
+/// The steps begin at second 5, and get the writer and the standby.
+fn play(seconds: f64, steps: impl Fn(&mut Scene, ProcessId, ProcessId)) {
+    stage(3, 1, [scanners(1, 0.1, 0.05..seconds)]).play(|scene| {
+        scene.at(-1.5);
+        let (writer, standby) = (scene.writer(EAST), scene.standby(EAST, Second));
+        scene.at(5.0);
+        steps(scene, writer, standby);
+    });
+}
+
+#[test]
+fn the_writers_link_flaps_while_the_standby_is_cut_off() {
+    play(16.0, |scene, _, standby| {
+        scene.cut_off(standby, 8.0);
+        scene.link_is_down(First, 7.0..11.0);
+        scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn the_writer_is_stopped_after_such_a_flap() {
+    play(17.0, |scene, writer, standby| {
+        scene.cut_off(standby, 9.0);
+        scene.link_is_down(First, 7.5..9.5);
+        scene.at(10.5);
+        scene.stop(writer);
+        scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn both_links_flap_in_turn_in_an_outage() {
+    play(17.0, |scene, _, _| {
+        scene.pause(&scene.keepers(), 9.0);
+        scene.link_is_down(First, 7.0..11.0);
+        scene.link_is_down(Second, 12.0..13.0);
+        scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn flaps_that_overlap_in_an_outage_leave_as_many_frames_as_the_writer_saw() {
+    play(20.0, |scene, _, _| {
+        scene.pause(&scene.keepers(), 11.6);
+        scene.link_is_down(First, 6.0..9.0);
+        scene.link_is_down(Second, 8.6..15.6);
+        scene.catch_up(30.0);
+        let (all, unseen) = (scene.run.site.scenario.sources[EAST].files[0].len() as u64, 30 * 26);
+        assert!(source(&scene.run.status(), EAST).unwrap().accepted >= all - unseen);
+    });
+}
+
+#[test]
+fn a_standby_whose_link_stays_down_is_heard_first_after_an_outage() {
+    play(19.0, |scene, writer, _| {
+        scene.pause(&scene.keepers(), 8.0);
+        scene.cut_off(writer, 8.7);
+        scene.link_is_down(First, 6.0..6.3);
+        scene.link_is_down(Second, 9.0..100.0);
+        scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn the_writer_is_paused_beside_a_standby_whose_link_was_never_up() {
+    stage(3, 2, [busy(1, 0.5, 0.0..26.0)]).play(|scene| {
+        scene.link_is_down(Second, -10.0..100.0);
+        let (writer, standby) = (scene.writer(EAST), scene.ingress(EAST, Second, true));
+        scene.at(-2.0);
+        scene.start(&[standby]);
+        scene.at(2.0);
+        scene.pause(&[writer], 11.7);
+        scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn standbys_that_start_a_moment_before_their_writers_cost_no_frame() {
+    for lead in [0.0, 0.005, 0.05] {
+        let wire = |net| [scanners(net, 0.5, 0.0..6.0), filler(0.02, 3, 0.0..6.0)].concat();
+        stage(3, 2, [1, 2, 3, 4, 5, 6].map(wire)).play(|scene| {
+            scene.at(-1.0);
+            for (mirror, is_standby) in [(Second, true), (First, false)] {
+                let all = Vec::from_iter((0..6).map(|tap| scene.ingress(tap, mirror, is_standby)));
+                scene.start(&all);
+                scene.pass(lead);
+            }
+            scene.assert_is_whole();
+            assert!(scene.ingresses.keys().all(|&id| scene.run.site.world.is_up(id)));
+        });
+    }
+}
+
+#[test]
+fn the_tap_of_the_answers_restarts_while_its_link_is_down_and_no_client_is_named() {
+    let [requests, answers] = honest_halves(0.25, 0.0..20.0);
+    stage(3, 2, [answers, requests]).play(|scene| {
+        let [writer, _] = [EAST, WEST].map(|tap| scene.writer(tap));
+        scene.link_is_down(First, 6.0..17.0);
+        scene.at(8.0);
+        scene.stop(writer);
+        scene.wait_for_exit(writer, 20.0);
+        scene.start(&[writer]);
+        scene.catch_up(30.0);
+        assert_eq!(scene.run.status().alerts, 0);
+    });
+}

@@ -1,0 +1,257 @@
+//! A tap has two ingresses, and one of them has every frame.
+
+use seine_cluster::Request;
+use seine_cluster::status::Status;
+use seine_model::SECOND;
+use seine_rules::RuleSet;
+
+use super::Mirror::{First, Second};
+use super::wires::{QUIET, filler, scan, scanners};
+use super::{EAST, Scene, WEST, source, stage};
+
+impl Scene {
+    /// From then on, frames that were thinned for the built-in rules lack bytes that a rule reads.
+    fn apply_a_pattern(&mut self) {
+        let text = r#"use builtin
+            rule pattern { on datagram r"^\x07[\x00-\x0f]" port 7 { alert client, server } }"#;
+        let version = self.run.status().rules.version;
+        self.request(Request::SetRules(RuleSet::from_files(vec![("p.seine".into(), text.into())])));
+        self.until(2.0, |it| it.rules.version > version || it.rules.waiting.is_some());
+    }
+}
+
+#[test]
+fn the_writer_restarts_while_the_standby_is_cut_off() {
+    stage(3, 2, [scanners(1, 0.25, 0.0..21.0)]).play(|scene| {
+        let (writer, standby) = (scene.writer(EAST), scene.standby(EAST, First));
+        scene.at(5.0);
+        scene.cut_off(standby, 10.0);
+        scene.at(6.0);
+        scene.restart(&[writer], 4.0);
+        scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn the_writer_restarts_with_controls_leader_while_the_standby_is_cut_off() {
+    stage(3, 2, [scanners(1, 0.25, 0.0..19.0)]).play(|scene| {
+        let (writer, standby) = (scene.writer(EAST), scene.standby(EAST, First));
+        scene.at(5.0);
+        scene.cut_off(standby, 9.0);
+        scene.at(6.0);
+        scene.restart(&[writer, scene.leader("control")], 3.0);
+        scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn the_standby_takes_over_and_restarts_while_the_writer_is_cut_off() {
+    stage(3, 2, [scanners(1, 0.1, 0.0..33.0)]).play(|scene| {
+        scene.at(-1.5);
+        let (writer, standby) = (scene.writer(EAST), scene.standby(EAST, First));
+        scene.at(2.0);
+        scene.cut_off(writer, 27.0);
+        scene.at(7.0);
+        scene.restart(&[standby], 2.0);
+        scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn a_new_standby_is_stopped_while_the_writer_is_cut_off() {
+    // In the last case, no frame passes between the standby's start and the cut.
+    for (cut_at, goes_on_at) in [(2.5, 2.0), (9.5, 2.0), (2.5, 2.51)] {
+        let wire = [scanners(1, 0.1, 0.0..1.95), scanners(2, 0.1, goes_on_at..cut_at + 24.0)];
+        stage(3, 2, [wire.concat(), QUIET]).play(|scene| {
+            let [writer, _] = [EAST, WEST].map(|tap| scene.writer(tap));
+            scene.at(2.0);
+            let standby = scene.standby(EAST, Second);
+            scene.at(cut_at);
+            scene.cut_off(writer, 18.0);
+            scene.pass(1.0);
+            scene.stop(standby);
+            scene.assert_is_whole();
+        });
+    }
+}
+
+#[test]
+fn a_standby_is_stopped_while_a_writer_that_began_as_a_standby_is_cut_off() {
+    stage(3, 2, [scanners(1, 0.1, 0.0..25.0), QUIET]).play(|scene| {
+        let [first, _] = [EAST, WEST].map(|tap| scene.writer(tap));
+        scene.at(0.0);
+        let heir = scene.standby(EAST, First);
+        scene.stop(first);
+        scene.wait_for_exit(first, 20.0);
+        let standby = scene.standby(EAST, First);
+        scene.pass(3.0);
+        scene.cut_off(heir, 14.0);
+        scene.pass(1.0);
+        scene.stop(standby);
+        scene.wait_for_exit(standby, 12.0);
+        scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn the_writer_wakes_just_as_a_stopped_standby_has_taken_over() {
+    stage(3, 2, [scanners(1, 0.1, 0.0..11.0)]).play(|scene| {
+        let writer = scene.writer(EAST);
+        scene.at(0.0);
+        let standby = scene.standby(EAST, First);
+        scene.pass(3.0);
+        scene.pause(&[writer], 2.15);
+        scene.pass(1.0);
+        scene.stop(standby);
+        scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn a_rule_comes_to_read_more_and_the_writer_dies_while_the_standby_is_cut_off() {
+    stage(3, 1, [scanners(1, 0.1, 0.0..15.0)]).play(|scene| {
+        scene.at(-1.5);
+        let (writer, standby) = (scene.writer(EAST), scene.standby(EAST, First));
+        scene.at(2.0);
+        scene.cut_off(standby, 9.0);
+        scene.at(3.0);
+        scene.apply_a_pattern();
+        scene.at(5.0);
+        scene.kill(&[writer]);
+        scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn an_ingress_returns_with_stale_rules_beside_a_sound_writer() {
+    stage(3, 2, [scanners(1, 0.05, 0.0..13.0)]).play(|scene| {
+        let writer = scene.writer(EAST);
+        scene.at(0.0);
+        scene.standby(EAST, First);
+        scene.pass(2.0);
+        scene.kill(&[writer]);
+        scene.pass(4.0);
+        scene.apply_a_pattern();
+        scene.cut_off(writer, 2.0);
+        scene.start(&[writer]);
+        scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn an_ingress_starts_in_an_outage_without_the_rules_beside_a_sound_writer() {
+    stage(3, 2, [scanners(1, 0.05, 0.0..20.0)]).play(|scene| {
+        scene.apply_a_pattern();
+        scene.writer(EAST);
+        let other = scene.ingress(EAST, First, false);
+        scene.at(2.0);
+        scene.kill(&scene.keepers());
+        scene.at(4.0);
+        scene.start(&[other]);
+        scene.at(16.0);
+        scene.start(&scene.keepers());
+        scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn a_standby_that_restarted_in_an_outage_gives_alerts_after_the_writers_death() {
+    stage(3, 1, [1, 2].map(|net| scanners(net, 0.5, 0.0..40.0))).play(|scene| {
+        scene.at(-2.0);
+        let [writer, _] = [EAST, WEST].map(|tap| scene.writer(tap));
+        let standby = scene.standby(EAST, First);
+        scene.at(1.0);
+        scene.pause(&[0, 1], 7.5);
+        scene.at(4.0);
+        scene.restart(&[standby], 0.5);
+        scene.at(7.5);
+        scene.kill(&[writer]);
+        scene.at(8.5);
+        let back_at = scene.wall();
+        let provisional = |it: &Status| it.waiting.as_ref()?.provisional_ns;
+        scene.until(30.0, |it| it.saved_ns > back_at || provisional(it) > Some(back_at));
+    });
+}
+
+#[test]
+fn a_standby_that_was_stopped_in_an_outage_holds_no_later_restart() {
+    stage(3, 1, [1, 2].map(|net| scanners(net, 0.5, 0.0..70.0))).play(|scene| {
+        scene.at(-2.0);
+        let [writer, _] = [EAST, WEST].map(|tap| scene.writer(tap));
+        let standby = scene.standby(EAST, First);
+        scene.at(1.0);
+        scene.kill(&scene.keepers());
+        scene.stop(standby);
+        scene.wait_for_exit(standby, 15.0);
+        let gone_at = scene.wall();
+        scene.start(&scene.keepers());
+        scene.until(30.0, |status| status.saved_ns > gone_at + 3 * SECOND);
+        scene.restart(&[writer], 1.0);
+        let back_at = scene.wall();
+        scene.until(20.0, |status| status.saved_ns > back_at);
+    });
+}
+
+#[test]
+fn a_standby_that_is_cut_off_is_a_problem() {
+    stage(3, 1, [filler(1.0, 1, 0.0..15.0)]).play(|scene| {
+        scene.writer(EAST);
+        scene.at(-0.5);
+        let standby = scene.standby(EAST, First);
+        scene.cut_off(standby, 100.0);
+        scene.pass(15.0);
+        let status = scene.run.status();
+        assert_eq!(source(&status, EAST).unwrap().standbys, 0);
+        assert!(status.named_problems.iter().any(|it| it.subject == "tap0"));
+    });
+}
+
+#[test]
+fn the_writer_of_a_quiet_tap_is_paused_while_either_capture_is_young() {
+    for is_standby_young in [false, true] {
+        let paused_at = if is_standby_young { 0.4 } else { 6.55 };
+        let scans = (0..).zip([0.0, paused_at + 0.4, paused_at + 6.2]);
+        stage(3, 2, [scans.map(|(nth, at)| (at, scan(1, nth))).collect()]).play(|scene| {
+            scene.at(-2.0);
+            let mut writer = scene.writer(EAST);
+            if is_standby_young {
+                scene.at(0.01);
+                scene.standby(EAST, Second);
+            } else {
+                scene.standby(EAST, Second);
+                scene.at(6.0);
+                let successor = scene.ingress_beside(writer, false);
+                scene.start(&[successor]);
+                scene.wait_for_exit(std::mem::replace(&mut writer, successor), 20.0);
+            }
+            assert!(scene.now() < paused_at + 0.4, "the scan has passed");
+            scene.pause(&[writer], 4.2);
+            scene.assert_is_whole();
+        });
+    }
+}
+
+#[test]
+fn young_standbys_that_die_in_turn_make_no_alert_late() {
+    stage(3, 1, [scanners(1, 0.1, 0.0..65.0)]).play(|scene| {
+        let writer = scene.writer(EAST);
+        let (first, second) =
+            (scene.ingress(EAST, Second, true), scene.ingress_beside(writer, true));
+        let keep_up_until = |scene: &mut Scene, second| {
+            while scene.now() < second {
+                scene.pass(0.05);
+                assert!(scene.wall() <= scene.run.status().saved_ns + 15 * SECOND);
+            }
+        };
+        scene.at(5.0);
+        scene.start(&[first]);
+        keep_up_until(scene, 6.0);
+        scene.kill(&[writer]);
+        keep_up_until(scene, 13.0);
+        scene.start(&[second]);
+        scene.kill(&[first]);
+        keep_up_until(scene, 21.0);
+        scene.start(&[first]);
+        keep_up_until(scene, 40.0);
+    });
+}

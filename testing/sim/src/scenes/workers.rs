@@ -1,0 +1,56 @@
+//! Worker nodes that stutter, come and go.
+
+use std::time::Duration;
+
+use seine_cluster::PoolSize;
+
+use super::wires::{filler, honest_clients, scanners};
+use super::{EAST, stage};
+
+#[test]
+fn a_node_that_stutters_for_100_seconds_costs_no_frame() {
+    stage(3, 2, [scanners(1, 0.02, 0.0..102.0)]).play(|scene| {
+        scene.writer(EAST);
+        scene.at(2.0);
+        while scene.now() < 100.0 {
+            scene.pause(&scene.worker_nodes()[..1], 1.2);
+            let runs_for = 0.002 + 0.028 * scene.run.site.world.rng.f64();
+            scene.pass(1.2 + runs_for);
+        }
+        scene.assert_is_whole();
+        assert!(scene.slowest_alert() < Duration::from_secs(8));
+    });
+}
+
+#[test]
+fn a_node_that_is_stopped_just_after_its_start_exits_soon() {
+    let wire = [scanners(1, 0.25, 0.0..90.0), honest_clients(0.25, 0.0..90.0)].concat();
+    stage(3, 2, [wire]).play(|scene| {
+        scene.writer(EAST);
+        let node = scene.worker_nodes()[1];
+        scene.at(0.0);
+        for _ in 0..=60 {
+            scene.stop(node);
+            scene.wait_for_exit(node, 8.0);
+            scene.start(&[node]);
+            let runs_for = 0.2 + 0.5 * scene.run.site.world.rng.f64();
+            scene.pass(runs_for);
+        }
+    });
+}
+
+#[test]
+fn the_pool_does_not_shrink_while_the_only_tap_is_cut_off() {
+    let ranged = stage(3, 6, [filler(0.01, 80, 0.0..45.0)]).with(|charter| {
+        charter.workers = Some(PoolSize { min: 1, max: 12 });
+        charter.shape.tuning.worker_packets_per_s = 1_000;
+    });
+    ranged.play(|scene| {
+        let writer = scene.writer(EAST);
+        scene.at(15.0);
+        let before = scene.run.status().workers_wanted;
+        assert!(before >= 8, "{before}");
+        scene.cut_off(writer, 25.0);
+        scene.never(29.0, |status| 5 * status.workers_wanted < 4 * before);
+    });
+}
