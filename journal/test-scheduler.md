@@ -25,6 +25,8 @@ All on 32 cores. A load is that of the machine, with other work beside the tests
 | 89dce315 | `.ci/run`, new checkout | 50 to 80 | 1,241 | 7 failed: six on new code, and one old bug that a fresh seed found |
 | 6c280efc | `.ci/run` | 75 to 230 | 1,205 | 9 failed: eight as above, and `stuttering-worker-*` |
 | da8f469e | `.ci/run`, beside builds | 10 to 25 | 1,242, of which the tests took 768 | 1 of 2,170 failed: `full-disk-leaves-*` |
+| dc2fd8cd | `.ci/run`, built beforehand | Quiet | 745 | Passed |
+| The same tree | `.ci/run`, new checkout | Quiet | 1,065 | 1 of 2,174 failed: `any-never-counts-*` |
 
 ## Cases that failed by chance
 | Case | Cause | Since then |
@@ -33,6 +35,7 @@ All on 32 cores. A load is that of the machine, with other work beside the tests
 | `the_files_hold_each_alert_once` | A real bug: a `copytruncate` of nothing but a torn line | Fixed; 24,000 cases pass |
 | `core/keeper-recovery-passes-*` | The store's larger share left a keeper at 257 MiB of 256. | It keeps room to rebuild another, and peaks at 173 MiB. |
 | `live/stuttering-worker-*` | Not traced. The load was near 230, so both of its nodes were probably starved, and neither stood out. | 36 of 36 at a load of 11 |
+| `live/any-never-counts-*` | It read the count 2 s after the drops, and [that is exact after 2.5 s](bugs/j22-few-hidden-frames.md). Until then the cluster's own frames on loopback cover some up: 67 of 600 once, where it allowed 60. | A blind span must be listed after 2 s, and it waits for the count. Then 1 run of 200 showed a real bug: frames that were unread at the capture's start covered up as many for good. That is fixed. |
 
 None has had the 200 runs under load that a new case should have.
 
@@ -41,5 +44,5 @@ None has had the 200 runs under load that a new case should have.
 at its first write and closes it, once a second. The other two never get its answer to their rejoin.
 
 The first guess was that their requests miss its short moments. Asking it back before answering it changed nothing: 10 of 200 runs failed, and that was undone.
-The next guess is the memo, with which it settles on one peer's word, before the other has asked. A replica that stops on a disk error could drop its memo.
-Started before or after the others, it held in 70 of 70 runs each. CI runs those two orders, and the race is an open case.
+The cause was the memo, with which it settles on one peer's word, before the other has asked. A replica that stops on a disk error now drops its memo, and 200 of 200 runs held.
+CI runs the race, and both orders of the start.

@@ -12,7 +12,7 @@ import socket
 import struct
 import sys
 
-from lib.base import CONTROL, main, sh
+from lib.base import CONTROL, main, sh, until
 from lib.live import at, await_sources, gaps, ingest, problems, source, traffic, up
 from lib.local import status
 from lib.taps import lock, sent, tap
@@ -43,6 +43,11 @@ def drop_all(name):
     )
 
 
+def counted(st):
+    s = source("tap", st)
+    return s["kernel_drops"] + s["missed"]
+
+
 def body():
     up()
     tap("east", witness=False)
@@ -59,12 +64,16 @@ def body():
         os.close(xdp)
         dropped = sent["east"] - before
     at(4)
-    st = status()
-    s = source("tap", st)
-    counted = s["kernel_drops"] + s["missed"]
     assert dropped > 100
-    print(f"dropped {dropped}, counted {counted}, spans {gaps(s)}, problems {problems(st)}")
-    return counted < dropped * 0.9 and f"{dropped - counted} lost frames are in no count"
+    st = status()
+    spans = gaps(source("tap", st))
+    print(f"dropped {dropped}, counted {counted(st)}, spans {spans}, problems {problems(st)}")
+    if not spans:
+        return "no blind span is listed 2 s after the drops"
+    # The cluster's own frames on loopback cover some up, until the excess has lasted for 25 looks.
+    until(lambda: counted(status()) >= dropped * 0.9, 10, 0.2)
+    uncounted = dropped - counted(status())
+    return uncounted > dropped * 0.1 and f"{uncounted} lost frames are in no count"
 
 
 main(body)

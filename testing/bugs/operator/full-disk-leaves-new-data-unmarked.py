@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """k1's disk is full during an upgrade from $SEINE_0_4, and then gets room. Its replicas catch up in the new format, but the folder keeps the old
 format's mark. The old release then starts on it, where it must refuse. With `control` the disk always has room.
-With `first` or `last`, k1 starts before or after the others. If all start at once, the others sometimes wait for k1 until it has room."""
+With `first` or `last`, k1 starts before or after the others."""
 
 import os
 import signal

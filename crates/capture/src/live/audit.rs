@@ -32,16 +32,20 @@ pub struct Audit {
     /// The same count's excess with no wait, and whether the capture stood still meanwhile.
     glances: VecDeque<(i64, bool)>,
     last_received: u64,
+    /// What had been shown before the first count, where that count is the baseline.
+    start: Option<Shown>,
 }
 
 impl Audit {
-    /// The capture had read `received` frames before the interface gave the count `counted`.
-    pub fn new(counted: u64, received: u64, is_counted_late: bool) -> Self {
+    /// `shown` must be read a while before `counted`.
+    pub fn new(counted: u64, shown: Shown, is_counted_late: bool) -> Self {
+        let [received, _] = shown.received;
         let settling = if is_counted_late { LOOKS_OF_A_LATE_COUNT } else { 0 };
         Self {
             allowed: excess(counted, received),
             settling,
             last_received: received,
+            start: (!is_counted_late).then_some(shown),
             ..Self::default()
         }
     }
@@ -59,9 +63,19 @@ impl Audit {
         self.glances.iter().map(|(excess, _)| *excess).min().filter(|_| is_enough)
     }
 
+    /// Frames that were unread at the start cover up as many hidden ones, until their direction is known.
+    fn tighten_baseline(&mut self, shown: Shown) {
+        if let Some(Shown { frames, received: [least, _] }) = &mut self.start {
+            let gained = (shown.received[0] + *frames).saturating_sub(shown.frames + *least);
+            *least += gained;
+            self.allowed -= gained as i64;
+        }
+    }
+
     /// How many more it has found. `shown` must be read a while after `counted`.
     pub fn unshown(&mut self, counted: Statistics, shown: Shown) -> u64 {
         let received_before = std::mem::replace(&mut self.last_received, shown.received[0]);
+        self.tighten_baseline(shown);
         if self.settling > 0 {
             self.settling -= 1;
             self.allowed = self.allowed.max(excess(counted.received, received_before));
@@ -92,7 +106,7 @@ mod tests {
 
     /// The capture begins at the interface's 1,000th frame, and gets 100 for each of 50 looks.
     fn found(is_counted_late: bool, counted: impl Fn(u64) -> u64) -> u64 {
-        let mut audit = Audit::new(counted(0), 0, is_counted_late);
+        let mut audit = Audit::new(counted(0), Shown::default(), is_counted_late);
         let mut look = |look: u64| {
             let (received, frames) = (counted(look), 100 * look.min(50));
             let counted = Statistics { frames: received, received, ..Statistics::default() };
@@ -107,9 +121,19 @@ mod tests {
         assert_eq!(found(true, |look| 1_000 + 100 * look.min(50) + 900 * (look / 60)), 800);
     }
 
+    #[test]
+    fn frames_that_were_unread_at_the_start_cover_up_none() {
+        for sent in [0, 25, 60] {
+            let mut audit = Audit::new(1_000, Shown { frames: 60, received: [0, 60] }, false);
+            let counted = Statistics { received: 1_007, ..Statistics::default() };
+            let shown = Shown { frames: 60, received: [60 - sent; 2] };
+            assert_eq!((0..10).map(|_| audit.unshown(counted, shown)).sum::<u64>(), 7);
+        }
+    }
+
     /// Each look's wait brings 400 frames. `extra` is what the interface has counted beyond those shown.
     fn found_on_a_busy_link(arrivals: u64, extra: impl Fn(u64) -> u64) -> u64 {
-        let mut audit = Audit::new(0, 0, false);
+        let mut audit = Audit::new(0, Shown::default(), false);
         let shown = |frames| Shown { frames, received: [frames; 2] };
         let mut look = |look: u64| {
             let (frames, received) = (2_000 * look, 2_000 * look + extra(look));
@@ -131,7 +155,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "while the link is busy")]
     fn known_issue_a_busy_card_covers_up_a_few_hidden_frames() {
-        let mut audit = Audit::new(0, 0, true);
+        let mut audit = Audit::new(0, Shown::default(), true);
         let mut look = |frames: u64, hidden: u64, arrivals: u64| {
             let received = frames + hidden;
             let counted = Statistics { frames: received, received, ..Statistics::default() };
