@@ -25,11 +25,12 @@ use crate::message::tuning::{Tuning, ms};
 use crate::message::watch::{News, Watch, Watcher};
 use crate::message::wire::{self, CallId, Kind, Message, Path, Port, Response, Verb, pack};
 use crate::message::{control, journal};
-use crate::store::tests::report_both;
+use crate::store::tests::{FIRST, report_both};
 use crate::store::{Central, Partition};
 
 fn charter() -> Charter {
     let shape = Shape {
+        follows: Vec::new(),
         secret: 7,
         password_key: Some([5, 6]),
         shards: 2,
@@ -290,7 +291,7 @@ fn survives_damage<M: StateMachine>(new: impl Fn() -> M, go_on: impl Fn(&mut M, 
 #[test]
 fn a_damaged_snapshot_is_an_error_or_harmless() {
     let shape = charter().shape;
-    survives_damage(|| Partition::new(0, &shape), report_both);
+    survives_damage(|| Partition::new(FIRST, 0, &shape), report_both);
     survives_damage(|| Central::new(&shape), report_both);
     survives_damage(
         || AlertLog::new(&shape),
@@ -325,8 +326,8 @@ fn a_damaged_snapshot_is_an_error_or_harmless() {
 #[test]
 fn a_snapshot_of_another_shape_is_refused() {
     let wider = Shape { shards: 3, ..charter().shape };
-    let snapshot = Partition::new(0, &charter().shape).snapshot();
-    assert!(Partition::new(0, &wider).restore(snapshot).is_err());
+    let snapshot = Partition::new(FIRST, 0, &charter().shape).snapshot();
+    assert!(Partition::new(FIRST, 0, &wider).restore(snapshot).is_err());
     let snapshot = Control::new(&charter()).snapshot();
     assert!(Control::new(&Charter { shape: wider, ..charter() }).restore(snapshot).is_err());
 }

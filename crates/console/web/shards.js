@@ -192,8 +192,12 @@ export function showShards(status) {
   };
   nodes = status.worker_nodes.concat(waiting.length ? [{ ...nobody, shards: waiting }] : []);
   const moving = status.moving_shards ? `, ${short(status.moving_shards)} moving` : "";
+  const reshapes = status.reshapes.map(
+    ({ tier, from, to, step }) => `; ${tier} from ${from} to ${to}: ${step.replace("_", " ")}`,
+  );
   byId("shards-note").textContent =
-    `${counted(status.shards, "shard")} on ${counted(status.worker_nodes.length, "node")}${moving}`;
+    `${counted(status.shards, "shard")} on ${counted(status.worker_nodes.length, "node")}${moving}` +
+    reshapes.join("");
   arrange();
   describe();
 }

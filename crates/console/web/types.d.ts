@@ -17,6 +17,7 @@ export interface Status {
   workers_wanted: number;
   shards: number;
   moving_shards: number;
+  reshapes: { tier: string; from: number; to: number; step: string }[];
   hot_shards: number[];
   flows: number;
   packets: {

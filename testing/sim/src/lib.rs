@@ -54,6 +54,7 @@ use std::time::Duration;
 use seine_cluster::status::Status;
 
 pub use self::check::{Promise, Violation};
+pub use self::run::RESHAPING_SEEDS;
 use self::run::Run;
 pub use self::scenario::FaultLevel;
 use self::scenario::Scenario;

@@ -5,7 +5,7 @@ mod growth;
 use std::time::Duration;
 
 use fastrand::Rng;
-use seine_cluster::status::{Standing, Status};
+use seine_cluster::status::{Reshape, ReshapeStep, Standing, Status};
 
 use crate::check::{Promise, Violation};
 use crate::faults::{Action, FAULTS, Nemesis, OPERATIONS, is_whole};
@@ -21,6 +21,11 @@ const ONE_FAULT_LASTS: Duration = Duration::from_secs(17);
 /// Ten times what a long run needs. More means that something spins.
 const MOST_TURNS: u64 = 3_000_000;
 
+/// From this seed on, runs also reshape the cluster.
+pub const RESHAPING_SEEDS: u64 = 1_000_000_000;
+/// Longer than a reshape takes here, so that the faults after one meet each of its steps.
+const RESHAPE_TAKES: Duration = Duration::from_millis(1_500);
+
 pub struct Run {
     pub site: Site,
     nemesis: Nemesis,
@@ -28,6 +33,7 @@ pub struct Run {
     favoured: Option<Action>,
     /// One that comes soon after the traffic has begun.
     opening: Option<Action>,
+    reshapes: bool,
 }
 
 impl Run {
@@ -50,7 +56,8 @@ impl Run {
         };
         scenario.sources.iter_mut().for_each(|it| it.are_neighbours = (75..85).contains(&kind));
         let opening = has_wait.then_some(Nemesis::cut_tap_for_long as Action);
-        Self { favoured, opening, ..Self::new(Site::new(scenario, rng)) }
+        let reshapes = seed >= RESHAPING_SEEDS;
+        Self { favoured, opening, reshapes, ..Self::new(Site::new(scenario, rng)) }
     }
 
     pub fn new(site: Site) -> Self {
@@ -59,12 +66,27 @@ impl Run {
             FaultLevel::OneFault => end + ONE_FAULT_LASTS,
             FaultLevel::Calm | FaultLevel::Storm => end + Duration::from_secs(1),
         };
-        Self { nemesis: Nemesis::new(&site, heals_at), site, favoured: None, opening: None }
+        Self {
+            nemesis: Nemesis::new(&site, heals_at),
+            site,
+            favoured: None,
+            opening: None,
+            reshapes: false,
+        }
     }
 
     pub fn play(&mut self) -> Result<(), Violation> {
         let backup_at = up_to(WARM_UP * 2, &mut self.site.world.rng);
         let mut agenda: Vec<_> = self.agenda().into_iter().map(|(at, of)| (at, Some(of))).collect();
+        if self.reshapes {
+            let (end, rng) = (self.site.scenario.traffic_end(), &mut self.site.world.rng);
+            let mut times = Vec::from_iter(agenda.iter().map(|(at, _)| *at));
+            rng.shuffle(&mut times);
+            times.truncate(3);
+            times.push(up_to(end + RESHAPE_TAKES, rng));
+            let before = times.iter().map(|at| at.saturating_sub(up_to(RESHAPE_TAKES, rng)));
+            agenda.extend(before.map(|at| (at, Some(vec![Nemesis::reshape as Action]))));
+        }
         agenda.push((backup_at, None));
         agenda.extend(self.opening.map(|it| (WARM_UP + Duration::from_secs(1), Some(vec![it]))));
         agenda.sort_by_key(|(at, _)| *at);
@@ -189,8 +211,18 @@ impl Run {
             Some("the follower lacks alerts")
         } else if record.provisional.is_unsettled {
             Some("a provisional alert is neither confirmed nor withdrawn")
+        } else if !status.reshapes.iter().all(|it| self.must_wait(it)) {
+            Some("a reshape has not ended")
         } else {
             self.unrepaired(status)
+        }
+    }
+
+    fn must_wait(&self, reshape: &Reshape) -> bool {
+        match reshape.step {
+            ReshapeStep::NeedsKeepers => self.nemesis.destroyed.is_some(),
+            ReshapeStep::NeedsMemory => self.site.scenario.is_short_of_memory(),
+            _ => false,
         }
     }
 

@@ -130,6 +130,7 @@ impl Scenario {
             zones: Default::default(),
             retain_alerts: (rng.u8(..10) == 0).then(|| rng.u64(1..40)),
             tuning: tuning(fault_level, rng),
+            follows: Vec::new(),
         };
         let founders = (0..usize::from(replicas) + pick(rng, &[0, 0, 0, 1])).map(keeper).collect();
         let workers = rng.bool().then(|| rng.u32(1..=4)).map(|n| PoolSize { min: n, max: n });

@@ -1,6 +1,7 @@
 //! Faults of live taps that last longer than those of a seed.
 
 mod outages;
+mod reshapes;
 mod scouts;
 mod stops;
 mod waiting;

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use rayon::prelude::*;
 use seine_cluster::Bug;
-use seine_sim::{Outcome, Promise, simulate};
+use seine_sim::{Outcome, Promise, RESHAPING_SEEDS, simulate};
 
 /// The last 20 grow.
 const SEEDS: u64 = 520;
@@ -60,6 +60,16 @@ fn every_promise_is_kept_through_every_fault() {
     assert!(reasons.len() == 5, "frames were only refused as {reasons:?}");
     assert!(statuses().filter(|status| status.trimmed_ns > 0).count() as u64 > SEEDS / 2);
     assert!(statuses().filter(|status| status.alerts >= 10).count() as u64 > SEEDS / 2);
+}
+
+#[test]
+fn every_promise_is_kept_through_faults_amid_reshapes() {
+    let reshaped = (RESHAPING_SEEDS..RESHAPING_SEEDS + 24).into_par_iter().filter(|&seed| {
+        let outcome = simulate(seed);
+        assert!(outcome.violation.is_none(), "{outcome}");
+        outcome.status.unwrap().groups.iter().all(|group| group.name != "partition-0")
+    });
+    assert!(reshaped.count() > 12);
 }
 
 #[test]

@@ -185,6 +185,16 @@ impl<T> Calls<T> {
         self.answers.retain(|(tag, _)| !is_it(tag));
     }
 
+    /// Sends all calls that are open with other journals to this one, which has taken over.
+    pub fn redirect_to_journal(&mut self, journal: GroupId) {
+        for call in self.open.values_mut() {
+            if matches!(call.group, GroupId::Journal(_)) && call.group != journal {
+                call.group = journal;
+                call.start_again();
+            }
+        }
+    }
+
     /// Whether an open call has found the group's leader gone within this span.
     pub fn seeks_leader(&self, group: GroupId, within: Duration, now: Now) -> bool {
         let open = self.open.values().filter(|call| call.group == group);

@@ -9,6 +9,7 @@ mod clock;
 mod delay;
 mod disks;
 mod file_ends;
+mod following;
 mod hold;
 mod placement;
 mod pool;
@@ -17,6 +18,7 @@ mod problems;
 mod quarantine;
 mod replies;
 mod report;
+mod reshape;
 mod scaler;
 mod scheduler;
 mod scout;
@@ -29,6 +31,7 @@ mod unheard;
 mod waiting;
 mod watchers;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -39,6 +42,7 @@ pub(crate) use self::state::Control;
 use self::watchers::Bulletin;
 use crate::group::state_machine::{Caller, Context, Rejection, StateMachine};
 use crate::message::control::{Command, Note, Query, Reply, Request};
+use crate::message::layout::Readiness;
 use crate::message::ledger::Progress;
 use crate::message::map::GroupId;
 use crate::message::stored::{self, stored};
@@ -62,6 +66,9 @@ pub(crate) struct Leader {
     clock: clock::ClusterClock,
     unheard: unheard::UnheardSources,
     builds: builds::BuildReports,
+    following: following::Following,
+    /// What groups have said in a reshape.
+    readiness: BTreeMap<GroupId, Readiness>,
     /// Callers that wait for a status.
     askers: Vec<Caller>,
     /// The horizon when this leader began. No earlier one can have shown totals beyond it.
@@ -97,7 +104,8 @@ impl Leader {
         let has_heard = has_totals
             && self.sources.saved.until >= first_horizon
             && self.sources.has_heard_all_sources(control)
-            && self.placer.health.len() == control.map.groups.len();
+            && (control.map.groups.keys())
+                .all(|it| self.placer.health.contains_key(it) || !control.map.relies_on(*it));
         if !has_heard && context.now.uptime < informed_at {
             return informed_at;
         }
@@ -177,6 +185,7 @@ impl StateMachine for Control {
             Command::Rosters(_) => {}
             Command::Lead(lead) => self.lead = lead,
             Command::Wait(wait) => self.wait = wait,
+            Command::Reshape(tier, transition) => self.reshape(tier, transition)?,
             Command::Target(workers) => self.pool.aim_at(workers),
             Command::Keeper(keeper) => drop(self.edit_map().keepers.insert(keeper.id(), keeper)),
             Command::Place { wanted, .. } if wanted.is_empty() => Err(WireError::Malformed)?,
@@ -258,6 +267,7 @@ impl StateMachine for Control {
                     }
                     Note::Saved(saved) => leader.sources.hear_saved(saved),
                     Note::Scouted(scouted) => leader.lookout.hear(scouted),
+                    Note::Ready(group, readiness) => _ = leader.readiness.insert(group, readiness),
                     Note::Stopped { group, keeper, error } => {
                         leader.placer.stopped.insert(keeper, (now, group, error));
                     }
@@ -339,7 +349,10 @@ impl StateMachine for Control {
             context,
         ));
         let due = due.min(placer.plan(self, &gauge.disks, context));
-        due.min(watchers.answer(self, sources, scheduler, &bulletin, context))
+        let due = due.min(watchers.answer(self, sources, scheduler, &bulletin, context));
+        // After the lookout, whose word would undo the scout's renewal at a switch.
+        leader.plan_reshapes(self, context);
+        due
     }
 
     fn caller_lost(leader: &mut Leader, connection: ConnectionId) {

@@ -135,12 +135,20 @@ impl Placer {
     }
 
     pub fn are_all_groups_led(&self, control: &Control, now: Duration) -> bool {
-        control.map.groups.keys().all(|&group| self.fresh_health(group, now).is_some())
+        let mut groups = control.map.groups.keys();
+        groups.all(|&it| self.fresh_health(it, now).is_some() || !control.map.relies_on(it))
+    }
+
+    pub fn can_join(&self, keeper: KeeperId, disks: &Disks, now: Duration) -> bool {
+        disks.free_bytes(keeper).is_none_or(|free| free >= FULL_BELOW_BYTES)
+            && self.last_stop(keeper, now).is_none()
+            && !self.unreached.contains_key(&keeper)
     }
 
     pub fn plan(&mut self, control: &Control, disks: &Disks, context: &mut Context) -> Duration {
         if self.plan_at <= context.now.uptime {
             self.plan_at = context.now.uptime + PLAN_EVERY;
+            self.health.retain(|group, _| control.map.groups.contains_key(group));
             for (id, (keeper, _)) in &self.heard {
                 if control.map.keepers.get(id) != Some(keeper) {
                     context.propose(&Command::Keeper(keeper.clone()));
@@ -196,11 +204,7 @@ impl Placer {
             now - heard_at >= ms(map.shape.tuning.replace_keeper_after_ms)
         };
         let is_retired = |keeper: &KeeperId| control.retired.contains(keeper);
-        let can_join = |keeper: &KeeperId| {
-            disks.free_bytes(*keeper).is_none_or(|free| free >= FULL_BELOW_BYTES)
-                && self.last_stop(*keeper, now).is_none()
-                && !self.unreached.contains_key(keeper)
-        };
+        let can_join = |keeper: &KeeperId| self.can_join(*keeper, disks, now);
         // Replicas of the same kind are spread first, since journals carry nearly all the bytes.
         let load = |keeper: &KeeperId, like: GroupId| {
             let held = map.groups.iter().filter(|(_, placement)| placement.wanted.contains(keeper));
@@ -230,6 +234,7 @@ impl Placer {
                 let ((alike, all), (spare_alike, spare_all)) =
                     (load(keeper, group), load(spare, group));
                 rebuilding == 0
+                    && !map.is_reshaping()
                     && all_up
                     && !is_retired(spare)
                     && (alike > spare_alike + 1 || alike > spare_alike && all > spare_all + 1)

@@ -41,6 +41,7 @@ pub(super) struct PressureGauge {
     pub disks: Disks,
     pub disk_room: Room,
     pub spare: Spare,
+    keeper_state_bytes: BTreeMap<KeeperId, u64>,
     keeper_limits: BTreeMap<KeeperId, MemoryLimit>,
     /// Refused frames, and when their count last grew.
     refused: BTreeMap<Refusal, (u64, Option<Duration>)>,
@@ -115,9 +116,15 @@ impl PressureGauge {
         self.spare = Spare { worker_bytes, store_bytes, has_disk, has_time };
     }
 
+    /// How much more rule state it can hold for a while.
+    pub fn keeper_room_bytes(&self, keeper: KeeperId) -> u64 {
+        let most = self.keeper_limits.get(&keeper).map_or(u64::MAX, |it| it.heir_state_bytes());
+        most.saturating_sub(self.keeper_state_bytes.get(&keeper).copied().unwrap_or(0))
+    }
+
     /// A keeper must have room for the state that it holds, and for more when another keeper fails.
     fn keeper_fills(
-        &self,
+        &mut self,
         control: &Control,
         saved: &Saved,
         placer: &Placer,
@@ -126,7 +133,9 @@ impl PressureGauge {
         let map = &control.map;
         let central =
             saved.tally.store_bytes.saturating_sub(total(saved.partition_bytes.iter().copied()));
-        let partitions = (0..).map(GroupId::Partition).zip(saved.partition_bytes.iter().copied());
+        let serving = map.partitions().serving;
+        let partitions =
+            serving.numbers().map(GroupId::Partition).zip(saved.partition_bytes.iter().copied());
         let mut loads = BTreeMap::<KeeperId, KeeperLoad>::new();
         for (group, bytes) in partitions.chain([(GroupId::Central, central)]) {
             let health = placer.fresh_health(group, now);
@@ -145,10 +154,11 @@ impl PressureGauge {
                     (part.0.saturating_add(bytes), part.1 + u32::from(group != GroupId::Central));
             }
         }
+        self.keeper_state_bytes = loads.iter().map(|(id, load)| (*id, load.held.0)).collect();
         let fills = loads.into_iter().filter_map(|(keeper, KeeperLoad { held, inherited })| {
             let (limit, node) = (self.keeper_limits.get(&keeper)?, &map.keepers.get(&keeper)?.name);
             let fill = |(state_bytes, partitions): (u64, u32), state_limit_bytes| {
-                let share = f64::from(partitions.max(1)) / f64::from(map.shape.partitions);
+                let share = f64::from(partitions.max(1)) / f64::from(serving.count);
                 (Memory { node: node.clone(), state_bytes, state_limit_bytes }, share)
             };
             let more = inherited.into_values().max().unwrap_or_default();

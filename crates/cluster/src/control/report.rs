@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::{Control, Leader, problems, total, waiting};
 use crate::group::state_machine::Context;
 use crate::message::ledger::Standing;
-use crate::message::map::KeeperId;
+use crate::message::map::{KeeperId, Shape};
 use crate::message::status::{Group, Keeper, Packets, Rules, Source, Status, WorkerNode};
 
 pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> Status {
@@ -30,6 +30,7 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
         applied_checksum: saved.tally.checksum,
     };
     let sources = sources(control, leader, context);
+    let Shape { journals, partitions, follows, .. } = map.present_shape();
     let mut status = Status {
         index: control.index,
         keeping_up: true,
@@ -41,6 +42,10 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
         settled: leader.scheduler.is_settled(control),
         shards: map.shape.shards,
         moving_shards: leader.scheduler.moving_shards(),
+        journals,
+        partitions,
+        follows,
+        reshapes: leader.reshapes(control, context),
         flows: saved.tally.flows,
         packets,
         alerts: saved.alerts,
@@ -178,7 +183,8 @@ fn keepers(control: &Control, leader: &Leader, now: Duration) -> Vec<Keeper> {
 
 fn groups(control: &Control, leader: &Leader, now: Duration) -> Vec<Group> {
     let name = |id: &KeeperId| control.map.keepers.get(id).map(|keeper| keeper.name.clone());
-    let groups = control.map.groups.iter().map(|(group, placement)| {
+    let groups = control.map.groups.iter().filter(|(group, _)| control.map.relies_on(**group));
+    let groups = groups.map(|(group, placement)| {
         let health = leader.placer.fresh_health(*group, now);
         Group {
             name: group.to_string(),

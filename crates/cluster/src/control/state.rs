@@ -151,6 +151,7 @@ impl Control {
                 shape.retain_alerts = retain_alerts.map_or(shape.retain_alerts, |it| it.0);
                 self.edit_map().shape = shape;
             }
+            Request::Reshape(counts) => self.ask_for(counts)?,
             Request::Acknowledge(skipped) => {
                 self.acknowledged = self.acknowledged.latest(skipped);
                 self.pool.dead.clear();
@@ -228,7 +229,7 @@ impl Control {
             self.given_up.retain(|(other, _)| *other != source);
         }
         let map = self.edit_map();
-        let journal = (source % u32::from(map.shape.journals)) as u16;
+        let journal = map.journals().serving.journal_of(source);
         let known = map.sources.get(&source).map(|known| (known.joined, known.first_session));
         let (joined, first_session) = known.unwrap_or((start, number));
         let info = SourceInfo {

@@ -59,7 +59,8 @@ fn room_s(control: &Control, leader: &Leader, sources: &[Source]) -> Option<u64>
     if control.wait.scout.is_some() {
         let (bytes, took) = leader.lookout.growth(control)?;
         let most_journals = most_on_one_keeper(control, |_| 1);
-        let bytes = (bytes / u64::from(control.map.shape.journals)).saturating_mul(most_journals);
+        let bytes =
+            (bytes / u64::from(control.map.journals().serving.count)).saturating_mul(most_journals);
         let left = disk_bytes_left(control, &leader.placer, &leader.gauge.disks);
         return lasts(left, bytes, took);
     }

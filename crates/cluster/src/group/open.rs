@@ -9,7 +9,7 @@ use seine_replica::{Committed, GroupState, Replica, Status};
 use super::term::Term;
 use super::{ReplicaEnv, is_near};
 use crate::actor::{Now, Outbox, Peer};
-use crate::group::state_machine::{LeaderTag, Rejection, StateMachine};
+use crate::group::state_machine::{LeaderTag, PUT_OFF, Rejection, StateMachine};
 use crate::message::control::{Note, Query};
 use crate::message::map::{GroupId, KeeperId, Placement};
 use crate::message::stored;
@@ -153,7 +153,10 @@ impl<M: StateMachine> Open<M> {
         if let Some(term) = &mut self.term
             && let Some(caller) = term.proposers.remove(&index)
         {
-            term.waiting.answer(caller, answer.map(|body| vec![body]), out);
+            match answer {
+                Ok(body) if body == PUT_OFF => term.waiting.put_off(caller),
+                answer => term.waiting.answer(caller, answer.map(|body| vec![body]), out),
+            }
         }
         Ok(())
     }
@@ -161,6 +164,10 @@ impl<M: StateMachine> Open<M> {
     fn lead(&mut self, env: &ReplicaEnv, now: Now, out: &mut dyn Outbox) -> Duration {
         let Some(term) = &mut self.term else { return Duration::MAX };
         while let Some((tag, answer)) = term.calls.poll_answer() {
+            if tag == LeaderTag::Handover {
+                M::handed_over(&mut term.leader, answer);
+                continue;
+            }
             match answer.body() {
                 Ok(forwarded) if tag == LeaderTag::Forward => term.forwarded = forwarded,
                 Err(error) if tag == LeaderTag::Forward => {

@@ -8,7 +8,7 @@ use seine_model::Role;
 use super::ReplicaEnv;
 use super::open::Open;
 use crate::actor::{Handicaps, Input, Now, Outbox, Peer};
-use crate::group::state_machine::{Caller, Rejection, StateMachine};
+use crate::group::state_machine::{Caller, PUT_OFF, Rejection, StateMachine};
 use crate::message::map::{Address, GroupId, KeeperId};
 use crate::message::survey::Inspection;
 use crate::message::tuning::ms;
@@ -150,7 +150,9 @@ impl<M: StateMachine> Open<M> {
                     if let Some(answer) =
                         self.machine.answer_at_once(&term.leader, now.uptime, &command)
                     {
-                        caller.respond(Response::Done, vec![answer], out);
+                        if answer != PUT_OFF {
+                            caller.respond(Response::Done, vec![answer], out);
+                        }
                         return Ok(());
                     }
                     self.machine.inspect(&env.view.map.shape, &command, &bulk)?;

@@ -11,13 +11,16 @@ use seine_replica::Replica;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::actor::calls::Calls;
+use crate::actor::calls::{Answer, Calls};
 use crate::actor::{Now, Outbox, Peer};
 use crate::group::{Background, is_near};
 use crate::message::control::{Note, Query};
 use crate::message::map::{GroupId, KeeperId, Shape, View};
 use crate::message::stored::{self, Stored};
 use crate::message::wire::{self, CallId, Response, WireError};
+
+/// In the place of a packed answer, it leaves the call [unanswered](Waiting::put_off).
+pub(crate) const PUT_OFF: &[u8] = &[];
 
 pub(crate) trait StateMachine: Send + 'static {
     type Command: Serialize + Stored;
@@ -84,6 +87,9 @@ pub(crate) trait StateMachine: Send + 'static {
 
     /// What the leader does unasked. Returns the uptime at which more is due.
     fn lead(&mut self, leader: &mut Self::Leader, context: &mut Context) -> Duration;
+
+    /// Gets the answer to each [`LeaderTag::Handover`].
+    fn handed_over(_leader: &mut Self::Leader, _: Answer) {}
 
     /// Every replica hears what its keeper hears from control.
     fn observe(&mut self, _view: &View) {}
@@ -184,13 +190,14 @@ impl Waiting {
     }
 }
 
-/// A leader's calls to other groups. At most one of each is open.
+/// A leader's calls to other groups. At most one of each is open, but for handovers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LeaderTag {
     Health,
     Note,
     Forward,
     Scout,
+    Handover,
 }
 
 /// What a leading machine can do.

@@ -175,6 +175,7 @@ impl Ingress {
             return Ok(Duration::MAX);
         };
         let journal = GroupId::Journal(source.journal);
+        self.calls.redirect_to_journal(journal);
         let Some((intake, outgoing)) = &mut self.writing else {
             if !self.calls.any(|tag| *tag == IngressTag::Ledger) {
                 let query =

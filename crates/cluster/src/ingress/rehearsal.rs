@@ -61,11 +61,13 @@ impl Rehearsal {
         }
         let awaited = self.names.get(self.ledgers.len());
         let mut sources = self.control.view.iter().flat_map(|view| &view.map.sources);
-        if !self.calls.any(|tag| *tag == IngressTag::Ledger)
-            && let Some((&id, source)) = sources.find(|(_, source)| Some(&source.name) == awaited)
-        {
-            let query = pack(&Query::Ledger { source: id, session: source.session });
-            self.calls.query(GroupId::Journal(source.journal), query, IngressTag::Ledger);
+        if let Some((&id, source)) = sources.find(|(_, source)| Some(&source.name) == awaited) {
+            let journal = GroupId::Journal(source.journal);
+            self.calls.redirect_to_journal(journal);
+            if !self.calls.any(|tag| *tag == IngressTag::Ledger) {
+                let query = pack(&Query::Ledger { source: id, session: source.session });
+                self.calls.query(journal, query, IngressTag::Ledger);
+            }
         }
         Ok(())
     }

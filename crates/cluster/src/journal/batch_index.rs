@@ -92,6 +92,12 @@ impl BatchIndex {
         })
     }
 
+    /// The same for the batches before this number, newest first.
+    pub fn newest_before(&self, number: u64) -> impl Iterator<Item = (u64, u64, usize)> {
+        let before = self.batches.iter().take(number.saturating_sub(self.first) as usize);
+        before.enumerate().rev().map(|(nth, it)| (it.index, self.first + nth as u64, it.bytes))
+    }
+
     pub fn describe(&self, source: SourceId, number: u64) -> Box<Requeued> {
         let place = (number - self.first) as usize;
         let Stored { promised, last, key, ref slices, ref blind_spots, .. } = self.batches[place];

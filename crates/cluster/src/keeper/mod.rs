@@ -88,6 +88,8 @@ pub struct Keeper {
     was_listed: bool,
     refusal: Option<String>,
     hosted: BTreeSet<GroupId>,
+    /// The groups that reshapes have ended, and that it has deleted since it started.
+    ended: BTreeSet<GroupId>,
     gossip: Gossip,
     fellows: Fellows,
     relayer: Relayer,
@@ -143,6 +145,7 @@ impl Keeper {
             was_listed: false,
             refusal: None,
             hosted: BTreeSet::new(),
+            ended: BTreeSet::new(),
             gossip,
             fellows: Fellows::default(),
             clock: SteadyClock::default(),
@@ -192,8 +195,9 @@ impl Keeper {
 
     fn start_over(&mut self, map: &Map) {
         tracing::warn!("leaving a second cluster that holds nothing, for the one that runs");
-        map.groups.keys().for_each(|&group| self.host.remove(group));
-        self.hosted.clear();
+        let groups = BTreeSet::from_iter(map.groups.keys().chain(&self.hosted));
+        groups.into_iter().for_each(|&group| self.host.remove(group));
+        (self.hosted, self.ended) = Default::default();
         self.calls.cancel(|()| true);
         (self.control, self.was_listed) = (Subscription::of_keeper(map.clone()), false);
     }
@@ -214,6 +218,10 @@ impl Keeper {
     fn arrange(&mut self, view: &View, word: Word) {
         for version in view.map.rules.values().chain(&view.map.next_rules) {
             self.host.record_rules(version.number, &version.rules);
+        }
+        for group in view.map.ended_groups().filter(|group| self.ended.insert(*group)) {
+            self.hosted.remove(&group);
+            self.host.remove(group);
         }
         for (&group, placement) in &view.map.groups {
             if placement.holders().any(|holder| holder == self.me.id()) {
@@ -275,7 +283,7 @@ impl Keeper {
             GroupId::AlertLog => Box::new(Group::new(env, |view| AlertLog::new(&view.map.shape))),
             GroupId::Central => Box::new(Group::new(env, |view| Central::new(&view.map.shape))),
             GroupId::Partition(index) => {
-                Box::new(Group::new(env, move |view| Partition::new(index, &view.map.shape)))
+                Box::new(Group::new(env, move |view| Partition::of_map(index, &view.map)))
             }
             GroupId::Journal(index) => Box::new(Group::new(env, move |_| Journal::new(index))),
             GroupId::Vault(index) => {
@@ -429,6 +437,9 @@ impl Actor for Keeper {
         for &group in &self.hosted {
             let has_news = match group {
                 GroupId::Journal(_) => view.clock.time != time_before,
+                GroupId::Partition(_) => {
+                    Some(view.clock.horizon) != horizon_before && view.map.is_reshaping()
+                }
                 GroupId::Central => {
                     Some(view.clock.horizon) != horizon_before
                         && view.map.names_taps_on(self.me.id())

@@ -7,6 +7,7 @@ use seine_model::Time;
 use seine_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
+use crate::message::layout::{GroupCount, Readiness, Tier, Transition};
 use crate::message::ledger::Progress;
 use crate::message::map::{
     GroupId, KeeperId, KeeperInfo, PoolSize, Retention, Session, ShardId, SourceId,
@@ -56,6 +57,8 @@ pub enum Request {
         settings: Vec<(String, Option<u64>)>,
         retain_alerts: Option<Retention>,
     },
+    /// Gives tiers these numbers of groups. The status lists the reshapes until they are done.
+    Reshape(BTreeMap<Tier, GroupCount>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -127,6 +130,7 @@ pub(crate) enum Command {
     /// Only in format 5, and without effect.
     Rosters(Vec<(SourceId, BTreeMap<u64, super::stored::v5::Attendance>)>),
     Wait(Wait),
+    Reshape(Tier, Transition),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -164,6 +168,7 @@ pub(crate) enum Note {
         keeper: KeeperId,
         error: String,
     },
+    Ready(GroupId, Readiness),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

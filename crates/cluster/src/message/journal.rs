@@ -8,7 +8,7 @@ use seine_encryption::{Opener, SealKey};
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::message::ledger::{Batch, Standing};
+use crate::message::ledger::{Batch, Ledger, Standing};
 use crate::message::map::{Session, ShardId, SourceId};
 use crate::message::scout::Preview;
 use crate::message::streams::{Terms, Word};
@@ -37,6 +37,10 @@ pub(crate) enum Command {
     Word { session: Session, stream: CaptureId, word: Word },
     /// Closes a stream without its word.
     GiveUp { session: Session, serial: u64 },
+    /// In a reshape: no ledger here changes any more.
+    Close,
+    /// Takes over sources from a closed journal. Their batches come later, as `Requeue`.
+    Adopt(Vec<(SourceId, Ledger)>),
 }
 
 /// All that a replica must know of a stored batch, since its log may begin after the first copy.

@@ -9,6 +9,7 @@ pub(crate) mod file_mark;
 pub(crate) mod history;
 pub(crate) mod incidents;
 pub(crate) mod journal;
+pub(crate) mod layout;
 pub(crate) mod ledger;
 pub(crate) mod map;
 pub(crate) mod memory;

@@ -8,6 +8,7 @@ pub use seine_detect::{Absence, BlindSpan, Blindness, Flood};
 use seine_model::{Role, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::message::layout::{GroupCount, Tier};
 pub use crate::message::ledger::Standing;
 use crate::message::map::{Address, PoolSize};
 pub use crate::message::problem::{Problem, ProblemKind, Severity};
@@ -32,6 +33,16 @@ pub struct Status {
     pub settled: bool,
     pub shards: u16,
     pub moving_shards: usize,
+    #[serde(default)]
+    pub journals: u16,
+    #[serde(default)]
+    pub partitions: u16,
+    /// Which of those two numbers follow the keepers and taps.
+    #[serde(default)]
+    pub follows: Vec<Tier>,
+    /// Those that are under way, or wait.
+    #[serde(default)]
+    pub reshapes: Vec<Reshape>,
     pub flows: u64,
     pub packets: Packets,
     pub alerts: u64,
@@ -89,6 +100,11 @@ pub struct Status {
 }
 
 impl Status {
+    pub fn group_count(&self, tier: Tier) -> GroupCount {
+        let count = if tier == Tier::Journals { self.journals } else { self.partitions };
+        GroupCount((!self.follows.contains(&tier)).then_some(count))
+    }
+
     /// Lists the problem after those that are at least as severe, and changes the verdict to match.
     pub fn add_problem(&mut self, problem: Problem) {
         let severity = problem.kind.severity();
@@ -159,6 +175,40 @@ pub enum NoScout {
     Memory,
     Disks,
     Workers,
+}
+
+/// A change in the number of a tier's groups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reshape {
+    pub tier: Tier,
+    pub from: u16,
+    pub to: u16,
+    pub step: ReshapeStep,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReshapeStep {
+    NeedsKeepers,
+    NeedsMemory,
+    Founding,
+    Copying,
+    Retiring,
+}
+
+impl fmt::Display for Reshape {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let step = match self.step {
+            ReshapeStep::NeedsKeepers => "waiting for as many sound keepers as there are replicas",
+            ReshapeStep::NeedsMemory => {
+                "waiting for keepers with memory for a second copy of the rule state"
+            }
+            ReshapeStep::Founding => "starting the new groups",
+            ReshapeStep::Copying => "copying to the new groups",
+            ReshapeStep::Retiring => "retiring the old groups",
+        };
+        write!(f, "{} from {} to {}: {step}", self.tier, self.from, self.to)
+    }
 }
 
 /// Who runs what.

@@ -6,17 +6,33 @@ use seine_model::{Moment, Order, SECOND, Stamp, Time, put_varint, take_varint};
 use seine_rules::{Hoard, RuleSet};
 use serde::{Deserialize, Serialize};
 
-/// How many parts a keyed partition's state has. The top bits of an update's route choose one.
+use crate::message::layout::Generation;
+
+/// The cluster has so many cells for each partition that it was founded with.
 pub(crate) const CELLS: usize = 32;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
-    /// Followed by its updates. Answered with the [`Order`] that its last input has now reached.
+    /// Followed by its updates. Answered with the [`Order`] that its last input has now reached,
+    /// or with nothing if its generation's turn has not come.
     Report(Report),
     /// Only logs of formats 1 to 3 have it, and it no longer does anything.
     Forwarded(u64),
     /// Followed by its bytes.
     Image(ImagePiece),
+    /// The same from the cell's former partition, with a checksum of the whole image. Answered with
+    /// [`Copied`].
+    Copy { piece: ImagePiece, checksum: u32 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Copied {
+    /// It has this piece and all before it.
+    Piece,
+    /// It has the cell, perhaps from another image.
+    Whole,
+    /// Another leader's image has come between.
+    Interrupted,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -25,11 +41,14 @@ pub(crate) struct Report {
     /// Whether its updates have the present head. Those of formats 1 to 3 do not.
     #[serde(default)]
     pub names_cells: bool,
+    /// That of a partition, unless it is the first.
+    #[serde(default)]
+    pub generation: Option<Generation>,
 }
 
 impl Report {
     pub fn new(spans: Vec<Span>) -> Self {
-        Self { spans, names_cells: true }
+        Self { spans, names_cells: true, generation: None }
     }
 
     /// Whether all of its updates can be told apart, and lie in their spans.
@@ -49,7 +68,7 @@ impl Report {
 /// An image is one cell's saved state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ImageHead {
-    pub cell: u8,
+    pub cell: u16,
     /// The state is that before this time, and all output before it is committed.
     pub time: Time,
     pub updates: u64,
@@ -156,25 +175,38 @@ impl std::iter::Sum for Tally {
     }
 }
 
-/// Its cell, its place in the merge order, and what the rules read.
-pub(crate) type Update<'a> = (u8, Order, &'a [u8]);
+/// Its cell among the partition's, its place in the merge order, and what the rules read.
+pub(crate) type Update<'a> = (u16, Order, &'a [u8]);
 
-pub(crate) fn cell_of(route: u64) -> u8 {
-    (route >> (u64::BITS - CELLS.ilog2())) as u8
+/// Which cell of one of the first partitions has this route.
+pub(crate) fn share_of(route: u64) -> u16 {
+    (route >> (u64::BITS - CELLS.ilog2())) as u16
+}
+
+/// Which cell of a cluster that was founded with so many partitions has it.
+#[inline]
+pub(crate) fn cell_of(route: u64, founded: u16) -> u16 {
+    share_of(route) * founded + (route % u64::from(founded)) as u16
 }
 
 /// Flags beside the cell. Most events come at their packet, or from a timer of whole seconds.
 const AGE_IN_SECONDS: u8 = CELLS as u8;
 const HAS_TIE_AND_STEP: u8 = AGE_IN_SECONDS << 1;
+const HAS_HIGH_CELL: u8 = AGE_IN_SECONDS << 2;
 
-/// Its head is the cell with the flags, the time after the span's start, the cause's age and source,
-/// its tie and the step unless both are 0, and the length.
+/// Its head is the cell's low bits with the flags, its high bits unless they are 0, the time after
+/// the span's start, the cause's age and source, its tie and the step unless both are 0, and the length.
 #[inline]
 pub(crate) fn write_update(out: &mut Vec<u8>, from: Time, (cell, order, update): Update) {
     let Order { moment: Moment { time, cause }, step } = order;
     let age = time - cause.time;
     let (in_seconds, has_more) = (age.is_multiple_of(SECOND), (cause.tie, step) != (0, 0));
-    out.push(cell + AGE_IN_SECONDS * u8::from(in_seconds) + HAS_TIE_AND_STEP * u8::from(has_more));
+    let flags = AGE_IN_SECONDS * u8::from(in_seconds) + HAS_TIE_AND_STEP * u8::from(has_more);
+    let (high, low) = (cell / CELLS as u16, cell as u8 % CELLS as u8);
+    out.push(low + flags + HAS_HIGH_CELL * u8::from(high > 0));
+    if high > 0 {
+        put_varint(out, high);
+    }
     put_varint(out, time - from);
     put_varint(out, if in_seconds { age / SECOND } else { age });
     put_varint(out, cause.source);
@@ -189,6 +221,8 @@ pub(crate) fn write_update(out: &mut Vec<u8>, from: Time, (cell, order, update):
 #[inline(always)]
 pub(crate) fn read_update<'a>(unread: &mut &'a [u8], from: Time) -> Option<Update<'a>> {
     let flags = *unread.split_off_first()?;
+    let high: u16 = if flags & HAS_HIGH_CELL != 0 { number(unread)? } else { 0 };
+    let cell = high.checked_mul(CELLS as u16)? + u16::from(flags % CELLS as u8);
     let time = from.checked_add(number(unread)?)?;
     let unit = if flags & AGE_IN_SECONDS != 0 { SECOND } else { 1 };
     let caused = time.checked_sub(unit.checked_mul(number(unread)?)?)?;
@@ -197,7 +231,7 @@ pub(crate) fn read_update<'a>(unread: &mut &'a [u8], from: Time) -> Option<Updat
         if flags & HAS_TIE_AND_STEP != 0 { (number(unread)?, number(unread)?) } else { (0, 0) };
     let order = Order { moment: Moment { time, cause: Stamp { time: caused, source, tie } }, step };
     let len: usize = number(unread)?;
-    Some((flags % CELLS as u8, order, unread.split_off(..len)?))
+    Some((cell, order, unread.split_off(..len)?))
 }
 
 /// Where to cut one input's updates into pieces of about `most` bytes: each later piece's start, and
@@ -233,7 +267,7 @@ fn an_update_is_read_as_it_was_written_and_not_if_it_is_cut() {
         let cause = Stamp { time: time - age, source: source as u16, tie };
         let order = Order { moment: Moment { time, cause }, step };
         let (body, mut bytes) = (vec![rng.u8(..); rng.usize(..200) >> rng.u8(..8)], vec![]);
-        let update = (cell_of(rng.u64(..)), order, &body[..]);
+        let update = (cell_of(rng.u64(..), 1 << rng.u8(..=10)), order, &body[..]);
         write_update(&mut bytes, 0, update);
         assert_eq!(read_update(&mut &bytes[..], 0), Some(update));
         assert_eq!(read_update(&mut &bytes[..rng.usize(..bytes.len())], 0), None);

@@ -16,7 +16,7 @@ use super::{Central, Stage};
 use crate::group::state_machine::{Context, LeaderTag, Notifier};
 use crate::message::alert_log::{Offer, OfferMark, Query, Taken};
 use crate::message::control::{Note, Saved};
-use crate::message::map::{GroupId, Shape, View};
+use crate::message::map::{GroupId, Map, Shape, View};
 use crate::message::size::packed_bytes;
 use crate::message::wire::pack;
 
@@ -127,7 +127,7 @@ impl Progress {
 
 impl Central {
     pub fn new(shape: &Shape) -> Self {
-        Self::with(ToAlertLog, shape.partitions, shape)
+        Self::with(ToAlertLog, shape.partitions, 1, shape)
     }
 }
 
@@ -135,8 +135,11 @@ impl Stage for ToAlertLog {
     type Tier = seine_rules::Central;
     type Progress = Progress;
 
-    const CELLS: usize = 1;
     const REPORTER: Role = Role::Keeper;
+
+    fn scout_inputs(&self, map: &Map) -> Option<u16> {
+        Some(map.partitions().serving.count)
+    }
 
     fn forward_scouted(&self, scout: &mut Scout<Self::Tier>, context: &mut Context) -> Duration {
         scout.offer(context)
@@ -172,7 +175,8 @@ impl Stage for ToAlertLog {
             progress.dropped += saved as u64;
         }
         let is_news = until >= *progress.began_at.get_or_insert(catalog.reached());
-        let Some(Taken { len: alerts, .. }) = answer.filter(|_| is_news) else {
+        let has_totals = catalog.inputs.unheard.is_empty();
+        let Some(Taken { len: alerts, .. }) = answer.filter(|_| is_news && has_totals) else {
             return due;
         };
         let partition_bytes = catalog.inputs.tallies.iter().map(|it| it.store_bytes).collect();

@@ -69,7 +69,8 @@ impl Earlier {
             earlier.contents::<T>()?.0;
         let cells_from = frontiers.iter().copied().max().unwrap_or(0);
         earlier.applied = applied;
-        let inputs = Inputs { frontiers, tallies, schedule, skipped, cells_from, cut_until: 0 };
+        let inputs =
+            Inputs { frontiers, tallies, schedule, skipped, cells_from, ..Inputs::default() };
         Ok((inputs, (cells_from > 0).then_some(earlier)))
     }
 

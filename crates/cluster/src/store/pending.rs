@@ -9,7 +9,7 @@ struct Waiting {
     order: Order,
     start: usize,
     len: u32,
-    cell: u8,
+    cell: u16,
 }
 
 #[derive(Default)]
@@ -22,7 +22,7 @@ pub(super) struct Pending {
 
 impl Pending {
     #[inline]
-    pub fn push(&mut self, cell: u8, order: Order, update: &[u8]) {
+    pub fn push(&mut self, cell: u16, order: Order, update: &[u8]) {
         let (start, len) = (self.bytes.len(), update.len() as u32);
         self.updates.push(Waiting { order, start, len, cell });
         self.bytes.extend_from_slice(update);
@@ -32,7 +32,7 @@ impl Pending {
         self.updates.len() - self.done
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (u8, Order, &[u8])> {
+    pub fn iter(&self) -> impl Iterator<Item = (u16, Order, &[u8])> {
         let bytes = |it: &Waiting| &self.bytes[it.start..][..it.len as usize];
         self.updates[self.done..].iter().map(move |it| (it.cell, it.order, bytes(it)))
     }

@@ -40,7 +40,12 @@ pub(crate) struct Scout<T: Tier> {
 }
 
 impl<T: Tier> Scout<T> {
-    pub(super) fn new(id: ScoutId, catalog: &Catalog, map: &Map) -> Result<Self, Rejection> {
+    pub(super) fn new(
+        id: ScoutId,
+        inputs: u16,
+        catalog: &Catalog,
+        map: &Map,
+    ) -> Result<Self, Rejection> {
         let coming = map.rules.iter().map(|(from, version)| (*from, version.rules.clone()));
         let schedule: Schedule =
             catalog.inputs.schedule.clone().into_iter().chain(coming).collect();
@@ -52,7 +57,7 @@ impl<T: Tier> Scout<T> {
             cells: Vec::new(),
             copying: Vec::new(),
             cell_count: catalog.images.len(),
-            inputs: vec![Default::default(); catalog.inputs.frontiers.len()],
+            inputs: vec![Default::default(); inputs.into()],
             output: Vec::new(),
             turn_updates: (map.shape.tuning.transfer_piece_bytes as usize).div_ceil(UPDATE_BYTES),
             sent: Default::default(),

@@ -6,12 +6,15 @@ use seine_model::{Moment, Order, Stamp};
 use seine_rules::RuleSet;
 
 use super::*;
+use crate::message::layout::Generation;
 use crate::message::store::{
-    ImageHead, ImagePiece, Report, Skipped, Span, Tally, start_of, write_update,
+    Copied, ImageHead, ImagePiece, Report, Skipped, Span, Tally, start_of, write_update,
 };
 use crate::message::stored;
 
 type Log = BTreeMap<u64, Bytes>;
+
+pub const FIRST: Generation = Generation::new(0, 1);
 
 fn shape(piece_bytes: u64) -> Shape {
     let mut shape = Shape { shards: 2, ..Shape::smallest() };
@@ -24,7 +27,7 @@ fn report((input, from, to): (u16, Time, Time), rules: Option<RuleSet>, times: &
     let mut bulk = Vec::new();
     for &time in times {
         let moment = Moment { time, cause: Stamp { time, source: input, tie: 0 } };
-        write_update(&mut bulk, from, (time as u8 % 32, Order { moment, step: 0 }, &[1]));
+        write_update(&mut bulk, from, (time as u16 % 32, Order { moment, step: 0 }, &[1]));
     }
     let (inputs, rules) = (vec![(input, bulk.len() as u32)], rules.map(|it| (from, Arc::new(it))));
     let span = Span { from, to, inputs, rules: rules.into_iter().collect(), ..Span::default() };
@@ -63,7 +66,7 @@ pub fn report_both<S: Stage>(store: &mut Store<S>, round: u64) {
 #[test]
 fn a_span_that_would_stop_the_store_is_refused_and_the_next_is_taken() {
     let (store, log, rules) =
-        (&mut Partition::new(0, &shape(99)), &mut Log::new(), RuleSet::default);
+        (&mut Partition::new(FIRST, 0, &shape(99)), &mut Log::new(), RuleSet::default);
     let broken = RuleSet { files: vec![("a".into(), "rule {".into())], ..RuleSet::default() };
     let before = store.snapshot();
     assert!(!append(store, log, report((0, 0, 10), None, &[])));
@@ -78,7 +81,7 @@ fn a_span_that_would_stop_the_store_is_refused_and_the_next_is_taken() {
 
 #[test]
 fn an_update_beyond_its_span_is_left_out_and_named() {
-    let (store, log) = (&mut Partition::new(0, &shape(99)), &mut Log::new());
+    let (store, log) = (&mut Partition::new(FIRST, 0, &shape(99)), &mut Log::new());
     append(store, log, report((0, 0, 10), Some(RuleSet::default()), &[10]));
     append(store, log, report((1, 0, 20), None, &[]));
     append(store, log, report((0, 10, 20), None, &[]));
@@ -88,7 +91,7 @@ fn an_update_beyond_its_span_is_left_out_and_named() {
 
 #[test]
 fn a_skip_outlasts_a_shard_that_forgets_it_and_a_snapshot() {
-    let new = || Partition::new(0, &shape(99));
+    let new = || Partition::new(FIRST, 0, &shape(99));
     let (mut store, skipped) = (new(), Skipped { slice_ns: Some(7), update_ns: None });
     for skipped in [skipped, Skipped::default()] {
         let tallies = vec![(0, Tally { skipped, ..Tally::default() })];
@@ -103,7 +106,7 @@ fn a_skip_outlasts_a_shard_that_forgets_it_and_a_snapshot() {
 /// These steps of input 0's one moment at time 5, in a span that is cut after them.
 fn steps(steps: std::ops::Range<u32>) -> Bytes {
     let (at, mut bulk) = (|step| Order { step, ..start_of(5) }, Vec::new());
-    steps.clone().for_each(|step| write_update(&mut bulk, 5, (step as u8, at(step), &[1])));
+    steps.clone().for_each(|step| write_update(&mut bulk, 5, (step as u16, at(step), &[1])));
     let span = Span { from: 5, inputs: vec![(0, bulk.len() as u32)], ..Span::default() };
     let report = Report::new(vec![span.cut_at(at(steps.end))]);
     [&pack(&Command::Report(report)), &bulk[..]].concat().into()
@@ -111,7 +114,7 @@ fn steps(steps: std::ops::Range<u32>) -> Bytes {
 
 #[test]
 fn an_instant_that_two_owners_cut_differently_is_applied_once_and_outlasts_images() {
-    let new = || Partition::new(0, &shape(99));
+    let new = || Partition::new(FIRST, 0, &shape(99));
     let (store, log) = (&mut new(), &mut Log::new());
     append(store, log, report((0, 0, 5), Some(RuleSet::default()), &[]));
     append(store, log, report((1, 0, 5), None, &[]));
@@ -147,7 +150,7 @@ fn an_instant_that_two_owners_cut_differently_is_applied_once_and_outlasts_image
 fn a_new_leader_applies_each_update_once_from_a_log_that_stays_short() {
     for seed in 0..20 {
         let rng = &mut Rng::with_seed(seed);
-        let new = || Partition::new(0, &shape([3, 50, 1 << 20][seed as usize % 3]));
+        let new = || Partition::new(FIRST, 0, &shape([3, 50, 1 << 20][seed as usize % 3]));
         let (mut store, mut log, mut upload) = (new(), Log::new(), None);
         let (mut frontiers, mut base, mut snapshots) = ([0; 2], None, BTreeMap::new());
         for _ in 0..1_000 {
@@ -183,4 +186,24 @@ fn a_new_leader_applies_each_update_once_from_a_log_that_stays_short() {
         }
         assert!(*log.keys().next().unwrap() > 300, "seed {seed}");
     }
+}
+
+#[test]
+fn pieces_of_two_images_of_one_cell_and_time_are_never_joined() {
+    let mut store = Partition::new(Generation::new(1, 32), 0, &shape(99));
+    let pieces = [
+        (1, 0, Copied::Piece),
+        (2, 0, Copied::Piece),
+        (1, 1, Copied::Interrupted),
+        (2, 1, Copied::Piece),
+        (2, 0, Copied::Piece),
+        (2, 2, Copied::Whole),
+        (1, 0, Copied::Whole),
+    ];
+    for (index, (checksum, before, answer)) in (1..).zip(pieces) {
+        let piece = ImagePiece { head: ImageHead::default(), before, is_last: before == 2 };
+        let copy = Command::Copy { piece, checksum };
+        assert_eq!(store.apply(index, copy, Bytes::new()).unwrap(), pack(&answer));
+    }
+    assert_eq!(store.catalog.images[0].as_ref().unwrap().indexes, [2, 4, 6]);
 }

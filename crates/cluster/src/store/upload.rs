@@ -14,6 +14,19 @@ pub(crate) struct Upload {
     unsent: Bytes,
 }
 
+impl Upload {
+    pub(super) fn new(head: ImageHead, image: Bytes) -> Self {
+        Self { head, sent: 0, unsent: image }
+    }
+
+    pub(super) fn next_piece(&mut self, most: usize) -> (ImagePiece, Bytes) {
+        let bytes = self.unsent.split_to(self.unsent.len().min(most));
+        let (head, before) = (self.head, self.sent);
+        self.sent += 1;
+        (ImagePiece { head, before, is_last: self.unsent.is_empty() }, bytes)
+    }
+}
+
 /// The entry to propose now, if any. All earlier ones must be applied.
 pub(super) fn next_piece<T: Tier>(
     upload: &mut Option<Upload>,
@@ -24,15 +37,13 @@ pub(super) fn next_piece<T: Tier>(
         return None;
     }
     if upload.is_none() {
-        let (head, unsent) = engine.take_image(catalog)?;
-        *upload = Some(Upload { head, sent: 0, unsent });
+        let (cell, time) = catalog.stalest();
+        let (head, image) = engine.take_image(catalog, cell, time.saturating_add(1))?;
+        *upload = Some(Upload::new(head, image));
     }
     // Whoever starts from the image cannot make the output before it again.
-    let Upload { head, sent, unsent } =
-        upload.as_mut().filter(|it| it.head.time <= engine.held_from)?;
-    let bytes = unsent.split_to(unsent.len().min(engine.piece_bytes));
-    let piece = ImagePiece { head: *head, before: *sent, is_last: unsent.is_empty() };
-    *sent += 1;
+    let due = upload.as_mut().filter(|it| it.head.time <= engine.held_from)?;
+    let (piece, bytes) = due.next_piece(engine.piece_bytes);
     upload.take_if(|_| piece.is_last);
     let mut entry = pack_to_vec(&Command::Image(piece));
     entry.extend_from_slice(&bytes);

@@ -14,6 +14,7 @@ use super::run::RunCall;
 use super::{Slots, WorkerTag};
 use crate::actor::calls::Calls;
 use crate::message::journal::{Pull, PulledBatch, PulledSource, Query};
+use crate::message::layout::Step;
 use crate::message::map::{Clock, GroupId, SourceId, View};
 use crate::message::scout::{PREVIEW, ScoutId};
 use crate::message::tuning::ms;
@@ -94,6 +95,11 @@ impl Feed {
             view.clock.horizon,
             view.map.shape.tuning.pull_bytes.saturating_mul(workers.max(1).into()),
         );
+        let layout = view.map.journals();
+        let has_ended = |number: &u16, _: &mut Trips| !layout.has(*number);
+        for (journal, _) in self.trips.extract_if(.., has_ended) {
+            calls.cancel(|tag| *tag == tag_of(journal));
+        }
         for (&journal, trips) in &mut self.trips {
             let is_open = calls.any(|tag| *tag == tag_of(journal));
             if let Some(asked_at) = trips.asked_at.take_if(|_| !is_open) {
@@ -103,10 +109,20 @@ impl Feed {
         let mut wanted = BTreeMap::<_, Vec<_>>::new();
         for (&source, &batches) in &view.clock.batches {
             let journal = view.map.sources[&(source & !PREVIEW)].journal;
-            if !calls.any(|tag| *tag == tag_of(journal)) {
+            let former = match layout.step {
+                Step::Retiring(former) => former.journal_of(source & !PREVIEW),
+                _ => journal,
+            };
+            if !calls.any(|tag| *tag == tag_of(journal) || *tag == tag_of(former)) {
                 let progress = self.sources.entry(source).or_default();
                 progress.join();
                 if let Some((first, batches)) = progress.wants(batches, base..until, bytes) {
+                    let (journal, batches) = match view.map.former_batches.get(&source) {
+                        Some(&end) if batches.start < end => {
+                            (former, batches.start..batches.end.min(end))
+                        }
+                        _ => (journal, batches),
+                    };
                     wanted.entry((journal, first)).or_default().push((source, batches));
                 }
             }

@@ -1,6 +1,6 @@
 //! Keeps each round's updates until their partition has committed them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
 
@@ -12,10 +12,11 @@ use super::WorkerTag;
 use super::run::RunCall;
 use super::slot::Slot;
 use crate::actor::calls::Calls;
-use crate::message::map::{GroupId, Shape};
+use crate::message::layout::Generation;
+use crate::message::map::{GroupId, Map, ShardId};
 use crate::message::scout::{ScoutId, ScoutReport};
 use crate::message::size::packed_bytes;
-use crate::message::store::{Command, Report, Span, cuts};
+use crate::message::store::{Command, Report, Span, Tally, cuts};
 use crate::message::tuning::Tuning;
 use crate::message::wire::pack;
 
@@ -53,7 +54,7 @@ impl Link {
 #[derive(Default)]
 pub(super) struct Reports {
     rounds: u64,
-    links: Vec<Link>,
+    links: BTreeMap<u16, Link>,
     unsent_bytes: usize,
 }
 
@@ -70,12 +71,12 @@ impl Reports {
             return self.rounds;
         }
         let oldest = |link: &Link| link.sending.or(link.unsent.front().map(|(round, ..)| *round));
-        self.links.iter().filter_map(oldest).min().unwrap_or(self.rounds)
+        self.links.values().filter_map(oldest).min().unwrap_or(self.rounds)
     }
 
     /// Where the reports begin that are on their way.
     pub fn committed_until(&self) -> Time {
-        let busy = self.links.iter().filter(|link| link.sending.is_some());
+        let busy = self.links.values().filter(|link| link.sending.is_some());
         busy.map(|link| link.sending_from).min().unwrap_or(Time::MAX)
     }
 
@@ -86,36 +87,76 @@ impl Reports {
     pub fn add(
         &mut self,
         slots: &mut [&mut Slot],
-        to: Time,
+        (to, generations): (Time, &[Generation]),
         rules: (Time, &Arc<RuleSet>),
-        shape: &Shape,
+        tuning: &Tuning,
     ) {
-        let (partitions, most) = (shape.partitions, shape.tuning.message_bytes());
-        self.links.resize_with(partitions.into(), Link::default);
+        let most = tuning.message_bytes();
+        let partitions = generations.iter().flat_map(|it| it.numbers().map(move |at| (it, at)));
         slots.sort_by_key(|slot| slot.output.from);
         for slots in slots.chunk_by_mut(|a, b| a.output.from == b.output.from) {
-            for (partition, link) in (0..).zip(&mut self.links) {
+            for (place, (generation, partition)) in partitions.clone().enumerate() {
                 // A span can be cut only if it has one input.
-                let together = if output_bytes(slots, partition) > most { 1 } else { slots.len() };
+                let together = if output_bytes(slots, place) > most { 1 } else { slots.len() };
                 for slots in slots.chunks_mut(together) {
-                    let (mut span, updates) = take_output(slots, to, (partition, partitions));
+                    let (mut span, updates) = take_output(slots, to, place);
+                    let changed = slots.iter().filter(|it| it.tally_reported != Some(it.tally));
+                    span.tallies = tallies(changed.map(|slot| &**slot), generation, partition);
                     if slots[0].id == 0 && span.from == rules.0 {
                         span.rules.push((span.from, rules.1.clone()));
                     }
                     for (span, updates) in pieces(span, updates, most) {
-                        self.unsent_bytes += memory_bytes(&span, &updates);
-                        link.unsent.push_back((self.rounds, span, updates));
+                        self.push(partition, span, updates);
                     }
                 }
             }
         }
+        slots.iter_mut().for_each(|slot| slot.tally_reported = Some(slot.tally));
         self.rounds += 1;
     }
 
-    pub fn send(&mut self, scout: Option<ScoutId>, tuning: &Tuning, calls: &mut Calls<WorkerTag>) {
-        for (partition, link) in (0..).zip(&mut self.links) {
+    /// Tells each of these partitions that the shards are at this time, and their tallies.
+    pub fn add_empty(
+        &mut self,
+        slots: &[&Slot],
+        (time, generation): (Time, &Generation),
+        rules: Option<(Time, Arc<RuleSet>)>,
+    ) {
+        for partition in generation.numbers() {
+            let span = Span {
+                from: time,
+                to: time,
+                inputs: slots.iter().map(|slot| (slot.id, 0)).collect(),
+                tallies: tallies(slots.iter().copied(), generation, partition),
+                rules: rules.iter().cloned().collect(),
+                cut: None,
+            };
+            self.push(partition, span, Bytes::new());
+        }
+        self.rounds += 1;
+    }
+
+    fn push(&mut self, partition: u16, span: Span, updates: Bytes) {
+        self.unsent_bytes += memory_bytes(&span, &updates);
+        self.links.entry(partition).or_default().unsent.push_back((self.rounds, span, updates));
+    }
+
+    /// Nobody needs what was left for the partitions that a reshape has ended.
+    fn drop_ended(&mut self, scout: Option<ScoutId>, map: &Map, calls: &mut Calls<WorkerTag>) {
+        let layout = map.partitions();
+        let has_ended = |number: &u16, _: &mut Link| !layout.has(*number);
+        for (partition, link) in self.links.extract_if(.., has_ended) {
+            let bytes = link.unsent.iter().map(|(_, span, updates)| memory_bytes(span, updates));
+            self.unsent_bytes -= bytes.sum::<usize>();
+            calls.cancel(|tag| *tag == WorkerTag::Run(scout, RunCall::Report { partition }));
+        }
+    }
+
+    pub fn send(&mut self, scout: Option<ScoutId>, map: &Map, calls: &mut Calls<WorkerTag>) {
+        self.drop_ended(scout, map, calls);
+        for (&partition, link) in &mut self.links {
             if link.sending.is_none() && !link.unsent.is_empty() {
-                let (report, bytes) = link.next_report(tuning.message_bytes());
+                let (report, bytes) = link.next_report(map.shape.tuning.message_bytes());
                 self.unsent_bytes -= bytes;
                 let (to, tag) = (
                     GroupId::Partition(partition),
@@ -130,33 +171,34 @@ impl Reports {
     }
 
     pub fn acknowledge(&mut self, partition: u16) {
-        self.links[usize::from(partition)].sending = None;
+        self.links.entry(partition).and_modify(|link| link.sending = None);
     }
 }
 
-fn output_bytes(slots: &[&mut Slot], partition: u16) -> usize {
-    slots.iter().map(|slot| slot.output.partitions[usize::from(partition)].len()).sum()
+fn output_bytes(slots: &[&mut Slot], place: usize) -> usize {
+    slots.iter().map(|slot| slot.output.partitions[place].len()).sum()
 }
 
 /// What these shards' last round gave for a partition. They all began it at one time.
-fn take_output(
-    slots: &mut [&mut Slot],
-    to: Time,
-    (partition, partitions): (u16, u16),
-) -> (Span, Bytes) {
+fn take_output(slots: &mut [&mut Slot], to: Time, place: usize) -> (Span, Bytes) {
     let mut span = Span { from: slots[0].output.from, to, ..Span::default() };
-    let mut updates = Vec::with_capacity(output_bytes(slots, partition));
+    let mut updates = Vec::with_capacity(output_bytes(slots, place));
     for slot in slots {
-        let output = &mut slot.output.partitions[usize::from(partition)];
+        let output = &mut slot.output.partitions[place];
         span.inputs.push((slot.id, output.len() as u32));
         updates.append(output);
-        if slot.id % partitions == partition
-            && slot.tally_reported.replace(slot.tally) != Some(slot.tally)
-        {
-            span.tallies.push((slot.id, slot.tally));
-        }
     }
     (span, updates.into())
+}
+
+/// Each shard's tally goes to one partition of a generation.
+fn tallies<'a>(
+    slots: impl Iterator<Item = &'a Slot>,
+    generation: &Generation,
+    partition: u16,
+) -> Vec<(ShardId, Tally)> {
+    let own = slots.filter(|slot| generation.first + slot.id % generation.count == partition);
+    own.map(|slot| (slot.id, slot.tally)).collect()
 }
 
 /// Cuts a span of over `most` bytes. Its rules go with the first piece, and its tally with the last.
@@ -183,6 +225,7 @@ mod tests {
 
     use super::*;
     use crate::message::checkpoint::Piece;
+    use crate::message::map::Shape;
     use crate::message::wire::Port;
 
     #[test]
@@ -191,15 +234,17 @@ mod tests {
         let detector = Arc::new(Detector::compile(&rules).unwrap());
         let mut slot = Slot::load(Piece::default(), &[], 0, 1, detector, &shape).unwrap();
         let (mut reports, mut calls) = (Reports::default(), Calls::new(Port::Node, Vec::new(), 1));
+        let generations = [Generation::new(0, 1)];
+        slot.output.aim_at(&generations);
         while !reports.is_full(&shape.tuning) {
             slot.output.partitions[0].resize(1 << 20, 0);
-            reports.add(&mut [&mut slot], 1, (0, &rules), &shape);
-            reports.send(None, &shape.tuning, &mut calls);
+            reports.add(&mut [&mut slot], (1, &generations), (0, &rules), &shape.tuning);
+            reports.send(None, &Map::guessed(), &mut calls);
             assert!(reports.rounds() <= 1 + MAX_UNSENT_PIECES, "one is on its way");
         }
         while reports.committed() < reports.rounds() {
             reports.acknowledge(0);
-            reports.send(None, &shape.tuning, &mut calls);
+            reports.send(None, &Map::guessed(), &mut calls);
             assert!(!reports.is_full(&shape.tuning));
         }
         assert_eq!(reports.unsent_bytes, 0);

@@ -17,7 +17,8 @@ use crate::actor::calls::{Answer, Calls};
 use crate::actor::{Executor, Now, Outbox};
 use crate::group::state_machine::Rejection;
 use crate::message::journal::Pulled;
-use crate::message::map::{RulesVersion, ShardId, View, in_force};
+use crate::message::layout::{Generation, Step};
+use crate::message::map::{Map, RulesVersion, ShardId, View, in_force};
 use crate::message::scout::ScoutId;
 use crate::message::wire::WireError;
 
@@ -111,10 +112,34 @@ impl Run {
         calls: &mut Calls<WorkerTag>,
         out: &mut dyn Outbox,
     ) {
-        self.reports.send(self.scout, &view.map.shape.tuning, calls);
+        self.introduce_shards(&view.map);
+        self.reports.send(self.scout, &view.map, calls);
         if let Some(from) = self.time() {
             self.feed.pull(now.uptime, view, from, crew.workers, (self.scout, &self.slots), calls);
             calls.drive(now, out);
+        }
+    }
+
+    /// In a reshape, tells the new partitions of each shard that has come to their start.
+    fn introduce_shards(&mut self, map: &Map) {
+        let (Step::Copying(next), None) = (map.partitions().step, self.scout) else { return };
+        let due = self.slots.values_mut().filter(|slot| slot.time == next.fed_from);
+        let new =
+            due.filter_map(|it| (it.introduced_to.replace(next) != Some(next)).then_some(&*it));
+        let new = Vec::from_iter(new);
+        let Some(first) = new.first() else { return };
+        // Rules that start at that very time may yet be replaced, and go with the first round.
+        let before = next.fed_from.checked_sub(1).filter(|_| first.id == 0);
+        let rules = before.and_then(|time| in_force(&map.rules, time));
+        let rules = rules.map(|(from, version)| (from, version.rules.clone()));
+        self.reports.add_empty(&new, (next.fed_from, &next), rules);
+    }
+
+    /// The partitions that it reports to, and when. A scout is renewed at each switch.
+    fn fed(&self, map: &Map) -> Vec<(Generation, Range<Time>)> {
+        match self.scout {
+            Some(_) => vec![(map.partitions().serving, 0..Time::MAX)],
+            None => map.partitions().fed().collect(),
         }
     }
 
@@ -133,7 +158,9 @@ impl Run {
             Some(Loss { source: Some(map.source_named(&absence.source)?.0), spot })
         });
         let holes = view.clock.holes.losses(&view.clock.previews).filter(|_| self.scout.is_some());
+        let fed = self.fed(map).into_iter().filter(|(_, times)| times.contains(&span.start));
         Ok(Round {
+            generations: fed.map(|(generation, _)| generation).collect(),
             file_ends: map.file_ends_in(&span),
             to: span.end,
             ranks: self.feed.ranks(ranking),
@@ -160,6 +187,8 @@ impl Run {
         let after = from.saturating_add(1);
         let changes = map.rankings.range(after..).map(|(at, _)| *at).take(1);
         let changes = changes.chain(map.rules.range(after..).map(|(at, _)| *at).take(1));
+        let reshapes = self.fed(map).into_iter().flat_map(|(_, times)| [times.start, times.end]);
+        let changes = changes.chain(reshapes.filter(|at| *at > from));
         let to = changes.fold(self.feed.covered(&view.clock), Time::min);
         let to = to.min(from.saturating_add(crew.meter.stride));
         if to <= from {
@@ -179,8 +208,9 @@ impl Run {
         let packets = packets(&due).wrapping_sub(before);
         due.retain(|slot| slot.time == to);
         crew.meter.count_round((to - from) / planned as u64 * due.len() as u64, packets);
-        self.reports.add(&mut due, to, (rules_from, &rules.rules), &map.shape);
-        self.reports.send(self.scout, &map.shape.tuning, calls);
+        let rules = (rules_from, &rules.rules);
+        self.reports.add(&mut due, (to, &round.generations), rules, &map.shape.tuning);
+        self.reports.send(self.scout, map, calls);
         Ok(true)
     }
 }

@@ -75,7 +75,7 @@ impl Scout {
             if self.copy_at <= now.uptime && self.copy(view, start, exact, crew)? {
                 return Ok(true);
             }
-            self.remind(now, view)?;
+            self.remind(now, view);
             self.run.exchange(now, view, crew, calls, out);
             self.run.run_round(view, crew, calls)
         };
@@ -122,15 +122,12 @@ impl Scout {
     }
 
     /// Reports an empty span, since a partition that was copied anew does not know how far shards are.
-    fn remind(&mut self, now: Now, view: &View) -> Result<(), WireError> {
+    fn remind(&mut self, now: Now, view: &View) {
         let is_idle = self.run.reports.committed() == self.run.reports.rounds();
         if let Some(time) = self.run.time().filter(|_| is_idle && self.remind_at <= now.uptime) {
             self.remind_at = now.uptime + REMIND_EVERY;
-            let (from, rules) = in_force(&view.map.rules, time).ok_or(WireError::Malformed)?;
-            let mut slots = Vec::from_iter(self.run.slots.values_mut());
-            slots.iter_mut().for_each(|it| (it.output.from, it.tally_reported) = (time, None));
-            self.run.reports.add(&mut slots, time, (from, &rules.rules), &view.map.shape);
+            let slots = Vec::from_iter(self.run.slots.values());
+            self.run.reports.add_empty(&slots, (time, &view.map.partitions().serving), None);
         }
-        Ok(())
     }
 }

@@ -10,8 +10,9 @@ use super::fetch_progress::Arrival;
 use super::layers::Layers;
 use super::stagger::Turn;
 use crate::message::checkpoint::Piece;
+use crate::message::layout::Generation;
 use crate::message::map::{Shape, ShardId};
-use crate::message::store::{Skipped, Tally, cell_of, write_update};
+use crate::message::store::{Skipped, Tally, Update, cell_of, write_update};
 #[cfg(feature = "planted-bugs")]
 use crate::planted::Bug;
 
@@ -29,11 +30,17 @@ pub(super) struct Round {
     pub file_ends: std::collections::BTreeMap<Time, Vec<u32>>,
     /// Up to this time an earlier release may have reported for the shards.
     pub upgraded_at: Time,
+    /// Of the partitions that get its updates.
+    pub generations: Vec<Generation>,
 }
 
 /// The updates of a shard's last round, by partition.
 pub(super) struct Output {
     pub from: Time,
+    /// How many partitions the cluster was founded with.
+    founded: u16,
+    generations: Vec<Generation>,
+    /// Those of one generation after another.
     pub partitions: Vec<Vec<u8>>,
     /// The time of the last update for each.
     latest: Vec<Time>,
@@ -43,7 +50,27 @@ pub(super) struct Output {
 
 impl Updates for Output {
     fn push(&mut self, route: u64, order: Order, update: &[u8]) {
-        let partition = (route % self.partitions.len() as u64) as usize;
+        let (cell, mut first) = (cell_of(route, self.founded), 0);
+        for at in 0..self.generations.len() {
+            let (nth, cell) = self.generations[at].place_of(cell);
+            self.write(usize::from(first + nth), (cell, order, update));
+            first += self.generations[at].count;
+        }
+    }
+}
+
+impl Output {
+    /// It must be empty.
+    pub fn aim_at(&mut self, generations: &[Generation]) {
+        if self.generations != generations {
+            let count = generations.iter().map(|it| usize::from(it.count)).sum();
+            self.generations = generations.into();
+            (self.partitions, self.latest) = (vec![Vec::new(); count], vec![0; count]);
+        }
+    }
+
+    #[inline]
+    fn write(&mut self, partition: usize, (cell, order, update): Update) {
         let Moment { time, cause } = order.moment;
         // Only a malformed batch does this. The partition would refuse the report at every replay.
         if time < self.latest[partition].max(self.from).max(cause.time) {
@@ -51,7 +78,7 @@ impl Updates for Output {
             return tracing::error!(time, "leaving out an update that is out of order");
         }
         self.latest[partition] = time;
-        write_update(&mut self.partitions[partition], self.from, (cell_of(route), order, update));
+        write_update(&mut self.partitions[partition], self.from, (cell, order, update));
     }
 }
 
@@ -68,6 +95,8 @@ pub(super) struct Slot {
     pub output: Output,
     pub tally: Tally,
     pub tally_reported: Option<Tally>,
+    /// The new partitions that it has told where it begins.
+    pub introduced_to: Option<Generation>,
     packets_measured: u64,
     /// The time of the newest checkpoint that is known to be committed.
     pub checkpointed: Time,
@@ -102,12 +131,15 @@ impl Slot {
             losses: Vec::new(),
             output: Output {
                 from: time,
-                partitions: vec![Vec::new(); shape.partitions.into()],
-                latest: vec![0; shape.partitions.into()],
+                founded: shape.partitions,
+                generations: Vec::new(),
+                partitions: Vec::new(),
+                latest: Vec::new(),
                 skipped: Skipped::default(),
             },
             tally,
             tally_reported: None,
+            introduced_to: None,
             packets_measured: tally.packets,
             checkpointed: time,
             turn: None,
@@ -125,6 +157,7 @@ impl Slot {
         self.shard.forget_firings_until(round.upgraded_at);
         self.slices.rank_by(&round.ranks);
         self.output.from = self.time;
+        self.output.aim_at(&round.generations);
         let span = self.time..round.to;
         let losses = self.losses.iter().chain(&round.losses).copied();
         #[cfg(feature = "planted-bugs")]

@@ -32,6 +32,9 @@ pub(crate) fn cluster(metrics: &mut Metrics, status: Option<&Status>) {
     metrics.one("cluster_workers_wanted", "Workers that the pool wants, for an autoscaler.", status.workers_wanted.into());
     metrics.one("cluster_worker_nodes", "Worker nodes that have joined.", status.worker_nodes.len() as f64);
     metrics.one("cluster_moving_shards", "Shards on their way to another node.", status.moving_shards as f64);
+    metrics.one("cluster_journals", "Groups that take packets.", status.journals.into());
+    metrics.one("cluster_partitions", "Groups that hold keyed rule state.", status.partitions.into());
+    metrics.one("cluster_reshapes", "Changes to those two numbers that are under way, or wait.", status.reshapes.len() as f64);
     problems(metrics, status);
     waiting(metrics, status);
     packets(metrics, status);

@@ -118,18 +118,15 @@ impl ShapeArgs {
             password_key: Some([random(), random()]),
             shards: self.shards.unwrap_or(256),
             journals: self.journals.unwrap_or(one_or(keepers)),
-            partitions: self.partitions.unwrap_or(one_or(Self::spread_partitions(keepers))),
+            partitions: self.partitions.unwrap_or(one_or(Shape::partitions_for(keepers))),
             vaults: one_or(keepers),
             replicas,
             zones: Zones::default().with(self.zones, self.mirror_port),
             retain_alerts: self.retain_alerts,
             tuning: self.tuning(&Tuning::default())?,
+            follows: Vec::new(),
         };
         Ok(Charter { id: random(), shape, founders, rules, workers })
-    }
-
-    pub fn spread_partitions(keepers: u16) -> u16 {
-        (2 * keepers).div_ceil(3)
     }
 
     /// The flags that ask for something else than this shape.

@@ -58,7 +58,9 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     // A cluster across machines is likely to grow, and these cannot.
     args.shape.shards.get_or_insert(1_024);
     args.shape.journals.get_or_insert(args.keepers.len() as u16);
-    args.shape.partitions.get_or_insert(ShapeArgs::spread_partitions(args.keepers.len() as u16));
+    args.shape
+        .partitions
+        .get_or_insert(seine_cluster::Shape::partitions_for(args.keepers.len() as u16));
     let mut taken: BTreeSet<&str> = SHARED_ROLES.map(|(_, name)| name).into();
     if let Some(twice) =
         args.keepers.iter().flat_map(|k| [&*k.name, &*k.address]).find(|word| !taken.insert(word))

@@ -44,3 +44,37 @@ fn retention_can_be_set_and_lifted() {
     lab.seine("reshape --retain-alerts all").exits(0);
     assert_eq!(ingest(2) - kept(), dropped);
 }
+
+fn groups(status: &Value, prefix: &str) -> usize {
+    let names = status["groups"].as_array().unwrap().iter().map(|it| it["name"].as_str().unwrap());
+    names.filter(|name| name.starts_with(prefix)).count()
+}
+
+#[test]
+fn journals_and_partitions_grow_and_shrink_under_traffic_and_outlast_a_restart() {
+    let lab = Lab::up(Dir::new(), "--workers 2");
+    lab.seine("reshape --partitions 0").exits(2);
+    lab.seine("reshape --partitions 33").exits(1).says("1 to 32 partitions");
+    let trace = "-r a=gen:rate=2k,seconds=8,alerts=10 -r b=gen:rate=2k,seconds=8,alerts=10,seed=2";
+    let ingest = lab.spawn(&format!("ingest {trace} --pace realtime --wait"));
+    lab.status_when("traffic", |status| status["packets"]["applied"].as_u64() > Some(0));
+    for (journals, partitions) in [(3, 4), (1, 1), (2, 3)] {
+        lab.seine(&format!("reshape --journals {journals} --partitions {partitions}"))
+            .exits(0)
+            .says(&format!("partitions is now {partitions}"));
+        let status = lab.status();
+        assert_eq!(
+            ["journal-", "partition-"].map(|it| groups(&status, it)),
+            [journals, partitions]
+        );
+    }
+    finish(ingest).exits(0);
+    assert!(lab.equals_reference(trace) > 0);
+    lab.seine("down").exits(0);
+    lab.seine("up").exits(0);
+    lab.seine("reshape --journals 2 --partitions 3").exits(0).says("already");
+    // The ledgers have moved too, so the files are known.
+    lab.seine(&format!("ingest {trace} --wait")).exits(0);
+    assert!(lab.equals_reference(trace) > 0);
+    lab.seine("reshape --journals auto").exits(0).says("journals is now auto");
+}

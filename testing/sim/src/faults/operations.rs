@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seine_cluster::{Claim, PoolSize, Request};
+use seine_cluster::{Claim, GroupCount, PoolSize, Request, Tier};
 
 use super::{Action, Nemesis, is_keeper};
 use crate::rules;
@@ -47,6 +47,18 @@ impl Nemesis {
         let settings = vec![(name.into(), Some(value))];
         site.record.lock().requests.push_back(Request::Tune { settings, retain_alerts: None });
         Some(format!("{name} is tuned to {value}"))
+    }
+
+    pub fn reshape(&mut self, site: &mut Site) -> Option<String> {
+        let rng = &mut site.world.rng;
+        let tiers = pick(rng, &[&Tier::ALL[..1], &Tier::ALL[1..], &Tier::ALL]);
+        let counts = tiers
+            .iter()
+            .map(|&tier| (tier, GroupCount(Some(pick(rng, &[1, 2, 3, 4, 7])))))
+            .collect();
+        let news = format!("reshape to {counts:?}");
+        site.record.lock().requests.push_back(Request::Reshape(counts));
+        Some(news)
     }
 
     /// The first worker node stays, so that there is always one to hand over to.

@@ -149,6 +149,9 @@ impl TapIngress {
     }
 
     pub(super) fn tend_session(&mut self, view: &View) -> Result<(), IngressError> {
+        if let Some((_, info)) = self.source_in(view) {
+            self.calls.redirect_to_journal(GroupId::Journal(info.journal));
+        }
         match (self.session, self.source_in(view)) {
             (Some(session), Some((_, info))) if info.session >= session.number => {
                 if !info.live {

@@ -78,6 +78,9 @@ pub fn print(status: &Status, out: &mut impl Write) -> io::Result<()> {
         "Workers  {workers} of {wanted} wanted, on {nodes} nodes; {} shards moving",
         status.moving_shards
     )?;
+    let (shards, journals, partitions) = (status.shards, status.journals, status.partitions);
+    writeln!(out, "Shape    shards {shards}, journals {journals}, partitions {partitions}")?;
+    status.reshapes.iter().try_for_each(|reshape| writeln!(out, "         changing {reshape}"))?;
 
     if !status.sources.is_empty() {
         writeln!(

@@ -259,6 +259,17 @@ fn a_grown_cluster_of_0_5_0_finishes_the_attack_and_keeps_its_rules() {
     finish_the_attack_after_a_stop_and_keep_the_rules(&V5);
 }
 
+#[test]
+fn a_cluster_of_each_release_finishes_the_attack_in_another_shape() {
+    for release in [&V1, &V2, &V3, &V4, &V5] {
+        let sample = Sample::unpack(release, "killed");
+        sample.lab.seine("up").exits(0);
+        sample.lab.seine("reshape --journals 4 --partitions 5").exits(0);
+        sample.finish_the_attack();
+        sample.assert_no_node_logged_an_error();
+    }
+}
+
 fn send_the_spool(release: &'static Release, frames: u64, from_replies: usize) {
     let sample = Sample::unpack(release, "spooled");
     let lab = &sample.lab;

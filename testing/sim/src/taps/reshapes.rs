@@ -1,0 +1,177 @@
+//! Journals and partitions are replaced under live taps, by rules that would show any lost state.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use seine_cluster::status::{Reshape, ReshapeStep, Status};
+use seine_cluster::{GroupCount, MemoryLimit, Request, Tier};
+
+use super::scouts::{assert_provisional_alerts_are_on_time, count_flows, pause};
+use super::waiting::{after, busy_taps, kill, stall};
+use super::{FAULT_AT, cut_off, outcome};
+use crate::check::{self, Promise};
+use crate::run::Run;
+use crate::scenario::{FaultLevel, Scenario};
+use crate::site::Job;
+
+fn three_taps(seconds: u64, adjust: impl FnOnce(&mut Scenario)) -> Run {
+    busy_taps(3, seconds, 100, |it| {
+        count_flows(it);
+        (it.charter.shape.journals, it.charter.shape.partitions, it.spare_keepers) = (1, 2, 0);
+        it.charter.shape.tuning.transfer_piece_bytes = 8_000;
+        adjust(it)
+    })
+}
+
+fn reshape(run: &mut Run, counts: [u16; 2]) {
+    let counts = Tier::ALL.into_iter().zip(counts.map(|it| GroupCount(Some(it)))).collect();
+    run.site.record.lock().requests.push_back(Request::Reshape(counts));
+}
+
+#[track_caller]
+fn until(run: &mut Run, holds: impl Fn(Status) -> bool) {
+    let deadline = run.site.world.now + Duration::from_secs(30);
+    let has_come = run.wait_until(deadline, |run| holds(run.status()).then_some(()));
+    assert!(has_come.unwrap(), "{:?}", run.status());
+}
+
+#[track_caller]
+fn assert_has(run: &Run, counts: [u16; 2]) {
+    let status = run.status();
+    assert_eq!(([status.journals, status.partitions], status.reshapes), (counts, Vec::new()));
+}
+
+/// The saved alerts are those of the wires, and no disk holds a group that has ended.
+fn assert_ends_exact(mut run: Run, broken: Option<Promise>) {
+    run.converge().unwrap();
+    let groups = run.status().groups;
+    for keeper in run.site.running(|job| matches!(job, Job::Keeper(_))) {
+        for held in run.site.hardware(keeper).state().storage.disks.keys() {
+            assert!(groups.iter().any(|group| group.name == held.to_string()), "{held}");
+        }
+    }
+    let (scenario, record) = (run.site.scenario.clone(), run.site.record.clone());
+    assert_eq!(outcome(run).0, broken);
+    check::alerts_are_those_of_the_wires(&scenario, &record.lock()).unwrap();
+}
+
+#[test]
+fn alerts_keep_their_second_through_growing_shrinking_and_new_rules_at_any_step() {
+    (0..8).into_par_iter().for_each(|nth| {
+        let mut run = three_taps(18, |it| it.fault_level = FaultLevel::Calm);
+        let mut rules = run.site.scenario.charter.rules.clone();
+        for (second, counts) in [(0.0, [3, 4]), (4.0, [2, 1]), (8.0, [1, 5])] {
+            reshape(&mut run, counts);
+            after(&mut run, second + 0.15 * f64::from(nth));
+            rules.files.last_mut().unwrap().1.push('\n');
+            run.site.record.lock().requests.push_back(Request::SetRules(rules.clone()));
+            after(&mut run, second + 4.0);
+            assert_has(&run, counts);
+        }
+        assert_ends_exact(run, None);
+    });
+}
+
+#[test]
+fn a_power_loss_at_any_step_costs_only_time() {
+    let victims: [fn(Job) -> bool; 3] = [
+        |job| job == Job::Keeper(0),
+        |job| job == Job::Worker(0),
+        |job| matches!(job, Job::Keeper(_) | Job::Worker(_)),
+    ];
+    let start = || {
+        let mut run = three_taps(9, |it| it.sync_time = Duration::from_millis(20));
+        reshape(&mut run, [2, 3]);
+        run
+    };
+    let mut unharmed = start();
+    until(&mut unharmed, |status| status.partitions == 3 && status.reshapes.is_empty());
+    let took = (unharmed.site.world.now - FAULT_AT).as_secs_f64();
+    // In between, there is only one cell after another.
+    let seconds = (0..6).flat_map(|nth| [0.15 * f64::from(nth), took - 0.1 * f64::from(nth + 1)]);
+    let cases = seconds.flat_map(|second| victims.map(|it| (it, second)));
+    let steps = Vec::from_iter(cases).into_par_iter().flat_map(|(is_victim, second)| {
+        let mut run = start();
+        after(&mut run, second);
+        let steps = run.status().reshapes;
+        for id in run.site.running(is_victim) {
+            run.site.world.cut_power(id);
+            run.site.down_until[id] = run.site.world.now + Duration::from_secs(1);
+        }
+        until(&mut run, |status| status.partitions == 3 && status.reshapes.is_empty());
+        assert_has(&run, [2, 3]);
+        assert_ends_exact(run, None);
+        steps
+    });
+    let steps: Vec<Reshape> = steps.collect();
+    for step in [ReshapeStep::Founding, ReshapeStep::Copying, ReshapeStep::Retiring] {
+        assert!(steps.iter().any(|it| it.step == step), "no loss came at {step:?}");
+    }
+}
+
+/// The other taps' batches lie beyond the horizon, so no trimming would empty their journal.
+#[test]
+fn a_reshape_ends_while_a_tap_is_missing_and_provisional_alerts_go_on() {
+    let mut run = three_taps(45, |_| {});
+    cut_off(&mut run, |job| job == Job::Feeder(0), 30);
+    for (second, counts) in [(14.0, [2, 4]), (21.0, [1, 1])] {
+        after(&mut run, second);
+        reshape(&mut run, counts);
+        after(&mut run, second + 6.0);
+        assert_has(&run, counts);
+        assert!(stall(&run) > second as u64 && pause(&run) < Duration::from_secs(2));
+    }
+    assert_provisional_alerts_are_on_time(&run, 24);
+    assert_ends_exact(run, Some(Promise::OnTime));
+}
+
+fn steps(run: &Run) -> Vec<ReshapeStep> {
+    run.status().reshapes.iter().map(|it| it.step).collect()
+}
+
+#[test]
+fn it_waits_for_a_keeper_that_is_down_and_alerts_do_not() {
+    let mut run = three_taps(20, |_| {});
+    kill(&mut run, Job::Keeper(2), FAULT_AT + Duration::from_secs(8));
+    reshape(&mut run, [2, 3]);
+    after(&mut run, 7.0);
+    assert_eq!((steps(&run), stall(&run)), (vec![ReshapeStep::NeedsKeepers; 2], 0));
+    after(&mut run, 14.0);
+    assert_has(&run, [2, 3]);
+    assert_ends_exact(run, None);
+}
+
+#[test]
+fn cells_are_not_copied_to_keepers_that_have_no_room_for_them() {
+    let mut run = three_taps(20, |it| it.charter.shape.partitions = 3);
+    after(&mut run, 18.0);
+    let bytes = run.status().store_state_bytes;
+    let mut run = three_taps(20, |it| {
+        (it.charter.shape.partitions, it.memory) = (3, Some(MemoryLimit { bytes, shared: false }));
+    });
+    after(&mut run, 8.0);
+    reshape(&mut run, [1, 1]);
+    after(&mut run, 10.0);
+    assert_eq!(steps(&run), [ReshapeStep::NeedsMemory]);
+    reshape(&mut run, [1, 3]);
+    after(&mut run, 11.0);
+    assert_has(&run, [1, 3]);
+}
+
+#[test]
+fn tiers_follow_new_keepers_unless_they_were_given_numbers() {
+    [(&Tier::ALL[..], [3, 4]), (&[Tier::Journals], [3, 2])].into_par_iter().for_each(|case| {
+        let mut run = three_taps(65, |it| {
+            (it.charter.shape.follows, it.spare_keepers) = (case.0.into(), 3);
+            it.fault_level = FaultLevel::Calm;
+        });
+        for id in run.site.all(|job| matches!(job, Job::Keeper(3..))) {
+            run.site.down_until[id] = FAULT_AT;
+        }
+        after(&mut run, 29.0);
+        assert_has(&run, [1, 2]);
+        until(&mut run, |it| [it.journals, it.partitions] == case.1 && it.reshapes.is_empty());
+        assert_has(&run, case.1);
+        assert_ends_exact(run, None);
+    });
+}
