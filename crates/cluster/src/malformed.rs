@@ -214,9 +214,13 @@ fn a_pool_size_that_runs_backwards_is_refused() {
 #[test]
 fn rules_are_refused_before_the_map_outgrows_a_frame() {
     let mut control = Control::new(&charter());
-    let set = |mebibytes: usize| {
+    let rules = |mebibytes: usize| {
         let files = vec![("x".repeat(mebibytes << 20), String::new())];
-        control::Command::Request(Request::SetRules(RuleSet { files, ..RuleSet::default() }))
+        RuleSet { files, ..RuleSet::default() }
+    };
+    let set = |size| control::Command::Request(Request::SetRules(rules(size)));
+    let waits = |control: &Control, size| {
+        control.answer_at_once(&Default::default(), std::time::Duration::ZERO, &set(size)).is_some()
     };
     let refusal = |control: &Control, size| control.screen(&set(size)).err().map(|it| it.0);
     assert!(refusal(&control, 128).unwrap().contains("at most 128 MiB"));
@@ -234,9 +238,9 @@ fn rules_are_refused_before_the_map_outgrows_a_frame() {
         control.apply(2, command, Bytes::new()).unwrap();
     }
     assert_eq!([70, 50].map(|size| refusal(&control, size)), [None, None]);
-    assert!(refusal(&control, 60).unwrap().contains("again"));
+    assert_eq!([70, 50, 60].map(|size| waits(&control, size)), [false, false, true]);
     control.apply(3, advance(10), Bytes::new()).unwrap();
-    assert_eq!(refusal(&control, 60), None);
+    assert_eq!((refusal(&control, 60), waits(&control, 60)), (None, false));
 }
 
 /// One frame without a packet, at time 5.

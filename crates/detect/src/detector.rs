@@ -15,6 +15,8 @@ pub enum CompileError {
     Rules(#[from] Diagnostics),
     #[error(transparent)]
     Pattern(#[from] seine_flow::Error),
+    #[error("the entries of the list `{0}` are missing")]
+    List(String),
 }
 
 #[derive(Debug)]
@@ -28,6 +30,9 @@ impl seine_flow::Subscribers for ByPortBlock {
 
 impl Detector {
     pub fn compile(rules: &RuleSet) -> Result<Self, CompileError> {
+        if let Some((name, _)) = rules.lists.iter().find(|(_, list)| list.entries.is_none()) {
+            return Err(CompileError::List(name.clone()));
+        }
         Self::new(Program::shared(rules)?)
     }
 

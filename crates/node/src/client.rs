@@ -8,6 +8,7 @@ use seine_cluster::{
     Reply, Request, SavedAlert, Search, Survey,
 };
 use seine_detect::ScheduledRules;
+use seine_lists::{List, ListHash};
 use seine_rules::RuleSet;
 
 use crate::driver::{Driver, TURN, now, random};
@@ -197,6 +198,46 @@ impl Client {
         match self.ask(Operator::ask_newest_rules)? {
             Reply::NewestRules { version, rules } => Ok((version, rules)),
             _ => Err(unexpected()),
+        }
+    }
+
+    /// The same with the entries of all their lists, as a charter takes them.
+    pub fn whole_rules(&mut self) -> Result<RuleSet, Error> {
+        // A list is missing only if it has just been replaced.
+        loop {
+            let (_, mut rules) = self.newest_rules()?;
+            for list in rules.lists.values_mut() {
+                list.entries = self.list(&list.hash)?;
+            }
+            if rules.lists.values().all(|list| list.entries.is_some()) {
+                return Ok(rules);
+            }
+        }
+    }
+
+    /// `None` if the cluster no longer has it.
+    pub(crate) fn list(&mut self, hash: &ListHash) -> Result<Option<List>, Error> {
+        let mut start = Vec::new();
+        while let Reply::ListPiece(Some(piece)) = self.ask(|it| it.ask_list(hash, start.len()))? {
+            if let Some(list) = piece.join(&mut start).map_err(|_| unexpected())? {
+                return Ok(Some(list));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Replaces that version of the rules, and returns the new one.
+    pub fn amend_rules(&mut self, version: u32, rules: &RuleSet) -> Result<u32, Error> {
+        let began = Instant::now();
+        loop {
+            match self.request(Request::AmendRules { version, rules: rules.clone() })? {
+                Reply::RulesVersion(version) => return Ok(version),
+                Reply::NoRoom => std::thread::sleep(SAY_AFTER),
+                _ => return Err(unexpected()),
+            }
+            let why =
+                || "earlier rules and lists fill their room until the next checkpoints".into();
+            self.patience.bear(began.elapsed(), why).map_err(gave_up)?;
         }
     }
 

@@ -29,6 +29,8 @@ pub enum Constant {
     Text(Text),
     /// Of one type, and none of them a list.
     List(Arc<[Constant]>),
+    /// `@NAME`: a list that is loaded apart from the rules. It may be a member of a list.
+    Named(Arc<str>),
 }
 
 impl Constant {
@@ -63,7 +65,7 @@ impl Constant {
             Self::Addr(_) => Type::Addr,
             Self::Prefix(_) => Type::Prefix,
             Self::Text(_) => Type::Text,
-            Self::List(_) => return None,
+            Self::List(_) | Self::Named(_) => return None,
         })
     }
 
@@ -74,6 +76,7 @@ impl Constant {
                 seconds.checked_mul(SECOND as i64).map(Self::Duration)
             }
             (Self::Addr(addr), Type::Prefix) => Some(Self::Prefix(IpAddr::from(*addr).into())),
+            (Self::Named(_), Type::Prefix | Type::Text) => Some(self.clone()),
             _ => (self.ty().as_ref() == Some(ty)).then(|| self.clone()),
         }
     }
@@ -86,9 +89,21 @@ impl Constant {
         }
     }
 
+    /// The named lists among some members, and the others.
+    pub fn part_named(members: Vec<Self>) -> (Vec<Arc<str>>, Vec<Self>) {
+        let (mut names, mut others) = (Vec::new(), Vec::new());
+        for member in members {
+            match member {
+                Self::Named(name) => names.push(name),
+                other => others.push(other),
+            }
+        }
+        (names, others)
+    }
+
     /// The type that all members can take, where a list of addresses counts as prefixes.
     pub fn member_type(&self) -> Option<Type> {
-        let first = self.members().first()?.ty()?;
+        let first = self.members().iter().find_map(Self::ty)?;
         Some(if first == Type::Addr { Type::Prefix } else { first })
     }
 }
@@ -104,6 +119,7 @@ impl fmt::Display for Constant {
             Self::Addr(addr) => addr.fmt(f),
             Self::Prefix(prefix) => prefix.fmt(f),
             Self::Text(text) => Escaped(text).fmt(f),
+            Self::Named(name) => write!(f, "@{name}"),
             Self::List(members) => {
                 f.write_str(&members.iter().map(Self::to_string).collect::<Vec<_>>().join(","))
             }

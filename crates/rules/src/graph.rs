@@ -42,6 +42,8 @@ pub mod field {
     pub const COUNT: Value = own(EventKind::MAX_FIELDS);
     /// The one field of an alert.
     pub const SUBJECT: Value = own(0);
+    /// Which lists hold an alert's client and server, a bit for each that a handler asks about.
+    pub const LISTED_ENDS: Value = own(1);
 
     pub type Fields = [super::Word; COUNT as usize];
 
@@ -128,6 +130,10 @@ impl Graph {
 
     pub fn constant(&self, value: Value) -> Option<Word> {
         if let Node::Constant(word) = self.node(value) { Some(*word) } else { None }
+    }
+
+    pub fn searches_list(&self, value: Value) -> bool {
+        matches!(*self.node(value), Node::Lookup(it, _) if self.lookups[it].is_on_workers())
     }
 
     /// The value for `node`: a simpler one if there is one, or an equal one that exists.
@@ -239,8 +245,18 @@ pub struct Effect {
 
 #[derive(Debug)]
 pub enum Action {
-    Access { entry: Entry, how: Access, item: Vec<Value> },
-    Raise { subject: Typed, sentence: Option<Sentence>, evidence: Vec<(String, Typed)> },
+    Access {
+        entry: Entry,
+        how: Access,
+        item: Vec<Value>,
+    },
+    Raise {
+        subject: Typed,
+        sentence: Option<Sentence>,
+        evidence: Vec<(String, Typed)>,
+        /// What its handlers get as [`field::LISTED_ENDS`].
+        listed_ends: Option<Value>,
+    },
     CountIgnored,
 }
 
@@ -301,10 +317,13 @@ impl Effect {
     pub fn operands(&self) -> Vec<Value> {
         match &self.action {
             Action::Access { entry, item, .. } => [&entry.key[..], item].concat(),
-            Action::Raise { subject, sentence, evidence } => {
+            Action::Raise { subject, sentence, evidence, listed_ends } => {
                 let evidence = evidence.iter().flat_map(|(_, value)| &value.words);
                 let shown = field::ENDPOINTS.iter().chain(&subject.words).chain(evidence).copied();
-                shown.chain(sentence.iter().flat_map(Sentence::operands)).collect()
+                shown
+                    .chain(sentence.iter().flat_map(Sentence::operands))
+                    .chain(*listed_ends)
+                    .collect()
             }
             Action::CountIgnored => Vec::new(),
         }

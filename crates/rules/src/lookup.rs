@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
+use seine_lists::List;
 use seine_model::Addr;
 
 use crate::constant::Constant;
@@ -27,6 +28,44 @@ pub enum Lookup {
     },
     /// The name with the number that this gives, or no text.
     Names(Box<Lookup>, Vec<String>),
+    /// In a named list. Only a program that runs on workers has its entries.
+    Listed(Search, Option<List>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Search {
+    HasPrefix,
+    /// Whether a name is listed, or under one that is, in either case.
+    HasDomain,
+    HasText,
+    /// The entry that holds an address, or no text.
+    Prefix,
+    Domain,
+}
+
+impl Search {
+    pub fn gives(self) -> Repr {
+        if let Self::Prefix | Self::Domain = self { Repr::Text } else { Repr::Int }
+    }
+
+    fn run(self, list: &List, value: Word, texts: &mut Texts) -> Word {
+        match self {
+            Self::HasPrefix => list.prefix_of(Addr(value).into()).is_some().into(),
+            Self::HasText => list.has_name(texts.get(value)).into(),
+            Self::Prefix => list.prefix_of(Addr(value).into()).map_or(0, |prefix| {
+                let is_host = prefix.prefix_len() == prefix.max_prefix_len();
+                let entry = if is_host { prefix.addr().to_string() } else { prefix.to_string() };
+                texts.add(entry.as_bytes())
+            }),
+            Self::HasDomain | Self::Domain => {
+                let name = texts.lowercase(value);
+                match list.domain_of(texts.get(name)) {
+                    Some(entry) if self == Self::Domain => Texts::suffix(name, entry.len()),
+                    found => found.is_some().into(),
+                }
+            }
+        }
+    }
 }
 
 /// The prefixes of one family and length, each with its number.
@@ -47,7 +86,7 @@ impl Lookup {
                 Constant::Bool(bool) => _ = ints.insert(i64::from(*bool)),
                 Constant::Text(text) => _ = texts.insert(text.to_vec()),
                 Constant::Prefix(prefix) => prefixes.push((*prefix, 1)),
-                Constant::Addr(_) | Constant::List(_) => {}
+                Constant::Addr(_) | Constant::List(_) | Constant::Named(_) => {}
             }
         }
         match members.first() {
@@ -95,7 +134,16 @@ impl Lookup {
     }
 
     pub fn gives(&self) -> Repr {
-        if let Self::Names(..) = self { Repr::Text } else { Repr::Int }
+        match self {
+            Self::Names(..) => Repr::Text,
+            Self::Listed(search, _) => search.gives(),
+            _ => Repr::Int,
+        }
+    }
+
+    /// Whether only a worker can search it, and so neither the compiler nor the store.
+    pub fn is_on_workers(&self) -> bool {
+        matches!(self, Self::Listed(..))
     }
 
     /// What [`Self::find`] gives for every address of a family, if it lists none of them.
@@ -130,6 +178,9 @@ impl Lookup {
     fn search(&self, value: Word, texts: &mut Texts) -> Word {
         match self {
             Self::Ints(ints, _) => ints.binary_search(&int(value)).is_ok().into(),
+            Self::Listed(search, list) => {
+                list.as_ref().map_or(0, |it| search.run(it, value, texts))
+            }
             Self::Any(all) => all.iter().any(|it| it.find(value, texts) != 0).into(),
             Self::Names(..) => texts.add(self.name(value).unwrap_or_default().as_bytes()),
             Self::Texts(members) => members.contains(texts.get(value)).into(),

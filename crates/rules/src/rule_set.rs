@@ -1,8 +1,10 @@
 //! Rules as text: what users write, and what a cluster stores and replicates.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use seine_lists::{ListVersion, MAX_BYTES, MAX_LISTS};
 use serde::{Deserialize, Serialize};
 
 use crate::diagnostics::Sources;
@@ -10,17 +12,18 @@ use crate::syntax;
 
 pub const FILE_EXTENSION: &str = "seine";
 
-const BUILTIN: [(&str, &str); 6] = [
+const BUILTIN: [(&str, &str); 7] = [
     ("builtin/scans.seine", include_str!("../builtin/scans.seine")),
     ("builtin/probes.seine", include_str!("../builtin/probes.seine")),
     ("builtin/rotation.seine", include_str!("../builtin/rotation.seine")),
     ("builtin/logins.seine", include_str!("../builtin/logins.seine")),
     ("builtin/dns.seine", include_str!("../builtin/dns.seine")),
     ("builtin/streams.seine", include_str!("../builtin/streams.seine")),
+    ("builtin/lists.seine", include_str!("../builtin/lists.seine")),
 ];
 
 /// The names of the built-in files in each earlier release.
-const EARLIER_BUILTIN: [&[&str]; 2] = [
+const EARLIER_BUILTIN: [&[&str]; 3] = [
     &["builtin/scans.seine", "builtin/probes.seine", "builtin/logins.seine", "builtin/dns.seine"],
     &[
         "builtin/scans.seine",
@@ -28,6 +31,14 @@ const EARLIER_BUILTIN: [&[&str]; 2] = [
         "builtin/rotation.seine",
         "builtin/logins.seine",
         "builtin/dns.seine",
+    ],
+    &[
+        "builtin/scans.seine",
+        "builtin/probes.seine",
+        "builtin/rotation.seine",
+        "builtin/logins.seine",
+        "builtin/dns.seine",
+        "builtin/streams.seine",
     ],
 ];
 
@@ -52,6 +63,9 @@ pub struct RuleSet {
     /// stored up to 0.5.0, whose state lies there.
     #[serde(default = "stored_without_this_field")]
     pub routes_by_network: bool,
+    /// By name. One that rules name, and that is not here, is empty.
+    #[serde(default)]
+    pub lists: BTreeMap<String, ListVersion>,
 }
 
 fn stored_without_this_field() -> bool {
@@ -98,6 +112,24 @@ impl RuleSet {
             }));
         }
         parts
+    }
+
+    /// As nodes pass it on.
+    pub fn without_entries(&self) -> Self {
+        let mut rules = self.clone();
+        rules.lists.values_mut().for_each(|list| list.entries = None);
+        rules
+    }
+
+    pub fn check_list_sizes(&self) -> Result<(), String> {
+        let bytes: usize = self.lists.values().map(|list| list.bytes as usize).sum();
+        match self.lists.len() <= MAX_LISTS && bytes <= MAX_BYTES {
+            true => Ok(()),
+            false => Err(format!(
+                "a cluster holds at most {MAX_LISTS} lists, of {} MiB together",
+                MAX_BYTES >> 20
+            )),
+        }
     }
 
     /// The files that a user gave. They follow the built-in ones, of whichever release.

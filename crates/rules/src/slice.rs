@@ -140,6 +140,14 @@ impl Sliced {
         tier.is_none_or(|tier| self.effect_tiers[effect] == tier)
     }
 
+    /// Whether it would search a named list in the store, which has none.
+    pub fn searches_list_in_store(&self) -> bool {
+        let graph = &self.source.graph;
+        graph
+            .values()
+            .any(|it| graph.searches_list(it) && self.tiers[usize::from(it)] > Tier::Shard)
+    }
+
     /// Whether it comes in the update, and is not one of the event's fields.
     pub fn is_input(&self, tier: Option<Tier>, value: Value) -> bool {
         let at = usize::from(value);
@@ -231,6 +239,7 @@ fn costly(handler: &Handler) -> Vec<bool> {
         costly.push(match handler.graph.node(value) {
             Node::Field => value > field::TIME,
             Node::Result(_) => true,
+            _ if handler.graph.searches_list(value) => true,
             node => node.operands().any(|operand| costly[usize::from(operand)]),
         });
     }

@@ -12,7 +12,7 @@ fn page(name: &str) -> String {
 
 #[test]
 fn every_example_compiles() {
-    for name in ["rules.md", "built-in-rules.md"] {
+    for name in ["rules.md", "built-in-rules.md", "lists.md"] {
         let page = page(name);
         let blocks: Vec<_> =
             page.split("```seine\n").skip(1).filter_map(|rest| rest.split("```").next()).collect();

@@ -1,5 +1,6 @@
 //! A receipt on the disk: writing it whole, and holding a run of the reference against it.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Write};
 use std::path::{Path, PathBuf};
@@ -7,6 +8,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use indicatif::HumanCount;
 use seine_detect::{Mismatch, Receipt, RefusedRange, SourceReceipt, Summary, eve_timestamp};
+use seine_lists::ListVersion;
+use seine_model::SECOND;
 
 use crate::exit::usage;
 
@@ -18,6 +21,40 @@ pub fn read(path: &Path) -> anyhow::Result<Receipt> {
         true => anyhow::Error::new(error).context(cannot_read()),
         false => usage(format!("{} is not a receipt: {error}", path.display())),
     })
+}
+
+/// Gives its lists their entries, by their hashes.
+pub fn fill_lists(receipt: &mut Receipt, given: &[(String, ListVersion)]) {
+    let named = receipt.rules.iter().flat_map(|from| from.rules.lists.values());
+    for (name, list) in given {
+        if !receipt.rules.is_empty() && named.clone().all(|it| it.hash != list.hash) {
+            eprintln!("warning: the receipt names no list with the entries given for `{name}`");
+        }
+    }
+    let known = named.chain(given.iter().map(|(_, list)| list));
+    let known = Vec::from_iter(known.filter_map(|list| list.entries.clone()));
+    for list in receipt.rules.iter_mut().flat_map(|from| from.rules.lists.values_mut()) {
+        list.entries = known.iter().find(|it| *it.hash() == list.hash).cloned();
+    }
+}
+
+/// A message for each list that was in force for some of the input, and has no entries.
+fn missing_lists(receipt: &Receipt, summary: &Summary) -> Vec<String> {
+    let began = summary.sources.iter().filter_map(|source| source.first_ns).min();
+    // Timers go on for a second after the last frame.
+    let ended = summary.sources.iter().filter_map(|it| it.last_ns?.checked_add(SECOND)).max();
+    let mut missing = BTreeMap::new();
+    for (nth, from) in receipt.rules.iter().enumerate() {
+        let has_lasted = receipt.rules.get(nth + 1).is_none_or(|next| Some(next.from_ns) > began);
+        let lists = from.rules.lists.iter().filter(|_| has_lasted && Some(from.from_ns) <= ended);
+        for (name, ListVersion { hash, .. }) in lists.filter(|(_, it)| it.entries.is_none()) {
+            let from = eve_timestamp(from.from_ns);
+            missing.entry(hash).or_insert(format!(
+                "add --list {name}=FILE with the entries that it had from {from} (hash {hash:.12})"
+            ));
+        }
+    }
+    missing.into_values().collect()
 }
 
 /// Where a run's receipt goes.
@@ -83,7 +120,7 @@ pub struct Doubt {
 /// `has_own_rules` says that the command line replaced the receipt's first rules.
 pub fn doubts(receipt: &Receipt, summary: &Summary, has_own_rules: bool) -> Vec<Doubt> {
     let wrong = |message| Doubt { message, is_only_partial: false };
-    let mut doubts = Vec::new();
+    let mut doubts = Vec::from_iter(missing_lists(receipt, summary).into_iter().map(wrong));
     for source in receipt.sources.iter().filter(|source| !source.files.is_empty()) {
         let name = &source.name;
         let read = summary.sources.iter().find(|read| read.name == *name);

@@ -22,6 +22,7 @@ mod idle;
 mod interface;
 #[cfg(test)]
 mod large_state;
+mod lists;
 #[cfg(test)]
 mod namesakes;
 #[cfg(test)]

@@ -20,6 +20,8 @@ const CONVERGE_WITHIN: Duration = Duration::from_secs(40);
 const ONE_FAULT_LASTS: Duration = Duration::from_secs(17);
 /// Ten times what a long run needs. More means that something spins.
 const MOST_TURNS: u64 = 3_000_000;
+/// In a run that starts with lists.
+const LIST_CHANGES: usize = 5;
 
 /// From this seed on, runs also reshape the cluster.
 pub const RESHAPING_SEEDS: u64 = 1_000_000_000;
@@ -39,6 +41,9 @@ pub struct Run {
 impl Run {
     pub fn of_seed(seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed);
+        if seed >= 1_000 && seed % 100 >= 95 {
+            return Self::with_lists(rng);
+        }
         let has_wait = seed >= 500 && (50..55).contains(&(seed % 100));
         let draw = match seed % 100 {
             25 => Scenario::draw_overloaded,
@@ -58,6 +63,12 @@ impl Run {
         let opening = has_wait.then_some(Nemesis::cut_tap_for_long as Action);
         let reshapes = seed >= RESHAPING_SEEDS;
         Self { favoured, opening, reshapes, ..Self::new(Site::new(scenario, rng)) }
+    }
+
+    pub fn with_lists(mut rng: Rng) -> Self {
+        let mut scenario = Scenario::draw(&mut rng);
+        crate::lists::replace(&mut scenario.charter.rules, &mut rng);
+        Self::new(Site::new(scenario, rng))
     }
 
     pub fn new(site: Site) -> Self {
@@ -89,6 +100,11 @@ impl Run {
         }
         agenda.push((backup_at, None));
         agenda.extend(self.opening.map(|it| (WARM_UP + Duration::from_secs(1), Some(vec![it]))));
+        for _ in (0..LIST_CHANGES).filter(|_| !self.site.scenario.charter.rules.lists.is_empty()) {
+            let at = WARM_UP
+                + up_to(self.site.scenario.traffic_end() - WARM_UP, &mut self.site.world.rng);
+            agenda.push((at, Some(vec![Nemesis::replace_lists])));
+        }
         agenda.sort_by_key(|(at, _)| *at);
         for (at, actions) in agenda {
             self.wait_until(at, |_| None)?;

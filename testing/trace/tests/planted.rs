@@ -129,6 +129,8 @@ fn every_built_in_rule_is_planted_at_its_threshold_with_a_decoy_one_short() {
         builtin.program().rules().into_iter().map(|rule| rule.name).collect();
     // They need a longer trace, and have a test of their own.
     rules.retain(|rule| !SLOW_RULES.contains(&rule.as_str()));
+    // It needs a list, and the tests of lists have its attacks and decoys.
+    rules.remove("listed_contact");
     assert_eq!(rules, spec.planted().into_iter().map(|planted| planted.rule).collect());
     for (rule, threshold) in [
         ("address_scan", 25),

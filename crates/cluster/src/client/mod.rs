@@ -4,4 +4,5 @@ pub(crate) mod alert_reader;
 pub(crate) mod analyst;
 pub(crate) mod operator;
 pub(crate) mod provisional_reader;
+mod rule_change;
 pub(crate) mod survey;

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use seine_detect::ScheduledRules;
+use seine_lists::ListHash;
 
 use crate::actor::calls::Calls;
 use crate::actor::subscription::{NewsError, Subscription};
 use crate::actor::{Actor, Input, Now, Outbox};
+use crate::client::rule_change::{RuleChange, Step};
 use crate::client::survey::{Survey, Surveyor};
 use crate::message::control::{Command, Query, Reply, Request};
 use crate::message::map::{Address, GroupId};
@@ -21,6 +23,9 @@ pub struct Operator {
     surveyor: Option<Box<Surveyor>>,
     /// Of a schedule that is still coming.
     first_rules: Vec<ScheduledRules>,
+    change: Option<RuleChange>,
+    /// A question that waits: for how long, and since when.
+    paused: Option<(Query, Duration, Option<Duration>)>,
     reply: Option<Result<Reply, String>>,
     watch: Option<Box<(Calls<()>, Subscription)>>,
 }
@@ -28,8 +33,8 @@ pub struct Operator {
 impl Operator {
     pub fn new(seeds: Vec<Address>, nonce: u64) -> Self {
         let calls = Calls::new(Port::Node, seeds, nonce);
-        let (surveyor, first_rules, reply, watch) = Default::default();
-        Self { calls, next_survey: u64::MAX, surveyor, first_rules, reply, watch }
+        let (surveyor, first_rules, change, paused, reply, watch) = Default::default();
+        Self { calls, next_survey: u64::MAX, surveyor, first_rules, change, paused, reply, watch }
     }
 
     pub fn seeds(&self) -> &[Address] {
@@ -76,8 +81,13 @@ impl Operator {
         self.surveyor.as_ref().map(|surveyor| surveyor.survey(now))
     }
 
-    pub fn request(&mut self, request: Request) {
+    pub fn request(&mut self, mut request: Request) {
         self.cancel();
+        self.change = RuleChange::of(&mut request);
+        self.send(request);
+    }
+
+    fn send(&mut self, request: Request) {
         self.calls.command(GroupId::Control, vec![pack(&Command::Request(request))], ());
     }
 
@@ -92,6 +102,10 @@ impl Operator {
 
     pub fn ask_newest_rules(&mut self) {
         self.ask(&Query::NewestRules);
+    }
+
+    pub fn ask_list(&mut self, hash: &ListHash, offset: usize) {
+        self.ask(&Query::List { hash: hash.clone(), offset });
     }
 
     fn ask(&mut self, query: &Query) {
@@ -116,13 +130,32 @@ impl Operator {
                 self.reply =
                     Some(Ok(Reply::Rules(self.first_rules.drain(..).chain(last).collect())))
             }
-            reply => self.reply = Some(reply),
+            Ok(reply) => match &mut self.change {
+                None => self.reply = Some(Ok(reply)),
+                Some(change) => match change.hear(reply) {
+                    Step::Request(request) => self.send(request),
+                    Step::Ask(pause, query) => self.paused = Some((query, pause, None)),
+                    Step::Done(reply) => self.reply = Some(reply),
+                },
+            },
+            error => self.reply = Some(error),
         }
+    }
+
+    fn ask_after_pause(&mut self, now: Now) -> Duration {
+        let Some((query, pause, since)) = &mut self.paused else { return Duration::MAX };
+        let due = *since.get_or_insert(now.uptime) + *pause;
+        if now.uptime < due {
+            return due;
+        }
+        self.calls.query(GroupId::Control, pack(query), ());
+        self.paused = None;
+        Duration::MAX
     }
 
     fn cancel(&mut self) {
         self.calls.cancel(|()| true);
-        self.reply = None;
+        (self.reply, self.change, self.paused) = Default::default();
     }
 }
 
@@ -143,6 +176,7 @@ impl Actor for Operator {
         self.take_answer();
         let inspections = self.surveyor.as_mut().map(|surveyor| surveyor.drive(now, out));
         self.keep_watch(now, out)
+            .min(self.ask_after_pause(now))
             .min(self.calls.drive(now, out))
             .min(inspections.unwrap_or(Duration::MAX))
     }

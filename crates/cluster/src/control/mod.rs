@@ -151,20 +151,33 @@ impl StateMachine for Control {
             Query::Watch(Watch { who: Watcher::Reader, .. })
             | Query::Status
             | Query::Rules { .. }
-            | Query::NewestRules => true,
+            | Query::NewestRules
+            | Query::List { .. }
+            | Query::WorkersHave(_) => true,
         }
     }
 
     fn screen(&self, command: &Command) -> Result<(), Rejection> {
         match command {
             Command::Request(Request::SetRules(rules) | Request::AmendRules { rules, .. }) => {
-                self.check_room_for(rules)
+                self.check_size_of(rules)
             }
             Command::Request(Request::Register { sources, .. }) => {
                 sources.iter().try_for_each(|claim| self.check_spares_taps(claim))
             }
             _ => Ok(()),
         }
+    }
+
+    fn answer_at_once(&self, _: &Leader, _: Duration, command: &Command) -> Option<Bytes> {
+        let reply = match command {
+            Command::Request(Request::SetRules(rules)) => self.put_off(rules),
+            Command::Request(Request::AmendRules { version, rules }) => {
+                self.put_off(rules).filter(|_| *version == self.map.newest_rules().number)
+            }
+            _ => None,
+        };
+        reply.as_ref().map(pack)
     }
 
     fn apply(&mut self, index: u64, command: Command, _: Bytes) -> Result<Bytes, Rejection> {
@@ -276,6 +289,16 @@ impl StateMachine for Control {
             }
             Query::Status => leader.askers.push(caller),
             Query::Rules { from } => context.answer(caller, &self.rule_schedule(from), Vec::new()),
+            Query::List { hash, offset } => {
+                context.answer(caller, &self.list_piece(&hash, offset), Vec::new())
+            }
+            Query::WorkersHave(lists) => {
+                let mut nodes = self.pool.nodes.keys().map(|id| leader.scheduler.heard.get(id));
+                let have = nodes.all(|node| {
+                    node.is_some_and(|it| lists.iter().all(|hash| it.beat.lists.contains(hash)))
+                });
+                context.answer(caller, &Reply::WorkersHave(have), Vec::new());
+            }
             Query::NewestRules => {
                 let newest = self.map.newest_rules();
                 let rules = RuleSet::clone(&newest.rules);

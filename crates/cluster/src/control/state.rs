@@ -1,5 +1,6 @@
 //! Control's replicated state, and what changes it.
 
+mod lists;
 mod room;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -58,6 +59,8 @@ pub(crate) struct Control {
     pub(super) given_up: BTreeSet<(SourceId, u64)>,
     #[serde(default)]
     pub(super) wait: Wait,
+    #[serde(default)]
+    shelf: lists::Shelf,
 }
 
 impl Control {
@@ -76,6 +79,7 @@ impl Control {
             activities: Activities::default(),
             given_up: BTreeSet::new(),
             wait: Wait::default(),
+            shelf: lists::Shelf::of(&charter.rules),
         }
     }
 
@@ -125,6 +129,7 @@ impl Control {
                 }
                 return self.set_rules(rules);
             }
+            Request::OfferList(piece) => return Ok(self.take_list_piece(&piece)?),
             Request::Seal { source, session } => {
                 let (id, info) = self.known_source(&source)?;
                 if session.is_none_or(|session| session == info.session) {
@@ -249,13 +254,17 @@ impl Control {
     }
 
     fn set_rules(&mut self, rules: RuleSet) -> Result<Reply, Rejection> {
-        let newest = self.map.newest_rules();
-        if *newest.rules != rules {
+        let (newest, rules) = (self.map.newest_rules().clone(), rules.without_entries());
+        if let Some(question) = self.ask_for_lists(&rules) {
+            return Ok(question);
+        } else if *newest.rules != rules {
             // The operator's command has built the patterns, which would stall every replica here.
             Program::shared(&rules)?;
+            self.accept_offers(&rules);
             let next = RulesVersion { number: newest.number + 1, rules: Arc::new(rules) };
             self.edit_map().next_rules = Some(next);
             self.schedule_rules();
+            self.drop_unused_lists();
         }
         Ok(Reply::RulesVersion(self.map.newest_rules().number))
     }
@@ -278,19 +287,21 @@ impl Control {
         }
     }
 
-    pub(super) fn check_room_for(&self, rules: &RuleSet) -> Result<(), Rejection> {
-        let (bytes, most) = (packed_bytes(rules), MAX_NEW_RULES_BYTES >> 20);
-        let recent: usize = self.map.rules.values().skip(1).map(packed_bytes).sum();
-        if *self.map.newest_rules().rules == *rules || recent + bytes <= MAX_NEW_RULES_BYTES {
-            Ok(())
-        } else if bytes > MAX_NEW_RULES_BYTES {
-            Err(Rejection(format!("a set of rules has at most {most} MiB")))
-        } else {
-            Err(Rejection(format!(
-                "with these, the rules applied since the oldest checkpoint would pass {most} MiB; \
-                 run the command again after the next checkpoints"
-            )))
+    pub(super) fn check_size_of(&self, rules: &RuleSet) -> Result<(), Rejection> {
+        if packed_bytes(rules) > MAX_NEW_RULES_BYTES && *self.map.newest_rules().rules != *rules {
+            let most = MAX_NEW_RULES_BYTES >> 20;
+            return Err(Rejection(format!("a set of rules has at most {most} MiB")));
         }
+        rules.check_list_sizes().map_err(Rejection)
+    }
+
+    /// What must happen before these rules can be taken.
+    pub(super) fn put_off(&self, rules: &RuleSet) -> Option<Reply> {
+        let recent: usize = self.map.rules.values().skip(1).map(packed_bytes).sum();
+        let has_room = *self.map.newest_rules().rules == *rules
+            || recent + packed_bytes(rules) <= MAX_NEW_RULES_BYTES
+                && self.has_room_for_lists(rules);
+        if has_room { self.ask_for_lists(rules) } else { Some(Reply::NoRoom) }
     }
 
     pub(super) fn rule_schedule(&self, from: Time) -> Reply {
@@ -333,6 +344,7 @@ impl Control {
         if trim > self.trim {
             self.trim = trim;
             self.forget_before(trim - 1);
+            self.drop_unused_lists();
         }
     }
 

@@ -198,6 +198,7 @@ impl Watchers {
                 Interest::Work(node) => {
                     clock.batches.extend(control.progress.iter().map(|(id, at)| (*id, at.stored)));
                     clock.previews = previews.clone();
+                    clock.coming_lists.extend(control.coming_lists().cloned());
                     scheduler.hand_out(control, node, now)
                 }
                 _ => Assignment::default(),

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 
 use seine_detect::ScheduledRules;
+use seine_lists::ListHash;
 use seine_model::Time;
 use seine_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
 use crate::message::layout::{GroupCount, Readiness, Tier, Transition};
 use crate::message::ledger::Progress;
+use crate::message::lists::ListPiece;
 use crate::message::map::{
     GroupId, KeeperId, KeeperInfo, PoolSize, Retention, Session, ShardId, SourceId,
 };
@@ -59,6 +61,8 @@ pub enum Request {
     },
     /// Gives tiers these numbers of groups. The status lists the reshapes until they are done.
     Reshape(BTreeMap<Tier, GroupCount>),
+    /// An `Operator` sends these, when control asks for a list of the rules that it sets.
+    OfferList(ListPiece),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,6 +85,17 @@ pub enum Reply {
     Rules(Vec<ScheduledRules>),
     /// Those that fill a message, and when the next start. An `Operator` joins them.
     FirstRules(Vec<ScheduledRules>, Time),
+    /// To a change of rules, or to a piece of a list: the piece that comes next.
+    WantsList {
+        hash: ListHash,
+        offset: usize,
+        most_bytes: usize,
+    },
+    /// To a change of rules, until checkpoints have freed those before it.
+    NoRoom,
+    /// `None` if control does not have that list.
+    ListPiece(Option<ListPiece>),
+    WorkersHave(bool),
     NewestRules {
         version: u32,
         rules: RuleSet,
@@ -143,6 +158,12 @@ pub(crate) enum Query {
         from: Time,
     },
     NewestRules,
+    List {
+        hash: ListHash,
+        offset: usize,
+    },
+    /// Whether every worker node has these lists.
+    WorkersHave(Vec<ListHash>),
 }
 
 /// What the leaders of other groups tell control.

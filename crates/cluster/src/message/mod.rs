@@ -11,6 +11,7 @@ pub(crate) mod incidents;
 pub(crate) mod journal;
 pub(crate) mod layout;
 pub(crate) mod ledger;
+pub(crate) mod lists;
 pub(crate) mod map;
 pub(crate) mod memory;
 mod number;

@@ -87,6 +87,8 @@ pub(crate) struct Heartbeat {
     pub fault: Option<String>,
     /// The one shard that has lately taken most of its time.
     pub slow_shard: Option<ShardId>,
+    /// Those that it holds.
+    pub lists: Vec<seine_lists::ListHash>,
     /// Sent about twice a second.
     pub load: Option<Box<Load>>,
 }

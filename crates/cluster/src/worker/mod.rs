@@ -7,6 +7,7 @@ mod fault;
 mod feed;
 mod fetch_progress;
 mod layers;
+mod lists;
 mod loader;
 mod meter;
 mod reports;
@@ -59,6 +60,7 @@ pub struct WorkerOptions {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum WorkerTag {
     Watch,
+    List,
     Load {
         vault: u16,
     },
@@ -132,6 +134,7 @@ impl WorkerNode {
     }
 
     fn take_answer(&mut self, tag: WorkerTag, answer: Answer) -> Result<(), Rejection> {
+        self.crew.lists.is_view_stale &= tag != WorkerTag::Watch;
         match tag {
             WorkerTag::Watch => match self.control.hear(answer, &mut self.calls) {
                 Ok(Some(assignment)) if !assignment.is_undecided => {
@@ -146,6 +149,7 @@ impl WorkerNode {
                 }
                 Err(error) => Err(error)?,
             },
+            WorkerTag::List => self.crew.lists.take(answer.value().map_err(Rejection)?)?,
             WorkerTag::Load { .. } => self.take_pieces(answer.read().map_err(Rejection)?)?,
             WorkerTag::Run(None, call) => self.exact.take_answer(call, answer)?,
             WorkerTag::Run(Some(_), call) => self.scout.take_answer(call, answer, &mut self.calls),
@@ -223,6 +227,10 @@ impl WorkerNode {
     /// Returns whether it ran a round.
     fn work(&mut self, now: Now, out: &mut dyn Outbox) -> Result<bool, Rejection> {
         let Some(view) = self.control.view.clone() else { return Ok(false) };
+        self.crew.lists.fetch(&view, &mut self.calls);
+        if !self.crew.lists.are_whole(&view) {
+            return Ok(false);
+        }
         self.load(now, &view, out)?;
         let Self { exact, scout, crew, calls, .. } = self;
         scout.follow(&view, &self.assignment.shards, calls);
@@ -270,6 +278,7 @@ impl WorkerNode {
                 .or_else(|| self.checkpointer.unloadable.lasting(&self.exact.slots)),
             state_bytes: self.exact.slots.values().map(|slot| slot.tally.worker_bytes).sum(),
             slow_shard: self.crew.meter.slow_shard,
+            lists: self.crew.lists.whole.keys().cloned().collect(),
             ..self.told.clone()
         };
         if let Some(view) = &self.control.view {

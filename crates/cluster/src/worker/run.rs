@@ -9,6 +9,7 @@ use seine_detect::{Detector, Loss, ShardError};
 use seine_model::{Order, Time};
 
 use super::feed::Feed;
+use super::lists::Lists;
 use super::meter::Meter;
 use super::reports::Reports;
 use super::slot::{Round, Slot};
@@ -33,12 +34,19 @@ pub(super) struct Crew {
     pub workers: u32,
     pub meter: Meter,
     pub detectors: BTreeMap<u32, Arc<Detector>>,
+    pub lists: Lists,
     executor: Option<Box<dyn Executor>>,
 }
 
 impl Crew {
     pub fn new(executor: Option<Box<dyn Executor>>) -> Self {
-        Self { workers: 0, meter: Meter::new(), detectors: BTreeMap::new(), executor }
+        Self {
+            workers: 0,
+            meter: Meter::new(),
+            detectors: BTreeMap::new(),
+            lists: Lists::default(),
+            executor,
+        }
     }
 
     pub fn detector(
@@ -49,7 +57,8 @@ impl Crew {
         if !self.detectors.contains_key(&rules.number) {
             self.detectors
                 .retain(|number, _| view.map.rules.values().any(|kept| kept.number == *number));
-            self.detectors.insert(rules.number, Arc::new(Detector::compile(&rules.rules)?));
+            let detector = Detector::compile(&self.lists.fill(&rules.rules))?;
+            self.detectors.insert(rules.number, Arc::new(detector));
         }
         Ok(self.detectors[&rules.number].clone())
     }

@@ -63,6 +63,8 @@ pub struct SourceSummary {
     #[serde(skip)]
     pub first_ns: Option<Time>,
     #[serde(skip)]
+    pub last_ns: Option<Time>,
+    #[serde(skip)]
     pub mismatch: Option<Mismatch>,
 }
 

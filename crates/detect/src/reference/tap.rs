@@ -215,6 +215,8 @@ impl Tap {
         }
         self.summary.first_ns =
             self.summary.first_ns.or(frames[..accepted].first().map(|it| it.time));
+        self.summary.last_ns =
+            self.summary.last_ns.max(frames[..accepted].last().map(|it| it.time));
         self.source.sample(&frames[..accepted]);
         self.ahead.accept(&mut self.source, &frames[..accepted], buffer);
     }

@@ -190,6 +190,13 @@ fn add_settings(receipt: &mut Receipt, client: &mut Client) -> Result<(), Error>
     if status.rules.version > 1 || schedule.iter().any(|from| from.rules != RuleSet::builtin()) {
         receipt.rules = schedule;
     }
+    // What was written in the rules is in no feed. Their first version to have it holds it.
+    let mut seen = std::collections::BTreeSet::new();
+    for (name, list) in receipt.rules.iter_mut().flat_map(|from| &mut from.rules.lists) {
+        if seine_rules::is_from_rules(name) && seen.insert(list.hash.clone()) {
+            list.entries = client.list(&list.hash)?;
+        }
+    }
     receipt.lacks_settings = false;
     Ok(())
 }

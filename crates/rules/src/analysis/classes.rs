@@ -53,7 +53,7 @@ fn evaluate(graph: &Graph, protocol: Option<u8>, is_v6: bool) -> Vec<Option<Word
     for value in graph.values() {
         let of = |operand| known[usize::from(operand)];
         let word = match *graph.node(value) {
-            _ if graph.repr(value) != Repr::Int => None,
+            _ if graph.repr(value) != Repr::Int || graph.searches_list(value) => None,
             Node::Field if value == field::PROTO => protocol.map(Word::from),
             Node::Constant(word) => Some(word),
             Node::Unary(Unary::IsV6, field::CLIENT) => Some(is_v6.into()),

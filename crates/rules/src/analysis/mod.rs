@@ -37,7 +37,7 @@ fn uses(rule: &Rule, table: usize) -> impl Iterator<Item = Use<'_>> {
 }
 
 /// Whether an effect is a reason to run its handler.
-fn acts(effect: &Effect) -> bool {
+pub fn acts(effect: &Effect) -> bool {
     !effect.is_read() && !matches!(effect.action, Action::CountIgnored)
 }
 

@@ -35,7 +35,8 @@ impl Body<'_> {
         self.given(first, true, |body| {
             let evidence = body.evidence(evidence)?;
             let sentence = saying.map(|saying| body.sentence(saying)).transpose()?;
-            body.effect(Action::Raise { subject, sentence, evidence }, &[], span);
+            let listed_ends = body.listed_ends();
+            body.effect(Action::Raise { subject, sentence, evidence, listed_ends }, &[], span);
             Ok(())
         })
     }

@@ -82,6 +82,10 @@ impl Change {
         let mut domains = self.value.list(Some(Type::Text))?;
         for domain in &mut domains {
             let Constant::Text(text) = &*domain else { continue };
+            if let Some(named) = named_list(&String::from_utf8_lossy(text)) {
+                *domain = named;
+                continue;
+            }
             let pasted = without_marks(&String::from_utf8_lossy(text));
             let name = pasted.strip_prefix("*.").unwrap_or(&pasted).as_bytes();
             if name.iter().any(|byte| b"*:/;".contains(byte) || !byte.is_ascii_graphic()) {
@@ -185,10 +189,16 @@ fn without_marks(domain: &str) -> String {
     }
 }
 
+fn named_list(text: &str) -> Option<Constant> {
+    text.strip_prefix('@')
+        .filter(|it| seine_lists::is_name(it))
+        .map(|it| Constant::Named(it.into()))
+}
+
 /// Reads a flag's value, in which text has no quotes. Gives each thing that it may mean.
 fn bare(text: &str, ty: Option<&Type>) -> Vec<Constant> {
     let parsed = text.parse().ok().map(Constant::Bool).or_else(|| Constant::parse(text));
-    match parsed.filter(|_| ty != Some(&Type::Text)) {
+    match parsed.or_else(|| named_list(text)).filter(|_| ty != Some(&Type::Text)) {
         Some(constant) => vec![constant],
         None => readings(text).into_iter().map(Constant::Text).collect(),
     }

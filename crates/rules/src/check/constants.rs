@@ -101,7 +101,10 @@ impl Constants {
         for part in parts {
             let value = self.evaluate(part)?;
             ty = ty.or(value.member_type());
-            let Some(ty) = &ty else { continue };
+            let Some(ty) = &ty else {
+                members.extend_from_slice(value.members());
+                continue;
+            };
             for member in value.members() {
                 let mixed =
                     || Error::new(part.span, format!("expected {ty}, as in the list so far"));

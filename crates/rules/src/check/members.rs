@@ -200,6 +200,10 @@ impl Body<'_> {
         if let Some(how) = self.table_member(receiver, name)? {
             return self.read_table(receiver, how, name, arguments);
         }
+        if name.text == "entry" {
+            let [member] = exactly(name, arguments)?;
+            return Ok(scalar(Type::Text, self.entry_in(receiver, member)?));
+        }
         let Typed { ty, words } = self.value(receiver)?;
         let mut known: Vec<String> = Vec::new();
         match (&ty, name.text.as_str()) {

@@ -5,6 +5,7 @@ mod change;
 mod constants;
 mod definitions;
 mod events;
+mod lists;
 mod members;
 mod networks;
 mod once;
@@ -13,12 +14,13 @@ mod settings;
 mod statements;
 mod values;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use seine_model::Limits;
 
 use self::change::{Change, EVERY_RULE, FLOW_LIMITS};
 use self::constants::Constants;
+use self::lists::Lists;
 pub use self::once::ONCE_A_SECOND;
 pub use self::rule::{Facts, Handler, Rule, Table, Trigger};
 pub use self::settings::InForce;
@@ -63,20 +65,37 @@ pub fn check(
         all(declared.iter().zip(&mut settings).map(|((rule, _), it)| it.follow_params(rule)))?;
     }
 
-    let rules = declared.iter().zip(&settings);
-    let addressing = Addressing { zoned: !rule_set.zoneless_keys, networks: &networks };
-    let rules = all(rules.map(|((rule, (file, _)), settings)| {
-        Rule::check(rule, settings, &file.definitions, &names, addressing)
-    }))?;
+    let (zoned, lists) = (!rule_set.zoneless_keys, &Lists::new(&rule_set.lists));
+    let handlers = declared.iter().flat_map(|(rule, _)| &rule.items.handlers);
+    let handled = handlers.flat_map(|it| &it.triggers).filter_map(|(trigger, _)| match trigger {
+        ast::Trigger::Alert(rule) => Some(&rule.text),
+        _ => None,
+    });
+    let handled: HashSet<_> = handled.collect();
+    let check_rules = || {
+        all(declared.iter().zip(&settings).map(|((rule, (file, _)), settings)| {
+            let is_handled = handled.contains(&rule.name.text);
+            let addressing = Addressing { zoned, networks: &networks, lists, is_handled };
+            Rule::check(rule, settings, &file.definitions, &names, addressing)
+        }))
+    };
+    let mut rules = check_rules()?;
+    // Only now is it known what each firing must carry.
+    if lists.are_asked_of_alerts() {
+        rules = check_rules()?;
+    }
     check_ids(&rules)?;
     Ok((rules, limits, networks))
 }
 
-/// What tells hosts apart, for all rules alike.
+/// What tells hosts apart.
 #[derive(Clone, Copy)]
 struct Addressing<'a> {
     zoned: bool,
     networks: &'a Networks,
+    lists: &'a Lists<'a>,
+    /// Whether any rule handles this one's alerts.
+    is_handled: bool,
 }
 
 fn check_networks(rule_set: &RuleSet, sources: &mut Sources) -> Result<Networks, Vec<Error>> {

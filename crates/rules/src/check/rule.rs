@@ -63,6 +63,7 @@ pub struct Handler {
     pub span: Span,
     pub graph: Graph,
     pub effects: Vec<Effect>,
+    pub list_use: super::lists::ListUse,
 }
 
 #[derive(Clone, Debug, PartialEq)]

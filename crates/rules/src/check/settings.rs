@@ -10,7 +10,7 @@ use super::constants::{Constants, in_range};
 use crate::constant::Constant;
 use crate::diagnostics::{Checked, Error, Span};
 use crate::graph::{Value, field};
-use crate::lookup::Lookup;
+use crate::lookup::{Lookup, Search};
 use crate::syntax::ast::{self, Expr, ExprKind, Name};
 use crate::types::Type;
 
@@ -21,11 +21,11 @@ pub const IGNORE_DOMAINS: &str = "ignore_domains";
 const DEFAULT_WINDOW_NS: u64 = 60 * SECOND;
 
 type MakeLookup = fn(&[Constant]) -> Lookup;
-const IGNORE_LISTS: [(&str, Type, MakeLookup); 4] = [
-    ("ignore_clients", Type::Prefix, Lookup::any_of),
-    ("ignore_servers", Type::Prefix, Lookup::any_of),
-    ("ignore_users", Type::Text, Lookup::any_of),
-    (IGNORE_DOMAINS, Type::Text, Lookup::domains),
+const IGNORE_LISTS: [(&str, Type, MakeLookup, Search); 4] = [
+    ("ignore_clients", Type::Prefix, Lookup::any_of, Search::HasPrefix),
+    ("ignore_servers", Type::Prefix, Lookup::any_of, Search::HasPrefix),
+    ("ignore_users", Type::Text, Lookup::any_of, Search::HasText),
+    (IGNORE_DOMAINS, Type::Text, Lookup::domains, Search::HasDomain),
 ];
 
 pub struct Settings {
@@ -41,7 +41,8 @@ pub struct Settings {
 /// What one change adds to an ignore list. It can be long, so all rules that get it share it.
 #[derive(Clone)]
 pub struct Addition {
-    lookup: Arc<Lookup>,
+    lookup: Option<Arc<Lookup>>,
+    named: Vec<Arc<str>>,
     text: Arc<str>,
 }
 
@@ -58,12 +59,18 @@ struct Param {
     address: Value,
 }
 
-/// Each list that is not empty.
 pub struct IgnoreLists {
-    pub clients: Option<Arc<Lookup>>,
-    pub servers: Option<Arc<Lookup>>,
-    pub users: Option<Arc<Lookup>>,
-    pub domains: Option<Arc<Lookup>>,
+    pub clients: IgnoreList,
+    pub servers: IgnoreList,
+    pub users: IgnoreList,
+    pub domains: IgnoreList,
+}
+
+#[derive(Clone)]
+pub struct IgnoreList {
+    pub constants: Option<Arc<Lookup>>,
+    pub named: Vec<Arc<str>>,
+    pub search: Search,
 }
 
 impl Settings {
@@ -163,14 +170,14 @@ impl Settings {
     }
 
     pub fn ignore_lists(&self) -> IgnoreLists {
-        let [clients, servers, users, domains] =
-            self.ignored.each_ref().map(|list| match &list[..] {
-                [] => None,
-                [only] => Some(only.lookup.clone()),
-                all => {
-                    Some(Arc::new(Lookup::Any(all.iter().map(|it| it.lookup.clone()).collect())))
-                }
-            });
+        let [clients, servers, users, domains] = std::array::from_fn(|at| {
+            let additions = self.ignored[at].iter();
+            let mut lookups = Vec::from_iter(additions.clone().filter_map(|it| it.lookup.clone()));
+            let constants =
+                if lookups.len() > 1 { Some(Lookup::Any(lookups).into()) } else { lookups.pop() };
+            let named = additions.flat_map(|it| it.named.clone()).collect();
+            IgnoreList { constants, named, search: IGNORE_LISTS[at].3 }
+        });
         IgnoreLists { clients, servers, users, domains }
     }
 
@@ -207,9 +214,14 @@ impl Settings {
             (Some(Param { value: Constant::Int(_), by_prefix, .. }), Some(prefixes)) => {
                 let number = validated(&name.text, value.one(&Type::Int)?, value.span)?;
                 for prefix in prefixes.list(Some(Type::Prefix))? {
-                    if let (Constant::Prefix(prefix), Constant::Int(number)) = (prefix, &number) {
-                        by_prefix.push((prefix, *number));
-                    }
+                    let (Constant::Prefix(prefix), Constant::Int(number)) = (prefix, &number)
+                    else {
+                        return Err(Error::new(
+                            prefixes.span,
+                            "this takes prefixes, and no named list",
+                        ));
+                    };
+                    by_prefix.push((prefix, *number));
                 }
             }
             (_, Some(prefixes)) => {
@@ -218,7 +230,10 @@ impl Settings {
             (Some(param), None) => {
                 let new = match param.value.ty() {
                     Some(ty) => value.one(&ty)?,
-                    None => Constant::List(value.list(param.value.member_type())?.into()),
+                    None => match &value.list(param.value.member_type())?[..] {
+                        [named @ Constant::Named(_)] => named.clone(),
+                        members => Constant::List(members.into()),
+                    },
                 };
                 (param.value, param.is_set) = (validated(&name.text, new, value.span)?, true);
                 self.constants.replace(&name.text, param.value.clone());
@@ -226,11 +241,12 @@ impl Settings {
             (None, None) => match IGNORE_LISTS.iter().position(|list| list.0 == name.text) {
                 Some(at) => {
                     if change.addition.get().is_none() {
-                        let (_, ty, lookup) = &IGNORE_LISTS[at];
+                        let (_, ty, lookup, _) = &IGNORE_LISTS[at];
                         let members = value.list(Some(ty.clone()))?;
-                        let lookup = Arc::new(lookup(&members));
+                        let (named, constants) = Constant::part_named(members.clone());
+                        let lookup = (!constants.is_empty()).then(|| Arc::new(lookup(&constants)));
                         let text = Constant::List(members.into()).to_string().into();
-                        _ = change.addition.set(Addition { lookup, text });
+                        _ = change.addition.set(Addition { lookup, named, text });
                     }
                     let addition = change.addition.get().filter(|it| !it.text.is_empty());
                     self.ignored[at].extend(addition.cloned());

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::definitions::Scope;
 use super::events::{self, Field};
+use super::lists::{ListUse, Lists};
 use super::settings::{IgnoreLists, Settings};
 use super::{Addressing, Handler, Table, Trigger};
 use crate::Networks;
@@ -26,6 +27,11 @@ pub const MAX_WORDS: usize = 24;
 pub struct Body<'a> {
     pub settings: &'a Settings,
     pub networks: &'a Networks,
+    pub lists: &'a Lists<'a>,
+    pub list_use: ListUse,
+    pub handles_alert: bool,
+    /// Whether any rule handles this one's alerts.
+    pub is_handled: bool,
     pub by_prefix: Vec<(&'a str, Arc<Lookup>, Value)>,
     pub tables: &'a mut Vec<Table>,
     /// What follows the parts of every key: the zone, or nothing.
@@ -60,7 +66,7 @@ impl<'a> Body<'a> {
         settings: &'a Settings,
         definitions: &'a [Definition],
         tables: &'a mut Vec<Table>,
-        Addressing { zoned, networks }: Addressing<'a>,
+        Addressing { zoned, networks, lists, is_handled }: Addressing<'a>,
     ) -> Checked<Handler> {
         let mut fields = events::fields(&trigger);
         let is_bare_table =
@@ -68,6 +74,10 @@ impl<'a> Body<'a> {
         fields.retain(|field| !(field.can_be_hidden && is_bare_table(field.name)));
         let mut body = Self {
             settings,
+            lists,
+            list_use: ListUse::default(),
+            handles_alert: trigger.kind().is_none(),
+            is_handled,
             networks,
             by_prefix: settings.by_prefix(),
             tables,
@@ -86,7 +96,13 @@ impl<'a> Body<'a> {
         let ignored = body.is_ignored(&trigger, settings.ignore_lists());
         body.given(ignored, true, |body| body.effect(Action::CountIgnored, &[], span));
         body.given(ignored, false, |body| body.block(statements))?;
-        let handler = Handler { trigger, span, graph: body.graph, effects: body.effects };
+        let handler = Handler {
+            trigger,
+            span,
+            graph: body.graph,
+            effects: body.effects,
+            list_use: body.list_use,
+        };
         handler.check_size().map(|()| handler)
     }
 
@@ -100,9 +116,13 @@ impl<'a> Body<'a> {
         ];
         let mut ignored = FALSE;
         for (list, field) in searches {
-            let listed =
-                list.zip(field).map_or(FALSE, |(list, field)| self.graph.look_up(&list, field));
+            let Some(field) = field else { continue };
+            let listed = list.constants.map_or(FALSE, |it| self.graph.look_up(&it, field));
             ignored = self.graph.binary(Binary::Or, ignored, listed);
+            for name in &list.named {
+                let listed = self.search_list(name, list.search, field);
+                ignored = self.graph.binary(Binary::Or, ignored, listed);
+            }
         }
         ignored
     }

@@ -9,7 +9,7 @@ use super::statements::{Body, MAX_WORDS, Variable};
 use crate::constant::Constant;
 use crate::diagnostics::{Checked, Error, Span};
 use crate::graph::{Node, TRUE, Typed, Value};
-use crate::lookup::Lookup;
+use crate::lookup::{Lookup, Search};
 use crate::operators::{Binary, Unary};
 use crate::syntax::ast::{Expr, ExprKind, Name, Operator};
 use crate::table::Kind;
@@ -95,7 +95,7 @@ impl Body<'_> {
                 self.int(prefix.prefix_len().into()),
             ],
             Constant::Text(text) => vec![self.graph.add(Node::Text(text[..].into()), Repr::Text)],
-            Constant::List(_) => Vec::new(),
+            Constant::List(_) | Constant::Named(_) => Vec::new(),
         };
         Ok(Typed { ty, words })
     }
@@ -247,7 +247,21 @@ impl Body<'_> {
             return Ok(self.int(0));
         }
         let member = self.host(value.words[0]);
-        Ok(self.graph.look_up(&Arc::new(Lookup::any_of(&members)), member))
+        let (names, constants) = Constant::part_named(members);
+        let mut found = match constants.is_empty() {
+            true => self.int(0),
+            false => self.graph.look_up(&Arc::new(Lookup::any_of(&constants)), member),
+        };
+        for name in names {
+            let search = match ty {
+                Type::Prefix => Search::HasPrefix,
+                _ if crate::is_from_rules(&name) => Search::HasText,
+                _ => Search::HasDomain,
+            };
+            let is_listed = self.search_list(&name, search, member);
+            found = self.graph.binary(Binary::Or, found, is_listed);
+        }
+        Ok(found)
     }
 
     fn arithmetic(&mut self, operator: Binary, operands: &[Expr; 2], span: Span) -> Checked<Typed> {

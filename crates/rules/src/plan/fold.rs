@@ -96,7 +96,9 @@ impl<'a> Folding<'a> {
                     (None, a, b) => (a == b).then_some(a),
                 };
             }
-            Node::Lookup(lookup, a) if graph.repr(value) != Repr::Text => {
+            Node::Lookup(lookup, a)
+                if graph.repr(value) != Repr::Text && !graph.searches_list(value) =>
+            {
                 graph.lookups[lookup].find(self.constant(a)?, texts)
             }
             Node::Result(effect) if self.handler.runs_in(self.tier, effect) => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use seine_model::{Alert, Event};
 
-use super::alerts::{raise, samples};
+use super::alerts::{Raised, raise, samples};
 use super::registers::Registers;
 use super::state::State;
 use crate::Program;
@@ -16,7 +16,7 @@ use crate::wire::{Buffer, Decoder, Word, int};
 pub struct Plain {
     pub state: State,
     registers: Box<Registers>,
-    raised: VecDeque<(usize, Alert)>,
+    raised: VecDeque<Raised>,
 }
 
 impl Plain {
@@ -30,11 +30,12 @@ impl Plain {
             self.registers.texts.clear();
             self.registers.load_event(event);
             self.run(&program, handler);
-            while let Some((rule, alert)) = self.raised.pop_front() {
-                let subject = self.registers.texts.add(&program.subject_of(&alert));
-                self.registers.set(field::SUBJECT, subject);
-                out.push(alert);
-                program.on_alert[rule].iter().for_each(|&handler| self.run(&program, handler));
+            while let Some(raised) = self.raised.pop_front() {
+                raised.load(&program, &mut self.registers);
+                out.push(raised.alert);
+                program.on_alert[raised.rule]
+                    .iter()
+                    .for_each(|&handler| self.run(&program, handler));
             }
         }
     }

@@ -71,6 +71,11 @@ fn token(rest: &str, after_dot: bool, span: &dyn Fn(usize) -> Span) -> Checked<(
     if rest.starts_with('"') || rest.starts_with("r\"") {
         return text(rest, span);
     }
+    if let Some(name) = rest.strip_prefix('@').map(|it| run(it, seine_lists::is_in_name))
+        && !name.is_empty()
+    {
+        return Ok((Kind::Literal(Constant::Named(name.into())), 1 + name.len()));
+    }
     if let Some(len) = literal_len(rest).filter(|_| !after_dot) {
         let literal = Constant::parse(&rest[..len]).ok_or_else(|| {
             Error::new(span(len), "this is no number, duration, address or prefix")

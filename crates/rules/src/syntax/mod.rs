@@ -3,7 +3,7 @@
 pub mod ast;
 mod expressions;
 mod items;
-mod lexer;
+pub mod lexer;
 mod parser;
 mod sentences;
 mod templates;

@@ -3,9 +3,11 @@
 mod cluster;
 mod http;
 mod inputs;
+mod lists;
 mod rules;
 
 pub use cluster::{ANSWER_WITHIN, ClusterArgs, ShapeArgs, memory, patience, settings};
 pub use http::HttpArgs;
 pub use inputs::{Input, InputArgs, RingArgs, keep_former_names, source_from};
-pub use rules::{RuleArgs, check_new, compile};
+pub use lists::ListFile;
+pub use rules::{RuleArgs, check_new, compile, program};

@@ -3,6 +3,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use seine_detect::{CompileError, Detector};
+use seine_lists::{Entries, List};
 use seine_rules::{Diagnostics, Networks, Program, RuleSet};
 
 use crate::exit::usage;
@@ -46,6 +47,11 @@ impl RuleArgs {
         check_new(&rules)?;
         Ok((rules, detector))
     }
+
+    /// The same for a new cluster.
+    pub fn for_charter(&self) -> anyhow::Result<RuleSet> {
+        Ok(self.compile()?.0.with_long_lists_apart())
+    }
 }
 
 pub fn compile(rules: &RuleSet) -> anyhow::Result<Arc<Detector>> {
@@ -58,6 +64,13 @@ pub fn compile(rules: &RuleSet) -> anyhow::Result<Arc<Detector>> {
         return Err(usage("the rule files define no rule; `use builtin` keeps the built-in ones"));
     }
     Ok(detector)
+}
+
+/// For rules whose lists may have come without their entries.
+pub fn program(rules: &RuleSet) -> anyhow::Result<Arc<Program>> {
+    let mut hollow = rules.clone();
+    hollow.lists.values_mut().for_each(|it| it.entries = Some(List::new(Entries::default())));
+    Ok(compile(&hollow)?.program().clone())
 }
 
 /// Refuses what only rules that a cluster has already stored may do.

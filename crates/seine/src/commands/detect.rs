@@ -9,7 +9,7 @@ use indicatif::HumanCount;
 use seine_capture::{Frames, Refusal, Zones, mostly_undecoded};
 use seine_detect::{Options, Reference, Refused, Summary, eve_json};
 
-use crate::args::{self, Input, InputArgs, RingArgs, RuleArgs};
+use crate::args::{self, Input, InputArgs, ListFile, RingArgs, RuleArgs};
 use crate::exit;
 use crate::progress::{self, Progress};
 use crate::receipt::{self, Doubt};
@@ -19,6 +19,7 @@ Examples:
   seine detect -r capture.pcap
   seine detect -r east.pcap -r west.pcap.zst --summary summary.json
   seine detect -r capture.pcap --set address_scan.threshold=100
+  seine detect -r capture.pcap --list threats=feed.txt
   tcpdump -U -w - | seine detect -r -
   seine detect -i eth1";
 
@@ -36,6 +37,10 @@ pub struct Args {
 
     #[command(flatten)]
     rules: RuleArgs,
+
+    /// Give a list its entries, as `seine lists load` does. With --receipt, give each version that was in force
+    #[arg(long = "list", value_name = "NAME[:COLUMN]=FILE", value_parser = ListFile::of_flag)]
+    lists: Vec<ListFile>,
 
     /// Skip the frames that this receipt from `seine ingest` lists as refused, and use its rules
     #[arg(long, value_name = "FILE")]
@@ -116,13 +121,21 @@ fn open(input: &Input, has_others: bool) -> anyhow::Result<(String, Box<dyn Fram
 }
 
 fn options(args: &Args, inputs: &[Input]) -> anyhow::Result<Options> {
-    let mut options = Options::new(args.rules.compile()?.1);
+    let (mut rules, detector) = args.rules.compile()?;
+    let lists = args.lists.iter().map(ListFile::read).collect::<anyhow::Result<Vec<_>>>()?;
+    rules.lists.extend(lists.clone());
+    if rules.lists.len() < lists.len() && args.receipt.is_none() {
+        return Err(exit::usage("--list gives one name twice; join the files, or use two names"));
+    }
+    let mut options =
+        Options::new(if lists.is_empty() { detector } else { args::compile(&rules)? });
     options.live = inputs.iter().filter(|i| i.live).map(|input| input.name.clone()).collect();
     options.incidents = args.incidents;
     options.zones = Zones::default().with(args.zones, args.mirror_port);
     let Some(path) = &args.receipt else { return Ok(options) };
 
-    let receipt = receipt::read(path)?;
+    let mut receipt = receipt::read(path)?;
+    receipt::fill_lists(&mut receipt, &lists);
     for name in receipt.sources.iter().map(|source| &source.name) {
         if inputs.iter().all(|input| input.name != *name) {
             eprintln!("warning: the receipt's source `{name}` is not read; add -r {name}=FILE");
@@ -130,10 +143,12 @@ fn options(args: &Args, inputs: &[Input]) -> anyhow::Result<Options> {
     }
     // Rules on the command line take the place of the receipt's first.
     for (index, scheduled) in receipt.rules.iter().enumerate() {
+        let mut rules = scheduled.rules.clone();
+        rules.lists.retain(|_, list| list.entries.is_some());
         match index {
             0 if args.rules.given() => {}
-            0 => options.schedule[0].1 = args::compile(&scheduled.rules)?,
-            _ => options.schedule.push((scheduled.from_ns, args::compile(&scheduled.rules)?)),
+            0 => options.schedule[0].1 = args::compile(&rules)?,
+            _ => options.schedule.push((scheduled.from_ns, args::compile(&rules)?)),
         }
     }
     options.zones = receipt.zones.with(args.zones, args.mirror_port);

@@ -70,7 +70,7 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
         )));
     }
     let charter =
-        args.shape.charter(args.keepers.clone(), args.rules.compile()?.0, args.workers)?;
+        args.shape.charter(args.keepers.clone(), args.rules.for_charter()?, args.workers)?;
     let access = seine_node::found(&args.dir, &charter)?;
     let keepers = args.keepers.iter().map(|keeper| (Role::Keeper, &*keeper.name));
     for (role, name) in keepers.chain(SHARED_ROLES) {

@@ -18,6 +18,7 @@ mod incidents;
 pub mod ingest;
 mod init;
 mod keepers;
+mod lists;
 mod node;
 mod reshape;
 mod restart;
@@ -38,6 +39,7 @@ pub enum Command {
     Detect(detect::Args),
     Gen(generate::Args),
     Rules(rules::Args),
+    Lists(lists::Args),
     Up(up::Args),
     Down(down::Args),
     Ingest(ingest::Args),
@@ -72,6 +74,7 @@ impl Command {
             Self::Detect(args) => detect::run(args),
             Self::Gen(args) => generate::run(args),
             Self::Rules(args) => rules::run(args),
+            Self::Lists(args) => lists::run(args),
             Self::Up(args) => up::run(args),
             Self::Down(args) => down::run(args),
             Self::Ingest(args) => ingest::run(args),

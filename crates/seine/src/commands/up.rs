@@ -82,7 +82,7 @@ pub fn run(Args { cluster: ClusterArgs { dir }, pool }: Args) -> anyhow::Result<
 
 impl Pool {
     pub fn create(&self, dir: &Path) -> anyhow::Result<Local> {
-        let (rules, _) = self.rules.compile()?;
+        let rules = self.rules.for_charter()?;
         let default = DEFAULT_WORKERS.max(self.worker_nodes.unwrap_or(0));
         let size = self.workers.unwrap_or(PoolSize { min: default, max: default });
         let workers = size.min;
@@ -126,7 +126,8 @@ impl Pool {
         }
         let (held, loaded, mut given) =
             (client.newest_rules()?.1, self.rules.load()?, self.rules.clone());
-        given.rules.take_if(|_| held.renewed_files() == loaded.files);
+        let forms = [loaded.files.clone(), loaded.clone().with_long_lists_apart().files];
+        given.rules.take_if(|_| forms.contains(&held.renewed_files()));
         if given.rules.is_some() || given.given() && held.settings != loaded.settings {
             rules::apply(client, &given, &Default::default(), &mut std::io::stderr())?;
         }

@@ -15,6 +15,7 @@ mod http;
 mod identity;
 mod incidents;
 mod ingest;
+mod lists;
 mod live;
 mod networks;
 mod operate;

@@ -109,6 +109,51 @@ fn http_gets_again_what_it_did_not_confirm() {
     assert_eq!(taken, alerts);
 }
 
+/// Writes `siem.pem` and `siem.key`.
+fn certify(lab: &Lab, host: &str) {
+    let line = format!(
+        "req -x509 -newkey rsa:2048 -nodes -subj /CN=siem -keyout siem.key -out siem.pem \
+         -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:{host}"
+    );
+    Run::of(Command::new("openssl").args(line.split(' ')).current_dir(lab.dir.path())).exits(0);
+}
+
+/// Its TLS is OpenSSL's, and so shares nothing with the forwarder's.
+const HTTPS_SERVER: &str = "
+import http.server, os, pathlib, ssl
+class Receiver(http.server.BaseHTTPRequestHandler):
+    protocol_version = 'HTTP/1.1'
+    def do_POST(self):
+        with open('got', 'ab') as got:
+            got.write(self.rfile.read(int(self.headers['content-length'])))
+        self.send_response_only(204)
+        self.end_headers()
+tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+tls.load_cert_chain('siem.pem', 'siem.key')
+server = http.server.HTTPServer(('127.0.0.1', 0), Receiver)
+server.socket = tls.wrap_socket(server.socket, server_side=True)
+pathlib.Path('port.new').write_text(str(server.server_port))
+os.rename('port.new', 'port')
+server.serve_forever()
+";
+
+#[test]
+fn https_gets_every_alert_only_if_it_is_trusted() {
+    let (lab, alerts) = lab_with_alerts();
+    certify(&lab, "127.0.0.1");
+    let mut python = Command::new("python3");
+    let _server =
+        Process::start(python.args(["-c", HTTPS_SERVER]).current_dir(lab.dir.path())).unwrap();
+    until("the server listens", || lab.path("port").exists());
+    let port = fs::read_to_string(lab.path("port")).unwrap();
+    let line = format!("forward --to https://127.0.0.1:{port}/in --once");
+    lab.seine(&line).exits(1).says("invalid peer certificate");
+    assert!(!lab.path("got").exists());
+    lab.seine(&format!("{line} --ca siem.pem")).exits(0);
+    let got = fs::read_to_string(lab.path("got")).unwrap();
+    assert!(BTreeSet::from_iter(got.lines()) == alerts.lines().collect());
+}
+
 fn rsyslog(lab: &Lab, address: &str, driver: &str) -> Process {
     let (folder, (host, port)) = (lab.dir.path().display(), address.rsplit_once(':').unwrap());
     let settings = format!(
@@ -159,12 +204,7 @@ fn rsyslog_gets_again_what_it_had_not_read_when_it_died() {
 #[ignore = "needs rsyslog"]
 fn rsyslog_gets_alerts_over_tls_only_if_it_is_trusted() {
     let ((lab, alerts), address) = (lab_with_alerts(), free_address());
-    let certify = format!(
-        "req -x509 -newkey rsa:2048 -nodes -subj /CN=siem -keyout siem.key -out siem.pem \
-         -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:{}",
-        address.rsplit_once(':').unwrap().0
-    );
-    Run::of(Command::new("openssl").args(certify.split(' ')).current_dir(lab.dir.path())).exits(0);
+    certify(&lab, address.rsplit_once(':').unwrap().0);
     let tls = r#"streamDriver.name="ossl" streamDriver.mode="1" streamDriver.authMode="anon""#;
     let _server = rsyslog(&lab, &address, tls);
     let strangers = ["syslog+tls", "https"].map(|scheme| {

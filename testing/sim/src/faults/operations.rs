@@ -75,6 +75,14 @@ impl Nemesis {
         Some("the rules change".into())
     }
 
+    pub fn replace_lists(&mut self, site: &mut Site) -> Option<String> {
+        crate::lists::replace(&mut self.rules, &mut site.world.rng);
+        let mut record = site.record.lock();
+        record.lists.extend(self.rules.lists.values().cloned());
+        record.requests.push_back(Request::SetRules(self.rules.clone()));
+        Some("lists are replaced".into())
+    }
+
     pub(super) fn add_keeper(&mut self, site: &mut Site) -> Option<String> {
         let id =
             site.all(is_keeper).into_iter().find(|&id| site.down_until[id] == Duration::MAX)?;

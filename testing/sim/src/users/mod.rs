@@ -42,6 +42,8 @@ pub struct Record {
     pub overloaded: Range<Time>,
     pub keeper_clocks_were_set: bool,
     pub rules: Option<Vec<ScheduledRules>>,
+    /// Each that the cluster was given.
+    pub lists: Vec<seine_lists::ListVersion>,
     /// Whether the sources that start together have their sessions.
     pub has_registered: bool,
     pub sources: Vec<Ingested>,

@@ -56,7 +56,17 @@ impl Administrator {
                     self.env.complain(now, Promise::AppliedOnce, "the totals fell to 0".into());
                 }
             }
-            Ok(Reply::Rules(rules)) => record.rules = Some(rules),
+            Ok(Reply::Rules(mut rules)) => {
+                let given =
+                    record.lists.iter().chain(self.env.scenario.charter.rules.lists.values());
+                for list in rules.iter_mut().flat_map(|from| from.rules.lists.values_mut()) {
+                    list.entries = given
+                        .clone()
+                        .find(|it| it.hash == list.hash)
+                        .and_then(|it| it.entries.clone());
+                }
+                record.rules = Some(rules)
+            }
             Ok(Reply::Sessions(sessions)) => {
                 record.has_registered = true;
                 let sources = record.sources.iter_mut().zip(&self.env.scenario.sources);

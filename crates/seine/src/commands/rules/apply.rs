@@ -2,9 +2,7 @@
 
 use std::io::Write;
 
-use anyhow::bail;
 use seine_cluster::status::{Standing, Status};
-use seine_cluster::{Reply, Request};
 use seine_node::Client;
 use seine_rules::{Networks, RuleSet};
 
@@ -59,18 +57,19 @@ pub fn apply(
             "note: the built-in rules stay those of an earlier release; `seine rules apply` with no flag renews them"
         );
     }
-    let mut new = RuleSet { files, ..loaded };
-    args::compile(&new)?;
+    let mut new = RuleSet { files, lists: old.lists.clone(), ..loaded };
+    args::program(&new)?;
     if gives_files {
         args::check_new(&new)?;
     }
     new.settings.splice(..0, kept.iter().cloned());
-    let after = args::compile(&new).map_err(|error| {
+    let new = new.with_long_lists_apart();
+    let after = args::program(&new).map_err(|error| {
         let advice = "drop it with `seine rules apply --unset RULE.NAME` and try again, or drop all with --reset";
         usage(format!("{error}\nThat setting is one that the cluster has from earlier: {advice}"))
     })?;
 
-    let mut lines = changes(args::compile(&old)?.program(), after.program());
+    let mut lines = changes(&*args::program(&old)?, &after);
     lines.extend(edited_parts(&old, &new));
     lines.extend(changed_networks(&old, &new));
     let same_settings = new.settings.len() == old.settings.len()
@@ -84,13 +83,7 @@ pub fn apply(
     }
     lines.extend(kept.iter().map(|(key, value)| format!("kept     {key}={value}")));
     // The change comes first, so that a closed pipe cannot pass for success without it.
-    let applied = match options.dry_run {
-        true => None,
-        false => match client.request(Request::AmendRules { version, rules: new })? {
-            Reply::RulesVersion(version) => Some(version),
-            _ => bail!("the cluster gave no version for the rules"),
-        },
-    };
+    let applied = (!options.dry_run).then(|| client.amend_rules(version, &new)).transpose()?;
     lines.iter().try_for_each(|line| writeln!(out, "{line}"))?;
     Ok(applied)
 }

@@ -9,10 +9,10 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use seine_capture::Zones;
-use seine_detect::{Detector, Options};
-use seine_rules::RuleSet;
+use seine_detect::Options;
+use seine_rules::{Program, RuleSet};
 
-pub use self::apply::apply;
+pub use self::apply::{apply, wait_for_start};
 use self::describe::{check, explain, list, source};
 use self::expected::test;
 use crate::args::{self, ClusterArgs, InputArgs, RuleArgs};
@@ -105,8 +105,10 @@ struct Live {
 }
 
 impl Live {
-    fn or(self, given: &RuleArgs) -> anyhow::Result<(RuleSet, Arc<Detector>)> {
-        let Some(dir) = self.dir else { return given.compile() };
+    fn or(self, given: &RuleArgs) -> anyhow::Result<(RuleSet, Arc<Program>)> {
+        let Some(dir) = self.dir else {
+            return given.compile().map(|(rules, detector)| (rules, detector.program().clone()));
+        };
         let (version, rules) = ClusterArgs { dir }.client()?.newest_rules()?;
         eprintln!("These are the cluster's rules, version {version}.");
         for (key, value) in &rules.settings {
@@ -115,8 +117,8 @@ impl Live {
                 false => eprintln!("  --set {key}={value}"),
             }
         }
-        let detector = args::compile(&rules)?;
-        Ok((rules, detector))
+        let program = args::program(&rules)?;
+        Ok((rules, program))
     }
 }
 
@@ -125,16 +127,16 @@ pub fn run(Args { rules: given, action }: Args) -> anyhow::Result<ExitCode> {
     match action {
         Action::Check => check(given.compile()?.1.program(), out)?,
         Action::Explain { names, json, live } => {
-            explain(live.or(&given)?.1.program(), &names, json, out)?;
+            explain(&live.or(&given)?.1, &names, json, out)?;
         }
         Action::Show { names, live } => match live.or(&given)? {
-            (_, detector) if names.is_empty() => list(detector.program(), out)?,
-            (rules, detector) => source(&rules, detector.program(), &names, out)?,
+            (_, program) if names.is_empty() => list(&program, out)?,
+            (rules, program) => source(&rules, &program, &names, out)?,
         },
         Action::Apply { cluster, options } => {
             let mut client = cluster.patient_client()?;
             if let Some(version) = apply(&mut client, &given, &options, out)? {
-                apply::wait_for_start(&mut client, version)?;
+                wait_for_start(&mut client, version)?;
             }
         }
         Action::Test { inputs, expect, zones } => {

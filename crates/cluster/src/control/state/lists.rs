@@ -1,0 +1,195 @@
+//! The entries of lists. Rules name a list by its hash, and start only if control has it. It then
+//! stays for as long as a replay can need those rules.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use seine_lists::{List, ListHash, ListVersion, MAX_BYTES, MAX_LISTS};
+use seine_rules::{RuleSet, is_from_rules};
+use serde::{Deserialize, Serialize};
+
+use super::{Control, PAST_RULES_BYTES};
+use crate::message::control::Reply;
+use crate::message::lists::ListPiece;
+use crate::message::wire::WireError;
+
+/// With no traffic, no checkpoint frees those that a replay starts with, nor those in force.
+const MAX_NEEDED_BYTES: usize = 3 * MAX_BYTES;
+const MAX_OFFERED_BYTES: usize = 2 * MAX_BYTES;
+/// After so many entries of the log, whoever sent a list has given up.
+const OFFER_LASTS: u64 = 10_000;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Shelf {
+    whole: BTreeMap<ListHash, List>,
+    /// Those that no rules name yet.
+    offers: BTreeMap<ListHash, Offer>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Offer {
+    /// Of its last piece.
+    index: u64,
+    total_bytes: usize,
+    /// Until it is whole.
+    start: Vec<u8>,
+}
+
+impl Shelf {
+    pub fn of(rules: &RuleSet) -> Self {
+        let lists = rules.lists.values().filter_map(|list| list.entries.clone());
+        Self { whole: lists.map(|list| (list.hash().clone(), list)).collect(), ..Self::default() }
+    }
+
+    fn drop_oldest_offers(&mut self) {
+        while self.offers.len() > 2 * MAX_LISTS
+            || self.offers.values().map(|it| it.total_bytes).sum::<usize>() > MAX_OFFERED_BYTES
+        {
+            let oldest = self.offers.values().map(|offer| offer.index).min();
+            self.offers.retain(|_, offer| Some(offer.index) != oldest);
+        }
+    }
+}
+
+impl Control {
+    pub(super) fn take_list_piece(&mut self, piece: &ListPiece) -> Result<Reply, WireError> {
+        let Shelf { whole, offers } = &mut self.shelf;
+        let mut start = offers.remove(&piece.hash).unwrap_or_default().start;
+        if !whole.contains_key(&piece.hash) {
+            whole.extend(piece.join(&mut start)?.map(|list| (piece.hash.clone(), list)));
+        }
+        let whole_bytes = whole.get(&piece.hash).map(|list| list.image().len());
+        let (held, total_bytes) =
+            (whole_bytes.unwrap_or(start.len()), whole_bytes.unwrap_or(piece.total_bytes));
+        offers.insert(piece.hash.clone(), Offer { index: self.index, total_bytes, start });
+        self.shelf.drop_oldest_offers();
+        self.drop_unused_lists();
+        Ok(self.ask_for_list(&piece.hash, held))
+    }
+
+    fn ask_for_list(&self, hash: &ListHash, offset: usize) -> Reply {
+        Reply::WantsList { hash: hash.clone(), offset, most_bytes: self.list_piece_bytes() }
+    }
+
+    fn list_piece_bytes(&self) -> usize {
+        self.map.shape.tuning.transfer_piece_bytes as usize
+    }
+
+    pub fn list_piece(&self, hash: &ListHash, offset: usize) -> Reply {
+        let list = self.shelf.whole.get(hash);
+        Reply::ListPiece(list.map(|list| ListPiece::of(list, offset, self.list_piece_bytes())))
+    }
+
+    /// Those that workers should load ahead of the rules that will name them.
+    pub fn coming_lists(&self) -> impl Iterator<Item = &ListHash> {
+        self.shelf.offers.keys().filter(|hash| self.shelf.whole.contains_key(*hash))
+    }
+
+    fn needed_lists(&self) -> impl Iterator<Item = &ListVersion> {
+        let versions = self.map.rules.values().chain(&self.map.next_rules);
+        versions.flat_map(|version| version.rules.lists.values())
+    }
+
+    pub(super) fn has_room_for_lists(&self, rules: &RuleSet) -> bool {
+        let lists = self.needed_lists().chain(rules.lists.values());
+        let sizes = BTreeMap::from_iter(lists.map(|list| (&list.hash, list.bytes as usize)));
+        sizes.values().sum::<usize>() <= MAX_NEEDED_BYTES
+    }
+
+    /// Asks for the first of their lists that it lacks.
+    pub(super) fn ask_for_lists(&self, rules: &RuleSet) -> Option<Reply> {
+        let lacking = rules.lists.values().find(|it| !self.shelf.whole.contains_key(&it.hash))?;
+        Some(self.ask_for_list(&lacking.hash, 0))
+    }
+
+    pub(super) fn accept_offers(&mut self, rules: &RuleSet) {
+        self.shelf.offers.retain(|hash, _| rules.lists.values().all(|list| list.hash != *hash));
+    }
+
+    pub(super) fn drop_unused_lists(&mut self) {
+        self.shelf.offers.retain(|_, offer| self.index.saturating_sub(offer.index) < OFFER_LASTS);
+        let mut kept = BTreeSet::from_iter(self.needed_lists().map(|list| &list.hash));
+        kept.extend(self.shelf.offers.keys());
+        // A receipt has whole rules, so what was written in them stays as their text does.
+        let past = self.past_rules.values().rev().flat_map(|version| &version.rules.lists);
+        let mut room = PAST_RULES_BYTES;
+        for (_, list) in past.filter(|(name, _)| is_from_rules(name)) {
+            if list.bytes as usize <= room && kept.insert(&list.hash) {
+                room -= list.bytes as usize;
+            }
+        }
+        let unused = self.shelf.whole.keys().filter(|hash| !kept.contains(hash));
+        for hash in Vec::from_iter(unused.cloned()) {
+            self.shelf.whole.remove(&hash);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use seine_lists::Feed;
+
+    use super::*;
+    use crate::message::control::Request;
+    use crate::message::map::{Charter, Shape};
+
+    fn control() -> Control {
+        let (shape, founders, rules) = (Shape::smallest(), Vec::new(), RuleSet::default());
+        Control::new(&Charter { id: 1, shape, founders, rules, workers: None })
+    }
+
+    fn list(number: u64) -> (List, RuleSet) {
+        let list = Feed::read(format!("{number}.example").as_bytes(), None).unwrap().list;
+        let lists = [("threats".into(), list.clone().into())].into();
+        (list, RuleSet { lists, ..RuleSet::default() }.without_entries())
+    }
+
+    fn offer(control: &mut Control, list: &List) {
+        control.take_list_piece(&ListPiece::of(list, 0, usize::MAX)).unwrap();
+    }
+
+    #[test]
+    fn rules_start_only_with_a_whole_list_whatever_the_order_of_its_pieces() {
+        let (mut control, (list, rules)) = (control(), list(1));
+        for offset in [12, 0, 24, 0, 12, 12, 24] {
+            let reply = control.grant(Request::SetRules(rules.clone())).unwrap();
+            assert!(matches!(reply, Reply::WantsList { .. }), "{reply:?}");
+            control.take_list_piece(&ListPiece::of(&list, offset, 12)).unwrap();
+        }
+        assert!(matches!(control.grant(Request::SetRules(rules)), Ok(Reply::RulesVersion(2))));
+
+        let mut forged = ListPiece::of(&list, 0, usize::MAX);
+        forged.hash = "other".into();
+        assert!(control.take_list_piece(&forged).is_err());
+    }
+
+    #[test]
+    fn a_list_stays_while_a_replay_needs_it_and_an_abandoned_one_goes() {
+        let mut control = control();
+        offer(&mut control, &list(0).0);
+        for number in 1..=20 {
+            let (list, rules) = list(number);
+            control.horizon = 10 * number;
+            offer(&mut control, &list);
+            control.grant(Request::SetRules(rules)).unwrap();
+        }
+        control.index += OFFER_LASTS;
+        control.advance(Vec::new(), 185, None);
+        let needed = BTreeSet::from([18, 19, 20].map(|number| list(number).0.hash().clone()));
+        assert_eq!(BTreeSet::from_iter(control.shelf.whole.into_keys()), needed);
+    }
+
+    #[test]
+    fn large_lists_wait_for_checkpoints_to_make_room() {
+        let mut control = control();
+        let mut apply = |number, trim| {
+            let (list, mut rules) = list(number);
+            rules.lists.values_mut().for_each(|list| list.bytes = MAX_BYTES as u32);
+            control.horizon = 10 * number;
+            control.advance(Vec::new(), trim, None);
+            offer(&mut control, &list);
+            control.put_off(&rules).is_none() && control.grant(Request::SetRules(rules)).is_ok()
+        };
+        let taken = [(1, 0), (2, 0), (3, 0), (4, 0), (4, 21)].map(|(list, trim)| apply(list, trim));
+        assert_eq!(taken, [true, true, true, false, true]);
+    }
+}

@@ -1,0 +1,131 @@
+//! Feeds as they are published, and searches against a plain scan.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use ipnet::IpNet;
+use seine_lists::{Entries, Feed, List};
+
+fn read(text: &str, column: Option<&str>) -> Result<List, String> {
+    Feed::read(text.as_bytes(), column).map(|feed| feed.list).map_err(|error| error.to_string())
+}
+
+#[track_caller]
+fn assert_gives(entries: &str, feeds: &[&str]) {
+    let (prefixes, domains): (Vec<_>, Vec<_>) = entries.split(' ').partition(|it| it.contains('/'));
+    let expected = List::new(Entries {
+        prefixes: prefixes.into_iter().map(|it| it.parse().unwrap()).collect(),
+        domains: domains.into_iter().map(String::from).collect(),
+    });
+    for feed in feeds {
+        let of_windows = format!("\u{feff}{}\r\n\r\n", feed.replace('\n', "\r\n"));
+        for saved in [*feed, &of_windows, &feed.replace('\n', "\r")] {
+            assert_eq!(read(saved, None).as_ref(), Ok(&expected), "{saved:?}");
+        }
+    }
+}
+
+#[test]
+fn every_form_of_a_feed_gives_the_same_list() {
+    assert_gives(
+        "192.0.2.7/32 198.51.100.0/24 evil.example",
+        &[
+            "192.0.2.7\n198.51.100.0/24\nevil.example",
+            "# A \"feed\n\n  EVIL.example.  \n192.0.2.7 # seen, twice\n192.0.2.7\n198.51.100.9/24",
+            "; DROP\n192.0.2.7/32 ; SBL1\n198.51.100.0/24 ; SBL2\n// more\n*.evil.example",
+            "192[.]0[.]2[.]7\n198.51.100.0-198.51.100.255\nevil[.]example\n::ffff:192.0.2.7",
+            "198.51.100.0 - 198.51.100.255\n192.0.2.7 # the \"worst\"\n\"evil.example\"",
+            "# IP\tnumber of lists\n192.0.2.7\t5\n198.51.100.0/24\t1\nevil.example\t2",
+            "192.0.2.7\n198.51.100.0\t198.51.100.255\t24\t300\tNET\n||evil.example^",
+            "IP Address\n192.0.2.7\n198.51.100.0/24\nevil.example",
+            "indicator,source\n192.0.2.7,a.example\n198.51.100.0/24,\"b, \"\"c\"\"\nd\"\n,\nevil.example,",
+            "Our feed\nof 2027-01-08\n\nsource; Indicator\na.example;192.0.2.7\n;198.51.100.0/24\nb;evil.example",
+            "Zeit;Ziel\n1;192.0.2.7\n2;198.51.100.0/24\n3;evil.example",
+            "Ziel;Zeit\n192.0.2.7;1\n198.51.100.0/24;2\nevil.example;3",
+            "####\n# \"seen\",\"ioc_value\",\"ioc_type\",\"malware\"\n\"1\", \"192.0.2.7:443\", \"ip:port\", \"win.a\"\n\
+             \"2\", \"198.51.100.0/24\", \"net\", \"b, c\"\n\"3\", \"http://x.example/a\", \"url\", \"\"\n\
+             \"4\", \"evil.example\", \"domain\", \"win.b\"\n# Number of entries: 4",
+            "#fields\tindicator\tindicator_type\tmeta.source\n192.0.2.7\tIntel::ADDR\t\"a\n\
+             evil.exe\tIntel::FILE_NAME\t-\n198.51.100.0/24\tIntel::SUBNET\t-\n\
+             x.example\tIntel::URL\t-\nevil.example\tIntel::DOMAIN\tb.example",
+        ],
+    );
+    assert_gives(
+        "a.example b.example",
+        &[
+            "127.0.0.1 localhost\n255.255.255.255 broadcasthost\n::1 localhost\n0.0.0.0 0.0.0.0\n0.0.0.0 a.example b.example # ads",
+            "127.0.0.1\ta.example\n127.0.0.1\t\tb.example",
+            "[Adblock Plus 2.0]\n! Title: ads\n||a.example^\n||b.example^",
+        ],
+    );
+}
+
+#[test]
+fn a_bad_or_unclear_line_is_named() {
+    for (feed, error) in [
+        ("192.0.2.7\n\n192.0.2.300", "line 3: \"192.0.2.300\" is no address"),
+        ("192.0.2.x\n192.0.2.7", "line 1: \"192.0.2.x\" is no address"),
+        ("192.0.2.300,bot\n192.0.2.7,bot", "line 1: "),
+        ("192.0.2.7\n10.0.0.0/33", "line 2: "),
+        ("192.0.2.7\nnonsense", "line 2: "),
+        ("<html>\n<title>Too many requests</title>", "line 1: "),
+        ("a.example\nhttps://b.example/file", "line 2: \"https://b.example/file\" is a URL"),
+        ("bücher.example", "xn--"),
+        ("ip,note\n192.0.2.7,\"open\n192.0.2.8,b", "line 2: a quote is not closed"),
+        ("ip,domain\n192.0.2.7,a.example", "line 1: the entry could be \"ip\" or \"domain\""),
+        ("192.0.2.7,192.0.2.9", "line 1: the entry could be"),
+        ("a.example b.example", "line 1: the entry could be"),
+        (" \n", "it is empty"),
+        ("1\x009\x002\x00", "UTF-8"),
+    ] {
+        let said = read(feed, None).expect_err(feed);
+        assert!(said.contains(error), "{feed:?}: {said}");
+    }
+    for column in ["Domain", "2"] {
+        assert_eq!(read("ip,domain\n192.0.2.7,a.example", Some(column)), read("a.example", None));
+    }
+    assert!(
+        read("ip,domain\n192.0.2.7,a.example", Some("host")).unwrap_err().contains("no header")
+    );
+    assert_eq!(read("# nothing today", None), Ok(List::new(Entries::default())));
+}
+
+#[test]
+fn a_search_finds_the_longest_of_nested_prefixes() {
+    let rng = &mut fastrand::Rng::with_seed(1);
+    // Near both ends of both families.
+    let addr = |rng: &mut fastrand::Rng| -> IpAddr {
+        let bits = if rng.bool() { rng.u128(..64) } else { !rng.u128(..64) };
+        if rng.bool() { Ipv4Addr::from(bits as u32).into() } else { Ipv6Addr::from(bits).into() }
+    };
+    for _ in 0..2_000 {
+        let prefixes = Vec::from_iter((0..rng.u8(..30)).map(|_| {
+            let host = IpNet::from(addr(rng));
+            let shorter = if rng.u8(..20) == 0 { u8::MAX } else { rng.u8(..7) };
+            IpNet::new(host.addr(), host.prefix_len().saturating_sub(shorter)).unwrap().trunc()
+        }));
+        let list = List::new(Entries { prefixes: prefixes.clone(), domains: Vec::new() });
+        for addr in (0..50).map(|_| addr(rng)) {
+            let holders = prefixes.iter().copied().filter(|prefix| prefix.contains(&addr));
+            assert_eq!(list.prefix_of(addr), holders.max_by_key(IpNet::prefix_len), "{prefixes:?}");
+        }
+    }
+}
+
+#[test]
+fn a_domain_holds_the_names_under_it_and_no_damage_makes_a_search_panic() {
+    let list =
+        read("evil.example\na.evil.example\n.onion\n10.0.0.0/8\n2001:db8::/32", None).unwrap();
+    let names = ["b.evil.example", "b.a.evil.example", "x.onion", "notevil.example", "example", ""];
+    let found = names.map(|name| list.domain_of(name.as_bytes()).map_or(0, <[u8]>::len));
+    assert_eq!(found, [12, 14, 5, 0, 0, 0]);
+    assert_eq!(serde_json::from_value::<List>(serde_json::to_value(&list).unwrap()).unwrap(), list);
+
+    for bit in 0..8 * list.image().len() {
+        let mut image = list.image().to_vec();
+        image[bit / 8] ^= 1 << (bit % 8);
+        let Some(damaged) = List::of_image(image.into()) else { continue };
+        assert_ne!(damaged, list);
+        _ = names.map(|name| damaged.domain_of(name.as_bytes()));
+        _ = ["10.0.0.1", "2001:db8::1"].map(|addr| damaged.prefix_of(addr.parse().unwrap()));
+    }
+}
