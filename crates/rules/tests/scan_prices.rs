@@ -156,8 +156,7 @@ fn scan_outbreak() {
         (0..scanners).for_each(|client| run.miss(host(client), server(0), 22));
         assert_eq!(run.alerts.iter().any(|alert| alert.rule == "scan_outbreak"), scanners >= 50);
         for alert in &run.alerts {
-            let accuses_nobody = alert.endpoints.client == seine_model::Addr::v4(0);
-            assert_eq!(accuses_nobody, alert.rule == "scan_outbreak");
+            assert_ne!(alert.endpoints.client, seine_model::Addr::v4(0), "{}", alert.rule);
         }
     }
 }

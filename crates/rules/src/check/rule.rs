@@ -39,8 +39,6 @@ pub struct Facts {
     pub category: String,
     pub severity: u8,
     pub technique: String,
-    /// Its alerts are about a crowd, so they do not show the flow that happened to come last.
-    pub blames_nobody: bool,
     pub window_ns: u64,
 }
 
@@ -143,7 +141,6 @@ impl Facts {
             category: "Misc activity".into(),
             severity: 2,
             technique: String::new(),
-            blames_nobody: false,
             window_ns: settings.window_ns(),
         };
         for (index, (fact, value)) in rule.items.facts.iter().enumerate() {
@@ -158,13 +155,6 @@ impl Facts {
                 "revision" => facts.revision = constants.int(value, 1..=u32::MAX.into())? as u32,
                 "category" => facts.category = constants.text(value)?,
                 "severity" => facts.severity = constants.int(value, 1..=4)? as u8,
-                "blames" => {
-                    facts.blames_nobody = match constants.text(value)?.as_str() {
-                        "nobody" => true,
-                        "flow" => false,
-                        _ => return Err(Error::new(value.span, r#"expected "flow" or "nobody""#)),
-                    }
-                }
                 _ => facts.technique = Escaped(constants.text(value)?.as_bytes()).to_string(),
             }
         }

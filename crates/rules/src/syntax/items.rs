@@ -11,7 +11,7 @@ use super::parser::Parser;
 use crate::constant::Constant;
 use crate::diagnostics::{Checked, Error, Span};
 
-const FACTS: [&str; 7] = ["title", "id", "revision", "category", "severity", "technique", "blames"];
+const FACTS: [&str; 6] = ["title", "id", "revision", "category", "severity", "technique"];
 
 impl Parser<'_> {
     pub fn file(mut self) -> Checked<File> {
