@@ -37,8 +37,13 @@ fn uses(rule: &Rule, table: usize) -> impl Iterator<Item = Use<'_>> {
 }
 
 /// Whether an effect is a reason to run its handler.
-pub fn acts(effect: &Effect) -> bool {
+fn acts(effect: &Effect) -> bool {
     !effect.is_read() && !matches!(effect.action, Action::CountIgnored)
+}
+
+/// Whether it does nothing until a list is loaded, so that its events need not be computed.
+pub fn awaits_list(handler: &Handler) -> bool {
+    handler.list_use.has_idle_search && !handler.effects.iter().any(acts)
 }
 
 /// For each value, whether it is among `roots` or goes into one, perhaps through a read.
