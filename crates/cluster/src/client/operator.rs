@@ -134,7 +134,9 @@ impl Operator {
                 None => self.reply = Some(Ok(reply)),
                 Some(change) => match change.hear(reply) {
                     Step::Request(request) => self.send(request),
-                    Step::Ask(pause, query) => self.paused = Some((query, pause, None)),
+                    Step::Ask(pause, lists) => {
+                        self.paused = Some((Query::WorkersHave(lists), pause, None))
+                    }
                     Step::Done(reply) => self.reply = Some(reply),
                 },
             },

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use seine_lists::{List, ListHash};
 
-use crate::message::control::{Query, Reply, Request};
+use crate::message::control::{Reply, Request};
 use crate::message::lists::ListPiece;
 use crate::message::tuning::ms;
 
@@ -24,8 +24,8 @@ pub(super) struct RuleChange {
 
 pub(super) enum Step {
     Request(Request),
-    /// After this pause.
-    Ask(Duration, Query),
+    /// After this pause, whether the workers have these.
+    Ask(Duration, Vec<ListHash>),
     Done(Result<Reply, String>),
 }
 
@@ -51,13 +51,13 @@ impl RuleChange {
                     }
                     Some(_) => {
                         self.sent.push(hash);
-                        Step::Ask(Duration::ZERO, Query::WorkersHave(self.sent.clone()))
+                        Step::Ask(Duration::ZERO, self.sent.clone())
                     }
                 }
             }
             Reply::WorkersHave(false) if self.waited < WAIT_FOR_WORKERS => {
                 self.waited += ASK_EVERY;
-                Step::Ask(ASK_EVERY, Query::WorkersHave(self.sent.clone()))
+                Step::Ask(ASK_EVERY, self.sent.clone())
             }
             Reply::WorkersHave(_) => Step::Request(self.request.clone()),
             reply => Step::Done(Ok(reply)),
