@@ -4,9 +4,8 @@ goes on listing the alerts that the restore has undone, undimmed, and shows no n
 With `control` the cluster is only restarted."""
 
 import shutil
-import time
 
-from lib.base import CONTROL, D, S, T, main, spawn
+from lib.base import CONTROL, D, S, T, main, sh, spawn
 from lib.clients import ingest, pcap, saved, scans, until, up
 from lib.local import cli, meta
 from lib.page import Page
@@ -24,7 +23,7 @@ def body():
     up()
     feed(1000, 10)
     spawn("console", S, "console", "--dir", D, "--http", "127.0.0.1:7999")
-    time.sleep(0.5)
+    assert until(lambda: sh("ss", "-Hltn", "sport = 7999").stdout)
     page = Page("http://127.0.0.1:7999/")
     assert until(lambda: page.text("#alerts-note") == "13 saved"), page.text("body")
     cli("down")

@@ -15,6 +15,7 @@ import time
 from lib.base import CONTROL, D, S, T, log, main, spawn
 from lib.clients import T0, ingest, scan, up
 from lib.frames import HEADER, records
+from lib.local import wait_for_taps
 from lib.taps import veth
 
 
@@ -28,7 +29,7 @@ def body():
     assert ingest("-r", big, "--wait", t=150).returncode == 0
     wire = veth("east")
     spawn("tap", S, "ingest", "--dir", D, "-i", "east", "--ring", "96MiB")
-    time.sleep(3)
+    wait_for_taps("east")
     follow, seen, sent = spawn("follow", S, "alerts", "--dir", D, "--follow", stdout=sp.PIPE), {}, {}
     threading.Thread(
         target=lambda: [seen.setdefault(json.loads(line)["src_ip"], time.time()) for line in follow.stdout], daemon=True

@@ -9,7 +9,7 @@ from lib.base import CONTROL, D, S, main, say, spawn
 from lib.base import sh_or_124 as sh
 from lib.core import cli, faulty_disk, sig, tmpfs, up, verdict
 from lib.frames import frame
-from lib.local import N, follow, seen, start
+from lib.local import N, follow, seen, start, wait_for_taps
 
 
 def body():
@@ -26,7 +26,7 @@ def body():
     [sh("ip", "link", "set", "dev", i, "arp", "off", "up") for i in ("e", "eo")]
     spawn("ingest", S, "ingest", "--dir", D, "-i", "e=e", "--ring", "96MiB")
     follow()
-    time.sleep(2)
+    wait_for_taps("e")
     wire = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
     wire.bind(("eo", 0))
     [open(f + "/sync_ms", "w").write("0" if CONTROL else "82") for f in folders]

@@ -11,7 +11,7 @@ import sys
 import time
 
 from lib.base import CONTROL, D, P, T, must, say
-from lib.local import key
+from lib.local import key, wait_for_taps
 from lib.operator import alerts, end, ingest, init, keeper, main, ready, scanners, sh, status, traffic, verdict, worker
 from lib.taps import sent, tap
 
@@ -25,7 +25,7 @@ def body():
     ready()
     tap("east")
     ingest("in", d=D + "/access/ingress")
-    time.sleep(2)
+    wait_for_taps("east")
     traffic(slow=False)
     time.sleep(5)
     end(*K, sig=signal.SIGTERM)

@@ -86,7 +86,7 @@ def body():
     end("w1", sig=signal.SIGTERM)
     worker("w1")
     time.sleep(12)  # An ordinary restart of a worker node.
-    missing, extra, _ = finish(rules=RULES)
+    missing, extra, _ = finish(5, rules=RULES)
     return [
         why
         for why, is_so in (

@@ -23,7 +23,7 @@ def body():
     time.sleep(3)
     P["in"].send_signal(signal.SIGHUP)
     time.sleep(6)
-    missing, _, count = finish()
+    missing, _, count = finish(5)
     say("the ingress has ended with", P["in"].poll())
     return missing and f"{len(missing)} alerts are missing, and {count['east']['uncounted']} frames are uncounted"
 

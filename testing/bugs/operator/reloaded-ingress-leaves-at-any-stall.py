@@ -40,7 +40,7 @@ def body():
     say("the old ingress's exit:", old.poll())
     install(NEW)
     time.sleep(6)
-    missing, extra, count = finish(only=["address_scan"])
+    missing, extra, count = finish(5, only=["address_scan"])
     if missing or count["east"]["accepted"] != count["east"]["sent"]:
         return f"{len(missing)} alerts missing; {count['east']}"
 

@@ -10,6 +10,7 @@ import json
 import time
 
 from lib.base import CONTROL, D, must, say
+from lib.local import wait_for_taps
 from lib.operator import (
     ADDRESS,
     S,
@@ -37,7 +38,7 @@ def body():
     ready()
     tap("east")
     ingest("in", d=D + "/access/ingress")
-    time.sleep(2)
+    wait_for_taps("east")
     traffic()
     time.sleep(3)
     running = ["k1", "k2", "k3"]

@@ -8,7 +8,7 @@ import time
 
 from lib.base import CONTROL, main
 from lib.base import procs as everything
-from lib.record import ingest, run, sig, status, tap, until, up
+from lib.record import catch_up, ingest, run, sig, tap, until, up
 from lib.small import compare, scanners, source
 
 
@@ -18,7 +18,8 @@ def body():
     ingest("e", "east")
     until(lambda: source("east"), 20, "east")
     line = "tcpdump -Z root -U --immediate-mode -s 200 -B 65536 -i west -w -"
-    everything.append(dump := sp.Popen(line.split(), stdout=sp.PIPE, stderr=sp.DEVNULL))
+    everything.append(dump := sp.Popen(line.split(), stdout=sp.PIPE, stderr=sp.PIPE))
+    assert any(b"listening" in row for row in dump.stderr)
     run("pipe", "ingest --dir c/access/ingress -r west=-", stdin=dump.stdout)
     time.sleep(2)
     stop = threading.Event()
@@ -30,8 +31,7 @@ def body():
     sig("CONT", "e")
     time.sleep(2)
     stop.set()
-    end = time.time() + 2
-    until(lambda: status().get("saved_ns", 0) > end * 1e9, 40, "the cluster to catch up")
+    catch_up()
     missing, _ = compare()
     return missing and f"{len(missing)} scans are not named, and {source('west')['refused']} frames were refused"
 

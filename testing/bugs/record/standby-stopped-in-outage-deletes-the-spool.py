@@ -7,7 +7,7 @@ import threading
 import time
 
 from lib.base import CONTROL, main, say
-from lib.record import ingest, keepers, must, procs, sig, start, status, tap, until, up
+from lib.record import catch_up, ingest, keepers, must, procs, sig, start, tap, until, up
 from lib.small import compare, counts, scanners, source
 
 
@@ -37,8 +37,7 @@ def body():
     must("keepers", "wait")
     time.sleep(3)
     stop.set()
-    end = time.time() + 2
-    until(lambda: status().get("saved_ns", 0) > end * 1e9, 40, "the cluster to catch up")
+    catch_up()
     missing, _ = compare()
     return missing and f"{len(missing)} scans are not named; {counts('east')}"
 

@@ -6,7 +6,7 @@ import threading
 import time
 
 from lib.base import CONTROL, main
-from lib.record import cut, ingest, keepers, links, run, sig, start, status, tap, until, up
+from lib.record import catch_up, cut, ingest, keepers, links, run, sig, start, tap, until, up
 from lib.small import compare, counts, scanners, source
 
 
@@ -31,8 +31,7 @@ def body():
     cure()
     time.sleep(3)
     stop.set()
-    end = time.time() + 2
-    until(lambda: status().get("saved_ns", 0) > end * 1e9, 40, "the cluster to catch up")
+    catch_up()
     missing, _ = compare()
     return missing and f"{len(missing)} scans are not named; {counts('east')}"
 

@@ -8,7 +8,7 @@ import threading
 import time
 
 from lib.base import CONTROL, main, say
-from lib.record import cut, links, run, sh, status, tap, thread, until, up
+from lib.record import catch_up, cut, links, run, sh, status, tap, thread, until, up
 from lib.small import count, scan, send
 
 TAPS = range(12)
@@ -48,8 +48,7 @@ def body():
     assert time.time() - began < 11, "the cut was too long"
     time.sleep(3)
     stop.set()
-    end = time.time() + 2
-    until(lambda: status().get("saved_ns", 0) > end * 1e9, 40, "the cluster to catch up")
+    catch_up()
     lost = {it["name"]: count["b" + it["name"][1:]] - it["accepted"] for it in status()["sources"]}
     for it in status()["sources"]:
         if lost[name := it["name"]]:
