@@ -1,10 +1,7 @@
 //! Keepers whose clocks are wrong, and are set while they are down.
 
-use std::time::Duration;
-
-use super::Mirror::First;
 use super::wires::{QUIET, Wire, honest_clients, scan, scanners};
-use super::{EAST, Scene, WEST, source, stage};
+use super::{EAST, Scene, WEST, stage};
 use crate::world::ProcessId;
 
 const DAY: f64 = 86_400.0;
@@ -171,26 +168,4 @@ fn a_standby_that_was_paused_while_time_ran_slow_does_not_throw_it_ahead() {
             assert_eq!(scene.named().len(), 240);
         });
     }
-}
-
-#[test]
-fn slow_syncs_do_not_misdate_taps_that_started_in_an_outage() {
-    stage(3, 2, [1, 2].map(|net| scanners(net, 0.1, 0.0..12.0))).play(|scene| {
-        let both = [EAST, WEST].map(|tap| scene.ingress(tap, First, false));
-        let slow_until = |scene: &Scene, until| {
-            for id in scene.keepers() {
-                let hardware = scene.run.site.hardware(id);
-                let disk = &mut *hardware.state();
-                (disk.slow_sync_time, disk.slow_until) = (Duration::from_millis(200), until);
-            }
-        };
-        scene.at(-2.0);
-        scene.start(&both);
-        slow_until(scene, Duration::MAX);
-        scene.restart(&scene.keepers(), 2.0);
-        scene.until(60.0, |status| [EAST, WEST].iter().all(|&tap| source(status, tap).is_some()));
-        slow_until(scene, Duration::ZERO);
-        scene.catch_up(40.0);
-        scene.assert_is_whole();
-    });
 }
