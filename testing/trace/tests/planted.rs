@@ -70,6 +70,14 @@ fn lookalikes_raise_nothing_and_hide_no_attack() {
     }
 }
 
+/// As a real one does. `slow_encrypted_guessing` tells it from a guesser by that.
+#[test]
+fn a_device_with_a_stale_password_sends_logins_of_one_length() {
+    let spec = spec("seed=2381703938,rate=1,lookalikes=200,seconds=1000,attacks=none,alerts=0");
+    let verdict = verdict(&spec, &detector(&[]));
+    assert!(verdict.is_exact(), "{verdict}");
+}
+
 /// Rules that weigh nothing accuse them, so they are a real test.
 #[test]
 fn lookalikes_pass_the_thresholds() {

@@ -193,7 +193,7 @@ pub fn encrypted(campaign: &mut Campaign, short: usize) {
     let guess = |nth| {
         let now = campaign.moment(nth, count);
         let mut flow = campaign.flow(now, |scene| scene.tcp(pair, 993));
-        tls::mail_session(&mut flow, campaign.out, false)
+        tls::mail_session(&mut flow, campaign.out, 30 + nth % 20, false)
     };
     let times: Vec<_> = (0..count).map(guess).collect();
     let subject = format!("{} {} 993", pair.0, pair.1);
@@ -206,8 +206,7 @@ pub fn slowly_encrypted(campaign: &mut Campaign, short: usize) {
     let guess = |nth| {
         let now = campaign.moment(nth, count);
         let mut flow = campaign.flow(now, |scene| scene.tcp(pair, 993));
-        tls::connect(&mut flow, campaign.out);
-        tls::mail_dialogue(&mut flow, campaign.out, 30 + nth % 9, false)
+        tls::mail_session(&mut flow, campaign.out, 30 + nth % 9, false)
     };
     let times: Vec<_> = (0..count).map(guess).collect();
     let subject = format!("{} {} 993", pair.0, pair.1);

@@ -35,18 +35,12 @@ pub fn handshake(flow: &mut Flow, out: &mut Calendar) {
     flow.send(out, Side::Server, &server, Fill::Opaque.of(certificates));
 }
 
-/// IMAP inside TLS: the greeting, a login and, if that is accepted, a look at the inbox. Says when
+/// IMAP inside TLS: the greeting, a login of this length and, if that is accepted, a look at the inbox. Says when
 /// it was closed.
-pub fn mail_session(flow: &mut Flow, out: &mut Calendar, accepted: bool) -> Time {
-    connect(flow, out);
-    let login = flow.rng.usize(30..50);
-    mail_dialogue(flow, out, login, accepted)
-}
-
-/// The same after its handshake, with a login of this length.
-pub fn mail_dialogue(flow: &mut Flow, out: &mut Calendar, login: usize, accepted: bool) -> Time {
+pub fn mail_session(flow: &mut Flow, out: &mut Calendar, login: usize, accepted: bool) -> Time {
     /// What TLS 1.3 adds to a message, inside its record.
     const SEAL_BYTES: usize = 17;
+    connect(flow, out);
     let refused = [(58, 620), (15, 170), (login, 56), (11, 55)];
     let inbox = [(58, 620), (15, 170), (login, 420), (17, 390), (32, 75), (24, 130), (11, 55)];
     for &(request, reply) in if accepted { &inbox[..] } else { &refused } {

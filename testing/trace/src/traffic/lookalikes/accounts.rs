@@ -36,6 +36,11 @@ impl Account {
         hash(self.0, 2)
     }
 
+    /// A device sends the same name and password each time.
+    fn login_bytes(self) -> usize {
+        30 + hash(self.0, 6) as usize % 20
+    }
+
     /// Whether the account is among a share of all, which `habit` tells from other such shares.
     fn is_among(self, share: f64, habit: u64) -> bool {
         (hash(self.0, habit) as f64) < share * u64::MAX as f64
@@ -104,7 +109,7 @@ pub(super) fn behind_nat(rng: &mut Rng, site: Site) -> Host {
             return mistakes.log_in(scene, account, pair);
         }
         let accepted = !account.is_among(mistakes.stale_devices, 4);
-        tls::mail_session(&mut scene.tcp(pair, 993), scene.out, accepted);
+        tls::mail_session(&mut scene.tcp(pair, 993), scene.out, account.login_bytes(), accepted);
     };
     Host::new(people as f64 / 200.0, rng.heavy(5 * MINUTE, 4), step)
 }
@@ -127,7 +132,7 @@ pub(super) fn stale_password(rng: &mut Rng, site: Site) -> Host {
     let step = move |scene: &mut Scene, progress| {
         let mended = progress > mended_at;
         if is_encrypted {
-            tls::mail_session(&mut scene.tcp(pair, 993), scene.out, mended);
+            tls::mail_session(&mut scene.tcp(pair, 993), scene.out, account.login_bytes(), mended);
             return;
         }
         let password = if mended { account.password() } else { account.old_password() };
