@@ -40,7 +40,7 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 30 | Three wrong clocks | fixed; limit; open (not tried) | `the_leader_reboots_beside_a_clock_…` | The boot is the limit. Slew small leaps forward. |
 | 31 | A stalled processor, and a loop just begun | open (not tried) | | List more frames in the mark. |
 | 32 | A busy card hides a few drops | open (not tried) | | No idea yet. |
-| 33 | A client that pipelines | fixed; limit; open (not tried) | `the_reply_to_a_missed_command_…`, `a_missed_head_…` | One that never waits: pair from the end. Doubting one that is met in mid-stream was tried, and lost real break-ins. |
+| 33 | A client that pipelines | fixed; limit | `a_client_that_never_waits_…`, `a_client_that_is_met_in_…`, `a_second_gap_…`, `a_success_after_a_gap_takes_…` | One that shows no sign of it, and a success between two gaps. |
 | 34 | Redis's verdicts shift | fixed; open (not tried) | `field/redis-pipelined-*`, `field/redis-replies-*` | After a gap, a refusal can go to a neighbour's user. |
 | 35 | `-i any` misses a link that is down; answers are lost with no sign | open (not tried) | | The second is probably a limit. |
 | 36 | `domain_flood` on slow or lossy domains | fixed; open (not tried) | `nor_do_the_last_losses_…` | Slow ones: wait as long as resolvers do. |
@@ -52,7 +52,7 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 42 | A binary value in Redis | open (not tried) | | Ship the bytes near a hole. |
 | 43 | Reused ports | fixed; open (not tried) | `field/reused-ports-*`, `field/forged-fin-before-* rst` | Within 1 s. Compare the first bytes. |
 | 44 | A link that is down hides scans | limit | | |
-| 45 | Logins behind many others; commands under TLS | fixed; open (not tried) | `a_login_among_two_thousand_…` | Successes beyond 2,048. TLS is probably a limit. |
+| 45 | Logins behind many others; commands under TLS | fixed; open (not tried) | `so_does_one_for_which_the_queue_…` | TLS is probably a limit. |
 | 46 | Over 900 amounts | open (not tried) | | Delta-coded amounts, and keys that span cells. |
 | 47 | SSH miscounts; a lone miss | open (not tried) | | SSH is probably a limit. A lone miss costs memory. |
 | 48 | An upgrade from 0.1.0 splits flows | open (not tried) | | No idea yet. |

@@ -18,11 +18,25 @@ If replies are owed to missed commands, the last commands' own replies find noth
 - Counting every stray `-ERR` that speaks of a password made POP3's reader count Redis's errors, since both read a flow on an odd port.
 - A reader whose stretch ended before the first reply was dropped with its logins. That hid a batch of 30 guesses behind a PING.
 
-**What it costs.** After a gap, a break-in is reported at the next pause or the close, or after `flow.tcp_idle` if the connection stays silent. A second gap before that loses it. An idle reader takes up to 32 bytes more.
+## Pairing from the end
+The first build dropped what was held at a stray reply or a second gap, and waited `flow.tcp_idle`, 300 s, for a silent server. A success that a timer had read got no timer at all.
 
-**What is left.**
-- A client that always keeps a request in flight loses its successes after a gap. Pairing anew from the end would find them, but only once flows tell readers that no later command was missed. Otherwise the reply to a missed QUIT would let in the last guess.
-- Such a client still gets a false login if the taps missed every sign that it pipelines, and its last reply never comes. A client that takes turns shows the same frames.
+| Problem | Option | Outcome |
+|---|---|---|
+| A client that never waits | Keep tries and successes by their places, and move each success back once for each stray reply | Chosen. TCP's numbers say whether the last command and reply were read. |
+| The wait | 1 s for all | Not built. A page's 200 would pass for a guess's while PAM delays the refusal. |
+| | 1, 4 or 20 s, by what the reply and the client have shown | Chosen. A connection has one such timer, which sets itself again. |
+| A second gap | Keep the pairs of a client that takes turns | Chosen. A reply that is the first to acknowledge unread bytes is no sign of pipelining. |
+| Mid-stream | Doubt every success | 7 of the 9 tests of old clusters failed, since break-ins by FTP had later times. |
+| | The same, but for a reply that only a login gets, among tries of one user | Chosen. |
+| A full queue | Keep each further command's place and kind, and what that kind has in common | Chosen. It replaces FTP's own count, and takes at most 8 bytes a command. |
+
+**Wrong guesses.**
+- Not every stray reply is owed. A 408, or POP3's farewell, moved a page's 200 or the reply to USER back to the guess before.
+- A stray reply after a missed reply seemed harmless. It was the only sign of a client that pipelined, and two guesses got in.
+- Only Redis doubted a direction that it took up midway. HTTP on an odd port let three guesses in when its first request was missed.
+
+What is left are [two limits](../docs/limits.md#traffic).
 
 ## Real servers
 Each ran on the loopback interface, and `seine detect` read the capture.

@@ -185,9 +185,13 @@ impl Flows {
     ) {
         self.advance(config, now, emit);
         SCRATCH.with_borrow_mut(|scratch| {
-            scratch.plan.due.clear();
-            self.timers.take_early(now, has_ended, &mut scratch.plan.due);
-            if !scratch.plan.due.is_empty() {
+            // The end of one wait can start another.
+            loop {
+                scratch.plan.due.clear();
+                self.timers.take_early(now, &has_ended, &mut scratch.plan.due);
+                if scratch.plan.due.is_empty() {
+                    break;
+                }
                 let (mut none, no_bodies) = (Burst::default(), &Body::default());
                 self.take(config, scratch, (&mut none, no_bodies), (now, now), emit);
             }

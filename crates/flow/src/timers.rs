@@ -25,11 +25,13 @@ pub enum Purpose {
     Answer,
     /// Keeps the connection of a closed flow that is forgotten, if that may go on.
     Linger,
+    /// Settles the successes that wait for proof, if the server has sent nothing from this position on.
+    Rest(u32),
 }
 
 impl Purpose {
     pub fn is_of_stream(self) -> bool {
-        matches!(self, Self::Hole(_) | Self::Silence(_))
+        matches!(self, Self::Hole(_) | Self::Silence(_) | Self::Rest(_))
     }
 }
 

@@ -278,10 +278,20 @@ impl<'a> Turns<'a> {
                 return (self.emit)(&mut Event { moment, endpoints, flow_serial, data });
             }
             _ if is_stale => return,
-            Purpose::Hole(seq) => {
-                let emit = &mut awaiting_answers(config, ends, self.timers, self.emit);
-                let output = &mut Output { config, key, moment, emit };
-                return self.connections.give_up(flow, seq, sender, self.counts, output);
+            Purpose::Hole(seq) | Purpose::Rest(seq) => {
+                let wait = {
+                    let emit = &mut awaiting_answers(config, ends, self.timers, self.emit);
+                    let output = &mut Output { config, key, moment, emit };
+                    match purpose {
+                        Purpose::Rest(_) => self.connections.rest(flow, seq, self.counts, output),
+                        _ => self.connections.give_up(flow, seq, sender, self.counts, output),
+                    }
+                };
+                if let Some(Wait { purpose, delay }) = wait {
+                    let cause = Stamp { time: *time, ..cause };
+                    self.timers.set(delay, Timer { purpose, cause, ..*timer });
+                }
+                return;
             }
             Purpose::Silence(seq) => {
                 let emit = &mut awaiting_answers(config, ends, self.timers, self.emit);

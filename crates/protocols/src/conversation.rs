@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::cell::LazyCell;
 use std::ops::Range;
 
-use seine_model::{EventKind, Packet};
+use seine_model::{EventKind, Packet, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::lines::is_blank;
@@ -13,6 +13,7 @@ use crate::probe::PROBE_BYTES;
 use crate::protocol::{Emit, Reads, Segment};
 use crate::registry::{Reader, Sides};
 use crate::signature::limited;
+use crate::waiting::Pairing;
 use crate::{Context, Finding, Notes, Probe, Readers, Service, opaque_middle};
 
 /// A larger conversation is not copied to try a segment out.
@@ -58,7 +59,9 @@ impl Attached {
     }
 
     fn is_over(&self) -> bool {
-        self.left == [0; 2] && !self.reader.get().holds_back() || self.reader.get().is_done()
+        let reader = self.reader.get();
+        self.left == [0; 2] && !reader.holds_back() && reader.patience().is_none()
+            || reader.is_done()
     }
 
     /// How many of the next `len` bytes it gets.
@@ -77,10 +80,10 @@ impl Attached {
         }
     }
 
-    fn rest(&mut self, emit: Emit) {
+    fn rest(&mut self, is_whole: bool, emit: Emit) {
         let service = self.reader.service();
         if let Some(pairing) = self.reader.get_mut().pairing() {
-            pairing.rest(service, emit);
+            pairing.rest(is_whole, service, emit);
         }
     }
 
@@ -111,11 +114,12 @@ impl Attached {
             let (service, reader) = (self.reader.service(), self.reader.get_mut());
             if let Some(pairing) = reader.pairing() {
                 pairing.hear(from_client, context.now, service, emit);
+                pairing.note_sent(if from_client { bytes.len() } else { 0 });
             }
             reader.data(from_client, &bytes[..taken as usize], context, emit);
             if !from_client && self.left[0] == 0 {
                 reader.last_reply(emit);
-                self.rest(emit);
+                self.rest(false, emit);
             }
             self.leave_if_deep(from_client);
         }
@@ -291,11 +295,13 @@ impl Conversation {
         let left = &mut attached.left[usize::from(from_client)];
         if std::mem::replace(left, depth.max(*left)) == 0 && is_midway {
             let reader = attached.reader.get_mut();
-            if !from_client {
+            if from_client {
+                reader.pairing().into_iter().for_each(Pairing::miss_start);
+            } else {
                 reader.missed_greeting();
-            }
-            if has_started {
-                if from_client { reader.missed_commands() } else { reader.missed_replies() }
+                if has_started {
+                    reader.missed_replies();
+                }
             }
         }
         attached
@@ -376,6 +382,11 @@ impl Conversation {
     /// Whether it needs to be [ended](Self::end) if the server says no more.
     pub fn holds_back(&self) -> bool {
         self.readers.iter().any(|each| each.reader.get().holds_back())
+    }
+
+    /// After how long a silence of the server it needs to be [settled](Self::settle).
+    pub fn patience(&self) -> Option<Time> {
+        self.readers.iter().filter_map(|each| each.reader.get().patience()).max()
     }
 
     /// The same of a direction with a hole, which may hold the first bytes that would show it.
@@ -515,12 +526,19 @@ impl Conversation {
         self.stop_awaiting_start(from_client);
         for reader in self.readers.iter_mut().map(|attached| attached.reader.get_mut()) {
             reader.missed_start(from_client);
+            reader.pairing().into_iter().for_each(Pairing::miss_start);
         }
     }
 
     /// From now on, a direction is recognised only by one segment.
     pub fn stop_awaiting_start(&mut self, from_client: bool) {
         self.missed_start[usize::from(from_client)] = true;
+    }
+
+    /// Says that a direction's next segment is the first to acknowledge some bytes that were not read.
+    pub fn acknowledge_unread(&mut self, from_client: bool) {
+        let pairings = self.readers.iter_mut().filter_map(|each| each.reader.get_mut().pairing());
+        pairings.for_each(|pairing| pairing.acknowledge_unread(from_client));
     }
 
     /// Says that the commands which wait may have been answered before they were read.
@@ -570,9 +588,18 @@ impl Conversation {
         let emit = &mut readers.only_wanted(emit);
         self.readers.retain_mut(|attached| {
             attached.reader.get_mut().end(context, emit);
-            attached.rest(emit);
             !attached.reader.get().is_done()
         });
+    }
+
+    /// Says that no more replies are coming for now. With `is_whole`, the last of them was read, and so was
+    /// every command before it.
+    pub fn settle(&mut self, readers: &Readers, is_whole: bool, emit: &mut impl FnMut(Finding)) {
+        let emit = &mut readers.only_wanted(emit);
+        for attached in &mut self.readers {
+            attached.reader.get_mut().rest(emit);
+            attached.rest(is_whole, emit);
+        }
     }
 
     /// Takes the next segment of one direction unseen, if it lies inside a body that nothing

@@ -1,5 +1,6 @@
 //! LDAP logins: binds and their results (RFC 4511, 4.2).
 
+use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::ber::{self, INTEGER, OCTETS, SEQUENCE};
@@ -92,7 +93,7 @@ impl Ldap {
             (Field::Operation, _) => message.start(Field::Rest, u64::MAX),
             (Field::Simple, _) if NTLM_OPENINGS.contains(&tag) => {
                 message.start(Field::Rest, u64::MAX);
-                self.waiting.back_mut().into_iter().for_each(|bind| bind.1 = None);
+                self.waiting.newest_mut().into_iter().for_each(|bind| *bind = None);
             }
             (Field::Simple, _) if tag != SIMPLE => message.start(Field::OtherAuthentication, len),
             // Those steps succeed with their answer here, which shows even if the bind did not.
@@ -125,7 +126,7 @@ impl Ldap {
                 message.ntlm.read(piece);
                 // A ticket can be longer than what is read.
                 if is_one_of(message.mechanism(), WITHOUT_PASSWORD) {
-                    self.waiting.back_mut().into_iter().for_each(|bind| bind.1 = None);
+                    self.waiting.newest_mut().into_iter().for_each(|bind| *bind = None);
                 }
             }
             _ => {}
@@ -135,7 +136,7 @@ impl Ldap {
     /// Takes the end of a field's content.
     fn finish(&mut self, from_client: bool, context: Context, emit: Emit) {
         let message = &mut self.messages[usize::from(from_client)];
-        let mut note = |tried| _ = self.waiting.back_mut().map(|bind| bind.1 = tried);
+        let mut note = |tried| _ = self.waiting.newest_mut().map(|bind| *bind = tried);
         match message.field {
             Field::Id => return message.field = Field::Operation,
             Field::Version => return message.field = Field::Name,
@@ -161,7 +162,7 @@ impl Ldap {
                         emit(Credentials::unseen(Service::Ldap, true))
                     }
                     (bind, SUCCESS | WITH_NAME) => {
-                        pairing.judge(Service::Ldap, bind.flatten(), Answer::Accepted, emit)
+                        pairing.judge(Service::Ldap, bind.flatten(), Answer::LoginAccepted, emit)
                     }
                     (bind, INVALID_CREDENTIALS) => {
                         pairing.judge(Service::Ldap, bind.flatten(), Answer::LoginRefused, emit)
@@ -265,8 +266,8 @@ impl Protocol for Ldap {
         Some(&mut self.waiting.pairing)
     }
 
-    fn holds_back(&self) -> bool {
-        self.waiting.pairing.holds_back()
+    fn patience(&self) -> Option<Time> {
+        self.waiting.pairing.patience()
     }
 
     fn has_try(&self) -> bool {

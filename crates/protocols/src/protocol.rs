@@ -173,9 +173,6 @@ pub(crate) trait Protocol {
     /// It gets the server's direction from here on, though some of that has passed unread.
     fn missed_replies(&mut self) {}
 
-    /// The same of the client's direction.
-    fn missed_commands(&mut self) {}
-
     fn drop_commands(&mut self) {}
 
     /// A direction starts without its SYN.
@@ -199,6 +196,14 @@ pub(crate) trait Protocol {
     fn holds_back(&self) -> bool {
         false
     }
+
+    /// How long the server must stay silent before it can [`rest`](Self::rest), if it has a verdict for then.
+    fn patience(&self) -> Option<Time> {
+        None
+    }
+
+    /// No more replies are coming for now.
+    fn rest(&mut self, _emit: Emit) {}
 
     /// How many of this direction's next bytes will be counted but not looked at.
     fn skips(&self, _from_client: bool) -> u64 {

@@ -16,6 +16,11 @@ pub(crate) struct Reply<'a> {
 }
 
 impl Reply<'_> {
+    /// Whether it may be a farewell, or one of several complaints about a line.
+    pub fn may_be_unasked(&self) -> bool {
+        matches!(self.code, 421 | 500 | 554)
+    }
+
     pub fn text(&self) -> &[u8] {
         self.line.get("000 ".len()..).unwrap_or_default()
     }
@@ -34,7 +39,7 @@ pub(crate) fn probe(bytes: &[u8]) -> Probe {
 pub(crate) struct Replies {
     lines: Lines,
     /// The code of the multi-line reply that is being read.
-    open: Option<u64>,
+    open: Option<u16>,
     greeted: bool,
 }
 
@@ -46,8 +51,8 @@ impl Replies {
             let digits = line.get(..3).filter(|digits| digits.iter().all(u8::is_ascii_digit));
             let Some(code) = digits.and_then(|digits| number(digits, 10)) else { continue };
             match line.get(3) {
-                Some(b'-') if self.open.is_none() => self.open = Some(code),
-                Some(b' ') | None if self.open.is_none_or(|open| open == code) => {
+                Some(b'-') if self.open.is_none() => self.open = Some(code as u16),
+                Some(b' ') | None if self.open.is_none_or(|open| open == code as u16) => {
                     self.open = None;
                     if code / 100 != 1 && (replace(&mut self.greeted, true) || code != 220) {
                         return Some(Reply { code, line });

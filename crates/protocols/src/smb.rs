@@ -3,15 +3,16 @@
 //! Only the messages that set up a session are probed for, so files are never shipped. The
 //! server's status is a verdict by itself, and the request only adds the user.
 
+use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::credentials::Credentials;
 use crate::excerpt::{copy, from_utf16, little_endian, until_zero};
 use crate::ntlm::Ntlm;
 use crate::protocol::{
-    Context, Emit, LOGINS, MAX_USER_BYTES, Protocol, Registration, Segment, Tcp, take,
+    Context, Emit, LOGINS, MAX_USER_BYTES, Protocol, Registration, Segment, Tcp, cut_user, take,
 };
-use crate::waiting::{Answer, Pairing, Waiting};
+use crate::waiting::{Alike, Answer, Pairing, Waiting};
 use crate::{Probe, Service};
 
 /// How far a direction is read beyond a message that the probe knows.
@@ -39,9 +40,32 @@ const REFUSALS: [u64; 6] = [0xc000_006d, 0xc000_006a, 0xc000_0064, 0xc000_0234, 
 pub(crate) struct Smb {
     /// The server's, then the client's.
     streams: [Stream; 2],
-    /// Each request's number, and its user. Kerberos shows none, and nobody's is empty.
+    /// By each request's number.
     #[serde(serialize_with = "Waiting::save", deserialize_with = "Waiting::load_tagged")]
-    waiting: Waiting<(u64, Option<Vec<u8>>)>,
+    waiting: Waiting<(u64, Proof)>,
+}
+
+/// Earlier formats hold the first two as an `Option`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Proof {
+    Ticket,
+    /// With its user. Nobody's is empty.
+    Password(Vec<u8>),
+    SomebodysPassword,
+}
+
+impl Alike for Proof {
+    fn absorb(&mut self, other: &Self) -> bool {
+        let is_try = |proof: &Self| match proof {
+            Self::Password(user) => !user.is_empty(),
+            _ => *proof == Self::SomebodysPassword,
+        };
+        if self != other && is_try(self) && is_try(other) {
+            *self = Self::SomebodysPassword;
+            return true;
+        }
+        self == other
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -72,22 +96,24 @@ impl Smb {
             |smb1, smb2| little_endian(&message.head, if message.is_smb1() { smb1 } else { smb2 });
         let (number, status) = (field(30..32, 24..32), field(5..9, 8..12));
         if from_client {
-            return self.waiting.push_tagged(number, message.user());
+            let user = message.user().map(|user| cut_user(&user).into());
+            return self.waiting.push_tagged(number, user.map_or(Proof::Ticket, Proof::Password));
         } else if status == STATUS_PENDING {
             return;
         }
         let is_guest = field(37..39, 66..68) & GUEST_FLAGS[usize::from(!message.is_smb1())] != 0;
         let request = self.waiting.pop_tagged(&number, Service::Smb, emit);
         let answer = match status {
-            0 if !is_guest => Answer::Accepted,
+            0 if !is_guest => Answer::LoginAccepted,
             _ if REFUSALS.contains(&status) => Answer::LoginRefused,
             _ => return,
         };
         let tried = match request {
             None => None,
             // A ticket holds no password, and is refused where a key or a clock is wrong.
-            Some(None) if answer == Answer::Accepted => Some(Credentials::default()),
-            Some(Some(user)) if !user.is_empty() => Some(Credentials::of_user(user)),
+            Some(Proof::Ticket) if answer == Answer::LoginAccepted => Some(Credentials::default()),
+            Some(Proof::SomebodysPassword) => Some(Credentials::default()),
+            Some(Proof::Password(user)) if !user.is_empty() => Some(Credentials::of_user(user)),
             _ => return,
         };
         self.waiting.pairing.judge(Service::Smb, tried, answer, emit);
@@ -221,8 +247,8 @@ impl Protocol for Smb {
         Some(&mut self.waiting.pairing)
     }
 
-    fn holds_back(&self) -> bool {
-        self.waiting.pairing.holds_back()
+    fn patience(&self) -> Option<Time> {
+        self.waiting.pairing.patience()
     }
 
     fn heap_bytes(&self) -> usize {
@@ -231,6 +257,8 @@ impl Protocol for Smb {
             .iter()
             .map(|each| each.head.len() + each.account.len() + each.ntlm.heap_bytes());
         streams.sum::<usize>()
-            + self.waiting.heap_bytes(|(_, user)| user.as_ref().map_or(0, Vec::len))
+            + self
+                .waiting
+                .heap_bytes(|it| if let Proof::Password(user) = &it.1 { user.len() } else { 0 })
     }
 }

@@ -1,5 +1,6 @@
 //! Reads a protocol in the clear until it starts TLS, and follows the session from there.
 
+use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::Service;
@@ -29,8 +30,8 @@ pub(crate) trait Cleartext {
         None
     }
 
-    fn holds_back(&self) -> bool {
-        false
+    fn patience(&self) -> Option<Time> {
+        None
     }
 
     fn has_try(&self) -> bool {
@@ -119,8 +120,8 @@ impl<C: Cleartext> Protocol for StartTls<C> {
         if let Self::Cleartext(reader) = self { reader.pairing() } else { None }
     }
 
-    fn holds_back(&self) -> bool {
-        matches!(self, Self::Cleartext(reader) if reader.holds_back())
+    fn patience(&self) -> Option<Time> {
+        if let Self::Cleartext(reader) = self { reader.patience() } else { None }
     }
 
     fn end(&mut self, _: Context, emit: Emit) {

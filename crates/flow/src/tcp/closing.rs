@@ -33,6 +33,10 @@ impl Connection {
         {
             self.oddities().reset_at[usize::from(from_client)] = Some(packet.seq);
         }
+        if close == Close::Finished && !from_client {
+            let end = first_seq(packet).wrapping_add(packet.len);
+            self.has_shown_all = self.shown_to(false) == Some(end);
+        }
         if close > Close::Ignored {
             self.end(from_client, reading);
         }

@@ -39,6 +39,10 @@ pub struct Connection {
     pub(super) is_inherited: bool,
     /// Whether a FIN or a RST has overtaken segments that are held.
     pub(super) is_ending: bool,
+    /// Whether the server's FIN came just after the last bytes that it had shown.
+    pub(super) has_shown_all: bool,
+    /// Whether a timer for [`Purpose::Rest`] is set.
+    pub(super) awaits_rest: bool,
     /// Whether the client's latest segment was flawed.
     pub(super) was_flawed: bool,
     /// The least with which segments are known to arrive.
@@ -104,6 +108,8 @@ impl Connection {
             is_mutual: false,
             is_inherited: false,
             is_ending: false,
+            has_shown_all: false,
+            awaits_rest: false,
             was_flawed: false,
             trusted: Credit::AMPLE,
             held: Queue::default(),

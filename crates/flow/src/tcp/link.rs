@@ -106,6 +106,7 @@ impl Connections {
             wait.or(has_deadline.then_some(Wait { purpose: Purpose::Hole(packet.seq), delay }))
                 .or(silence
                     .map(|seq| Wait { purpose: Purpose::Silence(seq), delay: limits.tcp_idle }))
+                .or_else(|| connection.await_rest())
         })?
     }
 
@@ -198,7 +199,7 @@ impl Connections {
         sender: Side,
         counts: &mut Counts,
         output: &mut Output,
-    ) {
+    ) -> Option<Wait> {
         let is_monologue = self.is_monologue(flow, sender, output);
         self.read(flow, sender, counts, output, |connection, from_client, reading| {
             connection.give_up_on_stray(from_client, seq, reading);
@@ -206,7 +207,20 @@ impl Connections {
             if is_monologue {
                 connection.audience.conversation.drop_dialogues();
             }
-        });
+            connection.rest_at_close(reading);
+            connection.await_rest()
+        })?
+    }
+
+    /// Takes the timer that was set when the server was at `seq`.
+    pub fn rest(
+        &mut self,
+        flow: &mut Flow,
+        seq: u32,
+        counts: &mut Counts,
+        output: &mut Output,
+    ) -> Option<Wait> {
+        self.read(flow, Side::Low, counts, output, |it, _, reading| it.rest(seq, reading))?
     }
 
     /// Takes a FIN or a RST, after its data. Says whether its receiver may take it too.

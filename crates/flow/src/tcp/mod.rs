@@ -37,6 +37,7 @@ mod pool;
 mod queue;
 mod reassembly;
 mod recent;
+mod rest;
 mod segment;
 mod strays;
 

@@ -87,6 +87,7 @@ impl Connection {
             self.make_way((header, was_held), None, reading);
         }
         let is_late = header.from_client && self.is_late(header);
+        self.note_unread(header);
         let replies = self.stream(false);
         // One that waits behind a hole will be read with this one.
         let is_outrun =
@@ -241,6 +242,7 @@ impl Connection {
         if self.is_ending && self.held.iter().all(|each| each.reason == Reason::InGap) {
             self.is_ending = false;
             self.audience.end(reading);
+            self.rest_at_close(reading);
         }
     }
 

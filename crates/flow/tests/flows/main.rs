@@ -10,6 +10,7 @@ mod memory;
 mod model;
 mod numbers;
 mod order;
+mod pairing;
 mod random;
 mod readers;
 mod saved;

@@ -221,7 +221,7 @@ fn dialogues() -> Vec<Vec<Sent>> {
 }
 
 /// Each as `-user` or `+user`.
-fn logins(trace: Vec<Sent>) -> Vec<String> {
+pub fn logins(trace: Vec<Sent>) -> Vec<String> {
     let mut talk = Talk::tcp(0);
     talk.trace = trace;
     let sign = |seen: &Seen| if seen.kind == LoginFailed { '-' } else { '+' };
@@ -259,7 +259,7 @@ fn a_segment_that_the_close_overtakes_costs_no_login() {
 }
 
 /// Tries of `a` to `d`, of which only the last is right, as pairs of a command and its reply.
-fn exchanges(port: u16) -> (&'static str, Vec<[String; 2]>) {
+pub fn exchanges(port: u16) -> (&'static str, Vec<[String; 2]>) {
     let users = [("a", "YTp4", "AGEAeA=="), ("b", "Yjp4", "AGIAeA=="), ("c", "Yzp4", "AGMAeA==")];
     let tries =
         users.into_iter().chain([("d", "ZDp4", "AGQAeA==")]).flat_map(|(user, basic, plain)| {
@@ -292,7 +292,7 @@ fn exchanges(port: u16) -> (&'static str, Vec<[String; 2]>) {
 }
 
 /// The client sends `batch` commands at a time, and keeps `ahead` more on their way.
-fn pipelined(port: u16, (batch, ahead): (usize, usize), step_ms: u64) -> Vec<Sent> {
+pub fn pipelined(port: u16, (batch, ahead): (usize, usize), step_ms: u64) -> Vec<Sent> {
     let (greeting, exchanges) = exchanges(port);
     let mut talk = Talk::tcp(port);
     talk.flags(UP, SYN).flags(DOWN, SYN | ACK).flags(UP, ACK);
@@ -311,7 +311,7 @@ fn pipelined(port: u16, (batch, ahead): (usize, usize), step_ms: u64) -> Vec<Sen
 }
 
 /// Who is let in if the tap misses those of the 16 turns whose bits are set in `lost`.
-fn entries(whole: &[Sent], lost: u16) -> Vec<String> {
+pub fn entries(whole: &[Sent], lost: u16) -> Vec<String> {
     let first = whole.len() - 2 - 16;
     let is_lost = |at: usize| (first..first + 16).contains(&at) && lost >> (at - first) & 1 != 0;
     let kept = whole.iter().enumerate().filter(|&(at, _)| !is_lost(at));
@@ -368,12 +368,6 @@ fn a_client_whose_first_overlap_is_missed_lets_in_nobody_who_was_refused() {
         let found = entries(&pipelined(port, (1, 1), 1), 0b11);
         assert!(found.iter().all(|login| login == "+d"), "{port}: {found:?}");
     }
-}
-
-#[test]
-#[should_panic(expected = "the doubt lasts")]
-fn known_issue_a_client_that_never_waits_loses_its_successes_after_a_gap() {
-    assert_eq!(entries(&pipelined(80, (1, 1), 1), 0b1000), ["+d"], "the doubt lasts");
 }
 
 /// A talk with a packet each `step_ms`, whose route moves before the one `at`. The directions that

@@ -4,7 +4,9 @@ mod overflow;
 mod ports;
 pub(crate) mod v1;
 
-use seine_model::{Digest, EventData, EventKind};
+use std::mem::discriminant;
+
+use seine_model::{Digest, EventData, EventKind, Time};
 use serde::{Deserialize, Serialize};
 
 use self::overflow::Overflow;
@@ -16,7 +18,7 @@ use crate::protocol::{Context, Emit, Finding, Registration, Segment, Tcp};
 use crate::refusals::is_turned_away;
 use crate::replies::{self, Replies, Reply};
 use crate::starttls::{Cleartext, Next, StartTls};
-use crate::waiting::{Answer, Missed, Pairing, Waiting};
+use crate::waiting::{Alike, Answer, Missed, Pairing, Waiting};
 use crate::{Probe, Service};
 
 const GRAMMAR: &Grammar = grammar!(
@@ -88,7 +90,18 @@ enum Sent {
     Empty(u32),
     User(Box<[u8]>),
     Pass(Digest),
+    /// Only up to version 5.
     Overflow(Overflow),
+}
+
+impl Alike for Sent {
+    fn absorb(&mut self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::User(own), Self::User(other)) => own.absorb(other),
+            (Self::Pass(own), Self::Pass(other)) => own.absorb(other),
+            (own, other) => discriminant(own) == discriminant(other),
+        }
+    }
 }
 
 impl Sent {
@@ -117,15 +130,7 @@ impl Control {
             ("AUTH", _) => Some(Sent::Auth),
             _ => (shape == Shape::Empty).then_some(Sent::Empty(1)),
         };
-        if !self.waiting.is_nearly_full() {
-            return self.waiting.push(sent);
-        }
-        if !matches!(self.waiting.back_mut(), Some(Sent::Overflow(_))) {
-            self.waiting.push(Some(Sent::Overflow(Overflow::default())));
-        }
-        if let Some(Sent::Overflow(overflow)) = self.waiting.back_mut() {
-            overflow.add(sent);
-        }
+        self.waiting.push(sent);
     }
 
     fn reply(&mut self, reply: &Reply, is_one_way: bool, emit: Emit) -> Next {
@@ -161,6 +166,9 @@ impl Control {
             return Next::Cleartext;
         }
         let sent = self.waiting.pop();
+        if reply.may_be_unasked() {
+            self.waiting.pairing.may_be_unasked();
+        }
         self.judge(sent, reply, is_one_way, emit)
     }
 
@@ -192,9 +200,9 @@ impl Control {
             _ => {}
         }
         let answer = match code {
-            230 => Answer::Accepted,
+            230 => Answer::LoginAccepted,
             530 => Answer::refusal(REFUSALS.iter().any(|it| after(reply.text(), it).is_some())),
-            _ => return Next::Cleartext,
+            _ => Answer::Other,
         };
         self.waiting.pairing.judge(Service::Ftp, tried, answer, emit);
         Next::Cleartext
@@ -245,8 +253,8 @@ impl Cleartext for Control {
         Some(&mut self.waiting.pairing)
     }
 
-    fn holds_back(&self) -> bool {
-        self.waiting.pairing.holds_back()
+    fn patience(&self) -> Option<Time> {
+        self.waiting.pairing.patience()
     }
 
     fn has_try(&self) -> bool {

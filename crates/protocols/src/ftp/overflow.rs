@@ -1,4 +1,4 @@
-//! Commands for which there was no room while they await their replies. The replies then say what they were.
+//! Commands for which version 5 of the saved flows had no room. Their replies say what they were.
 
 use seine_model::Digest;
 use serde::{Deserialize, Serialize};
@@ -14,18 +14,6 @@ pub(super) struct Overflow {
 }
 
 impl Overflow {
-    pub fn add(&mut self, sent: Option<Sent>) {
-        match sent {
-            Some(Sent::User(user)) => {
-                let is_same = self.user.as_ref().is_none_or(|earlier| *earlier == user);
-                self.user = Some(if is_same { user } else { Box::default() });
-            }
-            Some(Sent::Pass(_)) if self.commands == 0 => self.is_password_next = true,
-            _ => {}
-        }
-        self.commands = self.commands.saturating_add(1);
-    }
-
     /// The oldest command, as far as the code of its reply shows it.
     pub fn take(&mut self, code: u64) -> Option<Sent> {
         self.commands = self.commands.saturating_sub(1);

@@ -7,6 +7,7 @@ use super::authorization::Authorization;
 use super::syntax::{Header, STALE, STALE_NAME_BYTES, is_blank};
 use crate::PasswordKey;
 use crate::credentials::Credentials;
+use crate::waiting::Alike;
 
 /// In `stale_bytes`: a quote has come after the equals sign.
 const QUOTED: u8 = 0x80;
@@ -165,5 +166,16 @@ impl Head {
             None => 0,
         };
         value + self.request.heap_bytes()
+    }
+}
+
+impl Alike for Request {
+    fn absorb(&mut self, other: &Self) -> bool {
+        let kind =
+            |it: &Self| (it.is_head, it.is_connect, it.credentials.each_ref().map(Option::is_some));
+        let is_alike = kind(self) == kind(other);
+        let mut pairs =
+            self.credentials.iter_mut().flatten().zip(other.credentials.iter().flatten());
+        is_alike && pairs.all(|(own, other)| own.absorb(other))
     }
 }

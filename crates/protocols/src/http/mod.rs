@@ -66,23 +66,26 @@ impl Http {
         // The server has answered a request in what we took for a body, so it ignores such bodies.
         // Or it has answered one whose head was missed, and whose body need not end a line.
         let is_in_body = self.is_paired && self.requests.skips() > 0;
-        if self.waiting.is_empty() && (is_in_body || self.requests.part == Part::Lost) {
+        let is_uncounted =
+            self.waiting.is_empty() && (is_in_body || self.requests.part == Part::Lost);
+        if is_uncounted {
             self.requests.restart(Part::Lost);
         }
         self.is_paired |= !self.waiting.is_empty();
         let request = self.waiting.pop().unwrap_or_default();
-        let [for_server, for_proxy] = request.credentials;
-        let judged = match head.status {
-            _ if head.is_stale() => None,
-            401 => Some((for_server, Answer::Refused)),
-            407 => Some((for_proxy, Answer::Refused)),
-            200..=299 | 304 => Some((for_server.or(for_proxy), Answer::Accepted)),
-            301..=303 | 307 | 308 => Some((for_server, Answer::Redirected)),
-            _ => None,
-        };
-        if let Some((tried, answer)) = judged {
-            self.waiting.pairing.judge(Service::Http, tried.map(|tried| *tried), answer, emit);
+        if is_uncounted || matches!(head.status, 400 | 405 | 408 | 414 | 500..) {
+            self.waiting.pairing.may_be_unasked();
         }
+        let [for_server, for_proxy] = request.credentials;
+        let (tried, answer) = match head.status {
+            _ if head.is_stale() => (for_server.or(for_proxy), Answer::Other),
+            401 => (for_server, Answer::Refused),
+            407 => (for_proxy, Answer::Refused),
+            200..=299 | 304 => (for_server.or(for_proxy), Answer::Accepted),
+            301..=303 | 307 | 308 => (for_server, Answer::Redirected),
+            _ => (for_server.or(for_proxy), Answer::Other),
+        };
+        self.waiting.pairing.judge(Service::Http, tried.map(|tried| *tried), answer, emit);
 
         let is_tunnel = request.is_connect && head.status / 100 == 2;
         if request.is_connect && !is_tunnel && self.requests.part == Part::Lost {
@@ -142,8 +145,8 @@ impl Protocol for Http {
         Some(&mut self.waiting.pairing)
     }
 
-    fn holds_back(&self) -> bool {
-        self.waiting.pairing.holds_back()
+    fn patience(&self) -> Option<Time> {
+        self.waiting.pairing.patience()
     }
 
     fn has_try(&self) -> bool {

@@ -1,5 +1,8 @@
 //! IMAP logins.
 
+use std::mem::discriminant;
+
+use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use super::imap_commands::{Command, Commands, MAX_TAG_BYTES, is_tag_byte};
@@ -7,10 +10,10 @@ use super::literal::{Literals, Piece};
 use super::{USEFUL_TEXT_BYTES, blames_credentials, is_verdict};
 use crate::credentials::Credentials;
 use crate::encrypted::{LOGINS_AND_SESSIONS, Limits};
-use crate::lines::{Lines, after, is_one_of, run_of, split_word};
+use crate::lines::{Lines, after, contains, is_one_of, run_of, split_word};
 use crate::protocol::{Context, Emit, Registration, Segment, Tcp};
 use crate::starttls::{Cleartext, Next, StartTls};
-use crate::waiting::{Answer, Missed, Pairing, Waiting};
+use crate::waiting::{Alike, Answer, Missed, Pairing, Waiting};
 use crate::{Probe, Service};
 
 /// Beyond this many commands, only the first of a run of others is remembered.
@@ -56,11 +59,30 @@ pub(crate) struct Session {
     pub(super) is_crowded: bool,
 }
 
+impl Alike for Command {
+    fn absorb(&mut self, other: &Self) -> bool {
+        let tried = |command: &Self| match command {
+            Self::Login(tried) => Some(tried.clone()),
+            Self::Authenticate(sasl) => sasl.credentials(),
+            _ => None,
+        };
+        match (tried(self), tried(other)) {
+            (Some(mut own), Some(other)) => {
+                own.absorb(&other);
+                *self = Self::Login(own);
+                true
+            }
+            (None, None) => discriminant(self) == discriminant(other),
+            _ => false,
+        }
+    }
+}
+
 impl Session {
     fn read_command(&mut self, bytes: &mut &[u8], context: Context) {
         self.has_commands = true;
-        let sasl = match self.waiting.back_mut() {
-            Some((_, Command::Authenticate(sasl))) if sasl.wants_more() => Some(&mut **sasl),
+        let sasl = match self.waiting.newest_mut() {
+            Some(Command::Authenticate(sasl)) if sasl.wants_more() => Some(&mut **sasl),
             _ => None,
         };
         let Some(command) = self.commands.next(bytes, context.key, sasl) else { return };
@@ -69,7 +91,7 @@ impl Session {
                 self.waiting.pairing.doubt();
             }
         } else if self.waiting.notable_count() >= MAX_WAITING_WITH_OTHERS
-            && let Some((_, Command::Other)) = self.waiting.back_mut()
+            && let Some(Command::Other) = self.waiting.newest_mut()
         {
             self.is_crowded = true;
             return;
@@ -125,7 +147,9 @@ impl Session {
             _ => None,
         };
         if tried.is_some() && (is("OK") || is("NO") && blames_credentials(text, tried.as_ref())) {
-            let answer = if is("OK") { Answer::Accepted } else { Answer::Refused };
+            let is_of_login =
+                || after(text, "[CAPABILITY").is_some() || contains(text, "logged in");
+            let answer = if is("OK") { Answer::success(is_of_login()) } else { Answer::Refused };
             self.waiting.pairing.judge(Service::Imap, tried, answer, emit);
         }
         Next::Cleartext
@@ -159,8 +183,8 @@ impl Cleartext for Session {
         Some(&mut self.waiting.pairing)
     }
 
-    fn holds_back(&self) -> bool {
-        self.waiting.pairing.holds_back()
+    fn patience(&self) -> Option<Time> {
+        self.waiting.pairing.patience()
     }
 
     fn has_try(&self) -> bool {

@@ -27,20 +27,25 @@ enum Announcement {
     #[default]
     None,
     Open {
-        size: u64,
+        size: Size,
         digits: u8,
     },
     Closed {
-        size: u64,
+        size: Size,
     },
 }
+
+/// Unaligned, it keeps an idle reader 16 bytes smaller.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[repr(Rust, packed)]
+struct Size(u64);
 
 impl Announcement {
     fn then(self, byte: u8) -> Option<Self> {
         match (self, byte) {
-            (_, b'{') => Some(Self::Open { size: 0, digits: 0 }),
+            (_, b'{') => Some(Self::Open { size: Size(0), digits: 0 }),
             (Self::Open { size, .. }, b'0'..=b'9') => {
-                let size = size.checked_mul(10)?.checked_add((byte - b'0').into())?;
+                let size = Size(size.0.checked_mul(10)?.checked_add((byte - b'0').into())?);
                 Some(Self::Open { size, digits: 1 })
             }
             (Self::Open { size, digits: 1.. }, b'}') => Some(Self::Closed { size }),
@@ -62,7 +67,7 @@ impl Literals {
         self.announcement = announcement.unwrap_or_default();
         if ends_line {
             (self.left, self.continues) = match std::mem::take(&mut self.announcement) {
-                Announcement::Closed { size } => (size, true),
+                Announcement::Closed { size: Size(size) } => (size, true),
                 _ => (0, false),
             };
             self.refusable = self.continues;

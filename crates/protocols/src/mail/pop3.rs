@@ -1,18 +1,20 @@
 //! POP3 logins.
 
-use seine_model::Digest;
+use std::mem::discriminant;
+
+use seine_model::{Digest, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{FAILED_LOGIN, USEFUL_TEXT_BYTES, blames_credentials, is_verdict, says_any};
 use crate::commands::{Argument, Command, Commands, Grammar, Shape, grammar};
 use crate::credentials::Credentials;
 use crate::encrypted::{LOGINS_AND_SESSIONS, Limits};
-use crate::lines::{Lines, is_one_of, split_word};
+use crate::lines::{Lines, contains, is_one_of, split_word};
 use crate::protocol::{Context, Emit, Registration, Segment, Tcp};
 use crate::refusals::is_turned_away;
 use crate::sasl::Sasl;
 use crate::starttls::{Cleartext, Next, StartTls};
-use crate::waiting::{Answer, Missed, Pairing, Waiting};
+use crate::waiting::{Alike, Answer, Missed, Pairing, Waiting};
 use crate::{Probe, Service};
 
 pub(super) const GRAMMAR: &Grammar = grammar!(
@@ -70,6 +72,7 @@ pub(super) enum Heard {
     UserRefused,
     /// It wants TLS first, and so judges no PASS either.
     TurnedAway,
+    OtherError,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,6 +89,18 @@ pub(super) enum Sent {
 impl Sent {
     fn user(self) -> Option<Box<[u8]>> {
         if let Self::User(user) = self { Some(user) } else { None }
+    }
+}
+
+impl Alike for Sent {
+    fn absorb(&mut self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Login(own), Self::Login(other))
+            | (Self::SpacedAuth(own), Self::SpacedAuth(other)) => own.absorb(other),
+            (Self::User(own), Self::User(other)) => own.absorb(other),
+            (Self::Pass(own), Self::Pass(other)) => own.absorb(other),
+            (own, other) => discriminant(own) == discriminant(other),
+        }
     }
 }
 
@@ -133,7 +148,10 @@ impl Session {
         if !is_reply {
             return Next::Cleartext;
         }
-        let heard = std::mem::replace(&mut self.heard, Heard::Something);
+        let heard = std::mem::replace(
+            &mut self.heard,
+            if is_error { Heard::OtherError } else { Heard::Something },
+        );
         match heard {
             Heard::Nothing if is_ok => return Next::Cleartext,
             // No PASS is taken after its USER was refused. So that refusal was an earlier command's,
@@ -171,12 +189,19 @@ impl Session {
         }
         let pairing = &mut self.waiting.pairing;
         if is_ok {
-            pairing.judge(Service::Pop3, tried, Answer::Accepted, emit);
+            let is_plain = !pairing.is_in_doubt() || !contains(text, "logged in");
+            // A PASS is taken only just after its USER was. A server's farewell is stray, and must not
+            // move the reply to a USER back to the PASS before.
+            let may_be_for_pass = tried.is_some() || !is_plain || heard == Heard::Something;
+            let answer = if may_be_for_pass { Answer::success(!is_plain) } else { Answer::Other };
+            pairing.judge(Service::Pop3, tried, answer, emit);
         } else if is_error && pairing.may_count(&tried) && blames_credentials(text, tried.as_ref())
         {
             // Redis too has `-ERR`, and speaks of a password in it.
             let answer = Answer::refusal(tried.is_none() && says_any(text, FAILED_LOGIN));
             pairing.judge(Service::Pop3, tried, answer, emit);
+        } else {
+            pairing.judge(Service::Pop3, tried, Answer::Other, emit);
         }
         // The exchange is over, so an unknown command after it is no further try.
         if (is_ok || is_error) && self.waiting.is_empty() {
@@ -234,8 +259,8 @@ impl Cleartext for Session {
         Some(&mut self.waiting.pairing)
     }
 
-    fn holds_back(&self) -> bool {
-        self.waiting.pairing.holds_back()
+    fn patience(&self) -> Option<Time> {
+        self.waiting.pairing.patience()
     }
 
     fn has_try(&self) -> bool {

@@ -1,5 +1,8 @@
 //! SMTP logins.
 
+use std::mem::discriminant;
+
+use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use super::blames_credentials;
@@ -11,7 +14,7 @@ use crate::protocol::{Context, Emit, Registration, Segment, Tcp, take};
 use crate::replies::{self, Replies, Reply};
 use crate::sasl::Sasl;
 use crate::starttls::{Cleartext, Next, StartTls};
-use crate::waiting::{Answer, Missed, Pairing, Waiting};
+use crate::waiting::{Alike, Answer, Missed, Pairing, Waiting};
 use crate::{Probe, Service};
 
 pub(super) const GRAMMAR: &Grammar = grammar!(
@@ -72,6 +75,15 @@ pub(super) enum Sent {
     Dot,
 }
 
+impl Alike for Sent {
+    fn absorb(&mut self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Auth(own), Self::Auth(other)) => own.absorb(other),
+            (own, other) => discriminant(own) == discriminant(other),
+        }
+    }
+}
+
 impl Session {
     fn line(&mut self, Command { verb, argument, shape }: Command) {
         let is_dot = verb == "." && shape == Shape::Plain && matches!(argument, Argument::None);
@@ -99,6 +111,9 @@ impl Session {
     fn reply(&mut self, reply: Reply, is_one_way: bool, emit: Emit) -> Next {
         let (code, text) = (reply.code, reply.text());
         let sent = self.waiting.pop();
+        if reply.may_be_unasked() {
+            self.waiting.pairing.may_be_unasked();
+        }
         let tried = if let Some(Sent::Auth(tried)) = &sent { Some(tried) } else { None };
         // An enhanced status code that starts with 4 is a temporary failure.
         let is_verdict = code == 235
@@ -107,14 +122,17 @@ impl Session {
             (None, _) if is_verdict && is_one_way => {
                 emit(Credentials::unseen(Service::Smtp, code == 235))
             }
-            (sent, _) if is_verdict => {
-                let tried = if let Some(Sent::Auth(tried)) = sent { Some(tried) } else { None };
-                let answer = if code == 235 { Answer::Accepted } else { Answer::LoginRefused };
-                self.waiting.pairing.judge(Service::Smtp, tried, answer, emit);
-            }
             (Some(Sent::Data), 354) => self.start_message(),
             (Some(Sent::StartTls), 220) => return Next::Tls,
-            _ => {}
+            (sent, _) => {
+                let tried = if let Some(Sent::Auth(tried)) = sent { Some(tried) } else { None };
+                let answer = match code {
+                    235 => Answer::LoginAccepted,
+                    _ if is_verdict => Answer::LoginRefused,
+                    _ => Answer::Other,
+                };
+                self.waiting.pairing.judge(Service::Smtp, tried, answer, emit);
+            }
         }
         // The exchange is over, so an unknown command after it is no further try.
         if code != 334
@@ -183,8 +201,8 @@ impl Cleartext for Session {
         Some(&mut self.waiting.pairing)
     }
 
-    fn holds_back(&self) -> bool {
-        self.waiting.pairing.holds_back()
+    fn patience(&self) -> Option<Time> {
+        self.waiting.pairing.patience()
     }
 
     fn has_try(&self) -> bool {

@@ -5,6 +5,7 @@
 mod requests;
 mod turns;
 
+use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use self::requests::Requests;
@@ -100,10 +101,6 @@ impl Protocol for Redis {
         self.turns.miss_replies();
     }
 
-    fn missed_commands(&mut self) {
-        self.turns.waiting.pairing.doubt();
-    }
-
     fn leave(&mut self, from_client: bool) {
         if !from_client {
             self.turns.leave_replies();
@@ -125,8 +122,12 @@ impl Protocol for Redis {
         self.turns.rest(emit);
     }
 
-    fn holds_back(&self) -> bool {
-        self.turns.holds_back()
+    fn rest(&mut self, emit: Emit) {
+        self.turns.rest(emit);
+    }
+
+    fn patience(&self) -> Option<Time> {
+        self.turns.patience()
     }
 
     fn is_done(&self) -> bool {

@@ -11,7 +11,7 @@ use crate::Service;
 use crate::credentials::Credentials;
 use crate::lines::{Lines, number};
 use crate::protocol::{Emit, take};
-use crate::waiting::{Answer, Missed, REST, Waiting, saved};
+use crate::waiting::{Alike, Answer, Missed, REST, USUAL_PENALTY, Waiting, saved};
 
 const USEFUL_REPLY_BYTES: usize = 48;
 /// A batch is judged once this many of its logins seem to be accepted.
@@ -37,6 +37,12 @@ pub(super) struct Login {
     is_behind_another: bool,
 }
 
+impl Alike for Login {
+    fn absorb(&mut self, other: &Self) -> bool {
+        self.is_behind_another == other.is_behind_another && self.tried.absorb(&other.tried)
+    }
+}
+
 /// The requests since none last waited.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Batch {
@@ -58,6 +64,7 @@ impl Turns {
         const WORKING: u32 = 2;
         saved::load(from, |list: Vec<Request>, (lines, string_bytes, stage): (Lines, u64, u32)| {
             let mut turns = Self { lines, string_bytes, is_surely_redis: true, ..Self::default() };
+            turns.waiting.pairing.note_sent(usize::MAX);
             list.into_iter().for_each(|request| turns.request(request.login()));
             if stage == WORKING {
                 turns.waiting.pairing.doubt();
@@ -105,6 +112,8 @@ impl Turns {
         } else if !is_part && kind != b'>' {
             self.other_reply(&line, emit);
         }
+        // Requests pass unread and refusals unsent, so stray replies cannot be counted on.
+        self.waiting.pairing.may_be_unasked();
         (self.batch.overdue, self.batch.ends_in_reply) = (self.waiting.notable_count(), true);
         if self.waiting.is_empty() {
             self.end_batch(emit);
@@ -185,9 +194,9 @@ impl Turns {
         }
     }
 
-    pub fn holds_back(&self) -> bool {
-        self.waiting.notable_count() + self.batch.accepted.len() > 0
-            || self.waiting.pairing.holds_back()
+    pub fn patience(&self) -> Option<Time> {
+        let has_logins = self.waiting.notable_count() + self.batch.accepted.len() > 0;
+        self.waiting.pairing.patience().or(has_logins.then_some(USUAL_PENALTY))
     }
 
     pub fn gap(&mut self, missed: Missed, len: u32) {

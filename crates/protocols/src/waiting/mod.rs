@@ -1,5 +1,7 @@
 //! The commands that wait for their replies, in every protocol where a client can send several at once.
 
+mod ledger;
+mod overflow;
 mod pairing;
 pub(crate) mod saved;
 
@@ -7,23 +9,31 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::pairing::{Answer, Missed, Pairing, REST};
+pub(crate) use self::overflow::Alike;
+use self::overflow::Overflow;
+pub(crate) use self::pairing::{Answer, Missed, Pairing, REST, USUAL_PENALTY};
 use crate::Service;
 use crate::protocol::Emit;
 
-/// A notable command beyond this many waits as a plain one.
+/// A notable command beyond this many overflows.
 const MAX_NOTABLE: usize = 4096;
-/// A command with a tag beyond this many takes the place of the oldest.
+/// So does one beyond this many, unless the commands were as long as logins. A place takes more memory than a line.
+const FREE_PLACES: usize = 256;
+const PLACE_BYTES: usize = "PASS x\r\n".len();
+/// A command with a tag beyond this many makes the oldest overflow.
 const MAX_TAGGED: usize = 2048;
 /// A reply's tag is sought among this many of the oldest commands, and of the newest. Servers answer
 /// nearly in order, but may leave some unanswered.
 const SEARCHED: usize = 32;
+const LARGEST_PRIME: u32 = u32::MAX - 4;
 
 /// Plain commands are only counted, so a flow without logins holds no memory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Waiting<T> {
     /// Each with the number of plain commands just before it.
     notable: VecDeque<(u32, T)>,
+    /// Without tags, the later ones, with that number. With tags, the earlier ones, with a digest of each.
+    overflow: Option<Box<Overflow<T>>>,
     /// The plain commands after the last notable one.
     plain: u32,
     pub pairing: Pairing,
@@ -31,13 +41,14 @@ pub(crate) struct Waiting<T> {
 
 impl<T> Default for Waiting<T> {
     fn default() -> Self {
-        Self { notable: VecDeque::new(), plain: 0, pairing: Pairing::default() }
+        Self { notable: VecDeque::new(), overflow: None, plain: 0, pairing: Pairing::default() }
     }
 }
 
-impl<T> FromIterator<Option<T>> for Waiting<T> {
+impl<T: Alike> FromIterator<Option<T>> for Waiting<T> {
     fn from_iter<I: IntoIterator<Item = Option<T>>>(commands: I) -> Self {
         let mut all = Self::default();
+        all.pairing.note_sent(usize::MAX);
         commands.into_iter().for_each(|command| all.push(command));
         all
     }
@@ -46,6 +57,10 @@ impl<T> FromIterator<Option<T>> for Waiting<T> {
 /// What a reply names its command by.
 pub(crate) trait Tag: PartialEq {
     fn number(&self) -> u64;
+
+    fn digest(&self) -> u32 {
+        (self.number() % u64::from(LARGEST_PRIME)) as u32
+    }
 }
 
 impl Tag for u64 {
@@ -60,12 +75,29 @@ impl Tag for [u8] {
     }
 }
 
-impl<K, T> Waiting<(K, T)> {
+impl Tag for Box<[u8]> {
+    fn number(&self) -> u64 {
+        self[..].number()
+    }
+}
+
+impl<K: Tag + Clone, T: Alike> Waiting<(K, T)> {
     pub fn push_tagged(&mut self, tag: K, command: T) {
-        if self.notable.len() >= MAX_TAGGED {
-            self.notable.pop_front();
+        self.pairing.command(!self.is_empty());
+        if self.notable.len() >= MAX_TAGGED
+            && let Some((_, oldest)) = self.notable.pop_front()
+        {
+            let overflow = self.overflow.get_or_insert_default();
+            if overflow.is_full() {
+                overflow.remove(0);
+            }
+            overflow.push(oldest.0.digest(), oldest);
         }
-        self.push(Some((tag, command)));
+        self.notable.push_back((0, (tag, command)));
+    }
+
+    pub fn newest_mut(&mut self) -> Option<&mut T> {
+        self.notable.back_mut().map(|(_, (_, command))| command)
     }
 
     /// Answers the command that has this tag.
@@ -81,6 +113,12 @@ impl<K, T> Waiting<(K, T)> {
         let mut found = None;
         // The reply to an older command with that tag may have been missed.
         while found.is_none() || self.pairing.is_in_doubt() {
+            if let Some(at) =
+                self.overflow.as_ref().and_then(|it| it.position(tag.digest(), SEARCHED))
+            {
+                found = self.take_overflowed(at).map(|(_, (_, command))| (command, false));
+                continue;
+            }
             let len = self.notable.len();
             let newest = len.saturating_sub(SEARCHED).max(SEARCHED)..len;
             let has_tag = |&at: &usize| self.notable[at].1.0.borrow() == tag;
@@ -99,12 +137,18 @@ impl<K, T> Waiting<(K, T)> {
     }
 }
 
-impl<T> Waiting<T> {
+impl<T: Alike> Waiting<T> {
     pub fn push(&mut self, command: Option<T>) {
         self.pairing.command(!self.is_empty());
+        let room =
+            MAX_NOTABLE.min(FREE_PLACES + usize::from(self.pairing.sent_bytes) / PLACE_BYTES);
         match command {
-            Some(command) if self.notable.len() < MAX_NOTABLE => {
+            Some(command) if self.notable.len() < room && self.overflow.is_none() => {
                 return self.notable.push_back((std::mem::take(&mut self.plain), command));
+            }
+            Some(command) if !self.overflow.as_ref().is_some_and(|it| it.is_full()) => {
+                let overflow = self.overflow.get_or_insert_default();
+                return overflow.push(std::mem::take(&mut self.plain), command);
             }
             Some(_) if !self.pairing.is_in_doubt() => self.pairing.doubt(),
             _ => {}
@@ -136,7 +180,8 @@ impl<T> Waiting<T> {
     /// Takes all commands, since they get no replies.
     pub fn clear(&mut self) -> Vec<T> {
         self.plain = 0;
-        std::mem::take(&mut self.notable).into_iter().map(|(_, command)| command).collect()
+        let kinds = self.overflow.take().into_iter().flat_map(|overflow| overflow.kinds);
+        std::mem::take(&mut self.notable).into_iter().map(|it| it.1).chain(kinds).collect()
     }
 
     /// The same where USER and PASS are commands of their own, and `user` is the name for the next PASS.
@@ -169,6 +214,11 @@ impl<T> Waiting<T> {
         match self.notable.front_mut() {
             Some((0, _)) => {
                 let (_, command) = self.notable.pop_front()?;
+                while self.notable.len() < SEARCHED
+                    && let Some(next) = self.take_overflowed(0)
+                {
+                    self.notable.push_back(next);
+                }
                 if self.notable.is_empty() {
                     self.notable = VecDeque::new();
                 }
@@ -178,6 +228,12 @@ impl<T> Waiting<T> {
             None => self.plain = self.plain.saturating_sub(1),
         }
         None
+    }
+
+    fn take_overflowed(&mut self, at: usize) -> Option<(u32, T)> {
+        let taken = self.overflow.as_mut()?.remove(at);
+        self.overflow.take_if(|overflow| overflow.len() == 0);
+        taken
     }
 
     /// The oldest command, if it is notable.
@@ -197,7 +253,10 @@ impl<T> Waiting<T> {
 
     /// The newest command, if it is notable.
     pub fn back_mut(&mut self) -> Option<&mut T> {
-        self.notable.back_mut().filter(|_| self.plain == 0).map(|(_, command)| command)
+        self.notable
+            .back_mut()
+            .filter(|_| self.plain == 0 && self.overflow.is_none())
+            .map(|(_, command)| command)
     }
 
     /// Drops all before the oldest command that passes `test`, if it is among the first `within`.
@@ -205,14 +264,11 @@ impl<T> Waiting<T> {
         let index = self.notable.iter().take(within).position(|(_, command)| test(command));
         if let Some(index) = index {
             self.notable.drain(..index);
-            self.notable[0].0 = 0;
+            if std::mem::take(&mut self.notable[0].0) > 0 || index > 0 {
+                self.pairing.skip_commands();
+            }
         }
         index.is_some()
-    }
-
-    pub fn map<U>(self, mut convert: impl FnMut(T) -> U) -> Waiting<U> {
-        let notable = self.notable.into_iter().map(|(plain, command)| (plain, convert(command)));
-        Waiting { notable: notable.collect(), plain: self.plain, pairing: self.pairing }
     }
 
     /// Makes the last `most` of each run of plain commands notable, as `command`.
@@ -221,6 +277,7 @@ impl<T> Waiting<T> {
         T: Clone,
     {
         let mut all = Self::default();
+        all.pairing.note_sent(usize::MAX);
         let runs = self.notable.into_iter().map(|(plain, notable)| (plain, Some(notable)));
         for (plain, notable) in runs.chain([(self.plain, None)]) {
             let few = plain.min(most as u32);
@@ -234,21 +291,17 @@ impl<T> Waiting<T> {
         self.notable.iter().any(|(_, command)| test(command))
     }
 
-    /// Whether there is room for at most one more notable command.
-    pub fn is_nearly_full(&self) -> bool {
-        self.notable.len() >= MAX_NOTABLE - 1
-    }
-
     pub fn notable_count(&self) -> usize {
-        self.notable.len()
+        self.notable.len() + self.overflow.as_ref().map_or(0, |overflow| overflow.len())
     }
 
     pub fn is_empty(&self) -> bool {
-        self.notable.is_empty() && self.plain == 0
+        self.notable.is_empty() && self.overflow.is_none() && self.plain == 0
     }
 
     pub fn heap_bytes(&self, bytes_of: impl Fn(&T) -> usize) -> usize {
         let held: usize = self.notable.iter().map(|(_, command)| bytes_of(command)).sum();
-        held + self.notable.len() * size_of::<(u32, T)>() + self.pairing.heap_bytes()
+        let overflowed = self.overflow.as_ref().map_or(0, |it| it.heap_bytes(bytes_of));
+        held + overflowed + self.notable.len() * size_of::<(u32, T)>() + self.pairing.heap_bytes()
     }
 }

@@ -3,21 +3,23 @@
 //! A gap can hold any number of commands or replies, so the next replies may be for commands that do
 //! not wait. If they are, ours get theirs later, and those find no command: they are *stray*. So the
 //! count is proved from its end. While it is in doubt, a refusal counts at once and a success is held.
-//! A stray reply drops what is held. If both ends come to rest without one, every pair was right.
+//! Once both ends come to rest, the stray replies say which command each success was for.
 
-use std::collections::VecDeque;
+use std::mem::take;
 
 use seine_model::{SECOND, Time};
 use serde::{Deserialize, Serialize};
 
+use super::ledger::Ledger;
 use crate::Service;
 use crate::credentials::Credentials;
 use crate::protocol::Emit;
 
 /// A client that keeps commands in flight sends the next within a round trip of a reply.
 pub(crate) const REST: Time = SECOND;
-/// A success beyond this many takes the place of the oldest.
-const MAX_HELD: usize = 256;
+/// A server may still be delaying a refusal: PAM for up to 3 s, and Dovecot for up to 15 s.
+pub(crate) const USUAL_PENALTY: Time = 4 * SECOND;
+const LONGEST_PENALTY: Time = 20 * SECOND;
 
 /// What a reply says by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +29,10 @@ pub(crate) enum Answer {
     Refused,
     /// A refusal that no command but a login gets.
     LoginRefused,
+    /// The same of a success.
+    LoginAccepted,
+    /// It is no verdict.
+    Other,
 }
 
 /// What a gap is known to hold.
@@ -55,6 +61,8 @@ pub(crate) struct Pairing {
     pub(super) pipelines: bool,
     /// Whether the latest reply found no command, or was missed.
     is_stray: bool,
+    /// What the client has sent since no command last waited.
+    pub(super) sent_bytes: u16,
     doubt: Option<Box<Doubt>>,
 }
 
@@ -72,14 +80,13 @@ struct Doubt {
     tag: Option<u64>,
     /// Whether a command that does not wait is known to lack its reply.
     awaits_stray: bool,
-    successes: Option<Box<Successes>>,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Successes {
-    /// The latest try, unless it has been refused.
-    unrefused: Option<Credentials>,
-    held: VecDeque<(Answer, Credentials)>,
+    /// Whether the next reply is known to follow a missed command.
+    follows_missed: bool,
+    /// Whether the next command is known to follow a missed reply.
+    follows_missed_reply: bool,
+    /// Whether only the start was missed.
+    is_of_start: bool,
+    ledger: Option<Box<Ledger>>,
 }
 
 impl Answer {
@@ -87,28 +94,68 @@ impl Answer {
         if is_of_login { Self::LoginRefused } else { Self::Refused }
     }
 
+    pub fn success(is_of_login: bool) -> Self {
+        if is_of_login { Self::LoginAccepted } else { Self::Accepted }
+    }
+
     fn report(self, service: Service, tried: &Credentials, emit: Emit) {
-        emit(match self {
-            Self::Redirected => tried.redirected(service),
-            _ => tried.judged(service, self == Self::Accepted),
-        })
+        match self {
+            Self::Accepted | Self::LoginAccepted => emit(tried.judged(service, true)),
+            Self::Refused | Self::LoginRefused => emit(tried.judged(service, false)),
+            Self::Redirected => emit(tried.redirected(service)),
+            Self::Other => {}
+        }
     }
 }
 
 impl Pairing {
     /// Some commands or replies were missed.
     pub fn doubt(&mut self) {
-        self.doubt = Some(Box::default());
+        self.start_doubt();
+    }
+
+    /// It is met in mid-stream, perhaps with commands in flight.
+    pub fn miss_start(&mut self) {
+        let is_of_start = self.doubt.as_ref().is_none_or(|doubt| doubt.is_of_start);
+        self.start_doubt().is_of_start = is_of_start;
+    }
+
+    fn start_doubt(&mut self) -> &mut Doubt {
+        let doubt = self.doubt.get_or_insert_default();
+        doubt.start_over(self.pipelines);
+        doubt.take_unrefused();
+        let ledger = doubt.ledger.take().filter(|ledger| ledger.has_successes());
+        **doubt = Doubt { ledger, heard_at: doubt.heard_at, ..Doubt::default() };
+        doubt
     }
 
     pub(super) fn gap(&mut self, missed: Missed, drops_commands: bool) {
-        let awaited = self.doubt.as_ref().is_some_and(|doubt| doubt.awaits_stray);
+        let (awaited, followed) =
+            self.doubt.as_ref().map_or((false, false), |it| (it.awaits_stray, it.follows_missed));
         // A reply is often read before the gap that held its command is known.
         let is_unanswered = missed == Missed::Command && !self.is_stray;
-        let awaits_stray =
-            missed != Missed::Replies && (awaited || drops_commands || is_unanswered);
-        self.is_stray |= missed == Missed::Replies;
-        self.doubt = Some(Box::new(Doubt { awaits_stray, ..Doubt::default() }));
+        let is_in_replies = missed == Missed::Replies;
+        self.is_stray |= is_in_replies;
+        let doubt = self.start_doubt();
+        doubt.follows_missed = followed || !is_in_replies;
+        doubt.awaits_stray = !is_in_replies && (awaited || drops_commands || is_unanswered);
+    }
+
+    /// The latest reply may be for no command, or for one that was not counted. If it is stray, it then
+    /// does not show where the successes belong.
+    pub fn may_be_unasked(&mut self) {
+        if self.is_stray {
+            self.ledger().into_iter().for_each(|ledger| ledger.start_over(false));
+        }
+    }
+
+    /// Some commands have turned out to get no replies.
+    pub(super) fn skip_commands(&mut self) {
+        self.doubt.iter_mut().for_each(|doubt| doubt.start_over(self.pipelines));
+    }
+
+    fn ledger(&mut self) -> Option<&mut Ledger> {
+        self.doubt.as_mut()?.ledger.as_deref_mut()
     }
 
     /// Whether a refusal could count, and so is worth reading.
@@ -120,35 +167,52 @@ impl Pairing {
         self.doubt.is_some()
     }
 
-    pub fn holds_back(&self) -> bool {
-        self.doubt.iter().flat_map(|doubt| &doubt.successes).any(|all| !all.held.is_empty())
+    /// How long the server must stay silent to prove what is held, if that would.
+    pub fn patience(&self) -> Option<Time> {
+        let doubt = self.doubt.as_ref().filter(|doubt| doubt.is_proved_by_rest(self.pipelines))?;
+        let ledger = doubt.ledger.as_ref().filter(|ledger| ledger.has_successes())?;
+        Some(match (self.pipelines, ledger.is_vague) {
+            (false, false) => REST,
+            (true, true) => LONGEST_PENALTY,
+            _ => USUAL_PENALTY,
+        })
     }
 
     pub(super) fn command(&mut self, is_behind_another: bool) {
-        self.pipelines |= is_behind_another;
+        let only_seems_so =
+            self.doubt.as_mut().is_some_and(|it| take(&mut it.follows_missed_reply));
+        self.pipelines |= is_behind_another && !only_seems_so;
         if let Some(doubt) = &mut self.doubt {
             self.pipelines |= doubt.awaits_stray;
             doubt.commands = doubt.commands.saturating_add(1);
-            (doubt.replies_in_row, doubt.is_even) = (0, false);
+            (doubt.replies_in_row, doubt.is_even, doubt.follows_missed) = (0, false, false);
         }
     }
 
     pub(super) fn reply(&mut self, is_stray: bool, is_even: bool) {
         self.is_stray = is_stray;
+        self.sent_bytes *= u16::from(!is_even);
         let Some(doubt) = &mut self.doubt else { return };
         doubt.replies_in_row = doubt.replies_in_row.saturating_add(1);
         doubt.has_waited |= is_stray || doubt.commands > 0 && doubt.replies_in_row > 1;
         doubt.is_even = is_even;
-        if is_stray {
-            doubt.drop_held();
+        if take(&mut doubt.follows_missed) && is_stray {
+            doubt.start_over(self.pipelines);
+        } else if let Some(ledger) = &mut doubt.ledger {
+            ledger.reply(is_stray);
         }
+        doubt.awaits_stray &= !is_stray;
     }
 
     /// Where replies name their commands, only those with one tag can be taken for each other.
     pub(super) fn stray_with(&mut self, tag: u64) {
         self.is_stray = true;
         if let Some(doubt) = self.doubt.as_mut().filter(|doubt| doubt.tag == Some(tag)) {
-            doubt.drop_held();
+            doubt.awaits_stray = false;
+            if let Some(ledger) = &mut doubt.ledger {
+                ledger.reply(true);
+                ledger.start_over(false);
+            }
         } else if let Some(doubt) = &mut self.doubt {
             doubt.take_unrefused();
         }
@@ -159,8 +223,9 @@ impl Pairing {
         self.is_stray = false;
         let Some(doubt) = &mut self.doubt else { return };
         (doubt.is_even, doubt.has_waited) = (true, true);
+        doubt.ledger.iter_mut().for_each(|ledger| ledger.reply(false));
         if doubt.tag.replace(tag).is_some_and(|earlier| earlier != tag) {
-            doubt.release(service, emit);
+            doubt.release((self.pipelines, true), service, emit);
             self.doubt.take_if(|doubt| is_newest && doubt.commands > 1);
         }
     }
@@ -179,23 +244,28 @@ impl Pairing {
             (None, None, LoginRefused) if self.is_stray => {
                 emit(Credentials::unseen(service, false))
             }
-            (None, None, _) | (_, None, Accepted | Redirected) => {}
-            (Some(doubt), Some(tried), Accepted | Redirected) => {
-                if answer == Accepted {
+            (None, None, _) => {}
+            // The client has got in, and whichever of its tries did it, the user is the same.
+            (Some(doubt), Some(tried), LoginAccepted)
+                if doubt.is_of_start
+                    && !self.pipelines
+                    && doubt.ledger.as_ref().is_none_or(|ledger| ledger.has_only(&tried.user)) =>
+            {
+                answer.report(service, &tried, emit)
+            }
+            (Some(doubt), tried, _) => {
+                if let Refused | LoginRefused = answer {
+                    let may_be_late = self.pipelines || self.is_stray && answer == LoginRefused;
+                    let unrefused = doubt.take_unrefused().filter(|_| may_be_late);
+                    match tried.as_ref().or(unrefused.as_ref()) {
+                        Some(tried) => answer.report(service, tried, emit),
+                        None if answer == LoginRefused => emit(Credentials::unseen(service, false)),
+                        None => {}
+                    }
+                } else if let (Some(tried), Accepted | LoginAccepted) = (&tried, answer) {
                     emit(tried.unpaired(service));
                 }
-                let Successes { unrefused, held } = &mut **doubt.successes.get_or_insert_default();
-                *unrefused = Some(tried.clone());
-                held.drain(..usize::from(held.len() >= MAX_HELD));
-                held.push_back((answer, tried));
-            }
-            (Some(doubt), tried, Refused | LoginRefused) => {
-                let may_be_late = self.pipelines || self.is_stray && answer == LoginRefused;
-                match tried.or(doubt.take_unrefused().filter(|_| may_be_late)) {
-                    Some(tried) => answer.report(service, &tried, emit),
-                    None if answer == LoginRefused => emit(Credentials::unseen(service, false)),
-                    None => {}
-                }
+                doubt.note(tried, answer);
             }
         }
     }
@@ -203,9 +273,27 @@ impl Pairing {
     /// Call it before any bytes are read. A client that speaks after a rest was waiting for nothing.
     #[inline]
     pub fn hear(&mut self, from_client: bool, now: Time, service: Service, emit: Emit) {
-        if self.silence_until(now) >= REST && from_client {
-            self.rest(service, emit);
+        if self.silence_until(now) >= REST
+            && from_client
+            && self.doubt.as_ref().is_some_and(|doubt| doubt.is_even)
+        {
+            self.rest(true, service, emit);
         }
+    }
+
+    /// The next segment is the first to acknowledge some bytes that were not read.
+    pub fn acknowledge_unread(&mut self, from_client: bool) {
+        if let Some(doubt) = &mut self.doubt {
+            doubt.is_even &= !from_client;
+            doubt.follows_missed_reply |=
+                from_client && doubt.ledger.as_ref().is_some_and(|it| it.has_successes());
+            doubt.follows_missed |= !from_client;
+        }
+    }
+
+    #[inline]
+    pub fn note_sent(&mut self, bytes: usize) {
+        self.sent_bytes = self.sent_bytes.saturating_add(bytes.try_into().unwrap_or(u16::MAX));
     }
 
     /// Notes that either end speaks, and gives how long neither has. That is only measured in doubt.
@@ -217,40 +305,60 @@ impl Pairing {
         silence
     }
 
-    /// No more replies are coming for now.
-    pub fn rest(&mut self, service: Service, emit: Emit) {
-        let pipelines = self.pipelines;
-        let is_proved = |doubt: &mut Box<Doubt>| {
-            doubt.is_even && !doubt.awaits_stray && (doubt.has_waited || !pipelines)
-        };
-        if let Some(mut doubt) = self.doubt.take_if(is_proved) {
-            doubt.release(service, emit);
+    /// No more replies are coming for now. `is_whole` says that the last of both directions was read.
+    pub fn rest(&mut self, is_whole: bool, service: Service, emit: Emit) {
+        if let Some(doubt) = &mut self.doubt
+            && doubt.is_proved_by_rest(self.pipelines)
+        {
+            doubt.release((self.pipelines, is_whole), service, emit);
+            self.doubt.take_if(|doubt| doubt.is_even && doubt.ledger.is_none());
         }
     }
 
     pub(super) fn heap_bytes(&self) -> usize {
         let Some(doubt) = &self.doubt else { return 0 };
-        let of_successes = |Successes { held, unrefused }: &Successes| {
-            let all = held.iter().map(|(_, tried)| tried).chain(unrefused);
-            let users: usize = all.map(|tried| tried.user.len()).sum();
-            size_of::<Successes>() + held.len() * size_of::<(Answer, Credentials)>() + users
-        };
-        size_of::<Doubt>() + doubt.successes.as_deref().map_or(0, of_successes)
+        let of_ledger = |ledger: &Ledger| size_of::<Ledger>() + ledger.heap_bytes();
+        size_of::<Doubt>() + doubt.ledger.as_deref().map_or(0, of_ledger)
     }
 }
 
 impl Doubt {
-    fn release(&mut self, service: Service, emit: Emit) {
-        let held = self.successes.take().into_iter().flat_map(|all| all.held);
-        held.for_each(|(answer, tried)| answer.report(service, &tried, emit));
+    fn is_proved_by_rest(&self, pipelines: bool) -> bool {
+        !self.awaits_stray && (!pipelines || self.is_even && self.has_waited)
     }
 
-    fn drop_held(&mut self) {
-        self.awaits_stray = false;
-        self.successes.iter_mut().for_each(|all| all.held.clear());
+    fn note(&mut self, tried: Option<Credentials>, answer: Answer) {
+        use Answer::*;
+        let is_success = matches!(answer, Accepted | LoginAccepted | Redirected);
+        if let Some(tried) = tried {
+            let ledger = self.ledger.get_or_insert_default();
+            if is_success {
+                ledger.unrefused = Some(tried.clone());
+            }
+            ledger.note_try(tried);
+        }
+        if is_success && let Some(ledger) = &mut self.ledger {
+            ledger.note_success(answer);
+        }
+    }
+
+    /// The pairs of a client that takes turns were right, whatever is missed after them. They wait, since
+    /// it may yet show that it does not.
+    fn start_over(&mut self, pipelines: bool) {
+        let takes_turns = !pipelines && !self.awaits_stray;
+        self.ledger.iter_mut().for_each(|ledger| ledger.start_over(takes_turns));
+    }
+
+    fn release(&mut self, (pipelines, is_whole): (bool, bool), service: Service, emit: Emit) {
+        let Some(ledger) = &mut self.ledger else { return };
+        if pipelines {
+            ledger.drop_earlier();
+        }
+        ledger.take_pairs(is_whole, |answer, tried| answer.report(service, tried, emit));
+        self.ledger.take_if(|ledger| !ledger.has_successes());
     }
 
     fn take_unrefused(&mut self) -> Option<Credentials> {
-        self.successes.as_mut()?.unrefused.take()
+        self.ledger.as_mut()?.unrefused.take()
     }
 }

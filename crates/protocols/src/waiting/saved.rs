@@ -74,13 +74,34 @@ impl<T: DeserializeOwned> Waiting<T> {
             if gaps > 0 {
                 pairing.doubt();
             }
-            Self { notable: notable.into(), plain: tail as u32, pairing }
+            Self { notable: notable.into(), overflow: None, plain: tail as u32, pairing }
         })
     }
 
     /// Of a reader that listed each command with its tag.
     pub fn load_tagged<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        load(from, |list: Vec<T>, ()| list.into_iter().map(Some).collect())
+        load(from, |list: Vec<T>, ()| Self {
+            notable: list.into_iter().map(|it| (0, it)).collect(),
+            ..Self::default()
+        })
+    }
+
+    /// For one that was loaded from an earlier format.
+    pub fn map<U>(self, mut convert: impl FnMut(T) -> U) -> Waiting<U> {
+        let notable = self.notable.into_iter().map(|(plain, command)| (plain, convert(command)));
+        Waiting {
+            notable: notable.collect(),
+            overflow: None,
+            plain: self.plain,
+            pairing: self.pairing,
+        }
+    }
+}
+
+#[cfg(test)]
+impl super::Alike for u8 {
+    fn absorb(&mut self, other: &Self) -> bool {
+        self == other
     }
 }
 

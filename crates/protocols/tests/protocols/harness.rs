@@ -148,7 +148,10 @@ impl Player {
             let emit = &mut |finding: Finding| found.push((index, describe(finding)));
             match *step {
                 Step::Wait { milliseconds } => context.now += milliseconds * 1_000_000,
-                Step::Close => conversation.end(readers, context, emit),
+                Step::Close => {
+                    conversation.end(readers, context, emit);
+                    conversation.settle(readers, true, emit);
+                }
                 Step::Gap { from_client, len } => conversation.gap(from_client, len),
                 Step::Data { from_client, ref bytes } => {
                     let mut rest = &bytes[..];

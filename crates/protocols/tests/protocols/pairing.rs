@@ -100,3 +100,13 @@ fn a_login_among_two_thousand_pipelined_ones_keeps_its_verdict() {
         check_all(&("L".repeat(2000) + &replies.concat()), &expected, except);
     }
 }
+
+#[test]
+fn so_does_one_for_which_the_queue_has_no_room() {
+    for place in [0, 5000, 9999] {
+        let (mut replies, mut expected) = (vec!["n"; 10_000], vec!["-a"; 10_000]);
+        (replies[place], expected[place]) = ("y", "+a");
+        let except = if place == 5000 { &[6379][..] } else { &[] };
+        check_all(&("L".repeat(10_000) + &replies.concat()), &expected, except);
+    }
+}

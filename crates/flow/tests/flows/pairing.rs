@@ -1,0 +1,138 @@
+//! A success after a gap waits for its proof, and no longer.
+
+use seine_model::EventKind::*;
+
+use crate::harness::*;
+use crate::order::{entries, exchanges, logins, pipelined};
+
+const PORTS: [u16; 5] = [21, 25, 80, 110, 4444];
+const OK: &str = "HTTP/1.1 200 x\r\nContent-Length: 0\r\n\r\n";
+const PAGE: &str = "GET / HTTP/1.1\r\n\r\n";
+
+fn entered(trace: &[Sent]) -> Vec<String> {
+    Vec::from_iter(logins(trace.to_vec()).into_iter().filter(|login| login.starts_with('+')))
+}
+
+/// Each success with its millisecond.
+fn times(talk: &Talk) -> Vec<String> {
+    let found = talk.run(&config(&[LoginSucceeded])).0;
+    Vec::from_iter(
+        found.iter().map(|it| format!("{}@{}", it.text.escape_ascii(), it.moment.time / MS)),
+    )
+}
+
+/// The four tries in turn, of which the tap misses the second command.
+fn after_a_gap(port: u16) -> Talk {
+    let (greeting, exchanges) = exchanges(port);
+    let mut talk = Talk::tcp(port);
+    talk.flags(UP, SYN).flags(DOWN, SYN | ACK).flags(UP, ACK).say(DOWN, greeting);
+    exchanges.iter().for_each(|[command, reply]| _ = talk.say(UP, command).say(DOWN, reply));
+    talk.trace.remove(6);
+    talk
+}
+
+#[test]
+fn a_client_that_never_waits_keeps_its_success_after_a_gap() {
+    assert_eq!(entries(&pipelined(80, (1, 1), 1), 0b1000), ["+d"]);
+    for (port, pace) in PORTS.into_iter().flat_map(|p| [(1, 1), (1, 2), (2, 2)].map(|it| (p, it))) {
+        let whole = pipelined(port, pace, 1);
+        for lost in (1..=u16::MAX).filter(|lost| lost.count_ones() <= 2) {
+            let found = entries(&whole, lost);
+            let is_due = lost >> 7 == 0;
+            let is_right = found == ["+d"] || !is_due && found.iter().all(|it| it == "+");
+            // With the last reply, the only sign that it pipelines may be gone.
+            assert!(is_right || lost >> 15 == 1, "{port} {pace:?} {lost:016b}: {found:?}");
+        }
+    }
+}
+
+#[test]
+fn a_client_that_is_met_in_mid_stream_gets_its_own_login_and_no_other() {
+    let paces = [(1, 0), (2, 0), (1, 1), (1, 2)];
+    for (port, pace) in PORTS.into_iter().flat_map(|port| paces.map(|pace| (port, pace))) {
+        let whole = pipelined(port, pace, 1);
+        for start in whole.len() - 17..whole.len() - 8 {
+            assert_eq!(entered(&whole[start..]), ["+d"], "{port} {pace:?} {start}");
+        }
+    }
+}
+
+#[test]
+fn a_success_after_a_gap_takes_seconds_if_its_connection_stays_open() {
+    for (port, wait_ms) in [(21, 1000), (25, 1000), (80, 4000), (110, 4000)] {
+        // The replies first wait a second for the missed command.
+        assert_eq!(times(&after_a_gap(port)), [format!("d@{}", 1000 + wait_ms)], "{port}");
+    }
+}
+
+#[test]
+fn so_does_one_whose_page_is_slow_to_load() {
+    let mut talk = after_a_gap(80);
+    talk.say(UP, PAGE).say(DOWN, "HTTP/1.1 200 x\r\nContent-Length: 7000\r\n\r\n");
+    (1..8).for_each(|second| _ = talk.at(second * 1000).say(DOWN, [b'x'; 1000]));
+    assert_eq!(times(&talk), ["d@13000"]);
+}
+
+#[test]
+fn a_refusal_that_the_server_delays_is_waited_for() {
+    let [guess, refusal] = &exchanges(80).1[1];
+    for (shows_overlap, delay_ms) in [(false, 3000), (true, 15_000)] {
+        let mut talk = Talk::tcp(80);
+        talk.say(UP, PAGE).say(DOWN, OK);
+        if shows_overlap {
+            talk.say(UP, PAGE.repeat(2)).say(DOWN, OK.repeat(2));
+        }
+        talk.say(UP, guess).say(DOWN, OK).at(delay_ms).say(DOWN, refusal);
+        assert_eq!(times(&talk), [""; 0]);
+    }
+}
+
+#[test]
+fn a_client_that_finishes_before_its_last_reply_is_not_let_in() {
+    let [guess, refusal] = &exchanges(80).1[1];
+    let mut talk = Talk::tcp(80);
+    talk.say(UP, guess).say(DOWN, OK).flags(UP, FIN | ACK).say(DOWN, refusal);
+    assert_eq!(times(talk.flags(DOWN, FIN | ACK)), [""; 0]);
+}
+
+#[test]
+fn a_second_gap_costs_no_success_of_a_client_that_takes_turns() {
+    let later = [(21, "PWD\r\n", "257 /\r\n"), (110, "STAT\r\n", "+OK 0 0\r\n"), (80, PAGE, OK)];
+    for (port, command, reply) in later.into_iter().chain([(25, "NOOP\r\n", "250 Ok\r\n")]) {
+        for (lost, closes) in (1..64u32).flat_map(|lost| [(lost, false), (lost, true)]) {
+            let mut talk = after_a_gap(port);
+            for nth in 0..6 {
+                talk.say(nth % 2 == 0, if nth % 2 == 0 { command } else { reply });
+                talk.trace.pop_if(|_| lost >> nth & 1 == 1);
+            }
+            if closes {
+                talk.flags(UP, FIN | ACK).flags(DOWN, FIN | ACK);
+            }
+            if lost.count_ones() <= 2 {
+                assert_eq!(entered(&talk.trace), ["+d"], "{port} {lost:06b} {closes}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_farewell_moves_no_success_to_a_guess() {
+    let [guess, refusal] = &exchanges(80).1[1];
+    let http = [guess, refusal, PAGE, OK, "HTTP/1.1 408 x\r\n\r\n"];
+    let (pass, no) = ("USER a\r\nPASS x\r\n", "+OK\r\n-ERR [AUTH] No\r\n");
+    let pop3 = [pass, no, pass, no, "-ERR Too many authentication failures\r\n"];
+    for (port, [first, its_reply, second, reply, farewell]) in [(80, http), (110, pop3)] {
+        let mut talk = Talk::tcp(port);
+        talk.say(UP, first).say(DOWN, its_reply).say(UP, second).say(DOWN, reply);
+        assert_eq!(times(talk.say(DOWN, farewell).flags(DOWN, FIN | ACK)), [""; 0], "{port}");
+    }
+}
+
+#[test]
+fn a_success_outlasts_thousands_of_further_tries() {
+    let (_, exchanges) = exchanges(80);
+    let turns = Vec::from_iter((0..3000).map(|nth| &exchanges[if nth == 9 { 7 } else { 1 }]));
+    let mut talk = Talk::tcp(80);
+    turns.windows(2).for_each(|pair| _ = talk.say(UP, &pair[1][0]).say(DOWN, &pair[0][1]));
+    assert_eq!(entered(&talk.say(DOWN, &turns[0][1]).trace), ["+d"]);
+}
