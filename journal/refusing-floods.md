@@ -51,5 +51,4 @@ On real processes at 3.2 times the top rate, with the last step half done, the s
 In five of the last 48 seeds refusals began after alerts were overdue, probably because a hot shard had no huge flow to pay. That breaks a check which holds today, so the change was left out. Its code is commit 31dffea8.
 
 ## Not done
-A key that is seen once costs what it did. Its three rows in the store have different keys, so they would need an index by host, and the workers' history alone takes 16 bytes.
 A flood that is already in a spool is not picked out.

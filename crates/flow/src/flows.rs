@@ -314,7 +314,7 @@ impl Flows {
             + self.wide.memory_bytes()
             + self.timers.memory_bytes()
             + self.connections.memory_bytes()
-            + self.history.memories.table.memory_bytes()
+            + self.history.memories.memory_bytes()
             + self.fragments.memory_bytes()
     }
 }

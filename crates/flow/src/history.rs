@@ -52,7 +52,9 @@ impl History {
     /// Starts loading what a contact between these ends will look up, and gives a hash to go on with.
     #[inline(always)]
     pub fn prefetch_group(&self, ends: &Endpoints) -> u64 {
-        let hash = self.memories.hash(self.memories.service(ends));
+        let name = self.memories.service(ends);
+        self.memories.prefetch_packed(name);
+        let hash = self.memories.hash(name);
         self.memories.table.prefetch_groups(hash);
         hash
     }

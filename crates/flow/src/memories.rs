@@ -1,7 +1,11 @@
 //! The [history](crate::history)'s table: for each name, a state and a deadline in 16 bytes.
+//! The many like entries of a flood are [`packed`].
+
+mod packed;
 
 use seine_model::{Endpoints, Narrow, SECOND, Time};
 
+use self::packed::Packed;
 use crate::key::Seed;
 use crate::table::{Reaper, Table};
 
@@ -126,6 +130,7 @@ pub struct Memories {
     pub epoch: u64,
     /// Whether the layers that were saved, and the entries changed since, make up the table.
     pub has_layers: bool,
+    packed: Packed,
     seed: Seed,
     /// For the hash of long names.
     keys: [u64; 12],
@@ -133,7 +138,12 @@ pub struct Memories {
 
 impl Memories {
     pub fn new(seed: Seed) -> Self {
-        Self { table: Table::default(), epoch: 0, has_layers: false, seed, keys: seed.spread() }
+        let (packed, keys) = (Packed::new(seed.hash(0, 0)), seed.spread());
+        Self { table: Table::default(), epoch: 0, has_layers: false, packed, seed, keys }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.table.memory_bytes() + self.packed.rows.memory_bytes()
     }
 
     /// The name of a client and a service.
@@ -200,6 +210,9 @@ impl Memories {
         life: Time,
     ) -> Option<Known<'_>> {
         let (now, hash) = (self.clock(now), self.hash(name));
+        if !self.packed.rows.is_empty() {
+            self.unpack(name, now);
+        }
         let place = match self.table.find(hash, |entry| is_named(entry, name)) {
             Some(place) if self.table.at(place).deadline() > now => {
                 return Some(Known {
@@ -222,12 +235,14 @@ impl Memories {
     pub fn sweep(&mut self, now: Time, elapsed: Time) {
         let now = self.clock(now);
         self.table.sweep(elapsed, &mut EntryReaper { seed: &self.seed, now });
+        self.pack(now, elapsed);
     }
 
     /// Appends the entries that have not expired.
     pub fn save(&self, now: Time, out: &mut Vec<u8>) {
         let now = (now / MS).saturating_sub(self.epoch);
         self.table.records().filter(|entry| entry.deadline() > now).for_each(|it| it.save(out));
+        self.packed.save(self.epoch, now + 1, out);
     }
 
     /// The same for only those that have changed since the last call, unless it starts `anew`.
@@ -239,6 +254,7 @@ impl Memories {
             }
             entry.rest &= !CHANGED;
         });
+        self.packed.save_layer((self.epoch, now), anew, out);
         self.has_layers = true;
     }
 
@@ -257,6 +273,7 @@ impl Memories {
                 None => _ = self.table.add(hash, entry, reaper),
             }
         }
+        self.pack(now, 0);
     }
 
     /// Makes room for so many entries, which may come in the order of their hashes.

@@ -80,10 +80,11 @@ fn a_saved_sample_still_opens() {
     let path =
         |version| format!("{}/tests/samples/state-v{version}.bin", env!("CARGO_MANIFEST_DIR"));
     if std::env::var_os("SEINE_WRITE_SAMPLES").is_some() {
-        std::fs::write(path(2), sample()).unwrap();
+        std::fs::write(path(3), sample()).unwrap();
     }
-    for saved in [1, 2].map(|version| std::fs::read(path(version)).unwrap()) {
-        let mut whole = Whole::load(as_stored(RULES), &saved).unwrap();
+    for version in 1..=3 {
+        let program = if version < 3 { as_stored(RULES) } else { compile(RULES, &[]) };
+        let mut whole = Whole::load(program, &std::fs::read(path(version)).unwrap()).unwrap();
         let mut failure = event(EventKind::LoginFailed, host(1), host(2), 21);
         failure.moment.time = START + 10 * SECOND;
         let failure = with_texts(failure, &[("user", b"old")]);

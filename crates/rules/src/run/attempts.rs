@@ -17,7 +17,7 @@ use super::state::State;
 use crate::check::Facts;
 use crate::graph::{Typed, field};
 use crate::slice::Sliced;
-use crate::table::{Entry, Kind, Spec, stable_hash};
+use crate::table::{Kind, Spec, stable_hash};
 use crate::types::Type;
 use crate::wire::{Buffer, Decoder};
 use crate::{Program, StateError, Tier};
@@ -275,13 +275,13 @@ impl State {
         tables.hasher.finish(bytes, 0);
         let (key, spec, mut known) =
             (tables.hasher.key(bytes.since(0)), &program.tables[index], None);
-        Entry::new(tables.get_or_add(index), &key, spec, now).newest(|value| {
+        tables.entry(index, &key, spec, now).newest(|value| {
             let mut value = Decoder(value);
             known = Some([(); 2].map(|()| value.int().unwrap_or(0) as u64));
         });
         let (changed, mut item) = (change(known)?, Buffer::default());
         item.write(|pen| changed.iter().for_each(|&number| pen.int(number as i64)));
-        Entry::new(tables.get_or_add(index), &key, spec, now).put(item.since(0));
+        tables.entry(index, &key, spec, now).put(item.since(0));
         Some(changed)
     }
 }

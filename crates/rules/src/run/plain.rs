@@ -10,7 +10,7 @@ use super::registers::Registers;
 use super::state::State;
 use crate::Program;
 use crate::graph::{Access, Action, Entry, Graph, Node, Value, field};
-use crate::table::{self, Spec};
+use crate::table::Spec;
 use crate::wire::{Buffer, Decoder, Word, int};
 
 pub struct Plain {
@@ -106,7 +106,7 @@ impl Plain {
         tables.hasher.finish(&mut key, 0);
         let (key, member) = (tables.hasher.key(key.since(0)), member.since(0));
         let amount = item.first().map_or(0, |&it| int(registers.get(it)).max(0) as u64);
-        let entry = table::Entry::new(tables.get_or_add(table), &key, spec, registers.now());
+        let entry = tables.entry(table, &key, spec, registers.now());
         let mut words = Vec::new();
         match how {
             Access::Add if spec.kind.holds_amounts() => words.push(entry.raise(amount).into()),

@@ -1,6 +1,7 @@
 //! One table: its log, the index of that, and its long collections.
 
 use seine_model::{Time, prefetch};
+use seine_rows::Packing;
 
 use super::index::Index;
 use super::key::{Key, KeyHasher};
@@ -11,7 +12,7 @@ use super::{Spec, Window};
 use crate::wire::{Padded, load_first, store};
 
 /// The most chunks that one sweep drops, which bounds its pause.
-const SWEEP_CHUNKS: usize = 512;
+pub(super) const SWEEP_CHUNKS: usize = 512;
 const USUAL_RECORD_BYTES: usize = 40;
 const LINE_BYTES: usize = 64;
 
@@ -20,6 +21,11 @@ pub struct Table {
     pub(super) log: Log,
     pub(super) longs: Longs,
     pub(super) hasher: KeyHasher,
+    /// Whether some of its keys may be packed.
+    pub(super) has_rows: bool,
+    pub(super) packing: Packing,
+    /// How many of the oldest chunks are still to be packed.
+    pub(super) to_pack: usize,
 }
 
 impl Table {
@@ -29,6 +35,9 @@ impl Table {
             log: Log::default(),
             longs: Longs::default(),
             hasher,
+            has_rows: false,
+            packing: Packing::default(),
+            to_pack: 0,
         }
     }
 
@@ -38,7 +47,12 @@ impl Table {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.log.chunks.is_empty()
+        self.log.chunks.is_empty() && !self.has_rows
+    }
+
+    #[inline(always)]
+    pub fn has_rows(&self) -> bool {
+        self.has_rows
     }
 
     /// The two steps in which a record comes from memory. The second should wait for the first.
@@ -186,23 +200,38 @@ impl Table {
     pub fn sweep(&mut self, spec: &Spec, now: Time) -> bool {
         let window = Window::at(now, spec.lifetime_ns.min(spec.forget.after_ns));
         for _ in 0..SWEEP_CHUNKS {
-            let Some(chunk) = self.log.pop_if(|chunk| !window.holds(chunk.end)) else {
-                if self.index.is_sparse(self.log.records) {
-                    self.index_anew();
-                }
+            let Some(chunk) = self.pop_if(|chunk| !window.holds(chunk.end)) else {
+                self.fit_index();
                 return true;
             };
-            if self.log.needs_renumbering() {
-                self.index_anew();
-            }
-            self.keep_living(&chunk, spec, now);
+            self.keep_living(&chunk, spec, now, |_| false);
         }
         false
     }
 
-    /// Appends those records of a dropped chunk that still hold something.
-    fn keep_living(&mut self, chunk: &Chunk, spec: &Spec, now: Time) {
-        for (_, record) in chunk.records() {
+    pub(super) fn fit_index(&mut self) {
+        if self.index.is_sparse(self.log.records) {
+            self.index_anew();
+        }
+    }
+
+    pub(super) fn pop_if(&mut self, goes: impl FnOnce(&Chunk) -> bool) -> Option<Chunk> {
+        let chunk = self.log.pop_if(goes)?;
+        if self.log.needs_renumbering() {
+            self.index_anew();
+        }
+        Some(chunk)
+    }
+
+    /// Appends those records of a dropped chunk that still hold something, unless they are taken.
+    pub(super) fn keep_living(
+        &mut self,
+        chunk: &Chunk,
+        spec: &Spec,
+        now: Time,
+        mut is_taken: impl FnMut(Record) -> bool,
+    ) {
+        for (_, record) in chunk.records().filter(|(_, record)| !is_taken(*record)) {
             if record.head.is_brief() {
                 if let Some(time) = record.brief_held(chunk.start, spec, now) {
                     let (key, item) =

@@ -15,19 +15,19 @@ use crate::wire::{Buffer, Decoder, Padded, Repr, StateError, Texts, Word, put_by
 
 /// An entry's items, on their way into a table.
 #[derive(Default)]
-struct Loose {
+pub(super) struct Loose {
     bytes: Buffer,
     /// Each one's time, start and length.
     items: Vec<(Time, usize, usize)>,
 }
 
 impl Loose {
-    fn clear(&mut self) {
+    pub fn clear(&mut self) {
         self.bytes.truncate(0);
         self.items.clear();
     }
 
-    fn push(&mut self, time: Time, item: &[u8]) {
+    pub fn push(&mut self, time: Time, item: &[u8]) {
         self.items.push((time, self.bytes.len(), item.len()));
         self.bytes.extend(item);
     }
@@ -191,7 +191,7 @@ impl Table {
         }
     }
 
-    fn insert(&mut self, spec: &Spec, key: Padded, loose: &Loose, now: Time) {
+    pub(super) fn insert(&mut self, spec: &Spec, key: Padded, loose: &Loose, now: Time) {
         let (key, mut items) = (self.hasher.key(key), loose.iter());
         match (Entry::new(self, &key, spec, now), items.next(), items.next()) {
             (_, None, _) => {}

@@ -92,8 +92,8 @@ impl Texts {
     }
 }
 
-const IPV4: u8 = 4;
-const IPV6: u8 = 6;
+pub const IPV4: u8 = 4;
+pub const IPV6: u8 = 6;
 
 pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
     put_varint(out, bytes.len() as u64);

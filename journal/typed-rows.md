@@ -1,0 +1,37 @@
+# Typed rows for the keys of a flood
+
+## The problem
+A forged SYN left five entries for a minute: one in its pair's history, a score of `port_scan` on the shard, and three scores in the store. With their indexes
+they took 160 bytes, so 10 Mpps filled a carrier's store in half a minute. The aim was 32 bytes, with every count exact.
+
+Each entry must keep a time in nanoseconds, which is 36 bits, and the part of its address that its place does not tell. That is about 7 bytes, so five separate
+entries cannot meet the aim however well they are packed. Some must share their time.
+
+## Options
+All but the last were weighed on paper, for 100,000 keys in a shard or cell.
+
+| Option | Bytes a source | Why not |
+|---|---|---|
+| Encode each record against the first of its chunk | 70 | The index stays, at 4 bytes an entry at best. |
+| One sorted run for each table, in packed columns | 50 | A merge rewrites it about 16 times, a look-up needs a filter, and one honest key widens its whole block. |
+| A hash table of 8-byte slots for each shape of key | 65 to 75 | A third of the sources come from a /24 that was seen before, and its two amounts fit no slot. |
+| Park the update, and apply it only if its key comes again | 28 | It must be known to raise nothing and to read nothing. Every save, split and change of rules would have to replay it. |
+| Spill cold keys to disk | | Each new source is looked up in six tables, so a filter and an index stay in memory, at about half of what a row takes. Workers have no disk, and a keeper's carries the journals. |
+| **Learn what a table's new keys share, and give one event's entries one row** | 26 | Chosen. |
+
+[Shared rows had lost before](flat-rule-state.md), as the only layout, since growing and finding cells cost more than they saved. Here the log stays the only place in which a key changes. A table hands
+keys over once it has grown by half, and takes one back before any use. So no operation was written twice, and any table whose key begins with an address takes part,
+with up to four items. The types are learned from 64 keys, and no rule or port is named anywhere.
+
+## Figures
+One shard and one cell at 1,600 SYNs a second, from `crates/detect/tests/floods.rs`. The peak counts the flows and timers of the last 6 s, and rows that wait for their sweep.
+
+| Forged SYNs | Bytes a source that last its minute | At the peak |
+|---|---|---|
+| At one victim | 26 | 37 |
+| The same, with a third from known subnets | 27 | 41 |
+| At a /16 | 30 | 42 |
+| At any port | 44 | 57 |
+| From one /64 | 41 | 59 |
+
+A standby holds the store's 10 bytes once more.
