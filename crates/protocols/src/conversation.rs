@@ -374,6 +374,11 @@ impl Conversation {
         bytes.into()
     }
 
+    /// Whether every source ships [what matters to HTTP](crate::thin_request) of the client's segments.
+    pub fn reads_requests(&self) -> bool {
+        self.readers.iter().any(|each| each.left[1] > 0 && each.reader.service() == Service::Http)
+    }
+
     /// Whether some credentials wait for their verdict, in a reader that hears the server.
     pub fn has_try(&self) -> bool {
         self.readers.iter().any(|each| each.left[0] > 0 && each.reader.get().has_try())

@@ -17,6 +17,8 @@ pub struct Audience {
 struct Seldom {
     /// Without a handshake, the end that passes for the client may be the server.
     reversed: Option<ReversedSearch>,
+    /// What that search finds waits until this end speaks: the client, or else the server.
+    unheard: Option<bool>,
     gaps: [Option<Gap>; 2],
 }
 
@@ -39,14 +41,38 @@ impl Gap {
 }
 
 impl Audience {
-    pub fn new(conversation: Conversation, reversed: Option<ReversedSearch>) -> Self {
-        let seldom = reversed.is_some().then(|| Box::new(Seldom { reversed, gaps: [None; 2] }));
+    pub fn new(
+        conversation: Conversation,
+        reversed: Option<ReversedSearch>,
+        unheard: Option<bool>,
+    ) -> Self {
+        let seldom =
+            reversed.is_some().then(|| Box::new(Seldom { reversed, unheard, gaps: [None; 2] }));
         Self { conversation, seldom }
     }
 
     #[inline]
     fn reversed(&mut self) -> Option<&mut ReversedSearch> {
         self.seldom.as_mut()?.reversed.as_mut()
+    }
+
+    #[inline]
+    fn unheard(&self) -> Option<bool> {
+        self.seldom.as_ref()?.unheard
+    }
+
+    /// Takes an acknowledgement that has come without a whole handshake.
+    pub fn hear_in_mid_stream(
+        &mut self,
+        from_client: bool,
+        Reading { config, found, .. }: &mut Reading,
+    ) {
+        if let Some(Seldom { reversed, unheard, .. }) = self.seldom.as_deref_mut()
+            && unheard.take_if(|end| *end == from_client).is_some()
+            && let Some(search) = reversed
+        {
+            search.repeat(config.readers(), &mut |finding| found(finding, true));
+        }
     }
 
     #[inline]
@@ -82,10 +108,14 @@ impl Audience {
     #[inline]
     pub fn read(&mut self, from_client: bool, read: Read, reading: &mut Reading) {
         let Reading { config, context, counts, found } = reading;
-        let readers = config.readers();
+        let (readers, is_told) = (config.readers(), self.unheard().is_none());
         match (self.reversed(), &read) {
             (Some(search), Read::Data { bytes, .. }) => {
-                search.data(readers, !from_client, bytes, &mut |finding| found(finding, true));
+                search.data(readers, !from_client, bytes, &mut |finding| {
+                    if is_told {
+                        found(finding, true)
+                    }
+                });
             }
             (Some(search), Read::Cut(_) | Read::Hole { .. }) => search.gap(!from_client),
             _ => {}
@@ -125,8 +155,13 @@ impl Audience {
         let (readers, found) = (reading.config.readers(), &mut reading.found);
         let emit = &mut |finding: seine_protocols::Finding| found(finding, false);
         self.conversation.search_aside(readers, from_client, bytes, emit);
+        let is_told = self.unheard().is_none();
         if let Some(search) = self.reversed() {
-            search.aside(readers, !from_client, bytes, &mut |finding| found(finding, true));
+            search.aside(readers, !from_client, bytes, &mut |finding| {
+                if is_told {
+                    found(finding, true)
+                }
+            });
         }
     }
 
@@ -151,7 +186,8 @@ impl Audience {
     #[inline]
     pub fn is_done(&self) -> bool {
         let reversed = self.seldom.as_ref().and_then(|seldom| seldom.reversed.as_ref());
-        self.conversation.is_done() && reversed.is_none_or(ReversedSearch::is_done)
+        self.conversation.is_done()
+            && reversed.is_none_or(|it| it.is_done() && self.unheard().is_none())
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -13,6 +13,7 @@ use super::reassembly::{Read, Stream};
 use super::recent::Recent;
 use super::segment::{Header, known_ack};
 use super::strays::Stray;
+use super::successor::{Opening, Successor, is_evident};
 use crate::key::Side;
 use crate::timers::Purpose;
 use crate::{Config, Counts};
@@ -51,6 +52,7 @@ pub struct Connection {
     pub(super) recent: Recent,
     /// What the latest reply in the server's stream acknowledges.
     pub(super) answered_to: Option<u32>,
+    pub(super) opening: Opening,
     pub(super) oddities: Option<Box<Oddities>>,
 }
 
@@ -59,6 +61,7 @@ pub struct Connection {
 pub(super) struct Oddities {
     pub offers: Vec<Offer>,
     pub strays: Vec<Stray>,
+    pub successor: Option<Successor>,
     /// The sequence number of the client's next urgent byte.
     pub urgent_seq: Option<u32>,
     /// Where the data of the client's SYN ends.
@@ -115,6 +118,7 @@ impl Connection {
             held: Queue::default(),
             recent: Recent::default(),
             answered_to: None,
+            opening: Opening::EMPTY,
             oddities: None,
         }
     }
@@ -194,6 +198,18 @@ impl Connection {
         if self.stream(from_client).ahead(header.end()) > 0 {
             self.hear(from_client, packet, reading);
         }
+        if from_client && let Some(origin) = self.half(true).origin() {
+            let sum =
+                || appraisal.sum * u16::from(is_evident(reading.config.readers(), true, packet));
+            let before = self.opening;
+            self.opening.add(header.seq.wrapping_sub(origin), header.len, sum);
+            // A connection that goes on has no successor.
+            if self.opening != before
+                && let Some(odd) = &mut self.oddities
+            {
+                odd.successor = None;
+            }
+        }
         let sent = self.compare(&header, appraisal, packet, reading);
         let wait = self.read_or_hold(header, packet.payload, reading);
         self.remember(sent, packet.payload, reading.config.readers());
@@ -234,6 +250,9 @@ impl Connection {
         half.ack = ack;
         half.window.unscaled = half.window.unscaled.max(packet.window().unscaled);
         let is_searched = self.audience.is_searched(reading.config.readers());
+        if is_searched && !self.is_synchronised() {
+            self.audience.hear_in_mid_stream(from_client, reading);
+        }
         self.recent.acknowledge(!from_client, ack, is_searched);
         if self.oddities.is_some() {
             self.judge_reset(!from_client, ack, reading);
@@ -253,7 +272,8 @@ impl Connection {
     #[inline]
     pub(super) fn buffered_bytes(&self) -> usize {
         let of_oddities = |odd: &Oddities| {
-            let strays = odd.strays.iter().map(Stray::memory_bytes);
+            let kept = odd.successor.iter().flat_map(|it| &it.segments);
+            let strays = odd.strays.iter().chain(kept).map(Stray::memory_bytes);
             size_of::<Oddities>() + size_of_val(&odd.offers[..]) + strays.sum::<usize>()
         };
         self.halves.iter().map(|half| half.stream.memory_bytes()).sum::<usize>()

@@ -11,6 +11,7 @@ use super::half::{Half, Start};
 use super::queue::Queue;
 use super::reassembly::{OldStream, Stream};
 use super::recent::Sent;
+use super::successor::Opening;
 use crate::flow::Flow;
 use crate::saved::{Input, LoadError};
 
@@ -110,7 +111,7 @@ pub fn load(flow: &Flow, input: &mut Input) -> Result<Connection, LoadError> {
         }
     };
     let client = if is_reversed { !new.client } else { new.client };
-    Ok(Connection { client, is_settled: new.is_open, ..new })
+    Ok(Connection { client, is_settled: new.is_open, opening: Opening::UNKNOWN, ..new })
 }
 
 fn fill(new: &mut Connection, old: Version3, Version5 { copies, answered_to }: Version5) {
@@ -123,10 +124,13 @@ fn fill(new: &mut Connection, old: Version3, Version5 { copies, answered_to }: V
     if old.urgent_seq.is_some() {
         new.oddities().urgent_seq = old.urgent_seq;
     }
-    let copy = |seq, len| {
-        let (time, sum, is_flawed, is_named, bytes) = Default::default();
-        let (from_client, is_proven, is_whole) = (true, true, true);
-        Sent { from_client, seq, len, time, sum, is_flawed, is_proven, is_whole, is_named, bytes }
+    let copy = |seq, len| Sent {
+        from_client: true,
+        seq,
+        len,
+        is_proven: true,
+        is_whole: true,
+        ..Sent::default()
     };
     copies.iter().for_each(|(seq, bytes)| new.recent.add(copy(*seq, bytes.len() as u32), bytes));
     if let Some(Latest { seq, len, sum, is_flawed, is_proven }) = old.latest {

@@ -77,7 +77,7 @@ pub enum Belonging {
 }
 
 /// Whether a copy of a handshake from that time may still come, through a slower tap.
-pub fn is_young(began: u32, now: Time) -> bool {
+fn is_young(began: u32, now: Time) -> bool {
     distance(began, serial(now.saturating_sub(SECOND), None)) <= 0
 }
 
@@ -107,6 +107,12 @@ impl Connection {
         reading: &mut Reading,
     ) -> bool {
         let (offer, origin) = (Offer::of(from_client, packet), first_seq(packet));
+        // The handshake of a third connection ends the second.
+        if self.oddities.as_ref().is_some_and(|odd| {
+            !odd.offers.iter().chain([&self.own_offer()]).any(|known| known.agrees_with(&offer))
+        }) {
+            self.give_way_to_successor(None, reading);
+        }
         let is_young = is_young(self.began, reading.context.now);
         let has_closed = self.halves.iter().any(|half| half.close > Close::None);
         // In mid-stream there is no handshake that it could belong to.
@@ -166,7 +172,7 @@ impl Connection {
         self.halves.iter().all(|half| half.has_syn)
     }
 
-    fn own_offer(&self) -> Offer {
+    pub(super) fn own_offer(&self) -> Offer {
         let sent = self.half(true).origin().zip(self.shown_to(true));
         let sent = sent.map_or(0, |(origin, end)| distance(origin, end).clamp(0, NEAR_BYTES));
         Offer {
@@ -186,7 +192,10 @@ impl Connection {
             if !is_own && offers.len() >= MAX_OFFERS {
                 offers.remove(offers.iter().position(|offer| !offer.is_whole()).unwrap_or(0));
             }
-            offers.extend((!is_own).then_some(new));
+            if !is_own {
+                offers.push(new);
+                self.expect_successor(new.is_twin);
+            }
             return false;
         };
         offers[nth].join(&new);
@@ -247,7 +256,13 @@ impl Connection {
         });
         match fits.min().filter(|best| best.0 < misfit(places)) {
             None => Belonging::Own,
-            Some((_, _, Some(shifts))) => {
+            Some((_, nth, Some(shifts))) => {
+                if let [Offer { origins: [_, Some(origin)], .. }] = self.oddities().offers[nth..]
+                    && packet.len > 0
+                    && self.is_succeeded_by((from_client, packet), origin, reading)
+                {
+                    return Belonging::Own;
+                }
                 let own = |from_client| {
                     numbers[usize::from(from_client)].wrapping_sub(shifts[usize::from(from_client)])
                 };
@@ -288,7 +303,7 @@ impl Connection {
     }
 
     /// Reads what it still holds, and becomes the offer's connection. Gives its strays, in the new roles.
-    fn give_way_to(&mut self, offer: Offer, reading: &mut Reading) -> Vec<Stray> {
+    pub(super) fn give_way_to(&mut self, offer: Offer, reading: &mut Reading) -> Vec<Stray> {
         let (own, odd) = (self.own_offer(), self.oddities.take().unwrap_or_default());
         let is_same = offer.is_twin && !self.is_settled;
         let began = self.began;

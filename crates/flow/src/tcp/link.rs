@@ -5,7 +5,7 @@ use seine_protocols::{Finding, Readers, ReversedSearch};
 
 use super::audience::Audience;
 use super::connection::Reading;
-use super::handshake::{Belonging, is_young};
+use super::handshake::Belonging;
 use super::segment::{first_seq, is_copy, known_ack};
 use super::{Connection, Connections, Wait};
 use crate::Counts;
@@ -95,6 +95,7 @@ impl Connections {
                 connection.replay(earlier, reading);
             }
             let wait = connection.data(from_client, packet, reading);
+            let wait = wait.or_else(|| connection.wait_for_successor(reading));
             let (limits, conversation) =
                 (&reading.config.limits, &connection.audience.conversation);
             // A server speaks in answer, so the client is there to acknowledge it at once.
@@ -167,7 +168,6 @@ impl Connections {
         // Either end can forge half a handshake in mid-stream.
         let may_be_reversed = !has_roles
             || known_ack(packet).is_some()
-                && flow.has(of(!sender, bit::SENT))
                 && !self.get(flow).is_some_and(Connection::is_synchronised);
         let reversed = (may_be_reversed && !is_port_done)
             .then(|| ReversedSearch::new(readers, &ends))
@@ -186,7 +186,9 @@ impl Connections {
         }
         let conversation = if is_late { readers.open(port).midway() } else { readers.open(port) };
         let connection = self.get_or_attach(flow)?;
-        connection.audience = Audience::new(conversation, reversed);
+        // Until the other end speaks, half a handshake may be all that a one-way tap shows of a real one.
+        let unheard = (has_roles && !flow.has(of(!sender, bit::SENT))).then_some(!from_client);
+        connection.audience = Audience::new(conversation, reversed, unheard);
         (connection.is_open, connection.client) = (true, client);
         Some(())
     }
@@ -202,6 +204,7 @@ impl Connections {
     ) -> Option<Wait> {
         let is_monologue = self.is_monologue(flow, sender, output);
         self.read(flow, sender, counts, output, |connection, from_client, reading| {
+            connection.give_up_on_successor(seq, reading);
             connection.give_up_on_stray(from_client, seq, reading);
             connection.give_up(from_client, seq, reading);
             if is_monologue {
@@ -338,12 +341,7 @@ fn reuses_ports(flow: &Flow, packet: &Packet, sender: Side) -> bool {
         true => packet.ack().is_none() && !flow.has(of(!sender, bit::SENT)),
         false => known_ack(packet).is_some(),
     };
-    let may_be_twin = is_young(flow.serial, packet.stamp.time)
-        && !flow.has(of(sender, bit::FINISHED) | of(!sender, bit::FINISHED));
-    has_say
-        && !may_be_twin
-        && first_seq(packet) != { flow.reading }
-        && !is_copy(packet, flow.reading)
+    has_say && first_seq(packet) != { flow.reading } && !is_copy(packet, flow.reading)
 }
 
 /// Whether a flow's ports give it readers. For a pattern, either may be the server's.

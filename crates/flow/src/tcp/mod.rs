@@ -11,7 +11,7 @@
 //! | A segment passes | which decides |
 //! |---|---|
 //! | [`link`] | whether its flow has or needs a connection |
-//! | [`handshake`], [`closing`] | which connection it belongs to, and whether that ends |
+//! | [`handshake`], [`successor`], [`closing`] | which connection it belongs to, and whether that ends |
 //! | [`strays`] | what becomes of it outside the window |
 //! | [`admission`] | whether a stream takes it |
 //! | [`overlaps`] | whether another copy disagrees |
@@ -40,6 +40,7 @@ mod recent;
 mod rest;
 mod segment;
 mod strays;
+mod successor;
 
 pub use connection::{Connection, Wait};
 pub use link::{await_start, is_telling};

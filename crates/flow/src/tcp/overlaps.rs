@@ -8,8 +8,8 @@ use super::anomaly::Anomaly;
 use super::connection::{Connection, Reading};
 use super::doubt::Appraisal;
 use super::half::Start;
-use super::recent::Sent;
-use super::segment::Header;
+use super::recent::{MAX_BYTES, Request, Sent};
+use super::segment::{Header, distance};
 
 /// No stack sends a keep-alive sooner after its data.
 const KEEP_ALIVE_AFTER: Time = SECOND / 2;
@@ -30,7 +30,7 @@ impl Connection {
         let ahead = self.stream(from_client).ahead(seq);
         let depth = self.audience.conversation.whole_depth(reading.config.readers(), packet);
         let is_whole = is_searched || ahead.max(0) + i64::from(len) <= depth.into();
-        let (is_flawed, is_named, bytes) = (credit.is_flawed(), false, Box::default());
+        let is_flawed = credit.is_flawed();
         let mut new = Sent {
             from_client,
             seq,
@@ -40,13 +40,17 @@ impl Connection {
             is_flawed,
             is_proven,
             is_whole,
-            is_named,
-            bytes,
+            ..Sent::default()
         };
         let is_late = self.audience.gap(from_client).is_some_and(|gap| gap.overlaps(header));
         if is_late || self.recent.iter().any(|old| old.overlaps(&new)) {
             (!self.is_keep_alive(&new, packet.payload)).then_some(())?;
             new.is_named = self.dispute((&new, header), is_late, packet.payload, reading);
+            new.is_copy = self.recent.iter().any(|old| {
+                old.overlaps(&new)
+                    && distance(old.seq, seq) >= 0
+                    && distance(new.end(), old.end()) >= 0
+            });
         }
         // Old bytes may lie before the readers' stretch, where a source leaves some out.
         new.is_whole &= is_searched || depth == u32::MAX || ahead + i64::from(len) > 0;
@@ -60,8 +64,16 @@ impl Connection {
         if let Some(sent) = sent.filter(|_| self.has_all_copies(readers))
             && (self.next_seq(!sent.from_client).is_some() || self.audience.is_searched(readers))
         {
-            self.recent.add(sent, captured);
+            let is_request = self.is_request(&sent, captured) && captured.len() <= MAX_BYTES;
+            let request = if is_request { Request::Shipped } else { Request::None };
+            self.recent.add(Sent { request, ..sent }, captured);
         }
+    }
+
+    fn is_request(&self, sent: &Sent, captured: &[u8]) -> bool {
+        !sent.is_whole
+            && captured.len() == sent.len as usize
+            && self.audience.conversation.reads_requests()
     }
 
     /// A keep-alive repeats the last byte, with any value.
@@ -84,11 +96,13 @@ impl Connection {
         reading: &mut Reading,
     ) -> bool {
         let (readers, bytes) = (reading.config.readers(), new.comparable(captured));
+        let mut differs =
+            self.is_request(new, captured) && self.recent.differs_as_request(new, bytes);
         let overlapped = || self.recent.iter().filter(|old| old.overlaps(new));
         let is_same = |old: &Sent| (old.seq, old.len, old.sum) == (new.seq, new.len, new.sum);
         let is_comparable = new.is_whole
             && overlapped().all(|old| old.is_whole && old.bytes.len() == old.len as usize);
-        let mut differs = self.recent.differs_in_bytes(new, bytes);
+        differs |= self.recent.differs_in_bytes(new, bytes);
         if !self.has_all_copies(readers) || is_comparable && !differs && !is_late {
             return false;
         }

@@ -3,13 +3,14 @@
 use std::ops::Range;
 
 use seine_model::Time;
+use seine_protocols::{merge_requests, thin_request};
 use serde::{Deserialize, Serialize};
 
 use super::segment::{distance, overlap};
 
 /// Of each direction. Every segment may have to look at each of these.
 const MAX_SEGMENTS: usize = 32;
-const MAX_BYTES: usize = 4096;
+pub const MAX_BYTES: usize = 4096;
 /// So many acknowledged bytes of a searched stream are kept, since a match may begin in them.
 const CONTEXT_BYTES: u32 = 64;
 /// A packet broker may put a stamp or a checksum of its own in the last bytes of a frame that it cuts.
@@ -17,7 +18,7 @@ const TRAILER_BYTES: usize = 32;
 /// Sums of the Internet checksum add up modulo this.
 const SUM_MODULUS: u32 = u16::MAX as u32;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Sent {
     pub from_client: bool,
     pub seq: u32,
@@ -32,8 +33,22 @@ pub struct Sent {
     pub is_whole: bool,
     /// Whether it has been part of an anomaly, which a repeat of it does not raise again.
     pub is_named: bool,
+    /// Whether an earlier one has all its bytes.
+    pub is_copy: bool,
+    pub request: Request,
     #[serde(with = "serde_bytes")]
     pub bytes: Box<[u8]>,
+}
+
+/// What a segment's bytes are to HTTP.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    #[default]
+    None,
+    /// They hold at least what thinning picks.
+    Shipped,
+    /// They hold just that, and what it has picked of other copies.
+    Merged,
 }
 
 impl Sent {
@@ -91,13 +106,17 @@ impl Recent {
         let (from_client, bytes) = (new.from_client, new.comparable(captured));
         let bytes = &bytes[..bytes.len().min(MAX_BYTES)];
         let (mut segments, mut held) = self.load(from_client);
-        self.0.retain(|old| {
-            let is_full = segments >= MAX_SEGMENTS || held + bytes.len() > MAX_BYTES;
-            let goes = old.from_client == from_client && is_full;
-            (segments, held) =
-                if goes { (segments - 1, held - old.bytes.len()) } else { (segments, held) };
-            !goes
-        });
+        // Small copies must not push out the segment that they are to be held against.
+        for only_copies in [true, false] {
+            self.0.retain(|old| {
+                let is_full = segments >= MAX_SEGMENTS || held + bytes.len() > MAX_BYTES;
+                let goes =
+                    old.from_client == from_client && is_full && (old.is_copy || !only_copies);
+                (segments, held) =
+                    if goes { (segments - 1, held - old.bytes.len()) } else { (segments, held) };
+                !goes
+            });
+        }
         self.0.reserve_exact(1);
         self.0.push(Sent { bytes: bytes.into(), ..new });
     }
@@ -145,6 +164,28 @@ impl Recent {
             let shared = olds.len().min(news.len());
             olds[..shared] != news[..shared]
         })
+    }
+
+    /// Whether one disagrees with a new segment of HTTP in anything that could matter.
+    pub fn differs_as_request(&mut self, new: &Sent, bytes: &[u8]) -> bool {
+        let (mut news, mut left, mut differs) = (thin_request(bytes), bytes.len(), false);
+        for old in self.0.iter_mut().filter(|old| old.request != Request::None && !old.is_copy) {
+            let ahead = distance(old.seq, new.seq);
+            let [in_old, in_new] = [ahead, -ahead].map(|at| at.max(0) as usize);
+            let shared =
+                old.bytes.len().saturating_sub(in_old).min(news.len().saturating_sub(in_new));
+            // The work stays in proportion to the segment.
+            if shared == 0 || left == 0 {
+                continue;
+            }
+            left = left.saturating_sub(shared);
+            if std::mem::replace(&mut old.request, Request::Merged) == Request::Shipped {
+                old.bytes = thin_request(&old.bytes);
+            }
+            differs |= !merge_requests(&mut old.bytes, in_old, &news[in_new..][..shared])
+                || !merge_requests(&mut news, in_new, &old.bytes[in_old..][..shared]);
+        }
+        differs
     }
 
     /// Whether their sums give a new segment's stretch another sum than its own. They give one if its

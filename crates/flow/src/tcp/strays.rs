@@ -18,7 +18,7 @@ pub struct Stray {
     ports: [u16; 2],
     flags: u8,
     ttl: u8,
-    seq: u32,
+    pub seq: u32,
     len: u32,
     ack: u32,
     window: Window,
@@ -29,7 +29,7 @@ pub struct Stray {
 }
 
 impl Stray {
-    fn of(from_client: bool, packet: &Packet) -> Self {
+    pub fn of(from_client: bool, packet: &Packet) -> Self {
         let &Packet { stamp, src_port, dst_port, flags, ttl, seq, len, payload, .. } = packet;
         Self {
             from_client,
@@ -68,6 +68,10 @@ impl Stray {
     /// Whether a receiver that acknowledges this goes by its numbers.
     fn is_near(&self, ack: u32) -> bool {
         ack != 0 && distance(self.seq, ack).abs() <= NEAR_BYTES
+    }
+
+    pub fn server_port(&self) -> u16 {
+        self.ports[usize::from(self.from_client)]
     }
 
     pub fn turned_if(self, is_turned: bool) -> Self {
@@ -163,7 +167,7 @@ impl Connection {
         let (readers, peer) = (reading.config.readers(), self.half(!from_client));
         if self.strays().any(is_answer) {
             // Both ends go by the numbers of a handshake that no tap has shown.
-            let (port, ack) = (stray.ports[usize::from(from_client)], stray.ack);
+            let (port, ack) = (stray.server_port(), stray.ack);
             let strays = self.take_strays(|it| {
                 it.is_near(if it.from_client == from_client { seq } else { ack })
             });

@@ -389,28 +389,85 @@ fn the_end_of_a_source_reads_what_its_segments_have_left_waiting() {
 }
 
 #[test]
-#[should_panic(expected = "it passes for a firewall's copy")]
-fn known_issue_a_connection_that_takes_ports_within_a_second_and_with_no_close_goes_unread() {
-    let mut talk = Talk::ftp();
-    talk.guess("ann").at(500).shift([FAR[1]; 2]).connect().greet().guess("bob");
-    assert_eq!(talk.guesses(), ["ann@0", "bob@500"], "it passes for a firewall's copy");
+fn a_connection_that_takes_ports_within_a_second_and_with_no_close_is_no_copy() {
+    for (mut talk, error) in cases(FAR) {
+        talk.connect().greet().guess("ann");
+        for (ms, user) in [(100, "bob"), (200, "carol"), (300, "di"), (400, "eve"), (500, "f")] {
+            talk.at(ms).shift([error; 2]).connect().greet().guess(user);
+        }
+        let expected = ["ann@0", "bob@100", "carol@200", "di@400", "eve@400", "f@1500"];
+        assert_eq!(talk.guesses(), expected, "{error}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "the junk goes unnamed")]
-fn known_issue_junk_with_the_real_sum_hides_a_request_in_tiny_segments() {
+fn a_renumbered_copy_that_comes_after_all_logins_is_one_whichever_segment_it_lacks() {
+    for (talk, error) in cases(FAR) {
+        for lost in 0..=5 {
+            let mut talk = Talk::tcp(talk.ends.server_port);
+            talk.aside([0; 2], |it| it.connect().greet().guess("ann"));
+            talk.at(500).shift([error; 2]).connect().greet().guess("ann");
+            talk.trace.remove(10 + lost);
+            assert_eq!(talk.guesses(), ["ann@0"], "{error} {lost}");
+        }
+    }
+}
+
+#[test]
+fn junk_with_the_real_sum_is_named_however_the_real_request_is_cut_and_ordered() {
     let real =
         format!("GET / HTTP/1.1\r\nHost: {:x<200}\r\nAuthorization: Basic YW5uOng=\r\n\r\n", "");
-    let mut talk = Talk::tcp(80);
-    talk.connect().aside([0; 2], |it| it.say(UP, real.replace("Auth", "thAu")));
-    real.as_bytes().chunks(2).for_each(|piece| _ = talk.say(UP, piece));
-    assert_ne!(talk.found(), NONE, "the junk goes unnamed");
+    let junks = [("Auth", "Auth"), ("Auth", "thAu"), ("YW5u", "5uYW"), ("\r\nAu", "Au\r\n")];
+    for (seed, (word, junk)) in (0..600).zip(junks.into_iter().cycle()) {
+        let (mut talk, mut rng) =
+            (Talk::tcp([80, 8081][seed / 4 % 2]), fastrand::Rng::with_seed(1));
+        talk.connect().aside([0; 2], |it| it.say(UP, real.replace(word, junk)));
+        let len = 1 + seed / 8 * 2;
+        let mut pieces = Vec::from_iter((0..).step_by(len).zip(real.as_bytes().chunks(len)));
+        if seed % 3 == 0 {
+            rng.shuffle(&mut pieces);
+        }
+        pieces.iter().for_each(|&(at, piece)| _ = talk.aside([0, at], |it| it.say(UP, piece)));
+        assert_eq!(talk.found().is_empty(), junk == word, "{seed}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "it passes for a server")]
-fn known_issue_half_a_handshake_turns_the_roles_of_a_forgotten_flow() {
-    let mut talk = Talk::tcp(4444);
-    talk.connect().at(310_000).flags(UP, SYN | ACK).say(UP, "uid=0");
-    assert_eq!(talk.matches(), [310_000], "it passes for a server that is seen one way");
+fn many_small_copies_do_not_make_junk_forgotten() {
+    let (mut talk, real) = (Talk::ftp(), format!("NOOP {:99}\r\nPASS x\r\n", ""));
+    talk.aside([0; 2], |it| it.say(UP, real.replace("PASS", "SSPA")));
+    real.as_bytes().chunks(2).for_each(|piece| _ = talk.say(UP, piece));
+    assert_ne!(talk.found(), NONE);
+}
+
+#[test]
+fn no_honest_copy_of_a_request_disagrees_whatever_it_holds() {
+    let words = "GET |HEAD|/|*|http://a| |\t|\r\n|\n|\r|\0|0|1f|;|Authorization:|Content-Length: 3|\
+        Proxy-|Transfer-Encoding|CONNECT|xxxxxxxxxxxxxxxxxxxxxxxxxxxxx|0000000000000000|              |é";
+    let words = Vec::from_iter(words.split('|'));
+    for seed in 0..3000 {
+        let (mut talk, mut rng) = (Talk::tcp(80), fastrand::Rng::with_seed(seed));
+        let text = String::from_iter((0..90).map(|_| words[rng.usize(..words.len())]));
+        talk.connect();
+        for _ in 0..12 {
+            let at = rng.usize(..text.len() - 2);
+            let len = rng.usize(2..[9, 90, 300][at % 3]).min(text.len() - at);
+            talk.aside([0, at as u32], |it| it.say(UP, &text.as_bytes()[at..][..len]));
+        }
+        let found = whole(&config(&[LoginFailed, StreamAnomaly]), &talk.trace, SECOND).0;
+        assert_eq!(found, [], "{seed}");
+    }
+}
+
+#[test]
+fn half_a_handshake_does_not_turn_the_roles_of_a_forgotten_flow() {
+    for (up, flags) in [(UP, SYN | ACK), (DOWN, SYN)] {
+        let mut talk = Talk::tcp(4444);
+        talk.connect().at(310_000).flags(up, flags).say(up, "ui").say(up, "d=0");
+        assert_eq!(talk.matches(), [0; 0], "a one-way tap shows the same of a real half");
+        assert_eq!(talk.at(310_020).flags(!up, ACK).flags(!up, ACK).matches(), [310_020]);
+        // A slower tap brings the other half.
+        talk.trace.truncate(6);
+        assert_eq!(talk.flags(!up, flags ^ ACK).flags(!up, ACK).matches(), [0; 0]);
+    }
 }

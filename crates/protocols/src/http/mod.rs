@@ -1,6 +1,7 @@
 //! HTTP logins: Basic, Digest and NTLM, to a server or a proxy.
 
 mod authorization;
+pub(crate) mod copies;
 mod head;
 mod message;
 mod quiet;

@@ -16,7 +16,7 @@ use crate::pairs::for_each_pair;
 use crate::thinning::{Kept, is_control, run};
 
 /// A segment up to this long is not worth searching.
-const SHORT_BYTES: usize = 80;
+pub(super) const SHORT_BYTES: usize = 80;
 /// The bit that puts a letter in lower case.
 const LOWER_CASE: u8 = 0x20;
 

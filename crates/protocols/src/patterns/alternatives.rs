@@ -45,6 +45,21 @@ impl ReversedSearch {
         self.searches.aside(readers, (self.port, [false; 2]), from_client, bytes, emit);
     }
 
+    /// Reports every match so far.
+    pub fn repeat(&mut self, readers: &Readers, emit: Emit) {
+        let mut emit = unless_on_port(readers, self.other_port, emit);
+        self.searches.align(readers.patterns(), self.port, [false; 2]);
+        let port = readers.patterns().ports.get(&(proto::TCP, self.port));
+        let sought = port.into_iter().flat_map(|port| &port.searches);
+        for (search, &(index, from_client)) in self.searches.searches.iter().zip(sought) {
+            if search.state == MATCHED {
+                let pattern = seine_model::PatternIndex(index as u32);
+                let data = EventData::StreamMatch { from_client, pattern };
+                emit(crate::Finding { data, from_client });
+            }
+        }
+    }
+
     pub fn gap(&mut self, from_client: bool) {
         self.searches.gap(from_client);
     }
