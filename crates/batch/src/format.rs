@@ -14,7 +14,9 @@
 //! its distance back from where it would have stood, so a reader needs no table, or by nothing if
 //! it is that of the packet before.
 
-use seine_model::{GOLDEN_RATIO, Packet, Stamp, Time, folded_multiply, proto, take_varint, tcp};
+use seine_model::{
+    Fingerprint, GOLDEN_RATIO, Packet, Stamp, Time, folded_multiply, proto, take_varint, tcp,
+};
 
 pub(crate) const VERSION: u8 = 4;
 
@@ -30,6 +32,7 @@ pub(crate) const WIDE_TUPLE_BYTES: usize = 36;
 pub(crate) mod kind {
     /// An index into [`CLASSES`](super::CLASSES), or one of the last two values below.
     pub const CLASS: u8 = 0b111;
+    pub const BARE_ACK: u8 = 0;
     pub const UDP: u8 = 5;
     pub const SPELLED_OUT: u8 = 6;
     pub const WITH_EXTRAS: u8 = 7;
@@ -101,7 +104,9 @@ pub enum SliceError {
 /// Whether a record ends in a fingerprint.
 #[inline(always)]
 pub(crate) fn has_fingerprint(version: u8, packet: &Packet) -> bool {
-    (version >= 4) & (packet.proto == proto::UDP) & packet.fragment.is_none()
+    (version >= 4)
+        & Fingerprint::is_of(packet.proto, packet.flags, packet.len)
+        & packet.fragment.is_none()
 }
 
 /// The tick that follows a full stamp.

@@ -208,8 +208,9 @@ impl Unpacked {
                 | mark::TELLING;
             detail = self.bodies.add(body, payload);
         }
-        let is_udp = kind & kind::CLASS == kind::UDP;
-        let fingerprint = Fingerprint(if is_udp { u16::from_le_bytes(fields.array()?) } else { 0 });
+        let has_one = Fingerprint::is_of(proto, marks as u8, (marks & mark::DATA).into());
+        let fingerprint =
+            Fingerprint(if has_one { u16::from_le_bytes(fields.array()?) } else { 0 });
         let series = self.series(Id::new(base.wrapping_add(place.tuple_at as u64), kind, proto));
         let (time, tie) = (place.clock.time, place.clock.tie);
         self.burst.arrivals.push(Arrival { time, tie, series, detail, marks, source, fingerprint });

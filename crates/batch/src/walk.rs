@@ -102,12 +102,12 @@ pub struct Walker {
 #[inline(always)]
 fn head_bytes(kind: u8) -> u8 {
     let (repeated, spelled) = ([3, 1], [1 + NARROW_TUPLE_BYTES as u8, 1 + WIDE_TUPLE_BYTES as u8]);
-    by_kind(kind, repeated, spelled) + 2 * u8::from(is_udp(kind))
+    by_kind(kind, repeated, spelled) + 2 * u8::from(has_fingerprint(kind))
 }
 
 #[inline(always)]
-fn is_udp(kind: u8) -> bool {
-    kind & kind::CLASS == kind::UDP
+fn has_fingerprint(kind: u8) -> bool {
+    (kind & kind::CLASS == kind::UDP) | (kind & (kind::CLASS | kind::BODY) == kind::BARE_ACK)
 }
 
 /// Chooses for a tuple that is at a distance or the same, and for one that is narrow or wide.
@@ -133,7 +133,7 @@ impl Walker {
                 marks: u16::from(class.flags) | sender | (u16::from(class.has_data) * mark::DATA),
                 rest: Id::rest(kind, class.proto),
                 distance_mask: if kind & kind::REPEATED != 0 { u16::MAX } else { 0 },
-                fingerprint_mask: if is_udp(kind) { u16::MAX } else { 0 },
+                fingerprint_mask: if has_fingerprint(kind) { u16::MAX } else { 0 },
                 bytes: head_bytes(kind),
             })
         };
@@ -269,7 +269,11 @@ fn widths_at(bytes: &[u8; 2 * REACH]) -> [u8; REACH] {
     let mut widths = [0; REACH];
     for (at, width) in widths.iter_mut().enumerate() {
         let (kind, after) = (bytes[at], |len: usize| {
-            select_unpredictable(is_udp(bytes[at]), bytes[at + 3 + len], bytes[at + 1 + len])
+            select_unpredictable(
+                has_fingerprint(bytes[at]),
+                bytes[at + 3 + len],
+                bytes[at + 1 + len],
+            )
         });
         let stamp = by_kind(
             kind,

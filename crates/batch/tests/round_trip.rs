@@ -113,7 +113,9 @@ fn shipped(frame: &Frame, thinner: &mut Thinner, whole_headers: bool) -> Frame {
     let (packet, is_tcp) = (Packet { payload, ..*header }, header.proto == proto::TCP);
     let kept = thinner.thin(&packet);
     let has_body = kept.is_some();
-    if packet.proto != proto::UDP || packet.fragment.is_some() {
+    if !seine_model::Fingerprint::is_of(packet.proto, packet.flags, packet.len)
+        || packet.fragment.is_some()
+    {
         header.fingerprint = Default::default();
     }
     let may_be_tcp = is_tcp || packet.fragment.is_some() && packet.proto != proto::UDP;

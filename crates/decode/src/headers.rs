@@ -288,11 +288,14 @@ impl Headers {
                 let is_sound = (is_tcp & (header_len >= 20) | is_udp) & (ip_len >= header_len);
                 let transport_at = self.ip_at[place] as u8 + select(is_v6, 40, 20);
                 let ttl = select(is_v6, first, second >> 56) as u8;
-                let fingerprint = Fingerprint::of_ip(select(is_v6, 0, first >> 16) as u16, ttl)
-                    .with_datagram(end, (ip_len - header_len) as u32);
-                self.fingerprint[place] = select(is_tcp, 0, fingerprint.0.into());
+                let of_ip = Fingerprint::of_ip(select(is_v6, 0, first >> 16) as u16, ttl);
+                let len = (ip_len - header_len) as u32;
+                let Fingerprint(whole) =
+                    select(is_tcp, of_ip.with_segment(end), of_ip.with_datagram(end, len));
+                self.fingerprint[place] =
+                    select(Fingerprint::is_of(proto, end as u8, len), whole.into(), 0);
                 self.small[place] = Small::packed(Small {
-                    len: (ip_len - header_len) as u16,
+                    len: len as u16,
                     proto,
                     flags: select(is_tcp, end as u8, 0),
                     ttl,

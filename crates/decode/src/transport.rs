@@ -44,12 +44,15 @@ pub fn parse(mut packet: Packet) -> Result<Packet, Undecoded> {
     let (header, payload) = rest.captured.split_at(rest.captured.len().min(header_len as usize));
     packet.tcp_header = TcpHeader::Raw(if packet.proto == proto::TCP { header } else { &[] });
     packet.payload = payload;
+    let word = || {
+        u64::from_be_bytes(std::array::from_fn(|at| {
+            rest.captured.get(6 + at).copied().unwrap_or(0)
+        }))
+    };
     packet.fingerprint = match packet.proto {
-        proto::UDP => {
-            let word = std::array::from_fn(|at| rest.captured.get(6 + at).copied().unwrap_or(0));
-            packet.fingerprint.with_datagram(u64::from_be_bytes(word), packet.len)
-        }
-        _ => Fingerprint::NONE,
+        other if !Fingerprint::is_of(other, packet.flags, packet.len) => Fingerprint::NONE,
+        proto::TCP => packet.fingerprint.with_segment(word()),
+        _ => packet.fingerprint.with_datagram(word(), packet.len),
     };
     Ok(packet)
 }

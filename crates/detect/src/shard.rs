@@ -84,7 +84,7 @@ impl Shard {
         }
     }
 
-    /// Takes the parts of these that lie in `span`, which must be run next.
+    /// Takes the parts of these that lie in `span`, which must be run next, under that ranking.
     pub fn add_losses(
         &mut self,
         losses: impl Iterator<Item = Loss>,
@@ -93,6 +93,7 @@ impl Shard {
     ) {
         let within = |loss: Loss| Some(Loss { spot: loss.spot.within(span)?, ..loss });
         self.blind.add(losses.filter_map(within), ranking);
+        self.flows.set_ranking(ranking);
     }
 
     /// See [`Flows::set_password_key`].

@@ -11,7 +11,7 @@ use crate::plan::Plan;
 use crate::tcp::Connections;
 use crate::timers::Timers;
 use crate::turns::Turns;
-use crate::{Config, Counts, Handshakes, fragments};
+use crate::{Config, Counts, Handshakes, Ranking, fragments};
 
 /// How often, in packet time, a share of each table is swept. Each visit to a small table waits for
 /// memory as long as it sweeps, and a large one must not pause for long.
@@ -47,6 +47,7 @@ pub struct Flows {
     pub(crate) fragments: Defragmenter,
     pub(crate) counts: Counts,
     pub(crate) handshakes: Handshakes,
+    pub(crate) ranking: Ranking,
     /// Every timer due before this time has fired.
     pub(crate) now: Time,
     pub(crate) swept_at: Time,
@@ -80,6 +81,7 @@ impl Flows {
             fragments,
             counts,
             handshakes: Handshakes::default(),
+            ranking: Ranking::default(),
             now,
             swept_at,
             latest_deadlines,
@@ -89,6 +91,11 @@ impl Flows {
     /// Replaces the key of passwords' digests, which otherwise comes from the secret. It is not saved.
     pub fn set_password_key(&mut self, key: [u64; 2]) {
         self.connections.key = PasswordKey(key);
+    }
+
+    /// Needed where sources come and go, so that their ranks change. It is not saved.
+    pub fn set_ranking(&mut self, ranking: &Ranking) {
+        self.ranking = ranking.clone();
     }
 
     /// Call it when another config takes over. Readers that this has no use for go at once: ingress
@@ -214,7 +221,7 @@ impl Flows {
         }
         plan.find(self, config, burst);
         plan.pick(self, config, burst, span);
-        let Self { timers, history, connections, counts, handshakes, .. } = self;
+        let Self { timers, history, connections, counts, handshakes, ranking, .. } = self;
         let history = RefCell::new(history);
         let notes = &mut |ends: &_, now, name, new| history.borrow_mut().note(ends, now, name, new);
         let emit = &mut |event: &mut Event| history.borrow_mut().pass(config, event, emit);
@@ -226,8 +233,14 @@ impl Flows {
                 &config.limits,
             );
         };
-        let is_copy = &mut |ends: &_, packet, now| {
-            crate::seen_twice::is_copy(&mut history.borrow_mut().memories, ends, packet, now)
+        let is_copy = &mut |ends: &_, packet, stamp: Stamp| {
+            let source = || ranking.source_of(stamp).unwrap_or(stamp.source.into());
+            crate::seen_twice::is_copy(
+                &mut history.borrow_mut().memories,
+                ends,
+                packet,
+                (stamp.time, source),
+            )
         };
         let datagrams = &datagrams;
         Turns {

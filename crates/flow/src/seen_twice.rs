@@ -1,8 +1,8 @@
 //! Tells a second sight of a packet, as from another tap, from a packet that was sent again.
 //!
 //! A stream's bytes count once by their numbers. This is for the packets that count by themselves: UDP
-//! datagrams, and TCP segments that have neither data nor a handshake. It goes by what they say and
-//! when, and never by the source, since one capture may hold several taps' frames.
+//! datagrams, and TCP segments that have neither data nor a handshake. It goes by what they say, and
+//! by where and when. One source is no proof of a repeat, since a capture may hold several taps' frames.
 
 use seine_model::{Endpoints, Fingerprint, Time};
 
@@ -11,7 +11,7 @@ use crate::memories::{MS, Memories};
 /// The most by which two taps' stamps of one packet differ. A flow whose packets are all alike still
 /// shows a conversation's worth in a second.
 const LATEST_COPY: Time = 250 * MS;
-/// Without an ID or a router between them, only time tells copies from repeats. Voice has 10 ms or more between packets.
+/// Without an ID, at one place only time tells copies from repeats. Voice has 10 ms or more between packets.
 const EARLIEST_REPEAT: Time = 5 * MS;
 
 /// In the place of a protocol, in the name of a packet. No event has it.
@@ -24,19 +24,24 @@ pub fn is_copy(
     memories: &mut Memories,
     ends: &Endpoints,
     (fingerprint, digest): (Fingerprint, u64),
-    now: Time,
+    (now, source): (Time, impl FnOnce() -> u32),
 ) -> bool {
     let name = memories.hashed(&Endpoints { proto: PACKET, ..*ends });
     let name = name.with(digest, fingerprint.content());
-    let Some(mut first) = memories.find_or_add(name, now, Some(fingerprint.hop()), LATEST_COPY)
-    else {
-        return false;
-    };
-    let is_repeat = !fingerprint.is_numbered()
-        && first.state() == fingerprint.hop()
-        && first.left() <= LATEST_COPY - EARLIEST_REPEAT;
-    if is_repeat {
-        first.set(fingerprint.hop(), LATEST_COPY);
+    let is_known = memories.find_or_add(name, now, Some(0), LATEST_COPY).is_some();
+    if fingerprint.is_numbered() {
+        return is_known;
     }
-    !is_repeat
+    // Only the place of the first sight shows repeats.
+    let place = name.with(u64::from(source()) + 1, fingerprint.hop().into());
+    match memories.find_or_add(place, now, (!is_known).then_some(0), LATEST_COPY) {
+        Some(mut first) if first.left() <= LATEST_COPY - EARLIEST_REPEAT => {
+            first.set(0, LATEST_COPY)
+        }
+        _ => return is_known,
+    }
+    if let Some(mut packet) = memories.find_or_add(name, now, None, 0) {
+        packet.set(0, LATEST_COPY);
+    }
+    false
 }

@@ -41,7 +41,7 @@ pub struct Turns<'a> {
 }
 
 /// As [`seen_twice::is_copy`](crate::seen_twice::is_copy).
-type IsCopy<'a> = dyn FnMut(&Endpoints, (Fingerprint, u64), Time) -> bool + 'a;
+type IsCopy<'a> = dyn FnMut(&Endpoints, (Fingerprint, u64), Stamp) -> bool + 'a;
 
 /// What a packet does to its flow.
 #[derive(Clone, Copy)]
@@ -151,9 +151,8 @@ impl<'a> Turns<'a> {
     fn is_copy(&mut self, arrival: &Arrival, is_counted: bool) -> bool {
         let ends = &Ends(&self.burst.ends(arrival.series)).endpoints(sender(arrival));
         if ends.proto == proto::TCP {
-            // Nothing is shipped of a bare segment, so all are alike.
             let is_bare = !arrival.has(mark::DATA | u16::from(tcp::SYN | tcp::RST));
-            return is_bare && (self.is_copy)(ends, (Fingerprint::NONE, 0), arrival.time);
+            return is_bare && (self.is_copy)(ends, (arrival.fingerprint, 0), arrival.stamp());
         } else if arrival.fingerprint == Fingerprint::NONE {
             return false;
         }
@@ -168,7 +167,7 @@ impl<'a> Turns<'a> {
             None
         };
         (is_counted || digest.is_some())
-            && (self.is_copy)(ends, (arrival.fingerprint, digest.unwrap_or(0)), arrival.time)
+            && (self.is_copy)(ends, (arrival.fingerprint, digest.unwrap_or(0)), arrival.stamp())
     }
 
     /// A lasting flow makes no new contact, though its service is in use.

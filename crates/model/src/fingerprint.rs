@@ -1,8 +1,8 @@
-//! What tells a second sight of a UDP datagram from its sender's next one.
+//! What tells a second sight of a UDP datagram, or of a bare ACK, from its sender's next one.
 
 use std::hint::select_unpredictable as select;
 
-use crate::GOLDEN_RATIO;
+use crate::{GOLDEN_RATIO, proto, tcp};
 
 /// From the low end: three bits of the TTL, which routers change; whether the IP header has an ID; and a
 /// hash, which all sights of one datagram share.
@@ -34,6 +34,20 @@ impl Fingerprint {
         let hash = (said.wrapping_mul(GOLDEN_RATIO) >> 52) as u16;
         let hash = (hash ^ self.0 >> Self::HASH_AT).max(1);
         Self(hash << Self::HASH_AT | self.0 & (Self::NUMBERED | Self::HOP))
+    }
+
+    /// Finishes that of a bare ACK. `word` has TCP's eight bytes up to its flags. Some hosts give all one ID.
+    #[inline(always)]
+    pub fn with_segment(self, word: u64) -> Self {
+        Self(self.0 & !Self::NUMBERED).with_datagram(word >> 16, 6)
+    }
+
+    /// Whether a whole packet has one.
+    #[inline(always)]
+    pub fn is_of(protocol: u8, flags: u8, len: u32) -> bool {
+        let is_bare_ack =
+            (flags & (tcp::SYN | tcp::FIN | tcp::RST | tcp::ACK) == tcp::ACK) & (len == 0);
+        (protocol == proto::UDP) | (protocol == proto::TCP) & is_bare_ack
     }
 
     /// Whether its sender gives each packet another ID, even if it says the same again.

@@ -1,5 +1,5 @@
 use fastrand::Rng;
-use seine_model::{Addr, Moment, SECOND, proto};
+use seine_model::{Addr, Moment, SECOND, Stamp, proto};
 
 use super::*;
 

@@ -1,5 +1,7 @@
 //! The state of one connection, and a segment's way through it.
 
+use std::num::NonZeroU32;
+
 use seine_model::{Limits, Packet, Time};
 use seine_protocols::{Context, Finding};
 use serde::{Deserialize, Serialize};
@@ -51,7 +53,7 @@ pub struct Connection {
     pub(super) held: Queue,
     pub(super) recent: Recent,
     /// What the latest reply in the server's stream acknowledges.
-    pub(super) answered_to: Option<u32>,
+    pub(super) answered_to: Option<NonZeroU32>,
     pub(super) opening: Opening,
     pub(super) oddities: Option<Box<Oddities>>,
 }

@@ -120,7 +120,7 @@ fn fill(new: &mut Connection, old: Version3, Version5 { copies, answered_to }: V
     new.audience.conversation = old.conversation;
     new.audience.set_gap(true, old.gap);
     (new.is_open, new.is_ending, new.trusted) = (old.is_open, old.is_ending, old.trusted);
-    (new.held, new.answered_to) = (old.held, answered_to);
+    (new.held, new.answered_to) = (old.held, answered_to.and_then(std::num::NonZero::new));
     if old.urgent_seq.is_some() {
         new.oddities().urgent_seq = old.urgent_seq;
     }

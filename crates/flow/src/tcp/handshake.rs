@@ -159,7 +159,7 @@ impl Connection {
             && half.origin() == Some(packet.seq)
             && odd.early_end.take() == half.next_seq()
             && self.audience.conversation.is_dialogue(true)
-            && self.answered_to.is_none_or(|to| to == packet.seq)
+            && self.answered_to.is_none_or(|to| to.get() == packet.seq)
         {
             half.restart(Start::AtSyn, packet.seq);
             self.audience.lose_place(true);

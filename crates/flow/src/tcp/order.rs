@@ -91,9 +91,9 @@ impl Connection {
         let replies = self.stream(false);
         // One that waits behind a hole will be read with this one.
         let is_outrun =
-            replies.has_hole() && self.answered_to.is_some_and(|to| !header.acknowledges(to));
+            replies.has_hole() && self.answered_to.is_some_and(|to| !header.acknowledges(to.get()));
         if !header.from_client && !is_outrun && replies.ahead(header.end()) > 0 {
-            self.answered_to = header.ack;
+            self.answered_to = header.ack.and_then(std::num::NonZero::new);
         }
         let now = std::mem::replace(&mut reading.context.now, header.time);
         let hole_bytes = reading.config.limits.hole_bytes;
@@ -119,7 +119,7 @@ impl Connection {
     fn is_late(&self, header: &Header) -> bool {
         let is_before = |seq, to| (1..=NEAR_BYTES).contains(&distance(seq, to));
         let last = header.end().wrapping_sub(1);
-        self.answered_to.is_some_and(|to| is_before(last, to))
+        self.answered_to.is_some_and(|to| is_before(last, to.get()))
             && header.ack.is_some_and(|ack| is_before(ack, self.stream(false).next_seq()))
             && (0..header.len.into()).contains(&-self.stream(true).ahead(header.seq))
     }

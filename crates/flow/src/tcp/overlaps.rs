@@ -8,7 +8,7 @@ use super::anomaly::Anomaly;
 use super::connection::{Connection, Reading};
 use super::doubt::Appraisal;
 use super::half::Start;
-use super::recent::{MAX_BYTES, Request, Sent};
+use super::recent::{MAX_BYTES, Role, Sent};
 use super::segment::{Header, distance};
 
 /// No stack sends a keep-alive sooner after its data.
@@ -46,11 +46,12 @@ impl Connection {
         if is_late || self.recent.iter().any(|old| old.overlaps(&new)) {
             (!self.is_keep_alive(&new, packet.payload)).then_some(())?;
             new.is_named = self.dispute((&new, header), is_late, packet.payload, reading);
-            new.is_copy = self.recent.iter().any(|old| {
+            let is_copy = self.recent.iter().any(|old| {
                 old.overlaps(&new)
                     && distance(old.seq, seq) >= 0
                     && distance(new.end(), old.end()) >= 0
             });
+            new.role = if is_copy { Role::Copy } else { Role::Plain };
         }
         // Old bytes may lie before the readers' stretch, where a source leaves some out.
         new.is_whole &= is_searched || depth == u32::MAX || ahead + i64::from(len) > 0;
@@ -65,8 +66,9 @@ impl Connection {
             && (self.next_seq(!sent.from_client).is_some() || self.audience.is_searched(readers))
         {
             let is_request = self.is_request(&sent, captured) && captured.len() <= MAX_BYTES;
-            let request = if is_request { Request::Shipped } else { Request::None };
-            self.recent.add(Sent { request, ..sent }, captured);
+            let role =
+                if is_request && sent.role == Role::Plain { Role::Request } else { sent.role };
+            self.recent.add(Sent { role, ..sent }, captured);
         }
     }
 

@@ -33,21 +33,20 @@ pub struct Sent {
     pub is_whole: bool,
     /// Whether it has been part of an anomaly, which a repeat of it does not raise again.
     pub is_named: bool,
-    /// Whether an earlier one has all its bytes.
-    pub is_copy: bool,
-    pub request: Request,
+    pub role: Role,
     #[serde(with = "serde_bytes")]
     pub bytes: Box<[u8]>,
 }
 
-/// What a segment's bytes are to HTTP.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Request {
+pub enum Role {
     #[default]
-    None,
-    /// They hold at least what thinning picks.
-    Shipped,
-    /// They hold just that, and what it has picked of other copies.
+    Plain,
+    /// An earlier one has all its bytes.
+    Copy,
+    /// It has at least what thinning picks of HTTP.
+    Request,
+    /// It has just that, and what thinning picks of its copies.
     Merged,
 }
 
@@ -110,8 +109,9 @@ impl Recent {
         for only_copies in [true, false] {
             self.0.retain(|old| {
                 let is_full = segments >= MAX_SEGMENTS || held + bytes.len() > MAX_BYTES;
-                let goes =
-                    old.from_client == from_client && is_full && (old.is_copy || !only_copies);
+                let goes = old.from_client == from_client
+                    && is_full
+                    && (old.role == Role::Copy || !only_copies);
                 (segments, held) =
                     if goes { (segments - 1, held - old.bytes.len()) } else { (segments, held) };
                 !goes
@@ -169,7 +169,8 @@ impl Recent {
     /// Whether one disagrees with a new segment of HTTP in anything that could matter.
     pub fn differs_as_request(&mut self, new: &Sent, bytes: &[u8]) -> bool {
         let (mut news, mut left, mut differs) = (thin_request(bytes), bytes.len(), false);
-        for old in self.0.iter_mut().filter(|old| old.request != Request::None && !old.is_copy) {
+        for old in self.0.iter_mut().filter(|old| matches!(old.role, Role::Request | Role::Merged))
+        {
             let ahead = distance(old.seq, new.seq);
             let [in_old, in_new] = [ahead, -ahead].map(|at| at.max(0) as usize);
             let shared =
@@ -179,7 +180,7 @@ impl Recent {
                 continue;
             }
             left = left.saturating_sub(shared);
-            if std::mem::replace(&mut old.request, Request::Merged) == Request::Shipped {
+            if std::mem::replace(&mut old.role, Role::Merged) == Role::Request {
                 old.bytes = thin_request(&old.bytes);
             }
             differs |= !merge_requests(&mut old.bytes, in_old, &news[in_new..][..shared])

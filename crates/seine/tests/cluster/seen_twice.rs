@@ -5,7 +5,7 @@ use std::net::IpAddr;
 
 use crate::fixture::Lab;
 use crate::offline::traffic::{ACK, ICMP, Packet, TCP, Traffic, pcap};
-use crate::offline::{Dir, metadata};
+use crate::offline::{Dir, SYN, metadata};
 
 const CLIENT: &str = "100.64.0.7";
 const SERVER: &str = "198.51.100.80";
@@ -58,13 +58,26 @@ fn to_many(is_v6: bool, step_ms: u64, datagrams: &[&str]) -> Vec<Packet> {
 
 #[test]
 fn copies_of_a_probe_are_no_conversation() {
-    for (is_v6, hops, late_ms) in [(false, 0, 50), (true, 1, 50), (true, 0, 1)] {
+    for (is_v6, hops, late_ms) in [(false, 0, 50), (true, 1, 50), (true, 0, 1), (true, 0, 50)] {
         let taps = four_times(&to_many(is_v6, 10, &["probe"]), hops, late_ms);
         assert_eq!(builtin(&taps), "udp_sweep", "{is_v6} {hops} {late_ms}");
     }
     let mut acks = Traffic::every(10);
     (1..=40).for_each(|port| _ = acks.between(CLIENT, SERVER, port).segment(true, ACK, 0, ""));
     assert_eq!(builtin(&four_times(&acks.packets, 1, 0)), "port_scan");
+    assert_eq!(builtin(&four_times(&acks.packets, 0, 50)), "port_scan");
+}
+
+#[test]
+fn a_burst_of_acknowledgements_is_no_probe() {
+    let mut acks = Traffic::every(0);
+    for port in 1..=40 {
+        acks.between(CLIENT, SERVER, port);
+        (0..4).for_each(|nth| {
+            acks.segment(true, ACK, 0, "").packets.last_mut().unwrap().body[10] = nth
+        });
+    }
+    assert_eq!(builtin(&four_times(&acks.packets, 1, 0)), "");
 }
 
 #[test]
@@ -125,6 +138,10 @@ const NATS: [fn(&mut Packet); 2] = [
     |packet| shift(packet, 77_000_000),
 ];
 
+fn change_both(packet: &mut Packet) {
+    NATS.iter().for_each(|nat| nat(packet));
+}
+
 fn tries_of_one(refused: u32) -> Vec<Packet> {
     let passwords = (0..refused).map(|nth| format!("wrong{nth}")).chain(["right".into()]);
     logins(100, passwords.map(|password| (CLIENT.into(), SERVER.into(), password)))
@@ -132,7 +149,7 @@ fn tries_of_one(refused: u32) -> Vec<Packet> {
 
 #[test]
 fn typos_on_both_sides_of_a_nat_are_no_break_in() {
-    for nat in NATS {
+    for nat in [NATS[0], NATS[1], change_both] {
         assert_eq!(builtin(&around_a_nat(tries_of_one(9), true, nat)), "");
         assert_eq!(builtin(&around_a_nat(tries_of_one(10), true, nat)), "guess_succeeded");
     }
@@ -146,6 +163,15 @@ fn guesses_on_both_sides_of_a_load_balancer_count_once() {
 }
 
 #[test]
+fn so_do_those_of_a_subnet() {
+    let of_subnet = |refused: u32| {
+        let each = |nth| (format!("100.64.0.{}", nth % 8), SERVER.into(), format!("wrong{nth}"));
+        builtin(&around_a_nat(logins(1, (0..refused).map(each)), false, |_| {}))
+    };
+    assert_eq!([39, 40].map(of_subnet), ["", "subnet_guessing"]);
+}
+
+#[test]
 fn clients_on_both_sides_of_a_nat_count_once_though_they_share_passwords() {
     let of_clients = |clients: u32| {
         let each = |nth| (format!("100.64.{nth}.1"), SERVER.into(), format!("wrong{}", nth / 5));
@@ -153,6 +179,32 @@ fn clients_on_both_sides_of_a_nat_count_once_though_they_share_passwords() {
     };
     let found = [14, 19, 20].map(of_clients);
     assert_eq!(found, ["", "account_guessing", "account_guessing distributed_guessing"]);
+}
+
+#[test]
+#[should_panic(expected = "they pass for twice as many")]
+fn known_issue_a_nat_that_changes_ports_and_numbers_doubles_its_clients() {
+    let each = |nth| (format!("100.64.{nth}.1"), SERVER.into(), format!("wrong{nth}"));
+    let taps = around_a_nat(logins(1, (0..8).map(each)), true, change_both);
+    assert_eq!(builtin(&taps), "", "they pass for twice as many");
+}
+
+#[test]
+#[should_panic(expected = "they pass for twice as many")]
+fn known_issue_a_balancer_doubles_the_misses_behind_it() {
+    let mut tries = Traffic::every(10);
+    for host in 1..=13 {
+        tries.between(CLIENT, &format!("198.51.100.{host}"), 22).segment(true, SYN, 0, "");
+    }
+    let taps = around_a_nat(tries.packets, false, |_| {});
+    assert_eq!(builtin(&taps), "", "they pass for twice as many");
+}
+
+#[test]
+#[should_panic(expected = "they pass for a conversation")]
+fn known_issue_late_copies_in_one_source_hide_a_sweep_over_ipv6() {
+    let merged = four_times(&to_many(true, 10, &["probe"]), 0, 50).concat();
+    assert_eq!(builtin(&[merged]), "udp_sweep", "they pass for a conversation");
 }
 
 #[test]
