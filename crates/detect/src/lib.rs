@@ -18,7 +18,7 @@ pub use blindness::{
 pub use detector::{CompileError, Detector};
 pub use eve::{eve_json, eve_timestamp, provisional_eve_json};
 pub use receipt::{
-    Absence, BlindSpan, Blindness, FileEnd, ListedFile, Pace, Receipt, RefusedRange,
+    Absence, BlindSpan, Blindness, FileEnd, ListedFile, Pace, Receipt, Redated, RefusedRange,
     ScheduledRules, Share, SourceReceipt,
 };
 pub use reference::{Mismatch, Options, Progress, Reference, Refused, SourceSummary, Summary};

@@ -125,6 +125,9 @@ pub struct SourceReceipt {
     /// Frames that the card dropped, which the interface does not count as seen.
     pub card_drops: u64,
     pub blind_spans: Vec<BlindSpan>,
+    /// Oldest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub redated: Vec<Redated>,
     /// Where its refused and lost frames keep silence from counting.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub blind_spots: Vec<BlindSpot>,
@@ -151,6 +154,15 @@ pub struct ListedFile {
     pub first_digest: u64,
     /// Of all its frames, in order.
     pub digest: u64,
+}
+
+/// The first frames of a capture, which time had passed before the cluster heard of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Redated {
+    pub from_ns: Time,
+    pub until_ns: Time,
+    /// The time that they were given.
+    pub at_ns: Time,
 }
 
 /// A time in which a live tap's frames were lost before ingress could read them.

@@ -36,6 +36,9 @@ pub(super) fn of(batch: &Batch, ledger: &Ledger) -> Vec<BlindSpot> {
     for spot in spots.iter_mut().filter(|spot| spot.reach == Reach::Everyone && is_two_way) {
         spot.reach = Reach::Own;
     }
+    for spot in spots.iter_mut().filter(|spot| spot.reach == Reach::Answers && !is_one_way) {
+        spot.reach = Reach::OwnAnswers;
+    }
     if batch.group_key.is_some() && batch.refusals.iter().any(|run| run.reason == Refusal::Late) {
         // The other sources' tries of that time have been judged already.
         let is_missed = batch.tap.is_some() && is_one_way;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use seine_batch::Cursor;
 use seine_capture::{LastSecond, Refusal};
 use seine_detect::{
-    BlindSpan, BlindSpot, Blindness, Flood, ListedFile, RefusedRange, Share, SourceReceipt,
+    BlindSpan, BlindSpot, Blindness, Flood, ListedFile, Redated, RefusedRange, Share, SourceReceipt,
 };
 use seine_encryption::Seal;
 use seine_model::{SECOND, Time};
@@ -345,6 +345,8 @@ pub(crate) struct File {
     blind_spots: VecDeque<BlindSpot>,
     #[serde(default)]
     group_key: Option<u64>,
+    #[serde(default)]
+    redated: VecDeque<Redated>,
 }
 
 impl File {
@@ -531,6 +533,8 @@ impl Ledger {
             span.join(&mut file.blind_spans, LISTED_BLIND_SPANS);
             span.join(&mut self.progress.blind_spans, SHOWN_BLIND_SPANS);
         }
+        file.redated.extend(batch.tap.as_ref().and_then(|tap| tap.redated));
+        file.redated.drain(..file.redated.len().saturating_sub(LISTED_BLIND_SPANS));
         self.progress.observed =
             batch.tap.as_ref().map_or(0, |tap| self.progress.observed().max(tap.mark.until));
         let was_one_way = self.progress.is_one_way == Some(true);
@@ -606,6 +610,7 @@ impl Ledger {
             card_drops: totals.card_drops,
             blind_spans: blind_spans.iter().copied().collect(),
             blind_spots: blind_spots.iter().copied().collect(),
+            redated: self.file.redated.iter().copied().collect(),
             group_key: *group_key,
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seine_detect::{BlindSpan, Blindness};
+use seine_detect::{BlindSpan, Blindness, Redated};
 use seine_model::{SECOND, Time};
 use serde::{Deserialize, Serialize};
 
@@ -160,6 +160,8 @@ pub(crate) struct TapBatch {
     /// It carries halves of conversations, whose other halves may be on other taps.
     /// `None` until this capture has seen a conversation.
     pub is_one_way: Option<bool>,
+    #[serde(default)]
+    pub redated: Option<Redated>,
 }
 
 impl TapBatch {

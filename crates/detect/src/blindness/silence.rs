@@ -64,6 +64,8 @@ impl Silence {
             _ if self.missing == Missing::Nothing => false,
             Reach::Everyone => is_own || self.missing != Missing::FollowUp,
             Reach::Own => is_own,
+            Reach::Answers => self.missing != Missing::FollowUp,
+            Reach::OwnAnswers => is_own && self.missing != Missing::FollowUp,
             Reach::Handshakes => !is_own && self.missing == Missing::AcknowledgedAnswer,
         }
     }

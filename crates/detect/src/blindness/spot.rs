@@ -40,6 +40,10 @@ pub enum Reach {
     Own,
     /// Other sources' SYNs that the client has followed up.
     Handshakes,
+    /// Any source's that wait for an answer. A SYN with no follow-up still counts.
+    Answers,
+    /// The same, of those that it carried.
+    OwnAnswers,
 }
 
 impl BlindSpot {

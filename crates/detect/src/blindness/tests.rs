@@ -50,6 +50,11 @@ fn a_loss_excuses_only_the_tries_that_it_can_explain() {
         passed
     };
     assert_eq!([0, 1].map(|tap| counted(Reach::Everyone, tap)), [[false; 3], [true, false, false]]);
+    assert_eq!([0, 1].map(|tap| counted(Reach::Answers, tap)), [[true, false, false]; 2]);
+    assert_eq!(
+        [0, 1].map(|tap| counted(Reach::OwnAnswers, tap)),
+        [[true, false, false], [true; 3]]
+    );
     assert_eq!([0, 1].map(|tap| counted(Reach::Own, tap)), [[false; 3], [true; 3]]);
     assert_eq!([0, 1].map(|tap| counted(Reach::Handshakes, tap)), [[true; 3], [true, false, true]]);
 }

@@ -9,7 +9,7 @@ use seine_model::{Arrival, Bodies, Burst, Endpoints, Packet, SECOND, Time};
 use super::ahead::Ahead;
 use super::numbering::{Numbering, Position};
 use super::{Options, Progress, SourceSummary};
-use crate::{Grouper, RefusedRange};
+use crate::{Grouper, Redated, RefusedRange};
 
 /// How many frames are decoded before the first is applied.
 const LOOK_AHEAD: usize = 256;
@@ -31,6 +31,7 @@ pub(super) struct Tap {
     promised: Time,
     /// From the receipt: the ranges not yet passed, latest first.
     listed: Vec<RefusedRange>,
+    redated: Vec<Redated>,
     /// From the receipt: how many frames it has a verdict on.
     judged: u64,
     numbering: Option<Numbering>,
@@ -73,6 +74,7 @@ impl Tap {
             clock_time: 0,
             promised: receipt.promised_ns,
             listed,
+            redated: receipt.redated.into_iter().rev().collect(),
             judged: receipt.offered,
             numbering,
             part_began_at: 0,
@@ -192,6 +194,10 @@ impl Tap {
             // The cluster may have judged its stamp by other frames than those that follow it here.
             if number.is_some_and(|number| number <= self.judged) {
                 frame.next_time = None;
+            }
+            while self.redated.pop_if(|it| it.until_ns <= frame.time).is_some() {}
+            if let Some(redated) = self.redated.last().filter(|it| it.from_ns <= frame.time) {
+                (frame.time, frame.next_time) = (redated.at_ns, None);
             }
             let listed = number.and_then(|number| self.listed_refusal(frame, number));
             match (listed, clock.admit_from(self.clock_time, frame)) {

@@ -31,7 +31,8 @@ impl Account {
     ) -> Result<Self, Violation> {
         if source.feed == Feed::Live {
             let (frames, counted) = tap::accepted_frames(scenario, record, (source, ingested))?;
-            let receipt = SourceReceipt { refusals: Vec::new(), ..counted.clone() };
+            let receipt =
+                SourceReceipt { refusals: Vec::new(), redated: Vec::new(), ..counted.clone() };
             let account = Self { frames: frames.into(), receipt, counted };
             return account.recount(&[], |_, _| false).map(|()| account);
         }

@@ -115,6 +115,19 @@ pub fn alerts_are_those_of_the_wires(
     alerts_equal_the_references(record, alerts)
 }
 
+/// The same, as a user replays them: with their stamps and the taps' receipts.
+#[cfg(test)]
+pub fn receipts_replay_the_wires(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
+    let wires = scenario.sources.iter().zip(&record.sources).map(|(tap, ingested)| {
+        (tap.name.clone(), tap.files[0][ingested.tap.seen_before as usize..].into())
+    });
+    let sources = record.sources.iter().filter_map(|it| it.tap.receipt.clone()).collect();
+    let absences = record.status.as_ref().expect("the run has been audited").1.absences.clone();
+    let schedule = record.rules.as_ref().expect("the run has been audited");
+    let receipt = Receipt { sources, absences, ..Receipt::default() };
+    alerts_equal_the_references(record, reference(wires.collect(), receipt, schedule).0)
+}
+
 /// The reference's alerts if the first tap's wire ended where its absence begins.
 #[cfg(test)]
 pub fn alerts_without_first_tap(scenario: &Scenario, absence: seine_detect::Absence) -> Vec<Alert> {

@@ -64,6 +64,9 @@ impl Wire {
             lossy.flat_map(|span| pauses.clone().map(move |two| overlap(&span, &(two[0]..two[1]))));
         let holes: Vec<_> = holes.filter(|hole| !hole.is_empty()).collect();
         losses.extend(holes);
+        // Frames that time had passed are parted from their answers, whether refused or dated later.
+        let redated = account.counted.redated.iter().filter(|it| accepted.contains(&it.at_ns));
+        losses.extend(redated.map(|it| it.from_ns..it.at_ns));
         // A tap that was away cannot know that nothing passed, unless its frames of that time came.
         for span in away {
             let inside = accepted.iter().copied().filter(|time| span.contains(time));

@@ -145,8 +145,17 @@ pub(super) fn accepted_frames(
                     && twin.frame().data == frame.frame().data
             })
         };
+        // Those that time may have passed can be dated later instead of being refused.
+        let mut may_be_redated = 0..passed.saturating_sub(*refused);
+        let mut is_redated = |frame: &Captured, time: Time| {
+            (frame.due()..frame.due() + latest + LONGEST_SEAM).contains(&time)
+                && receipt.redated.iter().any(|it| it.at_ns == time)
+                && may_be_redated.next().is_some()
+        };
         let wrong = in_order
-            .find(|(frame, time)| !is_at(frame, *time) && !has_twin_at(frame, *time))
+            .find(|&&(frame, time)| {
+                !(is_at(frame, time) || has_twin_at(frame, time) || is_redated(frame, time))
+            })
             .map(|(frame, time)| time.abs_diff(frame.due()));
         Promise::Whole
             .holds(wrong.is_none(), || format!("a frame of {name} is {wrong:?} ns off"))?;

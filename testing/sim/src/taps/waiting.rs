@@ -491,6 +491,25 @@ fn a_tap_that_takes_long_from_its_first_word_to_its_session_loses_no_frame() {
 }
 
 #[test]
+fn a_tap_whose_first_word_comes_late_loses_no_frame_and_its_receipt_replays() {
+    for late_ms in [400, 900, 1_500] {
+        let start = FAULT_AT + Duration::from_secs(1);
+        let mut run = taps(2, 15, |it| {
+            it.charter.rules = RuleSet::builtin();
+            super::scouts::count_flows(it);
+            it.sources[1].joins_at = Some(start);
+        });
+        let tap = run.site.the(Job::Feeder(1));
+        super::cut(&mut run, [tap], start + Duration::from_millis(late_ms));
+        let (scenario, record) = (run.site.scenario.clone(), run.site.record.clone());
+        let receipts = receipts(run);
+        receipts.iter().for_each(assert_is_whole);
+        assert!(!receipts[1].redated.is_empty(), "time has not passed it in {late_ms} ms");
+        check::receipts_replay_the_wires(&scenario, &record.lock()).unwrap();
+    }
+}
+
+#[test]
 fn the_only_tap_has_no_frame_refused_after_a_restart() {
     for down_ms in [0, 300, 900] {
         let mut run = taps(1, 15, |_| {});

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use seine_batch::{Sharder, SliceError};
-use seine_detect::{BlindSpan, BlindSpot, Blindness};
+use seine_detect::{BlindSpan, BlindSpot, Blindness, Reach, Redated};
 use seine_model::{SECOND, Time};
 
 use super::chunk::{Chunk, Fate, Outline, uncounted};
@@ -290,7 +290,7 @@ impl Writer {
         Some(Chunk {
             outline: Outline { until, ..last.outline },
             batch: Batch { rules: last.batch.rules, ..Batch::default() },
-            tap: TapBatch { mark, blind_spans, is_one_way: None },
+            tap: TapBatch { mark, blind_spans, ..TapBatch::default() },
             offered: 0,
             ..last
         })
@@ -318,9 +318,14 @@ impl Writer {
                 self.reencoder.encode(chunk, &originals, held.map);
             }
         }
-        // A frame may wait for the source's own last one, which another clock stamped. But where
-        // time has gone on, that would put it out of order with the other taps' frames.
-        let passed = self.passed.max(self.floor.saturating_sub(FAR));
+        // A frame may wait for the source's own last one, which another clock stamped. So may the
+        // first ones of a capture, for which time could not wait. Any other keeps its place among
+        // the other taps' frames, or is late.
+        let mark = &chunks[0].tap.mark;
+        let is_new =
+            self.passed <= mark.since.saturating_add(FAR) && held.spool.latest_of(mark).is_none();
+        let passed = self.floor.saturating_sub(FAR).max(if is_new { 0 } else { self.passed });
+        let first = chunks.iter().find_map(|chunk| chunk.first);
         let thinned = chunks.iter().rfind(|chunk| !held.is_complete(chunk, self.floor));
         let late_before = if thinned.is_some() { Time::MAX } else { passed };
         gaps.extend(thinned.and(chunks.last()).map(|last| Gap::until(last.tap.mark.until)));
@@ -344,6 +349,14 @@ impl Writer {
             }
             _ => Chunk::rewrite(chunks, Sharder::new(shape.secret, shape.shards), fate)?,
         };
+        if let Some(from_ns) = first.filter(|first| is_new && *first < self.passed)
+            && chunk.first == Some(self.floor)
+        {
+            let (at_ns, until_ns) = (self.floor, chunk.outline.until.min(self.floor));
+            chunk.tap.redated = Some(Redated { from_ns, until_ns, at_ns });
+            // Their answers on another tap now come before them.
+            chunk.batch.blind_spots.push(BlindSpot::of_all(at_ns..at_ns).reaching(Reach::Answers));
+        }
         chunk.tap.mark.delay = Some(delay);
         chunk.tap.blind_spans.splice(..0, gap);
         chunk.balance(self.mark.count);
