@@ -3,7 +3,7 @@
 //! A record's bytes after its tuple are copied as they are, so nothing is thinned twice.
 
 use bytes::Bytes;
-use seine_model::{Needs, Stamp, Time};
+use seine_model::{Needs, Packet, Stamp, Time};
 
 use crate::draft::Draft;
 use crate::writer::SHORT_TAIL_BYTES;
@@ -12,7 +12,8 @@ use crate::{Batch, Cursor, Encoder, Record, Sharder, SliceError};
 /// The frames of some batches of one source, back in the order of their capture.
 pub struct Unsharded {
     encoder: Encoder,
-    frames: Vec<(Stamp, Draft)>,
+    /// Each with whether it was picked.
+    frames: Vec<(Stamp, Draft, bool)>,
     spill: Vec<u8>,
 }
 
@@ -25,6 +26,16 @@ impl Unsharded {
 
     /// Adds the frames of the source's next batch.
     pub fn add(&mut self, slices: &[(u16, u32)], data: &Bytes) -> Result<(), SliceError> {
+        self.add_picking(slices, data, |_| false)
+    }
+
+    /// The same, and notes those that `pick` chooses.
+    pub fn add_picking(
+        &mut self,
+        slices: &[(u16, u32)],
+        data: &Bytes,
+        pick: impl Fn(&Packet) -> bool,
+    ) -> Result<(), SliceError> {
         let (start, mut rest, mut record) = (self.frames.len(), data.clone(), Record::default());
         for &(_, len) in slices {
             if len as usize > rest.len() {
@@ -38,22 +49,26 @@ impl Unsharded {
                     true => drafter.copy(packet, kind, tail, &mut self.spill),
                     false => Draft::EMPTY,
                 };
-                self.frames.push((packet.stamp, draft));
+                self.frames.push((packet.stamp, draft, record.has_packet && pick(packet)));
             }
         }
-        self.frames[start..].sort_unstable_by_key(|(stamp, _)| *stamp);
+        self.frames[start..].sort_unstable_by_key(|(stamp, ..)| *stamp);
         Ok(())
     }
 
     pub fn times(&self) -> impl Iterator<Item = Time> {
-        self.frames.iter().map(|(stamp, _)| stamp.time)
+        self.frames.iter().map(|(stamp, ..)| stamp.time)
+    }
+
+    pub fn picked(&self) -> impl Iterator<Item = bool> {
+        self.frames.iter().map(|(.., is_picked)| *is_picked)
     }
 
     /// Gives each frame its time, or leaves it out. The times must not descend.
     pub fn encode(mut self, times: impl Iterator<Item = Option<Time>>) -> Batch {
         self.spill.extend([0; SHORT_TAIL_BYTES]);
         let mut last: Option<Stamp> = None;
-        for ((_, draft), time) in self.frames.iter().zip(times) {
+        for ((_, draft, _), time) in self.frames.iter().zip(times) {
             let Some(time) = time else { continue };
             let tie = last.filter(|last| last.time == time).map_or(0, |last| last.tie + 1);
             let stamp = *last.insert(Stamp { time, source: 0, tie });

@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use crate::{EventKind, Limits};
+use crate::{EventKind, Limits, Packet};
 
 /// Each event on the left needs all on the right. The history of a pair judges a group of events
 /// together, and copies of bytes are compared only where a login could hide in them.
@@ -45,6 +45,15 @@ impl Needs {
         both == *self && other.patterns.iter().all(|pattern| self.patterns.contains(pattern))
     }
 
+    /// The patterns that the others add, unless they read more in some other way too.
+    pub fn lacking_patterns(&self, other: &Self) -> Option<Vec<Pattern>> {
+        let added = other.patterns.iter().filter(|pattern| !self.patterns.contains(pattern));
+        let mut with_them = self.clone();
+        with_them.events.extend(added.clone().map(Pattern::kind));
+        with_them.patterns.extend(added.clone().cloned());
+        with_them.covers(other).then(|| added.cloned().collect())
+    }
+
     /// What ingress ships while one rule set gives way to another.
     pub fn extend(&mut self, other: &Self) {
         self.events.extend(&other.events);
@@ -66,6 +75,14 @@ pub struct Pattern {
 }
 
 impl Pattern {
+    /// Whether it may search a byte of this packet, which may have been thinned.
+    pub fn may_read(&self, packet: &Packet) -> bool {
+        let mut ports = [packet.src_port, packet.dst_port].into_iter();
+        let has_port = ports.any(|it| self.server_ports.contains(&it));
+        let is_empty = packet.proto == crate::proto::TCP && packet.len == 0;
+        packet.fragment.is_some() || packet.proto == self.proto && has_port && !is_empty
+    }
+
     /// The event that a match is.
     pub fn kind(&self) -> EventKind {
         if self.proto == crate::proto::UDP {

@@ -87,22 +87,41 @@ fn whole_frames_are_given_up_once_the_ring_fills() {
     assert!(peaks[1] < peaks[0] / 2, "{peaks:?}");
 }
 
+fn needle(handler: &str) -> RuleSet {
+    let text = format!("rule needle {{ on {handler} {{ alert client }} }}");
+    RuleSet::from_files(vec![("needle.seine".into(), text)])
+}
+
 #[test]
-fn a_wrong_guess_loses_no_frame_until_whole_ones_fill_a_quarter_of_the_spool() {
-    let text = r#"rule needle { on datagram r"needle" port 53 { alert client } }"#;
-    let rules = RuleSet::from_files(vec![("needle.seine".into(), text.into())]);
+fn a_wrong_guess_loses_no_frame_until_whole_ones_fill_the_spool() {
+    let rules = needle(r#"datagram r"needle" port 53"#);
     for restarts in [false, true] {
-        let refused = [8 << 20, 2 << 20].map(|bytes| guess(rules.clone(), bytes, restarts).0);
-        assert!(refused[0] == 0 && refused[1] > 0, "{refused:?}");
+        let refused = [8 << 20, 2 << 20, 512 << 10].map(|it| guess(rules.clone(), it, restarts).0);
+        assert!(refused[..2] == [0; 2] && refused[2] > 0, "{refused:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "its frames are refused")]
-fn known_issue_a_wrong_guess_loses_frames_that_the_spool_had_room_for() {
-    let text = r#"rule needle { on datagram r"needle" port 53 { alert client } }"#;
-    let rules = RuleSet::from_files(vec![("needle.seine".into(), text.into())]);
-    assert_eq!(guess(rules, 2 << 20, false).0, 0, "its frames are refused");
+fn frames_that_were_thinned_without_a_pattern_are_refused_only_where_it_reads() {
+    for handler in [r#"datagram "e" port 53"#, r#"stream "HTTP" port 80"#, r#"stream "e" port 443"#]
+    {
+        let run = started_in_outage(1, |scenario| {
+            scenario.charter.rules.files.extend(needle(handler).files);
+            let tap = &mut scenario.sources[0];
+            tap.files[0] = tap.files[0].iter().map(|frame| frame.at(frame.due())).collect();
+            tap.spool_bytes = 256 << 10;
+        });
+        let (scenario, record) = (run.site.scenario.clone(), run.site.record.clone());
+        let (broken, receipt) = receipt(run);
+        assert!(broken.is_none() && receipt.refused > 0, "{handler}: {broken:?}");
+        let wire = &scenario.sources[0].files[0];
+        for number in receipt.refusals.iter().flat_map(|range| range.first..=range.last) {
+            let frame = wire[number as usize - 1].frame();
+            let packet = seine_capture::Source::peek(&frame, Default::default());
+            assert!(packet.is_some_and(|it| it.len > 0), "{handler}: {packet:?}");
+        }
+        crate::check::receipts_replay_the_wires(&scenario, &record.lock()).unwrap();
+    }
 }
 
 /// The first tap's machine spools by a clock that is this wrong, and reboots, all in the outage.

@@ -39,7 +39,12 @@ pub(super) fn of(batch: &Batch, ledger: &Ledger) -> Vec<BlindSpot> {
     for spot in spots.iter_mut().filter(|spot| spot.reach == Reach::Answers && !is_one_way) {
         spot.reach = Reach::OwnAnswers;
     }
-    if batch.group_key.is_some() && batch.refusals.iter().any(|run| run.reason == Refusal::Late) {
+    // Frames that were thinned too much come with a spot of their own.
+    let is_listed = |it: &BlindSpot| it.reach == Reach::Answers && it.from_ns < it.until_ns;
+    if batch.group_key.is_some()
+        && batch.refusals.iter().any(|run| run.reason == Refusal::Late)
+        && !batch.blind_spots.iter().any(is_listed)
+    {
         // The other sources' tries of that time have been judged already.
         let is_missed = batch.tap.is_some() && is_one_way;
         let is_all_late = batch.tap.is_some() && batch.accepted == 0;

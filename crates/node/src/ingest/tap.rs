@@ -89,6 +89,8 @@ impl LiveTap {
             standby,
             patient: self.options.wait,
             spool_bytes,
+            // The default sizes of several processes overbook a disk, and none can make another give way.
+            whole_frame_bytes: self.options.spool_bytes.unwrap_or(spool_bytes / 4),
             machine: machine(),
             neighbours: neighbours(),
             threads: tap_threads(),

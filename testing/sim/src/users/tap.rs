@@ -128,6 +128,7 @@ impl TapFeeder {
             standby: self.standby,
             patient: env.nonce.is_multiple_of(4),
             spool_bytes: source.spool_bytes,
+            whole_frame_bytes: source.spool_bytes,
             threads: Threads { first_doublings: (env.nonce / 4 % 3) as u32, ..Threads::default() },
             neighbours: source.are_neighbours.then(|| self.neighbours()),
             machine: Machine {

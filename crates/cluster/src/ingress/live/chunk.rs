@@ -7,8 +7,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use seine_batch::{Sharder, SliceError, Unsharded};
 use seine_capture::{Frame, Refusal, Zones};
-use seine_detect::{BlindSpan, BlindSpot, Blindness, Grouper, Groups};
-use seine_model::{GOLDEN_RATIO, Time, folded_multiply, prefetch};
+use seine_detect::{BlindSpan, BlindSpot, Blindness, Grouper, Groups, Reach};
+use seine_model::{GOLDEN_RATIO, Pattern, Time, folded_multiply, prefetch};
 use serde::{Deserialize, Serialize};
 
 use crate::message::ledger::{Batch, RefusedRun};
@@ -161,6 +161,26 @@ impl Chunk {
 
     pub fn times(&self) -> Result<Vec<Time>, SliceError> {
         Ok(Self::unshard(std::slice::from_ref(self), Sharder::new(0, 1))?.times().collect())
+    }
+
+    /// For each accepted frame, whether one of these may search it.
+    pub fn read_by(&self, patterns: &[Pattern]) -> Result<Vec<bool>, SliceError> {
+        let mut frames = Unsharded::new(Sharder::new(0, 1));
+        frames.add_picking(&self.batch.slices, &self.slices, |packet| {
+            patterns.iter().any(|pattern| pattern.may_read(packet))
+        })?;
+        Ok(frames.picked().collect())
+    }
+
+    /// Lists just these frames as refused. No handshake is among them, so SYNs can still be judged.
+    pub fn list_thinned(&mut self, thinned: &[bool]) {
+        let mut runs = VecDeque::new();
+        for (number, _) in (1..).zip(thinned).filter(|(_, is_thinned)| **is_thinned) {
+            RefusedRun::whole(number, 1, Refusal::Late).join(&mut runs);
+        }
+        let spot = BlindSpot::of_all(self.outline.from..self.outline.until);
+        self.batch.blind_spots.push(spot.reaching(Reach::Answers));
+        self.batch.refusals = runs.into();
     }
 
     /// Joins neighbouring chunks, and gives each accepted frame the fate of its place and time.

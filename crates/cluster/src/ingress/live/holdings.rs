@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use seine_model::{Needs, Time};
+use seine_model::{Needs, Pattern, Time};
 use seine_rules::{Program, RuleSet};
 
 use super::chunk::Chunk;
@@ -27,11 +27,13 @@ fn needs(rules: &RuleSet) -> Option<Needs> {
     Program::shared(rules).ok().map(|program| program.needs().clone())
 }
 
-/// Whether the rules before the newest read bytes that those do not. A restore may bring them back.
+/// Whether the rules before the newest may read bytes that those do not. A restore may bring them back.
 pub(super) fn were_narrowed(map: &Map, known_rules: &BTreeMap<u32, Arc<RuleSet>>) -> bool {
+    let newest = map.newest_rules();
     // Those of number 0 are only this ingress's guess.
-    let mut earlier = known_rules.range(1..).rev().take(2).filter_map(|(_, rules)| needs(rules));
-    needs(&map.newest_rules().rules).is_some_and(|newest| earlier.any(|it| !newest.covers(&it)))
+    let covers =
+        || Some(needs(&newest.rules)?.covers(&needs(known_rules.get(&(newest.number - 1))?)?));
+    newest.number > 1 && covers() != Some(true)
 }
 
 impl Holdings<'_> {
@@ -63,16 +65,26 @@ impl Holdings<'_> {
     /// Whether a chunk holds all that the rules of its time can read. One that was encoded while its
     /// ingress could not hear of a change may not. No frame's time will be before `floor`.
     pub fn is_complete(&self, chunk: &Chunk, floor: Time) -> bool {
+        self.lacking_patterns(chunk, floor).is_some_and(|patterns| patterns.is_empty())
+    }
+
+    /// The patterns whose bytes it may lack. `None` if it may lack more.
+    pub fn lacking_patterns(&self, chunk: &Chunk, floor: Time) -> Option<Vec<Pattern>> {
         let Self { map, known_rules, .. } = self;
-        let (Some(first), Some(last)) = (chunk.first, chunk.batch.last) else { return true };
+        let (Some(first), Some(last)) = (chunk.first, chunk.batch.last) else {
+            return Some(Vec::new());
+        };
         let covered =
             || chunk.encoding.rules.iter().filter_map(|number| needs(known_rules.get(number)?));
         let from = in_force(&map.rules, first).map_or(0, |(from, _)| from);
-        chunk.encoding.zones == map.shape.zones
-            && map.rules.range(from..=last.max(floor).max(from)).all(|(_, version)| {
-                chunk.encoding.rules.contains(&version.number)
-                    || needs(&version.rules)
-                        .is_some_and(|wanted| covered().any(|had| had.covers(&wanted)))
-            })
+        let mut lacking = Vec::new();
+        for (_, version) in map.rules.range(from..=last.max(floor).max(from)) {
+            if !chunk.encoding.rules.contains(&version.number) {
+                let wanted = needs(&version.rules)?;
+                let each = covered().filter_map(|had| had.lacking_patterns(&wanted));
+                lacking.extend(each.min_by_key(Vec::len)?);
+            }
+        }
+        (chunk.encoding.zones == map.shape.zones).then_some(lacking)
     }
 }

@@ -100,6 +100,8 @@ pub struct TapOptions {
     /// Once told to stop, wait for the cluster to take all, however long it is away.
     pub patient: bool,
     pub spool_bytes: u64,
+    /// The part of those that whole frames may take.
+    pub whole_frame_bytes: u64,
     pub machine: Machine,
     pub neighbours: Option<Neighbours>,
     pub threads: Threads,
@@ -197,6 +199,7 @@ impl TapIngress {
         let id = options.nonce;
         let spool = Spool::open(disk, keys, id, options.spool_bytes);
         let (mut spool, saved) = spool.map_err(|error| format!("cannot use the spool: {error}"))?;
+        spool.reserve_limit_bytes = options.whole_frame_bytes;
         let (frames, now) = open().inspect_err(|_| _ = spool.unlock_if_empty(id))?;
         let mut known_rules = BTreeMap::from([(0, Arc::new(RuleSet::builtin()))]);
         known_rules.extend(saved.iter().flat_map(Map::all_rules));

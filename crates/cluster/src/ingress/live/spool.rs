@@ -99,6 +99,8 @@ pub(super) struct Spool {
     keys: Keyring,
     own: CaptureId,
     pub limit_bytes: u64,
+    /// How much of that whole frames may take, while no chunk needs it.
+    pub reserve_limit_bytes: u64,
     runs: Vec<Run>,
     /// The dead captures that this process has taken over, with or without chunks.
     adopted: BTreeSet<CaptureId>,
@@ -146,6 +148,7 @@ impl Spool {
             keys,
             own,
             limit_bytes,
+            reserve_limit_bytes: limit_bytes,
             runs: Vec::new(),
             adopted: BTreeSet::new(),
             dead_locks: BTreeSet::new(),
@@ -266,8 +269,7 @@ impl Spool {
         self.reserve.push((self.own, chunk.outline.number), std::mem::take(&mut chunk.originals));
         self.memory_bytes += chunk.bytes();
         self.add(self.own, chunk.outline, Place::Memory(chunk.into()));
-        // Other processes' spools may share the disk, and cannot make this one's give way.
-        let room = self.limit_bytes.saturating_sub(self.bytes).min(self.limit_bytes / 4);
+        let room = self.limit_bytes.saturating_sub(self.bytes).min(self.reserve_limit_bytes);
         self.reserve.shrink_to(&mut *self.disk, room);
     }
 

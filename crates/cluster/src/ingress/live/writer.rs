@@ -326,29 +326,43 @@ impl Writer {
             self.passed <= mark.since.saturating_add(FAR) && held.spool.latest_of(mark).is_none();
         let passed = self.floor.saturating_sub(FAR).max(if is_new { 0 } else { self.passed });
         let first = chunks.iter().find_map(|chunk| chunk.first);
-        let thinned = chunks.iter().rfind(|chunk| !held.is_complete(chunk, self.floor));
-        let late_before = if thinned.is_some() { Time::MAX } else { passed };
-        gaps.extend(thinned.and(chunks.last()).map(|last| Gap::until(last.tap.mark.until)));
+        let is_thinned = chunks.iter().any(|chunk| !held.is_complete(chunk, self.floor));
+        gaps.extend(
+            chunks.last().filter(|_| is_thinned).map(|last| Gap::until(last.tap.mark.until)),
+        );
         self.gap = gaps.into_iter().reduce(Gap::join).map(|gap| (gap, true));
         if self.waits_at().is_some_and(|gap| !(others.lack)(gap)) {
             return Ok(None);
         }
+        // Refusals keep the frames' numbers only where the chunk has lost none in another way.
+        let is_intact = |only: &Chunk| only.batch.refusals.is_empty() && only.first >= Some(passed);
+        let patterns = match (&chunks[..], settled.contains(&true)) {
+            ([only], false) if is_thinned && is_intact(only) => {
+                held.lacking_patterns(only, self.floor)
+            }
+            _ => None,
+        };
+        let late_before = if is_thinned && patterns.is_none() { Time::MAX } else { passed };
+        let thinned = patterns.map_or(Ok(Vec::new()), |it| chunks[0].read_by(&it))?;
         let fits = |only: &Chunk| {
             let is_as_encoded = delay == 0 && only.encoding.is_sharded_for(shape);
             only.first.is_none_or(|first| is_as_encoded && first >= self.floor.max(late_before))
         };
         let fate = |(at, time): (usize, Time)| match time.saturating_sub(delay) {
             _ if settled.get(at) == Some(&true) => Fate::Duplicate,
-            time if time < late_before => Fate::Late,
+            time if time < late_before || thinned.get(at) == Some(&true) => Fate::Late,
             time => Fate::Accepted(self.floor.max(time)),
         };
         let mut chunk = match (&chunks[..], settled.contains(&true)) {
-            ([only], false) if fits(only) => chunks.remove(0),
+            ([only], false) if fits(only) && !thinned.contains(&true) => chunks.remove(0),
             ([only], false) if only.outline.until <= late_before => {
                 chunks.remove(0).refuse_all_as_late()
             }
             _ => Chunk::rewrite(chunks, Sharder::new(shape.secret, shape.shards), fate)?,
         };
+        if thinned.contains(&true) {
+            chunk.list_thinned(&thinned);
+        }
         if let Some(from_ns) = first.filter(|first| is_new && *first < self.passed)
             && chunk.first == Some(self.floor)
         {
