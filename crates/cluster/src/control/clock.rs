@@ -1,6 +1,7 @@
 //! The cluster's time, which live taps follow. No one clock decides it, and it ignores a short jump.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use seine_model::{SECOND, Time};
@@ -25,7 +26,7 @@ const ALL_HEARD_WITHIN: Duration = ms(1_200);
 /// This near the median, the leader's own clock is the better one, since it needs no message.
 /// Two leaders can differ by twice as much, which a tap must not take for a leap.
 const OWN_CLOCK_WITHIN: Time = SECOND / 8;
-/// A lead over the clocks shrinks by one part in this many. Taps can slow down by more.
+/// A lead over the clocks, or theirs over the taps, shrinks by one part in this many. Taps can slow down by more.
 const LEAD_SHRINKS: Time = 25;
 /// A lead under this passes by itself. So no live source can start one.
 const LEAST_LEAD: Time = MOST_AHEAD + SECOND / 10;
@@ -67,6 +68,8 @@ pub(super) struct ClusterClock {
     inherited: Option<Lead>,
     /// When that was, and the packet time that had been reached.
     found: Option<(Duration, Time)>,
+    /// When the taps last balked at a leap, and their time then, until they have caught up.
+    slewed_from: Option<(Duration, Time)>,
 }
 
 impl ClusterClock {
@@ -122,7 +125,21 @@ impl ClusterClock {
             context.propose(&Command::Lead(Lead { time, clock }));
             context.settled = false;
         }
-        Some(ClusterTime { keepers: time, taps: time.max(reached), wall: clock })
+        let slewed = self.slew(least..time, taps, context.now.uptime);
+        Some(ClusterTime { keepers: time, taps: slewed.unwrap_or(time).max(reached), wall: clock })
+    }
+
+    /// A leap would part tries from their answers, so taps that balk at one run a little faster
+    /// instead. They must stay in step, so that ends once any has gone ahead.
+    fn slew(&mut self, span: Range<Time>, taps: &Taps, now: Duration) -> Option<Time> {
+        let balked_at = taps.all_balk(now).then(|| taps.present_time(now)).flatten();
+        let (since, from) = balked_at.map(|time| (now, time)).or(self.slewed_from.take())?;
+        let elapsed = (now - since).as_nanos() as Time;
+        let time = from.saturating_add(elapsed + elapsed / LEAD_SHRINKS);
+        let furthest = taps.present_time(now).unwrap_or(0).max(span.start);
+        let goes_on = time < span.end && furthest < time.saturating_add(LEAST_LEAD);
+        self.slewed_from = goes_on.then_some((since, from));
+        goes_on.then_some(time)
     }
 
     /// A clock that is put right must not carry the lead with it, so a leader goes by its uptime.
@@ -196,7 +213,7 @@ fn witnessed(
 ) -> impl Iterator<Item = Time> {
     let standing = control.progress.iter().filter(move |(_, it)| it.observed() <= found + FAR);
     standing.filter_map(move |(id, progress)| {
-        let counted = taps.of(&control.map.sources[id].name).counted_since(found)?;
+        let counted = taps.of(&control.map.sources[id].name).counted_since(found, progress)?;
         // While the cluster ran without it, it may have counted faster than the others.
         let apart = found.saturating_sub(progress.observed()) + (now - found_at).as_nanos() as Time;
         Some(counted.saturating_sub(apart / LEAD_SHRINKS))

@@ -88,6 +88,10 @@ impl Taps {
         heard.filter(|it| it.report.knows_time).map(counted).max()
     }
 
+    pub fn all_balk(&self, now: Duration) -> bool {
+        self.by_source.values().flat_map(|source| source.present(now)).all(|it| it.report.balks)
+    }
+
     pub fn of(&self, source: &str) -> &Ingresses {
         static NONE: Ingresses = Ingresses { by_capture: BTreeMap::new(), changed: 0 };
         self.by_source.get(source).unwrap_or(&NONE)
@@ -122,11 +126,18 @@ impl Ingresses {
         self.by_capture.get(&capture).filter(|heard| heard.is_present(now))
     }
 
-    /// The latest time to which an ingress has counted since it knew an earlier one.
-    pub fn counted_since(&self, time: Time) -> Option<Time> {
-        let reports = self.by_capture.values().map(|it| &it.report);
-        let is_witness = |it: &TapReport| it.stance.capturing_since.is_some_and(|at| at <= time);
-        reports.filter_map(|it| is_witness(it).then_some(it.time).or(it.inherited_time)).max()
+    /// The latest time to which an ingress has counted since it knew an earlier one, or since the
+    /// boot that gave the source its last frames was over.
+    pub fn counted_since(&self, time: Time, source: &Progress) -> Option<Time> {
+        let counted = |it: &TapReport| {
+            let is_witness = it.stance.capturing_since.is_some_and(|at| at <= time);
+            let rebooted = it.booted.zip(source.streams.home).and_then(|((home, age), last)| {
+                let is_later_boot = home.folder == last.folder && home.boot != last.boot;
+                is_later_boot.then(|| source.observed().saturating_add(age))
+            });
+            is_witness.then_some(it.time).or(it.inherited_time.max(rebooted))
+        };
+        self.by_capture.values().filter_map(|it| counted(&it.report)).max()
     }
 
     pub fn is_attended(&self, now: Duration) -> bool {

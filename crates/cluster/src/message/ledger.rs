@@ -17,7 +17,7 @@ pub(crate) use crate::message::file_mark::FileMark;
 use crate::message::map::{ShardId, SourceId};
 use crate::message::number::bounded;
 use crate::message::streams::{Streams, Terms, Word};
-use crate::message::tap::{CaptureId, TapBatch, TapMark};
+use crate::message::tap::{CaptureId, Home, TapBatch, TapMark};
 use crate::message::wire::{WireError, take};
 
 /// Finished files that a source still knows again.
@@ -415,7 +415,10 @@ impl Ledger {
 
     /// After a stream's batch has been recorded.
     pub fn note_turn(&mut self, Terms { turn, .. }: Terms) {
+        let boot = self.tap.as_ref().and_then(|mark| mark.boot);
         self.change_streams(self.progress.session, |streams, mark| {
+            let folder = streams.open.get(&turn.stream).and_then(|stream| stream.seat.folder);
+            streams.home = folder.zip(boot).map(|(folder, boot)| Home { folder, boot: boot.id });
             let last = streams.turn.replace(turn);
             streams.takeovers += u64::from(last.is_some_and(|last| last.stream != turn.stream));
             streams.close_spent(mark);

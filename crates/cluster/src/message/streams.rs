@@ -26,6 +26,8 @@ pub(crate) struct Streams {
     pub turn: Option<Turn>,
     /// How often a batch has followed another stream's.
     pub takeovers: u64,
+    /// Where the frames of the last batch were captured.
+    pub home: Option<super::tap::Home>,
     /// How many have ever joined, and how many of those have closed.
     joined: u64,
     pub closed: u64,

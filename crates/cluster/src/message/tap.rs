@@ -28,6 +28,9 @@ pub(crate) const FAR: Time = 2 * SECOND + SECOND / 4;
 /// A capture that has run for this long holds every frame that another copy may have just had.
 pub(crate) const OVERLAP: Time = 2 * FAR;
 
+/// A clock that leaps further parts tries from their answers. Any election can move it by nearly this much.
+pub(crate) const LONGEST_STEP: i64 = SECOND as i64 * 3 / 10;
+
 /// Names what one process read from one socket. It is drawn at each start.
 pub(crate) type CaptureId = u64;
 
@@ -53,6 +56,13 @@ impl Boot {
         let both = this.zip(other).filter(|(this, other)| this.id == other.id);
         both.map_or(0, |(this, other)| this.at.saturating_sub(other.at))
     }
+}
+
+/// Where a capture runs: its spool folder's name, and its machine's boot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Home {
+    pub folder: u64,
+    pub boot: u64,
 }
 
 /// A frame that its capture saw only once within [`OVERLAP`].
@@ -182,8 +192,12 @@ pub(crate) struct TapReport {
     pub knows_time: bool,
     /// What it takes the cluster's time to be. It has gone on counting through any outage.
     pub time: Time,
-    /// Until it knows the time: what an earlier ingress of this boot would have counted by now.
+    /// Until it knows the time: the least that the ingress which left its spool would have counted by now.
     pub inherited_time: Option<Time>,
+    /// Until then too: where it runs, and how long any earlier boot has been over at least.
+    pub booted: Option<(Home, Time)>,
+    /// It has been told a time to which it would have to leap, and has not followed yet.
+    pub balks: bool,
     /// The share of its recent frames that gave no packet, if that is most.
     pub undecoded_percent: Option<u8>,
     pub health: TapHealth,

@@ -38,10 +38,10 @@ fn watches_that_reach_a_new_leader_twice_do_not_set_time_back() {
     });
 }
 
-fn outage_that_sets_clocks_back() -> Run {
-    let mut run = taps(1, SECONDS, |_| {});
+fn outage_that_sets_clocks(count: u32, error_s: i64) -> Run {
+    let mut run = taps(count, SECONDS, |_| {});
     for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
-        run.site.world.processes[id].wall_error_ns = -8 * SECOND as i64;
+        run.site.world.processes[id].wall_error_ns = error_s * SECOND as i64;
         let keeper = run.site.jobs[id];
         kill(&mut run, keeper, FAULT_AT + OUTAGE);
     }
@@ -50,16 +50,47 @@ fn outage_that_sets_clocks_back() -> Run {
 
 #[test]
 fn keepers_that_return_with_slow_clocks_go_on_from_the_spool_of_a_restarted_ingress() {
-    assert_keeps_its_spool(outage_that_sets_clocks_back());
+    assert_keeps_its_spool(outage_that_sets_clocks(1, -8));
+}
+
+/// With the keepers' power it loses its own, and so has no spool. Later it has one.
+#[test]
+fn keepers_that_return_with_slow_clocks_go_on_from_a_rebooted_ingress() {
+    for reboot_at in [0.0, 5.0] {
+        let lost = [0, -8].map(|error_s| {
+            let mut run = outage_that_sets_clocks(1, error_s);
+            after(&mut run, reboot_at);
+            run.site.world.cut_power(run.site.the(Job::Feeder(0)));
+            run.site.scenario.sources[0].files[0].len() as u64 - receipts(run)[0].accepted
+        });
+        assert!(lost[1] <= lost[0] * 3 / 2, "{lost:?} after {reboot_at} s");
+    }
+}
+
+/// How often a tap was blind, and how far their time has gained on the wire's.
+fn leap_forward(error_s: i64) -> (usize, u64) {
+    let mut run = outage_that_sets_clocks(2, error_s);
+    after(&mut run, 13.5);
+    let gained =
+        (run.status().sources[0].promised_ns + SECOND).saturating_sub(run.site.world.wall());
+    run.site.record.lock().keeper_clocks_were_set = true;
+    run.site.record.lock().clocks_were_set = true;
+    (receipts(run).iter().map(|it| it.blind_spots.len()).sum(), gained / SECOND)
 }
 
 #[test]
-#[should_panic(expected = "RefusalsCounted")]
-fn known_issue_keepers_that_return_with_slow_clocks_misdate_a_rebooted_ingress() {
-    let mut run = outage_that_sets_clocks_back();
-    after(&mut run, 5.0);
-    run.site.world.cut_power(run.site.the(Job::Feeder(0)));
-    receipts(run);
+fn taps_catch_up_with_clocks_that_have_leapt_and_are_never_blind() {
+    for error_s in [1, 5, 55] {
+        assert!(matches!(leap_forward(error_s), (0, 0 | 1)), "{error_s}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "tries are withheld")]
+fn known_issue_clocks_that_leap_by_over_a_minute_blind_the_taps() {
+    let (spots, gained) = leap_forward(600);
+    assert!(gained >= 600);
+    assert_eq!(spots, 0, "tries are withheld");
 }
 
 /// So the lead over slow clocks cannot simply be kept for an ingress that is no witness.

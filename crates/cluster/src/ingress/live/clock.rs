@@ -13,8 +13,9 @@ use seine_model::{SECOND, Time};
 
 use super::dating::Calibration;
 use crate::actor::Now;
-use crate::message::tap::{Boot, TimeReading};
+use crate::message::tap::{Boot, LONGEST_STEP, TimeReading};
 use crate::message::tuning::ms;
+use crate::message::watch::POLL_FOR;
 
 const MILLISECOND: i64 = 1_000_000;
 /// A wall clock this near the cluster's is left alone.
@@ -45,6 +46,11 @@ const LONGEST_STANDSTILL: i64 = 100 * MILLISECOND;
 /// Where it is far ahead it runs slower, by one part in this many.
 const SLEW: u32 = 20;
 const SLEW_AFTER: Duration = ms(5_000);
+/// It balks at a leap of up to this, so that control can spread it out. A longer one would leave
+/// alerts misdated for too long.
+const LONGEST_SLEWED: i64 = 60_000 * MILLISECOND;
+/// By then every other tap has been told too.
+const BALKS_FOR: Duration = POLL_FOR.saturating_add(ms(100));
 
 /// The machine that a process runs on.
 #[derive(Clone, Copy, Default)]
@@ -77,6 +83,9 @@ pub(super) struct TapClock {
     is_estimated: bool,
     /// Since when readings have shown it to be wrong, and when the last of them came.
     wrong: Option<(Duration, Duration)>,
+    balks_since: Option<Duration>,
+    /// The wall clock less the uptime at the last reading.
+    heard_wall_offset: i64,
 }
 
 fn nanos(duration: Duration) -> i64 {
@@ -109,11 +118,17 @@ impl TapClock {
             machine,
             is_estimated: false,
             wrong: None,
+            balks_since: None,
+            heard_wall_offset: offset,
         }
     }
 
     pub fn is_calibrated(&self) -> bool {
         self.first_step.is_some()
+    }
+
+    pub fn balks(&self) -> bool {
+        self.balks_since.is_some()
     }
 
     pub fn calibration(&self, now: Duration) -> Option<Calibration> {
@@ -216,9 +231,15 @@ impl TapClock {
         #[cfg(feature = "planted-bugs")]
         let is_right = is_right || crate::planted::Bug::TrustOwnClock.is_planted();
         let step = if is_right { 0 } else { self.likeliest_offset().saturating_sub(self.offset) };
+        // If its own clock has leapt too, the machine has slept, and the time has really passed.
+        let before = std::mem::replace(&mut self.heard_wall_offset, self.wall_offset);
+        let has_slept = self.wall_offset.saturating_sub(before) > LONGEST_STEP;
         if self.is_calibrated() {
+            let is_leap = (LONGEST_STEP..=LONGEST_SLEWED).contains(&step) && !has_slept;
+            let since = self.balks_since.unwrap_or(now);
+            self.balks_since = (is_leap && now - since < BALKS_FOR).then_some(since);
             let step = self.damp(step, now);
-            self.step(step);
+            self.step(if self.balks() { 0 } else { step });
             return None;
         }
         let is_enough = most.saturating_sub(least) <= NARROW_READING

@@ -12,7 +12,7 @@ use crate::actor::calls::Answer;
 use crate::ingress::{IngressError, IngressTag};
 use crate::message::control::{Claim, Command, Reply, Request};
 use crate::message::map::{GroupId, Session, SourceId, SourceInfo, View};
-use crate::message::tap::{FAR, TapHealth, TapReport};
+use crate::message::tap::{FAR, Home, TapHealth, TapReport};
 use crate::message::tuning::ms;
 use crate::message::watch::Watcher;
 use crate::message::wire::pack;
@@ -33,6 +33,7 @@ impl TapIngress {
         }
         let (recorder, time_now) = (self.recorder.as_deref(), self.clock.time_at(now.uptime));
         let oldest = self.spool.oldest_after(self.settled.0).unwrap_or(time_now);
+        let home = Home { folder: self.spool.folder.name, boot: self.clock.boot().id };
         let report = TapReport {
             source: self.options.source.clone(),
             capture: self.id,
@@ -41,6 +42,8 @@ impl TapIngress {
             knows_time: self.clock.is_calibrated(),
             time: time_now,
             inherited_time,
+            booted: (!self.clock.is_calibrated()).then(|| (home, self.since_boot(now))),
+            balks: self.clock.balks(),
             undecoded_percent: recorder.and_then(|recorder| recorder.intake().undecoded_percent()),
             previewed: self.previewed(),
             health: TapHealth {
@@ -63,7 +66,16 @@ impl TapIngress {
         let runs = if self.clock.is_calibrated() { &[] } else { self.spool.runs() };
         let dated =
             runs.iter().filter_map(|run| run.outlines().next_back()).filter(|it| it.is_calibrated);
-        self.clock.time_by(dated.max_by_key(|chunk| chunk.until)?.boot?, now.uptime)
+        let last = dated.max_by_key(|chunk| chunk.until)?;
+        let after_reboot = last.until.saturating_add(self.since_boot(now));
+        Some(self.clock.time_by(last.boot?, now.uptime).unwrap_or(after_reboot))
+    }
+
+    /// The folder may have come from another machine, so this counts no more before the capture than
+    /// a seam needs.
+    fn since_boot(&self, now: Now) -> Time {
+        let before = (self.options.machine.uptime_before + self.started).as_nanos() as Time;
+        before.min(FAR) + (now.uptime - self.started).as_nanos() as Time
     }
 
     pub(super) fn take_answer(

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use seine_batch::{Sharder, SliceError};
 use seine_detect::{BlindSpan, BlindSpot, Blindness, Reach, Redated};
-use seine_model::{SECOND, Time};
+use seine_model::Time;
 
 use super::chunk::{Chunk, Fate, Outline, uncounted};
 use super::holdings::Holdings;
@@ -18,12 +18,9 @@ use crate::ingress::outgoing::Outgoing;
 use crate::message::ledger::{Batch, FileMark, Ledger, RefusedRun};
 use crate::message::map::Session;
 use crate::message::streams::{Gap, Terms, Turn};
-use crate::message::tap::{Boot, CaptureId, FAR, NEAR, OVERLAP, TapBatch, TapMark};
+use crate::message::tap::{Boot, CaptureId, FAR, LONGEST_STEP, NEAR, OVERLAP, TapBatch, TapMark};
 #[cfg(feature = "planted-bugs")]
 use crate::planted::Bug;
-
-/// A clock that leaps parts tries from their answers. Any election can move it by nearly this much.
-const LONGEST_STEP: i64 = SECOND as i64 * 3 / 10;
 
 pub(super) struct Writer {
     pub outgoing: Outgoing,

@@ -120,7 +120,8 @@ fn it_leaps_after_the_cluster_and_creeps_back() {
         (0..exchanges).for_each(|_| _ = machine.exchange(ms(0), ms(0), cluster_error));
         machine.clock.time_at(machine.uptime).wrapping_sub(machine.truth()) as i64
     };
-    assert_eq!(follow(SECOND as i64, 2), SECOND as i64);
+    assert_eq!(follow(SECOND as i64, 2), 0, "it balks first");
+    assert_eq!(follow(SECOND as i64, 1), SECOND as i64);
     assert_eq!(follow(0, 20), SECOND as i64);
     assert!((1..SECOND as i64).contains(&follow(0, 20)));
     assert_eq!(follow(0, 200), 0);
