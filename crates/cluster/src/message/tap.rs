@@ -117,6 +117,29 @@ pub(crate) struct TapMark {
     /// If only its machine's own clock has dated it, the latest that its true time can be.
     #[serde(default)]
     pub latest: Option<Time>,
+    /// Its last frames, oldest first. They reach much further back than the tail.
+    #[serde(default)]
+    pub stretches: Vec<Stretch>,
+}
+
+/// Frames in a row, and the wrapping sum of their hashes, which is the same in any order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stretch {
+    pub frames: u32,
+    pub sum: u32,
+}
+
+impl Stretch {
+    pub fn of(hashes: &[u32]) -> Self {
+        Self { frames: hashes.len() as u32, sum: hashes.iter().copied().fold(0, u32::wrapping_add) }
+    }
+
+    pub fn join(self, other: Self) -> Self {
+        Self {
+            frames: self.frames.saturating_add(other.frames),
+            sum: self.sum.wrapping_add(other.sum),
+        }
+    }
 }
 
 impl TapMark {
@@ -135,7 +158,7 @@ impl TapMark {
             earlier.shift(Boot::step_from(self.boot, earlier.boot));
             (self.since, self.last_drop) = (earlier.since, self.last_drop.max(earlier.last_drop));
             (self.tail, self.tail_time) = (earlier.tail, earlier.tail_time);
-            self.landmarks = earlier.landmarks;
+            (self.landmarks, self.stretches) = (earlier.landmarks, earlier.stretches);
         }
     }
 

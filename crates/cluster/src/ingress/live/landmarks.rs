@@ -65,6 +65,8 @@ impl Landmarks {
         };
         let mut unique: Vec<_> = unique.map(landmark).collect();
         let (age, mut older) = (|landmark: &Landmark| landmark.frames_after, Vec::new());
+        // The later ones may all be the first round of a loop.
+        let last_sure = unique.iter().filter(|it| it.time + OVERLAP < until).map(age).min();
         while unique.len() > NEWEST_LISTED {
             let half = (unique.len() / 2).max(NEWEST_LISTED);
             older.push(*unique.select_nth_unstable_by_key(half, age).1);
@@ -74,7 +76,8 @@ impl Landmarks {
         // The newest stay, however old they are.
         let kept_back = unique.last().map(age);
         self.sightings.retain(|_, it| {
-            until <= it.time + OVERLAP || it.is_unique && Some(place - it.place) <= kept_back
+            let age = Some(place - it.place);
+            until <= it.time + OVERLAP || it.is_unique && (age <= kept_back || age == last_sure)
         });
         if self.sightings.len() < MOST_FOLLOWED / 4 {
             self.highest_hash = self.highest_hash << 1 | 1;

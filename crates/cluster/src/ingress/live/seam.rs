@@ -5,6 +5,8 @@
 //! The mark's tail must bear a place out, and sorts neighbours that two rings hold in different
 //! orders. Where nothing proves the place, it starts where it is surely later, and that is a gap.
 
+mod straggler;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -107,7 +109,8 @@ impl Window {
             let time = self.listed(&landmark).map(|own| own.time).or_else(in_chunk)?;
             time.checked_signed_diff(landmark.time)
         };
-        let found = mark.landmarks().into_iter().filter_map(|it| Some((it, self.place_of(&it)?)));
+        let found =
+            mark.landmarks().into_iter().filter_map(|it| Some((it, self.place_of(&it, mark)?)));
         let mut lags = Vec::from_iter(found.step_by(2).take(5).filter_map(lag_of));
         lags.sort_unstable();
         lags.get(lags.len().saturating_sub(1) / 2).copied()
@@ -174,7 +177,8 @@ impl Window {
             Some(settled) if settled.end == 0 || is_remade => {
                 Seam::Gap(settled, until.max(self.span.start))
             }
-            Some(settled) => Seam::Whole(settled),
+            Some(settled) if is_lossy => Seam::Whole(settled),
+            Some(settled) => Seam::Whole(self.with_straggler(settled, mark)),
             None => self.gap_until(until.saturating_add(NEAR))?,
         })
     }
@@ -212,7 +216,7 @@ impl Window {
             });
         }
         let may_come = |it: &Landmark| {
-            self.span.end < it.time.saturating_add(FAR) || self.place_of(it).is_some()
+            self.span.end < it.time.saturating_add(FAR) || self.place_of(it, mark).is_some()
         };
         let is_final = !self.grows || !landmarks.iter().any(may_come);
         if is_read {
@@ -234,7 +238,7 @@ impl Window {
 
     /// Counts on from a landmark to the mark.
     fn settle_by(&self, landmark: &Landmark, mark: &TapMark) -> Option<Settled> {
-        let place = self.place_of(landmark)?;
+        let place = self.place_of(landmark, mark)?;
         let end = usize::try_from(place.checked_add_unsigned(landmark.frames_after)? + 1).ok()?;
         // If frames were lost on the way, the count holds only where the tail bears it out.
         let is_lossy = self.has_losses_since(mark, landmark.time, FAR);
@@ -253,8 +257,9 @@ impl Window {
             || later.any(Chunk::has_lost_frames)
     }
 
-    /// `None` unless this capture too saw it just once. It may be before the window.
-    fn place_of(&self, landmark: &Landmark) -> Option<i64> {
+    /// `None` unless this capture too saw it just once, or both saw its first time. It may be before
+    /// the window.
+    fn place_of(&self, landmark: &Landmark, mark: &TapMark) -> Option<i64> {
         let around = |by: Time| landmark.time.saturating_sub(by)..landmark.time.saturating_add(by);
         let chunks = self.placed().filter(|(_, chunk)| chunk.reaches_into(around(OVERLAP)));
         let mut sightings = chunks.flat_map(|(places, chunk)| {
@@ -262,7 +267,17 @@ impl Window {
             alike.map(move |(place, _)| (place, chunk))
         });
         if let Some((place, chunk)) = sightings.next() {
-            let is_it = sightings.next().is_none() && chunk.reaches_into(around(FAR));
+            // Neither saw a twin for as long before as any copy of this one can lie.
+            let is_first = || {
+                let watched_from = landmark.time.saturating_sub(OVERLAP);
+                mark.landmarks.is_some()
+                    && mark.since <= watched_from
+                    && self.chunks[0].outline.from.saturating_add(FAR)
+                        <= chunk.outline.from.min(landmark.time)
+                    && !self.has_losses_since(mark, watched_from, 0)
+            };
+            let is_it =
+                chunk.reaches_into(around(FAR)) && (sightings.next().is_none() || is_first());
             return is_it.then_some(place as i64);
         }
         let frames_after = self.listed(landmark)?.frames_after;

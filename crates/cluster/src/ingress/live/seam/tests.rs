@@ -143,15 +143,23 @@ fn frames_that_recur_just_after_the_mark_are_not_relied_on() {
 
 /// At the mark the loop is in its first round, so its frames all seem unique, and few are listed.
 #[test]
-#[should_panic(expected = "Gap")]
-fn known_issue_a_loop_that_has_just_begun_crowds_the_unique_frame_out_of_the_mark() {
+fn a_loop_that_has_just_begun_is_placed_by_its_first_round() {
     let with_unique = |place| {
         let mut wire = wire(4 * MS, |n| if n == place { u32::MAX } else { n % 40 });
         wire.split_off(1_970)
     };
     let [newest, older] = [1_999, 1_980].map(with_unique);
     assert!(matches!(seam(&newest, &newest, 1, 0..16 * SECOND).0, Seam::Whole(_)));
-    assert_whole(&older, &older, 1);
+    for delay in [0, 300 * MS, 2 * SECOND] {
+        assert_whole(&older, &delayed(&older, delay), 1);
+    }
+}
+
+#[test]
+fn the_first_round_of_a_loop_does_not_push_an_old_unique_frame_out() {
+    let mut wire = wire(4 * MS, |n| n % 40).split_off(1_470);
+    wire.insert(0, (SECOND, u32::MAX));
+    assert_whole(&wire, &delayed(&wire, 300 * MS), 1);
 }
 
 #[test]
@@ -218,17 +226,40 @@ fn one_interface_is_whole_though_its_captures_stamp_apart_or_hold_a_frame_up() {
 
 /// A processor stalls between the two captures' programs, from before the tail until after the mark.
 #[test]
-#[should_panic(expected = "Settled")]
-fn known_issue_a_frame_that_one_capture_gets_long_after_the_other_is_doubled_or_lost() {
+fn a_frame_that_one_capture_gets_long_after_the_other_counts_once() {
     let (prompt, last) = (wire(MS / 5, |n| n), (MARK_AT * 5 / MS) as u32 - 1);
     let stalled = wire(MS / 5, |n| match n {
         _ if n == last + 20 => last - 40,
         _ if (last - 40..last + 20).contains(&n) => n + 1,
         _ => n,
     });
-    let is_lost = std::panic::catch_unwind(|| assert_whole(&stalled, &prompt, 0)).is_err();
-    assert!(is_lost, "none is lost any more");
+    assert_whole(&stalled, &prompt, 0);
     assert_whole(&prompt, &stalled, 0);
+}
+
+/// Either capture gets the first of these frames after all the others.
+fn assert_whole_after_a_stall(places: Range<usize>) {
+    let prompt = wire(MS, |n| n);
+    let mut order = Vec::from_iter(0..=prompt.len() as u32);
+    order[places].rotate_left(1);
+    let stalled = wire(MS, |n| order[n as usize]);
+    assert_whole(&stalled, &prompt, 0);
+    assert_whole(&prompt, &stalled, 0);
+}
+
+#[test]
+fn one_interface_is_whole_wherever_either_capture_holds_a_frame_up() {
+    let rng = &mut fastrand::Rng::with_seed(1);
+    for _ in 0..100 {
+        let from = rng.usize(7_500..8_000);
+        assert_whole_after_a_stall(from..from + rng.usize(2..190));
+    }
+}
+
+#[test]
+#[should_panic(expected = "Settled")]
+fn known_issue_a_frame_that_is_held_up_beyond_the_marks_sums_is_doubled_or_lost() {
+    assert_whole_after_a_stall(7_500..8_200);
 }
 
 #[test]
