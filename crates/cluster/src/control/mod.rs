@@ -29,6 +29,7 @@ mod stragglers;
 mod taps;
 mod unheard;
 mod waiting;
+mod warnings;
 mod watchers;
 
 use std::collections::BTreeMap;
@@ -63,6 +64,7 @@ pub(crate) struct Leader {
     wall: Time,
     delay: delay::Delay,
     replies: replies::Replies,
+    warner: warnings::Warner,
     clock: clock::ClusterClock,
     unheard: unheard::UnheardSources,
     builds: builds::BuildReports,
@@ -199,6 +201,7 @@ impl StateMachine for Control {
             Command::Lead(lead) => self.lead = lead,
             Command::Wait(wait) => self.wait = wait,
             Command::Reshape(tier, transition) => self.reshape(tier, transition)?,
+            Command::Warn(warnings) => self.warnings = warnings,
             Command::Target(workers) => self.pool.aim_at(workers),
             Command::Keeper(keeper) => drop(self.edit_map().keepers.insert(keeper.id(), keeper)),
             Command::Place { wanted, .. } if wanted.is_empty() => Err(WireError::Malformed)?,
@@ -252,14 +255,14 @@ impl StateMachine for Control {
                         leader.scheduler.hear(beat, caller.connection, now)
                     }
                     Watcher::Ingress { session, schedule, undecoded_percent, is_pressed } => {
-                        leader.sources.hear_undecoded(session.source, undecoded_percent, now);
+                        leader.warner.hear_undecoded(session.source, undecoded_percent, now);
                         leader.sources.hear_writer(self, session, schedule, is_pressed, now)
                     }
                     Watcher::Tap(report) => {
                         for (&source, _) in
                             self.map.sources.iter().filter(|(_, info)| info.name == report.source)
                         {
-                            leader.sources.hear_undecoded(source, report.undecoded_percent, now);
+                            leader.warner.hear_undecoded(source, report.undecoded_percent, now);
                             leader.lookout.hear_preview(source, report.previewed, now);
                         }
                         leader.sources.hold.hear(&report, now);
@@ -349,6 +352,7 @@ impl StateMachine for Control {
         if !context.settled {
             return told_at.min(status_at);
         }
+        leader.warner.plan(self, &leader.replies, context);
         let has_disk =
             gauge.spare.has_disk && waiting::disk_bytes_left(self, placer, &gauge.disks) > 0;
         leader.lookout.plan(

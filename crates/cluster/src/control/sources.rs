@@ -36,8 +36,6 @@ pub(super) struct SourceTracker {
     heard: BTreeMap<SourceId, Progress>,
     /// When each file's ingress was last heard, its schedule then, and whether it was pressed.
     writers: BTreeMap<SourceId, (Duration, Option<Schedule>, bool)>,
-    /// When each ingress last said that most frames give no packet, and what share.
-    pub undecoded: BTreeMap<SourceId, (Duration, u8)>,
     pub hold: Hold,
     pub taps: Taps,
     /// Each source's session, and when its journal was first heard to have it.
@@ -93,10 +91,6 @@ impl SourceTracker {
         if control.map.sources.get(&session.source).is_some_and(|s| s.session == session.number) {
             self.writers.insert(session.source, (now, schedule, is_pressed));
         }
-    }
-
-    pub fn hear_undecoded(&mut self, source: SourceId, percent: Option<u8>, now: Duration) {
-        self.undecoded.extend(percent.map(|percent| (source, (now, percent))));
     }
 
     /// Where a paced source should be by now, unless its ingress has gone.

@@ -16,7 +16,7 @@ use super::absences::RESTARTS_WITHIN;
 use super::activity::Activities;
 use super::pool::Pool;
 use crate::group::state_machine::Rejection;
-use crate::message::control::{Claim, Reply, Request};
+use crate::message::control::{Claim, Reply, Request, Warnings};
 use crate::message::ledger::{Progress, Standing};
 use crate::message::map::{
     Charter, GroupId, KeeperId, Map, PoolSize, RulesVersion, Session, SourceId, SourceInfo,
@@ -54,6 +54,8 @@ pub(crate) struct Control {
     pub(super) acknowledged: Skipped,
     #[serde(default)]
     pub(super) activities: Activities,
+    #[serde(default)]
+    pub(super) warnings: Warnings,
     /// The serials of the streams that an operator last gave up, for each tap.
     #[serde(default)]
     pub(super) given_up: BTreeSet<(SourceId, u64)>,
@@ -77,6 +79,7 @@ impl Control {
             lead: Lead::default(),
             acknowledged: Skipped::default(),
             activities: Activities::default(),
+            warnings: Warnings::new(),
             given_up: BTreeSet::new(),
             wait: Wait::default(),
             shelf: lists::Shelf::of(&charter.rules),

@@ -146,7 +146,18 @@ pub(crate) enum Command {
     Rosters(Vec<(SourceId, BTreeMap<u64, super::stored::v5::Attendance>)>),
     Wait(Wait),
     Reshape(Tier, Transition),
+    Warn(Warnings),
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Warning {
+    Undecoded(SourceId),
+    RepliesUnseen,
+    MirrorSampled,
+}
+
+/// Each with the percentage of the traffic that shows it.
+pub(crate) type Warnings = BTreeMap<Warning, u64>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Query {

@@ -30,6 +30,6 @@ pub(super) fn find(
     keepers::find(status, leader, now, &mut problems);
     workers::find(status, control, leader, now, &mut problems);
     sources::find(status, control, leader, now, &mut problems);
-    pipeline::find(status, control, leader, now, &mut problems);
+    pipeline::find(status, control, leader, &mut problems);
     problems
 }

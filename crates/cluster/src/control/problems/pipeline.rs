@@ -10,7 +10,7 @@ use seine_rules::{Hoard, Program};
 use super::{BEHIND_AFTER, misses_pace};
 use crate::control::pressure::SATURATED;
 use crate::control::{Control, Leader};
-use crate::message::control::Saved;
+use crate::message::control::{Saved, Warning};
 use crate::message::map::in_force;
 use crate::message::problem::{Problem, ProblemKind as Kind, Severity};
 use crate::message::status::{Memory, Skipped, Status};
@@ -22,7 +22,6 @@ pub(super) fn find(
     status: &Status,
     control: &Control,
     leader: &Leader,
-    now: Duration,
     problems: &mut Vec<Problem>,
 ) {
     problems.extend(skips(status.skipped, control.acknowledged));
@@ -40,13 +39,13 @@ pub(super) fn find(
         problems.push(Kind::AlertsLate.of_cluster(text));
     }
     let is_fed = status.sources.iter().any(|source| !source.standing.is_sealed());
-    if let Some(percent) = leader.replies.mostly_unseen(now).filter(|_| is_fed) {
+    if let Some(percent) = control.warnings.get(&Warning::RepliesUnseen).filter(|_| is_fed) {
         problems.push(Kind::RepliesUnseen.of_cluster(format!(
             "no tap sees the server's side in {percent}% of new TCP conversations, so their \
              logins go unread: mirror both directions"
         )));
     }
-    if let Some(percent) = leader.replies.mostly_halved(now).filter(|_| is_fed) {
+    if let Some(percent) = control.warnings.get(&Warning::MirrorSampled).filter(|_| is_fed) {
         problems.push(Kind::MirrorSampled.of_cluster(format!(
             "{percent}% of TCP handshakes lack a half, so a mirror is sampled or loses most frames, and \
              alerts on scans can name honest hosts: mirror every frame"

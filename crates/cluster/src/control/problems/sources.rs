@@ -8,6 +8,7 @@ use seine_model::{SECOND, Time};
 use super::BEHIND_AFTER;
 use crate::control::activity::{Activity, SHOWS_FOR, late_frames, shed_frames};
 use crate::control::{Control, Leader};
+use crate::message::control::Warning;
 use crate::message::ledger::Totals;
 use crate::message::problem::{Problem, ProblemKind as Kind};
 use crate::message::status::{BlindSpan, Blindness, Source, Standing, Status};
@@ -46,8 +47,8 @@ pub(super) fn find(
         }
         let progress = leader.sources.latest(control, id);
         let activity = control.activity_after(id, progress, leader.wall);
-        let undecoded = leader.sources.undecoded.get(&id).filter(|(at, _)| now - *at < SHOWS_FOR);
-        found.extend(losses(source, &progress.totals, &activity, undecoded.map(|it| it.1)));
+        let undecoded = control.warnings.get(&Warning::Undecoded(id));
+        found.extend(losses(source, &progress.totals, &activity, undecoded.copied()));
         let refusing = leader.unheard.stuck_refusing(id);
         if refusing.is_some_and(|it| it.end - it.start > BEHIND_AFTER && now - it.end < SHOWS_FOR)
             && !activity.late.is_recent()
@@ -125,7 +126,7 @@ fn losses(
     source: &Source,
     totals: &Totals,
     activity: &Activity,
-    undecoded_percent: Option<u8>,
+    undecoded_percent: Option<u64>,
 ) -> Vec<(Kind, String)> {
     let mut found = Vec::new();
     if activity.late.is_recent() {

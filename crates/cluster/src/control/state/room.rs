@@ -49,6 +49,7 @@ impl Control {
         let (horizon, next) = (self.horizon, self.progress[&id].for_next_source());
         let last = self.progress.insert(id, next).unwrap_or_default();
         self.activities.forget(id);
+        self.warnings.remove(&crate::message::control::Warning::Undecoded(id));
         let map = self.edit_map();
         map.former_totals.add_frames(&last.totals);
         let former = map.sources.remove(&id);

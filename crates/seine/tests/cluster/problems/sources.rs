@@ -100,8 +100,7 @@ fn a_tunnel_that_is_not_opened_is_named() {
 }
 
 #[test]
-#[should_panic(expected = "the next leader does not know")]
-fn known_issue_an_election_ends_the_warning_about_a_file() {
+fn the_warning_about_a_file_outlasts_an_election() {
     let lab = with_an_unopened_tunnel_named();
     lab.seine("down").exits(0);
     lab.seine("up").exits(0);
