@@ -86,18 +86,15 @@ fn with_datagrams(feed: Feed, count: u64, apart: Time, credit: u64) -> Run {
     Run::new(Site::new(scenario, rng))
 }
 
-/// A file's batch is cut only between bursts.
 #[test]
-#[should_panic(expected = "Bounded")]
-fn known_issue_a_burst_of_large_frames_overfills_a_small_batch() {
+fn a_burst_of_large_frames_is_cut_where_a_small_batch_is_full() {
     assert!(with_datagrams(Feed::Paced, 10, 1, 1 << 30).converge().is_ok());
     with_datagrams(Feed::Paced, 200, 1, 1 << 30).converge().unwrap();
 }
 
-/// It sends one chunk for each round of saved alerts, and makes them faster than that.
+/// It makes several chunks in each round of saved alerts, and each is more than the credit.
 #[test]
-#[should_panic(expected = "with a tiny credit")]
-fn known_issue_a_tap_with_a_tiny_credit_falls_ever_further_behind() {
+fn a_tap_with_a_tiny_credit_keeps_up() {
     let slowest = |credit| {
         let mut run = with_datagrams(Feed::Live, 3_600, SECOND / 200, credit);
         run.converge().map(|()| slowest_alert(&run.site.scenario, &run.site.record.lock()))

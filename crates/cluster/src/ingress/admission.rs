@@ -333,9 +333,11 @@ pub(super) fn has_spent_share(view: &View, outgoing: &Outgoing) -> bool {
 
 /// Whether a live tap's next chunk may leave its spool.
 pub(super) fn may_send(view: &View, outgoing: &Outgoing) -> bool {
-    let credit = credit_bytes(view, true).min(view.map.shape.tuning.live_credit_bytes);
     let is_ahead =
         outgoing.ledger().progress.promised > view.clock.saved.saturating_add(EXPIRY_STEP);
+    // A credit that is spent within a round of saved alerts would set the tap's pace.
+    let most = if is_ahead { view.map.shape.tuning.live_credit_bytes } else { u64::MAX };
+    let credit = credit_bytes(view, true).min(most);
     outgoing.keeps_up()
         && !(is_ahead && view.clock.pressure.affordable() < 1.0)
         && outgoing.unsaved_bytes() < credit

@@ -204,7 +204,16 @@ impl Reading {
         let stop = self.each_burst(|burst, mark| {
             // The frames to accept gather at the front.
             let (mut clock, mut accepted, mut early) = (intake.clock(), 0, None);
+            let mut room = permit.batch_bytes.saturating_sub(intake.bytes());
             for place in 0..burst.len() {
+                // Only the encoding shows how much of the room they really take.
+                if room == 0 && accepted > 0 {
+                    intake.accept(&burst[..std::mem::take(&mut accepted)], &[]);
+                    room = permit.batch_bytes.saturating_sub(intake.bytes());
+                    if room == 0 {
+                        return Some((place - 1, (Stop::Full, true)));
+                    }
+                }
                 let frame = burst[place];
                 let digests = Digests::of(&frame);
                 match intake.admit_after(&clock, &frame) {
@@ -220,6 +229,7 @@ impl Reading {
                         last_second.own.add(digests);
                         burst[accepted] = Frame { time, ..frame };
                         accepted += 1;
+                        room = room.saturating_sub(frame.data.len());
                     }
                     Ok(_) => {}
                     Err(reason) => before_doubted = refuse(intake, mark, &frame, reason),
