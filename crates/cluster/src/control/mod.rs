@@ -357,7 +357,7 @@ impl StateMachine for Control {
             gauge.spare.has_disk && waiting::disk_bytes_left(self, placer, &gauge.disks) > 0;
         leader.lookout.plan(
             self,
-            sources,
+            (sources, placer),
             (scout::Spare { has_disk, ..gauge.spare }, present),
             context,
         );

@@ -7,13 +7,14 @@ use std::time::Duration;
 use seine_detect::Reach;
 use seine_model::{SECOND, Time};
 
-use super::Control;
+use super::placement::Placer;
 use super::sources::{SourceTracker, journal_bytes};
 use super::state::merged_time;
+use super::{Control, total};
 use crate::group::state_machine::Context;
 use crate::message::control::Command;
-use crate::message::map::SourceId;
-use crate::message::scout::{Hole, Previews, Scout, Scouted, Wait};
+use crate::message::map::{GroupId, SourceId};
+use crate::message::scout::{Hole, LONGEST_REPLAY, Previews, Scout, Scouted, Wait};
 use crate::message::status::NoScout;
 use crate::message::tap::FAR;
 use crate::message::tuning::ms;
@@ -139,14 +140,38 @@ impl Lookout {
 
     pub fn scout(&self, control: &Control) -> Option<Scout> {
         let passed = self.scouted(control).map_or(0, |it| it.passed.min(self.front));
-        control.wait.scout.map(|(id, _)| Scout { id, horizon: self.front, passed })
+        let (id, _) = control.wait.scout?;
+        let due_from = passed.max(self.front.saturating_sub(LONGEST_REPLAY));
+        let replay_from = due_from.min(self.affordable_from(control));
+        Some(Scout { id, horizon: self.front, passed, replay_from })
+    }
+
+    /// From when on the workers have the time to replay the wait, or 0 if they have for all of it.
+    fn affordable_from(&self, control: &Control) -> Time {
+        let saved = &control.activities.saved;
+        let totals =
+            control.progress.values().map(|it| &it.totals).chain([&control.map.former_totals]);
+        let waiting =
+            total(totals.map(|it| it.accepted)).saturating_sub(saved.tally.packets) as f64;
+        let worker_seconds = u64::from(control.pool.workers()) * (LONGEST_REPLAY / SECOND);
+        let most = worker_seconds as f64 * control.map.shape.tuning.worker_packets_per_s as f64;
+        // No journal keeps the previews that the scout has passed.
+        if self.previews.values().any(|it| it.until > 0) {
+            self.front
+        } else if waiting <= most {
+            0
+        } else {
+            self.front.saturating_sub(
+                (self.front.saturating_sub(saved.until) as f64 * most / waiting) as Time,
+            )
+        }
     }
 
     /// `present` is the time of a frame that is captured now.
     pub fn plan(
         &mut self,
         control: &Control,
-        sources: &SourceTracker,
+        (sources, placer): (&SourceTracker, &Placer),
         (spare, present): (Spare, Time),
         context: &mut Context,
     ) {
@@ -179,10 +204,16 @@ impl Lookout {
         if self.hindrance == Some(NoScout::Memory) {
             wait.barred_until = self.scout(control).map_or(wait.barred_until, |it| it.passed);
         }
+        // A store's new leader gets its counts back only if every shard replays the whole wait.
+        let terms = store_terms(control, placer).unwrap_or(wait.store_terms);
+        if terms != wait.store_terms && self.affordable_from(control) == 0 {
+            wait.scout = None;
+        }
         // New rules may start at a time that the scout has passed, so they get a new one.
         let rules = control.map.rules.values().next_back().map_or(0, |it| it.number);
         let scout = wait.scout.filter(|it| it.1 == rules).unwrap_or((control.index, rules));
         wait.scout = (is_wanted && self.hindrance.is_none()).then_some(scout);
+        wait.store_terms = if wait.scout.is_some() { terms } else { 0 };
         if wait != control.wait {
             tracing::info!(?wait, hindrance = ?self.hindrance, "the wait for taps has changed");
             context.propose(&Command::Wait(wait));
@@ -274,4 +305,14 @@ impl Lookout {
             is_busy.then_some(NoScout::Workers)
         }
     }
+}
+
+/// `None` until all have been heard.
+fn store_terms(control: &Control, placer: &Placer) -> Option<u64> {
+    let groups = control.map.groups.keys();
+    let stores = groups.filter(|it| matches!(it, GroupId::Partition(_) | GroupId::Central));
+    stores
+        .map(|it| Some(placer.health.get(it)?.replica.term))
+        .collect::<Option<Vec<_>>>()
+        .map(total)
 }

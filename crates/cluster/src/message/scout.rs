@@ -1,6 +1,7 @@
 //! While the exact run waits for a tap, a disposable copy of it goes ahead on the other frames: the
 //! *scout*. It lives in memory only, and the exact run never reads what it wrote. So any part of it
-//! may be lost at any time. That part is then copied again, and leaps to where the others are.
+//! may be lost at any time. That part is then copied again, and replays as much of the wait as the
+//! workers have time for.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seine_detect::{BlindSpot, Loss, Reach};
-use seine_model::Time;
+use seine_model::{SECOND, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::message::journal::PulledBatch;
@@ -20,6 +21,10 @@ use crate::message::wire::pack;
 /// An idle stage says again how far it is, since the next one may have been copied anew.
 pub(crate) const REMIND_EVERY: Duration = ms(500);
 
+/// Alerts on older frames would be overdue. A new copy replays this much, or as many frames as the
+/// pool is planned to take in this time.
+pub(crate) const LONGEST_REPLAY: Time = 10 * SECOND;
+
 /// Control's index when it began.
 pub(crate) type ScoutId = u64;
 
@@ -30,6 +35,8 @@ pub(crate) struct Scout {
     pub horizon: Time,
     /// It has raised its alerts before this.
     pub passed: Time,
+    /// A new copy of a shard leaps over the frames before this.
+    pub replay_from: Time,
 }
 
 /// The time in which a scout lacks a tap's frames.
@@ -77,6 +84,8 @@ pub(crate) struct Wait {
     pub holes: Holes,
     /// With the newest rules that had a start when it began.
     pub scout: Option<(ScoutId, u32)>,
+    /// The sum of the stores' terms while it runs. Each of their elections loses a part of it.
+    pub store_terms: u64,
     /// A scout that filled the memory has no successor until the exact run has come this far.
     pub barred_until: Time,
 }

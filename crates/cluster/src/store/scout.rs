@@ -17,7 +17,7 @@ use crate::message::alert_log::Query;
 use crate::message::control::Note;
 use crate::message::map::{GroupId, Map};
 use crate::message::provisional::{Provisional, ProvisionalQuery};
-use crate::message::scout::{REMIND_EVERY, ScoutId, ScoutReport, Scouted};
+use crate::message::scout::{LONGEST_REPLAY, REMIND_EVERY, ScoutId, ScoutReport, Scouted};
 use crate::message::size::first_bytes;
 use crate::message::store::{Command, Report, Span, Tally, read_update, write_update};
 use crate::message::wire::{self, WireError, pack};
@@ -36,6 +36,8 @@ pub(crate) struct Scout<T: Tier> {
     turn_updates: usize,
     /// The time that was last passed on, and when to do that again.
     sent: (Time, Duration),
+    /// Earlier frames are replayed only for their counts.
+    alerts_from: Option<Time>,
     notifier: Notifier,
 }
 
@@ -61,6 +63,7 @@ impl<T: Tier> Scout<T> {
             output: Vec::new(),
             turn_updates: (map.shape.tuning.transfer_piece_bytes as usize).div_ceil(UPDATE_BYTES),
             sent: Default::default(),
+            alerts_from: None,
             notifier: Notifier::default(),
         })
     }
@@ -196,7 +199,9 @@ impl Scout<Keyed> {
 impl Scout<seine_rules::Central> {
     pub(super) fn offer(&mut self, context: &mut Context) -> Duration {
         let (map, holes) = (&context.view.map, &context.view.clock.holes);
-        self.output.retain(|output| output.alert().is_some());
+        let horizon = context.view.clock.scout.map_or(0, |scout| scout.horizon);
+        let from = *self.alerts_from.get_or_insert(horizon.saturating_sub(LONGEST_REPLAY));
+        self.output.retain(|output| output.alert().is_some_and(|alert| alert.time >= from));
         // Until this keeper has heard of the hole, it could not name the tap.
         if !(self.output.is_empty() || holes.0.is_empty() || context.is_running(LeaderTag::Scout)) {
             let raised = self.output.iter().filter_map(Output::alert).map(|alert| Provisional {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use seine_detect::{BlindSpot, Loss};
-use seine_model::{SECOND, Time};
+use seine_model::Time;
 
 use super::run::{Crew, Run, RunCall};
 use super::slot::{Round, Slot};
@@ -16,8 +16,6 @@ use crate::message::map::{Clock, ShardId, View, in_force};
 use crate::message::scout::{PREVIEW, REMIND_EVERY};
 use crate::message::wire::WireError;
 
-/// Alerts on older frames would be overdue, and make all later ones wait.
-const LONGEST_REPLAY: Time = 10 * SECOND;
 /// The state that each worker copies in one turn, so that no heartbeat waits.
 const TURN_BYTES: u64 = 16 << 20;
 
@@ -70,9 +68,8 @@ impl Scout {
         let previews = view.clock.previews.iter().filter(|it| view.map.sources.contains_key(it.0));
         clock.batches.extend(previews.map(|(source, until)| (source | PREVIEW, *until)));
         let view = &View { map: view.map.clone(), clock };
-        let start = scout.passed.max(scout.horizon.saturating_sub(LONGEST_REPLAY));
         let mut turn = || {
-            if self.copy_at <= now.uptime && self.copy(view, start, exact, crew)? {
+            if self.copy_at <= now.uptime && self.copy(view, scout.replay_from, exact, crew)? {
                 return Ok(true);
             }
             self.remind(now, view);

@@ -1,6 +1,6 @@
 //! Provisional alerts go on while the saved ones wait for a tap.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -8,6 +8,7 @@ use rayon::prelude::*;
 use seine_cluster::status::{NoScout, Status, Waiting};
 use seine_cluster::{MemoryLimit, PoolSize, Request};
 use seine_detect::{Absence, Reach};
+use seine_model::Alert;
 use seine_rules::RuleSet;
 
 use super::waiting::{after, busy_taps, kill, seal_the_first_tap, stall};
@@ -71,6 +72,25 @@ fn assert_ends_exact(run: Run) {
     check::alerts_are_those_of_the_wires(&scenario, &record.lock()).unwrap();
 }
 
+/// The reference's alerts without the first tap, and the provisional ones, in the wait so far.
+fn expected_and_told(run: &mut Run) -> [Vec<Alert>; 2] {
+    let Waiting { taps, provisional_ns, .. } = waiting(run);
+    let (source, span) = (taps[0].name.clone(), taps[0].since_ns..provisional_ns.unwrap());
+    run.wait_until(run.site.world.now + Duration::from_secs(1), |_| None).unwrap();
+    let absence =
+        Absence { source, from_ns: span.start, until_ns: span.end, reach: Reach::Everyone };
+    let expected = check::alerts_without_first_tap(&run.site.scenario, absence);
+    let told =
+        run.site.record.lock().provisional.records.iter().map(|it| it.0.alert.clone()).collect();
+    let mut both = [expected, told];
+    for alerts in &mut both {
+        alerts.retain(|it| span.contains(&it.time));
+        alerts.sort_by(|a, b| key(a).cmp(&key(b)));
+    }
+    assert!(both[0].len() > 10);
+    both
+}
+
 #[test]
 fn provisional_alerts_are_those_that_the_reference_raises_without_the_tap() {
     let mut run = three_taps(60, |_| {});
@@ -78,23 +98,49 @@ fn provisional_alerts_are_those_that_the_reference_raises_without_the_tap() {
     after(&mut run, 9.0);
     assert!(run.status().waiting.is_none());
     after(&mut run, 40.0);
-    let Waiting { taps, provisional_ns, behind_ms, repairing, .. } = waiting(&run);
-    let (source, span) = (taps[0].name.clone(), taps[0].since_ns..provisional_ns.unwrap());
-    assert_eq!((taps.len(), &source), (1, &run.site.scenario.sources[0].name));
+    let Waiting { taps, behind_ms, repairing, .. } = waiting(&run);
+    assert_eq!((taps.len(), &taps[0].name), (1, &run.site.scenario.sources[0].name));
     assert!((39_000..41_000).contains(&behind_ms) && !repairing, "{behind_ms}");
-    after(&mut run, 41.0);
-    let absence =
-        Absence { source, from_ns: span.start, until_ns: span.end, reach: Reach::Everyone };
-    let expected = check::alerts_without_first_tap(&run.site.scenario, absence);
-    let told = run.site.record.lock().provisional.records.clone();
-    let [expected, told] = [Vec::from_iter(&expected), told.iter().map(|it| &it.0.alert).collect()]
-        .map(|all| all.into_iter().filter(|it| span.contains(&it.time)).map(|it| (key(it), it)))
-        .map(BTreeMap::from_iter);
-    assert!(expected.len() > 10);
+    let [expected, told] = expected_and_told(&mut run);
     assert_eq!(told, expected);
     assert_provisional_alerts_are_on_time(&run, 0);
     assert!(delays(&run, 12).iter().all(|delay| *delay < Duration::from_secs(1)));
     assert_ends_exact(run);
+}
+
+fn assert_counts_outlast(victim: &str, worker_packets_per_s: u64) {
+    let mut run = three_taps(60, |it| {
+        it.charter.shape.tuning.worker_packets_per_s = worker_packets_per_s;
+        it.worker_nodes = vec![1; 2];
+    });
+    cut_off(&mut run, |job| job == Job::Feeder(0), 50);
+    after(&mut run, 30.0);
+    let all = run.site.running(|job| matches!(job, Job::Keeper(_) | Job::Worker(_)));
+    match victim {
+        "worker" => run.site.world.kill(run.site.the(Job::Worker(0))),
+        "move" => run.site.world.stop(run.site.the(Job::Worker(0))),
+        "all" => all.into_iter().for_each(|id| run.site.world.kill(id)),
+        group => run.site.world.kill(run.leader_of(group)),
+    }
+    after(&mut run, 48.0);
+    let [expected, told] = expected_and_told(&mut run);
+    let told = BTreeSet::from_iter(told.iter().map(key));
+    let untold = expected.iter().filter(|it| !told.contains(&key(it))).count();
+    assert!(untold == 0, "{victim}: {untold} of {} are untold", expected.len());
+    assert_provisional_alerts_are_on_time(&run, 35);
+    assert_ends_exact(run);
+}
+
+#[test]
+fn their_counts_outlast_a_crash_or_a_move_if_the_workers_have_time_for_a_replay() {
+    let victims = ["worker", "move", "central", "partition-0", "all"];
+    victims.into_par_iter().for_each(|victim| assert_counts_outlast(victim, 250_000));
+}
+
+#[test]
+#[should_panic(expected = "are untold")]
+fn known_issue_their_counts_are_reset_by_a_crash_if_a_replay_would_take_too_long() {
+    assert_counts_outlast("partition-0", 100);
 }
 
 #[test]
