@@ -42,12 +42,17 @@ impl Scaler {
         if self.plan_at <= now {
             self.plan_at = now + PLAN_EVERY;
             let is_waiting = !control.wait.holes.0.is_empty();
+            let for_repair = room_for_repair(control, sources);
             let demand = Demand {
                 at: now,
                 workers: control.pool.workers(),
                 largest_node: control.pool.nodes.values().map(|n| n.capacity).max().unwrap_or(0),
-                packets_per_s: self.packets_per_s(control, sources),
-                cores: scheduler.heard.values().map(|heard| f64::from(heard.cores)).sum(),
+                packets_per_s: self.packets_per_s(control, sources) * for_repair,
+                cores: scheduler
+                    .heard
+                    .values()
+                    .map(|heard| f64::from(heard.cores) * for_repair)
+                    .sum(),
                 // A scout needs as much again.
                 memory_workers: memory_workers(scheduler) * if is_waiting { 2.0 } else { 1.0 },
                 backlog: lacks_workers(pressure) && (is_waiting || pressure.lag >= BACKLOG_FROM),
@@ -78,6 +83,15 @@ impl Scaler {
         });
         rates.sum()
     }
+}
+
+/// While the exact run stands, only a scout works, and on fewer taps. A repair has two runs on all of
+/// them, and is no time to move shards.
+fn room_for_repair(control: &Control, sources: &SourceTracker) -> f64 {
+    let open = control.progress.iter().filter(|(_, it)| !it.standing.is_sealed());
+    let present = open.clone().filter(|(id, _)| !control.wait.holes.is_missing(**id)).count();
+    let (open, stands) = (open.count(), sources.latest_saved(control).until >= control.horizon);
+    if stands && present < open { 2.0 * open as f64 / present.max(1) as f64 } else { 1.0 }
 }
 
 /// Frames that wait at a tap are in no rate and no lag, and will all come at once.

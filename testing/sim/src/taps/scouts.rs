@@ -310,6 +310,14 @@ fn a_tap_whose_backlog_must_wait_for_a_dead_one_gives_provisional_alerts() {
 /// Two taps take four fifths of two workers' time, and one is cut off for 20 s. Gives the status of
 /// each second from then on.
 fn tight_repair(most_workers: u32) -> Vec<Status> {
+    tight_repair_with(most_workers, 20.0, |_| {})
+}
+
+fn tight_repair_with(
+    most_workers: u32,
+    may_grow_at: f64,
+    adjust: fn(&mut Scenario),
+) -> Vec<Status> {
     let draws = (0..).map(Rng::with_seed);
     let mut draws = draws.map(|mut rng| (Scenario::draw_overloaded_for(50, &mut rng), rng));
     let (mut scenario, rng) =
@@ -317,11 +325,12 @@ fn tight_repair(most_workers: u32) -> Vec<Status> {
     let overload = scenario.overload.as_mut().unwrap();
     overload.packet_cost = overload.packet_cost.mul_f64(0.8 / overload.factor);
     scenario.worker_nodes = vec![1; most_workers as usize];
+    adjust(&mut scenario);
 
     let mut run = Run::new(Site::new(scenario, rng));
     after(&mut run, 0.0);
     cut_off(&mut run, |job| job == Job::Feeder(0), 20);
-    after(&mut run, 20.0);
+    after(&mut run, may_grow_at);
     let size = PoolSize { min: 2, max: most_workers };
     run.site.record.lock().requests.push_back(Request::Scale(size));
     Vec::from_iter((20..55).map(|second| {
@@ -346,4 +355,12 @@ fn the_pool_grows_for_a_repair() {
     assert!(workers[..15].iter().any(|it| *it > workers[0]), "{workers:?}");
     let behind = Vec::from_iter(seen.iter().map(|it| it.delay_ms / 1_000));
     assert!(behind[27] < behind[0] && seen[34].packets.refused == 0, "{behind:?}");
+}
+
+#[test]
+fn the_pool_has_grown_when_the_tap_returns() {
+    let seen = tight_repair_with(8, 5.0, |it| {
+        (it.charter.shape.shards, it.charter.shape.tuning.worker_packets_per_s) = (32, 800);
+    });
+    assert_eq!((seen[0].workers, seen[34].packets.refused), (8, 0));
 }
