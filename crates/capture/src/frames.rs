@@ -62,6 +62,12 @@ pub trait Frames: Send {
         None
     }
 
+    /// Orders a sorted input as if it had been sorted and read as it grew. Each earlier run had
+    /// taken so many frames, up to this time. Says whether all of those fit.
+    fn sort_in_runs(&mut self, _earlier_runs: &[(u64, Time)]) -> bool {
+        false
+    }
+
     /// `None` unless it is a live capture. It takes a few system calls.
     fn counters(&mut self) -> Option<Counters> {
         None

@@ -168,6 +168,22 @@ impl Frames for Sorted {
         Some(self.places.len() as u64)
     }
 
+    fn sort_in_runs(&mut self, earlier_runs: &[(u64, Time)]) -> bool {
+        let places = &mut self.places[..self.wild_from];
+        let mut as_written = places.to_vec();
+        as_written.sort_unstable_by_key(|&(_, at)| at);
+        let (mut ends, mut had, mut latest) = (Vec::new(), 0, 0);
+        for &(frames, last) in earlier_runs {
+            let added = as_written.get(had..frames as usize).unwrap_or_default();
+            (had, latest) =
+                (had + added.len(), added.iter().map(|it| it.0).fold(latest, Time::max));
+            let Some(&(_, end)) = added.last().filter(|_| latest == last) else { return false };
+            ends.push(end);
+        }
+        places.sort_by_key(|&(_, at)| ends.partition_point(|&end| end < at));
+        true
+    }
+
     fn buffer(&self) -> &[u8] {
         &self.copy
     }

@@ -141,6 +141,9 @@ pub struct SourceReceipt {
     /// left it out.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub accepted_before: Option<u64>,
+    /// The source's accepted frames and the last one's time, after each run that the next overlapped.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub overlapped_runs: Vec<(u64, Time)>,
 }
 
 impl SourceReceipt {

@@ -330,6 +330,11 @@ pub(crate) struct Ledger {
     /// `None` until a batch has brought one.
     #[serde(default)]
     last_second: Option<Box<LastSecond>>,
+    /// See [`SourceReceipt::overlapped_runs`], and the same of the last run that has ended.
+    #[serde(default)]
+    overlapped_runs: VecDeque<(u64, Time)>,
+    #[serde(default)]
+    last_run: Option<(u64, Time)>,
 }
 
 /// The source's newest file or pipe, or all captures of its tap.
@@ -506,6 +511,7 @@ impl Ledger {
         self.earlier_files.extend(&batch.ended_files);
         self.earlier_files.drain(..self.earlier_files.len().saturating_sub(REMEMBERED_FILES));
         self.progress.totals.add(&batch, bytes);
+        self.note_run(&batch);
         let file = &mut self.file;
         file.take_back_doubt();
         file.totals.add(&batch, bytes);
@@ -572,6 +578,18 @@ impl Ledger {
         spots
     }
 
+    fn note_run(&mut self, batch: &Batch) {
+        let runs = &mut self.overlapped_runs;
+        if batch.refusals.iter().any(|run| run.reason == Refusal::OutOfOrder) {
+            runs.extend(self.last_run.take().filter(|run| runs.back() != Some(run)));
+            runs.drain(..runs.len().saturating_sub(REMEMBERED_FILES));
+        }
+        if batch.close.is_some() {
+            let last = batch.last.or(self.progress.last);
+            self.last_run = last.map(|last| (self.progress.totals.accepted, last));
+        }
+    }
+
     /// The files through which the newest one's numbers run, unless they are not all known.
     fn numbered_files(&self) -> Option<Vec<ListedFile>> {
         let (mut files, mut end) = (Vec::new(), self.file.mark.frames);
@@ -602,6 +620,7 @@ impl Ledger {
             name: String::new(),
             accepted_before: Some(if files.is_empty() { 0 } else { accepted_before }),
             files,
+            overlapped_runs: self.overlapped_runs.iter().copied().collect(),
             offered: mark.frames + u64::from(self.file.ends_in_doubt()),
             accepted: totals.accepted,
             refused: totals.refused.values().copied().fold(0, u64::saturating_add),

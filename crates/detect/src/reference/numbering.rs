@@ -11,7 +11,7 @@ pub enum Mismatch {
     Files,
     /// It is just the receipt's files, but the cluster had accepted so many frames before them.
     Earlier(u64),
-    /// It is what the cluster had, but that sorted it in several runs, each with more files.
+    /// It is what the cluster had, but that sorted it in several runs, which the receipt does not place.
     Resorted,
     /// The cluster had accepted so many frames in all, which is another number.
     Accepted(u64),
@@ -29,6 +29,8 @@ pub(super) struct Numbering {
     is_within: bool,
     differs: bool,
     is_resorted: bool,
+    /// The input has been given the order in which those runs took it.
+    is_in_runs: bool,
     accepted: u64,
     accepted_before: u64,
 }
@@ -44,7 +46,11 @@ pub(super) struct Position {
 
 impl Numbering {
     /// `None` if the receipt lists no files.
-    pub fn of(receipt: &SourceReceipt, sorted_frames: Option<u64>) -> Option<Self> {
+    pub fn of(
+        receipt: &SourceReceipt,
+        sorted_frames: Option<u64>,
+        is_in_runs: bool,
+    ) -> Option<Self> {
         let accepted_before = receipt.accepted_before.unwrap_or(0);
         let in_all = receipt.accepted.saturating_add(accepted_before);
         let is_resorted = sorted_frames.is_some_and(|frames| is_resorted(receipt, in_all, frames));
@@ -58,6 +64,7 @@ impl Numbering {
             is_within: false,
             differs: false,
             is_resorted,
+            is_in_runs,
             accepted: receipt.accepted,
             accepted_before,
         })
@@ -105,7 +112,7 @@ impl Numbering {
         } else if self.skipped > 0 && accepted <= in_all {
             Some(Mismatch::Earlier(in_all - accepted))
         } else if accepted == in_all {
-            self.is_resorted.then_some(Mismatch::Resorted)
+            (self.is_resorted && !self.is_in_runs).then_some(Mismatch::Resorted)
         } else if accepted == self.accepted {
             Some(Mismatch::Earlier(self.accepted_before))
         } else {

@@ -59,11 +59,17 @@ impl Bodies for Taps<'_> {
 }
 
 impl Tap {
-    pub fn new(rank: u16, (name, frames): (String, Box<dyn Frames>), options: &Options) -> Self {
+    pub fn new(
+        rank: u16,
+        (name, mut frames): (String, Box<dyn Frames>),
+        options: &Options,
+    ) -> Self {
         let mut receipts = options.receipt.iter().flat_map(|receipt| &receipt.sources);
         let receipt = receipts.find(|source| source.name == name).cloned().unwrap_or_default();
+        let runs = &receipt.overlapped_runs;
+        let is_in_runs = !runs.is_empty() && frames.sort_in_runs(runs);
         let (numbering, mut listed) =
-            (Numbering::of(&receipt, frames.sorted_frames()), receipt.refusals);
+            (Numbering::of(&receipt, frames.sorted_frames(), is_in_runs), receipt.refusals);
         listed.sort_by_key(|range| Reverse(range.first));
         Self {
             rank,

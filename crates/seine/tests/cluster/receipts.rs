@@ -79,15 +79,14 @@ fn a_ring_that_was_sorted_as_it_grew_keeps_the_frames_that_were_read_again() {
     fs::write(lab.path("ring/2"), scan(11..30, 0).syn(9, 9).0).unwrap();
     lab.seine("ingest -r ring --sort --receipt receipt.json --wait").exits(3);
     let run = lab.dir.seine("detect -r ring --sort --receipt receipt.json");
-    assert_eq!(run.exits(3).says("in another order").alerts(), lab.seine("alerts").alerts());
+    assert_eq!(run.exits(0).alerts(), lab.seine("alerts").alerts());
     assert_eq!(lab.seine("alerts").alerts().len(), 1);
     fs::write(lab.path("ring/2"), scan(12..31, 0).syn(9, 9).0).unwrap();
     lab.dir.seine("detect -r ring --sort --receipt receipt.json").exits(1).says("lacks frames");
 }
 
 #[test]
-#[should_panic(expected = "the border is replayed in another order")]
-fn known_issue_a_ring_that_was_sorted_as_it_grew_is_not_replayed_exactly() {
+fn a_ring_that_was_sorted_as_it_grew_is_replayed_exactly() {
     let rule = "rule any { on flow_started { alert server } }";
     let dir = Dir::new().with("ring/1", scan(0..9, 0).syn(10, 10).0).with("any.seine", rule);
     let lab = Lab::up(dir, "--workers 1 --rules any.seine");
