@@ -264,6 +264,16 @@ fn takeovers_are_whole_if_a_frame_is_unique_and_list_a_short_gap_if_none_is() {
     }
 }
 
+/// The standby holds those frames, but cannot tell them from the ones before.
+#[test]
+fn a_quick_restart_amid_equal_frames_counts_what_no_standby_can_place() {
+    let mut run = pair_amid_repeats([0, 0], 0);
+    run.site.world.kill(run.site.the(Job::Feeder(0)));
+    let frames = run.site.scenario.sources[0].files[0].len() as u64;
+    let (receipt, _) = receipt(run);
+    assert!(receipt.missed > 0 && receipt.offered + receipt.missed == frames, "{receipt:?}");
+}
+
 /// The first tap has a standby whose mirror is late, and which overlaps its writer by now.
 fn late_standbys(taps: usize, delay: Time, adjust: fn(&mut Scenario)) -> impl Iterator<Item = Run> {
     let is_busy_tap =

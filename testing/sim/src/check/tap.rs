@@ -31,8 +31,9 @@ fn is_unprovable(gap: &BlindSpan, source: &Source, tap: &TapRecord) -> bool {
     let both_ran = tap.starts.iter().copied().filter(|&start| start <= gap.from_ns).max();
     let shared = both_ran.unwrap_or(0)..gap.from_ns.saturating_sub(source.longest_delay());
     let is_landmark = |times: &Vec<Time>| times.len() == 1 && shared.contains(&times[0]);
-    tap.series.len() > 1
-        && gap.frames.is_none()
+    // The writer's successor goes on instead, once the standby has found no place.
+    let ends_at_restart = source.has_standby && tap.starts.contains(&gap.until_ns);
+    (tap.series.len() > 1 && gap.frames.is_none() || ends_at_restart)
         && gap.length() <= LONGEST_SEAM
         && !sightings.values().any(is_landmark)
 }
@@ -105,8 +106,8 @@ pub(super) fn accepted_frames(
             due_in(gap.from_ns.saturating_sub(delay + tolerance)..gap.until_ns + tolerance)
         });
         let unread = seen.saturating_sub(tap.seen_before + read);
-        let is_excused = is_only_late
-            && *refused <= passed + given_up.sum::<u64>().saturating_sub(unread)
+        let counted_in_gaps = given_up.sum::<u64>().saturating_sub(unread);
+        let is_excused = is_only_late && *refused <= passed + counted_in_gaps
             || receipt.refusals.iter().all(|range| range.reason == Refusal::Overload)
                 && is_shed_in_overload(&receipt, record)
             || scenario.flood.is_some() && receipt.blind_spots.iter().all(|it| it.flood.is_some());
@@ -120,9 +121,12 @@ pub(super) fn accepted_frames(
             .iter()
             .filter(|gap| !is_unprovable(gap, source, tap))
             .partition(follows_an_end);
+        // So may its successor on the same interface, by that one's counter.
+        let missed_in_gaps = counted_in_gaps.saturating_sub(refused.saturating_sub(passed));
         let are_true_gaps = others.len() <= tap.gaps_after_traffic
             && others.iter().all(|span| span.until_ns > wire_end)
-            && *missed <= after_ends.iter().filter_map(|gap| gap.frames).sum::<u64>();
+            && *missed
+                <= missed_in_gaps + after_ends.iter().filter_map(|gap| gap.frames).sum::<u64>();
         let is_whole = *kernel_drops == 0
             && (*refused == 0 || is_excused)
             && (are_true_gaps || tap.was_unwatched);
