@@ -38,8 +38,9 @@ pub struct Counters {
     /// Frames that an interface which was deleted and made anew saw before the capture found it.
     pub missed: u64,
     /// Whether the interface exists, is up and has a carrier, and has had one since the last reading.
-    /// So must each link that only listens, under a bond or among `any`.
     pub is_up: bool,
+    /// Grows while a link that only listens is down, under a bond or among `any`.
+    pub partial_looks: u64,
     /// When the drops had been counted, by the clock that stamps the frames.
     pub read_at: Time,
     /// How full the ring is.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::mem;
+use std::time::{Duration, Instant};
 
 use seine_model::Time;
 
@@ -19,6 +20,10 @@ const ANY: &str = "any";
 const LOOKS_FOR_A_SURVEY: usize = 4;
 /// These count all that their parts receive, also what they discard.
 const KINDS_THAT_COUNT_MORE: [&str; 2] = ["bond", "team"];
+/// A link that receives this many frames for each that it sends only listens.
+const LISTENS_FROM: u64 = 10;
+/// One that has been down for longer is taken to be gone.
+const MISSED_FOR: Duration = Duration::from_secs(600);
 
 /// Whether captures of these two interfaces would see some of the same frames.
 pub fn share_frames(one: &str, other: &str) -> bool {
@@ -55,6 +60,8 @@ pub struct Device {
     all: Vec<Link>,
     passed: Vec<Link>,
     cards: Vec<Card>,
+    /// Of several links, those that only listen and have lost their carrier, and when they did.
+    fallen: BTreeMap<u32, Instant>,
     /// Since then.
     looks: usize,
     has_flapped: bool,
@@ -85,6 +92,7 @@ impl Device {
             all,
             passed,
             cards,
+            fallen: BTreeMap::new(),
             looks,
             has_flapped,
             series,
@@ -138,6 +146,11 @@ impl Device {
 
     pub fn is_up(&self) -> bool {
         self.links.iter().any(Link::has_carrier)
+    }
+
+    /// Such a link may have carried the answers to what the others carry.
+    pub fn lacks_a_link(&self) -> bool {
+        !self.fallen.is_empty()
     }
 
     /// Whether the carrier has been away since the last call.
@@ -261,8 +274,32 @@ impl Device {
                 self.cards.push(Card::new(link.clone(), &mut self.netlink));
             }
         }
-        self.passed = passed;
+        let before = mem::replace(&mut self.passed, passed);
+        self.note_fallen(&before);
         Ok(())
+    }
+
+    /// The host's own links fall with both directions, and so hide no answer.
+    fn note_fallen(&mut self, before: &[Link]) {
+        let present = |index: u32| self.passed.iter().find(|link| link.index == index);
+        self.fallen.retain(|&index, since| {
+            since.elapsed() < MISSED_FOR && present(index).is_some_and(|link| !link.has_carrier())
+        });
+        let listens = |Statistics { frames, received, .. }| {
+            frames.wrapping_sub(received).saturating_mul(LISTENS_FROM) < received
+        };
+        for old in before.iter().filter(|link| before.len() > 1 && link.has_carrier()) {
+            if let Some(link) = present(old.index)
+                && (!link.has_carrier() || link.carrier_changes != old.carrier_changes)
+                && self.netlink.statistics(link).is_ok_and(listens)
+            {
+                let name = &link.name;
+                (self.warn)(&format!(
+                    "{name}: its link is down, so a missing answer is no evidence"
+                ));
+                self.fallen.insert(link.index, Instant::now());
+            }
+        }
     }
 
     /// Offloads and drops are the matter of the cards under a bond, a bridge or a VLAN.

@@ -1,7 +1,7 @@
 //! Turns the readings of an interface's counters into the spans in which frames were lost.
 
 use seine_capture::Counters;
-use seine_detect::{BlindSpan, BlindSpot, Blindness};
+use seine_detect::{BlindSpan, BlindSpot, Blindness, Reach};
 use seine_model::Time;
 
 use crate::message::tap::{InterfaceCount, LONGEST_ABSENCE, TapMark};
@@ -36,6 +36,9 @@ impl Losses {
             if counters.is_up != before.is_up || is_one_way && time_now < since + LONGEST_ABSENCE {
                 self.link_spots.push(BlindSpot::of_all(from_ns..time_now));
             }
+        }
+        if counters.partial_looks > before.partial_looks {
+            self.link_spots.push(BlindSpot::of_all(from_ns..time_now).reaching(Reach::Answers));
         }
         let span = |cause, frames: fn(&Counters) -> u64, [from_ns, until_ns]: [Time; 2]| {
             let frames = Some(frames(&counters) - frames(&before));
