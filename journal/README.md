@@ -36,6 +36,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Live taps: one mechanism for outages, standbys, restarts and clocks](live-ingress.md)
 - [Waiting for a tap that is away](waiting-for-taps.md)
 - [Streams instead of an elected writer](streams.md)
+- [Late taps, leaps and frames that lack bytes](late-taps-and-leaps.md)
 - [Takeovers: prove the place, or list a gap](takeover.md)
 - [Files and pipes beside live taps](idle-sources.md)
 - [Telling overload from a fault](overload.md)

@@ -19,14 +19,14 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 9 | A torn last block | fixed | `core/torn-last-block-* copy` | An append of several blocks has only a unit test. A bad sector in the last append now passes for a tear. |
 | 10 | `seine up` revives old data | fixed | `operator/up-revives-* dead old` | |
 | 11 | Later keepers undo a restore | open (not tried) | | Let a restore mark its copies. |
-| 12 | A tap joins late, or is heard late | limit; open (not tried) | | The first is the limit. Keep time further behind, and let any keeper pass a first word on. |
-| 13 | Whole frames fill a quarter of a spool | open (not tried) | | Lend them all of an explicit `--spool`. |
-| 14 | A start on a hung spool | fixed; open (not tried) | `live/hung-spool-* beside`, `live/restart-on-a-hung-*` | The exit, and frames on that disk, still wait for it. |
+| 12 | A tap joins late, or is heard late | fixed; limit | `a_tap_whose_first_word_…`, `record/distant-tap-*` | One that joins over 2 s late is the limit. |
+| 13 | Whole frames fill a quarter of a spool | fixed | `a_wrong_guess_loses_no_frame_…` | A default spool still lends a quarter, since defaults overbook a disk. |
+| 14 | A start on a hung spool | fixed; limit | `live/hung-spool-* beside`, `live/restart-on-a-hung-*` | The exit, and frames on that disk, wait for it. |
 | 15 | An ingress is given up by a timer | fixed | `a_stop_gives_up_no_…`, `record/stopped-standby-variants.py reset` | |
 | 16 | A young standby ousts a writer | fixed | `a_new_standby_is_stopped_…` | |
 | 17 | A link that is down passes a standby | fixed | `a_link_that_flaps_…`, `both_links_flap_in_turn_…`, `the_writer_is_stopped_after_such_a_flap`, `record/writer-outruns-*` | |
 | 18 | New rules spoil a cut-off ingress's frames | fixed | `a_rule_comes_to_read_more_…` | As far as row 13 allows. |
-| 19 | A restore of wider rules | fixed; open (tried) | `operator/restore-of-wider-* later` | The outage's first frames. Keep whole frames in every outage. |
+| 19 | A restore of wider rules | fixed; limit | `operator/restore-of-wider-*` | Frames whose bytes were thinned away. |
 | 20 | Wild stamps close together | limit | | |
 | 21 | Twins at a rotation | limit | | |
 | 22 | A takeover's gap is in no count | limit | | |
@@ -34,15 +34,15 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 24 | Fresh seeds fail | open (tried) | | One cause is fixed, and the other seeds were redrawn. [New ones fail](bugs/failing-seeds-of-0.5.0.md). |
 | 25 | A second tap's file | limit | | |
 | 26 | A forged flood fills the memory | fixed | `rules/forged-syns-*` | Not one that is already in a spool. |
-| 27 | Attacks are missed while frames are lost | open (not tried) | | Frames that nobody holds are probably a limit. For a starved worker, see row 53. |
+| 27 | Attacks are missed while frames are lost | limit; open (tried) | | For a starved worker, see row 53. |
 | 28 | A tunnel's fragments on two taps | open (not tried) | | A hop from shard to shard. |
-| 29 | Slow clocks after every ingress has restarted | fixed; open (not tried) | `keepers_that_return_with_slow_clocks_go_on_from_the_spool_…` | A reboot. |
-| 30 | Three wrong clocks | fixed; limit; open (not tried) | `the_leader_reboots_beside_a_clock_…` | The boot is the limit. Slew small leaps forward. |
-| 31 | A stalled processor, and a loop just begun | open (not tried) | | List more frames in the mark. |
-| 32 | A busy card hides a few drops | open (not tried) | | No idea yet. |
+| 29 | Slow clocks after every ingress has restarted | fixed | `keepers_that_return_with_slow_clocks_…` | |
+| 30 | Three wrong clocks | fixed; limit; open (tried) | `the_leader_reboots_beside_a_clock_…`, `taps_catch_up_with_clocks_…` | The boot is the limit. [A leap of over a minute](late-taps-and-leaps.md#clocks-that-leap-forward). |
+| 31 | A stalled processor, and a loop just begun | fixed; open (tried) | `a_loop_that_has_just_begun_…`, `a_frame_that_one_capture_…` | [A stall of over 0.2 s](late-taps-and-leaps.md#takeovers). |
+| 32 | A busy card hides a few drops | limit | | |
 | 33 | A client that pipelines | fixed; limit | `a_client_that_never_waits_…`, `a_client_that_is_met_in_…`, `a_second_gap_…`, `a_success_after_a_gap_takes_…` | One that shows no sign of it, and a success between two gaps. |
 | 34 | Redis's verdicts shift | fixed; open (not tried) | `field/redis-pipelined-*`, `field/redis-replies-*` | After a gap, a refusal can go to a neighbour's user. |
-| 35 | `-i any` misses a link that is down; answers are lost with no sign | open (not tried) | | The second is probably a limit. |
+| 35 | `-i any` misses a link that is down; answers are lost with no sign | fixed; limit | `live/any-misses-*` | |
 | 36 | `domain_flood` on slow or lossy domains | fixed; open (not tried) | `nor_do_the_last_losses_…` | Slow ones: wait as long as resolvers do. |
 | 37 | Different starts at two taps | fixed; open (not tried) | `a_hello_from_client_port_443_…` | Decoys, sprayed junk, long hellos and a change of rules. |
 | 38 | A guesser hides behind a RST, junk or SIP requests | fixed; open (tried) | `a_forged_reset_hides_no_…`, `copies_of_a_request_…`, `field/sip-guesser-* silent` | Junk with the real sum. Ship requests whole. |
@@ -59,26 +59,26 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 49 | A cut-off keeper ends a page | fixed | `record/cut-keeper-ends-*` | |
 | 50 | A pattern's bytes spell UTF-8 | fixed | `rules/pattern-whose-bytes-*` | |
 | 51 | An odd wider window | fixed | `a_window_that_is_widened_to_any_width_…` | |
-| 52 | Warnings about mirrors and tunnels | fixed; limit; open (not tried) | `a_tunnel_in_esp_or_tcp_…` | An election still ends a file's warnings. |
+| 52 | Warnings about mirrors and tunnels | fixed; limit | `a_tunnel_in_esp_or_tcp_…`, `the_warning_about_a_file_…` | |
 | 53 | Late alerts at the onset of an overload | open (tried) | | Refusing at the head left 10 of 48 seeds late. Let all groups pay for a hot shard. |
 | 54 | Taps that start in turn | fixed | `sixteen_known_taps_…` | The seed of a pair that restarts together was redrawn. |
 | 55 | A large central partition | open (not tried) | | No idea yet. |
 | 56 | Young standbys die in turn | fixed | `young_standbys_that_die_in_turn_…` | |
 | 57 | A mirror that swaps frames | open (tried) | | It did not show again, and is not traced. |
-| 58 | A reread file, a late mirror, a quiet or slow pipe | open (not tried) | | No idea yet. |
-| 59 | A ring sorted in several runs | open (not tried) | | Keep each run's place in the ledger. |
+| 58 | A reread file, a late mirror, a quiet or slow pipe | limit | | |
+| 59 | A ring sorted in several runs | fixed | `a_ring_that_was_sorted_as_it_grew_…` | |
 | 60 | Slow clocks after 10 minutes | fixed | `slow_clocks_after_an_outage_…` | |
 | 61 | A lost standby is not named | fixed | `record/lost-standby-*` | |
 | 62 | `keepers remove` on slow disks | fixed | `operator/keepers-remove-waits-for-ever-*` | |
 | 63 | A founder's replacement has another shape | fixed | `before_a_founding_…` | |
 | 64 | A restart of a hung keeper | fixed | `operator/restart-of-a-hung-*` | |
-| 65 | `--shed` on small disks | fixed; open (not tried) | `clients/shedding-run-with-more-*` | A pipe that is killed drops what it holds. |
+| 65 | `--shed` on small disks | fixed; limit | `clients/shedding-run-with-more-*` | A pipe that is killed drops what it holds. |
 | 66 | Another cluster's credential | fixed | `operator/damaged-renewal-is-* foreign` | Only once the node's own has been renewed. |
 | 67 | Quick changes to large rules | open (not tried) | | No idea yet. |
 | 68 | A dated export, and a hard link | fixed | `clients/forward-takes-*`, `clients/two-forwarders-* hard` | An export is told only by its mode. |
 | 69 | 600,000 addresses in the rules | open (not tried) | | No idea yet. |
 | 70 | Slow recovery; a flood from one /64 | fixed; open (not tried) | `a_flood_at_one_victim_…` | Recovery. A flood at ever new servers was tried, and is open too. |
-| 71 | A tiny credit, and an overfull batch | open (not tried) | | No idea yet. |
+| 71 | A tiny credit, and an overfull batch | fixed | `a_tap_with_a_tiny_credit_…`, `a_burst_of_large_frames_…` | |
 | Find | A link's blind spot lies in an earlier chunk | fixed | `a_link_that_falls_blinds_no_chunk_…` | |
 | Find | The writer dies at the upgrade | fixed | `operator/writer-dies-at-the-upgrade-*` | Only from 0.5.0. |
 | Find | A start in an outage drops frames | open (tried) | `whole_frames_are_given_up_…` | Six runs held, but the cause is not traced. |
@@ -102,6 +102,5 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | Claim | Why it stays a known issue |
 |---|---|
 | Slow answers look like none (36). | The answers are in the frames, 1.5 s after a deadline that the rule chose. |
-| A tap that control has not heard is no tap (12). | In one test it is 80 ms away, which fits the 2 s for an alert. In the other, two keepers can hear it. |
 | Unused folders on empty disks are a first start (1). | Only because a first start takes no command of its own. |
 | A removed founder, or later keepers, look like a restore (7, 11). | Only because a restore, which an operator makes, leaves no mark. |

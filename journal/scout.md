@@ -26,6 +26,23 @@ no state: what it lacks is a blind spot. They share their source's lane, which p
 - **That a pool which grows only at the repair ends it soon.** In the simulator, two workers at 80% load grew to eight after a cut of 20 s. The moves first cost 10 s more,
   the scout was dropped after 14 s, and the saved alerts were still 7 s behind after 27 s. No frame was refused.
 
+## Counts through a crash
+A part that was lost used to leap over the wait. A shard now replays it, and the store drops the updates that it has. A store's new leader needs every shard to replay, so
+control starts a new scout. Both are bounded by the frames that the pool is planned to take in 10 s, since all provisional alerts pause meanwhile.
+
+In the simulator, 30 s into a wait, no alert of the reference went untold after a kill or a move of a worker, a kill of a store's leader, or a kill of everything. Where the
+replay did not fit, a partition's loss cost 70 of 6,872. Only a second copy or checkpoints would save those, which the first table weighs.
+
+## Growing in the wait
+The pool now plans for both runs on all taps as soon as one is missing. In the simulator, with 32 shards, two workers at 80% load and a cut of 20 s:
+
+| It grows to eight | Worst delay | Delay 17 s after the return | After 30 s |
+|---|---|---|---|
+| At the return | 26 s | 17 s | 12 s |
+| In the wait | 22 s | 4 s | 2 s |
+
+The rest is two hot shards, which both runs must take on one worker each.
+
 ## Runs
 Each ran once, in an optimised debug build, with everything on four cores of a busy machine.
 

@@ -54,7 +54,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [Taps that waited for an absent one filled the keepers' disks](waiting-taps-fill-the-disks.md)
 - [A connection on the ports of a half-closed one goes unread](reused-ports-went-unread.md)
 - [A pattern with a high byte in plain quotes never matched](high-byte-in-a-pattern.md)
-- [A restore of wider rules refuses a tap's spool](restore-of-wider-rules.md), which is open
+- [A restore of wider rules refuses a tap's spool](restore-of-wider-rules.md)
 - [`seine restart` waits for the hung keeper that it is to restart](restart-of-a-hung-keeper.md), which is open
 - [A sentence compared a capped count](sentence-compared-a-capped-count.md)
 - [An ignored SYN before the real one hides a connection](ignored-syn-hides-a-connection.md)
@@ -63,7 +63,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [One byte beyond the window hides a stream from patterns](far-byte-hides-patterns.md)
 - [A successor that fails at its start leaves the source open](failed-successor-leaves-the-source-open.md), which is open
 - [A kill could empty the copy of a keeper's map](kill-empties-the-maps-copy.md)
-- [An election ends the warnings about a file that has been read](election-ends-the-warnings-of-a-file.md), which is open
+- [An election ends the warnings about a file that has been read](election-ends-the-warnings-of-a-file.md)
 - [One test's cluster could take the port of another's stopped node](tests-took-each-others-ports.md)
 - [The model of files waited for ever for a seal](seal-overtook-a-killed-run.md)
 - [Scripts that show bugs raced with their own set-up](scripts-raced-with-their-set-up.md)

@@ -1,3 +1,5 @@
+Some of what this leaves open has [since been fixed](../late-taps-and-leaps.md).
+
 # One interface passed for another mirror, and `any` was never down
 **Found by** the check of the clients.
 

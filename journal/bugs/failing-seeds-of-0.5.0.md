@@ -21,7 +21,7 @@ Of 3,000 more, four failed. The first two below still do on 28803ba0. No test pi
 
 | Seed | Checker | What is known |
 |---|---|---|
-| 93002494 | `Whole` | The writer of a nearly silent tap with repeated frames is killed for 0.1 s. Its standby finds no place to go on from, and one frame is lost. It is counted. |
+| 93002494 | `Whole` | The writer of a nearly silent tap with repeated frames is killed for 0.1 s. Its standby finds no place to go on from, and one frame is lost. No frame on its wire is unique, so that is [a limit](../../docs/limits.md#taps). The checker excused such a gap only while it had no count, and the restarted writer gave it one. Mended, with `a_quick_restart_amid_equal_frames_…`. |
 | 93001055 | `OnTime` | A keeper's turns take 30 ms each for 22 s, and it keeps the alert log's lead. An alert takes 16.1 s. It is not traced further. |
 | 93002554 | `AppliedOnce` | The checksum of a tap's frames differs. It is not traced. |
 | 93002084 | `AppliedOnce` | The checker looked for words that the status no longer has. Mended. |

@@ -1,3 +1,5 @@
+Some of what this leaves open has [since been fixed](../late-taps-and-leaps.md).
+
 # An ingress that started in an outage lost the frames that other rules read
 **Found by** the list of promises: the manual excused it. Such frames were refused as `late`, and their alerts were missing. So were all frames of a cluster with zones.
 

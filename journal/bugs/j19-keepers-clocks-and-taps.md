@@ -1,3 +1,5 @@
+Some of what this leaves open has [since been fixed](../late-taps-and-leaps.md).
+
 # J19, J20: clocks that change in an outage
 **Found by** the check of recorded faults. Keepers returned with clocks that were half an hour slow, and alerts stayed late by the outage's length for many minutes.
 

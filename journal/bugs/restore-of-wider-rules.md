@@ -1,3 +1,5 @@
+Some of what this leaves open has [since been fixed](../late-taps-and-leaps.md).
+
 # A restore of wider rules refuses a tap's spool
 - **Found by** the check of the operator's tools. A pattern was dropped after the copy was made. After the restore, all that the tap had spooled was refused as `late`, and its scans went unnamed.
 - **Cause.** The spool holds only the bytes that the rules in force read, and a chunk that lacks what the restored rules read is refused whole. The frames are counted.

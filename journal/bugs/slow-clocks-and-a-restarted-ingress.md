@@ -1,3 +1,5 @@
+Some of what this leaves open has [since been fixed](../late-taps-and-leaps.md).
+
 # An ingress that restarts in an outage loses frames if the keepers' clocks are behind packet time (open)
 **Found by** the simulator, seed 3102379 on 5982db29. A file had put packet time 6 s ahead of the clocks, and the only tap's ingress was restarted in an outage that outlasted that lead.
 
