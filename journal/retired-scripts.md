@@ -75,8 +75,8 @@ that no alert was read more than 14 s after its timestamp. The last column names
 | `record/outage-drops-the-lead-over-the-clocks` | | `clocks::the_lead_over_slow_clocks_outlasts_a_longer_outage` | 3 s from the scan | The same | lead and witness |
 | `record/tap-restart-in-outage-drops-the-lead` | | `clocks::the_lead_over_slow_clocks_outlasts_an_outage_in_which_the_ingress_is_replaced` | Each frame accepted, each scanner named | The same | lead and witness |
 | `known/late-witness-leaves-alerts-late` | | `clocks::the_only_witness_of_an_outage_is_heard_five_seconds_late` | The soonest of five alerts in 3 s | All of those and five more | witness |
-| `known/returning-standby-throws-time-ahead` | | `clocks::a_standby_that_was_paused_while_time_ran_slow_does_not_throw_it_ahead` | 196 scanners named | All 240 | not seen |
-| `known/returning-standby-while-a-tap-is-away` | | `clocks::a_standby_that_was_paused_while_time_ran_slow_does_not_throw_it_ahead` | 196 scanners named | All 240 | not seen |
+| `known/returning-standby-throws-time-ahead` | | `clocks::a_standby_that_was_paused_while_time_ran_slow_does_not_throw_it_ahead` | 196 scanners named | All 240 | standing and apart |
+| `known/returning-standby-while-a-tap-is-away` | | `clocks::a_standby_that_was_paused_while_time_ran_slow_does_not_throw_it_ahead` | 196 scanners named | All 240 | standing and apart |
 | `record/tap-sheds-two-seconds-behind` | | `workers::a_node_that_stutters_for_100_seconds_costs_no_frame` | No frame refused, 8 s | Whole, 8 s | forecast |
 | `operator/stopping-worker-keeps-a-shard` | | `workers::a_node_that_is_stopped_just_after_its_start_exits_soon` | 60 exits, each in 8 s | 180 such exits | owner |
 | `record/pool-shrinks-while-the-taps-are-cut-off` | | `workers::the_pool_does_not_shrink_while_the_only_tap_is_cut_off` | 80% of the pool, at the cut's end and for 4 s | The same, also throughout the cut | spooled |
@@ -91,7 +91,7 @@ that no alert was read more than 14 s after its timestamp. The last column names
 
 ## Broken fixes
 Each of these changes to `cluster` was switched on alone or in a pair, and is not committed. Where a bug's own mechanism is gone, the change breaks the one that replaced it.
-Of the 64 successors, 57 failed with one.
+Of the 64 successors, 58 failed with one.
 
 | Name | Change |
 |---|---|
@@ -115,6 +115,7 @@ Of the 64 successors, 57 failed with one.
 | earlier | Of two clocks, the earlier decides. |
 | carry, stored | The inherited lead, or the stored one, goes on by the clocks. |
 | lead, witness | The stored lead, or a tap's count across an outage, is ignored. |
+| standing, apart | A source that has gone on still witnesses the time, or nothing is taken off its count. |
 | forecast | Overload begins as soon as the cluster is behind. |
 | spooled | Spooled traffic does not keep the pool from shrinking. |
 | owner | Any node's word that a shard is slow counts. |
@@ -123,9 +124,9 @@ Of the 64 successors, 57 failed with one.
 | unnamed | A keeper that is cut off, and a lost standby, are no problems. |
 | totals | A leader uses only the totals that it has heard. |
 
-**Where a successor passed**, its script was run once on a program with the same change: 15 pairs of a script and a change. In 14 the script held too.
+**Where a successor passed** a change near its bug, its script was run once on a program with that change: 16 pairs of a script and a change, some with changes that failed nothing and are not listed. In 15 the script held too.
 The other was `record/slow-syncs-misdate-*`, with held-up readings of the clocks taken for prompt ones. Saving a keeper's map takes no time in the simulator, so the scene
-could not show that bug. The script was put back, and the scene deleted. Five of the six successors that were not seen to fail are among those 14. The sixth,
+could not show that bug. The script was put back, and the scene deleted. Five of the six successors that were not seen to fail are among those 15. The sixth,
 `a_tap_of_answers_…`, pins a mechanism that was deleted, and nothing was tried.
 
 **One find.** With the flaps of `mirrors::flaps_that_overlap_…`, 572 of 5,200 frames were lost on the first seed, though only 104 passed neither link. The script allowed 780, and so does the scene.
