@@ -88,10 +88,14 @@ impl Cluster {
 
     /// The newest rules, as the compiler sees them.
     pub fn rules(&self) -> Result<Rules, String> {
-        let newest = self.ask(Client::rules)?.0.pop().ok_or("the cluster has no rules")?;
-        let program = Program::shared(&newest.rules).map_err(|errors| errors.to_string())?;
+        // Frequent loads of lists make the history long, so it is asked for only if it must be.
+        let newest = match self.ask(Client::status)?.0.rules.waiting {
+            None => self.ask(Client::newest_rules)?.0.1,
+            Some(_) => self.ask(Client::rules)?.0.pop().ok_or("the cluster has no rules")?.rules,
+        };
+        let program = Program::shared(&newest).map_err(|errors| errors.to_string())?;
         let (infos, mut files, mut rules) = (program.rules(), BTreeMap::new(), Vec::new());
-        for (file, text) in &newest.rules.files {
+        for (file, text) in &newest.files {
             let lines = Vec::from_iter(text.lines());
             let of_file = Vec::from_iter(infos.iter().filter(|rule| rule.file == *file));
             for &info in &of_file {

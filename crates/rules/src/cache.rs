@@ -4,6 +4,8 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
+use seine_lists::ListVersion;
+
 use crate::{Diagnostics, Program, RuleSet};
 
 /// The rules in force, the next ones, and those that a replay starts with.
@@ -19,6 +21,7 @@ impl Program {
     /// Like [`compile`](Self::compile), but once in a process. Callers that come together wait
     /// for the first.
     pub fn shared(rules: &RuleSet) -> Result<Arc<Self>, Diagnostics> {
+        let rules = &essentials(rules);
         let mut programs = PROGRAMS.lock().unwrap_or_else(PoisonError::into_inner);
         let known = programs.iter().find(|(known, _)| known == rules).map(|(_, it)| it.clone());
         let slot = known.unwrap_or_else(|| {
@@ -34,6 +37,28 @@ impl Program {
         let compile = || Self::compile(rules).map(Arc::new);
         slot.get_or_init(|| compile().ok()).clone().map_or_else(compile, Ok)
     }
+}
+
+/// Of a list without its entries, a program knows only which kinds it has. So a new version of one
+/// costs keepers and ingresses no compiling, and no further program to hold for replays.
+fn essentials(rules: &RuleSet) -> RuleSet {
+    let mut rules = rules.clone();
+    for list in rules.lists.values_mut().filter(|list| list.entries.is_none()) {
+        let (prefixes, domains) = (list.prefixes.min(1), list.domains.min(1));
+        *list = ListVersion { prefixes, domains, ..ListVersion::default() };
+    }
+    rules
+}
+
+#[test]
+fn versions_of_a_list_differ_only_where_they_are_searched() {
+    let [one, other, names] = ["192.0.2.1", "192.0.2.2\n192.0.2.3", "a.example"].map(|feed| {
+        let list = seine_lists::Feed::read(feed.as_bytes(), None).unwrap().list;
+        RuleSet { lists: [("threats".into(), list.into())].into(), ..RuleSet::default() }
+    });
+    assert_ne!(essentials(&one), essentials(&other));
+    let [one, other, names] = [one, other, names].map(|it| essentials(&it.without_entries()));
+    assert!(one == other && one != names);
 }
 
 #[test]
