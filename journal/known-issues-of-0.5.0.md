@@ -74,9 +74,9 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 64 | A restart of a hung keeper | fixed | `operator/restart-of-a-hung-*` | |
 | 65 | `--shed` on small disks | fixed; limit | `clients/shedding-run-with-more-*` | A pipe that is killed drops what it holds. |
 | 66 | Another cluster's credential | fixed | `operator/damaged-renewal-is-* foreign` | Only once the node's own has been renewed. |
-| 67 | Quick changes to large rules | open (not tried) | | No idea yet. |
+| 67 | Quick changes to large rules | fixed; open (not tried) | `a_long_list_in_the_rules_…`, `large_lists_wait_…` | [Lists](lists.md) end it for addresses and names, and a change now waits for room. Other large text still fills memory: versions could share it. |
 | 68 | A dated export, and a hard link | fixed | `clients/forward-takes-*`, `clients/two-forwarders-* hard` | An export is told only by its mode. |
-| 69 | 600,000 addresses in the rules | open (not tried) | | No idea yet. |
+| 69 | 600,000 addresses in the rules | fixed | `live/rule-change-stalls-on-a-long-*` | See row 67 for a list that the store must search. |
 | 70 | Slow recovery; a flood from one /64 | fixed; open (not tried) | `a_flood_at_one_victim_…` | Recovery. A flood at ever new servers was tried, and is open too. |
 | 71 | A tiny credit, and an overfull batch | fixed | `a_tap_with_a_tiny_credit_…`, `a_burst_of_large_frames_…` | |
 | Find | A link's blind spot lies in an earlier chunk | fixed | `a_link_that_falls_blinds_no_chunk_…` | |

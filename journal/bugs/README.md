@@ -101,7 +101,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [Commands that changed a local cluster's keepers at once got in each other's way](keeper-commands-at-once.md)
 - [A keeper that moved twice hung `keepers wait`](keeper-moved-twice.md)
 - [A leader that could not reach the next group kept its lead](leader-cut-from-another-group.md)
-- [A long list makes each change of rules stall alerts](long-list-stalls-a-change-of-rules.md), which is open
+- [A long list makes each change of rules stall alerts](long-list-stalls-a-change-of-rules.md)
 - [A local cluster could not be restored once a keeper had been replaced](local-restore-lacks-a-keeper.md)
 - [With one replica, control was not found at a new address](lone-control-moves.md)
 - [One missing segment cost the logins of the next 5 s](missing-segment-hides-later-logins.md)
