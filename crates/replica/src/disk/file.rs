@@ -240,7 +240,6 @@ impl Disk for FileDisk {
         if std::mem::take(&mut self.directory_changed) {
             self.directory.sync_all()?;
         }
-        self.last_block.confirm()?;
         Ok(start.elapsed() + std::mem::take(&mut self.append_time))
     }
 }

@@ -6,8 +6,9 @@
 //!
 //! Each copy also says where the log ends, which a file with a bad sector may no longer show.
 //!
-//! A power loss can also leave unreadable any block of the append that it cut short, and that
-//! append's copy. So each sync that has finished is noted, and one that is not may be given up.
+//! Bytes that cannot be read are given up only on proof that no confirmed entry is among them. A
+//! power loss can tear a copy together with its append, so a copy repeats the log's end in a block
+//! of its own. That is synced with it, and so never says less than what was confirmed.
 
 use std::{
     fs::{self, File},
@@ -18,11 +19,18 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{direct::MIN_BLOCK_BYTES, note::Note};
+use super::direct::MIN_BLOCK_BYTES;
 use crate::{Position, encoding::serialize};
 
 const NAMES: [&str; 2] = ["last-block", "last-block-2"];
-const FINISHED: &str = "last-sync";
+
+/// Whether a sector of the file, from this offset on, cannot be read.
+type IsUnreadable<'a> = &'a dyn Fn(&File, u64) -> bool;
+
+fn is_unreadable(mut file: &File, from: u64) -> bool {
+    let read = file.seek(SeekFrom::Start(from)).and_then(|_| io::copy(&mut file, &mut io::sink()));
+    read.is_err_and(|error| error.raw_os_error() == Some(libc::EIO))
+}
 
 fn checksummed(value: &impl Serialize) -> Vec<u8> {
     let body = serialize(value);
@@ -51,54 +59,37 @@ impl Block<'_> {
         self.offset + self.bytes.len() as u64
     }
 
-    /// Whether nothing in its file was synced after it. A damaged copy may have been the newer.
-    fn is_last_beside(&self, other: Option<&Self>) -> bool {
-        let is_earlier = |other: &Self| {
-            other.end <= self.end && (other.file != self.file || other.reach() < self.reach())
+    /// Whether no entry of its file was synced after it.
+    fn is_last_beside(&self, other: Found) -> bool {
+        let is_earlier = match other {
+            Found::Whole(other) => {
+                other.end <= self.end && (other.file != self.file || other.reach() < self.reach())
+            }
+            Found::End(end) => self.file.ends_with(".log") && Some(end) <= self.end,
+            Found::Nothing => false,
         };
-        self.reach() > 0 && other.is_some_and(is_earlier)
+        self.reach() > 0 && is_earlier
     }
 
-    /// The places at which its file may be ended if the rest cannot be read, the last one first.
-    /// `finished` is where the log ended at the last sync that is known to have finished.
-    fn possible_ends(self, other: Option<&Self>, finished: Option<Position>) -> Vec<Self> {
-        let has_all_finished =
-            |it: &Self| it.file.ends_with(".log") && finished.is_some() && finished <= it.end;
-        let may_end = self.is_last_beside(other) || self.reach() > 0 && has_all_finished(&self);
-        let is_begun_after = |other: &Self| {
-            self.file.ends_with(".log") && other.file < self.file && other.end < self.end
-        };
-        let is_unfinished = other.is_some_and(|it| has_all_finished(it) && is_begun_after(it));
-        let start = Self { offset: 0, bytes: &[], ..self };
-        may_end.then_some(self).into_iter().chain(is_unfinished.then_some(start)).collect()
+    fn become_end_of(&self, file: &File) -> io::Result<()> {
+        tracing::warn!(file = self.file, self.offset, "mending an unreadable end from its copy");
+        // Only a whole sector can be written without being read.
+        let mut whole = self.bytes.to_vec();
+        whole.resize(whole.len().next_multiple_of(MIN_BLOCK_BYTES), 0);
+        file.write_all_at(&whole, self.offset)?;
+        file.set_len(self.offset + whole.len() as u64)?;
+        file.sync_data()
     }
 
-    /// Makes this the end of the file, if a sector from here on cannot be read.
-    fn replace_if_unreadable(&self, mut file: &File) -> io::Result<()> {
-        file.seek(SeekFrom::Start(self.offset))?;
-        let read = io::copy(&mut file, &mut io::sink());
-        if read.is_err_and(|error| error.raw_os_error() == Some(libc::EIO)) {
-            tracing::warn!(
-                file = self.file,
-                self.offset,
-                "mending an unreadable end from its copy"
-            );
-            // Only a whole sector can be written without being read.
-            let mut whole = self.bytes.to_vec();
-            whole.resize(whole.len().next_multiple_of(MIN_BLOCK_BYTES), 0);
-            file.write_all_at(&whole, self.offset)?;
-            file.set_len(self.offset + whole.len() as u64)?;
-            file.sync_data()?;
-        }
-        Ok(())
-    }
-
-    fn mend(&self, directory: &Path, ends: &[Self]) -> io::Result<()> {
+    fn mend(&self, directory: &Path, other: Found, is_unreadable: IsUnreadable) -> io::Result<()> {
         let file = match File::options().read(true).write(true).open(directory.join(self.file)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             file => file?,
         };
-        if let Err(error) = ends.iter().try_for_each(|end| end.replace_if_unreadable(&file)) {
+        if self.is_last_beside(other)
+            && is_unreadable(&file, self.offset)
+            && let Err(error) = self.become_end_of(&file)
+        {
             tracing::warn!(file = self.file, %error, "cannot mend it, so a peer must");
         }
         let mut found = vec![0; self.bytes.len()];
@@ -113,6 +104,29 @@ impl Block<'_> {
     }
 }
 
+/// What is left of a copy.
+#[derive(Clone, Copy)]
+enum Found<'a> {
+    Whole(Block<'a>),
+    End(Position),
+    Nothing,
+}
+
+impl<'a> Found<'a> {
+    fn in_file(stored: &'a [u8]) -> Self {
+        let end = || checked(stored.chunks(MIN_BLOCK_BYTES).next_back()?).map(Self::End);
+        checked(stored).map(Self::Whole).or_else(end).unwrap_or(Self::Nothing)
+    }
+
+    fn block(self) -> Option<Block<'a>> {
+        if let Self::Whole(block) = self { Some(block) } else { None }
+    }
+
+    fn end(self) -> Option<Position> {
+        if let Self::End(end) = self { Some(end) } else { self.block()?.end }
+    }
+}
+
 pub struct LastBlock {
     /// The newer comes first.
     copies: [BlockCopy; 2],
@@ -120,37 +134,29 @@ pub struct LastBlock {
     saved_up_to: Option<u64>,
     /// The end of the log, for the next copy.
     pub end: Option<Position>,
-    finished: Note,
 }
 
 impl LastBlock {
     /// Puts each copy back if its original differs.
     pub fn recover(directory: &Path) -> io::Result<Self> {
-        let paths = NAMES.map(|name| directory.join(name));
-        let stored = [BlockCopy::read(&paths[0])?, BlockCopy::read(&paths[1])?];
-        let blocks = stored.each_ref().map(|stored| checked::<Block>(stored));
-        let finished = Note::new(directory.join(FINISHED));
-        let finished_at = checked(&finished.read());
-        let recover = |nth: usize| -> io::Result<_> {
-            let (block, other) = (blocks[nth].as_ref(), blocks[1 - nth].as_ref());
-            let end = block.and_then(|block| block.end);
-            let block = block.filter(|block| !block.file.is_empty());
-            block.iter().try_for_each(|block| {
-                block.mend(directory, &block.possible_ends(other, finished_at))
-            })?;
-            let of = block.map(|block| block.file.to_owned());
-            Ok(BlockCopy { path: paths[nth].clone(), file: None, of, end })
-        };
-        let [first, second] = blocks.map(|block| block.map(|it| (it.end, it.reach())));
-        let newer = usize::from(first < second);
-        let copies = [recover(newer)?, recover(1 - newer)?];
-        let recovered = Self { copies, saved_up_to: None, end: None, finished };
-        Ok(Self { end: recovered.stored_end(), ..recovered })
+        Self::recover_with(directory, &is_unreadable)
     }
 
-    /// Notes that a sync has finished. To sync this too would double the time of a commit.
-    pub fn confirm(&mut self) -> io::Result<()> {
-        self.end.map_or(Ok(()), |end| self.finished.write(&checksummed(&end)))
+    fn recover_with(directory: &Path, is_unreadable: IsUnreadable) -> io::Result<Self> {
+        let paths = NAMES.map(|name| directory.join(name));
+        let stored = [BlockCopy::read(&paths[0])?, BlockCopy::read(&paths[1])?];
+        let found = stored.each_ref().map(|stored| Found::in_file(stored));
+        let recover = |nth: usize| -> io::Result<_> {
+            let block = found[nth].block().filter(|block| !block.file.is_empty());
+            block.iter().try_for_each(|it| it.mend(directory, found[1 - nth], is_unreadable))?;
+            let of = block.map(|block| block.file.to_owned());
+            Ok(BlockCopy { path: paths[nth].clone(), file: None, of, end: found[nth].end() })
+        };
+        let [first, second] = found.map(|it| it.block().map(|it| (it.end, it.reach())));
+        let newer = usize::from(first < second);
+        let copies = [recover(newer)?, recover(1 - newer)?];
+        let recovered = Self { copies, saved_up_to: None, end: None };
+        Ok(Self { end: recovered.stored_end(), ..recovered })
     }
 
     /// It takes both copies, since a damaged one may have been the newer.
@@ -174,7 +180,7 @@ impl LastBlock {
         }
         self.copies.swap(0, 1);
         (self.copies[0].of, self.saved_up_to) = (Some(file.to_owned()), None);
-        self.copies[0].write(&Block { end, file, offset, bytes }, 0)?;
+        self.copies[0].write(&Block { end, file, offset, bytes })?;
         self.saved_up_to = up_to;
         Ok(())
     }
@@ -183,8 +189,8 @@ impl LastBlock {
     pub fn forget(&mut self, file: &str) -> io::Result<()> {
         for copy in self.copies.iter_mut().filter(|copy| copy.is_of(file)) {
             // On a full disk it may have stayed empty.
-            if let len @ 1.. = fs::metadata(&copy.path)?.len() as usize {
-                copy.write(&Block { end: copy.end, ..Block::default() }, len)?;
+            if fs::metadata(&copy.path)?.len() > 0 {
+                copy.write(&Block { end: copy.end, ..Block::default() })?;
             }
             copy.of = None;
         }
@@ -205,7 +211,12 @@ impl BlockCopy {
         match fs::read(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
             // A torn sector may also be unreadable. The original is then whole.
-            Err(_) => fs::remove_file(path).map(|()| Vec::new()),
+            Err(_) => {
+                let (file, mut last) = (File::open(path)?, vec![0; MIN_BLOCK_BYTES]);
+                let at = file.metadata()?.len().saturating_sub(MIN_BLOCK_BYTES as u64);
+                _ = file.read_exact_at(&mut last, at);
+                fs::remove_file(path).map(|()| last)
+            }
             stored => stored,
         }
     }
@@ -214,7 +225,7 @@ impl BlockCopy {
         self.of.as_deref() == Some(file)
     }
 
-    fn write(&mut self, block: &Block, least_bytes: usize) -> io::Result<()> {
+    fn write(&mut self, block: &Block) -> io::Result<()> {
         let file = match &mut self.file {
             Some(file) => file,
             none => {
@@ -225,7 +236,16 @@ impl BlockCopy {
             }
         };
         let mut stored = checksummed(block);
-        stored.resize(stored.len().max(least_bytes).next_multiple_of(MIN_BLOCK_BYTES), 0);
+        let used = stored.len().next_multiple_of(MIN_BLOCK_BYTES);
+        // It covers all of the last copy, and with no bytes it takes no more room.
+        let spare = if block.bytes.is_empty() { 0 } else { MIN_BLOCK_BYTES };
+        let held = (file.metadata()?.len() as usize).next_multiple_of(MIN_BLOCK_BYTES);
+        let len = held.max(used + spare);
+        if let Some(end) = block.end.filter(|_| used < len) {
+            stored.resize(len - MIN_BLOCK_BYTES, 0);
+            stored.extend(checksummed(&end));
+        }
+        stored.resize(len, 0);
         file.write_all_at(&stored, 0)?;
         file.sync_data()?;
         self.end = block.end;
@@ -243,26 +263,52 @@ fn only_the_newer_of_two_sound_copies_may_end_its_file() {
     };
     let own = block(5, "1.log", b"own");
     let earlier = [block(4, "1.log", b"o"), block(5, "1.log", b"ow"), block(5, "", b"")];
-    assert!(earlier.iter().all(|other| own.is_last_beside(Some(other))));
+    assert!(earlier.iter().all(|other| own.is_last_beside(Found::Whole(*other))));
     let later = [block(5, "1.log", b"own vote"), block(6, "1.log", b""), block(6, "2.log", b"n")];
-    assert!(!later.iter().any(|other| own.is_last_beside(Some(other))));
-    assert!(!own.is_last_beside(None), "the damaged one may have been the newer");
-    assert!(!block(6, "2.log", b"").is_last_beside(Some(&own)), "it notes only the log's end");
+    assert!(!later.iter().any(|other| own.is_last_beside(Found::Whole(*other))));
+    assert!(!own.is_last_beside(Found::Nothing), "the damaged one may have been the newer");
+    assert!(
+        !block(6, "2.log", b"").is_last_beside(Found::Whole(own)),
+        "it notes only the log's end"
+    );
 }
 
 #[test]
-fn only_a_sync_that_is_not_known_to_have_finished_is_given_up() {
-    let at = |index| Some(Position { term: 1, index });
-    let block = |index, file, offset| Block { end: at(index), file, offset, bytes: b"tail" };
-    let (older, newer) = (block(5, "1.log", 0), block(6, "1.log", 8192));
-    for other in [None, Some(&newer)] {
-        assert_eq!(older.possible_ends(other, at(5)), [older]);
-        assert_eq!(older.possible_ends(other, at(6)), []);
-        assert_eq!(older.possible_ends(other, None), []);
+fn a_bad_sector_costs_the_last_append_only_if_that_was_never_confirmed() {
+    use super::{Disk, FileDisk};
+
+    const FIRST: usize = 1_000;
+    // Whether the last sync has finished, and which blocks of its copy are junk.
+    let fates =
+        [(true, 0..0), (true, 0..1), (true, 1..2), (true, 0..2), (false, 0..0), (false, 0..1)];
+    for (is_confirmed, junk) in fates {
+        let directory = tempfile::tempdir().unwrap();
+        let (directory, keys) = (directory.path(), seine_encryption::Key::generate().into());
+        let mut disk = FileDisk::open(directory, keys).unwrap();
+        let mut commit = |index, len| {
+            disk.append("1.log", &[&vec![7; len]]).unwrap();
+            disk.note_end(Position { term: 1, index });
+            disk.sync("1.log").unwrap();
+            let files = fs::read_dir(directory).unwrap().map(|file| file.unwrap().path());
+            Vec::from_iter(files.map(|path| (fs::read(&path).unwrap(), path)))
+        };
+        let [_, before, _] = [commit(1, FIRST - 1), commit(2, 1), commit(3, 3 * MIN_BLOCK_BYTES)];
+        for (old, path) in before.into_iter().filter(|(_, path)| !path.ends_with("1.log")) {
+            let new = fs::read(&path).unwrap();
+            // A power loss takes whatever else was written, since that is not synced.
+            let is_last_copy = new != old && NAMES.iter().any(|name| path.ends_with(name));
+            let mut left = if is_last_copy && is_confirmed { new } else { old };
+            if is_last_copy {
+                left.chunks_mut(MIN_BLOCK_BYTES)
+                    .take(junk.end)
+                    .skip(junk.start)
+                    .for_each(|it| it.fill(0x5a));
+            }
+            fs::write(path, left).unwrap();
+        }
+        LastBlock::recover_with(directory, &|_, from| from <= MIN_BLOCK_BYTES as u64).unwrap();
+        let log = fs::read(directory.join("1.log")).unwrap();
+        let kept = log.iter().take_while(|byte| **byte == 7).count();
+        assert_eq!(kept, FIRST + usize::from(is_confirmed) * 3 * MIN_BLOCK_BYTES, "{junk:?}");
     }
-    let begun = block(6, "2.log", 8192);
-    let reaches =
-        |finished| begun.possible_ends(Some(&older), finished).into_iter().map(|it| it.reach());
-    assert!(reaches(at(5)).eq([8196, 0]) && reaches(at(6)).eq([8196]));
-    assert_eq!(block(5, "5.snapshot", 0).possible_ends(None, at(5)), []);
 }

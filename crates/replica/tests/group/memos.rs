@@ -64,3 +64,19 @@ fn a_memo_is_void_once_its_member_has_run_on_another_machine() {
         assert_waits_for_the_first(group);
     }
 }
+
+/// With its memo, member 1 would settle on the first answer of each run, and fail at its next write.
+#[test]
+fn a_member_with_a_full_disk_stays_to_answer_one_that_has_rebooted() {
+    let mut group = running(3);
+    group.stop(3, ms(10_000));
+    group.member(3).disk.power_loss(0);
+    let disk = group.member(1).disk.clone();
+    disk.set_limit(Some(disk.used_bytes()));
+    [1, 2].into_iter().for_each(|id| group.stop(id, ms(0)));
+    group.run(ms(9_000));
+    assert_eq!(group.member(1).errors.len(), 1, "it does not wait for the third");
+    assert!(gets_a_leader(&mut group));
+    disk.set_limit(None);
+    assert_recovers(group);
+}
