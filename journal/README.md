@@ -52,6 +52,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [How much of the Raft library to use](raft-library.md)
 - [Letting a voter return with a disk that it cannot trust](rejoin-rule.md)
 - [What a keeper can know at its start](what-a-keeper-can-know.md)
+- [Backup and restore](backup.md)
 - [Seeing and acting without a quorum](without-a-quorum.md)
 - [Writing the log for the least CPU](log-writes.md)
 - [What a frame costs](transport-cost.md)

@@ -16,9 +16,9 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 6 | A restart beside a dead keeper | fixed; limit | `core/restart-beside-*` | A reboot waits. |
 | 7 | A removed founder misleads an empty keeper | open (tried) | | It now takes a reboot. Let the empty keeper answer while in doubt, or mark a restore. |
 | 8 | The forwarder repeats a write, or loses lines | fixed; limit | `a_slow_copytruncate_…` | The repeat is the limit. The fix repeats alerts in a new case. |
-| 9 | A torn last block | fixed | `core/torn-last-block-* copy` | An append of several blocks has only a unit test. A bad sector in the last append now passes for a tear. |
+| 9 | A torn last block | fixed; limit | `core/torn-last-block-* copy`, `a_bad_sector_costs_the_last_append_…` | A torn append whose copy was finished waits, as in 0.5.0. |
 | 10 | `seine up` revives old data | fixed | `operator/up-revives-* dead old` | |
-| 11 | Later keepers undo a restore | open (not tried) | | Let a restore mark its copies. |
+| 11 | Later keepers undo a restore | fixed; limit | `a_restored_cluster_has_…` | `seine restore` makes another cluster. Copied folders are the limit. |
 | 12 | A tap joins late, or is heard late | fixed; limit | `a_tap_whose_first_word_…`, `record/distant-tap-*` | One that joins over 2 s late is the limit. |
 | 13 | Whole frames fill a quarter of a spool | fixed | `a_wrong_guess_loses_no_frame_…` | A default spool still lends a quarter, since defaults overbook a disk. |
 | 14 | A start on a hung spool | fixed; limit | `live/hung-spool-* beside`, `live/restart-on-a-hung-*` | The exit, and frames on that disk, wait for it. |

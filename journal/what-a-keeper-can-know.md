@@ -7,7 +7,7 @@ the evidence that it counts. For most of them there was a place that the fault d
 | Fault | The two runs | What now tells them apart |
 |---|---|---|
 | [A restart beside a dead keeper](bugs/n26-restart-beside-a-dead-keeper.md) | An intact disk, and an old copy | A memo in the machine's memory |
-| [A torn last block](bugs/j7-torn-sectors-and-empty-founders.md) | An append that a power loss cut short, and a confirmed one with a bad sector | A note after each finished sync |
+| [A torn last block](bugs/j7-torn-sectors-and-empty-founders.md) | An append that a power loss cut short, and a confirmed one with a bad sector | The log's end, in a second block of each copy |
 | Empty founders with new folders | A first start, and a rebuilt site | The operator's folder, which granted every later keeper |
 | [A deposed leader's short page](bugs/k44-short-pages-and-abandoned-waits.md) | Silent followers, and followers that have elected another | A roll call |
 | [A slow `copytruncate`](bugs/n27-what-no-forwarder-can-know.md) | A copy before the last lines, and one after them | The file's access time |
@@ -25,9 +25,17 @@ so two can restart at once. A member that knows nothing names nothing, so all do
 
 The small models do not have the memo. The group's random runs and the cluster's simulator do, and `tests/group/memos.rs` plays the old disk and the other machine. A reboot beside a dead keeper still waits.
 
-## The note of a sync
-To sync the note would put two syncs in a row, which [was tried for the copy](bugs/slow-syncs-count-twice.md). So it is only written. After a power loss it can be old, and a bad sector in the very
-last append is then taken for torn, as readable junk there always was. That loses a confirmed entry only if it befalls most of a group's disks. No real disk was made to tear.
+## The end of a sync
+| Option | Verdict |
+|---|---|
+| A note after each sync, not synced (89dce315) | Built, and wrong. Only a power loss tears, and that also takes the note, so one bad sector in a confirmed append passed for a tear. |
+| That note, believed only within its boot | It would pass the script, which kills processes, and help no real power loss. |
+| That note, synced | Exact, but two syncs in a row for every commit. With syncs of 80 ms that [made alerts take 2.3 s](bugs/slow-syncs-count-twice.md). |
+| The whole append in the copy | It doubles what a journal writes. Not built. |
+| **The log's end once more, in the copy's last block** | Chosen. It costs 4 KiB a sync, and no further sync. |
+
+That block is synced before anything is confirmed. So if it is sound and old, the append was never confirmed, whatever else is torn. If it is new or torn, the replica waits for its peers.
+`a_bad_sector_costs_the_last_append_…` fails with the first option. No real disk was made to tear.
 
 ## Handovers on slow disks
 An [earlier try](bugs/leaver-waits-for-a-fast-heir.md) let slow syncs explain an heir's silences, and left groups with no leader. The cause was a second fault: an invited candidate kept the short timer

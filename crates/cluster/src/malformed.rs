@@ -33,6 +33,7 @@ fn charter() -> Charter {
         follows: Vec::new(),
         secret: 7,
         password_key: Some([5, 6]),
+        backup: None,
         shards: 2,
         journals: 1,
         partitions: 2,

@@ -11,7 +11,7 @@ mod rotated;
 
 use std::path::Path;
 
-use seine_cluster::{Page, Search};
+use seine_cluster::{LogMark, Page, Search};
 use seine_node::{Access, Alerts, Error, Patience};
 
 use self::edges::Mark;
@@ -37,8 +37,9 @@ pub fn forward(
     if let Some(last) = file.last() {
         let why = "it holds another cluster's alerts, or some that a restore has undone; move it \
                    away, with its rotated files and its state";
-        let page = page_with(last, &mut Alerts::open(access, last.offset, false, patience())?)?;
-        seen = page.ok_or_else(|| invalid(file.path(), why))?.newest;
+        seen = find(last, access, &patience, |advice| {
+            invalid(file.path(), &format!("{why}{advice}"))
+        })?;
     }
     loop {
         tracing::info!(file = %file.path().display(), offset = file.next(), "forwarding");
@@ -56,12 +57,24 @@ pub fn forward(
     }
 }
 
-/// Or the page after it if retention has dropped it, since nothing can then be compared.
-fn page_with(mark: &Mark, log: &mut Alerts) -> Result<Option<Page>, Error> {
-    Ok(first_page(log)?.filter(|page| {
+/// Fails unless the log has that alert, or retention has dropped it. Returns the log's newest.
+fn find(
+    mark: &Mark,
+    access: &Access,
+    patience: impl Fn() -> Patience,
+    missing: impl Fn(&str) -> Error,
+) -> Result<Option<LogMark>, Error> {
+    let log = || Alerts::open(access, mark.offset, false, patience());
+    let found = first_page(&mut log()?)?.filter(|page| {
         let saved = &page.alerts[0];
         saved.offset > mark.offset || Mark::of(saved.eve_line().as_bytes()).as_ref() == Some(mark)
-    }))
+    });
+    if let Some(page) = found {
+        return Ok(page.newest);
+    }
+    let restored = log()?.next_step()?.and_then(|page| page.restored_until);
+    let advice = |end| format!(". With --from {end} it goes on after the backup's last alert");
+    Err(missing(&restored.filter(|end| *end <= mark.offset).map(advice).unwrap_or_default()))
 }
 
 /// It has at least one alert.

@@ -10,7 +10,7 @@ const KEPT_MINUTES: usize = 31 * 24 * 60;
 const MAX_BARS: u64 = 120;
 
 /// By direction. The last count is of those with none.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Timeline(BTreeMap<u64, [u64; Way::ALL.len() + 1]>);
 
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

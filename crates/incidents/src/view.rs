@@ -19,9 +19,9 @@ pub struct Incidents {
     pub(crate) records: BTreeMap<Id, Record>,
     pub(crate) timeline: Timeline,
     /// Oldest first.
-    silences: Vec<Silence>,
+    pub(crate) silences: Vec<Silence>,
     /// The last ones, which a late copy of their request must not bring back.
-    removed: VecDeque<Id>,
+    pub(crate) removed: VecDeque<Id>,
 }
 
 impl Incidents {

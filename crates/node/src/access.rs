@@ -66,7 +66,7 @@ fn refuse_remains(dir: &Path) -> Result<(), Error> {
     })
 }
 
-pub(crate) fn make_private(dir: &Path) -> Result<(), Error> {
+pub fn make_private(dir: &Path) -> Result<(), Error> {
     let synced = make_private_unsynced(dir)?.into_iter().try_for_each(seine_files::sync_name);
     synced.map_err(|error| Error::Folder { path: dir.into(), error })
 }

@@ -1,8 +1,9 @@
-//! A blocking client for an analyst's questions and decisions.
+//! A blocking client for an analyst's questions and decisions, and for backups.
 
 use std::time::Instant;
 
-use seine_cluster::{Analyst, Answer, Question};
+use bytes::Bytes;
+use seine_cluster::{Analyst, Answer, BackupPart, BackupQuery, Export, Question};
 use seine_incidents::{Blocked, Decision, Incident, Listing, Refusal, Selection, Silence};
 use seine_model::Time;
 
@@ -69,9 +70,41 @@ impl Desk {
         }
     }
 
+    /// With the pieces of the incidents. It starts again if the leader changes.
+    pub fn export(&mut self) -> Result<(Export, Vec<Bytes>), Error> {
+        loop {
+            let Answer::Exported(export) =
+                self.ask_for_backup(BackupQuery::Export { nonce: random() })?
+            else {
+                return Err(unexpected());
+            };
+            let (mut pieces, fetch) =
+                (Vec::new(), |piece| BackupQuery::Fetch { export: export.id, piece });
+            while let Answer::Fetched(Some(piece)) = self.ask_for_backup(fetch(pieces.len()))? {
+                pieces.push(piece);
+            }
+            if pieces.len() == export.pieces {
+                return Ok((*export, pieces));
+            }
+        }
+    }
+
+    pub fn restore(&mut self, backup: u64, number: u64, part: BackupPart) -> Result<(), Error> {
+        self.ask_for_backup(BackupQuery::Restore { backup, number, part }).map(drop)
+    }
+
+    fn ask_for_backup(&mut self, query: BackupQuery) -> Result<Answer, Error> {
+        self.driver.actor.ask_for_backup(query);
+        self.answer()
+    }
+
     fn ask(&mut self, question: Question) -> Result<Answer, Error> {
-        let began = Instant::now();
         self.driver.actor.ask(question);
+        self.answer()
+    }
+
+    fn answer(&mut self) -> Result<Answer, Error> {
+        let began = Instant::now();
         self.driver.wake();
         loop {
             self.driver.turn(TURN);

@@ -45,7 +45,7 @@ pub fn write_in_first_format(path: &Path, content: &impl Serialize) -> Result<()
     write_json(path, &Versioned { format: 1, content })
 }
 
-pub(crate) fn versioned_json(path: &Path, content: &impl Serialize) -> Result<String, Error> {
+pub fn versioned_json(path: &Path, content: &impl Serialize) -> Result<String, Error> {
     json(path, &Versioned { format: FORMAT, content })
 }
 

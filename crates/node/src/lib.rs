@@ -21,7 +21,7 @@ mod thread_pool;
 pub mod vitals;
 mod worker;
 
-pub use access::{Access, found};
+pub use access::{Access, found, make_private};
 pub use client::{Alerts, Client, Patience, ProvisionalAlerts, problems};
 pub use desk::Desk;
 pub use driver::{Driver, random};

@@ -6,6 +6,8 @@
 #[cfg(test)]
 mod ahead;
 #[cfg(test)]
+mod backups;
+#[cfg(test)]
 mod bursts;
 mod check;
 #[cfg(test)]

@@ -284,6 +284,11 @@ impl Run {
 
 #[cfg(test)]
 impl Run {
+    /// The time to converge counts from now.
+    pub fn heal_now(&mut self) {
+        self.nemesis.heals_at = self.site.world.now;
+    }
+
     pub fn status(&self) -> Status {
         self.site.record.lock().status.clone().unwrap().1
     }

@@ -36,13 +36,6 @@ pub(super) fn propose(annotation: &Annotation, context: &mut Context) -> bool {
     context.propose_packed(put_marked(annotation, pack_to_vec(&empty)))
 }
 
-pub(super) fn apply(annotation: Annotation, saved_at: Time, view: &mut Incidents) {
-    match annotation {
-        Annotation::Attempts(all) => all.iter().for_each(|tally| view.add_attempts(tally)),
-        Annotation::Decision(decision) => view.decide(decision, saved_at),
-    }
-}
-
 /// The analysts whom the leader owes an answer.
 #[derive(Default)]
 pub(super) struct Analysts {
@@ -56,6 +49,7 @@ impl Analysts {
     pub fn serve<'a>(
         &mut self,
         view: &Incidents,
+        restored_time: Time,
         provisional: impl IntoIterator<Item = &'a Alert>,
         context: &mut Context,
     ) -> bool {
@@ -68,16 +62,17 @@ impl Analysts {
         let Some((caller, question)) = next else { return false };
         let (map, wall) = (&context.view.map, context.now.wall);
         let most = map.shape.tuning.message_bytes();
+        let clocks = |now: Time| Clocks { packet: now.max(restored_time), wall };
         let answer = match question {
             Question::Incidents { mut selection, now } => {
                 selection.page_entries = Some(PAGE_ENTRIES);
-                let mut listing = view.list(&selection, Clocks { packet: now, wall }, provisional);
+                let mut listing = view.list(&selection, clocks(now), provisional);
                 listing.incidents.truncate(first_bytes(&listing.incidents, most).count());
                 Answer::Incidents(listing)
             }
             Question::BlockList { lasts, after, now } => {
                 let ours = Networks::of(&map.newest_rules().rules);
-                let all = view.block_list(lasts, Clocks { packet: now, wall }, after);
+                let all = view.block_list(lasts, clocks(now), after);
                 let strangers = all.filter(|blocked| ours.name_of(blocked.address).is_none());
                 let page = Vec::from_iter(strangers.take(PAGE_ENTRIES));
                 Answer::BlockList(first_bytes(&page, most).copied().collect())

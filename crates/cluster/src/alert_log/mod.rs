@@ -2,6 +2,7 @@
 //! only once its own earlier entries are applied. So the log has no key twice, however often and in
 //! whatever order alerts are offered, and whichever rules or build raised them.
 
+mod backup;
 mod entry;
 mod incidents;
 mod index;
@@ -19,12 +20,14 @@ use bytes::Bytes;
 use seine_incidents::Incidents;
 use seine_model::{Alert, Role, Time};
 
+use self::backup::{Backups, Restore};
 use self::entry::Entry;
 use self::incidents::{Analysts, put_marked, take_marked};
 use self::index::{Index, Slot};
 use self::keys::Keys;
 use crate::group::state_machine::{Caller, Context, Rejection, StateMachine};
 use crate::message::alert_log::{Append, Offer, Page, Query, SavedAlert, Taken};
+use crate::message::backup::BackupQuery;
 use crate::message::incidents::{Annotation, Question};
 use crate::message::map::{Shape, View};
 use crate::message::provisional::ProvisionalQuery;
@@ -58,12 +61,14 @@ pub(crate) struct AlertLog {
     keys: Keys,
     provisional: provisional::Stream,
     incidents: Incidents,
+    restore: Restore,
 }
 
 #[derive(Default)]
 pub(crate) struct Leader {
     offers: VecDeque<(Caller, Offer)>,
     analysts: Analysts,
+    backups: Backups,
     /// In the order in which they came.
     readers: Vec<Reader>,
     provisional: provisional::Queries,
@@ -77,7 +82,8 @@ impl AlertLog {
         let (retain, keys) = (shape.retain_alerts, Keys::new(shape.secret));
         let page_bytes = shape.tuning.message_bytes();
         let (runs, index, provisional, incidents) = Default::default();
-        Self { retain, page_bytes, len: 0, runs, index, keys, provisional, incidents }
+        let restore = Restore::new(shape);
+        Self { retain, page_bytes, len: 0, runs, index, keys, provisional, incidents, restore }
     }
 
     fn kept(&self) -> Range<u64> {
@@ -158,7 +164,14 @@ impl AlertLog {
         let unseen_rules = filter.rules.iter().filter(|rule| !self.index.has_rule(rule));
         let (rest, unseen_rules) = (overlap(offsets, &kept), unseen_rules.cloned().collect());
         let newest = self.mark_of(self.len.saturating_sub(1));
-        Page { rest, kept, newest, unseen_rules, ..Page::default() }
+        Page {
+            rest,
+            kept,
+            newest,
+            unseen_rules,
+            restored_until: self.restore.end,
+            ..Page::default()
+        }
     }
 
     fn due_at(&self, (_, search, until): &Reader) -> Duration {
@@ -295,6 +308,7 @@ impl StateMachine for AlertLog {
         match query {
             Query::Analyst(Question::Decide(_)) => may_decide(role),
             Query::Analyst(_) => may_read(role),
+            Query::Backup(_) => role == Role::Operator,
             Query::Search(_) | Query::Provisional(ProvisionalQuery::Read(_)) => may_read(role),
             Query::Offer(_) | Query::Provisional(ProvisionalQuery::Offer(_)) => {
                 role == Role::Keeper
@@ -303,14 +317,27 @@ impl StateMachine for AlertLog {
     }
 
     fn needs_quorum(query: &Query) -> bool {
-        matches!(query, Query::Search(_) | Query::Provisional(ProvisionalQuery::Read(_)))
+        matches!(
+            query,
+            Query::Search(_)
+                | Query::Provisional(ProvisionalQuery::Read(_))
+                | Query::Backup(BackupQuery::Export { .. })
+        )
+    }
+
+    fn screen(&self, _: &Append) -> Result<(), Rejection> {
+        self.restore.check_finished()
     }
 
     fn apply(&mut self, index: u64, append: Append, bulk: Bytes) -> Result<Bytes, Rejection> {
-        if let Some(annotation) = take_marked(&bulk)? {
-            incidents::apply(annotation, append.saved_at, &mut self.incidents);
-        } else if !bulk.is_empty() {
-            self.provisional.apply(index, &bulk, &self.keys)?;
+        match take_marked(&bulk)? {
+            Some(Annotation::Attempts(all)) => {
+                all.iter().for_each(|it| self.incidents.add_attempts(it))
+            }
+            Some(Annotation::Decision(it)) => self.incidents.decide(it, append.saved_at),
+            Some(Annotation::Restored(part)) => self.apply_part(part)?,
+            None if bulk.is_empty() => {}
+            None => self.provisional.apply(index, &bulk, &self.keys)?,
         }
         // Before format 4, an entry could begin with alerts that the log already had.
         let repeated = self.len.checked_sub(append.offset).map(|count| count as usize);
@@ -329,7 +356,11 @@ impl StateMachine for AlertLog {
         caller: Caller,
         query: Query,
     ) -> Result<(), Rejection> {
+        if !matches!(query, Query::Offer(_) | Query::Backup(BackupQuery::Restore { .. })) {
+            self.restore.check_finished()?;
+        }
         match query {
+            Query::Backup(it) => leader.backups.asking.push_back((caller, it)),
             Query::Analyst(question) => leader.analysts.asking.push_back((caller, question)),
             Query::Search(it) => leader.readers.push((caller, *it, context.now.uptime + POLL_FOR)),
             Query::Offer(offer) => leader.offers.push_back((caller, offer)),
@@ -339,9 +370,17 @@ impl StateMachine for AlertLog {
     }
 
     fn lead(&mut self, leader: &mut Leader, context: &mut Context) -> Duration {
-        let Leader { offers, analysts, readers, provisional } = leader;
-        let has_more = analysts.serve(&self.incidents, self.provisional.open_alerts(), context)
-            && !analysts.asking.is_empty();
+        let Leader { offers, analysts, backups, readers, provisional } = leader;
+        self.serve_backups(backups, context);
+        if self.restore.check_finished().is_err() {
+            return Duration::MAX;
+        }
+        let has_more = analysts.serve(
+            &self.incidents,
+            self.restore.time,
+            self.provisional.open_alerts(),
+            context,
+        ) && !analysts.asking.is_empty();
         self.take_offers(offers, context);
         context.settled &= offers.is_empty();
         let provisional_due = self.provisional.lead(provisional, &self.keys, context);
@@ -378,13 +417,17 @@ impl StateMachine for AlertLog {
     }
 
     fn snapshot(&self) -> Bytes {
-        put_marked(&self.incidents, [pack(&self.len), self.provisional.snapshot()].concat())
+        put_marked(
+            &(&self.incidents, &self.restore),
+            [pack(&self.len), self.provisional.snapshot()].concat(),
+        )
     }
 
     fn restore(&mut self, snapshot: Bytes) -> Result<(), Rejection> {
         let (len, rest) = stored::load(&snapshot)?;
         let (provisional, rest) = provisional::Stream::restore(&rest)?;
-        (self.provisional, self.incidents) = (provisional, take_marked(&rest)?.unwrap_or_default());
+        (self.incidents, self.restore) = take_marked(&rest)?.unwrap_or_default();
+        self.provisional = provisional;
         (self.len, self.runs) = (len, VecDeque::new());
         self.index = Index::default();
         self.keys.clear();

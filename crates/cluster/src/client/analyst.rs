@@ -6,6 +6,7 @@ use crate::actor::calls::Calls;
 use crate::actor::subscription::{NewsError, Subscription};
 use crate::actor::{Actor, Input, Now, Outbox};
 use crate::message::alert_log::Query;
+use crate::message::backup::BackupQuery;
 use crate::message::incidents::{Answer, Question};
 use crate::message::map::{Address, GroupId};
 use crate::message::watch::Watcher;
@@ -21,7 +22,7 @@ enum Tag {
 pub struct Analyst {
     calls: Calls<Tag>,
     control: Subscription,
-    unsent: Option<Question>,
+    unsent: Option<Query>,
     answer: Option<Result<Answer, String>>,
 }
 
@@ -32,6 +33,14 @@ impl Analyst {
     }
 
     pub fn ask(&mut self, question: Question) {
+        self.send(Query::Analyst(question));
+    }
+
+    pub fn ask_for_backup(&mut self, query: BackupQuery) {
+        self.send(Query::Backup(query));
+    }
+
+    fn send(&mut self, question: Query) {
         self.calls.cancel(|tag| *tag == Tag::Question);
         (self.unsent, self.answer) = (Some(question), None);
     }
@@ -61,7 +70,7 @@ impl Actor for Analyst {
             self.control.watch(Watcher::Reader, &mut self.calls, Tag::Watch);
         }
         if let Some(question) = self.unsent.take_if(|_| self.control.view.is_some()) {
-            self.calls.query(GroupId::AlertLog, pack(&Query::Analyst(question)), Tag::Question);
+            self.calls.query(GroupId::AlertLog, pack(&question), Tag::Question);
         }
         self.calls.drive(now, out)
     }

@@ -7,6 +7,7 @@ use seine_incidents::Attempts;
 use seine_model::{Alert, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::message::backup::BackupQuery;
 use crate::message::incidents::Question;
 use crate::message::provisional::ProvisionalQuery;
 use crate::message::search::{LogMark, Search};
@@ -39,6 +40,8 @@ pub struct Page {
     pub newest: Option<LogMark>,
     /// The filter's rules of which the log knows no alert.
     pub unseen_rules: Vec<String>,
+    /// The first offset after the backup that this cluster was made from.
+    pub restored_until: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -49,6 +52,7 @@ pub(crate) enum Query {
     Offer(Offer),
     Provisional(ProvisionalQuery),
     Analyst(Question),
+    Backup(BackupQuery),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,8 +1,11 @@
 //! What analysts ask of the alert log, and what it stores for them.
 
+use bytes::Bytes;
 use seine_incidents::{Attempts, Blocked, Decision, Id, Listing, Refusal, Selection, Silence};
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
+
+use crate::message::backup::{BackupPart, Export};
 
 /// `now` is the packet time that the detector has reached, which only control knows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +24,10 @@ pub enum Answer {
     Silences(Vec<Silence>),
     /// If it was taken, a majority has it.
     Decided(Result<(), Refusal>),
+    Exported(Box<Export>),
+    /// `None` if the export has ended, or was another leader's.
+    Fetched(Option<Bytes>),
+    Restored,
 }
 
 /// An entry of the alert log that holds no alert.
@@ -28,4 +35,5 @@ pub enum Answer {
 pub(crate) enum Annotation {
     Attempts(Vec<Attempts>),
     Decision(Decision),
+    Restored(BackupPart),
 }

@@ -2,6 +2,7 @@
 //! these types, and know nothing else of each other.
 
 pub(crate) mod alert_log;
+pub(crate) mod backup;
 mod blind_spots;
 pub(crate) mod checkpoint;
 pub(crate) mod control;

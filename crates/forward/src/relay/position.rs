@@ -4,11 +4,11 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use seine_cluster::{SavedAlert, Search};
-use seine_node::{Access, Alerts, At, Error, Patience, files};
+use seine_node::{Access, At, Error, Patience, files};
 use serde::{Deserialize, Serialize};
 
 use crate::edges::Mark;
-use crate::{invalid, page_with};
+use crate::{find, invalid};
 
 #[derive(Serialize, Deserialize)]
 struct Confirmed {
@@ -46,8 +46,8 @@ impl Position {
         if let Some(last) = &self.confirmed.last {
             let why = "it is a place in another cluster's log, or one that a restore has undone; \
                        delete it, and start again with --from";
-            let page = page_with(last, &mut Alerts::open(access, last.offset, false, patience())?)?;
-            search.seen = page.ok_or_else(|| invalid(&self.path, why))?.newest;
+            let missing = |advice: &str| invalid(&self.path, &format!("{why}{advice}"));
+            search.seen = find(last, access, patience, missing)?;
         }
         Ok(search)
     }

@@ -95,6 +95,10 @@ pub struct ShapeArgs {
     /// Change a size or an interval, such as batch_ms=50; docs/operations.md lists them
     #[arg(long, value_name = "NAME=NUMBER")]
     pub tune: Vec<String>,
+
+    /// That of a backup. It gives the defaults that do not follow from the keepers.
+    #[arg(skip)]
+    pub saved: Option<Box<Shape>>,
 }
 
 impl ShapeArgs {
@@ -113,6 +117,7 @@ impl ShapeArgs {
         // A leader sends every copy, so each keeper should lead a share. With no spare keeper, more
         // groups would only cost more commits on the same ones.
         let one_or = |spread| if keepers > replicas.into() { spread } else { 1 };
+        let saved = self.saved.as_deref();
         let shape = Shape {
             secret: random(),
             password_key: Some([random(), random()]),
@@ -121,25 +126,19 @@ impl ShapeArgs {
             partitions: self.partitions.unwrap_or(one_or(Shape::partitions_for(keepers))),
             vaults: one_or(keepers),
             replicas,
-            zones: Zones::default().with(self.zones, self.mirror_port),
-            retain_alerts: self.retain_alerts,
-            tuning: self.tuning(&Tuning::default())?,
+            zones: saved.map(|it| it.zones).unwrap_or_default().with(self.zones, self.mirror_port),
+            retain_alerts: self.retain_alerts.or(saved.and_then(|it| it.retain_alerts)),
+            tuning: self.tuning(saved.map_or(&Tuning::default(), |it| &it.tuning))?,
+            backup: saved.and_then(|it| it.backup),
             follows: Vec::new(),
         };
         Ok(Charter { id: random(), shape, founders, rules, workers })
     }
 
     /// The flags that ask for something else than this shape.
-    pub fn against(&self, shape: &Shape) -> anyhow::Result<Vec<&'static str>> {
+    pub fn against(&self, shape: &Shape) -> anyhow::Result<Vec<String>> {
         let Self {
-            replicas,
-            shards,
-            journals,
-            partitions,
-            zones,
-            mirror_port,
-            retain_alerts,
-            tune: _,
+            replicas, shards, journals, partitions, zones, mirror_port, retain_alerts, ..
         } = *self;
         let differences = [
             ("--replicas", replicas.is_some_and(|it| it != shape.replicas)),
@@ -149,9 +148,12 @@ impl ShapeArgs {
             ("--zones", shape.zones.with(zones, None) != shape.zones),
             ("--mirror-port", shape.zones.with(None, mirror_port) != shape.zones),
             ("--retain-alerts", retain_alerts.is_some_and(|it| Some(it) != shape.retain_alerts)),
-            ("--tune", self.tuning(&shape.tuning)? != shape.tuning),
         ];
-        Ok(differences.into_iter().filter_map(|(flag, differs)| differs.then_some(flag)).collect())
+        let flags =
+            differences.into_iter().filter(|(_, differs)| *differs).map(|(it, _)| it.into());
+        let (asked, held) = (self.tuning(&shape.tuning)?.settings(), shape.tuning.settings());
+        let tuned = asked.iter().filter(|(name, value)| held[*name] != **value);
+        Ok(flags.chain(tuned.map(|(name, _)| format!("--tune {name}"))).collect())
     }
 
     fn tuning(&self, base: &Tuning) -> anyhow::Result<Tuning> {

@@ -1,9 +1,10 @@
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use seine_cluster::{KeeperInfo, PoolSize};
+use seine_cluster::{KeeperInfo, PoolSize, Shape};
 use seine_net::Role;
+use seine_rules::RuleSet;
 
 use crate::args::{RuleArgs, ShapeArgs};
 use crate::exit::usage;
@@ -42,7 +43,7 @@ pub struct Args {
 const SHARED_ROLES: [(Role, &str); 3] =
     [(Role::Worker, "worker"), (Role::Ingress, "ingress"), (Role::Reader, "reader")];
 
-fn keeper(text: &str) -> Result<KeeperInfo, &'static str> {
+pub fn keeper(text: &str) -> Result<KeeperInfo, &'static str> {
     let (name, address) = text.split_once('=').ok_or("give NAME=HOST:PORT")?;
     address
         .rsplit_once(':')
@@ -54,34 +55,41 @@ fn keeper(text: &str) -> Result<KeeperInfo, &'static str> {
     Ok(KeeperInfo { name: name.into(), address: address.into() })
 }
 
-pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(Args { dir, keepers, workers, rules, shape }: Args) -> anyhow::Result<ExitCode> {
+    create(&dir, &keepers, shape, rules.for_charter()?, workers).map(|()| ExitCode::SUCCESS)
+}
+
+pub fn create(
+    dir: &Path,
+    keepers: &[KeeperInfo],
+    mut shape: ShapeArgs,
+    rules: RuleSet,
+    workers: Option<PoolSize>,
+) -> anyhow::Result<()> {
     // A cluster across machines is likely to grow, and these cannot.
-    args.shape.shards.get_or_insert(1_024);
-    args.shape.journals.get_or_insert(args.keepers.len() as u16);
-    args.shape
-        .partitions
-        .get_or_insert(seine_cluster::Shape::partitions_for(args.keepers.len() as u16));
+    shape.shards.get_or_insert(1_024);
+    shape.journals.get_or_insert(keepers.len() as u16);
+    shape.partitions.get_or_insert(Shape::partitions_for(keepers.len() as u16));
     let mut taken: BTreeSet<&str> = SHARED_ROLES.map(|(_, name)| name).into();
     if let Some(twice) =
-        args.keepers.iter().flat_map(|k| [&*k.name, &*k.address]).find(|word| !taken.insert(word))
+        keepers.iter().flat_map(|k| [&*k.name, &*k.address]).find(|word| !taken.insert(word))
     {
         return Err(usage(format!(
             "`{twice}` is taken; each keeper needs its own name and address"
         )));
     }
-    let charter =
-        args.shape.charter(args.keepers.clone(), args.rules.for_charter()?, args.workers)?;
-    let access = seine_node::found(&args.dir, &charter)?;
-    let keepers = args.keepers.iter().map(|keeper| (Role::Keeper, &*keeper.name));
-    for (role, name) in keepers.chain(SHARED_ROLES) {
-        access.grant(role, name, &args.dir.join("access").join(name))?;
+    let charter = shape.charter(keepers.into(), rules, workers)?;
+    let access = seine_node::found(dir, &charter)?;
+    let roles = keepers.iter().map(|keeper| (Role::Keeper, &*keeper.name));
+    for (role, name) in roles.chain(SHARED_ROLES) {
+        access.grant(role, name, &dir.join("access").join(name))?;
     }
-    let access = args.dir.join("access");
+    let access = dir.join("access");
     eprintln!("Copy each folder in {} to its machines, and start there:", access.display());
     eprintln!(
         "  seine node --dir {} --data DATA   (each keeper, with its own folder)",
-        args.keepers[0].name
+        keepers[0].name
     );
     eprintln!("  seine node --dir worker");
-    Ok(ExitCode::SUCCESS)
+    Ok(())
 }

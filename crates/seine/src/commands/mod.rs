@@ -2,6 +2,7 @@
 
 mod acknowledge;
 mod alerts;
+mod backup;
 mod bench;
 mod blocklist;
 mod check;
@@ -22,6 +23,7 @@ mod lists;
 mod node;
 mod reshape;
 mod restart;
+mod restore;
 mod rules;
 mod scale;
 mod seal;
@@ -53,6 +55,8 @@ pub enum Command {
     Console(console::Args),
     Scale(scale::Args),
     Reshape(reshape::Args),
+    Backup(backup::Args),
+    Restore(restore::Args),
     Restart(restart::Args),
     Upgrade(upgrade::Args),
     Seal(seal::Args),
@@ -88,6 +92,8 @@ impl Command {
             Self::Console(args) => console::run(args),
             Self::Scale(args) => scale::run(args),
             Self::Reshape(args) => reshape::run(args),
+            Self::Backup(args) => backup::run(args),
+            Self::Restore(args) => restore::run(args),
             Self::Restart(args) => restart::run(args),
             Self::Upgrade(args) => upgrade::run(args),
             Self::Supervise(args) => supervise::run(args),

@@ -3,10 +3,11 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use seine_cluster::status::Status;
-use seine_cluster::{Charter, PoolSize};
+use seine_cluster::{Charter, PoolSize, Shape};
 use seine_local::Local;
 use seine_net::Role;
 use seine_node::{Access, Client};
+use seine_rules::RuleSet;
 
 use super::rules;
 use crate::args::{ClusterArgs, RuleArgs, ShapeArgs, patience};
@@ -19,6 +20,7 @@ Examples:
   seine up --dir cluster --workers 20..200 --set address_scan.threshold=100";
 
 pub const READY_WITHIN: Duration = Duration::from_secs(180);
+const RESHAPABLE: [&str; 4] = ["--tune", "--retain-alerts", "--journals", "--partitions"];
 const DEFAULT_WORKERS: u32 = 4;
 const DEFAULT_WORKERS_PER_NODE: u32 = 8;
 
@@ -70,19 +72,25 @@ pub fn run(Args { cluster: ClusterArgs { dir }, pool }: Args) -> anyhow::Result<
     } else {
         pool.create(&dir)?
     };
-    let status = pool.bring_up(&local)?;
+    announce(&local, &pool.bring_up(&local)?).map(|()| ExitCode::SUCCESS)
+}
+
+pub fn announce(local: &Local, status: &Status) -> anyhow::Result<()> {
     let (workers, nodes) = (status.workers, status.worker_nodes.len());
     let keepers = status.keepers.iter().filter(|keeper| !keeper.retired).count();
     eprintln!("Ready. Workers: {workers}. Worker nodes: {nodes}. Keepers: {keepers}.");
     if let Some(url) = local.roster.console_url()? {
         eprintln!("Console: {url}");
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(())
 }
 
 impl Pool {
     pub fn create(&self, dir: &Path) -> anyhow::Result<Local> {
-        let rules = self.rules.for_charter()?;
+        self.create_with(dir, self.rules.for_charter()?)
+    }
+
+    pub fn create_with(&self, dir: &Path, rules: RuleSet) -> anyhow::Result<Local> {
         let default = DEFAULT_WORKERS.max(self.worker_nodes.unwrap_or(0));
         let size = self.workers.unwrap_or(PoolSize { min: default, max: default });
         let workers = size.min;
@@ -99,13 +107,27 @@ impl Pool {
         Ok(Local::create(dir, &charter, &sizes, per_node)?)
     }
 
-    /// Refuses what only a new cluster can have. The flags that made this one always pass.
+    /// Refuses what only a new cluster can have. The flags that made this one always pass, and so do
+    /// those that `reshape` has given it.
     fn check_against(&self, local: &Local) -> anyhow::Result<()> {
         let Charter { shape, founders, .. } = local.access.charter()?;
         let mut flags = self.shape.against(&shape)?;
         let keepers = local.roster.nodes()?.iter().filter(|node| node.role == Role::Keeper).count();
         let is_other = |asked: u16| ![founders.len(), keepers].contains(&asked.into());
-        flags.extend(self.keepers.is_some_and(is_other).then_some("--keepers"));
+        flags.extend(self.keepers.is_some_and(is_other).then_some("--keepers".into()));
+        let is_reshapable = |flag: &String| RESHAPABLE.iter().any(|it| flag.starts_with(it));
+        if !flags.is_empty() && flags.iter().all(is_reshapable) {
+            let was_down = local.roster.console_url()?.is_none();
+            let status =
+                local.up(&mut Client::connect(&local.access, patience(Some(READY_WITHIN)))?)?;
+            let Status { journals, partitions, retain_alerts, tuning, .. } = status;
+            let present = Shape { journals, partitions, retain_alerts, tuning, ..shape };
+            let still_other = self.shape.against(&present)?;
+            flags.retain(|flag| still_other.contains(flag));
+            if was_down && !flags.is_empty() {
+                local.down()?;
+            }
+        }
         if !flags.is_empty() {
             return Err(usage(format!(
                 "the cluster exists, and was made with another {}; leave that out, or give a new \
@@ -120,7 +142,7 @@ impl Pool {
     }
 
     /// The flags that made a cluster change nothing, even if the built-in rules have changed since.
-    fn apply_rules(&self, client: &mut Client) -> anyhow::Result<()> {
+    pub fn apply_rules(&self, client: &mut Client) -> anyhow::Result<()> {
         if !self.rules.given() {
             return Ok(());
         }

@@ -12,7 +12,7 @@ use crate::offline::{Dir, Run};
 const OURS: &str = "--network homes=100.64.0.0/10 --port-block 192.0.2.0/24=256@40001";
 
 /// Two subscribers of one NAT address and a stranger scan. Two strangers and a subscriber guess.
-fn shift() -> Lab {
+pub fn shift() -> Lab {
     let mut traffic = Traffic::every(5);
     for nth in 0..400 {
         traffic.between("192.0.2.50", &format!("198.18.{}.{}", nth % 200, nth / 200), 23).syn();
@@ -38,7 +38,7 @@ fn shift() -> Lab {
     lab
 }
 
-fn list(lab: &Lab, command: &str) -> Vec<Value> {
+pub fn list(lab: &Lab, command: &str) -> Vec<Value> {
     serde_json::from_str(&lab.seine(&format!("{command} --json --dir cluster")).exits(0).stdout)
         .unwrap()
 }

@@ -28,6 +28,20 @@ fn tuning_changes_under_traffic_and_outlasts_a_restart() {
 }
 
 #[test]
+fn up_takes_the_first_settings_and_the_present_ones_and_changes_none() {
+    let lab = Lab::up(Dir::new(), "--workers 1 --keepers 1 --tune batch_ms=50");
+    lab.seine("reshape --tune batch_ms=70 --tune pull_bytes=9999 --retain-alerts 9 --journals 2")
+        .exits(0);
+    lab.seine("up --tune batch_ms=50 --tune pull_bytes=9999").exits(0);
+    lab.seine("up --tune batch_ms=60").exits(2).says("--tune batch_ms");
+    assert_eq!(lab.status()["tuning"]["batch_ms"], 70);
+    lab.seine("down").exits(0);
+    lab.seine("up --retain-alerts 8").exits(2);
+    assert!(lab.nodes("keeper").is_empty());
+    lab.seine("up --tune batch_ms=70 --retain-alerts 9 --journals 2").exits(0);
+}
+
+#[test]
 fn retention_can_be_set_and_lifted() {
     let lab = Lab::up(Dir::new(), "--workers 1 --keepers 1");
     let ingest = |hour: u64| {

@@ -16,7 +16,7 @@ pub fn shell(lab: &Lab, script: &str) {
 }
 
 /// One alert for each of its SYNs.
-fn flood(lab: &Lab, nth: u64, seconds: u64) {
+pub fn flood(lab: &Lab, nth: u64, seconds: u64) {
     let start = 1_800_000_000 + 100 * nth;
     let trace = format!("gen:rate=100,seconds={seconds},flood=100,seed={nth},start={start}");
     lab.seine(&format!("ingest -r tap={trace} --wait")).exits(0);

@@ -58,7 +58,7 @@ fn wipe(run: &mut Run, keepers: &[ProcessId]) {
 }
 
 fn assert_nothing_lost(mut run: Run) {
-    run.nemesis.heals_at = run.site.world.now;
+    run.heal_now();
     run.converge().and_then(|()| run.audit()).unwrap();
     check(&run.site.scenario, &run.site.record.lock()).unwrap();
 }

@@ -1,0 +1,172 @@
+//! The log's side of a backup and of a restore.
+//!
+//! Saved alerts never change, so a backup reads them as any reader does. Only the incidents are set
+//! aside for it. A cluster that is founded for a restore serves nobody else until it has all parts.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seine_incidents::Piece;
+use seine_model::Time;
+use serde::{Deserialize, Serialize};
+
+use super::AlertLog;
+use super::incidents::{propose, put_marked, take_marked};
+use crate::group::state_machine::{Caller, Context, Rejection};
+use crate::message::alert_log::{Append, SavedAlert};
+use crate::message::backup::{BackupPart, BackupQuery, Export};
+use crate::message::incidents::{Annotation, Answer};
+use crate::message::map::Shape;
+use crate::message::tuning::ms;
+use crate::message::wire::WireError;
+
+/// An export that is not fetched for so long makes way for the next.
+const ABANDONED_AFTER: Duration = ms(10_000);
+const UNFINISHED: &str =
+    "its restore has not finished; if `seine restore` has stopped, run it again";
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Restore {
+    /// The backup whose parts are still to come.
+    awaited: Option<u64>,
+    parts: u64,
+    /// Where that backup ended: in the log, and in packet time.
+    pub end: Option<u64>,
+    pub time: Time,
+}
+
+impl Restore {
+    pub fn new(shape: &Shape) -> Self {
+        Self { awaited: shape.backup, ..Self::default() }
+    }
+
+    pub fn check_finished(&self) -> Result<(), Rejection> {
+        self.awaited.map_or(Ok(()), |_| Err(Rejection(UNFINISHED.into())))
+    }
+}
+
+/// The leader's part.
+#[derive(Default)]
+pub(super) struct Backups {
+    pub asking: VecDeque<(Caller, BackupQuery)>,
+    export: Option<SetAside>,
+}
+
+struct SetAside {
+    nonce: u64,
+    export: Export,
+    pieces: Vec<Bytes>,
+    until: Duration,
+}
+
+impl AlertLog {
+    pub(super) fn serve_backups(&self, backups: &mut Backups, context: &mut Context) {
+        let (now, Backups { asking, export: held }) = (context.now.uptime, backups);
+        let until = now + ABANDONED_AFTER;
+        for (caller, query) in std::mem::take(asking) {
+            let answer = match &query {
+                BackupQuery::Export { nonce } => {
+                    let held = held.get_or_insert_with(|| {
+                        let (export, pieces) = self.export(context);
+                        SetAside { nonce: *nonce, export, pieces, until }
+                    });
+                    Ok((held.nonce == *nonce).then(|| Answer::Exported(held.export.clone().into())))
+                }
+                BackupQuery::Fetch { export, piece } => {
+                    held.take_if(|it| it.export.id == *export && *piece >= it.pieces.len());
+                    let fetched = held.as_mut().filter(|it| it.export.id == *export).map(|it| {
+                        it.until = until;
+                        it.pieces[*piece].clone()
+                    });
+                    Ok(Some(Answer::Fetched(fetched)))
+                }
+                BackupQuery::Restore { backup, number, part } => {
+                    self.take_part(*backup, *number, part, context)
+                }
+            };
+            match answer {
+                Ok(Some(answer)) => context.answer(caller, &answer, Vec::new()),
+                Ok(None) => asking.push_back((caller, query)),
+                Err(rejection) => context.waiting.answer(caller, Err(rejection), context.out),
+            }
+        }
+        held.take_if(|it| it.until <= now);
+    }
+
+    fn export(&self, context: &Context) -> (Export, Vec<Bytes>) {
+        let shape = context.view.map.shape.clone();
+        let shape = Shape { secret: 0, password_key: None, backup: None, ..shape };
+        let pieces = self.incidents.pieces(shape.tuning.transfer_piece_bytes as usize);
+        let pieces = Vec::from_iter(pieces.map(|piece| put_marked(&piece, Vec::new())));
+        let id = context.run.wrapping_add(context.now.uptime.as_nanos() as u64);
+        (
+            Export {
+                id,
+                pieces: pieces.len(),
+                alerts: self.kept(),
+                shape,
+                restored_time: self.restore.time,
+            },
+            pieces,
+        )
+    }
+
+    /// `None` until the log has it.
+    fn take_part(
+        &self,
+        backup: u64,
+        number: u64,
+        part: &BackupPart,
+        context: &mut Context,
+    ) -> Result<Option<Answer>, Rejection> {
+        let out_of_order = || Err(Rejection("the backup's parts are out of order".into()));
+        if context.view.map.shape.backup != Some(backup) {
+            return Err(Rejection("it was not made from this backup".into()));
+        } else if number < self.restore.parts {
+            return Ok(Some(Answer::Restored));
+        } else if !context.settled {
+            return Ok(None);
+        } else if number > self.restore.parts || self.restore.awaited.is_none() {
+            return out_of_order();
+        }
+        let stored = match part {
+            BackupPart::Start { .. } if number > 0 => return out_of_order(),
+            BackupPart::Alerts(all) => {
+                // An earlier leader may have saved the first ones.
+                let new = &all[all.partition_point(|it| it.offset < self.len)..];
+                if new.iter().zip(self.len..).any(|(it, offset)| it.offset != offset) {
+                    return out_of_order();
+                }
+                for run in new.chunk_by(|one, next| one.saved_at == next.saved_at) {
+                    let SavedAlert { offset, saved_at, .. } = run[0];
+                    let alerts = run.iter().map(|it| it.alert.clone()).collect();
+                    context.propose(&Append { offset, saved_at, alerts });
+                }
+                BackupPart::Alerts(Vec::new())
+            }
+            BackupPart::Incidents(piece) => unpack_piece(piece).map(|_| part.clone())?,
+            BackupPart::Start { .. } | BackupPart::End { .. } => part.clone(),
+        };
+        propose(&Annotation::Restored(stored), context);
+        context.settled = false;
+        Ok(None)
+    }
+
+    pub(super) fn apply_part(&mut self, part: BackupPart) -> Result<(), WireError> {
+        match part {
+            BackupPart::Start { offset } => self.len = offset,
+            BackupPart::Alerts(_) => {}
+            BackupPart::Incidents(piece) => self.incidents.take_piece(unpack_piece(&piece)?),
+            BackupPart::End { time } => {
+                self.restore = Restore { awaited: None, end: Some(self.len), time, ..self.restore }
+            }
+        }
+        self.restore.parts += 1;
+        Ok(())
+    }
+}
+
+fn unpack_piece(bytes: &[u8]) -> Result<Piece, WireError> {
+    take_marked(bytes)?.ok_or(WireError::Malformed)
+}

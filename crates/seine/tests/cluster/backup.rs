@@ -1,0 +1,105 @@
+//! `seine backup` and `seine restore`.
+
+use std::fs;
+
+use crate::fixture::{Lab, finish, until};
+use crate::incidents::{list, shift};
+use crate::offline::{Dir, Run};
+use crate::restore::flood;
+
+fn restore(old: &Lab, new: &Lab) -> Run {
+    new.seine(&format!("restore --workers 1 --from {}", old.path("backup").display()))
+}
+
+fn alerts(lab: &Lab) -> String {
+    lab.seine("alerts").exits(0).stdout
+}
+
+#[test]
+fn a_restored_cluster_has_the_alerts_rules_and_decisions_and_goes_on() {
+    let old = shift();
+    let heaviest = list(&old, "incidents")[0]["id"].clone();
+    old.seine(&format!("incidents handle {}", heaviest.as_str().unwrap())).exits(0);
+    old.seine("silence add --client 203.0.113.7 --for 1h --why pentest").exits(0);
+    old.seine("rules apply --set address_scan.threshold=1").exits(0);
+    fs::write(old.path("feed"), "192.0.2.7\nevil.example\n").unwrap();
+    old.seine("lists load threats feed").exits(0);
+    old.seine("reshape --tune batch_ms=70").exits(0);
+    let forward =
+        |lab: &Lab, file| lab.seine(&format!("forward --once --to {}", old.path(file).display()));
+    forward(&old, "behind.json").exits(0);
+    old.seine("backup --to backup").exits(0);
+    old.seine("backup --to backup").exits(1).says("holds a backup already");
+    let all_of = |lab: &Lab| {
+        ["alerts", "incidents --json", "silence list", "blocklist", "rules show", "lists show"]
+            .map(|command| lab.seine(command).exits(0).stdout)
+    };
+    let saved = all_of(&old);
+    let count = saved[0].lines().count();
+    flood(&old, 1, 1);
+    forward(&old, "ahead.json").exits(0);
+    restore(&old, &old).exits(1).says("already holds a cluster");
+    old.seine("down").exits(0);
+
+    let new = Lab::new(Dir::new());
+    restore(&old, &new).exits(0);
+    assert_eq!(all_of(&new), saved);
+    let status = new.status();
+    assert!(status["alerts"] == count && status["tuning"]["batch_ms"] == 70);
+    for command in ["down", "up"] {
+        new.seine(command).exits(0);
+    }
+    assert_eq!(all_of(&new), saved);
+
+    flood(&new, 2, 2);
+    let longer = alerts(&new);
+    assert!(longer.len() > saved[0].len() && longer.starts_with(&saved[0]));
+    restore(&old, &new).exits(0);
+    forward(&new, "behind.json").exits(0);
+    assert_eq!(fs::read_to_string(old.path("behind.json")).unwrap(), longer);
+    forward(&new, "ahead.json").exits(1).says(&format!("--from {count}"));
+}
+
+#[test]
+fn a_damaged_or_partial_backup_is_refused_by_name_and_makes_nothing() {
+    let old = Lab::up(
+        Dir::new(),
+        "--keepers 1 --workers 1 --retain-alerts 50 --set address_scan.threshold=1",
+    );
+    (1..=3).for_each(|nth| flood(&old, nth, 1));
+    old.seine("backup --to backup").exits(0);
+    let new = Lab::new(Dir::new());
+    for name in ["SHA256SUMS", "backup.json", "alerts-000000.json", "incidents-000001"] {
+        let path = old.path("backup").join(name);
+        let whole = fs::read(&path).unwrap();
+        fs::write(&path, &whole[..whole.len() / 2]).unwrap();
+        restore(&old, &new).exits(1).says(name);
+        fs::remove_file(&path).unwrap();
+        restore(&old, &new).exits(1).says(name);
+        assert!(!new.cluster.dir.exists());
+        fs::write(&path, whole).unwrap();
+    }
+    restore(&old, &new).exits(0);
+    // Not even those that retention has dropped are saved again.
+    (1..=3).for_each(|nth| flood(&new, nth, 1));
+    assert_eq!(alerts(&new), alerts(&old));
+    assert!(!alerts(&new).contains(r#""log_offset":["0"]"#));
+}
+
+#[test]
+fn a_restore_across_machines_shows_nothing_until_it_has_been_finished() {
+    let old = Lab::up(Dir::new(), "--keepers 1 --workers 1 --set address_scan.threshold=1");
+    flood(&old, 1, 1);
+    old.seine("backup --to backup").exits(0);
+    let (new, from) = (Lab::new(Dir::new()), old.path("backup"));
+    let command =
+        format!("restore --from {} --keeper a={}", from.display(), seine_local::free_address());
+    let interrupted = new.spawn(&command);
+    until("the folders", || interrupted.stderr().contains("seine node --dir worker"));
+    drop(interrupted);
+    let _keeper = new.spawn("node --dir cluster/access/a --data data");
+    new.status_when("the founding", |_| true);
+    new.seine("alerts").exits(1).says("restore has not finished");
+    finish(new.spawn(&command)).exits(0);
+    assert_eq!(alerts(&new), alerts(&old));
+}
