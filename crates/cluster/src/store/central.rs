@@ -91,6 +91,18 @@ impl Progress {
         held.get(self.passed.saturating_sub(self.dropped) as usize..).unwrap_or_default()
     }
 
+    /// Tallies that the log lacks stay, since the engine can outlive this term and lead another.
+    fn drop_saved(&mut self, held: &mut Vec<Output>) {
+        let passed = &held[..held.len() - self.unsaved(held).len()];
+        let until = self.attempts.unsaved_since().unwrap_or(Time::MAX);
+        let saved = passed.iter().take_while(|output| output.time() < until).count();
+        // Moving the rest up then costs no more than was saved.
+        if saved >= held.len() - saved {
+            held.drain(..saved);
+            self.dropped += saved as u64;
+        }
+    }
+
     /// Returns when the next is due, if none is made now.
     fn offer(&mut self, held: &[Output], may_rest: bool, context: &mut Context) -> Duration {
         let (View { map, clock }, now) = (context.view, context.now.uptime);
@@ -164,16 +176,11 @@ impl Stage for ToAlertLog {
             false => progress.offer(&engine.held, may_rest, context),
         };
         let unsaved = progress.unsaved(&engine.held);
-        let saved = engine.held.len() - unsaved.len();
         let alerts_until = unsaved.first().map_or(engine.applied(), Output::time);
         let all_until = progress.attempts.unsaved_since().unwrap_or(Time::MAX).min(alerts_until);
         let until = if may_rest { alerts_until } else { all_until };
         engine.held_from = engine.held_from.max(all_until);
-        // Moving the rest up then costs no more than was saved.
-        if saved >= unsaved.len() {
-            engine.held.drain(..saved);
-            progress.dropped += saved as u64;
-        }
+        progress.drop_saved(&mut engine.held);
         let is_news = until >= *progress.began_at.get_or_insert(catalog.reached());
         let has_totals = catalog.inputs.unheard.is_empty();
         let Some(Taken { len: alerts, .. }) = answer.filter(|_| is_news && has_totals) else {
@@ -183,4 +190,19 @@ impl Stage for ToAlertLog {
         let saved = Saved { until, alerts, tally: engine.tally(catalog), partition_bytes };
         progress.notifier.tell(context, Note::Saved(saved)).min(due)
     }
+}
+
+#[test]
+fn a_tally_is_held_for_the_next_term_until_the_log_has_it() {
+    let (actor, rule) = (seine_incidents::Id(1), "scan".into());
+    let tally = Attempts { actor, rule, since: 1, count: 5, latest: 2 };
+    let (mut held, mut progress) = (vec![Output::Attempts(tally.clone())], Progress::default());
+    progress.attempts.add(tally);
+    progress.passed = 1;
+    progress.attempts.offer(Duration::ZERO, usize::MAX);
+    progress.drop_saved(&mut held);
+    assert_eq!(Progress::default().unsaved(&held).len(), 1);
+    progress.attempts.confirm();
+    progress.drop_saved(&mut held);
+    assert!(held.is_empty());
 }
