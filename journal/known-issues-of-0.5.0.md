@@ -15,7 +15,7 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 5 | A seal leaves the source open | fixed | `clients/seal-says-sealed-*` | The case of a takeover has no test. |
 | 6 | A restart beside a dead keeper | fixed; limit | `core/restart-beside-*` | A reboot waits. |
 | 7 | A removed founder misleads an empty keeper | open (tried) | | It now takes a reboot. Let the empty keeper answer while in doubt, or mark a restore. |
-| 8 | The forwarder repeats a write, or loses lines | fixed; limit | `a_slow_copytruncate_…` | The repeat is the limit. The fix repeats alerts in a new case. |
+| 8 | The forwarder repeats a write, or loses lines | fixed; limit | `a_slow_copytruncate_…`, `a_read_that_sets_no_…`, `without_its_state_it_knows_…` | It repeats where no trace is left. |
 | 9 | A torn last block | fixed; limit | `core/torn-last-block-* copy`, `a_bad_sector_costs_the_last_append_…` | A torn append whose copy was finished waits, as in 0.5.0. |
 | 10 | `seine up` revives old data | fixed | `operator/up-revives-* dead old` | |
 | 11 | Later keepers undo a restore | fixed; limit | `a_restored_cluster_has_…` | `seine restore` makes another cluster. Copied folders are the limit. |

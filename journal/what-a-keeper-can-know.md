@@ -10,7 +10,8 @@ the evidence that it counts. For most of them there was a place that the fault d
 | [A torn last block](bugs/j7-torn-sectors-and-empty-founders.md) | An append that a power loss cut short, and a confirmed one with a bad sector | The log's end, in a second block of each copy |
 | Empty founders with new folders | A first start, and a rebuilt site | The operator's folder, which granted every later keeper |
 | [A deposed leader's short page](bugs/k44-short-pages-and-abandoned-waits.md) | Silent followers, and followers that have elected another | A roll call |
-| [A slow `copytruncate`](bugs/n27-what-no-forwarder-can-know.md) | A copy before the last lines, and one after them | The file's access time |
+| [A slow `copytruncate`](bugs/n27-what-no-forwarder-can-know.md) | A copy before the last lines, and one after them | The file's access time, which the forwarder sets itself when inotify shows a read |
+| A forwarder with no state and no file | A dated rotation, and an export | An extended attribute of the folder. One of the file would not reach its copies. |
 
 ## The memo
 | Option | Verdict |

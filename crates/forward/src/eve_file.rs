@@ -58,6 +58,7 @@ impl EveFile {
             false => Record::starting_at(from.map_or_else(|| first_start(&path), Ok)?),
         };
         let present = recover(&path, &record).at(&path)?;
+        rotated::leave_trace(&path);
         let file = Self { path, state_path, present, _locks: locks };
         file.save()?;
         Ok(file)
@@ -90,6 +91,7 @@ impl EveFile {
         if let Some(folder) = self.moved_to() {
             self.present.record.rotated_to = Some(folder);
         }
+        self.present.mark_reads();
         release(&self.present.file);
         self.present = recover(&self.path, &self.present.record).at(&self.path)?;
         self.save()?;
@@ -125,6 +127,7 @@ impl EveFile {
         self.present.file.write_all(lines.as_bytes()).at(&self.path)?;
         self.present.len += lines.len() as u64;
         let is_in_place = self.is_untouched();
+        self.present.mark_reads();
         let written = self.present.file.metadata().at(&self.path)?;
         self.present.file.sync_data().at(&self.path)?;
         if is_in_place {

@@ -4,6 +4,7 @@ mod claim;
 mod edges;
 mod eve_file;
 mod provisional;
+mod reads;
 mod record;
 mod recovery;
 mod relay;

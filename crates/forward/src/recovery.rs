@@ -9,6 +9,7 @@ use rustix::fs::{OFlags, fcntl_setfl};
 
 use crate::claim::claim;
 use crate::edges::{Edges, Held};
+use crate::reads::Reads;
 use crate::record::{FileId, Record};
 use crate::rotated::{self, has_raced};
 
@@ -23,6 +24,13 @@ pub(crate) struct Present {
     pub record: Record,
     /// An unconfirmed write that came just after a truncation, ahead of the lines that it dropped.
     pub early: Option<Held>,
+    reads: Option<Reads>,
+}
+
+impl Present {
+    pub fn mark_reads(&self) {
+        self.reads.iter().for_each(|reads| reads.mark_on(&self.file));
+    }
 }
 
 pub(crate) fn recover(path: &Path, was: &Record) -> io::Result<Present> {
@@ -65,7 +73,7 @@ fn try_recover(path: &Path, was: &Record) -> io::Result<Present> {
     }
     record.writing = early.as_ref().map(|early| early.first..early.end());
     (record.file, record.begun_unix_s) = (Some(FileId::of(&found)), None);
-    Ok(Present { file, len, record, early })
+    Ok(Present { reads: Reads::watch(&file).ok(), file, len, record, early })
 }
 
 /// Moves the record's end to where its file really ended. That differs only after a write that was

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use flate2::read::MultiGzDecoder;
+use rustix::fs::{XattrFlags, getxattr, setxattr};
 
 use crate::edges::{Edges, Held, Mark};
 use crate::record::{FileId, Record};
@@ -20,6 +21,18 @@ const COMPRESSED_WITHIN: Duration = Duration::from_secs(5);
 /// Hidden, so that a pattern such as `eve.json*` neither rotates nor ships it.
 pub(crate) fn state_folder(path: &Path) -> PathBuf {
     path.with_file_name(format!(".{}.forwarder", path.file_name().unwrap_or_default().display()))
+}
+
+/// The folder, and the attribute of it that says that this file has had a forwarder.
+fn trace(path: &Path) -> (PathBuf, String) {
+    let name = path.file_name().unwrap_or_default().display();
+    (path.with_file_name("."), format!("user.seine.forwarded.{name}"))
+}
+
+/// It outlives the state and the file, where the file system has such attributes.
+pub(crate) fn leave_trace(path: &Path) {
+    let (folder, attribute) = trace(path);
+    _ = setxattr(folder, attribute, b"1", XattrFlags::empty());
 }
 
 pub(crate) struct Neighbour {
@@ -193,9 +206,12 @@ pub(crate) fn copied(
 pub(crate) fn furthest_end(path: &Path) -> io::Result<Option<u64>> {
     let record = Record::default();
     // People name their exports so too. Rotation keeps a file's mode, and a shell gives another.
+    let (folder, attribute) = trace(path);
+    let is_first = getxattr(folder, attribute, &mut [0_u8; 1]).is_err();
     let dated = format!("{}-", path.file_stem().unwrap_or_default().display());
     let is_export = |file: &Neighbour| {
         file.path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(&dated))
+            && is_first
             && path.extension().is_some()
             && file.metadata.mode() & 0o777 != FILE_MODE
     };

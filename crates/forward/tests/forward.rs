@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::ops::Range;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -362,6 +362,32 @@ fn a_slow_copytruncate_repeats_only_what_came_after_its_copy_and_only_once() {
         File::create(logs.path("")).unwrap().set_modified(later).unwrap();
         assert_eq!(logs.open().next(), next);
     }
+}
+
+#[test]
+fn a_read_that_sets_no_access_time_spares_its_lines_a_repeat() {
+    let (logs, later) = (Logs::new(), SystemTime::now() + Duration::from_secs(3_600));
+    let mut file = logs.open();
+    catch_up(&mut file, 3);
+    let reader = File::options().read(true).custom_flags(libc::O_NOATIME).open(logs.path(""));
+    assert_eq!(std::io::read_to_string(reader.unwrap()).unwrap(), lines(0..3));
+    catch_up(&mut file, 5);
+    File::create(logs.path("")).unwrap().set_modified(later).unwrap();
+    catch_up(&mut file, 5);
+    assert_eq!(logs.all(), lines(3..5));
+}
+
+#[test]
+#[ignore = "needs extended attributes in the temporary folder"]
+fn without_its_state_it_knows_a_dated_rotation_of_any_mode() {
+    let logs = Logs::new();
+    catch_up(&mut logs.open(), 5);
+    let rotated = logs.dir.path().join("eve-20270107.json");
+    fs::rename(logs.path(""), &rotated).unwrap();
+    fs::set_permissions(rotated, fs::Permissions::from_mode(0o644)).unwrap();
+    fs::remove_dir_all(logs.state_path().parent().unwrap()).unwrap();
+    let error = EveFile::open(&logs.path(""), None).err().unwrap().to_string();
+    assert!(error.contains("--from 5"), "{error}");
 }
 
 #[test]
