@@ -8,13 +8,13 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 
 | Row | Issue | State | Test of the fix | What is left |
 |---|---|---|---|---|
-| 1 | Empty founders found a second cluster | fixed; open (tried) | `operator/empty-founders-* regranted` | Unused folders from `seine init`. Let founding take a command. |
+| 1 | Empty founders found a second cluster | fixed; limit | `operator/empty-founders-* regranted`, `the_founders_folders_from_init_…` | Copies of the folders from before the cluster grew. |
 | 2 | A dead tap holds all alerts; so does a live one after an upgrade | fixed; limit | `a_dead_tap_with_no_standby_…`, `operator/tap-waits-if-*` | Saved alerts wait. |
 | 3 | A dead standby or writer holds all alerts | fixed; limit | `a_standby_that_was_stopped_in_an_outage_…`, `a_standby_that_restarted_in_an_outage_…` | Saved alerts wait for another machine. |
 | 4 | A successor fails as the old ingress ends | fixed | `live/successor-that-fails-as-*` | |
 | 5 | A seal leaves the source open | fixed | `clients/seal-says-sealed-*` | The case of a takeover has no test. |
 | 6 | A restart beside a dead keeper | fixed; limit | `core/restart-beside-*` | A reboot waits. |
-| 7 | A removed founder misleads an empty keeper | open (tried) | | It now takes a reboot. Let the empty keeper answer while in doubt, or mark a restore. |
+| 7 | A removed founder misleads an empty keeper | fixed | `an_empty_keeper_that_a_removed_founder_…`, `operator/removed-founder-* reboot` | That keeper stays in doubt, and is named. |
 | 8 | The forwarder repeats a write, or loses lines | fixed; limit | `a_slow_copytruncate_…`, `a_read_that_sets_no_…`, `without_its_state_it_knows_…` | It repeats where no trace is left. |
 | 9 | A torn last block | fixed; limit | `core/torn-last-block-* copy`, `a_bad_sector_costs_the_last_append_…` | A torn append whose copy was finished waits, as in 0.5.0. |
 | 10 | `seine up` revives old data | fixed | `operator/up-revives-* dead old` | |

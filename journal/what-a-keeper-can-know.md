@@ -55,9 +55,16 @@ The same idea mends three faults of the cluster's time: a tap's uptime runs on w
 - [An ingress that restarts in an outage](bugs/slow-clocks-and-a-restarted-ingress.md) now counts on from its spool, which says when the boot began. After a reboot it cannot.
 - A tap was not believed beyond 10 minutes after packet time. It now is up to 10 minutes after the clocks, and beyond that if the clocks are behind packet time and no stored lead explains that. By reading, clocks that hide over 10 minutes of a still longer outage leave alerts late, as before.
 
+## An empty keeper in doubt
+It cannot tell a removed founder from a restored one, and [to let it choose](bugs/removed-founder-misled-an-empty-keeper.md) undid a restore. But the others need only its answer, not its vote.
+So for each group of which it has no entry, it now tells even a keeper that it doubts that it has nothing. They go on as two of three, and it stays in doubt.
+
+## Founding by a command
+That would end the second cluster for good, but 0.5.0's manual says that a cluster forms once its keepers are up, so every deployment script would hang. A charter that lapses after a day
+would do that to fewer, and later. Instead, the folders that the operator keeps now learn of later keepers, so only older copies are left.
+
 ## What stays
 | Case | The two runs with the same files and frames |
 |---|---|
-| Empty founders with unused copies of the folders from `seine init` | The first start, and a rebuilt site whose later keepers are away |
-| Later keepers undo a restore | [An old disk whose peers were replaced, and the first restored keeper](bugs/two-histories-mix.md) |
-| A removed founder misleads an empty keeper | A founder that died and was removed, and the same founder restored from a snapshot of just before its death, beside a keeper whose copy is missing. Control could record the last map that a dead keeper had, but those two have the same, and the second run's restore would be undone. |
+| Empty founders with folders from before the cluster grew | The first start, and a rebuilt site whose later keepers are away |
+| Later keepers undo a restore from copied folders | [An old disk whose peers were replaced, and the first restored keeper](bugs/two-histories-mix.md) |

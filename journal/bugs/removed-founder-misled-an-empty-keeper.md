@@ -3,4 +3,4 @@
 - **Cause.** With no map, it believed the founder's stale one, in which it holds data. It then took the present keepers for leftovers of a restore, for as long as the founder kept speaking.
 - **Tried and undone** (39d6b257). A keeper that began with no map believed the later one after 10 s, whoever else spoke. That mended it, but its check then undid a restore in silence:
   the empty keeper cannot tell a stale founder from a restored one (`operator/empty-keeper-undoes-*`). A wait that the status names is the lesser harm.
-- **Open.** `operator/removed-founder-misleads-*`. Stopping the removed founder ends the wait, and nothing is lost.
+- **Fixed** [later](../what-a-keeper-can-know.md#an-empty-keeper-in-doubt): it answers them while it doubts them.

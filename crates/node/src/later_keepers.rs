@@ -33,8 +33,21 @@ pub(crate) fn save(dir: &Path, cluster: u64, keepers: Vec<KeeperInfo>) -> Result
 }
 
 impl Access {
+    /// Notes the keepers that now hold data, also in the founders' folders that `seine init` has left
+    /// here, since a rebuilt machine may get its own from there again.
+    pub fn note_holders(&self, holders: &[KeeperInfo], removed: Option<&str>) {
+        self.note_keepers(holders, removed);
+        let Some(charter) = self.charter().ok().filter(|_| !self.is_local()) else { return };
+        let later =
+            Vec::from_iter(holders.iter().filter(|it| !charter.founds_control(it)).cloned());
+        for founder in charter.founders.iter().filter(|it| charter.founds_control(it)) {
+            // It may have been moved to its machine.
+            _ = save(&self.dir.join("access").join(&founder.name), charter.id, later.clone());
+        }
+    }
+
     /// In a folder that can grant, lists the `present` keepers, and no longer the `removed` one.
-    pub fn note_keepers(&self, present: &[KeeperInfo], removed: Option<&str>) {
+    pub(crate) fn note_keepers(&self, present: &[KeeperInfo], removed: Option<&str>) {
         let can_grant = self.dir.join(Authority::FILE_NAME).exists();
         let Some(charter) = self.charter().ok().filter(|_| can_grant) else { return };
         let mut later = load(&self.dir, charter.id);

@@ -26,6 +26,6 @@ pub use disk::{Disk, FileDisk, MemoryDisk, Part};
 pub use error::Error;
 pub use membership::Membership;
 pub use position::Position;
-pub use rejoin::GroupState;
+pub use rejoin::{Blank, GroupState};
 pub use replica::{Committed, MAX_ENTRY_BYTES, Replica};
 pub use status::Status;

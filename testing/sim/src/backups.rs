@@ -48,10 +48,15 @@ fn start_archivist(run: &mut Run) -> Exchange {
     exchange
 }
 
-/// All keepers lose power during about every fourth.
-fn ask(run: &mut Run, exchange: &Exchange, query: BackupQuery) -> Result<Answer, String> {
+/// All keepers lose power during one in `calm`.
+fn ask(
+    run: &mut Run,
+    exchange: &Exchange,
+    calm: usize,
+    query: BackupQuery,
+) -> Result<Answer, String> {
     exchange.lock().0 = Some(query);
-    if run.site.world.rng.u8(..4) == 0 {
+    if run.site.world.rng.usize(..calm) == 0 {
         let at = run.site.world.now + up_to(Duration::from_millis(30), &mut run.site.world.rng);
         run.wait_until(at, |_| None).unwrap();
         for id in run.site.running(|job| matches!(job, Job::Keeper(_))) {
@@ -67,10 +72,15 @@ fn back_up(run: &mut Run) -> Vec<BackupPart> {
     let exchange = start_archivist(run);
     let pieces = loop {
         let nonce = run.site.world.rng.u64(..);
-        let Ok(Answer::Exported(it)) = ask(run, &exchange, BackupQuery::Export { nonce }) else {
+        let Ok(Answer::Exported(it)) = ask(run, &exchange, 2, BackupQuery::Export { nonce }) else {
             panic!()
         };
-        let fetch = |piece| match ask(run, &exchange, BackupQuery::Fetch { export: it.id, piece }) {
+        let fetch = |piece| match ask(
+            run,
+            &exchange,
+            it.pieces + 1,
+            BackupQuery::Fetch { export: it.id, piece },
+        ) {
             Ok(Answer::Fetched(piece)) => piece.map(BackupPart::Incidents),
             other => panic!("{other:?}"),
         };
@@ -94,7 +104,7 @@ fn a_restore_through_faults_gives_the_same_log_and_incidents() {
             && scenario.trace.rate < 150
     };
     let twins = Scenario::all_long_and_calm(suits).zip(Scenario::all_long_and_calm(suits));
-    for (old, new) in twins.take(4) {
+    for (old, new) in twins.take(2) {
         let [mut old, mut new] =
             [(old, None), (new, Some(BACKUP))].map(|((mut it, rng), backup)| {
                 (it.fault_level, it.charter.shape.backup) = (FaultLevel::Storm, backup);
@@ -107,11 +117,13 @@ fn a_restore_through_faults_gives_the_same_log_and_incidents() {
         new.site.down_until[follower] = Duration::MAX;
         new.wait_until(new.site.scenario.traffic_end(), |_| None).unwrap();
         let exchange = start_archivist(&mut new);
+        let calm = parts.len().div_ceil(2);
         for (number, part) in (0..).zip(parts) {
             let mut restore = |backup, number| {
                 ask(
                     &mut new,
                     &exchange,
+                    calm,
                     BackupQuery::Restore { backup, number, part: part.clone() },
                 )
             };

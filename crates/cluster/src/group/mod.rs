@@ -1,6 +1,7 @@
 //! One keeper's replica of one group: the glue between Raft and a [`StateMachine`].
 
 pub(crate) mod background;
+pub(crate) mod bystander;
 mod group_commit;
 mod open;
 mod requests;
@@ -16,6 +17,7 @@ use seine_model::{GOLDEN_RATIO, Role};
 use seine_replica::{Config, Disk, Replica};
 
 pub use self::background::Background;
+use self::bystander::Bystander;
 use self::open::Open;
 use self::senders::Senders;
 use crate::actor::vitals::Vitals;
@@ -83,12 +85,13 @@ pub(crate) struct Group<M: StateMachine> {
     open: Option<Open<M>>,
     reopen_at: Duration,
     senders: Senders,
+    bystander: Option<Bystander>,
 }
 
 impl<M: StateMachine> Group<M> {
     pub fn new(env: ReplicaEnv, new_machine: impl Fn(&View) -> M + Send + 'static) -> Self {
-        let (open, reopen_at, senders) = Default::default();
-        Self { env, new_machine: Box::new(new_machine), open, reopen_at, senders }
+        let (open, reopen_at, senders, bystander) = Default::default();
+        Self { env, new_machine: Box::new(new_machine), open, reopen_at, senders, bystander }
     }
 
     fn reopen(&mut self, now: Now) -> Result<Open<M>, Rejection> {
@@ -138,6 +141,13 @@ impl<M: StateMachine> Actor for Group<M> {
     }
 
     fn handle(&mut self, now: Now, input: Input, out: &mut dyn Outbox) {
+        let ReplicaEnv { keeper, view, seed, .. } = &self.env;
+        if Bystander::is_asked(*keeper, view, &input)
+            && self.open.as_ref().is_some_and(|open| open.replica.is_blank())
+        {
+            let bystander = self.bystander.get_or_insert_with(|| Bystander::new(!seed));
+            return bystander.answer(view.map.address(*keeper), view, &input, out);
+        }
         match &input {
             Input::View(view) => {
                 // Its machine was made for a charter that is not the cluster's, or for other sizes.

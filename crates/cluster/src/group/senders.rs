@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::ReplicaEnv;
 use crate::actor::{Outbox, Peer};
-use crate::message::map::KeeperId;
+use crate::message::map::{Address, KeeperId, Map};
 use crate::message::wire::{self, Kind, Port, Route};
 
 const REMEMBERED_RUNS: usize = 1_024;
@@ -19,12 +19,22 @@ pub(super) struct Senders {
     replaced: VecDeque<u64>,
 }
 
+impl Route {
+    pub(super) fn new(
+        map: &Map,
+        (from, address): (KeeperId, Option<&Address>),
+        run: u64,
+        to: KeeperId,
+    ) -> Self {
+        let from_address = address.map(|address| crc32fast::hash(address.as_bytes()));
+        let descent = map.history.descent(map.version);
+        Self { cluster: map.cluster(), descent, from, from_address, run, to }
+    }
+}
+
 impl ReplicaEnv {
     pub(super) fn route(&self, from: KeeperId, run: u64, to: KeeperId) -> Route {
-        let map = &self.view.map;
-        let from_address = map.address(from).map(|address| crc32fast::hash(address.as_bytes()));
-        let descent = map.history.descent(map.version);
-        Route { cluster: map.cluster(), descent, from, from_address, run, to }
+        Route::new(&self.view.map, (from, self.view.map.address(from)), run, to)
     }
 }
 
@@ -32,9 +42,7 @@ impl Senders {
     pub fn admit(&mut self, env: &ReplicaEnv, route: Route, out: &mut dyn Outbox) -> bool {
         let (Route { from, run, descent, .. }, map) = (route, &env.view.map);
         let expected = Route { descent, ..env.route(from, run, env.keeper) };
-        // It may be left over from before a restore.
-        let is_doubted = env.view.clock.index == 0 && map.version > 0 && !map.is_holder(from);
-        if route != expected || is_doubted || !map.history.is_kin(map.version, descent) {
+        if route != expected || env.view.doubts(from) || !map.history.is_kin(map.version, descent) {
             return false;
         } else if self.latest.get(&from) == Some(&run) {
             return true;

@@ -28,6 +28,7 @@ use crate::actor::{Actor, Handicaps, Input, Now, Outbox, Peer};
 use crate::alert_log::AlertLog;
 use crate::checkpoint_store::CheckpointStore;
 use crate::control::Control;
+use crate::group::bystander::Bystander;
 use crate::group::state_machine::Caller;
 use crate::group::{Background, DiskOpener, Group, ReplicaEnv};
 use crate::journal::Journal;
@@ -47,6 +48,8 @@ const EACH_HINT_FOR: Duration = Duration::from_millis(250);
 /// What a keeper needs from the machine that it runs on.
 pub trait KeeperHost: Send {
     fn disk(&mut self, group: GroupId) -> DiskOpener;
+    /// Whether the disk may have any of that group's data.
+    fn has_data(&mut self, group: GroupId) -> bool;
     fn background(&mut self, group: GroupId) -> Background;
     /// Runs the actor, and routes to it the frames for its group. Frames for a group that is
     /// not running go to the keeper.
@@ -91,6 +94,8 @@ pub struct Keeper {
     /// The groups that reshapes have ended, and that it has deleted since it started.
     ended: BTreeSet<GroupId>,
     gossip: Gossip,
+    /// For the groups that it does not host.
+    bystanders: BTreeMap<GroupId, Bystander>,
     fellows: Fellows,
     relayer: Relayer,
     clock: SteadyClock,
@@ -147,6 +152,7 @@ impl Keeper {
             hosted: BTreeSet::new(),
             ended: BTreeSet::new(),
             gossip,
+            bystanders: BTreeMap::new(),
             fellows: Fellows::default(),
             clock: SteadyClock::default(),
             pulse: Pulse::default(),
@@ -299,6 +305,15 @@ impl Actor for Keeper {
     }
 
     fn handle(&mut self, now: Now, input: Input, out: &mut dyn Outbox) {
+        if let Input::Message { message: Message { to: Port::Group(group), .. }, .. } = input
+            && let Some(view) = &self.control.view
+            && Bystander::is_asked(self.me.id(), view, &input)
+            && !self.host.has_data(group)
+        {
+            let bystander =
+                self.bystanders.entry(group).or_insert(Bystander::new(self.nonce.swap_bytes()));
+            return bystander.answer(Some(&self.me.address), view, &input, out);
+        }
         match input {
             Input::Message { connection, message, .. } if message.to != Port::Node => {
                 turn_away(now, connection, &message, &self.me, &self.map, out);

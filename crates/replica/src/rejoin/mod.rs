@@ -4,12 +4,14 @@
 //! all that it may have promised in earlier runs. It then casts no vote in their highest term, and
 //! backs no candidate, itself included, whose log ends below their best, the *floor*.
 
+mod blank;
 mod memo;
 #[cfg(test)]
 mod model;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use blank::Blank;
 pub use memo::Memo;
 use serde::{Deserialize, Serialize};
 

@@ -159,6 +159,11 @@ impl Replica {
         Some(self.consensus.propose(false, data, seal))
     }
 
+    /// Whether it has no entry, not even one that it cannot read.
+    pub fn is_blank(&self) -> bool {
+        self.consensus.last().index == 0 && !self.is_unreadable()
+    }
+
     /// False while the next `drive` has entries to write and sync.
     pub fn is_written(&self) -> bool {
         self.consensus.store().is_written()

@@ -88,7 +88,7 @@ fn wait(cluster: &ClusterArgs) -> anyhow::Result<()> {
     let survey = Client::connect(&access, patience(None))?.survey_until(&[], Survey::is_whole)?;
     let seen =
         survey.keepers.into_iter().map(|it| KeeperInfo { name: it.name, address: it.address });
-    access.note_keepers(&Vec::from_iter(seen), None);
+    access.note_holders(&Vec::from_iter(seen), None);
     eprintln!("Every replica has caught up.");
     Ok(())
 }
@@ -160,7 +160,9 @@ fn remove(cluster: &ClusterArgs, name: String) -> anyhow::Result<()> {
     if let Some(local) = Local::open(&cluster.dir)? {
         local.remove(|node| node.name == name)?;
     }
-    cluster.access()?.note_keepers(&[], Some(&name));
+    let holders = status.keepers.into_iter().filter(|it| it.replicas > 0);
+    let holders = holders.map(|it| KeeperInfo { name: it.name, address: it.address });
+    cluster.access()?.note_holders(&Vec::from_iter(holders), Some(&name));
     eprintln!("{name} holds nothing now.");
     Ok(())
 }

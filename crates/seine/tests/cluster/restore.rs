@@ -96,3 +96,27 @@ fn a_keeper_that_was_removed_since_is_started_for_a_restore_or_a_fresh_start() {
         assert_eq!(lab.nodes("keeper").len(), 4);
     }
 }
+
+#[test]
+fn the_founders_folders_from_init_learn_of_later_keepers() {
+    let lab = Lab::new(Dir::new());
+    let [first, second] = [(); 2].map(|()| seine_local::free_address());
+    lab.seine(&format!("init --keeper a={first} --shards 8")).exits(0);
+    let build_machine = || {
+        shell(&lab, "rm -rf a data-a; cp -a cluster/access/a a");
+        lab.spawn("node --dir a --data data-a")
+    };
+    let founder = build_machine();
+    lab.seine("grant keeper later --out later").exits(0);
+    lab.status_when("the founding", |_| true);
+    let later = lab.spawn(&format!("node --dir later --data data-later --address {second}"));
+    let is_up = |it: &serde_json::Value| it["name"] == "later" && it["up"] == true;
+    lab.status_when("the later one", |status| {
+        status["keepers"].as_array().unwrap().iter().any(is_up)
+    });
+    lab.seine("keepers remove a").exits(0);
+    drop((later, founder));
+    let _rebuilt = build_machine();
+    let wait = lab.spawn("keepers wait");
+    until("its wait", || wait.stderr().contains("waits for later"));
+}

@@ -113,6 +113,10 @@ impl KeeperHost for Hardware {
         })
     }
 
+    fn has_data(&mut self, group: GroupId) -> bool {
+        self.state().storage.disks.contains_key(&group)
+    }
+
     fn background(&mut self, _: GroupId) -> Background {
         let hardware = self.clone();
         Box::new(move |job| {

@@ -380,6 +380,39 @@ fn an_old_disk_whose_peers_have_all_been_replaced_catches_up_by_itself() {
     assert_nothing_lost(run);
 }
 
+#[test]
+fn an_empty_keeper_that_a_removed_founder_misleads_lets_the_others_resume() {
+    let mut run = founded(3, 3);
+    let founders = run.members("control");
+    let later = run.site.all(|job| matches!(job, Job::Keeper(3..)));
+    let (stale, emptied) = (&founders[2..], &later[..1]);
+    resume(&mut run, emptied, 0);
+    wait(&mut run, 5);
+    run.wait_for_moves().unwrap();
+    let at_its_death = copy_disks(&run, stale);
+    run.grow().unwrap();
+    run.retire(&founders);
+    run.wait_for_moves().unwrap();
+    wait(&mut run, 2);
+    stop(&mut run, &[&founders[..], &later].concat());
+    put_back(&run, stale, at_its_death);
+    // A copy has no memos.
+    put_back(&run, &later, copy_disks(&run, &later));
+    wipe(&mut run, emptied);
+    resume(&mut run, &[stale, emptied].concat(), 0);
+    resume(&mut run, &later[1..], 3);
+    // The administrator knows only the founders, so it gets no status. An election shows on a disk.
+    let sizes = |run: &Run| {
+        let hardware = run.site.hardware(later[1]);
+        Vec::from_iter(hardware.state().storage.disks.values().map(MemoryDisk::used_bytes))
+    };
+    let before = sizes(&run);
+    wait(&mut run, 13);
+    assert!(sizes(&run).iter().zip(before).all(|(now, before)| *now != before), "a group waits");
+    wipe(&mut run, &[stale, emptied].concat());
+    assert_nothing_lost(run);
+}
+
 /// The first restored keeper has the files and hears the frames of the old disk above.
 #[test]
 #[should_panic(expected = "the restore is undone")]
