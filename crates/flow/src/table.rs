@@ -163,19 +163,27 @@ impl<R: Copy + Default> Table<R> {
     /// Adds a record whose key it lacks, unless that needs [`Self::make_room`].
     #[inline(always)]
     pub fn try_add(&mut self, hash: u64, record: R) -> Option<Place> {
+        self.add_within(LONGEST_PROBE, hash, record)
+    }
+
+    #[inline(always)]
+    fn add_within(&mut self, patience: usize, hash: u64, record: R) -> Option<Place> {
         let index = self.part_of(hash);
         let part = self.parts.get_mut(index).filter(|part| part.has_room(1))?;
-        let slot = part.add(hash, record, LONGEST_PROBE)?;
+        let slot = part.add(hash, record, patience)?;
         Some(Place { part: index as u32, slot: slot as u32 })
     }
 
     #[inline(always)]
     pub fn add(&mut self, hash: u64, record: R, reaper: &mut impl Reaper<R>) -> Place {
+        let mut patience = LONGEST_PROBE;
         loop {
-            match self.try_add(hash, record) {
+            match self.add_within(patience, hash, record) {
                 Some(place) => return place,
                 None => self.make_room(hash, 1, reaper),
             }
+            // Hashes that lie close together do so at every size.
+            patience = usize::MAX;
         }
     }
 
@@ -399,4 +407,24 @@ impl<R: Copy + Default> Part<R> {
         let old = std::mem::replace(self, Self::new(groups, self.lap));
         old.records().for_each(|record| _ = self.add(reaper.hash(record), *record, usize::MAX));
     }
+}
+
+#[test]
+fn records_with_one_hash_all_find_room() {
+    struct OneHash;
+    impl Reaper<usize> for OneHash {
+        const LONGEST_LAP: Time = SECOND;
+
+        fn hash(&self, _: &usize) -> u64 {
+            0
+        }
+
+        fn has_expired(&self, _: &usize) -> bool {
+            false
+        }
+    }
+
+    let (mut table, mut records) = (Table::default(), 0..2 * LONGEST_PROBE * SLOTS);
+    records.clone().for_each(|record| _ = table.add(0, record, &mut OneHash));
+    assert!(records.all(|record| table.find(0, |it| *it == record).is_some()));
 }
