@@ -104,11 +104,14 @@ impl Memories {
         let sample = Vec::from_iter(self.table.records().take(SAMPLED).filter_map(spelled));
         let sample = Vec::from_iter(sample.iter().map(|(it, deadline)| it.row(*deadline)));
         if rows.learn(0, &sample, SAMPLED) {
-            let all = std::mem::take(&mut self.table);
+            // A stem takes only its first entries. In the table's order, those that are left would
+            // all have high hashes, and crowd its end.
+            let mut all = Vec::from_iter(std::mem::take(&mut self.table).records().copied());
+            all.sort_unstable_by_key(|entry| (entry.deadline(), entry.name, entry.rest));
             let stems =
-                |ahead| all.records().skip(ahead).map(|it| Spelled::of(it.name(), 0).key().stem);
+                |ahead| all.iter().skip(ahead).map(|it| Spelled::of(it.name(), 0).key().stem);
             let (mut far, mut near) = (stems(2 * PUTS_AHEAD), stems(PUTS_AHEAD));
-            let kept = Vec::from_iter(all.records().filter(|entry| {
+            let kept = Vec::from_iter(all.iter().filter(|entry| {
                 rows.prefetch(far.next(), near.next());
                 let Some((it, deadline)) = spelled(entry) else { return entry.deadline() > now };
                 let is_taken = rows.put([it.row(deadline)].into_iter());
@@ -159,4 +162,16 @@ fn packed_entries_are_found_saved_and_layered_like_the_others() {
         }
     }
     assert!(found > 30_000 && memories.table.len() < 10_000, "{found} {}", memories.table.len());
+}
+
+#[test]
+fn the_entries_that_full_stems_leave_behind_have_hashes_of_any_size() {
+    let mut memories = Memories::new(crate::key::Seed::new(1));
+    for nth in 0..6_400 {
+        memories.find_or_add(Name((nth % 64) << 40 | nth, 443), 0, Some(3), 60 * SECOND);
+    }
+    memories.sweep(SECOND, SECOND);
+    let is_low = |entry: &&Entry| memories.hash(entry.name()) < u64::MAX / 4;
+    let (low, all) = (memories.table.records().filter(is_low).count(), memories.table.len());
+    assert!((3_000..4_000).contains(&all) && low > all / 5, "{low} of {all}");
 }
