@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use seine_capture::Zones;
-use seine_cluster::{Charter, KeeperInfo, MemoryLimit, PoolSize, Shape, Tuning};
+use seine_cluster::{Charter, KeeperInfo, MemoryLimit, PoolSize, Shape, Tier, Tuning};
 use seine_local::Local;
 use seine_node::{Access, Client, Desk, Patience, random};
 use seine_rules::RuleSet;
@@ -60,9 +60,9 @@ pub fn memory(text: &str) -> Result<u64, String> {
     (bytes >= least).then_some(bytes).ok_or(format!("a node needs at least {}", ByteSize(least)))
 }
 
-/// What is fixed when a cluster is founded.
+/// What a cluster is founded with.
 #[derive(Clone, Debug, Default, clap::Args)]
-#[command(about = None, long_about = None, next_help_heading = "Fixed when the cluster is made")]
+#[command(about = None, long_about = None, next_help_heading = "For a new cluster")]
 pub struct ShapeArgs {
     /// Copies of all replicated data: 3 survive one failed keeper, 5 survive two [default: 5 with exactly five keepers, otherwise 3]
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=7))]
@@ -72,11 +72,11 @@ pub struct ShapeArgs {
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=16_384))]
     pub shards: Option<u16>,
 
-    /// Groups that hold packets; each source writes to one [default: one for each keeper; 1 on one machine with no spare keeper]
+    /// Groups that hold packets; each source writes to one [default: they follow the keepers and taps]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1_024))]
     pub journals: Option<u16>,
 
-    /// Groups that hold shared rule state [default: two for every three keepers; 1 on one machine with no spare keeper]
+    /// Groups that hold shared rule state [default: they follow the keepers]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1_024))]
     pub partitions: Option<u16>,
 
@@ -130,9 +130,15 @@ impl ShapeArgs {
             retain_alerts: self.retain_alerts.or(saved.and_then(|it| it.retain_alerts)),
             tuning: self.tuning(saved.map_or(&Tuning::default(), |it| &it.tuning))?,
             backup: saved.and_then(|it| it.backup),
-            follows: Vec::new(),
+            follows: self.follows(),
         };
         Ok(Charter { id: random(), shape, founders, rules, workers })
+    }
+
+    /// The tiers that were given no number.
+    pub fn follows(&self) -> Vec<Tier> {
+        let counts = Tier::ALL.into_iter().zip([self.journals, self.partitions]);
+        counts.filter_map(|(tier, count)| count.is_none().then_some(tier)).collect()
     }
 
     /// The flags that ask for something else than this shape.

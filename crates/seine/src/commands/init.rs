@@ -66,7 +66,8 @@ pub fn create(
     rules: RuleSet,
     workers: Option<PoolSize>,
 ) -> anyhow::Result<()> {
-    // A cluster across machines is likely to grow, and these cannot.
+    // A cluster across machines is likely to grow, so it starts wider.
+    let follows = shape.follows();
     shape.shards.get_or_insert(1_024);
     shape.journals.get_or_insert(keepers.len() as u16);
     shape.partitions.get_or_insert(Shape::partitions_for(keepers.len() as u16));
@@ -78,7 +79,8 @@ pub fn create(
             "`{twice}` is taken; each keeper needs its own name and address"
         )));
     }
-    let charter = shape.charter(keepers.into(), rules, workers)?;
+    let mut charter = shape.charter(keepers.into(), rules, workers)?;
+    charter.shape.follows = follows;
     let access = seine_node::found(dir, &charter)?;
     let roles = keepers.iter().map(|keeper| (Role::Keeper, &*keeper.name));
     for (role, name) in roles.chain(SHARED_ROLES) {
