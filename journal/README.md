@@ -115,6 +115,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Hot keys, and the other hard cases](hot-keys.md)
 - [Followers that only log](followers-that-only-log.md)
 - [The store in cells, on its leader alone](store-cells.md)
+- [New journals and partitions under load](reshaping.md)
 
 ## Alerts and operations
 - [One search, in the alert log](alert-search.md)
