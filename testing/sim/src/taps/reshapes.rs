@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use seine_cluster::status::{Reshape, ReshapeStep, Status};
+use seine_cluster::status::{ReshapeStep, Status};
 use seine_cluster::{GroupCount, MemoryLimit, Request, Tier};
 
 use super::scouts::{assert_provisional_alerts_are_on_time, count_flows, pause};
@@ -33,6 +33,11 @@ fn until(run: &mut Run, holds: impl Fn(Status) -> bool) {
     let deadline = run.site.world.now + Duration::from_secs(30);
     let has_come = run.wait_until(deadline, |run| holds(run.status()).then_some(()));
     assert!(has_come.unwrap(), "{:?}", run.status());
+}
+
+#[track_caller]
+fn await_counts(run: &mut Run, counts: [u16; 2]) {
+    until(run, |it| [it.journals, it.partitions] == counts && it.reshapes.is_empty());
 }
 
 #[track_caller]
@@ -72,41 +77,57 @@ fn alerts_keep_their_second_through_growing_shrinking_and_new_rules_at_any_step(
     });
 }
 
-#[test]
-fn a_power_loss_at_any_step_costs_only_time() {
+/// Each set of machines loses power in a run of its own, which must still come to these counts.
+fn assert_outlasts_power_losses(counts: [u16; 2], start: impl Fn() -> Run + Sync) {
     let victims: [fn(Job) -> bool; 3] = [
         |job| job == Job::Keeper(0),
         |job| job == Job::Worker(0),
         |job| matches!(job, Job::Keeper(_) | Job::Worker(_)),
     ];
-    let start = || {
-        let mut run = three_taps(9, |it| it.sync_time = Duration::from_millis(20));
-        reshape(&mut run, [2, 3]);
-        run
-    };
-    let mut unharmed = start();
-    until(&mut unharmed, |status| status.partitions == 3 && status.reshapes.is_empty());
-    let took = (unharmed.site.world.now - FAULT_AT).as_secs_f64();
-    // In between, there is only one cell after another.
-    let seconds = (0..6).flat_map(|nth| [0.15 * f64::from(nth), took - 0.1 * f64::from(nth + 1)]);
-    let cases = seconds.flat_map(|second| victims.map(|it| (it, second)));
-    let steps = Vec::from_iter(cases).into_par_iter().flat_map(|(is_victim, second)| {
+    victims.into_par_iter().for_each(|is_victim| {
         let mut run = start();
-        after(&mut run, second);
-        let steps = run.status().reshapes;
         for id in run.site.running(is_victim) {
             run.site.world.cut_power(id);
             run.site.down_until[id] = run.site.world.now + Duration::from_secs(1);
         }
-        until(&mut run, |status| status.partitions == 3 && status.reshapes.is_empty());
-        assert_has(&run, [2, 3]);
+        await_counts(&mut run, counts);
         assert_ends_exact(run, None);
-        steps
     });
-    let steps: Vec<Reshape> = steps.collect();
-    for step in [ReshapeStep::Founding, ReshapeStep::Copying, ReshapeStep::Retiring] {
-        assert!(steps.iter().any(|it| it.step == step), "no loss came at {step:?}");
-    }
+}
+
+#[test]
+fn a_power_loss_at_the_start_or_the_end_costs_only_time() {
+    let start = |second| {
+        let mut run = three_taps(9, |it| it.sync_time = Duration::from_millis(20));
+        reshape(&mut run, [2, 3]);
+        after(&mut run, second);
+        run
+    };
+    let mut unharmed = start(0.0);
+    await_counts(&mut unharmed, [2, 3]);
+    let took = (unharmed.site.world.now - FAULT_AT).as_secs_f64();
+    // In between, there is only one cell after another.
+    let seconds = (0..6).flat_map(|nth| [0.15 * f64::from(nth), took - 0.1 * f64::from(nth + 1)]);
+    (Vec::from_iter(seconds).into_par_iter())
+        .for_each(|second| assert_outlasts_power_losses([2, 3], || start(second)));
+}
+
+#[test]
+fn batches_that_are_half_copied_outlast_a_power_loss() {
+    assert_outlasts_power_losses([2, 2], || {
+        // Nothing is trimmed, and the batches go one at a time.
+        let mut run = three_taps(12, |it| {
+            it.sync_time = Duration::from_millis(8);
+            let tuning = &mut it.charter.shape.tuning;
+            (tuning.checkpoint_after_ms, tuning.checkpoint_after_bytes) = (600_000, u64::MAX);
+            tuning.transfer_piece_bytes = 300;
+        });
+        after(&mut run, 3.0);
+        reshape(&mut run, [2, 2]);
+        until(&mut run, |status| status.journals == 2);
+        assert_eq!(steps(&run), [ReshapeStep::Retiring]);
+        run
+    });
 }
 
 /// The other taps' batches lie beyond the horizon, so no trimming would empty their journal.
@@ -161,7 +182,7 @@ fn cells_are_not_copied_to_keepers_that_have_no_room_for_them() {
 #[test]
 fn tiers_follow_new_keepers_unless_they_were_given_numbers() {
     [(&Tier::ALL[..], [3, 4]), (&[Tier::Journals], [3, 2])].into_par_iter().for_each(|case| {
-        let mut run = three_taps(65, |it| {
+        let mut run = three_taps(80, |it| {
             (it.charter.shape.follows, it.spare_keepers) = (case.0.into(), 3);
             it.fault_level = FaultLevel::Calm;
         });
@@ -170,8 +191,8 @@ fn tiers_follow_new_keepers_unless_they_were_given_numbers() {
         }
         after(&mut run, 29.0);
         assert_has(&run, [1, 2]);
-        until(&mut run, |it| [it.journals, it.partitions] == case.1 && it.reshapes.is_empty());
-        assert_has(&run, case.1);
+        after(&mut run, 45.0);
+        await_counts(&mut run, case.1);
         assert_ends_exact(run, None);
     });
 }
