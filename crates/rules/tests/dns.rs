@@ -452,8 +452,32 @@ fn nor_do_the_last_losses_of_their_bursts() {
 }
 
 #[test]
+fn many_slow_answers_are_no_flood() {
+    for (names, apart, delay) in [(600, 6, 2500), (6000, 1, 4500), (3000, 20, 1500), (900, 1, 1500)]
+    {
+        let slow = (0..names).map(|nth| (nth * apart, "shop.com", Some(nth * apart + delay)));
+        assert_eq!(raised_by(slow), NOTHING, "{names} {delay}");
+    }
+}
+
+#[test]
+fn a_few_slow_answers_hide_no_flood() {
+    let answer = |nth| (nth % 20 == 0).then_some(nth * 6 + 2500);
+    for names in [600, 2000] {
+        let flood = (0..names).map(|nth| (nth * 6, "victim.com", answer(nth)));
+        assert_eq!(raised_by(flood), ["domain_flood victim.com"], "{names}");
+    }
+}
+
+#[test]
+fn nor_does_an_answer_to_its_last_name() {
+    let flood = (0..300).map(|nth| (nth, "victim.com", (nth == 299).then_some(300)));
+    assert_eq!(raised_by(flood), ["domain_flood victim.com"]);
+}
+
+#[test]
 #[should_panic(expected = "a slow domain is named")]
-fn known_issue_many_slow_answers_pass_for_a_flood() {
-    let slow = (0..600).map(|nth| (nth * 6, "shop.com", Some(nth * 6 + 2500)));
+fn known_issue_a_burst_that_ends_long_before_its_first_answer_passes_for_a_flood() {
+    let slow = (0..300).map(|nth| (nth, "shop.com", Some(nth + 2500)));
     assert_eq!(raised_by(slow), NOTHING, "a slow domain is named");
 }
