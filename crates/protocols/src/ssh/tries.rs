@@ -10,6 +10,8 @@ use super::software::Software;
 
 /// Only a person typing, or a server that punishes a wrong password, takes this long.
 const SLOW: Time = SECOND / 5;
+/// Hashing a password takes this long, and nothing else of a login does.
+const HASHING: Time = SECOND / 50;
 const MAX_HELD_BACK: usize = 16;
 /// This many exchanges in a row that fit no login are a session whose start was missed.
 const MAX_UNCLEAR: u8 = 4;
@@ -67,6 +69,11 @@ pub(super) enum Stage {
     Keys,
     Prompts,
     Passwords,
+}
+
+/// Whether a reply took so much longer than an `idle` one that the server must have checked a password.
+fn is_hashed(wait: Time, idle: Time) -> bool {
+    wait / 3 >= idle && wait - idle >= HASHING
 }
 
 impl Tries {
@@ -186,6 +193,11 @@ impl Tries {
             Last::First(last) | Last::MaybePrompted(last) => self.fail(last, say),
             // Curl gives up after asking for a prompt, so this client had sent a password.
             Last::MaybeNoPrompt(last) if client == Software::Libssh2 => self.fail(last, say),
+            Last::MaybeNoPrompt(last)
+                if is_hashed(last.wait, self.usual_wait) && !is_hashed(next.wait, last.wait) =>
+            {
+                self.fail(last, say)
+            }
             Last::MaybeNoPrompt(_) => self.last = Last::Settled,
             _ => {}
         }
@@ -194,8 +206,8 @@ impl Tries {
     fn asked_for_methods(&self, first: Exchange, next: Exchange) -> bool {
         let client = self.sizes.client;
         first.request <= MAX_OPENING
-            && next.request > first.request
-            && client != Software::Paramiko
+            && (next.request > first.request && client != Software::Paramiko
+                || next.request >= first.request && is_hashed(next.wait, first.wait))
             && (first.wait < SLOW
                 || (client.keeps_usual_order() && !self.sizes.is_padded(first.request)))
     }
