@@ -4,6 +4,7 @@
 //! refusal. Then it only tries again or says goodbye. One that got in goes on to different
 //! commands, with replies of different lengths. A session that shows neither gives no event.
 
+use std::num::NonZeroU16;
 use std::ops::RangeInclusive;
 
 use seine_model::{EventData, EventKind, SECOND, Time};
@@ -46,6 +47,8 @@ const MAX_PASSWORD_SPREAD_BYTES: u32 = 16;
 const PAUSE: Time = SECOND * 9 / 10;
 /// What one try takes of a request that holds several.
 const TRY_BYTES: u32 = 100;
+/// No reply is this long before a login.
+const MIN_MAIL_BYTES: u32 = 4096;
 /// Certificates and tickets together are no longer than this.
 const MAX_HANDSHAKE_TURN_BYTES: u32 = 16_384;
 
@@ -147,6 +150,8 @@ enum Stage {
     /// One other command has followed, which must be the goodbye.
     Leaving,
     LoggedIn,
+    /// It seemed to be in, and then got its delayed refusal again.
+    Feigning,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -157,6 +162,8 @@ struct Progress {
     heard_at: Option<Time>,
     retries: Retries,
     steps: Steps,
+    /// The bytes of the latest refusal that the server delayed.
+    penalty: Option<NonZeroU16>,
 }
 
 /// The bytes of each try's prompts, by which a client that goes through its mechanisms differs from one that
@@ -179,7 +186,7 @@ struct Retries {
     is_delayed: bool,
 }
 
-/// Up to version 3, the saved flows hold a bare [`Stage`], and those of 0.4.0 no [`Steps`].
+/// Up to version 3, the saved flows hold a bare [`Stage`], those of 0.4.0 no [`Steps`], and those of 0.5.0 no penalty.
 #[derive(Serialize, Deserialize)]
 enum SavedProgress {
     Opening,
@@ -189,11 +196,12 @@ enum SavedProgress {
     LoggedIn,
     Timed(Stage, Option<Time>, Retries),
     Stepped(Stage, Option<Time>, Retries, Steps),
+    Punished(Stage, Option<Time>, Retries, Steps, Option<NonZeroU16>),
 }
 
 impl From<Progress> for SavedProgress {
-    fn from(Progress { stage, heard_at, retries, steps }: Progress) -> Self {
-        Self::Stepped(stage, heard_at, retries, steps)
+    fn from(Progress { stage, heard_at, retries, steps, penalty }: Progress) -> Self {
+        Self::Punished(stage, heard_at, retries, steps, penalty)
     }
 }
 
@@ -204,7 +212,10 @@ impl From<SavedProgress> for Progress {
                 return Self { stage, heard_at, retries, ..Self::default() };
             }
             SavedProgress::Stepped(stage, heard_at, retries, steps) => {
-                return Self { stage, heard_at, retries, steps };
+                return Self { stage, heard_at, retries, steps, penalty: None };
+            }
+            SavedProgress::Punished(stage, heard_at, retries, steps, penalty) => {
+                return Self { stage, heard_at, retries, steps, penalty };
             }
             SavedProgress::Opening => Stage::Opening,
             SavedProgress::Done => Stage::Done,
@@ -258,7 +269,9 @@ impl Encrypted {
             self.progress.retries.is_delayed = true;
         }
         self.gap(from_client, len as u32, limits);
-        if self.is_long(limits) {
+        // Other commands may only be the cover for a further try.
+        let may_feign = self.progress.penalty.is_some() && self.reply < MIN_MAIL_BYTES;
+        if self.is_long(limits) && !may_feign {
             self.tell(EventData::LongSession { service: service.into() }, emit);
         }
     }
@@ -294,7 +307,8 @@ impl Encrypted {
         whole.end_exchange(limits);
         let client_spoke_last =
             self.reply == 0 && self.handshake.text(self.request) != CLOSE_NOTIFY_BYTES;
-        let is_refused = matches!(whole.progress.stage, Stage::Refused | Stage::Leaving);
+        let is_refused =
+            matches!(whole.progress.stage, Stage::Refused | Stage::Leaving | Stage::Feigning);
         if whole.is_long(limits) || (is_refused && limits.server_closes && client_spoke_last) {
             self.tell(EventData::LongSession { service: service.into() }, emit);
         } else if is_refused {
@@ -349,6 +363,7 @@ impl Encrypted {
             } else {
                 self.progress.stage = self.next_stage(client_bytes, reply, has_tickets, limits);
             }
+            self.note_penalty(client_bytes, reply, limits);
             self.count_retry(request, reply, limits);
             if !self.replies.contains(&reply) && self.replies.len() <= limits.replies {
                 self.replies.push(reply);
@@ -370,13 +385,31 @@ impl Encrypted {
             && self.handshake.text(reply) % 4 == SMTP_PROMPT_BYTES % 4
     }
 
+    fn note_penalty(&mut self, request: u32, reply: u32, limits: &Limits) {
+        let Progress { stage, retries, penalty, .. } = &mut self.progress;
+        if !(limits.takes_retries
+            && retries.is_delayed
+            && self.handshake.text(request) >= MIN_ARGUMENT_BYTES
+            && limits.refusal_bytes.contains(&self.handshake.text(reply)))
+        {
+            return;
+        }
+        let is_again = *penalty == NonZeroU16::new(reply as u16)
+            && retries.last_bytes.abs_diff(request) <= 2 * MAX_PASSWORD_SPREAD_BYTES;
+        if is_again && (*stage == Stage::LoggedIn || self.replies.len() > limits.replies) {
+            *stage = Stage::Feigning;
+        } else if *stage == Stage::Refused {
+            *penalty = NonZeroU16::new(reply as u16);
+        }
+    }
+
     fn count_retry(&mut self, request: u32, reply: u32, limits: &Limits) {
         let Progress { stage, retries, steps, .. } = &mut self.progress;
         let text = self.handshake.text(reply);
         if text < *limits.refusal_bytes.start() {
             steps.prompts = steps.prompts.saturating_add(text.max(1) as u8);
         } else if limits.takes_retries
-            && *stage == Stage::Refused
+            && (*stage == Stage::Refused || *stage == Stage::Feigning && retries.is_delayed)
             && limits.refusal_bytes.contains(&text)
         {
             let change = std::mem::replace(&mut retries.last_bytes, request).abs_diff(request);
@@ -397,7 +430,7 @@ impl Encrypted {
             && text(request) >= if was_prompted { MIN_ARGUMENT_BYTES } else { limits.login_bytes };
         let is_new = !self.replies.contains(&reply);
         match self.progress.stage {
-            Stage::Done | Stage::LoggedIn => self.progress.stage,
+            Stage::Done | Stage::LoggedIn | Stage::Feigning => self.progress.stage,
             Stage::Leaving => Stage::LoggedIn,
             // The steps of a further try.
             _ if is_prompt(&reply) && (is_try || !is_new) => self.progress.stage,
@@ -418,9 +451,14 @@ impl Encrypted {
         if self.turns < limits.turns_before_tls + 2 {
             return self.turns > limits.turns_before_tls && open_bytes > MAX_HANDSHAKE_TURN_BYTES;
         }
-        self.progress.stage == Stage::LoggedIn
-            || self.replies.len() > limits.replies
-            || self.bytes.saturating_add(open_bytes) > limits.bytes
+        match self.progress.stage {
+            Stage::LoggedIn => true,
+            Stage::Feigning => false,
+            _ => {
+                self.replies.len() > limits.replies
+                    || self.bytes.saturating_add(open_bytes) > limits.bytes
+            }
+        }
     }
 
     fn tell(&mut self, data: EventData, emit: Emit) {

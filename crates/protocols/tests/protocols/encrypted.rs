@@ -210,6 +210,30 @@ fn a_try_counts_again_if_its_length_changes_or_its_refusal_is_delayed() {
 }
 
 #[test]
+fn other_commands_hide_no_tries_whose_refusals_are_delayed() {
+    let play = |exchanges: &[(usize, usize, u64)]| {
+        let mut script = session(&[]);
+        script.pop();
+        for &(request, reply, milliseconds) in exchanges {
+            let wait = Step::Wait { milliseconds };
+            script.extend([up(vec![7; request]), wait, down(vec![7; reply])]);
+        }
+        script
+    };
+    let (refused, noop) = ((60, 75, 2000), (30, 44, 0));
+    let others = [(40, 50, 0), (41, 170, 0), (44, 60, 0), (47, 65, 0), (36, 410, 0)];
+    for cover in [&others[..], &others[..2], &others[3..], &[noop], &[noop; 2]] {
+        let script = play(&[&[refused], cover].concat().repeat(5));
+        assert_eq!(at_close(&script, "refused_tries"), [5], "{cover:?}");
+    }
+    // A slow login, and two typos before a login.
+    for start in [&[refused][..], &[refused, refused, (60, 430, 0)]] {
+        let script = [play(&[start, &others].concat()), vec![Step::Close]].concat();
+        check(993, &script, &["long_session"]);
+    }
+}
+
+#[test]
 #[should_panic(expected = "it passes for a poll")]
 fn known_issue_other_commands_between_tries_hide_them() {
     let (refused, others) = ((60, 75), [(40, 50), (41, 170), (44, 60), (47, 65)]);
