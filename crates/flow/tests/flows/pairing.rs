@@ -136,3 +136,21 @@ fn a_success_outlasts_thousands_of_further_tries() {
     turns.windows(2).for_each(|pair| _ = talk.say(UP, &pair[1][0]).say(DOWN, &pair[0][1]));
     assert_eq!(entered(&talk.say(DOWN, &turns[0][1]).trace), ["+d"]);
 }
+
+#[test]
+fn no_first_request_hides_the_guesses_that_redis_refuses_by_silence() {
+    let request = |words: &[&str]| {
+        let strings = words.iter().map(|word| format!("${}\r\n{word}\r\n", word.len()));
+        format!("*{}\r\n{}", words.len(), String::from_iter(strings))
+    };
+    let (guess, padding) = (request(&["auth", "a", "x"]), "x".repeat(300));
+    for first in [&["INFO"][..], &["GET", "k"], &["ECHO", &padding]] {
+        for guesses in [1, 25] {
+            let mut talk = Talk::tcp(6379);
+            talk.flags(UP, SYN).flags(DOWN, SYN | ACK).flags(UP, ACK);
+            talk.say(UP, request(first) + &guess.repeat(guesses));
+            talk.say(DOWN, "-NOAUTH Authentication required.\r\n");
+            assert_eq!(logins(talk.trace), vec!["-a"; guesses], "{first:?}");
+        }
+    }
+}

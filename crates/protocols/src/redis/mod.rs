@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use self::requests::Requests;
 use self::turns::Turns;
 use crate::Probe;
-use crate::lines::split_word;
+use crate::lines::{contains, split_word};
+use crate::probe::PROBE_BYTES;
 use crate::protocol::{Context, Emit, LOGINS, Protocol, Registration, Segment, Tcp};
 use crate::sasl::is_mechanism;
 use crate::waiting::{Missed, Pairing, saved};
@@ -51,7 +52,8 @@ fn probe(Segment { bytes, from_client, is_start }: Segment) -> Probe {
                 &[b"*#\r\n$4\r\nPING", b"*#\r\n$6\r\nSELECT", b"*#\r\n$6\r\nCLIENT"],
             )
             .up_to(OPENING_DEPTH_BYTES),
-        ),
+        )
+        .max(behind_other_request(bytes, is_start)),
         [b'P' | b'p', ..] if from_client && is_start => any(&["PING "]),
         // The mail protocols have an AUTH too.
         _ if from_client => match Probe::command(bytes, &["AUTH ", "HELLO "]) {
@@ -73,6 +75,16 @@ fn probe(Segment { bytes, from_client, is_start }: Segment) -> Probe {
         _ => Probe::No,
     }
     .up_to(DEPTH_BYTES)
+}
+
+/// Logins can follow any request in one segment, and then get no refusals. So a stream that starts with
+/// more than a probe can see is read.
+fn behind_other_request(bytes: &[u8], is_start: bool) -> Probe {
+    match Probe::pattern(bytes, &[b"*#\r\n$"]) {
+        Probe::Yes(_) if contains(bytes, "\nAUTH") || contains(bytes, "\nHELLO") => Probe::YES,
+        Probe::Yes(_) if is_start && bytes.len() == PROBE_BYTES => Probe::More,
+        _ => Probe::No,
+    }
 }
 
 impl Protocol for Redis {
