@@ -10,6 +10,8 @@ use crate::credentials::{Password, extend_user};
 use crate::lines::{is_blank, next_piece};
 use crate::sasl::Sasl;
 
+/// Only the dot that ends a message is shorter.
+const MIN_VERB_BYTES: usize = 3;
 const MAX_VERB_BYTES: usize = 8;
 /// Telnet's commands, which FTP servers take out.
 pub(crate) const FIRST_TELNET_COMMAND: u8 = 240;
@@ -127,6 +129,15 @@ impl Commands {
     ) -> Option<Command> {
         let (piece, ends_line) = next_piece(bytes);
         sasl.into_iter().for_each(|sasl| sasl.read(piece, key));
+        // Such lines would cost most for their bytes.
+        if ends_line & (self.shape == Shape::Empty) & (piece.len() < MIN_VERB_BYTES) {
+            let [first, last] = [piece.first(), piece.last()].map(|it| *it.unwrap_or(&b'\r'));
+            if (first != b'.') & (last != b'.') {
+                let shape = if [first, last] == [b'\r'; 2] { Shape::Empty } else { Shape::Plain };
+                self.returns = 0;
+                return Some(Command { verb: "", argument: Argument::None, shape });
+            }
+        }
         let returns = piece.iter().rev().take_while(|&&byte| byte == b'\r').count();
         for (index, part) in piece[..piece.len() - returns].split(|&byte| byte == b'\r').enumerate()
         {

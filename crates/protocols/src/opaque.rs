@@ -20,6 +20,8 @@ const HEAD_BYTES: usize = 9;
 const TAIL_BYTES: usize = 4;
 /// No login has a shorter one.
 const VERB_BYTES: usize = 4;
+/// Lines that average less are no ciphertext, and each would cost its readers two more calls.
+const LINE_BYTES: usize = 16;
 
 /// All but the edges of a segment that has no text and no small number: no 16 bytes of ASCII at a multiple
 /// of 8, and no two zeros before a 0 or a 1. One in 350 full segments of ciphertext has either.
@@ -65,7 +67,10 @@ fn has_signs(segment: &[u8]) -> bool {
             let has_text =
                 pairs.fold(false, |any, (a, b)| any | (high_bits(a) | high_bits(b) == 0));
             let triples = segment.iter().zip(&segment[1..]).zip(&segment[2..]);
-            has_text | (triples.fold(u8::MAX, |least, ((a, b), c)| least.min(a | b | c & !1)) == 0)
+            let lines = segment.iter().map(|&byte| u32::from(byte == b'\n')).sum::<u32>();
+            has_text
+                | (lines as usize > segment.len() / LINE_BYTES)
+                | (triples.fold(u8::MAX, |least, ((a, b), c)| least.min(a | b | c & !1)) == 0)
         },
     )
 }

@@ -115,6 +115,9 @@ impl Sasl {
 
     /// Reads part of a line.
     pub fn read(&mut self, bytes: &[u8], key: PasswordKey) {
+        if self.responses >= MAX_RESPONSES {
+            return;
+        }
         for &byte in bytes {
             match self.mechanism {
                 None if !is_blank(byte) => {

@@ -36,24 +36,27 @@ impl Connection {
     /// Whether the other direction has yet to show what a segment acknowledges, or waits for the hole before it.
     #[inline]
     pub(super) fn is_early(&self, readers: &Readers, header: &Header) -> bool {
-        self.is_ahead_of(header, self.acknowledged_to(readers, !header.from_client))
-    }
-
-    #[inline]
-    fn is_ahead_of(&self, header: &Header, shown: Shown) -> bool {
+        let shown = self.acknowledged_to(readers, !header.from_client);
         shown.is_exceeded_by(header.ack) || self.follows_early(header)
     }
 
     /// Whether a segment that cannot be read yet acknowledges one that is early.
     #[inline]
     pub(super) fn follows_early(&self, header: &Header) -> bool {
-        let comes_first = |Held { header: held, reason, .. }: &Held| {
-            *reason == Reason::Early
-                && held.from_client != header.from_client
-                && header.acknowledges(held.seq)
-                && !held.acknowledges(header.seq)
+        self.early_before(header, None).is_some()
+    }
+
+    /// Gives that one. Segments in a row mostly wait for the same, which is the `likely` one.
+    #[inline]
+    fn early_before<'a>(&'a self, header: &Header, likely: Option<&'a Held>) -> Option<&'a Held> {
+        let comes_first = |Held { header: held, reason, .. }: &&Held| {
+            (*reason == Reason::Early)
+                & (held.from_client != header.from_client)
+                & header.acknowledges(held.seq)
+                & !held.acknowledges(header.seq)
         };
-        self.stream(header.from_client).ahead(header.seq) > 0 && self.held.iter().any(comes_first)
+        (self.stream(header.from_client).ahead(header.seq) > 0).then_some(())?;
+        likely.filter(comes_first).or_else(|| self.held.iter().find(comes_first))
     }
 
     /// How much of a direction a segment may acknowledge without being early.
@@ -249,9 +252,11 @@ impl Connection {
     fn first_due(&self, readers: &Readers) -> Option<usize> {
         self.held.iter().find(|each| each.reason == Reason::Early)?;
         let shown = [true, false].map(|other| self.acknowledged_to(readers, other));
+        let mut awaited = None;
         self.held.iter().position(|Held { header, reason, .. }| {
             *reason == Reason::Early
-                && !self.is_ahead_of(header, shown[usize::from(header.from_client)])
+                && !shown[usize::from(header.from_client)].is_exceeded_by(header.ack)
+                && self.early_before(header, awaited).inspect(|&it| awaited = Some(it)).is_none()
         })
     }
 

@@ -59,18 +59,21 @@ impl Queue {
     /// How far those of one direction go on from `seq` without a hole.
     #[inline]
     pub fn whole_from(&self, from_client: bool, seq: u32) -> u32 {
-        let headers = self.iter().map(|each| each.header).filter(|h| h.from_client == from_client);
-        let spans = headers.map(|each| (distance(seq, each.seq), i64::from(each.len)));
+        // The other direction's count as empty, so that the pass takes no branches.
+        let spans = self.iter().map(|Held { header, .. }| {
+            let is_own = i64::from(header.from_client == from_client);
+            (is_own * distance(seq, header.seq), is_own * i64::from(header.len))
+        });
         // Also gives the first start that it had to pass over.
-        let join = |(end, passed): (i64, i64), (start, len)| match start <= end {
-            true => (end.max(start + len), passed),
-            false => (end, passed.min(start)),
+        let join = |(end, passed): (i64, i64), (start, len): (i64, i64)| {
+            let (joined, apart) = ((end.max(start + len), passed), (end, passed.min(start)));
+            std::hint::select_unpredictable(start <= end, joined, apart)
         };
         let (mut end, passed) = spans.clone().fold((0, i64::MAX), join);
         if passed <= end {
-            let mut spans = Vec::from_iter(spans);
+            let mut spans = Vec::from_iter(spans.filter(|(start, len)| start + len > end));
             spans.sort_unstable();
-            (end, _) = spans.into_iter().fold((0, i64::MAX), join);
+            (end, _) = spans.into_iter().fold((end, i64::MAX), join);
         }
         seq.wrapping_add(end as u32)
     }

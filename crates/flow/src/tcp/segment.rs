@@ -21,7 +21,7 @@ pub fn distance(from: u32, to: u32) -> i64 {
 /// Whether two stretches, each a start and a length, share a byte.
 #[inline]
 pub fn overlap((seq, len): (u32, u32), (other, other_len): (u32, u32)) -> bool {
-    other.wrapping_sub(seq) < len || seq.wrapping_sub(other) < other_len
+    (other.wrapping_sub(seq) < len) | (seq.wrapping_sub(other) < other_len)
 }
 
 /// The sequence number of a segment's first byte of data.
@@ -68,14 +68,15 @@ impl Header {
         self.seq.wrapping_add(self.len)
     }
 
+    #[inline]
     pub fn acknowledges(&self, seq: u32) -> bool {
-        self.ack.is_some_and(|ack| distance(seq, ack) > 0)
+        distance(seq, self.ack.unwrap_or(seq)) > 0
     }
 
     #[inline]
     pub fn overlaps(&self, other: &Self) -> bool {
-        self.from_client == other.from_client
-            && overlap((self.seq, self.len), (other.seq, other.len))
+        (self.from_client == other.from_client)
+            & overlap((self.seq, self.len), (other.seq, other.len))
     }
 
     #[inline]

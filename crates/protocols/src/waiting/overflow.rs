@@ -32,7 +32,7 @@ impl<T: Alike> Alike for Option<T> {
 /// A user's name.
 impl Alike for Box<[u8]> {
     fn absorb(&mut self, other: &Self) -> bool {
-        if self != other {
+        if !self.is_empty() && self != other {
             *self = Self::default();
         }
         true
