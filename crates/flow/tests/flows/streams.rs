@@ -160,6 +160,7 @@ fn new_rules_read_a_flow_that_is_already_open() {
 #[test]
 fn only_bytes_outside_an_http_body_are_asked_for() {
     let mut talk = Talk::tcp(80);
+    talk.flags(UP, SYN).flags(DOWN, SYN | ACK);
     talk.say(UP, "GET / HTTP/1.1\r\n\r\nGET / HTTP/1.1\r\nAuthorization: Basic YW5uOng=\r\n\r\n");
     talk.say(DOWN, "HTTP/1.1 200 OK\r\nContent-Length: 12\r\n\r\n").at(1).say(DOWN, "one");
     let late = talk.skip(DOWN, 3);
@@ -177,7 +178,7 @@ fn only_bytes_outside_an_http_body_are_asked_for() {
         burst.push(&real, Some(0), 0);
         let emit = &mut |event: &Event| users.push(Seen::of(event).text);
         flows.burst(&config, (&mut burst, &lazy), time..time + 1, emit);
-        asked.extend(lazy.1.get().is_none().then_some(time / MS));
+        asked.extend((real.len > 0 && lazy.1.get().is_none()).then_some(time / MS));
     }
     assert_eq!((asked, users), (vec![0, 0, 2, 3, 5], vec![b"ann".to_vec()]));
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::head::{Framing, Head};
 use super::syntax::{
-    self, Header, MAX_CHUNK_DIGITS, MAX_WORD_BYTES, STATUS_BYTES, is_blank, is_line_end,
+    self, Header, MAX_CHUNK_DIGITS, MAX_WORD_BYTES, STATUS_BYTES, VERSION, is_blank, is_line_end,
 };
 use crate::PasswordKey;
 use crate::lines::number;
@@ -38,6 +38,8 @@ pub(super) enum Part {
     UntilClose,
     /// Another protocol has taken over.
     Upgraded,
+    /// After a response that may be to HEAD. What follows is its body, unless it starts as a status does.
+    BodyOrStatus(Framing),
 }
 
 /// How far the current line has been read.
@@ -112,6 +114,15 @@ impl Messages {
                     take(bytes, left);
                     self.leave_finished_body();
                 }
+                (&mut Part::BodyOrStatus(framing), _) => match VERSION.get(self.word.get().len()) {
+                    Some(&next) if next == byte && self.word.push(byte) => *bytes = &bytes[1..],
+                    Some(_) => {
+                        let start = std::mem::take(&mut self.word);
+                        self.begin_body(framing);
+                        self.next(&mut start.get(), of_request, key);
+                    }
+                    None => self.part = Part::Start,
+                },
                 (_, Line::Rest | Line::AfterSize(_)) if byte != b'\n' => {
                     *bytes = &bytes[memchr::memchr(b'\n', bytes).unwrap_or(bytes.len())..];
                 }

@@ -92,7 +92,12 @@ impl Http {
         if request.is_connect && !is_tunnel && self.requests.part == Part::Lost {
             self.requests.part = Part::Start;
         }
-        if !(request.is_head || is_tunnel || matches!(head.status, 204 | 304)) {
+        if is_tunnel || matches!(head.status, 204 | 304) {
+            return;
+        }
+        if self.waiting.pairing.is_unsure() && head.framing != Framing::Length(0) {
+            self.responses.restart(Part::BodyOrStatus(head.framing));
+        } else if !request.is_head {
             self.responses.begin_body(head.framing);
         }
     }

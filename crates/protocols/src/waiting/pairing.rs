@@ -160,7 +160,12 @@ impl Pairing {
 
     /// Whether a refusal could count, and so is worth reading.
     pub fn may_count(&self, tried: &Option<Credentials>) -> bool {
-        tried.is_some() || self.is_stray || self.is_in_doubt()
+        tried.is_some() || self.is_unsure()
+    }
+
+    /// Whether the latest reply may be for a command that was missed.
+    pub fn is_unsure(&self) -> bool {
+        self.is_stray || self.is_in_doubt()
     }
 
     pub fn is_in_doubt(&self) -> bool {
