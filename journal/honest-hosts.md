@@ -93,3 +93,7 @@ has more than twice `lookalikes` flows a second, and a trace under `rate=4k` has
 | proxy, media gateway, VPN server | Is seen in one direction: TLS to new servers, RTP with RTCP, or replies and keep-alives to users behind a NAT. |
 
 These shares are assumptions about such hosts, not a carrier's measurements.
+
+## Two alerts that were right
+- A generated day named stale devices for `slow_encrypted_guessing`. The generator drew a new length for each of their logins, which is just what the planted guesser does. A real device repeats one name and password, so the generator was mended.
+- With one of 16 taps dead, a planted break-in raises `suspect_login` in place of `guess_succeeded`. All ten refusals are seen, but only the server's half of the login, which names no user. The address is the attacker's, so the rules stay.

@@ -41,9 +41,9 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 31 | A stalled processor, and a loop just begun | fixed; open (tried) | `a_loop_that_has_just_begun_…`, `a_frame_that_one_capture_…` | [A stall of over 0.2 s](late-taps-and-leaps.md#takeovers). |
 | 32 | A busy card hides a few drops | limit | | |
 | 33 | A client that pipelines | fixed; limit | `a_client_that_never_waits_…`, `a_client_that_is_met_in_…`, `a_second_gap_…`, `a_success_after_a_gap_takes_…` | One that shows no sign of it, and a success between two gaps. |
-| 34 | Redis's verdicts shift | fixed; open (not tried) | `field/redis-pipelined-*`, `field/redis-replies-*` | After a gap, a refusal can go to a neighbour's user. |
+| 34 | Redis's verdicts shift | fixed; limit; open (tried) | `field/redis-pipelined-*`, `field/redis-replies-*`, `no_first_request_hides_…` | A refusal's user after a gap is the limit. [Off its port](replies-after-a-gap.md#redis-behind-another-request), a plain line hides guesses. |
 | 35 | `-i any` misses a link that is down; answers are lost with no sign | fixed; limit | `live/any-misses-*` | |
-| 36 | `domain_flood` on slow or lossy domains | fixed; open (not tried) | `nor_do_the_last_losses_…` | Slow ones: wait as long as resolvers do. |
+| 36 | `domain_flood` on slow or lossy domains | fixed; limit | `nor_do_the_last_losses_…`, `many_slow_answers_…` | A burst that ends over 1 s before its first answer. |
 | 37 | Different starts at two taps | fixed; open (not tried) | `a_hello_from_client_port_443_…` | Decoys, sprayed junk, long hellos and a change of rules. |
 | 38 | A guesser hides behind a RST, junk or SIP requests | fixed; open (tried) | `a_forged_reset_hides_no_…`, `copies_of_a_request_…`, `field/sip-guesser-* silent` | Junk with the real sum. Ship requests whole. |
 | 39 | An ignored SYN | fixed | `field/forged-syn-before-*`, `rules/one-byte-beyond-* synack` | |
@@ -52,7 +52,7 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 42 | A binary value in Redis | open (not tried) | | Ship the bytes near a hole. |
 | 43 | Reused ports | fixed; open (not tried) | `field/reused-ports-*`, `field/forged-fin-before-* rst` | Within 1 s. Compare the first bytes. |
 | 44 | A link that is down hides scans | limit | | |
-| 45 | Logins behind many others; commands under TLS | fixed; open (not tried) | `so_does_one_for_which_the_queue_…` | TLS is probably a limit. |
+| 45 | Logins behind many others; commands under TLS | fixed; limit | `so_does_one_for_which_the_queue_…`, `other_commands_hide_no_…` | Refusals that are not delayed, or not repeated. |
 | 46 | Over 900 amounts | open (not tried) | | Delta-coded amounts, and keys that span cells. |
 | 47 | SSH miscounts; a lone miss | open (not tried) | | SSH is probably a limit. A lone miss costs memory. |
 | 48 | An upgrade from 0.1.0 splits flows | open (not tried) | | No idea yet. |
@@ -101,6 +101,5 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 ## Limits that were refuted
 | Claim | Why it stays a known issue |
 |---|---|
-| Slow answers look like none (36). | The answers are in the frames, 1.5 s after a deadline that the rule chose. |
 | Unused folders on empty disks are a first start (1). | Only because a first start takes no command of its own. |
 | A removed founder, or later keepers, look like a restore (7, 11). | Only because a restore, which an operator makes, leaves no mark. |

@@ -35,8 +35,20 @@ The first build dropped what was held at a stray reply or a second gap, and wait
 - Not every stray reply is owed. A 408, or POP3's farewell, moved a page's 200 or the reply to USER back to the guess before.
 - A stray reply after a missed reply seemed harmless. It was the only sign of a client that pipelined, and two guesses got in.
 - Only Redis doubted a direction that it took up midway. HTTP on an odd port let three guesses in when its first request was missed.
+- Real nginx, asked by HEAD, lost half of all successes and let guesses in: a response whose request was missed seemed to have a body.
 
 What is left are [two limits](../docs/limits.md#traffic).
+
+## Redis behind another request
+Real Redis 8.8 got four batches of 25 guesses, each behind one other request. It refused them all by silence.
+
+| Option | Found behind an array | Behind a plain line |
+|---|---|---|
+| Probe for AUTH, HELLO, PING, SELECT and CLIENT | 0 | 0 |
+| Also for a login within a probe's 64 bytes, and read any stream that starts with a longer segment of arrays | 100 | 0 |
+| Also read port 6379 whole | 100 | 100 |
+
+The last was chosen, though that port's values then go into the journal. On other ports a plain line looks like any text, so only shipping all text would find it.
 
 ## Real servers
 Each ran on the loopback interface, and `seine detect` read the capture.
@@ -46,6 +58,8 @@ Each ran on the loopback interface, and `seine detect` read the capture.
 | Redis 8.8.0, which answers a batch of 25 with one reply | 100 guesses; the same behind PINGs; 99 and the right one | 100 refusals; 100; 99 and a login |
 | Redis 7.0.15, which answers each | the same | the same |
 | Dovecot 2.3.19 and Cyrus 3.6.1 by POP3 and IMAP, and Courier 1.0.16 by POP3, all asking for TLS | a login each | no refusal |
+| nginx 1.22, asked by HEAD with 0, 1 or 3 requests ahead | 12 guesses among pages, and the right one; 224 captures that each lack a segment or the start | the right login in all, where 0.5.0 finds it in 79, none in 89 and false ones in 56 |
+| Dovecot 2.3.19 under TLS | guesses with four other commands after each; a typo and a login | a short session; a long one |
 | Kamailio 5.6.3, answering to the port in Via | 30 guesses and the right one | `password_guessing` and `guess_succeeded` |
 
 Dovecot 2.4 and Courier's IMAP were tried only by their wording.

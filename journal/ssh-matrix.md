@@ -104,3 +104,7 @@ the server's password hash costs, and that can be nothing.
 | `>64 <64 >96 <192`, close | a banner and SUCCESS | a banner 32 bytes shorter and FAILURE | one failure |
 
 No row of the shared verdicts rests on one of these going the other way.
+
+## The server's time
+Only a password is hashed. A reply that takes 20 ms more than an idle one, and three times as long, now marks a password where the sizes leave two readings. Of 978 recorded connections,
+22 are miscounted, where 33 were. The first try also took the answer to a prompt for such a password, and miscounted 8 others.

@@ -56,3 +56,8 @@ Counting a client only from three lost names on would halve their share, by arit
 
 **Left.** `field/sip-guesser-* silent` hides each try behind a request with no response. A phone whose server challenges it and then falls silent sends the same packets, so withdrawing
 such a request would name it. With `end`, the burst fills the input's last second, and timers run for only 1 s more. Judging then would count phones that have not had their 2 s.
+
+## Slow domains
+A domain whose answers all took over 1 s was named. A patience of 5 s was not built, since it would make every alert miss the promised 2 s. So the verdict waits only where that costs no alert:
+in a flood's first 5 s while a later name will bring another verdict, and while most overdue names are getting their answers. Waiting for as long as any flood goes on named one of
+100 names a second after 7 s, and failed its test. It now takes about 5 s, where it took 3.

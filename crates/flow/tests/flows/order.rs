@@ -412,6 +412,17 @@ fn a_route_that_moves_to_another_clock_lets_in_nobody_who_was_refused() {
     }
 }
 
+/// Off its port, Redis is read only in stretches. That must find the same.
+pub fn redis_logins(trace: Vec<Sent>) -> Vec<String> {
+    let mut elsewhere = trace.clone();
+    for Sent { header, .. } in &mut elsewhere {
+        *if header.src == CLIENT { &mut header.dst_port } else { &mut header.src_port } = 4444;
+    }
+    let found = logins(trace);
+    assert_eq!(logins(elsewhere), found);
+    found
+}
+
 #[test]
 fn a_login_to_redis_takes_no_other_reply_than_its_own() {
     let auth = |user: &str| format!("*3\r\n$4\r\nAUTH\r\n$1\r\n{user}\r\n$1\r\nx\r\n");
@@ -427,7 +438,7 @@ fn a_login_to_redis_takes_no_other_reply_than_its_own() {
         talk.say(UP, auth("e")).say(DOWN, no).say(UP, auth("c")).say(DOWN, yes);
         talk.flags(UP, FIN | ACK);
         talk.trace.retain(|sent| sent.header.len > 0 || sent.header.flags != ACK);
-        logins(talk.trace)
+        redis_logins(talk.trace)
     };
     let (b, ping) = (&auth("b")[..], "*1\r\n$4\r\nPING\r\n");
     for turns in [
@@ -470,7 +481,7 @@ fn a_redis_request_or_value_that_is_not_read_moves_no_verdict() {
             talk.say(UP, asked).say(DOWN, reply);
         }
         talk.trace.retain(|sent| sent.header.len > 0 || sent.header.flags != ACK);
-        assert_eq!(logins(talk.trace), expected, "{nth}");
+        assert_eq!(redis_logins(talk.trace), expected, "{nth}");
     }
 }
 
@@ -482,7 +493,7 @@ fn redis_can_have_unread_writes_in_flight() {
     talk.flags(UP, SYN).flags(DOWN, SYN | ACK).say(UP, auth).say(DOWN, no);
     talk.say(UP, set(5000)).say(UP, set(1)).say(UP, auth);
     talk.say(DOWN, "+OK\r\n").say(DOWN, "+OK\r\n").say(DOWN, no);
-    assert!(!logins(talk.trace).contains(&"+".into()), "a write's reply lets it in");
+    assert!(!redis_logins(talk.trace).contains(&"+".into()), "a write's reply lets it in");
 }
 
 #[test]
@@ -493,7 +504,7 @@ fn redis_keeps_a_first_login_after_another_command() {
         .say(UP, "*1\r\n$4\r\nPING\r\n")
         .say(DOWN, "+PONG\r\n");
     talk.say(UP, "*2\r\n$4\r\nAUTH\r\n$1\r\nx\r\n").say(DOWN, "+OK\r\n");
-    assert_eq!(logins(talk.trace), ["+"], "the login is lost");
+    assert_eq!(redis_logins(talk.trace), ["+"], "the login is lost");
 }
 
 #[test]

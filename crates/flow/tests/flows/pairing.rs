@@ -3,7 +3,7 @@
 use seine_model::EventKind::*;
 
 use crate::harness::*;
-use crate::order::{entries, exchanges, logins, pipelined};
+use crate::order::{entries, exchanges, logins, pipelined, redis_logins};
 
 const PORTS: [u16; 5] = [21, 25, 80, 110, 4444];
 const OK: &str = "HTTP/1.1 200 x\r\nContent-Length: 0\r\n\r\n";
@@ -150,7 +150,62 @@ fn no_first_request_hides_the_guesses_that_redis_refuses_by_silence() {
             talk.flags(UP, SYN).flags(DOWN, SYN | ACK).flags(UP, ACK);
             talk.say(UP, request(first) + &guess.repeat(guesses));
             talk.say(DOWN, "-NOAUTH Authentication required.\r\n");
-            assert_eq!(logins(talk.trace), vec!["-a"; guesses], "{first:?}");
+            assert_eq!(redis_logins(talk.trace), vec!["-a"; guesses], "{first:?}");
         }
     }
+}
+
+#[test]
+fn a_reply_in_doubt_is_not_taken_for_the_body_of_the_one_before() {
+    let (_, exchanges) = exchanges(80);
+    for (heads, ahead) in (0..4).flat_map(|heads| (0..4).map(move |ahead| (heads, ahead))) {
+        let turn = |nth: usize| {
+            let [request, reply] = &exchanges[nth];
+            let reply = reply.replace("Length: 0", "Length: 3");
+            match heads >> (nth % 2) & 1 {
+                0 => [request.clone(), reply + "HTM"],
+                _ => [request.replace("GET", "HEAD"), reply],
+            }
+        };
+        let mut talk = Talk::tcp(80);
+        talk.flags(UP, SYN).flags(DOWN, SYN | ACK);
+        for nth in 0..8 + ahead {
+            if nth < 8 {
+                talk.say(UP, &turn(nth)[0]);
+            }
+            if nth >= ahead {
+                talk.say(DOWN, &turn(nth - ahead)[1]);
+            }
+        }
+        talk.trace.remove(2);
+        assert_eq!(entered(&talk.trace), ["+d"], "{heads} {ahead}");
+    }
+}
+
+/// Three guesses behind a request in a plain line, as Redis 7.2 answers them.
+fn behind_a_line(port: u16) -> Vec<String> {
+    let mut talk = Talk::tcp(port);
+    talk.flags(UP, SYN).flags(DOWN, SYN | ACK).flags(UP, ACK);
+    talk.say(UP, "INFO\r\nAUTH a\r\nAUTH b\r\nAUTH c\r\n").say(DOWN, "-NOAUTH x\r\n");
+    logins(talk.trace)
+}
+
+#[test]
+fn nor_does_a_plain_line_on_the_port_of_redis() {
+    assert_eq!(behind_a_line(6379), ["-"; 3]);
+}
+
+#[test]
+#[should_panic(expected = "the guesses are hidden")]
+fn known_issue_a_plain_line_hides_guesses_off_the_port_of_redis() {
+    assert_eq!(behind_a_line(4444), ["-"; 3], "the guesses are hidden");
+}
+
+#[test]
+fn the_lines_of_a_value_after_a_gap_are_no_requests_to_redis() {
+    let mut talk = Talk::tcp(6379);
+    talk.flags(UP, SYN).flags(DOWN, SYN | ACK).skip(UP, 99);
+    talk.say(UP, "one\ntwo\nthree\r\n").say(DOWN, "+OK\r\n");
+    talk.say(UP, "*3\r\n$4\r\nAUTH\r\n$1\r\na\r\n$1\r\nx\r\n").say(DOWN, "+OK\r\n");
+    assert_eq!(redis_logins(talk.trace), ["+a"]);
 }

@@ -1,6 +1,6 @@
 //! Redis logins.
 //!
-//! Only the requests in and just before a login and their replies are probed for, so little data is shipped.
+//! Off its port, only the requests in and just before a login and their replies are probed for, so little data is shipped.
 
 mod requests;
 mod turns;
@@ -34,7 +34,7 @@ impl Redis {
     pub const REGISTRATION: Registration = Registration {
         name: "redis",
         events: LOGINS,
-        tcp: Some(Tcp { probe, ..Tcp::TEXT }),
+        tcp: Some(Tcp { ports: &[6379], probe, ..Tcp::TEXT }),
         udp: None,
     };
 }
@@ -87,6 +87,10 @@ fn behind_other_request(bytes: &[u8], is_start: bool) -> Probe {
     }
 }
 
+fn may_start_request(bytes: &[u8]) -> bool {
+    Probe::pattern(bytes, &[b"*#\r\n$", b"*##\r\n$", b"AUTH ", b"HELLO ", b"PING"]) != Probe::No
+}
+
 impl Protocol for Redis {
     fn data(&mut self, from_client: bool, mut bytes: &[u8], context: Context, emit: Emit) {
         self.turns.hear(from_client, context.now, emit);
@@ -102,7 +106,14 @@ impl Protocol for Redis {
 
     fn gap(&mut self, from_client: bool, len: u32) {
         self.leave(from_client);
+        self.missed_start(from_client);
         self.turns.gap(Missed::of(from_client, true), len);
+    }
+
+    fn missed_start(&mut self, from_client: bool) {
+        if from_client {
+            self.requests = Requests::lost();
+        }
     }
 
     fn drop_commands(&mut self) {

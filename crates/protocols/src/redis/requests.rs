@@ -46,6 +46,8 @@ enum Place {
     BetweenWords,
     /// With the quote that the word is in, and whether a backslash came last.
     Word(Option<u8>, bool),
+    /// After a gap, perhaps amid a value, whose lines are no requests.
+    Lost,
 }
 
 /// What the next argument is.
@@ -70,6 +72,8 @@ impl Requests {
     /// Takes some bytes, and returns the request that they end.
     pub fn next(&mut self, bytes: &mut &[u8], key: PasswordKey) -> Option<Request> {
         match self.place {
+            Place::Lost if super::may_start_request(bytes) => self.place = Place::Start,
+            Place::Lost => *bytes = &[],
             Place::Start if bytes.first() == Some(&b'*') => self.place = Place::ArrayLength,
             Place::Start => self.place = Place::BetweenWords,
             Place::ArrayLength => match self.length(bytes)? {
@@ -96,8 +100,12 @@ impl Requests {
         None
     }
 
+    pub fn lost() -> Self {
+        Self { place: Place::Lost, ..Self::default() }
+    }
+
     pub fn has_begun(&self) -> bool {
-        !matches!(self.place, Place::Start)
+        !matches!(self.place, Place::Start | Place::Lost)
     }
 
     fn length(&mut self, bytes: &mut &[u8]) -> Option<u64> {
