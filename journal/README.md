@@ -75,6 +75,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Reading a stream once, at a bounded price](reading-once.md)
 - [Following TCP by its numbers](tcp-by-its-numbers.md)
 - [What a packet costs a worker](worker-cpu.md)
+- [What the fixes after 0.5.0 cost](cost-of-right-answers.md)
 - [Workers on a carrier's mix, and the reference's loop](cold-shards.md)
 - [The reference: how it merges, and how fast it is](reference-speed.md)
 - [Shards belong to nodes, and workers share them](workers-and-shards.md)
