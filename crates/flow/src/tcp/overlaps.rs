@@ -1,6 +1,8 @@
 //! Second copies of bytes. No tap can tell which of two sound ones the receiver took. So the first is
 //! read, patterns are sought in both, and their sender is named.
 
+use std::cell::LazyCell;
+
 use seine_model::{Packet, SECOND, Time};
 use seine_protocols::Readers;
 
@@ -13,6 +15,32 @@ use super::segment::{Header, distance};
 
 /// No stack sends a keep-alive sooner after its data.
 const KEEP_ALIVE_AFTER: Time = SECOND / 2;
+
+/// What the segments that a new one overlaps say of it.
+#[derive(Clone, Copy, Default)]
+struct Overlap {
+    /// One has all its bytes.
+    is_covered: bool,
+    /// One may lack some of its own.
+    is_thinned: bool,
+    /// One is like it, and has been part of an anomaly.
+    is_repeat: bool,
+    is_proven: bool,
+    /// It falls in a gap.
+    is_late: bool,
+}
+
+impl Overlap {
+    fn with(mut self, old: &Sent, new: &Sent) -> Self {
+        self.is_covered |=
+            (distance(old.seq, new.seq) >= 0) & (distance(new.end(), old.end()) >= 0);
+        self.is_thinned |= !old.is_whole | (old.bytes.len() != old.len as usize);
+        self.is_repeat |=
+            old.is_named & (old.seq == new.seq) & (old.len == new.len) & (old.sum == new.sum);
+        self.is_proven |= old.is_proven;
+        self
+    }
+}
 
 impl Connection {
     /// Holds a segment against the recent ones. Gives what to [remember](Self::remember) of it.
@@ -43,15 +71,15 @@ impl Connection {
             ..Sent::default()
         };
         let is_late = self.audience.gap(from_client).is_some_and(|gap| gap.overlaps(header));
-        if is_late || self.recent.iter().any(|old| old.overlaps(&new)) {
-            (!self.is_keep_alive(&new, packet.payload)).then_some(())?;
-            new.is_named = self.dispute((&new, header), is_late, packet.payload, reading);
-            let is_copy = self.recent.iter().any(|old| {
-                old.overlaps(&new)
-                    && distance(old.seq, seq) >= 0
-                    && distance(new.end(), old.end()) >= 0
+        let overlap =
+            self.recent.iter().filter(|old| old.overlaps(&new)).fold(None, |so_far, old| {
+                Some(Overlap::with(so_far.unwrap_or_default(), old, &new))
             });
-            new.role = if is_copy { Role::Copy } else { Role::Plain };
+        if is_late || overlap.is_some() {
+            (!self.is_keep_alive(&new, packet.payload)).then_some(())?;
+            let overlap = Overlap { is_late, ..overlap.unwrap_or_default() };
+            new.is_named = self.dispute((&new, header), overlap, packet.payload, reading);
+            new.role = if overlap.is_covered { Role::Copy } else { Role::Plain };
         }
         // Old bytes may lie before the readers' stretch, where a source leaves some out.
         new.is_whole &= is_searched || depth == u32::MAX || ahead + i64::from(len) > 0;
@@ -93,24 +121,20 @@ impl Connection {
     fn dispute(
         &mut self,
         (new, header): (&Sent, &Header),
-        is_late: bool,
+        overlap: Overlap,
         captured: &[u8],
         reading: &mut Reading,
     ) -> bool {
         let (readers, bytes) = (reading.config.readers(), new.comparable(captured));
         let mut differs =
             self.is_request(new, captured) && self.recent.differs_as_request(new, bytes);
-        let overlapped = || self.recent.iter().filter(|old| old.overlaps(new));
-        let is_same = |old: &Sent| (old.seq, old.len, old.sum) == (new.seq, new.len, new.sum);
-        let is_comparable = new.is_whole
-            && overlapped().all(|old| old.is_whole && old.bytes.len() == old.len as usize);
+        let (is_comparable, is_late) = (new.is_whole && !overlap.is_thinned, overlap.is_late);
         differs |= self.recent.differs_in_bytes(new, bytes);
         if !self.has_all_copies(readers) || is_comparable && !differs && !is_late {
             return false;
         }
-        let is_repeat = overlapped().any(|old| old.is_named && is_same(old));
-        let is_proven = new.is_proven || overlapped().any(|old| old.is_proven);
-        let [first, last] = self.recent.readings(new, bytes);
+        let readings = LazyCell::new(|| self.recent.readings(new, bytes));
+        let (first, last) = (|| &readings[0][..], || &readings[1][..]);
         let holds_try = |bytes| new.from_client && self.audience.conversation.holds_try(bytes);
         // Honest senders cut a retransmission anew, but not with another quality.
         let is_recut_junk = |old: &Sent| {
@@ -122,13 +146,17 @@ impl Connection {
             || !is_comparable
                 && (self.recent.differs_in_sum(new)
                     || self.recent.iter().next_back().is_some_and(is_recut_junk)
-                    || first != last && holds_try(&last) && !holds_try(&first));
-        let is_late_login = is_late && holds_try(&last);
-        if (differs || is_late) && header.ack.is_some() && !self.is_surely_junk(header.credit) {
-            self.audience.search_aside(new.from_client, &last, reading);
+                    || first() != last() && holds_try(last()) && !holds_try(first()));
+        let is_late_login = is_late && holds_try(last());
+        if (differs || is_late)
+            && self.audience.is_searched(readers)
+            && header.ack.is_some()
+            && !self.is_surely_junk(header.credit)
+        {
+            self.audience.search_aside(new.from_client, last(), reading);
         }
-        let is_anomaly = (differs || is_late_login) && is_proven;
-        if is_anomaly && !is_repeat {
+        let is_anomaly = (differs || is_late_login) && (new.is_proven || overlap.is_proven);
+        if is_anomaly && !overlap.is_repeat {
             self.recent.name(new);
             reading.accuse(
                 new.from_client,

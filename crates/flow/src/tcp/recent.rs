@@ -61,8 +61,8 @@ impl Sent {
 
     #[inline]
     pub fn overlaps(&self, other: &Self) -> bool {
-        self.from_client == other.from_client
-            && overlap((self.seq, self.len), (other.seq, other.len))
+        (self.from_client == other.from_client)
+            & overlap((self.seq, self.len), (other.seq, other.len))
     }
 
     pub fn end(&self) -> u32 {
@@ -87,6 +87,17 @@ fn clipped<'a>((at, bytes): Placed<'a>, span: &Range<i64>) -> Option<Placed<'a>>
     (from < to).then(|| (at + from, &bytes[from as usize..to as usize]))
 }
 
+fn laid_over<'a>(
+    best_first: impl DoubleEndedIterator<Item = Placed<'a>>,
+    span: &Range<i64>,
+) -> Vec<u8> {
+    let mut stretch = vec![0; (span.end - span.start) as usize];
+    for (at, bytes) in best_first.rev().filter_map(|it| clipped(it, span)) {
+        stretch[(at - span.start) as usize..][..bytes.len()].copy_from_slice(bytes);
+    }
+    stretch
+}
+
 /// Those of both directions, the oldest first.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Recent(Vec<Sent>);
@@ -97,25 +108,25 @@ impl Recent {
         self.0.iter()
     }
 
-    fn of(&self, from_client: bool) -> impl DoubleEndedIterator<Item = &Sent> {
-        self.iter().filter(move |old| old.from_client == from_client)
+    fn of(&self, from_client: bool) -> impl DoubleEndedIterator<Item = &Sent> + Clone {
+        self.0.iter().filter(move |old| old.from_client == from_client)
     }
 
     pub fn add(&mut self, new: Sent, captured: &[u8]) {
         let (from_client, bytes) = (new.from_client, new.comparable(captured));
         let bytes = &bytes[..bytes.len().min(MAX_BYTES)];
         let (mut segments, mut held) = self.load(from_client);
-        // Small copies must not push out the segment that they are to be held against.
-        for only_copies in [true, false] {
-            self.0.retain(|old| {
-                let is_full = segments >= MAX_SEGMENTS || held + bytes.len() > MAX_BYTES;
-                let goes = old.from_client == from_client
-                    && is_full
-                    && (old.role == Role::Copy || !only_copies);
-                (segments, held) =
-                    if goes { (segments - 1, held - old.bytes.len()) } else { (segments, held) };
-                !goes
-            });
+        while segments >= MAX_SEGMENTS || held + bytes.len() > MAX_BYTES {
+            // Small copies must not push out the segment that they are to be held against.
+            let rank = |(nth, old): (usize, &Sent)| {
+                usize::from(old.from_client != from_client) << 9
+                    | usize::from(old.role != Role::Copy) << 8
+                    | nth
+            };
+            let old = self
+                .0
+                .remove(self.iter().enumerate().map(rank).fold(usize::MAX, usize::min) & 0xff);
+            (segments, held) = (segments - 1, held - old.bytes.len());
         }
         self.0.reserve_exact(1);
         self.0.push(Sent { bytes: bytes.into(), ..new });
@@ -192,13 +203,18 @@ impl Recent {
     /// Whether their sums give a new segment's stretch another sum than its own. They give one if its
     /// start leads to its end from bound to bound, forwards or backwards, so however the copies are cut.
     pub fn differs_in_sum(&self, new: &Sent) -> bool {
+        let has_bound =
+            |seq| self.iter().fold(false, |any, old| any | (old.seq == seq) | (old.end() == seq));
+        if new.sum == 0 || !has_bound(new.end()) {
+            return false;
+        }
         let mut unused = Vec::from_iter(self.of(new.from_client).filter(|old| old.sum != 0));
-        let mut reached = Vec::from_iter((new.sum != 0).then_some((new.seq, 0)));
+        let mut reached = vec![(new.seq, 0)];
         while let Some((seq, sum)) = reached.pop() {
             if seq == new.end() {
                 return sum % SUM_MODULUS != new.aligned_sum() % SUM_MODULUS;
             }
-            for old in unused.extract_if(.., |old| old.seq == seq || old.end() == seq) {
+            for old in unused.extract_if(.., |old| (old.seq == seq) | (old.end() == seq)) {
                 reached.push(match old.seq == seq {
                     true => (old.end(), sum + old.aligned_sum()),
                     false => (old.seq, sum + SUM_MODULUS - old.aligned_sum()),
@@ -214,9 +230,9 @@ impl Recent {
         // It reaches only so far that the work stays in proportion to the segment.
         let reach = i64::from(CONTEXT_BYTES) + bytes.len() as i64;
         let near = -reach..bytes.len() as i64 + reach;
-        let copies = Vec::from_iter(olds.chain([(0, bytes)]).filter_map(|it| clipped(it, &near)));
+        let copies = olds.chain([(0, bytes)]).filter_map(|it| clipped(it, &near));
         let mut latest = Vec::<Placed>::new();
-        for &copy in copies.iter().rev() {
+        for copy in copies.clone().rev() {
             // What a source ships of a thinned segment makes sense only together.
             let is_apart = |&later: &Placed| clipped(later, &span_of(copy)).is_none();
             latest.extend((new.is_whole || latest.iter().all(is_apart)).then_some(copy));
@@ -229,19 +245,15 @@ impl Recent {
             joins
         });
         let span = spans.into_iter().rfind(|span| span.start <= 0).unwrap_or_default();
-        [copies, latest].map(|best_first| {
-            let mut stretch = vec![0; (span.end - span.start) as usize];
-            for (at, bytes) in best_first.into_iter().rev().filter_map(|it| clipped(it, &span)) {
-                stretch[(at - span.start) as usize..][..bytes.len()].copy_from_slice(bytes);
-            }
-            stretch
-        })
+        [laid_over(copies, &span), laid_over(latest.into_iter(), &span)]
     }
 
     /// A direction's segments and bytes.
     fn load(&self, from_client: bool) -> (usize, usize) {
-        self.of(from_client)
-            .fold((0, 0), |(count, bytes), old| (count + 1, bytes + old.bytes.len()))
+        self.iter().fold((0, 0), |(count, bytes), old| {
+            let is_own = usize::from(old.from_client == from_client);
+            (count + is_own, bytes + is_own * old.bytes.len())
+        })
     }
 
     #[inline]
