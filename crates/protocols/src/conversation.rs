@@ -453,6 +453,12 @@ impl Conversation {
         is_known
     }
 
+    /// Whether some reader finds credentials in the client's bytes, and does not merely infer them.
+    pub fn reads_credentials(&self) -> bool {
+        let reads_all = |each: &Attached| matches!(each.reader.service().reads(true), Reads::All);
+        self.reads_requests() || self.readers.iter().any(reads_all)
+    }
+
     /// Whether a client's segment, read by itself, would ask one of its readers for a verdict.
     pub fn holds_try(&self, bytes: &[u8]) -> bool {
         self.readers.iter().filter(|each| each.left[1] as usize >= bytes.len()).any(|each| {

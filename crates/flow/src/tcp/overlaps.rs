@@ -146,7 +146,10 @@ impl Connection {
             || !is_comparable
                 && (self.recent.differs_in_sum(new)
                     || self.recent.iter().next_back().is_some_and(is_recut_junk)
-                    || first() != last() && holds_try(last()) && !holds_try(first()));
+                    || self.audience.conversation.reads_credentials()
+                        && first() != last()
+                        && holds_try(last())
+                        && !holds_try(first()));
         let is_late_login = is_late && holds_try(last());
         if (differs || is_late)
             && self.audience.is_searched(readers)

@@ -115,6 +115,8 @@ impl Recent {
     pub fn add(&mut self, new: Sent, captured: &[u8]) {
         let (from_client, bytes) = (new.from_client, new.comparable(captured));
         let bytes = &bytes[..bytes.len().min(MAX_BYTES)];
+        let said = |it: &Sent| (it.role, it.from_client, it.seq, it.len, it.sum, it.is_named);
+        self.0.pop_if(|last| said(last) == said(&new));
         let (mut segments, mut held) = self.load(from_client);
         while segments >= MAX_SEGMENTS || held + bytes.len() > MAX_BYTES {
             // Small copies must not push out the segment that they are to be held against.
