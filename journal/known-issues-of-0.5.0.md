@@ -53,8 +53,8 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 43 | Reused ports | fixed; open (not tried) | `field/reused-ports-*`, `field/forged-fin-before-* rst` | Within 1 s. Compare the first bytes. |
 | 44 | A link that is down hides scans | limit | | |
 | 45 | Logins behind many others; commands under TLS | fixed; limit | `so_does_one_for_which_the_queue_…`, `other_commands_hide_no_…` | Refusals that are not delayed, or not repeated. |
-| 46 | Over 900 amounts | open (not tried) | | Delta-coded amounts, and keys that span cells. |
-| 47 | SSH miscounts; a lone miss | open (not tried) | | SSH is probably a limit. A lone miss costs memory. |
+| 46 | Over 900 amounts | open (tried) | | [An exact sum](bugs/n37-amounts-fade-off-time.md) grows with a key's events. |
+| 47 | SSH miscounts; a lone miss | fixed; limit; open (tried) | `real_clients_and_servers_…` | [The server's time](ssh-matrix.md#the-servers-time) mends 11 of 33, and not all the rest have a recorded twin. Keeping a lone miss [doubled a flood's memory](bugs/slow-scan-forgets-a-lone-miss.md). |
 | 48 | An upgrade from 0.1.0 splits flows | open (not tried) | | No idea yet. |
 | 49 | A cut-off keeper ends a page | fixed | `record/cut-keeper-ends-*` | |
 | 50 | A pattern's bytes spell UTF-8 | fixed | `rules/pattern-whose-bytes-*` | |

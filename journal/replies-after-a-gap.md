@@ -25,7 +25,7 @@ The first build dropped what was held at a stray reply or a second gap, and wait
 |---|---|---|
 | A client that never waits | Keep tries and successes by their places, and move each success back once for each stray reply | Chosen. TCP's numbers say whether the last command and reply were read. |
 | The wait | 1 s for all | Not built. A page's 200 would pass for a guess's while PAM delays the refusal. |
-| | 1, 4 or 20 s, by what the reply and the client have shown | Chosen. A connection has one such timer, which sets itself again. |
+| | 1, 4 or 20 s, by what the reply and the client have shown | Chosen. A connection has one such timer, which sets itself again. 4 s for HTTP and POP3 let a guess in whose refusal took 15 s. |
 | A second gap | Keep the pairs of a client that takes turns | Chosen. A reply that is the first to acknowledge unread bytes is no sign of pipelining. |
 | Mid-stream | Doubt every success | 7 of the 9 tests of old clusters failed, since break-ins by FTP had later times. |
 | | The same, but for a reply that only a login gets, among tries of one user | Chosen. |

@@ -59,7 +59,7 @@ fn a_client_that_is_met_in_mid_stream_gets_its_own_login_and_no_other() {
 
 #[test]
 fn a_success_after_a_gap_takes_seconds_if_its_connection_stays_open() {
-    for (port, wait_ms) in [(21, 1000), (25, 1000), (80, 4000), (110, 4000)] {
+    for (port, wait_ms) in [(21, 1000), (25, 1000), (80, 20_000), (110, 20_000)] {
         // The replies first wait a second for the missed command.
         assert_eq!(times(&after_a_gap(port)), [format!("d@{}", 1000 + wait_ms)], "{port}");
     }
@@ -70,13 +70,13 @@ fn so_does_one_whose_page_is_slow_to_load() {
     let mut talk = after_a_gap(80);
     talk.say(UP, PAGE).say(DOWN, "HTTP/1.1 200 x\r\nContent-Length: 7000\r\n\r\n");
     (1..8).for_each(|second| _ = talk.at(second * 1000).say(DOWN, [b'x'; 1000]));
-    assert_eq!(times(&talk), ["d@13000"]);
+    assert_eq!(times(&talk), ["d@41000"]);
 }
 
 #[test]
 fn a_refusal_that_the_server_delays_is_waited_for() {
     let [guess, refusal] = &exchanges(80).1[1];
-    for (shows_overlap, delay_ms) in [(false, 3000), (true, 15_000)] {
+    for (shows_overlap, delay_ms) in [(false, 15_000), (true, 15_000)] {
         let mut talk = Talk::tcp(80);
         talk.say(UP, PAGE).say(DOWN, OK);
         if shows_overlap {

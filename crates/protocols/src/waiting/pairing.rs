@@ -178,8 +178,8 @@ impl Pairing {
         let ledger = doubt.ledger.as_ref().filter(|ledger| ledger.has_successes())?;
         Some(match (self.pipelines, ledger.is_vague) {
             (false, false) => REST,
-            (true, true) => LONGEST_PENALTY,
-            _ => USUAL_PENALTY,
+            (true, false) => USUAL_PENALTY,
+            (_, true) => LONGEST_PENALTY,
         })
     }
 
