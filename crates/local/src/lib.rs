@@ -64,8 +64,18 @@ impl Local {
         node_workers: &[u32],
         workers_per_node: u32,
     ) -> Result<Self, Error> {
-        let access = found(dir, charter)?;
-        let access = Access { dir: fs::canonicalize(dir).at(dir)?, ..access };
+        found(dir, charter, |access| {
+            Self::with_nodes(access, charter, node_workers, workers_per_node)
+        })
+    }
+
+    fn with_nodes(
+        access: Access,
+        charter: &Charter,
+        node_workers: &[u32],
+        workers_per_node: u32,
+    ) -> Result<Self, Error> {
+        let access = Access { dir: fs::canonicalize(&access.dir).at(&access.dir)?, ..access };
         let local = Self { roster: Roster::new(&access.dir), access };
         files::write_in_first_format(
             &local.path(SETTINGS),

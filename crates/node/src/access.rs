@@ -21,6 +21,8 @@ const CREDENTIAL: &str = "credential.pem";
 const CHARTER: &str = "charter.json";
 /// What makes a folder a cluster's, beside its addresses.
 const PARTS: [&str; 3] = [Authority::FILE_NAME, CREDENTIAL, CHARTER];
+/// It is there until a new cluster's folder is whole, and nothing uses the folder before that.
+const UNFINISHED: &str = "unfinished-cluster";
 
 #[derive(Serialize, Deserialize)]
 struct Addresses {
@@ -36,22 +38,31 @@ pub struct Access {
     pub learnt: Arc<Mutex<BTreeSet<Address>>>,
 }
 
-/// Makes a cluster's identity in `dir`, with an operator's access to it.
-pub fn found(dir: &Path, charter: &Charter) -> Result<Access, Error> {
+/// Makes a cluster's identity in `dir`, with an operator's access to it, and lets `finish` add the
+/// rest. If that fails or is interrupted, the next call starts over.
+pub fn found<T>(
+    dir: &Path,
+    charter: &Charter,
+    finish: impl FnOnce(Access) -> Result<T, Error>,
+) -> Result<T, Error> {
+    make_private(dir)?;
+    let (lock, unfinished) = (fs::File::open(dir).at(dir)?, dir.join(UNFINISHED));
+    lock.lock().at(dir)?;
     if Access::exists(dir) {
         let advice = "choose another folder, or add to this one with `seine grant`";
         return Err(Error::Other(format!("{} already holds a cluster; {advice}", dir.display())));
+    } else if unfinished.exists() {
+        PARTS.iter().for_each(|name| _ = fs::remove_file(dir.join(name)));
+    } else {
+        refuse_remains(dir)?;
+        files::replace(&unfinished, b"")?;
     }
-    refuse_remains(dir)?;
-    make_private(dir)?;
-    let write_parts = || {
-        Authority::create()?.save(dir)?;
-        files::write_versioned(&dir.join(CHARTER), charter)?;
-        let seeds = charter.founders.iter().map(|keeper| keeper.address.clone()).collect();
-        Access::new(dir, seeds).grant(Role::Operator, "operator", dir)
-    };
-    // Nobody has used these yet, and they would bar the next try.
-    write_parts().inspect_err(|_| PARTS.iter().for_each(|name| _ = fs::remove_file(dir.join(name))))
+    Authority::create()?.save(dir)?;
+    files::write_versioned(&dir.join(CHARTER), charter)?;
+    let seeds = charter.founders.iter().map(|keeper| keeper.address.clone()).collect();
+    let made = finish(Access::new(dir, seeds).grant(Role::Operator, "operator", dir)?)?;
+    fs::remove_file(&unfinished).and_then(|()| lock.sync_all()).at(&unfinished)?;
+    Ok(made)
 }
 
 /// For a folder with no addresses. Every credential and storage key comes from the authority, so
@@ -86,10 +97,13 @@ impl Access {
     }
 
     pub fn exists(dir: &Path) -> bool {
-        dir.join(ADDRESSES).exists()
+        dir.join(ADDRESSES).exists() && !dir.join(UNFINISHED).exists()
     }
 
     pub fn open(dir: &Path) -> Result<Self, Error> {
+        if dir.join(UNFINISHED).exists() {
+            return Err(Error::NoCluster(dir.into()));
+        }
         // A folder that may not be read fails below, with the reason.
         if matches!(dir.join(ADDRESSES).try_exists(), Ok(false)) {
             refuse_remains(dir)?;

@@ -81,11 +81,11 @@ pub fn create(
     }
     let mut charter = shape.charter(keepers.into(), rules, workers)?;
     charter.shape.follows = follows;
-    let access = seine_node::found(dir, &charter)?;
     let roles = keepers.iter().map(|keeper| (Role::Keeper, &*keeper.name));
-    for (role, name) in roles.chain(SHARED_ROLES) {
-        access.grant(role, name, &dir.join("access").join(name))?;
-    }
+    seine_node::found(dir, &charter, |access| {
+        let grant = |(role, name)| access.grant(role, name, &dir.join("access").join(name));
+        roles.chain(SHARED_ROLES).try_for_each(|holder| grant(holder).map(drop))
+    })?;
     let access = dir.join("access");
     eprintln!("Copy each folder in {} to its machines, and start there:", access.display());
     eprintln!(

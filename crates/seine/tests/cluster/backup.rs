@@ -103,3 +103,18 @@ fn a_restore_across_machines_shows_nothing_until_it_has_been_finished() {
     finish(new.spawn(&command)).exits(0);
     assert_eq!(alerts(&new), alerts(&old));
 }
+
+#[test]
+fn a_folder_whose_making_was_interrupted_is_made_again() {
+    let old = Lab::up(Dir::new(), "--keepers 1 --workers 1");
+    old.seine("backup --to backup").exits(0);
+    let charter = seine_node::Access::open(&old.cluster.dir).unwrap().charter().unwrap();
+    let new = Lab::new(Dir::new());
+    let interrupt = |access: seine_node::Access| {
+        access.grant(seine_net::Role::Keeper, "keeper-1", &access.dir.join("access/keeper-1"))?;
+        Err::<(), _>(seine_node::Error::Other("killed".into()))
+    };
+    seine_node::found(&new.cluster.dir, &charter, interrupt).unwrap_err();
+    new.seine("status").exits(1).says("holds no cluster");
+    restore(&old, &new).exits(0);
+}
