@@ -5,7 +5,7 @@ use std::time::Duration;
 use seine_cluster::status::{ProblemKind, Status};
 use seine_cluster::{Charter, Request};
 
-use super::wires::scanners;
+use super::wires::{filler, scanners};
 use super::{EAST, Scene, has_problem, stage};
 use crate::faults::is_whole;
 use crate::scenario::keeper;
@@ -159,4 +159,36 @@ fn a_dead_keeper_boots_beside_its_replacement_and_the_others_pause_in_turn() {
         scene.never(5.0, has_stopped);
         scene.assert_is_whole();
     });
+}
+
+fn send_every_packet_to_the_central_partition(charter: &mut Charter) {
+    let rule = "rule relayed {
+        table seen[addr]: value<int> within 1h
+        on packet {
+            seen[server] = seen[client] + 1
+            if seen[server] > 9 { alert server }
+        }
+    }";
+    charter.rules.files = vec![("relayed.seine".into(), rule.into())];
+}
+
+/// A partition sends one message in each round trip, and 30 ms a turn does not count as starved.
+#[test]
+#[should_panic(expected = "late with messages of 8192 bytes")]
+fn known_issue_small_messages_and_a_slightly_starved_leader_make_alerts_late() {
+    let with_small_messages: fn(&mut Charter) = |charter| {
+        send_every_packet_to_the_central_partition(charter);
+        charter.shape.tuning.transfer_piece_bytes = 1_024;
+    };
+    for adjust in [send_every_packet_to_the_central_partition, with_small_messages] {
+        let stage = stage(3, 1, [filler(0.005, 250, 0.0..6.0)]).with(adjust);
+        let mut scene = stage.set(fastrand::Rng::with_seed(0));
+        scene.writer(EAST);
+        let leader = scene.leader("central");
+        scene.run.site.world.processes[leader].starved = (Duration::from_millis(30), Duration::MAX);
+        scene.at(6.0);
+        let (end, bytes) =
+            (scene.wall(), scene.run.site.scenario.charter.shape.tuning.message_bytes());
+        assert!(scene.shows(14.0, |it| it.saved_ns >= end), "late with messages of {bytes} bytes");
+    }
 }
