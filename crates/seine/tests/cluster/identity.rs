@@ -71,6 +71,8 @@ fn a_second_keeper_of_one_name_and_one_with_another_clusters_data_are_turned_awa
     let _second = keeper(&lab, "b", "b", &b);
     let address_of_b = |status: &serde_json::Value| status["keepers"][1]["address"] == *b;
     lab.status_when("b", address_of_b);
+    // Otherwise control could move to it later, and a new leader has not seen the twin.
+    lab.seine("keepers remove a").exits(0);
 
     finish(keeper(&lab, "b", "twin", &free_address())).exits(1).says("already running");
     let status = lab.status();
