@@ -16,7 +16,7 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 6 | A restart beside a dead keeper | fixed; limit | `core/restart-beside-*` | A reboot waits. |
 | 7 | A removed founder misleads an empty keeper | fixed | `an_empty_keeper_that_a_removed_founder_…`, `operator/removed-founder-* reboot` | That keeper stays in doubt, and is named. |
 | 8 | The forwarder repeats a write, or loses lines | fixed; limit | `a_slow_copytruncate_…`, `a_read_that_sets_no_…`, `without_its_state_it_knows_…` | It repeats where no trace is left. |
-| 9 | A torn last block | fixed; limit | `core/torn-last-block-* copy`, `a_bad_sector_costs_the_last_append_…` | A torn append whose copy was finished waits, as in 0.5.0. |
+| 9 | A torn last block | fixed; open (tried) | `core/torn-last-block-* copy`, `a_bad_sector_costs_the_last_append_…` | A torn append whose copy was finished waits, as in 0.5.0. A second sync in a row would end that, and [made alerts late](bugs/slow-syncs-count-twice.md). |
 | 10 | `seine up` revives old data | fixed | `operator/up-revives-* dead old` | |
 | 11 | Later keepers undo a restore | fixed; limit | `a_restored_cluster_has_…` | `seine restore` makes another cluster. Copied folders are the limit. |
 | 12 | A tap joins late, or is heard late | fixed; limit | `a_tap_whose_first_word_…`, `record/distant-tap-*` | One that joins over 2 s late is the limit. |
