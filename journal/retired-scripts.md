@@ -51,7 +51,7 @@ that no alert was read more than 14 s after its timestamp. The last column names
 | `record/standby-whose-link-is-down-ousts-the-writer` | | `mirrors::a_standby_whose_link_stays_down_is_heard_first_after_an_outage` | As many frames as the writer saw | Whole | ousted |
 | `live/blind-standby-relieves-writer` | | `mirrors::the_writer_is_paused_beside_a_standby_whose_link_was_never_up` | None missing, no frame lost | Whole, and the writer is not started again | gap |
 | `live/standby-takes-a-starting-tap-and-loses-frames` | | `mirrors::standbys_that_start_a_moment_before_their_writers_cost_no_frame` | No frame given up, in three rounds of six taps | Whole, in nine rounds. The standbys lead by 0, 5 and 50 ms. | not seen |
-| `live/restart-while-reply-link-is-down-names-clients` | | `mirrors::the_tap_of_the_answers_restarts_while_its_link_is_down_and_no_client_is_named` | No alert | The same | link |
+| `live/restart-while-reply-link-is-down-names-clients` | `crash` | `mirrors::the_tap_of_the_answers_restarts_while_its_link_is_down_and_no_client_is_named` | No alert | The same, and also after SIGTERM | link, after SIGTERM |
 | `live/restart-refuses-first-second` | | `restarts::an_ingress_that_is_started_again_at_once_loses_none_of_its_first_second` | No frame refused, each scan from 0.15 s after the gap named | The same | hold |
 | `live/crash-in-an-outage-withholds-a-whole-scan` | | `restarts::a_crash_in_an_outage_withholds_no_scan_that_was_watched_to_its_end` | The scan is named | The same | silence |
 | `live/ingress-in-outage-guesses-rules` | | `restarts::a_first_ingress_that_starts_in_an_outage_keeps_what_the_clusters_rule_reads` | Not both a missing alert and a refusal | Whole | whole |

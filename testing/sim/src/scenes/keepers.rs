@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use seine_cluster::status::{ProblemKind, Status};
-use seine_cluster::{Charter, Request};
+use seine_cluster::{Charter, Request, Tier};
 
 use super::wires::{filler, scanners};
 use super::{EAST, Scene, has_problem, stage};
@@ -51,7 +51,7 @@ fn age_quickly(charter: &mut Charter) {
 /// With three journals, six keepers hold control and the alert log apart.
 fn add_journals(charter: &mut Charter) {
     age_quickly(charter);
-    charter.shape.journals = 3;
+    (charter.shape.journals, charter.shape.follows) = (3, vec![Tier::Partitions]);
 }
 
 /// The steps come between the alerts of 200 scanners and those of 10 more.

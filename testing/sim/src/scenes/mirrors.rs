@@ -113,15 +113,19 @@ fn standbys_that_start_a_moment_before_their_writers_cost_no_frame() {
 
 #[test]
 fn the_tap_of_the_answers_restarts_while_its_link_is_down_and_no_client_is_named() {
-    let [requests, answers] = honest_halves(0.25, 0.0..20.0);
-    stage(3, 2, [answers, requests]).play(|scene| {
-        let [writer, _] = [EAST, WEST].map(|tap| scene.writer(tap));
-        scene.link_is_down(First, 6.0..17.0);
-        scene.at(8.0);
-        scene.stop(writer);
-        scene.wait_for_exit(writer, 20.0);
-        scene.start(&[writer]);
-        scene.catch_up(30.0);
-        assert_eq!(scene.run.status().alerts, 0);
-    });
+    for is_killed in [true, false] {
+        let [requests, answers] = honest_halves(0.25, 0.0..20.0);
+        stage(3, 2, [answers, requests]).play(|scene| {
+            let [writer, _] = [EAST, WEST].map(|tap| scene.writer(tap));
+            scene.link_is_down(First, 6.0..17.0);
+            scene.at(8.0);
+            if is_killed {
+                scene.restart(&[writer], 6.0);
+            } else {
+                scene.stop_and_start(writer);
+            }
+            scene.catch_up(30.0);
+            assert_eq!(scene.run.status().alerts, 0);
+        });
+    }
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use seine_cluster::status::{self, ProblemKind, Standing, Status};
-use seine_cluster::{Charter, Request, Tuning};
+use seine_cluster::{Charter, Request, Tier, Tuning};
 use seine_model::{SECOND, Time};
 use seine_rules::RuleSet;
 
@@ -99,6 +99,7 @@ impl Stage {
         (shape.journals, shape.vaults, shape.partitions) =
             (spread, spread, (2 * spread).div_ceil(3));
         (shape.retain_alerts, shape.tuning) = (None, Tuning::default());
+        shape.follows = Tier::ALL.into();
         (self.adjust)(charter);
     }
 }
@@ -327,6 +328,13 @@ impl Scene {
     /// As SIGTERM.
     fn stop(&mut self, id: ProcessId) {
         self.run.site.world.stop(id);
+    }
+
+    #[track_caller]
+    fn stop_and_start(&mut self, id: ProcessId) {
+        self.stop(id);
+        self.wait_for_exit(id, 20.0);
+        self.start(&[id]);
     }
 
     /// This and the next faults heal by themselves, while the scene goes on.

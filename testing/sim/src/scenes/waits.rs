@@ -164,9 +164,7 @@ fn the_only_tap_is_restarted_as_controls_leader_dies() {
         for _ in 0..3 {
             scene.pass(1.0);
             let leader = scene.leader("control");
-            scene.stop(writer);
-            scene.wait_for_exit(writer, 20.0);
-            scene.start(&[writer]);
+            scene.stop_and_start(writer);
             let started_at = scene.wall();
             scene.restart(&[leader], 4.0);
             scene.wait_for_keepers();
