@@ -40,3 +40,12 @@ panicked, and a real checkpoint is authenticated. The count now wraps, and a tes
 - The seeds are all in the present formats, so the readers of version 1 are reached only by chance.
 - The replicas' log files, the groups' commands and snapshots, and messages between nodes have no target. The simulator
   and the replica's tests damage those at random.
+
+## Other seeds of the cost search
+| Seed and origin | Price | Cause | Change | Then |
+|---|---|---|---|---|
+| 2, SSH | rework 88 | Each held segment searched the queue for the one that it waits for. | It first tries its neighbour's, and the passes take no branches. | 25 |
+| 4, FTP | memory 33.5 | A line of one byte took a whole place in a queue. | Places beyond 256 must be earned by 8 bytes each. | 25 |
+| 2, Redis | rework 81 | Lines of two bytes passed for ciphertext, and each cost three readers two calls. | Such a segment is not opaque. | 9 |
+
+Each change sends the search another way. Seed 1 now finds at most 66 of 80 in rework, but seed 2 finds 92 for SMTP and seed 3 finds 136 for TLS, both with short lines. Those two are not traced.
