@@ -48,4 +48,4 @@ panicked, and a real checkpoint is authenticated. The count now wraps, and a tes
 | 4, FTP | memory 33.5 | A line of one byte took a whole place in a queue. | Places beyond 256 must be earned by 8 bytes each. | 25 |
 | 2, Redis | rework 81 | Lines of two bytes passed for ciphertext, and each cost three readers two calls. | Such a segment is not opaque. | 9 |
 
-Each change sends the search another way. Seed 1 now finds at most 66 of 80 in rework, but seed 2 finds 92 for SMTP and seed 3 finds 136 for TLS, both with short lines. Those two are not traced.
+Each change sends the search another way. Seed 1 now finds at most 65 of 80 in rework, but seed 2 finds 92 for SMTP and seed 3 finds 136 for TLS, both with short lines. Those two are not traced.
