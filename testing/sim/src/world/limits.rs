@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use seine_cluster::{GroupId, Port, Tuning};
-use seine_model::Role;
+use seine_model::{Role, take_varint};
 
 /// For what has a fixed size: headers, tallies, and the last update or alert.
 const SPARE_BYTES: usize = 8 << 10;
@@ -32,8 +32,27 @@ impl Limits {
             (Role::Worker, _) | (_, Port::Group(_)) => self.message_bytes,
             _ => self.packets_bytes,
         };
-        let has_rules = || parts.concat().windows(6).any(|it| it == b".seine");
         let bytes = parts.iter().map(Bytes::len).sum();
-        (bytes > most && (bytes > most + RULES_BYTES || !has_rules())).then_some(bytes)
+        (bytes > most && bytes > most + room_for_rules(&parts.concat())).then_some(bytes)
     }
+}
+
+/// Each change of a list adds a version to the map, with the text of all rule files.
+fn room_for_rules(frame: &[u8]) -> usize {
+    const NAME_ENDS: &[u8] = b".seine";
+    let texts = (0..frame.len()).filter_map(|at| frame[at..].strip_prefix(NAME_ENDS));
+    let lengths = texts.map(|mut it| (take_varint(&mut it).unwrap_or(0) as usize).min(it.len()));
+    lengths.reduce(|sum, next| sum + next).map_or(0, |sum| sum.clamp(RULES_BYTES, 2 * RULES_BYTES))
+}
+
+#[test]
+fn only_the_text_of_rules_widens_their_room() {
+    let mut version = b"a.seine".to_vec();
+    seine_model::put_varint(&mut version, 100_000_u32);
+    version.extend([b' '; 100_000]);
+    let other = vec![0; 1 << 20];
+    assert_eq!(room_for_rules(&other), 0);
+    assert_eq!(room_for_rules(&[version.clone(), other.clone()].concat()), RULES_BYTES);
+    assert_eq!(room_for_rules(&[version.repeat(4), other].concat()), 400_000);
+    assert_eq!(room_for_rules(&version.repeat(9)), 2 * RULES_BYTES);
 }
