@@ -38,6 +38,16 @@ fn is_unprovable(gap: &BlindSpan, source: &Source, tap: &TapRecord) -> bool {
         && !sightings.values().any(is_landmark)
 }
 
+/// Whether an ingress began in the gap while any others that still ran had ended their captures.
+fn had_no_capture(gap: &BlindSpan, tap: &TapRecord) -> bool {
+    /// A capture is read for so long after its end, for the frames that were stamped before that.
+    const READ_ON: Time = 140_000_000;
+    let is_covered =
+        |at: Time| tap.captures.values().any(|it| it.start < at && at + READ_ON <= it.end);
+    let mut starts = tap.captures.values().map(|it| it.start);
+    starts.any(|at| (gap.from_ns..=gap.until_ns).contains(&at) && !is_covered(at))
+}
+
 /// Whether a source's blind spots all lie in the run's overload, or just after it.
 pub(super) fn is_shed_in_overload(receipt: &SourceReceipt, record: &Record) -> bool {
     let Range { start, end } = record.overloaded;
@@ -120,6 +130,7 @@ pub(super) fn accepted_frames(
         let (after_ends, others): (Vec<&BlindSpan>, Vec<&BlindSpan>) = blind_spans
             .iter()
             .filter(|gap| !is_unprovable(gap, source, tap))
+            .filter(|gap| gap.from_ns <= wire_end || !had_no_capture(gap, tap))
             .partition(follows_an_end);
         // So may its successor on the same interface, by that one's counter.
         let missed_in_gaps = counted_in_gaps.saturating_sub(refused.saturating_sub(passed));

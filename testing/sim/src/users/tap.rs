@@ -41,6 +41,8 @@ pub struct TapRecord {
     pub series: BTreeSet<u64>,
     /// When each ingress began.
     pub starts: Vec<Time>,
+    /// By its nonce, from then until it last found its interface empty.
+    pub captures: BTreeMap<u64, Range<Time>>,
     /// From each time at which an ingress ended the source, to when the next sent a batch.
     pub pauses: Vec<(Time, Option<Time>)>,
     /// Whether there was a moment in which no ingress ran.
@@ -257,7 +259,12 @@ impl Actor for TapFeeder {
             _ => {}
         }
         self.ingress = Some(ingress);
-        if self.surroundings.lock().is_idle { now.uptime + IDLE_READ } else { due }
+        if !self.surroundings.lock().is_idle {
+            return due;
+        }
+        let captured = self.env.scenario.wall(self.env.started)..true_wall;
+        self.env.record.lock().sources[self.source].tap.captures.insert(self.env.nonce, captured);
+        now.uptime + IDLE_READ
     }
 }
 
