@@ -62,7 +62,7 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 52 | Warnings about mirrors and tunnels | fixed; limit | `a_tunnel_in_esp_or_tcp_…`, `the_warning_about_a_file_…` | |
 | 53 | Late alerts at the onset of an overload | open (tried) | | Refusing at the head left 10 of 48 seeds late. Let all groups pay for a hot shard. |
 | 54 | Taps that start in turn | fixed | `sixteen_known_taps_…` | The seed of a pair that restarts together was redrawn. |
-| 55 | A large central partition | open (not tried) | | No idea yet. |
+| 55 | A large central partition | open (tried) | | [An index in segments](bugs/j42-j45-j49-n1-n28-last-rows.md) shortens one of its two pauses, at a price. Left: moving an index over by degrees, and images from a second engine. |
 | 56 | Young standbys die in turn | fixed | `young_standbys_that_die_in_turn_…` | |
 | 57 | A mirror that swaps frames | open (tried) | | It did not show again, and is not traced. |
 | 58 | A reread file, a late mirror, a quiet or slow pipe | limit | | |
@@ -77,7 +77,7 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 67 | Quick changes to large rules | fixed; open (not tried) | `a_long_list_in_the_rules_…`, `large_lists_wait_…` | [Lists](lists.md) end it for addresses and names, and a change now waits for room. Other large text still fills memory: versions could share it. |
 | 68 | A dated export, and a hard link | fixed | `clients/forward-takes-*`, `clients/two-forwarders-* hard` | An export is told only by its mode. |
 | 69 | 600,000 addresses in the rules | fixed | `live/rule-change-stalls-on-a-long-*` | See row 67 for a list that the store must search. |
-| 70 | Slow recovery; a flood from one /64 | fixed; open (not tried) | `a_flood_at_one_victim_…` | Recovery. A flood at ever new servers was tried, and is open too. |
+| 70 | Slow recovery; a flood from one /64 | fixed; open (not tried) | `a_flood_at_one_victim_…` | Recovery: a replica reads all its files before it serves, and could check them as it goes. A flood at ever new servers was tried, and is open too. |
 | 71 | A tiny credit, and an overfull batch | fixed | `a_tap_with_a_tiny_credit_…`, `a_burst_of_large_frames_…` | |
 | Find | A link's blind spot lies in an earlier chunk | fixed | `a_link_that_falls_blinds_no_chunk_…` | |
 | Find | The writer dies at the upgrade | fixed | `operator/writer-dies-at-the-upgrade-*` | Only from 0.5.0. |

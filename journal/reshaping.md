@@ -35,7 +35,7 @@ A delay is from an alert's timestamp to its `saved_at`.
 | 2 to 1; 4 to 1 | 1.5 s; 0.46 s | 1.2 s; 0.42 s |
 | At other times | 0.35 s | 0.36 s |
 
-In the simulator, the 600 seeds from 1,000,000,000 kept every promise, and their slowest alert with no fault took 0.62 s.
+In the simulator, the 1,100 seeds from 1,000,000,000 kept every promise, and their slowest alert with no fault took 0.66 s.
 
 ## Wrong guesses
 - With pieces of 2 kB a simulated copy took over 4 s. A partition sends one piece at a time, and the receiver's group commit waits up to 16 ms for other senders.
@@ -45,4 +45,7 @@ In the simulator, the 600 seeds from 1,000,000,000 kept every promise, and their
 ## What is left
 - No reshape has run on many machines, or at a carrier's rate.
 - The second copy of the state is checked for room before the reshape, and is not counted against the limit during it.
+- A keeper of 330 MiB passed its limit when a node paused during a reshape under a flood, with little state. The cause was not traced. Each replica has windows and buffers of its own,
+  which no limit counts, and both generations have them at once.
+- A new journal's cache is its share among both generations, until its keeper restarts.
 - Cells could be split to lift the limit on partitions. Vaults could be replaced in the same way as journals.

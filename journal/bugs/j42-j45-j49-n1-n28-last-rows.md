@@ -4,7 +4,17 @@
 ## Open
 **J42: alerts wait while a cell is saved or grows.** `live/large-central-table-*` puts 100,000 keys a second into the central partition. Alerts took 1.2 to 1.3 s, which includes the verdict's second,
 but 1.9 to 2.2 s at three steps in which the table grew, between 290 and 690 MiB. Other load also took its control past 2 s, so the script is in neither list.
-No fix was attempted. It would take images that a standby makes, and tables that grow by degrees.
+
+After 0.5.0, one table was filled alone with 24 million keys of 14 bytes, which take 725 MiB. A prototype kept each full index and began a further one, instead of building it anew.
+The figures are the thread's CPU time, in three alternate runs of a debug build on a busy machine.
+
+| Index | Longest step of 10,000 keys | All keys | One save |
+|---|---|---|---|
+| Built anew | 896 to 909 ms | 13.4 to 13.6 s | 848 to 880 ms |
+| In segments | 128 to 204 ms | 19.6 to 22.1 s | 824 to 943 ms |
+
+It was not kept. Each new key is looked for in every segment, which costs half as much again, and a save pauses alerts as long as the growth did.
+Two things are left to try: an index that moves its records over by degrees, so that there are never more than two, and images from a second engine that replays the log.
 
 **N1: the reference is given the receipt.** Without it, the reference raises alerts that an overloaded cluster does not: `known_issue_an_overload_costs_alerts`, and `live/full-ring-*` and `live/full-spool-*` on real processes.
 No fix can judge frames that were refused. After a cut of up to 300 s the alerts do equal those of the wires with no receipt (`a_cut_of_any_length_costs_no_frame_…`).
