@@ -68,7 +68,7 @@ impl Receipt {
     }
 }
 
-/// The time at which the bytes that a source of files has left waiting are read.
+/// The time at which the bytes that a source has left waiting are read, once its files end or its tap stops.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FileEnd {
     pub at_ns: Time,

@@ -1,9 +1,10 @@
-//! Notes where sources of files end, before the horizon gets there.
+//! Notes where sources end, before the horizon gets there.
 
 use seine_detect::FileEnd;
+use seine_model::Time;
 
 use super::state::Control;
-use crate::message::ledger::Progress;
+use crate::message::ledger::{Progress, Standing};
 use crate::message::map::SourceId;
 
 impl Control {
@@ -11,9 +12,7 @@ impl Control {
     pub(super) fn note_file_ends(&mut self, heard: &[(SourceId, Progress)]) {
         for (source, progress) in heard {
             if self.is_news(*source, progress)
-                && progress.standing.is_sealed()
-                && let Some(info) = self.map.sources.get(source).filter(|info| !info.live)
-                && let Some(end) = FileEnd::of(&info.name, progress.last, progress.promised)
+                && let Some(end) = self.end_of(*source, progress)
                 && end.at_ns >= self.horizon
                 && !self.map.file_ends.contains(&end)
             {
@@ -23,6 +22,25 @@ impl Control {
                 ends.extract_if(..surplus, |end| end.at_ns < trim).for_each(drop);
             }
         }
+    }
+
+    fn end_of(&self, source: SourceId, progress: &Progress) -> Option<FileEnd> {
+        let info = self.map.sources.get(&source).filter(|_| progress.standing.is_sealed())?;
+        if !info.live {
+            return FileEnd::of(&info.name, progress.last, progress.promised);
+        }
+        let has_stopped = progress.standing == Standing::Ended && !progress.is_cut;
+        let was_open = self.progress.get(&source).is_some_and(|known| !known.standing.is_sealed());
+        let at_ns = progress.end().saturating_sub(1).max(self.horizon);
+        (has_stopped && was_open && progress.last.is_some())
+            .then(|| FileEnd { at_ns, source: info.name.clone() })
+    }
+
+    /// The last tap to stop may have been quiet, so that it ends at the horizon itself.
+    pub(super) fn past_ends(&self, merged: Time) -> Time {
+        let is_over = self.progress.values().all(|source| source.standing.is_sealed());
+        let last = self.map.file_ends.last().filter(|_| is_over);
+        last.map_or(merged, |end| merged.max(end.at_ns.saturating_add(1)))
     }
 
     /// A source that goes on within its last second has not ended.

@@ -239,6 +239,7 @@ impl SourceTracker {
         self.hold = hold;
         let merged =
             merged_time(control.progress.keys().map(|&source| self.latest(control, source)));
+        let merged = control.past_ends(merged);
         let horizon = merged.min(limit);
         let news = self.heard.iter().filter(|(source, heard)| control.is_news(**source, heard));
         if trim <= control.trim && horizon <= control.horizon && news.clone().next().is_none() {

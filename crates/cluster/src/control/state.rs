@@ -341,7 +341,7 @@ impl Control {
                 self.progress.insert(source, progress);
             }
         }
-        let merged = merged_time(self.progress.values());
+        let merged = self.past_ends(merged_time(self.progress.values()));
         self.horizon = self.horizon.max(merged.min(limit.unwrap_or(Time::MAX)));
         self.schedule_rules();
         if trim > self.trim {

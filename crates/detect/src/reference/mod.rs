@@ -131,7 +131,8 @@ impl<F: FnMut(Alert)> Reference<F> {
 
         let last_frame = taps.iter().filter_map(Tap::latest).max();
         let end = last_frame.map_or(0, |time| time.saturating_add(SECOND + 1));
-        reference.advance(taps.iter().map(Tap::promised).fold(end, Time::max));
+        let past_ends = reference.file_ends.last().map(|end| end.0.saturating_add(1));
+        reference.advance(taps.iter().map(Tap::promised).chain(past_ends).fold(end, Time::max));
         reference.flush();
         let sources = taps.into_iter().map(Tap::summary).collect();
         let Self { mut flows, blind, rules, alerts, incidents, .. } = reference;
@@ -183,6 +184,7 @@ impl<F: FnMut(Alert)> Reference<F> {
             let tap = &mut taps[usize::from(rank)];
             if options.stop.load(Ordering::Relaxed) {
                 tap.end();
+                self.file_ends.extend(tap.stop().map(|at| (at, rank)));
                 continue;
             }
             self.advance(time);
@@ -191,7 +193,10 @@ impl<F: FnMut(Alert)> Reference<F> {
                 (options.on_progress)(progress);
                 next_report = progress.frames + FRAMES_BETWEEN_REPORTS;
             }
-            self.file_ends.extend(tap.file_end().map(|at| (at, rank)));
+            // A receipt has a later end for the recording of a tap that stopped when it was quiet.
+            let is_last = |at: &Time| self.file_ends.range((*at, 0)..).all(|end| end.1 != rank);
+            let end = tap.file_end().filter(is_last);
+            self.file_ends.extend(end.map(|at| (at, rank)));
         }
     }
 

@@ -106,6 +106,12 @@ impl Tap {
         Some(crate::FileEnd::of(&self.summary.name, last, self.promised)?.at_ns)
     }
 
+    /// Where a live one ends, if it stops now.
+    pub fn stop(&self) -> Option<Time> {
+        let last = self.latest().filter(|_| self.live)?;
+        Some(last.saturating_add(seine_model::SECOND).max(self.promised))
+    }
+
     /// The time of the next packet that it has read.
     pub fn next_time(&self) -> Option<Time> {
         self.ahead.next_time()

@@ -1,11 +1,12 @@
 //! A tap's only ingress starts or restarts.
 
+use seine_model::tcp;
 use seine_rules::RuleSet;
 
 use super::Mirror::First;
 use super::wires::{busy, filler, scan};
 use super::{EAST, source, stage};
-use crate::floods::datagram;
+use crate::floods::{datagram, segment};
 
 #[test]
 fn an_ingress_that_is_started_again_at_once_loses_none_of_its_first_second() {
@@ -55,4 +56,26 @@ fn a_first_ingress_that_starts_in_an_outage_keeps_what_the_clusters_rule_reads()
         scene.catch_up(30.0);
         scene.assert_is_whole();
     });
+}
+
+#[test]
+fn bytes_that_wait_behind_a_hole_are_read_when_their_tap_stops() {
+    let ends = [(0x0a01_0002, 40_000), (0x0a09_0001, 7)];
+    let talk =
+        vec![segment(ends, tcp::SYN, [1, 0], b""), segment(ends, tcp::ACK, [99, 5], b"needle")];
+    for stops_at in [2.5, 5.0] {
+        let stage = stage(3, 2, [vec![(2.0, talk.clone())]]).with(|charter| {
+            let rule = r#"rule needle { on stream r"needle" port 7 { alert client } }"#;
+            charter.rules = RuleSet::from_files(vec![("needle.seine".into(), rule.into())]);
+        });
+        stage.play(|scene| {
+            let writer = scene.writer(EAST);
+            scene.at(stops_at);
+            scene.stop(writer);
+            scene.wait_for_exit(writer, 5.0);
+            scene.until(5.0, |status| status.settled);
+            scene.pass(1.0);
+            assert_eq!(scene.run.site.record.lock().alerts.len(), 1, "{stops_at}");
+        });
+    }
 }
