@@ -74,6 +74,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Junk, urgent bytes and lenient servers](segments-in-doubt.md)
 - [Reading a stream once, at a bounded price](reading-once.md)
 - [Following TCP by its numbers](tcp-by-its-numbers.md)
+- [Where a worker still differed from the reference](false-starts.md)
 - [What a packet costs a worker](worker-cpu.md)
 - [What the fixes after 0.5.0 cost](cost-of-right-answers.md)
 - [Workers on a carrier's mix, and the reference's loop](cold-shards.md)

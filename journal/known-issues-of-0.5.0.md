@@ -44,18 +44,18 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 34 | Redis's verdicts shift | fixed; limit; open (tried) | `field/redis-pipelined-*`, `field/redis-replies-*`, `no_first_request_hides_…` | A refusal's user after a gap is the limit. [Off its port](replies-after-a-gap.md#redis-behind-another-request), a plain line hides guesses. |
 | 35 | `-i any` misses a link that is down; answers are lost with no sign | fixed; limit | `live/any-misses-*` | |
 | 36 | `domain_flood` on slow or lossy domains | fixed; limit | `nor_do_the_last_losses_…`, `many_slow_answers_…` | A burst that ends over 1 s before its first answer. |
-| 37 | Different starts at two taps | fixed; open (not tried) | `a_hello_from_client_port_443_…` | Decoys, sprayed junk, long hellos and a change of rules. |
-| 38 | A guesser hides behind a RST, junk or SIP requests | fixed; open (tried) | `a_forged_reset_hides_no_…`, `copies_of_a_request_…`, `field/sip-guesser-* silent` | Junk with the real sum. Ship requests whole. |
+| 37 | Different starts at two taps | fixed; open (tried) | `a_hello_from_client_port_443_…`, `the_longest_hello_…`, `a_start_that_is_held_…` | Forged starts. [The only cure](false-starts.md) takes 3.5 times the journal. |
+| 38 | A guesser hides behind a RST, junk or SIP requests | fixed | `a_forged_reset_hides_no_…`, `junk_with_the_real_sum_…`, `field/sip-guesser-* silent` | |
 | 39 | An ignored SYN | fixed | `field/forged-syn-before-*`, `rules/one-byte-beyond-* synack` | |
-| 40 | A pattern misses a stream | fixed | `rules/one-byte-beyond-*`, `rules/idle-session-*` | A sibling is open: half a handshake after the pause. |
-| 41 | Bytes held at the input's end | fixed | `rules/held-bytes-*` | A stopped tap's bytes wait for time to go on. |
-| 42 | A binary value in Redis | open (not tried) | | Ship the bytes near a hole. |
-| 43 | Reused ports | fixed; open (not tried) | `field/reused-ports-*`, `field/forged-fin-before-* rst` | Within 1 s. Compare the first bytes. |
+| 40 | A pattern misses a stream | fixed; limit | `rules/one-byte-beyond-*`, `rules/idle-session-*`, `half_a_handshake_…` | Half a handshake that is seen one way. |
+| 41 | Bytes held at the input's end | fixed | `rules/held-bytes-*`, `bytes_that_wait_behind_a_hole_…` | |
+| 42 | A binary value in Redis | fixed | `a_binary_value_after_a_refusal_…` | |
+| 43 | Reused ports | fixed | `field/reused-ports-*`, `field/forged-fin-before-* rst`, `a_connection_that_takes_ports_…` | |
 | 44 | A link that is down hides scans | limit | | |
 | 45 | Logins behind many others; commands under TLS | fixed; limit | `so_does_one_for_which_the_queue_…`, `other_commands_hide_no_…` | Refusals that are not delayed, or not repeated. |
 | 46 | Over 900 amounts | open (tried) | | [An exact sum](bugs/n37-amounts-fade-off-time.md) grows with a key's events. |
 | 47 | SSH miscounts; a lone miss | fixed; limit; open (tried) | `real_clients_and_servers_…` | [The server's time](ssh-matrix.md#the-servers-time) mends 11 of 33, and not all the rest have a recorded twin. Keeping a lone miss [doubled a flood's memory](bugs/slow-scan-forgets-a-lone-miss.md). |
-| 48 | An upgrade from 0.1.0 splits flows | open (not tried) | | No idea yet. |
+| 48 | An upgrade from 0.1.0 splits flows | limit | | [0.1.0 never stored what is needed](bugs/j35-what-0.1.0-never-stored.md). |
 | 49 | A cut-off keeper ends a page | fixed | `record/cut-keeper-ends-*` | |
 | 50 | A pattern's bytes spell UTF-8 | fixed | `rules/pattern-whose-bytes-*` | |
 | 51 | An odd wider window | fixed | `a_window_that_is_widened_to_any_width_…` | |

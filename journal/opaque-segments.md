@@ -28,4 +28,17 @@ After both, 1 of 12,000 cases differed: seed 9755, a false start, which differed
 **Still shipped whole:** varied text, segments to a port that is read whole or has a pattern, urgent data, fragments of TCP, and IPv6 fragments out of order. The later fragments of IPv6 need not name
 their protocol truly, so thinning them by it would let TCP hide.
 
-**What an attacker gains.** On an odd port, a short command amid noise is a gap. Its refusal still counts where no other command gets one, but with no user, and its success is missed.
+## Commands amid noise
+At first the whole middle was a gap to FTP and mail, so on an odd port a short command amid noise lost its user and its success. Other readers got filler.
+
+| Option | Outcome |
+|---|---|
+| Let a verb be a sign, so that its segment is shipped whole | Not built. A segment of mere noise between USER and PASS would still be a gap. |
+| Keep each line end, the text on both sides, and the byte that ends it | The carrier mix went from 20.18 to 30.31 bytes a frame. |
+| **Keep each line end, words of four bytes before it, and lines that start as a command** | Chosen. |
+| Tell readers which ranges their source left out | Not built. That depends on its restarts, which the reference cannot know. |
+
+The figures are from `examples/encoding` in `crates/batch`, with `seed=7,rate=100k,seconds=6,attacks=light,carrier`. That mix stands for a source that has just restarted.
+On ports of TLS, such doubt had no end. It now ends after 64 KiB in a row, as elsewhere.
+
+DNS and SNMP were also cut at 512 bytes in datagrams that came whole. That hid a name behind a forward pointer, a long community, and an extended code. Only reassembled ones are cut now.

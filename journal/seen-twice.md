@@ -25,8 +25,7 @@ a thinned payload as from a whole one. For a datagram that nothing reads, a send
 Only packets that are read, or that count towards a conversation, are remembered, for 250 ms in the pair's history. That needed no new stored state.
 A flow's last fingerprint would not do, since a late tap shows its copies among later packets.
 
-It costs 2 bytes of journal for each UDP datagram. Nothing is shipped of a bare ACK, so those go by time alone: a one-way flow that is met in
-mid-stream, and shows only one burst of them, is now a stray miss.
+It costs 2 bytes of journal for each UDP datagram.
 
 ## Copies across a NAT
 The two sides are different address pairs, and so in different shards. They first meet in the store, in the rules that add up pairs. So those rules
@@ -50,7 +49,10 @@ and twice 10 ms apart.
 `detect -r gen:rate=500k,seconds=8` took 3.02, 2.82 and 2.97 s of CPU, by turns with 2.83, 2.68 and 2.80 s for 0.5.0. Those are debug builds on a busy
 machine, and the new one had other changes too.
 
-## What is left
-- IPv6 copies with one TTL that are stamped over 5 ms apart count as repeats. A sender that repeats itself shows the same frames.
-- A NAT that changes both the client's port and the server's sequence numbers shows what two bots with one password show, and counts twice.
-- `subnet_guessing` and the scan rules count both sides of a load balancer, and the `packet` event counts every copy.
+## What was added later
+- **Bare ACKs** have a fingerprint too, since a burst of them had passed for one probe. It never counts as numbered, because some hosts give all segments one ID.
+- **The source** tells late copies without an ID from repeats. A rank changes when a tap joins, so it goes by the source's number. Such a packet takes two entries of history for 250 ms.
+- **`guess_succeeded`** takes the same credentials at one server within 250 ms for one guess, whoever sent them. Rules that count clients cannot, since bots do share passwords.
+- **`subnet_guessing`** skips copies as the other rules do. Scan rules do not: nmap sends all its probes with one port and number, and would pass for a balancer.
+
+Such a NAT still doubles clients. That is no limit, since copies keep the server's IPv4 IDs and TCP timestamps. Shipping either has not been tried. The rest are [limits](../docs/limits.md#traffic).

@@ -40,8 +40,17 @@ Each change is compared with its parent commit, for ingress and worker together.
 - **Wrong guess:** that a later copy could be laid over part of a thinned one. The mixture has lines whose bytes nobody picked, so the reference raised one more anomaly than a worker.
   The later reading now takes thinned segments whole or not at all.
 
-## Left open
-- A second handshake within 1 s, with no close between, passes for a firewall's copy. Keeping the sum of a connection's first segment could tell some apart, but not two FTP sessions that start alike.
-- Junk in HTTP with the real bytes' sum goes unnamed if the real request comes in so many segments that no comparison sees it whole.
-- A source still judges a stream by the start that it saw, so a decoy start at one tap hides a real one at another. Shipping text after an unknown start would cover HTTP and FTP, but not SSH.
-- In a forgotten flow, a client that sends a SYN-ACK and then data passes for a server that is seen one way. Searching both ways once the other end speaks would find all but its first bytes.
+## Three evasions that were left
+| Evasion | Chosen | Not chosen, and why |
+|---|---|---|
+| A second handshake within 1 s passed for a firewall's copy. | It must repeat the client's bytes so far, by length and sum. Its segments are kept until then. That takes 4 bytes a connection. | Comparing first segments: two FTP sessions start alike. |
+| Junk in HTTP had the real sum. | A copy is merged into the first one, and disagrees if thinning then picks more. | A keyed sum: copies whose bounds never meet have no sum in common. A second reader for the last copies: junk, the real bytes and junk again defeat it. |
+| Half a handshake turned a forgotten flow's roles. | It is searched both ways, and a match waits until the other end speaks without its half. | Reporting at once: that names honest clients whose port happens to have a pattern. |
+
+A flow that is read no more has no sum, so its second handshake always starts anew. A late copy can then repeat a hello's name or a success.
+While writing the second test we found that 32 small copies pushed junk out of memory in FTP too. Copies now make room first.
+
+That kept more segments to pass over, and the cost search found 100 steps of rework a byte, against a limit of 80. **Wrong guess:** that the held segments were at fault. A profile showed
+that both readings of each copy were built even for TLS and SSH, which show no credentials. Without those, and with one pass over the overlapped segments, the worst is 66.
+
+[Forged starts](false-starts.md) are still open.
