@@ -36,19 +36,4 @@ Single runs of an optimised debug build, on four cores of a busy machine.
 
 So the limit is passed only while the cluster lags, probably by updates that wait, which nothing charges. A smaller share would only hide that, and was not taken.
 
-## Refusing an overload at the head: built, and not kept
-A cluster that lost ground got only the frames that it would save within 9 s. The rest waited in the file or the spool, and was rationed there. A spool's culled groups stayed culled to the
-backlog's end, where the thinner started afresh, and the alerts were the reference's in every simulated run.
-
-| Step | Overload seeds over 14 s | Slowest |
-|---|---|---|
-| The first version | 20 of 24 | 33 s |
-| A writer that holds back tells its standby so, and remembers its offered rate | 17 of 36 | 24 s |
-| Hot shards pay alone for less long, and a moment's idleness releases nothing | 12 of 36 | 22 s |
-| The lag counts from the newest frame read, and no batch spans seconds | 10 of 48 | 18 s |
-
-On real processes at 3.2 times the top rate, with the last step half done, the slowest alert took 12.2 s. An earlier step never caught up at 8 times: six sources took turns at holding time, and each saw no lag.
-In five of the last 48 seeds refusals began after alerts were overdue, probably because a hot shard had no huge flow to pay. That breaks a check which holds today, so the change was left out. Its code is commit 31dffea8.
-
-## Not done
-A flood that is already in a spool is not picked out.
+[Typed rows](typed-rows.md) and [refusing at the head](refusing-at-the-head.md) came after this.

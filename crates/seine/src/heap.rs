@@ -55,6 +55,7 @@ fn start_on_small_pages() {
 pub fn fit_node(limit_bytes: u64) {
     const ROOMY_BYTES: u64 = 1 << 30;
     if limit_bytes >= ROOMY_BYTES {
+        give_back_near(limit_bytes);
         return settle_on_huge_pages();
     }
     keep_freed_memory(10);
@@ -62,6 +63,26 @@ pub fn fit_node(limit_bytes: u64) {
     // SAFETY: the call takes no pointer. Without it, the purge that is due in a minute would hold up all others.
     unsafe { libmimalloc_sys::mi_collect(true) };
     forgo_huge_pages();
+}
+
+/// Freed memory is kept for a minute, but not once the process comes near its limit.
+fn give_back_near(limit_bytes: u64) {
+    const EVERY: Duration = Duration::from_millis(200);
+    let _ = std::thread::Builder::new().name("memory limit".into()).spawn(move || {
+        while let Some(resident) = resident_bytes() {
+            if resident > limit_bytes / 4 * 3 {
+                forgo_huge_pages();
+                // SAFETY: the call takes no pointer, and any thread may make it.
+                unsafe { libmimalloc_sys::mi_collect(true) };
+            }
+            std::thread::sleep(EVERY);
+        }
+    });
+}
+
+fn resident_bytes() -> Option<u64> {
+    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
+    Some(sizes.split(' ').nth(1)?.parse::<u64>().ok()? * rustix::param::page_size() as u64)
 }
 
 /// From now on, the parts of the heap that have filled up move to huge pages, or back to them. That pays within a minute or so.

@@ -199,3 +199,42 @@ fn so_does_one_that_the_workers_have_no_time_for() {
         assert_is_named_through_a_crash(flooded(SYNS, feed, nth as u64, lack_time), SYNS.0, nth);
     });
 }
+
+/// The keepers stand still from before the flood until after it, so the tap records all of it.
+#[test]
+fn so_does_one_that_is_already_in_a_spool() {
+    FORGERIES.into_par_iter().zip(0..7).for_each(|(forgery, nth): (_, usize)| {
+        let mut run = flooded(forgery, Feed::Live, nth as u64, |scenario| {
+            lack_room(scenario);
+            scenario.fault_level = FaultLevel::Storm;
+        });
+        run.wait_until(WARM_UP + Duration::from_millis(900), |_| None).unwrap();
+        for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
+            run.site.world.processes[id].paused_until =
+                WARM_UP + Duration::from_secs(FLOODED_S.end + 1);
+        }
+        assert_costs_only_itself(run, &format!("case {nth}"));
+    });
+}
+
+/// No prefix describes the first source's flows, and there are too few of them for a wide flood.
+#[test]
+fn memory_that_no_flood_has_filled_costs_only_the_source_that_has() {
+    let mut run = flooded(("", |_, _| Vec::new()), Feed::Paced, 0, |scenario| {
+        (scenario.overload, scenario.flood) = (None, None);
+        scenario.memory = Some(MemoryLimit { bytes: 24 << 20, shared: false });
+        scenario.fault_level = FaultLevel::Storm;
+        let (rng, start) = (&mut Rng::with_seed(1), scenario.trace.start_time());
+        let frames = (start..start + TRAFFIC_S * SECOND).step_by(700_001).map(|time| {
+            let ends = [(); 2].map(|()| (rng.u32(..), rng.u16(1_024..)));
+            Captured::ethernet(time, datagram(ends, b"any").into())
+        });
+        let files = vec![frames.collect()];
+        let busy = crate::scenario::Source { name: "tap1".into(), files, ..scenario.sources[0] };
+        scenario.sources.push(busy);
+    });
+    run.converge().and_then(|()| run.audit()).unwrap();
+    check::check(&run.site.scenario, &run.site.record.lock()).unwrap();
+    let refused = Vec::from_iter(run.status().sources.iter().map(|it| it.refused));
+    assert!(refused[0] == 0 && refused[1] > 1_000, "{refused:?}");
+}

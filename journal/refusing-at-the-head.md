@@ -1,0 +1,47 @@
+# Refusing at the head of a backlog
+
+## The problem
+No frame may be refused until the cluster is 10 s behind, and whatever the journal has accepted must be applied. At k times the top rate that was 10 k seconds of
+work, so [alerts took 15 to 50 s](bugs/j39-late-at-the-onset-of-an-overload.md). A flood that a tap had spooled in an outage could not be picked out either.
+
+## The first attempt
+A cluster that lost ground got only the frames that it would save within 9 s. The rest waited in the file or the spool, and was rationed there. A spool's culled groups stayed culled to the
+backlog's end, where the thinner started afresh, and the alerts were the reference's in every simulated run.
+
+| Step | Overload seeds over 14 s | Slowest |
+|---|---|---|
+| The first version | 20 of 24 | 33 s |
+| A writer that holds back tells its standby so, and remembers its offered rate | 17 of 36 | 24 s |
+| Hot shards pay alone for less long, and a moment's idleness releases nothing | 12 of 36 | 22 s |
+| The lag counts from the newest frame read, and no batch spans seconds | 10 of 48 | 18 s |
+
+On real processes at 3.2 times the top rate, with the last step half done, the slowest alert took 12.2 s. An earlier step never caught up at 8 times: six sources took turns at holding time, and each saw no lag.
+In five of the last 48 seeds refusals began after alerts were overdue, probably because a hot shard had no huge flow to pay. That breaks a check which holds today, so the change was left out. Its code is commit 31dffea8.
+
+## The second
+Each row is on top of the last, in simulated overloads of 1.5 to 3 times the top rate.
+
+| Step | Seeds over 14 s | Slowest |
+|---|---|---|
+| The first attempt, but culling more once the excess adds up to one chunk's budget | 3 of 16 | 16.5 s |
+| The journal's queue is sized by the slowest recent rate, and a ration repays what it took beyond its budgets | 2 of 20 | 14.8 s |
+| Aiming at a wait of 4 s, on those two seeds | 2 of 2 | 14.8 s |
+| No hot shard ever pays alone, on those and two more | 0 of 4 | 12.0 s, with or without the repayment, which went |
+| Hot shards pay alone while the delay falls by half a second in each | 5 of 48 | 19.7 s |
+| **Chunks that the recorder has already rationed can be culled again** | 0 of 40 | 13.1 s |
+
+I had guessed that rations overshot their budgets by chance. In fact a tap spared everything but its huge flow for some seconds, and those chunks then counted as rationed and were
+never looked at again. No rule for when all groups pay mended that, since the rate at which they would be saved was not known yet. Now no decision at the tail is final.
+
+A thinned frame depends on its flow's earlier ones. So a group or a connection that is culled once stays culled until the recorder's thinner has started afresh. Groups are therefore culled only from
+a backlog of up to 30 s. A longer one that fills the memory with no flood to blame still loses whole chunks.
+
+## What is left
+| Times the top rate | Slowest alerts of single seeds |
+|---|---|
+| 4.5 | 12.7 s, 13.2 s, 13.4 s, 13.8 s |
+| 6 | 13.0 s |
+| 9 | 14.8 s, 15.4 s, 21.8 s |
+
+The lag takes over a second to show, and by then the journal has k seconds of work. Until then it looks like an election, in which frames should go to the journal. Holding back from half a second
+of lag on busy workers, at the rate of the last second, is already in these figures. A pipe cannot be held back, since its writer would drop frames uncounted, and it has no spool.
