@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use seine_cluster::Vitals;
+use seine_cluster::{Vitals, WorkerVitals};
 
 const PUBLISH_EVERY: Duration = Duration::from_millis(250);
 
@@ -41,6 +41,11 @@ impl Publisher {
     pub fn publish(&mut self, uptime: Duration, vitals: Option<Vitals>, queued_frames: usize) {
         self.due = uptime + PUBLISH_EVERY;
         let Some(vitals) = vitals else { return };
+        if let Vitals::Worker(WorkerVitals { packing_share: Some(share), .. })
+        | Vitals::Keeper { packing_share: Some(share), .. } = vitals
+        {
+            seine_rows::Packing::set_memory_share(share);
+        }
         let (at, last) = (Instant::now(), self.slot.lock().clone());
         let answers_before = last.as_ref().and_then(|last| last.vitals.control_answers());
         let heard_control_at = match vitals.control_answers() > answers_before.or(Some(0)) {

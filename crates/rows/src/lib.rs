@@ -8,6 +8,7 @@
 //! that one event has made in several tables thus share a row. Rows are found by a key's [`Stem`],
 //! of which a page's number holds a third.
 
+mod packing;
 mod page;
 mod pages;
 mod row_type;
@@ -15,6 +16,7 @@ mod rows;
 #[cfg(test)]
 mod tests;
 
+pub use self::packing::Packing;
 pub use self::rows::Rows;
 
 /// The most that a key and one of its items may have together.
@@ -45,21 +47,4 @@ pub struct Entry<'a> {
     /// In any unit. It may be dropped from `time + lifetime` on.
     pub time: u64,
     pub lifetime: u64,
-}
-
-/// When a table should look for keys to hand over. That reads all of it, so it must have grown by half.
-#[derive(Clone, Copy, Default)]
-pub struct Packing {
-    /// The keys that it was left with.
-    pub kept: usize,
-}
-
-impl Packing {
-    /// Fewer would not pay for the pages.
-    pub const LEAST_KEYS: usize = 512;
-
-    pub fn is_due(&mut self, keys: usize, least: usize) -> bool {
-        self.kept = self.kept.min(keys);
-        keys >= self.kept + self.kept / 2 + least
-    }
 }

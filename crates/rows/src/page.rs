@@ -209,23 +209,30 @@ impl Page {
     #[inline]
     pub fn push(&mut self, row: Row) {
         let Some((body, len)) = self.body(&row) else { return self.rewrite_with(row, None) };
-        let (at, end) = (self.tags_at(), self.bytes.len());
-        let grown = end + len + size_of::<Tag>();
-        self.bytes.reserve_exact(grown.next_multiple_of(STEP_BYTES) - end);
-        self.bytes.resize(end + len, 0);
-        self.bytes.copy_within(at..end, at + len);
-        self.bytes[at..][..len].copy_from_slice(&body[..len]);
+        self.splice(self.tags_at()..self.tags_at(), &body[..len]);
         self.bytes.extend(row.tag);
         self.rows += 1;
     }
 
-    /// Puts a row in the place of one with the same tag. If it needs wider fields, all places change.
+    /// Puts a row in the place of one with the same tag. If it needs more room, other places change.
     #[inline]
     pub fn replace(&mut self, at: usize, row: Row) {
-        match self.body(&row).filter(|_| self.extra_bytes(self.bytes[at]) == row.extras.len) {
-            Some((body, len)) => self.bytes[at..][..len].copy_from_slice(&body[..len]),
+        match self.body(&row) {
+            Some((body, len)) => self.splice(at..at + self.body_bytes(at), &body[..len]),
             None => self.rewrite_with(row, Some(at)),
         }
+    }
+
+    /// A body never shrinks. One that grows leaves room for a tag.
+    #[inline]
+    fn splice(&mut self, old: Range<usize>, body: &[u8]) {
+        if let (more @ 1.., end) = (body.len() - old.len(), self.bytes.len()) {
+            let grown = end + more + size_of::<Tag>();
+            self.bytes.reserve_exact(grown.next_multiple_of(STEP_BYTES) - end);
+            self.bytes.resize(end + more, 0);
+            self.bytes.copy_within(old.end..end, old.end + more);
+        }
+        self.bytes[old.start..][..body.len()].copy_from_slice(body);
     }
 
     #[cold]

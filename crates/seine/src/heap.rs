@@ -67,14 +67,21 @@ pub fn fit_node(limit_bytes: u64) {
 
 /// Freed memory is kept for a minute, but not once the process comes near its limit.
 fn give_back_near(limit_bytes: u64) {
+    watch_share_of(limit_bytes, |share| {
+        if share > 0.75 {
+            forgo_huge_pages();
+            // SAFETY: the call takes no pointer, and any thread may make it.
+            unsafe { libmimalloc_sys::mi_collect(true) };
+        }
+    });
+}
+
+/// From now on, `notice` hears what share of so many bytes is resident.
+pub fn watch_share_of(bytes: u64, notice: fn(f64)) {
     const EVERY: Duration = Duration::from_millis(200);
-    let _ = std::thread::Builder::new().name("memory limit".into()).spawn(move || {
+    let _ = std::thread::Builder::new().name("memory".into()).spawn(move || {
         while let Some(resident) = resident_bytes() {
-            if resident > limit_bytes / 4 * 3 {
-                forgo_huge_pages();
-                // SAFETY: the call takes no pointer, and any thread may make it.
-                unsafe { libmimalloc_sys::mi_collect(true) };
-            }
+            notice(resident as f64 / bytes as f64);
             std::thread::sleep(EVERY);
         }
     });

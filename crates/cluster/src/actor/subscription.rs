@@ -84,4 +84,8 @@ impl Subscription {
         let keepers = self.view.iter().flat_map(|view| view.map.keepers.values());
         keepers.map(|keeper| keeper.address.clone()).collect()
     }
+
+    pub fn packing_share(&self) -> Option<f64> {
+        self.view.as_ref().map(|view| view.clock.pressure.packing_share())
+    }
 }

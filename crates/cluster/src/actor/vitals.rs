@@ -11,6 +11,7 @@ pub enum Vitals {
     Worker(WorkerVitals),
     Keeper {
         control_answers: u64,
+        packing_share: Option<f64>,
     },
     /// `status` is `None` while the replica is closed after a disk error.
     Replica {
@@ -23,6 +24,8 @@ pub enum Vitals {
 #[derive(Clone, Debug)]
 pub struct WorkerVitals {
     pub control_answers: u64,
+    /// How full tables should take the memory to be.
+    pub packing_share: Option<f64>,
     pub draining: bool,
     pub workers: u32,
     pub shards_given: usize,
@@ -41,7 +44,7 @@ impl Vitals {
     pub fn control_answers(&self) -> Option<u64> {
         match self {
             Self::Worker(WorkerVitals { control_answers, .. })
-            | Self::Keeper { control_answers } => Some(*control_answers),
+            | Self::Keeper { control_answers, .. } => Some(*control_answers),
             Self::Replica { .. } => None,
         }
     }

@@ -102,13 +102,16 @@ impl PressureGauge {
         let (tally, nodes) =
             (sources.latest_saved(control).tally, control.pool.nodes.len().max(1) as u64);
         let state_bytes = tally.worker_bytes.saturating_add(tally.store_bytes);
+        let has_open_tap = (control.map.sources.values().zip(latest()))
+            .any(|(info, progress)| info.live && !progress.standing.is_sealed());
         self.pressure = Pressure {
             lag: self.pressure.lag,
             saturated: scheduler.heard.values().any(|heard| heard.beat.busy >= SATURATED),
             quiet_frames_per_s: applied_per_s / (open * QUIET),
             hot_shards: hot_shards(control, scheduler),
-            has_open_tap: (control.map.sources.values().zip(latest()))
-                .any(|(info, progress)| info.live && !progress.standing.is_sealed()),
+            has_open_tap,
+            is_paced: has_open_tap
+                || control.progress.keys().any(|&it| sources.schedule(it, now).is_some()),
             memory_share: self.fullest.as_ref().map_or(0.0, Memory::share),
             room_bytes_per_source,
             spare_bytes,

@@ -301,7 +301,10 @@ impl Keeper {
 
 impl Actor for Keeper {
     fn vitals(&self) -> Option<Vitals> {
-        Some(Vitals::Keeper { control_answers: self.control.answers })
+        Some(Vitals::Keeper {
+            control_answers: self.control.answers,
+            packing_share: self.control.packing_share(),
+        })
     }
 
     fn handle(&mut self, now: Now, input: Input, out: &mut dyn Outbox) {

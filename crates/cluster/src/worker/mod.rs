@@ -314,6 +314,7 @@ impl Actor for WorkerNode {
         let tallies = || self.exact.slots.values().map(|slot| slot.tally);
         Some(Vitals::Worker(WorkerVitals {
             control_answers: self.control.answers,
+            packing_share: self.control.packing_share(),
             draining: self.draining,
             workers: self.assignment.workers,
             shards_given: self.assignment.shards.len(),

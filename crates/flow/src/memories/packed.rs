@@ -92,7 +92,7 @@ impl Memories {
     pub(super) fn pack(&mut self, now: u64, elapsed: Time) {
         let (Packed { rows, packing, changed_from }, epoch) = (&mut self.packed, self.epoch);
         rows.sweep(epoch.saturating_add(now), elapsed as f64 / LAP as f64);
-        if !packing.is_due(self.table.len(), Packing::LEAST_KEYS) {
+        if !packing.is_due(self.table.len(), Packing::LEAST_KEYS, !rows.is_empty()) {
             return;
         }
         let spelled = |entry: &Entry| {

@@ -31,7 +31,8 @@ pub fn row_key<'a>(spec: &Spec, bytes: &'a [u8]) -> Option<Key<'a>> {
 impl Table {
     /// Returns false if it has more to pack than one sweep may.
     pub(super) fn pack(&mut self, rows: &mut Rows, spec: &Spec, now: Time) -> bool {
-        if self.to_pack == 0 && self.packing.is_due(self.log.records, LEAST_KEYS) {
+        if self.to_pack == 0 && self.packing.is_due(self.log.records, LEAST_KEYS, !rows.is_empty())
+        {
             self.to_pack = if self.is_alike(rows, spec, now) { self.log.chunks.len() } else { 0 };
             self.packing.kept = self.log.records;
         }

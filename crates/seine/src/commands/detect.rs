@@ -65,6 +65,10 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     crate::heap::settle_on_huge_pages();
+    crate::heap::watch_share_of(
+        seine_node::memory::usable_bytes(),
+        seine_rows::Packing::set_memory_share,
+    );
     let started = Instant::now();
     let mut inputs = args.inputs.inputs_with(&args.ring)?;
     let mut options = options(&args, &inputs)?;
