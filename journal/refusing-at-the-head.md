@@ -45,3 +45,6 @@ a backlog of up to 30 s. A longer one that fills the memory with no flood to bla
 
 The lag takes over a second to show, and by then the journal has k seconds of work. Until then it looks like an election, in which frames should go to the journal. Holding back from half a second
 of lag on busy workers, at the rate of the last second, is already in these figures. A pipe cannot be held back, since its writer would drop frames uncounted, and it has no spool.
+
+A queue that is sized by the save rate throttles a cluster whose latency is longer than that queue. A worker node that stood still for 1.2 s at a time lost 37% of its frames that way. So frames are held back only while some worker node
+really spends its time on packets. An overload of the keepers is therefore as late at its onset as before: they do not say how busy they are.

@@ -22,6 +22,8 @@ use crate::message::tuning::ms;
 const READ_EVERY: Duration = ms(50);
 /// The share of the time on packets from which a worker node is the bottleneck.
 pub(super) const SATURATED: f32 = 0.7;
+/// A checkpoint or a move takes a node from its packets for less than this.
+const WORK_SHOWS_FOR: Duration = ms(3_000);
 /// A quiet source brings this many times less than an even share of what the workers get through.
 const QUIET: u64 = 8;
 /// The reasons for a refusal that say what the cluster lacks.
@@ -48,6 +50,7 @@ pub(super) struct PressureGauge {
     keeper_limits: BTreeMap<KeeperId, MemoryLimit>,
     /// Refused frames, and when their count last grew.
     refused: BTreeMap<Refusal, (u64, Option<Duration>)>,
+    worked_at: Option<Duration>,
     read_at: Option<Duration>,
 }
 
@@ -104,7 +107,11 @@ impl PressureGauge {
         let state_bytes = tally.worker_bytes.saturating_add(tally.store_bytes);
         let has_open_tap = (control.map.sources.values().zip(latest()))
             .any(|(info, progress)| info.live && !progress.standing.is_sealed());
+        if scheduler.heard.values().any(|heard| heard.busy >= SATURATED) {
+            self.worked_at = Some(now);
+        }
         self.pressure = Pressure {
+            has_work_enough: self.worked_at.is_some_and(|at| now - at < WORK_SHOWS_FOR),
             lag: self.pressure.lag,
             saturated: scheduler.heard.values().any(|heard| heard.beat.busy >= SATURATED),
             quiet_frames_per_s: applied_per_s / (open * QUIET),

@@ -249,7 +249,8 @@ impl Admission {
 
     /// Whether the next frames, which have `waited` so long, should stay where they can still be refused.
     pub fn holds_back(&self, now: Now, view: &View, outgoing: &Outgoing, waited: Duration) -> bool {
-        self.has_backlog(now)
+        view.clock.pressure.has_work_enough
+            && self.has_backlog(now)
             && outgoing.ledger().progress.promised > view.clock.saved
             && self
                 .shedder

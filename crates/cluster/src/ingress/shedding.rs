@@ -91,13 +91,9 @@ impl Shedder {
         let (before, since) = self.slowest.unwrap_or((rate, at));
         let ages = (at - since).min(FORGOTTEN_IN).div_duration_f64(FORGOTTEN_IN);
         let slowest = self.slowest.insert(((before * ages.exp2()).max(rate / 2.0).min(rate), at)).0;
-        // Only where workers have no time to spare is the queue sure to be more than latency.
-        let rate = match position.is_saturated && position.lag >= ON_TIME {
-            true => self.backlog.newest_rates().map_or(slowest, |it| it.saved.min(slowest)),
-            false if self.overload.is_some() || self.backlog.ground_lost >= ON_TIME => rate,
-            false => return None,
-        };
-        Some(rate.max(position.quiet_frames_per_s as f64) + FREE_FRAMES_PER_S)
+        let rate = self.backlog.newest_rates().map_or(slowest, |it| it.saved.min(slowest));
+        let rate = rate.max(position.quiet_frames_per_s as f64) + FREE_FRAMES_PER_S;
+        (position.lag >= ON_TIME).then_some(rate)
     }
 
     /// Whether the cluster is away, or works off what it missed.
