@@ -46,3 +46,6 @@ else from the source's mark. The machine's whole uptime is not used, since a spo
 - **A processor that stalls between two captures.** A tail of 50 ms would take 400 KB a batch at 2 Mpps. The mark has eight sums of hashes instead, over about two batches,
   and what two of them lack is the frame's hash. The first version doubled a frame that the *new* capture had held up since before the oldest sum. That looks the same as one
   which the old capture has yet to get, so only the newer half is searched. Stalls of up to 0.19 s are tested. Longer ones, and two at once, stay open.
+- **Links that flap with an overlap.** The mark fell where the returning capture had seen nothing, so it gave up 2.25 s: 572 frames, of which 104 had passed neither link.
+  But if none of the mark's last frames comes after the link's return, all that does is new. That holds only for mirrors that show the same bytes, so a mark names the capture
+  with which it has shared a frame. 156 are now lost, since a chunk in which a link was down counts as a whole.

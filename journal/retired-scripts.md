@@ -47,7 +47,7 @@ that no alert was read more than 14 s after its timestamp. The last column names
 | `record/link-down-passes-a-standby-that-is-away` | plain | `mirrors::the_writers_link_flaps_while_the_standby_is_cut_off` | None missing | Whole | gap |
 | `record/link-down-passes-a-standby-that-is-away` | `outage` | `mirrors::both_links_flap_in_turn_in_an_outage` | None missing | Whole | gap |
 | `record/stop-after-a-link-down-gives-up-a-standby` | | `mirrors::the_writer_is_stopped_after_such_a_flap` | None missing | Whole | gap |
-| `record/standby-that-fills-a-gap-writes-past-its-own` | | `mirrors::flaps_that_overlap_in_an_outage_leave_as_many_frames_as_the_writer_saw` | As many frames as the writer saw | The same | gap |
+| `record/standby-that-fills-a-gap-writes-past-its-own` | | `mirrors::flaps_that_overlap_in_an_outage_cost_only_the_chunks_that_both_lack` | As many frames as the writer saw | The same | gap |
 | `record/standby-whose-link-is-down-ousts-the-writer` | | `mirrors::a_standby_whose_link_stays_down_is_heard_first_after_an_outage` | As many frames as the writer saw | Whole | ousted |
 | `live/blind-standby-relieves-writer` | | `mirrors::the_writer_is_paused_beside_a_standby_whose_link_was_never_up` | None missing, no frame lost | Whole, and the writer is not started again | gap |
 | `live/standby-takes-a-starting-tap-and-loses-frames` | | `mirrors::standbys_that_start_a_moment_before_their_writers_cost_no_frame` | No frame given up, in three rounds of six taps | Whole, in nine rounds. The standbys lead by 0, 5 and 50 ms. | not seen |
@@ -129,7 +129,7 @@ The other was `record/slow-syncs-misdate-*`, with held-up readings of the clocks
 could not show that bug. The script was put back, and the scene deleted. Five of the six successors that were not seen to fail are among those 15. The sixth,
 `a_tap_of_answers_…`, pins a mechanism that was deleted, and nothing was tried.
 
-**One find.** With the flaps of `mirrors::flaps_that_overlap_…`, 572 of 5,200 frames were lost on the first seed, though only 104 passed neither link. The script allowed 780, and so does the scene.
+**One find.** With the flaps of `mirrors::flaps_that_overlap_…`, 572 of 5,200 frames were lost on the first seed, though only 104 passed neither link. The script allowed 780, and so does the scene. [It is now 156](late-taps-and-leaps.md#takeovers).
 
 ## What stays
 A script stays if its point is the kernel, a signal, the command line, the API, real files, real speed or an earlier release. So do these, as the check on real processes of what

@@ -120,6 +120,9 @@ pub(crate) struct TapMark {
     /// Its last frames, oldest first. They reach much further back than the tail.
     #[serde(default)]
     pub stretches: Vec<Stretch>,
+    /// The capture that it went on from by a frame which both had.
+    #[serde(default)]
+    pub tied_to: Option<CaptureId>,
 }
 
 /// Frames in a row, and the wrapping sum of their hashes, which is the same in any order.

@@ -7,13 +7,14 @@
 
 mod straggler;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use seine_batch::SliceError;
 use seine_model::Time;
 
 use super::chunk::Chunk;
+use super::recorder::TAIL_FRAMES;
 use crate::message::tap::{Boot, FAR, Landmark, NEAR, OVERLAP, TapMark};
 
 /// Two captures that date their machine's boot this closely give a frame the same time.
@@ -219,13 +220,31 @@ impl Window {
             self.span.end < it.time.saturating_add(FAR) || self.place_of(it, mark).is_some()
         };
         let is_final = !self.grows || !landmarks.iter().any(may_come);
+        let hole_end = self.end_of_hole_with(mark, later);
         if is_read {
-            self.gap_until(later)
-        } else if is_final {
+            self.gap_until(hole_end.unwrap_or(later))
+        } else if is_final && !(self.grows && hole_end.is_some()) {
             Ok(Seam::Unknown { passed: self.span.end.min(later), is_gap: !is_clear })
         } else {
             Ok(WAIT)
         }
+    }
+
+    /// Where its link came back, if the mark lies before that: its mirror is known to show the same
+    /// frames, and has since lost none and shown none of the mark's last ones.
+    fn end_of_hole_with(&self, mark: &TapMark, later: Time) -> Option<Time> {
+        let in_doubt = self.chunks.partition_point(|chunk| chunk.outline.from < later);
+        let last = self.chunks[..in_doubt].iter().rposition(Chunk::has_lost_frames)?;
+        let (hole, tail) = (&self.chunks[last], BTreeSet::from_iter(&mark.tail));
+        let mut since = self.chunks[last + 1..in_doubt].iter().flat_map(Chunk::hashes);
+        let is_in_it = mark.tied_to == Some(hole.tap.mark.capture)
+            && hole.tap.mark.link_down
+            && (mark.until..later).contains(&hole.outline.until)
+            && mark.tail.len() >= *TAIL_FRAMES.start()
+            && mark.last_drop <= Some(mark.tail_time)
+            && mark.unlisted_from.is_none()
+            && !since.any(|hash| tail.contains(&hash));
+        is_in_it.then_some(hole.outline.until)
     }
 
     pub fn before(&self, time: Time) -> Result<Settled, SliceError> {

@@ -56,6 +56,7 @@ pub(super) struct Writer {
 struct Entry {
     seam: Time,
     delay: Time,
+    tied_to: Option<CaptureId>,
     /// Which of their first frames the journal has.
     settled: Vec<bool>,
     /// What may have been lost before them.
@@ -139,10 +140,10 @@ impl Writer {
             Some((_, true)) => return Ok(None),
             _ => {}
         }
-        let TapMark { capture, next_chunk, seam, .. } = self.mark;
+        let TapMark { capture, next_chunk, seam, tied_to, .. } = self.mark;
         if let Some(chunk) = held.spool.load(capture, next_chunk) {
             let (settled, gap, unproved) = Default::default();
-            let entry = Entry { seam, delay: self.delay(), settled, gap, unproved };
+            let entry = Entry { seam, delay: self.delay(), tied_to, settled, gap, unproved };
             return self.enter(vec![chunk], entry, held, others);
         }
         let is_useful = |run: &&Run| !self.useless.contains(&(run.capture, run.span().end));
@@ -275,7 +276,8 @@ impl Writer {
             window.placed().take(taken.end).skip(taken.start).flat_map(|(places, _)| places);
         let settled = places.map(|place| settled.has(place)).collect();
         let chunks = window.chunks[taken].to_vec();
-        self.enter(chunks, Entry { seam, delay, settled, gap, unproved }, held, others)
+        let tied_to = lag.map(|_| self.mark.capture);
+        self.enter(chunks, Entry { seam, delay, tied_to, settled, gap, unproved }, held, others)
     }
 
     /// A chunk that lets time go on while the mark stays, so that no alert waits for the seam.
@@ -298,7 +300,7 @@ impl Writer {
     fn enter(
         &mut self,
         mut chunks: Vec<Chunk>,
-        Entry { seam, delay, settled, gap, unproved }: Entry,
+        Entry { seam, delay, tied_to, settled, gap, unproved }: Entry,
         held: &mut Holdings,
         others: Others,
     ) -> Result<Option<Chunk>, SliceError> {
@@ -368,7 +370,7 @@ impl Writer {
             // Their answers on another tap now come before them.
             chunk.batch.blind_spots.push(BlindSpot::of_all(at_ns..at_ns).reaching(Reach::Answers));
         }
-        chunk.tap.mark.delay = Some(delay);
+        (chunk.tap.mark.delay, chunk.tap.mark.tied_to) = (Some(delay), tied_to);
         chunk.tap.blind_spans.splice(..0, gap);
         chunk.balance(self.mark.count);
         chunk.tap.mark.latest = held.spool.latest_of(&chunk.tap.mark);
