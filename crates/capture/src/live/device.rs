@@ -18,6 +18,8 @@ use crate::Fault;
 const ANY: &str = "any";
 /// A survey costs as much as several thousand frames. One is made at once if the interface changes.
 const LOOKS_FOR_A_SURVEY: usize = 4;
+/// It lists every interface, so with many it comes less often. Else many taps would cost their square.
+const SURVEYED_FOR_EACH_LOOK: usize = 8;
 /// These count all that their parts receive, also what they discard.
 const KINDS_THAT_COUNT_MORE: [&str; 2] = ["bond", "team"];
 /// A link that receives this many frames for each that it sends only listens.
@@ -214,7 +216,10 @@ impl Device {
         let before = self.named().cloned();
         let change = if self.name == ANY { Change::None } else { self.follow_named()? };
         self.looks += 1;
-        if self.name == ANY || self.looks >= LOOKS_FOR_A_SURVEY || self.named() != before.as_ref() {
+        // Only a survey finds that one of several links has fallen.
+        let listed = if self.passed.len() > 1 { 0 } else { self.all.len() };
+        let is_due = self.looks >= LOOKS_FOR_A_SURVEY.max(listed / SURVEYED_FOR_EACH_LOOK);
+        if self.name == ANY || is_due || self.named() != before.as_ref() {
             self.survey()?;
         }
         Ok(change)
