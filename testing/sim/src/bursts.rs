@@ -89,7 +89,9 @@ fn with_datagrams(feed: Feed, count: u64, apart: Time, credit: u64) -> Run {
 #[test]
 fn a_burst_of_large_frames_is_cut_where_a_small_batch_is_full() {
     assert!(with_datagrams(Feed::Paced, 10, 1, 1 << 30).converge().is_ok());
-    with_datagrams(Feed::Paced, 200, 1, 1 << 30).converge().unwrap();
+    for feed in [Feed::Paced, Feed::Live] {
+        with_datagrams(feed, 200, 1, 1 << 30).converge().unwrap();
+    }
 }
 
 /// It makes several chunks in each round of saved alerts, and each is more than the credit.
