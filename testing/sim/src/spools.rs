@@ -102,6 +102,17 @@ fn a_wrong_guess_loses_no_frame_until_whole_ones_fill_the_spool() {
 }
 
 #[test]
+#[should_panic(expected = "its frames are refused")]
+fn known_issue_a_wrong_guess_loses_frames_that_a_default_spool_had_room_for() {
+    let run = started_in_outage(1, |it| {
+        (it.charter.rules, it.sources[0].spool_bytes) =
+            (needle(r#"datagram r"needle" port 53"#), 2 << 20);
+    });
+    run.site.record.lock().sources[0].tap.has_default_spool = true;
+    assert_eq!(receipt(run).1.refused, 0, "its frames are refused");
+}
+
+#[test]
 fn frames_that_were_thinned_without_a_pattern_are_refused_only_where_it_reads() {
     for handler in [r#"datagram "e" port 53"#, r#"stream "HTTP" port 80"#, r#"stream "e" port 443"#]
     {

@@ -32,7 +32,8 @@ fn is_unprovable(gap: &BlindSpan, source: &Source, tap: &TapRecord) -> bool {
     let shared = both_ran.unwrap_or(0)..gap.from_ns.saturating_sub(source.longest_delay());
     let is_landmark = |times: &Vec<Time>| times.len() == 1 && shared.contains(&times[0]);
     // The writer's successor goes on instead, once the standby has found no place.
-    let ends_at_restart = source.has_standby && tap.starts.contains(&gap.until_ns);
+    let ends_at_restart =
+        source.has_standby && tap.captured_series.len() > 1 && tap.starts.contains(&gap.until_ns);
     (tap.series.len() > 1 && gap.frames.is_none() || ends_at_restart)
         && gap.length() <= LONGEST_SEAM
         && !sightings.values().any(is_landmark)
