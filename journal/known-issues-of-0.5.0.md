@@ -20,13 +20,13 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 10 | `seine up` revives old data | fixed | `operator/up-revives-* dead old` | |
 | 11 | Later keepers undo a restore | fixed; limit | `a_restored_cluster_has_…` | `seine restore` makes another cluster. Copied folders are the limit. |
 | 12 | A tap joins late, or is heard late | fixed; limit | `a_tap_whose_first_word_…`, `record/distant-tap-*` | One that joins over 2 s late is the limit. |
-| 13 | Whole frames fill a quarter of a spool | fixed | `a_wrong_guess_loses_no_frame_…` | A default spool still lends a quarter, since defaults overbook a disk. |
+| 13 | Whole frames fill a quarter of a spool | fixed; open (tried) | `a_wrong_guess_loses_no_frame_…` | A default spool lends a quarter. Lending all filled a shared disk. |
 | 14 | A start on a hung spool | fixed; limit | `live/hung-spool-* beside`, `live/restart-on-a-hung-*` | The exit, and frames on that disk, wait for it. |
 | 15 | An ingress is given up by a timer | fixed | `a_stop_gives_up_no_…`, `record/stopped-standby-variants.py reset` | |
 | 16 | A young standby ousts a writer | fixed | `a_new_standby_is_stopped_…` | |
 | 17 | A link that is down passes a standby | fixed | `a_link_that_flaps_…`, `both_links_flap_in_turn_…`, `the_writer_is_stopped_after_such_a_flap`, `record/writer-outruns-*` | |
 | 18 | New rules spoil a cut-off ingress's frames | fixed | `a_rule_comes_to_read_more_…` | As far as row 13 allows. |
-| 19 | A restore of wider rules | fixed; limit | `operator/restore-of-wider-*` | Frames whose bytes were thinned away. |
+| 19 | A restore of wider rules | fixed; open (tried) | `operator/restore-of-wider-*` | Frames whose bytes were thinned away. Keep all frames whole until they are accepted. |
 | 20 | Wild stamps close together | limit | | |
 | 21 | Twins at a rotation | limit | | |
 | 22 | A takeover's gap is in no count | limit | | |
@@ -34,7 +34,7 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 24 | Fresh seeds fail | open (tried) | | One cause is fixed, and the other seeds were redrawn. [New ones fail](bugs/failing-seeds-of-0.5.0.md). |
 | 25 | A second tap's file | limit | | |
 | 26 | A forged flood fills the memory | fixed | `rules/forged-syns-*`, `so_does_one_that_is_already_in_a_spool` | |
-| 27 | Attacks are missed while frames are lost | limit; open (tried) | | For a starved worker, see row 53. |
+| 27 | Attacks are missed while frames are lost | limit; open (not tried) | | The second before a crash: write each chunk at once. For a starved worker, see row 53. |
 | 28 | A tunnel's fragments on two taps | open (not tried) | | A hop from shard to shard. |
 | 29 | Slow clocks after every ingress has restarted | fixed | `keepers_that_return_with_slow_clocks_…` | |
 | 30 | Three wrong clocks | fixed; limit; open (tried) | `the_leader_reboots_beside_a_clock_…`, `taps_catch_up_with_clocks_…` | The boot is the limit. [A leap of over a minute](late-taps-and-leaps.md#clocks-that-leap-forward). |
@@ -64,15 +64,15 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 54 | Taps that start in turn | fixed | `sixteen_known_taps_…` | The seed of a pair that restarts together was redrawn. |
 | 55 | A large central partition | open (tried) | | [An index in segments](bugs/j42-j45-j49-n1-n28-last-rows.md) shortens one of its two pauses, at a price. Left: moving an index over by degrees, and images from a second engine. |
 | 56 | Young standbys die in turn | fixed | `young_standbys_that_die_in_turn_…` | |
-| 57 | A mirror that swaps frames | open (tried) | | It did not show again, and is not traced. |
-| 58 | A reread file, a late mirror, a quiet or slow pipe | limit | | |
+| 57 | A mirror that swaps frames | open (tried) | | It held in 13 more runs of 13, and is not traced. |
+| 58 | A reread file, a late mirror, a quiet or slow pipe | limit; open (not tried) | | Let an earlier standby take over from a late mirror. |
 | 59 | A ring sorted in several runs | fixed | `a_ring_that_was_sorted_as_it_grew_…` | |
 | 60 | Slow clocks after 10 minutes | fixed | `slow_clocks_after_an_outage_…` | |
 | 61 | A lost standby is not named | fixed | `record/lost-standby-*` | |
 | 62 | `keepers remove` on slow disks | fixed | `operator/keepers-remove-waits-for-ever-*` | |
 | 63 | A founder's replacement has another shape | fixed | `before_a_founding_…` | |
 | 64 | A restart of a hung keeper | fixed | `operator/restart-of-a-hung-*` | |
-| 65 | `--shed` on small disks | fixed; limit | `clients/shedding-run-with-more-*` | A pipe that is killed drops what it holds. |
+| 65 | `--shed` on small disks | fixed; open (not tried) | `clients/shedding-run-with-more-*` | A pipe that is killed drops what it holds. Give it a spool. |
 | 66 | Another cluster's credential | fixed | `operator/damaged-renewal-is-* foreign` | Only once the node's own has been renewed. |
 | 67 | Quick changes to large rules | fixed; open (not tried) | `a_long_list_in_the_rules_…`, `large_lists_wait_…` | [Lists](lists.md) end it for addresses and names, and a change now waits for room. Other large text still fills memory: versions could share it. |
 | 68 | A dated export, and a hard link | fixed | `clients/forward-takes-*`, `clients/two-forwarders-* hard` | An export is told only by its mode. |

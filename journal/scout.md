@@ -56,6 +56,21 @@ Each ran once, in an optimised debug build, with everything on four cores of a b
 | Four paced files of 0.5 Mpps beside an idle tap; one keeper | One cut for 120 s | 10.0 s | | The repair took 69 s. All 5,021 saved alerts equal the reference's. One provisional alert was withdrawn. |
 
 In the last run the scout stayed within 0.9 s, and the workers used one core through the repair. Its pace was most likely that of the one thread that generated the returning file.
-A cut of five minutes, and live taps at that rate, were not run.
+Live taps at that rate were not run.
 
 After the kill, one `suspect_login` was saved that is not planted. Its subject is that of a planted `guess_succeeded`, some of whose guesses passed the sealed tap. `seine detect` raises it too without those frames.
+
+### After streams had replaced the writer
+In the same way, and on the same four cores.
+
+| Taps | Fault | Longest pause | Named in 14 s | In the end |
+|---|---|---|---|---|
+| 16, 40 kpps | One cut for 60 s | 10.2 s | 712 of 1,285 | None missed |
+| 16, 40 kpps | One killed, and sealed after 60 s | 10.1 s | 591 of 1,285 | 987 of 2,121 missed. The script fails, on that `suspect_login`. |
+| 256, 10 kpps | One cut for 30 s, in two runs | | | **Not judged.** The status stopped answering, once in the wait and once in the repair. |
+| The same, with the ingresses at the lowest priority | One cut for 30 s | 8.4 s | 601 of 642 | None of 1,474 missed. The delay was under 2 s again after 17 s. |
+| Four paced files of 0.5 Mpps beside an idle tap; one keeper | One cut for 300 s | | | **The repair took 361 s,** of which the last 56 had no new traffic. No frame was refused. All 13,449 saved alerts equal the reference's. |
+
+With 256 taps the ingresses take 3.2 cores and the keepers need 1.1, so lack of CPU is what loses the leaders. An idle ingress among 512 interfaces spent 26 ms a second on listing them, and now spends 3.
+
+The long repair missed its goal of 300 s. The generators took two of the four cores, the workers one and the keeper half of one. The scout stayed within 0.7 s in the wait, and 5 s in the repair.
