@@ -20,7 +20,11 @@ No alert depends on the cluster's secrets, so the backup has none and the new cl
 | Send it to a cluster that is already serving | A reader could see half of it, and a new alert could take a saved one's offset. |
 | **Name the backup in the charter, and send it in numbered parts** | Chosen. The log holds offers and refuses readers until the last part, so an interruption costs only a second run. |
 
+## One run
+A debug build on three cores of a busy machine saved 198,180 alerts in 5.5 s, as 142 MB, while a file was ingested and the alert log's leader was killed. The restore took 20 s, and its log was the same, byte for byte.
+
 ## Wrong guesses
+- A restore that was killed while it made its folder could not be run again. `up` and `init` made their folders the same way. A folder is now marked until it is whole, and is made again.
 - A second request for an export waited until the first had lapsed. In the simulator a lost answer then made its own caller wait 10 s, again and again. A request now has a nonce.
 - The first draft started again if retention dropped an alert before it was read. A busy log always drops its oldest, so the backup now begins later instead.
 

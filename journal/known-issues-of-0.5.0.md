@@ -31,7 +31,7 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 21 | Twins at a rotation | limit | | |
 | 22 | A takeover's gap is in no count | limit | | |
 | 23 | A folder given as `.` | fixed | `clients/folder-given-*` | |
-| 24 | Fresh seeds fail | open (tried) | | One cause is fixed, and the other seeds were redrawn. [New ones fail](bugs/failing-seeds-of-0.5.0.md). |
+| 24 | Fresh seeds fail | fixed; open (not tried) | `a_tally_is_held_…` | None of the last 1,200 failed. [Small messages and a slightly starved leader](bugs/failing-seeds-of-0.5.0.md): keep several reports under way. |
 | 25 | A second tap's file | limit | | |
 | 26 | A forged flood fills the memory | fixed | `rules/forged-syns-*`, `so_does_one_that_is_already_in_a_spool` | |
 | 27 | Attacks are missed while frames are lost | limit; open (not tried) | | The second before a crash: write each chunk at once. For a starved worker, see row 53. |

@@ -22,9 +22,18 @@ Of 3,000 more, four failed. The first two below still do on 28803ba0. No test pi
 | Seed | Checker | What is known |
 |---|---|---|
 | 93002494 | `Whole` | The writer of a nearly silent tap with repeated frames is killed for 0.1 s. Its standby finds no place to go on from, and one frame is lost. No frame on its wire is unique, so that is [a limit](../../docs/limits.md#taps). The checker excused such a gap only while it had no count, and the restarted writer gave it one. Mended, with `a_quick_restart_amid_equal_frames_…`. |
-| 93001055 | `OnTime` | A keeper's turns take 30 ms each for 22 s, and it keeps the alert log's lead. An alert takes 16.1 s. It is not traced further. |
+| 93001055 | `OnTime` | A keeper's turns take 30 ms each, under the 40 ms that count as starved, so it keeps its leads. A partition sends the central one a single message in each round trip: 13 a second, of 8 KiB with that seed's tuning. Its input ended at 9 s, and its output at 24 s. Open: `known_issue_small_messages_…` is on time with the default messages, and late with those. Several messages under way were not tried, nor a lower limit, which would move leads on any busy machine. |
 | 93002554 | `AppliedOnce` | The checksum of a tap's frames differs. It is not traced. |
 | 93002084 | `AppliedOnce` | The checker looked for words that the status no longer has. Mended. |
+
+## After lists, reshapes and backups
+Four more failed, from three causes. With those mended, 1,200 fresh seeds from 64000000 kept every promise. 49100151 had been redrawn, and was not traced.
+
+| Seed | Checker | Cause | Test made by hand |
+|---|---|---|---|
+| 61006180 | `SameAlerts` | The central partition's leader lost its lead and regained it. It kept its engine, but not the tallies that were resting, so an incident had 58 attempts for 63. That is by reading its log and the code, since the fix redraws the seed. | `a_tally_is_held_for_the_next_term_…` |
+| 62000396, 63000197 | `Bounded` | Each change of a list adds a version to control's map, with all rule text. Five passed the checker's 256 KiB, far under the product's own bound. It now allows up to 512 KiB of such text. | `only_the_text_of_rules_…` |
+| 62000033 | `Whole` | The checker was wrong. An ingress began 1 ms after another's capture had ended, but while that process still ran. The gap was true. | None |
 
 ## The outside check
 **`fresh_standby`.** A standby that has only just started on another mirror gives a dead writer 11 s. If it is killed before it has taken over, the next one has a gap, and waits for an ingress in the dead one's
