@@ -35,7 +35,7 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 25 | A second tap's file | limit | | |
 | 26 | A forged flood fills the memory | fixed | `rules/forged-syns-*`, `so_does_one_that_is_already_in_a_spool` | |
 | 27 | Attacks are missed while frames are lost | limit; open (not tried) | | The second before a crash: write each chunk at once. For a starved worker, see row 53. |
-| 28 | A tunnel's fragments on two taps | open (not tried) | | A hop from shard to shard. |
+| 28 | A tunnel's fragments on two taps | open (tried in part) | | Opening them in the outer pair's shard found nothing, since a source keeps a tunnel's first fragment. Shipping that too would split the inner flow. A hop from shard to shard was not tried. |
 | 29 | Slow clocks after every ingress has restarted | fixed | `keepers_that_return_with_slow_clocks_…` | |
 | 30 | Three wrong clocks | fixed; limit; open (tried) | `the_leader_reboots_beside_a_clock_…`, `taps_catch_up_with_clocks_…` | The boot is the limit. [A leap of over a minute](late-taps-and-leaps.md#clocks-that-leap-forward). |
 | 31 | A stalled processor, and a loop just begun | fixed; open (tried) | `a_loop_that_has_just_begun_…`, `a_frame_that_one_capture_…` | [A stall of over 0.2 s](late-taps-and-leaps.md#takeovers). |

@@ -35,7 +35,7 @@ At first the whole middle was a gap to FTP and mail, so on an odd port a short c
 |---|---|
 | Let a verb be a sign, so that its segment is shipped whole | Not built. A segment of mere noise between USER and PASS would still be a gap. |
 | Keep each line end, the text on both sides, and the byte that ends it | The carrier mix went from 20.18 to 30.31 bytes a frame. |
-| **Keep each line end, words of four bytes before it, and lines that start as a command** | Chosen. |
+| **Keep each line end, words of four bytes before it, and lines that start as a command** | Chosen. The mix now takes 25.39, with the fingerprints of bare ACKs. |
 | Tell readers which ranges their source left out | Not built. That depends on its restarts, which the reference cannot know. |
 
 The figures are from `examples/encoding` in `crates/batch`, with `seed=7,rate=100k,seconds=6,attacks=light,carrier`. That mix stands for a source that has just restarted.
