@@ -82,7 +82,7 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | Find | A link's blind spot lies in an earlier chunk | fixed | `a_link_that_falls_blinds_no_chunk_…` | |
 | Find | The writer dies at the upgrade | fixed | `operator/writer-dies-at-the-upgrade-*` | Only from 0.5.0. |
 | Find | A start in an outage drops frames | open (tried) | `whole_frames_are_given_up_…` | Six runs held, but the cause is not traced. |
-| Find | Forged segments fill the journal | fixed | `a_flood_with_no_start_in_view_…` | Varied text is shipped whole until it is refused. |
+| Find | Forged segments fill the journal | fixed; open (not tried) | `a_flood_with_no_start_in_view_…` | Varied text is shipped whole until it is refused. |
 | Find | Seeds 4462771324 and 4462773498 | open (not tried) | | They pass, but were redrawn. |
 | Find | Changes of large rules pass a keeper's memory limit | open (not tried) | | It has no test. |
 | Find | `forward --to` takes a URL for a file | fixed | `rsyslog_gets_…` | |

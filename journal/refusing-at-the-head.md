@@ -48,3 +48,5 @@ of lag on busy workers, at the rate of the last second, is already in these figu
 
 A queue that is sized by the save rate throttles a cluster whose latency is longer than that queue. A worker node that stood still for 1.2 s at a time lost 37% of its frames that way. So frames are held back only while some worker node
 really spends its time on packets. An overload of the keepers is therefore as late at its onset as before: they do not say how busy they are.
+
+Refusing first what no rule would miss, such as the rest of encrypted flows, was not built. The figures here are all from the simulator.

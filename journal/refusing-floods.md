@@ -37,3 +37,16 @@ Single runs of an optimised debug build, on four cores of a busy machine.
 So the limit is passed only while the cluster lags, probably by updates that wait, which nothing charges. A smaller share would only hide that, and was not taken.
 
 [Typed rows](typed-rows.md) and [refusing at the head](refusing-at-the-head.md) came after this.
+
+## Keeping a keeper to its limit
+Four causes of the peak of 1,186 MiB were found by reading, and each was changed. That run was not repeated, so their shares are not known.
+
+| Cause | Change |
+|---|---|
+| Fast worker nodes ran ahead of a slow one without limit, and their updates waited in the partitions. | Each has a credit, from the room that state leaves. Charging those updates would come too late, since a partition reports nothing while it waits. |
+| With a limit of 1 GiB or more, the allocator kept freed memory for a minute. | It gives it back from three quarters of the limit. |
+| A flood was judged by the next 2 s, however far behind the cluster was. | For a file or pipe with `--shed`, the time that is not yet applied counts too. Other sources have a credit. |
+| Incidents were not charged. | They are, by the count of alerts, but never below a quarter for state, since they do not expire. |
+
+Memory that filled with no flood to blame cost every source alike. Now those whose new flows explain an even share of the state lose all by 106%, and the others begin at 110%. With no gap between the two,
+and a limit of 8 MiB, an innocent source in the simulator still lost 2,703 frames. With the gap it lost 1,000 at 16 MiB, and none at 20, 24 or 28 MiB. So state that grows by a tenth of the limit before control's figures show it can still cost every source.

@@ -35,3 +35,25 @@ One shard and one cell at 1,600 SYNs a second, from `crates/detect/tests/floods.
 | From one /64 | 41 | 59 |
 
 A standby holds the store's 10 bytes once more.
+
+On real processes, 100,000 forged SYNs a second from a pipe, with 64 shards and two partitions. One run each of a debug build, on four cores of a machine at a load of 100.
+
+| Build | State after 83 to 86 s: workers; store | CPU seconds: workers; keepers |
+|---|---|---|
+| Before | 374; 652 MiB | 22; 28 |
+| The first version of rows | 143; 64 MiB | 50; 182 |
+
+That is 36 bytes for each source of the last minute, against 179.
+
+## The price
+The first version made `seine detect` take 2.5 times the CPU under that flood. I did not trace the keepers' larger factor. All three had built the state, so their leaders had probably changed.
+Sweeping pages in place, and reading a stem's rows once for all tables, left rows with about half of a profile of the test above, mostly in waits for memory. The cluster was not timed again.
+
+| What went wrong | What was done |
+|---|---|
+| A cluster with memory to spare lacked the CPU for a flood that it used to inspect. | Beside a live or paced source, and in `seine detect`, each table begins at a fullness of its own, from 12% to 50%. A file at full speed is always packed, since it can fill the memory before control's figures show it. |
+| Under a flood at a /16, each row grew as a second table joined it, and its page was written anew. | A row grows in place. The gain was not measured by itself. |
+| A history was packed in the order of its hashes. What full stems left behind then crowded one end of the new table, and the shard hung. | It is packed in the order of its deadlines. |
+| After a flood's end, its rows took a whole lap of 8 s to go. | A sweep goes on while it frees a quarter of what it meets. |
+
+Keys that begin with a text, and those beyond 48 rows of one /24, stay in the log at their old price.
