@@ -3,12 +3,12 @@ Its README had 71 rows, and later trials found more. Each is **fixed**, a **limi
 Somebody who wrote none of the fixes checked that each test is in the tree and in the right list, but did not run it without its fix.
 "Tried" means after 0.5.0. [Earlier attempts](bugs/README.md) have their own files.
 
-Of the 71 rows, 25 are fixed, 9 are limits or leave only one, 16 are open in part, and 21 are open. Of those 37, 30 have a part that nobody has tried.
-Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or uncovered.
+Of the 71 rows, 31 are fixed, 20 are limits or leave only one, 16 are open in part, and 4 are open. Of those 20, eleven still have a fix to try: 1, 19, 24, 27, 28, 53, 55, 58, 65, 67 and 70.
+Row 57 is not traced. Of the 18 finds, 14 are fixed, three have a part that nobody has tried, and one is not traced. The README also lists what the fixes broke or uncovered.
 
 | Row | Issue | State | Test of the fix | What is left |
 |---|---|---|---|---|
-| 1 | Empty founders found a second cluster | fixed; limit | `operator/empty-founders-* regranted`, `the_founders_folders_from_init_…` | Copies of the folders from before the cluster grew. |
+| 1 | Empty founders found a second cluster | fixed; open (not tried) | `operator/empty-founders-* regranted`, `the_founders_folders_from_init_…` | Copies of the folders from before the cluster grew. A command that founds a cluster would end it, but 0.5.0 promised that one forms unasked. |
 | 2 | A dead tap holds all alerts; so does a live one after an upgrade | fixed; limit | `a_dead_tap_with_no_standby_…`, `operator/tap-waits-if-*` | Saved alerts wait. |
 | 3 | A dead standby or writer holds all alerts | fixed; limit | `a_standby_that_was_stopped_in_an_outage_…`, `a_standby_that_restarted_in_an_outage_…` | Saved alerts wait for another machine. |
 | 4 | A successor fails as the old ingress ends | fixed | `live/successor-that-fails-as-*` | |
@@ -68,7 +68,7 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | 58 | A reread file, a late mirror, a quiet or slow pipe | limit; open (not tried) | | Let an earlier standby take over from a late mirror. |
 | 59 | A ring sorted in several runs | fixed | `a_ring_that_was_sorted_as_it_grew_…` | |
 | 60 | Slow clocks after 10 minutes | fixed | `slow_clocks_after_an_outage_…` | |
-| 61 | A lost standby is not named | fixed | `record/lost-standby-*` | |
+| 61 | A lost standby is not named | fixed | `a_standby_that_is_cut_off_is_a_problem` | |
 | 62 | `keepers remove` on slow disks | fixed | `operator/keepers-remove-waits-for-ever-*` | |
 | 63 | A founder's replacement has another shape | fixed | `before_a_founding_…` | |
 | 64 | A restart of a hung keeper | fixed | `operator/restart-of-a-hung-*` | |
@@ -102,4 +102,12 @@ Of the 18 finds, 14 are fixed. The README also lists what the fixes broke or unc
 | Claim | Why it stays a known issue |
 |---|---|
 | Unused folders on empty disks are a first start (1). | Only because a first start takes no command of its own. |
-| A removed founder, or later keepers, look like a restore (7, 11). | Only because a restore, which an operator makes, leaves no mark. |
+| A torn append looks like a confirmed one with a bad sector (9). | A second sync would part them. |
+| A restore to come looks like none (19). | To keep frames whole until they are accepted is right in both cases. |
+| A crash loses the second before it (27). | Those frames were captured, and their wait for the disk is a choice. |
+| All 22 miscounted SSH connections have twins (47). | Only four pairs are recorded. |
+| A late mirror looks like late traffic (58). | Not if a standby has the same frames sooner. |
+| A pipe keeps no record (65). | The ingest had read those frames, and could spool them as a tap does. |
+| Copies behind a NAT that changes ports and numbers look like two bots. | Copies share the server's IPv4 IDs and TCP timestamps, which no bot controls. |
+
+The other new limits were tried and stand. The weakest is half a handshake (40), whose twin needs an earlier connection on the same ports with the roles reversed.

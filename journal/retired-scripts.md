@@ -129,7 +129,7 @@ The other was `record/slow-syncs-misdate-*`, with held-up readings of the clocks
 could not show that bug. The script was put back, and the scene deleted. Five of the six successors that were not seen to fail are among those 15. The sixth,
 `a_tap_of_answers_…`, pins a mechanism that was deleted, and nothing was tried.
 
-**One find.** With the flaps of `mirrors::flaps_that_overlap_…`, 572 of 5,200 frames were lost on the first seed, though only 104 passed neither link. The script allowed 780, and so does the scene. [It is now 156](late-taps-and-leaps.md#takeovers).
+**One find.** With the flaps of `mirrors::flaps_that_overlap_…`, 572 of 5,200 frames were lost on the first seed, though only 104 passed neither link. The script allowed 780. [It is now 156](late-taps-and-leaps.md#takeovers).
 
 ## What stays
 A script stays if its point is the kernel, a signal, the command line, the API, real files, real speed or an earlier release. So do these, as the check on real processes of what
