@@ -7,3 +7,18 @@ They were timed together and not singly, so this shows where the speed work star
 |---|---|---|---|---|---|
 | 446a815f: the TCP engine, copies, streams and incidents | Default | 605, 601, 554 | 596, 632, 665 | 91 to 112 | 6.5 to 7.2 |
 | | Carrier | 1,446, 1,715, 1,581 | 1,618, 1,536, 1,762 | 297 to 364 | 21.7 to 23.6 |
+
+## Where `seine detect` spends more
+Release builds of 0.5.0 and 5c72c811 ran `detect -r gen:seed=5,rate=300k,seconds=10,cut` alternately, on one core of a busy machine. They took 1.58, 1.64 and 1.65 s of user CPU, and 1.89, 1.91 and 1.83 s.
+`perf` then sampled three more runs of each. These are ms a run, by the crate of each symbol.
+
+| Crate | 0.5.0 | New | What grew most |
+|---|---|---|---|
+| `rules` | 287 | 388 | `Evaluator::run` by 25, and `queue_event` by 13 |
+| `flow` | 281 | 353 | `is_copy` by 19, and `take_all` by 14. Reading TCP segments takes about 10 in both. |
+| `protocols` | 51 | 88 | `keep_of_datagram` by 9, which the test for copies calls |
+| `model`, `detect`, `capture`, `decode` | 437 | 514 | The vector loops by 26, `sketch` by 23, and `push_other` by 13 |
+| The generator | 350 | 361 | |
+| Libraries and the kernel | 284 | 325 | `memmove` by 21 |
+
+No function has a tenth of the growth, and differences under about 10 are noise. The rules and the test for copies are the first places to look.
