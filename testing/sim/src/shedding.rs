@@ -203,8 +203,8 @@ fn slowest_alert(mut run: Run) -> Duration {
 
 #[test]
 fn the_onset_of_an_overload_keeps_the_promised_delay() {
-    (3..9).into_par_iter().for_each(|seed| {
-        let slowest = slowest_alert(overloaded(30, seed, |_| {}));
+    (0..9).into_par_iter().for_each(|seed| {
+        let slowest = slowest_alert(overloaded(45, seed, |_| {}));
         assert!(slowest <= LONGEST_DELAY, "seed {seed}: {slowest:?}");
     });
 }
