@@ -151,3 +151,4 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [One scheduler for all tests](test-scheduler.md)
 - [Scripts that became scenes of the simulator](retired-scripts.md). Older entries still name them.
 - [Checking the promises after streams and the TCP engine](promise-check-of-streams-and-tcp.md)
+- [Checking the promises after reshapes, backups, lists and packed rows](promise-check-of-reshapes-and-backups.md)
