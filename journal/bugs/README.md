@@ -19,7 +19,7 @@ excused. Each fix has a file here. The README lists what is [open](../../README.
 | [N3](n3-dead-tap-holds-alerts.md) | The loss is fixed. The delay has no fix. |
 | [N24](n24-skipped-updates.md), [N25](n25-what-no-replica-can-know.md) | Fixed in part. The files argue why the rest has no fix. |
 | J18, [J27](j27-ssh-miscounts.md), [J35](j35-what-0.1.0-never-stored.md), N11, N12, N13, [N16](n16-second-taps-file.md), N23, [N26](n26-restart-beside-a-dead-keeper.md) | Open, with an argument that there is no fix, and no attempt. That for J18 and N11 to N13 is in K21's file. |
-| [J39](j39-late-at-the-onset-of-an-overload.md), N32 | Fixed up to six times the top rate. |
+| [J39](j39-late-at-the-onset-of-an-overload.md), N32 | Open, and later than in 0.4.0, as the price of K15. |
 | [J9](j9-floods-blind-the-cluster.md), J50, N15 | Open, with a script. The status and `--memory` are mended. |
 | [J1](j1-takeovers-amid-equal-frames.md), [J10](j10-forged-handshakes-pass-for-sampling.md), [J19, J20](j19-keepers-clocks-and-taps.md), [J22](j22-few-hidden-frames.md), [J33](j33-crash-at-the-start-of-an-outage.md), [J41](j41-slow-node-through-an-election.md) | Fixed in part, but for J20. Each file says what is left, and why. |
 | [K45 to K52](k45-to-k52-console-and-search.md) | Fixed. K50's "all three are down" was not reproduced. |

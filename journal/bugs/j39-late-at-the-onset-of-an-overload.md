@@ -1,5 +1,5 @@
 # J39, N32: alerts are late at the onset of an overload
-**Fixed up to six times the top rate** by [refusing at the head](../refusing-at-the-head.md). What follows is from before that, when [K15](k15-shedding-on-a-forecast.md) had made it worse.
+**Open, and later than before**, since [K15](k15-shedding-on-a-forecast.md) was mended.
 
 **Found by** the outside check: `crowd_overload` took 15.6 to 31.5 s. `live/starved-worker-makes-alerts-late.py` shows the same.
 

@@ -55,7 +55,6 @@ fn start_on_small_pages() {
 pub fn fit_node(limit_bytes: u64) {
     const ROOMY_BYTES: u64 = 1 << 30;
     if limit_bytes >= ROOMY_BYTES {
-        give_back_near(limit_bytes);
         return settle_on_huge_pages();
     }
     keep_freed_memory(10);
@@ -63,17 +62,6 @@ pub fn fit_node(limit_bytes: u64) {
     // SAFETY: the call takes no pointer. Without it, the purge that is due in a minute would hold up all others.
     unsafe { libmimalloc_sys::mi_collect(true) };
     forgo_huge_pages();
-}
-
-/// Freed memory is kept for a minute, but not once the process comes near its limit.
-fn give_back_near(limit_bytes: u64) {
-    watch_share_of(limit_bytes, |share| {
-        if share > 0.75 {
-            forgo_huge_pages();
-            // SAFETY: the call takes no pointer, and any thread may make it.
-            unsafe { libmimalloc_sys::mi_collect(true) };
-        }
-    });
 }
 
 /// From now on, `notice` hears what share of so many bytes is resident.

@@ -44,10 +44,6 @@ impl Source {
         self.clock
     }
 
-    pub fn has_fragmented_tunnels(&self) -> bool {
-        self.fragments.has_met_tunnel
-    }
-
     pub fn counts(&self) -> &Counts {
         &self.counts
     }

@@ -20,7 +20,6 @@ const FREED_BYTES: usize = MAX_HELD_BYTES / 8;
 pub struct TunnelFragments {
     pub datagrams: Defragmenter,
     pub changed: Changed<Key>,
-    pub has_met_tunnel: bool,
     /// What the last packet from a reassembled tunnel borrows.
     payload: Vec<u8>,
 }
@@ -44,17 +43,13 @@ impl TunnelFragments {
             let payload = if is_reassembled { &self.payload } else { packet.payload };
             let Some(whole) = self.datagrams.push(&Packet { payload, ..packet }) else {
                 match self.datagrams.get(&key) {
-                    Some(held) if held.is_tunnel() => {
-                        self.has_met_tunnel = true;
-                        return Ok(None);
-                    }
+                    Some(held) if held.is_tunnel() => return Ok(None),
                     _ => break,
                 }
             };
             if !whole.is_tunnel() {
                 break;
             }
-            self.has_met_tunnel = true;
             let inner = tunnel::innermost(whole.ip_packet()?, zones, &mut depth)?;
             inner.payload.clone_into(&mut self.payload);
             let tcp_header = inner.decoded_tcp_header();

@@ -6,14 +6,14 @@ use seine_capture::{Frame, Refusal};
 use seine_detect::Groups;
 use seine_model::{Packet, SECOND, Time};
 
-use super::backlog::{ON_TIME, Sample};
-use super::flood::{Floodgate, LASTS_S, Means};
+use super::backlog::Sample;
+use super::flood::{Floodgate, Means};
 use super::intake::Intake;
 use super::lanes::Route;
 use super::outgoing::Outgoing;
-use super::ration::{Budget, Quota, Ration};
+use super::ration::{Budget, Ration};
 use super::refusals::{Terms, Verdict};
-use super::shedding::{Position, Shedder, Spooled};
+use super::shedding::{Position, Shedder};
 use crate::actor::Now;
 use crate::message::map::View;
 use crate::message::tap::FAR;
@@ -31,8 +31,6 @@ const EXPIRY_STEP: Time = SECOND;
 const EXPIRY_WAIT: Duration = ms(1_000);
 /// A shedding file with no schedule waits for a cluster that is less behind than this.
 const UNPACED_PATIENCE: Duration = ms(1_000);
-/// A cluster with no backlog for this long is only waiting for a slower source.
-const IDLE_AFTER: Duration = ms(3_000);
 /// A cluster that has had no work for this long waits for another source.
 pub(super) const HELD_AFTER: Duration = ms(1_000);
 
@@ -75,11 +73,6 @@ impl Permit<'_> {
 
     pub fn all(batch_bytes: usize) -> Self {
         Self { gate: Time::MAX, batch_bytes, taken: Taken::All }
-    }
-
-    /// Whether it refuses some frames by their addresses.
-    pub fn sifts(&self) -> bool {
-        matches!(&self.taken, Taken::Part(it) if it.ration.is_some() || !it.floodgate.refused.is_empty())
     }
 
     pub fn takes_all(&self) -> bool {
@@ -145,7 +138,8 @@ impl Permit<'_> {
 #[derive(Default)]
 struct Sieve {
     floodgate: Floodgate,
-    ration: Option<(Box<Ration>, Quota)>,
+    /// With what is lacking.
+    ration: Option<(Box<Ration>, Refusal)>,
 }
 
 impl Sieve {
@@ -161,9 +155,9 @@ impl Sieve {
         let ration = self.ration.take();
         if budget.is_some() || affordable < 1.0 {
             let mut ration = ration.map_or_else(|| Box::new(Ration::new()), |(ration, _)| ration);
-            let budget = budget.cloned().unwrap_or(Budget::UNLIMITED);
-            ration.plan(batch, &budget, affordable);
-            self.ration = Some((ration, Quota { budget, affordable }));
+            ration.plan(batch, budget.unwrap_or(&Budget::UNLIMITED), affordable);
+            let reason = if affordable < 1.0 { Refusal::NoMemory } else { Refusal::Overload };
+            self.ration = Some((ration, reason));
         }
     }
 
@@ -180,14 +174,14 @@ impl Sieve {
             groups: &Groups::NONE,
             floods: &self.floodgate.refused,
         };
-        if let Some((ration, quota)) = &mut self.ration {
+        if let Some((ration, reason)) = &mut self.ration {
             if !verdict.is_refusal()
                 && let Route { group, shard, .. } = route()
                 && ration.shed_at(group, shard).has(group)
             {
                 verdict = Verdict::OfGroup(group);
             }
-            (terms.reason, terms.groups) = (quota.reason(), &ration.shed);
+            (terms.reason, terms.groups) = (*reason, &ration.shed);
         }
         (terms, verdict)
     }
@@ -206,6 +200,13 @@ pub(super) struct Applicant<'a> {
     pub next_frame: Option<Time>,
 }
 
+/// Accepted frames that have not been sent, and how long the oldest have waited.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Spooled {
+    pub frames: u64,
+    pub waited: Duration,
+}
+
 #[derive(Default)]
 pub(super) struct Admission {
     shedder: Shedder,
@@ -214,10 +215,6 @@ pub(super) struct Admission {
     expiry: (Time, Duration),
     /// The horizon at which another source was found to hold time.
     held_at: Option<Time>,
-    /// When the cluster last had a backlog of its own.
-    lagged_at: Option<Duration>,
-    /// Whether its own new flows can have filled its share of the memory.
-    is_blamed: bool,
 }
 
 impl Admission {
@@ -227,74 +224,30 @@ impl Admission {
         self.held_at == Some(view.clock.horizon)
     }
 
-    fn has_backlog(&self, now: Now) -> bool {
-        self.lagged_at.is_some_and(|at| now.uptime - at < IDLE_AFTER)
-    }
-
-    pub fn means(&self, view: &View) -> Means {
-        let pressure = &view.clock.pressure;
-        Means {
-            room_bytes: pressure.room_bytes_per_source,
-            spare_bytes: pressure.spare_bytes.unwrap_or(u64::MAX),
-            unapplied: 0,
-            can_wait: true,
-            is_short_of_time: self.shedder.is_losing_ground(),
-            quiet_frames_per_s: pressure.quiet_frames_per_s,
-        }
-    }
-
-    pub fn quota(&self) -> Option<&Quota> {
-        self.sieve.ration.as_ref().map(|(_, quota)| quota)
-    }
-
-    /// Whether the next frames, which have `waited` so long, should stay where they can still be refused.
-    pub fn holds_back(&self, now: Now, view: &View, outgoing: &Outgoing, waited: Duration) -> bool {
-        view.clock.pressure.has_work_enough
-            && self.has_backlog(now)
-            && outgoing.ledger().progress.promised > view.clock.saved
-            && self
-                .shedder
-                .queue_frames(now.uptime, waited)
-                .is_some_and(|it| outgoing.unsaved_frames() > it)
-    }
-
     /// `None` makes the source wait.
     pub fn permit(&mut self, now: Now, view: &View, source: &Applicant) -> Option<Permit<'_>> {
         let (tuning, pressure) = (&view.map.shape.tuning, &view.clock.pressure);
         let Applicant { manner, outgoing, .. } = *source;
         let mut permit = Permit::none(tuning.full_batch_bytes(), Refusal::Overload);
         let sheds = matches!(manner, Manner::Sheds { .. } | Manner::Live);
-        self.lagged_at = (pressure.lag >= ON_TIME).then_some(now.uptime).or(self.lagged_at);
-        let has_backlog = self.has_backlog(now);
-        let budget =
-            sheds.then(|| self.shedder.budget(&position(now, view, source, has_backlog))).flatten();
+        let budget = sheds.then(|| self.shedder.budget(&position(now, view, source))).flatten();
         #[cfg(feature = "planted-bugs")]
         let budget = budget.filter(|_| !crate::planted::Bug::NeverShed.is_planted());
         let passed = source.intake.passed();
-        let lasting_bytes = source.intake.census.state_bytes_per_s() * LASTS_S;
-        self.is_blamed = pressure.is_memory_full()
-            && (self.is_blamed || lasting_bytes >= pressure.blamed_from_bytes as f64);
-        let affordable = pressure.affordable(self.is_blamed);
-        self.sieve.ration(passed / (tuning.batch_ms * 1_000_000), budget, affordable);
-        // Any other source's credit shrinks with the room.
-        let is_unbounded = matches!(manner, Manner::Sheds { .. }) && outgoing.saved_frames() > 0;
-        let unapplied = if is_unbounded { passed.saturating_sub(view.clock.saved) } else { 0 };
-        let means = Means { can_wait: !sheds, unapplied, ..self.means(view) };
+        self.sieve.ration(passed / (tuning.batch_ms * 1_000_000), budget, pressure.affordable());
+        let means = Means {
+            room_bytes: pressure.room_bytes_per_source,
+            spare_bytes: pressure.spare_bytes.unwrap_or(u64::MAX),
+            can_wait: !sheds,
+            is_short_of_time: self.shedder.is_losing_ground(),
+            quiet_frames_per_s: pressure.quiet_frames_per_s,
+        };
         self.sieve.floodgate.review(&source.intake.census, means, passed);
-        if !sheds && affordable < 1.0 {
+        if !sheds && pressure.affordable() < 1.0 {
             permit.gate = self.expiry_gate(now, view, source)?;
             permit.taken = self.sieve.taken();
         } else if sheds {
             if let Manner::Sheds { can_wait, spool_bytes } = manner {
-                if can_wait && self.holds_back(now, view, outgoing, source.spooled.waited) {
-                    return None;
-                } else if !source.spooled.waited.is_zero() {
-                    // A batch's credit comes back all at once, so none may span seconds.
-                    if !outgoing.keeps_up() && !self.shedder.awaits_recovery(now.uptime) {
-                        return None;
-                    }
-                    permit.gate = tuning.on_grid(passed) + tuning.batch_ms * 1_000_000;
-                }
                 let held = outgoing.unsaved_bytes();
                 if held >= spool_bytes.min(tuning.live_credit_bytes) {
                     let waits =
@@ -386,22 +339,16 @@ pub(super) fn may_send(view: &View, outgoing: &Outgoing) -> bool {
     let most = if is_ahead { view.map.shape.tuning.live_credit_bytes } else { u64::MAX };
     let credit = credit_bytes(view, true).min(most);
     outgoing.keeps_up()
-        && !(is_ahead && view.clock.pressure.is_memory_full())
+        && !(is_ahead && view.clock.pressure.affordable() < 1.0)
         && outgoing.unsaved_bytes() < credit
         && !(outgoing.is_closed() || lacks_disk(view, outgoing))
 }
 
-fn position<'a>(now: Now, view: &'a View, source: &Applicant, has_backlog: bool) -> Position<'a> {
+fn position<'a>(now: Now, view: &'a View, source: &Applicant) -> Position<'a> {
     let Applicant { intake, outgoing, spooled, read_frames, .. } = *source;
     let pressure = &view.clock.pressure;
     // Credit that is spent beyond the horizon waits for another source, which no refusal hurries.
     let spooled_wait = if awaits_another(view, outgoing) { Duration::ZERO } else { spooled.waited };
-    let mut lag = outgoing.waited(now).max(spooled_wait).saturating_add(pressure.lag);
-    // Sources that are held back take turns at holding time, which hides most of their lag from control.
-    if has_backlog {
-        let read = Duration::from_nanos(intake.passed().saturating_sub(view.clock.saved));
-        lag = lag.max(read.saturating_add(spooled.waited * (source.manner != Manner::Live).into()));
-    }
     Position {
         sample: Sample {
             at: now.uptime,
@@ -410,9 +357,8 @@ fn position<'a>(now: Now, view: &'a View, source: &Applicant, has_backlog: bool)
             read: intake.passed(),
             read_frames,
         },
-        unsaved_frames: outgoing.unsaved_frames() + intake.frames(),
-        spooled,
-        lag,
+        unsaved_frames: outgoing.unsaved_frames() + spooled.frames + intake.frames(),
+        lag: outgoing.waited(now).max(spooled_wait).saturating_add(pressure.lag),
         batch: ms(view.map.shape.tuning.batch_ms),
         hot_shards: &pressure.hot_shards,
         is_saturated: pressure.saturated,

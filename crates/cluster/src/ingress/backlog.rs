@@ -34,20 +34,16 @@ pub(super) struct Rates {
 }
 
 impl Rates {
-    /// A source that was held back all the while still has the rate that it last `offered`.
-    fn between(from: &Sample, to: &Sample, offered: Option<f64>) -> Option<Self> {
+    fn between(from: &Sample, to: &Sample) -> Option<Self> {
         let read = Duration::from_nanos(to.read.saturating_sub(from.read));
         // A takeover passes over frames that were counted as read.
         let read_frames = to.read_frames.saturating_sub(from.read_frames);
         let saved_frames = to.saved_frames.saturating_sub(from.saved_frames);
-        let offered = if read.is_zero() {
-            offered?
-        } else {
-            (read_frames > 0).then(|| read_frames as f64 / read.as_secs_f64())?
-        };
         // Until a frame of this session is saved, the cluster works on those of the one before.
-        (from.saved_frames > 0)
-            .then(|| Self { saved: saved_frames as f64 / (to.at - from.at).as_secs_f64(), offered })
+        (read_frames > 0 && !read.is_zero() && from.saved_frames > 0).then(|| Self {
+            saved: saved_frames as f64 / (to.at - from.at).as_secs_f64(),
+            offered: read_frames as f64 / read.as_secs_f64(),
+        })
     }
 }
 
@@ -62,11 +58,10 @@ pub(super) struct Backlog {
     saves: VecDeque<Sample>,
     /// Since the cluster was last on time.
     has_stalled: bool,
-    offered: Option<f64>,
 }
 
 impl Backlog {
-    pub fn stalled_for(&self, now: Duration) -> Duration {
+    fn stalled_for(&self, now: Duration) -> Duration {
         self.saves.back().map_or(Duration::ZERO, |last| now - last.at)
     }
 
@@ -96,21 +91,16 @@ impl Backlog {
         while self.saves.get(1).is_some_and(|next| sample.at - next.at >= MEASURED_OVER) {
             self.saves.pop_front();
         }
-        self.offered = self.rates_over(MEASURED_OVER).map(|rates| rates.offered);
     }
 
     /// A rise is believed sooner than a fall.
     pub fn rates(&self, now: Duration) -> Option<Rates> {
-        let newest = self.newest_rates().filter(|_| self.stalled_for(now) < ON_TIME);
+        let newest = self.rates_over(STRETCH).filter(|_| self.stalled_for(now) < ON_TIME);
         newest.filter(|it| it.saved >= it.offered).or_else(|| self.rates_over(MEASURED_OVER))
-    }
-
-    pub fn newest_rates(&self) -> Option<Rates> {
-        self.rates_over(STRETCH)
     }
 
     fn rates_over(&self, span: Duration) -> Option<Rates> {
         let last = self.saves.back()?;
-        Rates::between(self.saves.iter().rfind(|it| last.at - it.at >= span)?, last, self.offered)
+        Rates::between(self.saves.iter().rfind(|it| last.at - it.at >= span)?, last)
     }
 }

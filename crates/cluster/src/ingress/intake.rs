@@ -150,11 +150,6 @@ impl Intake {
         self.pass(time);
     }
 
-    /// If so, a peek may not find the packet that is then encoded.
-    pub fn has_fragmented_tunnels(&self) -> bool {
-        self.source.has_fragmented_tunnels()
-    }
-
     pub fn peek<'a>(&self, frame: &Frame<'a>) -> Option<Packet<'a>> {
         Source::peek(frame, self.zones)
     }

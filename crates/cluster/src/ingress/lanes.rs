@@ -78,13 +78,6 @@ impl Lanes {
         }
     }
 
-    /// Forgets what thinning knows of flows. The batch must be empty.
-    pub fn start_afresh(&mut self) {
-        for lane in &mut self.lanes {
-            lane.encoder = Encoder::new(self.router.sharder, &self.needs);
-        }
-    }
-
     pub fn set_needs(&mut self, needs: Needs) {
         self.lanes.iter_mut().for_each(|lane| lane.encoder.set_needs(&needs));
         self.needs = needs;

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use seine_model::{SECOND, Time};
 
-use self::admission::{Admission, Applicant, Manner};
+use self::admission::{Admission, Applicant, Manner, Spooled};
 use self::idleness::Idleness;
 use self::intake::Intake;
 #[cfg(feature = "fuzzing")]
@@ -38,7 +38,6 @@ use self::reading::Recognition;
 pub use self::reading::{Cut, Opener, Reading, Tap};
 pub use self::rehearsal::Rehearsal;
 pub use self::report::{IngressError, Phase, SourceIngress};
-use self::shedding::Spooled;
 pub use self::staffing::Threads;
 use crate::actor::calls::Calls;
 use crate::actor::subscription::Subscription;
@@ -138,8 +137,6 @@ pub struct Ingress {
     is_busy: bool,
     /// Since when it has had no credit to read with.
     blocked_at: Option<Duration>,
-    /// Whether that has put it behind its schedule.
-    is_held_back: bool,
     failure: Option<IngressError>,
 }
 
@@ -167,7 +164,6 @@ impl Ingress {
             cut_at: Duration::ZERO,
             is_busy: false,
             blocked_at: None,
-            is_held_back: false,
             failure: None,
         }
     }
@@ -279,8 +275,6 @@ impl Ingress {
             }
             due += wait;
         }
-        let behind = Duration::from_nanos(schedule.unwrap_or(0).saturating_sub(intake.passed()));
-        self.is_held_back = (self.is_held_back || self.blocked_at.is_some()) && behind > step;
         let applicant = Applicant {
             manner: match self.options.shed {
                 false => Manner::Waits { paced: schedule.is_some(), more: self.options.more },
@@ -292,7 +286,7 @@ impl Ingress {
             },
             intake,
             outgoing,
-            spooled: Spooled { frames: u64::MAX, waited: behind * self.is_held_back.into() },
+            spooled: Spooled::default(),
             read_frames: self.reading.mark.frames,
             blocked,
             next_frame: self.reading.next_time(intake),
@@ -300,7 +294,6 @@ impl Ingress {
         let stop = match self.admission.permit(now, view, &applicant) {
             _ if self.stopping => reading::Stop::Ended,
             Some(mut permit) => {
-                due = if permit.gate < gate && self.options.shed { now.uptime } else { due };
                 permit.gate = permit.gate.min(gate);
                 gate = permit.gate;
                 self.reading.read(intake, permit)

@@ -1,7 +1,6 @@
 //! Which address pairs an overloaded source keeps. Groups of pairs are shed from the last one
 //! down, by every tap alike, so the first groups are seen whole however the share changes.
 
-use seine_capture::Refusal;
 use seine_detect::{GROUPS, Group, Groups};
 
 use crate::message::map::ShardId;
@@ -19,27 +18,6 @@ pub(super) struct Budget {
     pub offered: u64,
     /// If there are any, only the heavy groups that load these are shed.
     pub hot_shards: Vec<ShardId>,
-}
-
-/// A budget, and the share of the frames that memory has room for.
-#[derive(Clone)]
-pub(super) struct Quota {
-    pub budget: Budget,
-    pub affordable: f64,
-}
-
-impl Quota {
-    pub fn reason(&self) -> Refusal {
-        if self.affordable < 1.0 { Refusal::NoMemory } else { Refusal::Overload }
-    }
-
-    /// Both as one budget, for so many batches in which so many frames were `offered`.
-    pub fn for_all(&self, batches: f64, offered: u64) -> Budget {
-        let frames = (self.budget.frames as f64 * batches).min(offered as f64 * self.affordable);
-        let hot_shards =
-            if self.affordable < 1.0 { Vec::new() } else { self.budget.hot_shards.clone() };
-        Budget { frames: frames as u64, offered, hot_shards }
-    }
 }
 
 impl Budget {
@@ -110,14 +88,6 @@ impl Ration {
         let mut unfitting = order[fitting.count()..].iter().copied();
         self.marginal = unfitting.next().map(|group| (group, left as u64));
         self.shed = unfitting.collect();
-    }
-
-    /// The groups that do not fit, of frames that are all known.
-    pub fn shed_of(frames: impl Iterator<Item = (Group, ShardId)>, budget: &Budget) -> Groups {
-        let mut ration = Self { batch: Some(0), ..Self::new() };
-        frames.for_each(|(group, shard)| _ = ration.shed_at(group, shard));
-        ration.plan(1, budget, 1.0);
-        ration.shed.with(&ration.marginal.iter().map(|(group, _)| *group).collect())
     }
 
     /// Counts a frame, and gives the groups that are shed as it comes.

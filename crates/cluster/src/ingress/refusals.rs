@@ -83,36 +83,6 @@ impl Refusals {
             }
             _ => {}
         }
-        self.note_spot(time, verdict);
-    }
-
-    /// The same for a frame that the receipt must list by its number.
-    pub fn note_alone(&mut self, number: u64, time: Time, reason: Refusal, verdict: Verdict) {
-        if verdict.is_refusal() {
-            RefusedRun::whole(number, 1, reason).join(&mut self.runs);
-        }
-        self.note_spot(time, verdict);
-    }
-
-    /// Takes an earlier run, which now refuses these groups too, and the verdicts on the frames that it had accepted.
-    pub fn widen(
-        &mut self,
-        mut run: RefusedRun,
-        groups: &Groups,
-        verdicts: impl Iterator<Item = (Time, Verdict)>,
-    ) {
-        if let Some(share) = &mut run.share {
-            share.groups = share.groups.with(groups);
-            for (time, verdict) in verdicts.take(run.frames.saturating_sub(share.count) as usize) {
-                share.count += u64::from(verdict.is_refusal());
-                self.note_spot(time, verdict);
-            }
-        }
-        self.runs.push_back(run);
-    }
-
-    #[inline]
-    fn note_spot(&mut self, time: Time, verdict: Verdict) {
         match verdict {
             Verdict::OfGroup(group) => {
                 spot_at(&mut self.blind_spots, time, None).groups.insert(group)

@@ -3,9 +3,6 @@
 //! A frame cannot be had again, and a rate says nothing of how long it will last. So nothing is
 //! refused until the cluster has really fallen [`TOO_LATE`] behind while it worked.
 //!
-//! What the journal has accepted must be applied, however long that takes. So a cluster that loses
-//! ground is given only what it will save in time, and the rest waits where it can still be refused.
-//!
 //! The rates say only how many, by the window law of FAST TCP. By Little's law a new frame waits
 //! `unsaved frames / save rate` for its alerts, and the source takes `save rate × AIM / wait` frames
 //! a second. That is more than is saved whenever the wait is under the [`AIM`], so the law probes
@@ -24,14 +21,8 @@ use crate::message::tuning::ms;
 /// More than any one stall counts for. A flood is refused from here on, before anything else is.
 const LOSING_FROM: Duration = ms(3_000);
 const TOO_LATE: Duration = ms(10_000);
-/// Where shards are hot, only their elephants pay, as long as that brings the delay from under the
-/// first of these to the second, by half a second in each.
-const OVERDUE: Duration = ms(12_000);
-const RELIEVED: Duration = ms(8_000);
-/// A frame is held back until it can be saved this long after its time, or the queue is the shortest.
-const SAVED_WITHIN: Duration = ms(9_000);
-const SHORTEST_QUEUE: Duration = ms(2_000);
-const LONGEST_QUEUE: Duration = ms(6_000);
+/// Where shards are hot, only their elephants pay until this much ground is lost.
+const OVERDUE: Duration = ms(15_000);
 const AIM: Duration = ms(5_500);
 /// A shorter wait may be all latency. The save rate then only reflects what the cluster was given.
 const QUEUED_FROM: Duration = ms(4_000);
@@ -40,19 +31,11 @@ const FORGOTTEN_IN: Duration = ms(15_000);
 /// Taken on top, so that there is always a rate to measure.
 const FREE_FRAMES_PER_S: f64 = 20.0;
 
-/// Frames that wait in a spool or a file, and how long the oldest have.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Spooled {
-    pub frames: u64,
-    pub waited: Duration,
-}
-
 /// Where a source stands.
 pub(super) struct Position<'a> {
     pub sample: Sample,
     /// Accepted, but with alerts yet to be saved.
     pub unsaved_frames: u64,
-    pub spooled: Spooled,
     /// How long the oldest frame has waited for the cluster, and not for another source.
     pub lag: Duration,
     /// The packet time that a batch spans.
@@ -69,44 +52,30 @@ pub(super) struct Shedder {
     backlog: Backlog,
     overload: Option<Overload>,
     budget: Option<Budget>,
-    /// The slowest recent save rate, and when that was worked out.
-    slowest: Option<(f64, Duration)>,
-    /// The save rate to count on, while the cluster may be losing ground.
-    pressed_rate: Option<f64>,
 }
 
 struct Overload {
     /// The only ones that pay, if there are any. A shard cools as it is refused, and must not come
     /// off the list for that.
     hot_shards: Vec<ShardId>,
-    began: Duration,
-    /// That, or when it last cost frames.
+    /// When it began, or last cost frames.
     felt_at: Duration,
+    /// The slowest recent save rate, and when that was worked out.
+    slowest: Option<(f64, Duration)>,
+}
+
+impl Overload {
+    fn slowest_rate(&mut self, rate: f64, at: Duration) -> f64 {
+        let (before, since) = self.slowest.unwrap_or((rate, at));
+        let ages = (at - since).min(FORGOTTEN_IN).div_duration_f64(FORGOTTEN_IN);
+        self.slowest.insert(((before * ages.exp2()).max(rate / 2.0).min(rate), at)).0
+    }
 }
 
 impl Shedder {
-    fn note_rates(&mut self, position: &Position) -> Option<f64> {
-        let at = position.sample.at;
-        let rate = self.backlog.rates(at)?.saved;
-        let (before, since) = self.slowest.unwrap_or((rate, at));
-        let ages = (at - since).min(FORGOTTEN_IN).div_duration_f64(FORGOTTEN_IN);
-        let slowest = self.slowest.insert(((before * ages.exp2()).max(rate / 2.0).min(rate), at)).0;
-        let rate = self.backlog.newest_rates().map_or(slowest, |it| it.saved.min(slowest));
-        let rate = rate.max(position.quiet_frames_per_s as f64) + FREE_FRAMES_PER_S;
-        (position.lag >= ON_TIME).then_some(rate)
-    }
-
     /// Whether the cluster is away, or works off what it missed.
     pub fn awaits_recovery(&self, now: Duration) -> bool {
         self.budget.is_none() && self.backlog.follows_fault(now)
-    }
-
-    /// How many frames the journal may have whose alerts are not saved, once the next have `waited`
-    /// so long. In a stall all should go there, where they are safe.
-    pub fn queue_frames(&self, now: Duration, waited: Duration) -> Option<u64> {
-        let queue = SAVED_WITHIN.saturating_sub(waited).clamp(SHORTEST_QUEUE, LONGEST_QUEUE);
-        let rate = self.pressed_rate.filter(|_| self.backlog.stalled_for(now) < LONGEST_QUEUE)?;
-        Some((rate * queue.as_secs_f64()) as u64)
     }
 
     pub fn is_losing_ground(&self) -> bool {
@@ -117,13 +86,12 @@ impl Shedder {
     pub fn budget(&mut self, position: &Position) -> Option<&Budget> {
         let Position { sample: Sample { at, .. }, lag, hot_shards, .. } = *position;
         self.backlog.add(position.sample, lag);
-        self.pressed_rate = self.note_rates(position);
         let has_passed = self.overload.as_ref().is_some_and(|it| at - it.felt_at >= TOO_LATE);
         if has_passed || lag < ON_TIME || self.backlog.is_in_outage(at) {
             (self.overload, self.backlog.ground_lost) = (None, Duration::ZERO);
         } else if self.backlog.ground_lost >= TOO_LATE && self.overload.is_none() {
             let hot_shards = hot_shards.to_vec();
-            self.overload = Some(Overload { hot_shards, began: at, felt_at: at });
+            self.overload = Some(Overload { hot_shards, felt_at: at, slowest: None });
         }
         self.budget = self.plan(position);
         self.budget.as_ref()
@@ -131,19 +99,14 @@ impl Shedder {
 
     fn plan(&mut self, position: &Position) -> Option<Budget> {
         let (overload, at) = (self.overload.as_mut()?, position.sample.at);
-        let delay = self.backlog.ground_lost.max(position.spooled.waited + SHORTEST_QUEUE / 2);
-        let regained = (at - overload.began).saturating_sub(SHORTEST_QUEUE) / 2;
-        if delay >= OVERDUE.saturating_sub(regained).max(RELIEVED) {
+        if self.backlog.ground_lost >= OVERDUE {
             overload.hot_shards.clear();
         } else if !(overload.hot_shards.is_empty() || position.hot_shards.is_empty()) {
             overload.hot_shards = position.hot_shards.to_vec();
         }
         let is_queued = position.is_saturated || position.lag >= QUEUED_FROM;
         let Rates { saved, offered } = self.backlog.rates(at).filter(|_| is_queued)?;
-        let (rate, Spooled { frames, waited }) = (self.slowest?.0, position.spooled);
-        // Those that wait will be rationed too.
-        let wait = position.unsaved_frames.max(1) as f64 / rate
-            + (frames as f64 / rate).min(waited.as_secs_f64());
+        let wait = position.unsaved_frames.max(1) as f64 / overload.slowest_rate(saved, at);
         // A cluster that nearly keeps up loses little, however long the queue that a fault has left.
         let by_law = saved * (AIM.as_secs_f64() / wait).max(saved / offered);
         // One group more draws the shares of all taps together.

@@ -193,12 +193,6 @@ impl Run {
         let Some(from) = self.time().filter(|_| !self.reports.is_full(&map.shape.tuning)) else {
             return Ok(false);
         };
-        let scouted = view.clock.scout.filter(|_| self.scout.is_some()).map_or(0, |it| it.passed);
-        let credit = view.clock.pressure.update_bytes_per_node.unwrap_or(u64::MAX);
-        let credit = credit.max(map.shape.tuning.transfer_piece_bytes);
-        if self.reports.lacks_credit(from, view.clock.saved.max(scouted), credit) {
-            return Ok(false);
-        }
         let after = from.saturating_add(1);
         let changes = map.rankings.range(after..).map(|(at, _)| *at).take(1);
         let changes = changes.chain(map.rules.range(after..).map(|(at, _)| *at).take(1));

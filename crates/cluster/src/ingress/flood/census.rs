@@ -43,8 +43,6 @@ struct Round {
     frames: u64,
     bytes: usize,
     samples: Vec<Sample>,
-    /// What they stand for.
-    state_bytes: f64,
 }
 
 impl Census {
@@ -95,8 +93,7 @@ impl Census {
         // A file's first batch begins long before its first frame.
         let first = samples.iter().map(|it| it.time.saturating_sub(SHORTEST_SPAN)).min();
         let span = times.end.saturating_sub(times.start.max(first.unwrap_or(0)));
-        let state_bytes = samples.iter().map(Sample::weight).sum();
-        self.rounds.push_back(Round { span, frames, bytes: data.len(), samples, state_bytes });
+        self.rounds.push_back(Round { span, frames, bytes: data.len(), samples });
 
         let (mut span, mut count) = (0, 0);
         let oldest = self.rounds.iter().rposition(|round| {
@@ -142,10 +139,6 @@ impl Census {
         self.rounds.iter().map(|round| round.frames as f64).sum::<f64>() / self.seconds()
     }
 
-    pub fn state_bytes_per_s(&self) -> f64 {
-        self.rounds.iter().map(|round| round.state_bytes).sum::<f64>() / self.seconds()
-    }
-
     pub(super) fn journal_bytes_per_s(&self) -> f64 {
         self.rounds.iter().map(|round| round.bytes as f64).sum::<f64>() / self.seconds()
     }
@@ -157,7 +150,7 @@ impl Census {
         left_out: impl Fn(&Traits, Time) -> bool,
     ) -> Vec<Suspect> {
         let samples = self.rounds.iter().flat_map(|round| &round.samples);
-        if self.state_bytes_per_s() < least_bytes_per_s {
+        if samples.clone().map(Sample::weight).sum::<f64>() < least_bytes_per_s * self.seconds() {
             return Vec::new();
         }
         let samples = samples.filter(|it| !left_out(&it.traits, it.time));

@@ -32,8 +32,6 @@ const REVIEW_EVERY: Time = SECOND / 5;
 const REFUSED_WITHIN_S: f64 = 10.0;
 /// It takes this long for a packet's state to show in control's figures.
 const UNSEEN_FOR_S: f64 = 2.0;
-/// So long does a flow's first packet leave state under the built-in rules.
-pub(super) const LASTS_S: f64 = 60.0;
 /// From this many on it is watched, so that the conversations among it are known by then.
 const WATCHED_WITHIN_S: f64 = 30.0;
 /// One with no prefix of this length holds much that is honest, and must be that much larger.
@@ -52,7 +50,6 @@ const ENDED_AFTER: Time = 5 * SECOND;
 const RETRIED_AFTER: Time = 30 * SECOND;
 /// A flow with this many packets is a conversation. A forged one has no more than its forger sends.
 const CONVERSATION_PACKETS: u8 = 4;
-const TCP_KINDS: [FloodKind; 3] = [FloodKind::Syn, FloodKind::SynAck, FloodKind::Segment];
 const WATCHED_FLOWS: usize = 4 << 20;
 
 /// What the cluster has left for one source.
@@ -61,8 +58,6 @@ pub(super) struct Means {
     pub room_bytes: Option<u64>,
     /// What all sources together can add before room is short.
     pub spare_bytes: u64,
-    /// The packet time whose frames are accepted, and have yet to take their room.
-    pub unapplied: Time,
     pub is_short_of_time: bool,
     pub can_wait: bool,
     /// So few are no burden to the cluster.
@@ -73,8 +68,6 @@ pub(super) struct Means {
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Spared {
     All,
-    /// Those of flows that have state, and those that open one.
-    Whole,
     /// Also those of a flow that keeps sending, and of two hosts that have had a conversation.
     Regulars,
     /// Those of flows that have state.
@@ -82,11 +75,8 @@ enum Spared {
     None,
 }
 
-#[derive(Clone, Copy)]
 struct Watch {
     flood: Flood,
-    /// Whether it is for every segment between those ends, either way.
-    takes_connections: bool,
     spared: Spared,
     /// When that last changed.
     since: Time,
@@ -105,15 +95,9 @@ pub(super) struct Floodgate {
     lacks_room: bool,
     sightings: Option<Sightings>,
     reviewed_at: Time,
-    is_after_thinning: bool,
 }
 
 impl Floodgate {
-    /// For frames that are thinned already. A connection that loses one must lose all that follow.
-    pub fn after_thinning() -> Self {
-        Self { is_after_thinning: true, ..Self::default() }
-    }
-
     pub fn is_open(&self) -> bool {
         self.watches.is_empty()
     }
@@ -126,7 +110,7 @@ impl Floodgate {
     pub fn review(&mut self, census: &Census, means: Means, now: Time) {
         let Some(elapsed) = now.checked_sub(self.reviewed_at) else {
             // A tap's clock has been set.
-            return *self = Self { is_after_thinning: self.is_after_thinning, ..Self::default() };
+            return *self = Self::default();
         };
         if elapsed < REVIEW_EVERY {
             return;
@@ -134,8 +118,7 @@ impl Floodgate {
         self.reviewed_at = now;
         self.watches.retain_mut(|watch| watch.goes_on(means, elapsed, now));
         self.tighten(census, means, now);
-        let refused =
-            self.watches.iter().filter(|it| it.spared > Spared::All).flat_map(Watch::floods);
+        let refused = self.watches.iter().filter(|it| it.spared > Spared::All).map(|it| it.flood);
         if !refused.clone().eq(self.refused.iter().copied()) {
             self.refused = refused.collect();
             let floods = Vec::from_iter(self.refused.iter().map(Flood::to_string));
@@ -153,10 +136,7 @@ impl Floodgate {
         let room = means.room_bytes.map_or(f64::INFINITY, |bytes| bytes as f64);
         let blamed_flows =
             (census.frames_per_s() / FRAMES_PER_BLAMED_FLOW).max(means.quiet_frames_per_s as f64);
-        let unapplied_s = (means.unapplied as f64 / SECOND as f64).min(LASTS_S);
-        let filling = |bytes: f64, within_s: f64| bytes / (within_s + unapplied_s);
-        let too_large =
-            filling(room, REFUSED_WITHIN_S).max(filling(means.spare_bytes as f64, UNSEEN_FOR_S));
+        let too_large = (room / REFUSED_WITHIN_S).max(means.spare_bytes as f64 / UNSEEN_FOR_S);
         let too_fast =
             if means.is_short_of_time { blamed_flows * FLOW_BYTES } else { f64::INFINITY };
         let refused_from = too_large.min(too_fast).max(LEAST_FLOWS_PER_S * FLOW_BYTES);
@@ -166,11 +146,11 @@ impl Floodgate {
             if journal > allowed && !means.can_wait { journal / 2.0 } else { f64::INFINITY };
         let is_answered = |traits: &Traits, time| {
             let mut refused = self.watches.iter().filter(|it| it.spared > Spared::All);
-            refused.any(|it| time <= it.since && it.matches(traits))
+            refused.any(|it| time <= it.since && it.flood.matches(traits))
         };
         let least = refused_from
             .min(too_bulky)
-            .min(filling(room, WATCHED_WITHIN_S))
+            .min(room / WATCHED_WITHIN_S)
             .max(LEAST_FLOWS_PER_S * FLOW_BYTES);
         for Suspect { flood, bytes_per_s, packets_per_s, example } in
             census.suspects(least, is_answered)
@@ -180,40 +160,28 @@ impl Floodgate {
             // Honest first packets are small, and ever so many of them are not bulky.
             let is_bulky = bytes_per_s - 2.0 * FLOW_BYTES * packets_per_s >= too_bulky;
             let refused_from = if is_bulky { 0.0 } else { refused_from };
-            let known = self.watches.iter().position(|it| it.matches(&example));
+            let known = self.watches.iter().position(|it| it.flood.matches(&example));
             let spared = match known.map(|at| self.watches[at].spared) {
                 None if (least..refused_from).contains(&weight) => Spared::All,
                 _ if weight < refused_from => continue,
-                _ if self.is_after_thinning => Spared::UnderWay,
                 None | Some(Spared::All) => Spared::Regulars,
                 Some(Spared::Regulars) => Spared::UnderWay,
                 Some(_) => Spared::None,
             };
             self.lacks_room |= weight >= too_large;
             let (since, strong_at, needed_at) = (now, now, now);
-            let takes_connections = self.is_after_thinning && TCP_KINDS.contains(&flood.kind);
-            let new = Watch {
-                flood,
-                spared,
-                takes_connections,
-                since,
-                packets_per_s,
-                packets: 0,
-                strong_at,
-                needed_at,
-            };
+            let new =
+                Watch { flood, spared, since, packets_per_s, packets: 0, strong_at, needed_at };
             match known {
-                Some(at) if self.watches[at].spared > Spared::All => {
-                    self.watches[at] =
-                        Watch { spared, since, strong_at, needed_at, ..self.watches[at] };
+                Some(at) if spared > Spared::Regulars => {
+                    (self.watches[at].spared, self.watches[at].since) = (spared, now);
                 }
                 Some(at) => self.watches[at] = new,
                 None => self.watches.push(new),
             }
             // A packet is judged by the strictest that it matches.
             self.watches.sort_by_key(|it| std::cmp::Reverse(it.spared as u8));
-            let floods_of_each = if self.is_after_thinning { 2 * TCP_KINDS.len() } else { 1 };
-            self.watches.truncate(MOST_FLOODS / floods_of_each);
+            self.watches.truncate(MOST_FLOODS);
         }
     }
 
@@ -224,7 +192,7 @@ impl Floodgate {
         let Some(sightings) = self.sightings.as_mut().filter(|_| is_touched) else {
             return Verdict::Accepted;
         };
-        let watch = self.watches.iter_mut().find(|it| it.matches(&traits));
+        let watch = self.watches.iter_mut().find(|it| it.flood.matches(&traits));
         let spared = watch.as_ref().map_or(Spared::All, |it| it.spared);
         let (flow, pair) = (sightings.flow_of(packet), sightings.pair_of(packet));
         let before = sightings.of(flow, time);
@@ -232,7 +200,6 @@ impl Floodgate {
             && before.packets + 1 >= CONVERSATION_PACKETS;
         let is_accepted = match spared {
             Spared::All => true,
-            Spared::Whole => before.has_state || traits.kind != FloodKind::Segment,
             Spared::Regulars => before.has_state || converses || sightings.of(pair, time).has_state,
             Spared::UnderWay => before.has_state,
             Spared::None => false,
@@ -244,7 +211,7 @@ impl Floodgate {
             sightings.note(pair, time, true);
         }
         let Some(watch) = watch else { return Verdict::Accepted };
-        watch.packets += u64::from(!watch.takes_connections || watch.flood.matches(&traits));
+        watch.packets += 1;
         match spared {
             Spared::All => Verdict::Accepted,
             _ if is_accepted => Verdict::Spared,
@@ -254,22 +221,6 @@ impl Floodgate {
 }
 
 impl Watch {
-    #[inline]
-    fn matches(&self, packet: &Traits) -> bool {
-        match self.takes_connections {
-            true => TCP_KINDS.contains(&packet.kind) && self.flood.touches(packet),
-            false => self.flood.matches(packet),
-        }
-    }
-
-    /// The same, as a receipt says it.
-    fn floods(&self) -> Vec<Flood> {
-        let flood @ Flood { from: to, to: from, from_port: to_port, to_port: from_port, .. } =
-            self.flood;
-        let both = |kind| [Flood { kind, ..flood }, Flood { kind, from, to, from_port, to_port }];
-        if self.takes_connections { TCP_KINDS.map(both).concat() } else { vec![flood] }
-    }
-
     fn goes_on(&mut self, means: Means, elapsed: Time, now: Time) -> bool {
         let packets_per_s =
             std::mem::take(&mut self.packets) as f64 * SECOND as f64 / elapsed as f64;
@@ -279,10 +230,6 @@ impl Watch {
         if means.spare_bytes == 0 || means.is_short_of_time {
             self.needed_at = now;
         }
-        let goes_on = now - self.strong_at < ENDED_AFTER && now - self.needed_at < RETRIED_AFTER;
-        if !goes_on && self.takes_connections && self.spared > Spared::All {
-            self.spared = Spared::Whole;
-        }
-        goes_on || self.spared == Spared::Whole
+        now - self.strong_at < ENDED_AFTER && now - self.needed_at < RETRIED_AFTER
     }
 }

@@ -1,6 +1,6 @@
 use fastrand::Rng;
 use seine_batch::{Encoder, Sharder};
-use seine_model::{Addr, Fragment, Stamp, proto, tcp};
+use seine_model::{Addr, Stamp, proto, tcp};
 use seine_rules::{Program, RuleSet};
 
 use super::*;
@@ -9,7 +9,6 @@ const VICTIM: Addr = Addr::v4(0xc613_0001);
 const SHORT: Means = Means {
     room_bytes: Some(20 << 20),
     spare_bytes: 0,
-    unapplied: 0,
     is_short_of_time: false,
     can_wait: false,
     quiet_frames_per_s: 0,
@@ -65,12 +64,6 @@ fn nothing_is_refused_while_nothing_is_short() {
 }
 
 #[test]
-fn a_flood_is_refused_if_what_waits_of_it_will_fill_the_room() {
-    let waiting = Means { spare_bytes: 1 << 29, unapplied: 50 * SECOND, ..SHORT };
-    assert_eq!(flood(waiting, |rng| syn(anyone(rng), VICTIM, rng)), stopped(&["198.19.0.1/32"]));
-}
-
-#[test]
 fn victims_that_lie_apart_are_named_one_by_one() {
     let victims = [Addr::v4(0x0a00_0007), Addr::v4(0x6440_0101), VICTIM];
     let outcome = flood(SHORT, |rng| syn(anyone(rng), victims[rng.usize(..3)], rng));
@@ -117,29 +110,4 @@ fn a_flood_that_the_journal_would_take_whole_is_refused_unless_its_source_can_wa
     };
     assert_eq!(flood(Means::default(), forge), stopped(&["198.19.0.1/32"]));
     assert_eq!(flood(Means { can_wait: true, ..Means::default() }, forge), (Vec::new(), 100_000));
-}
-
-#[test]
-fn so_is_one_of_text_in_tcp_fragments_or_at_other_ports_that_are_read() {
-    let lines = (0..90).map(|nth| format!("USER name{nth:04}\r\n"));
-    let text = String::from_iter(lines).leak().as_bytes();
-    for (dst_port, is_fragment) in [(80, false), (25, false), (21, true)] {
-        let forge = |rng: &mut Rng| {
-            let fragment = Fragment { id: rng.u32(..1 << 16), offset_bytes: 1_400, more: false };
-            let (fragment, len) = (is_fragment.then_some(fragment), text.len() as u32);
-            let segment = Packet {
-                flags: tcp::ACK,
-                dst_port,
-                len,
-                payload: text,
-                ..syn(anyone(rng), VICTIM, rng)
-            };
-            if is_fragment {
-                Packet { fragment, src_port: 0, dst_port: 0, flags: 0, ..segment }
-            } else {
-                segment
-            }
-        };
-        assert_eq!(flood(Means::default(), forge), stopped(&["198.19.0.1/32"]), "{dst_port}");
-    }
 }

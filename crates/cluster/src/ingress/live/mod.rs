@@ -19,7 +19,6 @@
 
 mod chunk;
 mod clock;
-mod cull;
 mod dating;
 #[cfg(feature = "fuzzing")]
 mod fuzzing;
@@ -54,7 +53,6 @@ use seine_rules::RuleSet;
 pub use self::chunk::frame_hash;
 pub use self::clock::Machine;
 use self::clock::TapClock;
-use self::cull::{Allowance, Culler};
 #[cfg(feature = "fuzzing")]
 pub use self::fuzzing::count_spooled_chunks;
 use self::holdings::Holdings;
@@ -148,9 +146,6 @@ pub struct TapIngress {
     /// When it last had no room for frames, or for the originals of a guess.
     short_at: Option<Duration>,
     admission: Admission,
-    /// Whether its next chunk waits for room in the queue of a cluster that loses ground.
-    is_held_back: bool,
-    culler: Culler,
     /// The frames that it has refused, and those in the spool that it has yet to send.
     refused_frames: u64,
     unsent_frames: u64,
@@ -252,8 +247,6 @@ impl TapIngress {
             followed: None,
             short_at: None,
             admission: Admission::default(),
-            is_held_back: false,
-            culler: Culler::default(),
             refused_frames: 0,
             unsent_frames: 0,
             claims: 0,
@@ -384,11 +377,7 @@ impl TapIngress {
         if now.uptime < self.hold_until {
             return Ok(());
         }
-        let (sent_until, time_now) = (writer.until(), self.clock.time_at(now.uptime));
-        let holds_back = |writer: &Writer| {
-            let waited = Duration::from_nanos(time_now.saturating_sub(writer.until()));
-            running.is_some() && self.admission.holds_back(now, view, &writer.outgoing, waited)
-        };
+        let sent_until = writer.until();
         let (spool, known_rules) = (&mut self.spool, &self.known_rules);
         let mut held = Holdings { spool, running, map: &view.map, known_rules };
         let Line { mark, ref streams, .. } = self.line;
@@ -398,17 +387,11 @@ impl TapIngress {
         while held.spool.is_listed()
             && self.turns.makes_way.is_none()
             && admission::may_send(view, &writer.outgoing)
-            && !holds_back(writer)
             && let Some(chunk) =
                 writer.next(&mut held, others).map_err(|error| error.to_string())?
         {
-            let (quota, means) = (self.admission.quota(), self.admission.means(view));
-            let allowance = Allowance { quota, means, shape: &view.map.shape, running };
-            let accepted = chunk.batch.accepted;
-            let chunk = self.culler.apply(chunk, allowance).map_err(super::other)?;
-            self.refused_frames += accepted - chunk.batch.accepted;
-            // Nothing narrower has kept this backlog within the memory.
-            let is_full = view.clock.pressure.affordable(false) == 0.0;
+            // A backlog was admitted while time stood, and with it the state that it causes.
+            let is_full = view.clock.pressure.affordable() == 0.0;
             let chunk = if is_full { chunk.refuse_all_for_memory() } else { chunk };
             let shown = self.observer.as_ref().map(|_| chunk.clone());
             let batch = writer.send(now, chunk);
@@ -420,7 +403,6 @@ impl TapIngress {
                 break;
             }
         }
-        self.is_held_back = holds_back(writer);
         for (its, end) in writer.useless.drain(..) {
             self.spool.discard(|capture, chunk| capture == its && chunk.until <= end);
         }

@@ -8,8 +8,7 @@ use seine_model::{SECOND, Time};
 use super::TapIngress;
 use super::leaving::Leaving;
 use crate::actor::Now;
-use crate::ingress::admission::{Applicant, Manner, Permit};
-use crate::ingress::shedding::Spooled;
+use crate::ingress::admission::{Applicant, Manner, Permit, Spooled};
 
 /// A ring that is this full is read at once, on whatever settings there are.
 const FILLING_FROM_PERCENT: u8 = 10;
@@ -80,8 +79,6 @@ impl TapIngress {
             }
             _ => everything,
         };
-        let sent_until = self.writer.as_ref().map_or(Time::MAX, |writer| writer.until());
-        self.culler.follow(recorder, permit.sifts(), sent_until);
         recorder.read(&mut self.clock, now.uptime, permit, if in_touch { 0 } else { QUIET_CHUNK });
         self.cut = recorder.failure.take();
         let is_read = |end| recorder.passed() >= self.clock.time_at(end);

@@ -52,9 +52,7 @@ impl TapIngress {
         let had_room = self.short_at.map_or(0, |at| self.clock.time_at(at) + SECOND);
         let whole = recorder.map(|it| it.losses().link_up_since().max(it.since() + NEAR));
         let idle = self.writer.as_ref().filter(|writer| writer.outgoing.is_settled());
-        let lacks_credit = |(it, view): (&Writer, _)| {
-            self.is_held_back || !admission::may_send(view, &it.outgoing)
-        };
+        let lacks_credit = |(it, view): (&Writer, _)| !admission::may_send(view, &it.outgoing);
         Stance {
             is_standby: self.options.standby,
             is_leaving: self.leaving.is_some() || self.farewell.is_some(),
