@@ -39,7 +39,9 @@ impl Control {
     /// The last tap to stop may have been quiet, so that it ends at the horizon itself.
     pub(super) fn past_ends(&self, merged: Time) -> Time {
         let is_over = self.progress.values().all(|source| source.standing.is_sealed());
-        let last = self.map.file_ends.last().filter(|_| is_over);
+        // The end of a file that broke off lies further on, and waits for its resumption.
+        let reached = merged.max(self.horizon);
+        let last = self.map.file_ends.last().filter(|end| is_over && end.at_ns == reached);
         last.map_or(merged, |end| merged.max(end.at_ns.saturating_add(1)))
     }
 
