@@ -33,7 +33,7 @@ Row 57 is not traced. Of the 18 finds, 14 are fixed, three have a part that nobo
 | 23 | A folder given as `.` | fixed | `clients/folder-given-*` | |
 | 24 | Fresh seeds fail | fixed; open (not tried) | `a_tally_is_held_…` | None of the last 1,200 failed. [Small messages and a slightly starved leader](bugs/failing-seeds-of-0.5.0.md): keep several reports under way. |
 | 25 | A second tap's file | limit | | |
-| 26 | A forged flood fills the memory | fixed | `rules/forged-syns-*`, `so_does_one_that_is_already_in_a_spool` | |
+| 26 | A forged flood fills the memory | fixed; open (tried) | `rules/forged-syns-*` | Not one that is already in a spool. [That was built](refusing-at-the-head.md), and can return alone. |
 | 27 | Attacks are missed while frames are lost | limit; open (not tried) | | The second before a crash: write each chunk at once. For a starved worker, see row 53. |
 | 28 | A tunnel's fragments on two taps | open (tried in part) | | Opening them in the outer pair's shard found nothing, since a source keeps a tunnel's first fragment. Shipping that too would split the inner flow. A hop from shard to shard was not tried. |
 | 29 | Slow clocks after every ingress has restarted | fixed | `keepers_that_return_with_slow_clocks_…` | |
@@ -60,7 +60,7 @@ Row 57 is not traced. Of the 18 finds, 14 are fixed, three have a part that nobo
 | 50 | A pattern's bytes spell UTF-8 | fixed | `rules/pattern-whose-bytes-*` | |
 | 51 | An odd wider window | fixed | `a_window_that_is_widened_to_any_width_…` | |
 | 52 | Warnings about mirrors and tunnels | fixed; limit | `a_tunnel_in_esp_or_tcp_…`, `the_warning_about_a_file_…` | |
-| 53 | Late alerts at the onset of an overload | fixed; open (tried) | `the_onset_of_an_overload_…`, and each overload seed | [Over six times the top rate, and pipes](refusing-at-the-head.md#what-is-left). |
+| 53 | Late alerts at the onset of an overload | open (tried) | | [Refusing at the head](refusing-at-the-head.md) left none of 40 seeds late, but cost a burst frames. Cull floods from a spool only for memory. |
 | 54 | Taps that start in turn | fixed | `sixteen_known_taps_…` | The seed of a pair that restarts together was redrawn. |
 | 55 | A large central partition | open (tried) | | [An index in segments](bugs/j42-j45-j49-n1-n28-last-rows.md) shortens one of its two pauses, at a price. Left: moving an index over by degrees, and images from a second engine. |
 | 56 | Young standbys die in turn | fixed | `young_standbys_that_die_in_turn_…` | |
@@ -92,7 +92,7 @@ Row 57 is not traced. Of the 18 finds, 14 are fixed, three have a part that nobo
 | Find | `domain_flood` over 16 resolvers | fixed | `bots_gain_nothing_…` | |
 | Find | TLS records stay in doubt | fixed | `a_stream_whose_segments_all_begin_…` | |
 | Find | Six groups of faults in the console | fixed | `a_new_leader_does_not_call_…`, and the browser's tests | The contrast was not measured again. |
-| Find | The simulator allows an overload 35 to 56 s | fixed | Its limit is 14 s again | |
+| Find | The simulator allows an overload 35 to 56 s | open (tried) | | Row 53. |
 | Find | The test of floods tried only ciphertext | fixed | `a_flood_with_no_start_in_view_…` | |
 | Find | A script passes without judging | fixed | `live/quiet-tap-sheds-*` | |
 | Find | Two recorders of load do not work | fixed | None | CI does not run them. |

@@ -1,3 +1,5 @@
+Not in the product: it refused frames of a burst that the cluster makes up by itself. Its commits are c36f765e and 328e8a27.
+
 # Refusing at the head of a backlog
 
 ## The problem
@@ -49,4 +51,15 @@ of lag on busy workers, at the rate of the last second, is already in these figu
 A queue that is sized by the save rate throttles a cluster whose latency is longer than that queue. A worker node that stood still for 1.2 s at a time lost 37% of its frames that way. So frames are held back only while some worker node
 really spends its time on packets. An overload of the keepers is therefore as late at its onset as before: they do not say how busy they are.
 
-Refusing first what no rule would miss, such as the rest of encrypted flows, was not built. The figures here are all from the simulator.
+Refusing first what no rule would miss, such as the rest of encrypted flows, was not built. The figures so far are all from the simulator. On real processes with starved workers and a keeper killed, alerts took [17 to 31 s](promise-check-of-reshapes-and-backups.md#finds).
+
+## Why it was taken out
+`live/quiet-tap-sheds-on-time.py` failed in two ways. Both causes were found by reading, and neither run was reproduced.
+
+| Refused | Likely cause | What to try |
+|---|---|---|
+| 169,758 frames of the busy tap, at a lag of 4.1 s | A burst of new flows looks like a flood, which is refused from 3 s of lost ground. Before, the burst was in the journal by then. Held back in the spool, it could still be culled. | Cull floods from a spool only for memory, or from 10 s on. |
+| 2,000 frames of the quiet tap, or two whole scans | The same rule took its scans for a flood. A source is spared if it offers under an eighth of an even share of what the workers apply, and starved workers apply little. **That rule is older, and is still there.** | Compare what is saved of the source, not what it offers. Commit cbebd8f2 does so on top of this design, and passed six runs of the script. |
+
+These parts do not depend on holding frames back, and can return alone: the credit for waiting updates, the charge for incidents, giving freed memory back near the limit,
+the order in which sources pay for full memory, and culling a spooled flood for lack of memory.

@@ -39,6 +39,8 @@ So the limit is passed only while the cluster lags, probably by updates that wai
 [Typed rows](typed-rows.md) and [refusing at the head](refusing-at-the-head.md) came after this.
 
 ## Keeping a keeper to its limit
+**Not in the product.** These changes were part of c36f765e, which [was taken out](refusing-at-the-head.md#why-it-was-taken-out) for another reason.
+
 Four causes of the peak of 1,186 MiB were found by reading, and each was changed. That run was not repeated, so their shares are not known.
 
 | Cause | Change |
@@ -48,5 +50,5 @@ Four causes of the peak of 1,186 MiB were found by reading, and each was changed
 | A flood was judged by the next 2 s, however far behind the cluster was. | For a file or pipe with `--shed`, the time that is not yet applied counts too. Other sources have a credit. |
 | Incidents were not charged. | They are, by the count of alerts, but never below a quarter for state, since they do not expire. |
 
-Memory that filled with no flood to blame cost every source alike. Now those whose new flows explain an even share of the state lose all by 106%, and the others begin at 110%. With no gap between the two,
+Memory that filled with no flood to blame cost every source alike. In that commit, those whose new flows explain an even share of the state lose all by 106%, and the others begin at 110%. With no gap between the two,
 and a limit of 8 MiB, an innocent source in the simulator still lost 2,703 frames. With the gap it lost 1,000 at 16 MiB, and none at 20, 24 or 28 MiB. So state that grows by a tenth of the limit before control's figures show it can still cost every source.
