@@ -159,7 +159,7 @@ Somebody who wrote none of these changes judged each by its diff, and ran only t
 | Commit | Check | What changed | Verdict |
 |---|---|---|---|
 | c8520ff2 | `live/any-never-counts-*` | 90% of the drops must be counted within 12 s, not 2 s. A blind span must be listed at 2 s. | **Laxer on time.** The design needs 2.5 s, and no page promises less. |
-| 13d87d39 | [75 scripts became scenes](retired-scripts.md) | Each was read against its script. | The faults, times and limits are kept, and most verdicts are stricter. **Narrower**: they have no sockets, signals or files, and work takes no time. Six were never seen to fail. |
+| 13d87d39 | [75 cases became scenes](retired-scripts.md) | Each was read against its script. | The faults, times and limits are kept, and most verdicts are stricter. **Narrower**: they have no sockets, signals or files, and work takes no time. Six were never seen to fail. |
 | b7c22c97 | The generator's honest IMAPS clients | Each account has one length of login. | **An easier workload**, changed after a seed had failed. The old device was wrong, since it changed its password's length at each try. An honest client with five lengths is still named. |
 | a8df08f5, 1e4378f3 | `Whole` | It excuses a counted gap amid equal frames that ends at a restart. | **Laxer**, and changed after seed 93002494 had failed. The same loss was excused while it had no count. At first it also excused a standby on the writer's own interface, and no longer does. |
 | d3cc6d4c, 1e4378f3 | The simulator's spools | Whole frames may fill them, as with `--spool`. | **Narrower**: no seed has the default's quarter. That alone had turned `known_issue_a_wrong_guess_…` round, so it is back. |
@@ -169,7 +169,6 @@ Somebody who wrote none of these changes judged each by its diff, and ran only t
 | b2603ddd | `a_second_keeper_of_one_name_…` | Control moves before the twin starts. | **Narrower.** It steps around a race: a new leader forgets `keeper_doubled`, which lasts 10 s. |
 | d6074dfc | `Bounded` | A frame may have 512 KiB of rule text, not 256. | **Laxer**, for rule text alone, and changed after seed 62000396 had failed. Five changes of a list make six versions. |
 | 87d80224 | `Whole` | It excuses a gap after the last frame in which no ingress captured. | **Laxer**, but as the check was meant (seed 62000033). It excuses no lost frame. |
-| c36f765e | `Whole` in an overload | Refusals begin when the status first shows one. | **Laxer** by the status's lag, about 0.2 s of the 10 s. |
 
 ### Found laxer, and mended
 | Commit | Check | What was wrong | Mended in |
@@ -177,7 +176,6 @@ Somebody who wrote none of these changes judged each by its diff, and ran only t
 | dc2fd8cd | `operator/full-disk-leaves-*` | Its race moved to `open.txt`. | c8520ff2 put it back unchanged, after the fix in ba9bb3e6. |
 | 13d87d39 | `the_tap_of_the_answers_restarts_…` | The script's case killed the ingress for 6 s. The scene stopped and started it. | d5310484 plays both. |
 | 8181d18b | Four tests of thinning in Redis | They left port 6379. | 344358ba has both ports. |
-| c36f765e | `the_onset_of_an_overload_…` | It was turned round with seeds 3 to 8 and 30 s, where it had had 0 to 2 and 45 s. | Not yet on main. Seeds 0 to 8 pass with 45 s. |
 
 ### As strict, or stricter
 | Commit | Check | Verdict |
@@ -185,7 +183,7 @@ Somebody who wrote none of these changes judged each by its diff, and ran only t
 | 5ca78687 | `memory`, `numbers` | It only added three tests. |
 | bd43a9bf | `what_no_source_ships_…`, and three known issues of thinning | Stricter. The user and the success must be found, and the count has a test of its own. |
 | 13d87d39 | `a_new_leader_has_the_totals_…` | Stricter: three totals, in each status. |
-| 570dd23d, 30be4de1, c36f765e | Tests of the store, the reports and the protocols' harness | Only calls changed. |
+| 570dd23d, 30be4de1 | Tests of the store, the reports and the protocols' harness | Only calls changed. |
 | 2a083d10 | `rules_are_refused_before_…`, `every_built_in_rule_is_planted_…` | The same sizes now wait. Only the new rule is not planted, and it has its own attacks. |
 | 00a27516 | `scan_outbreak` | The new behaviour is pinned. |
 | 456dc2d4 | The scripts' library | The same limits. Set-ups wait on state. `slow_worker` kills its node at once, and `known` scripts that name no memory get 1 GiB. |
@@ -198,10 +196,12 @@ Somebody who wrote none of these changes judged each by its diff, and ran only t
 | 08249498 | `only_a_sync_that_is_not_known_…` | It required a loss. Its successor uses real files. |
 | 921b528e | `ssh-sizes.txt` | Stricter: 11 excuses are gone. |
 | 18eec0d5 | `only_bytes_outside_an_http_body_…` | The same list, after a handshake. |
-| c36f765e | `OnTime` in an overload, `refusals_begin_before_…` | Stricter: 14 s for every alert, not 35 to 56 s at the onset. |
 | 5502ced5, ee170985 | `flaps_that_overlap_…`, `a_burst_of_large_frames_…` | Stricter: 260 frames, not 780, and taps too. |
 
 No case went from `fixed.txt` to `open.txt`. Eight went the other way.
+
+c36f765e held an overload to 14 s, and 81aeec05 [took it out](refusing-at-the-head.md#why-it-was-taken-out) with its new tests. The checker of overloads and the tests of shedding
+are those of bdffd18a again, byte for byte, and their known issues are back. 2eeb7e90 changed no check.
 
 ### The guarantees
 | Commit | Change | Verdict |
@@ -209,5 +209,4 @@ No case went from `fixed.txt` to `open.txt`. Eight went the other way.
 | 0c9723e1 | A worker can also differ if a client forges a SYN at a source that has restarted or forgotten its flow. | **Weaker.** It is one more exception, and an open bug in the README. |
 | d388c148 | Empty founders lose data with folders "from before the cluster grew", not "unused copies". | **Weaker in its words**, which now cover used copies too. |
 | 30be4de1, 344358ba | In `docs/limits.md`, a false login needs a last reply that is missed or 20 s late, not one that never comes. | **Weaker**, and a success comes after 20 s instead of 300 s. |
-| bd43a9bf, a0d5a424 | Long hellos, and rings sorted in several runs, are no exceptions. | Stronger. |
-| c36f765e, 328e8a27 | Only a steep overload, a pipe's or the keepers' is late at its onset. | Stronger, but shown only in the simulator. |
+| bd43a9bf, abcc29de | Long hellos, and rings sorted in several runs, are no exceptions. | Stronger. |

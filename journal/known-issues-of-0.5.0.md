@@ -3,8 +3,8 @@ Its README had 71 rows, and later trials found more. Each is **fixed**, a **limi
 Somebody who wrote none of the fixes checked that each test is in the tree and in the right list, but did not run it without its fix.
 "Tried" means after 0.5.0. [Earlier attempts](bugs/README.md) have their own files.
 
-Of the 71 rows, 31 are fixed, 20 are limits or leave only one, 16 are open in part, and 4 are open. Of those 20, eleven still have a fix to try: 1, 19, 24, 27, 28, 53, 55, 58, 65, 67 and 70.
-Row 57 is not traced. Of the 18 finds, 14 are fixed, three have a part that nobody has tried, and one is not traced. The README also lists what the fixes broke or uncovered.
+Of the 71 rows, 30 are fixed, 20 are limits or leave only one, 16 are open in part, and 5 are open. Of those 21, twelve still have a fix to try: 1, 19, 24, 26, 27, 28, 53, 55, 58, 65, 67 and 70.
+Row 57 is not traced. Of the 18 finds, 13 are fixed, four have a fix to try, and one is not traced. The README also lists what the fixes broke or uncovered.
 
 | Row | Issue | State | Test of the fix | What is left |
 |---|---|---|---|---|
