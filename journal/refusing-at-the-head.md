@@ -59,7 +59,7 @@ Refusing first what no rule would miss, such as the rest of encrypted flows, was
 | Refused | Likely cause | What to try |
 |---|---|---|
 | 169,758 frames of the busy tap, at a lag of 4.1 s | A burst of new flows looks like a flood, which is refused from 3 s of lost ground. Before, the burst was in the journal by then. Held back in the spool, it could still be culled. | Cull floods from a spool only for memory, or from 10 s on. |
-| 2,000 frames of the quiet tap, or two whole scans | The same rule took its scans for a flood. A source is spared if it offers under an eighth of an even share of what the workers apply, and starved workers apply little. **That rule is older, and is still there.** | Compare what is saved of the source, not what it offers. Commit cbebd8f2 does so on top of this design, and passed six runs of the script. |
+| 2,000 frames of the quiet tap, or two whole scans | The same rule took its scans for a flood. A source was spared only if it offered under an eighth of an even share of what the workers apply, and starved workers apply little. That rule is older: without this design, 2 of 29 runs failed too. | Done: what is saved of the source now spares it too. |
 
 These parts do not depend on holding frames back, and can return alone: the credit for waiting updates, the charge for incidents, giving freed memory back near the limit,
 the order in which sources pay for full memory, and culling a spooled flood for lack of memory.

@@ -52,6 +52,8 @@ pub(super) struct Shedder {
     backlog: Backlog,
     overload: Option<Overload>,
     budget: Option<Budget>,
+    /// When its frames were last a small part of what the workers got through, if that was lately.
+    quiet_at: Option<Duration>,
 }
 
 struct Overload {
@@ -78,14 +80,19 @@ impl Shedder {
         self.budget.is_none() && self.backlog.follows_fault(now)
     }
 
+    /// Not if the workers spend their time on other sources' frames.
     pub fn is_losing_ground(&self) -> bool {
-        self.backlog.ground_lost >= LOSING_FROM
+        self.backlog.ground_lost >= LOSING_FROM && self.quiet_at.is_none()
     }
 
     /// `None` unless there is overload.
     pub fn budget(&mut self, position: &Position) -> Option<&Budget> {
         let Position { sample: Sample { at, .. }, lag, hot_shards, .. } = *position;
         self.backlog.add(position.sample, lag);
+        self.quiet_at.take_if(|quiet_at| at - *quiet_at >= LOSING_FROM);
+        if self.backlog.rates(at).is_some_and(|it| it.saved < position.quiet_frames_per_s as f64) {
+            self.quiet_at = Some(at);
+        }
         let has_passed = self.overload.as_ref().is_some_and(|it| at - it.felt_at >= TOO_LATE);
         if has_passed || lag < ON_TIME || self.backlog.is_in_outage(at) {
             (self.overload, self.backlog.ground_lost) = (None, Duration::ZERO);

@@ -310,3 +310,26 @@ fn a_quiet_source_loses_nothing() {
     assert!(budget_at(30, 1_500, &[], 100).is_some());
     assert_eq!(budget_at(30, 1_500, &[], 10_000), None, "beside one that keeps the cluster busy");
 }
+
+/// Time moves at a twentieth of its pace, so 100 of its 2,000 frames a second are saved.
+#[test]
+fn a_source_is_not_blamed_for_slow_workers_that_are_busy_with_other_frames() {
+    for (quiet_frames_per_s, is_blamed) in [(1_000, false), (12, true)] {
+        let mut shedder = Shedder::default();
+        for second in 0..20 {
+            let (at, read, read_frames) =
+                (ms(second * 1_000), second * 1_000_000_000, second * 2_000);
+            let (saved, saved_frames) = (read / 20, read_frames / 20);
+            shedder.budget(&Position {
+                sample: Sample { at, saved, saved_frames, read, read_frames },
+                unsaved_frames: read_frames - saved_frames,
+                lag: at,
+                batch: ms(BATCH_MS),
+                hot_shards: &[],
+                is_saturated: true,
+                quiet_frames_per_s,
+            });
+        }
+        assert_eq!(shedder.is_losing_ground(), is_blamed);
+    }
+}
