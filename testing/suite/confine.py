@@ -1,4 +1,4 @@
-"""Runs one job. With root it gets a network, processes and a RAM disk of its own."""
+"""Runs one job. With root it gets a network, processes, shared memory and a RAM disk of its own."""
 
 import os
 import subprocess
@@ -11,6 +11,8 @@ from .job import Company, Job, Outcome
 # Only a job that hangs gets this far.
 TIME_LIMIT_SECONDS = {Company.ANY: 3600, Company.CROWD: 600, Company.FEW: 900, Company.STILL_LINKS: 600}
 NAMESPACES = ["unshare", "--mount", "--net", "--pid", "--fork", "--mount-proc", "--kill-child"]
+# libfaketime names files there by process ids, which jobs with their own processes have in common.
+OWN_SHARED_MEMORY = "mount -t tmpfs tmpfs /dev/shm"
 ENDS_WITH_US = ["setpriv", "--pdeathsig", "KILL"]
 # A caller's ignored signals are inherited, and tests stop programs with them.
 DEFAULT_SIGNALS = ["env", "--default-signal"]
@@ -20,7 +22,7 @@ def confined(command: list[str], needs_real_disk: bool) -> list[str]:
     ram_disk = "" if needs_real_disk else 'mount -t tmpfs tmpfs "$TMPDIR" && '
     # The shell stays, to reap orphans. All that is left ends with it.
     # Linux shares the CPU evenly among sessions, so with one each, a heavy job cannot starve a light one.
-    shell = f'{ram_disk}ip link set lo up && setsid --wait "$@"; exit $?'
+    shell = f'{ram_disk}{OWN_SHARED_MEMORY} && ip link set lo up && setsid --wait "$@"; exit $?'
     return [*ENDS_WITH_US, *NAMESPACES, "bash", "-c", shell, "-", *command]
 
 
