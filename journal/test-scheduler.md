@@ -27,6 +27,13 @@ All on 32 cores. A load is that of the machine, with other work beside the tests
 | da8f469e | `.ci/run`, beside builds | 10 to 25 | 1,242, of which the tests took 768 | 1 of 2,170 failed: `full-disk-leaves-*` |
 | dc2fd8cd | `.ci/run`, built beforehand | Quiet | 745 | Passed |
 | The same tree | `.ci/run`, new checkout | Quiet | 1,065 | 1 of 2,174 failed: `any-never-counts-*` |
+| dc2fd8cd | The 1,104 tests on real processes, three times | 30 to 100 | 463, 481, 476 | Passed |
+| 5343dd26 | `.ci/run`, beside builds | 100 to 550 | 1,707 | 12 failed: seven and probably two more in a new hang of the flows' table, and three on other new code |
+| 8181d18b | `.ci/run`, beside builds | 50 to 220 | 1,459 | 3 failed: two on new code, and `stuttering-worker-*` |
+| 5c72c811 | `.ci/run`, beside the next row | 30 to 130 | 1,134 | 4 failed: three in a new bug with files that break off, and `quiet-tap-sheds-*` |
+| 5c72c811 | The 1,063 tests on real processes | 30 to 130 | 355 | The same three failed |
+| 2eeb7e90 | `.ci/run`, beside builds and the next row | Busy | 1,426 | 1 of 2,263 failed: `a_clock_that_is_off_is_named` |
+| 2eeb7e90 | 1,025 of the tests on real processes | Busy | | Passed |
 
 ## Cases that failed by chance
 | Case | Cause | Since then |
@@ -34,10 +41,12 @@ All on 32 cores. A load is that of the machine, with other work beside the tests
 | `live/waiting-successor-costs-*` | Not traced. A tap refused frames, with 40 scripts at once on a loaded machine. Its spool has little to spare. | A provisional run gives that tap its credit back. It runs among few. |
 | `the_files_hold_each_alert_once` | A real bug: a `copytruncate` of nothing but a torn line | Fixed; 24,000 cases pass |
 | `core/keeper-recovery-passes-*` | The store's larger share left a keeper at 257 MiB of 256. | It keeps room to rebuild another, and peaks at 173 MiB. |
-| `live/stuttering-worker-*` | Not traced. The load was near 230, so both of its nodes were probably starved, and neither stood out. | 36 of 36 at a load of 11 |
+| `live/stuttering-worker-*` | Not traced. The load was near 230, so both of its nodes were probably starved, and neither stood out. | 36 of 36 at a load of 11. It failed once more, at a load of about 90. |
+| `live/quiet-tap-sheds-*` | [A real bug](refusing-at-the-head.md#why-it-was-taken-out): a quiet tap's scans passed for a flood. | Fixed; 24 of 24 runs under load held |
+| `a_clock_that_is_off_is_named` | `faketime` names a semaphore by its process id. Tests with their own processes have the same ids, and a killed process had left one behind. | Each test has its own `/dev/shm`. |
 | `live/any-never-counts-*` | It read the count 2 s after the drops, and [that is exact after 2.5 s](bugs/j22-few-hidden-frames.md). Until then the cluster's own frames on loopback cover some up: 67 of 600 once, where it allowed 60. | A blind span must be listed after 2 s, and it waits for the count. Then 1 run of 200 showed a real bug: frames that were unread at the capture's start covered up as many for good. That is fixed. |
 
-None has had the 200 runs under load that a new case should have.
+Only `any-never-counts-*` and the case below have had their 200 runs.
 
 ## A full disk at a restart
 `operator/full-disk-leaves-*` failed in 17 of 190 runs of da8f469e, and in 0 of 50 with 0.5.0, so this is a new bug. The keeper with the full disk opens a replica, settles, fails
