@@ -34,6 +34,7 @@ All on 32 cores. A load is that of the machine, with other work beside the tests
 | 5c72c811 | The 1,063 tests on real processes | 30 to 130 | 355 | The same three failed |
 | 2eeb7e90 | `.ci/run`, beside builds and the next row | Busy | 1,426 | 1 of 2,263 failed: `a_clock_that_is_off_is_named` |
 | 2eeb7e90 | 1,025 of the tests on real processes | Busy | | Passed |
+| 8a7fa4c9 | `.ci/run`, built beforehand | Nearly quiet | 685 | All 2,264 passed |
 
 ## Cases that failed by chance
 | Case | Cause | Since then |
