@@ -11,6 +11,8 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [What a cluster costs before the first packet](fixed-costs.md)
 - [Winning back speed after 0.1.0](winning-back-speed.md)
 - [Runs on real machines](real-machines.md)
+- [The worst day](worst-day.md)
+- [40M flows that open in a second](opening-flows.md)
 - [Making a trace cheaply, one tap at a time](trace-generator.md)
 - [What to share, and which hash](sharing.md)
 - [Measuring against the limits](roofline-command.md)
@@ -32,6 +34,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [A flood's price in the journal](opaque-segments.md)
 - [Replies after a gap, and in another flow](replies-after-a-gap.md)
 - [State before sharding: outer fragments and SSH marks](state-before-sharding.md)
+- [A tunnel whose fragments pass different taps](split-tunnels.md)
 - [Knowing a file again](file-identity.md)
 - [Live taps: one mechanism for outages, standbys, restarts and clocks](live-ingress.md)
 - [Waiting for a tap that is away](waiting-for-taps.md)
@@ -43,6 +46,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Blind spots: no verdict rests on a frame that was lost](blind-spots.md)
 - [Bursts and columns at ingress](bursts.md)
 - [The payload half of ingress: a table that never stalls, and fewer bytes read and shipped](thinning-at-speed.md)
+- [Bulk traffic at ingress](bulk-at-ingress.md)
 - [Readers across a change of rules](readers-across-rule-changes.md)
 - [A busy tap: bursts, and threads that divide it by shard](tap-threads.md)
 - [500 taps](many-taps.md)
@@ -77,6 +81,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Where a worker still differed from the reference](false-starts.md)
 - [What a packet costs a worker](worker-cpu.md)
 - [What the fixes after 0.5.0 cost](cost-of-right-answers.md)
+- [Workers' CPU after 0.5.0](cold-shards.md)
 - [Workers on a carrier's mix, and the reference's loop](cold-shards.md)
 - [The reference: how it merges, and how fast it is](reference-speed.md)
 - [Shards belong to nodes, and workers share them](workers-and-shards.md)
@@ -108,6 +113,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Where rule state lives, and how handlers are sliced](rule-placement.md)
 - [How rule tables are stored](rule-tables.md)
 - [Flat rule state, and one plan for an event](flat-rule-state.md)
+- [Rules in cold caches](rules-in-cold-caches.md)
 - [What a flood of forged sources, and a sum of bytes, may keep](floods-and-sums.md)
 - [The evaluator, and reading files](evaluator-and-files.md)
 - [Scores, shared definitions, and the DNS rules](scores-in-the-language.md)
@@ -125,6 +131,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Where a forwarder goes on after a crash](forwarding-alerts.md)
 - [A console and metrics that cost nothing while nobody looks](console.md)
 - [A status that tells the truth](named-problems.md)
+- [A crate for ingress, timers that add up, and generated references](the-house.md)
 - [The config file is the flags](config-file.md)
 - [Upgrades that cannot corrupt](upgrades.md)
 - [The alert log takes each key once](alert-keys.md)
@@ -145,6 +152,8 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [The final check of 8c2d6f8](first-final-check.md), which the next replaces
 - [The final check of 0.4.0](final-check.md)
 - [The final check of 0.5.0](final-check-0.5.0.md)
+- [The final check of 0.6.0](final-check-0.6.0.md)
+- [Timing 0.6.0](timing-0.6.0.md)
 - [What the checks of 0.4.0 still find](open-faults.md)
 - [Checks that fixes have changed](changed-checks.md)
 - [What became of the known issues of 0.5.0](known-issues-of-0.5.0.md)

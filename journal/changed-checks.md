@@ -210,3 +210,43 @@ are those of bdffd18a again, byte for byte, and their known issues are back. 2ee
 | d388c148 | Empty founders lose data with folders "from before the cluster grew", not "unused copies". | **Weaker in its words**, which now cover used copies too. |
 | 30be4de1, 344358ba | In `docs/limits.md`, a false login needs a last reply that is missed or 20 s late, not one that never comes. | **Weaker**, and a success comes after 20 s instead of 300 s. |
 | bd43a9bf, abcc29de | Long hellos, and rings sorted in several runs, are no exceptions. | Stronger. |
+
+## Changed after 6cdc6deb
+A model that wrote none of the product's code judged each by its diff. It wrote the three in the last table itself.
+
+### Laxer or narrower
+| Commit | Check | What changed | Verdict |
+|---|---|---|---|
+| cf8541eb | `clients/killed-pipe-*` | A second ingest starts before the frames are looked for, and they must be accepted, not only counted. | Stricter in its verdict. **Narrower**: until that start they are still in no count. |
+| b6f9f317 | `known_issue_empty_founders_…` | It asks whether a second cluster takes a source, not whether it is founded. | The old fault is tested and holds, but a second cluster is still founded and then gives way. What is left is listed as a limit, though [a command to found a cluster would end it](known-issues-of-0.5.0.md#limits-that-were-refuted). |
+| 54582a0f | The generator's `carrier` mix | Its long flows have handshakes. | **An easier workload** for ingress, so figures of it compare only on the same frames. Two tests lost their flows with no start, and 0399b9b2 gave them back. |
+| a1f66ba5 | `core/power-fails-*`, which is new | The log must begin with the earlier alerts, not equal them. | Right for its new workload, whose accepted frames raise more. It does not check those. |
+
+### As strict, or stricter
+| Commit | Check | Verdict |
+|---|---|---|
+| 6f2a8188 | `pairing` | This earlier commit only added a test. |
+| 728069de, be2a78d1, f21b01cd, b25b08c0, 5848e704, 476b0b8f | Tests that moved, or whose calls changed | The same assertions and workloads. |
+| a1ddb59e | The timers, and `layers` | Each timer keeps its value. |
+| de21bbf7, 73ecd150 | The live benchmark, and the manual's metrics and problems | Stricter. |
+| 113f88ff | `a_carriers_mix_has_…` | The old frames keep their limits, and the new ones have their own. |
+| b6f9f317 | `second-cluster-*`, `a_second_cluster_on_…` | A harder fault, with the same assertions. |
+| 3e72f440 | `known_issue_small_messages_…` | Turned round, with the same scene. |
+| f7739af9, b86dc0b6 | The known issues of a NAT and of forged handshakes | Each leaves a narrower case that is expected to fail. The second uses packets, not counters. |
+| 092c5134 | `expired_state_leaves_…` | One more entry, pinned exactly. |
+| b2ff37f1, 59ba16b9, 4fa7d5b0 | Scripts and samples | New cases. The old ones are as they were. |
+
+No case went from `fixed.txt` to `open.txt`.
+
+### The guarantees
+| Commit | Change | Verdict |
+|---|---|---|
+| 092c5134, 644992d8 | A worker can also differ from the reference while a young ingress learns that a tunnel is split. | **Weaker**, although both now find more than before. It is a known issue with a test. |
+| b6f9f317 | Empty founders lose data only if no client recalls a later keeper. | Stronger. |
+
+### The judge's own, which nobody else has judged
+| Commit | Check | What changed |
+|---|---|---|
+| 37bf753a | The outside check's judge | A tap may have as many frames refused as its case has forged, and its tallies and alerts must still be whole. No earlier case forges any. |
+| 37bf753a | `upgrade_in_place` | Its steps moved to the rig, unchanged. |
+| 3a4ae6b2 | The new case `operations` | `seine scale` may say that the nodes which have joined run too few workers. **Changed after seed 409308 had failed**, in which one of two was dead. |

@@ -9,6 +9,7 @@ For each seed we looked for the first packet whose thinning changed an event.
 | A source that had run out of room took a forged SYN for a start. | It then doubts new directions for five minutes. |
 | A flow awaited a start that it already held, after new rules had dropped its reader. | A held start is not awaited. |
 | While rules read no stream, only the reference had the numbers of a close. | Neither has. |
+| Noise before a command was filler in one of two honest copies, so only that one seemed to hold a login, and they conflicted. | The earlier copy fills in what the later lacks. |
 | Three bytes passed for a record of TLS. | It takes a whole header. |
 
 ## Forged starts

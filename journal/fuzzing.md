@@ -47,5 +47,10 @@ panicked, and a real checkpoint is authenticated. The count now wraps, and a tes
 | 2, SSH | rework 88 | Each held segment searched the queue for the one that it waits for. | It first tries its neighbour's, and the passes take no branches. | 25 |
 | 4, FTP | memory 33.5 | A line of one byte took a whole place in a queue. | Places beyond 256 must be earned by 8 bytes each. | 25 |
 | 2, Redis | rework 81 | Lines of two bytes passed for ciphertext, and each cost three readers two calls. | Such a segment is not opaque. | 9 |
+| 3, TLS | rework 136 | Copies of empty lines were thinned as HTTP, and each line made three ranges to sort. | A run of empty lines is one range, and a range joins the one that it goes on from. | under 55 |
+| 2, SMTP | rework 92 | FTP, SMTP, POP3 and Redis all read `AUTH`, each byte by byte into a vector. | Words are taken in runs, and a verb is a number. | 67 |
+| 3, SMTP | rework 86 | Five readers each started a search for the end of each empty line. | They look at the first 16 bytes first. | under 55 |
+| 5, HTTP | rework 90 | A copy of one byte was clipped against 32 others, through calls that were not inlined. | Plain arithmetic | under 55 |
 
-Each change sends the search another way. Seed 1 now finds at most 65 of 80 in rework, but seed 2 finds 92 for SMTP and seed 3 finds 136 for TLS, both with short lines. Those two are not traced.
+Each change sends the search another way: the last two appeared once the two before were mended. None of those four searched a queue. A long run-up only switched on more readers, which counts as rework too.
+Seeds 1 to 3 now pass whole, and so does rework for FTP, SMTP and HTTP with seeds 4 to 9, at up to 72 of 80. So another seed may still pass the limit.

@@ -75,3 +75,21 @@ The search for the old writer's last hashes, and the dating of a dead spool, wer
 - **The default folder was inside the access folder,** so one backup held the key and the payload. It is now the user's state folder,
   or `data` in a local cluster. To rename the old folder fails across disks, and would pull it from under a running ingress of
   0.2.0 in the middle of an upgrade. So both are read as one, with locks in each, until the old one is empty.
+
+## Passes over a frame
+A profile at 0.5 Mpps of a carrier's mix (59ba16b9) gave 334 ns a packet: about 10% to batch and hash frames, 5% to merge the ring's lanes, under 1% to date them, and 9% on the spool's thread,
+which now writes every chunk. Three changes ran side by side at 0.4 Mpps, three times for 12 s, on four cores of a busy machine. None gained more than the noise, so none was taken.
+
+| Change | Guess | Ingress, ns a packet |
+|---|---|---|
+| None | | 324, 313, 346 |
+| Size a spooled record before it is packed (aa3f49a3) | It saves a copy. | 322, 304, 342 |
+| Hash frames after they are encoded (8c4d11cb) | The encoder hides the first load. | 337, 300, 344 |
+| That, with runs of 2,048 frames instead of 512 | Fewer runs start cold. | 333, 320, 337 |
+
+A full ring of 3.5M frames drained at 2.6, 2.0 and 1.7 Mpps, under `perf`, with two lanes and the cluster on those cores. The three threads took 337 to 464 ns a packet, so 20 Mpps needs at least seven cores for ingress.
+**That goal is missed.** To overlap the tap's thread with its lanes, and to hash only near marks, were not tried.
+
+## Frames that recur across a gap
+In seed 6587408706 a capture began 1 s after the mark, and its first two frames equalled the mark's last two. It took its mirror for 1.68 s late, so 6 frames were lost with no blind span. **This is open.**
+Commit cf8dbd20 lists a gap where fewer than 16 frames tie captures that do not overlap, and is left to land. It passed that seed, the scenes, the simulator's `taps`, seeds 0 to 519 and 500 fresh ones.

@@ -28,6 +28,9 @@ After both, 1 of 12,000 cases differed: seed 9755, a false start, which differed
 **Still shipped whole:** varied text, segments to a port that is read whole or has a pattern, urgent data, fragments of TCP, and IPv6 fragments out of order. The later fragments of IPv6 need not name
 their protocol truly, so thinning them by it would let TCP hide.
 
+Only the first segment of each flow counts towards refusing such a flood. To count the later ones was weighed and not built: behind one forged SYN they look like
+mail that is seen one way, so a healthy cluster would refuse honest frames.
+
 ## Commands amid noise
 At first the whole middle was a gap to FTP and mail, so on an odd port a short command amid noise lost its user and its success. Other readers got filler.
 

@@ -9,7 +9,7 @@ fired on any pause of the ingress process. The second, at 6 bytes a packet, let 
 threshold on the lag does both.
 
 Most figures here come from processes slowed by SIGSTOP and SIGCONT every 20 ms, on a machine with a load
-average of 25 to 90. `ingress/shedding/tests.rs` has a queue model that runs 70 s of traffic in milliseconds.
+average of 25 to 90. `ingress/src/shedding/tests.rs` has a queue model that runs 70 s of traffic in milliseconds.
 
 ## When to begin
 The lag cannot tell the two apart, but its shape can. A fault stops the saved time, which then races. Overload

@@ -1,4 +1,4 @@
-Not in the product: it refused frames of a burst that the cluster makes up by itself. Its commits are c36f765e and 328e8a27.
+Not in the product, but for culling a spool for lack of memory: it refuses frames that the cluster would save late. Its last commit is 90076349.
 
 # Refusing at the head of a backlog
 
@@ -61,5 +61,25 @@ Refusing first what no rule would miss, such as the rest of encrypted flows, was
 | 169,758 frames of the busy tap, at a lag of 4.1 s | A burst of new flows looks like a flood, which is refused from 3 s of lost ground. Before, the burst was in the journal by then. Held back in the spool, it could still be culled. | Cull floods from a spool only for memory, or from 10 s on. |
 | 2,000 frames of the quiet tap, or two whole scans | The same rule took its scans for a flood. A source was spared only if it offered under an eighth of an even share of what the workers apply, and starved workers apply little. That rule is older: without this design, 2 of 29 runs failed too. | Done: what is saved of the source now spares it too. |
 
-These parts do not depend on holding frames back, and can return alone: the credit for waiting updates, the charge for incidents, giving freed memory back near the limit,
+These parts do not depend on holding frames back, and returned in 5848e704: the credit for waiting updates, the charge for incidents, giving freed memory back near the limit,
 the order in which sources pay for full memory, and culling a spooled flood for lack of memory.
+
+## The third attempt
+The guess was that it could return if a flood were refused only from the frames that came after ground was lost, unless an overload of 10 s still lasted. That is 90076349.
+Both builds played the same 40 simulated bursts at workers that take 2,000 frames a second until the trace ends, after 34 s. These are single runs, with the frames refused and the longest lag.
+
+| Source | Burst | Refusing at the tail | At the head |
+|---|---|---|---|
+| Tap | 4 times the top rate for 4 s, in new flows | 0, 12.6 s | 0, 12.7 s |
+| Tap | 3 times for 12 s, in 400 flows | 0, 20.6 s | 0, 20.6 s |
+| Tap | 3 times for 18 s | 7,409, 20.6 s | 63,125, 12.1 s |
+| Tap | Twice for 26 s | 14,435, 16.1 s | 46,529, 12.1 s |
+| Tap | 3 times for 18 s, in new flows | 43,563, 14.8 s | 65,843, 12.7 s |
+| File with `--shed` | 4 times for 4 s, in 400 flows | 0, 13.0 s | 4,274, 11.2 s |
+| File with `--shed` | 3 times for 12 s | 0, 20.6 s | 32,951, 11.5 s |
+
+The cure works for a tap: it lost nothing in any run in which the tail lost nothing. A file that is held back cannot see that its burst has ended.
+
+But no design can keep both the delay and the frames. Alerts are late only because busy workers need that long for what was kept, so to be on time is to keep less.
+And when a frame must go for that, an overload that ends in the next second looks like one that lasts. Frames cannot be had again, so they are kept, and the onset stays late.
+This build was not run on the scripts with starved workers.

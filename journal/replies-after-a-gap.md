@@ -50,6 +50,9 @@ Real Redis 8.8 got four batches of 25 guesses, each behind one other request. It
 
 The last was chosen, though that port's values then go into the journal. On other ports a plain line looks like any text, so only shipping all text would find it.
 
+**Tried: ship all text,** at ingress only. The journal of real flows grew from 25.5 to 26.1 bytes a frame, and the generator's not at all. Encoding took 13% to 65% longer, in single runs on a busy machine.
+It was dropped since it cures nothing: a plain line may hold any bytes, so a guesser would begin it with one that is no text. That leaves [doubting everything](false-starts.md#forged-starts), which takes 3.5 times the journal.
+
 ## Real servers
 Each ran on the loopback interface, and `seine detect` read the capture.
 

@@ -45,7 +45,6 @@ In the simulator, the 1,100 seeds from 1,000,000,000 kept every promise, and the
 ## What is left
 - No reshape has run on many machines, or at a carrier's rate.
 - The second copy of the state is checked for room before the reshape, and is not counted against the limit during it.
-- A keeper of 330 MiB passed its limit when a node paused during a reshape under a flood, with little state. The cause was not traced. Each replica has windows and buffers of its own,
-  which no limit counts, and both generations have them at once.
+- Each replica has windows and buffers of its own, which no limit counts, and both generations have them at once. [The allocator held more](refusing-floods.md#a-small-keeper).
 - A new journal's cache is its share among both generations, until its keeper restarts.
 - Cells could be split to lift the limit on partitions. Vaults could be replaced in the same way as journals.

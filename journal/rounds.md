@@ -60,3 +60,30 @@ So a frozen worker can still pass the floor of 3 s. Half of its time is the wait
 - **Silent idle groups** would save about 4, and need a way to learn of a lost keeper apart from Raft.
 - **Several sealed entries in one message.** With four taps, a follower often syncs once for the first batch and again for the rest.
 - **Suspecting a worker after 1 s.** A starved node's rounds may take 1.3 s, and a wrong suspicion costs a replay.
+
+## Longer rounds, and many groups
+The aims were half the CPU on a live tap, and a quarter of the keepers' CPU with many nodes and journals. **Both were missed.** The profile stayed flat: on the tap, the store's rules took a quarter,
+writes and syncs a fifth, and sockets with TLS a fifth. With many groups, serving pulls took 4% and writing to sockets 15%.
+
+All figures are from four cores of a busy machine. *Tap* is the keepers' ns a frame on the carrier mix at about 0.48 Mpps, side by side. *Many* is their cores, with 40 worker nodes, 120 taps and journals,
+12 partitions and 12 keepers, in two runs in turn. Larger shapes were not run.
+
+| Change | Tap | Many | Kept |
+|---|---|---|---|
+| Control moves the horizon for every second batch | 310, 334, 307 to 306, 324, 301; the whole cluster gained nothing | 1.06 to 0.88 in one run, and workers 0.83 to 0.60 | No |
+| Batches of 400 ms too | To 298, 316, 286; the whole cluster gained 1 to 3% | 1.06 to 0.84 in one run | No |
+| **Only one thread waits for the pool's timer.** It had woken all, and a keeper has one for each replica. | 287 to 281 in one run, which is noise | 0.78, 0.81 to 0.69, 0.74 | Yes |
+| Heartbeats ride along after 208 ms, not 130 | 281 to 284 | 0.69, 0.74 to 0.78, 0.87, since idle groups then wake by themselves | No |
+| Rules are recorded once in a run, not at each new map. Placement counts its loads once, journals compare their notes in place, and small buffers start at their usual size. | Not timed alone | Not timed alone. The first was 5% of a profile while replicas moved. | Yes |
+| A worker node lists its open pulls once in a turn | | Not timed. Planning pulls was 39% of a node's profile with 240 journals. | Yes |
+| No thread for a sync, [unless the disk is slow](what-a-keeper-can-know.md#the-end-of-a-sync) | Not timed alone | | Yes |
+
+The guess was that rounds are most of the cost. Two first runs with batches of 400 ms gained 7 and 10% of the whole, one of them against a cluster under the profiler, and the three above did not repeat that.
+Heartbeats and long polls fill the gaps, and the median alert goes from 0.21 to 0.37 s. So the last version lengthens rounds only from 1,000 calls a round, and while alerts take under 0.8 s.
+It passed the simulator's seeds, but adds a stored setting and was finished too late for this release (a6d3df05, on `tried/long-rounds`).
+
+Not built:
+
+- **One pull for each keeper.** Each journal would still cut its own slices for each node, and small frames for one peer already share a write.
+- **Padded commits, with no second file.** That file is also what shows a torn append to be unconfirmed.
+- **Images and tallies that wait for the next commit.** They were about a fifth of all commits with long rounds.

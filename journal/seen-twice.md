@@ -55,4 +55,19 @@ machine, and the new one had other changes too.
 - **`guess_succeeded`** takes the same credentials at one server within 250 ms for one guess, whoever sent them. Rules that count clients cannot, since bots do share passwords.
 - **`subnet_guessing`** skips copies as the other rules do. Scan rules do not: nmap sends all its probes with one port and number, and would pass for a balancer.
 
-Such a NAT still doubles clients. That is no limit, since copies keep the server's IPv4 IDs and TCP timestamps. Shipping either has not been tried. The rest are [limits](../docs/limits.md#traffic).
+## A NAT that changes ports and numbers
+Such copies still share the server's IPv4 IDs and TCP timestamps. Only the last option was built.
+
+| Take them from | Verdict |
+|---|---|
+| The packet that brings the verdict | That can be the client's, or a timer, and every segment that is read would carry them. |
+| The SYN-ACK | Linux gives it the ID 0, and a Windows client asks for no timestamps. |
+| **The server's first data** | Chosen, since every source ships it. A source cannot tell who is the server, so each direction's start takes 5 more bytes. |
+
+A verdict's `reply_mark` is a hash of these and of its place in the server's stream. Three things keep real bots apart:
+
+- An ID is ignored if the SYN-ACK had the same, since some hosts give all segments one.
+- So is one under 16, which a counter for each connection would give to all.
+- A verdict has one twin at most. At a server with no IDs and one clock for all, bots can get one mark if they arrive in one tick with one timestamp. Half of them still count.
+
+`distributed_guessing` and `account_guessing` now take 14 bots around such a NAT for 14, by either field alone. The rest are [limits](../docs/limits.md#traffic), as is a server with neither.

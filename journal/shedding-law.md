@@ -25,7 +25,7 @@ Two small terms keep the law fair. One group and 20 frames a second are taken on
 law never draws two taps' shares together. And the share never falls below the square of the pace, so a cluster that nearly keeps
 up after an outage loses little.
 
-## What the model found (`ingress/shedding/tests.rs`)
+## What the model found (`ingress/src/shedding/tests.rs`)
 - **Leaving the longest stall out overrates a cluster that saves in bursts**, by half: the gap goes and its frames stay. Alerts took
   16.3 s. The longest stall now counts as long as the next longest.
 - A grace of at most 14 s after an outage refused frames in a recovery that was slow for 8 s. It is 28 s.

@@ -35,6 +35,9 @@ All on 32 cores. A load is that of the machine, with other work beside the tests
 | 2eeb7e90 | `.ci/run`, beside builds and the next row | Busy | 1,426 | 1 of 2,263 failed: `a_clock_that_is_off_is_named` |
 | 2eeb7e90 | 1,025 of the tests on real processes | Busy | | Passed |
 | 8a7fa4c9 | `.ci/run`, built beforehand | Nearly quiet | 685 | All 2,264 passed |
+| 08a8142d | `.ci/run`, with its builds | 60 to 105 | 1,377 | 2 of 2,296 failed, since the public captures were not beside that checkout |
+| ac457e33 | `.ci/run` | 20 to 105 | 977 | 7 of 2,319 failed: six scenes after da96e5ec, and the missing probe of a spool |
+| 0ef78594 | `.ci/run` | 40 to 100 | 991 | All 2,326 passed |
 
 ## Cases that failed by chance
 | Case | Cause | Since then |

@@ -56,4 +56,19 @@ Sweeping pages in place, and reading a stem's rows once for all tables, left row
 | A history was packed in the order of its hashes. What full stems left behind then crowded one end of the new table, and the shard hung. | It is packed in the order of its deadlines. |
 | After a flood's end, its rows took a whole lap of 8 s to go. | A sweep goes on while it frees a quarter of what it meets. |
 
-Keys that begin with a text, and those beyond 48 rows of one /24, stay in the log at their old price.
+Keys that begin with a text, and those beyond 48 rows of one host, stay in the log at their old price.
+
+## Crowded subnets
+All of the above had under one source in each /24. At 10 Mpps there are 36 to 256, and on real machines each partition's leader fell silent as it began to pack. A look-up decoded all 48 rows of its /24,
+further keys were tried again at each packing, and a table was packed in one pause.
+
+| Weighed | Verdict |
+|---|---|
+| A faster scan of a stem's rows | It leaves up to four fifths of the keys unpacked. |
+| Find every row by its host | A sparse flood's host and subnet would no longer share a row, which costs about 8 bytes a source. |
+| **Eight rows by their /24, and the rest by their host, on a second shelf** | Chosen. A sparse flood never uses the second. |
+
+A sweep now packs 8,192 records, and three more for each new one. Both changes were timed together, on one partition's share of that flood: 227,000 SYNs a second for 18 s from 12 million addresses.
+In one run each, the keepers took 12 s of CPU instead of 18, and the lag reached 0.11 s instead of 0.38 s.
+
+A crowded subnet also has the sets and counters of `subnet_scan`, which are too long for rows. So the store takes 50 bytes a packet with 40 packets from each /24, and 29 with 156.

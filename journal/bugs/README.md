@@ -54,6 +54,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [Taps that waited for an absent one filled the keepers' disks](waiting-taps-fill-the-disks.md)
 - [A connection on the ports of a half-closed one goes unread](reused-ports-went-unread.md)
 - [A pattern with a high byte in plain quotes never matched](high-byte-in-a-pattern.md)
+- [A killed ingest dropped what it had read from a pipe](killed-pipe.md)
 - [A restore of wider rules refuses a tap's spool](restore-of-wider-rules.md)
 - [`seine restart` waits for the hung keeper that it is to restart](restart-of-a-hung-keeper.md), which is open
 - [A sentence compared a capped count](sentence-compared-a-capped-count.md)
@@ -64,6 +65,8 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A successor that fails at its start leaves the source open](failed-successor-leaves-the-source-open.md), which is open
 - [A kill could empty the copy of a keeper's map](kill-empties-the-maps-copy.md)
 - [An election ends the warnings about a file that has been read](election-ends-the-warnings-of-a-file.md)
+- [A stopped writer left before its partial chunks were in](a-writer-leaves-before-its-partial-chunks.md)
+- [An idle tap missed a full spool disk](an-idle-tap-misses-a-full-disk.md)
 - [One test's cluster could take the port of another's stopped node](tests-took-each-others-ports.md)
 - [The model of files waited for ever for a seal](seal-overtook-a-killed-run.md)
 - [Scripts that show bugs raced with their own set-up](scripts-raced-with-their-set-up.md)
@@ -77,6 +80,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [`seine restart` moved the API, the console and the metrics](restart-moved-the-http-ports.md)
 - [Taps that were started again in turn hold all alerts](restarted-taps-passed-for-an-outage.md), which is open
 - [The seeds that failed in the final check of 0.5.0](failing-seeds-of-0.5.0.md), which are open
+- [Those of 0.6.0](failing-seeds-of-0.6.0.md), most of which are open
 - [A dead standby went back on the roster](dead-standby-rejoins-the-roster.md)
 - [The last frame of an ingress that had ended counted twice](last-frame-of-a-capture-counted-twice.md)
 - [Small untruths about folders and rules](small-untruths-about-folders-and-rules.md)
@@ -132,6 +136,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [A phone that renewed its subscriptions together was named](sip-renewals-named.md)
 - [A spool's note outlived the restore that it told of](note-outlives-its-restore.md)
 - [The cluster's time leapt at an election](time-leaps-at-an-election.md)
+- [A gap before a disowned chunk is in no list](gap-before-a-disowned-chunk.md)
 - [A slow clock threw the cluster's time ahead](slow-clock-throws-time-ahead.md)
 - [`slow_scan` forgets a miss that stays alone for a minute (left)](slow-scan-forgets-a-lone-miss.md)
 - [A slow disk's syncs counted twice](slow-syncs-count-twice.md)

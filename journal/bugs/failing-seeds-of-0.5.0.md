@@ -22,7 +22,7 @@ Of 3,000 more, four failed. The first two below still do on 28803ba0. No test pi
 | Seed | Checker | What is known |
 |---|---|---|
 | 93002494 | `Whole` | The writer of a nearly silent tap with repeated frames is killed for 0.1 s. Its standby finds no place to go on from, and one frame is lost. No frame on its wire is unique, so that is [a limit](../../docs/limits.md#taps). The checker excused such a gap only while it had no count, and the restarted writer gave it one. Mended, with `a_quick_restart_amid_equal_frames_…`. |
-| 93001055 | `OnTime` | A keeper's turns take 30 ms each, under the 40 ms that count as starved, so it keeps its leads. A partition sends the central one a single message in each round trip: 13 a second, of 8 KiB with that seed's tuning. Its input ended at 9 s, and its output at 24 s. Open: `known_issue_small_messages_…` is on time with the default messages, and late with those. Several messages under way were not tried, nor a lower limit, which would move leads on any busy machine. |
+| 93001055 | `OnTime` | A keeper's turns take 30 ms each, under the 40 ms that count as starved, so it keeps its leads. A partition sends the central one a single message in each round trip: 13 a second, of 8 KiB with that seed's tuning. Its input ended at 9 s, and its output at 24 s. Fixed: the setting for pieces no longer shrinks those of updates (`small_pieces_and_a_slightly_…`). Larger messages alone left alerts 20 s late, since the store also applied only one piece a turn. Only the simulator still does, to reach every cut, so a seed can be late in this way. Several messages under way would mend one of four hops, and two spans that are cut within an instant must not pass each other. |
 | 93002554 | `AppliedOnce` | The checksum of a tap's frames differs. It is not traced. |
 | 93002084 | `AppliedOnce` | The checker looked for words that the status no longer has. Mended. |
 

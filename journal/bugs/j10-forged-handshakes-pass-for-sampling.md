@@ -3,9 +3,14 @@
 
 **Cause.** `Handshakes` counted connections, so one host could outvote all others.
 
-**Fix.** Halved handshakes are counted in 32 groups of clients, and the largest group has no say. Whole ones stay one sum, since they are counted on the fast path.
+**Fix.** Halved handshakes are counted in 32 groups of clients, and the largest group has no say.
 
-**Cost.** A sampled mirror that carries only one client is not named. A host that forges many addresses can send the very frames that a sampled mirror shows, so no rule can tell those apart
-(`known_issue_handshakes_from_forged_addresses_…`, where three are enough).
+**Cost.** A sampled mirror that carries only one client is not named.
 
-**Tests.** `one_client_does_not_make_a_mirror_look_sampled`, and `rules/forged-handshakes-pass-for-a-sampled-mirror.py`.
+**Second fix.** Three forged addresses were still enough. Counting clients would only ask for more of them. But a forger can add frames and take none away, while a sampler also breaks the connections whose
+handshakes it let through. So a source has no say if over half of its whole handshakes are followed by the first data of both ends. A sampler that halves most handshakes keeps under 2/3 of the frames, and so
+leaves under 4/9 unbroken. One sum for all sources would let a sound tap cover for a sampled one, so there are 16 groups of them.
+
+**Left.** A forger that also sends more whole handshakes than the tap has honest connections looks like a sampled link in the same mirror. That is a [limit](../../docs/limits.md#traffic).
+
+**Tests.** `one_client_does_not_make_a_mirror_look_sampled`, `rules/forged-handshakes-pass-for-a-sampled-mirror.py`, and `sampling.rs` in `crates/flow/tests/flows`.

@@ -11,4 +11,4 @@ Always taking the heaviest sender would be worse: under forged sources, that is 
 **Tests.** `a_flood_spares_the_fragments_of_another_kind_or_sender`, and `rules/tunnel-fragments-are-lost.py flood`.
 
 **Open.** A flood of the same kind, from many senders or in the tunnel's own name, still pushes out the oldest. Outer fragments that pass different taps
-are still not opened (the script with no argument): they meet only on a worker, which would have to hand the inner packet to another shard. That was not tried.
+are still not opened (the script with no argument): they meet only on a worker, which would have to hand the inner packet to another shard. [That was tried later](../split-tunnels.md).

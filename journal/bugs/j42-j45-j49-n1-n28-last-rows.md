@@ -14,7 +14,15 @@ The figures are the thread's CPU time, in three alternate runs of a debug build 
 | In segments | 128 to 204 ms | 19.6 to 22.1 s | 824 to 943 ms |
 
 It was not kept. Each new key is looked for in every segment, which costs half as much again, and a save pauses alerts as long as the growth did.
-Two things are left to try: an index that moves its records over by degrees, so that there are never more than two, and images from a second engine that replays the log.
+
+**An index that is built by degrees** was kept, for tables of over 4 million keys. Each new chunk of the log indexes 18 old ones, and only the old index is searched until the next has caught up. The same trial, with both ways side by side:
+
+| Index | Longest step of 10,000 keys | All keys | Peak memory |
+|---|---|---|---|
+| Built anew | 635, 695, 729 ms | 12.6, 11.6, 11.7 s | 753 MiB |
+| By degrees | 127, 120, 132 ms | 14.1, 12.6, 13.6 s | 899 MiB |
+
+It starts earlier, and so is built more often. A save still pauses alerts, and the script was not run again. Left to try: images from a second engine that replays the log.
 
 **N1: the reference is given the receipt.** Without it, the reference raises alerts that an overloaded cluster does not: `known_issue_an_overload_costs_alerts`, and `live/full-ring-*` and `live/full-spool-*` on real processes.
 No fix can judge frames that were refused. After a cut of up to 300 s the alerts do equal those of the wires with no receipt (`a_cut_of_any_length_costs_no_frame_…`).

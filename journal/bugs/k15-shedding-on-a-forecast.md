@@ -24,6 +24,6 @@ Without the slowest recent rate in the law, 4 of 16 overloads of 120 s had alert
 **Cost.** [The onset of a lasting overload is later](j39-late-at-the-onset-of-an-overload.md). A change of control's leader starts the 10 s again.
 
 **Tests.** `no_frame_is_refused_for_a_node_that_stutters` in `testing/sim/src/shedding.rs`, the checker in `check/overload.rs`, and `no_rate_is_overload_while_the_lag_is_short`,
-`faults_that_follow_each_other_are_no_overload` and `a_quiet_source_loses_nothing` in `ingress/shedding/tests.rs`.
+`faults_that_follow_each_other_are_no_overload` and `a_quiet_source_loses_nothing` in `ingress/src/shedding/tests.rs`.
 
 On a busy machine the burst in `live/quiet-tap-sheds-*` put the cluster over 9 s behind, and the script could not judge. Its worker now gets all cores back at a lag of 4 s. 0.4.0 still fails it.

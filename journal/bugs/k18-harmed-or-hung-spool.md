@@ -15,7 +15,7 @@ spool's own. The tap waits 1 s for it, and then takes the disk for a failing one
 spooled frames still waits for the disk, as do a tap's start and end.
 
 **Tests.** `a_disk_that_hangs_fails_until_it_is_back_and_then_catches_up` and `a_file_that_was_deleted_takes_no_bytes_at_the_wrong_place`
-in `crates/node/src/ingest`, and `a_harmed_spool_costs_only_its_harmed_frames` in `crates/seine/tests/cluster/reload.rs`.
+in `crates/ingress/src/host`, and `a_harmed_spool_costs_only_its_harmed_frames` in `crates/seine/tests/cluster/reload.rs`.
 
 **The check of this fix** found that one flipped bit in a chunk's length still skips the sound chunks behind it, since the search goes on from that length (`live/flipped-length-*`). That is open.
 

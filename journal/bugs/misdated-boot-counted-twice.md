@@ -5,7 +5,7 @@
 a seam looks. It listed a gap, and sent the frames in between again. Seeds seldom get there, since both machines must be unheard from their start.
 
 **Fix.** Such a mark says when the next boot began (`TapMark::latest`). The next writer looks for its last frames in all that it captured until then, and dates the mark by them
-(`ingress/live/redating.rs`). The leap is listed as a gap. If the misdated frames are late and the source has another ingress, they are left to that one, whose clock may show them to be in time.
+(`ingress/src/live/redating.rs`). The leap is listed as a gap. If the misdated frames are late and the source has another ingress, they are left to that one, whose clock may show them to be in time.
 
 **Cost.** One field in the mark. That takeover reads the standby's spool once more. Beside a standby, late frames of such a boot are a gap with no count, also if its clock was right.
 

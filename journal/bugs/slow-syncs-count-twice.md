@@ -1,3 +1,5 @@
+Only slow disks [still use](../what-a-keeper-can-know.md#the-end-of-a-sync) this design.
+
 # A slow disk's syncs counted twice
 **Found by** the check of the fix for [J7](j7-torn-sectors-and-empty-founders.md): `core/slow-syncs-make-alerts-late.py`.
 

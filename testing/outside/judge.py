@@ -56,7 +56,8 @@ def judge(r: Record) -> tuple[list[str], str]:
             continue
         lost = sum(s.get(k) or 0 for k in LOSSES)
         rest = r["sent"][tap] - s["accepted"] - lost
-        losses[tap] = lost + max(rest, 0)
+        # A flood's refusal excuses nothing: the tallies and the alerts must still be those of the whole wire.
+        losses[tap] = lost + max(rest, 0) - min(s["refused"], r.get("forged", {}).get(tap, 0))
         gap = any(b["frames"] is None for b in s.get("blind_spans", []))
         if rest < 0 or rest > 0 and not gap:
             bad.append(

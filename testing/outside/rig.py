@@ -46,6 +46,9 @@ class Rig:
         self.seen: list[tuple[float, Any]] = []
         self.notes: list[str] = []
         self.must_lose: dict[str, int] = {}  # The frames that each tap must lack, by the sender's count.
+        self.forged: dict[str, int] = {}  # The frames of each tap's flood, which may be refused.
+        self.threats: list[str] = []  # The list that the reference gets.
+        self.memory_mib = dict(keeper=2048, worker=1024)
         self.mirror_lags: list[tuple[float, float]] = []  # From when, and how late, frames reach the only ingress.
         self.has_spools = setup.variant != "0.1.0"  # 0.1.0 has neither a spool nor --ring.
         self.mirror_gave_no_sign = False  # Its capture is then all that anybody can go by.
@@ -108,7 +111,7 @@ class Rig:
 
     def worker(self, name: str) -> None:
         self.commands[name] = (
-            f"node --dir c/access/worker --name {name} --workers 2 --memory 1GiB --http 127.0.0.1:0".split()
+            f"node --dir c/access/worker --name {name} --workers 2 --memory {self.memory_mib['worker']}MiB --http 127.0.0.1:0".split()
         )
         self.start(name)
 
@@ -150,7 +153,9 @@ class Rig:
             *[w for k in self.keepers for w in ("--keeper", f"{k}=127.0.0.1:740{k[1]}")],
         )
         for k in self.keepers:
-            self.commands[k] = f"node --dir c/access/{k} --data data-{k} --memory 2GiB --http 127.0.0.1:0".split()
+            self.commands[k] = (
+                f"node --dir c/access/{k} --data data-{k} --memory {self.memory_mib['keeper']}MiB --http 127.0.0.1:0".split()
+            )
         self.start(*self.keepers)
         for w in range(workers):
             self.worker(f"w{w + 1}")
@@ -206,6 +211,19 @@ class Rig:
 
         threading.Thread(target=read, daemon=True).start()
 
+    def follow_provisional(self) -> list[tuple[float, Any]]:
+        """Returns a list that grows by each record, with its time."""
+        told: list[tuple[float, Any]] = []
+        command = [self.seine, *"alerts --dir c --follow --provisional".split()]
+        reader = sp.Popen(command, stdout=sp.PIPE, stderr=open("provisional.log", "a"))
+
+        def read() -> None:
+            for line in reader.stdout or []:
+                told.append((time.time(), json.loads(line)))
+
+        threading.Thread(target=read, daemon=True).start()
+        return told
+
     def poll(self) -> None:
         while self.polling:
             asked, s = time.time(), self.status()
@@ -258,6 +276,14 @@ class Rig:
         time.sleep(seconds)
         sp.run("nft flush chain inet cut out", shell=True, check=True)
 
+    def upgrade(self, *reloaded: str, rest: float) -> None:
+        with self.fault("upgrade", outage=True, rest=rest):
+            self.install(self.binary)
+            self.signal("HUP", *reloaded)
+            time.sleep(2)
+            self.crash(0, *self.keepers)
+            self.must("keepers", "wait")
+
     def save(self, keeper: str) -> None:
         self.signal("STOP", keeper)
         time.sleep(0.1)
@@ -300,6 +326,9 @@ class Rig:
                 "the witness lost frames"
             )
         sources = [w for t in wires.taps for w in ("-r", f"{t}={t}.pcap")]
+        if self.threats:
+            Path("threats.txt").write_text("\n".join(self.threats))
+            sources += ["--list", "threats=threats.txt"]
         reference = sp.run(
             [self.reference, "detect", "--rules", str(HERE / "tally.seine"), *sources], capture_output=True, text=True
         ).stdout
@@ -318,6 +347,7 @@ class Rig:
             status=status,
             notes=self.notes,
             must_lose=self.must_lose,
+            forged=self.forged,
             mirror_gave_no_sign=self.mirror_gave_no_sign,
             mirror_lags=self.mirror_lags,
             stamps_fall_behind=self.stamps_fall_behind,

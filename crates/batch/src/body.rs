@@ -3,7 +3,7 @@
 //! ```text
 //! body = [seq:u32 if TCP] varint len, varint (pieces << 1 | cut) [varint captured] [header] piece*
 //!      | seq:u32 0 BARE header, for TCP without data
-//! header = ttl bits [ack:u32] [window:u16] [sum:u16] [urgent:u16 if URG], if it may be TCP; not in version 1
+//! header = ttl [BIRTHMARK id:u16 clocks:u16] bits [ack:u32] [window:u16] [sum:u16] [urgent:u16 if URG], if it may be TCP; not in version 1
 //! piece = varint skipped, varint length, bytes
 //!       | varint skipped, 0, varint length, varint period, bytes, which repeat
 //! ```
@@ -12,7 +12,7 @@
 //!
 //! Each version from 2 on only adds forms, so a body can be copied into a slice of a later one.
 
-use seine_model::{Body, Checksum, Packet, TcpHeader, Window, proto, put_varint, tcp};
+use seine_model::{Birthmark, Body, Checksum, Packet, TcpHeader, Window, proto, put_varint, tcp};
 use seine_protocols::{FILLER, Shipment};
 
 use crate::format::Fields;
@@ -31,6 +31,8 @@ mod bit {
     pub const HAS_WINDOW: u8 = 1 << 6;
     /// Version 2 never sets it.
     pub const HAS_SUM: u8 = 1 << 7;
+    /// In their place, from version 4 on. No checksum has this verdict.
+    pub const BIRTHMARK: u8 = CHECKSUM;
 }
 
 const MAX_PERIOD_BYTES: usize = 32;
@@ -39,7 +41,7 @@ static ALL_FILLER: [u8; 1 << 14] = [FILLER; 1 << 14];
 
 #[inline]
 pub(crate) fn write(out: &mut Vec<u8>, packet: &Packet, shipment: Shipment) {
-    let Shipment { ranges: kept, checksum } = shipment;
+    let kept = shipment.ranges;
     if packet.proto == proto::TCP {
         out.extend_from_slice(&packet.seq.to_le_bytes());
     }
@@ -52,7 +54,7 @@ pub(crate) fn write(out: &mut Vec<u8>, packet: &Packet, shipment: Shipment) {
         put_varint(out, captured);
     }
     if is_bare || has_header(packet.proto, packet.fragment.is_some(), packet.len) {
-        write_header(out, packet, checksum);
+        write_header(out, packet, shipment);
     }
     let mut end = 0;
     for piece in kept {
@@ -80,10 +82,17 @@ fn period(bytes: &[u8]) -> Option<usize> {
 }
 
 #[inline(always)]
-fn write_header(out: &mut Vec<u8>, packet: &Packet, (checksum, sum): (Checksum, u16)) {
+fn write_header(out: &mut Vec<u8>, packet: &Packet, shipment: Shipment) {
+    let Shipment { checksum: (checksum, sum), birthmark, .. } = shipment;
     let Window { unscaled, scale } = packet.window();
     let bits = checksum as u8 | scale << bit::WINDOW_SCALE.trailing_zeros() | bit::HAS_WINDOW;
-    out.extend_from_slice(&[packet.ttl, bits | if sum > 0 { bit::HAS_SUM } else { 0 }]);
+    let bits = bits | if sum > 0 { bit::HAS_SUM } else { 0 };
+    if birthmark == Birthmark::NONE {
+        out.extend_from_slice(&[packet.ttl, bits]);
+    } else {
+        let [[a, b], [c, d]] = [birthmark.ip_id, birthmark.clocks].map(u16::to_le_bytes);
+        out.extend_from_slice(&[packet.ttl, bit::BIRTHMARK, a, b, c, d, bits]);
+    }
     if let Some(ack) = packet.ack() {
         out.extend_from_slice(&ack.to_le_bytes());
     }
@@ -96,10 +105,13 @@ fn write_header(out: &mut Vec<u8>, packet: &Packet, (checksum, sum): (Checksum, 
     }
 }
 
-/// Also gives the TTL.
 #[inline(always)]
-fn read_header(fields: &mut Fields, flags: u8) -> Option<(u8, TcpHeader<'static>)> {
-    let [ttl, bits] = fields.array()?;
+fn read_header(fields: &mut Fields, flags: u8, body: &mut Body) -> Option<()> {
+    let [ttl, mut bits] = fields.array()?;
+    if bits == bit::BIRTHMARK {
+        let [ip_id, clocks] = [fields.array()?, fields.array()?].map(u16::from_le_bytes);
+        (body.birthmark, bits) = (Birthmark { ip_id, clocks }, fields.byte()?);
+    }
     let checksum = *[Checksum::Wrong, Checksum::Unknown, Checksum::Right]
         .get(usize::from(bits & bit::CHECKSUM))?;
     let has_window = bits & bit::HAS_WINDOW != 0;
@@ -112,7 +124,8 @@ fn read_header(fields: &mut Fields, flags: u8) -> Option<(u8, TcpHeader<'static>
     }
     let sum = if bits & bit::HAS_SUM != 0 { u16::from_le_bytes(fields.array()?) } else { 0 };
     let urgent = if flags & tcp::URG != 0 { u16::from_le_bytes(fields.array()?) } else { 0 };
-    Some((ttl, TcpHeader::Decoded { ack, window, urgent, checksum, sum }))
+    (body.ttl, body.tcp_header) = (ttl, TcpHeader::Decoded { ack, window, urgent, checksum, sum });
+    Some(())
 }
 
 #[inline(always)]
@@ -146,7 +159,7 @@ pub(crate) fn read(
     body.payload = ALL_FILLER.get(..captured as usize).unwrap_or_default();
     let is_bare = (captured, shape) == (0, BARE);
     if is_bare || has_header(protocol, is_fragment, body.len) && version > 1 {
-        (body.ttl, body.tcp_header) = read_header(fields, flags)?;
+        read_header(fields, flags, &mut body)?;
     } else if has_header(protocol, is_fragment, body.len) {
         // Its writer doubted no segment, and kept nothing that could settle a doubt.
         let (window, checksum) = (Window::LARGEST, Checksum::Right);

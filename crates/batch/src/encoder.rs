@@ -94,8 +94,8 @@ impl Encoder {
         with_wide_vectors(
             #[inline(always)]
             || {
-                let read = sieve.sift(drafter.thinner(), headers, frames);
                 let with_tails = drafter.draft_bare(headers, frames.len(), drafts);
+                let read = sieve.sift(drafter.thinner(), headers, frames, with_tails);
                 open.prefetch(drafts);
                 read | with_tails | (Places::all(frames.len()) - headers.plain)
             },
@@ -105,6 +105,7 @@ impl Encoder {
     #[inline(never)]
     fn complete(&mut self, caught: Places, source: &mut Source, frames: &[Frame]) {
         let Self { drafter, headers, sieve, drafts: [drafts, _], .. } = self;
+        let caught = caught - sieve.pass(drafter.thinner_mut(), headers, frames);
         // All but datagrams change the thinner or the source, so they go in order.
         let (mut datagrams, mut caught) = (caught & sieve.datagrams(), caught - sieve.datagrams());
         while let Some(place) = datagrams.next().or_else(|| caught.next()) {

@@ -30,13 +30,14 @@ fn bursts_of_any_length_write_the_same_batches() {
     let with_lengths = Needs { lengths: true, ..builtin.clone() };
     let cases = [
         ("rate=60k,carrier", Zones::None, &builtin),
+        ("rate=60k,carrier,midstream", Zones::None, &builtin),
         ("rate=3k,carrier,tiny", Zones::Vlan, &builtin),
         ("rate=300,seconds=20,attacks=light", Zones::None, &builtin),
         ("rate=20k,cut,encap=vxlan", Zones::Tunnel, &builtin),
         ("rate=20k,encap=vlan", Zones::None, &with_lengths),
         ("rate=20k,encap=mpls", Zones::Both, &Needs::default()),
     ];
-    for (seed, (spec, zones, needs)) in (0..).zip(cases.iter().cycle().take(12)) {
+    for (seed, (spec, zones, needs)) in (0..).zip(cases.iter().cycle().take(14)) {
         let mut rng = Rng::with_seed(seed);
         let seconds = if spec.contains("seconds") { "" } else { ",seconds=2" };
         let captured = capture(&format!("seed={seed},{spec}{seconds}"), &mut rng);

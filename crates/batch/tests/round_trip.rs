@@ -113,6 +113,7 @@ fn shipped(frame: &Frame, thinner: &mut Thinner, whole_headers: bool) -> Frame {
     let (packet, is_tcp) = (Packet { payload, ..*header }, header.proto == proto::TCP);
     let kept = thinner.thin(&packet);
     let has_body = kept.is_some();
+    header.birthmark = kept.map(|kept| kept.birthmark).unwrap_or_default();
     if !seine_model::Fingerprint::is_of(packet.proto, packet.flags, packet.len)
         || packet.fragment.is_some()
     {
@@ -175,6 +176,7 @@ prop_compose! {
         let packet = Packet {
             src, dst, src_port, dst_port, proto, flags, zone, ttl,
             fingerprint: seine_model::Fingerprint(seq as u16),
+            birthmark: seine_model::Birthmark { ip_id: ttl.into(), clocks: seq as u16 },
             tcp_header: TcpHeader::Raw(b"ports seq.ack.offsumurg"),
             seq: if proto == proto::TCP { seq } else { 0 },
             len: payload.len() as u32 + missing,

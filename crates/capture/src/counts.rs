@@ -8,7 +8,7 @@ pub struct Counts {
     /// Frames with an IP header.
     pub ip_frames: u64,
     undecoded: [u64; Undecoded::ALL.len()],
-    /// Fragmented datagrams of tunnels that were given up before they were whole.
+    /// Fragmented datagrams of tunnels that were given up or opened before they were whole.
     pub incomplete_tunnel_datagrams: u64,
 }
 

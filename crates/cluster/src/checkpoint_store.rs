@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seine_encryption::Seal;
+use seine_encryption::Envelope;
 use seine_model::{Role, Time};
 use serde::{Deserialize, Serialize};
 
@@ -92,8 +92,8 @@ impl StateMachine for CheckpointStore {
         role == Role::Worker
     }
 
-    fn seal(command: &Deposit) -> Option<Seal> {
-        command.seal
+    fn envelope(command: &Deposit) -> Option<Envelope> {
+        command.envelope
     }
 
     fn apply(&mut self, index: u64, command: Deposit, bulk: Bytes) -> Result<Bytes, Rejection> {
@@ -198,7 +198,7 @@ mod tests {
         let mut vault = CheckpointStore::new(0, &Shape::smallest());
         for (index, (piece, bytes)) in (0..).zip(log).skip(from) {
             vault
-                .apply(index, Deposit { pieces: vec![*piece], seal: None }, bytes.clone())
+                .apply(index, Deposit { pieces: vec![*piece], envelope: None }, bytes.clone())
                 .unwrap();
         }
         let pieces = vault.stored.values().flatten();
@@ -226,7 +226,7 @@ mod tests {
                 let [answer, same] = [&mut vault, &mut replica].map(|it| {
                     it.apply(
                         log.len() as u64,
-                        Deposit { pieces: vec![piece], seal: None },
+                        Deposit { pieces: vec![piece], envelope: None },
                         bytes.clone(),
                     )
                     .unwrap()

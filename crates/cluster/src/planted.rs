@@ -46,7 +46,7 @@ impl Bug {
         result
     }
 
-    pub(crate) fn is_planted(self) -> bool {
+    pub fn is_planted(self) -> bool {
         PLANTED.get() == Some(self)
     }
 }

@@ -6,11 +6,11 @@ use std::path::Path;
 
 /// From the bottom up. A module imports only from lower layers, which also rules out a circle.
 const LAYERS: &[&[&str]] = &[
-    &["planted"],
+    &["planted", "timing"],
     &["message"],
     &["actor"],
     &["group"],
-    &["ingress", "journal", "worker", "checkpoint_store", "store", "alert_log", "control"],
+    &["journal", "worker", "checkpoint_store", "store", "alert_log", "control"],
     &["keeper", "client"],
     &["malformed"],
 ];

@@ -172,7 +172,7 @@ impl Site {
     }
 
     fn metrics(&self) -> Reply {
-        let mut metrics = Metrics::new();
+        let mut metrics = Metrics::default();
         metrics::process(&mut metrics, &self.name, &self.access);
         if self.host != Host::Reader {
             metrics::node(&mut metrics, &vitals::readings());

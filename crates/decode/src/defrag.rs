@@ -1,5 +1,6 @@
 //! Puts IP fragments back together.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use seine_model::{Addr, Fragment, Packet, SECOND, Stamp, Time};
@@ -15,7 +16,7 @@ const DATAGRAM_OVERHEAD_BYTES: usize = 384;
 const PIECE_OVERHEAD_BYTES: usize = 64;
 
 /// What the fragments of one datagram share.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Key {
     id: u32,
     src: Addr,
@@ -23,6 +24,20 @@ pub struct Key {
     zone: u32,
     /// 0 for IPv6, whose fragments need not agree on it.
     proto: u8,
+}
+
+/// A direction's keys lie together.
+impl Ord for Key {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let rank = |key: &Self| (key.src, key.dst, key.zone, key.proto, key.id);
+        rank(self).cmp(&rank(other))
+    }
+}
+
+impl PartialOrd for Key {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl Key {
@@ -245,6 +260,23 @@ impl Defragmenter {
 
     pub fn get(&self, key: &Key) -> Option<&Datagram> {
         self.datagrams.get(key)
+    }
+
+    /// The datagrams that [`Self::push`] has held since before `time`, and whose IDs a sender that
+    /// counts is about to use again after `key`.
+    pub fn soon_reused(&self, key: Key, time: Time) -> Vec<Key> {
+        const IPV4_IDS: u32 = 1 << 16;
+        const NEXT_IDS: u32 = 256;
+
+        if !key.src.is_v4() {
+            return Vec::new();
+        }
+        let last = key.id.saturating_add(NEXT_IDS);
+        let wrapped = last.checked_sub(IPV4_IDS).map(|last| (0, last));
+        let between =
+            |(from, to)| self.datagrams.range(Key { id: from, ..key }..=Key { id: to, ..key });
+        let next = wrapped.into_iter().chain([(key.id, last)]).flat_map(between);
+        next.filter(|(_, it)| it.expires.saturating_sub(LIFETIME) < time).map(|it| *it.0).collect()
     }
 
     pub fn oldest_first(&self) -> impl Iterator<Item = &Datagram> {

@@ -7,7 +7,7 @@
 use std::hint::select_unpredictable as select;
 
 use seine_model::{
-    Addr, BURST, Column, Fingerprint, Packet, Places, Stamp, TcpHeader, places, proto,
+    Addr, BURST, Birthmark, Column, Fingerprint, Packet, Places, Stamp, TcpHeader, places, proto,
     with_wide_vectors,
 };
 
@@ -163,6 +163,11 @@ impl Headers {
     }
 
     #[inline(always)]
+    pub fn seq(&self, place: usize) -> u32 {
+        self.ports_and_seq[place] as u32
+    }
+
+    #[inline(always)]
     pub fn fingerprint(&self, place: usize) -> Fingerprint {
         Fingerprint(self.fingerprint[place] as u16)
     }
@@ -200,6 +205,7 @@ impl Headers {
             seq: select(is_tcp, self.ports_and_seq[place] as u32, 0),
             ttl,
             tcp_header: TcpHeader::Raw(&frame.data[header_start.min(header_end)..header_end]),
+            birthmark: Birthmark::of_ip(ip_id(self.ip[0][place])),
             len,
             payload: self.payload(place, frame),
             fingerprint: self.fingerprint(place),
@@ -288,7 +294,7 @@ impl Headers {
                 let is_sound = (is_tcp & (header_len >= 20) | is_udp) & (ip_len >= header_len);
                 let transport_at = self.ip_at[place] as u8 + select(is_v6, 40, 20);
                 let ttl = select(is_v6, first, second >> 56) as u8;
-                let of_ip = Fingerprint::of_ip(select(is_v6, 0, first >> 16) as u16, ttl);
+                let of_ip = Fingerprint::of_ip(ip_id(first), ttl);
                 let len = (ip_len - header_len) as u32;
                 let Fingerprint(whole) =
                     select(is_tcp, of_ip.with_segment(end), of_ip.with_datagram(end, len));
@@ -309,6 +315,12 @@ impl Headers {
             },
         );
     }
+}
+
+/// From the first word of an IP header.
+#[inline(always)]
+fn ip_id(first: u64) -> u16 {
+    select(first >> 60 == 6, 0, first >> 16) as u16
 }
 
 /// The first three words of an IP header, and its last two with what is read after it.

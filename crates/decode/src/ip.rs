@@ -1,6 +1,6 @@
 //! IPv4, and IPv6 with its extension headers.
 
-use seine_model::{Addr, Fingerprint, Fragment, Packet};
+use seine_model::{Addr, Birthmark, Fingerprint, Fragment, Packet};
 
 use super::tunnel::{ANY_IP_IN_IP, IPV4_IN_IP};
 use super::{Rest, be16, be32};
@@ -43,6 +43,7 @@ pub fn v4(mut rest: Rest) -> Result<Packet, Undecoded> {
         dst: Addr::v4(be32(header, 16)),
         fragment,
         fingerprint: Fingerprint::of_ip(be16(header, 4), header[8]),
+        birthmark: Birthmark::of_ip(be16(header, 4)),
         ttl: header[8],
         ..carrying(header[9], rest)
     })

@@ -134,6 +134,23 @@ fn a_forged_source_takes_few_bytes_for_its_minute_and_then_none() {
     }
 }
 
+/// A cell's share of a carrier's flood, in which each /24 has about 40 or 140 sources a minute.
+#[test]
+fn so_does_one_in_a_crowded_subnet() {
+    let floods: [(Forger, u64); 2] = [(from_subnets::<2_048>, 56), (from_subnets::<512>, 32)];
+    for (forger, most_bytes) in floods {
+        let (rng, mut pipeline) = (&mut Rng::with_seed(1), Pipeline::new());
+        (0..50).for_each(|_| pipeline.run_a_second(a_second_of(forger, rng)));
+        let bytes = pipeline.cell.memory_bytes() as u64 / (50 * PACKETS_PER_S);
+        println!("{bytes} bytes a packet in the store");
+        assert!(bytes <= most_bytes);
+    }
+}
+
+fn from_subnets<const COUNT: u32>(rng: &mut Rng) -> Packet<'static> {
+    syn(Addr::v4((rng.u32(..COUNT) * 8_191) << 8 | rng.u32(..256)), Addr::v4(VICTIM), 443)
+}
+
 /// Each scanner's first probe looks like the flood's, and is packed with it. It has none to spare.
 #[test]
 fn a_flood_changes_no_alert_of_those_who_begin_as_it_does() {

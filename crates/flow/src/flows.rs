@@ -8,6 +8,7 @@ use crate::family::{Family, FlowReaper, Record};
 use crate::history::History;
 use crate::key::{Ends, Key, Seed};
 use crate::plan::Plan;
+use crate::sightings::Sightings;
 use crate::tcp::Connections;
 use crate::timers::Timers;
 use crate::turns::Turns;
@@ -43,6 +44,7 @@ pub struct Flows {
     pub(crate) wide: Family<Wide>,
     pub(crate) timers: Timers,
     pub(crate) history: History,
+    pub(crate) sightings: Sightings,
     pub(crate) connections: Connections,
     pub(crate) fragments: Defragmenter,
     pub(crate) counts: Counts,
@@ -77,6 +79,7 @@ impl Flows {
             wide,
             timers,
             history,
+            sightings: Sightings::new(seed),
             connections,
             fragments,
             counts,
@@ -221,7 +224,8 @@ impl Flows {
         }
         plan.find(self, config, burst);
         plan.pick(self, config, burst, span);
-        let Self { timers, history, connections, counts, handshakes, ranking, .. } = self;
+        let Self { timers, history, sightings, connections, counts, handshakes, ranking, .. } =
+            self;
         let history = RefCell::new(history);
         let notes = &mut |ends: &_, now, name, new| history.borrow_mut().note(ends, now, name, new);
         let emit = &mut |event: &mut Event| history.borrow_mut().pass(config, event, emit);
@@ -236,7 +240,7 @@ impl Flows {
         let is_copy = &mut |ends: &_, packet, stamp: Stamp| {
             let source = || ranking.source_of(stamp).unwrap_or(stamp.source.into());
             crate::seen_twice::is_copy(
-                &mut history.borrow_mut().memories,
+                (sightings, &history.borrow().memories),
                 ends,
                 packet,
                 (stamp.time, source),
@@ -289,6 +293,7 @@ impl Flows {
         self.timers.trim();
         // A packet may yet come with the time of the last one.
         self.history.memories.sweep(self.now - 1, elapsed);
+        self.sightings.trim(self.now - 1);
         self.connections.recount();
         if self.connections.is_sparse() {
             let mut new = Connections::new(self.connections.key);
@@ -328,6 +333,7 @@ impl Flows {
             + self.timers.memory_bytes()
             + self.connections.memory_bytes()
             + self.history.memories.memory_bytes()
+            + self.sightings.memory_bytes()
             + self.fragments.memory_bytes()
     }
 }

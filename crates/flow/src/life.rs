@@ -59,7 +59,8 @@ pub mod effect {
     pub const SKIPS_HALF: u16 = 1 << 12;
 
     /// Without these and a body, a packet only changes a state and a deadline.
-    pub const RARE: u16 = STARTS | WAITS | RELEASES | SPEAKS | ENDS_CONNECTION | SKIPS_HALF;
+    pub const RARE: u16 =
+        STARTS | WAITS | RELEASES | SPEAKS | ENDS_CONNECTION | COMPLETES | SKIPS_HALF;
 }
 
 /// One step in the life of a flow.

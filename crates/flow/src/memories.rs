@@ -25,7 +25,7 @@ const NAME_MASK: u64 = (1 << NAME_BITS) - 1;
 /// What an entry is about, in 88 bits. Those are the whole of an IPv4 client and service. Anything
 /// longer is hashed with a secret key, so that two names are equal by a chance of one in 2^86.
 #[derive(Clone, Copy)]
-pub struct Name(u64, u64);
+pub struct Name(pub u64, pub u64);
 
 impl Name {
     /// One of the names under a hashed one.

@@ -1,7 +1,7 @@
 //! The saved form of [`Flows`].
 //!
 //! A version byte and a header come first, then the narrow flows, the wide ones, the history, the
-//! timers and the fragments.
+//! sightings, the timers and the fragments.
 //!
 //! A flow is its key, its state, the time that it has left, its serial, and such other fields as its
 //! state says are in use.
@@ -15,10 +15,11 @@ use crate::family::{Family, FlowReaper, Record};
 use crate::flow::{Flow, bit};
 use crate::key::{Key, Seed, Side, number};
 use crate::memories::{Entry, MS};
+use crate::sightings::Sightings;
 use crate::tcp::Connection;
 use crate::tcp::Connections;
 use crate::timers::{Purpose, Timer};
-use crate::{Counts, Flows, saved_v3};
+use crate::{Counts, Flows, earlier};
 
 const VERSION: u8 = 6;
 
@@ -94,6 +95,7 @@ impl Flows {
             history(now.saturating_sub(1), out);
             (out.len() - start) / Entry::SAVED_BYTES
         });
+        counted(out, |out| self.sightings.save(now.saturating_sub(1), out));
         put(out, &self.timers.queues().len());
         for queue in self.timers.queues() {
             put(out, &(queue.delay, queue.timers.len()));
@@ -115,7 +117,7 @@ impl Flows {
         let (&version, bytes) = saved.split_first().ok_or(LoadError::Damaged)?;
         let input = &mut Input { version, bytes };
         let mut flows = match version {
-            1..=3 => saved_v3::load(input, limits)?,
+            1..=3 => earlier::load(input, limits)?,
             4..=VERSION => Self::load_tables(input)?,
             other => return Err(LoadError::Version(other)),
         };
@@ -137,6 +139,10 @@ impl Flows {
         flows.history.memories.epoch = epoch;
         let entries = input.number(4)? as usize;
         flows.load_layers(&[input.take(entries * Entry::SAVED_BYTES)?])?;
+        if input.version >= 6 {
+            let bytes = input.number(4)? as usize * Sightings::SAVED_BYTES;
+            flows.sightings.load(now.saturating_sub(1), input.take(bytes)?.as_chunks().0);
+        }
         for _ in 0..input.value::<usize>()? {
             let (delay, timers): (Time, usize) = input.value()?;
             for _ in 0..timers {
@@ -277,7 +283,7 @@ impl<'a> Input<'a> {
         };
         flow.deadline = now.checked_add(left).ok_or(LoadError::Damaged)?;
         match self.version {
-            1 | 2 => saved_v3::convert_flow(&mut flow, now, self)?,
+            1 | 2 => earlier::convert_flow(&mut flow, now, self)?,
             _ => flow.serial = self.number(4)? as u32,
         }
         if flow.has(bit::HAS_CONNECTION) {

@@ -7,10 +7,8 @@
 use seine_model::{Endpoints, Fingerprint, Time};
 
 use crate::memories::{MS, Memories};
+use crate::sightings::Sightings;
 
-/// The most by which two taps' stamps of one packet differ. A flow whose packets are all alike still
-/// shows a conversation's worth in a second.
-const LATEST_COPY: Time = 250 * MS;
 /// Without an ID, at one place only time tells copies from repeats. Voice has 10 ms or more between packets.
 const EARLIEST_REPEAT: Time = 5 * MS;
 
@@ -21,27 +19,24 @@ const PACKET: u8 = u8::MAX - 1;
 /// that no sender can make one datagram hide another.
 #[inline]
 pub fn is_copy(
-    memories: &mut Memories,
+    (sightings, names): (&mut Sightings, &Memories),
     ends: &Endpoints,
     (fingerprint, digest): (Fingerprint, u64),
     (now, source): (Time, impl FnOnce() -> u32),
 ) -> bool {
-    let name = memories.hashed(&Endpoints { proto: PACKET, ..*ends });
+    let name = names.hashed(&Endpoints { proto: PACKET, ..*ends });
     let name = name.with(digest, fingerprint.content());
-    let is_known = memories.find_or_add(name, now, Some(0), LATEST_COPY).is_some();
+    let is_known = sightings.look_up(name, now, |age| age.is_none()).is_some();
     if fingerprint.is_numbered() {
         return is_known;
     }
     // Only the place of the first sight shows repeats.
     let place = name.with(u64::from(source()) + 1, fingerprint.hop().into());
-    match memories.find_or_add(place, now, (!is_known).then_some(0), LATEST_COPY) {
-        Some(mut first) if first.left() <= LATEST_COPY - EARLIEST_REPEAT => {
-            first.set(0, LATEST_COPY)
-        }
-        _ => return is_known,
+    let is_repeat = |age: Time| age >= EARLIEST_REPEAT;
+    if !sightings.look_up(place, now, |age| age.map_or(!is_known, is_repeat)).is_some_and(is_repeat)
+    {
+        return is_known;
     }
-    if let Some(mut packet) = memories.find_or_add(name, now, None, 0) {
-        packet.set(0, LATEST_COPY);
-    }
+    sightings.look_up(name, now, |_| true);
     false
 }

@@ -126,7 +126,6 @@ impl<'a> Turns<'a> {
             let deadline =
                 select_unpredictable((life != 0) & turn.is_stirred, deadline, flow.deadline);
             replies += u64::from(effects & effect::REPLIES != 0);
-            self.handshakes.whole += u64::from(effects & effect::COMPLETES != 0);
             if flow.ages_by(deadline, lives[usize::from(life)], config.renewal_bits)
                 & (life >= effect::IDLES)
                 & (effects & effect::STARTS == 0)
@@ -191,8 +190,10 @@ impl<'a> Turns<'a> {
         }
         (flow.state, flow.deadline) = (step.state, step.deadline);
         if step.has(effect::SKIPS_HALF) {
-            self.handshakes.count_halved(Ends(ends).endpoints(flow.client()).client);
+            self.handshakes
+                .count_halved(Ends(ends).endpoints(flow.client()).client, arrival.source);
         }
+        self.handshakes.at(arrival.source).whole += u64::from(step.has(effect::COMPLETES));
         if step.has(effect::SPEAKS) {
             self.speak(ends, arrival, step.case, [old.serial, flow.serial]);
         }
@@ -352,7 +353,9 @@ impl<'a> Turns<'a> {
         let seq = if fingerprint.is_numbered() { fingerprint.content().into() } else { packet.seq };
         let mut emit = awaiting_answers(config, ends, self.timers, self.emit);
         let emit = &mut |event: &mut Event| {
-            event.data.set_reply_seq(seq);
+            if let Some((reply_seq, _)) = event.data.reply_numbers() {
+                *reply_seq = seq;
+            }
             emit(event);
         };
         let output = &mut Output { config, key, moment: Moment::of_packet(cause), emit };
@@ -368,6 +371,9 @@ impl<'a> Turns<'a> {
                         self.counts,
                         output,
                     );
+                    if std::mem::take(&mut connections.has_both_starts) {
+                        self.handshakes.at(arrival.source).unbroken += 1;
+                    }
                 }
                 if step.has(effect::ENDS)
                     && flow.has(bit::HAS_CONNECTION)

@@ -6,7 +6,7 @@ use seine_model::{Alert, SECOND, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::decision::MAX_SILENCES;
-use crate::record::{Mark, Record, attempts};
+use crate::record::{Mark, Part, Record, attempts};
 use crate::timeline::Timeline;
 use crate::{Actor, Attempts, Decision, Id, Refusal, Silence};
 
@@ -25,6 +25,12 @@ pub struct Incidents {
 }
 
 impl Incidents {
+    /// About what the view takes after so many alerts, if each named another actor.
+    pub fn most_memory_bytes(alerts: u64) -> u64 {
+        let each = 2 * size_of::<(Id, Record)>() + size_of::<Part>() + 32;
+        alerts.min(MAX_INCIDENTS as u64) * each as u64
+    }
+
     pub fn add_alert(&mut self, alert: &Alert, saved_at: Time) {
         if self.records.len() >= MAX_INCIDENTS {
             self.drop_least();

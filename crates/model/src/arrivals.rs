@@ -3,7 +3,8 @@
 use std::hint::select_unpredictable;
 
 use crate::{
-    Addr, Endpoints, Fingerprint, Fragment, Narrow, Packet, Stamp, TcpHeader, Time, Tuple, Wide,
+    Addr, Birthmark, Endpoints, Fingerprint, Fragment, Narrow, Packet, Stamp, TcpHeader, Time,
+    Tuple, Wide,
 };
 
 /// The packets of a short span of time. They come source by source, in the order of the sources'
@@ -70,6 +71,7 @@ pub struct Body<'a> {
     pub len: u32,
     pub ttl: u8,
     pub tcp_header: TcpHeader<'a>,
+    pub birthmark: Birthmark,
     pub payload: &'a [u8],
 }
 
@@ -93,8 +95,8 @@ impl Bodies for Body<'_> {
 impl<'a> Body<'a> {
     #[inline(always)]
     pub fn of(packet: &Packet<'a>) -> Self {
-        let &Packet { seq, len, ttl, tcp_header, payload, .. } = packet;
-        Self { seq, len, ttl, tcp_header, payload }
+        let &Packet { seq, len, ttl, tcp_header, birthmark, payload, .. } = packet;
+        Self { seq, len, ttl, tcp_header, birthmark, payload }
     }
 }
 
@@ -139,7 +141,7 @@ impl Arrival {
             proto,
             zone,
         } = ends;
-        let &Body { seq, len, ttl, tcp_header, payload } = body;
+        let &Body { seq, len, ttl, tcp_header, birthmark, payload } = body;
         let (stamp, flags, is_header_only) =
             (self.stamp(), self.marks as u8, !self.has(mark::BODY));
         Packet {
@@ -154,6 +156,7 @@ impl Arrival {
             seq,
             ttl,
             tcp_header,
+            birthmark,
             is_header_only,
             len,
             payload,

@@ -38,6 +38,7 @@ declare_events! {
         repeated: bool = "if the client lately sent this server the same user and password",
         spoofable: bool = "unless a whole handshake has proved the client's address",
         reply_seq: u32 = "a number of the verdict's packet that a NAT keeps, or 0",
+        reply_mark: u32 = "another, from the server's IPv4 IDs and TCP timestamps, or 0",
     }
     LoginSucceeded "login_succeeded" "the server accepts credentials" {
         service: ServiceId,
@@ -47,6 +48,7 @@ declare_events! {
         spoofable: bool,
         routine: bool = "for all but one in 5 minutes of this client's logins to this account",
         reply_seq: u32,
+        reply_mark: u32,
     }
     KeyRefused "key_refused" "an SSH connection in which keys were refused closes with no login" {
         service: ServiceId,
@@ -98,6 +100,7 @@ declare_events! {
         password: Digest,
         spoofable: bool,
         reply_seq: u32,
+        reply_mark: u32,
     }
     ContactDiscounted "contact_discounted" "a `contact_missed` that is no repeat is withheld only because other address pairs were shed" {
         stray: bool,
@@ -134,6 +137,7 @@ declare_events! {
         spoofable: bool,
         routine: bool,
         reply_seq: u32,
+        reply_mark: u32,
     }
     StreamAnomaly "stream_anomaly" "an end of a TCP connection makes it uncertain which bytes the other took" {
         kind: &'a [u8] = "`\"conflict\"`, `\"late_login\"` or `\"ignored_reset\"`",
@@ -154,15 +158,15 @@ impl EventKind {
 }
 
 impl EventData<'_> {
-    /// Flows fill it in, since readers see no numbers.
+    /// A verdict's `reply_seq` and `reply_mark`. Flows fill them in, since readers see no numbers.
     #[inline(always)]
-    pub fn set_reply_seq(&mut self, seq: u32) {
-        if let Self::LoginFailed { reply_seq, .. }
-        | Self::LoginSucceeded { reply_seq, .. }
-        | Self::LoginUnpaired { reply_seq, .. }
-        | Self::LoginRedirected { reply_seq, .. } = self
-        {
-            *reply_seq = seq;
+    pub fn reply_numbers(&mut self) -> Option<(&mut u32, &mut u32)> {
+        match self {
+            Self::LoginFailed { reply_seq, reply_mark, .. }
+            | Self::LoginSucceeded { reply_seq, reply_mark, .. }
+            | Self::LoginUnpaired { reply_seq, reply_mark, .. }
+            | Self::LoginRedirected { reply_seq, reply_mark, .. } => Some((reply_seq, reply_mark)),
+            _ => None,
         }
     }
 

@@ -20,6 +20,7 @@ type Invalid = Box<dyn std::error::Error + Send + Sync>;
 pub(crate) struct Identity {
     pub role: Role,
     pub name: String,
+    issuer: String,
     pub expires: SystemTime,
 }
 
@@ -32,6 +33,7 @@ impl Identity {
         Ok(Self {
             role: role.ok_or("the certificate has no role")?.as_str()?.parse()?,
             name: name.ok_or("the certificate has no name")?.as_str()?.into(),
+            issuer: parsed.issuer().to_string(),
             expires: SystemTime::UNIX_EPOCH + Duration::from_secs(expiry_seconds),
         })
     }
@@ -72,6 +74,11 @@ impl Credential {
 
     pub fn name(&self) -> &str {
         &self.identity.name
+    }
+
+    /// The name of its authority, which no other cluster has.
+    pub fn issuer(&self) -> &str {
+        &self.identity.issuer
     }
 
     /// When peers with a correct clock begin to refuse it.

@@ -1,5 +1,5 @@
-//! Frames in a connection. Within TLS, each has its length and that of its sealed end as
-//! little-endian `u32`s, and then its other bytes. The sealed end follows bare, between two records.
+//! Frames in a connection. Within TLS, each has its length and that of its enveloped end as
+//! little-endian `u32`s, and then its other bytes. The enveloped end follows bare, between two records.
 
 use std::collections::VecDeque;
 use std::io;
@@ -9,8 +9,8 @@ use bytes::{Buf, Bytes};
 use crate::buffers::{Buffer, Buffers};
 
 const HEADER_BYTES: usize = 4;
-/// Set in the length if the frame has a sealed end. A greeting never has, so every build reads it.
-const HAS_SEALED_END: u32 = 1 << 31;
+/// Set in the length if the frame has an enveloped end. A greeting never has, so every build reads it.
+const HAS_ENVELOPED_END: u32 = 1 << 31;
 /// Charged for each queued part, so that a queue of tiny frames is bounded too.
 const PART_OVERHEAD_BYTES: usize = 64;
 
@@ -20,12 +20,12 @@ pub struct Frame {
     pub parts: Vec<Bytes>,
     /// So many bytes at the end are already encrypted, and their receiver authenticates them. The
     /// connection does neither.
-    pub sealed_bytes: usize,
+    pub enveloped_bytes: usize,
 }
 
 impl From<Vec<Bytes>> for Frame {
     fn from(parts: Vec<Bytes>) -> Self {
-        Self { parts, sealed_bytes: 0 }
+        Self { parts, enveloped_bytes: 0 }
     }
 }
 
@@ -53,20 +53,20 @@ impl Outbox {
     /// The frame's length must fit the header.
     pub fn push(&mut self, frame: Frame) {
         let length = frame.bytes();
-        let sealed = frame.sealed_bytes.min(length);
-        let header = match sealed {
+        let enveloped = frame.enveloped_bytes.min(length);
+        let header = match enveloped {
             0 => Bytes::copy_from_slice(&(length as u32).to_le_bytes()),
-            _ => [length as u32 | HAS_SEALED_END, sealed as u32]
+            _ => [length as u32 | HAS_ENVELOPED_END, enveloped as u32]
                 .map(u32::to_le_bytes)
                 .concat()
                 .into(),
         };
         self.bytes += header.len() + length;
         self.parts.push_back((Way::Tls, header));
-        let mut unsealed = length - sealed;
+        let mut within_tls = length - enveloped;
         for mut part in frame.parts {
-            let front = part.split_to(unsealed.min(part.len()));
-            unsealed -= front.len();
+            let front = part.split_to(within_tls.min(part.len()));
+            within_tls -= front.len();
             let halves = [(Way::Tls, front), (Way::Bare, part)];
             self.parts.extend(halves.into_iter().filter(|(_, half)| !half.is_empty()));
         }
@@ -126,7 +126,7 @@ pub struct Assembler {
 struct Unfinished {
     buffer: Buffer,
     filled: usize,
-    sealed_from: usize,
+    enveloped_from: usize,
     length: usize,
 }
 
@@ -142,7 +142,7 @@ impl Assembler {
 
     /// Where the socket's next bytes belong, if they are bare.
     pub fn bare_room(&mut self) -> Option<&mut [u8]> {
-        let frame = self.frame.as_mut().filter(|frame| frame.filled >= frame.sealed_from)?;
+        let frame = self.frame.as_mut().filter(|frame| frame.filled >= frame.enveloped_from)?;
         Some(&mut frame.buffer.room()[frame.filled..])
     }
 
@@ -166,11 +166,11 @@ impl Assembler {
                     self.begin(max_frame_bytes, &arrivals.buffers)?;
                     0
                 }
-                Some(frame) if frame.filled >= frame.sealed_from => {
-                    return Err(invalid("a record goes on where sealed bytes were due".into()));
+                Some(frame) if frame.filled >= frame.enveloped_from => {
+                    return Err(invalid("a record goes on where enveloped bytes were due".into()));
                 }
-                Some(Unfinished { buffer, filled, sealed_from, .. }) => {
-                    let count = bytes.len().min(*sealed_from - *filled);
+                Some(Unfinished { buffer, filled, enveloped_from, .. }) => {
+                    let count = bytes.len().min(*enveloped_from - *filled);
                     bytes.copy_to_slice(&mut buffer.room()[*filled..][..count]);
                     count
                 }
@@ -184,18 +184,20 @@ impl Assembler {
     fn begin(&mut self, max_frame_bytes: usize, buffers: &Buffers) -> io::Result<()> {
         let mut words =
             self.header.as_chunks::<HEADER_BYTES>().0.iter().map(|it| u32::from_le_bytes(*it));
-        let (length, sealed) = match (words.next(), words.next()) {
-            (Some(length @ ..HAS_SEALED_END), _) => (length as usize, 0),
-            (Some(length), Some(sealed)) => ((length - HAS_SEALED_END) as usize, sealed as usize),
+        let (length, enveloped) = match (words.next(), words.next()) {
+            (Some(length @ ..HAS_ENVELOPED_END), _) => (length as usize, 0),
+            (Some(length), Some(enveloped)) => {
+                ((length - HAS_ENVELOPED_END) as usize, enveloped as usize)
+            }
             _ => return Ok(()),
         };
         if length > max_frame_bytes {
             let why = format!("a frame of {length} bytes is over the limit, {max_frame_bytes}");
             return Err(invalid(why));
         }
-        let sealed_from = length.saturating_sub(sealed);
-        let buffer = buffers.take(length, sealed_from)?;
-        self.frame = Some(Unfinished { buffer, filled: 0, sealed_from, length });
+        let enveloped_from = length.saturating_sub(enveloped);
+        let buffer = buffers.take(length, enveloped_from)?;
+        self.frame = Some(Unfinished { buffer, filled: 0, enveloped_from, length });
         self.header.clear();
         Ok(())
     }
@@ -213,15 +215,15 @@ mod tests {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
         #[test]
-        fn frames_survive_any_cuts_and_only_their_sealed_ends_go_bare(
+        fn frames_survive_any_cuts_and_only_their_enveloped_ends_go_bare(
             sent in vec((vec(vec(any::<u8>(), 0..40), 0..4), prop_oneof![Just(0), 0..60usize]), 0..20),
             cuts in vec(1..50usize, 1..10),
         ) {
-            let (mut outbox, mut sealed, mut bare) = (Outbox::default(), Vec::new(), Vec::new());
-            for (parts, sealed_bytes) in sent.clone() {
+            let (mut outbox, mut enveloped, mut bare) = (Outbox::default(), Vec::new(), Vec::new());
+            for (parts, enveloped_bytes) in sent.clone() {
                 let whole = parts.concat();
-                sealed.extend_from_slice(&whole[whole.len().saturating_sub(sealed_bytes)..]);
-                outbox.push(Frame { parts: parts.into_iter().map(Bytes::from).collect(), sealed_bytes });
+                enveloped.extend_from_slice(&whole[whole.len().saturating_sub(enveloped_bytes)..]);
+                outbox.push(Frame { parts: parts.into_iter().map(Bytes::from).collect(), enveloped_bytes });
             }
             let (mut assembler, mut received) = (Assembler::default(), Arrivals::default());
             for &cut in cuts.iter().cycle() {
@@ -238,7 +240,7 @@ mod tests {
             }
             let whole: Vec<_> = sent.iter().map(|(parts, _)| parts.concat()).collect();
             prop_assert_eq!(received.frames, whole);
-            prop_assert_eq!((bare, outbox.memory_bytes()), (sealed, 0));
+            prop_assert_eq!((bare, outbox.memory_bytes()), (enveloped, 0));
         }
 
         #[test]

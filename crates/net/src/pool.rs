@@ -1,4 +1,4 @@
-//! An endpoint's threads. One watches its sockets and its alarm, and the others stand by.
+//! An endpoint's threads. One watches its sockets and its alarm, one stands by, and the others rest.
 //!
 //! Waking a thread costs far more than most tasks do. So the thread that wakes reads the frames
 //! and then runs the tasks that they are for, and another is woken only if that takes long.
@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
+use std::thread::Thread;
 use std::time::{Duration, Instant};
 use std::{io, mem, thread};
 
@@ -58,6 +59,10 @@ struct State {
     alarm: Option<Instant>,
     /// Whether the timer runs that wakes a thread which stands by.
     help_is_called: bool,
+    /// Only one waits for that timer, which would wake them all.
+    has_standby: bool,
+    /// The last one is woken first, since its heap and stack are warm.
+    resting: Vec<Thread>,
     threads: usize,
     has_stopped: bool,
 }
@@ -188,10 +193,7 @@ impl Pool {
                 self.run(&mut state, id, now);
             } else if state.is_watched {
                 self.set_alarm(&mut state, now);
-                let stand_by = || rustix::io::read(&self.help_timer, &mut [0; 8]);
-                if MutexGuard::unlocked(&mut state, stand_by).is_ok() {
-                    state.help_is_called = false;
-                }
+                self.stand_by(&mut state);
             } else {
                 if mem::take(&mut state.help_is_called) {
                     ring_after(&self.help_timer, NEVER);
@@ -206,8 +208,21 @@ impl Pool {
                 }
             }
         }
-        // Each thread wakes the next.
+        state.resting.drain(..).for_each(|thread| thread.unpark());
         [&self.timer, &self.help_timer].into_iter().for_each(|it| ring_after(it, Duration::ZERO));
+    }
+
+    fn stand_by(&self, state: &mut MutexGuard<State>) {
+        if mem::replace(&mut state.has_standby, true) {
+            let me = thread::current();
+            state.resting.push(me.clone());
+            MutexGuard::unlocked(state, thread::park);
+            return state.resting.retain(|thread| thread.id() != me.id());
+        }
+        if MutexGuard::unlocked(state, || rustix::io::read(&self.help_timer, &mut [0; 8])).is_ok() {
+            state.help_is_called = false;
+        }
+        state.has_standby = false;
     }
 
     fn run(&self, state: &mut MutexGuard<State>, id: TaskId, now: Instant) {
@@ -243,6 +258,9 @@ impl Pool {
             let at = state.needs_thread_at(now).into_iter().fold(now + HELP_AFTER, Instant::min);
             state.help_is_called = true;
             ring_after(&self.help_timer, at.saturating_duration_since(now));
+            if !state.has_standby {
+                state.resting.pop().inspect(Thread::unpark);
+            }
         }
     }
 }

@@ -24,7 +24,7 @@ use crate::tls::{Configs, KEEPER_NAME, PROTOCOL};
 const WRITE_BYTES: usize = 256 << 10;
 /// Within a large frame, the reader sleeps until this much has arrived.
 const MAX_WAKE_BYTES: usize = 8 << 20;
-/// Sealed bytes that come with their frame's header are copied twice.
+/// Enveloped bytes that come with their frame's header are copied twice.
 const FIRST_READ_BYTES: usize = 32 << 10;
 /// More than rustls can hold of an unfinished record.
 const RECORD_BYTES: usize = 19 << 10;

@@ -83,7 +83,7 @@ pub fn make_private(dir: &Path) -> Result<(), Error> {
 }
 
 /// Returns the folders that it has made.
-pub(crate) fn make_private_unsynced(dir: &Path) -> Result<Vec<&Path>, Error> {
+pub fn make_private_unsynced(dir: &Path) -> Result<Vec<&Path>, Error> {
     let missing = dir.ancestors().take_while(|up| *up != "" && !up.exists()).collect();
     let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(dir);
     made.map(|()| missing).map_err(|error| Error::Folder { path: dir.into(), error })
@@ -92,7 +92,7 @@ pub(crate) fn make_private_unsynced(dir: &Path) -> Result<Vec<&Path>, Error> {
 impl Access {
     pub const LOCAL_SETTINGS: &str = "local.json";
 
-    pub(crate) fn new(dir: &Path, seeds: Vec<Address>) -> Self {
+    pub fn new(dir: &Path, seeds: Vec<Address>) -> Self {
         Self { dir: dir.into(), seeds, learnt: Arc::default() }
     }
 

@@ -13,6 +13,7 @@ use seine_rules::RuleSet;
 
 use crate::driver::{Driver, TURN, now, random};
 use crate::silence::{explain, why_silent};
+use crate::stopwatch::Stopwatch;
 use crate::{Access, Error};
 
 const ASK_EVERY: Duration = Duration::from_millis(25);
@@ -41,11 +42,7 @@ impl Patience {
     }
 
     /// Returns the reason once the limit has passed.
-    pub(crate) fn bear(
-        &mut self,
-        waited: Duration,
-        why: impl FnOnce() -> String,
-    ) -> Result<(), String> {
+    pub fn bear(&mut self, waited: Duration, why: impl FnOnce() -> String) -> Result<(), String> {
         if self.limit.is_some_and(|limit| waited > limit) {
             return Err(why());
         } else if waited < SAY_AFTER {
@@ -73,7 +70,7 @@ impl Client {
         Ok(Self { driver: Driver::dialing(Box::new(operator), access)?, patience })
     }
 
-    pub(crate) fn access(&self) -> &Access {
+    pub fn access(&self) -> &Access {
         &self.driver.wire.access
     }
 
@@ -82,7 +79,7 @@ impl Client {
         self.operator().watch_for_restore(random());
     }
 
-    pub(crate) fn operator(&mut self) -> &mut Operator {
+    pub fn operator(&mut self) -> &mut Operator {
         &mut self.driver.actor
     }
 
@@ -98,7 +95,7 @@ impl Client {
         ask(&mut self.driver.actor);
         self.driver.actor.stop_survey();
         self.driver.wake();
-        let began = Instant::now();
+        let mut watch = Stopwatch::start();
         loop {
             self.driver.turn(TURN);
             if let Some(reply) = self.driver.actor.poll() {
@@ -107,13 +104,13 @@ impl Client {
             }
             check()?;
             let survey = self.driver.actor.survey(now());
-            if survey.is_none() && began.elapsed() > SURVEY_AFTER {
+            if survey.is_none() && watch.waited() > SURVEY_AFTER {
                 self.driver.actor.start_survey(&[]);
                 self.driver.wake();
             }
             let survey = survey.and_then(Result::ok).unwrap_or_default();
             let why = || explain(&survey, &self.driver.wire);
-            self.patience.bear(began.elapsed(), why).map_err(Error::Unreachable)?;
+            self.patience.bear(watch.waited(), why).map_err(Error::Unreachable)?;
         }
     }
 
@@ -132,7 +129,7 @@ impl Client {
     ) -> Result<Survey, Error> {
         self.driver.actor.start_survey(lost);
         self.driver.wake();
-        let began = Instant::now();
+        let mut watch = Stopwatch::start();
         loop {
             self.driver.turn(TURN);
             let survey = self.driver.actor.survey(now()).transpose().map_err(Error::Denied)?;
@@ -142,7 +139,7 @@ impl Client {
                 return Ok(survey);
             }
             let why = || explain(&survey, &self.driver.wire);
-            self.patience.bear(began.elapsed(), why).map_err(gave_up)?;
+            self.patience.bear(watch.waited(), why).map_err(gave_up)?;
         }
     }
 
@@ -216,7 +213,7 @@ impl Client {
     }
 
     /// `None` if the cluster no longer has it.
-    pub(crate) fn list(&mut self, hash: &ListHash) -> Result<Option<List>, Error> {
+    pub fn list(&mut self, hash: &ListHash) -> Result<Option<List>, Error> {
         let mut start = Vec::new();
         while let Reply::ListPiece(Some(piece)) = self.ask(|it| it.ask_list(hash, start.len()))? {
             if let Some(list) = piece.join(&mut start).map_err(|_| unexpected())? {
@@ -278,7 +275,7 @@ fn gave_up(why: String) -> Error {
     Error::Other(format!("gave up waiting: {why}"))
 }
 
-pub(crate) fn unexpected() -> Error {
+pub fn unexpected() -> Error {
     Error::Other(
         "the cluster gave an answer of the wrong kind; do its version and ours agree?".into(),
     )
@@ -324,14 +321,14 @@ impl Alerts {
 
     /// The same, with how far the search has come.
     pub fn next_step(&mut self) -> Result<Option<Page>, Error> {
-        let began = Instant::now();
+        let mut watch = Stopwatch::start();
         self.driver.wake();
         while !self.driver.actor.is_done() {
             if let Some(page) = self.driver.actor.poll() {
                 self.driver.wire.access.learn(self.driver.actor.keepers());
                 return page.map(Some).map_err(Error::Denied);
             }
-            wait_a_turn(&mut self.driver, &mut self.patience, began)?;
+            wait_a_turn(&mut self.driver, &mut self.patience, &mut watch)?;
         }
         Ok(None)
     }
@@ -356,13 +353,13 @@ impl ProvisionalAlerts {
 
     /// At the end of the stream, it gives an empty page a few times a second.
     pub fn next_page(&mut self) -> Result<ProvisionalPage, Error> {
-        let began = Instant::now();
+        let mut watch = Stopwatch::start();
         self.driver.wake();
         loop {
             if let Some(page) = self.driver.actor.poll() {
                 return page.map_err(Error::Denied);
             }
-            wait_a_turn(&mut self.driver, &mut self.patience, began)?;
+            wait_a_turn(&mut self.driver, &mut self.patience, &mut watch)?;
         }
     }
 }
@@ -370,9 +367,9 @@ impl ProvisionalAlerts {
 fn wait_a_turn<A: Actor>(
     driver: &mut Driver<A>,
     patience: &mut Patience,
-    began: Instant,
+    watch: &mut Stopwatch,
 ) -> Result<(), Error> {
     driver.turn(TURN);
     driver.check_build()?;
-    patience.bear(began.elapsed(), || why_silent(&driver.wire)).map_err(Error::Unreachable)
+    patience.bear(watch.waited(), || why_silent(&driver.wire)).map_err(Error::Unreachable)
 }

@@ -1,7 +1,5 @@
 //! A blocking client for an analyst's questions and decisions, and for backups.
 
-use std::time::Instant;
-
 use bytes::Bytes;
 use seine_cluster::{Analyst, Answer, BackupPart, BackupQuery, Export, Question};
 use seine_incidents::{Blocked, Decision, Incident, Listing, Refusal, Selection, Silence};
@@ -10,6 +8,7 @@ use seine_model::Time;
 use crate::client::unexpected;
 use crate::driver::{Driver, TURN, random};
 use crate::silence::why_silent;
+use crate::stopwatch::Stopwatch;
 use crate::{Access, Error, Patience};
 
 pub struct Desk {
@@ -104,7 +103,7 @@ impl Desk {
     }
 
     fn answer(&mut self) -> Result<Answer, Error> {
-        let began = Instant::now();
+        let mut watch = Stopwatch::start();
         self.driver.wake();
         loop {
             self.driver.turn(TURN);
@@ -112,7 +111,7 @@ impl Desk {
                 return answer.map_err(Error::Denied);
             }
             let why = || why_silent(&self.driver.wire);
-            self.patience.bear(began.elapsed(), why).map_err(Error::Unreachable)?;
+            self.patience.bear(watch.waited(), why).map_err(Error::Unreachable)?;
         }
     }
 }

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::RwLock;
 use seine_cluster::status::RefusedPeer;
-use seine_cluster::{Actor, Address, EARLY, Input, Machine, Message, Now, Outbox, Peer};
+use seine_cluster::timing;
+use seine_cluster::{Actor, Address, EARLY, Input, KeeperInfo, Message, Now, Outbox, Peer};
 use seine_net::{
     ConnectionId, Endpoint, Frame, Greeting, Incoming, OtherBuild, Role, Task, max_frame_bytes,
 };
@@ -20,9 +21,9 @@ use crate::vitals::Publisher;
 use crate::{Access, Error, program};
 
 /// Longer than any long poll, so no keeper of this build is within reach.
-const ALONE_AFTER: Duration = Duration::from_millis(700);
+const ALONE_AFTER: Duration = Duration::from_millis(timing::SECOND_POLL_ANSWERED);
 const CLOCKS_READ_WITHIN: Duration = Duration::from_micros(5);
-const MOST_CLOCK_READS: u32 = 4;
+pub const MOST_CLOCK_READS: u32 = 4;
 /// Stands for the connection from a keeper to itself. No real one has this id.
 const OWN_CONNECTION: ConnectionId = 0;
 /// A larger frame is worth a write of its own.
@@ -33,34 +34,13 @@ pub fn random() -> u64 {
     getrandom::u64().expect("the system gives random numbers")
 }
 
-pub(crate) fn uptime() -> Duration {
+pub fn uptime() -> Duration {
     static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
     STARTED.elapsed()
 }
 
-pub(crate) fn machine() -> Machine {
-    // A time namespace has an uptime of its own.
-    let names = ["/proc/sys/kernel/random/boot_id", "/proc/self/timens_offsets"];
-    let boot_id = match names.map(std::fs::read) {
-        [Ok(boot), offsets] => {
-            let sum = |bytes: &[u8]| u64::from(crc32fast::hash(bytes));
-            sum(&boot) << 32 | sum(&offsets.unwrap_or_default())
-        }
-        _ => random(),
-    };
-    // A delay between the two readings only makes this less.
-    let uptime_before = |_| {
-        let machine = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
-        Duration::try_from(machine).unwrap_or_default().saturating_sub(uptime())
-    };
-    Machine {
-        boot_id,
-        uptime_before: (0..MOST_CLOCK_READS).map(uptime_before).max().unwrap_or_default(),
-    }
-}
-
 /// Reads again if the thread was preempted between the clocks, which would look like their jump.
-pub(crate) fn now() -> Now {
+pub fn now() -> Now {
     let mut tries = 0;
     loop {
         let now = Now { uptime: uptime(), wall: seine_detect::wall_clock() };
@@ -73,7 +53,7 @@ pub(crate) fn now() -> Now {
 
 /// A process's connections, which its actors share.
 #[derive(Clone)]
-pub(crate) struct Wire {
+pub struct Wire {
     pub access: Access,
     endpoint: Endpoint,
     dialed: Arc<RwLock<HashMap<Address, ConnectionId>>>,
@@ -191,30 +171,39 @@ impl Outbox for Wire {
         self.pass_on(to, parts.into(), false);
     }
 
-    fn send_sealed(&mut self, to: Peer, parts: Vec<Bytes>, sealed_bytes: usize) {
-        self.pass_on(to, Frame { parts, sealed_bytes }, false);
+    fn send_enveloped(&mut self, to: Peer, parts: Vec<Bytes>, enveloped_bytes: usize) {
+        self.pass_on(to, Frame { parts, enveloped_bytes }, false);
     }
 
     fn max_frame_bytes(&self) -> usize {
         self.max_frame_bytes
     }
+
+    fn load_recollection(&mut self) -> Option<Vec<KeeperInfo>> {
+        matches!(self.endpoint.role(), Role::Ingress | Role::Operator)
+            .then(|| self.access.load_recollection())
+    }
+
+    fn save_recollection(&mut self, keepers: &[KeeperInfo]) {
+        self.access.save_recollection(keepers);
+    }
 }
 
 pub struct Driver<A: ?Sized> {
     pub actor: Box<A>,
-    pub(crate) wire: Wire,
+    pub wire: Wire,
     inputs: Inputs,
     due: Duration,
     heard_at: Duration,
     /// Whether a cluster of this build has ever answered.
-    pub(crate) was_admitted: bool,
+    pub was_admitted: bool,
     warned_at: Duration,
     seeded_at: Duration,
     publisher: Publisher,
 }
 
 impl<A: Actor + ?Sized> Driver<A> {
-    pub(crate) fn new(actor: Box<A>, wire: Wire, inputs: Inputs) -> Self {
+    pub fn new(actor: Box<A>, wire: Wire, inputs: Inputs) -> Self {
         Self {
             actor,
             wire,
@@ -280,7 +269,7 @@ impl<A: Actor + ?Sized> Driver<A> {
         outcome
     }
 
-    pub(crate) fn time_to_turn(&self) -> Duration {
+    pub fn time_to_turn(&self) -> Duration {
         self.due.saturating_sub(uptime())
     }
 
@@ -354,7 +343,7 @@ impl<A: Actor + ?Sized> Driver<A> {
 }
 
 /// How soon a node notices a signal. It is longer than control holds a watch, so it costs no wake-up.
-const NODE_TURN: Duration = Duration::from_millis(500);
+const NODE_TURN: Duration = Duration::from_millis(timing::POLL + 200);
 
 /// How soon a loop notices a signal.
-pub(crate) const TURN: Duration = Duration::from_millis(200);
+pub const TURN: Duration = Duration::from_millis(200);

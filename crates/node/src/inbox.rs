@@ -24,12 +24,12 @@ struct Queued {
 }
 
 #[derive(Clone)]
-pub(crate) struct Inbox {
+pub struct Inbox {
     sender: Sender<(Duration, Input)>,
     queued: Arc<Queued>,
 }
 
-pub(crate) struct Inputs {
+pub struct Inputs {
     receiver: Receiver<(Duration, Input)>,
     queued: Arc<Queued>,
 }
@@ -60,7 +60,7 @@ impl Inputs {
         self.queued.task.get_or_init(|| task);
     }
 
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.queued.inputs.load(Relaxed)
     }
 

@@ -1,7 +1,8 @@
 //! The keepers that may have a cluster's data when its founders have none.
 //!
 //! A running founder lists them in its access folder. The operator's folder lists each one that it
-//! has granted or seen, and passes them on to any new folder for a founder.
+//! has granted or seen, and passes them on to any new folder for a founder. The folders of
+//! operators and ingresses also recall those that they have seen with data.
 
 use std::path::Path;
 
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Access, Error, files};
 
 const FILE: &str = "later-keepers.json";
+const RECALLED: &str = "recalled-keepers.json";
 
 #[derive(Serialize, Deserialize)]
 struct LaterKeepers {
@@ -21,18 +23,40 @@ struct LaterKeepers {
 }
 
 pub(crate) fn load(dir: &Path, cluster: u64) -> Vec<KeeperInfo> {
-    let saved = files::read_versioned::<LaterKeepers>(&dir.join(FILE)).ok();
-    saved.filter(|saved| saved.cluster == cluster).map_or(Vec::new(), |it| it.keepers)
+    read(&dir.join(FILE), cluster)
 }
 
 pub(crate) fn save(dir: &Path, cluster: u64, keepers: Vec<KeeperInfo>) -> Result<(), Error> {
-    if load(dir, cluster) == keepers {
+    write(&dir.join(FILE), cluster, keepers)
+}
+
+fn read(path: &Path, cluster: u64) -> Vec<KeeperInfo> {
+    let saved = files::read_versioned::<LaterKeepers>(path).ok();
+    saved.filter(|saved| saved.cluster == cluster).map_or(Vec::new(), |it| it.keepers)
+}
+
+fn write(path: &Path, cluster: u64, keepers: Vec<KeeperInfo>) -> Result<(), Error> {
+    if read(path, cluster) == keepers {
         return Ok(());
     }
-    files::write_versioned(&dir.join(FILE), &LaterKeepers { cluster, keepers })
+    files::write_versioned(path, &LaterKeepers { cluster, keepers })
 }
 
 impl Access {
+    pub(crate) fn load_recollection(&self) -> Vec<KeeperInfo> {
+        read(&self.dir.join(RECALLED), self.issuer())
+    }
+
+    pub(crate) fn save_recollection(&self, keepers: &[KeeperInfo]) {
+        // The folder may be one where nothing can be written.
+        _ = write(&self.dir.join(RECALLED), self.issuer(), keepers.into());
+    }
+
+    /// It stands for the cluster, since another one's files may be copied over this folder.
+    fn issuer(&self) -> u64 {
+        self.credential().map_or(0, |it| crc32fast::hash(it.issuer().as_bytes()).into())
+    }
+
     /// Notes the keepers that now hold data, also in the founders' folders that `seine init` has left
     /// here, since a rebuilt machine may get its own from there again.
     pub fn note_holders(&self, holders: &[KeeperInfo], removed: Option<&str>) {

@@ -31,27 +31,30 @@ struct Record {
 #[serde(untagged)]
 enum Stored {
     /// A record's JSON, encrypted, in Base64.
-    Sealed { sealed: String },
+    Encrypted {
+        #[serde(rename = "sealed")]
+        encrypted: String,
+    },
     /// Before format 5.
     Clear(Record),
 }
 
 impl Stored {
-    fn seal(record: &Record, keys: &Keyring) -> Self {
+    fn encrypt(record: &Record, keys: &Keyring) -> Self {
         let json = serde_json::to_vec(record).expect("it is only text");
-        Self::Sealed { sealed: BASE64_STANDARD.encode(keys.encrypt_file(FOLDER, &json)) }
+        Self::Encrypted { encrypted: BASE64_STANDARD.encode(keys.encrypt_file(FOLDER, &json)) }
     }
 
     fn is_under_newest(&self, keys: &Keyring) -> bool {
-        let Self::Sealed { sealed } = self else { return false };
-        let header = BASE64_STANDARD.decode(sealed).ok().and_then(|file| Header::parse(&file));
+        let Self::Encrypted { encrypted } = self else { return false };
+        let header = BASE64_STANDARD.decode(encrypted).ok().and_then(|file| Header::parse(&file));
         header.is_some_and(|header| keys.is_newest(header))
     }
 
     fn open(self, keys: Option<&Keyring>) -> Option<Record> {
         match self {
-            Self::Sealed { sealed } => {
-                let file = BASE64_STANDARD.decode(sealed).ok()?;
+            Self::Encrypted { encrypted } => {
+                let file = BASE64_STANDARD.decode(encrypted).ok()?;
                 serde_json::from_slice(&keys?.decrypt_file(FOLDER, &file).ok()??).ok()
             }
             Self::Clear(record) => Some(record),
@@ -88,7 +91,7 @@ pub(crate) fn record(
     let layout = layout_of(rules).map_err(Error::Other)?;
     fs::create_dir_all(&folder).and_then(|()| seine_files::sync_name(&folder)).at(&folder)?;
     let record = Record { build: build().into(), rules: rules.clone(), layout };
-    guarded::write(&path, &Stored::seal(&record, keys))?;
+    guarded::write(&path, &Stored::encrypt(&record, keys))?;
     let is_old = |(earlier, _): &(u32, _)| version.saturating_sub(*earlier) >= KEPT_VERSIONS;
     records(data).into_iter().filter(is_old).try_for_each(|(_, at)| fs::remove_file(&at).at(&at))
 }
@@ -100,7 +103,7 @@ pub(crate) fn renew(data: &Path, keys: &Keyring) -> Result<(), Error> {
         let stored = guarded::read::<Stored>(&path).ok();
         let renewed = stored.and_then(|stored| match stored.is_under_newest(keys) {
             true => Some(stored),
-            false => Some(Stored::seal(&stored.open(Some(keys))?, keys)),
+            false => Some(Stored::encrypt(&stored.open(Some(keys))?, keys)),
         });
         match renewed {
             Some(stored) => guarded::write(&path, &stored)?,

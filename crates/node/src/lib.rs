@@ -1,23 +1,23 @@
 //! Runs the cluster's logic on threads, sockets and disks.
 
-mod access;
-mod client;
+pub mod access;
+pub mod client;
 mod desk;
-mod driver;
+pub mod driver;
 mod error;
 pub mod files;
 mod guarded;
-mod inbox;
-mod ingest;
+pub mod inbox;
 mod keeper;
 mod later_keepers;
 mod layouts;
 pub mod memory;
 mod memos;
 pub mod program;
-mod silence;
+pub mod silence;
 mod start_mark;
-mod thread_pool;
+mod stopwatch;
+pub mod thread_pool;
 pub mod vitals;
 mod worker;
 
@@ -26,10 +26,6 @@ pub use client::{Alerts, Client, Patience, ProvisionalAlerts, problems};
 pub use desk::Desk;
 pub use driver::{Driver, random};
 pub use error::{At, Error};
-pub use ingest::{
-    IngestEvent, IngestOptions, Ingested, Interface, Roster, Schedule, Signals, Sources, ingest,
-    taps_of,
-};
 pub use keeper::{check_keeper, run_keeper, saved_holder};
 pub use layouts::check_layouts;
 pub use silence::describe_keepers;

@@ -5,7 +5,7 @@ use seine_cluster::{Survey, SurveyedKeeper};
 use crate::driver::Wire;
 
 /// Without a survey, only the connections tell anything.
-pub(crate) fn why_silent(wire: &Wire) -> String {
+pub fn why_silent(wire: &Wire) -> String {
     if let Some(why) = other_builds(wire) {
         return why;
     }

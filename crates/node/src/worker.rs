@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
+use seine_cluster::timing;
 use seine_cluster::{Clocks, EARLY, MemoryLimit, WorkerNode, WorkerOptions};
 use seine_net::Task;
 
@@ -15,7 +16,7 @@ use crate::{Access, Error};
 /// After this, a stopping node leaves its shards to be recovered like those of a lost one.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(30);
 /// Longer than control holds a watch, so only a node that is held up is woken for it.
-const LOOK_EVERY: Duration = Duration::from_millis(320);
+const LOOK_EVERY: Duration = Duration::from_millis(timing::POLL + 20);
 
 fn cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()

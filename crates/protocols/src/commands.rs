@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::PasswordKey;
 use crate::credentials::{Password, extend_user};
-use crate::lines::{is_blank, next_piece};
+use crate::lines::{is_blank, next_piece, take_until};
 use crate::sasl::Sasl;
 
 /// Only the dot that ends a message is shorter.
@@ -25,11 +25,40 @@ pub(crate) struct Grammar {
 
 impl Grammar {
     /// A line can be two bytes long, so this takes no branch for each verb.
-    fn find(&self, verb: &[u8]) -> Option<usize> {
-        let wanted = Some(word(verb)).filter(|&word| word != 0)?;
-        let matches = self.words.iter().zip(0u8..).map(|(&word, at)| u8::from(word == wanted) * at);
+    #[inline(always)]
+    fn find(&self, verb: Verb) -> Option<usize> {
+        let matches =
+            self.words.iter().zip(0u8..).map(|(&word, at)| u8::from(word == verb.word) * at);
         let at = usize::from(matches.fold(0, u8::max));
-        (self.verbs.get(at)?.0.as_bytes() == verb).then_some(at)
+        ((*self.words.get(at)?, self.verbs.get(at)?.0.len()) == (verb.word, verb.len)).then_some(at)
+    }
+}
+
+/// As much of one as has come. It is saved as its bytes.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "Vec<u8>", into = "Vec<u8>")]
+struct Verb {
+    word: u64,
+    len: usize,
+}
+
+impl Verb {
+    #[inline(always)]
+    fn push(&mut self, byte: u8) {
+        *self =
+            Self { word: self.word << 8 | u64::from(byte.to_ascii_uppercase()), len: self.len + 1 };
+    }
+}
+
+impl From<Vec<u8>> for Verb {
+    fn from(bytes: Vec<u8>) -> Self {
+        Self { word: word(&bytes), len: bytes.len().min(MAX_VERB_BYTES) }
+    }
+}
+
+impl From<Verb> for Vec<u8> {
+    fn from(Verb { word, len }: Verb) -> Self {
+        word.to_be_bytes()[MAX_VERB_BYTES - len..].into()
     }
 }
 
@@ -101,7 +130,7 @@ pub(crate) struct Commands {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Place {
-    Verb(Vec<u8>),
+    Verb(Verb),
     /// After the verb with this index in the grammar.
     Argument {
         verb: u8,
@@ -113,7 +142,7 @@ enum Place {
 
 impl Default for Place {
     fn default() -> Self {
-        Self::Verb(Vec::new())
+        Self::Verb(Verb::default())
     }
 }
 
@@ -139,13 +168,14 @@ impl Commands {
             }
         }
         let returns = piece.iter().rev().take_while(|&&byte| byte == b'\r').count();
-        for (index, part) in piece[..piece.len() - returns].split(|&byte| byte == b'\r').enumerate()
-        {
-            self.returns = self.returns.saturating_add((index > 0).into());
+        let mut text = &piece[..piece.len() - returns];
+        while !text.is_empty() {
+            let (part, has_return) = take_until(b'\r', &mut text);
             if !part.is_empty() {
                 (0..std::mem::take(&mut self.returns)).for_each(|_| self.read(b"\r", grammar, key));
                 self.read(part, grammar, key);
             }
+            self.returns = self.returns.saturating_add(has_return.into());
         }
         self.returns = self.returns.saturating_add(returns.try_into().unwrap_or(u8::MAX));
         if !ends_line {
@@ -172,13 +202,19 @@ impl Commands {
             self.shape = Shape::Plain;
         }
         while let Place::Verb(verb) = &mut self.place {
+            while let [byte @ b'!'..FIRST_TELNET_COMMAND, rest @ ..] = bytes
+                && verb.len < MAX_VERB_BYTES
+            {
+                verb.push(*byte);
+                bytes = rest;
+            }
             match bytes.split_off_first() {
                 None => return,
                 Some(FIRST_TELNET_COMMAND..) => self.shape = Shape::Spaced,
-                Some(&byte) if is_blank(byte) && verb.is_empty() => self.shape = Shape::Spaced,
+                Some(&byte) if is_blank(byte) && verb.len == 0 => self.shape = Shape::Spaced,
                 Some(&byte) if is_blank(byte) => self.end_verb(grammar),
-                Some(_) if verb.len() == MAX_VERB_BYTES => self.place = Place::Unknown,
-                Some(byte) => verb.push(byte.to_ascii_uppercase()),
+                Some(_) if verb.len == MAX_VERB_BYTES => self.place = Place::Unknown,
+                Some(&byte) => verb.push(byte),
             }
         }
         let Place::Argument { is_start, argument, .. } = &mut self.place else { return };
@@ -191,7 +227,7 @@ impl Commands {
 
     fn end_verb(&mut self, grammar: &Grammar) {
         let Place::Verb(verb) = &self.place else { return };
-        self.place = grammar.find(verb).map_or(Place::Unknown, |index| Place::Argument {
+        self.place = grammar.find(*verb).map_or(Place::Unknown, |index| Place::Argument {
             verb: index as u8,
             is_start: true,
             argument: Argument::new(grammar.verbs[index].1),
@@ -200,8 +236,9 @@ impl Commands {
 
     /// A line that is no command may be a password, so its start is not held.
     fn forget_unknown_verb(&mut self, grammar: &Grammar) {
-        if let Place::Verb(verb) = &self.place
-            && !grammar.verbs.iter().any(|known| known.0.as_bytes().starts_with(verb))
+        if let Place::Verb(verb) = self.place
+            && let start = Vec::from(verb)
+            && !grammar.verbs.iter().any(|known| known.0.as_bytes().starts_with(&start))
         {
             self.place = Place::Unknown;
         }
@@ -223,10 +260,9 @@ impl Commands {
 
     pub fn heap_bytes(&self) -> usize {
         match &self.place {
-            Place::Verb(verb) => verb.len(),
             Place::Argument { argument: Argument::Sasl(sasl), .. } => sasl.boxed_bytes(),
             Place::Argument { argument, .. } => argument.text().len(),
-            Place::Unknown => 0,
+            Place::Verb(_) | Place::Unknown => 0,
         }
     }
 }
@@ -269,7 +305,7 @@ mod tests {
     fn a_verb_is_found_only_by_its_own_bytes() {
         const GRAMMAR: &super::Grammar = grammar!("A", "BC", "STARTTLS");
         let verbs = ["A", "BC", "STARTTLS", "", "B", "\0A", "\0BC", "BC\0"];
-        let found = verbs.map(|verb| GRAMMAR.find(verb.as_bytes()));
+        let found = verbs.map(|verb| GRAMMAR.find(Vec::from(verb).into()));
         assert_eq!(found, [Some(0), Some(1), Some(2), None, None, None, None, None]);
     }
 }

@@ -29,8 +29,14 @@ impl Credentials {
 
     pub fn redirected(&self, service: Service) -> Finding<'_> {
         let (service, user, password) = (service.into(), &*self.user, self.password);
-        let data =
-            EventData::LoginRedirected { service, user, password, spoofable: false, reply_seq: 0 };
+        let data = EventData::LoginRedirected {
+            service,
+            user,
+            password,
+            spoofable: false,
+            reply_seq: 0,
+            reply_mark: 0,
+        };
         Finding { data, from_client: false }
     }
 
@@ -45,6 +51,7 @@ impl Credentials {
             spoofable,
             routine,
             reply_seq: 0,
+            reply_mark: 0,
         };
         Finding { data, from_client: false }
     }

@@ -58,16 +58,30 @@ impl Lines {
 }
 
 /// Takes bytes up to a line feed and that too, and says whether there was one.
+#[inline(always)]
 pub(crate) fn next_piece<'a>(bytes: &mut &'a [u8]) -> (&'a [u8], bool) {
-    let end = memchr::memchr(b'\n', bytes);
+    take_until(b'\n', bytes)
+}
+
+/// The same for any byte.
+#[inline(always)]
+pub(crate) fn take_until<'a>(last: u8, bytes: &mut &'a [u8]) -> (&'a [u8], bool) {
+    // A search takes long to start, and short pieces cost most for their bytes.
+    const NEAR_BYTES: usize = 16;
+    let near = run_of(&bytes[..bytes.len().min(NEAR_BYTES)], |byte| byte != last);
+    let end = match near {
+        NEAR_BYTES => memchr::memchr(last, bytes),
+        _ => (near < bytes.len()).then_some(near),
+    };
     let piece = &bytes[..end.unwrap_or(bytes.len())];
     *bytes = &bytes[end.map_or(bytes.len(), |end| end + 1)..];
     (piece, end.is_some())
 }
 
 /// White space as C knows it, which is how most servers split a line.
+#[inline(always)]
 pub(crate) fn is_blank(byte: u8) -> bool {
-    matches!(byte, b' ' | b'\t'..=b'\r')
+    (byte == b' ') | (byte.wrapping_sub(b'\t') <= b'\r' - b'\t')
 }
 
 /// How many of the first bytes pass `test`, which must have no branches.
@@ -94,7 +108,9 @@ pub(crate) fn is_graphic(byte: u8) -> bool {
 
 /// Whether `words` are in `text`, in either case.
 pub(crate) fn contains(text: &[u8], words: &str) -> bool {
-    text.windows(words.len()).any(|window| window.eq_ignore_ascii_case(words.as_bytes()))
+    let Some(first) = words.bytes().next() else { return true };
+    memchr::memchr2_iter(first.to_ascii_lowercase(), first.to_ascii_uppercase(), text)
+        .any(|at| after(&text[at..], words).is_some())
 }
 
 fn truncate(line: &mut Cow<[u8]>, len: usize) {

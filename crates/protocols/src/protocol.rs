@@ -246,6 +246,7 @@ impl<'a> Finding<'a> {
                 spoofable,
                 routine: false,
                 reply_seq: 0,
+                reply_mark: 0,
             },
             false => EventData::LoginFailed {
                 service,
@@ -254,6 +255,7 @@ impl<'a> Finding<'a> {
                 repeated,
                 spoofable,
                 reply_seq: 0,
+                reply_mark: 0,
             },
         };
         Self { data, from_client: false }

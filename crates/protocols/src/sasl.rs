@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::PasswordKey;
 use crate::base64::Decoder;
 use crate::credentials::{Credentials, Password, extend_user};
-use crate::lines::is_blank;
+use crate::lines::{is_blank, run_of};
 use crate::ntlm::Ntlm;
 
 /// RFC 4422 allows no longer name.
@@ -53,7 +53,9 @@ fn mechanism(name: &[u8]) -> u8 {
         let len = if known.ends_with('-') { known.len().min(name.len()) } else { name.len() };
         name[..len].eq_ignore_ascii_case(known.as_bytes())
     };
-    MECHANISMS.iter().take_while(|(known, _)| !is_named(known)).count() as u8
+    let first = name.first().map(u8::to_ascii_uppercase);
+    let is_other = |known: &str| known.bytes().next() != first || !is_named(known);
+    MECHANISMS.iter().take_while(|(known, _)| is_other(known)).count() as u8
 }
 
 pub(crate) fn is_mechanism(name: &[u8]) -> bool {
@@ -114,23 +116,25 @@ impl Sasl {
     }
 
     /// Reads part of a line.
-    pub fn read(&mut self, bytes: &[u8], key: PasswordKey) {
+    pub fn read(&mut self, mut bytes: &[u8], key: PasswordKey) {
         if self.responses >= MAX_RESPONSES {
             return;
         }
-        for &byte in bytes {
-            match self.mechanism {
-                None if !is_blank(byte) => {
-                    self.name.extend((self.name.len() <= MAX_NAME_BYTES).then_some(byte));
-                }
-                None => self.end_name(),
-                Some(_) if is_blank(byte) => {}
-                Some(_) => {
-                    self.is_cancelled |=
-                        !std::mem::replace(&mut self.is_in_response, true) && byte == b'*';
-                    self.decoder.push(byte).into_iter().for_each(|byte| self.decoded(byte, key));
-                }
+        while self.mechanism.is_none() {
+            let len = run_of(bytes, |byte| !is_blank(byte));
+            let part = &bytes[..len.min((MAX_NAME_BYTES + 1).saturating_sub(self.name.len()))];
+            let Some(rest) = bytes.get(len + 1..) else { return self.name.extend(part) };
+            if self.name.is_empty() && len > 0 {
+                self.mechanism = Some(mechanism(part));
+            } else {
+                self.name.extend(part);
+                self.end_name();
             }
+            bytes = &rest[run_of(rest, is_blank)..];
+        }
+        for &byte in bytes.iter().filter(|&&byte| !is_blank(byte)) {
+            self.is_cancelled |= !std::mem::replace(&mut self.is_in_response, true) && byte == b'*';
+            self.decoder.push(byte).into_iter().for_each(|byte| self.decoded(byte, key));
         }
     }
 

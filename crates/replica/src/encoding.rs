@@ -5,6 +5,7 @@ use serde::Serialize;
 
 /// Below this, a copy is cheaper than one more part.
 const COPY_BELOW_BYTES: usize = 1024;
+const USUAL_HEAD_BYTES: usize = 64;
 
 #[derive(Default)]
 pub struct BytesList {
@@ -38,5 +39,6 @@ impl BytesList {
 }
 
 pub fn serialize(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("numbers and lists always serialize")
+    postcard::to_extend(value, Vec::with_capacity(USUAL_HEAD_BYTES))
+        .expect("numbers and lists always serialize")
 }

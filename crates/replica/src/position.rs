@@ -1,7 +1,7 @@
 //! Entries, and places in the log.
 
 use bytes::Bytes;
-use seine_encryption::Seal;
+use seine_encryption::Envelope;
 use serde::{Deserialize, Serialize};
 
 /// Names an entry. Of two logs, the one that ends at the greater position is the more up to date.
@@ -24,7 +24,7 @@ pub struct Entry {
     /// The end of the data is already encrypted, so it can pass sockets and disks as it is. Without
     /// this it is only slower.
     #[serde(skip)]
-    pub seal: Option<Seal>,
+    pub envelope: Option<Envelope>,
 }
 
 impl Entry {

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use seine_encryption::{Key, Keyring, Seal};
+use seine_encryption::{Envelope, Key, Keyring};
 use seine_replica::{Committed, Config, Disk, Error, FileDisk, MemoryDisk, Replica};
 
 const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sample-v1");
@@ -195,14 +195,14 @@ fn write_and_restart(directories: &[&Path]) -> bool {
             };
             let mut data = vec![0; random.random_range(1..most)];
             random.fill_bytes(&mut data);
-            let seal = random.random_bool(0.5).then(|| {
+            let envelope = random.random_bool(0.5).then(|| {
                 let end = data.split_off(random.random_range(0..data.len().min(3_000)));
-                let (seal, sealed) = Seal::over([(0, &end[..])].into_iter());
-                data.extend(sealed);
-                seal
+                let (envelope, enveloped) = Envelope::over([(0, &end[..])].into_iter());
+                data.extend(enveloped);
+                envelope
             });
             let data = Bytes::from(data);
-            let index = replica.propose_sealed(data.clone(), seal).unwrap();
+            let index = replica.propose_enveloped(data.clone(), envelope).unwrap();
             expected.extend(drive(&mut replica));
             assert!(replica.read(index).unwrap() == data);
             if expected.len() == 30
@@ -298,19 +298,19 @@ fn a_start_with_a_newer_key_leaves_no_file_that_needs_the_old_one() {
 }
 
 #[test]
-fn sealed_bytes_that_were_changed_are_neither_taken_nor_read_back() {
+fn enveloped_bytes_that_were_changed_are_neither_taken_nor_read_back() {
     let directory = tempfile::tempdir().unwrap();
     let (mut replica, _) = lead(disk(&directory), 1 << 20).unwrap();
-    let (seal, sealed) = Seal::over([(0, &[7; 100_000][..])].into_iter());
-    let mut data = [b"password", &sealed[..]].concat();
-    let index = replica.propose_sealed(data.clone().into(), Some(seal)).unwrap();
+    let (envelope, enveloped) = Envelope::over([(0, &[7; 100_000][..])].into_iter());
+    let mut data = [b"password", &enveloped[..]].concat();
+    let index = replica.propose_enveloped(data.clone().into(), Some(envelope)).unwrap();
     drive(&mut replica);
     assert!(replica.read(index).unwrap() == data && !shows(&directory, "password"));
     data[50_000] ^= 1;
-    assert_eq!(replica.propose_sealed(data.into(), Some(seal)), None);
+    assert_eq!(replica.propose_enveloped(data.into(), Some(envelope)), None);
 
     let (path, mut bytes) = contents(&directory).pop_first().unwrap();
-    let start = bytes.windows(32).position(|window| window == &sealed[..32]).unwrap();
+    let start = bytes.windows(32).position(|window| window == &enveloped[..32]).unwrap();
     assert_eq!(start % 4096, 0);
     bytes[start + 50_000] ^= 1;
     fs::write(path, bytes).unwrap();

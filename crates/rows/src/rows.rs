@@ -126,6 +126,15 @@ impl Rows {
 
     /// Takes all entries of one key, oldest first, or else none of them. It must not have the key yet.
     pub fn put<'a>(&mut self, entries: impl Iterator<Item = Entry<'a>>) -> bool {
+        self.put_among(MOST_ROWS_OF_A_STEM, entries)
+    }
+
+    /// The same, but a stem that has so many rows gets no new one.
+    pub fn put_among<'a>(
+        &mut self,
+        most_rows: usize,
+        entries: impl Iterator<Item = Entry<'a>>,
+    ) -> bool {
         let (mut typed, mut count) = ([(0, Extras::default(), 0); MOST_ITEMS], 0);
         let mut stem = Stem::default();
         for entry in entries {
@@ -147,10 +156,12 @@ impl Rows {
                 (&self.pages.all()[number], Row { tag, types: 1 << bit, time, extras });
             others.clear();
             page.find(tag, others);
-            if nth == 0 && (others.len() >= MOST_ROWS_OF_A_STEM || page.len() >= Page::MOST_ROWS) {
+            let shared = others.iter().find_map(|&(at, old)| Some((at, joined(old, new)?)));
+            let is_full = others.len() >= most_rows || page.len() >= Page::MOST_ROWS;
+            if nth == 0 && is_full && (shared.is_none() || count > 1) {
                 return false;
             }
-            match others.iter().find_map(|&(at, old)| Some((at, joined(old, new)?))) {
+            match shared {
                 Some((at, row)) => self.pages.change(number, |page| page.replace(at, row)),
                 None => self.pages.change(number, |page| page.push(new)),
             }

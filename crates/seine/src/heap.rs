@@ -1,5 +1,7 @@
 //! The allocator. Fresh pages are dear, above all on a virtual machine, so it takes few of them.
 
+mod allocator;
+
 use std::ffi::c_long;
 use std::fs::File;
 use std::io;
@@ -8,9 +10,6 @@ use std::ptr::with_exposed_provenance_mut;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const OPTIONS: [libmimalloc_sys::mi_option_t; 2] =
     include!(concat!(env!("OUT_DIR"), "/heap_options.rs"));
@@ -55,13 +54,26 @@ fn start_on_small_pages() {
 pub fn fit_node(limit_bytes: u64) {
     const ROOMY_BYTES: u64 = 1 << 30;
     if limit_bytes >= ROOMY_BYTES {
+        give_back_near(limit_bytes);
         return settle_on_huge_pages();
     }
+    allocator::share_large_blocks();
     keep_freed_memory(10);
     set_least_purge(0);
     // SAFETY: the call takes no pointer. Without it, the purge that is due in a minute would hold up all others.
     unsafe { libmimalloc_sys::mi_collect(true) };
     forgo_huge_pages();
+}
+
+/// Freed memory is kept for a minute, but not once the process comes near its limit.
+fn give_back_near(limit_bytes: u64) {
+    watch_share_of(limit_bytes, |share| {
+        if share > 0.75 {
+            forgo_huge_pages();
+            // SAFETY: the call takes no pointer, and any thread may make it.
+            unsafe { libmimalloc_sys::mi_collect(true) };
+        }
+    });
 }
 
 /// From now on, `notice` hears what share of so many bytes is resident.

@@ -21,6 +21,8 @@ mod args;
 mod commands;
 mod config;
 mod exit;
+#[cfg(test)]
+mod flags_page;
 mod heap;
 mod logs;
 mod output;

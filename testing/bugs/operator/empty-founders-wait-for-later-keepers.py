@@ -2,14 +2,17 @@
 """k4 and k5 have replaced k2 and k3. After a power loss the founders come back with empty disks while those two are away. They must not found a second cluster,
 the status must name whom they wait for, and all alerts must be back once k4 and k5 are.
 With `emptied` the founders have heard k4, and then k4 and k5 are emptied too: a new cluster must be founded. With `lost` that takes `presume-lost`.
-With `regranted` their access folders are new too. With `control` the founders keep their disks."""
+With `regranted` their access folders are new too, and with `unused` they are copies of those that `seine init` made. With `tap`, an ingress calls them before the operator does.
+With `control` the founders keep their disks."""
 
 import shutil
+import signal
 import sys
 import time
 
-from lib.base import CONTROL, D, T, must
-from lib.operator import alerts, cli, end, init, keeper, main, ready, scans_file, show, status, until, worker
+from lib.base import CONTROL, D, T, must, spawn
+from lib.operator import S, alerts, cli, end, init, keeper, main, ready, scans_file, show, status, until, worker
+from lib.taps import veth
 
 FOUNDERS, LATER = ["k1", "k2", "k3"], ["k4", "k5"]
 
@@ -20,6 +23,7 @@ def empty(keepers):
 
 def body():
     init(3, "--journals", 1, "--partitions", 1)
+    shutil.copytree(D + "/access", T + "/unused")
     [must(cli("grant", "keeper", k, "--out", f"{D}/access/{k}")) for k in LATER]
     [keeper(k) for k in FOUNDERS]
     worker("w1")
@@ -30,11 +34,21 @@ def body():
     [must(cli("keepers", "remove", k)) for k in ("k2", "k3")]
     must(cli("keepers", "wait"))
     before = alerts()
+    tap = "tap" in sys.argv and [S, "ingest", "--dir", D + "/access/ingress", "-i", "east=mirror"]
+    if tap:
+        veth("mirror")
+        spawn("tap", *tap)
+        assert until(lambda: len(status().get("sources", [])) == 2)
+        end("tap", sig=signal.SIGTERM)
     end(*FOUNDERS, *LATER)
     CONTROL or empty(FOUNDERS)
     for k in FOUNDERS * ("regranted" in sys.argv):
         shutil.rmtree(f"{D}/access/{k}")
         must(cli("grant", "keeper", k, "--out", f"{D}/access/{k}"))
+    for k in FOUNDERS * ("unused" in sys.argv):
+        shutil.rmtree(f"{D}/access/{k}")
+        shutil.copytree(f"{T}/unused/{k}", f"{D}/access/{k}")
+    tap and spawn("tap", *tap)
     [keeper(k) for k in ["k4"] * ("emptied" in sys.argv) + FOUNDERS]
     time.sleep(4)
     r = show(cli("status"))

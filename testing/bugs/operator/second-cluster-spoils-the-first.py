@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Founded on k1 to k3. k4 and k5 are added, and k2 and k3 removed, so all data is on k1, k4 and k5. After a power loss the founders come back with empty disks (one
-copy in three) and unused copies of the access folders that `seine init` made, take traffic and restart twice before k4 and k5 return. The manual says that they found a second cluster, and that "later keepers keep their data, and do not join it".
+copy in three) and unused copies of the access folders that `seine init` made, take traffic and restart twice before k4 and k5 return. The operator's folder has forgotten those two as well. The manual says that they found a second cluster, and that "later keepers keep their data, and do not join it".
 At the end the founders are emptied again, so that only what k4 and k5 hold is read. With `control` k4 and k5 start first."""
 
+import os
 import shutil
 import time
 
@@ -32,6 +33,7 @@ def body():
     [shutil.rmtree(f"{D}/access/{k}") for k in FOUNDERS]
     [shutil.copytree(f"{T}/unused/{k}", f"{D}/access/{k}") for k in FOUNDERS]
     [shutil.rmtree(f"{T}/data/{k}") for k in FOUNDERS]
+    os.remove(D + "/recalled-keepers.json")
     [keeper(k) for k in LATER * CONTROL + FOUNDERS]
     worker("w1")
     ready()

@@ -1,5 +1,5 @@
 """Each case is one run on a fresh cluster."""
 
-from . import absences, clocks, load, nodes, spools, takeovers, upgrades
+from . import absences, clocks, load, nodes, operations, spools, takeovers, upgrades
 
-__all__ = ["absences", "clocks", "load", "nodes", "spools", "takeovers", "upgrades"]
+__all__ = ["absences", "clocks", "load", "nodes", "operations", "spools", "takeovers", "upgrades"]

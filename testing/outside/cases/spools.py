@@ -6,6 +6,7 @@ from time import sleep
 
 from registry import case
 from rig import ONE_WAY, Rig
+from wire import udp
 
 
 @case()
@@ -46,3 +47,20 @@ def spool_without_key(r: Rig) -> None:
         r.start("east")
         sleep(3)
         r.signal("CONT", "k1", "k2")
+
+
+@case()
+def spool_of_whole_frames(r: Rig) -> None:
+    """After a change of rules, frames are kept whole in an outage. That must cost none that fits when thinned."""
+    os.mkdir("spool-west")
+    sp.run("mount -t tmpfs -o size=16m none spool-west".split(), check=True)
+    r.up(flags={"east": "--spool 8MiB"}, real=False)
+    r.must("rules", "apply", "--set", "nxdomain_burst.ignore_clients=127.9.9.9")
+    sleep(2)
+    with r.fault("two keepers pause", outage=True, shows=True, rest=10):
+        r.signal("STOP", "k1", "k3")
+        for _ in range(200):
+            for tap in r.wires.taps:
+                r.wires.put(tap, [udp("127.8.0.1", "127.8.0.2", 9, os.urandom(1400)) for _ in range(200)])
+            sleep(0.1)
+        r.signal("CONT", "k1", "k3")

@@ -31,12 +31,7 @@ def upgrade_in_place(r: Rig) -> None:
     r.up(ONE_WAY, real=False)
     r.ingest("spare", "out", "--standby")
     sleep(30)
-    with r.fault("upgrade", outage=True, rest=12):
-        r.install(r.binary)
-        r.signal("HUP", "east", "ret")
-        sleep(2)
-        r.crash(0, *r.keepers)
-        r.must("keepers", "wait")
+    r.upgrade("east", "ret", rest=12)
     with r.fault("new rules, and kill a worker"):
         r.must("rules", "apply")
         r.crash(1, "w1")

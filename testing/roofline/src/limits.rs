@@ -23,8 +23,8 @@ pub fn limits(machine: &Machine, work: &Work) -> [(&'static str, f64); 4] {
     let ingress = cost(55.0, 0.0, 0.0)
         + work.bytes_looked_at * machine.copied_byte / 2.0
         + work.stateful_segments * cost(20.0, 0.5, 1.0);
-    // Three keepers and a worker each receive a copy. It is sealed once and opened once.
-    let journal = journal_bytes(work) * (4.0 * machine.copied_byte + 2.0 * machine.sealed_byte);
+    // Three keepers and a worker each receive a copy. It is encrypted once and opened once.
+    let journal = journal_bytes(work) * (4.0 * machine.copied_byte + 2.0 * machine.encrypted_byte);
     // A new flow sends about one update, which one replica applies to a few rows.
     let store = work.new_flows * cost(150.0, 2.0, 3.0);
     // A visit is one place. A new flow also takes timers, history and the rules' rows.

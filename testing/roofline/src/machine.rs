@@ -25,7 +25,7 @@ pub struct Machine {
     /// A change to a random line of memory, on huge pages and prefetched.
     pub place: f64,
     pub copied_byte: f64,
-    pub sealed_byte: f64,
+    pub encrypted_byte: f64,
 }
 
 impl Machine {
@@ -40,7 +40,7 @@ impl Machine {
             mispredicted_branch: 2.0 * (branch(&coins) - branch(&vec![true; STEPS])),
             place: place(&mut memory),
             copied_byte: best(half, || black_box(&mut memory).copy_within(..half, half)),
-            sealed_byte: sealed_byte(&mut memory[..1 << 18]),
+            encrypted_byte: encrypted_byte(&mut memory[..1 << 18]),
         })
     }
 }
@@ -93,7 +93,7 @@ fn place(memory: &mut [u8]) -> f64 {
     })
 }
 
-fn sealed_byte(buffer: &mut [u8]) -> f64 {
+fn encrypted_byte(buffer: &mut [u8]) -> f64 {
     const TIMES: usize = 400;
     let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &[0; 32]).expect("its size is right"));
     best(TIMES * buffer.len(), || {
@@ -106,12 +106,12 @@ fn sealed_byte(buffer: &mut [u8]) -> f64 {
 
 impl fmt::Display for Machine {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let [instructions, copied, sealed] =
-            [self.instruction, self.copied_byte, self.sealed_byte].map(f64::recip);
+        let [instructions, copied, encrypted] =
+            [self.instruction, self.copied_byte, self.encrypted_byte].map(f64::recip);
         let Self { mispredicted_branch, place, .. } = self;
         write!(
             f,
-            "in a ns, {instructions:.1} instructions, {copied:.1} bytes copied or {sealed:.1} sealed; \
+            "in a ns, {instructions:.1} instructions, {copied:.1} bytes copied or {encrypted:.1} encrypted; \
              {mispredicted_branch:.1} ns a mispredicted branch, {place:.1} ns a place in memory"
         )
     }

@@ -24,7 +24,7 @@ const FORGED_PER_S: u64 = 8_000;
 
 type End = (u32, u16);
 
-fn ip([from, to]: [u32; 2], proto: u8, fragment: u32, body: &[u8]) -> Vec<u8> {
+pub fn ip([from, to]: [u32; 2], proto: u8, fragment: u32, body: &[u8]) -> Vec<u8> {
     let words =
         [0x4500_0014 + body.len() as u32, fragment, 64 << 24 | u32::from(proto) << 16, from, to];
     [&[2; 12][..], &[8, 0], words.map(u32::to_be_bytes).as_flattened(), body].concat()
@@ -109,7 +109,7 @@ fn logins(client: End, start: Time, verdict: &str) -> Vec<Captured> {
 }
 
 /// One source carries the flood, planted attacks, and a guesser and a user of the victim.
-fn flooded((_, forge): Forgery, feed: Feed, seed: u64, lack: fn(&mut Scenario)) -> Run {
+fn flooded((_, forge): Forgery, feed: Feed, seed: u64, lack: impl FnOnce(&mut Scenario)) -> Run {
     let mut rng = Rng::with_seed(seed);
     let mut scenario = Scenario::draw_overloaded_for(0, &mut rng);
     let Scenario { trace, charter, sources, .. } = &mut scenario;
@@ -197,5 +197,105 @@ fn so_does_one_in_a_file_at_full_speed() {
 fn so_does_one_that_the_workers_have_no_time_for() {
     [Feed::Live, Feed::Shedding].into_par_iter().zip(1..3).for_each(|(feed, nth)| {
         assert_is_named_through_a_crash(flooded(SYNS, feed, nth as u64, lack_time), SYNS.0, nth);
+    });
+}
+
+/// It is refused within seconds, but what was accepted until then takes far longer to work off.
+#[test]
+fn so_does_one_that_leaves_the_workers_far_behind() {
+    let run = flooded(SYNS, Feed::Live, 1, |scenario| {
+        lack_time(scenario);
+        scenario.overload.as_mut().unwrap().packet_cost = Duration::from_micros(900);
+        let (start, frames) = (scenario.trace.start_time(), &mut scenario.sources[0].files[0]);
+        let calls = (0..400 * TRAFFIC_S).map(|nth| {
+            let mut ends = [(0x0a64_0000 + nth as u32 % 97, 5_004), (0x0a65_0001, 5_004)];
+            ends.rotate_left(nth as usize % 2);
+            Captured::ethernet(
+                start + nth * SECOND / 400,
+                datagram(ends, &nth.to_be_bytes()).into(),
+            )
+        });
+        let mut all = Vec::from_iter(frames.iter().map(|it| it.misstamped(it.due())).chain(calls));
+        all.sort_by_key(Captured::due);
+        *frames = all.into();
+    });
+    assert_costs_only_itself(run, "far behind");
+}
+
+/// The keepers stand still from before the flood until after it, so the tap records all of it.
+#[test]
+fn so_does_one_that_is_already_in_a_spool() {
+    FORGERIES.into_par_iter().zip(0..7).for_each(|(forgery, nth): (_, usize)| {
+        let mut run = flooded(forgery, Feed::Live, nth as u64, |scenario| {
+            lack_room(scenario);
+            scenario.fault_level = FaultLevel::Storm;
+        });
+        run.wait_until(WARM_UP + Duration::from_millis(900), |_| None).unwrap();
+        for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
+            run.site.world.processes[id].paused_until =
+                WARM_UP + Duration::from_secs(FLOODED_S.end + 1);
+        }
+        assert_costs_only_itself(run, &format!("case {nth}"));
+    });
+}
+
+/// No prefix describes the first source's flows, and there are too few of them for a wide flood.
+#[test]
+fn memory_that_no_flood_has_filled_costs_only_the_source_that_has() {
+    let mut run = flooded(("", |_, _| Vec::new()), Feed::Paced, 0, |scenario| {
+        (scenario.overload, scenario.flood) = (None, None);
+        scenario.memory = Some(MemoryLimit { bytes: 24 << 20, shared: false });
+        scenario.fault_level = FaultLevel::Storm;
+        let (rng, start) = (&mut Rng::with_seed(1), scenario.trace.start_time());
+        let frames = (start..start + TRAFFIC_S * SECOND).step_by(700_001).map(|time| {
+            let ends = [(); 2].map(|()| (rng.u32(..), rng.u16(1_024..)));
+            Captured::ethernet(time, datagram(ends, b"any").into())
+        });
+        let files = vec![frames.collect()];
+        let busy = crate::scenario::Source { name: "tap1".into(), files, ..scenario.sources[0] };
+        scenario.sources.push(busy);
+    });
+    run.converge().and_then(|()| run.audit()).unwrap();
+    check::check(&run.site.scenario, &run.site.record.lock()).unwrap();
+    let refused = Vec::from_iter(run.status().sources.iter().map(|it| it.refused));
+    assert!(refused[0] == 0 && refused[1] > 1_000, "{refused:?}");
+}
+
+/// Plays a burst of datagrams at one host, from so many flows, at workers that take 2,000 frames a
+/// second. Gives the frames that were refused, and how far the alerts fell behind.
+fn burst(feed: Feed, flows: u32, per_s: u64, seconds: u64) -> (u64, Duration) {
+    let mut run = flooded(("", |_, _| Vec::new()), feed, 1, |scenario| {
+        lack_time(scenario);
+        scenario.overload.as_mut().unwrap().packet_cost = Duration::from_millis(1);
+        let from = scenario.trace.start_time() + 4 * SECOND;
+        let times = (from..from + seconds * SECOND).step_by((SECOND / per_s) as usize + 1);
+        let mut frames = scenario.sources[0].files[0].to_vec();
+        frames.extend(times.zip(0..).map(|(time, nth)| {
+            let client = (0x2000_0000 + nth % flows * 257, 40_000);
+            Captured::ethernet(time, datagram([client, (VICTIM, 9_000)], b"any").into())
+        }));
+        frames.sort_by_key(Captured::due);
+        (scenario.sources[0].files, scenario.sources[0].has_repeats) = (vec![frames.into()], true);
+    });
+    run.wait_until(WARM_UP + Duration::from_secs(4), |_| None).unwrap();
+    let mut most_behind = Duration::ZERO;
+    while let saved = run.status().saved_ns.saturating_sub(run.site.scenario.epoch())
+        && Duration::from_nanos(saved + SECOND) < run.site.scenario.traffic_end()
+    {
+        assert!(run.site.world.now < Duration::from_secs(200), "it never catches up");
+        most_behind =
+            most_behind.max(run.site.world.now.saturating_sub(Duration::from_nanos(saved)));
+        run.wait_until(run.site.world.now + Duration::from_millis(100), |_| None).unwrap();
+    }
+    run.converge().and_then(|()| run.audit()).unwrap();
+    (run.status().packets.refused, most_behind)
+}
+
+/// It looks like a flood, but has ended by the time that the cluster has lost 3 s.
+#[test]
+fn a_burst_of_new_flows_that_the_cluster_makes_up_costs_no_frame() {
+    [Feed::Live, Feed::Shedding].into_par_iter().for_each(|feed| {
+        let (refused, behind) = burst(feed, u32::MAX, 8_000, 4);
+        assert!(refused == 0 && behind > Duration::from_secs(5), "{refused}, {behind:?}");
     });
 }

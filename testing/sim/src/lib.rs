@@ -28,6 +28,8 @@ mod lists;
 #[cfg(test)]
 mod namesakes;
 #[cfg(test)]
+mod pipes;
+#[cfg(test)]
 mod recovery;
 #[cfg(test)]
 mod restores;

@@ -111,6 +111,24 @@ fn a_machine_that_was_given_up_does_not_vote_when_it_wakes() {
     }
 }
 
+#[test]
+fn a_second_keeper_of_one_name_stays_named_through_an_election() {
+    let mut run = running(3);
+    let is_named =
+        |run: &Run| run.status().problems.iter().any(|it| it.contains("a second keeper"));
+    let leader = run.leader_of("control");
+    let double = run.site.add(Job::Keeper((leader + 1) % 3), "double", FOR_GOOD);
+    run.site.start(double);
+    let deadline = run.site.world.now + Duration::from_secs(5);
+    assert!(run.wait_until(deadline, |run| is_named(run).then_some(())).unwrap());
+    run.wait(3);
+    run.site.world.kill(leader);
+    run.wait(5);
+    assert!(is_named(&run));
+    run.wait(10);
+    assert!(!is_named(&run));
+}
+
 impl Program for AlertReader {
     fn has_exited(&self) -> bool {
         !self.keepers().is_empty()

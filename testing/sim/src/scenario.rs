@@ -37,7 +37,6 @@ pub enum Feed {
     Shedding,
     Live,
     /// Each frame comes when it is due. No seed draws one, since it cannot be resumed.
-    #[cfg_attr(not(test), expect(dead_code))]
     Pipe,
 }
 
@@ -309,6 +308,7 @@ fn tuning(fault_level: FaultLevel, rng: &mut Rng) -> Tuning {
         journal_cache_bytes: pick(rng, &[0, 10_000, usual.journal_cache_bytes]),
         log_file_bytes: pick(rng, &[4_000, 30_000, usual.log_file_bytes]),
         transfer_piece_bytes: pick(rng, &[300, 2_000, usual.transfer_piece_bytes]),
+        least_update_bytes: 0,
         worker_packets_per_s: pick(rng, &[100, 400]),
         shrink_after_ms: 1_000,
         replace_keeper_after_ms: pick(rng, &[3_000, 5_000]),

@@ -103,6 +103,10 @@ impl Site {
                 for (id, spool) in [(a, first.clone()), (b, second), (c, first)] {
                     site.world.processes[id].spool = Some(spool);
                 }
+            } else {
+                [a, b]
+                    .into_iter()
+                    .for_each(|id| site.world.processes[id].spool = Some(Arc::default()));
             }
         }
         site.add(Job::Follower, "follower", at_once);
@@ -148,10 +152,15 @@ impl Site {
         if let Job::Feeder(source) = self.jobs[id] { Some(source) } else { None }
     }
 
+    pub fn spool_of(&self, id: ProcessId) -> Arc<Mutex<SpoolState>> {
+        self.world.processes[id].spool.clone().expect("a feeder's machine has a spool")
+    }
+
     pub fn tap_machine(&self, id: ProcessId) -> Option<TapMachine> {
         let process = &self.world.processes[id];
         let series = (self.world.on_machine_of(id)[0] as u64) << 32 | process.boots;
-        let source = self.source_of(id)?;
+        let source =
+            self.source_of(id).filter(|&it| self.scenario.sources[it].feed == Feed::Live)?;
         let is_second = id == self.the(Job::Feeder(source)) + 1;
         let delay = self.scenario.sources[source].mirror_delays[usize::from(is_second)];
         Some(TapMachine {
@@ -275,7 +284,7 @@ impl Site {
             Job::Feeder(source) => {
                 let session = self.record.lock().sources[source].first_session.take();
                 let startup = session.map_or(Startup::Claim, Startup::Registered);
-                Box::new(Feeder::new(env, source, startup))
+                Box::new(Feeder::new(env, source, startup, self.spool_of(id)))
             }
             Job::Follower => Box::new(AlertPrinter::new(env, true)),
             Job::ProvisionalFollower => Box::new(ProvisionalPrinter::new(env)),

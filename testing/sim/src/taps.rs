@@ -165,6 +165,20 @@ fn a_crash_just_after_the_keepers_costs_only_the_frames_of_the_open_chunk() {
 }
 
 #[test]
+fn so_does_a_crash_just_after_a_cut_of_which_it_has_no_sign() {
+    for after_ms in [400, 550, 700, 850] {
+        let mut run = steady_tap(|it| it.charter.shape.tuning.batch_ms = 200);
+        cut_off(&mut run, |job| job == Job::Feeder(0), 2);
+        run.wait_until(FAULT_AT + Duration::from_millis(after_ms), |_| None).unwrap();
+        let crash = run.site.world.wall();
+        run.site.world.kill(run.site.the(Job::Feeder(0)));
+        let (receipt, _) = receipt(run);
+        let gap = receipt.blind_spans.first().expect("the restart leaves one");
+        assert!(gap.from_ns + SECOND * 35 / 100 > crash, "{gap:?} for a crash at {crash}");
+    }
+}
+
+#[test]
 fn a_spool_whose_key_is_gone_costs_only_its_own_frames_and_they_are_counted() {
     let mut run = runs().next().unwrap();
     cut_off(&mut run, |job| matches!(job, Job::Keeper(_)), 5);

@@ -18,6 +18,7 @@ mod calendar;
 mod chance;
 mod flow;
 mod hosts;
+mod live;
 mod load;
 mod planted;
 mod scene;
@@ -27,6 +28,7 @@ mod tap;
 mod traffic;
 mod wire;
 
+pub use live::LiveTap;
 pub use planted::{Expect, Planted, Verdict, check};
 pub use spec::{Attacks, Encap, Load, Spec, SpecError};
 pub use tap::Tap;

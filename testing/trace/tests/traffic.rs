@@ -32,19 +32,47 @@ fn the_mix_has_the_published_figures() {
 
 #[test]
 fn a_carriers_mix_has_few_packets_for_each_flow_in_a_batch() {
-    let carrier = spec("attacks=none,rate=100k,seconds=10,carrier");
-    let (mut packets, mut in_batches) = (0.0, HashSet::new());
-    for_each_packet(&carrier, |packet, _| {
-        let mut ends = [(packet.src, packet.src_port), (packet.dst, packet.dst_port)];
-        ends.sort();
-        in_batches.insert((ends, packet.stamp.time / (SECOND / 5)));
-        packets += 1.0;
-    });
-    within(packets, 0.9e6..1.1e6);
-    within(packets / in_batches.len() as f64, 2.0..3.0);
-    let frames = common::frames(&mut carrier.merged());
-    let wrapped = frames.iter().filter(|(_, frame, _)| frame[12] == 0x88);
-    within(wrapped.count() as f64 / packets, 0.45..0.55);
+    // The long flows' handshakes are over after 10 s.
+    for (more, from, crowd) in [("seconds=10,midstream", 0, 2.0..3.0), ("seconds=20", 10, 2.8..3.2)]
+    {
+        let carrier = spec(&format!("attacks=none,rate=100k,carrier,{more}"));
+        let from = carrier.start_time() + from * SECOND;
+        let (mut packets, mut in_batches) = (0.0, HashSet::new());
+        for_each_packet(&carrier, |packet, _| {
+            if packet.stamp.time >= from {
+                let mut ends = [(packet.src, packet.src_port), (packet.dst, packet.dst_port)];
+                ends.sort();
+                in_batches.insert((ends, packet.stamp.time / (SECOND / 5)));
+                packets += 1.0;
+            }
+        });
+        within(packets, 0.9e6..1.1e6);
+        within(packets / in_batches.len() as f64, crowd);
+        let frames = common::frames(&mut carrier.merged());
+        let wrapped = frames.iter().filter(|(time, frame, _)| *time >= from && frame[12] == 0x88);
+        within(wrapped.count() as f64 / packets, 0.45..0.55);
+    }
+}
+
+#[test]
+fn a_carriers_long_flows_show_their_starts_unless_they_are_met_in_midstream() {
+    let share_without_start = |more: &str| {
+        let (mut opened, mut segments, mut unknown) = (HashSet::new(), 0.0, 0.0);
+        let spec = spec(&format!("attacks=none,rate=20k,seconds=10,carrier,{more}"));
+        for_each_packet(&spec, |packet, _| {
+            let flow = (packet.src, packet.dst, packet.dst_port);
+            if packet.proto != proto::TCP || packet.src_port != 443 {
+            } else if packet.flags & tcp::SYN != 0 {
+                opened.insert(flow);
+            } else if packet.len > 1_000 {
+                segments += 1.0;
+                unknown += f64::from(!opened.contains(&flow));
+            }
+        });
+        unknown / segments
+    };
+    within(share_without_start(""), 0.0..0.05);
+    within(share_without_start("midstream"), 0.4..0.8);
 }
 
 #[test]
@@ -90,6 +118,19 @@ fn hot_keys_have_their_rates() {
     within(packets["198.51.100.1"] / 4.5, 48e3..52e3);
     let (pair, others) = (syns["198.51.100.40"], 4.5 * 100e3 / 79.0);
     within(pair / (pair + others), 0.22..0.28);
+}
+
+#[test]
+fn a_flood_keeps_to_its_span() {
+    let spec = spec("rate=1k,seconds=5,attacks=none,flood=10k,flood_from=2,flood_until=3");
+    let mut seconds = Vec::new();
+    for_each_packet(&spec, |packet, _| {
+        if packet.dst.to_string() == "198.51.100.30" {
+            seconds.push((packet.stamp.time - spec.start_time()) as f64 / 1e9);
+        }
+    });
+    within(seconds.len() as f64, 9.5e3..10.5e3);
+    seconds.into_iter().for_each(|second| within(second, 2.0..3.001));
 }
 
 #[test]

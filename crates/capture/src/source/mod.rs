@@ -1,6 +1,7 @@
 //! The per-source stage that the reference and ingress share.
 
 mod saved;
+mod split_tunnels;
 mod tunnel_fragments;
 mod unopened;
 
@@ -42,6 +43,10 @@ impl Source {
     /// A copy, with which the frames of a burst can be judged before any is accepted.
     pub fn clock(&self) -> Clock {
         self.clock
+    }
+
+    pub fn has_fragmented_tunnels(&self) -> bool {
+        self.fragments.has_met_tunnel
     }
 
     pub fn counts(&self) -> &Counts {

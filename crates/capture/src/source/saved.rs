@@ -5,15 +5,18 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::Source;
+use super::split_tunnels::SplitTunnels;
 use crate::{ResumeError, Zones};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 /// The first byte of each key.
 const HEAD: u8 = 0;
 const DATAGRAM: u8 = 1;
 /// Only version 1 had these.
 const SSH_MARK: u8 = 2;
+/// Since version 3.
+const SPLIT_TUNNEL: u8 = 3;
 
 type Change = (Vec<u8>, Option<Vec<u8>>);
 
@@ -68,6 +71,8 @@ impl Source {
         let mut changes = vec![(vec![HEAD], Some(head))];
         changes
             .extend(self.fragments.changed.take(DATAGRAM, |key| self.fragments.datagrams.get(key)));
+        let SplitTunnels { waits, changed } = &mut self.fragments.split;
+        changes.extend(changed.take(SPLIT_TUNNEL, |direction| waits.get(direction)));
         changes.extend(self.obsolete_keys.drain(..).map(|key| (key, None)));
         changes
     }
@@ -87,12 +92,17 @@ impl Source {
                 Some((&DATAGRAM, _)) => {
                     source.fragments.datagrams.insert(postcard::from_bytes(value)?)
                 }
+                Some((&SPLIT_TUNNEL, direction)) => {
+                    let waits = &mut source.fragments.split.waits;
+                    waits.insert(postcard::from_bytes(direction)?, postcard::from_bytes(value)?);
+                }
                 Some((&SSH_MARK, _)) => source.obsolete_keys.push(key.clone()),
                 _ => return Err(ResumeError::Damaged),
             }
         }
         source.saved_clock = Some(source.clock);
         source.fragments.changed = Changed::tracking();
+        source.fragments.split.changed = Changed::tracking();
         Ok(source)
     }
 }

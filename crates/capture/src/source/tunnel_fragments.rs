@@ -2,6 +2,7 @@
 //!
 //! Only a datagram's start shows whether it is a tunnel, and a plain datagram's fragments may
 //! come over different taps. So a fragment is both held and passed on, until a tunnel shows.
+//! Where the rest passes another tap, a first fragment is opened alone, as if a snap length had cut it.
 
 use std::collections::BTreeMap;
 
@@ -9,6 +10,7 @@ use seine_decode::{Datagram, Defragmenter, Key, tunnel};
 use seine_model::{Packet, Time};
 
 use super::saved::Changed;
+use super::split_tunnels::{PATIENCE, SplitTunnels};
 use crate::{Counts, Undecoded, Zones};
 
 /// Beyond this, datagrams are given up early.
@@ -20,6 +22,8 @@ const FREED_BYTES: usize = MAX_HELD_BYTES / 8;
 pub struct TunnelFragments {
     pub datagrams: Defragmenter,
     pub changed: Changed<Key>,
+    pub has_met_tunnel: bool,
+    pub split: SplitTunnels,
     /// What the last packet from a reassembled tunnel borrows.
     payload: Vec<u8>,
 }
@@ -39,23 +43,54 @@ impl TunnelFragments {
         while let Some(fragment) = packet.fragment.filter(|_| tunnel::is_possible(&packet)) {
             let key = Key::of(&packet, fragment);
             self.make_room(stamp.time, counts);
-            self.changed.note(key, self.datagrams.get(&key).is_some());
-            let payload = if is_reassembled { &self.payload } else { packet.payload };
-            let Some(whole) = self.datagrams.push(&Packet { payload, ..packet }) else {
-                match self.datagrams.get(&key) {
-                    Some(held) if held.is_tunnel() => return Ok(None),
-                    _ => break,
-                }
-            };
-            if !whole.is_tunnel() {
-                break;
+            let is_held = self.datagrams.get(&key).is_some();
+            self.changed.note(key, is_held);
+            if !is_held {
+                self.free_next_ids(key, stamp.time, counts);
             }
-            let inner = tunnel::innermost(whole.ip_packet()?, zones, &mut depth)?;
+            let payload = if is_reassembled { &self.payload } else { packet.payload };
+            let is_first = fragment.offset_bytes == 0;
+            if !is_first {
+                self.split.take_later(&packet);
+            }
+            let datagram = match self.datagrams.push(&Packet { payload, ..packet }) {
+                Some(whole) if whole.is_tunnel() => Some(whole),
+                None if self.datagrams.get(&key).is_some_and(Datagram::is_tunnel) => {
+                    let is_alone = is_first && self.split.take_first(&packet);
+                    is_alone.then(|| self.take_start(&key, depth, zones, counts)).flatten()
+                }
+                _ => break,
+            };
+            self.has_met_tunnel = true;
+            let Some(datagram) = datagram else { return Ok(None) };
+            let inner = tunnel::innermost(datagram.ip_packet()?, zones, &mut depth)?;
             inner.payload.clone_into(&mut self.payload);
             let tcp_header = inner.decoded_tcp_header();
             (packet, is_reassembled) = (Packet { stamp, payload: &[], tcp_header, ..inner }, true);
         }
         Ok(Some(if is_reassembled { Packet { payload: &self.payload, ..packet } } else { packet }))
+    }
+
+    /// Stops waiting for the rest of a datagram, if its start shows the inner headers.
+    fn take_start(
+        &mut self,
+        key: &Key,
+        mut depth: u8,
+        zones: Zones,
+        counts: &mut Counts,
+    ) -> Option<Datagram> {
+        tunnel::innermost(self.datagrams.get(key)?.ip_packet().ok()?, zones, &mut depth).ok()?;
+        counts.incomplete_tunnel_datagrams += 1;
+        self.datagrams.remove(key)
+    }
+
+    /// A busy tunnel goes through all IDs in seconds, and a leftover would join the wrong datagram.
+    fn free_next_ids(&mut self, key: Key, now: Time, counts: &mut Counts) {
+        for stale in self.datagrams.soon_reused(key, now.saturating_sub(PATIENCE)) {
+            if let Some(datagram) = self.datagrams.remove(&stale) {
+                self.give_up(&datagram, counts);
+            }
+        }
     }
 
     fn make_room(&mut self, now: Time, counts: &mut Counts) {
@@ -76,7 +111,10 @@ impl TunnelFragments {
     }
 
     fn give_up(&mut self, datagram: &Datagram, counts: &mut Counts) {
-        counts.incomplete_tunnel_datagrams += u64::from(datagram.is_tunnel());
+        if let Some(start) = datagram.ip_packet().ok().filter(|_| datagram.is_tunnel()) {
+            counts.incomplete_tunnel_datagrams += 1;
+            self.split.forget_if_single(&start);
+        }
         self.changed.note(datagram.key(), true);
     }
 }

@@ -128,6 +128,67 @@ fn only_plain_fragments_may_come_over_different_taps() {
     assert_eq!(outcomes(&vxlan(1, &ipv4(99, &data())), 16), [Err(Undecoded::SplitTunnel)]);
 }
 
+/// The two fragments of a tunnel's datagram for port 53, of which the first has 142 bytes.
+fn halves(id: u16) -> Vec<Vec<u8>> {
+    fragments(&vxlan(1, &ipv4(17, &udp(999, 53, &data()))), id, 200)
+}
+
+#[test]
+fn a_tap_that_gets_only_first_fragments_opens_them_until_it_gets_another() {
+    let mut taps = Taps::default();
+    // The tap of each second fragment, and how many bytes are then read.
+    let sent = [(0, 256), (1, 0), (0, 256), (1, 0), (1, 0), (1, 142), (1, 142), (0, 142), (0, 256)];
+    for (id, (tap, bytes)) in (0..).zip(sent) {
+        let time = Time::from(id) * 20 * SECOND;
+        let parts = [0, tap].into_iter().zip(halves(id));
+        let read = Vec::from_iter(parts.filter_map(|(tap, ip)| taps.send(tap, time, &ip)));
+        assert_eq!(read, Vec::from_iter((bytes > 0).then(|| Ok((53, data()[..bytes].to_vec())))));
+    }
+}
+
+#[test]
+fn first_fragments_that_run_ahead_on_one_tap_wait_for_the_rest() {
+    let mut taps = Taps::default();
+    for start in [0, 100 * SECOND] {
+        for (part, expected) in [(0, None), (1, Some(Ok((53, data()))))] {
+            for id in 0..90 {
+                let time = start + (90 * part as Time + Time::from(id)) * SECOND / 1000;
+                assert_eq!(taps.send(0, time, &halves(id)[part]), expected);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_fragment_whose_other_half_was_missed_joins_no_later_datagram_with_its_id() {
+    for missed in [0, 1] {
+        let mut source = Source::default();
+        for (lap, nth) in (0..3).flat_map(|lap| (0..656).map(move |nth| (lap, nth))) {
+            let (time, data) = ((656 * u64::from(lap) + nth) * SECOND / 500, [lap; 256]);
+            let parts = fragments(&vxlan(1, &ipv4(99, &data)), 100 * nth as u16, 200);
+            if lap == 0 && nth % 2 == 0 {
+                accept(&mut source, time, &parts[1 - missed]);
+                continue;
+            }
+            assert_eq!(accept(&mut source, time, &parts[0]), None, "{missed} {lap} {nth}");
+            assert_eq!(accept(&mut source, time, &parts[1]).unwrap().payload, data);
+        }
+    }
+}
+
+#[test]
+fn forged_tunnels_take_bounded_room_and_push_out_no_split_one() {
+    let mut source = Source::resume(Default::default(), &Default::default()).unwrap();
+    (0..2).for_each(|id| _ = accept(&mut source, 0, &halves(id)[0]));
+    let mut forged = halves(0).swap_remove(0);
+    for sender in 1..70_000_u32 {
+        forged[12..16].copy_from_slice(&sender.to_be_bytes());
+        (0..2).for_each(|_| _ = accept(&mut source, Time::from(sender) * SECOND, &forged));
+    }
+    assert!(source.take_changes().len() < 33_000);
+    assert_eq!(accept(&mut source, 70_000 * SECOND, &halves(2)[0]).unwrap().src, CLIENT);
+}
+
 #[test]
 fn a_flood_of_fragments_pushes_out_the_oldest() {
     let tunnel = vxlan(1, &ipv4(99, &[0; 9000]));

@@ -72,6 +72,9 @@ fn stateful_packets() -> Vec<Vec<u8>> {
     let mut packets = fragments(&vxlan(1, &segment(97, 0, &join![b"SSH-", [0; 60]])), 1, 64);
     packets.extend(fragments(&ipv4(17, &udp(9, 53, &[0; 60])), 2, 64));
     packets.push(segment(97, 0, b"x"));
+    // First fragments that can be opened alone.
+    let tunnel = vxlan(1, &segment(97, 0, &[0; 60]));
+    packets.extend((3..6).map(|id| fragments(&tunnel, id, 96).swap_remove(0)));
     packets
 }
 
@@ -108,7 +111,8 @@ fn expired_state_leaves_the_saved_entries() {
         accept(&mut source, 0, ip);
     }
     save(&mut source, &mut entries);
-    assert_eq!((entries.len(), source.take_changes()), (2, vec![]));
+    // The head, the datagram, and the wait of its direction.
+    assert_eq!((entries.len(), source.take_changes()), (3, vec![]));
     // A whole datagram, which clears out the old and leaves nothing itself.
     for index in [3, 4] {
         accept(&mut source, 300 * SECOND, &packets[index]);

@@ -5,22 +5,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seine_encryption::Seal;
+use seine_encryption::Envelope;
 use seine_model::{GOLDEN_RATIO, Role};
 use serde::de::DeserializeOwned;
 
+use crate::actor::recollection::Recollection;
 use crate::actor::{Input, Now, Outbox, Peer};
+use crate::message::control::Query;
 use crate::message::history::Moment;
-use crate::message::map::{Address, GroupId, KeeperId, Map, View};
+use crate::message::map::{Address, GroupId, KeeperId, KeeperInfo, Map, View};
 use crate::message::tuning::ms;
 use crate::message::wire::{self, CallId, Kind, Message, Path, Port, Relay, Response, Verb};
+use crate::timing;
 
 /// Longer than a leader holds a long poll.
-const PROBE_AFTER: Duration = ms(400);
+const PROBE_AFTER: Duration = ms(timing::POLL_ANSWERED);
 const PROBE_AGAIN_AFTER: Duration = ms(100);
 /// A leader that was last heard this long ago may have been replaced since. Without an early
 /// probe, each stage of the path would find a frozen keeper out in turn.
-const DOUBT_LEADER_AFTER: Duration = ms(700);
+const DOUBT_LEADER_AFTER: Duration = ms(timing::SECOND_POLL_ANSWERED);
 const PROBE_DOUBTED_AFTER: Duration = ms(40);
 const HURRIED_PROBE_AFTER: Duration = ms(5);
 /// Unanswered probes after which keepers are asked to relay.
@@ -29,11 +32,12 @@ const RELAY_AFTER_PROBES: u32 = 3;
 const RELAYS_TRIED: usize = 2;
 
 struct Call<T> {
-    tag: T,
+    /// `None` for a recollection, which all other calls wait for.
+    tag: Option<T>,
     group: GroupId,
     verb: Verb,
     body: Vec<Bytes>,
-    sealed_bytes: usize,
+    enveloped_bytes: usize,
     attempt: u32,
     probes: u32,
     /// Where the present attempt went; `None` until it is sent.
@@ -58,7 +62,7 @@ struct Detour {
 }
 
 /// What a leader answered, or why it would not.
-pub(crate) struct Answer(Result<Bytes, String>);
+pub struct Answer(Result<Bytes, String>);
 
 impl Answer {
     pub fn body(self) -> Result<Bytes, String> {
@@ -76,7 +80,7 @@ impl Answer {
 
 /// An actor's open calls, each with a tag that says what its answer is for. A command may be
 /// applied more than once, so every command is idempotent.
-pub(crate) struct Calls<T> {
+pub struct Calls<T> {
     pub port: Port,
     /// Goes with each call.
     pub heard: Option<Moment>,
@@ -92,6 +96,8 @@ pub(crate) struct Calls<T> {
     next_number: u64,
     open: BTreeMap<u64, Call<T>>,
     answers: VecDeque<(T, Answer)>,
+    /// It is loaded at the first turn.
+    recollection: Option<Option<Recollection>>,
 }
 
 impl<T> Calls<T> {
@@ -110,6 +116,7 @@ impl<T> Calls<T> {
             next_number: nonce.wrapping_mul(GOLDEN_RATIO) >> 8,
             open: BTreeMap::new(),
             answers: VecDeque::new(),
+            recollection: None,
         }
     }
 
@@ -137,23 +144,52 @@ impl<T> Calls<T> {
     }
 
     pub fn command(&mut self, group: GroupId, body: Vec<Bytes>, tag: T) {
-        self.sealed_command(group, body, None, tag);
+        self.enveloped_command(group, body, None, tag);
     }
 
-    pub fn sealed_command(&mut self, group: GroupId, body: Vec<Bytes>, seal: Option<Seal>, tag: T) {
-        self.call(group, Verb::Command, (body, seal.map_or(0, |seal| seal.bytes())), tag);
+    pub fn enveloped_command(
+        &mut self,
+        group: GroupId,
+        body: Vec<Bytes>,
+        envelope: Option<Envelope>,
+        tag: T,
+    ) {
+        self.call(
+            group,
+            Verb::Command,
+            (body, envelope.map_or(0, |envelope| envelope.bytes())),
+            Some(tag),
+        );
     }
 
     pub fn query(&mut self, group: GroupId, body: Bytes, tag: T) {
-        self.call(group, Verb::Query, (vec![body], 0), tag);
+        self.call(group, Verb::Query, (vec![body], 0), Some(tag));
+    }
+
+    /// Takes the later keepers of a cluster that has had a source, or `None` for any other. That one
+    /// is not to be believed if it must first be told of those that are recalled.
+    pub fn believes(&mut self, later_keepers: Option<Vec<KeeperInfo>>) -> bool {
+        let Some(Some(recollection)) = &mut self.recollection else { return true };
+        if let Some(keepers) = later_keepers {
+            recollection.note(keepers);
+        } else if let Some(keepers) = recollection.take_untold() {
+            let query = wire::pack(&Query::Recall(keepers));
+            self.call(GroupId::Control, Verb::Query, (vec![query], 0), None);
+            return false;
+        }
+        true
+    }
+
+    pub fn is_recalling(&self) -> bool {
+        self.open.values().any(|call| call.tag.is_none())
     }
 
     fn call(
         &mut self,
         group: GroupId,
         verb: Verb,
-        (body, sealed_bytes): (Vec<Bytes>, usize),
-        tag: T,
+        (body, enveloped_bytes): (Vec<Bytes>, usize),
+        tag: Option<T>,
     ) {
         self.next_number += 1;
         let call = Call {
@@ -161,7 +197,7 @@ impl<T> Calls<T> {
             group,
             verb,
             body,
-            sealed_bytes,
+            enveloped_bytes,
             attempt: 0,
             probes: 0,
             sent_to: None,
@@ -172,8 +208,13 @@ impl<T> Calls<T> {
     }
 
     pub fn any(&self, is_it: impl Fn(&T) -> bool) -> bool {
+        self.tags().any(is_it)
+    }
+
+    /// Of the calls that are open, or whose answers have yet to be taken.
+    pub fn tags(&self) -> impl Iterator<Item = &T> {
         let answered = self.answers.iter().map(|(tag, _)| tag);
-        self.open.values().map(|call| &call.tag).chain(answered).any(is_it)
+        self.open.values().flat_map(|call| &call.tag).chain(answered)
     }
 
     pub fn awaits(&self, message: &Message) -> bool {
@@ -181,7 +222,7 @@ impl<T> Calls<T> {
     }
 
     pub fn cancel(&mut self, is_it: impl Fn(&T) -> bool) {
-        self.open.retain(|_, call| !is_it(&call.tag));
+        self.open.retain(|_, call| !call.tag.as_ref().is_some_and(&is_it));
         self.answers.retain(|(tag, _)| !is_it(tag));
     }
 
@@ -272,13 +313,24 @@ impl<T> Calls<T> {
             }
         };
         let call = self.open.remove(&id.number).expect("it was just found");
-        self.answers.push_back((call.tag, Answer(answer)));
+        self.answers.extend(call.tag.map(|tag| (tag, Answer(answer))));
     }
 
     /// Sends what is due, and returns when more will be.
     pub fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
         let (mut next, mut refused) = (Duration::MAX, Vec::new());
-        for (&number, call) in &mut self.open {
+        match &mut self.recollection {
+            Some(Some(recollection)) => recollection.save(out),
+            Some(None) => {}
+            None => {
+                self.recollection = Some(Recollection::load(out));
+                self.believes(None);
+            }
+        }
+        let is_recalling = self.is_recalling();
+        for (&number, call) in
+            self.open.iter_mut().filter(|(_, it)| it.tag.is_none() == is_recalling)
+        {
             if call.due <= now.uptime {
                 let holders = self.map.iter().flat_map(|map| map.holders(call.group));
                 let may_ask = |address: &&Address| {
@@ -339,9 +391,9 @@ impl<T> Calls<T> {
                             refused.push((id, format!("cannot ask {}: {why}", call.group)));
                             continue;
                         }
-                        match call.sealed_bytes {
+                        match call.enveloped_bytes {
                             0 => out.send(Peer::Keeper(keeper), frame),
-                            sealed => out.send_sealed(Peer::Keeper(keeper), frame, sealed),
+                            enveloped => out.send_enveloped(Peer::Keeper(keeper), frame, enveloped),
                         }
                     }
                     call.due =

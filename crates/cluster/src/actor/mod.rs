@@ -1,8 +1,9 @@
 //! What every part of the cluster is: input and time go in, and frames come out.
 
-pub(crate) mod calls;
+pub mod calls;
 pub(crate) mod pulse;
-pub(crate) mod subscription;
+mod recollection;
+pub mod subscription;
 pub(crate) mod vitals;
 
 use std::time::Duration;
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use seine_model::{ConnectionId, Role, Time};
 
 use crate::actor::vitals::Vitals;
-use crate::message::map::{Address, KeeperId, View};
+use crate::message::map::{Address, KeeperId, KeeperInfo, View};
 use crate::message::wire::Message;
 
 /// A node that is awake anyway drives an actor up to this long before its deadline. Chores that are
@@ -84,8 +85,8 @@ pub trait Outbox {
         self.send(to, parts);
     }
 
-    /// The same for a frame that ends in sealed bytes. They may arrive changed.
-    fn send_sealed(&mut self, to: Peer, parts: Vec<Bytes>, _sealed_bytes: usize) {
+    /// The same for a frame that ends in enveloped bytes. They may arrive changed.
+    fn send_enveloped(&mut self, to: Peer, parts: Vec<Bytes>, _enveloped_bytes: usize) {
         self.send_at_once(to, parts);
     }
 
@@ -93,6 +94,13 @@ pub trait Outbox {
     fn max_frame_bytes(&self) -> usize {
         usize::MAX
     }
+
+    /// The later keepers that this process's folder has noted. `None` if its role notes nothing.
+    fn load_recollection(&mut self) -> Option<Vec<KeeperInfo>> {
+        None
+    }
+
+    fn save_recollection(&mut self, _keepers: &[KeeperInfo]) {}
 }
 
 impl dyn Outbox + '_ {

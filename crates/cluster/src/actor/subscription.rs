@@ -10,7 +10,7 @@ use crate::message::watch::{Assignment, News, Watch, Watcher};
 use crate::message::wire::pack;
 
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum NewsError {
+pub enum NewsError {
     #[error("{0}")]
     Refused(String),
     #[error("control sent no usable map")]
@@ -21,7 +21,7 @@ pub(crate) enum NewsError {
 }
 
 #[derive(Default)]
-pub(crate) struct Subscription {
+pub struct Subscription {
     pub view: Option<View>,
     pub answers: u64,
     /// What control last told a live ingress.
@@ -61,7 +61,8 @@ impl Subscription {
         let is_stale = |known: &View| {
             view.clock.index < known.moment().index && known.map.history.holds(view.moment())
         };
-        if known.is_some_and(is_stale) {
+        let has_new_map = has_taps.is_some();
+        if known.is_some_and(is_stale) || has_new_map && !calls.believes(view.map.later_keepers()) {
             return Ok(None);
         }
         let goes_on = known.is_none_or(|known| view.map.history.holds(known.moment()));

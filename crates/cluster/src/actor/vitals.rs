@@ -21,7 +21,7 @@ pub enum Vitals {
     },
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct WorkerVitals {
     pub control_answers: u64,
     /// How full tables should take the memory to be.

@@ -170,7 +170,8 @@ impl Stream {
     fn overtaken(&self, context: &mut Context) -> Result<Vec<Provisional>, Rejection> {
         let (clock, withdrawn_at) = (&context.view.clock, Some(context.now.wall));
         let grace = if clock.holes.0.is_empty() { 0 } else { CONFIRMED_WITHIN };
-        let is_due = |alert: &Alert| alert.time.saturating_add(grace) < clock.saved;
+        let is_due =
+            |alert: &Alert| alert.time.saturating_add(grace) < clock.saved.max(clock.void_until);
         let Some((&first, _)) = self.open.first_key_value().filter(|(_, time)| is_due(time)) else {
             return Ok(Vec::new());
         };

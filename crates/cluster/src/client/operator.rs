@@ -78,7 +78,8 @@ impl Operator {
 
     /// What the survey has found, or why a keeper refused. `None` if none runs.
     pub fn survey(&self, now: Now) -> Option<Result<Survey, String>> {
-        self.surveyor.as_ref().map(|surveyor| surveyor.survey(now))
+        let is_recalling = self.calls.is_recalling();
+        self.surveyor.as_ref().map(|surveyor| Ok(Survey { is_recalling, ..surveyor.survey(now)? }))
     }
 
     pub fn request(&mut self, mut request: Request) {
@@ -125,6 +126,9 @@ impl Operator {
             Ok(Reply::FirstRules(rules, from)) => {
                 self.first_rules.extend(rules);
                 self.ask(&Query::Rules { from });
+            }
+            Ok(Reply::Status(status)) if !self.calls.believes(status.later_keepers.clone()) => {
+                self.ask_status()
             }
             Ok(Reply::Rules(last)) => {
                 self.reply =

@@ -27,6 +27,9 @@ pub struct Survey {
     pub groups_without_majority: Vec<String>,
     /// Whether some keeper hears control.
     pub is_running: bool,
+    /// Control has yet to account for the keepers that this client recalls.
+    #[serde(skip)]
+    pub(crate) is_recalling: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -48,14 +51,16 @@ pub struct SurveyedKeeper {
 
 impl SurveyedKeeper {
     fn is_ready(&self) -> bool {
-        self.groups_not_ready.is_empty() && self.unheard.is_empty()
+        self.groups_not_ready.is_empty() && self.unheard.is_empty() && !self.in_doubt
     }
 }
 
 impl Survey {
     /// Whether any one keeper could stop now, and every group would go on.
     pub fn is_whole(&self) -> bool {
-        !self.keepers.is_empty() && self.keepers.iter().all(SurveyedKeeper::is_ready)
+        !self.keepers.is_empty()
+            && !self.is_recalling
+            && self.keepers.iter().all(SurveyedKeeper::is_ready)
     }
 
     /// Whether that keeper is silent, and all the others are ready without it.
@@ -256,7 +261,12 @@ impl Surveyor {
             !newest.unwrap_or(&founding).has_majority(is_there)
         });
         let groups_without_majority = short.map(|(group, _)| group.to_string()).collect();
-        Ok(Survey { keepers, groups_without_majority, is_running: self.running.iter().any(is_up) })
+        Ok(Survey {
+            keepers,
+            groups_without_majority,
+            is_running: self.running.iter().any(is_up),
+            is_recalling: false,
+        })
     }
 }
 

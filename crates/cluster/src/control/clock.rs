@@ -14,15 +14,15 @@ use crate::message::control::Command;
 use crate::message::map::KeeperId;
 use crate::message::tap::{FAR, LONGEST_ABSENCE, Lead, MOST_AHEAD};
 use crate::message::tuning::ms;
-use crate::message::watch::POLL_FOR;
+use crate::timing;
 
 /// A reading is old when it arrives, so the latest time among recent ones is nearest the truth.
 const READINGS_LAST: Duration = ms(2_000);
-const OVERDUE_AFTER: Duration = POLL_FOR.saturating_add(ms(100));
+const OVERDUE_AFTER: Duration = ms(timing::POLL_ANSWERED);
 /// So many are kept however old, so that one stall leaves an earlier reading.
 const LEAST_READINGS: usize = 2;
 /// How long a new leader waits for all keepers before a majority will do.
-const ALL_HEARD_WITHIN: Duration = ms(1_200);
+const ALL_HEARD_WITHIN: Duration = ms(timing::LEADER_INFORMED);
 /// This near the median, the leader's own clock is the better one, since it needs no message.
 /// Two leaders can differ by twice as much, which a tap must not take for a leap.
 const OWN_CLOCK_WITHIN: Time = SECOND / 8;

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::message::checkpoint::MOST_LAYERS;
 use crate::message::map::{KeeperId, Map};
 
 /// Kept free for what is on its way when ingress is told to stop.
@@ -43,10 +44,28 @@ impl Disks {
         majorities.min()
     }
 
+    /// Whether a keeper's share of the state is more than it has free. A share within the reserve is
+    /// not what has filled a disk.
+    pub fn are_outgrown_by(&self, map: &Map, state_bytes: u64) -> bool {
+        let share = state_bytes / map.separate_vaults();
+        self.least_free_bytes(map).is_some_and(|free| share > free.max(RESERVE_BYTES))
+    }
+
     pub fn room(&self, map: &Map, checkpoint_bytes: u64) -> Room {
+        self.room_with(0, map, checkpoint_bytes)
+    }
+
+    /// Layers save writes, but not if the older checkpoints that they keep make the disks tight.
+    pub fn afford_layers(&self, map: &Map, checkpoint_bytes: u64) -> bool {
+        self.room_with(MOST_LAYERS as u64 - 1, map, checkpoint_bytes) == Room::Plenty
+    }
+
+    fn room_with(&self, more_checkpoints: u64, map: &Map, checkpoint_bytes: u64) -> Room {
+        let share = checkpoint_bytes / map.separate_vaults();
+        let free = self.least_free_bytes(map).unwrap_or(u64::MAX);
         // A vault holds its old checkpoints until all the new ones are in.
-        let reserve = RESERVE_BYTES.saturating_add(checkpoint_bytes / map.separate_vaults());
-        match self.least_free_bytes(map).unwrap_or(u64::MAX) / reserve {
+        let reserve = RESERVE_BYTES.saturating_add(share);
+        match free.saturating_sub(share.saturating_mul(more_checkpoints)) / reserve {
             0 => Room::Full,
             1 | 2 => Room::Tight,
             _ => Room::Plenty,
@@ -61,7 +80,7 @@ mod tests {
     use super::*;
     use crate::message::map::{Charter, KeeperInfo, Shape};
 
-    fn room(free_mib: [u64; 3], checkpoint_mib: u64) -> Room {
+    fn cluster(free_mib: [u64; 3]) -> (Disks, Map) {
         let founders =
             ["a", "b", "c"].map(|name| KeeperInfo { name: name.into(), address: name.into() });
         let mut disks = Disks::default();
@@ -77,7 +96,33 @@ mod tests {
             rules: RuleSet::builtin(),
             workers: None,
         };
-        disks.room(&Map::founding(&charter), checkpoint_mib << 20)
+        (disks, Map::founding(&charter))
+    }
+
+    fn room(free_mib: [u64; 3], checkpoint_mib: u64) -> Room {
+        let (disks, map) = cluster(free_mib);
+        disks.room(&map, checkpoint_mib << 20)
+    }
+
+    #[test]
+    fn state_is_blamed_only_if_it_is_large_and_a_majority_lacks_the_room_for_it() {
+        let is_blamed = |free_mib, state_mib: u64| {
+            let (disks, map) = cluster(free_mib);
+            disks.are_outgrown_by(&map, state_mib << 20)
+        };
+        assert!(is_blamed([3_000, 3_000, 9_000], 3_100));
+        assert!(!is_blamed([3_000, 3_000, 9_000], 2_900));
+        assert!(!is_blamed([0, 9_000, 9_000], 3_100));
+        assert!(!is_blamed([0; 3], 400));
+    }
+
+    #[test]
+    fn layers_end_before_they_would_make_the_disks_tight() {
+        let affords = [7_600, 7_500].map(|free_mib| {
+            let (disks, map) = cluster([free_mib; 3]);
+            disks.afford_layers(&map, 1_000 << 20)
+        });
+        assert_eq!((affords, room([7_500; 3], 1_000)), ([true, false], Room::Plenty));
     }
 
     #[test]

@@ -14,11 +14,12 @@ use crate::group::state_machine::Context;
 use crate::message::ledger::Progress;
 use crate::message::map::SourceId;
 use crate::message::tap::{LONGEST_STALL, TAPS_RETURN_WITHIN, TapReport};
+use crate::timing;
 
 /// A tap that control has not heard for this long beyond its batch has been through an outage.
 const OUTAGE_FROM: Time = SECOND * 4 / 5;
 /// The promised delay of a recovery. An outage that has kept within it is not drawn out beyond it.
-const RECOVERY_LIMIT: Time = 15 * SECOND;
+const RECOVERY_LIMIT: Time = timing::span(timing::RECOVERY_DELAY);
 /// From its first frame to its session, for an ingress that can reach control.
 const REGISTERS_WITHIN: Time = SECOND / 2;
 

@@ -10,6 +10,7 @@ mod delay;
 mod disks;
 mod file_ends;
 mod following;
+mod founding;
 mod hold;
 mod placement;
 mod pool;
@@ -41,7 +42,7 @@ use seine_rules::RuleSet;
 
 pub(crate) use self::state::Control;
 use self::watchers::Bulletin;
-use crate::group::state_machine::{Caller, Context, Rejection, StateMachine};
+use crate::group::state_machine::{Caller, Context, PUT_OFF, Rejection, StateMachine};
 use crate::message::control::{Command, Note, Query, Reply, Request};
 use crate::message::layout::Readiness;
 use crate::message::ledger::Progress;
@@ -49,6 +50,7 @@ use crate::message::map::GroupId;
 use crate::message::stored::{self, stored};
 use crate::message::watch::{Watch, Watcher};
 use crate::message::wire::{WireError, pack};
+use crate::timing;
 
 /// What control's leader has heard. A new leader hears it all again within a second.
 #[derive(Default)]
@@ -69,6 +71,7 @@ pub(crate) struct Leader {
     unheard: unheard::UnheardSources,
     builds: builds::BuildReports,
     following: following::Following,
+    founding: founding::Founding,
     /// What groups have said in a reshape.
     readiness: BTreeMap<GroupId, Readiness>,
     /// Callers that wait for a status.
@@ -78,7 +81,7 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    const INFORMED_AFTER: Duration = Duration::from_millis(1_200);
+    const INFORMED_AFTER: Duration = Duration::from_millis(timing::LEADER_INFORMED);
     /// The totals can take elections in two more groups. `seine status` waits a little longer.
     const TOTALS_AFTER: Duration = Duration::from_millis(4_000);
 
@@ -147,7 +150,8 @@ impl StateMachine for Control {
                 role == Role::Keeper
             }
             Query::Watch(Watch { who: Watcher::Worker(_), .. }) => role == Role::Worker,
-            Query::Watch(Watch { who: Watcher::Ingress { .. } | Watcher::Tap(_), .. }) => {
+            Query::Watch(Watch { who: Watcher::Ingress { .. } | Watcher::Tap(_), .. })
+            | Query::Recall(_) => {
                 matches!(role, Role::Ingress | Role::Operator)
             }
             Query::Watch(Watch { who: Watcher::Reader, .. })
@@ -186,6 +190,7 @@ impl StateMachine for Control {
         let last_index = std::mem::replace(&mut self.index, index);
         match command {
             Command::Era { name, snapshot } => self.begin_era(name, snapshot, last_index)?,
+            Command::Request(_) if self.map.is_in_doubt() => return Ok(PUT_OFF.into()),
             Command::Request(request) => return Ok(pack(&self.grant(request)?)),
             Command::Advance { progress, trim, limit, witness, notes_file_ends } => {
                 if notes_file_ends {
@@ -202,6 +207,8 @@ impl StateMachine for Control {
             Command::Wait(wait) => self.wait = wait,
             Command::Reshape(tier, transition) => self.reshape(tier, transition)?,
             Command::Warn(warnings) => self.warnings = warnings,
+            Command::Recall(recalled) => self.recall(recalled),
+            Command::Doubled(doubled) => self.doubled = doubled,
             Command::Target(workers) => self.pool.aim_at(workers),
             Command::Keeper(keeper) => drop(self.edit_map().keepers.insert(keeper.id(), keeper)),
             Command::Place { wanted, .. } if wanted.is_empty() => Err(WireError::Malformed)?,
@@ -232,6 +239,7 @@ impl StateMachine for Control {
                         me: keeper,
                         strangers,
                         unheard,
+                        lost,
                         memory,
                         disk_free_bytes,
                         builds,
@@ -240,6 +248,7 @@ impl StateMachine for Control {
                         for stranger in strangers {
                             leader.placer.strangers.hear(stranger, now);
                         }
+                        leader.founding.presumed_lost.extend(lost);
                         leader.placer.hear_cuts(keeper.id(), unheard, now);
                         let earliest = leader.watchers.prompted_at(keeper.id(), caller, watch.seen);
                         leader.clock.hear(keeper.id(), time, earliest, now);
@@ -290,6 +299,7 @@ impl StateMachine for Control {
                 }
                 context.answer(caller, &(), Vec::new());
             }
+            Query::Recall(keepers) => leader.founding.hear(self, keepers, caller, context),
             Query::Status => leader.askers.push(caller),
             Query::Rules { from } => context.answer(caller, &self.rule_schedule(from), Vec::new()),
             Query::List { hash, offset } => {
@@ -328,6 +338,7 @@ impl StateMachine for Control {
         leader.lookout.follow(self, context.now.uptime);
         let previews = &leader.lookout.previews();
         let scout = leader.lookout.scout(self);
+        leader.placer.inherit_doubles(self, context.since);
         let status_at = leader.give_status(self, time.is_some(), context);
         let Leader { watchers, sources, scheduler, placer, gauge, scaler, unheard, wall, .. } =
             leader;
@@ -352,6 +363,7 @@ impl StateMachine for Control {
         if !context.settled {
             return told_at.min(status_at);
         }
+        leader.founding.plan(self, placer, context);
         leader.warner.plan(self, &leader.replies, context);
         let has_disk =
             gauge.spare.has_disk && waiting::disk_bytes_left(self, placer, &gauge.disks) > 0;

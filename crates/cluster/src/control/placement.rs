@@ -1,7 +1,8 @@
 //! The leader's care of the keepers: it admits new ones, and moves replicas off lost, retired
 //! and crowded ones.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::mem::discriminant;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -100,6 +101,13 @@ impl Placer {
         lately.map(|(_, address)| address)
     }
 
+    /// Those that an earlier leader turned away count from the start of this term.
+    pub fn inherit_doubles(&mut self, control: &Control, since: Duration) {
+        for (&keeper, address) in &control.doubled {
+            self.doubled.entry(keeper).or_insert_with(|| (since, address.clone()));
+        }
+    }
+
     pub fn is_up(&self, keeper: KeeperId, now: Duration) -> bool {
         self.heard.get(&keeper).is_some_and(|(_, at)| now - *at < DOWN_AFTER)
     }
@@ -154,6 +162,11 @@ impl Placer {
                     context.propose(&Command::Keeper(keeper.clone()));
                 }
             }
+            let double = |&id| Some((id, self.double_of(id, context.now.uptime)?.clone()));
+            let doubled = self.doubled.keys().filter_map(double).collect();
+            if doubled != control.doubled {
+                context.propose(&Command::Doubled(doubled));
+            }
             for (&group, placement) in &control.map.groups {
                 let Some(health) = self.health.get(&group) else { continue };
                 let (state, has_settled) =
@@ -206,12 +219,18 @@ impl Placer {
         let is_retired = |keeper: &KeeperId| control.retired.contains(keeper);
         let can_join = |keeper: &KeeperId| self.can_join(*keeper, disks, now);
         // Replicas of the same kind are spread first, since journals carry nearly all the bytes.
+        let (mut alike, mut all) = (HashMap::new(), HashMap::new());
+        for (group, placement) in &map.groups {
+            for &keeper in &placement.wanted {
+                *alike.entry((keeper, discriminant(group))).or_insert(0_usize) += 1;
+                *all.entry(keeper).or_insert(0_usize) += 1;
+            }
+        }
         let load = |keeper: &KeeperId, like: GroupId| {
-            let held = map.groups.iter().filter(|(_, placement)| placement.wanted.contains(keeper));
-            let alike = held
-                .clone()
-                .filter(|(g, _)| std::mem::discriminant(*g) == std::mem::discriminant(&like));
-            (alike.count(), held.count())
+            (
+                *alike.get(&(*keeper, discriminant(&like))).unwrap_or(&0),
+                *all.get(keeper).unwrap_or(&0),
+            )
         };
         let rebuilding =
             map.groups.values().filter(|placement| !placement.outgoing.is_empty()).count();

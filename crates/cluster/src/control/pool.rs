@@ -11,7 +11,7 @@ use crate::message::wire::WireError;
 
 const MAX_DEAD: usize = 256;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Pool {
     pub size: Option<PoolSize>,
     /// `None` uses every worker there is.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seine_capture::Refusal;
+use seine_incidents::Incidents;
 
 use super::disks::{Disks, Room};
 use super::placement::Placer;
@@ -27,6 +28,8 @@ const QUIET: u64 = 8;
 const LACKS: [Refusal; 2] = [Refusal::NoMemory, Refusal::Overload];
 /// Floods are accepted up to this share of a limit, which leaves the rest to everything else.
 const FLOODS_UP_TO: f64 = 0.8;
+/// What a byte of updates takes while it waits for the slowest shard, with its place and spare room.
+const WAITING_PER_UPDATE_BYTE: u64 = 8;
 /// A hot shard has this many times the packets of the median one.
 const HOT: u32 = 16;
 const MAX_HOT_SHARDS: usize = 16;
@@ -58,7 +61,8 @@ impl PressureGauge {
             let grew_at = self.refused.get(reason).and_then(|(_, at)| *at);
             grew_at.is_some_and(|at| now - at < REFUSAL_SHOWS_FOR)
         };
-        (self.pressure.affordable() < 1.0)
+        self.pressure
+            .is_memory_full()
             .then_some(Refusal::NoMemory)
             .or(LACKS.into_iter().find(is_recent))
     }
@@ -95,6 +99,9 @@ impl PressureGauge {
         self.fullest = fills.max_by(|a, b| a.share().total_cmp(&b.share()));
         self.disk_room = self.disks.room(&control.map, sources.checkpoint_bytes());
         let applied_per_s = total(scheduler.packets_per_s.values().map(|&rate| rate.into()));
+        let (tally, nodes) =
+            (sources.latest_saved(control).tally, control.pool.nodes.len().max(1) as u64);
+        let state_bytes = tally.worker_bytes.saturating_add(tally.store_bytes);
         let has_open_tap = (control.map.sources.values().zip(latest()))
             .any(|(info, progress)| info.live && !progress.standing.is_sealed());
         self.pressure = Pressure {
@@ -108,11 +115,17 @@ impl PressureGauge {
             memory_share: self.fullest.as_ref().map_or(0.0, Memory::share),
             room_bytes_per_source,
             spare_bytes,
+            blamed_from_bytes: if open > 1 { state_bytes / open } else { 0 },
+            update_bytes_per_node: rooms[1].map(|room| room / WAITING_PER_UPDATE_BYTE / nodes),
             // Half stays free for the checkpoints that will trim it.
             disk_bytes_per_source: (self.disks.least_free_bytes(&control.map))
                 .map(|free| free / 2 / open),
             // With no checkpoints under way there is nothing to wait for.
             disks_are_full: self.disk_room == Room::Full && control.trim < sources.checkpoint_from,
+            lacks_room_for_layers: !self
+                .disks
+                .afford_layers(&control.map, sources.checkpoint_bytes()),
+            state_outgrows_disks: self.disks.are_outgrown_by(&control.map, state_bytes),
         };
         let [worker_bytes, store_bytes] = rooms.map(|room| room.unwrap_or(u64::MAX));
         let (has_disk, has_time) = (self.disk_room == Room::Plenty, !self.pressure.saturated);
@@ -121,7 +134,7 @@ impl PressureGauge {
 
     /// How much more rule state it can hold for a while.
     pub fn keeper_room_bytes(&self, keeper: KeeperId) -> u64 {
-        let most = self.keeper_limits.get(&keeper).map_or(u64::MAX, |it| it.heir_state_bytes());
+        let most = self.keeper_limits.get(&keeper).map_or(u64::MAX, |it| it.heir_state_bytes(0));
         most.saturating_sub(self.keeper_state_bytes.get(&keeper).copied().unwrap_or(0))
     }
 
@@ -166,9 +179,11 @@ impl PressureGauge {
             };
             let more = inherited.into_values().max().unwrap_or_default();
             let after_failure = (held.0.saturating_add(more.0), held.1 + more.1);
+            let has_alerts = map.groups.get(&GroupId::AlertLog)?.holders().any(|it| it == keeper);
+            let incidents = if has_alerts { Incidents::most_memory_bytes(saved.alerts) } else { 0 };
             Some([
-                fill(held, limit.keeper_state_bytes()),
-                fill(after_failure, limit.heir_state_bytes()),
+                fill(held, limit.keeper_state_bytes(incidents)),
+                fill(after_failure, limit.heir_state_bytes(incidents)),
             ])
         });
         fills.flatten().collect()

@@ -10,13 +10,14 @@ use super::scheduler::HeardNode;
 use crate::message::map::ShardId;
 use crate::message::tuning::ms;
 use crate::message::watch::NodeId;
+use crate::timing;
 
 const STUCK_AFTER: Duration = ms(4_000);
 /// Loading many checkpoints shows no progress until it is done.
 const STUCK_LOADING_AFTER: Duration = ms(10_000);
 const QUARANTINED_FOR: Duration = ms(30_000);
 /// For one turn. It leaves time for a replay within the promised delay.
-const SPINS_AFTER: Duration = ms(8_000);
+const SPINS_AFTER: Duration = ms(timing::WORKER_SPINS);
 
 #[derive(Default)]
 pub(super) struct Quarantine {

@@ -82,6 +82,7 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
         upgraded_at_ns: map.upgraded_at,
         worker_nodes: worker_nodes(control, leader),
         keepers: keepers(control, leader, now),
+        later_keepers: map.later_keepers(),
         groups: groups(control, leader, now),
     };
     problems::find(&status, control, leader, now)

@@ -16,12 +16,13 @@ use crate::message::map::{Pressure, ShardId};
 use crate::message::store::Tally;
 use crate::message::tuning::ms;
 use crate::message::watch::{Assignment, Heartbeat, NodeId};
+use crate::timing;
 
 const PLAN_EVERY: Duration = ms(100);
 /// Nodes that start together are waited for, so that shards move once.
 const JOINS_SETTLE_FOR: Duration = ms(150);
 /// How long moved shards are given to catch up.
-const REPLAYS_FOR: Duration = ms(2_000);
+const REPLAYS_FOR: Duration = ms(timing::REPLAY);
 /// The flows that may be on their way from or to one node, which bounds the pause of a move.
 const MOVING_FLOWS: u64 = 200_000;
 /// The same for all nodes together, for each vault: every move is written to one and read back.
@@ -48,6 +49,8 @@ pub(super) struct Scheduler {
     spinning: Spinning,
     stragglers: Stragglers,
     pub packets_per_s: BTreeMap<ShardId, u32>,
+    /// By packet time. By the wall clock, a node that stalls would seem to have room for more shards.
+    traffic: BTreeMap<ShardId, u32>,
     /// Moves that balance needs, and those of them whose old owner is taking its checkpoint.
     planned: VecDeque<(ShardId, NodeId)>,
     leaving: BTreeMap<ShardId, NodeId>,
@@ -63,6 +66,13 @@ pub(super) struct Scheduler {
     plan_at: Duration,
     /// While all is settled, plans are made only in turns that come anyway, until this uptime.
     calm_until: Duration,
+}
+
+/// Unlike the mean, it is not moved by a hot shard.
+fn median(rates: &BTreeMap<ShardId, u32>) -> u32 {
+    let mut rates = Vec::from_iter(rates.values().copied());
+    rates.sort_unstable();
+    rates.get(rates.len() / 2).copied().unwrap_or(0)
 }
 
 impl Scheduler {
@@ -82,6 +92,7 @@ impl Scheduler {
         if let Some(load) = beat.load.take() {
             turned_at = Some(now);
             (busy, cores) = (load.busy, load.cores);
+            self.traffic.extend(load.traffic);
             // A replay goes many times as fast as the traffic, and would pass for a hot shard.
             if !self.is_replaying(now) {
                 self.packets_per_s.extend(load.packets_per_s);
@@ -310,17 +321,14 @@ impl Scheduler {
         nodes
     }
 
-    /// Unlike the mean, it is not moved by a hot shard.
     pub fn median_packets_per_s(&self) -> u32 {
-        let mut rates: Vec<_> = self.packets_per_s.values().copied().collect();
-        rates.sort_unstable();
-        rates.get(rates.len() / 2).copied().unwrap_or(0)
+        median(&self.packets_per_s)
     }
 
     /// Measured load, on top of a base that stands for state and for traffic yet to come.
     fn costs(&self, pool: &Pool) -> Vec<f64> {
-        let median = self.median_packets_per_s();
-        let rate = |shard| self.packets_per_s.get(&(shard as ShardId)).copied().unwrap_or(median);
+        let median = median(&self.traffic);
+        let rate = |shard| self.traffic.get(&(shard as ShardId)).copied().unwrap_or(median);
         let base = 1.0 + f64::from(median);
         (0..pool.owners.len()).map(|shard| base + f64::from(rate(shard))).collect()
     }
@@ -350,4 +358,22 @@ impl Scheduler {
             full
         });
     }
+}
+
+#[test]
+fn a_node_that_stands_still_gets_only_its_share_of_lost_shards() {
+    use crate::message::watch::Load;
+    let mut scheduler = Scheduler::default();
+    for (id, applied_per_s) in [(0, 0), (1, 1_000), (2, 1_000), (3, 1_000)] {
+        let rates = |rate| (0..30).map(|nth| (30 * id as ShardId + nth, rate)).collect();
+        let load =
+            Load { packets_per_s: rates(applied_per_s), traffic: rates(1_000), ..Load::default() };
+        let beat = Heartbeat { id, load: Some(load.into()), ..Heartbeat::default() };
+        scheduler.hear(beat, id, Duration::ZERO);
+    }
+    let mut pool = Pool::default();
+    pool.owners.extend((0..120).map(|shard| Some(shard / 30)));
+    let survivors = (0..3).map(|id| (id, 1.0)).collect();
+    let moves = balance::moves(&pool.owners, &scheduler.costs(&pool), &survivors, false);
+    assert_eq!([0, 1, 2].map(|id| moves.iter().filter(|(_, to)| *to == id).count()), [10; 3]);
 }

@@ -18,12 +18,13 @@ use crate::message::scout::{Hole, LONGEST_REPLAY, Previews, Scout, Scouted, Wait
 use crate::message::status::NoScout;
 use crate::message::tap::FAR;
 use crate::message::tuning::ms;
+use crate::timing;
 
 const REVIEW_EVERY: Duration = ms(100);
 /// Elections, takeovers and restarts take less.
-const MISSING_AFTER: Time = 10 * SECOND;
+const MISSING_AFTER: Time = timing::span(timing::TAP_MISSING);
 /// Much state takes seconds to copy, and the cluster has nothing else to do.
-const COPY_AFTER: Time = 7 * SECOND;
+const COPY_AFTER: Time = timing::span(timing::TAP_MISSING - 3_000);
 /// An outage of the cluster leaves every tap behind, so each gets this long to go on.
 const LEAST_STAND: Duration = ms(1_000);
 /// A scout waits this long for a preview that has stopped.
@@ -192,12 +193,17 @@ impl Lookout {
                 wait.holes.0.insert(source, Hole { from: progress.promised, until: None, reach });
             }
         }
-        let is_over = |hole: &Hole| hole.until.is_some() && self.is_level(saved);
+        // Frames that were only previewed may never come.
+        let has_ended = control.progress.values().all(|it| it.standing.is_sealed())
+            && sources.saved.until >= merged_time(control.progress.values());
+        let is_over = |hole: &Hole| hole.until.is_some() && (self.is_level(saved) || has_ended);
         let is_wanted = !(wait.holes.0.values().all(is_over) && stalled.is_empty());
         // The wait ends only once the exact run has passed every provisional alert.
         let is_ending = !(is_wanted || wait.scout.is_some() || wait.holes.0.is_empty());
         self.ends_at = is_ending.then(|| self.ends_at.unwrap_or(self.front));
-        if self.ends_at.is_some_and(|end| sources.saved.until >= end) {
+        if self.ends_at.is_some_and(|end| sources.saved.until >= end || has_ended) {
+            let front = wait.holes.0.values().filter_map(|it| it.until).fold(self.front, Time::max);
+            wait.void_until = if has_ended { front } else { 0 };
             wait.holes.0.clear();
         }
         self.hindrance = self.hindrance(control, sources, spare, now).filter(|_| is_wanted);

@@ -17,12 +17,13 @@ use crate::message::map::{Clock, Pressure, Session, SourceId};
 use crate::message::tap::{CaptureId, TapHealth, TapNews};
 use crate::message::tuning::ms;
 use crate::message::watch::Schedule;
+use crate::timing;
 
 /// Each step of the horizon costs every node a round of messages, so steps are spaced out more
 /// as the pool grows.
-const STEP_EVERY: Duration = ms(20);
+const STEP_EVERY: Duration = ms(timing::HORIZON_STEP);
 const STEP_PER_NODE: Duration = Duration::from_micros(120);
-const UNATTENDED_AFTER: Duration = ms(2_000);
+const UNATTENDED_AFTER: Duration = ms(timing::INGRESS_SILENT);
 /// Journal bytes between two checkpoints of a shard, for each byte that all checkpoints have.
 const JOURNAL_PER_CHECKPOINT: u64 = 3;
 const SOONER_WHEN_TIGHT: u64 = 8;

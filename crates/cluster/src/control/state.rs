@@ -19,8 +19,8 @@ use crate::group::state_machine::Rejection;
 use crate::message::control::{Claim, Reply, Request, Warnings};
 use crate::message::ledger::{Progress, Standing};
 use crate::message::map::{
-    Charter, GroupId, KeeperId, Map, PoolSize, RulesVersion, Session, SourceId, SourceInfo,
-    in_force, keeper_id,
+    Address, Charter, GroupId, KeeperId, Map, PoolSize, RulesVersion, Session, SourceId,
+    SourceInfo, in_force, keeper_id,
 };
 use crate::message::scout::Wait;
 use crate::message::size::{first_bytes, packed_bytes};
@@ -63,6 +63,9 @@ pub(crate) struct Control {
     pub(super) wait: Wait,
     #[serde(default)]
     shelf: lists::Shelf,
+    /// Where a second keeper of each name has lately been turned away.
+    #[serde(default)]
+    pub(super) doubled: BTreeMap<KeeperId, Address>,
 }
 
 impl Control {
@@ -83,6 +86,7 @@ impl Control {
             given_up: BTreeSet::new(),
             wait: Wait::default(),
             shelf: lists::Shelf::of(&charter.rules),
+            doubled: BTreeMap::new(),
         }
     }
 

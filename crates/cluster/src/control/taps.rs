@@ -10,9 +10,10 @@ use crate::message::ledger::Progress;
 use crate::message::streams::{MAX_STREAMS, Stream};
 use crate::message::tap::{CaptureId, Stance, TapHealth, TapReport};
 use crate::message::tuning::ms;
+use crate::timing;
 
 /// An ingress that is unheard for this long is silent.
-pub(super) const HEARD_WITHIN: Duration = ms(2_000);
+pub(super) const HEARD_WITHIN: Duration = ms(timing::INGRESS_SILENT);
 const REMEMBERED_FOR: Duration = ms(60_000);
 /// How long the status remembers a clock's error.
 const OFFSET_SHOWS_FOR: Duration = ms(60_000);

@@ -126,7 +126,7 @@ impl Watchers {
         let map_mark =
             mark((version, control.trim, unheard, time.is_some(), scout.map(|it| it.id)));
         let is_full =
-            [pressure.spare_bytes == Some(0), pressure.affordable() < 1.0, pressure.disks_are_full];
+            [pressure.spare_bytes == Some(0), pressure.is_memory_full(), pressure.disks_are_full];
         let passed = scout.map_or(0, |it| it.passed);
         let ahead = scout.map(|it| (it.id, it.horizon));
         let saved_mark = mark((version, sources.saved.until, passed, is_full, time.is_some()));
@@ -184,6 +184,7 @@ impl Watchers {
                 unheard: unheard.to_vec(),
                 unreached: unreached.to_vec(),
                 holes: control.wait.holes.clone(),
+                void_until: control.wait.void_until,
                 scout,
                 ..sources.clock(control, pressure.clone())
             };

@@ -30,22 +30,32 @@ pub(crate) fn share<T: Send + 'static, R: Send + 'static>(
     results.iter().take(count).collect()
 }
 
+type Unstarted = Mutex<Option<Box<dyn FnOnce() + Send>>>;
+
+fn run_if_unstarted(job: &Unstarted) -> bool {
+    let job = job.lock().ok().and_then(|mut job| job.take());
+    job.map(|job| job()).is_some()
+}
+
 /// A job's result to come. A job whose loan is dropped before its turn is not run.
 pub(crate) struct Loan<T> {
     result: Receiver<T>,
-    _is_wanted: Arc<()>,
+    job: Arc<Unstarted>,
 }
 
 impl<T: Send + 'static> Loan<T> {
     pub fn start(background: &Background, job: impl FnOnce() -> T + Send + 'static) -> Self {
-        let ((sender, result), _is_wanted) = (mpsc::channel(), Arc::new(()));
-        let loan = Arc::downgrade(&_is_wanted);
-        background(Box::new(move || {
-            if loan.strong_count() > 0 {
-                let _ = sender.send(job());
-            }
-        }));
-        Self { result, _is_wanted }
+        let (sender, result) = mpsc::channel();
+        let job: Arc<Unstarted> =
+            Arc::new(Mutex::new(Some(Box::new(move || _ = sender.send(job())))));
+        let lent = Arc::downgrade(&job);
+        background(Box::new(move || _ = lent.upgrade().map(|job| run_if_unstarted(&job))));
+        Self { result, job }
+    }
+
+    /// Does the job on this thread, and says so, unless another has begun it.
+    pub fn do_here(&self) -> bool {
+        run_if_unstarted(&self.job)
     }
 
     pub fn poll(&self) -> Result<Option<T>, Rejection> {

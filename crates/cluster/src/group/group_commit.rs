@@ -8,8 +8,9 @@ use seine_model::ConnectionId;
 
 use crate::message::tuning::ms;
 use crate::message::wire::Port;
+use crate::timing;
 
-const LONGEST_WAIT: Duration = ms(16);
+const LONGEST_WAIT: Duration = ms(timing::GROUP_COMMIT);
 /// A caller is waited for if it has sent a command this lately.
 const EXPECTED_FOR: Duration = ms(500);
 

@@ -28,17 +28,16 @@ use crate::message::map::{GroupId, KeeperId, View};
 use crate::message::memory::MemoryLimit;
 use crate::message::tuning::ms;
 use crate::message::wire::{self, CallId, Kind, Port, Verb};
+use crate::timing;
 
 /// A store builds its state from so many transfer pieces of log in less time than an election takes.
 pub(crate) const QUICK_PIECES: u64 = 16;
 const REOPEN_AFTER: Duration = ms(1_000);
-/// Longer than a round, so that heartbeats go along with its frames.
-const HEARTBEAT_EVERY: Duration = ms(260);
 
 /// Whether a leader should do a chore that is due at this uptime. It does so in the last turn that
 /// it is sure to have before then, so chores cost no wake-up.
 pub(crate) fn is_near(due: Duration, now: Now) -> bool {
-    due <= now.uptime + HEARTBEAT_EVERY
+    due <= now.uptime + ms(timing::HEARTBEAT)
 }
 
 pub type DiskOpener = Box<dyn FnMut() -> io::Result<Box<dyn Disk>> + Send>;
@@ -104,7 +103,8 @@ impl<M: StateMachine> Group<M> {
         if matches!(env.group, GroupId::Journal(_)) || cache_bytes < config.cache_bytes {
             config.cache_bytes = cache_bytes;
         }
-        config.heartbeat = HEARTBEAT_EVERY;
+        config.heartbeat = ms(timing::HEARTBEAT);
+        config.election = ms(timing::ELECTION);
         config.segment_bytes = tuning.log_file_bytes;
         config.chunk_bytes = tuning.transfer_piece_bytes as usize;
         config.window_bytes = config.window_bytes.max(config.chunk_bytes);

@@ -85,15 +85,15 @@ impl<M: StateMachine> Open<M> {
             self.replica.presume_lost(&[]);
         }
         let will_sync = self.term.is_some() && !self.replica.is_written();
-        self.replica.drive(now.uptime, &mut |member, message, sealed_bytes| {
+        self.replica.drive(now.uptime, &mut |member, message, enveloped_bytes| {
             if let Some(address) = env.view.map.address(member) {
                 let kind = Kind::Raft(env.route(env.keeper, env.seed, member));
                 let frame = wire::frame(Port::Group(env.group), kind, message);
                 let to = Peer::Keeper(address.clone());
-                match sealed_bytes {
+                match enveloped_bytes {
                     0 if will_sync => out.send_at_once(to, frame),
                     0 => out.send(to, frame),
-                    _ => out.send_sealed(to, frame, sealed_bytes),
+                    _ => out.send_enveloped(to, frame, enveloped_bytes),
                 }
             }
         })?;

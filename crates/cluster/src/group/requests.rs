@@ -116,6 +116,10 @@ impl<M: StateMachine> Open<M> {
         {
             return caller.respond(Response::NotLeader { hint: None }, Vec::new(), out);
         }
+        // A keeper's console is a client too, and has heard nothing.
+        if env.view.map.is_in_doubt() && (role != Role::Keeper || caller.call.heard.is_none()) {
+            return caller.respond(Response::NotLeader { hint: None }, Vec::new(), out);
+        }
         let leading = self.replica.leading();
         let Some(term) = self.term.as_mut().filter(|term| Some(term.number) == leading) else {
             let hint = self.leader_address(env);
@@ -158,7 +162,8 @@ impl<M: StateMachine> Open<M> {
                     self.machine.inspect(&env.view.map.shape, &command, &bulk)?;
                     // A leader that is handing over drops proposals, and any drops one that was
                     // changed on its way. The caller's probe finds out.
-                    if let Some(index) = self.replica.propose_sealed(body, M::seal(&command)) {
+                    if let Some(index) = self.replica.propose_enveloped(body, M::envelope(&command))
+                    {
                         term.waiting.hold(caller);
                         term.proposers.insert(index, caller);
                         if M::GROUP_COMMIT {

@@ -5,7 +5,7 @@ use std::convert::identity;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seine_encryption::Seal;
+use seine_encryption::Envelope;
 use seine_model::{ConnectionId, Role};
 use seine_replica::Replica;
 use serde::Serialize;
@@ -18,6 +18,7 @@ use crate::message::control::{Note, Query};
 use crate::message::map::{GroupId, KeeperId, Shape, View};
 use crate::message::stored::{self, Stored};
 use crate::message::wire::{self, CallId, Response, WireError};
+use crate::timing;
 
 /// In the place of a packed answer, it leaves the call [unanswered](Waiting::put_off).
 pub(crate) const PUT_OFF: &[u8] = &[];
@@ -43,8 +44,8 @@ pub(crate) trait StateMachine: Send + 'static {
         false
     }
 
-    /// The seal of the bytes that follow a command.
-    fn seal(_: &Self::Command) -> Option<Seal> {
+    /// The envelope of the bytes that follow a command.
+    fn envelope(_: &Self::Command) -> Option<Envelope> {
         None
     }
 
@@ -235,22 +236,22 @@ impl Context<'_> {
         self.waiting.answer(caller, Ok(body), self.out);
     }
 
-    /// The same for bulk that ends in sealed bytes.
-    pub fn answer_sealed(
+    /// The same for bulk that ends in enveloped bytes.
+    pub fn answer_enveloped(
         &mut self,
         caller: Caller,
         value: &impl Serialize,
         bulk: Vec<Bytes>,
-        sealed_bytes: usize,
+        enveloped_bytes: usize,
     ) {
-        if sealed_bytes == 0 {
+        if enveloped_bytes == 0 {
             return self.answer(caller, value, bulk);
         }
         self.waiting.0.remove(&caller.call.number);
         let body = std::iter::once(wire::pack(value)).chain(bulk).collect();
         let to = Peer::Caller(caller.connection);
         match caller.frame(Response::Done, body, self.out) {
-            Ok(frame) => self.out.send_sealed(to, frame, sealed_bytes),
+            Ok(frame) => self.out.send_enveloped(to, frame, enveloped_bytes),
             Err(denial) => self.out.send(to, denial),
         }
     }
@@ -292,17 +293,28 @@ impl Notifier {
     const AGAIN_AFTER: Duration = Duration::from_millis(650);
     /// A leader that hands over takes with it what it has heard and not committed. This is just
     /// longer than a batch, so steady traffic causes no repeats.
-    const NEWS_AGAIN_AFTER: Duration = Duration::from_millis(230);
+    const NEWS_AGAIN_AFTER: Duration = Duration::from_millis(timing::BATCH + 30);
 
     pub fn tell(&mut self, context: &mut Context, note: Note) -> Duration {
+        self.tell_lazily(context, |last| *last == note, || note.clone())
+    }
+
+    /// The same for a note that costs more to make than to compare.
+    pub fn tell_lazily(
+        &mut self,
+        context: &mut Context,
+        is_same: impl FnOnce(&Note) -> bool,
+        make: impl FnOnce() -> Note,
+    ) -> Duration {
         if context.is_running(LeaderTag::Note) {
             return Duration::MAX;
         }
-        let is_news = self.last.as_ref() != Some(&note);
+        let is_news = !self.last.as_ref().is_some_and(is_same);
         let may_ride = self.is_repeated && is_near(self.again_at, context.now);
         if is_news || may_ride || self.again_at <= context.now.uptime {
             self.is_repeated = !is_news;
             let again_after = if is_news { Self::NEWS_AGAIN_AFTER } else { Self::AGAIN_AFTER };
+            let note = make();
             let query = wire::pack(&Query::Note(note.clone()));
             context.calls.query(GroupId::Control, query, LeaderTag::Note);
             (self.last, self.again_at) = (Some(note), context.now.uptime + again_after);

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use seine_detect::BlindSpot;
-use seine_encryption::SealKey;
+use seine_encryption::DataKey;
 use seine_model::Time;
 
 use super::previews::Previews;
@@ -30,7 +30,7 @@ struct Stored {
     /// See [`Ledger::reach`].
     last: Time,
     times: Range<Time>,
-    key: Option<SealKey>,
+    key: Option<DataKey>,
     slices: Box<[(ShardId, u32)]>,
     blind_spots: Vec<BlindSpot>,
     bytes: usize,
@@ -66,7 +66,7 @@ impl BatchIndex {
         &mut self,
         index: u64,
         ledger: &Ledger,
-        (key, slices): (Option<SealKey>, Box<[(ShardId, u32)]>),
+        (key, slices): (Option<DataKey>, Box<[(ShardId, u32)]>),
         times: Range<Time>,
         blind_spots: Vec<BlindSpot>,
     ) {

@@ -20,12 +20,12 @@ pub(super) fn inspect(
     };
     let Some(times) = ledger.filter(is_new).map(|it| it.times_of(batch)) else { return Ok(()) };
     let listed =
-        PulledBatch { key: batch.seal.map(|it| it.key), slices: batch.slices.clone(), times };
+        PulledBatch { key: batch.envelope.map(|it| it.key), slices: batch.slices.clone(), times };
     let stated = Sum { frames: batch.accepted, checksum: batch.checksum };
     let is_sound = batch.slices.iter().all(|(shard, _)| *shard < shape.shards)
         && sum_of(&listed, slices.clone()) == Some(stated);
     // One that was changed on its way is dropped, and so is sent again.
-    if is_sound || batch.seal.is_some_and(|seal| !seal.is_intact(slices)) {
+    if is_sound || batch.envelope.is_some_and(|envelope| !envelope.is_intact(slices)) {
         return Ok(());
     }
     Err(Rejection(

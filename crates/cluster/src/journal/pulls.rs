@@ -36,8 +36,8 @@ impl Pulls {
         {
             match batch_index::serve(batch_indexes, &self.previews, &pull, context) {
                 Ok((pulled, slices)) => {
-                    let sealed_bytes = if pull.is_wary { 0 } else { pulled.sealed_bytes() };
-                    context.answer_sealed(caller, &pulled, slices, sealed_bytes);
+                    let enveloped_bytes = if pull.is_wary { 0 } else { pulled.enveloped_bytes() };
+                    context.answer_enveloped(caller, &pulled, slices, enveloped_bytes);
                 }
                 Err(rejection) => context.waiting.answer(caller, Err(rejection), context.out),
             }

@@ -8,7 +8,7 @@ use crate::actor::Now;
 use crate::message::tuning::ms;
 
 const JUMP: Time = SECOND / 10;
-const BELIEVED_AFTER: Duration = ms(60_000);
+const JUMP_BELIEVED_AFTER: Duration = ms(60_000);
 
 #[derive(Default)]
 pub(super) struct SteadyClock {
@@ -21,7 +21,7 @@ impl SteadyClock {
         let believed = *self.believed.get_or_insert(now);
         let elapsed = now.uptime - believed.uptime;
         let steady = believed.wall + elapsed.as_nanos() as Time;
-        if steady.abs_diff(now.wall) >= JUMP && elapsed < BELIEVED_AFTER {
+        if steady.abs_diff(now.wall) >= JUMP && elapsed < JUMP_BELIEVED_AFTER {
             return steady;
         }
         self.believed = Some(now);

@@ -27,7 +27,7 @@ pub(super) struct Doubt {
     since: Option<Duration>,
     /// When another keeper that holds data in its map last spoke with no later one.
     peer_heard_at: Duration,
-    lost: BTreeSet<KeeperId>,
+    pub lost: BTreeSet<KeeperId>,
 }
 
 impl Doubt {
@@ -108,7 +108,7 @@ impl Doubt {
             let fellows = self.fellows(mine).filter(|id| !self.lost.contains(id));
             fellows.filter_map(|id| mine.keepers.get(&id)).cloned().collect()
         } else {
-            Vec::new()
+            mine.awaited().cloned().collect()
         }
     }
 

@@ -8,7 +8,7 @@
 //!
 //! A keeper never leaves the history of its map, since its replicas' logs belong to that one. Those
 //! of another are strangers, and are only named. But a cluster that has never had a source has
-//! nothing to lose, and gives way to one that runs and has.
+//! nothing to lose, and gives way to one that has, if that runs or a client recalls it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,9 +22,10 @@ use crate::message::history::{Moment, Stranger, Strangers};
 use crate::message::map::{Address, Charter, GroupId, KeeperId, KeeperInfo, Map, View};
 use crate::message::tuning::ms;
 use crate::message::wire::{self, Introduction, Kind, Port};
+use crate::timing;
 
 /// Longer than control holds a watch.
-const ASK_AFTER: Duration = ms(700);
+const ASK_AFTER: Duration = ms(timing::SECOND_POLL_ANSWERED);
 const CALL_FOUNDERS_EVERY: Duration = ms(300);
 /// How long a keeper with no map listens for such a call, with time for the caller to connect.
 pub(super) const FOUND_AFTER: Duration = ms(800);
@@ -129,7 +130,9 @@ impl Gossip {
     ) -> Option<Arc<Map>> {
         let (mine, version) = (&*view.map, sender.version);
         self.doubt.hear(now.uptime, mine, &sender);
-        let gives_way = mine.sources.is_empty() && sender.has_sources && sender.hears_control;
+        let is_awaited = mine.awaited().any(|it| it.name == sender.keeper.name);
+        let gives_way =
+            mine.sources.is_empty() && sender.has_sources && (sender.hears_control || is_awaited);
         if gives_way && sender.cluster == mine.cluster() {
             if body.is_empty() {
                 let blank = Introduction { version: Moment::default(), ..self.introduction(mine) };

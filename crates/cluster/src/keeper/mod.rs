@@ -485,6 +485,7 @@ impl Actor for Keeper {
                 me,
                 strangers: self.gossip.strangers.recent(now.uptime).cloned().collect(),
                 unheard: self.fellows.unheard(now.uptime),
+                lost: self.gossip.doubt.lost.iter().copied().collect(),
                 memory,
                 disk_free_bytes: self.host.free_bytes(),
                 builds: self.host.builds(),

@@ -2,12 +2,15 @@
 //! so that no size of shard is too much for a message.
 
 use bytes::Bytes;
-use seine_encryption::{Opener, Seal};
+use seine_encryption::{Envelope, Opener};
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::message::map::ShardId;
 use crate::message::wire::{WireError, pack};
+
+/// A vault's log goes back to the oldest layer, so it holds up to so many checkpoints of each shard.
+pub const MOST_LAYERS: usize = 4;
 
 /// Describes pieces that follow end to end. A shard that never had a checkpoint has an empty one.
 #[derive(Debug, Serialize, Deserialize)]
@@ -17,26 +20,26 @@ pub(crate) struct Pieces(pub Vec<Piece>);
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Deposit {
     pub pieces: Vec<Piece>,
-    /// With one, each piece is sealed under its place in the list.
+    /// With one, each piece is enveloped under its place in the list.
     #[serde(default)]
-    pub seal: Option<Seal>,
+    pub envelope: Option<Envelope>,
 }
 
 impl Deposit {
-    /// The command's body, and its seal.
-    pub fn pack(pieces: Vec<Piece>, mut bulk: Vec<Bytes>) -> (Vec<Bytes>, Option<Seal>) {
-        let mut seal = None;
-        if Seal::is_worth(bulk.iter().map(Bytes::len).sum(), bulk.len()) {
-            let (made, sealed) = Seal::over((0..).zip(bulk.iter().map(|piece| &piece[..])));
-            (seal, bulk) = (Some(made), vec![sealed.into()]);
+    /// The command's body, and its envelope.
+    pub fn pack(pieces: Vec<Piece>, mut bulk: Vec<Bytes>) -> (Vec<Bytes>, Option<Envelope>) {
+        let mut envelope = None;
+        if Envelope::is_worth(bulk.iter().map(Bytes::len).sum(), bulk.len()) {
+            let (made, enveloped) = Envelope::over((0..).zip(bulk.iter().map(|piece| &piece[..])));
+            (envelope, bulk) = (Some(made), vec![enveloped.into()]);
         }
-        bulk.insert(0, pack(&Self { pieces, seal }));
-        (bulk, seal)
+        bulk.insert(0, pack(&Self { pieces, envelope }));
+        (bulk, envelope)
     }
 
     /// How much of the bulk each piece takes.
     pub fn lengths(&self) -> impl Iterator<Item = usize> {
-        let overhead = self.seal.map_or(0, |_| Seal::PIECE_OVERHEAD);
+        let overhead = self.envelope.map_or(0, |_| Envelope::PIECE_OVERHEAD);
         self.pieces.iter().map(move |piece| piece.len.saturating_add(overhead))
     }
 
@@ -45,9 +48,9 @@ impl Deposit {
         let mut lengths = self.lengths();
         let start: usize = lengths.by_ref().take(place).sum();
         let piece = bulk.slice(start..start + lengths.next().ok_or(WireError::Malformed)?);
-        let Some(seal) = self.seal else { return Ok(piece) };
+        let Some(envelope) = self.envelope else { return Ok(piece) };
         let mut plain = Vec::new();
-        let is_open = Opener::new(&seal.key).open(place as u32, &piece, &mut plain);
+        let is_open = Opener::new(&envelope.key).open(place as u32, &piece, &mut plain);
         is_open.then(|| plain.into()).ok_or(WireError::Malformed)
     }
 }

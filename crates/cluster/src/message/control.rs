@@ -12,7 +12,8 @@ use crate::message::layout::{GroupCount, Readiness, Tier, Transition};
 use crate::message::ledger::Progress;
 use crate::message::lists::ListPiece;
 use crate::message::map::{
-    GroupId, KeeperId, KeeperInfo, PoolSize, Retention, Session, ShardId, SourceId,
+    Address, GroupId, KeeperId, KeeperInfo, PoolSize, Recalled, Retention, Session, ShardId,
+    SourceId,
 };
 use crate::message::scout::{Scouted, Wait};
 use crate::message::status::Status;
@@ -103,7 +104,7 @@ pub enum Reply {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Command {
+pub enum Command {
     Request(Request),
     Advance {
         progress: Vec<(SourceId, Progress)>,
@@ -147,10 +148,12 @@ pub(crate) enum Command {
     Wait(Wait),
     Reshape(Tier, Transition),
     Warn(Warnings),
+    Recall(Recalled),
+    Doubled(BTreeMap<KeeperId, Address>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Warning {
+pub enum Warning {
     Undecoded(SourceId),
     RepliesUnseen,
     MirrorSampled,
@@ -175,6 +178,8 @@ pub(crate) enum Query {
     },
     /// Whether every worker node has these lists.
     WorkersHave(Vec<ListHash>),
+    /// These keepers once held data. It is answered when none of them can have an earlier founding's.
+    Recall(Vec<KeeperInfo>),
 }
 
 /// What the leaders of other groups tell control.
@@ -204,7 +209,7 @@ pub(crate) enum Note {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Saved {
+pub struct Saved {
     pub until: Time,
     pub alerts: u64,
     pub tally: Tally,
@@ -213,7 +218,7 @@ pub(crate) struct Saved {
 
 /// What the leader knows at a step of the horizon, so that the next one's status can go on from there.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Witness {
+pub struct Witness {
     /// The time on the keepers' clocks.
     pub at: Time,
     pub saved: Saved,
@@ -221,13 +226,13 @@ pub(crate) struct Witness {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Change {
+pub struct Change {
     pub nodes: Option<BTreeMap<NodeId, Node>>,
     pub moves: Vec<(ShardId, NodeId)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Node {
+pub struct Node {
     pub name: String,
     pub capacity: u32,
     pub draining: bool,

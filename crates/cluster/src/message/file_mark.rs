@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 /// Tells a file from any other, as far as it has been read. Each file of a directory has its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct FileMark {
+pub struct FileMark {
     /// The number of its last frame. Numbers run on through the files of a directory.
     #[serde(deserialize_with = "super::number::bounded")]
     pub frames: u64,

@@ -20,7 +20,7 @@ const REMEMBERED_ERAS: usize = 256;
 
 /// A place in one log. The era before the first, and before format 5, is 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Moment {
+pub struct Moment {
     era: u64,
     pub index: u64,
 }
@@ -73,7 +73,7 @@ impl History {
 
 /// A keeper that does not take this log's map.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Stranger {
+pub struct Stranger {
     pub keeper: KeeperInfo,
     /// Whose word it waits for, if it is only in doubt. Otherwise it is of another log.
     pub awaited: Vec<String>,

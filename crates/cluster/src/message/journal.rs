@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use seine_detect::BlindSpot;
-use seine_encryption::{Opener, SealKey};
+use seine_encryption::{DataKey, Opener};
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,7 @@ use crate::message::tap::CaptureId;
 use crate::message::wire::{self, WireError};
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Command {
+pub enum Command {
     /// Starts the session that control has granted, and fences the one before.
     Open {
         source: SourceId,
@@ -45,7 +45,7 @@ pub(crate) enum Command {
 
 /// All that a replica must know of a stored batch, since its log may begin after the first copy.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Requeued {
+pub struct Requeued {
     pub source: SourceId,
     /// Among the source's stored batches.
     pub number: u64,
@@ -54,13 +54,13 @@ pub(crate) struct Requeued {
     /// The `last` of the batch before it.
     pub last_before: Option<Time>,
     pub times: Range<Time>,
-    pub key: Option<SealKey>,
+    pub key: Option<DataKey>,
     pub slices: Box<[(ShardId, u32)]>,
     pub blind_spots: Vec<BlindSpot>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Query {
+pub enum Query {
     /// Answered with the source's [`Ledger`], once this session or a later one is open.
     Ledger {
         source: SourceId,
@@ -72,7 +72,7 @@ pub(crate) enum Query {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Pull {
+pub struct Pull {
     /// Ascending, each with the time that it has reached less `base`.
     pub shards: Vec<(ShardId, Time)>,
     pub base: Time,
@@ -83,7 +83,7 @@ pub(crate) struct Pull {
     pub bytes: u64,
     /// They go on beyond `bytes` until they span this much time.
     pub least_span: Time,
-    /// Sealed slices must come within TLS too, so that one which does not open is ingress's fault.
+    /// Enveloped slices must come within TLS too, so that one which does not open is ingress's fault.
     pub is_wary: bool,
 }
 
@@ -96,12 +96,12 @@ pub(crate) enum Pulled {
 }
 
 impl Pulled {
-    /// How many bytes at the end of its slices are sealed.
-    pub fn sealed_bytes(&self) -> usize {
+    /// How many bytes at the end of its slices are enveloped.
+    pub fn enveloped_bytes(&self) -> usize {
         let Self::Sources(sources) = self else { return 0 };
         let batches = sources.iter().flat_map(|source| &source.batches);
-        let sealed = batches.rev().take_while(|batch| batch.key.is_some());
-        sealed.map(PulledBatch::bytes).sum()
+        let enveloped = batches.rev().take_while(|batch| batch.key.is_some());
+        enveloped.map(PulledBatch::bytes).sum()
     }
 }
 
@@ -117,9 +117,9 @@ pub(crate) struct PulledSource {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct PulledBatch {
-    /// If its slices are sealed.
-    pub key: Option<SealKey>,
+pub struct PulledBatch {
+    /// If its slices are enveloped.
+    pub key: Option<DataKey>,
     pub slices: Vec<(ShardId, u32)>,
     /// Where its frames must lie. Whether a worker got any others in time would be chance.
     pub times: Range<Time>,
@@ -130,7 +130,7 @@ impl PulledBatch {
         self.slices.iter().map(|(_, len)| *len as usize).sum()
     }
 
-    /// Takes its slices from the start of `data`. A sealed one that does not open is `None`.
+    /// Takes its slices from the start of `data`. An enveloped one that does not open is `None`.
     pub fn open(&self, data: &mut Bytes) -> Result<Vec<Option<Bytes>>, WireError> {
         let mut own = wire::take(data, self.bytes())?;
         let Some(opener) = self.key.as_ref().map(Opener::new) else {

@@ -217,7 +217,7 @@ impl Map {
 
 /// What control commits to take a reshape to its next [`Step`].
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Transition {
+pub enum Transition {
     /// With each group's members.
     Found(Vec<Vec<KeeperId>>),
     Copy,

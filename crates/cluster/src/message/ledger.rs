@@ -9,11 +9,11 @@ use seine_capture::{LastSecond, Refusal};
 use seine_detect::{
     BlindSpan, BlindSpot, Blindness, Flood, ListedFile, Redated, RefusedRange, Share, SourceReceipt,
 };
-use seine_encryption::Seal;
+use seine_encryption::Envelope;
 use seine_model::{SECOND, Time};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use crate::message::file_mark::FileMark;
+pub use crate::message::file_mark::FileMark;
 use crate::message::map::{ShardId, SourceId};
 use crate::message::number::bounded;
 use crate::message::streams::{Streams, Terms, Word};
@@ -28,7 +28,7 @@ const LISTED_REFUSALS: usize = 4 << 20;
 const LISTED_BLIND_SPANS: usize = 65_536;
 const SHOWN_BLIND_SPANS: usize = 8;
 /// The most that a source refuses at once.
-pub(crate) const MOST_FLOODS: usize = 64;
+pub const MOST_FLOODS: usize = 64;
 /// It bridges the batches in which a flood has no frame.
 const FLOOD_SHOWS_FOR: Time = 2 * SECOND;
 /// Beyond any capture's time, and any count in one batch. Sums of these do not overflow.
@@ -36,7 +36,7 @@ pub(super) const MAX_TIME: Time = 3 << 62;
 const MAX_FRAMES: u64 = 1 << 44;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Batch {
+pub struct Batch {
     pub source: SourceId,
     pub session: u64,
     pub number: u64,
@@ -62,7 +62,7 @@ pub(crate) struct Batch {
     pub slices: Vec<(ShardId, u32)>,
     /// With one, each slice is a sealed piece under its shard's number, and is listed at that length.
     #[serde(default)]
-    pub seal: Option<Seal>,
+    pub envelope: Option<Envelope>,
     pub close: Option<Close>,
     #[serde(default)]
     pub tap: Option<TapBatch>,
@@ -89,10 +89,10 @@ impl Batch {
         let all_bytes = slices.len();
         let starts_well = |&(_, len): &(ShardId, u32)| {
             take(&mut slices, len as usize)
-                .is_ok_and(|slice| self.seal.is_some() || Cursor::new(slice).peek().is_ok())
+                .is_ok_and(|slice| self.envelope.is_some() || Cursor::new(slice).peek().is_ok())
         };
         let mut runs = self.refusals.iter();
-        self.seal.is_none_or(|seal| seal.bytes() == all_bytes)
+        self.envelope.is_none_or(|envelope| envelope.bytes() == all_bytes)
             && self.slices.iter().all(starts_well)
             && slices.is_empty()
             && self.slices.is_sorted_by(|a, b| a.0 < b.0)
@@ -111,7 +111,7 @@ impl Batch {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Close {
+pub enum Close {
     /// The file is done, and the source waits for its next one.
     More,
     End,
@@ -120,7 +120,7 @@ pub(crate) enum Close {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct RefusedRun {
+pub struct RefusedRun {
     pub first: u64,
     pub frames: u64,
     pub reason: Refusal,
@@ -167,7 +167,7 @@ impl RefusedRun {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Verdict {
+pub enum Verdict {
     Accepted,
     /// An earlier batch is missing; send this one again after it.
     TooEarly,
@@ -196,7 +196,7 @@ impl Standing {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Totals {
+pub struct Totals {
     pub accepted: u64,
     pub checksum: u64,
     pub refused: BTreeMap<Refusal, u64>,
@@ -257,7 +257,7 @@ impl Totals {
 
 /// What a journal tells control about a source.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Progress {
+pub struct Progress {
     pub session: u64,
     #[serde(deserialize_with = "bounded")]
     pub next_batch: u64,
@@ -294,7 +294,7 @@ pub(crate) struct Progress {
 
 /// Where a live source stands, as far as its streams need to know.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Line {
+pub struct Line {
     pub session: u64,
     pub next_batch: u64,
     pub standing: Standing,
@@ -313,7 +313,7 @@ impl Line {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Ledger {
+pub struct Ledger {
     pub progress: Progress,
     pub carry: BTreeMap<Vec<u8>, Vec<u8>>,
     pub file: File,
@@ -339,7 +339,7 @@ pub(crate) struct Ledger {
 
 /// The source's newest file or pipe, or all captures of its tap.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct File {
+pub struct File {
     pub mark: FileMark,
     pub finished: bool,
     pub totals: Totals,

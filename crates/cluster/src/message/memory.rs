@@ -27,19 +27,20 @@ impl MemoryLimit {
         self.spendable(processes) / 2
     }
 
-    /// The rest is for caches, the image of a cell, and updates that wait for the slowest shard.
-    pub(crate) fn keeper_state_bytes(self) -> u64 {
-        self.keeper_share(2, 3)
+    /// The rest is for caches, the image of a cell, and reports on their way.
+    pub(crate) fn keeper_state_bytes(self, incident_bytes: u64) -> u64 {
+        self.keeper_share(incident_bytes, 2, 3)
     }
 
     /// With the partitions of a keeper that has failed.
-    pub(crate) fn heir_state_bytes(self) -> u64 {
-        self.keeper_share(3, 4)
+    pub(crate) fn heir_state_bytes(self, incident_bytes: u64) -> u64 {
+        self.keeper_share(incident_bytes, 3, 4)
     }
 
-    fn keeper_share(self, parts: u64, of: u64) -> u64 {
+    /// Incidents never expire, so they must leave some room.
+    fn keeper_share(self, incident_bytes: u64, parts: u64, of: u64) -> u64 {
         let spendable = self.spendable(1);
-        (spendable.saturating_sub(RECOVERY_BYTES) / of * parts).max(spendable / 4)
+        (spendable.saturating_sub(RECOVERY_BYTES + incident_bytes) / of * parts).max(spendable / 4)
     }
 
     pub(crate) fn keeper_cache_bytes(self) -> u64 {

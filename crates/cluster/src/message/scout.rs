@@ -29,7 +29,7 @@ pub(crate) const LONGEST_REPLAY: Time = 10 * SECOND;
 pub(crate) type ScoutId = u64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Scout {
+pub struct Scout {
     pub id: ScoutId,
     /// Every source that is not missing has passed this.
     pub horizon: Time,
@@ -41,7 +41,7 @@ pub(crate) struct Scout {
 
 /// The time in which a scout lacks a tap's frames.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Hole {
+pub struct Hole {
     pub from: Time,
     /// `None` until the tap is level with the others, or is given up.
     pub until: Option<Time>,
@@ -50,7 +50,7 @@ pub(crate) struct Hole {
 
 /// Each tap's last hole, until the exact run has caught up.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Holes(pub BTreeMap<SourceId, Hole>);
+pub struct Holes(pub BTreeMap<SourceId, Hole>);
 
 impl Holes {
     pub fn is_missing(&self, source: SourceId) -> bool {
@@ -80,7 +80,7 @@ impl Holes {
 
 /// What control commits of a wait, so that it outlasts any crash.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Wait {
+pub struct Wait {
     pub holes: Holes,
     /// With the newest rules that had a start when it began.
     pub scout: Option<(ScoutId, u32)>,
@@ -88,6 +88,8 @@ pub(crate) struct Wait {
     pub store_terms: u64,
     /// A scout that filled the memory has no successor until the exact run has come this far.
     pub barred_until: Time,
+    /// A scout had come this far when all sources ended short of it, so no alert of that is left to confirm.
+    pub void_until: Time,
 }
 
 /// How far the journals have each tap's frames beyond a gap.
@@ -98,7 +100,7 @@ pub(crate) const PREVIEW: SourceId = 1 << 31;
 
 /// A batch from beyond a gap that its stream may not pass yet. Only a scout reads it, and it stays in the spool.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Preview {
+pub struct Preview {
     pub source: SourceId,
     pub stream: CaptureId,
     /// From the promise before it to its own.

@@ -10,12 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::layout::{GroupCount, Tier};
 pub use crate::message::ledger::Standing;
-use crate::message::map::{Address, PoolSize};
+use crate::message::map::{Address, KeeperInfo, PoolSize};
 pub use crate::message::problem::{Problem, ProblemKind, Severity};
 pub use crate::message::store::Skipped;
 use crate::message::tuning::Tuning;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     /// Grows with every change that control commits.
     pub index: u64,
@@ -96,6 +96,9 @@ pub struct Status {
     pub upgraded_at_ns: Time,
     pub worker_nodes: Vec<WorkerNode>,
     pub keepers: Vec<Keeper>,
+    /// Those that hold data and did not found control, once the cluster has had a source.
+    #[serde(default)]
+    pub later_keepers: Option<Vec<KeeperInfo>>,
     pub groups: Vec<Group>,
 }
 
@@ -235,7 +238,7 @@ impl fmt::Display for RefusedPeer {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Rules {
     /// The newest version that has a start, and that start.
     pub version: u32,

@@ -122,7 +122,7 @@ pub(crate) fn start_of(time: Time) -> Order {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Tally {
+pub struct Tally {
     pub packets: u64,
     pub checksum: u64,
     pub flows: u64,

@@ -17,10 +17,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::tap::{CaptureId, TapMark};
 
-pub(crate) const MAX_STREAMS: usize = 64;
+pub const MAX_STREAMS: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Streams {
+pub struct Streams {
     pub open: BTreeMap<CaptureId, Stream>,
     /// That of the last batch.
     pub turn: Option<Turn>,
@@ -36,7 +36,7 @@ pub(crate) struct Streams {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Stream {
+pub struct Stream {
     /// A process that is given up and returns gets another.
     pub serial: u64,
     pub seat: Seat,
@@ -48,7 +48,7 @@ pub(crate) struct Stream {
 
 /// Where a stream captures.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Seat {
+pub struct Seat {
     /// Names its spool folder. The writer that an earlier release left has none.
     pub folder: Option<u64>,
     pub process: Option<Process>,
@@ -67,14 +67,14 @@ pub struct Process {
 /// The batches that a stream sends after one look at the ledger. Each follows the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Turn {
-    pub(crate) stream: CaptureId,
-    pub(crate) number: u64,
-    pub(crate) first_batch: u64,
+    pub stream: CaptureId,
+    pub number: u64,
+    pub first_batch: u64,
 }
 
 /// Frames that a batch passes over, from the journal's mark on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Gap {
+pub struct Gap {
     pub until: Time,
     /// The interface whose link was down, if that is the only cause. No capture of it has them.
     pub dead_port: Option<u64>,
@@ -93,14 +93,14 @@ impl Gap {
 
 /// On what terms a stream's batch is taken.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Terms {
+pub struct Terms {
     pub turn: Turn,
     pub gap: Option<Gap>,
 }
 
 /// What a stream says of itself, or another of one that has ended. Each may be repeated or late.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Word {
+pub enum Word {
     /// It is void unless just `closed` streams have closed, so a late copy revives none.
     Join {
         seat: Seat,

@@ -8,35 +8,36 @@ use seine_model::{SECOND, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::message::ledger::Line;
+use crate::timing;
 
 /// A tap that has been away for longer is taken to be gone, and silence counts again.
-pub(crate) const LONGEST_ABSENCE: Time = 600 * SECOND;
+pub const LONGEST_ABSENCE: Time = 600 * SECOND;
 
 /// Time can stand for this long with alerts still within the recovery limit.
-pub(crate) const LONGEST_STALL: Duration = Duration::from_secs(13);
+pub const LONGEST_STALL: Duration = Duration::from_millis(timing::LONGEST_STALL);
 
 /// The taps that an outage has kept away return within this time of each other.
-pub(crate) const TAPS_RETURN_WITHIN: Duration = Duration::from_secs(2);
+pub const TAPS_RETURN_WITHIN: Duration = Duration::from_secs(2);
 
 /// A journal takes no batch of a live source that ends further after the keepers' time.
 pub(crate) const MOST_AHEAD: Time = SECOND * 2 / 5;
 
 /// How far apart two rings of one interface can date a frame.
-pub(crate) const NEAR: Time = SECOND / 20;
+pub const NEAR: Time = SECOND / 20;
 /// Two copies of a mirror are at most 2 s apart, and two corrected clocks add a little.
-pub(crate) const FAR: Time = 2 * SECOND + SECOND / 4;
+pub const FAR: Time = 2 * SECOND + SECOND / 4;
 /// A capture that has run for this long holds every frame that another copy may have just had.
-pub(crate) const OVERLAP: Time = 2 * FAR;
+pub const OVERLAP: Time = 2 * FAR;
 
 /// A clock that leaps further parts tries from their answers. Any election can move it by nearly this much.
-pub(crate) const LONGEST_STEP: i64 = SECOND as i64 * 3 / 10;
+pub const LONGEST_STEP: i64 = SECOND as i64 * 3 / 10;
 
 /// Names what one process read from one socket. It is drawn at each start.
-pub(crate) type CaptureId = u64;
+pub type CaptureId = u64;
 
 /// A place in an interface's own count of its frames.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct InterfaceCount {
+pub struct InterfaceCount {
     /// Counts can be compared only within one series: one interface, between two boots.
     pub series: u64,
     pub frames: i64,
@@ -44,7 +45,7 @@ pub(crate) struct InterfaceCount {
 
 /// One run of a machine. Its uptime is the same for all its processes, whatever its clock says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Boot {
+pub struct Boot {
     pub id: u64,
     /// When it began, by a capture's clock.
     pub at: i64,
@@ -60,14 +61,14 @@ impl Boot {
 
 /// Where a capture runs: its spool folder's name, and its machine's boot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Home {
+pub struct Home {
     pub folder: u64,
     pub boot: u64,
 }
 
 /// A frame that its capture saw only once within [`OVERLAP`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Landmark {
+pub struct Landmark {
     pub hash: u32,
     pub time: Time,
     /// The frames between it and the mark.
@@ -76,7 +77,7 @@ pub(crate) struct Landmark {
 
 /// Where a live source stands, in terms that let any capture of the same wire go on from there.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct TapMark {
+pub struct TapMark {
     pub capture: CaptureId,
     pub next_chunk: u64,
     /// The capture's frames before this time are settled.
@@ -127,7 +128,7 @@ pub(crate) struct TapMark {
 
 /// Frames in a row, and the wrapping sum of their hashes, which is the same in any order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Stretch {
+pub struct Stretch {
     pub frames: u32,
     pub sum: u32,
 }
@@ -189,7 +190,7 @@ impl TapMark {
 
 /// What a batch of a live source has beyond a file's.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct TapBatch {
+pub struct TapBatch {
     pub mark: TapMark,
     /// All that was lost unread. Each count of lost frames is a sum of these.
     pub blind_spans: Vec<BlindSpan>,
@@ -209,7 +210,7 @@ impl TapBatch {
 
 /// What a live ingress says with each watch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct TapReport {
+pub struct TapReport {
     pub source: String,
     pub capture: CaptureId,
     pub stance: Stance,
@@ -233,7 +234,7 @@ pub(crate) struct TapReport {
 
 /// What a source's ingresses hear of each other through control, so that they take turns.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Stance {
+pub struct Stance {
     pub is_standby: bool,
     /// It wants to stop, once another can go on from it.
     pub is_leaving: bool,
@@ -257,7 +258,7 @@ impl Stance {
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct TapHealth {
+pub struct TapHealth {
     pub link_down: bool,
     /// The machine's clock less the cluster's.
     pub clock_offset_ns: i64,
@@ -272,7 +273,7 @@ pub(crate) struct TapHealth {
 
 /// Control's answer to a [`TapReport`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct TapNews {
+pub struct TapNews {
     /// `None` for a source that is not known.
     pub line: Option<Line>,
     /// Nobody feeds the source, so a tap may open it.
@@ -285,14 +286,14 @@ pub(crate) struct TapNews {
 
 /// Packet time had reached `time` when the keepers' clocks said `clock`, which is earlier.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Lead {
+pub struct Lead {
     pub time: Time,
     pub clock: Time,
 }
 
 /// The cluster's time when an answer left control, and how long that had held the question.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct TimeReading {
+pub struct TimeReading {
     pub sent: Time,
     pub held: Duration,
 }

@@ -6,8 +6,8 @@ use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::message::stored::by_name;
-
 use crate::message::tap::LONGEST_STALL;
+use crate::timing;
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
@@ -43,6 +43,8 @@ pub struct Tuning {
     /// The pieces in which a snapshot or a backlog is sent to a replica, and in which the store
     /// applies updates between heartbeats.
     pub transfer_piece_bytes: u64,
+    /// The least size of those pieces on the alerts' path.
+    pub least_update_bytes: u64,
     /// The load that a pool with a range plans for each worker. A worker can take many times the
     /// default, and needs that to replay a lost node's packets within seconds.
     pub worker_packets_per_s: u64,
@@ -60,7 +62,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            batch_ms: 200,
+            batch_ms: timing::BATCH,
             batch_bytes: 4 * MIB,
             file_credit_bytes: 32 * MIB,
             live_credit_bytes: 1024 * MIB,
@@ -71,9 +73,10 @@ impl Default for Tuning {
             journal_cache_bytes: 128 * MIB,
             log_file_bytes: 32 * MIB,
             transfer_piece_bytes: MIB,
+            least_update_bytes: MIB,
             worker_packets_per_s: 250_000,
             shrink_after_ms: 10_000,
-            suspect_worker_after_ms: 1_500,
+            suspect_worker_after_ms: timing::WORKER_SILENT,
             replace_keeper_after_ms: 60_000,
             leave_source_after_ms: None,
         }
@@ -92,6 +95,8 @@ impl Tuning {
             "snapshot_after_bytes" => KIB..=1024 * MIB,
             "log_file_bytes" => 4 * KIB..=1024 * MIB,
             "transfer_piece_bytes" => 4 * KIB..=MOST_MESSAGE_BYTES,
+            // Each stage handles a few in a round trip, so smaller ones make alerts late.
+            "least_update_bytes" => 256 * KIB..=MOST_MESSAGE_BYTES,
             // A sound node is silent for as long as an election takes.
             "replace_keeper_after_ms" | "leave_source_after_ms" => 1_000..=ANY,
             // And all alerts wait this long for a worker node that has frozen.
@@ -149,7 +154,7 @@ impl Tuning {
         self.leave_source_after_ms.map_or(LONGEST_STALL, ms)
     }
 
-    pub(crate) fn full_batch_bytes(&self) -> usize {
+    pub fn full_batch_bytes(&self) -> usize {
         self.batch_bytes.min(MOST_BATCH_BYTES) as usize
     }
 
@@ -162,10 +167,14 @@ impl Tuning {
         self.pieces(8)
     }
 
-    /// The size at which a message of updates, alerts or rules ends. Alerts wait for a sync of each,
-    /// so it stays worth one however small a piece an earlier release has stored.
+    /// What the store applies between heartbeats.
+    pub(crate) fn update_piece_bytes(&self) -> u64 {
+        self.transfer_piece_bytes.max(self.least_update_bytes.min(MOST_MESSAGE_BYTES))
+    }
+
+    /// The size at which a message of updates, alerts or rules ends.
     pub fn message_bytes(&self) -> usize {
-        self.pieces(8).max(8 * KIB as usize)
+        (8 * self.update_piece_bytes()).clamp(8 * KIB, MOST_MESSAGE_BYTES) as usize
     }
 
     /// The same for the answer to a pull, which has to gain on the traffic of all its sources.
@@ -174,11 +183,11 @@ impl Tuning {
     }
 
     /// Batches of all sources end on one grid of packet time, so the horizon moves in few steps.
-    pub(crate) fn on_grid(&self, time: Time) -> Time {
+    pub fn on_grid(&self, time: Time) -> Time {
         time - time % (self.batch_ms * 1_000_000)
     }
 }
 
-pub(crate) const fn ms(millis: u64) -> Duration {
+pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }

@@ -13,9 +13,10 @@ use crate::message::memory::MemoryLimit;
 use crate::message::status::Builds;
 use crate::message::tap::{TapNews, TapReport};
 use crate::message::tuning::ms;
+use crate::timing;
 
 /// The longest that any long poll is held.
-pub(crate) const POLL_FOR: Duration = ms(300);
+pub const POLL_FOR: Duration = ms(timing::POLL);
 
 /// Drawn at each start of a worker node.
 pub(crate) type NodeId = u64;
@@ -29,13 +30,15 @@ pub(crate) struct Watch {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Watcher {
+pub enum Watcher {
     Keeper {
         me: KeeperInfo,
         /// The keepers of another history that it hears.
         strangers: Vec<Stranger>,
         /// Of the keepers that share a group with it.
         unheard: Vec<KeeperId>,
+        /// Those that it waited for, until an operator presumed them lost.
+        lost: Vec<KeeperId>,
         memory: Option<MemoryLimit>,
         disk_free_bytes: Option<u64>,
         builds: Builds,
@@ -58,13 +61,13 @@ pub(crate) enum Watcher {
 
 /// The packet times at which a paced source began, and which is due now.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Schedule {
+pub struct Schedule {
     pub start: Time,
     pub due: Time,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Heartbeat {
+pub struct Heartbeat {
     pub id: NodeId,
     pub name: String,
     pub capacity: u32,
@@ -94,12 +97,14 @@ pub(crate) struct Heartbeat {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Load {
+pub struct Load {
     /// The share of the time that it spent on packets.
     pub busy: f32,
     /// Processor seconds a second.
     pub cores: f32,
     pub packets_per_s: Vec<(ShardId, u32)>,
+    /// The same for each second of packet time, which is as high on a node that is behind.
+    pub traffic: Vec<(ShardId, u32)>,
     /// Since the last load.
     pub conversations: Conversations,
     pub handshakes: Handshakes,
@@ -108,7 +113,7 @@ pub(crate) struct Load {
 
 /// A worker node's part.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Assignment {
+pub struct Assignment {
     /// Control's index at the last change to the pool.
     pub given_at: u64,
     pub workers: u32,

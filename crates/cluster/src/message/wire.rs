@@ -13,6 +13,9 @@ use crate::message::map::{Address, ClusterId, GroupId, KeeperId, KeeperInfo};
 /// [`stored`](super::stored) also reads the earlier ones.
 pub(crate) const FORMAT: u8 = 6;
 
+/// Most headers and small bodies fit, so that their buffers never grow.
+const USUAL_PACKED_BYTES: usize = 96;
+
 #[derive(Debug, thiserror::Error)]
 pub enum WireError {
     #[error("it is in format {0}, and this version of Seine reads format {FORMAT}")]
@@ -23,16 +26,18 @@ pub enum WireError {
     Conversion(String),
 }
 
-pub(crate) fn pack<T: Serialize>(value: &T) -> Bytes {
+pub fn pack<T: Serialize>(value: &T) -> Bytes {
     pack_to_vec(value).into()
 }
 
 pub(crate) fn pack_to_vec<T: Serialize>(value: &T) -> Vec<u8> {
-    postcard::to_extend(value, vec![FORMAT]).expect("a Vec takes any length")
+    let mut packed = Vec::with_capacity(USUAL_PACKED_BYTES);
+    packed.push(FORMAT);
+    postcard::to_extend(value, packed).expect("a Vec takes any length")
 }
 
 /// Returns the value and the bytes that follow it.
-pub(crate) fn unpack<T: DeserializeOwned>(bytes: &Bytes) -> Result<(T, Bytes), WireError> {
+pub fn unpack<T: DeserializeOwned>(bytes: &Bytes) -> Result<(T, Bytes), WireError> {
     unpack_format(FORMAT, bytes)
 }
 
@@ -50,7 +55,7 @@ pub(crate) fn unpack_format<T: DeserializeOwned>(
     }
 }
 
-pub(crate) fn take(bytes: &mut Bytes, len: usize) -> Result<Bytes, WireError> {
+pub fn take(bytes: &mut Bytes, len: usize) -> Result<Bytes, WireError> {
     (len <= bytes.len()).then(|| bytes.split_to(len)).ok_or(WireError::Malformed)
 }
 

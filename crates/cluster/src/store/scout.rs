@@ -8,7 +8,7 @@ use seine_rules::Keyed;
 use super::catalog::{Catalog, Schedule};
 use super::cell::{Cell, Rules, Tier};
 use super::central::Output;
-use super::engine::{Engine, MOST_THREADS, UPDATE_BYTES};
+use super::engine::{Engine, UPDATE_BYTES};
 use super::pending::Pending;
 use crate::group::Background;
 use crate::group::background::{Loan, POLL_EVERY, share};
@@ -21,6 +21,8 @@ use crate::message::scout::{LONGEST_REPLAY, REMIND_EVERY, ScoutId, ScoutReport, 
 use crate::message::size::first_bytes;
 use crate::message::store::{Command, Report, Span, Tally, read_update, write_update};
 use crate::message::wire::{self, WireError, pack};
+
+const MOST_THREADS: usize = 8;
 
 pub(crate) struct Scout<T: Tier> {
     pub(super) id: ScoutId,
@@ -61,7 +63,7 @@ impl<T: Tier> Scout<T> {
             cell_count: catalog.images.len(),
             inputs: vec![Default::default(); inputs.into()],
             output: Vec::new(),
-            turn_updates: (map.shape.tuning.transfer_piece_bytes as usize).div_ceil(UPDATE_BYTES),
+            turn_updates: (map.shape.tuning.update_piece_bytes() as usize).div_ceil(UPDATE_BYTES),
             sent: Default::default(),
             alerts_from: None,
             notifier: Notifier::default(),

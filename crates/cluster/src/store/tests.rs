@@ -90,6 +90,22 @@ fn an_update_beyond_its_span_is_left_out_and_named() {
 }
 
 #[test]
+fn a_turn_applies_one_cells_part_of_many_updates_whether_or_not_other_threads_help() {
+    const UPDATES: u64 = 100_000;
+    let backgrounds: [Background; 2] = [Box::new(|job| job()), Box::new(drop)];
+    let turns = backgrounds.map(|background| {
+        let (store, log) = (&mut Partition::new(FIRST, 0, &shape(1 << 20)), &mut Log::new());
+        append(store, log, report((0, 0, UPDATES), Some(RuleSet::default()), &[]));
+        append(store, log, report((1, 0, UPDATES), None, &Vec::from_iter(0..UPDATES)));
+        (0..100).position(|_| {
+            store.run(true, &mut |index| Ok(log[&index].clone()), &background).unwrap();
+            store.engine.as_ref().is_some_and(|it| it.has_all_cells() && it.applied() == UPDATES)
+        })
+    });
+    assert_eq!(turns, [Some(1), Some(32)]);
+}
+
+#[test]
 fn a_skip_outlasts_a_shard_that_forgets_it_and_a_snapshot() {
     let new = || Partition::new(FIRST, 0, &shape(99));
     let (mut store, skipped) = (new(), Skipped { slice_ns: Some(7), update_ns: None });

@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seine_encryption::Seal;
+use seine_encryption::Envelope;
 
-use super::meter::Meter;
 use super::reports::Reports;
+use super::run::Crew;
 use super::slot::Slot;
 use super::stagger::Stagger;
 use super::unloadable::Unloadable;
@@ -21,6 +21,8 @@ use crate::message::tuning::ms;
 
 /// A batch of routine checkpoints ends at this size, since packets wait while it is taken.
 const BATCH_BYTES: usize = 16 << 20;
+/// A shard takes about so many times the bytes of its checkpoint.
+const STATE_PER_CHECKPOINT: usize = 2;
 /// Each batch costs a vault a sync.
 const BATCH_EVERY: Duration = ms(500);
 /// So small checkpoints wait until they fill a piece together, but at most so many laps.
@@ -38,7 +40,7 @@ const LONGEST_SENDING: f64 = 1.0 / 32.0;
 struct Upload {
     /// The layers, and the rest. They share a message only if it holds all, since a load reads whole
     /// messages, and wants only the layers of older ones. Each has a checksum, since it may wait
-    /// for seconds between its trial and its seal.
+    /// for seconds between its trial and its envelope.
     unsent: [VecDeque<(Piece, Bytes, u32)>; 2],
     sending: Vec<Piece>,
     /// How many pieces it began with.
@@ -75,7 +77,7 @@ impl Upload {
     }
 
     /// After damage it gives up all that is left. The vault then refuses whatever builds on that.
-    fn next_message(&mut self, most: usize) -> Option<(Vec<Bytes>, Option<Seal>)> {
+    fn next_message(&mut self, most: usize) -> Option<(Vec<Bytes>, Option<Envelope>)> {
         let (mut body, mut bytes) = (Vec::new(), 0);
         let unsent = &mut self.unsent[usize::from(self.unsent[0].is_empty())];
         while let Some((piece, bulk, sum)) = unsent.pop_front_if(|it| it.0.fits(bytes, most)) {
@@ -113,14 +115,14 @@ impl Checkpointer {
         now: Now,
         view: &View,
         slots: &mut Slots,
-        meter: &Meter,
+        crew: &mut Crew,
         reports: &Reports,
         calls: &mut Calls<WorkerTag>,
     ) {
         let tuning = &view.map.shape.tuning;
         self.stagger.follow(now.uptime, tuning.checkpoint_period(), &view.clock);
         if self.batch.is_empty() {
-            self.take_batch(now, view, slots, meter);
+            self.take_batch(now, view, slots, crew);
             self.rounds = reports.rounds();
         }
         if reports.committed() >= self.rounds {
@@ -137,11 +139,11 @@ impl Checkpointer {
                 _ => (1.0, tuning.checkpoint_message_bytes()),
             };
             for (&vault, upload) in self.batch.iter_mut().filter(|(_, up)| up.is_due(share)) {
-                let Some((body, seal)) = upload.next_message(most) else { continue };
-                calls.sealed_command(
+                let Some((body, envelope)) = upload.next_message(most) else { continue };
+                calls.enveloped_command(
                     GroupId::Vault(vault),
                     body,
-                    seal,
+                    envelope,
                     WorkerTag::Checkpoint { vault },
                 );
             }
@@ -149,7 +151,7 @@ impl Checkpointer {
         }
     }
 
-    fn take_batch(&mut self, now: Now, view: &View, slots: &mut Slots, meter: &Meter) {
+    fn take_batch(&mut self, now: Now, view: &View, slots: &mut Slots, crew: &mut Crew) {
         let (shape, clock, mut bytes) = (&view.map.shape, &view.clock, 0);
         let (most, period) =
             (shape.tuning.transfer_piece_bytes as usize, shape.tuning.checkpoint_period());
@@ -168,29 +170,38 @@ impl Checkpointer {
             }
         }
         due.sort_by(|(a, _), (b, _)| b.total_cmp(a));
-        let mut failed = Vec::new();
-        for (overdue, slot) in due {
-            if slot.must_hand_over() || bytes < BATCH_BYTES {
+        let (mut due, mut failed) = (due.into_iter(), Vec::new());
+        while !is_cut {
+            let (mut together, mut planned) = (Vec::new(), bytes);
+            while together.len() < crew.threads_if_busy()
+                && let Some((overdue, slot)) =
+                    due.find(|(_, slot)| slot.must_hand_over() || planned < BATCH_BYTES)
+            {
                 (taken, is_late) = (taken + 1.0, is_late || overdue > HURRY_AFTER_LAPS);
                 slot.turn = Some(self.stagger.next(slot.id, slot.time));
-                let has_time = timer.get_or_insert_with(|| meter.time_round());
-                if slot.checkpointed < clock.checkpoint_from {
+                if slot.checkpointed < clock.checkpoint_from || clock.pressure.lacks_room_for_layers
+                {
                     slot.layers.forget();
                 }
-                let at = (slot.id, slot.time);
-                let take = || slot.layers.add(&mut slot.shard, at, shape.secret, most);
-                match meter.time_shard(at.0, take) {
+                planned += slot.tally.worker_bytes as usize / STATE_PER_CHECKPOINT;
+                together.push(slot);
+            }
+            if together.is_empty() {
+                break;
+            }
+            let has_time = timer.get_or_insert_with(|| crew.meter.time_round());
+            let take =
+                |it: &mut Slot| it.layers.add(&mut it.shard, (it.id, it.time), shape.secret, most);
+            for (shard, parts) in crew.each_at_once(together, take) {
+                match parts {
                     Ok(parts) => {
-                        self.unloadable.clear(at.0);
-                        bytes += self.batch.entry(shape.vault_of(at.0)).or_default().add(parts);
+                        self.unloadable.clear(shard);
+                        bytes += self.batch.entry(shape.vault_of(shard)).or_default().add(parts);
                     }
-                    Err(error) => failed.push((at.0, error)),
-                }
-                is_cut = !has_time();
-                if is_cut {
-                    break;
+                    Err(error) => failed.push((shard, error)),
                 }
             }
+            is_cut = !has_time();
         }
         for (shard, error) in failed {
             self.unloadable.record(shard, error, slots);

@@ -47,6 +47,29 @@ pub(super) fn load_shards<L: FnOnce() -> Result<Slot, ShardError> + Send>(
     Ok(slots.into_iter().flatten())
 }
 
+/// Does the work for each shard, on this thread if there are no others.
+pub(super) fn map_shards<T: Send>(
+    executor: Option<&mut Box<dyn Executor>>,
+    workers: u32,
+    slots: Vec<&mut Slot>,
+    work: impl Fn(&mut Slot) -> T + Sync,
+    meter: &Meter,
+) -> Vec<(ShardId, T)> {
+    let work = &|slot: &mut Slot| (slot.id, meter.time_shard(slot.id, || work(slot)));
+    let mut all = Vec::from_iter(slots.into_iter().map(|slot| (slot, None)));
+    if let Some(executor) = executor {
+        let jobs = all.iter_mut().map(|(slot, result)| {
+            Box::new(move || {
+                *result = Some(work(slot));
+                Ok(())
+            }) as Job
+        });
+        // If no threads start, the next round says so.
+        _ = executor.run(workers as usize, jobs.collect());
+    }
+    all.into_iter().map(|(slot, result)| result.unwrap_or_else(|| work(slot))).collect()
+}
+
 /// Runs each shard that can begin while there is time, on this thread if there is no executor.
 pub(super) fn run_shards(
     executor: Option<&mut Box<dyn Executor>>,
@@ -71,4 +94,32 @@ pub(super) fn run_shards(
     let job = &|slot: &mut Slot| if has_time() { run(slot) } else { Ok(()) };
     let jobs = slots.iter_mut().map(|slot| Box::new(move || job(slot)) as Job);
     executor.run(workers as usize, jobs.collect())
+}
+
+#[test]
+fn each_shard_is_worked_on_once_whether_or_not_threads_start() {
+    use crate::message::checkpoint::Piece;
+    use crate::message::map::Shape;
+
+    struct Backwards(usize);
+    impl Executor for Backwards {
+        fn run(&mut self, _: usize, jobs: Vec<Job>) -> Result<(), String> {
+            jobs.into_iter().rev().take(self.0).try_for_each(|job| job())
+        }
+    }
+    let detector = seine_detect::Detector::compile(&seine_rules::RuleSet::builtin()).unwrap();
+    let detector = std::sync::Arc::new(detector);
+    let mut slots = [4, 5, 6].map(|shard| {
+        let blank = Piece { shard, ..Piece::default() };
+        Slot::load(blank, &[], 0, 1, detector.clone(), &Shape::smallest()).unwrap()
+    });
+    for (time, started) in [(1, 3), (2, 1), (3, 0)] {
+        let executor = &mut (Box::new(Backwards(started)) as Box<dyn Executor>);
+        let tick = |slot: &mut Slot| {
+            slot.time += 1;
+            slot.time
+        };
+        let done = map_shards(Some(executor), 3, slots.iter_mut().collect(), tick, &Meter::new());
+        assert_eq!(done, [4, 5, 6].map(|id| (id, time)));
+    }
 }

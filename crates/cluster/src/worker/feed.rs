@@ -1,6 +1,6 @@
 //! Pulls the node's slices from the journals, by one path in normal running and in recovery.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -100,9 +100,12 @@ impl Feed {
         for (journal, _) in self.trips.extract_if(.., has_ended) {
             calls.cancel(|tag| *tag == tag_of(journal));
         }
-        for (&journal, trips) in &mut self.trips {
-            let is_open = calls.any(|tag| *tag == tag_of(journal));
-            if let Some(asked_at) = trips.asked_at.take_if(|_| !is_open) {
+        let mut asked = BTreeSet::from_iter(calls.tags().filter_map(|tag| match *tag {
+            WorkerTag::Run(run, RunCall::Pull { journal }) if run == scout => Some(journal),
+            _ => None,
+        }));
+        for (journal, trips) in &mut self.trips {
+            if let Some(asked_at) = trips.asked_at.take_if(|_| !asked.contains(journal)) {
                 trips.last_two = [now - asked_at, trips.last_two[0]];
             }
         }
@@ -113,7 +116,7 @@ impl Feed {
                 Step::Retiring(former) => former.journal_of(source & !PREVIEW),
                 _ => journal,
             };
-            if !calls.any(|tag| *tag == tag_of(journal) || *tag == tag_of(former)) {
+            if !asked.contains(&journal) && !asked.contains(&former) {
                 let progress = self.sources.entry(source).or_default();
                 progress.join();
                 if let Some((first, batches)) = progress.wants(batches, base..until, bytes) {
@@ -129,7 +132,7 @@ impl Feed {
         }
         // A journal is asked for one cohort at a time, the newest first.
         for ((journal, first), sources) in wanted.into_iter().rev() {
-            if !calls.any(|tag| *tag == tag_of(journal)) {
+            if asked.insert(journal) {
                 let cohort = slots.values().filter(|slot| slot.arrival >= first);
                 let shards = cohort.map(|slot| (slot.id, slot.time - base)).collect();
                 let trips = self.trips.entry(journal).or_default();
@@ -155,7 +158,10 @@ impl Feed {
         }
         trips.is_wary = !trips.is_wary && opened.iter().any(Option::is_none);
         if trips.is_wary {
-            tracing::warn!(journal, "a sealed slice does not open; pulling it again within TLS");
+            tracing::warn!(
+                journal,
+                "an enveloped slice does not open; pulling it again within TLS"
+            );
             return Ok(());
         }
         let (asked_for, mut opened) = (trips.asked_for.clone(), opened.into_iter());

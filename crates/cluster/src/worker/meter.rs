@@ -11,18 +11,19 @@ use crate::actor::pulse::Pulse;
 use crate::message::map::ShardId;
 use crate::message::tuning::ms;
 use crate::message::watch::Load;
+use crate::timing;
 
 const MEASURE_EVERY: Duration = ms(500);
 /// Nothing is reported, not even a heartbeat, until a round ends.
 const ROUND_FOR: Duration = ms(100);
 /// A backlog or a growing table can make a round far longer than planned. Shards that have not
 /// begun by this time wait for the next.
-const CUT_ROUND_AFTER: Duration = ms(300);
+const CUT_ROUND_AFTER: Duration = ms(timing::LONGEST_ROUND);
 /// Twice this is still too short for the node to be suspected.
 const LONGEST_OVERHEAD: Duration = ms(650);
 const SHORTEST_STRIDE: Time = 1_000_000;
 /// Somewhat more than a batch, so that steady traffic takes one round for each.
-const USUAL_STRIDE: Time = 300_000_000;
+const USUAL_STRIDE: Time = timing::span(timing::BATCH * 3 / 2);
 /// How quickly `busy` forgets.
 const BUSY_OVER: Duration = ms(250);
 
@@ -169,6 +170,10 @@ impl Meter {
         });
         Some(Load {
             packets_per_s: rates.collect(),
+            traffic: slots
+                .iter_mut()
+                .filter_map(|(id, slot)| Some((*id, slot.traffic()?)))
+                .collect(),
             conversations,
             handshakes,
             omissions,

@@ -239,7 +239,7 @@ impl WorkerNode {
         let mut ran = !scout.ran_last && scout.work(now, &view, (exact, crew), calls, out);
         let was_passed_over = std::mem::replace(&mut scout.ran_last, ran);
         ran = ran || exact.run_round(&view, crew, calls)?;
-        self.checkpointer.tend(now, &view, &mut exact.slots, &crew.meter, &exact.reports, calls);
+        self.checkpointer.tend(now, &view, &mut exact.slots, crew, &exact.reports, calls);
         Ok(ran || was_passed_over)
     }
 

@@ -5,7 +5,7 @@ use std::mem::take;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use seine_model::Time;
+use seine_model::{SECOND, Time};
 use seine_rules::RuleSet;
 
 use super::WorkerTag;
@@ -23,6 +23,8 @@ use crate::message::wire::pack;
 /// With this many transfer pieces of unsent updates, a node runs no more rounds. Its packets wait
 /// in the journals instead, which are on disk.
 const MAX_UNSENT_PIECES: u64 = 64;
+/// So far beyond the saved alerts a node needs no credit, or the slowest could wait for itself.
+const FREE_LEAD: Time = SECOND;
 
 #[derive(Default)]
 struct Link {
@@ -56,6 +58,9 @@ pub(super) struct Reports {
     rounds: u64,
     links: BTreeMap<u16, Link>,
     unsent_bytes: usize,
+    /// The end of each round whose alerts are not yet saved, and the bytes of all updates before it.
+    unsaved: VecDeque<(Time, u64)>,
+    update_bytes: u64,
 }
 
 impl Reports {
@@ -81,7 +86,15 @@ impl Reports {
     }
 
     pub fn is_full(&self, tuning: &Tuning) -> bool {
-        self.unsent_bytes as u64 >= MAX_UNSENT_PIECES * tuning.transfer_piece_bytes
+        self.unsent_bytes as u64 >= MAX_UNSENT_PIECES * tuning.update_piece_bytes()
+    }
+
+    /// Whether a round from this time would only add to the updates that wait for a slower node,
+    /// which have used up their room.
+    pub fn lacks_credit(&mut self, from: Time, saved: Time, credit_bytes: u64) -> bool {
+        while self.unsaved.pop_front_if(|(until, _)| *until <= saved).is_some() {}
+        let ahead_bytes = self.unsaved.front().map_or(0, |(_, before)| self.update_bytes - before);
+        ahead_bytes > credit_bytes && from > saved.saturating_add(FREE_LEAD)
     }
 
     pub fn add(
@@ -94,6 +107,7 @@ impl Reports {
         let most = tuning.message_bytes();
         let partitions = generations.iter().flat_map(|it| it.numbers().map(move |at| (it, at)));
         slots.sort_by_key(|slot| slot.output.from);
+        self.unsaved.push_back((to, self.update_bytes));
         for slots in slots.chunk_by_mut(|a, b| a.output.from == b.output.from) {
             for (place, (generation, partition)) in partitions.clone().enumerate() {
                 // A span can be cut only if it has one input.
@@ -106,6 +120,7 @@ impl Reports {
                         span.rules.push((span.from, rules.1.clone()));
                     }
                     for (span, updates) in pieces(span, updates, most) {
+                        self.update_bytes += updates.len() as u64;
                         self.push(partition, span, updates);
                     }
                 }
@@ -228,17 +243,40 @@ mod tests {
     use crate::message::map::Shape;
     use crate::message::wire::Port;
 
-    #[test]
-    fn rounds_stop_while_a_partition_is_away_and_go_on_once_it_answers() {
-        let (shape, rules) = (Shape::smallest(), Arc::new(RuleSet::builtin()));
+    /// Adds a round with 1 MiB of updates that ends at the given time.
+    fn rounds(shape: &Shape) -> impl FnMut(&mut Reports, Time) {
+        let rules = Arc::new(RuleSet::builtin());
         let detector = Arc::new(Detector::compile(&rules).unwrap());
-        let mut slot = Slot::load(Piece::default(), &[], 0, 1, detector, &shape).unwrap();
-        let (mut reports, mut calls) = (Reports::default(), Calls::new(Port::Node, Vec::new(), 1));
+        let mut slot = Slot::load(Piece::default(), &[], 0, 1, detector, shape).unwrap();
         let generations = [Generation::new(0, 1)];
         slot.output.aim_at(&generations);
-        while !reports.is_full(&shape.tuning) {
+        move |reports, to| {
             slot.output.partitions[0].resize(1 << 20, 0);
-            reports.add(&mut [&mut slot], (1, &generations), (0, &rules), &shape.tuning);
+            reports.add(&mut [&mut slot], (to, &generations), (0, &rules), &shape.tuning);
+        }
+    }
+
+    #[test]
+    fn a_node_leads_the_saved_alerts_by_its_credit_and_the_slowest_shard_needs_none() {
+        let (shape, mut reports, mut time) = (Shape::smallest(), Reports::default(), 0);
+        let (mut add_round, credit_bytes) = (rounds(&shape), 9 << 19);
+        for saved in [0, 3 * SECOND] {
+            while !reports.lacks_credit(time, saved, credit_bytes) && time < 99 * SECOND {
+                time += SECOND;
+                add_round(&mut reports, time);
+            }
+            assert_eq!(time, saved + 5 * SECOND);
+            assert!(!reports.lacks_credit(saved, saved, credit_bytes));
+        }
+    }
+
+    #[test]
+    fn rounds_stop_while_a_partition_is_away_and_go_on_once_it_answers() {
+        let shape = Shape::smallest();
+        let mut add_round = rounds(&shape);
+        let (mut reports, mut calls) = (Reports::default(), Calls::new(Port::Node, Vec::new(), 1));
+        while !reports.is_full(&shape.tuning) {
+            add_round(&mut reports, 1);
             reports.send(None, &Map::guessed(), &mut calls);
             assert!(reports.rounds() <= 1 + MAX_UNSENT_PIECES, "one is on its way");
         }

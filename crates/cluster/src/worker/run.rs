@@ -63,6 +63,21 @@ impl Crew {
         Ok(self.detectors[&rules.number].clone())
     }
 
+    /// How many threads should share work that packets wait for.
+    pub fn threads_if_busy(&self) -> usize {
+        let is_shared = executor::is_worth_sharing(self.workers, 0, self.meter.busy);
+        if is_shared && self.executor.is_some() { self.workers as usize } else { 1 }
+    }
+
+    pub fn each_at_once<T: Send>(
+        &mut self,
+        slots: Vec<&mut Slot>,
+        work: impl Fn(&mut Slot) -> T + Sync,
+    ) -> Vec<(ShardId, T)> {
+        let threads = self.executor.as_mut().filter(|_| slots.len() > 1);
+        executor::map_shards(threads, self.workers, slots, work, &self.meter)
+    }
+
     /// Loads shards of so many bytes in all.
     pub fn load<L: FnOnce() -> Result<Slot, ShardError> + Send>(
         &mut self,
@@ -193,6 +208,12 @@ impl Run {
         let Some(from) = self.time().filter(|_| !self.reports.is_full(&map.shape.tuning)) else {
             return Ok(false);
         };
+        let scouted = view.clock.scout.filter(|_| self.scout.is_some()).map_or(0, |it| it.passed);
+        let credit = view.clock.pressure.update_bytes_per_node.unwrap_or(u64::MAX);
+        let credit = credit.max(map.shape.tuning.transfer_piece_bytes);
+        if self.reports.lacks_credit(from, view.clock.saved.max(scouted), credit) {
+            return Ok(false);
+        }
         let after = from.saturating_add(1);
         let changes = map.rankings.range(after..).map(|(at, _)| *at).take(1);
         let changes = changes.chain(map.rules.range(after..).map(|(at, _)| *at).take(1));

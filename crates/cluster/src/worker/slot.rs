@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use seine_detect::{Detector, Loss, Ranking, Shard, ShardError, Slices};
-use seine_model::{Moment, Order, Time};
+use seine_model::{Moment, Order, SECOND, Time};
 use seine_rules::Updates;
 
 use super::fetch_progress::Arrival;
@@ -15,6 +15,7 @@ use crate::message::map::{Shape, ShardId};
 use crate::message::store::{Skipped, Tally, Update, cell_of, write_update};
 #[cfg(feature = "planted-bugs")]
 use crate::planted::Bug;
+use crate::timing;
 
 /// What all shards share in one round.
 pub(super) struct Round {
@@ -98,6 +99,8 @@ pub(super) struct Slot {
     /// The new partitions that it has told where it begins.
     pub introduced_to: Option<Generation>,
     packets_measured: u64,
+    /// Its time and packets when its traffic was last measured, and the result.
+    traffic: (Time, u64, Option<u32>),
     /// The time of the newest checkpoint that is known to be committed.
     pub checkpointed: Time,
     pub turn: Option<Turn>,
@@ -141,6 +144,7 @@ impl Slot {
             tally_reported: None,
             introduced_to: None,
             packets_measured: tally.packets,
+            traffic: (time, tally.packets, None),
             checkpointed: time,
             turn: None,
             layers: Layers::default(),
@@ -196,6 +200,19 @@ impl Slot {
     pub fn take_recent_packets(&mut self) -> u64 {
         let before = std::mem::replace(&mut self.packets_measured, self.tally.packets);
         self.tally.packets.wrapping_sub(before)
+    }
+
+    /// Its packets in a second of packet time, as last measured.
+    pub fn traffic(&mut self) -> Option<u32> {
+        let (since, before, per_s) = &mut self.traffic;
+        let span = self.time.saturating_sub(*since);
+        if span >= timing::span(timing::BATCH) {
+            let packets = self.tally.packets.wrapping_sub(*before);
+            // A new shard begins at time 0, long before its first packet.
+            *per_s = (*since > 0).then_some((packets as f64 * SECOND as f64 / span as f64) as u32);
+            (*since, *before) = (self.time, self.tally.packets);
+        }
+        *per_s
     }
 }
 

@@ -9,13 +9,13 @@ const REASONS: [&str; 5] = ["out_of_order", "future", "late", "overload", "no_me
 
 #[rustfmt::skip]
 pub(crate) fn cluster(metrics: &mut Metrics, status: Option<&Status>) {
-    metrics.one("cluster_reachable", "Whether control answered this scrape.", status.is_some().into());
+    metrics.one("cluster_reachable", "Whether control answered this scrape within 3 s. If not, the cluster's other metrics are absent.", status.is_some().into());
     let Some(status) = status else { return };
     metrics.one("cluster_keeping_up", "Whether alerts are saved in time.", status.keeping_up.into());
     metrics.one("cluster_problems", "Problems that `seine status` lists.", status.problems.len() as f64);
     metrics.one("cluster_alerts_total", "Saved alerts.", status.alerts as f64);
     metrics.one("cluster_withheld_events_total", "Events that no rule got, because a lost frame could explain them.", status.withheld_events as f64);
-    metrics.one("cluster_alert_delay_seconds", "The longest that a packet has waited for its alerts to be saved, in the last two seconds.", status.delay_ms as f64 / 1e3);
+    metrics.one("cluster_alert_delay_seconds", "The longest that a packet has waited for its alerts to be saved, in the last two seconds. For an unpaced file it runs from the acceptance.", status.delay_ms as f64 / 1e3);
     metrics.one("cluster_horizon_seconds", "The packet time that all sources have passed.", seconds(status.horizon_ns));
     metrics.one("cluster_saved_seconds", "The packet time up to which all alerts are saved.", seconds(status.saved_ns));
     metrics.one("cluster_rules_version", "The newest rules that have a start.", status.rules.version.into());
@@ -25,7 +25,7 @@ pub(crate) fn cluster(metrics: &mut Metrics, status: Option<&Status>) {
     let fullest = status.memory.as_ref().map(|memory| ([], memory.share()));
     metrics.family("cluster_state_limit_ratio", "State over its limit, on the node where that is highest.", [], fullest);
     metrics.one("cluster_hot_shards", "Shards with more packets than their node gets through.", status.hot_shards.len() as f64);
-    metrics.one("cluster_stream_omissions_total", "Times that a reader needed bytes which ingress leaves out.", status.stream_omissions as f64);
+    metrics.one("cluster_stream_omissions_total", "Times that a reader needed bytes which ingress leaves out. It restarts at an election.", status.stream_omissions as f64);
     metrics.one("cluster_store_updates_total", "Updates to shared rule state.", status.store_updates as f64);
     metrics.one("cluster_journal_bytes_total", "Bytes written to journals, for each copy.", status.journal_bytes as f64);
     metrics.one("cluster_workers", "Workers that run.", status.workers.into());
@@ -56,7 +56,7 @@ fn waiting(metrics: &mut Metrics, status: &Status) {
 fn problems(metrics: &mut Metrics, status: &Status) {
     let kinds = ProblemKind::ALL.iter().map(|kind| ([kind.name(), ""], 0.0));
     let present = status.named_problems.iter().map(|problem| ([problem.kind.name(), &problem.subject], 1.0));
-    metrics.family("cluster_problem", "1 for each problem that `seine status` lists.", ["kind", "subject"], kinds.chain(present));
+    metrics.family("cluster_problem", "1 for each problem that `seine status` lists. A kind with none has one series, with no subject, which is 0.", ["kind", "subject"], kinds.chain(present));
 }
 
 #[rustfmt::skip]

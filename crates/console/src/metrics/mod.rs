@@ -2,6 +2,8 @@
 
 mod cluster;
 mod node;
+#[cfg(test)]
+mod page;
 
 use prometheus::core::Collector;
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, TextEncoder};
@@ -11,19 +13,21 @@ pub(crate) use self::node::{node, process};
 
 const VALID: &str = "names and labels are constants";
 
-pub(crate) struct Metrics(Registry);
+#[derive(Default)]
+pub(crate) struct Metrics {
+    registry: Registry,
+    /// For the manual. The registry leaves out a metric that has no series.
+    #[cfg(test)]
+    rows: String,
+}
 
 impl Metrics {
-    pub fn new() -> Self {
-        Self(Registry::new())
-    }
-
     pub fn finish(self) -> String {
-        TextEncoder.encode_to_string(&self.0.gather()).expect(VALID)
+        TextEncoder.encode_to_string(&self.registry.gather()).expect(VALID)
     }
 
     fn register(&mut self, collector: impl Collector + 'static) {
-        self.0.register(Box::new(collector)).expect(VALID);
+        self.registry.register(Box::new(collector)).expect(VALID);
     }
 
     fn one(&mut self, name: &str, help: &str, value: f64) {
@@ -50,6 +54,8 @@ impl Metrics {
         labels: [&str; N],
         series: impl IntoIterator<Item = ([&'a str; N], f64)>,
     ) {
+        #[cfg(test)]
+        self.rows.push_str(&page::row(name, &labels, help));
         let (options, series) = (Opts::new(name, help).namespace("seine"), series.into_iter());
         if name.ends_with("_total") {
             let counters = CounterVec::new(options, &labels).expect(VALID);

@@ -12,12 +12,18 @@ use crate::health;
 
 pub(crate) fn process(metrics: &mut Metrics, name: &str, access: &Access) {
     metrics.register(ProcessCollector::for_self());
-    let Ok(credential) = access.credential() else { return };
-    let labels = [name, credential.role().as_str(), env!("CARGO_PKG_VERSION")];
-    metrics.family("node_info", "Always 1.", ["node", "role", "version"], [(labels, 1.0)]);
-    let expires = credential.expires().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    identity(metrics, name, access.credential().ok().map(|it| (it.role().as_str(), it.expires())));
+}
+
+/// A credential is given as its role and its expiry.
+pub(super) fn identity(metrics: &mut Metrics, name: &str, credential: Option<(&str, SystemTime)>) {
+    let info = credential.map(|(role, _)| ([name, role, env!("CARGO_PKG_VERSION")], 1.0));
+    metrics.family("node_info", "Always 1.", ["node", "role", "version"], info);
+    let expiry = credential.map(|(_, at)| {
+        ([], at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs_f64())
+    });
     let help = "When peers begin to refuse this node's credential.";
-    metrics.one("node_credential_expiry_timestamp_seconds", help, expires.as_secs_f64());
+    metrics.family("node_credential_expiry_timestamp_seconds", help, [], expiry);
 }
 
 #[rustfmt::skip]
@@ -49,12 +55,12 @@ pub(crate) fn node(metrics: &mut Metrics, readings: &[Reading]) {
 }
 
 #[rustfmt::skip]
-fn worker(metrics: &mut Metrics, worker: &WorkerVitals) {
+pub(super) fn worker(metrics: &mut Metrics, worker: &WorkerVitals) {
     metrics.one("worker_threads", "Workers that run on this node.", worker.workers.into());
     metrics.one("worker_shards", "Shards that are loaded on this node.", worker.shards_loaded as f64);
     metrics.one("worker_flows", "Open flows on this node.", worker.flows as f64);
     metrics.one("worker_state_bytes", "Memory of this node's flows and rule state.", worker.state_bytes as f64);
     metrics.one("worker_packets_total", "Packets that this process has worked on, replays included.", worker.packets as f64);
-    metrics.one("worker_busy_seconds_total", "Wall time that this process has spent on packets.", worker.busy.as_secs_f64());
+    metrics.one("worker_busy_seconds_total", "Wall time that this process has spent on packets. Its rate is the load.", worker.busy.as_secs_f64());
     metrics.family("worker_packet_time_seconds", "The packet time of this node's slowest shard.", [], worker.time.map(|time| ([], seconds(time))));
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use seine_capture::{Frame, Headers, Source};
+use seine_flow::Config;
 use seine_model::{
     Arrival, BURST, Body, Burst, Packet, Places, Stamp, TcpHeader, Time, mark, proto,
 };
@@ -87,24 +88,24 @@ impl Ahead {
         for (frame, place) in frames[places.clone()].iter().zip(places.start..BURST) {
             let mut packet = headers.packet(place, frame);
             packet.stamp.source = self.rank;
-            let is_bare = (packet.proto == proto::TCP)
-                & config.is_some_and(|config| !config.readers().may_read_segment(&packet));
-            let is_dull = config.is_some_and(|config| !config.is_telling(&packet));
-            let body = (!is_bare).then_some((first + place) as u32);
-            self.burst.push(&packet, body, u16::from(is_dull) * mark::TELLING);
+            push(&mut self.burst, &packet, (first + place) as u32, config);
         }
     }
 
     #[inline(never)]
     fn push_other(&mut self, packet: &Packet) {
-        self.burst.push(packet, Some(OTHER | self.others.len() as u32), 0);
-        let &Packet { seq, len, ttl, .. } = packet;
+        let config =
+            self.detector.as_ref().map(|it| &it.config).filter(|_| packet.fragment.is_none());
+        if !push(&mut self.burst, packet, OTHER | self.others.len() as u32, config) {
+            return;
+        }
+        let &Packet { seq, len, ttl, birthmark, .. } = packet;
         let (raw, tcp_header) = match packet.tcp_header {
             TcpHeader::Raw(raw) => (raw, TcpHeader::default()),
             _ => (&[][..], packet.decoded_tcp_header()),
         };
         let places = [raw, packet.payload].map(|bytes| copy(bytes, &mut self.copies));
-        self.others.push((Body { seq, len, ttl, tcp_header, payload: &[] }, places));
+        self.others.push((Body { seq, len, ttl, birthmark, tcp_header, payload: &[] }, places));
     }
 
     pub fn next_time(&self) -> Option<Time> {
@@ -121,6 +122,7 @@ impl Ahead {
         into.extend(&self.burst, std::mem::replace(&mut self.taken, due)..due);
     }
 
+    #[inline(always)]
     pub fn body<'a>(&'a self, arrival: &Arrival, buffer: &'a [u8]) -> Body<'a> {
         if arrival.detail & OTHER != 0 {
             let (body, places) = &self.others[(arrival.detail & !OTHER) as usize];
@@ -135,6 +137,16 @@ impl Ahead {
             &headers.packet(place, &Frame { data, time: 0, link: 0, wire_len: 0, next_time: None }),
         )
     }
+}
+
+/// Says whether the packet needs its body. With no config, it does.
+#[inline(always)]
+fn push(burst: &mut Burst, packet: &Packet, body: u32, config: Option<&Config>) -> bool {
+    let is_bare = (packet.proto == proto::TCP)
+        & config.is_some_and(|config| !config.readers().may_read_segment(packet));
+    let is_dull = config.is_some_and(|config| !config.is_telling(packet));
+    burst.push(packet, (!is_bare).then_some(body), u16::from(is_dull) * mark::TELLING);
+    !is_bare
 }
 
 fn copy(bytes: &[u8], copies: &mut Vec<u8>) -> Range<usize> {

@@ -11,7 +11,7 @@ fn handshake_totals<S: serde::Serializer>(
     all: &seine_flow::Handshakes,
     to: S,
 ) -> Result<S::Ok, S::Error> {
-    to.collect_map([("whole", all.whole), ("halved", all.halved())])
+    to.collect_map([("whole", all.whole()), ("halved", all.halved())])
 }
 
 /// What a run of the reference read, refused and could not read.

@@ -10,6 +10,7 @@ use super::audience::Audience;
 use super::doubt::Credit;
 use super::half::{Half, Start};
 use super::handshake::Offer;
+use super::identity::Identity;
 use super::queue::{Held, Queue, Reason};
 use super::reassembly::{Read, Stream};
 use super::recent::Recent;
@@ -55,6 +56,7 @@ pub struct Connection {
     /// What the latest reply in the server's stream acknowledges.
     pub(super) answered_to: Option<NonZeroU32>,
     pub(super) opening: Opening,
+    pub(super) identity: Identity,
     pub(super) oddities: Option<Box<Oddities>>,
 }
 
@@ -121,6 +123,7 @@ impl Connection {
             recent: Recent::default(),
             answered_to: None,
             opening: Opening::EMPTY,
+            identity: Identity::Awaited(0),
             oddities: None,
         }
     }

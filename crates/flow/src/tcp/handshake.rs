@@ -172,6 +172,15 @@ impl Connection {
         self.halves.iter().all(|half| half.has_syn)
     }
 
+    /// Whether a segment has the first data after its SYN, and the other direction's has been read.
+    #[inline]
+    pub(super) fn is_second_start(&self, from_client: bool, packet: &Packet) -> bool {
+        let [own, other] = [from_client, !from_client].map(|side| self.half(side));
+        (own.start, other.start) == (Start::Announced, Start::AtSyn)
+            && own.origin() == Some(first_seq(packet))
+            && other.origin() != other.next_seq()
+    }
+
     pub(super) fn own_offer(&self) -> Offer {
         let sent = self.half(true).origin().zip(self.shown_to(true));
         let sent = sent.map_or(0, |(origin, end)| distance(origin, end).clamp(0, NEAR_BYTES));

@@ -89,6 +89,12 @@ impl Connections {
         if !self.get(flow).is_some_and(|connection| connection.is_open) {
             self.open(flow, output, packet, sender)?;
         }
+        let connection = self.get_mut(flow)?;
+        let from_client = sender == connection.client;
+        if !from_client {
+            connection.identify(packet);
+        }
+        self.has_both_starts = connection.is_second_start(from_client, packet);
         self.read(flow, sender, counts, output, |connection, from_client, reading| {
             let replied_to = connection.next_seq(false);
             if !earlier.is_empty() {
@@ -137,6 +143,9 @@ impl Connections {
         self.get_or_attach(flow)?;
         self.read(flow, sender, counts, output, |connection, from_client, reading| {
             let has_data = connection.synchronise(from_client, packet, reading);
+            if !from_client && packet.len == 0 && packet.ack().is_some() {
+                connection.identify(packet);
+            }
             if !has_data && connection.is_open {
                 connection.catch_up(reading);
             }
@@ -299,7 +308,11 @@ impl Connections {
             let is_proven =
                 connection.is_inherited && connection.is_mutual && connection.is_synchronised();
             context.is_one_way &= !connection.is_inherited;
-            let found = &mut |finding: Finding, is_reversed| {
+            let mark = connection.reply_mark();
+            let found = &mut |mut finding: Finding, is_reversed| {
+                if let Some((_, reply_mark)) = finding.data.reply_numbers() {
+                    *reply_mark = mark();
+                }
                 output.event(
                     (flow, is_proven),
                     if is_reversed { !client } else { client },

@@ -27,9 +27,11 @@ mod audience;
 mod closing;
 mod connection;
 mod doubt;
+#[path = "../earlier/tcp.rs"]
 pub mod earlier;
 mod half;
 mod handshake;
+mod identity;
 mod link;
 mod order;
 mod overlaps;

@@ -4,7 +4,7 @@
 use std::cell::LazyCell;
 
 use seine_model::{Packet, SECOND, Time};
-use seine_protocols::Readers;
+use seine_protocols::{FILLER, Readers};
 
 use super::anomaly::Anomaly;
 use super::connection::{Connection, Reading};
@@ -142,6 +142,14 @@ impl Connection {
                 && (old.seq, old.len) != (new.seq, new.len)
                 && old.is_flawed != new.is_flawed
         };
+        // Readers pass over filler before a verb, though not over the noise that it stands for.
+        let owes_it_to_filler = || {
+            let known = |(&old, &new)| if new == FILLER { old } else { new };
+            let conversation = &self.audience.conversation;
+            !new.is_whole
+                && !conversation.reads_requests()
+                && !conversation.holds_try(&Vec::from_iter(first().iter().zip(last()).map(known)))
+        };
         differs = differs
             || !is_comparable
                 && (self.recent.differs_in_sum(new)
@@ -149,7 +157,8 @@ impl Connection {
                     || self.audience.conversation.reads_credentials()
                         && first() != last()
                         && holds_try(last())
-                        && !holds_try(first()));
+                        && !holds_try(first())
+                        && !owes_it_to_filler());
         let is_late_login = is_late && holds_try(last());
         if (differs || is_late)
             && self.audience.is_searched(readers)

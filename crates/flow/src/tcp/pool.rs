@@ -70,6 +70,8 @@ pub struct Connections {
     /// What the connections themselves hold.
     held_bytes: usize,
     pub omissions: u64,
+    /// Whether the last segment was the second of a connection's two starts.
+    pub has_both_starts: bool,
 }
 
 impl Connections {
@@ -81,6 +83,7 @@ impl Connections {
             stale: BTreeSet::new(),
             held_bytes: 0,
             omissions: 0,
+            has_both_starts: false,
         }
     }
 

@@ -82,8 +82,9 @@ fn span_of((at, bytes): Placed) -> Range<i64> {
     at..at + bytes.len() as i64
 }
 
+#[inline(always)]
 fn clipped<'a>((at, bytes): Placed<'a>, span: &Range<i64>) -> Option<Placed<'a>> {
-    let [from, to] = [span.start, span.end].map(|edge| (edge - at).clamp(0, bytes.len() as i64));
+    let (from, to) = ((span.start - at).max(0), (span.end - at).min(bytes.len() as i64));
     (from < to).then(|| (at + from, &bytes[from as usize..to as usize]))
 }
 
@@ -185,7 +186,7 @@ impl Recent {
         for old in self.0.iter_mut().filter(|old| matches!(old.role, Role::Request | Role::Merged))
         {
             let ahead = distance(old.seq, new.seq);
-            let [in_old, in_new] = [ahead, -ahead].map(|at| at.max(0) as usize);
+            let (in_old, in_new) = (ahead.max(0) as usize, (-ahead).max(0) as usize);
             let shared =
                 old.bytes.len().saturating_sub(in_old).min(news.len().saturating_sub(in_new));
             // The work stays in proportion to the segment.

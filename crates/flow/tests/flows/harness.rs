@@ -40,6 +40,7 @@ pub struct Seen {
     pub flow: u64,
     pub text: Vec<u8>,
     pub number: u32,
+    pub reply_mark: u32,
     /// Those of its fields from the history that are true.
     pub marks: Vec<&'static str>,
 }
@@ -50,19 +51,30 @@ impl Seen {
         let field = |names: &[&str]| names.iter().find_map(|name| data.field(name));
         let text = field(&["user", "domain", "name", "kind"]).map_or(&[][..], Value::text).into();
         let number = field(&["flags", "pattern"]).map_or(0, Value::number) as u32;
+        let reply_mark = field(&["reply_mark"]).map_or(0, Value::number) as u32;
         let mut marks =
             vec!["answered", "late", "stray", "refused", "followed_up", "repeated", "routine"];
         marks.retain(|name| data.field(name).is_some_and(|value| value.number() != 0));
-        Self { kind: data.kind(), moment, ends, flow: flow_serial.into(), text, number, marks }
+        Self {
+            kind: data.kind(),
+            moment,
+            ends,
+            flow: flow_serial.into(),
+            text,
+            number,
+            reply_mark,
+            marks,
+        }
     }
 }
 
-/// Numbers flows by first appearance, to compare them with the model's.
+/// Numbers flows by first appearance, to compare them with the model's. That knows no birthmarks.
 pub fn renumbered(mut events: Vec<Seen>) -> Vec<Seen> {
     let mut numbers = HashMap::new();
     for event in &mut events {
         let next = numbers.len() as u64;
         event.flow = *numbers.entry((event.ends, event.flow)).or_insert(next);
+        event.reply_mark = 0;
     }
     events
 }
@@ -90,7 +102,8 @@ impl Sent {
     /// As a worker gets it from the source that `thinner` belongs to, if rules read lengths.
     pub fn shipped(&self, thinner: &mut Thinner) -> Self {
         let packet = self.packet();
-        let Some(Shipment { ranges: kept, checksum: weighed }) = thinner.thin(&packet) else {
+        let Some(Shipment { ranges: kept, checksum: weighed, birthmark }) = thinner.thin(&packet)
+        else {
             let (seq, ttl, tcp_header) = Default::default();
             let header = Packet { seq, ttl, tcp_header, is_header_only: true, ..self.header };
             return Self { header, payload: Vec::new() };
@@ -99,7 +112,7 @@ impl Sent {
         for range in kept.iter().map(|range| range.start as usize..range.end as usize) {
             payload[range.clone()].copy_from_slice(&self.payload[range]);
         }
-        let mut header = self.header;
+        let mut header = Packet { birthmark, ..self.header };
         if let TcpHeader::Decoded { checksum, sum, .. } = &mut header.tcp_header {
             (*checksum, *sum) = weighed;
         }
@@ -226,7 +239,9 @@ impl Talk {
         let scale = if flags & SYN != 0 { 0 } else { Window::LARGEST.scale };
         let window = Window { scale, ..Window::LARGEST };
         let tcp_header = TcpHeader::Decoded { ack, window, urgent: 0, checksum, sum };
-        let header = Packet { flags, seq, len: payload.len() as u32, tcp_header, ..header };
+        let birthmark = seine_model::Birthmark::of_ip(self.trace.len() as u16 ^ 0x5555);
+        let header =
+            Packet { flags, seq, len: payload.len() as u32, tcp_header, birthmark, ..header };
         self.trace.push(Sent { header, payload: payload.into() });
         self
     }

@@ -13,6 +13,7 @@ mod order;
 mod pairing;
 mod random;
 mod readers;
+mod sampling;
 mod saved;
 mod sip;
 mod streams;

@@ -13,16 +13,17 @@ fn frames_of_every_size_go_both_ways_in_order() {
     let (keeper, worker) = (cluster.keeper(), cluster.client(Role::Worker));
     let sizes = [0, 1, 3, 16_379, 16_380, 16_381, 0, 262_144, 40 << 20, 5, 1 << 20];
     let dialed = worker.endpoint.dial(&keeper.address());
-    let sent = sizes.iter().flat_map(|&size| [0, 1, size / 2, size].map(|sealed| (size, sealed)));
-    for (size, sealed_bytes) in sent.clone() {
+    let sent =
+        sizes.iter().flat_map(|&size| [0, 1, size / 2, size].map(|enveloped| (size, enveloped)));
+    for (size, enveloped_bytes) in sent.clone() {
         let frame = pattern(size as u64, size);
         let parts = vec![frame.slice(..size / 3), Bytes::new(), frame.slice(size / 3..)];
-        worker.endpoint.send(dialed, Frame { parts, sealed_bytes });
+        worker.endpoint.send(dialed, Frame { parts, enveloped_bytes });
     }
-    for (size, sealed_bytes) in sent {
+    for (size, enveloped_bytes) in sent {
         let (connection, role, frame) = keeper.frame();
         assert_eq!(role, Role::Worker);
-        keeper.endpoint.send(connection, Frame { parts: vec![frame], sealed_bytes });
+        keeper.endpoint.send(connection, Frame { parts: vec![frame], enveloped_bytes });
         assert!(worker.frame() == (dialed, Role::Keeper, pattern(size as u64, size)), "{size}");
     }
 }

@@ -2,6 +2,7 @@
 
 mod overflow;
 mod ports;
+#[path = "../earlier/ftp_v1.rs"]
 pub(crate) mod v1;
 
 use std::mem::discriminant;

@@ -55,7 +55,11 @@ enum Value {
 impl Request {
     /// Whether its response is read differently from that to any other.
     pub fn is_notable(&self) -> bool {
-        self.is_head || self.is_connect || self.credentials.iter().any(Option::is_some)
+        self.is_head || self.is_connect || self.has_try()
+    }
+
+    pub fn has_try(&self) -> bool {
+        self.credentials.iter().any(Option::is_some)
     }
 
     pub fn heap_bytes(&self) -> usize {

@@ -7,6 +7,7 @@ mod message;
 mod quiet;
 mod syntax;
 mod thinning;
+#[path = "../earlier/http_v1.rs"]
 pub(crate) mod v1;
 
 use seine_model::{EventKind, Time};
@@ -121,8 +122,13 @@ impl Protocol for Http {
             Part::Start => len as usize > "\r\n".len(),
             part => part == Part::Headers,
         };
+        // Credentials that came before the gap still wait for their response.
+        let is_awaited = from_client && !self.waiting.pairing.is_stray();
+        let cut = self.requests.head.as_ref().map(|head| &head.request);
+        let cut = cut.filter(|request| is_awaited && request.has_try()).cloned();
         if !self.messages(from_client).gap(len.into()) {
-            self.waiting.gap(Missed::of(from_client, holds_request), len);
+            self.waiting.gap(Missed::of(from_client, holds_request && cut.is_none()), len);
+            cut.into_iter().for_each(|request| self.waiting.push(Some(request)));
             self.is_paired = false;
         }
     }
@@ -156,7 +162,7 @@ impl Protocol for Http {
     }
 
     fn has_try(&self) -> bool {
-        self.waiting.any(|request| request.credentials.iter().any(Option::is_some))
+        self.waiting.any(Request::has_try)
     }
 
     fn heap_bytes(&self) -> usize {

@@ -39,8 +39,10 @@ pub(super) fn keep_of_response(segment: &[u8], kept: &mut Kept) {
             | (byte == b'H') & (next == b'T')
             | (byte | LOWER_CASE == b'e') & (next == b'=')
     };
+    let mut from = 0;
     for_each_pair(segment, could_matter, |at| match segment[at] {
-        b'\n' => keep_line_after(segment, at, false, kept),
+        _ if at < from => {}
+        b'\n' => from = keep_lines_after(segment, at, false, kept),
         b'H' if segment[at..].iter().zip(VERSION).all(|(byte, wanted)| byte == wanted) => {
             kept.add(with_line_ends_before(segment, at)..at + STATUS_BYTES);
         }
@@ -65,8 +67,10 @@ pub(super) fn keep_of_request(segment: &[u8], kept: &mut Kept) {
             | is_blank(byte) & starts_target(next)
             | ((letter == b'd') | (letter == b't')) & is_blank(next)
     };
+    let mut from = 0;
     for_each_pair(segment, could_matter, |at| match segment[at] {
-        b'\n' => keep_line_after(segment, at, true, kept),
+        _ if at < from => {}
+        b'\n' => from = keep_lines_after(segment, at, true, kept),
         b' ' | b'\t' => keep_method_before(segment, at + 1, kept),
         _ if ends_with(&segment[..=at], b"HEAD") || ends_with(&segment[..=at], b"CONNECT") => {
             keep_method_before(segment, at + 1, kept);
@@ -107,14 +111,25 @@ fn run_before(segment: &[u8], end: usize, limit: usize, test: impl Fn(u8) -> boo
     segment[..end].iter().rev().take(limit).take_while(|&&byte| test(byte)).count()
 }
 
-/// Keeps an empty line, a chunk's size or a header that matters, with the line ends around it.
+/// Keeps a run of empty lines, or else the next line. Gives the first place that it has not dealt with.
+fn keep_lines_after(segment: &[u8], line_end: usize, of_request: bool, kept: &mut Kept) -> usize {
+    let last =
+        with_returns_before(segment, line_end + run_of(&segment[line_end..], is_line_end)) - 1;
+    match last > line_end {
+        true => kept.add(with_returns_before(segment, line_end)..last + 1),
+        false => keep_line_after(segment, line_end, of_request, kept),
+    }
+    last
+}
+
+/// Keeps a chunk's size or a header that matters, with the line ends around it.
 fn keep_line_after(segment: &[u8], line_end: usize, of_request: bool, kept: &mut Kept) {
     let (start, rest) = (line_end + 1, &segment[line_end + 1..]);
     let from = with_returns_before(segment, line_end);
     let text = || rest.iter().copied().filter(|&byte| byte != b'\r');
     let is_fold = of_request && text().next().is_some_and(is_blank);
     let is_named = |(_, name): &(Header, &str)| could_be(text(), name.as_bytes());
-    if is_fold || text().next() == Some(b'\n') || Header::names(of_request).iter().any(is_named) {
+    if is_fold || Header::names(of_request).iter().any(is_named) {
         kept.add(from..start);
         keep_line_from(segment, start, kept);
     } else if let Some(size_bytes) = chunk_size(rest) {

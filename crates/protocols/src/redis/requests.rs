@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::PasswordKey;
 use crate::credentials::{Credentials, Password, extend_user};
-use crate::lines::{Lines, is_blank, number};
+use crate::lines::{Lines, is_blank, number, run_of};
 use crate::protocol::take;
 
 const USEFUL_LENGTH_BYTES: usize = 24;
@@ -75,6 +75,7 @@ impl Requests {
             Place::Lost if super::may_start_request(bytes) => self.place = Place::Start,
             Place::Lost => *bytes = &[],
             Place::Start if bytes.first() == Some(&b'*') => self.place = Place::ArrayLength,
+            Place::Start if bytes.first() == Some(&b'\n') => *bytes = &bytes[1..],
             Place::Start => self.place = Place::BetweenWords,
             Place::ArrayLength => match self.length(bytes)? {
                 0 => self.place = Place::Start,
@@ -94,6 +95,11 @@ impl Requests {
                 }
             }
             Place::BetweenWords | Place::Word(..) => {
+                if let Place::Word(None, _) = self.place {
+                    // Blanks and quotes are lower.
+                    let plain = bytes.split_off(..run_of(bytes, |byte| byte > b'\''))?;
+                    self.push(plain, key);
+                }
                 return self.read_line(*bytes.split_off_first()?, key);
             }
         }

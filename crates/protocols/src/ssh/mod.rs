@@ -5,6 +5,7 @@ mod handshake;
 mod sizes;
 mod software;
 mod tries;
+#[path = "../earlier/ssh_v1.rs"]
 pub(crate) mod v1;
 
 use seine_model::{Digest, EventData, EventKind, Time};

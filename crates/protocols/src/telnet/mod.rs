@@ -1,5 +1,6 @@
 //! Telnet logins. The protocol has no verdict of its own, so this reads what a person would.
 
+#[path = "../earlier/telnet_v1.rs"]
 pub(crate) mod v1;
 
 use serde::{Deserialize, Serialize};

@@ -14,6 +14,7 @@ use super::direction::{Direction, Phase};
 
 const SEGMENT_SLOTS: usize = 1 << 12;
 const SEGMENT_BYTES: usize = SEGMENT_SLOTS * size_of::<Slot>();
+const SLOTS_PER_LINE: usize = 64 / size_of::<Slot>();
 const FULL_SLOTS: usize = SEGMENT_SLOTS * 3 / 4;
 /// A small table stays on small pages.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -49,6 +50,11 @@ impl Key {
     #[inline(always)]
     pub fn new(hash: u64) -> Self {
         Self(hash & !flag::ALL)
+    }
+
+    #[inline(always)]
+    pub fn some_bits(self) -> u8 {
+        self.home() as u8
     }
 
     #[inline(always)]
@@ -89,6 +95,15 @@ impl Slot {
     #[inline(always)]
     fn has(self, flag: u64) -> bool {
         self.head & flag != 0
+    }
+
+    #[inline(always)]
+    fn plain(self) -> Direction {
+        Direction::plain(
+            Phase::of(self.head & flag::PHASE),
+            self.seq,
+            self.run_and_tick >> AGE_BITS,
+        )
     }
 
     fn may_be_read(self) -> bool {
@@ -226,10 +241,8 @@ impl Table {
     }
 
     #[inline(always)]
-    pub fn prefetch(&self, key: Key) {
-        let home = self.slots().as_ptr().wrapping_add(self.home(key));
-        // A search for a new key passes several lines of a segment that is nearly full.
-        [0, 4, 8].into_iter().for_each(|slot| prefetch(home.wrapping_add(slot)));
+    pub fn prefetch(&self, key: Key, line: usize) {
+        prefetch(self.slots().as_ptr().wrapping_add(self.home(key) + line * SLOTS_PER_LINE));
     }
 
     #[inline(always)]
@@ -261,10 +274,7 @@ impl Table {
         let slot = self.slots()[at];
         let direction = match slot.has(flag::DETAILED) {
             true => self.details.get(slot.seq),
-            false => {
-                let phase = Phase::of(slot.head & flag::PHASE);
-                Direction::plain(phase, slot.seq, slot.run_and_tick >> AGE_BITS)
-            }
+            false => slot.plain(),
         };
         direction.with_marks(slot.has(flag::KEEPS_DOUBT), slot.has(flag::CLOSED))
     }
@@ -278,12 +288,38 @@ impl Table {
             | bit(direction.keeps_doubt, flag::KEEPS_DOUBT)
             | bit(direction.is_closed, flag::CLOSED);
         let mut seq = direction.next_seq;
-        if old.has(flag::DETAILED) || !direction.is_plain() {
+        if !direction.is_plain() {
             seq = self.details.set(old.has(flag::DETAILED).then_some(old.seq), direction);
             head |= flag::DETAILED | bit(direction.is_known(), flag::KNOWN);
+        } else {
+            self.release(old);
         }
         let run_and_tick = direction.run_bytes << AGE_BITS | tick(now);
         self.slots_mut()[at] = Slot { head, seq, run_and_tick };
+    }
+
+    /// The short cut for [`Direction::pass`]. It says no for a direction that may have expired, so that it
+    /// does not matter whether room is made before or after.
+    #[inline(always)]
+    pub fn pass(&mut self, key: Key, (seq, len): (u32, u32), now: Time) -> bool {
+        let at = self.probe(key);
+        let slot = self.slots()[at];
+        if slot.has(flag::DETAILED) {
+            return slot.age(now) < CLOSED_TICKS && self.pass_in_detail(Place(at), (seq, len), now);
+        }
+        let mut direction = slot.plain();
+        let passes = slot.age(now) < CLOSED_TICKS && direction.pass(seq, len);
+        if passes {
+            let run_and_tick = direction.run_bytes << AGE_BITS | tick(now);
+            self.slots_mut()[at] = Slot { seq: direction.next_seq, run_and_tick, ..slot };
+        }
+        passes
+    }
+
+    #[inline(never)]
+    fn pass_in_detail(&mut self, place: Place, (seq, len): (u32, u32), now: Time) -> bool {
+        let mut direction = self.get(place);
+        direction.pass(seq, len).then(|| self.set(place, &direction, now)).is_some()
     }
 
     /// For a key that it lacks.

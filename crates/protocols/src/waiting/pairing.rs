@@ -168,6 +168,11 @@ impl Pairing {
         self.is_stray || self.is_in_doubt()
     }
 
+    /// Whether the latest reply found no command.
+    pub fn is_stray(&self) -> bool {
+        self.is_stray
+    }
+
     pub fn is_in_doubt(&self) -> bool {
         self.doubt.is_some()
     }

@@ -205,7 +205,7 @@ fn saved_samples_still_open() {
         ),
     ];
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/protocols/conversations.bin");
-    let conversations: [seine_protocols::v1::Conversation; 9] =
+    let conversations: [seine_protocols::earlier::v1::Conversation; 9] =
         postcard::from_bytes(&std::fs::read(path).unwrap()).unwrap();
     for (conversation, (port, _, after, expected)) in conversations.into_iter().zip(samples) {
         let found = Player::plain().resume(&readers, &mut conversation.into(), port, &after);

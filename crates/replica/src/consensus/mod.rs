@@ -11,7 +11,7 @@ use raft::{
     GetEntriesContext, ProgressState, Raft, RaftState, StateRole, StorageError,
     eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2},
 };
-use seine_encryption::Seal;
+use seine_encryption::Envelope;
 
 use crate::{
     Error, MemberId,
@@ -180,8 +180,8 @@ impl Consensus {
     }
 
     /// Appends to a leader's log, and returns the index.
-    pub fn propose(&mut self, is_membership: bool, data: Bytes, seal: Option<Seal>) -> u64 {
-        let entry = translate::to_raft_entry(0, Entry { term: 0, is_membership, data, seal });
+    pub fn propose(&mut self, is_membership: bool, data: Bytes, envelope: Option<Envelope>) -> u64 {
+        let entry = translate::to_raft_entry(0, Entry { term: 0, is_membership, data, envelope });
         // It refuses only over a limit on uncommitted bytes, and none is set.
         let _ = self.raft.append_entry(&mut [entry]);
         self.store_unstable();

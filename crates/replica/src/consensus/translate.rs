@@ -12,15 +12,15 @@ use crate::{
 pub fn to_raft_entry(index: u64, entry: Entry) -> eraftpb::Entry {
     let entry_type =
         if entry.is_membership { EntryType::EntryConfChange } else { EntryType::EntryNormal };
-    let context = entry.seal.map(|seal| serialize(&seal).into()).unwrap_or_default();
+    let context = entry.envelope.map(|envelope| serialize(&envelope).into()).unwrap_or_default();
     let Entry { term, data, .. } = entry;
     eraftpb::Entry { entry_type, term, index, data, context, ..Default::default() }
 }
 
 pub fn from_raft_entry(entry: &eraftpb::Entry) -> Entry {
     let is_membership = entry.entry_type != EntryType::EntryNormal;
-    let seal = postcard::from_bytes(&entry.context).ok();
-    Entry { term: entry.term, is_membership, data: entry.data.clone(), seal }
+    let envelope = postcard::from_bytes(&entry.context).ok();
+    Entry { term: entry.term, is_membership, data: entry.data.clone(), envelope }
 }
 
 /// A vote's commit index is left out, because the library would read the log to act on it.

@@ -27,6 +27,8 @@ const MAX_SPARES: usize = 32;
 /// On a fuller disk, other groups need the room.
 const SPARES_FROM_FREE_BYTES: u64 = 4 << 30;
 const SPARE_LIFETIME: Duration = Duration::from_secs(30);
+/// An alert waits for five commits, which can afford two such syncs each.
+const QUICK_SYNC: Duration = Duration::from_millis(25);
 
 pub struct FileDisk {
     path: PathBuf,
@@ -40,6 +42,8 @@ pub struct FileDisk {
     unsynced: Option<String>,
     /// Spent since the last sync.
     append_time: Duration,
+    /// A moving average, for one file alone.
+    sync_time: Duration,
     /// The newest file of each kind.
     appenders: Vec<(String, Appender)>,
     /// Retired files, oldest first. Writing over one needs no new blocks, so its syncs are cheaper.
@@ -72,6 +76,7 @@ impl FileDisk {
             directory_changed: true,
             buffer: Buffer::new()?,
             append_time: Duration::ZERO,
+            sync_time: Duration::ZERO,
             appenders: Vec::new(),
             spares: VecDeque::new(),
         };
@@ -114,6 +119,25 @@ impl FileDisk {
             fs::rename(spare.path, path)?;
         }
         self.start_appending(name, 0)
+    }
+
+    /// A copy that follows the sync shows that a torn append was never confirmed. A slow disk cannot
+    /// afford that order.
+    fn sync_with_copy(&mut self, slot: usize) -> io::Result<()> {
+        let ((name, appender), start) = (&self.appenders[slot], Instant::now());
+        let sync = || appender.file().sync_data().map(|()| start.elapsed());
+        let mut copy = || self.last_block.save(name, appender.tail());
+        let took = if self.sync_time < QUICK_SYNC {
+            sync().and_then(|took| copy().map(|()| took))
+        } else {
+            thread::scope(|scope| {
+                let copying = thread::Builder::new().spawn_scoped(scope, copy)?;
+                let took = sync()?;
+                copying.join().unwrap_or_else(|panic| resume_unwind(panic)).map(|()| took)
+            })
+        };
+        self.sync_time = (self.sync_time * 3 + took?) / 4;
+        Ok(())
     }
 
     fn drop_old_spare(&mut self) -> io::Result<()> {
@@ -221,17 +245,11 @@ impl Disk for FileDisk {
     fn sync(&mut self, name: &str) -> io::Result<Duration> {
         let start = Instant::now();
         let has_grown = self.unsynced.as_deref() == Some(name);
-        match self.find(name).map(|slot| &self.appenders[slot].1) {
-            // The copy that the next append needs is made meanwhile, so a commit waits for one sync.
-            Some(appender) if has_grown => thread::scope(|scope| {
-                let copy = || self.last_block.save(name, appender.tail());
-                let copying = thread::Builder::new().spawn_scoped(scope, copy)?;
-                appender.file().sync_data()?;
-                copying.join().unwrap_or_else(|panic| resume_unwind(panic))
-            })?,
+        match self.find(name) {
+            Some(slot) if has_grown => self.sync_with_copy(slot)?,
             // The last run may have ended between an append and its note.
-            Some(appender) => {
-                appender.file().sync_data()?;
+            Some(slot) => {
+                self.appenders[slot].1.file().sync_data()?;
                 self.last_block.catch_up(name)?;
             }
             None => File::open(self.path.join(name))?.sync_data()?,

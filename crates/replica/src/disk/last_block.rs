@@ -1,8 +1,8 @@
 //! A second copy of the synced bytes that an append is about to write over.
 //!
 //! An append rewrites the block that its file ends in, and a power loss may leave a sector that was
-//! being written as neither old nor new. So those bytes are first synced here. That is done
-//! while the append before is being synced, which still needs its own copy, so two files take turns.
+//! being written as neither old nor new. So those bytes are first synced here. That is part
+//! of the sync of the append before, which may still need its own copy, so two files take turns.
 //!
 //! Each copy also says where the log ends, which a file with a bad sector may no longer show.
 //!

@@ -19,13 +19,15 @@ pub struct Follower {
     /// When it joined, or last restarted or stalled.
     pub steady_since: Duration,
     pub sync_time: Duration,
+    /// Since when its syncs have been far quicker than the leader's, and the last index then.
+    pub outpaces_since: Option<(Duration, u64)>,
     pub backlog_bytes: u64,
     pub sent_at: Duration,
     /// The index after the last probe, until there is a reason to probe there again.
     pub probed: Option<u64>,
     pub snapshot: Option<SnapshotSender>,
-    /// The last index and the size of each append that is not acknowledged.
-    in_flight: VecDeque<(u64, usize)>,
+    /// The last index, the size and the time of each append that is not acknowledged.
+    in_flight: VecDeque<(u64, usize, Duration)>,
     in_flight_bytes: usize,
 }
 
@@ -36,6 +38,14 @@ impl Follower {
 
     pub fn answers(&self, config: &Config, now: Duration) -> bool {
         self.heard_at.is_some_and(|heard_at| now < heard_at + config.election)
+    }
+
+    /// Whether much is on its way to it, for longer than its syncs explain.
+    pub fn has_queue(&self, config: &Config, now: Duration) -> bool {
+        let patience = config.slow_sync + self.sync_time * 2;
+        self.answers(config, now)
+            && self.in_flight_bytes >= config.chunk_bytes
+            && self.in_flight.front().is_some_and(|(.., sent_at)| now > *sent_at + patience)
     }
 
     /// Whether it could serve at once.
@@ -74,12 +84,12 @@ impl Follower {
                 && self.in_flight.len() < MAX_APPENDS_IN_FLIGHT
             {
                 let mut entries = consensus.store_mut().entries(next, config.chunk_bytes)?;
-                if let Some(sealed) = entries.iter().position(|entry| entry.seal.is_some()) {
-                    entries.truncate(sealed + 1);
+                if let Some(enveloped) = entries.iter().position(|entry| entry.envelope.is_some()) {
+                    entries.truncate(enveloped + 1);
                 }
                 let last = next + entries.len() as u64 - 1;
                 let bytes = entries.iter().map(Entry::weight_bytes).sum();
-                self.in_flight.push_back((last, bytes));
+                self.in_flight.push_back((last, bytes, now));
                 self.in_flight_bytes += bytes;
                 send(id, append(consensus, next, entries));
                 consensus.sent_through(id, last);
@@ -94,7 +104,9 @@ impl Follower {
     }
 
     fn acknowledge(&mut self, through: u64) {
-        while let Some(&(_, bytes)) = self.in_flight.front().filter(|(last, _)| *last <= through) {
+        while let Some(&(_, bytes, _)) =
+            self.in_flight.front().filter(|(last, ..)| *last <= through)
+        {
             self.in_flight.pop_front();
             self.in_flight_bytes -= bytes;
         }

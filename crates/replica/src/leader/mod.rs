@@ -22,6 +22,17 @@ use crate::{
 const STEADY_ELECTIONS: u32 = 2;
 /// For how many a newcomer may take to open its files and rejoin.
 const JOINING_ELECTIONS: u32 = 6;
+/// For how many its appends must queue for every follower, before it blames its own link.
+const CONGESTED_ELECTIONS: u32 = 4;
+/// A follower outpaces a leader whose syncs take so many times as long as its own, and at least one
+/// part in so many of a slow one. Half of that keeps a preferred member from taking the lead back.
+const OUTPACED_FROM: u32 = 4;
+/// An idle group's last syncs say nothing of the present, so that must last for so many entries too.
+const OUTPACED_ENTRIES: u64 = 8;
+
+fn outpaces(config: &Config, quick_sync: Duration, slow_sync: Duration) -> bool {
+    slow_sync > (quick_sync * OUTPACED_FROM).max(config.slow_sync / OUTPACED_FROM)
+}
 
 pub struct Leader {
     pub term: u64,
@@ -37,6 +48,8 @@ pub struct Leader {
     reconfigured_at: Duration,
     /// By how much its turns have lately missed the heartbeat. One long turn counts for little.
     lateness: Duration,
+    /// When some follower last had no queue.
+    clear_at: Duration,
     /// The index of the term's first entry.
     opening: u64,
     /// The user leads once it has been handed everything up to here.
@@ -51,6 +64,8 @@ pub struct Leader {
 struct LeadershipTransfer {
     to: MemberId,
     until: Duration,
+    /// What the heir had acknowledged when `until` was set.
+    matched: u64,
     invited: bool,
 }
 
@@ -67,6 +82,7 @@ impl Leader {
             since: now,
             reconfigured_at: now,
             lateness: Duration::ZERO,
+            clear_at: now,
             opening,
             ready_at: opening,
             followers: BTreeMap::new(),
@@ -205,6 +221,10 @@ impl Leader {
         follower.is_some_and(|follower| follower.backlog_bytes > config.quick_bytes)
     }
 
+    pub fn is_congested(&self, config: &Config, now: Duration) -> bool {
+        now >= self.clear_at + config.election * CONGESTED_ELECTIONS
+    }
+
     pub fn is_sending_snapshot(&self) -> bool {
         self.followers.values().any(|follower| follower.snapshot.is_some())
     }
@@ -220,12 +240,28 @@ impl Leader {
         let late =
             now.saturating_sub(self.reconfigured_at + config.heartbeat).min(config.slow_sync * 2);
         (self.reconfigured_at, self.lateness) = (now, (self.lateness * 3 + late) / 4);
+        if self.followers.len() < 2 || !self.followers.values().all(|it| it.has_queue(config, now))
+        {
+            self.clear_at = now;
+        }
+        // Nothing is proposed meanwhile, so an heir that keeps acknowledging will have all.
+        if let Some(LeadershipTransfer { to, until, matched, invited: false }) = &mut self.handover
+            && consensus.progress(*to).matched > *matched
+        {
+            (*matched, *until) =
+                (consensus.progress(*to).matched, (*until).max(now + config.election));
+        }
         if self.handover.take_if(|handover| now >= handover.until).is_some() {
             // The user saw its leadership end, so it starts again as in a new term.
             self.ready_at = consensus.last().index;
             self.no_handover_until = now + config.election * STEADY_ELECTIONS * 2;
         }
         let (members, last) = (consensus.members(), consensus.last().index);
+        for follower in self.followers.values_mut() {
+            let since = follower.outpaces_since.or(Some((now, last)));
+            follower.outpaces_since =
+                since.filter(|_| outpaces(config, follower.sync_time, self.sync_time));
+        }
         let changing = consensus.store().metadata().members_at(last).index != members.index;
         if changing || self.handover.is_some() || consensus.committed().index < self.opening {
             return;
@@ -239,8 +275,15 @@ impl Leader {
             self.heir = self.better_leader(config, consensus, now, wanted);
             let syncs = |to| syncs_of_an_election(config.election, self.followers[&to].sync_time);
             let until = |to| now + config.election + syncs(to);
-            self.handover = (self.heir.filter(|id| self.followers[id].has_applied(config)))
-                .map(|to| LeadershipTransfer { to, until: until(to), invited: false });
+            self.handover =
+                (self.heir.filter(|id| self.followers[id].has_applied(config))).map(|to| {
+                    LeadershipTransfer {
+                        to,
+                        until: until(to),
+                        matched: consensus.progress(to).matched,
+                        invited: false,
+                    }
+                });
         }
     }
 
@@ -260,11 +303,17 @@ impl Leader {
         let bearable = config.slow_sync.max(own_sync).max(fastest.unwrap_or_default());
         let is_better = |id: &MemberId| {
             let Some(follower) = self.followers.get(id) else { return false };
-            let is_preferred =
-                wanted.first() == Some(id) && follower.sync_time < config.slow_sync / 2;
+            let is_preferred = wanted.first() == Some(id)
+                && follower.sync_time < config.slow_sync / 2
+                && !outpaces(config, self.sync_time, follower.sync_time * 2);
+            let is_faster = is_slow && follower.sync_time < own_sync / 2
+                || follower.outpaces_since.is_some_and(|(since, index)| {
+                    now >= since + config.election * STEADY_ELECTIONS
+                        && consensus.last().index >= index + OUTPACED_ENTRIES
+                });
             let would_hand_back = wanted.contains(&config.id) && !wanted.contains(id);
             let is_wanted_now = (is_preferred
-                || is_slow && !would_hand_back && follower.sync_time < own_sync / 2
+                || is_faster && !would_hand_back
                 || leaves && wanted.contains(id) && follower.sync_time <= bearable)
                 && now
                     >= self

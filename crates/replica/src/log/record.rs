@@ -4,22 +4,22 @@
 //! is missing, which must be left alone, from a damaged one. A record is a length and a body that
 //! decrypts only at its own offset of its own file, so it needs no checksum.
 //!
-//! A record with a sealed end has a second length. Its body starts with the seal, and the sealed bytes
+//! A record with an enveloped end has a second length. Its body starts with the envelope, and the enveloped bytes
 //! follow as they are. Many of them start on a page, so that the disk can take them with no copy.
 
 use bytes::{Buf, Bytes, BytesMut};
-use seine_encryption::{FileCipher, Header, Seal};
+use seine_encryption::{Envelope, FileCipher, Header};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{file_name::FileName, v1};
 use crate::{Disk, Error, Part, encoding::serialize};
 
-/// Version 2 has no sealed records.
+/// Version 2 has no enveloped records.
 const VERSION: u8 = 3;
 /// Set in the first length.
-const HAS_SEALED_END: u32 = 1 << 31;
+const HAS_ENVELOPED_END: u32 = 1 << 31;
 /// Set in the position that such a record is encrypted for, so that it passes for no other kind.
-const SEALED_POSITION: u64 = 1 << 63;
+const ENVELOPED_POSITION: u64 = 1 << 63;
 const PAGE_BYTES: usize = 4 << 10;
 const ALIGNED_FROM_BYTES: usize = 64 << 10;
 const PREAMBLE_BYTES: u64 = (v1::FRAME_BYTES + 1 + Header::BYTES) as u64;
@@ -49,8 +49,8 @@ struct Unwritten {
     offset: u64,
     head: Vec<u8>,
     data: Bytes,
-    /// Empty in a record with no sealed end.
-    sealed: Bytes,
+    /// Empty in a record with no enveloped end.
+    enveloped: Bytes,
 }
 
 impl RecordFile {
@@ -101,14 +101,15 @@ impl RecordFile {
 
     /// Adds a record whose body is `head` and then `data`.
     pub fn put(&mut self, head: Vec<u8>, data: Bytes) {
-        self.put_sealed(head, data, None);
+        self.put_enveloped(head, data, None);
     }
 
-    pub fn put_sealed(&mut self, head: Vec<u8>, mut data: Bytes, seal: Option<Seal>) {
-        let seal = seal.filter(|seal| self.version == VERSION && seal.bytes() > 0);
-        let sealed = data.split_off(data.len() - seal.map_or(0, |seal| seal.bytes()));
-        let head = [seal.as_ref().map_or(Vec::new(), serialize), head].concat();
-        let record = Unwritten { offset: self.len, head, data, sealed };
+    pub fn put_enveloped(&mut self, head: Vec<u8>, mut data: Bytes, envelope: Option<Envelope>) {
+        let envelope = envelope.filter(|envelope| self.version == VERSION && envelope.bytes() > 0);
+        let enveloped =
+            data.split_off(data.len() - envelope.map_or(0, |envelope| envelope.bytes()));
+        let head = [envelope.as_ref().map_or(Vec::new(), serialize), head].concat();
+        let record = Unwritten { offset: self.len, head, data, enveloped };
         self.len += record.len() as u64;
         self.unwritten.push(record);
     }
@@ -130,7 +131,7 @@ impl RecordFile {
             v1::record(self.name.number, &[&[VERSION][..], &cipher.header().to_bytes()].concat())
         });
         let records: Vec<_> = records.iter().map(|record| Encrypting { cipher, record }).collect();
-        let parts = records.iter().flat_map(|part| [part as &dyn Part, &part.record.sealed]);
+        let parts = records.iter().flat_map(|part| [part as &dyn Part, &part.record.enveloped]);
         let parts = preamble.iter().map(|part| part as _).chain(parts);
         Ok(disk.append(to, &parts.collect::<Vec<&dyn Part>>())?)
     }
@@ -186,7 +187,7 @@ impl RecordFile {
 
 impl Unwritten {
     fn lengths_bytes(&self) -> usize {
-        if self.sealed.is_empty() { LENGTH_BYTES } else { 2 * LENGTH_BYTES }
+        if self.enveloped.is_empty() { LENGTH_BYTES } else { 2 * LENGTH_BYTES }
     }
 
     fn body_bytes(&self) -> usize {
@@ -195,18 +196,18 @@ impl Unwritten {
 
     fn len(&self) -> usize {
         let body_end = self.lengths_bytes() + self.body_bytes();
-        sealed_start(self.offset, body_end, self.sealed.len()) + self.sealed.len()
+        enveloped_start(self.offset, body_end, self.enveloped.len()) + self.enveloped.len()
     }
 }
 
 /// Within the record at `offset`.
-fn sealed_start(offset: u64, body_end: usize, sealed_bytes: usize) -> usize {
+fn enveloped_start(offset: u64, body_end: usize, enveloped_bytes: usize) -> usize {
     let padding = (offset as usize + body_end).wrapping_neg() % PAGE_BYTES;
-    body_end + if sealed_bytes >= ALIGNED_FROM_BYTES { padding } else { 0 }
+    body_end + if enveloped_bytes >= ALIGNED_FROM_BYTES { padding } else { 0 }
 }
 
 /// A record that is encrypted in the disk's own buffer, so that its bytes are copied only once.
-/// Its sealed end is a part of its own.
+/// Its enveloped end is a part of its own.
 struct Encrypting<'a> {
     cipher: &'a FileCipher,
     record: &'a Unwritten,
@@ -214,17 +215,17 @@ struct Encrypting<'a> {
 
 impl Part for Encrypting<'_> {
     fn size(&self) -> usize {
-        self.record.len() - self.record.sealed.len()
+        self.record.len() - self.record.enveloped.len()
     }
 
     fn fill(&self, room: &mut [u8]) {
-        let Unwritten { offset, head, data, sealed } = self.record;
+        let Unwritten { offset, head, data, enveloped } = self.record;
         let (lengths, rest) = room.split_at_mut(self.record.lengths_bytes());
         let (body, padding) = rest.split_at_mut(self.record.body_bytes());
         let (flag, kind) =
-            if sealed.is_empty() { (0, 0) } else { (HAS_SEALED_END, SEALED_POSITION) };
+            if enveloped.is_empty() { (0, 0) } else { (HAS_ENVELOPED_END, ENVELOPED_POSITION) };
         let first = body.len() as u32 | flag;
-        let both = [first, sealed.len() as u32].map(u32::to_le_bytes);
+        let both = [first, enveloped.len() as u32].map(u32::to_le_bytes);
         lengths.copy_from_slice(&both.as_flattened()[..lengths.len()]);
         body[..head.len()].copy_from_slice(head);
         body[head.len()..][..data.len()].copy_from_slice(data);
@@ -262,8 +263,8 @@ impl Iterator for Records<'_> {
 
 fn decrypt(cipher: &FileCipher, offset: u64, bytes: &mut BytesMut) -> Option<BytesMut> {
     let len = bytes.try_get_u32_le().unwrap_or(0);
-    if len > HAS_SEALED_END {
-        return take_sealed(cipher, offset, (len - HAS_SEALED_END) as usize, bytes);
+    if len > HAS_ENVELOPED_END {
+        return take_enveloped(cipher, offset, (len - HAS_ENVELOPED_END) as usize, bytes);
     }
     let mut body = v1::take_body(bytes, len)?;
     let plaintext_len = cipher.decrypt(offset, &mut body)?.len();
@@ -271,20 +272,20 @@ fn decrypt(cipher: &FileCipher, offset: u64, bytes: &mut BytesMut) -> Option<Byt
     Some(body)
 }
 
-/// Gives the plaintext less the seal, and then the sealed bytes. The first length has been taken.
-fn take_sealed(
+/// Gives the plaintext less the envelope, and then the enveloped bytes. The first length has been taken.
+fn take_enveloped(
     cipher: &FileCipher,
     offset: u64,
     body_bytes: usize,
     bytes: &mut BytesMut,
 ) -> Option<BytesMut> {
-    let sealed_bytes = bytes.try_get_u32_le().unwrap_or(0) as usize;
-    let start = sealed_start(offset + 2 * LENGTH_BYTES as u64, body_bytes, sealed_bytes);
-    let mut record = v1::take_body(bytes, (start + sealed_bytes).try_into().unwrap_or(0))?;
-    let body = cipher.decrypt(offset | SEALED_POSITION, &mut record[..body_bytes])?;
-    let (seal, rest): (Seal, _) = postcard::take_from_bytes(body).ok()?;
+    let enveloped_bytes = bytes.try_get_u32_le().unwrap_or(0) as usize;
+    let start = enveloped_start(offset + 2 * LENGTH_BYTES as u64, body_bytes, enveloped_bytes);
+    let mut record = v1::take_body(bytes, (start + enveloped_bytes).try_into().unwrap_or(0))?;
+    let body = cipher.decrypt(offset | ENVELOPED_POSITION, &mut record[..body_bytes])?;
+    let (envelope, rest): (Envelope, _) = postcard::take_from_bytes(body).ok()?;
     let (kept, end) = (rest.len(), body.len());
     record.copy_within(end - kept..end, start - kept);
     record.advance(start - kept);
-    (seal.bytes() == sealed_bytes && seal.is_intact(&record)).then_some(record)
+    (envelope.bytes() == enveloped_bytes && envelope.is_intact(&record)).then_some(record)
 }

@@ -90,7 +90,7 @@ impl Segment {
         let head = serialize(&record);
         match record {
             Record::Entry(entry) => {
-                self.file.put_sealed(head, entry.data, entry.seal);
+                self.file.put_enveloped(head, entry.data, entry.envelope);
                 self.ends.push(self.file.len as u32);
             }
             Record::State(_) => self.file.put(head, Bytes::new()),

@@ -16,12 +16,14 @@ use crate::{
 const COMPACTION_PATIENCE_ELECTIONS: u32 = 5;
 /// Commits wait for each step in which a snapshot is written.
 const SAVING_STEPS_IN_WINDOW: usize = 4;
+/// Only leading shows whether a member's link is too slow for that, so this is how often it is tried.
+const CONGESTED_FOR: Duration = Duration::from_secs(600);
 
 type Outbox<'a> = &'a mut dyn FnMut(MemberId, Vec<Bytes>, usize);
 
 impl Replica {
     /// Runs the timers, writes all that is pending with one sync, and sends. A message is its parts
-    /// end to end, so that entries are never copied, and comes with the number of sealed bytes at its
+    /// end to end, so that entries are never copied, and comes with the number of enveloped bytes at its
     /// end. After an error, drop the replica and open it again later.
     pub fn drive(&mut self, now: Duration, send: Outbox) -> Result<(), Error> {
         (self.now, self.has_input) = (now, false);
@@ -49,6 +51,9 @@ impl Replica {
             if leader.has_quorum(&self.config, &self.consensus, self.now) {
                 (leader.is_behind, leader.sync_time) = (is_behind, sync_time);
                 leader.reconfigure(&self.config, &mut self.consensus, self.now, &self.wanted);
+                if leader.is_congested(&self.config, self.now) {
+                    self.congested_until = self.now + CONGESTED_FOR;
+                }
                 let candidates = if self.wants_standby { &self.wanted[..] } else { &[] };
                 leader.choose_standbys(&self.config, self.now, candidates);
             } else {
@@ -89,9 +94,13 @@ impl Replica {
         Fitness { sync_ms: self.sync_time().as_millis() as u32, backlog_bytes: self.backlog_bytes }
     }
 
-    /// An unfit member holds up its group as a slow disk does.
+    /// An unfit member holds up its group as a slow disk does. A congested one is still its better.
     fn sync_time(&self) -> Duration {
-        let unfit = if self.is_unfit { self.config.slow_sync * 2 } else { Duration::ZERO };
+        let unfit = match () {
+            _ if self.is_unfit => self.config.slow_sync * 2,
+            _ if self.now < self.congested_until => self.config.slow_sync * 3 / 4,
+            _ => Duration::ZERO,
+        };
         self.consensus.store().sync_time().max(unfit)
     }
 
@@ -222,11 +231,11 @@ fn with_header<'a>(
 ) -> impl FnMut(MemberId, Body) + 'a {
     move |to, body| {
         let may_rest = resting.contains(&to);
-        let sealed_bytes = body.seal().map_or(0, |seal| seal.bytes());
+        let enveloped_bytes = body.envelope().map_or(0, |envelope| envelope.bytes());
         send(
             to,
             Message { header: rounds.header(to), sender, may_rest, body }.encode(),
-            sealed_bytes,
+            enveloped_bytes,
         )
     }
 }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use seine_encryption::Seal;
+use seine_encryption::Envelope;
 
 use crate::{
     Config, Disk, Error, MemberId, Status,
@@ -79,6 +79,7 @@ pub struct Replica {
     applied: u64,
     backlog_bytes: u64,
     is_unfit: bool,
+    congested_until: Duration,
     wants_standby: bool,
     rests_until: Duration,
     read_from: u64,
@@ -126,6 +127,7 @@ impl Replica {
             applied: 0,
             backlog_bytes: 0,
             is_unfit: false,
+            congested_until: Duration::ZERO,
             wants_standby: false,
             rests_until: Duration::ZERO,
             read_from: 0,
@@ -148,15 +150,15 @@ impl Replica {
     /// Appends `data` and returns its index. None when not [`leading`](Self::leading), or if `data`
     /// is empty or over [`MAX_ENTRY_BYTES`].
     pub fn propose(&mut self, data: Bytes) -> Option<u64> {
-        self.propose_sealed(data, None)
+        self.propose_enveloped(data, None)
     }
 
-    /// The same for data that may end in sealed bytes. It is also refused if they are not intact.
-    pub fn propose_sealed(&mut self, data: Bytes, seal: Option<Seal>) -> Option<u64> {
+    /// The same for data that may end in enveloped bytes. It is also refused if they are not intact.
+    pub fn propose_enveloped(&mut self, data: Bytes, envelope: Option<Envelope>) -> Option<u64> {
         self.leading().filter(|_| (1..=MAX_ENTRY_BYTES).contains(&data.len()))?;
-        seal.is_none_or(|seal| seal.is_intact(&data)).then_some(())?;
+        envelope.is_none_or(|envelope| envelope.is_intact(&data)).then_some(())?;
         self.has_input = true;
-        Some(self.consensus.propose(false, data, seal))
+        Some(self.consensus.propose(false, data, envelope))
     }
 
     /// Whether it has no entry, not even one that it cannot read.

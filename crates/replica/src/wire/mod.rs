@@ -1,7 +1,7 @@
 //! The messages between replicas: a version byte, a postcard head, then the payloads end to end.
 
 use bytes::Bytes;
-use seine_encryption::Seal;
+use seine_encryption::Envelope;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -118,36 +118,39 @@ impl Message {
         let payloads: Vec<Bytes> = self.body.payloads().into_iter().map(std::mem::take).collect();
         let lengths: Vec<usize> = payloads.iter().map(Bytes::len).collect();
         let mut parts = BytesList::default();
-        parts.copy(&serialize(&(VERSION, self.body.seal(), &self, lengths)));
+        parts.copy(&serialize(&(VERSION, self.body.envelope(), &self, lengths)));
         payloads.iter().for_each(|payload| parts.share(payload));
         parts.finish()
     }
 
     /// None for anything that a replica of this version could not have sent.
     pub fn decode(bytes: &Bytes) -> Option<Self> {
-        let ((seal, mut message, lengths), rest): ((Option<Seal>, Self, Vec<usize>), _) =
+        let ((envelope, mut message, lengths), rest): ((Option<Envelope>, Self, Vec<usize>), _) =
             postcard::take_from_bytes(bytes.strip_prefix(&[VERSION])?).ok()?;
         let mut rest = bytes.slice(bytes.len() - rest.len()..);
         let mut lengths = lengths.into_iter();
         for payload in message.body.payloads() {
             *payload = rest.split_to(lengths.next().filter(|&len| len <= rest.len())?);
         }
-        if let Some(seal) = seal {
+        if let Some(envelope) = envelope {
             let Body::Raft { step: RaftMessage::Append { entries, .. }, .. } = &mut message.body
             else {
                 return None;
             };
-            entries.last_mut().filter(|last| seal.is_intact(&last.data))?.seal = Some(seal);
+            entries.last_mut().filter(|last| envelope.is_intact(&last.data))?.envelope =
+                Some(envelope);
         }
         (rest.is_empty() && lengths.len() == 0 && message.body.is_valid()).then_some(message)
     }
 }
 
 impl Body {
-    /// Only the end of a message can be sealed.
-    pub fn seal(&self) -> Option<Seal> {
+    /// Only the end of a message can be enveloped.
+    pub fn envelope(&self) -> Option<Envelope> {
         match self {
-            Self::Raft { step: RaftMessage::Append { entries, .. }, .. } => entries.last()?.seal,
+            Self::Raft { step: RaftMessage::Append { entries, .. }, .. } => {
+                entries.last()?.envelope
+            }
             _ => None,
         }
     }

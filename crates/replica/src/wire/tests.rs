@@ -30,7 +30,7 @@ impl Forger {
 
     fn entry(&mut self, term: u64) -> Entry {
         let is_membership = self.0.random_ratio(1, 3);
-        Entry { term, is_membership, data: serialize(&self.members()).into(), seal: None }
+        Entry { term, is_membership, data: serialize(&self.members()).into(), envelope: None }
     }
 
     fn step(&mut self, term: u64) -> RaftMessage {
@@ -96,7 +96,7 @@ fn join(message: Message) -> Bytes {
 
 #[test]
 fn the_format_is_stable_and_other_versions_are_ignored() {
-    let entry = Entry { term: 3, is_membership: false, data: "hi".into(), seal: None };
+    let entry = Entry { term: 3, is_membership: false, data: "hi".into(), envelope: None };
     let step = RaftMessage::Append {
         previous: Position { term: 2, index: 9 },
         commit: 8,

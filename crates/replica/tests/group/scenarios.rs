@@ -322,6 +322,47 @@ fn a_leader_with_a_slow_disk_hands_over_until_it_is_fast_again() {
 }
 
 #[test]
+fn a_leader_that_is_far_slower_than_a_follower_hands_over_once_until_it_is_nearly_as_fast() {
+    let mut group = running(3);
+    let mut work = |own_ms, others_ms, entries| {
+        for (id, sync_ms) in [(1, own_ms), (2, others_ms), (3, others_ms)] {
+            group.member(id).disk.set_sync_time(ms(sync_ms));
+        }
+        for turn in 0..50 {
+            group.leader().filter(|_| turn < entries).map(|leader| group.propose(leader, 10));
+            group.run(ms(200));
+        }
+        (group.leader(), group.status(1).term)
+    };
+    assert_eq!(work(40, 1, 50), (Some(1), 1), "it is fast enough");
+    assert_eq!(work(100, 40, 50), (Some(1), 1), "little would be gained");
+    assert_eq!(work(1, 1, 50), (Some(1), 1));
+    assert_eq!(work(200, 1, 3), (Some(1), 1), "a few syncs are no proof");
+    assert_eq!(work(100, 15, 50), (Some(2), 2));
+    assert_eq!(work(50, 15, 50), (Some(2), 2));
+    assert_eq!(work(20, 15, 50), (Some(1), 3));
+}
+
+#[test]
+fn a_leader_whose_link_is_too_narrow_hands_over_and_the_lead_rests_if_all_are() {
+    for (narrow, leader) in [(1, 2), (3, 3)] {
+        let mut group = running(3);
+        for id in 1..=narrow {
+            group.network.narrow.insert(id, (ms(1) / 10, ms(0)));
+        }
+        for _ in 0..1_200 {
+            if let Some(leader) = group.leader()
+                && group.status(leader).last_index < group.status(leader).commit_index + 20
+            {
+                group.propose(leader, 500);
+            }
+            group.run(ms(50));
+        }
+        assert_eq!((group.leader(), group.status(1).term), (Some(leader), leader));
+    }
+}
+
+#[test]
 fn a_leader_that_must_leave_hands_over_to_a_slow_disk_only_if_there_is_no_other() {
     for (wanted, slow, heir) in [(&[2][..], &[2][..], 2), (&[2, 3], &[2], 3), (&[2, 3], &[2, 3], 2)]
     {

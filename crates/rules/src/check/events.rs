@@ -25,8 +25,15 @@ const FIELDS_IN_0_1: [(EventKind, usize); 9] = [
 ];
 
 /// The names that no field had in 0.3.0. A definition written then may have one, and hides the field.
-pub const NAMES_SINCE_0_3: [&str; 6] =
-    ["refused_tries", "sent_bytes", "doubtful", "alike_tries", "withdrawn", "reply_seq"];
+pub const NAMES_SINCE_0_3: [&str; 7] = [
+    "refused_tries",
+    "sent_bytes",
+    "doubtful",
+    "alike_tries",
+    "withdrawn",
+    "reply_seq",
+    "reply_mark",
+];
 
 #[derive(Clone)]
 pub struct Field {

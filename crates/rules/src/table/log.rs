@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use seine_model::Time;
+use seine_model::{Time, prefetch};
 
 use super::record::{Record, UNIT};
 
@@ -16,6 +16,7 @@ const MIN_CHUNK_BYTES: usize = 256;
 pub const MAX_CHUNK_BYTES: usize = UNIT << OFFSET_BITS;
 /// Room after the last record, for wide loads and copies.
 pub const PADDING: usize = 64;
+const WALK_AHEAD_BYTES: usize = 1 << 10;
 const LAST_SERIAL: usize = (Place::MAX >> OFFSET_BITS) as usize;
 /// Often in tests, so that they meet it.
 const RENUMBER_AFTER: usize = if cfg!(test) { 5 } else { LAST_SERIAL / 8 };
@@ -43,6 +44,15 @@ impl Chunk {
         Self { bytes, top: 0, records: 0, start: now, end: now }
     }
 
+    /// Each record tells where the next starts, so a walk would wait for one line after another.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.bytes[..self.top.min(WALK_AHEAD_BYTES)]
+            .iter()
+            .step_by(64)
+            .for_each(|byte| prefetch(byte));
+    }
+
     /// Each with its offset.
     #[inline(always)]
     pub fn records(&self) -> impl Iterator<Item = (usize, Record<'_>)> {
@@ -50,6 +60,7 @@ impl Chunk {
         std::iter::from_fn(move || {
             let (offset, record) =
                 (next, (next < self.top).then(|| Record::at(&self.bytes[next..]))?);
+            prefetch(self.bytes.as_ptr().wrapping_add(next + WALK_AHEAD_BYTES));
             next += record.head.record_bytes();
             Some((offset, record))
         })
@@ -57,6 +68,7 @@ impl Chunk {
 }
 
 #[derive(Default)]
+#[repr(C)]
 pub struct Log {
     pub chunks: VecDeque<Chunk>,
     /// How many chunks have left since the serial numbers were given.
@@ -69,6 +81,14 @@ pub struct Log {
 impl Log {
     pub fn memory_bytes(&self) -> usize {
         self.bytes + self.chunks.capacity() * size_of::<Chunk>()
+    }
+
+    /// These chunks with their positions, each fetched while the one before is read.
+    pub fn walk(&self, chunks: Range<usize>) -> impl Iterator<Item = (usize, &Chunk)> {
+        chunks.map(|nth| {
+            self.chunks.get(nth + 1).inspect(|next| next.prefetch());
+            (nth, &self.chunks[nth])
+        })
     }
 
     /// The lowest place.
@@ -143,6 +163,7 @@ impl Log {
         let chunk = self.chunks.pop_front_if(|chunk| goes(chunk))?;
         (self.bytes, self.records) = (self.bytes - chunk.bytes.len(), self.records - chunk.records);
         self.dropped += 1;
+        chunk.prefetch();
         Some(chunk)
     }
 

@@ -1,45 +1,36 @@
-//! Hands a table's short records over to [`Rows`], where many of them are alike.
+//! Hands a table's short records over to the [`Shelves`], where many of them are alike.
 
 use seine_model::Time;
-use seine_rows::{Entry, Key, PUTS_AHEAD, Packing, Rows, SAMPLED, Stem};
+use seine_rows::{Entry, PUTS_AHEAD, Packing, SAMPLED};
 
 use super::record::{BRIEF_ITEM_BYTES, HEAD_BYTES, Record};
-use super::records::SWEEP_CHUNKS;
+use super::shelves::{Shelves, Stems, row_key};
 use super::{Spec, Table};
-use crate::wire::{IPV4, IPV6};
 
 /// Few in tests, so that they meet it.
 const LEAST_KEYS: usize = if cfg!(test) { 2 } else { Packing::LEAST_KEYS };
-
-/// Part of the address with which a key begins: an IPv4 host's /24, the end of an IPv6 host, or else
-/// the end of its /64. Other keys are not packed.
-#[inline]
-pub fn stem_of(key: &[u8]) -> Option<Stem> {
-    match *key {
-        [IPV4, a, b, c, ..]
-        | [IPV6, _, _, _, _, _, a, b, c, _, _, _, _, 0, 0, 0, ..]
-        | [IPV6, _, _, _, _, _, _, _, _, _, _, _, _, a, b, c, ..] => Some([a, b, c]),
-        _ => None,
-    }
-}
-
-#[inline]
-pub fn row_key<'a>(spec: &Spec, bytes: &'a [u8]) -> Option<Key<'a>> {
-    Some(Key { table: spec.identity, stem: stem_of(bytes)?, bytes })
-}
+/// One sweep reads so many records, and so many more for each that is new since the last. So its pause
+/// is in proportion to the updates before it, and packing still overtakes any flood.
+const STEP_RECORDS: usize = if cfg!(test) { 8 } else { 8_192 };
+const READ_PER_NEW_RECORD: usize = 3;
 
 impl Table {
     /// Returns false if it has more to pack than one sweep may.
-    pub(super) fn pack(&mut self, rows: &mut Rows, spec: &Spec, now: Time) -> bool {
+    pub(super) fn pack(&mut self, rows: &mut Shelves, spec: &Spec, now: Time) -> bool {
         if self.to_pack == 0 && self.packing.is_due(self.log.records, LEAST_KEYS, !rows.is_empty())
         {
-            self.to_pack = if self.is_alike(rows, spec, now) { self.log.chunks.len() } else { 0 };
-            self.packing.kept = self.log.records;
+            (self.to_pack, self.packing.kept) = (self.log.chunks.len(), self.log.records);
         }
-        for _ in 0..self.to_pack.min(SWEEP_CHUNKS) {
+        if self.to_pack > 0 && (self.log.records == 0 || !self.is_alike(rows, spec, now)) {
+            self.to_pack = 0;
+        }
+        let new = self.log.records.saturating_sub(self.packing.kept);
+        let mut to_read = STEP_RECORDS + READ_PER_NEW_RECORD * new;
+        while self.to_pack > 0 && to_read > 0 {
             self.to_pack -= 1;
             let Some(chunk) = self.pop_if(|_| true) else { continue };
-            let stems = |ahead| chunk.records().skip(ahead).map(|it| stem_of(it.1.key().bytes()));
+            to_read = to_read.saturating_sub(chunk.records);
+            let stems = |ahead| chunk.records().skip(ahead).map(|it| Stems::of(it.1.key().bytes()));
             let (mut far, mut near) = (stems(2 * PUTS_AHEAD), stems(PUTS_AHEAD));
             self.keep_living(&chunk, spec, now, |record| {
                 rows.prefetch(far.next().flatten(), near.next().flatten());
@@ -54,13 +45,13 @@ impl Table {
         self.to_pack == 0
     }
 
-    fn is_alike(&self, rows: &mut Rows, spec: &Spec, now: Time) -> bool {
+    fn is_alike(&self, rows: &mut Shelves, spec: &Spec, now: Time) -> bool {
         let chunks = self.log.chunks.iter().step_by(self.log.chunks.len().div_ceil(SAMPLED));
         let step = chunks.clone().map(|chunk| chunk.records).sum::<usize>().div_ceil(SAMPLED);
         let records = chunks.flat_map(|chunk| chunk.records().map(|it| (it.1, chunk.start)));
         let first = |(record, start)| entries(record, start, spec, now)?.next();
         let sampled = Vec::from_iter(records.step_by(step.max(1)).map(first));
-        rows.learn(spec.identity, &Vec::from_iter(sampled.iter().flatten().copied()), sampled.len())
+        rows.learn(spec.identity, Vec::from_iter(sampled.iter().flatten().copied()), sampled.len())
     }
 }
 
@@ -71,9 +62,9 @@ fn entries<'a>(
     chunk_start: Time,
     spec: &Spec,
     now: Time,
-) -> Option<impl Iterator<Item = Entry<'a>> + use<'a>> {
+) -> Option<impl Iterator<Item = Entry<'a>> + Clone + use<'a>> {
     let head = record.head;
-    let key = row_key(spec, record.key().bytes()).filter(|_| !head.is_long())?;
+    let key = row_key(spec.identity, record.key().bytes()).filter(|_| !head.is_long())?;
     let (held, sum) = match head.is_brief() {
         true => {
             record.brief_held(chunk_start, spec, now).map(|_| (0..1, head.brief_item().into()))?

@@ -3,6 +3,7 @@
 use seine_model::{Time, prefetch};
 use seine_rows::Packing;
 
+use super::growth::NextIndex;
 use super::index::Index;
 use super::key::{Key, KeyHasher};
 use super::log::{Chunk, Found, Log, Place};
@@ -12,17 +13,20 @@ use super::{Spec, Window};
 use crate::wire::{Padded, load_first, store};
 
 /// The most chunks that one sweep drops, which bounds its pause.
-pub(super) const SWEEP_CHUNKS: usize = 512;
+const SWEEP_CHUNKS: usize = 512;
 const USUAL_RECORD_BYTES: usize = 40;
 const LINE_BYTES: usize = 64;
 
+/// What a look-up reads comes first, so that it is in one cache line.
+#[repr(C, align(64))]
 pub struct Table {
-    index: Index,
-    pub(super) log: Log,
-    pub(super) longs: Longs,
-    pub(super) hasher: KeyHasher,
     /// Whether some of its keys may be packed.
     pub(super) has_rows: bool,
+    pub(super) index: Index,
+    pub(super) log: Log,
+    pub(super) next_index: Option<Box<NextIndex>>,
+    pub(super) longs: Longs,
+    pub(super) hasher: KeyHasher,
     pub(super) packing: Packing,
     /// How many of the oldest chunks are still to be packed.
     pub(super) to_pack: usize,
@@ -32,6 +36,7 @@ impl Table {
     pub fn new(hasher: KeyHasher) -> Self {
         Self {
             index: Index::for_records(0, 0),
+            next_index: None,
             log: Log::default(),
             longs: Longs::default(),
             hasher,
@@ -42,7 +47,8 @@ impl Table {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let parts = self.index.memory_bytes() + self.log.memory_bytes();
+        let next = self.next_index.as_ref().map_or(0, |next| next.index.memory_bytes());
+        let parts = self.index.memory_bytes() + next + self.log.memory_bytes();
         size_of::<Self>() + parts + self.longs.memory_bytes()
     }
 
@@ -55,27 +61,52 @@ impl Table {
         self.has_rows
     }
 
-    /// The two steps in which a record comes from memory. The second should wait for the first.
+    /// The four steps in which a record comes from memory. Each should wait for the one before.
+    #[inline(always)]
+    pub fn prefetch_root(&self) {
+        prefetch(self);
+    }
+
     #[inline(always)]
     pub fn prefetch_bucket(&self, hash: u64) {
         self.index.prefetch(hash);
     }
 
     #[inline(always)]
-    pub fn prefetch_record(&self, hash: u64) {
-        self.index.find(hash, self.log.floor(), |place| {
-            let Found { chunk, offset } = self.log.locate(place);
-            let Chunk { bytes, top, records, .. } = self.log.chunks.get(chunk)?;
-            let record = bytes.as_ptr().wrapping_add(offset);
-            prefetch(record);
-            prefetch(record.wrapping_add(USUAL_RECORD_BYTES));
-            // Its size is still in memory, but its neighbours' mean tells a large one.
-            let further = (USUAL_RECORD_BYTES + LINE_BYTES..MAX_ITEM_BYTES).step_by(LINE_BYTES);
-            for at in further.take_while(|at| at * records < *top) {
-                prefetch(record.wrapping_add(at));
-            }
-            Some(())
-        });
+    pub fn prefetch_chunk(&self, hash: u64) -> Option<Place> {
+        let place = self.index.find(hash, self.log.floor(), Some)?;
+        prefetch(self.log.chunks.get(self.log.locate(place).chunk)?);
+        Some(place)
+    }
+
+    /// The log may have been numbered anew meanwhile, which only lowers its floor.
+    #[inline(always)]
+    pub fn prefetch_record(&self, place: Place) {
+        let Found { chunk, offset } = self.log.locate(place);
+        let Some(Chunk { bytes, top, records, .. }) = self.log.chunks.get(chunk) else { return };
+        let record = bytes.as_ptr().wrapping_add(offset);
+        prefetch(record);
+        prefetch(record.wrapping_add(USUAL_RECORD_BYTES));
+        // Its size is still in memory, but its neighbours' mean tells a large one.
+        let further = (USUAL_RECORD_BYTES + LINE_BYTES..MAX_ITEM_BYTES).step_by(LINE_BYTES);
+        for at in further.take_while(|at| at * records < *top) {
+            prefetch(record.wrapping_add(at));
+        }
+    }
+
+    /// The same in two steps, for the place of a new record.
+    #[inline(always)]
+    pub fn prefetch_last_chunk(&self) {
+        prefetch(&self.log.records);
+        self.log.chunks.back().inspect(|&last| prefetch(last));
+    }
+
+    #[inline(always)]
+    pub fn prefetch_end(&self) {
+        if let Some(Chunk { bytes, top, .. }) = self.log.chunks.back() {
+            prefetch(bytes.as_ptr().wrapping_add(*top));
+            prefetch(bytes.as_ptr().wrapping_add(top + LINE_BYTES));
+        }
     }
 
     #[inline(always)]
@@ -150,6 +181,7 @@ impl Table {
     fn make_room(&mut self, head: Head, now: Time) {
         if !self.log.has_room(head.record_bytes()) {
             self.log.add_chunk(head.record_bytes(), now);
+            self.grow_index();
         }
         if self.index.is_full(self.log.records) {
             self.index_anew();
@@ -166,7 +198,11 @@ impl Table {
         now: Time,
     ) -> Found {
         old.emptied().write(self.log.bytes_mut(from));
-        self.index.hide(key.hash, self.log.place(from.chunk, from.offset));
+        let place = self.log.place(from.chunk, from.offset);
+        self.index.hide(key.hash, place);
+        if let Some(next) = self.next_index.as_mut().filter(|next| place < next.end) {
+            next.index.hide(key.hash, place);
+        }
         let to = self.add(key, new, now);
         let items = old.item_at(0)..old.item_at(old.count());
         self.log.copy(from, items, to);
@@ -177,23 +213,10 @@ impl Table {
     pub(super) fn index_anew(&mut self) {
         self.log.renumber();
         // The old one goes first, so that both never take memory at once.
-        self.index = Index::for_records(0, 0);
-        let newest = self.log.chunks.back().and_then(|chunk| chunk.records().last());
-        let luck = newest.map_or(0, |(_, record)| self.hasher.key(record.key()).hash as u8);
-        self.index = Index::for_records(self.log.records, luck);
-        let mut hashed: Vec<(u64, Place)> = Vec::new();
-        for (nth, chunk) in self.log.chunks.iter().enumerate() {
-            for (offset, record) in chunk.records() {
-                if record.head.is_brief() || record.head.count() > 0 {
-                    let hash = self.hasher.key(record.key()).hash;
-                    self.index.prefetch(hash);
-                    hashed.push((hash, self.log.place(nth, offset)));
-                }
-            }
-            hashed
-                .drain(..)
-                .for_each(|(hash, place)| self.index.add(hash, place, self.log.floor()));
-        }
+        (self.index, self.next_index) = (Index::for_records(0, 0), None);
+        let mut index = self.empty_index(self.log.records);
+        self.fill(&mut index, 0..self.log.chunks.len());
+        self.index = index;
     }
 
     /// Drops the chunks whose records may have expired. Returns false if there are too many at once.

@@ -41,7 +41,7 @@ impl Table {
     /// Leaves out spare room, and what has expired at `now`.
     pub fn save(&self, spec: &Spec, now: Time, out: &mut Vec<u8>) {
         let (window, mut longs) = (spec.window(now), Vec::new());
-        for chunk in &self.log.chunks {
+        for (_, chunk) in self.log.walk(0..self.log.chunks.len()) {
             out.extend([chunk.start, chunk.end, 0].map(u64::to_le_bytes).as_flattened());
             let (start, mut copied) = (out.len(), 0);
             // Brief records are copied in runs.

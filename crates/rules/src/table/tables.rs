@@ -1,10 +1,9 @@
 //! All tables of one runtime, and the rows that they share.
 
 use seine_model::{SECOND, Time};
-use seine_rows::Rows;
 
-use super::packed::row_key;
 use super::saved::Loose;
+use super::shelves::{Shelves, row_key};
 use super::{Entry, Key, KeyHasher, Spec, Table};
 use crate::wire::{Buffer, Padded};
 
@@ -16,13 +15,13 @@ pub struct Tables {
     all: Vec<Option<Box<Table>>>,
     pub hasher: KeyHasher,
     /// They know a table by its identity. A key is never both here and in its table's log.
-    pub rows: Rows,
+    pub rows: Shelves,
     swept_at: Time,
 }
 
 impl Tables {
     pub fn new(hasher: KeyHasher) -> Self {
-        Self { all: Vec::new(), hasher, rows: Rows::new(hasher.seed), swept_at: 0 }
+        Self { all: Vec::new(), hasher, rows: Shelves::new(hasher.seed), swept_at: 0 }
     }
 
     #[inline(always)]
@@ -54,7 +53,7 @@ impl Tables {
     #[inline(never)]
     pub fn unpack(&mut self, index: usize, key: &Key, spec: &Spec, now: Time) {
         let mut loose = None;
-        if let Some(packed) = row_key(spec, key.bytes.bytes()) {
+        if let Some(packed) = row_key(spec.identity, key.bytes.bytes()) {
             self.rows.take(packed, |entry| {
                 loose.get_or_insert_with(Loose::default).push(entry.time, entry.item);
             });

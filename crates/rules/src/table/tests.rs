@@ -221,3 +221,22 @@ fn a_busy_sum_stays_small_and_fades_at_most_a_tick_early() {
     }
     assert_holds_one_busy_key(&table.table);
 }
+
+#[test]
+fn keys_may_move_and_be_emptied_while_the_next_index_is_built() {
+    let (mut table, rng) = (Tested::new(Kind::Counter, SECOND, u64::MAX), &mut Rng::with_seed(1));
+    let (mut counts, mut steps_with_two) = (Vec::new(), 0);
+    for now in 0..200_000 {
+        counts.push(0);
+        let nth = rng.usize(..counts.len());
+        let key = nth.to_le_bytes();
+        assert_eq!(table.at(&key, now, |it| it.count()), counts[nth]);
+        counts[nth] = if rng.u8(..3) == 0 { 0 } else { counts[nth] + 1 };
+        match counts[nth] {
+            0 => table.at(&key, now, |it| it.clear()),
+            _ => _ = table.at(&key, now, |it| it.raise(1)),
+        }
+        steps_with_two += u32::from(table.table.next_index.is_some());
+    }
+    assert!(steps_with_two > 10_000, "{steps_with_two}");
+}

@@ -7,7 +7,7 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use clap::ArgGroup;
 use seine_capture::{Frames, RING_BYTES, default_ring_bytes};
-use seine_trace::Spec;
+use seine_trace::{LiveTap, Spec};
 
 use crate::exit::usage;
 
@@ -24,6 +24,8 @@ pub struct InputArgs {
     pub read: Vec<PathBuf>,
 
     /// A source: live capture from a network interface
+    ///
+    /// gen:SPEC plays a trace's taps by the wall clock instead. Its `start` must be still ahead.
     #[arg(short = 'i', long = "interface", value_name = "[NAME=]IFACE")]
     pub interfaces: Vec<String>,
 
@@ -64,6 +66,7 @@ enum Origin {
     Path(PathBuf),
     Interface { name: String, ring_bytes: u64 },
     Generator(Spec),
+    LiveGenerator { spec: Spec, ring_bytes: u64 },
 }
 
 fn warn(what: &str) {
@@ -81,7 +84,7 @@ impl InputArgs {
             default_ring_bytes(self.interfaces.len(), seine_node::memory::usable_bytes())
         });
         let interfaces = self.interfaces.iter().map(|text| Input::interface(text, ring_bytes));
-        let mut inputs = interfaces.collect::<anyhow::Result<Vec<_>>>()?;
+        let mut inputs = interfaces.collect::<anyhow::Result<Vec<_>>>()?.concat();
         for argument in &self.read {
             inputs.extend(Input::read(argument)?);
         }
@@ -129,28 +132,31 @@ impl Input {
             let name = name.unwrap_or_else(|| base_name(folder.as_deref().unwrap_or(path)));
             return Ok(vec![Self { former_name, ..input(name, Origin::Path(path.into())) }]);
         };
-        let spec: Spec = text.parse().map_err(usage)?;
-        if let Some(name) = name {
-            return Ok(vec![input(name, Origin::Generator(spec))]);
-        }
-        let taps = (spec.tap.unwrap_or(0)..).zip(spec.taps());
-        let only = |tap| Origin::Generator(Spec { tap: Some(tap), ..spec.clone() });
-        Ok(taps.map(|(tap, (name, _))| input(name, only(tap))).collect())
+        let taps = generated_taps(name, text)?.into_iter();
+        Ok(taps.map(|(name, spec)| input(name, Origin::Generator(spec))).collect())
     }
 
-    fn interface(argument: &str, ring_bytes: u64) -> anyhow::Result<Self> {
-        let (name, interface) = argument.split_once('=').unwrap_or((argument, argument));
+    fn interface(argument: &str, ring_bytes: u64) -> anyhow::Result<Vec<Self>> {
+        let named = argument.split_once('=').filter(|_| generator(argument.as_ref()).is_none());
+        let (name, interface) = named.unwrap_or((argument, argument));
         if name.is_empty() || interface.is_empty() {
             return Err(usage(format!("`-i {argument}` lacks a name; give IFACE or NAME=IFACE")));
         }
-        let origin = Origin::Interface { name: interface.into(), ring_bytes };
-        Ok(Self {
-            name: name.into(),
+        let input = |name, origin| Self {
+            name,
             live: true,
             origin,
             is_sorted_first: false,
             former_name: None,
-        })
+        };
+        let Some(text) = generator(interface.as_ref()) else {
+            let origin = Origin::Interface { name: interface.into(), ring_bytes };
+            return Ok(vec![input(name.into(), origin)]);
+        };
+        let taps = generated_taps(named.map(|_| name.into()), text)?.into_iter();
+        Ok(taps
+            .map(|(name, spec)| input(name, Origin::LiveGenerator { spec, ring_bytes }))
+            .collect())
     }
 
     /// Another tap with this one's ring.
@@ -176,6 +182,9 @@ impl Input {
                 seine_capture::open_live(name, *ring_bytes, warn)?
             }
             Origin::Generator(spec) => Box::new(spec.merged()),
+            Origin::LiveGenerator { spec, ring_bytes } => {
+                Box::new(LiveTap::open(spec, *ring_bytes, warn)?)
+            }
         })
     }
 
@@ -198,7 +207,7 @@ impl Input {
     pub fn can_reopen(&self) -> bool {
         match &self.origin {
             Origin::Path(path) => !self.is_standard_input() && (path.is_file() || path.is_dir()),
-            Origin::Interface { .. } => false,
+            Origin::Interface { .. } | Origin::LiveGenerator { .. } => false,
             Origin::Generator(_) => true,
         }
     }
@@ -261,6 +270,16 @@ pub fn source_from(folder: &Path, argument: &str) -> OsString {
 
 fn generator(argument: &Path) -> Option<&str> {
     argument.to_str()?.strip_prefix("gen:")
+}
+
+/// One source for each tap, or all as one if that has a name.
+fn generated_taps(name: Option<String>, text: &str) -> anyhow::Result<Vec<(String, Spec)>> {
+    let spec: Spec = text.parse().map_err(usage)?;
+    if let Some(name) = name {
+        return Ok(vec![(name, spec)]);
+    }
+    let taps = (spec.tap.unwrap_or(0)..).zip(spec.taps());
+    Ok(taps.map(|(tap, (name, _))| (name, Spec { tap: Some(tap), ..spec.clone() })).collect())
 }
 
 fn split_name(argument: &Path) -> Option<(&str, &Path)> {

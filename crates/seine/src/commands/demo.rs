@@ -12,10 +12,11 @@ use seine_capture::{Frame, Frames, Next, ReadError, Source};
 use seine_cluster::PoolSize;
 use seine_cluster::status::Status;
 use seine_detect::{Detector, Options, Reference};
+use seine_ingress::host::{IngestOptions, Schedule};
 use seine_local::Signal;
 use seine_model::Alert;
 use seine_net::Role;
-use seine_node::{IngestOptions, Schedule, random};
+use seine_node::random;
 use seine_trace::Spec;
 
 use super::up;

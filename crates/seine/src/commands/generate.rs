@@ -20,10 +20,12 @@ Settings, with their defaults:
   load=steady surge=2 uneven=10%       Also day, step and burst; their height; random wander
   attacks=full waves=30 alerts=20      Also light and none; seconds between waves; small ones a second
   scan=0 hammer=0 flood=0 elephant=0   Hot keys, each at so many a second
+  flood_from=0 flood_until=seconds     When the flood begins and ends
   pair=0                               One address pair's share of new flows
   tiny cut                             Shrink encrypted payloads; leave them out of the capture
   encap=none                           vlan qinq mpls pppoe ipip gre erspan vxlan geneve gtpu mixed
   carrier                              A carrier's mix: five times the new flows, and encap=mixed
+  midstream                            With carrier: long flows as a restarted ingress meets them
   start=1799063997                     In Unix seconds
 
 Examples:

@@ -7,12 +7,12 @@ use std::time::Instant;
 
 use indicatif::HumanCount;
 use seine_capture::Refusal;
-use seine_cluster::{Opener, Tap};
 use seine_detect::Receipt;
-use seine_node::{
-    Access, Client, IngestEvent, IngestOptions, Ingested, Interface, Patience, Schedule, Signals,
-    Sources,
+use seine_ingress::host::{
+    IngestEvent, IngestOptions, Ingested, Interface, Schedule, Signals, Sources,
 };
+use seine_ingress::{Opener, Tap};
+use seine_node::{Access, Client, Patience};
 
 use crate::args::{ClusterArgs, Input, InputArgs, RingArgs, patience};
 use crate::progress::{self, Progress};
@@ -68,7 +68,7 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", value_parser = spool_bytes)]
     spool: Option<u64>,
 
-    /// Where live taps are spooled [default: data/spool in a local cluster's folder, or else under
+    /// Where live taps and pipes are spooled [default: data/spool in a local cluster's folder, or else under
     /// ~/.local/state/seine]
     // The shipped unit gives one, and the operator's flags follow it.
     #[arg(long, value_name = "DIR", overrides_with = "spool_dir")]
@@ -151,7 +151,14 @@ fn end_dropped(
     if !taps.is_empty() {
         let dropped_taps = taps.iter().map(|tap| tap.name.clone()).collect();
         let options = IngestOptions { dropped_taps, wait: false, ..options.clone() };
-        seine_node::ingest(access, client, sources(&taps)?, &options, signals, &mut |_| {})?;
+        seine_ingress::host::ingest(
+            access,
+            client,
+            sources(&taps)?,
+            &options,
+            signals,
+            &mut |_| {},
+        )?;
     }
     Ok(())
 }
@@ -196,19 +203,26 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
     let (began, progress) = (Instant::now(), Progress::new(&inputs));
     let ingest = || {
-        seine_node::ingest(&access, &mut client, sources, &options, &signals, &mut |event| {
-            match event {
-                IngestEvent::Progress { frames, bytes } => progress.update(frames, bytes),
-                IngestEvent::Capturing => announce_capture(&roster),
-                IngestEvent::Started(_) => {}
-                IngestEvent::Settled(receipt) => {
-                    progress.finish();
-                    // The wait that follows may be cut short. A failure shows at the last write.
-                    let file = destination.iter().filter(|it| !it.is_stream());
-                    file.for_each(|file| _ = file.write(receipt));
+        seine_ingress::host::ingest(
+            &access,
+            &mut client,
+            sources,
+            &options,
+            &signals,
+            &mut |event| {
+                match event {
+                    IngestEvent::Progress { frames, bytes } => progress.update(frames, bytes),
+                    IngestEvent::Capturing => announce_capture(&roster),
+                    IngestEvent::Started(_) => {}
+                    IngestEvent::Settled(receipt) => {
+                        progress.finish();
+                        // The wait that follows may be cut short. A failure shows at the last write.
+                        let file = destination.iter().filter(|it| !it.is_stream());
+                        file.for_each(|file| _ = file.write(receipt));
+                    }
                 }
-            }
-        })
+            },
+        )
     };
     let is_over = AtomicBool::new(false);
     let ingested = thread::scope(|scope| {

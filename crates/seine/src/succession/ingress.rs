@@ -19,7 +19,8 @@ use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
 use seine_capture::share_frames;
 use seine_cluster::status::Standing;
-use seine_node::{Client, Roster, Signals, program, taps_of};
+use seine_ingress::host::{Roster, Signals, taps_of};
+use seine_node::{Client, program};
 use signal_hook::consts::SIGHUP;
 
 use crate::args::Input;

@@ -97,7 +97,7 @@ fn every_node_reports_its_own_figures_and_its_readiness() {
     assert_eq!(get(&format!("http://{}/api/status", workers[0].address), &[]).code, 404);
 
     let sheets = [&keepers[0], &workers[0]].map(|node| get(&url(&lab, node, "/metrics"), &[]).body);
-    let manual = include_str!("../../../../docs/monitoring.md");
+    let manual = include_str!("../../../../docs/metrics.md");
     for line in sheets.concat().lines().filter_map(|line| line.strip_prefix("# TYPE seine_")) {
         let name = line.split(' ').next().unwrap();
         assert!(manual.contains(&format!("`seine_{name}")), "the manual lacks seine_{name}");

@@ -181,11 +181,56 @@ fn clients_on_both_sides_of_a_nat_count_once_though_they_share_passwords() {
     assert_eq!(found, ["", "account_guessing", "account_guessing distributed_guessing"]);
 }
 
+/// Gives the nth packet of a capture an IPv4 ID, or TCP's timestamps.
+type Stack = fn(u16, &mut Packet);
+
+const PACKETS_OF_A_LOGIN: u16 = 8;
+
+fn stamp(segment: &mut Packet, [own, echoed]: [u16; 2]) {
+    let option = [0x0101_080a, own.into(), echoed.into()].map(u32::to_be_bytes);
+    segment.body.splice(20..20, option.concat());
+    segment.body[12] += 3 << 4;
+}
+
+/// Each five share a password, and come within 40 ms.
+fn bots(count: u32, stack: Stack) -> Vec<Packet> {
+    let each = |nth| (format!("100.64.{nth}.1"), SERVER.into(), format!("wrong{}", nth / 5));
+    let mut packets = logins(1, (0..count).map(each));
+    (0..).zip(&mut packets).for_each(|(nth, packet)| stack(nth, packet));
+    packets
+}
+
+#[test]
+fn a_nat_that_changes_ports_and_numbers_keeps_the_servers_ids_or_timestamps() {
+    let stacks: [Stack; 3] = [
+        |nth, packet| packet.fragment[0] = 1000 + nth,
+        |nth, packet| stamp(packet, [nth, 7]),
+        // The server's clock is slow.
+        |nth, packet| stamp(packet, [7, nth]),
+    ];
+    for stack in stacks {
+        let of_bots = |count| builtin(&around_a_nat(bots(count, stack), true, change_both));
+        assert_eq!([14, 20].map(of_bots), ["", "account_guessing distributed_guessing"]);
+    }
+}
+
+#[test]
+fn bots_count_at_a_server_whose_ids_tell_nothing() {
+    let stacks: [Stack; 3] = [
+        |_, packet| packet.fragment[0] = 0,
+        |_, packet| packet.fragment[0] = 777,
+        |nth, packet| packet.fragment[0] = nth % PACKETS_OF_A_LOGIN,
+    ];
+    for stack in stacks {
+        assert_eq!(builtin(&[bots(15, stack)]), "account_guessing");
+    }
+    assert_eq!(builtin(&[bots(25, |_, packet| stamp(packet, [7, 7]))]), "account_guessing");
+}
+
 #[test]
 #[should_panic(expected = "they pass for twice as many")]
-fn known_issue_a_nat_that_changes_ports_and_numbers_doubles_its_clients() {
-    let each = |nth| (format!("100.64.{nth}.1"), SERVER.into(), format!("wrong{nth}"));
-    let taps = around_a_nat(logins(1, (0..8).map(each)), true, change_both);
+fn known_issue_such_a_nat_doubles_the_clients_of_a_server_with_neither() {
+    let taps = around_a_nat(bots(14, |_, _| {}), true, change_both);
     assert_eq!(builtin(&taps), "", "they pass for twice as many");
 }
 

@@ -17,9 +17,13 @@ fn the_live_benchmark_counts_every_frame_and_notices_other_alerts() {
     fs::set_permissions(dir.path().join("wrong"), Permissions::from_mode(0o755)).unwrap();
     let source = "gen:rate=2k,seconds=2,carrier,ipv6=0,attacks=light,alerts=4";
     let programs = format!("--program {seine} --program wrong");
-    let run = dir.seine(&format!("bench live -r {source} --rounds 1 {programs}")).exits(1);
-    let (right, wrong) = run.stdout.split_once("/wrong:").unwrap();
-    assert!(right.contains(" 0 lost") && !right.contains("differ"), "{right}");
-    assert!(!right.contains("were late"), "{right}");
-    assert!(wrong.contains("subjects differ"), "{wrong}");
+    for manner in ["", "--side-by-side "] {
+        let run =
+            dir.seine(&format!("bench live -r {source} --rounds 1 {manner}{programs}")).exits(1);
+        let (right, wrong) = run.stdout.split_once("/wrong:").unwrap();
+        assert!(right.contains(" 0 lost") && !right.contains("differ"), "{right}");
+        assert!(!right.contains("were late"), "{right}");
+        assert!(wrong.contains("subjects differ"), "{wrong}");
+        assert_eq!(wrong.contains("against the first: own"), !manner.is_empty(), "{wrong}");
+    }
 }

@@ -5,8 +5,8 @@
 
 use std::io;
 
-use seine_cluster::{SpoolDisk, count_spooled_chunks};
 use seine_encryption::{FileCipher, Key, Keyring};
+use seine_ingress::{SpoolDisk, count_spooled_chunks};
 
 use crate::parts;
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use seine_capture::Refusal;
-use seine_cluster::frame_hash;
 use seine_detect::{BlindSpan, Reach, SourceReceipt};
+use seine_ingress::frame_hash;
 use seine_model::{SECOND, Time};
 
 use super::{Promise, Violation};

@@ -249,7 +249,7 @@ impl Nemesis {
         } else {
             (Startup::Claim, "takes the source".into())
         };
-        let feeder = Feeder::new(site.env(second), source, startup);
+        let feeder = Feeder::new(site.env(second), source, startup, site.spool_of(second));
         site.world.start(second, Box::new(feeder));
         Some(format!("{} {how}", site.name(second)))
     }

@@ -7,6 +7,7 @@ use seine_cluster::{Charter, Request, Tier};
 
 use super::wires::{filler, scanners};
 use super::{EAST, Scene, has_problem, stage};
+use crate::check::LONGEST_DELAY;
 use crate::faults::is_whole;
 use crate::scenario::keeper;
 use crate::site::Job;
@@ -174,13 +175,12 @@ fn send_every_packet_to_the_central_partition(charter: &mut Charter) {
 
 /// A partition sends one message in each round trip, and 30 ms a turn does not count as starved.
 #[test]
-#[should_panic(expected = "late with messages of 8192 bytes")]
-fn known_issue_small_messages_and_a_slightly_starved_leader_make_alerts_late() {
-    let with_small_messages: fn(&mut Charter) = |charter| {
+fn small_pieces_and_a_slightly_starved_leader_make_no_alert_late() {
+    let with_small_pieces: fn(&mut Charter) = |charter| {
         send_every_packet_to_the_central_partition(charter);
         charter.shape.tuning.transfer_piece_bytes = 1_024;
     };
-    for adjust in [send_every_packet_to_the_central_partition, with_small_messages] {
+    for adjust in [send_every_packet_to_the_central_partition, with_small_pieces] {
         let stage = stage(3, 1, [filler(0.005, 250, 0.0..6.0)]).with(adjust);
         let mut scene = stage.set(fastrand::Rng::with_seed(0));
         scene.writer(EAST);
@@ -190,5 +190,29 @@ fn known_issue_small_messages_and_a_slightly_starved_leader_make_alerts_late() {
         let (end, bytes) =
             (scene.wall(), scene.run.site.scenario.charter.shape.tuning.message_bytes());
         assert!(scene.shows(14.0, |it| it.saved_ns >= end), "late with messages of {bytes} bytes");
+    }
+}
+
+/// As when 256 ingresses take the cores that they share with the keepers.
+#[test]
+#[should_panic(expected = "leaderless and late with turns of 700 ms")]
+fn known_issue_keepers_that_are_all_starved_lose_their_leaders() {
+    for turn_ms in [50, 700] {
+        stage(3, 1, [scanners(1, 0.5, 0.0..45.0)]).play(|scene| {
+            scene.writer(EAST);
+            scene.at(0.0);
+            let starved = (Duration::from_millis(turn_ms), scene.after(45.0));
+            for id in scene.keepers() {
+                scene.run.site.world.processes[id].starved = starved;
+            }
+            let was_leaderless =
+                scene.shows(45.0, |status| status.groups.iter().any(|it| it.leader.is_none()));
+            scene.catch_up(30.0);
+            let was_late = scene.slowest_alert() > LONGEST_DELAY;
+            assert!(
+                !(was_leaderless && was_late),
+                "leaderless and late with turns of {turn_ms} ms"
+            );
+        });
     }
 }

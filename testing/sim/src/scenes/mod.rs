@@ -7,6 +7,7 @@ mod keepers;
 mod mirrors;
 mod restarts;
 mod standbys;
+mod tunnels;
 mod waits;
 mod wires;
 mod workers;
@@ -44,11 +45,12 @@ struct Stage {
     keepers: usize,
     worker_nodes: usize,
     wires: Vec<Wire>,
+    spool_bytes: u64,
     adjust: fn(&mut Charter),
 }
 
 fn stage(keepers: usize, worker_nodes: usize, wires: impl Into<Vec<Wire>>) -> Stage {
-    Stage { keepers, worker_nodes, wires: wires.into(), adjust: |_| {} }
+    Stage { keepers, worker_nodes, wires: wires.into(), spool_bytes: 1 << 30, adjust: |_| {} }
 }
 
 impl Stage {
@@ -75,7 +77,7 @@ impl Stage {
         scenario.trace.seconds = 3_600.0;
         self.found(&mut scenario.charter);
         let zero = ZERO + up_to(Duration::from_secs(1), &mut rng);
-        let tap = |(number, wire)| tap(number, wire, scenario.wall(zero));
+        let tap = |(number, wire)| tap(number, wire, scenario.wall(zero), self.spool_bytes);
         scenario.sources = self.wires.iter().enumerate().map(tap).collect();
 
         let mut site = Site::new(scenario, rng);
@@ -104,7 +106,7 @@ impl Stage {
     }
 }
 
-fn tap(number: usize, wire: &Wire, zero: Time) -> Source {
+fn tap(number: usize, wire: &Wire, zero: Time, spool_bytes: u64) -> Source {
     let mut bursts = wire.clone();
     bursts.sort_by(|a, b| a.0.total_cmp(&b.0));
     let (mut frames, mut time) = (Vec::new(), 0);
@@ -125,7 +127,7 @@ fn tap(number: usize, wire: &Wire, zero: Time) -> Source {
         has_repeats: false,
         mirror_delays: [0; 2],
         ring_frames: usize::MAX,
-        spool_bytes: 1 << 30,
+        spool_bytes,
     }
 }
 

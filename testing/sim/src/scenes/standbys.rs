@@ -255,3 +255,23 @@ fn young_standbys_that_die_in_turn_make_no_alert_late() {
         keep_up_until(scene, 40.0);
     });
 }
+
+#[test]
+fn a_writer_that_is_stopped_with_a_full_spool_accounts_for_all_that_it_captured() {
+    let wire = filler(0.02, 5, 0.0..2.0);
+    let frames: usize = wire.iter().map(|(_, burst)| burst.len()).sum();
+    let stage = stage(3, 1, [wire]).with(|it| it.shape.tuning.live_credit_bytes = 1_000);
+    super::Stage { spool_bytes: 5_000, ..stage }.play(|scene| {
+        scene.at(-3.0);
+        let both = [scene.writer(EAST), scene.standby(EAST, First)];
+        scene.at(0.7);
+        both.into_iter().for_each(|id| scene.cut_off(id, 1.3));
+        both.into_iter().for_each(|id| scene.stop(id));
+        both.into_iter().for_each(|id| scene.wait_for_exit(id, 15.0));
+        scene.pass(2.0);
+        let status = scene.run.status();
+        let totals = source(&status, EAST).unwrap();
+        assert!(totals.refused > 0, "the spool is full");
+        assert_eq!(totals.accepted + totals.refused, frames as u64);
+    });
+}

@@ -275,6 +275,21 @@ fn the_frames_beyond_a_gap_give_provisional_alerts_through_any_kill() {
     });
 }
 
+#[test]
+fn those_are_withdrawn_if_the_last_source_ends_without_their_frames() {
+    let mut run = behind_a_gap(1);
+    after(&mut run, 20.0);
+    assert!(run.site.record.lock().provisional.is_unsettled);
+    for id in run.site.all(|job| job == Job::Feeder(0)) {
+        run.site.world.kill(id);
+        run.site.down_until[id] = Duration::MAX;
+    }
+    seal_the_first_tap(&mut run);
+    after(&mut run, 30.0);
+    assert!(run.status().waiting.is_none());
+    assert!(!run.site.record.lock().provisional.is_unsettled);
+}
+
 /// Each flow that starts between these seconds of the fault alerts in both runs, though with another count.
 #[track_caller]
 fn assert_each_flow_was_told(run: &Run, seconds: [u64; 2]) {

@@ -5,10 +5,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use fastrand::Rng;
+use parking_lot::Mutex;
 use seine_capture::Refusal;
-use seine_cluster::{
-    Actor, Claim, Ingress, IngressError, IngressOptions, Input, Now, Operator, Outbox, Pace, Phase,
-    Reply, Request, Session, SourceIngress, Tap,
+use seine_cluster::{Actor, Claim, Input, Now, Operator, Outbox, Reply, Request, Session};
+use seine_encryption::{Key, Keyring};
+use seine_ingress::{
+    Ingress, IngressError, IngressOptions, Pace, Phase, PipeSpool, SourceIngress, Tap,
 };
 use seine_model::{SECOND, Time};
 
@@ -16,7 +18,7 @@ use super::ClientEnv;
 use crate::check::Promise;
 use crate::scenario::{FaultLevel, Feed, Source};
 use crate::traffic::{Captured, File, Pipe};
-use crate::world::Program;
+use crate::world::{Program, SpoolFolder, SpoolState};
 
 const STANDBY_ASKS_EVERY: Duration = Duration::from_millis(200);
 /// How long a live tap waits for the next file of another source.
@@ -50,15 +52,22 @@ pub struct Feeder {
     env: ClientEnv,
     source: usize,
     repeats: bool,
+    spool: Arc<Mutex<SpoolState>>,
     /// The true time, for a pipe.
     wall: Arc<AtomicU64>,
     stage: Stage,
 }
 
 impl Feeder {
-    pub fn new(env: ClientEnv, source: usize, startup: Startup) -> Self {
+    pub fn new(
+        env: ClientEnv,
+        source: usize,
+        startup: Startup,
+        spool: Arc<Mutex<SpoolState>>,
+    ) -> Self {
         let repeats = matches!(startup, Startup::Repeat);
-        let mut feeder = Self { env, source, repeats, wall: Arc::default(), stage: Stage::Exited };
+        let mut feeder =
+            Self { env, source, repeats, spool, wall: Arc::default(), stage: Stage::Exited };
         let mut control = Operator::new(feeder.env.seeds(), !feeder.env.nonce);
         feeder.stage = match startup {
             Startup::Registered(session) => Stage::Admitted(session),
@@ -149,15 +158,24 @@ impl Feeder {
         if fed_until + patience <= self.env.true_wall(now) {
             ingested.idle_from.get_or_insert(fed_until);
         }
-        let ingress = Ingress::new(tap, session, options);
+        let spool = (*feed == Feed::Pipe).then(|| {
+            let disk = Box::new(SpoolFolder::open(self.spool.clone()));
+            let keys = Keyring::from(Key::derive(b"sim", "ingress"));
+            PipeSpool::open((disk, keys), tap.name.clone(), self.env.nonce, *spool_bytes)
+        });
+        let ingress = Ingress::new(tap, session, options).with_spool(spool);
         Feeding { ingress, file, confirmed_before }
     }
 
     /// Returns when it is next due, or `None` once it is over.
     fn feed(&self, feeding: &mut Feeding, now: Now, out: &mut dyn Outbox) -> Option<Duration> {
         let (env, Feeding { ingress, confirmed_before, .. }) = (&self.env, &mut *feeding);
-        self.wall.store(env.true_wall(now), Ordering::Relaxed);
+        if !env.record.lock().sources[self.source].pipe_is_dry {
+            self.wall.store(env.true_wall(now), Ordering::Relaxed);
+        }
+        self.spool.lock().now = env.time(now);
         let due = ingress.drive(now, out);
+        env.record.lock().sources[self.source].read_bytes = ingress.progress().1;
         let promised = ingress.receipt().promised_ns;
         env.record.lock().sources[self.source].note_fed(promised);
         env.confirm_batches(now, self.source, ingress.journalled_batches(), *confirmed_before);

@@ -69,6 +69,10 @@ impl Record {
 #[derive(Default)]
 pub struct Ingested {
     pub was_sealed: bool,
+    /// Its pipe brings nothing for now.
+    pub pipe_is_dry: bool,
+    /// The bytes of frames that its latest run has read.
+    pub read_bytes: u64,
     /// The session that all sources got together, until an ingress takes it.
     pub first_session: Option<Session>,
     /// The receipts of the files that are done.

@@ -6,12 +6,13 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use seine_cluster::{
-    Actor, Address, IngressError, Input, Machine, Neighbours, Now, Outbox, Phase, Process,
-    Shipment, SourceIngress, TapIngress, TapOptions, Threads, Turn,
-};
+use seine_cluster::{Actor, Address, Input, Now, Outbox, Process, Turn};
 use seine_detect::SourceReceipt;
 use seine_encryption::{Key, Keyring};
+use seine_ingress::{
+    IngressError, Machine, Neighbours, Phase, Shipment, SourceIngress, TapIngress, TapOptions,
+    Threads,
+};
 use seine_model::{SECOND, Time};
 
 use super::ClientEnv;

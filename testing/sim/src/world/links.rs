@@ -33,7 +33,7 @@ pub enum LinkFault {
     /// Frames arrive when the fault ends, as over a connection that outlasts it.
     Stall,
     /// Each frame takes up to `delay` longer, whatever their order. This share of them is lost,
-    /// as many come twice or have sealed bytes changed, and a tenth as many break their connection.
+    /// as many come twice or have enveloped bytes changed, and a tenth as many break their connection.
     Flaky { delay: Duration, percent: u32 },
     /// Each frame takes `delay` longer, and comes again a tenth of that later.
     #[cfg(test)]
@@ -72,7 +72,7 @@ impl Links {
         })
     }
 
-    /// Whether it changes a frame's sealed end, which TLS does not guard.
+    /// Whether it changes a frame's enveloped end, which TLS does not guard.
     pub fn tampers(&self, from: ProcessId, to: ProcessId, at: Duration, rng: &mut Rng) -> bool {
         matches!(self.fault(from, to, at), Some(&(.., LinkFault::Flaky { percent, .. }, _)) if rng.u32(..100) < percent)
     }

@@ -45,7 +45,7 @@ impl World {
         at: Duration,
         to: Peer,
         parts: Vec<Bytes>,
-        sealed_bytes: usize,
+        enveloped_bytes: usize,
     ) {
         let (connection, end) = match to {
             Peer::Keeper(address) => {
@@ -64,9 +64,9 @@ impl World {
         let mut frame =
             if let [whole] = &parts[..] { whole.clone() } else { parts.concat().into() };
         let receiver = self.connections[connection as usize].ends[end].process;
-        if sealed_bytes > 0 && self.links.tampers(from, receiver, at, &mut self.rng) {
+        if enveloped_bytes > 0 && self.links.tampers(from, receiver, at, &mut self.rng) {
             let mut changed = frame.to_vec();
-            changed[frame.len() - self.rng.usize(1..=sealed_bytes)] ^= 1;
+            changed[frame.len() - self.rng.usize(1..=enveloped_bytes)] ^= 1;
             frame = changed.into();
         }
         self.transmit(Delivery { connection, end, departure: at, frame: Some(frame) });

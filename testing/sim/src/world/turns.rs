@@ -4,7 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use bytes::Bytes;
-use seine_cluster::{Actor, Address, Input, Now, Outbox, Peer, Port};
+use seine_cluster::{Actor, Address, Input, KeeperInfo, Now, Outbox, Peer, Port};
+use seine_model::Role;
 
 use super::hardware::{Hardware, HostRequest};
 use super::{Event, ProcessId, Program, World};
@@ -48,18 +49,32 @@ pub(super) struct Task {
 struct Sent<'a> {
     hardware: Option<&'a Hardware>,
     now: Duration,
+    recollection: Option<&'a mut Vec<KeeperInfo>>,
     frames: Vec<(Duration, Peer, Vec<Bytes>, usize)>,
 }
 
 impl Outbox for Sent<'_> {
     fn send(&mut self, to: Peer, parts: Vec<Bytes>) {
-        self.send_sealed(to, parts, 0);
+        self.send_enveloped(to, parts, 0);
     }
 
-    fn send_sealed(&mut self, to: Peer, parts: Vec<Bytes>, sealed_bytes: usize) {
+    fn load_recollection(&mut self) -> Option<Vec<KeeperInfo>> {
+        self.recollection.as_deref().cloned()
+    }
+
+    fn save_recollection(&mut self, keepers: &[KeeperInfo]) {
+        self.recollection.iter_mut().for_each(|saved| **saved = keepers.into());
+    }
+
+    fn send_enveloped(&mut self, to: Peer, parts: Vec<Bytes>, enveloped_bytes: usize) {
         let state = self.hardware.map(Hardware::state);
         if !state.as_ref().is_some_and(|state| state.has_blown()) {
-            self.frames.push((state.map_or(self.now, |state| state.now), to, parts, sealed_bytes));
+            self.frames.push((
+                state.map_or(self.now, |state| state.now),
+                to,
+                parts,
+                enveloped_bytes,
+            ));
         }
     }
 }
@@ -112,7 +127,9 @@ impl World {
         let hardware = process.hardware.as_ref();
         hardware.inspect(|hardware| hardware.begin_turn(self.now));
 
-        let mut sent = Sent { hardware, now: self.now, frames: Vec::new() };
+        let recollection = matches!(process.role, Role::Ingress | Role::Operator)
+            .then_some(&mut process.recollection);
+        let mut sent = Sent { hardware, now: self.now, recollection, frames: Vec::new() };
         let actor: &mut dyn Actor = match &mut task.body {
             Body::Main(program) => program.as_mut(),
             Body::Replica(replica) => replica.as_mut(),
@@ -127,13 +144,13 @@ impl World {
         };
         let (slow_turn, starved_until) = process.starved;
         task.busy_until = done_at + if self.now < starved_until { slow_turn } else { TURN };
-        for (at, to, parts, sealed_bytes) in sent.frames {
+        for (at, to, parts, enveloped_bytes) in sent.frames {
             let sender = &self.processes[id];
             match self.limits.excess((sender.role, port), &parts) {
                 Some(len) => {
                     self.oversized = Some(format!("{} {port:?}: {len} bytes", sender.name))
                 }
-                None => self.send(id, at, to, parts, sealed_bytes),
+                None => self.send(id, at, to, parts, enveloped_bytes),
             }
         }
         for order in requests {

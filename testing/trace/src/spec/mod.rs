@@ -50,8 +50,11 @@ pub struct Spec {
     pub scan: u64,
     /// Failed logins a second on one server and one user name, each from a new client.
     pub hammer: u64,
-    /// SYNs a second from spoofed sources that are never seen again.
+    /// SYNs a second from spoofed sources, which take turns among 537 million.
     pub flood: u64,
+    /// The seconds of the trace at which the flood begins and ends.
+    pub flood_from: u64,
+    pub flood_until: Option<u64>,
     /// Packets a second of one flow.
     pub elephant: u64,
     /// The share of all new flows that one address pair has.
@@ -64,6 +67,9 @@ pub struct Spec {
     /// A carrier's mix: five times the new flows, and long flows that only trickle. Unless `encap`
     /// is set, it is [`Encap::Mixed`].
     pub carrier: bool,
+    /// A carrier's long flows show no handshake and no record's start, as to an ingress that has
+    /// just restarted.
+    pub midstream: bool,
 }
 
 /// How the rate changes over the trace.
@@ -130,12 +136,15 @@ impl Default for Spec {
             scan: 0,
             hammer: 0,
             flood: 0,
+            flood_from: 0,
+            flood_until: None,
             elephant: 0,
             pair: 0.0,
             tiny: false,
             cut: false,
             encap: Encap::None,
             carrier: false,
+            midstream: false,
         }
     }
 }

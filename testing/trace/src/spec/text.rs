@@ -142,7 +142,8 @@ macro_rules! keys {
 }
 
 keys!(seed rate seconds taps tap start flows lookalikes read ipv6 asymmetric uneven load surge
-    attacks waves alerts scan hammer flood elephant pair tiny cut encap carrier);
+    attacks waves alerts scan hammer flood flood_from flood_until elephant pair tiny cut encap
+    carrier midstream);
 
 /// The first keys are shown even where they have their defaults.
 const ALWAYS_SHOWN: usize = 4;
@@ -157,6 +158,7 @@ impl Spec {
         require(rates.iter().all(|&rate| rate <= MAX_RATE), "no rate may be over 200M")?;
         require(self.lookalikes <= Some(MAX_LOOKALIKES), "lookalikes must be at most 1M")?;
         require(self.seconds > 0.0 && self.seconds <= MAX_SECONDS, "seconds must be in (0, 1e6]")?;
+        require(self.carrier || !self.midstream, "midstream needs carrier")?;
         require(self.waves > 0, "waves must be at least 1 s apart")?;
         require(self.start <= MAX_START, "start must be in Unix seconds, at most 4G")?;
         require((1..=MAX_TAPS).contains(&self.taps), "taps must be from 1 to 1024")?;

@@ -39,14 +39,14 @@ pub fn handshake(flow: &mut Flow, out: &mut Calendar) {
 /// it was closed.
 pub fn mail_session(flow: &mut Flow, out: &mut Calendar, login: usize, accepted: bool) -> Time {
     /// What TLS 1.3 adds to a message, inside its record.
-    const SEAL_BYTES: usize = 17;
+    const CIPHER_OVERHEAD: usize = 17;
     connect(flow, out);
     let refused = [(58, 620), (15, 170), (login, 56), (11, 55)];
     let inbox = [(58, 620), (15, 170), (login, 420), (17, 390), (32, 75), (24, 130), (11, 55)];
     for &(request, reply) in if accepted { &inbox[..] } else { &refused } {
         // The lengths are the evidence, so they stay even where other ciphertext is made tiny.
         for (side, len) in
-            [(Side::Client, request + SEAL_BYTES), (Side::Server, reply + SEAL_BYTES)]
+            [(Side::Client, request + CIPHER_OVERHEAD), (Side::Server, reply + CIPHER_OVERHEAD)]
         {
             flow.say(
                 out,
@@ -66,6 +66,12 @@ pub fn send(flow: &mut Flow, out: &mut Calendar, side: Side, mut bytes: usize) {
         flow.send(out, side, &record_header(APPLICATION_DATA, len), Fill::Opaque.of(len));
         bytes -= len;
     }
+}
+
+/// Sends one full segment, which is one record.
+pub fn segment(flow: &mut Flow, out: &mut Calendar, side: Side) {
+    let len = flow.segment_bytes - RECORD_HEADER_BYTES;
+    flow.packet(out, side, &record_header(APPLICATION_DATA, len), len);
 }
 
 /// Sends `count` full segments, each of them one record.

@@ -39,8 +39,10 @@ enum Kind {
     Quic,
     /// A call or a game: datagrams of one size, both ways.
     Call(usize),
-    /// TLS or QUIC that began before the trace, and sends one packet at a time.
-    Trickle,
+    /// TLS or QUIC that sends one packet at a time.
+    Trickle {
+        shows_records: bool,
+    },
 }
 
 struct Transfer {
@@ -85,7 +87,7 @@ impl Transfers {
                 Slot { packet_ns, cleartext, transfer: None, first: true }
             }));
         }
-        let step_packets = |slot: &Slot| if spec.carrier && !slot.cleartext { 1.0 } else { 12.0 };
+        let step_packets = |slot: &Slot| if spec.midstream && !slot.cleartext { 1.0 } else { 12.0 };
         let due = slots.iter().map(|slot| rng.f64() * step_packets(slot) * slot.packet_ns);
         let due = due.map(|ns| ns as Time).collect();
         Self { lane, rng, due, slots, ready: Vec::new(), elephant: false }
@@ -163,9 +165,14 @@ impl Slot {
             return Transfer { flow, kind: Kind::Http(download), left_bytes };
         }
         if scene.spec.carrier {
-            let flow =
-                if scene.rng.chance(0.3) { scene.udp(pair, 443) } else { scene.tcp(pair, 443) };
-            return Transfer { flow, kind: Kind::Trickle, left_bytes: usize::MAX };
+            let (is_quic, is_new) = (scene.rng.chance(0.3), !scene.spec.midstream);
+            let mut flow = if is_quic { scene.udp(pair, 443) } else { scene.tcp(pair, 443) };
+            if is_new {
+                let connect = if is_quic { tls::quic_connect } else { tls::connect };
+                connect(&mut flow, scene.out);
+            }
+            let kind = Kind::Trickle { shows_records: is_new && !is_quic };
+            return Transfer { flow, kind, left_bytes: usize::MAX };
         }
         let call = Kind::Call(scene.rng.usize(160..1_100));
         let kinds = [(56, Kind::Tls(Server)), (8, Kind::Tls(Client)), (26, Kind::Quic), (10, call)];
@@ -214,9 +221,14 @@ impl Transfer {
             Kind::Tls(side) => {
                 tls::send(flow, out, side, bytes.saturating_sub(tls::RECORD_HEADER_BYTES));
             }
-            Kind::Trickle if segments > 4 => flow.packet(out, Server, &[], flow.segment_bytes),
-            Kind::Trickle if flow.ends.proto == proto::TCP => flow.signal(out, Client, ACK),
-            Kind::Trickle => flow.packet(out, Client, &[], tls::QUIC_ACK_BYTES),
+            Kind::Trickle { shows_records: true } if segments > 4 => {
+                tls::segment(flow, out, Server)
+            }
+            Kind::Trickle { .. } if segments > 4 => {
+                flow.packet(out, Server, &[], flow.segment_bytes)
+            }
+            Kind::Trickle { .. } if flow.ends.proto == proto::TCP => flow.signal(out, Client, ACK),
+            Kind::Trickle { .. } => flow.packet(out, Client, &[], tls::QUIC_ACK_BYTES),
             Kind::Http(download) => download.more(flow, out, bytes),
             Kind::Quic => flow.train(
                 out,
@@ -234,7 +246,7 @@ impl Transfer {
                 flow.close(out, Server);
             }
             Kind::Tls(side) => _ = flow.close(out, side),
-            Kind::Quic | Kind::Call(_) | Kind::Trickle => {}
+            Kind::Quic | Kind::Call(_) | Kind::Trickle { .. } => {}
         }
     }
 }

@@ -29,12 +29,18 @@ pub fn add(spec: &Spec, lane: Lane, actors: &mut Vec<Box<dyn Actor>>) {
     if pair_rate > 0.0 {
         actors.push(Box::new(Arrivals::new(spec, lane, "pair", pair_rate, busy_pair)));
     }
-    let attacks: [(_, _, Script); 3] =
-        [("scan", spec.scan, scan), ("hammer", spec.hammer, hammer), ("flood", spec.flood, flood)];
-    for (purpose, rate, script) in attacks.into_iter().filter(|attack| attack.1 > 0) {
+    let flood_span = [spec.flood_from, spec.flood_until.unwrap_or(u64::MAX)];
+    let attacks: [(_, _, _, Script); 3] = [
+        ("scan", spec.scan, [0, u64::MAX], scan),
+        ("hammer", spec.hammer, [0, u64::MAX], hammer),
+        ("flood", spec.flood, flood_span, flood),
+    ];
+    for (purpose, rate, span, script) in attacks.into_iter().filter(|attack| attack.1 > 0) {
         let arrivals = Arrivals::new(spec, lane, purpose, rate as f64, script);
-        let due = arrivals.due.saturating_add(QUIET_START);
-        actors.push(Box::new(Arrivals { follows_load: false, due, ..arrivals }));
+        let [from, until] = span.map(|seconds| seconds.saturating_mul(SECOND));
+        let due = arrivals.due.saturating_add(from.max(QUIET_START));
+        let until = until.min(arrivals.until);
+        actors.push(Box::new(Arrivals { follows_load: false, due, until, ..arrivals }));
     }
 }
 

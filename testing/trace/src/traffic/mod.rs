@@ -85,6 +85,7 @@ struct Arrivals {
     mean_gap_ns: f64,
     follows_load: bool,
     due: Time,
+    until: Time,
     count: u64,
 }
 
@@ -94,13 +95,14 @@ impl Arrivals {
         let mut rng = lane.rng(spec, purpose);
         let mean_gap_ns = SECOND as f64 / (per_second * lane.share);
         let due = (rng.f64() * mean_gap_ns) as Time;
-        Self { lane, rng, script, mean_gap_ns, follows_load: true, due, count: 0 }
+        let until = spec.duration().saturating_sub(LAST_CALL);
+        Self { lane, rng, script, mean_gap_ns, follows_load: true, due, until, count: 0 }
     }
 }
 
 impl Actor for Arrivals {
     fn play(&mut self, slice: &Slice, out: &mut Calendar) {
-        let until = slice.until.min(slice.spec.duration().saturating_sub(LAST_CALL));
+        let until = slice.until.min(self.until);
         let gap_ns = self.mean_gap_ns / if self.follows_load { slice.load } else { 1.0 };
         while self.due < until {
             let (spec, route, now) = (slice.spec, self.lane.route, self.due);

@@ -11,9 +11,10 @@ use super::{Control, Leader};
 use crate::message::problem::Problem;
 use crate::message::status::Status;
 use crate::message::tuning::ms;
+use crate::timing;
 
 /// Beyond this, alerts miss their promised second.
-const BEHIND_AFTER: Duration = ms(1_000);
+const BEHIND_AFTER: Duration = ms(timing::HEALTHY_DELAY - timing::VERDICT);
 
 /// Unlike the lag, this sees the wait for the journal, and a backlog from before an election.
 fn misses_pace(leader: &Leader) -> bool {

@@ -18,15 +18,15 @@ macro_rules! shapes {
     ($($(#[$attribute:meta])* $kind:ident $name:ident $body:tt)*) => {$(
         #[derive(Serialize, Deserialize)]
         $(#[$attribute])*
-        pub(crate) $kind $name $body
+        pub $kind $name $body
     )*};
 }
 
 pub(crate) mod v1;
-pub(crate) mod v2;
-pub(crate) mod v3;
-pub(crate) mod v4;
-pub(crate) mod v5;
+pub mod v2;
+pub mod v3;
+pub mod v4;
+pub mod v5;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -35,11 +35,11 @@ use serde::de::DeserializeOwned;
 use crate::message::wire::{self, WireError};
 use crate::message::{alert_log, checkpoint, control, journal, ledger, map, store};
 
-pub(crate) trait Frozen: Serialize + DeserializeOwned {}
+pub trait Frozen: Serialize + DeserializeOwned {}
 impl<T: Serialize + DeserializeOwned> Frozen for T {}
 
 /// A value that outlives the build that wrote it.
-pub(crate) trait Stored: DeserializeOwned {
+pub trait Stored: DeserializeOwned {
     /// Its shapes in formats 1 to 5.
     type V1: Frozen;
     type V2: Frozen;
@@ -51,7 +51,7 @@ pub(crate) trait Stored: DeserializeOwned {
 }
 
 /// Returns the value and the bytes that follow it.
-pub(crate) fn load<T: Stored>(bytes: &Bytes) -> Result<(T, Bytes), WireError> {
+pub fn load<T: Stored>(bytes: &Bytes) -> Result<(T, Bytes), WireError> {
     match bytes.first() {
         Some(&format) if (T::UNCHANGED_SINCE..wire::FORMAT).contains(&format) => {
             wire::unpack_format(format, bytes)
@@ -91,7 +91,7 @@ fn convert<Old: Frozen, T: DeserializeOwned>(
     Ok((by_name(&old)?, rest))
 }
 
-pub(crate) fn by_name<T: DeserializeOwned>(old: &impl Serialize) -> Result<T, WireError> {
+pub fn by_name<T: DeserializeOwned>(old: &impl Serialize) -> Result<T, WireError> {
     let named = rmp_serde::to_vec_named(old).or(Err(WireError::Malformed))?;
     rmp_serde::from_slice(&named).map_err(|error| WireError::Conversion(error.to_string()))
 }

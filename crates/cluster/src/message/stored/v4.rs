@@ -27,11 +27,11 @@ shapes! {
         source: SourceId, session: u64, number: u64, promised: Time, last: Option<Time>,
         rules: u32, file: FileMark, starts_file: bool, ended_files: Vec<FileMark>, accepted: u64,
         checksum: u64, kernel_drops: u64, refusals: Vec<RefusedRun>,
-        carry: Vec<(Vec<u8>, Option<Vec<u8>>)>, slices: Vec<(ShardId, u32)>, seal: Option<Seal>,
+        carry: Vec<(Vec<u8>, Option<Vec<u8>>)>, slices: Vec<(ShardId, u32)>, envelope: Option<Envelope>,
         close: Option<Close>, tap: Option<TapBatch>, blind_spots: Vec<BlindSpot>,
         group_key: Option<u64>,
     }
-    struct Seal { key: [u8; 32], tag: [u8; 16], bytes: u32 }
+    struct Envelope { key: [u8; 32], tag: [u8; 16], bytes: u32 }
     struct TapBatch { mark: TapMark, blind_spans: Vec<BlindSpan>, is_one_way: Option<bool> }
     struct TapMark {
         capture: u64, next_chunk: u64, until: Time, tail: Vec<u32>, tail_time: Time,
@@ -49,7 +49,7 @@ shapes! {
 pub(crate) type Vault =
     (BTreeMap<ShardId, Vec<StoredPiece>>, BTreeMap<(ShardId, Time, u32), Vec<StoredPiece>>);
 shapes! {
-    struct Deposit { pieces: Vec<Piece>, seal: Option<Seal> }
+    struct Deposit { pieces: Vec<Piece>, envelope: Option<Envelope> }
     struct Piece {
         shard: ShardId, time: Time, len: usize, digest: u32, before: u32, after: u32,
         builds_on: Option<(Time, u32)>,

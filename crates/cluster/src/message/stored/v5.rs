@@ -17,7 +17,7 @@ use super::v2::{BlindSpan, FileMark, InterfaceCount, Lead, Pool, RefusedRun, Ski
 pub(crate) use super::v3::Inbox;
 use super::v3::{Absence, BlindSpot, Boot, Landmark, Outline, Totals};
 pub(crate) use super::v4::{Deposit, Vault};
-use super::v4::{ImagePiece, Seal};
+use super::v4::{Envelope, ImagePiece};
 
 pub(crate) const FORMAT: u8 = 5;
 
@@ -121,7 +121,7 @@ shapes! {
         source: SourceId, session: u64, number: u64, promised: Time, last: Option<Time>,
         rules: u32, file: FileMark, starts_file: bool, ended_files: Vec<FileMark>, accepted: u64,
         checksum: u64, kernel_drops: u64, refusals: Vec<RefusedRun>,
-        carry: Vec<(Vec<u8>, Option<Vec<u8>>)>, slices: Vec<(ShardId, u32)>, seal: Option<Seal>,
+        carry: Vec<(Vec<u8>, Option<Vec<u8>>)>, slices: Vec<(ShardId, u32)>, envelope: Option<Envelope>,
         close: Option<Close>, tap: Option<TapBatch>, blind_spots: Vec<BlindSpot>,
         group_key: Option<u64>, last_second: Option<Box<LastSecond>>,
     }

@@ -42,6 +42,8 @@ pub struct Network {
     pub max_delay: Duration,
     /// Sender, receiver and bytes of all that was sent, while this is Some.
     pub recording: Option<Vec<(MemberId, MemberId, Bytes)>>,
+    /// What a byte takes to leave these members, and when all that they have sent has left.
+    pub narrow: BTreeMap<MemberId, (Duration, Duration)>,
     sent: u64,
     in_flight: BTreeMap<(Duration, u64), (MemberId, MemberId, Bytes)>,
 }
@@ -249,6 +251,10 @@ impl Network {
         to: MemberId,
         message: Bytes,
     ) {
+        let now = self.narrow.get_mut(&from).map_or(now, |(byte_time, free_at)| {
+            *free_at = now.max(*free_at) + *byte_time * message.len() as u32;
+            *free_at
+        });
         if let Some(recording) = &mut self.recording {
             recording.push((from, to, message.clone()));
         }

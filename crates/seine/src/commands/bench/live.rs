@@ -12,7 +12,7 @@ use crate::exit::{self, usage};
 const EXAMPLES: &str = "\
 Examples:
   seine bench live --suricata tuned
-  seine bench live -r real.pcap --rate 1000000 --seconds 330 --age 300 --program /usr/bin/seine --program ./seine";
+  seine bench live -r real.pcap --rate 1000000 --seconds 330 --age 300 --side-by-side --program /usr/bin/seine --program ./seine";
 
 /// Measure the CPU that a cluster adds to this machine while it watches a live tap
 ///
@@ -48,6 +48,10 @@ pub struct Args {
     #[arg(long, value_name = "FOLDER")]
     suricata: Option<PathBuf>,
 
+    /// Let all watch the same frames at once. That compares their own CPU well on a noisy machine, but leaves out the kernel's part of capture
+    #[arg(long)]
+    side_by_side: bool,
+
     /// How many times each takes its turn
     #[arg(long, default_value_t = 3)]
     rounds: u32,
@@ -80,8 +84,9 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let flags = Vec::from_iter(args.workers.iter().flat_map(|workers| ["--workers", workers]));
     let bench = Bench::new(recording, args.age.into(), &path::absolute(&args.scratch)?, &stop)?;
     let mut is_sound = true;
+    let round = if args.side_by_side { Bench::side_by_side } else { Bench::round };
     for _ in 0..args.rounds {
-        let round = bench.round(&programs, &flags, args.suricata.as_deref())?;
+        let round = round(&bench, &programs, &flags, args.suricata.as_deref())?;
         write!(out, "{round}")?;
         is_sound &= round.is_sound();
     }

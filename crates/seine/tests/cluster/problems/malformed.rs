@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seine_cluster::{
-    Actor, Claim, GroupId, Ingress, IngressOptions, Input, Message, Now, Outbox, Pace, Peer, Phase,
-    Port, Reply, Request, SourceIngress, Tap, WorkerNode, WorkerOptions,
+    Actor, Claim, GroupId, Input, Message, Now, Outbox, Peer, Port, Reply, Request, WorkerNode,
+    WorkerOptions,
 };
+use seine_ingress::{Ingress, IngressOptions, Pace, Phase, SourceIngress, Tap};
 use seine_model::take_varint;
 use seine_net::Role;
 use seine_node::{Access, Client, Driver, Patience, random};

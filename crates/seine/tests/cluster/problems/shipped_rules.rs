@@ -7,11 +7,16 @@ use serde_json::{Value, json};
 
 use crate::offline::{Dir, Run};
 
+const RULES: &str = include_str!("../../../../../deploy/prometheus/seine-rules.yml");
+
 #[test]
 fn the_manual_says_what_to_do_about_each_kind() {
     let manual = include_str!("../../../../../docs/monitoring.md");
     for name in ProblemKind::ALL.iter().map(|kind| kind.name()) {
-        assert!(manual.contains(&format!("\n| `{name}` |")), "docs/monitoring.md lacks {name}");
+        let row = manual.lines().find(|line| line.starts_with(&format!("| `{name}` |")));
+        let row = row.unwrap_or_else(|| panic!("docs/monitoring.md lacks {name}"));
+        let alert = row.rsplit('`').nth(1).unwrap();
+        assert!(RULES.contains(&format!("alert: {alert}\n")), "{name} names no shipped alert");
     }
 }
 
@@ -40,10 +45,9 @@ fn case(present: &str) -> Value {
 #[test]
 #[ignore = "needs promtool"]
 fn each_kind_fires_one_shipped_alert() {
-    let rules = include_str!("../../../../../deploy/prometheus/seine-rules.yml");
     let tests = Vec::from_iter(ProblemKind::ALL.iter().map(|kind| case(kind.name())));
     let suite = json!({"rule_files": ["rules.yml"], "evaluation_interval": "10s", "tests": tests});
-    let dir = Dir::new().with("rules.yml", rules).with("tests.yml", suite.to_string());
+    let dir = Dir::new().with("rules.yml", RULES).with("tests.yml", suite.to_string());
     let mut promtool = Command::new("promtool");
     let run = Run::of(promtool.args(["test", "rules", "tests.yml"]).current_dir(dir.path()));
     assert_eq!(run.code, 0, "{}{}", run.stdout, run.stderr);

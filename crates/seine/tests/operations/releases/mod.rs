@@ -50,6 +50,7 @@ const V4: Release = Release {
     frames: (29_938, 1),
 };
 const V5: Release = Release { format: 5, ..V2 };
+const V6: Release = Release { format: 6, ..V2 };
 
 struct Sample {
     release: &'static Release,
@@ -180,8 +181,9 @@ fn finish_the_attack_after_a_kill(release: &'static Release, flags: &str, rules_
     let is_refused = |file: &str| {
         sample.lab.dir.json(&format!("cluster/{file}"))["format"].as_u64() > Some(release.format)
     };
-    assert!(is_refused("data/keeper-1/identity.json"));
-    assert!(is_refused(&format!("data/keeper-1/layouts/{rules_version}.json")));
+    let is_earlier = release.format < seine_node::files::FORMAT.into();
+    assert_eq!(is_refused("data/keeper-1/identity.json"), is_earlier);
+    assert_eq!(is_refused(&format!("data/keeper-1/layouts/{rules_version}.json")), is_earlier);
     assert!(!is_refused("local.json") && !is_refused("cluster.json"));
     sample.assert_no_node_logged_an_error();
 }
@@ -240,6 +242,11 @@ fn a_killed_cluster_of_0_5_0_finishes_the_attack() {
 }
 
 #[test]
+fn a_killed_cluster_of_0_6_0_finishes_the_attack() {
+    finish_the_attack_after_a_kill(&V6, "--set guess_succeeded.threshold=2", 1);
+}
+
+#[test]
 fn a_stopped_cluster_of_0_1_0_finishes_the_attack_and_keeps_its_rules() {
     finish_the_attack_after_a_stop_and_keep_the_rules(&V1);
 }
@@ -260,8 +267,34 @@ fn a_grown_cluster_of_0_5_0_finishes_the_attack_and_keeps_its_rules() {
 }
 
 #[test]
+fn a_reshaped_cluster_of_0_6_0_finishes_the_attack_and_keeps_its_rules() {
+    finish_the_attack_after_a_stop_and_keep_the_rules(&V6);
+}
+
+#[test]
+fn the_backup_of_0_6_0_is_restored_whole() {
+    let lab = Lab::new(Dir::new());
+    extract("v6/backup", lab.dir.path());
+    lab.seine("restore --from backup").exits(0);
+    let alerts = lab.seine("alerts").exits(0).records();
+    let saved = fs::read_to_string(lab.path("saved.jsonl")).unwrap();
+    let saved = saved.lines().map(|line| serde_json::from_str(line).unwrap());
+    assert_all_held(&alerts, &Vec::from_iter(saved));
+    for command in ["incidents", "silence list", "lists show"] {
+        let now = lab.seine(&format!("{command} --json")).exits(0).stdout;
+        let then = lab.dir.json(&format!("{}.json", command.replace(' ', "-")));
+        assert_all_held(&serde_json::from_str::<Vec<_>>(&now).unwrap(), then.as_array().unwrap());
+    }
+}
+
+fn assert_all_held(now: &[Value], then: &[Value]) {
+    assert!(!then.is_empty() && now.len() == then.len(), "{} of {}", now.len(), then.len());
+    now.iter().zip(then).for_each(|(now, then)| assert!(holds(now, then), "{then}\n{now}"));
+}
+
+#[test]
 fn a_cluster_of_each_release_finishes_the_attack_in_another_shape() {
-    for release in [&V1, &V2, &V3, &V4, &V5] {
+    for release in [&V1, &V2, &V3, &V4, &V5, &V6] {
         let sample = Sample::unpack(release, "killed");
         sample.lab.seine("up").exits(0);
         sample.lab.seine("reshape --journals 4 --partitions 5").exits(0);
@@ -303,4 +336,10 @@ fn the_spool_of_0_4_0_is_sent_whole() {
 #[ignore = "needs root"]
 fn the_spool_of_0_5_0_is_sent_whole() {
     in_own_network(|| send_the_spool(&V5, 9_565, 0));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn the_spool_of_0_6_0_is_sent_whole() {
+    in_own_network(|| send_the_spool(&V6, 12_773, 0));
 }

@@ -3,6 +3,7 @@
 //! A veth pair hands each frame to the captures in its sender's own thread. So the kernel's part of
 //! a capture shows as what the sender takes beyond a run in which nothing captures.
 
+mod detectors;
 mod round;
 
 use std::collections::BTreeSet;
@@ -12,10 +13,10 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::thread;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
-use serde_json::Value;
-
+pub use self::detectors::suricata;
+use self::detectors::{Role, Seine, Suricata};
 pub use self::round::{Cost, Round, Watch};
 use super::network::{self, Cable};
 use super::sender::Sender;
@@ -23,7 +24,7 @@ pub use super::traffic::Recording;
 use super::traffic::{Replay, deal};
 use crate::error::{At, Error};
 use crate::outside::{machine_cpu, process_cpu, process_writes, sleep};
-use crate::{Cluster, Delays, Process, Seen, Signal, wait_for};
+use crate::{Process, Seen};
 
 /// The interface's name, which Suricata's configuration must have too.
 const TAP: &str = "tap";
@@ -46,9 +47,6 @@ pub struct Bench<'a> {
     dir: PathBuf,
     stop: &'a AtomicBool,
 }
-
-/// Processes of one kind.
-type Role = (&'static str, Vec<u32>);
 
 impl<'a> Bench<'a> {
     /// Moves this thread into a network of its own. The first `age_s` of each run are not timed.
@@ -79,108 +77,90 @@ impl<'a> Bench<'a> {
         flags: &[&str],
         suricata: Option<&Path>,
     ) -> Result<Round, Error> {
-        let suricata = suricata.map(|config| self.less_the_sender(self.suricata(config)?));
-        let suricata = suricata.transpose()?;
+        let suricata = match suricata {
+            Some(_) => self.turn(&[], flags, suricata)?.suricata,
+            None => None,
+        };
         let mut clusters = Vec::new();
-        for program in programs {
-            let watch = self.seine(program, flags)?;
-            clusters.push(Watch { cost: self.less_the_sender(watch.cost)?, ..watch });
+        for program in programs.chunks(1) {
+            clusters.extend(self.turn(program, flags, None)?.clusters);
         }
+        self.judge(Round { suricata, clusters, is_side_by_side: false })
+    }
+
+    /// The same with all at once. They get the same frames on a machine of the same speed, but the
+    /// kernel's parts of their captures cannot be told apart.
+    pub fn side_by_side(
+        &self,
+        programs: &[PathBuf],
+        flags: &[&str],
+        suricata: Option<&Path>,
+    ) -> Result<Round, Error> {
+        self.judge(self.turn(programs, flags, suricata)?)
+    }
+
+    fn judge(&self, mut round: Round) -> Result<Round, Error> {
         thread::scope(|scope| {
-            let judges = clusters.iter_mut().map(|watch| scope.spawn(|| self.dispute(watch)));
+            let judges = round.clusters.iter_mut().map(|watch| scope.spawn(|| self.dispute(watch)));
             let mut judges = Vec::from_iter(judges).into_iter();
             judges.try_for_each(|judge| judge.join().expect("judging does not panic"))
         })?;
-        Ok(Round { suricata, clusters })
+        Ok(round)
+    }
+
+    /// Sends all of the traffic once, while these detectors watch.
+    fn turn(
+        &self,
+        programs: &[PathBuf],
+        flags: &[&str],
+        suricata: Option<&Path>,
+    ) -> Result<Round, Error> {
+        let clusters = programs.iter().map(|program| Seine::start(program, flags, &self.dir));
+        let clusters = clusters.collect::<Result<Vec<_>, _>>()?;
+        let suricata = suricata.map(|config| Suricata::start(config, &self.dir)).transpose()?;
+        let roles =
+            clusters.iter().map(Seine::roles).chain(suricata.iter().map(|it| Ok(it.roles())));
+        let roles = roles.collect::<Result<Vec<_>, _>>()?;
+
+        sleep(SETTLE_FOR, self.stop)?;
+        let before = self.cable.frames_seen()?;
+        let (mut costs, mut sender) = self.time(&roles, self.timed.clone())?;
+        let began = (sender.finish()?.began_s * 1e9) as u64;
+        sleep(FINISH_FOR, self.stop)?;
+        let frames = self.cable.frames_seen()? - before;
+        let in_time = clusters.iter().map(Seine::applied).collect::<Result<Vec<_>, _>>()?;
+
+        let mut round = Round { suricata: None, clusters: Vec::new(), is_side_by_side: true };
+        for (cluster, in_time) in clusters.into_iter().zip(in_time) {
+            let wire = Replay::new(&self.recording, began, sender.departures.clone());
+            round.clusters.push(cluster.finish(costs.remove(0), wire, frames, in_time)?);
+        }
+        round.suricata = suricata.map(|it| it.finish(costs.remove(0))).transpose()?;
+        self.less_the_sender(round)
     }
 
     /// A machine's speed drifts, so the sender is timed alone right after each run.
-    fn less_the_sender(&self, cost: Cost) -> Result<Cost, Error> {
+    fn less_the_sender(&self, mut round: Round) -> Result<Round, Error> {
         let end = ALONE_S.end.min(self.timed.end);
-        let (alone, _) = self.time(&[], ALONE_S.start.min(end / 2.0)..end)?;
-        Ok(Cost {
-            machine_ns: cost.machine_ns - alone.machine_ns,
-            capture_ns: cost.capture_ns - alone.capture_ns,
-            ..cost
-        })
+        let alone = self.time(&[Vec::new()], ALONE_S.start.min(end / 2.0)..end)?.0.remove(0);
+        for cost in round.clusters.iter_mut().map(|it| &mut it.cost).chain(&mut round.suricata) {
+            cost.machine_ns -= alone.machine_ns;
+            cost.capture_ns -= alone.capture_ns;
+        }
+        Ok(round)
     }
 
-    fn seine(&self, program: &Path, flags: &[&str]) -> Result<Watch, Error> {
-        let folder = tempfile::tempdir_in(&self.dir).at(&self.dir)?;
-        let cluster = Cluster { program: program.into(), dir: folder.path().join("cluster") };
-        cluster.run(&[&["up"], flags].concat())?;
-        let reader = cluster.spawn(&["alerts", "--follow", "--stamp"])?;
-        let ingress = cluster.spawn(&["ingest", "-i", TAP])?;
-        wait_for("the tap to join", || Ok(cluster.status()?["sources"].get(0).map(drop)))?;
-        let pids =
-            |role| Ok::<_, Error>(cluster.running(role)?.iter().map(|node| node.pid).collect());
-        let roles = [
-            ("ingress", vec![ingress.child.id()]),
-            ("keepers", pids("keeper")?),
-            ("workers", pids("worker")?),
-        ];
-        let (cost, wire, frames) = self.run(&roles)?;
-        let applied = |status: &Value| status["packets"]["applied"].as_u64().unwrap_or(0);
-        let in_time = applied(&cluster.status()?);
-        // What is late is not lost, and is counted apart.
-        let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos() as u64);
-        let status = wait_for("the last alerts", || {
-            let status = cluster.status()?;
-            let is_read = status["alerts"].as_u64() <= Some(reader.stdout().lines().count() as u64);
-            Ok((status["saved_ns"].as_u64() >= Some(now) && is_read).then_some(status))
-        })?;
-        let lost = frames.abs_diff(applied(&status));
-        let alerts = Seen::all(&reader.stdout())?;
-        let delays = alerts.iter().filter_map(|alert| Some(alert.arrived_s? - alert.time_s));
-        Ok(Watch {
-            program: program.into(),
-            cost: Cost { lost, ..cost },
-            late_frames: applied(&status).saturating_sub(in_time),
-            wire: Some(wire),
-            delays: Delays::of(delays),
-            disputed: subjects(alerts),
-            status,
-        })
-    }
-
-    fn suricata(&self, config: &Path) -> Result<Cost, Error> {
-        let logs = tempfile::tempdir_in(&self.dir).at(&self.dir)?;
-        let mut command = suricata(config, logs.path());
-        let mut process =
-            Process::start(command.args(["--runmode", "workers", "-v", "--af-packet=tap"]))?;
-        wait_for("Suricata to start", || match process.is_running() {
-            true => Ok(process.stdout().contains("Engine started").then_some(())),
-            false => Err(Error::Other(format!("Suricata has stopped: {}", process.stderr()))),
-        })?;
-        let (cost, ..) = self.run(&[("suricata", vec![process.child.id()])])?;
-        process.signal(Signal::TERM)?;
-        let log = process.finish()?.expect(&[0])?;
-        let drops =
-            log.rsplit_once("drops: ").and_then(|(_, rest)| rest.split(' ').next()?.parse().ok());
-        let lost = drops.ok_or_else(|| Error::Other("Suricata gave no count of drops".into()))?;
-        Ok(Cost { lost, ..cost })
-    }
-
-    /// Sends all of the traffic, and counts its frames.
-    fn run(&self, roles: &[Role]) -> Result<(Cost, Replay, u64), Error> {
-        sleep(SETTLE_FOR, self.stop)?;
-        let before = self.cable.frames_seen()?;
-        let (cost, mut sender) = self.time(roles, self.timed.clone())?;
-        let sent = sender.finish()?;
-        sleep(FINISH_FOR, self.stop)?;
-        let departures = std::mem::take(&mut sender.departures);
-        let wire = Replay::new(&self.recording, (sent.began_s * 1e9) as u64, departures);
-        Ok((cost, wire, self.cable.frames_seen()? - before))
-    }
-
-    /// Starts the traffic, and returns when the timed part of it has been sent.
-    fn time(&self, roles: &[Role], timed: Range<f64>) -> Result<(Cost, Sender), Error> {
+    /// Starts the traffic, and gives each detector's cost when the timed part of it has been sent.
+    fn time(
+        &self,
+        detectors: &[Vec<Role>],
+        timed: Range<f64>,
+    ) -> Result<(Vec<Cost>, Sender), Error> {
         let senders = (self.recording.rate / RATE_OF_A_SENDER).ceil() as usize;
         let schedules = deal(&self.recording, senders);
         let sender = Sender::start(schedules, std::slice::from_ref(&self.cable));
         let began = Instant::now();
-        let totals_at = |second: f64| {
-            sleep(Duration::from_secs_f64(second).saturating_sub(began.elapsed()), self.stop)?;
+        let totals = |roles: &Vec<Role>| {
             let pids = roles.iter().flat_map(|role| &role.1);
             let written = pids.map(|&pid| process_writes(pid)).sum::<Result<u64, Error>>()?;
             let mut times = vec![machine_cpu()?, sender.cpu()?];
@@ -190,18 +170,25 @@ impl<'a> Bench<'a> {
             }
             Ok::<_, Error>((self.cable.frames_seen()?, written, times))
         };
-        let (before, after) = (totals_at(timed.start)?, totals_at(timed.end)?);
-        let frames = (after.0 - before.0).max(1) as f64;
-        let ns = |at: usize| after.2[at].saturating_sub(before.2[at]).as_nanos() as f64 / frames;
-        let cost = Cost {
-            rate: frames / (timed.end - timed.start),
-            machine_ns: ns(0),
-            capture_ns: ns(1),
-            roles_ns: roles.iter().zip(2..).map(|(role, at)| (role.0, ns(at))).collect(),
-            written_bytes: (after.1 - before.1) as f64 / frames,
-            lost: 0,
+        let totals_at = |second: f64| {
+            sleep(Duration::from_secs_f64(second).saturating_sub(began.elapsed()), self.stop)?;
+            detectors.iter().map(totals).collect::<Result<Vec<_>, _>>()
         };
-        Ok((cost, sender))
+        let ends = totals_at(timed.start)?.into_iter().zip(totals_at(timed.end)?);
+        let costs = detectors.iter().zip(ends).map(|(roles, (before, after))| {
+            let frames = (after.0 - before.0).max(1) as f64;
+            let ns =
+                |at: usize| after.2[at].saturating_sub(before.2[at]).as_nanos() as f64 / frames;
+            Cost {
+                rate: frames / (timed.end - timed.start),
+                machine_ns: ns(0),
+                capture_ns: ns(1),
+                roles_ns: roles.iter().zip(2..).map(|(role, at)| (role.0, ns(at))).collect(),
+                written_bytes: (after.1 - before.1) as f64 / frames,
+                lost: 0,
+            }
+        });
+        Ok((costs.collect(), sender))
     }
 
     /// Leaves the subjects that only the cluster or only its program's reference names.
@@ -222,16 +209,4 @@ impl<'a> Bench<'a> {
 
 fn subjects(alerts: Vec<Seen>) -> BTreeSet<String> {
     alerts.into_iter().map(|alert| alert.subject).collect()
-}
-
-/// Suricata from PATH, with the files in `config`, and still without an input.
-pub fn suricata(config: &Path, logs: &Path) -> Command {
-    let mut command = Command::new("suricata");
-    command.args(["-k", "none", "--set", "vlan.use-for-tracking=false", "-l"]).arg(logs);
-    command
-        .arg("-c")
-        .arg(config.join("suricata.yaml"))
-        .arg("-S")
-        .arg(config.join("suricata.rules"));
-    command
 }

@@ -12,6 +12,8 @@ use crate::{Delays, Limits};
 pub struct Round {
     pub suricata: Option<Cost>,
     pub clusters: Vec<Watch>,
+    /// Then the costs of the machine and of capture are those of all detectors together.
+    pub is_side_by_side: bool,
 }
 
 /// What one frame cost in the timed part of a run.
@@ -47,7 +49,12 @@ pub struct Watch {
 impl Cost {
     /// By the processes' own clocks.
     pub fn total_ns(&self) -> f64 {
-        self.capture_ns + self.roles_ns.iter().map(|role| role.1).sum::<f64>()
+        self.capture_ns + self.own_ns()
+    }
+
+    /// Without the kernel's part of capture.
+    fn own_ns(&self) -> f64 {
+        self.roles_ns.iter().map(|role| role.1).sum()
     }
 }
 
@@ -59,26 +66,49 @@ impl Round {
             cost.lost == 0 && disputed.is_empty() && !is_late && *late_frames == 0
         })
     }
-}
 
-impl fmt::Display for Cost {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let (Self { machine_ns, capture_ns, lost, .. }, total) = (self, self.total_ns());
-        write!(f, "machine {machine_ns:.0}, processes {total:.0} (capture {capture_ns:.0}")?;
-        self.roles_ns.iter().try_for_each(|(role, ns)| write!(f, ", {role} {ns:.0}"))?;
-        write!(f, "); sent at {:.3} Mpps, {lost} lost", self.rate / 1e6)
+    fn describe(&self, cost: &Cost) -> String {
+        let Cost { machine_ns, capture_ns, lost, .. } = cost;
+        let roles = cost.roles_ns.iter().map(|(role, ns)| format!("{role} {ns:.0}"));
+        let (roles, total) = (Vec::from_iter(roles).join(", "), cost.total_ns());
+        let times = match self.is_side_by_side {
+            true => format!("own {:.0} ({roles})", cost.own_ns()),
+            false => format!(
+                "machine {machine_ns:.0}, processes {total:.0} (capture {capture_ns:.0}, {roles})"
+            ),
+        };
+        format!("{times}; sent at {:.3} Mpps, {lost} lost", cost.rate / 1e6)
+    }
+
+    /// How many times cheaper than `other` it is.
+    fn compare(&self, cost: &Cost, other: &Cost) -> String {
+        let (machine, total) =
+            (other.machine_ns / cost.machine_ns, other.total_ns() / cost.total_ns());
+        match self.is_side_by_side {
+            true => format!("own {:.2}x", other.own_ns() / cost.own_ns()),
+            false => format!("machine {machine:.2}x, processes {total:.2}x"),
+        }
     }
 }
 
 impl fmt::Display for Round {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.suricata.iter().try_for_each(|cost| writeln!(f, "suricata: {cost}"))?;
-        for Watch { program, cost, delays, late_frames, disputed, .. } in &self.clusters {
-            writeln!(f, "{}: {cost}", program.display())?;
+        if let Some(Watch { cost, .. }) = self.clusters.first().filter(|_| self.is_side_by_side) {
+            writeln!(
+                f,
+                "all together: machine {:.0}, capture {:.0}",
+                cost.machine_ns, cost.capture_ns
+            )?;
+        }
+        self.suricata.iter().try_for_each(|it| writeln!(f, "suricata: {}", self.describe(it)))?;
+        for (place, watch) in self.clusters.iter().enumerate() {
+            let Watch { program, cost, delays, late_frames, disputed, .. } = watch;
+            writeln!(f, "{}: {}", program.display(), self.describe(cost))?;
             if let Some(peer) = &self.suricata {
-                let machine = peer.machine_ns / cost.machine_ns;
-                let total = peer.total_ns() / cost.total_ns();
-                writeln!(f, "  against suricata: machine {machine:.2}x, processes {total:.2}x")?;
+                writeln!(f, "  against suricata: {}", self.compare(cost, peer))?;
+            }
+            if place > 0 {
+                writeln!(f, "  against the first: {}", self.compare(cost, &self.clusters[0].cost))?;
             }
             delays.iter().try_for_each(|delays| writeln!(f, "  alerts: {delays}"))?;
             if *late_frames > 0 {

@@ -1,4 +1,4 @@
-use seine_cluster::{GroupId, Tuning};
+use seine_cluster::{Claim, GroupId, Tuning};
 use seine_replica::{Disk, MemoryDisk};
 
 use super::*;
@@ -167,12 +167,69 @@ fn empty_founders_start_over_once_the_later_keeper_is_emptied_too_or_presumed_lo
     }
 }
 
-#[test]
-#[should_panic(expected = "founded a second cluster")]
-fn known_issue_empty_founders_with_unused_access_folders_found_a_second_cluster() {
-    let (mut run, founders) = moved(3);
+/// Two later keepers need one founder for their quorum. While they are down, the founders are rebuilt,
+/// and a source asks to join. Returns the later keepers.
+fn rebuilt_without_later_keepers(forget: fn(&mut Run, ProcessId)) -> (Run, Vec<ProcessId>) {
+    let mut run = founded(3, 2);
+    let (founders, later) =
+        (run.members("control"), run.site.all(|job| matches!(job, Job::Keeper(3..))));
+    run.grow().unwrap();
+    run.retire(&founders[1..]);
+    run.wait_for_moves().unwrap();
+    // They would say that the log has stepped back.
+    let users =
+        run.site.all(|job| !matches!(job, Job::Keeper(_) | Job::Worker(_) | Job::Administrator));
+    later.iter().for_each(|&id| run.site.world.cut_power(id));
+    stop(&mut run, &[&later[..], &users].concat());
+    wipe(&mut run, &founders);
     rebuild_machines(&run, &founders);
-    assert!(!return_empty_and_cut_off(&mut run, &founders), "they founded a second cluster");
+    let operator = run.site.the(Job::Administrator);
+    forget(&mut run, operator);
+    wait(&mut run, 5);
+    let sources = vec![Claim { name: "second".into(), live: false, after_session: None }];
+    run.site.record.lock().requests.push_back(Request::Register { sources, writer: 2 });
+    wait(&mut run, 20);
+    assert!(run.site.record.lock().requests.pop_back().is_some(), "a second cluster took a source");
+    run.site.world.kill(operator);
+    (run, later)
+}
+
+#[test]
+fn rebuilt_founders_wait_for_the_keepers_that_a_client_recalls_and_give_way_to_them() {
+    for restart in [|_: &mut Run, _| {}, |run: &mut Run, client| run.site.world.kill(client)] {
+        let (mut run, later) = rebuilt_without_later_keepers(restart);
+        resume(&mut run, &later, 0);
+        wait(&mut run, 10);
+        let follower = run.site.the(Job::Follower);
+        resume(&mut run, &[follower], 0);
+        assert_nothing_lost(run);
+    }
+}
+
+#[test]
+fn rebuilt_founders_go_on_once_the_recalled_keepers_are_emptied_or_presumed_lost() {
+    let (mut run, later) = rebuilt_without_later_keepers(|_, _| {});
+    run.site.record.lock().status = None;
+    let answers = |run: &Run| run.site.record.lock().status.as_ref().map(drop);
+    wipe(&mut run, &later[..1]);
+    resume(&mut run, &later[..1], 0);
+    assert!(!run.wait_until(run.site.world.now + seconds(10), answers).unwrap());
+    let name = run.site.world.processes[later[1]].name.to_string();
+    run.site.record.lock().lost = Some((run.site.world.now, name));
+    assert!(run.wait_until(run.site.world.now + seconds(5), answers).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "a second cluster took a source")]
+fn known_issue_empty_founders_whose_clients_recall_nothing_run_a_second_cluster() {
+    rebuilt_without_later_keepers(rebuild_client);
+}
+
+fn rebuild_client(run: &mut Run, client: ProcessId) {
+    run.site.world.kill(client);
+    run.site.world.processes[client].recollection.clear();
+    // It would say that the totals have stepped back.
+    run.site.record.lock().status = None;
 }
 
 #[test]
@@ -237,12 +294,13 @@ fn a_second_cluster_on_keepers_that_the_first_still_needs_is_kept_apart_from_it(
     run.retire(&founders[1..]);
     run.wait_for_moves().unwrap();
     let later = [3, 4].map(|number| run.site.the(Job::Keeper(number)));
-    // The follower would say that the log has stepped back, and the administrator that its totals have.
+    // The follower would say that the log has stepped back.
     let follower = [run.site.the(Job::Follower)];
     stop(&mut run, &[&later[..], &follower].concat());
     // Their machines reboot, or the two would go on by themselves.
     put_back(&run, &later, copy_disks(&run, &later));
-    run.site.record.lock().status = None;
+    let operator = run.site.the(Job::Administrator);
+    rebuild_client(&mut run, operator);
     wipe(&mut run, &founders);
     rebuild_machines(&run, &founders);
     wait(&mut run, 10);

@@ -1,0 +1,395 @@
+//! Whether a source's next frames are accepted, refused or made to wait.
+
+use std::time::Duration;
+
+use seine_capture::{Frame, Refusal};
+use seine_detect::Groups;
+use seine_model::{Packet, SECOND, Time};
+
+use super::backlog::Sample;
+use super::flood::{Floodgate, LASTS_S, Means};
+use super::intake::Intake;
+use super::lanes::Route;
+use super::outgoing::Outgoing;
+use super::ration::{Budget, Quota, Ration};
+use super::refusals::{Terms, Verdict};
+use super::shedding::{Position, Shedder};
+use crate::actor::Now;
+use crate::message::map::View;
+use crate::message::tap::FAR;
+use crate::message::tuning::ms;
+
+/// State that one byte of journal can cause: a spoofed SYN is about 20 bytes.
+const STATE_PER_JOURNAL_BYTE: u64 = 16;
+const LEAST_CREDIT_BYTES: u64 = 64 << 10;
+/// A paced file reads on through a fault, with this many times the credit. Work that it put off
+/// would compete with the recovery.
+const PACED_CREDITS: u64 = 8;
+/// While memory is full, a file or a spool is rationed this far at a time, and a file then gives the
+/// state this long to expire. Otherwise all of it would be gone before the first flow had.
+const EXPIRY_STEP: Time = SECOND;
+const EXPIRY_WAIT: Duration = ms(1_000);
+/// A shedding file with no schedule waits for a cluster that is less behind than this.
+const UNPACED_PATIENCE: Duration = ms(1_000);
+/// A cluster that has had no work for this long waits for another source.
+pub(super) const HELD_AFTER: Duration = ms(1_000);
+
+/// What a source does when the cluster is behind.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Manner {
+    Waits {
+        paced: bool,
+        /// Its caller has further files, and may have those that the cluster waits for.
+        more: bool,
+    },
+    /// A file at full speed, which is refused where it would wait long.
+    ShedsUnpaced,
+    /// Its frames come at a pace of their own: on a schedule, or from a pipe. In an outage, and
+    /// while disks are full, they wait in memory, and beyond the credit in the file, until they
+    /// amount to `spool_bytes`.
+    Sheds { can_wait: bool, spool_bytes: u64 },
+    /// A tap, whose spool holds what the cluster cannot take yet.
+    Live,
+}
+
+/// What to do with the frames of one spell of reading.
+pub(super) struct Permit<'a> {
+    /// Read only the frames before this time.
+    pub gate: Time,
+    pub batch_bytes: usize,
+    taken: Taken<'a>,
+}
+
+enum Taken<'a> {
+    All,
+    Part(&'a mut Sieve),
+    Nothing(Refusal),
+}
+
+impl Permit<'_> {
+    pub fn none(batch_bytes: usize, reason: Refusal) -> Self {
+        Self { gate: Time::MAX, batch_bytes, taken: Taken::Nothing(reason) }
+    }
+
+    pub fn all(batch_bytes: usize) -> Self {
+        Self { gate: Time::MAX, batch_bytes, taken: Taken::All }
+    }
+
+    /// Whether it refuses some frames by their addresses.
+    pub fn sifts(&self) -> bool {
+        matches!(&self.taken, Taken::Part(it) if it.ration.is_some() || !it.floodgate.refused.is_empty())
+    }
+
+    pub fn takes_all(&self) -> bool {
+        matches!(self.taken, Taken::All)
+    }
+
+    /// Whether the frame of this number is to be accepted. If not, it has been refused.
+    #[inline(always)]
+    pub fn takes(&mut self, intake: &mut Intake, frame: &Frame, number: u64, time: Time) -> bool {
+        // A copy, so that the caller's frame can stay in registers on the common path.
+        self.takes_all() || self.judge(intake, Frame { time, ..*frame }, None, number)
+    }
+
+    /// Keeps the frames to be accepted, with their routes, and gives the places of the others.
+    /// Those count from `first`, and a frame's number is one more.
+    pub fn sift(
+        &mut self,
+        intake: &mut Intake,
+        (frames, routes): (&mut [Frame], &mut Vec<Route>),
+        first: usize,
+    ) -> Vec<usize> {
+        let mut refused = Vec::new();
+        for place in 0..frames.len() {
+            let (frame, route) = (frames[place], routes[place]);
+            (frames[place - refused.len()], routes[place - refused.len()]) = (frame, route);
+            if !self.judge(intake, frame, Some(route), (first + place) as u64 + 1) {
+                refused.push(first + place);
+            }
+        }
+        routes.truncate(frames.len() - refused.len());
+        refused
+    }
+
+    #[inline(never)]
+    fn judge(
+        &mut self,
+        intake: &mut Intake,
+        frame: Frame,
+        route: Option<Route>,
+        number: u64,
+    ) -> bool {
+        match &mut self.taken {
+            Taken::All => true,
+            Taken::Part(sieve) => {
+                let packet = if sieve.floodgate.is_open() { None } else { intake.peek(&frame) };
+                let route = || route.unwrap_or_else(|| intake.route(&frame));
+                let (terms, verdict) = sieve.judge(packet.as_ref(), route, frame.time);
+                intake.refusals.note(number, frame.time, &terms, verdict);
+                if verdict.is_refusal() {
+                    intake.pass(frame.time);
+                }
+                !verdict.is_refusal()
+            }
+            Taken::Nothing(reason) => {
+                intake.shed(number, frame.time, *reason);
+                false
+            }
+        }
+    }
+}
+
+/// Refuses floods, and groups of address pairs where that is not enough.
+#[derive(Default)]
+struct Sieve {
+    floodgate: Floodgate,
+    ration: Option<(Box<Ration>, Quota)>,
+}
+
+impl Sieve {
+    fn taken(&mut self) -> Taken<'_> {
+        if self.floodgate.is_open() && self.ration.is_none() {
+            Taken::All
+        } else {
+            Taken::Part(self)
+        }
+    }
+
+    fn ration(&mut self, batch: u64, budget: Option<&Budget>, affordable: f64) {
+        let ration = self.ration.take();
+        if budget.is_some() || affordable < 1.0 {
+            let mut ration = ration.map_or_else(|| Box::new(Ration::new()), |(ration, _)| ration);
+            let budget = budget.cloned().unwrap_or(Budget::UNLIMITED);
+            ration.plan(batch, &budget, affordable);
+            self.ration = Some((ration, Quota { budget, affordable }));
+        }
+    }
+
+    #[inline]
+    fn judge(
+        &mut self,
+        packet: Option<&Packet>,
+        route: impl FnOnce() -> Route,
+        time: Time,
+    ) -> (Terms<'_>, Verdict) {
+        let mut verdict = packet.map_or(Verdict::Accepted, |it| self.floodgate.judge(it, time));
+        let mut terms = Terms {
+            reason: self.floodgate.reason(),
+            groups: &Groups::NONE,
+            floods: &self.floodgate.refused,
+        };
+        if let Some((ration, quota)) = &mut self.ration {
+            if !verdict.is_refusal()
+                && let Route { group, shard, .. } = route()
+                && ration.shed_at(group, shard).has(group)
+            {
+                verdict = Verdict::OfGroup(group);
+            }
+            (terms.reason, terms.groups) = (quota.reason(), &ration.shed);
+        }
+        (terms, verdict)
+    }
+}
+
+/// A source as [`Admission`] sees it.
+pub(super) struct Applicant<'a> {
+    pub manner: Manner,
+    pub intake: &'a Intake,
+    pub outgoing: &'a Outgoing,
+    pub spooled: Spooled,
+    pub read_frames: u64,
+    /// How long it has been made to wait. Control's figures stand still when control does.
+    pub blocked: Duration,
+    /// The time of a frame that has been read and put back.
+    pub next_frame: Option<Time>,
+}
+
+/// Accepted frames that have not been sent, and how long the oldest have waited.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Spooled {
+    pub frames: u64,
+    pub waited: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Admission {
+    shedder: Shedder,
+    sieve: Sieve,
+    /// The end of the stretch that a file is refused for lack of memory, and when it was set.
+    expiry: (Time, Duration),
+    /// The horizon at which another source was found to hold time.
+    held_at: Option<Time>,
+    /// Whether its own new flows can have filled its share of the memory.
+    is_blamed: bool,
+}
+
+impl Admission {
+    /// Whether no credit comes back until another source goes on. That one may be waiting for this
+    /// run to return, so the file goes on as far as memory has room.
+    pub fn is_held(&self, view: &View) -> bool {
+        self.held_at == Some(view.clock.horizon)
+    }
+
+    /// As for frames that leave a spool.
+    pub fn means(&self, view: &View) -> Means {
+        let pressure = &view.clock.pressure;
+        Means {
+            room_bytes: pressure.room_bytes_per_source,
+            spare_bytes: pressure.spare_bytes.unwrap_or(u64::MAX),
+            unapplied: 0,
+            can_wait: true,
+            is_short_of_time: false,
+            quiet_frames_per_s: pressure.quiet_frames_per_s,
+        }
+    }
+
+    pub fn quota(&self) -> Option<&Quota> {
+        self.sieve.ration.as_ref().map(|(_, quota)| quota)
+    }
+
+    /// `None` makes the source wait.
+    pub fn permit(&mut self, now: Now, view: &View, source: &Applicant) -> Option<Permit<'_>> {
+        let (tuning, pressure) = (&view.map.shape.tuning, &view.clock.pressure);
+        let Applicant { manner, outgoing, .. } = *source;
+        let mut permit = Permit::none(tuning.full_batch_bytes(), Refusal::Overload);
+        let sheds = matches!(manner, Manner::Sheds { .. } | Manner::Live);
+        let position = || position(now, view, source, &self.sieve.floodgate);
+        let budget = sheds.then(|| self.shedder.budget(&position())).flatten();
+        #[cfg(feature = "planted-bugs")]
+        let budget = budget.filter(|_| !crate::planted::Bug::NeverShed.is_planted());
+        let passed = source.intake.passed();
+        let lasting_bytes = source.intake.census.state_bytes_per_s() * LASTS_S;
+        self.is_blamed = pressure.is_memory_full()
+            && (self.is_blamed || lasting_bytes >= pressure.blamed_from_bytes as f64);
+        let affordable = pressure.affordable(self.is_blamed);
+        self.sieve.ration(passed / (tuning.batch_ms * 1_000_000), budget, affordable);
+        // Any other source's credit shrinks with the room.
+        let is_unbounded = matches!(manner, Manner::Sheds { .. }) && outgoing.saved_frames() > 0;
+        let unapplied = if is_unbounded { passed.saturating_sub(view.clock.saved) } else { 0 };
+        let is_short_of_time =
+            self.shedder.is_losing_ground() || sheds && pressure.state_outgrows_disks;
+        let means = Means { can_wait: !sheds, unapplied, is_short_of_time, ..self.means(view) };
+        self.sieve.floodgate.review(&source.intake.census, means, passed);
+        if !sheds && affordable < 1.0 {
+            permit.gate = self.expiry_gate(now, view, source)?;
+            permit.taken = self.sieve.taken();
+        } else if sheds {
+            if let Manner::Sheds { can_wait, spool_bytes } = manner {
+                let held = outgoing.unsaved_bytes();
+                if held >= spool_bytes.min(tuning.live_credit_bytes) {
+                    let waits =
+                        lacks_disk(view, outgoing) || self.shedder.awaits_recovery(now.uptime);
+                    return (!(can_wait && waits && held < spool_bytes)).then_some(permit);
+                }
+            }
+            permit.taken = self.sieve.taken();
+        } else {
+            let paced = matches!(manner, Manner::Waits { paced: true, .. });
+            let is_held = view.clock.saved >= view.clock.horizon
+                && outgoing.ledger().progress.promised > view.clock.horizon
+                && outgoing.is_settled();
+            if matches!(manner, Manner::Waits { more: true, .. })
+                && is_held
+                && source.blocked >= HELD_AFTER
+            {
+                self.held_at = Some(view.clock.horizon);
+            }
+            let credit =
+                if self.is_held(view) { room_bytes(view) } else { credit_bytes(view, paced) };
+            if credit < tuning.file_credit_bytes {
+                permit.batch_bytes = permit.batch_bytes.min(credit as usize / 2);
+            }
+            if outgoing.unsaved_bytes() < credit
+                && (paced || outgoing.keeps_up())
+                && !lacks_disk(view, outgoing)
+            {
+                permit.taken = self.sieve.taken();
+            } else if manner != Manner::ShedsUnpaced
+                || pressure.lag.max(outgoing.waited(now)).max(source.blocked) < UNPACED_PATIENCE
+            {
+                return None;
+            }
+        }
+        Some(permit)
+    }
+
+    fn expiry_gate(&mut self, now: Now, view: &View, source: &Applicant) -> Option<Time> {
+        let (until, since) = self.expiry;
+        let passed = source.intake.passed();
+        if passed >= until {
+            let expired = view.clock.saved >= source.intake.promised();
+            if !source.outgoing.keeps_up() || !expired && now.uptime - since < EXPIRY_WAIT {
+                return None;
+            }
+            // Time with no frames costs no refusal, so it is passed before the next frame is judged.
+            let next = source.next_frame.filter(|&next| next > passed + EXPIRY_STEP);
+            let until = next.unwrap_or(passed + EXPIRY_STEP);
+            self.expiry = (until, now.uptime);
+        }
+        Some(self.expiry.0)
+    }
+}
+
+/// How much may be accepted ahead of the saved alerts. What is accepted must be applied, so it is
+/// no more than memory has room for.
+fn credit_bytes(view: &View, paced: bool) -> u64 {
+    let credits = if paced { PACED_CREDITS } else { 1 };
+    let most = view.map.shape.tuning.file_credit_bytes.saturating_mul(credits);
+    most.min(room_bytes(view))
+}
+
+fn room_bytes(view: &View) -> u64 {
+    let room = view.clock.pressure.room_bytes_per_source.unwrap_or(u64::MAX);
+    (room / STATE_PER_JOURNAL_BYTE).max(LEAST_CREDIT_BYTES)
+}
+
+fn awaits_another(view: &View, outgoing: &Outgoing) -> bool {
+    outgoing.ledger().progress.promised > view.clock.horizon.saturating_add(FAR)
+}
+
+pub(super) fn lacks_disk(view: &View, outgoing: &Outgoing) -> bool {
+    view.clock.pressure.disks_are_full || has_spent_share(view, outgoing)
+}
+
+/// No checkpoint trims what lies beyond the horizon, so that has only a share of the disks.
+pub(super) fn has_spent_share(view: &View, outgoing: &Outgoing) -> bool {
+    let pressure = &view.clock.pressure;
+    let is_spent = pressure.disk_bytes_per_source.is_some_and(|it| outgoing.unsaved_bytes() >= it);
+    is_spent && awaits_another(view, outgoing)
+}
+
+/// Whether a live tap's next chunk may leave its spool.
+pub(super) fn may_send(view: &View, outgoing: &Outgoing) -> bool {
+    let is_ahead =
+        outgoing.ledger().progress.promised > view.clock.saved.saturating_add(EXPIRY_STEP);
+    // A credit that is spent within a round of saved alerts would set the tap's pace.
+    let most = if is_ahead { view.map.shape.tuning.live_credit_bytes } else { u64::MAX };
+    let credit = credit_bytes(view, true).min(most);
+    outgoing.keeps_up()
+        && !(is_ahead && view.clock.pressure.is_memory_full())
+        && outgoing.unsaved_bytes() < credit
+        && !(outgoing.is_closed() || lacks_disk(view, outgoing))
+}
+
+fn position<'a>(now: Now, view: &'a View, source: &Applicant, gate: &Floodgate) -> Position<'a> {
+    let Applicant { intake, outgoing, spooled, read_frames, .. } = *source;
+    let pressure = &view.clock.pressure;
+    // Credit that is spent beyond the horizon waits for another source, which no refusal hurries.
+    let spooled_wait = if awaits_another(view, outgoing) { Duration::ZERO } else { spooled.waited };
+    Position {
+        sample: Sample {
+            at: now.uptime,
+            saved: view.clock.saved,
+            saved_frames: outgoing.saved_frames(),
+            read: intake.passed(),
+            read_frames,
+        },
+        unsaved_frames: outgoing.unsaved_frames() + spooled.frames + intake.frames(),
+        lag: outgoing.waited(now).max(spooled_wait).saturating_add(pressure.lag),
+        batch: ms(view.map.shape.tuning.batch_ms),
+        hot_shards: &pressure.hot_shards,
+        is_saturated: pressure.saturated,
+        refuses_flood: !gate.refused.is_empty(),
+        quiet_frames_per_s: pressure.quiet_frames_per_s,
+    }
+}

@@ -1,0 +1,168 @@
+//! A sample of a source's accepted packets that start state. It reads a few slices of each finished
+//! batch, so it adds nothing to the path of a frame.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+use seine_batch::{Cursor, Record};
+use seine_detect::{FloodKind, Traits};
+use seine_model::{SECOND, Time};
+
+use super::sightings::{Sightings, may_start_flow};
+use super::suspects::{self, Sample, Suspect};
+use crate::message::map::ShardId;
+
+/// The most state that the first packet of a flow causes under the built-in rules, less its payload.
+pub(super) const FLOW_BYTES: f64 = 200.0;
+/// One shard in this many is followed.
+const SHARDS_PER_FOLLOWED: u16 = 64;
+const FOLLOWED_FLOWS: usize = 256 << 10;
+const MOST_RECORDS: usize = 16_384;
+/// A flood between few hosts can miss those shards, but then it swells its own. So the starts of the
+/// largest slices are searched for a pair that has this many of their new flows.
+const LARGEST_SLICES: usize = 4;
+const FIRST_RECORDS: usize = 128;
+const BUSY_PAIR_FLOWS: usize = 32;
+/// It keeps this many samples if the longest span has them, and all of the shortest.
+const SAMPLES: usize = 512;
+const SHORTEST_SPAN: Time = SECOND / 4;
+const LONGEST_SPAN: Time = 4 * SECOND;
+
+pub struct Census {
+    pub(super) key: u64,
+    shards: u16,
+    sightings: Sightings,
+    rounds: VecDeque<Round>,
+}
+
+/// What one batch gave.
+struct Round {
+    span: Time,
+    frames: u64,
+    bytes: usize,
+    samples: Vec<Sample>,
+    /// What they stand for.
+    state_bytes: f64,
+}
+
+impl Census {
+    pub fn new(key: u64, shards: u16) -> Self {
+        Self {
+            key,
+            shards,
+            sightings: Sightings::new(key, FOLLOWED_FLOWS),
+            rounds: VecDeque::new(),
+        }
+    }
+
+    /// Takes a batch of so many frames.
+    pub fn add(
+        &mut self,
+        slices: &[(ShardId, u32)],
+        data: &Bytes,
+        frames: u64,
+        times: Range<Time>,
+    ) {
+        let (followed, mut start) = (self.shards.div_ceil(SHARDS_PER_FOLLOWED), 0);
+        let (mut samples, mut large) = (Vec::new(), Vec::new());
+        for &(shard, len) in slices {
+            let place = start..start + len as usize;
+            start = place.end;
+            if shard < followed {
+                let pairs = f64::from(self.shards) / f64::from(followed);
+                samples.extend(self.read(
+                    data.slice(place),
+                    MOST_RECORDS / usize::from(followed),
+                    pairs,
+                ));
+            } else if place.len() * usize::from(self.shards) > 2 * data.len() {
+                large.push(place);
+            }
+        }
+        large.sort_by_key(|place| Reverse(place.len()));
+        for place in large.into_iter().take(LARGEST_SLICES) {
+            let mut found = self.read(data.slice(place), FIRST_RECORDS, 1.0);
+            found.sort_by_key(|it| it.traits.addresses);
+            let pairs = found.chunk_by(|a, b| a.traits.addresses == b.traits.addresses);
+            samples.extend(pairs.filter(|pair| pair.len() >= BUSY_PAIR_FLOWS).flatten());
+        }
+        let step = (samples.len() / SAMPLES).max(1);
+        let kept = samples.into_iter().step_by(step);
+        let samples: Vec<_> =
+            kept.map(|it| Sample { packets: it.packets * step as f64, ..it }).collect();
+        // A file's first batch begins long before its first frame.
+        let first = samples.iter().map(|it| it.time.saturating_sub(SHORTEST_SPAN)).min();
+        let span = times.end.saturating_sub(times.start.max(first.unwrap_or(0)));
+        let state_bytes = samples.iter().map(Sample::weight).sum();
+        self.rounds.push_back(Round { span, frames, bytes: data.len(), samples, state_bytes });
+
+        let (mut span, mut count) = (0, 0);
+        let oldest = self.rounds.iter().rposition(|round| {
+            (span, count) = (round.span.saturating_add(span), count + round.samples.len().max(1));
+            span >= LONGEST_SPAN
+                || span >= SHORTEST_SPAN && count >= SAMPLES
+                || count >= 8 * SAMPLES
+        });
+        self.rounds.drain(..oldest.unwrap_or(0));
+    }
+
+    /// The first records stand for all of the slice, and each of its pairs for so many.
+    fn read(&mut self, slice: Bytes, most_records: usize, pairs: f64) -> Vec<Sample> {
+        let (mut cursor, mut record) = (Cursor::new(slice), Record::default());
+        let (mut samples, mut scratch) = (Vec::new(), Vec::new());
+        let (all_bytes, packets) = (cursor.unread_bytes(), 1.0);
+        for _ in 0..most_records {
+            if cursor.is_empty() || cursor.read(&mut record).is_err() {
+                break;
+            }
+            let (packet, time) = (&record.packet, record.packet.stamp.time);
+            if !record.has_packet || !may_start_flow(packet) {
+                continue;
+            }
+            let traits = Traits::of(packet);
+            let is_new = self.sightings.note(self.sightings.flow_of(packet), time, true);
+            // A running stream's bytes are read and gone, but those of a datagram can stay as they are.
+            let stays = is_new || matches!(traits.kind, FloodKind::Udp | FloodKind::Fragment);
+            let kept = if stays { cursor.payload(&record, &mut scratch).len() } else { 0 };
+            let bytes = kept as f64 + if is_new { FLOW_BYTES } else { 0.0 };
+            samples.extend((bytes > 0.0).then_some(Sample { traits, time, bytes, packets, pairs }));
+        }
+        let packets = all_bytes as f64 / (all_bytes - cursor.unread_bytes()).max(1) as f64;
+        samples.into_iter().map(|it| Sample { packets, ..it }).collect()
+    }
+
+    fn seconds(&self) -> f64 {
+        let span: f64 = self.rounds.iter().map(|round| round.span as f64).sum();
+        span.max(SHORTEST_SPAN as f64) / SECOND as f64
+    }
+
+    pub(super) fn frames_per_s(&self) -> f64 {
+        self.rounds.iter().map(|round| round.frames as f64).sum::<f64>() / self.seconds()
+    }
+
+    pub fn state_bytes_per_s(&self) -> f64 {
+        self.rounds.iter().map(|round| round.state_bytes).sum::<f64>() / self.seconds()
+    }
+
+    pub(super) fn journal_bytes_per_s(&self) -> f64 {
+        self.rounds.iter().map(|round| round.bytes as f64).sum::<f64>() / self.seconds()
+    }
+
+    /// The heaviest, of those that start at least this much state. Some samples may be `left_out`.
+    pub(super) fn suspects(
+        &self,
+        least_bytes_per_s: f64,
+        left_out: impl Fn(&Traits, Time) -> bool,
+    ) -> Vec<Suspect> {
+        let samples = self.rounds.iter().flat_map(|round| &round.samples);
+        if self.state_bytes_per_s() < least_bytes_per_s {
+            return Vec::new();
+        }
+        let samples = samples.filter(|it| !left_out(&it.traits, it.time));
+        let seconds = self.seconds();
+        let in_a_second = samples.map(|&it| Sample { packets: it.packets / seconds, ..it });
+        suspects::among(in_a_second.collect(), least_bytes_per_s)
+    }
+}

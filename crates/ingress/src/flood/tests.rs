@@ -1,0 +1,145 @@
+use fastrand::Rng;
+use seine_batch::{Encoder, Sharder};
+use seine_model::{Addr, Fragment, Stamp, proto, tcp};
+use seine_rules::{Program, RuleSet};
+
+use super::*;
+
+const VICTIM: Addr = Addr::v4(0xc613_0001);
+const SHORT: Means = Means {
+    room_bytes: Some(20 << 20),
+    spare_bytes: 0,
+    unapplied: 0,
+    is_short_of_time: false,
+    can_wait: false,
+    quiet_frames_per_s: 0,
+};
+
+fn syn(src: Addr, dst: Addr, rng: &mut Rng) -> Packet<'static> {
+    let (src_port, dst_port) = (rng.u16(1_024..), 443);
+    Packet { src, dst, src_port, dst_port, proto: proto::TCP, flags: tcp::SYN, ..Packet::default() }
+}
+
+fn anyone(rng: &mut Rng) -> Addr {
+    Addr::v4(rng.u32(..))
+}
+
+/// Offers 100,000 forged packets a second beside 5,000 new connections, for 4 s. Gives the prefixes
+/// that are then named, and the forged packets of the last second that were accepted.
+fn flood(means: Means, mut forge: impl FnMut(&mut Rng) -> Packet<'static>) -> (Vec<String>, usize) {
+    let (rng, program) = (&mut Rng::with_seed(1), Program::compile(&RuleSet::builtin()).unwrap());
+    let mut encoder = Encoder::new(Sharder::new(1, 256), program.needs());
+    let (mut census, mut gate, mut leaked) = (Census::new(1, 256), Floodgate::default(), 0);
+    for start in (0..40).map(|batch| batch * SECOND / 10) {
+        gate.review(&census, means, start);
+        for nth in 0..10_500 {
+            let (time, is_honest) = (start + nth * 9_000, nth % 21 == 0);
+            let packet = if is_honest {
+                syn(anyone(rng), Addr::v4(rng.u32(..16) << 20), rng)
+            } else {
+                forge(rng)
+            };
+            if gate.judge(&packet, time).is_refusal() {
+                assert!(!is_honest, "{:?}", gate.refused);
+            } else {
+                encoder.push(Stamp { time, source: 0, tie: 0 }, Some(&packet));
+                leaked += usize::from(!is_honest && time >= 3 * SECOND);
+            }
+        }
+        let (frames, batch) = (encoder.frames(), encoder.finish());
+        census.add(&batch.slices, &batch.data.into(), frames, start..start + SECOND / 10);
+    }
+    let mut named = Vec::from_iter(gate.refused.iter().map(|it| it.prefix().to_string()));
+    named.sort();
+    (named, leaked)
+}
+
+fn stopped(prefixes: &[&str]) -> (Vec<String>, usize) {
+    (prefixes.iter().map(|it| it.to_string()).collect(), 0)
+}
+
+#[test]
+fn nothing_is_refused_while_nothing_is_short() {
+    let ample = Means { spare_bytes: 1 << 30, ..SHORT };
+    assert_eq!(flood(ample, |rng| syn(anyone(rng), VICTIM, rng)), (Vec::new(), 100_000));
+}
+
+#[test]
+fn a_flood_is_refused_if_what_waits_of_it_will_fill_the_room() {
+    let waiting = Means { spare_bytes: 1 << 29, unapplied: 50 * SECOND, ..SHORT };
+    assert_eq!(flood(waiting, |rng| syn(anyone(rng), VICTIM, rng)), stopped(&["198.19.0.1/32"]));
+}
+
+#[test]
+fn victims_that_lie_apart_are_named_one_by_one() {
+    let victims = [Addr::v4(0x0a00_0007), Addr::v4(0x6440_0101), VICTIM];
+    let outcome = flood(SHORT, |rng| syn(anyone(rng), victims[rng.usize(..3)], rng));
+    assert_eq!(outcome, stopped(&["10.0.0.7/32", "100.64.1.1/32", "198.19.0.1/32"]));
+}
+
+#[test]
+fn a_flood_at_everyone_is_named_by_its_senders() {
+    let outcome = flood(SHORT, |rng| {
+        syn(Addr(0x2001_0db8 << 96 | rng.u128(..1 << 64)), Addr(rng.u128(1 << 125..2 << 125)), rng)
+    });
+    assert_eq!(outcome, stopped(&["2001:db8::/64"]));
+}
+
+#[test]
+fn a_flood_between_two_hosts_is_found_in_any_shard() {
+    for host in (1..4).map(Addr::v4) {
+        let forge = |rng: &mut Rng| Packet { dst_port: rng.u16(..), ..syn(host, VICTIM, rng) };
+        assert_eq!(flood(SHORT, forge), stopped(&["198.19.0.1/32"]));
+    }
+}
+
+#[test]
+fn repeating_each_forged_segment_does_not_get_a_flood_through() {
+    let (mut last, mut sent) = (Packet::default(), 0..);
+    let outcome = flood(SHORT, |rng| {
+        if sent.next().unwrap() % 5 == 0 {
+            last = Packet { flags: tcp::ACK, ..syn(anyone(rng), VICTIM, rng) };
+        }
+        last
+    });
+    assert_eq!(outcome, stopped(&["198.19.0.1/32"]));
+}
+
+#[test]
+fn a_flood_that_the_journal_would_take_whole_is_refused_unless_its_source_can_wait() {
+    let text = &*Vec::from_iter((0..1_400).map(|nth| b'a' + (nth * nth % 1_009 % 26) as u8)).leak();
+    let forge = |rng: &mut Rng| Packet {
+        flags: tcp::ACK,
+        dst_port: 21,
+        len: 1_400,
+        payload: text,
+        ..syn(anyone(rng), VICTIM, rng)
+    };
+    assert_eq!(flood(Means::default(), forge), stopped(&["198.19.0.1/32"]));
+    assert_eq!(flood(Means { can_wait: true, ..Means::default() }, forge), (Vec::new(), 100_000));
+}
+
+#[test]
+fn so_is_one_of_text_in_tcp_fragments_or_at_other_ports_that_are_read() {
+    let lines = (0..90).map(|nth| format!("USER name{nth:04}\r\n"));
+    let text = String::from_iter(lines).leak().as_bytes();
+    for (dst_port, is_fragment) in [(80, false), (25, false), (21, true)] {
+        let forge = |rng: &mut Rng| {
+            let fragment = Fragment { id: rng.u32(..1 << 16), offset_bytes: 1_400, more: false };
+            let (fragment, len) = (is_fragment.then_some(fragment), text.len() as u32);
+            let segment = Packet {
+                flags: tcp::ACK,
+                dst_port,
+                len,
+                payload: text,
+                ..syn(anyone(rng), VICTIM, rng)
+            };
+            if is_fragment {
+                Packet { fragment, src_port: 0, dst_port: 0, flags: 0, ..segment }
+            } else {
+                segment
+            }
+        };
+        assert_eq!(flood(Means::default(), forge), stopped(&["198.19.0.1/32"]), "{dst_port}");
+    }
+}

@@ -1,0 +1,262 @@
+//! A live source's spool, as a folder.
+
+use std::collections::{BTreeSet, HashMap};
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use crossbeam_channel::{Receiver, Sender};
+use seine_node::access::make_private_unsynced;
+use seine_node::driver::random;
+
+use crate::SpoolDisk;
+
+const SYNC_EVERY: Duration = Duration::from_millis(500);
+/// Ten minutes of 2 million packets a second, at several times the usual bytes for each.
+const DEFAULT_BYTES: u64 = 64 << 30;
+const LEAST_DEFAULT_BYTES: u64 = 64 << 20;
+
+pub(crate) struct SpoolFolder {
+    path: PathBuf,
+    locks: HashMap<String, File>,
+    /// How long the files that this process appends to must be.
+    lengths: HashMap<String, u64>,
+    /// The files to sync go to a thread, since the tap must be read meanwhile.
+    syncer: Option<(Sender<PathBuf>, JoinHandle<()>)>,
+}
+
+impl SpoolFolder {
+    /// The folder is made with its first file.
+    pub fn new(root: &Path, source: &str) -> Self {
+        Self::at(root.join(folder_name(source)))
+    }
+
+    /// No [`folder_name`] is like its own.
+    pub fn of_pipes(root: &Path) -> Self {
+        Self::at(root.join("all.pipes"))
+    }
+
+    fn at(path: PathBuf) -> Self {
+        Self { path, locks: HashMap::new(), lengths: HashMap::new(), syncer: None }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// One source's share of half the disk's room, counting what it holds already.
+    pub fn default_bytes(&self, sources: usize) -> u64 {
+        let files = fs::read_dir(&self.path).into_iter().flatten().flatten();
+        let held: u64 = files.filter_map(|file| Some(file.metadata().ok()?.len())).sum();
+        let disk =
+            self.path.ancestors().find_map(|it| rustix::fs::statvfs(Path::new(".").join(it)).ok());
+        let free = disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize);
+        ((free / sources as u64 + held) / 2).clamp(LEAST_DEFAULT_BYTES, DEFAULT_BYTES)
+    }
+
+    fn sync_soon(&mut self, path: PathBuf) -> io::Result<()> {
+        let (written, _) = self.syncer.get_or_insert_with(|| {
+            let (written, to_sync) = crossbeam_channel::unbounded();
+            (written, thread::spawn(move || sync_files(&to_sync)))
+        });
+        written.send(path).map_err(io::Error::other)
+    }
+
+    fn create(&mut self, name: &str) -> io::Result<File> {
+        // It may also have been deleted to make room.
+        for made in make_private_unsynced(&self.path.clone()).map_err(io::Error::other)? {
+            self.sync_soon(made.into())?;
+        }
+        File::options().create(true).append(true).mode(0o600).open(self.path.join(name))
+    }
+
+    /// A lock file that showed before it was locked would look like that of a dead process.
+    fn create_locked(&mut self, name: &str) -> io::Result<File> {
+        let unfinished = unfinished(name);
+        let (file, from) = (self.create(&unfinished)?, self.path.join(unfinished));
+        file.lock()?;
+        let linked = fs::hard_link(&from, self.path.join(name));
+        fs::remove_file(from).and(linked)?;
+        // It must also prove a death by loss of power.
+        self.sync_soon(self.path.join(name)).map(|()| file)
+    }
+
+    /// Only a lock that is left behind proves to the next ingress that this one is dead.
+    fn renew_deleted_locks(&mut self) -> io::Result<()> {
+        let is_deleted = |file: &File| file.metadata().is_ok_and(|file| file.nlink() == 0);
+        let deleted = self.locks.iter().filter(|(_, file)| is_deleted(file));
+        for name in Vec::from_iter(deleted.map(|(name, _)| name.clone())) {
+            let file = self.create_locked(&name)?;
+            self.locks.insert(name, file);
+        }
+        Ok(())
+    }
+}
+
+fn unfinished(name: &str) -> String {
+    format!(".{name}.{:x}", random())
+}
+
+/// A source's name may hold any character, and be as long as a folder's.
+pub(super) fn folder_name(source: &str) -> String {
+    let is_plain = |letter: &char| letter.is_ascii_alphanumeric() || "-_".contains(*letter);
+    let plain: String = source.chars().filter(is_plain).take(64).collect();
+    match plain == source && !source.is_empty() {
+        true => plain,
+        false => format!("{plain}.{:08x}", crc32fast::hash(source.as_bytes())),
+    }
+}
+
+fn sync_files(written: &Receiver<PathBuf>) {
+    while let Ok(first) = written.recv() {
+        let (mut paths, deadline) =
+            (BTreeSet::from([first]), std::time::Instant::now() + SYNC_EVERY);
+        paths.extend(std::iter::from_fn(|| written.recv_deadline(deadline).ok()));
+        for path in paths {
+            let synced = File::open(&path).and_then(|file| file.sync_data());
+            match synced.and_then(|()| seine_files::sync_name(&path)) {
+                // It has been sent and removed.
+                Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                    tracing::warn!(%error, path = %path.display(), "cannot sync the spool");
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+impl SpoolDisk for SpoolFolder {
+    fn list(&mut self) -> io::Result<Vec<String>> {
+        self.renew_deleted_locks()?;
+        let entries = match fs::read_dir(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries?,
+        };
+        let names = entries.map(|entry| Ok(entry?.file_name().into_string().ok()));
+        names.filter_map(Result::transpose).collect()
+    }
+
+    fn read(&mut self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        let mut file = File::open(self.path.join(name))?;
+        let left = file.metadata()?.len().saturating_sub(offset);
+        let mut bytes = vec![0; left.min(len as u64) as usize];
+        file.seek(SeekFrom::Start(offset))?;
+        file.read_exact(&mut bytes).map(|()| bytes)
+    }
+
+    fn append(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let mut file = self.create(name)?;
+        let length = file.metadata()?.len();
+        if self.lengths.remove(name).is_some_and(|left| left != length) {
+            return Err(io::Error::other(format!("{name} was deleted or changed")));
+        }
+        file.write_all(bytes)?;
+        self.lengths.insert(name.into(), length + bytes.len() as u64);
+        self.sync_soon(self.path.join(name))
+    }
+
+    fn replace(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let unfinished = self.path.join(unfinished(name));
+        let written = fs::write(&unfinished, bytes);
+        let renamed = written.and_then(|()| fs::rename(&unfinished, self.path.join(name)));
+        renamed.inspect_err(|_| drop(fs::remove_file(&unfinished)))?;
+        self.sync_soon(self.path.join(name))
+    }
+
+    fn remove(&mut self, name: &str) -> io::Result<()> {
+        let removed = fs::remove_file(self.path.join(name));
+        self.locks.remove(name);
+        self.lengths.remove(name);
+        removed
+    }
+
+    fn free_locks(&mut self) {
+        self.locks.clear();
+    }
+
+    fn try_lock(&mut self, name: &str) -> io::Result<bool> {
+        // The first try may have been answered too late.
+        if self.locks.contains_key(name) {
+            return Ok(true);
+        }
+        let file = match File::open(self.path.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => match self.create_locked(name)
+            {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return Ok(false),
+                created => created?,
+            },
+            opened => opened?,
+        };
+        match file.try_lock() {
+            // Its last holder may have removed it after it was opened here.
+            Ok(()) if file.metadata()?.nlink() == 0 => self.try_lock(name),
+            Ok(()) => Ok(self.locks.insert(name.into(), file).is_none()),
+            Err(TryLockError::WouldBlock) => Ok(false),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    }
+}
+
+impl Drop for SpoolFolder {
+    fn drop(&mut self) {
+        if let Some((written, syncer)) = self.syncer.take() {
+            drop(written);
+            let _ = syncer.join();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lock_is_never_seen_free_while_its_process_starts() {
+        let root = tempfile::tempdir().unwrap();
+        let [mut starting, mut running] = [(); 2].map(|()| SpoolFolder::new(root.path(), "eth1"));
+        thread::scope(|scope| {
+            let starts = scope
+                .spawn(|| (0..300).all(|number| starting.try_lock(&number.to_string()).unwrap()));
+            while !starts.is_finished() {
+                for name in running.list().unwrap().iter().filter(|name| !name.starts_with('.')) {
+                    assert!(!running.try_lock(name).unwrap(), "{name}");
+                }
+            }
+            assert!(starts.join().unwrap());
+        });
+    }
+
+    #[test]
+    fn a_file_that_was_deleted_takes_no_bytes_at_the_wrong_place() {
+        let root = tempfile::tempdir().unwrap();
+        let mut folder = SpoolFolder::new(root.path(), "eth1");
+        folder.append("first", b"header").unwrap();
+        fs::remove_dir_all(folder.path()).unwrap();
+        assert!(folder.append("first", b"chunk").is_err());
+        folder.append("second", b"header").unwrap();
+        folder.append("second", b", chunk").unwrap();
+        assert_eq!(folder.read("second", 0, 99).unwrap(), b"header, chunk");
+    }
+
+    #[test]
+    fn a_lock_outlasts_the_deletion_of_its_folder() {
+        let root = tempfile::tempdir().unwrap();
+        let [mut running, mut next] = [(); 2].map(|()| SpoolFolder::new(root.path(), "eth1"));
+        assert!(running.try_lock("lock").unwrap());
+        fs::remove_dir_all(running.path()).unwrap();
+        assert_eq!(running.list().unwrap(), ["lock"]);
+        assert!(!next.try_lock("lock").unwrap());
+        drop(running);
+        assert_eq!(next.list().unwrap(), ["lock"]);
+    }
+
+    #[test]
+    fn each_source_has_a_folder_of_its_own_inside_the_spool() {
+        let names = ["eth1", "eth1.100", "eth1100", "../x", "", "ü"].map(folder_name);
+        assert_eq!(BTreeSet::from(names.clone()).len(), names.len());
+        assert!(names.iter().all(|name| !name.contains('/') && name != ".."));
+    }
+}

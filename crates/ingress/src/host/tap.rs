@@ -1,0 +1,144 @@
+//! A live tap of this process, which can be started any number of times.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
+
+use seine_capture::Frames;
+use seine_encryption::Keyring;
+use seine_node::driver::{now, random};
+use seine_node::{Access, Error};
+
+use super::IngestOptions;
+use super::builds::CapturingBuilds;
+use super::machine::{machine, tap_threads};
+use super::neighbours::neighbours;
+use super::pending::Pending;
+use super::post::Post;
+use super::spool::SpoolFolder;
+use super::spool_place::{MovedSpool, default_root, former_root};
+use super::spool_thread::SpoolThread;
+use super::succession::Watch;
+use crate::{SourceIngress, SpoolDisk, TapIngress, TapOptions};
+
+/// A live tap, not yet opened.
+pub struct Interface {
+    pub source: String,
+    pub name: String,
+    pub open: Arc<Opener>,
+}
+
+/// It is told whether the source has been captured from that interface before.
+pub(super) type Opener = dyn Fn(bool) -> Result<Box<dyn Frames>, String> + Send + Sync;
+
+pub(super) struct LiveTap {
+    interface: Interface,
+    options: IngestOptions,
+    /// How many taps share the disk.
+    taps: usize,
+    root: PathBuf,
+    pub post: Pending<Post>,
+}
+
+type Opened = (Box<dyn SourceIngress>, Watch);
+
+fn advise(error: Error) -> Error {
+    Error::Other(format!("{error}; give the spool another place with --spool-dir"))
+}
+
+pub(super) fn spool_root(access: &Access, options: &IngestOptions) -> Result<PathBuf, Error> {
+    options.spool_dir.clone().map_or_else(|| default_root(access), Ok).map_err(advise)
+}
+
+impl LiveTap {
+    pub fn new(
+        interface: Interface,
+        taps: usize,
+        access: &Access,
+        options: &IngestOptions,
+    ) -> Result<Self, Error> {
+        let root = spool_root(access, options)?;
+        let (spools, source, name) =
+            (root.clone(), interface.source.clone(), interface.name.clone());
+        let post = Pending::start(move || Post::take(&spools, &source, &name).map_err(advise));
+        Ok(Self { interface, options: options.clone(), taps, root, post })
+    }
+
+    pub fn source(&self) -> &str {
+        &self.interface.source
+    }
+
+    /// Starts to capture. The cluster hears of it only once it is driven.
+    pub fn open(&self, access: &Access) -> Result<Opened, Error> {
+        let keys = keys(access)?;
+        let former =
+            former_root(access, self.source()).filter(|_| self.options.spool_dir.is_none());
+        let builds = self.join_builds(former.clone());
+        let folder = || SpoolFolder::new(&self.root, self.source());
+        let spool_bytes =
+            self.options.spool_bytes.unwrap_or_else(|| folder().default_bytes(self.taps));
+        let disk = || -> Box<dyn SpoolDisk> {
+            match &former {
+                Some(former) => Box::new(MovedSpool::new(folder(), former, self.source())),
+                None => Box::new(folder()),
+            }
+        };
+        let spool = Box::new(SpoolThread::new(disk(), disk()));
+        let standby = self.options.standby;
+        let options = TapOptions {
+            source: self.source().into(),
+            seeds: access.seeds.clone(),
+            nonce: random(),
+            standby,
+            patient: self.options.wait,
+            spool_bytes,
+            // The default sizes of several processes overbook a disk, and none can make another give way.
+            whole_frame_bytes: self.options.spool_bytes.unwrap_or(spool_bytes / 4),
+            machine: machine(),
+            neighbours: neighbours(),
+            threads: tap_threads(),
+        };
+        let open = || {
+            self.post.wait().and(builds.wait()).map_err(|error| error.to_string())?;
+            let is_known = self.post.with(|post| post.has_captured()) == Some(true);
+            Ok(((self.interface.open)(is_known)?, now()))
+        };
+        let tap = TapIngress::new(options, (spool, keys), open);
+        // If the folder is at fault, this says more.
+        self.post.wait()?;
+        let tap = tap.map_err(Error::Other)?;
+        let is_dropped = self.options.dropped_taps.contains(&self.interface.source);
+        Ok((Box::new(tap), Watch::new(self.source().into(), standby, is_dropped, builds)))
+    }
+
+    fn join_builds(&self, former: Option<PathBuf>) -> Pending<CapturingBuilds> {
+        let (root, source, standby) =
+            (self.root.clone(), self.source().to_owned(), self.options.standby);
+        Pending::start(move || {
+            let mut builds = CapturingBuilds::join(&root, &source, standby)?;
+            if let Some(former) = former {
+                builds.also_show_in(CapturingBuilds::join(&former, &source, standby)?);
+            }
+            Ok(builds)
+        })
+    }
+}
+
+pub(super) fn keys(access: &Access) -> Result<Keyring, Error> {
+    Keyring::load_or_create(&access.dir).map_err(|error| Error::Other(error.to_string()))
+}
+
+/// Opens all or none, so that a process which cannot start takes no source from one that runs.
+pub(super) fn open_all(taps: &[LiveTap], access: &Access) -> Result<Vec<Opened>, Error> {
+    // Only one may make the first key.
+    taps.first().map(|_| keys(access)).transpose()?;
+    let opened: Vec<_> = thread::scope(|scope| {
+        let opening = Vec::from_iter(taps.iter().map(|tap| scope.spawn(|| tap.open(access))));
+        opening
+            .into_iter()
+            .map(|thread| thread.join().expect("a panic aborts"))
+            .collect::<Result<_, _>>()
+    })?;
+    taps.iter().for_each(|tap| _ = tap.post.with(|post| post.note_capture()));
+    Ok(opened)
+}

@@ -1,0 +1,317 @@
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use seine_capture::{Counters, Frame, Frames, Next, ReadError};
+use seine_model::SECOND;
+
+use super::*;
+use crate::actor::Now;
+use crate::admission::Permit;
+use crate::live::clock::{Machine, TapClock};
+use crate::live::recorder::Recorder;
+use crate::message::map::Map;
+
+const MS: Time = SECOND / 1_000;
+/// The old capture's mark, after the wire's start.
+const MARK_AT: Time = 8 * SECOND;
+const EPOCH: Time = 1_000_000 * SECOND;
+
+/// Each frame's time and content.
+type Wire = Vec<(Time, u32)>;
+
+fn wire(apart: Time, content: impl Fn(u32) -> u32) -> Wire {
+    (0..)
+        .map(|n| (Time::from(n) * apart + 7, content(n)))
+        .take_while(|it| it.0 < 14 * SECOND)
+        .collect()
+}
+
+fn delayed(wire: &Wire, delay: Time) -> Wire {
+    wire.iter().map(|&(time, content)| (time + delay, content)).collect()
+}
+
+struct Ring(VecDeque<(Time, u32)>, [u8; 8], Counters);
+
+impl Frames for Ring {
+    fn next(&mut self) -> Result<Next<'_>, ReadError> {
+        let Some((time, content)) = self.0.pop_front() else { return Ok(Next::Idle) };
+        self.1 = u64::from(content).to_le_bytes();
+        let time = EPOCH + time;
+        Ok(Next::Frame(Frame { time, link: 1, data: &self.1, wire_len: 8, next_time: None }))
+    }
+
+    fn counters(&mut self) -> Option<Counters> {
+        Some(self.2)
+    }
+}
+
+/// The chunks of a capture of one interface for a span of time.
+fn capture(wire: &Wire, series: u64, span: Range<Time>) -> Vec<Chunk> {
+    let seen_before = wire.partition_point(|frame| frame.0 < span.start) as i64;
+    let frames = wire.iter().copied().filter(|frame| span.contains(&frame.0)).collect();
+    let counters = Counters { series, port: series, seen_before, ..Counters::default() };
+    let ring = Ring(frames, [0; 8], Counters { is_up: true, ..counters });
+    let mut clock = TapClock::new(Now { uptime: Duration::ZERO, wall: EPOCH }, Machine::default());
+    let [since, now] = [span.start, span.end + SECOND / 10].map(Duration::from_nanos);
+    let mut recorder =
+        Recorder::new(1, Box::new(ring), &Map::guessed(), &clock, since, Default::default())
+            .unwrap();
+    while !recorder.is_idle {
+        recorder.read(&mut clock, now, Permit::all(1 << 20), 0);
+    }
+    recorder.take_chunks(0)
+}
+
+/// The seam in a capture on interface `series`, the old one's being 0, and how many frames that
+/// old one had.
+fn seam(theirs: &Wire, ours: &Wire, series: u64, span: Range<Time>) -> (Seam, usize) {
+    let mark = capture(theirs, 0, 0..MARK_AT).pop().unwrap().tap.mark;
+    let chunks = capture(ours, series, span.clone());
+    let window = Window { chunks, span: EPOCH + span.start..EPOCH + span.end, grows: true };
+    (window.seam(&mark).unwrap().0, theirs.partition_point(|frame| frame.0 < MARK_AT))
+}
+
+#[track_caller]
+fn assert_whole(theirs: &Wire, ours: &Wire, series: u64) {
+    let (seam, had) = seam(theirs, ours, series, 0..16 * SECOND);
+    let Seam::Whole(settled) = seam else { panic!("{seam:?}") };
+    let new = ours.iter().enumerate().filter(|(place, _)| !settled.has(*place));
+    let sorted = |frames: Vec<&(Time, u32)>| {
+        let mut contents: Vec<_> = frames.iter().map(|frame| frame.1).collect();
+        contents.sort_unstable();
+        contents
+    };
+    let joined = theirs[..had].iter().chain(new.map(|(_, frame)| frame)).collect();
+    assert!(sorted(joined) == sorted(theirs.iter().collect()), "{settled:?} after {had}");
+}
+
+#[test]
+fn one_unique_frame_among_repeats_ties_two_copies_together() {
+    for period in [1, 3, 700] {
+        let wire = wire(MS, |n| if n == 5_000 { u32::MAX } else { n % period });
+        for delay in [0, 3 * MS + 1, 300 * MS, 2 * SECOND] {
+            assert_whole(&wire, &delayed(&wire, delay), 1);
+            assert_whole(&delayed(&wire, delay), &wire, 1);
+        }
+    }
+}
+
+#[test]
+fn equal_frames_that_a_copy_has_left_out_are_a_gap_and_none_is_doubled() {
+    for (period, left_out) in [(1, 20), (1, 900), (3, 300)] {
+        let theirs = wire(MS, |n| if n == 5_000 { u32::MAX } else { n % period });
+        let mut ours = delayed(&theirs, 300 * MS);
+        ours.drain(6_000..6_000 + left_out);
+        let (seam, had) = seam(&theirs, &ours, 1, 0..16 * SECOND);
+        let Seam::Gap(settled, until) = seam else { panic!("{seam:?}") };
+        assert_eq!((settled.end, until), (had, EPOCH + ours[had - 1].0));
+    }
+}
+
+#[test]
+fn an_interface_whose_count_begins_anew_is_still_the_same_one() {
+    let wire = wire(MS, |_| 7);
+    let mark = capture(&wire, 0, 0..MARK_AT).pop().unwrap().tap.mark;
+    let seam = |span: Range<Time>, is_down_at: Time| {
+        let mut chunks = capture(&wire, 1, span.clone());
+        for chunk in &mut chunks {
+            chunk.tap.mark.link_down = chunk.reaches_into(is_down_at..is_down_at + 1);
+            chunk.tap.mark.port = mark.port;
+        }
+        let window = Window { chunks, span: EPOCH + span.start..EPOCH + span.end, grows: true };
+        window.seam(&mark).unwrap().0
+    };
+    let settled = |end| Settled { end, swapped: Vec::new() };
+    assert_eq!(seam(0..14 * SECOND, 0), Seam::Whole(settled(8_000)));
+    assert_eq!(seam(0..14 * SECOND, mark.until - 1), Seam::Gap(settled(8_000), mark.until));
+    let restart = MARK_AT + 300 * MS;
+    assert_eq!(seam(restart..14 * SECOND, 0), Seam::Gap(settled(0), EPOCH + restart));
+}
+
+#[test]
+fn a_busy_tap_is_whole_though_few_of_its_frames_are_followed() {
+    let wire = wire(MS / 40, |n| n);
+    assert_whole(&wire, &delayed(&wire, 700 * MS), 1);
+}
+
+#[test]
+fn frames_that_recur_just_after_the_mark_are_not_relied_on() {
+    let wire = wire(MS, |n| if (8_000..8_100).contains(&n) { n - 100 } else { n });
+    assert_whole(&wire, &delayed(&wire, 100 * MS), 1);
+    assert_whole(&wire, &wire, 1);
+}
+
+/// At the mark the loop is in its first round, so its frames all seem unique, and few are listed.
+#[test]
+fn a_loop_that_has_just_begun_is_placed_by_its_first_round() {
+    let with_unique = |place| {
+        let mut wire = wire(4 * MS, |n| if n == place { u32::MAX } else { n % 40 });
+        wire.split_off(1_970)
+    };
+    let [newest, older] = [1_999, 1_980].map(with_unique);
+    assert!(matches!(seam(&newest, &newest, 1, 0..16 * SECOND).0, Seam::Whole(_)));
+    for delay in [0, 300 * MS, 2 * SECOND] {
+        assert_whole(&older, &delayed(&older, delay), 1);
+    }
+}
+
+#[test]
+fn the_first_round_of_a_loop_does_not_push_an_old_unique_frame_out() {
+    let mut wire = wire(4 * MS, |n| n % 40).split_off(1_470);
+    wire.insert(0, (SECOND, u32::MAX));
+    assert_whole(&wire, &delayed(&wire, 300 * MS), 1);
+}
+
+#[test]
+fn neighbours_may_come_in_another_order() {
+    let (theirs, rng) = (wire(10 * MS, |n| n), &mut fastrand::Rng::with_seed(1));
+    for round in 0..200 {
+        let mut order = Vec::from_iter(0..theirs.len() as u32);
+        order[rng.usize(..4)..].chunks_mut(4).for_each(|near| rng.shuffle(near));
+        assert_whole(
+            &theirs,
+            &wire(10 * MS, |n| order.get(n as usize).copied().unwrap_or(0)),
+            round % 2,
+        );
+    }
+}
+
+#[test]
+fn without_a_unique_frame_another_copy_starts_where_it_is_surely_later() {
+    let wire = wire(MS, |n| n % 50);
+    for delay in [0, 50 * MS, 2 * SECOND] {
+        let (seam, had) = seam(&wire, &delayed(&wire, delay), 1, 0..16 * SECOND);
+        let Seam::Gap(settled, until) = seam else { panic!("{seam:?}") };
+        assert!(settled.end >= had && until <= EPOCH + MARK_AT + FAR, "{settled:?}");
+    }
+}
+
+#[test]
+fn one_interface_is_whole_even_if_all_its_frames_are_alike() {
+    let wire = wire(MS / 10, |_| 7);
+    assert_whole(&wire, &wire, 0);
+}
+
+/// A capture that ends puts its mark a nanosecond after its last frame.
+#[test]
+fn one_interface_is_whole_though_its_captures_date_the_boot_a_little_apart() {
+    for period in [1, 16, 17] {
+        let wire = Wire::from_iter((0..200).map(|n| (Time::from(n) * 1_000 + 7, n % period)));
+        let mut mark = capture(&wire[..100].to_vec(), 0, 0..SECOND).pop().unwrap().tap.mark;
+        mark.until = mark.tail_time + 1;
+        let chunks = capture(&wire, 0, 0..SECOND);
+        let window = Window { chunks, span: EPOCH..EPOCH + SECOND, grows: true };
+        for error in [-3_000, -40, 0, 40, 3_000] {
+            let boot = mark.boot.map(|boot| Boot { at: boot.at + error, ..boot });
+            let (seam, _) = window.seam(&TapMark { boot, ..mark.clone() }).unwrap();
+            let settled = Settled { end: 100, swapped: Vec::new() };
+            assert_eq!(seam, Seam::Whole(settled), "{period} kinds of frame, {error} ns");
+        }
+    }
+}
+
+#[test]
+fn one_interface_is_whole_though_its_captures_stamp_apart_or_hold_a_frame_up() {
+    let theirs = wire(MS / 5, |n| n);
+    let last = (MARK_AT * 5 / MS) as usize - 1;
+    for frames in 0..40 {
+        let late = delayed(&theirs, frames as Time * MS / 5);
+        assert_whole(&theirs, &late, 0);
+        assert_whole(&late, &theirs, 0);
+        let mut ours = theirs.clone();
+        ours[last - 3..=last + frames].rotate_left(1);
+        assert_whole(&theirs, &ours, 0);
+    }
+}
+
+/// A processor stalls between the two captures' programs, from before the tail until after the mark.
+#[test]
+fn a_frame_that_one_capture_gets_long_after_the_other_counts_once() {
+    let (prompt, last) = (wire(MS / 5, |n| n), (MARK_AT * 5 / MS) as u32 - 1);
+    let stalled = wire(MS / 5, |n| match n {
+        _ if n == last + 20 => last - 40,
+        _ if (last - 40..last + 20).contains(&n) => n + 1,
+        _ => n,
+    });
+    assert_whole(&stalled, &prompt, 0);
+    assert_whole(&prompt, &stalled, 0);
+}
+
+/// Either capture gets the first of these frames after all the others.
+fn assert_whole_after_a_stall(places: Range<usize>) {
+    let prompt = wire(MS, |n| n);
+    let mut order = Vec::from_iter(0..=prompt.len() as u32);
+    order[places].rotate_left(1);
+    let stalled = wire(MS, |n| order[n as usize]);
+    assert_whole(&stalled, &prompt, 0);
+    assert_whole(&prompt, &stalled, 0);
+}
+
+#[test]
+fn one_interface_is_whole_wherever_either_capture_holds_a_frame_up() {
+    let rng = &mut fastrand::Rng::with_seed(1);
+    for _ in 0..100 {
+        let from = rng.usize(7_500..8_000);
+        assert_whole_after_a_stall(from..from + rng.usize(2..190));
+    }
+}
+
+#[test]
+#[should_panic(expected = "Settled")]
+fn known_issue_a_frame_that_is_held_up_beyond_the_marks_sums_is_doubled_or_lost() {
+    assert_whole_after_a_stall(7_500..8_200);
+}
+
+#[test]
+fn a_restart_after_a_pause_takes_no_twin_for_the_last_frame() {
+    let wire = vec![(MARK_AT - MS, 7), (MARK_AT + 20 * MS, 7)];
+    assert_eq!(
+        seam(&wire, &wire, 0, MARK_AT + 10 * MS..10 * SECOND).0,
+        Seam::Gap(Settled::default(), EPOCH + MARK_AT + 10 * MS)
+    );
+}
+
+#[test]
+fn equal_frames_are_not_taken_for_swapped_where_a_ring_has_dropped_the_last_ones() {
+    let theirs = wire(MS, |n| if (7_980..7_990).contains(&n) { 7_980 } else { n });
+    let mut ours = theirs.clone();
+    ours.drain(7_997..8_000);
+    let mark = capture(&theirs, 0, 0..MARK_AT).pop().unwrap().tap.mark;
+    let mut chunks = capture(&ours, 0, 0..14 * SECOND);
+    let after_the_mark = chunks.iter_mut().find(|it| it.outline.until > EPOCH + MARK_AT);
+    after_the_mark.unwrap().tap.mark.unlisted_from = Some(EPOCH + MARK_AT);
+    let window = Window { chunks, span: EPOCH..EPOCH + 14 * SECOND, grows: true };
+    let (Seam::Whole(settled) | Seam::Gap(settled, _)) = window.seam(&mark).unwrap().0 else {
+        panic!("it must go on")
+    };
+    assert!((0..7_997).all(|place| settled.has(place)), "{settled:?}");
+}
+
+#[test]
+fn a_late_copy_is_as_late_as_most_of_its_frames() {
+    let theirs = wire(10 * MS, |n| n);
+    let mut ours = delayed(&theirs, 300 * MS);
+    ours[799].0 += 9 * MS;
+    let mark = capture(&theirs, 0, 0..MARK_AT).pop().unwrap().tap.mark;
+    let chunks = capture(&ours, 1, 0..14 * SECOND);
+    let window = Window { chunks, span: EPOCH..EPOCH + 14 * SECOND, grows: true };
+    assert_eq!(window.lag(&mark), Some(300 * MS as i64));
+}
+
+#[test]
+fn a_capture_that_began_after_a_frame_does_not_take_its_twin_for_it() {
+    let wire = wire(MS, |n| u32::from(n == 7_900 || n == 8_900));
+    let (seam, _) = seam(&wire, &wire, 1, MARK_AT + 100 * MS..14 * SECOND);
+    assert!(matches!(seam, Seam::Gap(..)), "{seam:?}");
+}
+
+#[test]
+fn a_long_silence_is_whole_at_once_and_a_sure_gap_holds_no_time_back() {
+    let soon = 0..MARK_AT + 200 * MS;
+    let silent = vec![(SECOND, 7), (2 * SECOND, 7), (MARK_AT + MS, 7)];
+    let settled = Settled { end: 2, swapped: Vec::new() };
+    assert_eq!(seam(&silent, &silent, 1, soon.clone()).0, Seam::Whole(settled));
+    let beats = wire(SECOND / 2, |_| 7);
+    let passed = EPOCH + soon.end;
+    assert_eq!(seam(&beats, &beats, 1, soon).0, Seam::Unknown { passed, is_gap: true });
+}

@@ -1,0 +1,244 @@
+//! When a stream tries to append, and when it makes way for another.
+//!
+//! The journal decides who wins, so all of this only saves work and seams. A wrong guess here costs
+//! time, and never a frame.
+
+use std::time::Duration;
+
+use seine_model::{SECOND, Time};
+
+use super::TapIngress;
+use super::dating::LONGEST_LEAD;
+use super::writer::Writer;
+use crate::actor::Now;
+use crate::admission::{self, Admission};
+use crate::message::journal::Query;
+use crate::message::ledger::{Ledger, Line, Verdict};
+use crate::message::streams::{Stream, Turn};
+use crate::message::tap::{CaptureId, FAR, NEAR, OVERLAP, Stance, TAPS_RETURN_WITHIN};
+use crate::message::tuning::ms;
+use crate::message::wire::pack;
+use crate::timing;
+use crate::{IngressError, IngressTag};
+
+/// Any stream tries once the journal has taken nothing for this long.
+const TRY_AFTER: Duration = ms(timing::INGRESS_SILENT);
+/// The other's copy of the mirror may be this much later.
+const MAKES_WAY_FOR: Duration = Duration::from_nanos(FAR + SECOND / 2);
+/// After a stream has not taken the turn that it was offered.
+const OFFER_AGAIN_AFTER: Duration = Duration::from_nanos(OVERLAP);
+/// A journal that has not answered for this long may be out of reach.
+const JOURNAL_ANSWERS_WITHIN: Duration = ms(1_000);
+/// A batch that was ahead of the keepers' time is sent again after this.
+const AHEAD_WAITS: Duration = ms(100);
+
+#[derive(Default)]
+pub(super) struct Turns {
+    taken: u64,
+    /// Since when the journal has taken no batch though it could have.
+    pub stands_since: Duration,
+    /// Since when calls to the journal have been open with none answered.
+    pub journal_silent_since: Option<Duration>,
+    pub asked_at: Duration,
+    /// The stream for which it sends nothing more, and until when.
+    pub makes_way: Option<(CaptureId, Duration)>,
+    offers_from: Duration,
+}
+
+impl TapIngress {
+    pub(super) fn stance(&self, now: Now) -> Stance {
+        let recorder = self.recorder.as_deref().filter(|_| self.knows_its_frames());
+        let silent_since = self.turns.journal_silent_since;
+        let is_cut = silent_since.is_some_and(|at| now.uptime - at >= JOURNAL_ANSWERS_WITHIN);
+        let had_room = self.short_at.map_or(0, |at| self.clock.time_at(at) + SECOND);
+        let whole = recorder.map(|it| it.losses().link_up_since().max(it.since() + NEAR));
+        let idle = self.writer.as_ref().filter(|writer| writer.outgoing.is_settled());
+        let lacks_credit = |(it, view): (&Writer, _)| !admission::may_send(view, &it.outgoing);
+        Stance {
+            is_standby: self.options.standby,
+            is_leaving: self.leaving.is_some() || self.farewell.is_some(),
+            capturing_since: recorder.map(|recorder| recorder.since() + NEAR),
+            whole_since: (whole.filter(|since| *since < Time::MAX && !is_cut))
+                .map(|since| since.max(had_room)),
+            is_held: now.uptime < self.hold_until
+                || idle.zip(self.control.view.as_ref()).is_some_and(lacks_credit),
+            makes_way_for: idle.and(self.turns.makes_way).map(|(other, _)| other),
+        }
+    }
+
+    /// The open streams that control hears, but for its own.
+    pub(super) fn peers(&self) -> impl Iterator<Item = (CaptureId, &Stream, &Stance)> {
+        let heard = self.news.peers.iter();
+        heard.filter_map(|(id, stance)| Some((*id, self.line.streams.open.get(id)?, stance)))
+    }
+
+    pub(super) fn is_appender(&self) -> bool {
+        self.writer.as_ref().is_some_and(|writer| self.line.streams.turn == Some(writer.turn))
+    }
+
+    pub(super) fn appends_own_frames(&self) -> bool {
+        self.is_appender() && self.writer.as_ref().is_some_and(|it| it.capture() == self.id)
+    }
+
+    pub(super) fn tend_turn(&mut self, now: Now) {
+        let is_calling = self.calls.any(|tag| tag.is_for_journal());
+        let silent_since = &mut self.turns.journal_silent_since;
+        *silent_since = is_calling.then(|| silent_since.unwrap_or(now.uptime));
+        if self.peers().any(|(.., stance)| stance.is_held) {
+            self.turns.stands_since = now.uptime;
+        }
+        let is_outrun = |Writer { outgoing, .. }: &Writer| {
+            outgoing.is_settled()
+                && (outgoing.ledger().progress.next_batch < self.line.next_batch || !self.is_open())
+        };
+        if self.writer.as_ref().is_some_and(is_outrun) {
+            self.end_turn();
+        }
+        if self.is_appender() {
+            self.consider_making_way(now);
+        } else if self.writer.is_none() && self.should_try(now) {
+            self.ask_for_ledger(now);
+        }
+    }
+
+    pub(super) fn ask_for_ledger(&mut self, now: Now) {
+        if let Some((journal, session)) = self.journal()
+            && !self.calls.any(|tag| *tag == IngressTag::Ledger)
+        {
+            let query = Query::Ledger { source: session.source, session: session.number };
+            self.calls.query(journal, pack(&query), IngressTag::Ledger);
+            self.turns.asked_at = now.uptime;
+        }
+    }
+
+    fn should_try(&self, now: Now) -> bool {
+        let Line { mark, ref streams, .. } = self.line;
+        let own_from = self.lacks_until.max(mark);
+        let has_frames = mark > 0 && self.spool.oldest_after(own_from).is_some();
+        let is_as_good = |it: &Stream| !has_frames || it.holds_from(mark) <= own_from;
+        let is_anothers = match streams.appender() {
+            Some((id, stream)) => {
+                let stance = self.news.peers.get(&id);
+                id != self.id
+                    && is_as_good(stream)
+                    && stance.is_none_or(|it| it.makes_way_for != Some(self.id))
+            }
+            None if mark == 0 => self.options.standby,
+            // What an ended stream has left needs no seam, so whoever holds that goes first.
+            None if streams.turn.is_some_and(|it| self.spool.holds(it.stream, mark)) => false,
+            None => self.peers().any(|(id, stream, _)| {
+                is_as_good(stream)
+                    && (self.options.standby && !stream.seat.is_standby
+                        || streams.turn.is_some_and(|it| it.stream == id))
+            }),
+        };
+        let has_stood = self.is_in_touch(now) && now.uptime - self.turns.stands_since >= TRY_AFTER;
+        self.is_open() && self.knows_its_frames() && (!is_anothers || has_stood)
+    }
+
+    /// Whether that one was started to take this one's place.
+    pub(super) fn is_replaced_by(&self, stream: &Stream, stance: &Stance) -> bool {
+        let shares_folder = stream.seat.folder.is_some_and(|it| self.spool.folder.is_named(it));
+        let since = self.recorder.as_ref().map(|recorder| recorder.since() + NEAR);
+        !(self.options.standby || stance.is_standby || stance.is_leaving)
+            && (shares_folder || self.expects_successor)
+            && since.is_some()
+            && stance.capturing_since > since
+    }
+
+    fn consider_making_way(&mut self, now: Now) {
+        let sent = self.writer.as_ref().map_or(0, Writer::until);
+        let is_ready = |stream: &Stream, stance: &Stance| {
+            // Another copy of the mirror may be earlier or later, and no frame tells which until then.
+            let overlap = if stream.seat.port == self.seat.port { 0 } else { OVERLAP };
+            stream.lacks_until <= sent
+                && stance.whole_since.is_some_and(|since| since.saturating_add(overlap) <= sent)
+        };
+        let is_better = |stream: &Stream, stance: &Stance| {
+            !stance.is_leaving
+                && (self.leaving.is_some()
+                    || self.options.standby && !stance.is_standby
+                    || self.is_replaced_by(stream, stance))
+        };
+        let able =
+            self.peers().filter(|(_, it, stance)| is_ready(it, stance) && is_better(it, stance));
+        let best = able.max_by_key(|(_, it, stance)| {
+            (!stance.is_standby, it.seat.port == self.seat.port, stance.capturing_since)
+        });
+        let (best, turns) = (best.map(|(id, ..)| id), &mut self.turns);
+        match turns.makes_way {
+            Some((_, until)) if best.is_none() || now.uptime >= until => {
+                (turns.makes_way, turns.offers_from) = (None, now.uptime + OFFER_AGAIN_AFTER);
+            }
+            None if now.uptime >= turns.offers_from => {
+                turns.makes_way = best.map(|id| (id, now.uptime + MAKES_WAY_FOR));
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn hear_ledger(&mut self, now: Now, ledger: Ledger) {
+        self.hear_line(now, ledger.progress.line());
+        // The journal itself was away, so the last appender is only now getting through.
+        if now.uptime - self.turns.asked_at >= JOURNAL_ANSWERS_WITHIN && self.has_heard_appender() {
+            self.turns.stands_since = now.uptime;
+        }
+        let is_its_session = self.session.is_some_and(|it| it.number == ledger.progress.session);
+        if self.farewell.is_some() && !self.is_open() {
+            self.end_turn();
+            self.ledger = Some(ledger);
+        } else if is_its_session && self.should_try(now) {
+            let oldest = self.spool.oldest_after(self.line.mark).unwrap_or(Time::MAX);
+            let has_backlog = oldest.saturating_add(SECOND) < self.clock.time_at(now.uptime);
+            if std::mem::take(&mut self.has_opened) && has_backlog {
+                self.hold_until = now.uptime + TAPS_RETURN_WITHIN;
+            }
+            self.turns.taken += 1;
+            let first_batch = ledger.progress.next_batch;
+            let turn = Turn { stream: self.id, number: self.turns.taken, first_batch };
+            (self.admission, self.refused_frames) = (Admission::default(), 0);
+            self.writer = self.session.map(|session| Writer::new(session, turn, ledger));
+            self.count_unsent();
+        }
+    }
+
+    fn has_heard_appender(&self) -> bool {
+        self.line.streams.appender().is_some_and(|(id, _)| self.news.peers.contains_key(&id))
+    }
+
+    pub(super) fn hear_verdict(
+        &mut self,
+        now: Now,
+        number: u64,
+        (verdict, line): (Verdict, Line),
+    ) -> Result<(), IngressError> {
+        self.hear_line(now, line);
+        let Some(Writer { outgoing, .. }) = &mut self.writer else { return Ok(()) };
+        match verdict {
+            Verdict::Accepted => outgoing.accept_through(number),
+            Verdict::TooEarly => outgoing.fill_in_before(number, &mut self.calls)?,
+            Verdict::Ahead => {
+                outgoing.send_again(&mut self.calls);
+                self.hold_until = now.uptime + AHEAD_WAITS;
+                let present = self.control.view.as_ref().and_then(|view| view.clock.time);
+                // A journal's time is as old as control's last word, and so is this.
+                let present = present.filter(|_| self.is_in_touch(now));
+                let next = self.spool.oldest_after(self.settled.0);
+                if present.is_some_and(|it| next > Some(it.sent.saturating_add(LONGEST_LEAD))) {
+                    return Err(IngressError::Ahead);
+                }
+            }
+            Verdict::Sealed(_) | Verdict::Fenced => self.end_turn(),
+        }
+        Ok(())
+    }
+
+    pub(super) fn end_turn(&mut self) {
+        self.calls.cancel(|tag| matches!(tag, IngressTag::Append(_)));
+        (self.turns.makes_way, self.unsent_frames) = (None, 0);
+        if let Some(writer) = self.writer.take().filter(Writer::has_appended) {
+            self.own_refusals += writer.refusals();
+            self.ledger = Some(writer.outgoing.into_ledger());
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! A large table builds its next index by degrees, since all alerts would wait while it did so at once.
+//! Until that has caught up, only the old one is searched.
+
+use super::Table;
+use super::index::Index;
+use super::log::Place;
+
+/// Fewer are indexed in about 0.1 s, and then two indexes never take memory at once. Tests meet both ways.
+const LEAST_RECORDS: usize = if cfg!(test) { 20 } else { 4 << 20 };
+/// It begins when the old one has room for one more record in this many.
+const HEAD_START: usize = 8;
+/// So it catches up in half of that room.
+const INDEXED_PER_NEW_CHUNK: usize = 2 * (HEAD_START + 1);
+
+pub(super) struct NextIndex {
+    pub index: Index,
+    /// It has the records before this place, which starts a chunk.
+    pub end: Place,
+}
+
+impl Table {
+    /// Takes the next step, just after an empty chunk has been added.
+    #[cold]
+    pub(super) fn grow_index(&mut self) {
+        let (soon, floor) = (self.log.records + self.log.records / HEAD_START, self.log.floor());
+        let mut next = match self.next_index.take() {
+            Some(next) => next,
+            None if self.log.records < LEAST_RECORDS || !self.index.is_full(soon) => return,
+            None => Box::new(NextIndex { index: self.empty_index(soon), end: floor }),
+        };
+        let (first, newest) =
+            (self.log.locate(next.end.max(floor)).chunk, self.log.chunks.len() - 1);
+        let end = newest.min(first + INDEXED_PER_NEW_CHUNK);
+        self.fill(&mut next.index, first..end);
+        next.end = self.log.place(end, 0);
+        match end == newest {
+            true => self.index = next.index,
+            false => self.next_index = Some(next),
+        }
+    }
+
+    pub(super) fn empty_index(&self, records: usize) -> Index {
+        let newest = self.log.chunks.iter().rev().find_map(|chunk| chunk.records().next());
+        let luck = newest.map_or(0, |(_, record)| self.hasher.key(record.key()).hash as u8);
+        Index::for_records(records, luck)
+    }
+
+    pub(super) fn fill(&self, index: &mut Index, chunks: std::ops::Range<usize>) {
+        let (mut hashed, floor) = (Vec::with_capacity(256), self.log.floor());
+        for (nth, chunk) in self.log.walk(chunks) {
+            for (offset, record) in chunk.records() {
+                let (hash, place) =
+                    (self.hasher.key(record.key()).hash, self.log.place(nth, offset));
+                // An empty one may be filled again for as long as the present index finds it.
+                if record.head.is_brief()
+                    || record.head.count() > 0
+                    || self.index.find(hash, floor, |own| (own == place).then_some(())).is_some()
+                {
+                    index.prefetch(hash);
+                    hashed.push((hash, place));
+                }
+            }
+            hashed.drain(..).for_each(|(hash, place)| index.add(hash, place, floor));
+        }
+    }
+}

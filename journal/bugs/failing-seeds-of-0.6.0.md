@@ -1,0 +1,26 @@
+# The failing seeds of 0.6.0
+[The final check](../final-check-0.6.0.md#fresh-seeds) has the tally. A seed replays only on its commit, since most changes redraw its run: check that out, and run `cargo run --profile sim -p seine-sim -- SEED`.
+A cause is from reading the log, unless the row says otherwise. **The open ones have no test.**
+
+| Commit | Seed | Checker | What happened | State |
+|---|---|---|---|---|
+| 2d643a7f | 868020543 | `Whole` | A stopped writer with a full spool left before its partial chunks were in: 102 frames were lost, and 246 refusals uncounted. | Fixed in 476b0b8f, with a scene |
+| 8695a445, 2d643a7f, 2d643a7f | 868010051, 6587415651, 868023513 | `Converges` | A provisional alert beyond the end of all sources stayed open. | Fixed in ac457e33, with a scene |
+| 12902bc0 | 6587408706 | `RefusalsCounted` | Both machines of a tap lost power. A frame that repeated after 1.68 s passed for a late mirror's copy, so 6 of 10 frames were lost with no count or gap. | Open. To try: the same stream had just measured a lag of -0.1 s. |
+| 12902bc0, 2d643a7f | 868011050, 868021302 | `Vigilant` | A seal ended a capture beside a late mirror. Every frame was accepted, but a blind spot of 1 ns withheld a second of misses. | Open. To try: list no gap for a run that lies before the mark once its lag is taken off. None of about 30 scenes without a late mirror showed it. |
+| 5cba2786 | 6587422340 | `Vigilant` | Such a spot on a tap with a late mirror, around a power loss | Open, and not traced |
+| 1826335e | 6587501006 | `Vigilant` | A try was withheld on taps with wrong clocks and a damaged spool. | Open, and not traced |
+| 1826335e, 6cdc6deb | 6587502396 | `Innocent` | An answered try counted as failed, on a tap that lost 743 of 1,821 frames. | Open, and not traced |
+| 0ef78594 | 868108550, 868108145 | `Innocent` | A try counted as failed, which on the whole wire it had not. The first is short: a tap with a small spool is cut off for 14 s. | Open, and not traced. Both also fail on 6cdc6deb. |
+| 0ef78594 | 6587504243 | `Innocent` | A try counted as unconfirmed beside an unpaced file, which had drawn time ahead of the tap. | Open, and not traced |
+| 1826335e | 6587500051 | `AppliedOnce` | A tap rebooted with wrong clocks before any frame was accepted. A capture that was dated a year back went in before an earlier one. | Open. The log shows frames out of order, and none twice. |
+| 12902bc0 | 868015754 | `RefusalsCounted` | The gap of a sealed tap's reboot was in no list or count. | Open. [Its fix is left to land](gap-before-a-disowned-chunk.md). |
+| 0ef78594 | 868108653, 868110917 | `RefusalsCounted` | A tap lost more frames than its counts and gaps explain. | Open, and not traced. The first has the faults of the row above. |
+| Two on da22fef4, and 0ef78594 | 6587425534, 6587426791, 6587507564 | `RefusalsCounted` | A file's frame was refused as `out_of_order`, which the checker finds in order. The first two follow a seal. | Open, and not traced |
+| 12902bc0 | 6587413233 | `OnTime` | A tap that ended three times in 1.5 s put packet time 1.53 s ahead. The limit is 1.5 s. | Open |
+| 5cba2786, 0ef78594 | 868030324, 868105881 | `OnTime` | An alert took 2.1 s from its stamp, in a run with handovers and no fault. | Open, and not traced |
+| 2d643a7f, and three on 5cba2786 | 868023127, 868028748, 868030897, 868031480 | `OnTime` | With no fault, alerts took 1.2 to 2.1 s from their stamps. Three have pieces of 300 bytes. | Probably da96e5ec, which 329e08df mended. The last three pass before it. |
+| 2d643a7f | 6587416725 | `OnTime` | In an overload, an alert was overdue 2.6 s before refusals began. | Open, with the [onset of an overload](j39-late-at-the-onset-of-an-overload.md) |
+| 2d643a7f | 868023231 | `Bounded` | A tap sent 106 KB at once, with `batch_bytes` of 2,000. | Open, and not traced |
+| 2d643a7f | 868022774 | `Vigilant` | A power loss left a true gap, in which the wire was empty. | Probably the checker's fault |
+| 2d643a7f | 868021698 | `RefusalsCounted` | A refused ingest ended its source, so the next file was late. | The simulator's fault, and not mended: its feeder guesses `was_open`. The seed passes once that is true for a repeat. |

@@ -1,0 +1,34 @@
+# A crate for ingress, timers that add up, and references that follow the code
+A review of 0.5.0 found ingress spread over four crates, 167 durations in 66 files, old formats in 18, and "seal" with two meanings.
+None of these changes alters a value or a stored byte.
+
+## Ingress (728069de)
+| Option | Verdict |
+|---|---|
+| Ingress below `node`, which keeps the threads and the spool's disk | It leaves ingress in two crates. |
+| A crate of messages below both `cluster` and ingress | Cleanest, but it makes every message's fields public. |
+| Ingress above `cluster` and `node`, with its I/O in `host` | Chosen. Only the items that the compiler asked for became public. |
+
+`host` is a feature that the simulator leaves out, so the logic cannot come to depend on it. The build's name now starts from ingress's manifest:
+from `node`'s, a change to ingress would have left two different builds able to talk.
+
+## Timers (a1ddb59e)
+`cluster/src/timing.rs` has the bases, and 35 values follow from them. The waits of a healthy alert add up to 1,700 ms, of which the verdict is 1,000.
+The tightest recovery is a worker node that spins while control changes its leader: 12.8 s of the 13 s that time may stand.
+The sums count waits and not work, so they show only that the timers leave room. `OUTAGE_FROM` and `BELIEVED_AFTER` each had two values, and now have one.
+Periods of chores, such as `PLAN_EVERY`, stay in their files, as do the thresholds of shedding.
+
+## Old formats (be2a78d1)
+One crate for all frozen shapes would need every reader's private fields. So each crate has its own `earlier`, and a file there that
+fills private fields is declared by `#[path]` in their module. The spool's table of shapes is still in `segment.rs`.
+
+## "Seal" (f21b01cd)
+It now only ends a source. "Encrypted" alone could not name the other thing, since whatever has no such key is encrypted too, by TLS and its file.
+So a batch's key and tag are its *envelope*. Older entries of this journal still say "seal", and so does one field in a keeper's `layouts` files.
+
+## References (73ecd150)
+Tests generate the pages of flags and metrics. The table of events was already held to their declaration. The test of the problems' table
+now also wants each row to name a shipped alert, which `flood_refused` did not.
+
+A search for six or more repeated lines among those added since 0.5.0 gave 85 pairs, 70 of them alike only in shape. Those that were read are frozen formats,
+signatures, lists of fields or options, and one three-line `gap` in two readers. None was folded.

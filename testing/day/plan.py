@@ -1,0 +1,58 @@
+"""The day's traffic, and when each thing happens."""
+
+import json
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+# As shares of the day's length.
+GROWTH = 0.125
+FLOOD = (0.275, 0.425)
+CUT = 0.5
+FREEZE = 0.62
+POWER_LOSS = 0.7
+LAST_QUARTER = 0.75
+
+CUT_SECONDS = 30
+DOWN_SECONDS = 15
+FLOOD_VICTIM = "198.51.100.30/32"
+
+
+@dataclass(frozen=True)
+class Day:
+    start: int
+    seconds: int
+    size: float
+    taps: int
+    seed: int
+
+    def at(self, share: float) -> int:
+        return self.start + round(share * self.seconds)
+
+    def scaled(self, full: float) -> int:
+        return max(1, round(full * self.size))
+
+    @property
+    def spec(self) -> str:
+        flood_from, flood_until = (self.at(share) - self.start for share in FLOOD)
+        return (
+            f"seed={self.seed},start={self.start},seconds={self.seconds},taps={self.taps},cut,"
+            f"rate={self.scaled(62e6)},flows={self.scaled(40e6)},scan={self.scaled(50e3)},"
+            f"flood={self.scaled(10e6)},flood_from={flood_from},flood_until={flood_until}"
+        )
+
+
+def sleep_until(moment: float) -> None:
+    time.sleep(max(0, moment - time.time()))
+
+
+def append(path: Path, entry: Json) -> None:
+    with path.open("a") as file:
+        print(json.dumps(entry), file=file)
+
+
+def entries(path: Path) -> list[Json]:
+    return [json.loads(line) for line in path.read_text().splitlines()]
