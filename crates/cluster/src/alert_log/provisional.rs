@@ -13,8 +13,9 @@ use crate::message::alert_log::Append;
 use crate::message::provisional::{
     Provisional, ProvisionalCursor, ProvisionalPage, ProvisionalQuery, Records,
 };
+use crate::message::stored;
 use crate::message::watch::POLL_FOR;
-use crate::message::wire::{self, WireError, pack};
+use crate::message::wire::{WireError, pack};
 
 /// With more frames a rule may fire later. So a repair goes this far beyond an alert before that is
 /// withdrawn, unless it ends sooner.
@@ -50,7 +51,7 @@ impl Stream {
     /// Also returns the bytes that follow its own.
     pub fn restore(snapshot: &Bytes) -> Result<(Self, Bytes), WireError> {
         let (len, rest) =
-            if snapshot.is_empty() { Default::default() } else { wire::unpack(snapshot)? };
+            if snapshot.is_empty() { Default::default() } else { stored::load(snapshot)? };
         Ok((Self { len, ..Self::default() }, rest))
     }
 
@@ -63,7 +64,7 @@ impl Stream {
     }
 
     pub fn apply(&mut self, index: u64, packed: &Bytes, keys: &Keys) -> Result<(), WireError> {
-        let (Records { offset, records }, _) = wire::unpack(packed)?;
+        let Records { offset, records } = Records::load(packed)?;
         if offset != self.len || records.is_empty() {
             return Err(WireError::Malformed);
         }
@@ -101,7 +102,7 @@ impl Stream {
         context: &mut Context,
     ) -> Result<(Vec<(u64, Provisional)>, usize), Rejection> {
         let Entry { offset, index, bytes } = self.entries[self.place(from)];
-        let (Records { records, .. }, _) = wire::unpack(&context.read_tail(index, bytes)?)?;
+        let Records { records, .. } = Records::load(&context.read_tail(index, bytes)?)?;
         Ok(((offset..).zip(records).skip((from - offset) as usize).collect(), bytes))
     }
 

@@ -3,8 +3,12 @@
 use std::fmt;
 use std::str::FromStr;
 
+use bytes::Bytes;
 use seine_model::{Alert, Time};
 use serde::{Deserialize, Serialize};
+
+use crate::message::stored::{self, v6};
+use crate::message::wire::WireError;
 
 /// An alert that was raised without some taps, or the news that it is withdrawn.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,4 +83,10 @@ pub(crate) enum ProvisionalQuery {
 pub(crate) struct Records {
     pub offset: u64,
     pub records: Vec<Provisional>,
+}
+
+impl Records {
+    pub fn load(stored: &Bytes) -> Result<Self, WireError> {
+        Ok(stored::load_since_v6::<v6::Records, _>(stored)?.0)
+    }
 }

@@ -89,6 +89,7 @@ pub struct Wait {
     /// A scout that filled the memory has no successor until the exact run has come this far.
     pub barred_until: Time,
     /// A scout had come this far when all sources ended short of it, so no alert of that is left to confirm.
+    #[serde(default)]
     pub void_until: Time,
 }
 

@@ -27,6 +27,7 @@ pub mod v2;
 pub mod v3;
 pub mod v4;
 pub mod v5;
+pub mod v6;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -40,12 +41,13 @@ impl<T: Serialize + DeserializeOwned> Frozen for T {}
 
 /// A value that outlives the build that wrote it.
 pub trait Stored: DeserializeOwned {
-    /// Its shapes in formats 1 to 5.
+    /// Its shapes in formats 1 to 6.
     type V1: Frozen;
     type V2: Frozen;
     type V3: Frozen;
     type V4: Frozen;
     type V5: Frozen;
+    type V6: Frozen;
     /// From this format on, its bytes are those of the present one, and need no conversion.
     const UNCHANGED_SINCE: u8 = wire::FORMAT;
 }
@@ -59,26 +61,36 @@ pub fn load<T: Stored>(bytes: &Bytes) -> Result<(T, Bytes), WireError> {
         Some(&v1::FORMAT) => convert::<T::V1, T>(v1::FORMAT, bytes),
         Some(&v2::FORMAT) => convert::<T::V2, T>(v2::FORMAT, bytes),
         Some(&v3::FORMAT) => convert::<T::V3, T>(v3::FORMAT, bytes),
-        _ => load_since_v4::<T::V4, T::V5, T>(bytes),
+        _ => load_since_v4::<T::V4, T::V5, T::V6, T>(bytes),
     }
 }
 
 /// For a value that no format before 4 has. Those give [`WireError::Format`].
-pub(crate) fn load_since_v4<V4: Frozen, V5: Frozen, T: DeserializeOwned>(
+pub(crate) fn load_since_v4<V4: Frozen, V5: Frozen, V6: Frozen, T: DeserializeOwned>(
     bytes: &Bytes,
 ) -> Result<(T, Bytes), WireError> {
     match bytes.first() {
         Some(&v4::FORMAT) => convert::<V4, T>(v4::FORMAT, bytes),
-        _ => load_since_v5::<V5, T>(bytes),
+        _ => load_since_v5::<V5, V6, T>(bytes),
     }
 }
 
 /// Likewise, for one that came with format 5.
-pub(crate) fn load_since_v5<V5: Frozen, T: DeserializeOwned>(
+pub(crate) fn load_since_v5<V5: Frozen, V6: Frozen, T: DeserializeOwned>(
     bytes: &Bytes,
 ) -> Result<(T, Bytes), WireError> {
     match bytes.first() {
         Some(&v5::FORMAT) => convert::<V5, T>(v5::FORMAT, bytes),
+        _ => load_since_v6::<V6, T>(bytes),
+    }
+}
+
+/// Likewise, for one that came with format 6.
+pub(crate) fn load_since_v6<V6: Frozen, T: DeserializeOwned>(
+    bytes: &Bytes,
+) -> Result<(T, Bytes), WireError> {
+    match bytes.first() {
+        Some(&v6::FORMAT) => convert::<V6, T>(v6::FORMAT, bytes),
         _ => wire::unpack(bytes),
     }
 }
@@ -118,6 +130,7 @@ macro_rules! stored {
             type V3 = $crate::message::stored::v3::$shape;
             type V4 = $crate::message::stored::v4::$shape;
             type V5 = $crate::message::stored::v5::$shape;
+            type V6 = $crate::message::stored::v6::$shape;
         }
     )*};
 }
@@ -139,6 +152,7 @@ impl Stored for alert_log::Append {
     type V3 = v3::Append;
     type V4 = v4::Append;
     type V5 = v5::Append;
+    type V6 = v6::Append;
     const UNCHANGED_SINCE: u8 = v4::FORMAT;
 }
 
@@ -149,6 +163,7 @@ impl Stored for checkpoint::Deposit {
     type V3 = (v3::Checkpoints,);
     type V4 = v4::Deposit;
     type V5 = v5::Deposit;
+    type V6 = v6::Deposit;
 }
 
 impl Stored for u64 {
@@ -157,6 +172,7 @@ impl Stored for u64 {
     type V3 = u64;
     type V4 = u64;
     type V5 = u64;
+    type V6 = u64;
 }
 
 impl<T: Stored> Stored for Vec<T> {
@@ -165,6 +181,7 @@ impl<T: Stored> Stored for Vec<T> {
     type V3 = Vec<T::V3>;
     type V4 = Vec<T::V4>;
     type V5 = Vec<T::V5>;
+    type V6 = Vec<T::V6>;
 }
 
 impl<A: Stored, B: Stored> Stored for (A, B) {
@@ -173,6 +190,7 @@ impl<A: Stored, B: Stored> Stored for (A, B) {
     type V3 = (A::V3, B::V3);
     type V4 = (A::V4, B::V4);
     type V5 = (A::V5, B::V5);
+    type V6 = (A::V6, B::V6);
 }
 
 /// Panics unless whatever can be read in a frozen shape can also be read as the present type.
@@ -182,14 +200,15 @@ pub(crate) fn assert_converts<T: Stored>() {
 }
 
 #[cfg(test)]
-pub(crate) fn assert_converts_since_v4<V4: Frozen, V5: Frozen, T: DeserializeOwned>() {
-    (v4::FORMAT..wire::FORMAT).for_each(|format| assert_loads(format, load_since_v4::<V4, V5, T>));
+pub(crate) fn assert_converts_since_v4<V4: Frozen, V5: Frozen, V6: Frozen, T: DeserializeOwned>() {
+    (v4::FORMAT..wire::FORMAT)
+        .for_each(|format| assert_loads(format, load_since_v4::<V4, V5, V6, T>));
 }
 
 #[cfg(test)]
 fn assert_loads<T>(format: u8, load: impl Fn(&Bytes) -> Result<(T, Bytes), WireError>) {
     let (rng, mut converted) = (&mut fastrand::Rng::with_seed(1), 0);
-    for _ in 0..20_000 {
+    for _ in 0..40_000 {
         // Small bytes are valid as most tags and lengths, and so reach every field and variant.
         let byte = |_| if rng.u8(..16) == 0 { rng.u8(..8) } else { rng.u8(..2) };
         let bytes: Bytes = std::iter::once(format).chain((0..400).map(byte)).collect();
@@ -219,6 +238,20 @@ mod tests {
         assert_converts::<BTreeMap<map::SourceId, ledger::Ledger>>();
         assert_converts::<map::Map>();
         assert_converts::<store::Command>();
+        assert_loads(
+            v6::FORMAT,
+            load_since_v6::<v6::Records, crate::message::provisional::Records>,
+        );
+    }
+
+    #[test]
+    fn a_stored_order_to_keep_all_alerts_is_not_taken_for_no_order() {
+        for stored in [None, Some(None), Some(Some(5))] {
+            let retain_alerts = stored.map(|most| (most,));
+            let tune = v6::Request::Tune { settings: Vec::new(), retain_alerts };
+            let Ok(control::Request::Tune { retain_alerts, .. }) = by_name(&tune) else { panic!() };
+            assert_eq!(retain_alerts.map(|retention| retention.0), stored);
+        }
     }
 
     #[test]
@@ -282,6 +315,6 @@ mod tests {
     #[test]
     fn a_message_of_format_1_and_data_of_a_later_format_are_refused() {
         assert!(matches!(wire::unpack::<u64>(&vec![1, 7].into()), Err(WireError::Format(1))));
-        assert!(matches!(load::<u64>(&vec![7, 7].into()), Err(WireError::Format(7))));
+        assert!(matches!(load::<u64>(&vec![8, 7].into()), Err(WireError::Format(8))));
     }
 }

@@ -242,7 +242,7 @@ fn a_killed_cluster_of_0_5_0_finishes_the_attack() {
 }
 
 #[test]
-fn a_killed_cluster_of_0_6_0_finishes_the_attack() {
+fn a_killed_cluster_of_format_6_finishes_the_attack() {
     finish_the_attack_after_a_kill(&V6, "--set guess_succeeded.threshold=2", 1);
 }
 
@@ -267,12 +267,12 @@ fn a_grown_cluster_of_0_5_0_finishes_the_attack_and_keeps_its_rules() {
 }
 
 #[test]
-fn a_reshaped_cluster_of_0_6_0_finishes_the_attack_and_keeps_its_rules() {
+fn a_reshaped_cluster_of_format_6_finishes_the_attack_and_keeps_its_rules() {
     finish_the_attack_after_a_stop_and_keep_the_rules(&V6);
 }
 
 #[test]
-fn the_backup_of_0_6_0_is_restored_whole() {
+fn the_backup_of_format_6_is_restored_whole() {
     let lab = Lab::new(Dir::new());
     extract("v6/backup", lab.dir.path());
     lab.seine("restore --from backup").exits(0);
@@ -340,6 +340,6 @@ fn the_spool_of_0_5_0_is_sent_whole() {
 
 #[test]
 #[ignore = "needs root"]
-fn the_spool_of_0_6_0_is_sent_whole() {
+fn the_spool_of_format_6_is_sent_whole() {
     in_own_network(|| send_the_spool(&V6, 12_773, 0));
 }
