@@ -9,7 +9,7 @@ from functools import cache
 from .job import Company, Job, Outcome
 
 # Only a job that hangs gets this far.
-TIME_LIMIT_SECONDS = {Company.ANY: 3600, Company.CROWD: 600, Company.FEW: 900, Company.STILL_LINKS: 600}
+TIME_LIMIT_SECONDS = dict.fromkeys(Company, 600) | {Company.ANY: 3600, Company.FEW: 900}
 NAMESPACES = ["unshare", "--mount", "--net", "--pid", "--fork", "--mount-proc", "--kill-child"]
 # libfaketime names files there by process ids, which jobs with their own processes have in common.
 OWN_SHARED_MEMORY = "mount -t tmpfs tmpfs /dev/shm"

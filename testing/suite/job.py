@@ -10,7 +10,7 @@ ROOT = Path(__file__).resolve().parents[2]
 class Company(IntEnum):
     """What may run beside a job. Jobs start in this order."""
 
-    # It only computes, so nothing can disturb it. It gives way to all others.
+    # It only computes, so nothing can disturb it.
     ANY = 0
     # It has real processes that mostly sleep.
     CROWD = 1
@@ -18,6 +18,10 @@ class Company(IntEnum):
     FEW = 2
     # It needs the kernel's lock on network interfaces, which others hold while they make and delete links.
     STILL_LINKS = 3
+    # Nothing at all runs beside it.
+    ALONE = 4
+    # It shows an open bug, which may take any share of the machine. No test that counts runs beside it.
+    KNOWN = 5
 
 
 @dataclass

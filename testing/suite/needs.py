@@ -1,5 +1,6 @@
 """Gives each job its needs: those that needs.toml declares, and those that durations.tsv has measured."""
 
+import math
 import tomllib
 from fnmatch import fnmatchcase
 from pathlib import Path
@@ -9,8 +10,8 @@ from .job import Company, Job, Outcome
 HERE = Path(__file__).parent
 DURATIONS = HERE / "durations.tsv"
 # Real processes work in bursts, so they get this many times their mean load, and at least so many cores.
-HEADROOM = {Company.ANY: 1, Company.CROWD: 2, Company.FEW: 3, Company.STILL_LINKS: 3}
-LEAST_CORES = {Company.ANY: 1, Company.CROWD: 1, Company.FEW: 2.5, Company.STILL_LINKS: 2.5}
+HEADROOM = dict.fromkeys(Company, 3) | {Company.ANY: 1, Company.CROWD: 2, Company.KNOWN: 2}
+LEAST_CORES = dict.fromkeys(Company, 1.0) | {Company.FEW: 2.5, Company.STILL_LINKS: 2.5, Company.ALONE: math.inf}
 WORTH_RECORDING_SECONDS = 2
 
 
@@ -24,6 +25,8 @@ def assign(jobs: list[Job]) -> None:
                 job.company = Company[need.get("company", job.company.name).upper()]
                 job.lock = need.get("lock", job.lock)
                 job.needs_real_disk = need.get("real_disk", job.needs_real_disk)
+        if job.is_known_issue:
+            job.company = Company.KNOWN
         job.seconds, cpu_seconds = measured.get(job.name, (job.seconds, 0))
         job.cores = max(LEAST_CORES[job.company], HEADROOM[job.company] * cpu_seconds / job.seconds)
 

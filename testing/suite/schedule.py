@@ -7,7 +7,7 @@ from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from .job import Company, Job, Outcome
 
 # A cluster's start is its busiest moment, so no two share it.
-STARTS_APART_SECONDS = {Company.ANY: 0, Company.CROWD: 0.1, Company.FEW: 0.5, Company.STILL_LINKS: 0}
+STARTS_APART_SECONDS = dict.fromkeys(Company, 0.5) | {Company.ANY: 0, Company.CROWD: 0.1}
 
 
 def next_to_start(waiting: list[Job], running: list[Job], cores: float) -> Job | None:
@@ -17,7 +17,7 @@ def next_to_start(waiting: list[Job], running: list[Job], cores: float) -> Job |
     if job is None or not running:
         return job
     fits = job.cores + sum(other.cores for other in running) <= cores
-    is_undisturbed = all(other.company == job.company or job.company == Company.CROWD for other in running)
+    is_undisturbed = all(other.company == job.company for other in running)
     return job if fits and is_undisturbed else None
 
 

@@ -2,7 +2,7 @@
 """A killed pipe or file ingest must not hold a live tap's alerts for over 15 s.
 
 A tap sees a scan every 0.2 s. A pipe that gets a frame every 20 ms is ingested beside it, and its ingest is killed. Provisional alerts count,
-except with `tuned`, which sets a deadline of 13 s. With `quiet`, nothing is killed and the pipe only pauses for 3 s: the limit is then 2 s.
+except with `saved`, and with `tuned`, which sets a deadline of 13 s. With `quiet`, nothing is killed and the pipe only pauses for 3 s: the limit is then 2 s.
 `control` has neither.
 """
 
@@ -45,7 +45,7 @@ def body():
             pipe.wait()
         if pipe.poll() is None and (CONTROL or not 250 <= tick < 400):
             pipe.stdin.write(records([(time.time(), frame("10.8.8.8", "10.8.8.9", 999, 80, 16))]))
-    delays = [seen[s] - t for s, t in sent.items() if s in seen and t > began + 2]
+    delays = [seen.get(s, time.time()) - t for s, t in sent.items() if t > began + 2]
     assert len(delays) > 30
     limit = 2 if quiet or CONTROL else 15
     print(f"{len(delays)} alerts, the slowest after {max(delays):.2f} s")

@@ -2,8 +2,10 @@
 """A burst on a busy tap puts the cluster about 3 s behind, which it makes up by itself. Meanwhile scanners of 1,000 hosts each appear on
 a quiet tap (80 frames a second otherwise). A tap may shed only if the cluster would need 10 s for the frames that wait. But the
 quiet tap refuses a good part of its frames, and its scanners go unnamed, while the busy tap refuses none.
-The worker gets its cores back at a lag of 8 s, or 4 s with `relieved`. With `control` the busy tap has no burst."""
+The worker gets its cores back at a lag of 8 s, or 4 s with `relieved`. With `unrelieved` it never does, so the busy tap may shed and
+cost alerts, but the quiet one still may not. With `control` the busy tap has no burst."""
 
+import math
 import os
 import sys
 import threading
@@ -28,6 +30,7 @@ def body():
     traffic("quiet", filler=1, every=1)
     at(2)
     lags = [0]
+    relief_at = 4 if "relieved" in sys.argv else math.inf if "unrelieved" in sys.argv else 8
 
     def relieve():
         """How far the burst carries depends on the machine, so the worker gets all cores back before the busy tap may shed."""
@@ -39,7 +42,7 @@ def body():
     def poll():
         while not stop.wait(0.2):
             lags.append(status()["lag_ms"] / 1000)
-            if lags[-1] > (4 if "relieved" in sys.argv else 8) >= max(lags[:-1]):
+            if lags[-1] > relief_at >= max(lags[:-1]):
                 relieve()
 
     def burst():
@@ -67,7 +70,7 @@ def body():
         b
         for b in (
             refused and f"the quiet tap refused {refused} frames",
-            missing and f"{len(missing)} alerts are missing",
+            missing and (relief_at < 9 or max(lags) < 9) and f"{len(missing)} alerts are missing",
         )
         if b
     ]

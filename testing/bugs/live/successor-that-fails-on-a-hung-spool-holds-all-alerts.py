@@ -25,7 +25,7 @@ def body():
     traffic("west")
     try:
         CONTROL or must(sh("fsfreeze", "-f", disk))
-        new = ingest("new", "east", "wset", flags=["--spool-dir", disk])
+        new = ingest("new", "east", "wset", flags=["--spool-dir", disk], races=True)
         time.sleep(1)
         old.terminate()
         time.sleep(8)
