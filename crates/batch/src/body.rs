@@ -3,7 +3,7 @@
 //! ```text
 //! body = [seq:u32 if TCP] varint len, varint (pieces << 1 | cut) [varint captured] [header] piece*
 //!      | seq:u32 0 BARE header, for TCP without data
-//! header = ttl [BIRTHMARK id:u16 clocks:u16] bits [ack:u32] [window:u16] [sum:u16] [urgent:u16 if URG], if it may be TCP; not in version 1
+//! header = ttl (TUNNEL varint varint)* [BIRTHMARK id:u16 clocks:u16] bits [ack:u32] [window:u16] [sum:u16] [urgent:u16 if URG], if it may be TCP; not in version 1
 //! piece = varint skipped, varint length, bytes
 //!       | varint skipped, 0, varint length, varint period, bytes, which repeat
 //! ```
@@ -12,7 +12,9 @@
 //!
 //! Each version from 2 on only adds forms, so a body can be copied into a slice of a later one.
 
-use seine_model::{Birthmark, Body, Checksum, Packet, TcpHeader, Window, proto, put_varint, tcp};
+use seine_model::{
+    Birthmark, Body, Checksum, Packet, TcpHeader, Tunnel, Window, proto, put_varint, tcp,
+};
 use seine_protocols::{FILLER, Shipment};
 
 use crate::format::Fields;
@@ -31,8 +33,9 @@ mod bit {
     pub const HAS_WINDOW: u8 = 1 << 6;
     /// Version 2 never sets it.
     pub const HAS_SUM: u8 = 1 << 7;
-    /// In their place, from version 4 on. No checksum has this verdict.
+    /// In their place, from version 5 on. No checksum has this verdict.
     pub const BIRTHMARK: u8 = CHECKSUM;
+    pub const TUNNEL: u8 = CHECKSUM | 1 << 2;
 }
 
 const MAX_PERIOD_BYTES: usize = 32;
@@ -87,11 +90,17 @@ fn write_header(out: &mut Vec<u8>, packet: &Packet, shipment: Shipment) {
     let Window { unscaled, scale } = packet.window();
     let bits = checksum as u8 | scale << bit::WINDOW_SCALE.trailing_zeros() | bit::HAS_WINDOW;
     let bits = bits | if sum > 0 { bit::HAS_SUM } else { 0 };
+    out.push(packet.ttl);
+    for tunnel in packet.route.0.into_iter().take_while(|it| *it != Tunnel::NONE) {
+        out.push(bit::TUNNEL);
+        put_varint(out, tunnel.0);
+        put_varint(out, tunnel.1);
+    }
     if birthmark == Birthmark::NONE {
-        out.extend_from_slice(&[packet.ttl, bits]);
+        out.push(bits);
     } else {
         let [[a, b], [c, d]] = [birthmark.ip_id, birthmark.clocks].map(u16::to_le_bytes);
-        out.extend_from_slice(&[packet.ttl, bit::BIRTHMARK, a, b, c, d, bits]);
+        out.extend_from_slice(&[bit::BIRTHMARK, a, b, c, d, bits]);
     }
     if let Some(ack) = packet.ack() {
         out.extend_from_slice(&ack.to_le_bytes());
@@ -108,6 +117,12 @@ fn write_header(out: &mut Vec<u8>, packet: &Packet, shipment: Shipment) {
 #[inline(always)]
 fn read_header(fields: &mut Fields, flags: u8, body: &mut Body) -> Option<()> {
     let [ttl, mut bits] = fields.array()?;
+    for tunnel in &mut body.route.0 {
+        if bits == bit::TUNNEL {
+            (*tunnel, bits) =
+                (Tunnel(fields.long_varint()?, fields.long_varint()?), fields.byte()?);
+        }
+    }
     if bits == bit::BIRTHMARK {
         let [ip_id, clocks] = [fields.array()?, fields.array()?].map(u16::from_le_bytes);
         (body.birthmark, bits) = (Birthmark { ip_id, clocks }, fields.byte()?);

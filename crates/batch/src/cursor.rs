@@ -215,10 +215,10 @@ fn read_record(
         read_extras(fields, packet)?;
     }
     if has_body {
-        let (seq, len, ttl, tcp_header, birthmark, payload);
-        (Body { seq, len, ttl, tcp_header, birthmark, payload }, record.payload) =
+        let (seq, len, ttl, tcp_header, birthmark, route, payload);
+        (Body { seq, len, ttl, tcp_header, birthmark, route, payload }, record.payload) =
             body::read(fields, version, (packet.proto, packet.flags, packet.fragment.is_some()))?;
-        *packet = Packet { seq, len, ttl, tcp_header, birthmark, payload, ..*packet };
+        *packet = Packet { seq, len, ttl, tcp_header, birthmark, route, payload, ..*packet };
     }
     if format::has_fingerprint(version, packet) {
         packet.fingerprint.0 = u16::from_le_bytes(fields.array()?);

@@ -18,7 +18,7 @@ use seine_model::{
     Fingerprint, GOLDEN_RATIO, Packet, Stamp, Time, folded_multiply, proto, take_varint, tcp,
 };
 
-pub(crate) const VERSION: u8 = 4;
+pub(crate) const VERSION: u8 = 5;
 
 pub(crate) const FULL_STAMP: u8 = 3;
 /// In a short stamp: the tie follows as a varint.
@@ -213,9 +213,14 @@ impl<'a> Fields<'a> {
 
     #[inline]
     pub fn varint(&mut self) -> Option<u32> {
+        self.long_varint()?.try_into().ok()
+    }
+
+    #[inline]
+    pub fn long_varint(&mut self) -> Option<u64> {
         let mut unread = self.data.get(self.at..)?;
         let value = take_varint(&mut unread)?;
         self.at = self.data.len() - unread.len();
-        value.try_into().ok()
+        Some(value)
     }
 }

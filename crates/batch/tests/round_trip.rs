@@ -366,3 +366,14 @@ fn shards_never_change() {
     let shard = |n| Sharder::new(42, 1024).shard(Addr::v4(n), Addr::v4(n << 20));
     assert_eq!([1, 2, 3, 4].map(shard), [648, 357, 875, 340]);
 }
+
+#[test]
+fn a_body_keeps_its_route() {
+    let once = seine_model::Route::DIRECT.through(Addr::v4(1), Addr::v4(u32::MAX));
+    for route in [once, once.through(Addr(u128::MAX), Addr(u128::MAX - 1))] {
+        let syn = Packet { proto: proto::TCP, flags: tcp::SYN, route, ..Packet::default() };
+        let frame = Frame { stamp: Stamp::default(), packet: Some((syn, Vec::new())) };
+        let batch = encode(&mut Encoder::new(Sharder::new(0, 1), &needs(false)), &[frame]);
+        assert_eq!(decode(&batch.data, &mut 0).unwrap()[0].packet.as_ref().unwrap().0.route, route);
+    }
+}

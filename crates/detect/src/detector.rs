@@ -38,6 +38,7 @@ impl Detector {
 
     pub fn new(program: Arc<Program>) -> Result<Self, CompileError> {
         let mut config = seine_flow::Config::new(program.needs())?;
+        config.mirrors = program.networks().mirrors.clone();
         if program.networks().has_port_blocks() {
             config.subscribers = Some(Box::new(ByPortBlock(program.networks().clone())));
         }

@@ -1,5 +1,7 @@
+use std::ops::RangeInclusive;
+
 use seine_model::{
-    Addr, Endpoints, EventKind, EventSet, Limits, Needs, Packet, SECOND, Time, proto, tcp,
+    Addr, Endpoints, EventKind, EventSet, Limits, Needs, Packet, SECOND, Time, Tunnel, proto, tcp,
 };
 use seine_protocols::{Error, Readers};
 
@@ -28,6 +30,8 @@ pub struct Config {
     pub(crate) limits: Limits,
     pub(crate) steps: Steps,
     pub subscribers: Option<Box<dyn Subscribers>>,
+    /// The senders whose tunnels hold copies of real traffic.
+    pub mirrors: Vec<RangeInclusive<Addr>>,
 }
 
 impl Config {
@@ -43,6 +47,7 @@ impl Config {
             limits: needs.limits,
             steps: Steps::default(),
             subscribers: None,
+            mirrors: Vec::new(),
         })
     }
 
@@ -52,6 +57,16 @@ impl Config {
         self.subscribers
             .as_ref()
             .map_or(*ends, |it| Endpoints { client: it.client_of(ends), ..*ends })
+    }
+
+    /// The outermost one in which a packet travelled, before any mirror copied it.
+    #[inline]
+    pub(crate) fn tunnel_of(&self, packet: &Packet) -> Tunnel {
+        let [outer @ Tunnel(sender, _), inner] = packet.route.0;
+        let has_sender = |mirror: &RangeInclusive<Addr>| {
+            (Tunnel::site(*mirror.start())..=Tunnel::site(*mirror.end())).contains(&sender)
+        };
+        if outer != Tunnel::NONE && self.mirrors.iter().any(has_sender) { inner } else { outer }
     }
 
     pub fn needs(&self) -> &Needs {

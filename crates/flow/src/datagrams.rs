@@ -6,7 +6,7 @@ use seine_protocols::{Finding, Notes};
 use crate::contact;
 use crate::flow::Flow;
 use crate::key::Side;
-use crate::output::Output;
+use crate::output::{Output, Proof};
 use crate::tcp::Connections;
 
 /// A protocol that relates a datagram to others keeps its state in a connection, whose streams stay unused.
@@ -21,7 +21,7 @@ pub fn read(
 ) {
     let (readers, context) = (output.config.readers(), connections.context(flow, output));
     let mut found = |flow: &Flow, Finding { data, from_client }: Finding| {
-        output.event((flow, false), if from_client { sender } else { !sender }, data);
+        output.event((flow, Proof::OfFlow), if from_client { sender } else { !sender }, data);
     };
     readers.search_datagram(packet, sender == flow.client(), &mut |finding| found(flow, finding));
     if readers.datagram(packet, connections.key, &mut |finding| found(flow, finding)) {

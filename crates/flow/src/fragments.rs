@@ -1,7 +1,7 @@
 //! Puts a burst's datagrams together. That needs no flow, so it is done before any is looked up.
 
 use seine_decode::{Datagram, Defragmenter};
-use seine_model::{Bodies, Burst, Packet, Time, mark};
+use seine_model::{Bodies, Burst, Packet, Route, Time, mark};
 
 use crate::Counts;
 use crate::key::{Ends, Side};
@@ -9,14 +9,14 @@ use crate::key::{Ends, Side};
 /// In an arrival's marks: its `detail` is its number among the datagrams.
 pub const REASSEMBLED: u16 = 1 << 15;
 
-/// A fragment that completes a datagram becomes that packet. Any other is left with no sender.
+/// A fragment that completes a datagram becomes that packet, and keeps its route. Any other is left with no sender.
 #[cold]
 pub fn reassemble(
     (fragments, life): (&mut Defragmenter, Time),
     (burst, bodies): (&mut Burst, &dyn Bodies),
     counts: &mut Counts,
     scratch: &mut Vec<u8>,
-) -> Vec<Datagram> {
+) -> Vec<(Datagram, Route)> {
     let mut datagrams = Vec::new();
     let mut parts = std::mem::take(&mut burst.fragments);
     parts.sort_by_key(|&(at, _)| burst.arrivals[at as usize].time);
@@ -35,7 +35,8 @@ pub fn reassemble(
         };
         burst.arrivals[at as usize] = burst.arrival_for(&whole, Some(datagrams.len() as u32), 0);
         burst.arrivals[at as usize].marks |= REASSEMBLED;
-        datagrams.push(datagram);
+        // No source ships the route of an empty fragment.
+        datagrams.push((datagram, if packet.len > 0 { packet.route } else { Route::UNKNOWN }));
     }
     datagrams
 }

@@ -17,6 +17,16 @@ pub fn has_only_replies(flow: &Flow) -> bool {
     flow.has(bit::BEGAN_WITH_SYN_ACK) && !flow.has(of(flow.client(), bit::SENT))
 }
 
+/// What a connection adds to its flow's evidence that the client is at its address.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Proof {
+    OfFlow,
+    /// An earlier flow has proved it.
+    Inherited,
+    /// One host may have sent both sides, in a tunnel.
+    Void,
+}
+
 /// Where the events of one flow at one moment go.
 pub struct Output<'a> {
     pub config: &'a Config,
@@ -26,15 +36,20 @@ pub struct Output<'a> {
 }
 
 impl Output<'_> {
-    /// `client` may differ from the flow's, and an earlier flow may have proven its address.
+    /// `client` may differ from the flow's.
     #[inline(always)]
-    pub fn event(&mut self, (flow, is_proven): (&Flow, bool), client: Side, mut data: EventData) {
+    pub fn event(&mut self, (flow, proof): (&Flow, Proof), client: Side, mut data: EventData) {
         if let Some(spoofable) = data.spoofable() {
             // A verdict needs its request, or a handshake.
-            let is_unasked = std::mem::replace(spoofable, !is_proven && !has_shaken_hands(flow));
-            if is_unasked && *spoofable && !has_only_replies(flow) {
+            let has_handshake = proof == Proof::Inherited || has_shaken_hands(flow);
+            let is_unasked = std::mem::replace(spoofable, !has_handshake || proof == Proof::Void);
+            if is_unasked && !has_handshake && !has_only_replies(flow) {
                 return;
             }
+        } else if let EventData::OverlapConflict { spoofable }
+        | EventData::StreamAnomaly { spoofable, .. } = &mut data
+        {
+            *spoofable = proof == Proof::Void;
         }
         if self.config.wants(data.kind()) {
             let (moment, endpoints) = (self.moment, self.key.endpoints(client));

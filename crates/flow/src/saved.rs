@@ -21,7 +21,7 @@ use crate::tcp::Connections;
 use crate::timers::{Purpose, Timer};
 use crate::{Counts, Flows, earlier};
 
-const VERSION: u8 = 6;
+const VERSION: u8 = 7;
 
 /// The time that a flow has left takes five bytes. This value says that eight more follow.
 const LONG_TIME: Time = (1 << 40) - 1;
@@ -139,7 +139,7 @@ impl Flows {
         flows.history.memories.epoch = epoch;
         let entries = input.number(4)? as usize;
         flows.load_layers(&[input.take(entries * Entry::SAVED_BYTES)?])?;
-        if input.version >= 6 {
+        if input.version >= 7 {
             let bytes = input.number(4)? as usize * Sightings::SAVED_BYTES;
             flows.sightings.load(now.saturating_sub(1), input.take(bytes)?.as_chunks().0);
         }
@@ -207,7 +207,7 @@ fn save_flow(flow: &Flow, connections: &Connections, now: Time, out: &mut Vec<u8
     }
     out.extend_from_slice(&flow.serial.to_le_bytes());
     if let Some(connection) = connections.get(flow) {
-        put(out, connection);
+        put(out, &(connection, connection.additions()));
     } else {
         // A store and a truncation cost less than a branch on a coin toss.
         out.extend_from_slice(&flow.reading.to_le_bytes());
@@ -288,7 +288,8 @@ impl<'a> Input<'a> {
         }
         if flow.has(bit::HAS_CONNECTION) {
             let connection = match self.version {
-                VERSION => self.value()?,
+                VERSION => self.value::<Connection>()?.with(self.value()?),
+                6 => self.value()?,
                 _ => crate::tcp::earlier::load(&flow, self)?,
             };
             let connection =

@@ -5,14 +5,14 @@ use std::hint::select_unpredictable;
 use seine_decode::Datagram;
 use seine_model::{
     Arrival, Bodies, Body, Burst, Endpoints, Event, EventData, EventKind, Fingerprint, Moment,
-    Packet, Stamp, Time, mark, proto, tcp,
+    Packet, Route, Stamp, Time, mark, proto, tcp,
 };
 
 use crate::flow::{Flow, bit, of, serial};
 use crate::fragments::REASSEMBLED;
 use crate::key::{Ends, Side};
 use crate::life::{Life, UNSETTLED, effect, take_back_close};
-use crate::output::Output;
+use crate::output::{Output, Proof};
 use crate::plan::Plan;
 use crate::steps::Case;
 use crate::tcp::Connections;
@@ -27,7 +27,7 @@ pub struct Turns<'a> {
     pub config: &'a Config,
     pub burst: &'a Burst,
     pub bodies: &'a dyn Bodies,
-    pub datagrams: &'a [Datagram],
+    pub datagrams: &'a [(Datagram, Route)],
     pub connections: &'a mut Connections,
     pub timers: &'a mut Timers,
     pub counts: &'a mut Counts,
@@ -394,7 +394,9 @@ impl<'a> Turns<'a> {
             _ => {
                 complete(&mut packet);
                 let notice = config.readers().notice(&packet);
-                notice.into_iter().for_each(|data| output.event((flow, false), !sender, data));
+                notice
+                    .into_iter()
+                    .for_each(|data| output.event((flow, Proof::OfFlow), !sender, data));
             }
         }
         wait
@@ -402,7 +404,8 @@ impl<'a> Turns<'a> {
 
     #[cold]
     fn datagram(&self, arrival: &Arrival) -> Packet<'a> {
-        let whole = self.datagrams[arrival.detail as usize].packet().unwrap_or_default();
+        let (datagram, route) = &self.datagrams[arrival.detail as usize];
+        let whole = Packet { route: *route, ..datagram.packet().unwrap_or_default() };
         self.config.readers().part_of_reassembled(whole)
     }
 }

@@ -3,8 +3,8 @@
 use std::hint::select_unpredictable;
 
 use crate::{
-    Addr, Birthmark, Endpoints, Fingerprint, Fragment, Narrow, Packet, Stamp, TcpHeader, Time,
-    Tuple, Wide,
+    Addr, Birthmark, Endpoints, Fingerprint, Fragment, Narrow, Packet, Route, Stamp, TcpHeader,
+    Time, Tuple, Wide,
 };
 
 /// The packets of a short span of time. They come source by source, in the order of the sources'
@@ -72,6 +72,7 @@ pub struct Body<'a> {
     pub ttl: u8,
     pub tcp_header: TcpHeader<'a>,
     pub birthmark: Birthmark,
+    pub route: Route,
     pub payload: &'a [u8],
 }
 
@@ -95,8 +96,8 @@ impl Bodies for Body<'_> {
 impl<'a> Body<'a> {
     #[inline(always)]
     pub fn of(packet: &Packet<'a>) -> Self {
-        let &Packet { seq, len, ttl, tcp_header, birthmark, payload, .. } = packet;
-        Self { seq, len, ttl, tcp_header, birthmark, payload }
+        let &Packet { seq, len, ttl, tcp_header, birthmark, route, payload, .. } = packet;
+        Self { seq, len, ttl, tcp_header, birthmark, route, payload }
     }
 }
 
@@ -141,7 +142,7 @@ impl Arrival {
             proto,
             zone,
         } = ends;
-        let &Body { seq, len, ttl, tcp_header, birthmark, payload } = body;
+        let &Body { seq, len, ttl, tcp_header, birthmark, route, payload } = body;
         let (stamp, flags, is_header_only) =
             (self.stamp(), self.marks as u8, !self.has(mark::BODY));
         Packet {
@@ -157,6 +158,7 @@ impl Arrival {
             ttl,
             tcp_header,
             birthmark,
+            route,
             is_header_only,
             len,
             payload,

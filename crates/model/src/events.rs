@@ -74,6 +74,7 @@ declare_events! {
         domain: &'a [u8],
         name: &'a [u8],
         registered_domain: &'a [u8],
+        cut_bytes: u16 = "those that a snap length has taken, if it cut the name",
     }
     DnsAnswered "dns_answered" "a DNS response reports no error" { name: &'a [u8] = "or `\"\"`" }
     TlsHello "tls_hello" "a ClientHello" { name: &'a [u8] = "of the server, or `\"\"`" }
@@ -88,7 +89,9 @@ declare_events! {
     }
 
     ContactLost "contact_lost" "a service that the client has just reached stops answering it" {}
-    OverlapConflict "overlap_conflict" "a client sends two copies of some TCP bytes that disagree" {}
+    OverlapConflict "overlap_conflict" "a client sends two copies of some TCP bytes that disagree" {
+        spoofable: bool = "if one host may have sent both sides, in a tunnel",
+    }
     PortAnnounced "port_announced" "one end of an FTP session names the TCP port on which it awaits the other" {
         from_client: bool,
         port: u16,
@@ -142,6 +145,7 @@ declare_events! {
     StreamAnomaly "stream_anomaly" "an end of a TCP connection makes it uncertain which bytes the other took" {
         kind: &'a [u8] = "`\"conflict\"`, `\"late_login\"` or `\"ignored_reset\"`",
         from_client: bool,
+        spoofable: bool,
     }
 }
 

@@ -1,4 +1,4 @@
-use crate::{Addr, Birthmark, Fingerprint, Stamp, TcpHeader};
+use crate::{Addr, Birthmark, Fingerprint, Route, Stamp, TcpHeader};
 
 /// IP protocol numbers.
 pub mod proto {
@@ -49,7 +49,8 @@ pub struct Packet<'a> {
     pub tcp_header: TcpHeader<'a>,
     /// What a raw header shows of it is left to [`Self::whole_birthmark`].
     pub birthmark: Birthmark,
-    /// Whether ingress left out all that only readers need: `seq`, `ttl`, `tcp_header`, `birthmark` and
+    pub route: Route,
+    /// Whether ingress left out all that only readers need: `seq`, `ttl`, `tcp_header`, `birthmark`, `route` and
     /// `payload`. Unless a rule reads lengths, `len` is then 0, or 1 for a TCP segment with data.
     pub is_header_only: bool,
     /// The payload's length on the wire, which a snap length can make more than `payload.len()`.

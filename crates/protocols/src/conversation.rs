@@ -151,6 +151,15 @@ impl Conversation {
         Self { started: [true; 2], ..self }
     }
 
+    pub fn without_searches(&self) -> Self {
+        Self { searches: None, ..self.clone() }
+    }
+
+    /// It keeps its searches, since a pattern matches only once.
+    pub fn take_readers_of(&mut self, other: Self) {
+        *self = Self { searches: self.searches.take(), ..other };
+    }
+
     /// Reads the next bytes of one direction, with which a segment starts.
     pub fn data(
         &mut self,

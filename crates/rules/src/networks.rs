@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use ipnet::IpNet;
@@ -18,6 +19,8 @@ const NETWORK: &str = "network:";
 const PORT_BLOCK: &str = "port-block:";
 /// The network of NAT addresses that are in no named one.
 const NAT: &str = "nat";
+/// The network of the devices that send copies of traffic in a tunnel.
+const MIRRORS: &str = "mirrors";
 
 #[derive(Clone, Debug, Default)]
 pub struct Networks {
@@ -25,6 +28,7 @@ pub struct Networks {
     pub(crate) names: Option<Arc<Lookup>>,
     /// Gives an address's [`Allotment`].
     pub(crate) allotments: Option<Arc<Lookup>>,
+    pub mirrors: Vec<RangeInclusive<Addr>>,
 }
 
 /// Gathers settings.
@@ -133,7 +137,9 @@ impl Builder {
         let unnamed = nat.keys().filter(|nat| !named.keys().any(|prefix| prefix.contains(*nat)));
         named.extend(Vec::from_iter(unnamed.map(|prefix| (*prefix, NAT.to_owned()))));
         let allotments = Vec::from_iter(nat.iter().map(|(prefix, it)| (*prefix, it.number())));
+        let mirrors = named.iter().filter(|(_, name)| *name == MIRRORS);
         Networks {
+            mirrors: mirrors.map(|(it, _)| it.network().into()..=it.broadcast().into()).collect(),
             names: (!named.is_empty()).then(|| Arc::new(Lookup::names(named))),
             allotments: (!nat.is_empty()).then(|| Arc::new(Lookup::by_prefix(&allotments, 0))),
         }

@@ -481,3 +481,20 @@ fn known_issue_a_burst_that_ends_long_before_its_first_answer_passes_for_a_flood
     let slow = (0..300).map(|nth| (nth, "shop.com", Some(nth + 2500)));
     assert_eq!(raised_by(slow), NOTHING, "a slow domain is named");
 }
+
+#[test]
+fn names_that_a_snap_length_cuts_are_judged_as_whole_ones_are() {
+    const SHOWN: usize = 73;
+    let cut = |label: fn(&mut Rng) -> String| {
+        fired(200, |run, rng| {
+            let name = label(rng) + ".cluster-read-only.ap-southeast-2.databases.example.net";
+            let fields = [
+                ("name", Value::Text(&name.as_bytes()[..SHOWN])),
+                ("cut_bytes", Value::Number((name.len() - SHOWN + 5) as u64)),
+            ];
+            run.send(with_fields(event(DnsQuery, host(1), host(100), 53), &fields));
+        })
+    };
+    assert_eq!(cut(|rng| wordy(rng) + "-database-replica-of-the-region"), NOTHING);
+    assert_eq!(cut(|rng| random(rng, LETTERS, 60)), ["dns_tunnel"]);
+}

@@ -593,3 +593,30 @@ fn delays_count_once_they_are_due_and_a_bad_request_takes_back_none() {
     // The second is a trunk whose calls go round in a loop.
     assert!(!named(&[put_off, met]) && !named(&[met, withdrawn]));
 }
+
+#[test]
+fn forged_refusals_neither_borrow_a_proof_nor_take_one_away() {
+    let proved_rules = |forged: u64, real: u64| {
+        let mut run = Run::new("", &[]);
+        for nth in 1..=forged + real + 1 {
+            let kind = if nth > forged + real { LoginSucceeded } else { LoginFailed };
+            let login = Event { flow_serial: nth as u32, ..event(kind, NAT, SERVER, 21) };
+            let fields = [
+                ("user", Value::Text(b"ann")),
+                ("password", Value::Number(2 * nth + 1)),
+                ("spoofable", Value::Number((nth <= forged).into())),
+            ];
+            run.send(with_fields(login, &fields));
+            run.now += 5 * SECOND;
+        }
+        let proves = |rule: &str| {
+            let own = Vec::from_iter(run.alerts.iter().filter(|alert| alert.rule == rule));
+            assert!(!own.is_empty());
+            own.iter().any(|alert| alert.shows("spoofable") == Some("false"))
+        };
+        ["password_guessing", "guess_succeeded"].map(proves)
+    };
+    assert_eq!(proved_rules(0, 20), [true; 2]);
+    assert_eq!(proved_rules(19, 1), [false; 2]);
+    assert_eq!(proved_rules(20, 70), [true; 2]);
+}

@@ -63,7 +63,8 @@ impl TunnelFragments {
             };
             self.has_met_tunnel = true;
             let Some(datagram) = datagram else { return Ok(None) };
-            let inner = tunnel::innermost(datagram.ip_packet()?, zones, &mut depth)?;
+            let outer = Packet { route: packet.route, ..datagram.ip_packet()? };
+            let inner = tunnel::innermost(outer, zones, &mut depth)?;
             inner.payload.clone_into(&mut self.payload);
             let tcp_header = inner.decoded_tcp_header();
             (packet, is_reassembled) = (Packet { stamp, payload: &[], tcp_header, ..inner }, true);

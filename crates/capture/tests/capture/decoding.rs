@@ -200,7 +200,8 @@ fn every_wrapping_gives_the_same_packet() {
         assert_eq!(source.peek_pair(&frame), Some((CLIENT, SERVER)), "{name}");
         let packet = source.accept(&frame, SECOND).1.unwrap();
         assert_eq!((packet.ttl, packet.ack()), (64, Some(0)), "{name}");
-        assert_eq!(Packet { ttl: 0, tcp_header: Default::default(), ..packet }, expected, "{name}");
+        let (tcp_header, route) = Default::default();
+        assert_eq!(Packet { ttl: 0, tcp_header, route, ..packet }, expected, "{name}");
         assert_eq!((source.counts().ip_frames, frame.has_ip()), (1, true), "{name}");
     }
 }

@@ -160,7 +160,7 @@ pub fn innermost<'a>(
         if *depth > MAX_DEPTH {
             return Err(Undecoded::TunnelsTooDeep);
         }
-        packet = inner?;
+        packet = Packet { route: packet.route.through(packet.src, packet.dst), ..inner? };
     }
     Ok(softwire.map_or(packet, |ends| name_home(packet, ends)))
 }

@@ -99,13 +99,14 @@ impl Ahead {
         if !push(&mut self.burst, packet, OTHER | self.others.len() as u32, config) {
             return;
         }
-        let &Packet { seq, len, ttl, birthmark, .. } = packet;
+        let &Packet { seq, len, ttl, birthmark, route, .. } = packet;
         let (raw, tcp_header) = match packet.tcp_header {
             TcpHeader::Raw(raw) => (raw, TcpHeader::default()),
             _ => (&[][..], packet.decoded_tcp_header()),
         };
         let places = [raw, packet.payload].map(|bytes| copy(bytes, &mut self.copies));
-        self.others.push((Body { seq, len, ttl, birthmark, tcp_header, payload: &[] }, places));
+        self.others
+            .push((Body { seq, len, ttl, birthmark, route, tcp_header, payload: &[] }, places));
     }
 
     pub fn next_time(&self) -> Option<Time> {

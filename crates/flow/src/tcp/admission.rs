@@ -51,6 +51,21 @@ impl Connection {
             && self.audience.conversation.would_recognise(readers, from_client, packet.payload)
     }
 
+    /// Whether a segment with data is read or set aside, so that every source has shipped it.
+    pub(super) fn is_surely_shipped(
+        &self,
+        readers: &Readers,
+        from_client: bool,
+        packet: &Packet,
+    ) -> bool {
+        let half = self.half(from_client);
+        let is_long_past = !matches!(half.start, Start::Unknown | Start::Announced)
+            && half.stream.ahead(first_seq(packet)) + i64::from(packet.len) <= -NEAR_BYTES;
+        self.is_stray(readers, from_client, packet)
+            || self.is_woken_by(readers, from_client, packet)
+            || self.follows(readers, from_client, packet) && !is_long_past
+    }
+
     /// Reads what waits before `seq`, which would be lost if its stream started anew, and may lead up to it.
     #[cold]
     fn read_before(&mut self, from_client: bool, seq: u32, reading: &mut Reading) {

@@ -25,9 +25,10 @@ impl Reading<'_> {
             Anomaly::IgnoredReset => b"ignored_reset",
         };
         if from_client && anomaly == Anomaly::Conflict {
-            (self.found)(Finding { data: EventData::OverlapConflict {}, from_client }, false);
+            let data = EventData::OverlapConflict { spoofable: false };
+            (self.found)(Finding { data, from_client }, false);
         }
-        let data = EventData::StreamAnomaly { kind, from_client };
+        let data = EventData::StreamAnomaly { kind, from_client, spoofable: false };
         (self.found)(Finding { data, from_client }, false);
     }
 }

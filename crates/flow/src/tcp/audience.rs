@@ -20,6 +20,9 @@ struct Seldom {
     /// What that search finds waits until this end speaks: the client, or else the server.
     unheard: Option<bool>,
     gaps: [Option<Gap>; 2],
+    /// The conversation without the data of the client's SYN, until it shows whether the server took that.
+    #[serde(skip)]
+    spare: Option<Conversation>,
 }
 
 /// Spans a direction's gaps that its receiver has not acknowledged. The bytes beyond them may be
@@ -47,8 +50,31 @@ impl Audience {
         unheard: Option<bool>,
     ) -> Self {
         let seldom =
-            reversed.is_some().then(|| Box::new(Seldom { reversed, unheard, gaps: [None; 2] }));
+            reversed.is_some().then(|| Box::new(Seldom { reversed, unheard, ..Seldom::default() }));
         Self { conversation, seldom }
+    }
+
+    #[inline]
+    pub fn spare(&self) -> Option<&Conversation> {
+        self.seldom.as_ref()?.spare.as_ref()
+    }
+
+    pub fn set_spare(&mut self, spare: Option<Conversation>) {
+        if spare.is_some() || self.seldom.is_some() {
+            self.seldom.get_or_insert_default().spare = spare;
+        }
+    }
+
+    pub fn has_any_dialogue(&self) -> bool {
+        self.conversation.is_dialogue(true) || self.spare().is_some_and(Conversation::has_dialogue)
+    }
+
+    /// Says that all which the client has sent was dropped.
+    pub fn restart_client(&mut self) {
+        self.lose_place(true);
+        if let Some(spare) = self.seldom.as_mut().and_then(|seldom| seldom.spare.take()) {
+            self.conversation.take_readers_of(spare);
+        }
     }
 
     #[inline]
@@ -90,7 +116,11 @@ impl Audience {
     pub fn depth(&self, readers: &Readers, from_client: bool) -> u32 {
         match self.is_searched_in_reverse() {
             true => u32::MAX,
-            false => self.conversation.depth(readers, from_client),
+            false => {
+                let spare = self.spare().filter(|_| !from_client);
+                let of_spare = spare.map_or(0, |spare| spare.depth(readers, false));
+                self.conversation.depth(readers, from_client).max(of_spare)
+            }
         }
     }
 
@@ -119,6 +149,19 @@ impl Audience {
             }
             (Some(search), Read::Cut(_) | Read::Hole { .. }) => search.gap(!from_client),
             _ => {}
+        }
+        if let Some(spare) = self.seldom.as_mut().and_then(|seldom| seldom.spare.as_mut()) {
+            match read {
+                _ if from_client => {}
+                Read::Data { bytes, starts_segment: true } => {
+                    spare.data(readers, false, bytes, *context, &mut |_| {})
+                }
+                Read::Data { bytes, .. } => {
+                    spare.rest(readers, false, bytes, *context, &mut |_| {})
+                }
+                Read::Cut(len) | Read::Hole { len, .. } => spare.gap(false, len),
+                Read::Urgent(_) => {}
+            }
         }
         let found = &mut |finding: seine_protocols::Finding| found(finding, false);
         match read {
@@ -178,7 +221,8 @@ impl Audience {
 
     /// Drops what new readers have no use for, and says whether there was any.
     pub fn drop_unwanted(&mut self, readers: &Readers) -> bool {
-        let seldom = self.seldom.as_mut();
+        let mut seldom = self.seldom.as_mut();
+        seldom.iter_mut().flat_map(|it| &mut it.spare).for_each(|it| _ = it.drop_unwanted(readers));
         let search = seldom.and_then(|it| it.reversed.take_if(|it| !it.is_wanted(readers)));
         self.conversation.drop_unwanted(readers) || search.is_some()
     }
@@ -187,6 +231,7 @@ impl Audience {
     pub fn is_done(&self) -> bool {
         let reversed = self.seldom.as_ref().and_then(|seldom| seldom.reversed.as_ref());
         self.conversation.is_done()
+            && self.spare().is_none()
             && reversed.is_none_or(|it| it.is_done() && self.unheard().is_none())
     }
 

@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use seine_model::{Limits, Packet, Time};
-use seine_protocols::{Context, Finding};
+use seine_protocols::{Context, Conversation, Finding};
 use serde::{Deserialize, Serialize};
 
 use super::audience::Audience;
@@ -14,6 +14,7 @@ use super::identity::Identity;
 use super::queue::{Held, Queue, Reason};
 use super::reassembly::{Read, Stream};
 use super::recent::Recent;
+use super::routes::Routes;
 use super::segment::{Header, known_ack};
 use super::strays::Stray;
 use super::successor::{Opening, Successor, is_evident};
@@ -56,9 +57,13 @@ pub struct Connection {
     /// What the latest reply in the server's stream acknowledges.
     pub(super) answered_to: Option<NonZeroU32>,
     pub(super) opening: Opening,
+    #[serde(skip)]
     pub(super) identity: Identity,
     pub(super) oddities: Option<Box<Oddities>>,
 }
+
+/// The fields that version 7 of the saved flows has after a connection's others.
+type Additions = (Identity, Option<Routes>, Option<Conversation>);
 
 /// What few connections have.
 #[derive(Default, Serialize, Deserialize)]
@@ -72,6 +77,8 @@ pub(super) struct Oddities {
     pub early_end: Option<u32>,
     /// Where a direction stood when it was reset.
     pub reset_at: [Option<u32>; 2],
+    #[serde(skip)]
+    pub routes: Option<Routes>,
 }
 
 /// What reading needs beside the connection.
@@ -123,9 +130,19 @@ impl Connection {
             recent: Recent::default(),
             answered_to: None,
             opening: Opening::EMPTY,
-            identity: Identity::Awaited(0),
+            identity: Identity::default(),
             oddities: None,
         }
+    }
+
+    pub fn additions(&self) -> impl Serialize {
+        (self.identity, self.routes(), self.audience.spare())
+    }
+
+    pub fn with(mut self, (identity, routes, spare): Additions) -> Self {
+        self.audience.set_spare(spare);
+        self.set_routes(routes);
+        Self { identity, ..self }
     }
 
     #[inline]
@@ -195,7 +212,7 @@ impl Connection {
             return Some(Wait::brief(Header::of(from_client, packet).seq, limits));
         }
         if from_client {
-            self.drop_early_data(packet);
+            self.drop_early_data(packet, reading.config.readers());
         }
         self.admit(from_client, packet, reading).then_some(())?;
         self.half_mut(from_client).is_silent = false;
@@ -260,6 +277,7 @@ impl Connection {
         }
         self.recent.acknowledge(!from_client, ack, is_searched);
         if self.oddities.is_some() {
+            self.judge_early_data(from_client, ack);
             self.judge_reset(!from_client, ack, reading);
             self.judge_strays(!from_client, reading);
         }
@@ -284,6 +302,7 @@ impl Connection {
         self.halves.iter().map(|half| half.stream.memory_bytes()).sum::<usize>()
             + self.held.memory_bytes()
             + self.recent.memory_bytes()
+            + self.routes().map_or(0, Routes::heap_bytes)
             + self.oddities.as_deref().map_or(0, of_oddities)
     }
 

@@ -108,8 +108,13 @@ impl Connection {
         let credit =
             Credit::of(packet, if is_excused { Checksum::Right } else { checksum }, has_sound_ack);
         self.was_flawed = credit.is_flawed();
+        // A number from before the server's SYN is a blind guess.
+        let is_guessed =
+            (header.ack.zip(self.half(false).origin())).is_some_and(|(ack, origin)| {
+                (1..=MAX_UNACKNOWLEDGED_BYTES).contains(&distance(ack, origin))
+            });
         self.is_mutual |= is_recent == Some(true);
-        let is_proven = self.half(false).has_syn && is_recent == Some(true);
+        let is_proven = self.half(false).has_syn && is_recent == Some(true) && !is_guessed;
         (
             Header { credit, urgent: self.urgent_offset(packet, credit), ..header },
             Appraisal { sum, is_proven },

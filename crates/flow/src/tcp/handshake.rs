@@ -5,12 +5,15 @@
 //! which changes nothing until the other end bears it out.
 
 use seine_model::{Packet, SECOND, TcpHeader, Time, Window, tcp};
+use seine_protocols::Readers;
 use serde::{Deserialize, Serialize};
 
 use super::connection::{Connection, Reading};
 use super::half::{Close, Half, Start};
+use super::routes::Routes;
 use super::segment::{NEAR_BYTES, distance, first_seq, known_ack};
 use super::strays::Stray;
+use super::successor::{Opening, is_evident};
 use crate::flow::serial;
 
 /// The oldest that has no answer makes room. A connection that then goes by it is found among the strays.
@@ -141,6 +144,7 @@ impl Connection {
             let is_twin = is_young && !has_closed && !offer.is_turned;
             from_client ^= self.consider(Offer { is_twin, ..offer }, is_own, reading);
         }
+        known_ack(packet).into_iter().for_each(|ack| self.judge_early_data(from_client, ack));
         let half = self.half(from_client);
         let starts =
             half.start == Start::Announced && half.origin() == Some(origin) && packet.len > 0;
@@ -150,19 +154,50 @@ impl Connection {
         starts
     }
 
-    /// Most servers drop the data of a SYN, and its client then starts again, with any bytes.
+    /// Most servers drop the data of a SYN, and its client then starts again, with any bytes. Those go to
+    /// readers that have had only the server's.
     #[inline]
-    pub(super) fn drop_early_data(&mut self, packet: &Packet) {
+    pub(super) fn drop_early_data(&mut self, packet: &Packet, readers: &Readers) {
         let half = &mut self.halves[1];
-        if let Some(odd) = &mut self.oddities
-            && known_ack(packet).is_some()
-            && half.origin() == Some(packet.seq)
-            && odd.early_end.take() == half.next_seq()
-            && self.audience.conversation.is_dialogue(true)
+        let Some(early_end @ Some(_)) = self.oddities.as_mut().map(|odd| &mut odd.early_end) else {
+            return;
+        };
+        if packet.flags & tcp::SYN != 0 {
+            return self.audience.set_spare(Some(self.audience.conversation.without_searches()));
+        }
+        let is_evident = is_evident(readers, true, packet);
+        if known_ack(packet).is_none()
+            || half.origin() != Some(packet.seq)
+            || !is_evident && !self.audience.conversation.is_dialogue(true)
+        {
+            return;
+        }
+        let mut again = Opening::EMPTY;
+        again.add(0, packet.len, || packet.checksum_and_sum().1 * u16::from(is_evident));
+        let may_differ = match again == Opening::UNKNOWN {
+            true => *early_end != Some(packet.seq.wrapping_add(packet.len)),
+            false => again != self.opening,
+        };
+        if early_end.take() == half.next_seq()
+            && (may_differ || self.audience.has_any_dialogue())
             && self.answered_to.is_none_or(|to| to.get() == packet.seq)
         {
             half.restart(Start::AtSyn, packet.seq);
-            self.audience.lose_place(true);
+            self.audience.restart_client();
+            self.opening = Opening::EMPTY;
+        }
+        self.audience.set_spare(None);
+    }
+
+    /// Takes an end's acknowledgement. A server that has taken the SYN's data takes no other in its place.
+    pub(super) fn judge_early_data(&mut self, from_client: bool, ack: u32) {
+        if let Some(odd) = self.oddities.as_mut().filter(|_| !from_client)
+            && odd
+                .early_end
+                .take_if(|end| (0..=NEAR_BYTES).contains(&distance(*end, ack)))
+                .is_some()
+        {
+            self.audience.set_spare(None);
         }
     }
 
@@ -316,6 +351,7 @@ impl Connection {
         let (own, odd) = (self.own_offer(), self.oddities.take().unwrap_or_default());
         let is_same = offer.is_twin && !self.is_settled;
         let began = self.began;
+        self.set_routes(odd.routes);
         self.start_anew(reading);
         self.client = if offer.is_turned { !self.client } else { self.client };
         for at in [0, 1] {
@@ -337,6 +373,8 @@ impl Connection {
         self.flush(reading);
         self.audience.end(reading);
         let began = serial(reading.context.now, None);
+        let routes = self.routes().cloned().map(Routes::unanchored);
         *self = Self::new(self.client, began);
+        self.set_routes(routes);
     }
 }

@@ -20,6 +20,12 @@ pub enum Identity {
     },
 }
 
+impl Default for Identity {
+    fn default() -> Self {
+        Self::Awaited(0)
+    }
+}
+
 impl Connection {
     /// Takes a SYN-ACK or data of the server.
     #[inline]

@@ -1,6 +1,6 @@
 //! Joins a flow to its connection, which it has only while something may read it.
 
-use seine_model::{Packet, tcp};
+use seine_model::{Packet, Tunnel, tcp};
 use seine_protocols::{Finding, Readers, ReversedSearch};
 
 use super::audience::Audience;
@@ -11,7 +11,7 @@ use super::{Connection, Connections, Wait};
 use crate::Counts;
 use crate::flow::{Flow, bit, of};
 use crate::key::{Ends, Side};
-use crate::output::Output;
+use crate::output::{Output, Proof};
 use crate::timers::Purpose;
 
 impl Connections {
@@ -94,6 +94,7 @@ impl Connections {
         if !from_client {
             connection.identify(packet);
         }
+        connection.note_route(output.config, from_client, packet);
         self.has_both_starts = connection.is_second_start(from_client, packet);
         self.read(flow, sender, counts, output, |connection, from_client, reading| {
             let replied_to = connection.next_seq(false);
@@ -133,7 +134,11 @@ impl Connections {
             let origin = known_ack(packet).filter(|_| flow.has(of(!sender, bit::SENT)));
             let connection = self.get_or_attach(flow)?;
             origin.into_iter().for_each(|origin| connection.announce(true, origin, None));
-        } else if flow.has(began_so) && packet.len == 0 && !flow.has(bit::HAS_CONNECTION) {
+        } else if flow.has(began_so)
+            && packet.len == 0
+            && !flow.has(bit::HAS_CONNECTION)
+            && (from_client || output.config.tunnel_of(packet) == Tunnel::NONE)
+        {
             // A flood of lone SYNs or of backscatter needs no connections.
             if !flow.has(bit::HAS_SEQ) {
                 (flow.reading, flow.state) = (packet.seq, flow.state | bit::HAS_SEQ);
@@ -142,6 +147,9 @@ impl Connections {
         }
         self.get_or_attach(flow)?;
         self.read(flow, sender, counts, output, |connection, from_client, reading| {
+            if packet.ack().is_some() {
+                connection.note_route_of_answer(reading.config, packet);
+            }
             let has_data = connection.synchronise(from_client, packet, reading);
             if !from_client && packet.len == 0 && packet.ack().is_some() {
                 connection.identify(packet);
@@ -307,6 +315,11 @@ impl Connections {
             let client = connection.client;
             let is_proven =
                 connection.is_inherited && connection.is_mutual && connection.is_synchronised();
+            let proof = match connection.is_two_way() {
+                false => Proof::Void,
+                true if is_proven => Proof::Inherited,
+                true => Proof::OfFlow,
+            };
             context.is_one_way &= !connection.is_inherited;
             let mark = connection.reply_mark();
             let found = &mut |mut finding: Finding, is_reversed| {
@@ -314,7 +327,7 @@ impl Connections {
                     *reply_mark = mark();
                 }
                 output.event(
-                    (flow, is_proven),
+                    (flow, proof),
                     if is_reversed { !client } else { client },
                     finding.data,
                 )

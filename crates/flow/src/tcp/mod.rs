@@ -12,6 +12,7 @@
 //! |---|---|
 //! | [`link`] | whether its flow has or needs a connection |
 //! | [`handshake`], [`successor`], [`closing`] | which connection it belongs to, and whether that ends |
+//! | [`routes`] | whether it may prove an address |
 //! | [`strays`] | what becomes of it outside the window |
 //! | [`admission`] | whether a stream takes it |
 //! | [`overlaps`] | whether another copy disagrees |
@@ -40,6 +41,7 @@ mod queue;
 mod reassembly;
 mod recent;
 mod rest;
+mod routes;
 mod segment;
 mod strays;
 mod successor;

@@ -41,6 +41,7 @@ pub struct Seen {
     pub text: Vec<u8>,
     pub number: u32,
     pub reply_mark: u32,
+    pub is_spoofable: bool,
     /// Those of its fields from the history that are true.
     pub marks: Vec<&'static str>,
 }
@@ -63,18 +64,19 @@ impl Seen {
             text,
             number,
             reply_mark,
+            is_spoofable: field(&["spoofable"]).is_some_and(|it| it.number() != 0),
             marks,
         }
     }
 }
 
-/// Numbers flows by first appearance, to compare them with the model's. That knows no birthmarks.
+/// Numbers flows by first appearance, to compare them with the model's. That knows no birthmarks or proofs.
 pub fn renumbered(mut events: Vec<Seen>) -> Vec<Seen> {
     let mut numbers = HashMap::new();
     for event in &mut events {
         let next = numbers.len() as u64;
         event.flow = *numbers.entry((event.ends, event.flow)).or_insert(next);
-        event.reply_mark = 0;
+        (event.reply_mark, event.is_spoofable) = (0, false);
     }
     events
 }
@@ -104,8 +106,9 @@ impl Sent {
         let packet = self.packet();
         let Some(Shipment { ranges: kept, checksum: weighed, birthmark }) = thinner.thin(&packet)
         else {
-            let (seq, ttl, tcp_header) = Default::default();
-            let header = Packet { seq, ttl, tcp_header, is_header_only: true, ..self.header };
+            let (seq, ttl, tcp_header, route) = Default::default();
+            let header =
+                Packet { seq, ttl, tcp_header, route, is_header_only: true, ..self.header };
             return Self { header, payload: Vec::new() };
         };
         let mut payload = vec![FILLER; self.payload.len()];

@@ -2,7 +2,9 @@
 
 mod attempts;
 mod contacts;
+mod dialogues;
 mod disputes;
+mod early_data;
 mod faults;
 mod harness;
 mod linux;
@@ -11,6 +13,7 @@ mod model;
 mod numbers;
 mod order;
 mod pairing;
+mod proofs;
 mod random;
 mod readers;
 mod sampling;

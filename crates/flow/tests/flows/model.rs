@@ -90,6 +90,7 @@ impl<'a> Model<'a> {
         let Flow { number: flow, ends, .. } = self.flows[index];
         let ends = if forward { ends } else { reversed(ends) };
         self.events.push(Seen {
+            is_spoofable: false,
             reply_mark: 0,
             kind,
             moment,

@@ -105,7 +105,7 @@ fn read(message: &[u8], emit: Emit) {
     let data = match question {
         Some(question) if is_query => {
             let query_type = number_at(message, question.name_end).unwrap_or(0);
-            EventData::DnsQuery { query_type, domain, name, registered_domain }
+            EventData::DnsQuery { query_type, domain, name, registered_domain, cut_bytes: 0 }
         }
         None if is_query => return,
         _ => EventData::Nxdomain { domain, name, registered_domain },
@@ -121,7 +121,14 @@ fn read_datagram(packet: &Packet, emit: Emit) {
         && let Some((_, name)) = Name::new().read(&message)
     {
         // A tunnel's long names are the first to be cut, and their starts hold its data.
-        let data = EventData::DnsQuery { query_type: 0, domain: b"", name, registered_domain: b"" };
+        let cut_bytes = (packet.len as usize - packet.payload.len()) as u16;
+        let data = EventData::DnsQuery {
+            query_type: 0,
+            domain: b"",
+            name,
+            registered_domain: b"",
+            cut_bytes,
+        };
         return emit(Finding { data, from_client: true });
     }
     read(packet.payload, emit);

@@ -60,7 +60,7 @@ pub(crate) struct Pairing {
     /// Whether the client has sent a command while another waited.
     pub(super) pipelines: bool,
     /// Whether the latest reply found no command, or was missed.
-    is_stray: bool,
+    pub(super) is_stray: bool,
     /// What the client has sent since no command last waited.
     pub(super) sent_bytes: u16,
     doubt: Option<Box<Doubt>>,

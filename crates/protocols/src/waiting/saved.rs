@@ -6,7 +6,7 @@ use std::marker::PhantomData;
 use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Pairing, Waiting};
+use super::{Missed, Pairing, Waiting};
 
 const NO_LIST: u64 = 1 << 20;
 
@@ -65,13 +65,16 @@ impl<T: Serialize> Waiting<T> {
 
 impl<T: DeserializeOwned> Waiting<T> {
     /// Of a reader that counted plain commands. A number followed its list: their count in the low half,
-    /// the gaps in the sixth byte, and all ones in the last if the client pipelined.
+    /// and then a byte each for the replies that were owed, less the stray ones; the gaps; the replies that
+    /// were surely owed; and all ones if the client pipelined.
     pub fn load_counted<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         load(from, |notable: Vec<(u32, T)>, tail: u64| {
-            let [.., gaps, _, turns] = tail.to_le_bytes();
+            let [.., owed, gaps, surely_owed, turns] = tail.to_le_bytes().map(u8::cast_signed);
             let mut pairing = Pairing::default();
-            pairing.pipelines = turns == u8::MAX;
-            if gaps > 0 {
+            (pairing.pipelines, pairing.is_stray) = (turns == -1, owed < 0);
+            if surely_owed > 0 {
+                pairing.gap(Missed::Command, true);
+            } else if gaps > 0 {
                 pairing.doubt();
             }
             Self { notable: notable.into(), overflow: None, plain: tail as u32, pairing }
@@ -123,4 +126,18 @@ fn the_lists_of_format_5_load() {
     let popped =
         [4, 5, 3].map(|tag: u64| waiting.pop_tagged(&tag, crate::Service::Ldap, &mut |_| {}));
     assert_eq!(popped, [Some(8), None, Some(7)]);
+}
+
+#[test]
+fn a_reply_that_format_5_saw_before_its_gap_is_not_awaited_again() {
+    use crate::credentials::Credentials;
+
+    let saved = postcard::to_stdvec(&(Vec::<u8>::new(), 0xff_u64 << 32)).unwrap();
+    let from = &mut postcard::Deserializer::from_bytes(&saved);
+    let mut waiting = Waiting::<u8>::load_counted(from).unwrap();
+    waiting.gap(Missed::Command, 9);
+    waiting.push(Some(1));
+    let tried = waiting.pop().map(|_| Credentials::default());
+    waiting.pairing.judge(crate::Service::Ftp, tried, super::Answer::LoginAccepted, &mut |_| {});
+    assert_eq!(waiting.pairing.patience(), Some(super::REST));
 }

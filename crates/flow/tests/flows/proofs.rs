@@ -1,0 +1,74 @@
+//! A handshake proves an address only if its two sides have travelled in opposite directions.
+
+use seine_model::EventKind::*;
+use seine_model::{Addr, Route};
+
+use crate::harness::*;
+
+const OURS: Addr = Addr::v4(0x0a00_0001);
+const MIRROR: Addr = Addr::v4(0x0a00_0002);
+const STRANGER: Addr = Addr::v4(0xcb00_7142);
+
+fn tunnel(sender: Addr, receiver: Addr) -> Route {
+    Route::DIRECT.through(sender, receiver)
+}
+
+fn carry(talk: &mut Talk, [of_client, of_server]: [Route; 2]) {
+    for Sent { header, .. } in &mut talk.trace {
+        header.route = if header.src == CLIENT { of_client } else { of_server };
+    }
+}
+
+fn proofs(talk: &Talk) -> Vec<bool> {
+    let mut config = config(&[LoginFailed, OverlapConflict]);
+    config.mirrors = vec![MIRROR..=MIRROR];
+    talk.run(&config).0.iter().map(|seen| !seen.is_spoofable).collect()
+}
+
+#[test]
+fn only_a_two_way_tunnel_or_a_named_mirror_proves() {
+    let (inward, outward) = (tunnel(STRANGER, OURS), tunnel(OURS, STRANGER));
+    let mirrored = |sender, receiver| tunnel(MIRROR, OURS).through(sender, receiver);
+    let [near, next, far] = [1, 2, 1 << 64].map(|host| Addr(0x2001_0db8 << 96 | host));
+    let cases = [
+        ([Route::DIRECT; 2], true),
+        ([inward, outward], true),
+        ([tunnel(MIRROR, OURS); 2], true),
+        ([mirrored(STRANGER, OURS), mirrored(OURS, STRANGER)], true),
+        ([tunnel(near, next), tunnel(next, near)], true),
+        ([tunnel(near, far), tunnel(far, near)], true),
+        ([inward; 2], false),
+        ([Route::DIRECT, inward], false),
+        ([inward, Route::DIRECT], false),
+        ([inward, tunnel(STRANGER, MIRROR)], false),
+        ([tunnel(OURS, OURS); 2], false),
+        ([tunnel(near, next); 2], false),
+        ([mirrored(STRANGER, OURS); 2], false),
+        ([inward.through(MIRROR, OURS); 2], false),
+        ([inward.through(STRANGER, OURS), inward.through(OURS, STRANGER)], false),
+    ];
+    for (nth, (routes, is_proof)) in cases.into_iter().enumerate() {
+        for answer_comes_first in [false, true] {
+            let mut talk = Talk::tcp(21);
+            match answer_comes_first {
+                true => talk.flags(DOWN, SYN | ACK).flags(UP, SYN),
+                false => talk.flags(UP, SYN).flags(DOWN, SYN | ACK),
+            };
+            let seq = talk.seq[1];
+            talk.say(UP, "NOOP\r\n").send(UP, ACK, seq, b"SYST\r\n");
+            talk.say(DOWN, "220 ready\r\n200 ok\r\n").guess("ann").fragment_backwards();
+            carry(&mut talk, routes);
+            assert_eq!(proofs(&talk), [is_proof; 2], "{nth} {answer_comes_first}");
+        }
+    }
+}
+
+#[test]
+fn forged_replies_take_no_proof_away_and_get_none_without_the_numbers() {
+    for (skipped, is_proof) in [(0, true), (5000, false)] {
+        let mut talk = Talk::ftp();
+        talk.say(UP, "USER ann\r\nPASS x\r\n").say(DOWN, "331 go on\r\n").skip(DOWN, skipped);
+        talk.say(DOWN, "530 Login incorrect\r\n").last().header.route = tunnel(STRANGER, OURS);
+        assert_eq!(proofs(&talk), [is_proof]);
+    }
+}

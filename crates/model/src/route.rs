@@ -1,0 +1,66 @@
+//! The tunnels in which a packet came. Anybody can send one, with any addresses inside.
+
+use crate::Addr;
+
+/// The outermost two, since the first may be a mirror's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Route(pub [Tunnel; 2]);
+
+/// One direction of a tunnel: the [sites](Tunnel::site) of its sender and its receiver.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Tunnel(pub u64, pub u64);
+
+/// In the receiver's place, where both ends are at one site: how its address compares with the sender's.
+const HIGHER: u64 = 1;
+const LOWER: u64 = 2;
+const EQUAL: u64 = 3;
+/// The site of all IPv6 addresses whose first bits would pass for something else here. None is routed.
+const RESERVED: u64 = 4;
+
+impl Route {
+    pub const DIRECT: Self = Self([Tunnel::NONE; 2]);
+    pub const UNKNOWN: Self = Self([Tunnel::UNKNOWN; 2]);
+
+    /// That of a packet inside one that came this way.
+    #[inline(always)]
+    pub fn through(self, sender: Addr, receiver: Addr) -> Self {
+        match self.0 {
+            [Tunnel::NONE, _] => Self([Tunnel::between(sender, receiver), Tunnel::NONE]),
+            [outer, Tunnel::NONE] => Self([outer, Tunnel::between(sender, receiver)]),
+            _ => self,
+        }
+    }
+}
+
+impl Tunnel {
+    pub const NONE: Self = Self(0, 0);
+    /// It is opposite to none.
+    pub const UNKNOWN: Self = Self(0, EQUAL);
+
+    /// An IPv4 address, or an IPv6 address's /64. It is no hash, for which a forger could find a twin.
+    pub fn site(addr: Addr) -> u64 {
+        match addr.halves() {
+            [_, low] if addr.is_v4() => low,
+            [high, _] if high >> 48 == 0 => RESERVED,
+            [high, _] => high,
+        }
+    }
+
+    fn between(sender: Addr, receiver: Addr) -> Self {
+        match (Self::site(sender), Self::site(receiver)) {
+            (from, to) if from != to => Self(from, to),
+            (site, _) if receiver > sender => Self(site, HIGHER),
+            (site, _) if receiver < sender => Self(site, LOWER),
+            (site, _) => Self(site, EQUAL),
+        }
+    }
+
+    /// Whether they are the two directions of one tunnel, or both none.
+    pub fn is_opposite_to(self, other: Self) -> bool {
+        match self {
+            Self(site, HIGHER) => other == Self(site, LOWER),
+            Self(site, LOWER) => other == Self(site, HIGHER),
+            Self(from, to) => other == Self(to, from),
+        }
+    }
+}
