@@ -1,4 +1,7 @@
 //! The cluster's time, which live taps follow. No one clock decides it, and it ignores a short jump.
+//!
+//! A tap that is out of touch cannot follow a correction, and would date answers apart from their
+//! tries on other taps. So packet time nears the keepers' clocks only while every tap is heard.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -11,8 +14,9 @@ use super::taps::Taps;
 use crate::actor::Now;
 use crate::group::state_machine::Context;
 use crate::message::control::Command;
+use crate::message::ledger::Standing;
 use crate::message::map::KeeperId;
-use crate::message::tap::{FAR, LONGEST_ABSENCE, Lead, MOST_AHEAD};
+use crate::message::tap::{FAR, LONGEST_ABSENCE, Lead, LONGEST_SLEWED, MOST_AHEAD, SLEW_AFTER};
 use crate::message::tuning::ms;
 use crate::timing;
 
@@ -39,6 +43,8 @@ pub(super) struct ClusterTime {
     pub taps: Time,
     /// The keepers' clocks alone, however far packet time has run ahead of them.
     pub wall: Time,
+    /// See [`TimeReading::keeps_pace`](crate::message::tap::TimeReading::keeps_pace).
+    pub keeps_pace: bool,
 }
 
 /// What a keeper's clock said, at some moment between two uptimes of this leader's.
@@ -70,6 +76,8 @@ pub(super) struct ClusterClock {
     found: Option<(Duration, Time)>,
     /// When the taps last balked at a leap, and their time then, until they have caught up.
     slewed_from: Option<(Duration, Time)>,
+    /// While time keeps its pace: from the last reading, until a tap that has returned would follow.
+    steady: Option<Range<Duration>>,
 }
 
 impl ClusterClock {
@@ -104,10 +112,12 @@ impl ClusterClock {
     ) -> Option<ClusterTime> {
         let (clock, reached) =
             (self.median(control, taps, context.now, context.since)?, reached(control));
-        // A new ingress is no witness, and dates its frames by the answer. While the clocks are
-        // still behind, the stored lead is the best guess.
+        self.keep_pace(misses_a_tap(control, taps, reached, context), context.now.uptime);
+        // A new ingress is no witness, and dates its frames by the answer. Clocks that are still
+        // behind may have been put partly right, so no more has surely passed than its own age.
         let stored = control.lead.time_at(clock);
-        let taps_time = taps.furthest_time(if clock < reached { stored } else { 0 });
+        let untold = |age| if clock < reached { stored.min(reached.saturating_add(age)) } else { 0 };
+        let taps_time = taps.furthest_time(untold);
         // Clocks that were set back in an outage hide its length, but the taps' frames are dated
         // across it. The bound keeps one tap from throwing time far ahead, unless the clocks
         // themselves show that they have gone back.
@@ -126,7 +136,19 @@ impl ClusterClock {
             context.settled = false;
         }
         let slewed = self.slew(least..time, taps, context.now.uptime);
-        Some(ClusterTime { keepers: time, taps: slewed.unwrap_or(time).max(reached), wall: clock })
+        let (taps, keeps_pace) = (slewed.unwrap_or(time).max(reached), self.steady.is_some());
+        Some(ClusterTime { keepers: time, taps, wall: clock, keeps_pace })
+    }
+
+    /// Takes the time in which a tap is missed out of both corrections.
+    fn keep_pace(&mut self, misses_a_tap: bool, now: Duration) {
+        let steady = self.steady.take();
+        let passed = steady.as_ref().map_or(Duration::ZERO, |it| now - it.start);
+        for (since, from) in self.led_from.iter_mut().chain(&mut self.slewed_from) {
+            (*since, *from) = (*since + passed, carried(*from, passed));
+        }
+        let until = misses_a_tap.then(|| now + SLEW_AFTER + READINGS_LAST);
+        self.steady = until.or(steady.map(|it| it.end)).map(|end| now..end).filter(|it| !it.is_empty());
     }
 
     /// A leap would part tries from their answers, so taps that balk at one run a little faster
@@ -137,7 +159,8 @@ impl ClusterClock {
         let elapsed = (now - since).as_nanos() as Time;
         let time = from.saturating_add(elapsed + elapsed / LEAD_SHRINKS);
         let furthest = taps.present_time(now).unwrap_or(0).max(span.start);
-        let goes_on = time < span.end && furthest < time.saturating_add(LEAST_LEAD);
+        let may_last = self.steady.is_some() || span.end.saturating_sub(time) <= LONGEST_SLEWED;
+        let goes_on = may_last && time < span.end && furthest < time.saturating_add(LEAST_LEAD);
         self.slewed_from = goes_on.then_some((since, from));
         goes_on.then_some(time)
     }
@@ -217,6 +240,23 @@ fn witnessed(
         // While the cluster ran without it, it may have counted faster than the others.
         let apart = found.saturating_sub(progress.observed()) + (now - found_at).as_nanos() as Time;
         Some(counted.saturating_sub(apart / LEAD_SHRINKS))
+    })
+}
+
+/// Whether an ingress that is still expected back may be dating frames unheard.
+fn misses_a_tap(control: &Control, taps: &Taps, reached: Time, context: &Context) -> bool {
+    let mut live = control.map.sources.iter().filter(|(_, info)| info.live && !info.abandoned);
+    live.any(|(id, info)| {
+        let (progress, ingresses) = (&control.progress[id], taps.of(&info.name));
+        let is_missed = |silence: Duration| {
+            silence > OVERDUE_AFTER
+                && (silence < Duration::from_nanos(LONGEST_ABSENCE)
+                    || ingresses.are_away(progress, context.now.uptime))
+        };
+        match progress.standing {
+            Standing::LeftBehind => reached.saturating_sub(progress.observed()) < LONGEST_ABSENCE,
+            _ => ingresses.silences(progress, context.since, context.now.uptime).any(is_missed),
+        }
     })
 }
 

@@ -75,11 +75,11 @@ impl Taps {
         }
     }
 
-    /// The latest time that any ingress has counted to, or `untold` for one that has yet to learn
-    /// it. `None` if none has been heard.
-    pub fn furthest_time(&self, untold: Time) -> Option<Time> {
+    /// The latest time that any ingress has counted to, or `untold` of the age of one that has yet
+    /// to learn it. `None` if none has been heard.
+    pub fn furthest_time(&self, untold: impl Fn(Time) -> Time) -> Option<Time> {
         let heard = self.by_source.values().flat_map(|source| source.by_capture.values());
-        heard.map(|it| if it.report.knows_time { it.report.time } else { untold }).max()
+        heard.map(|it| it.report.booted.map_or(it.report.time, |(_, age)| untold(age))).max()
     }
 
     /// What the taps that are heard take the time to be now.
@@ -160,6 +160,17 @@ impl Ingresses {
             Some(heard) => (!heard.is_present(now)).then_some((stream, now - heard.at)),
             None => (now - led_since >= HEARD_WITHIN).then_some((stream, now - led_since)),
         })
+    }
+
+    /// How long each stream that still captures has not been heard.
+    pub fn silences(
+        &self,
+        source: &Progress,
+        led_since: Duration,
+        now: Duration,
+    ) -> impl Iterator<Item = Duration> {
+        let capturing = source.streams.open.iter().filter(|(_, it)| it.ends_at.is_none());
+        capturing.map(move |(id, _)| now - self.by_capture.get(id).map_or(led_since, |it| it.at))
     }
 
     /// Whether none is heard, or only ones that lack frames which a silent stream may hold.

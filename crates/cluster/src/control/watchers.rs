@@ -179,8 +179,9 @@ impl Watchers {
                 Interest::Map(_) => Some(time.keepers),
                 Interest::Work(_) => None,
             });
+            let keeps_pace = time.is_some_and(|time| time.keeps_pace);
             let mut clock = Clock {
-                time: sent.map(|sent| TimeReading { sent, held: now - poll.since }),
+                time: sent.map(|sent| TimeReading { sent, held: now - poll.since, keeps_pace }),
                 unheard: unheard.to_vec(),
                 unreached: unreached.to_vec(),
                 holes: control.wait.holes.clone(),

@@ -32,6 +32,11 @@ pub const OVERLAP: Time = 2 * FAR;
 /// A clock that leaps further parts tries from their answers. Any election can move it by nearly this much.
 pub const LONGEST_STEP: i64 = SECOND as i64 * 3 / 10;
 
+/// A leap of up to this is spread out. A longer one would leave alerts misdated for too long.
+pub const LONGEST_SLEWED: Time = 60 * SECOND;
+/// A tap that is far ahead begins to run slower after this.
+pub const SLEW_AFTER: Duration = Duration::from_secs(5);
+
 /// Names what one process read from one socket. It is drawn at each start.
 pub type CaptureId = u64;
 
@@ -296,4 +301,6 @@ pub struct Lead {
 pub struct TimeReading {
     pub sent: Time,
     pub held: Duration,
+    /// A tap is out of touch and counts on at its own pace, so the others must keep theirs.
+    pub keeps_pace: bool,
 }

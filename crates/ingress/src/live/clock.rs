@@ -13,7 +13,7 @@ use seine_model::{SECOND, Time};
 
 use super::dating::Calibration;
 use crate::actor::Now;
-use crate::message::tap::{Boot, LONGEST_STEP, TimeReading};
+use crate::message::tap::{Boot, LONGEST_SLEWED, LONGEST_STEP, SLEW_AFTER, TimeReading};
 use crate::message::tuning::ms;
 use crate::timing;
 
@@ -45,11 +45,7 @@ const READINGS_KEPT: usize = 32;
 const LONGEST_STANDSTILL: i64 = 100 * MILLISECOND;
 /// Where it is far ahead it runs slower, by one part in this many.
 const SLEW: u32 = 20;
-const SLEW_AFTER: Duration = ms(5_000);
-/// It balks at a leap of up to this, so that control can spread it out. A longer one would leave
-/// alerts misdated for too long.
-const LONGEST_SLEWED: i64 = 60_000 * MILLISECOND;
-/// By then every other tap has been told too.
+/// It balks at a leap, so that control can spread it out. By then every other tap has been told too.
 const BALKS_FOR: Duration = ms(timing::POLL_ANSWERED);
 
 /// The machine that a process runs on.
@@ -235,10 +231,11 @@ impl TapClock {
         let before = std::mem::replace(&mut self.heard_wall_offset, self.wall_offset);
         let has_slept = self.wall_offset.saturating_sub(before) > LONGEST_STEP;
         if self.is_calibrated() {
-            let is_leap = (LONGEST_STEP..=LONGEST_SLEWED).contains(&step) && !has_slept;
+            let longest = if reading.keeps_pace { i64::MAX } else { LONGEST_SLEWED as i64 };
+            let is_leap = (LONGEST_STEP..=longest).contains(&step) && !has_slept;
             let since = self.balks_since.unwrap_or(now);
             self.balks_since = (is_leap && now - since < BALKS_FOR).then_some(since);
-            let step = self.damp(step, now);
+            let step = self.damp(step, reading.keeps_pace, now);
             self.step(if self.balks() { 0 } else { step });
             return None;
         }
@@ -263,14 +260,14 @@ impl TapClock {
         }
     }
 
-    fn damp(&mut self, step: i64, now: Duration) -> i64 {
+    fn damp(&mut self, step: i64, keeps_pace: bool, now: Duration) -> i64 {
         let earlier = self.wrong.take().filter(|_| step != 0);
         self.wrong = (step != 0).then(|| (earlier.map_or(now, |(since, _)| since), now));
         match earlier {
             // One reading alone may come from a clock that was read late.
             None if self.error() == 0 => 0,
             _ if step >= -LONGEST_STANDSTILL => step,
-            Some((since, last)) if now - since >= SLEW_AFTER => {
+            Some((since, last)) if now - since >= SLEW_AFTER && !keeps_pace => {
                 step.max(-nanos((now - last) / SLEW))
             }
             _ => 0,

@@ -1,7 +1,9 @@
 //! Keepers whose clocks are wrong, and are set while they are down.
 
-use super::wires::{QUIET, Wire, honest_clients, scan, scanners};
-use super::{EAST, Scene, WEST, stage};
+use seine_model::{SECOND, Time};
+
+use super::wires::{QUIET, Wire, honest_clients, honest_halves, scan, scanners};
+use super::{EAST, Mirror, Scene, WEST, stage};
 use crate::world::ProcessId;
 
 const DAY: f64 = 86_400.0;
@@ -18,6 +20,12 @@ impl Scene {
         self.set_clocks(keepers, clock_error);
         self.restart(keepers, down_for);
         self.wait_for_keepers();
+    }
+
+    fn times_of_frames(&self, tap: usize) -> Vec<Time> {
+        let record = self.run.site.record.lock();
+        let frames = record.sources[tap].tap.batches.values().flat_map(|batch| &batch.frames);
+        frames.map(|(time, _)| *time).collect()
     }
 
     #[track_caller]
@@ -168,4 +176,56 @@ fn a_standby_that_was_paused_while_time_ran_slow_does_not_throw_it_ahead() {
             assert_eq!(scene.named().len(), 240);
         });
     }
+}
+
+#[test]
+fn a_tap_that_is_cut_off_while_the_clocks_are_wrong_stays_in_step() {
+    // Each cuts off the tap whose answers would come late, or whose tries early.
+    for (error, set_at, cut) in [
+        (-20.0, 1.0, WEST),
+        (20.0, 1.0, EAST),
+        (-20.0, 20.0, WEST),
+        (20.0, 20.0, EAST),
+        (120.0, 20.0, EAST),
+    ] {
+        println!("{error} s at {set_at}");
+        stage(3, 1, honest_halves(0.5, 0.0..75.0)).play(|scene| {
+            let taps = [EAST, WEST].map(|tap| scene.writer(tap));
+            let set = |scene: &mut Scene| {
+                scene.at(set_at);
+                scene.keepers().into_iter().for_each(|it| scene.reboot(&[it], 0.0, error));
+            };
+            (set_at < 18.0).then(|| set(scene));
+            scene.at(18.0);
+            scene.cut_off(taps[cut], 40.0);
+            (set_at > 18.0).then(|| set(scene));
+            scene.at(80.0);
+            scene.assert_accepts_every_frame();
+            assert_eq!(scene.run.status().alerts, 0);
+            let [tries, answers] = [EAST, WEST].map(|tap| scene.times_of_frames(tap));
+            let apart = tries.iter().step_by(60).zip(answers.iter().step_by(30));
+            let furthest = apart.map(|(asked, answered)| asked.abs_diff(*answered)).max();
+            assert!(furthest < Some(SECOND / 10), "{furthest:?}");
+            let lag = (scene.wall() as f64 - scene.run.status().horizon_ns as f64) / 1e9;
+            assert!((lag - 0.2) * error < 0.0, "the correction goes on: {lag}");
+        });
+    }
+}
+
+#[test]
+fn slow_clocks_are_partly_put_right_in_an_outage_in_which_the_only_ingress_restarts() {
+    stage(3, 1, [scan_that_spans(15.0)]).play(|scene| {
+        let old = scene.writer(EAST);
+        let new = scene.ingress(EAST, Mirror::First, false);
+        scene.at(-6.0);
+        scene.reboot(&scene.keepers(), 0.0, -3_600.0);
+        scene.at(2.0);
+        scene.stop(old);
+        scene.wait_for_exit(old, 5.0);
+        scene.kill(&scene.keepers());
+        scene.start(&[new]);
+        scene.reboot(&scene.keepers(), 2.0, -60.0);
+        scene.at(25.0);
+        scene.assert_alerts_keep_their_times(5.0);
+    });
 }
