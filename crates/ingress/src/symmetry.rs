@@ -16,6 +16,8 @@ const REMEMBERED_FOR: Time = 60 * SECOND;
 const TOLERATED: usize = 50;
 /// With fewer pairs than that, both sides count as seen only once a pair is this old.
 const SETTLED_AFTER: Time = 2 * SECOND;
+/// Where the privileged ports end, and where those that systems pick for their clients begin.
+const CLIENT_PORTS_FROM: [u16; 2] = [1_024, 32_768];
 const ECHO_REPLY: u8 = 0;
 const ECHO_REPLY_V6: u8 = 129;
 
@@ -97,7 +99,7 @@ fn is_reply(packet: &Packet) -> bool {
     match packet.proto {
         _ if packet.fragment.is_some() => false,
         proto::TCP => packet.flags & (tcp::ACK | tcp::RST) == tcp::ACK,
-        proto::UDP => packet.src_port < 1024 && packet.dst_port >= 1024,
+        proto::UDP => CLIENT_PORTS_FROM.iter().any(|&from| packet.src_port < from && packet.dst_port >= from),
         proto::ICMP => packet.flags == ECHO_REPLY,
         proto::ICMPV6 => packet.flags == ECHO_REPLY_V6,
         _ => false,
@@ -132,6 +134,14 @@ mod tests {
             symmetry.add(&batch.slices, &batch.data.into(), time + 1);
         }
         symmetry.is_one_way().unwrap()
+    }
+
+    #[test]
+    fn a_datagram_from_a_servers_port_to_a_clients_is_a_reply() {
+        let replies = [(53, 2_000), (5_060, 42_000), (42_000, 5_060), (5_060, 5_060)].map(|(src_port, dst_port)| {
+            is_reply(&Packet { proto: proto::UDP, src_port, dst_port, ..Packet::default() })
+        });
+        assert_eq!(replies, [true, true, false, false]);
     }
 
     #[test]

@@ -27,10 +27,11 @@ impl Control {
     ) {
         let info = self.map.sources.get(&source).filter(|_| progress.standing.is_sealed());
         let Some(info) = info else { return };
-        let is_one_way = progress.is_one_way == Some(true);
+        let is_unsampled = info.live && progress.next_batch > 0 && progress.is_one_way.is_none();
+        let may_answer = is_unsampled || progress.is_one_way == Some(true);
         let mut other_taps = self.map.sources.iter().filter(|(id, tap)| **id != source && tap.live);
         let has_others = other_taps.clone().next().is_some();
-        let is_missed = is_one_way && !info.abandoned;
+        let is_missed = may_answer && !info.abandoned;
         let from_ns = progress.promised.max(self.horizon);
         let absence = |length: Time, reach| {
             let until_ns = from_ns.saturating_add(length).min(OPEN_ENDED);
@@ -44,7 +45,7 @@ impl Control {
                 let is_cut_short = progress.next_batch == self.progress[&source].next_batch;
                 (is_cut_short && has_others).then(|| absence(LONGEST_ABSENCE, Reach::Handshakes))
             }
-            _ if progress.is_one_way.is_none() => return,
+            _ if progress.is_one_way.is_none() && !is_unsampled => return,
             Standing::LeftBehind if is_missed => Some(absence(LONGEST_ABSENCE, Reach::Everyone)),
             // It was stopped on purpose, perhaps for a restart.
             Standing::Ended if is_missed && others_go_on => Some(absence(restart, Reach::Everyone)),
@@ -52,7 +53,10 @@ impl Control {
             _ => Some(absence(1, Reach::Own)),
         });
         // However long it stays away, a client that goes on may have had its answer there.
-        begun.extend((is_one_way && has_others).then(|| absence(OPEN_ENDED, Reach::Handshakes)));
+        // But one that was ended before it showed any half must not excuse forgers for good.
+        let is_retired = is_unsampled && progress.standing == Standing::Ended;
+        let length = if is_retired { LONGEST_ABSENCE } else { OPEN_ENDED };
+        begun.extend((may_answer && has_others).then(|| absence(length, Reach::Handshakes)));
         if !begun.is_empty() {
             let trim = self.trim;
             let absences = &mut self.edit_map().absences;

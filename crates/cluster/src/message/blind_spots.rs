@@ -14,6 +14,7 @@ pub(super) fn of(batch: &Batch, ledger: &Ledger) -> Vec<BlindSpot> {
     // A tap that sees both sides of its conversations carries no answer to another's tries.
     let is_two_way =
         !is_one_way && batch.tap.is_some() && (seen_one_way.is_some() || ledger.is_two_way);
+    let may_answer = is_one_way || batch.tap.is_some() && !is_two_way;
     let mut spots = batch.blind_spots.clone();
     let refused = batch.refusals.iter().map(RefusedRun::count);
     let arrived = refused.fold(batch.accepted, u64::saturating_add);
@@ -32,11 +33,11 @@ pub(super) fn of(batch: &Batch, ledger: &Ledger) -> Vec<BlindSpot> {
     if batch.tap.as_ref().is_some_and(|tap| tap.mark.link_down) {
         spots.push(BlindSpot::of_all(before.promised..batch.promised).reaching(Reach::Handshakes));
     }
-    spots.retain(|spot| spot.reach != Reach::Handshakes || is_one_way);
+    spots.retain(|spot| spot.reach != Reach::Handshakes || may_answer);
     for spot in spots.iter_mut().filter(|spot| spot.reach == Reach::Everyone && is_two_way) {
         spot.reach = Reach::Own;
     }
-    for spot in spots.iter_mut().filter(|spot| spot.reach == Reach::Answers && !is_one_way) {
+    for spot in spots.iter_mut().filter(|spot| spot.reach == Reach::Answers && !may_answer) {
         spot.reach = Reach::OwnAnswers;
     }
     // Frames that were thinned too much come with a spot of their own.
@@ -46,7 +47,7 @@ pub(super) fn of(batch: &Batch, ledger: &Ledger) -> Vec<BlindSpot> {
         && !batch.blind_spots.iter().any(is_listed)
     {
         // The other sources' tries of that time have been judged already.
-        let is_missed = batch.tap.is_some() && is_one_way;
+        let is_missed = batch.tap.is_some() && may_answer;
         let is_all_late = batch.tap.is_some() && batch.accepted == 0;
         let until = if is_all_late { batch.promised } else { before.promised };
         let reach = if is_missed { Reach::Everyone } else { Reach::Own };
@@ -87,7 +88,7 @@ mod tests {
     #[test]
     fn only_a_tap_that_is_known_to_see_both_sides_keeps_its_losses_to_itself() {
         use Reach::{Everyone, Handshakes, Own};
-        assert_eq!(reaches(&[None, None]), [Everyone, Everyone]);
+        assert_eq!(reaches(&[None, None]), [Everyone, Handshakes, Everyone, Handshakes]);
         assert_eq!(reaches(&[Some(false)]), [Own, Own]);
         assert_eq!(reaches(&[Some(false), None]), [Own, Own]);
         assert_eq!(reaches(&[Some(true), None]), [Everyone, Handshakes, Everyone, Handshakes]);

@@ -276,7 +276,7 @@ pub struct Progress {
     observed: Time,
     #[serde(default)]
     pub blind_spans: VecDeque<BlindSpan>,
-    /// See [`TapBatch::is_one_way`]. `None` unless the newest batch was a live tap's.
+    /// See [`TapBatch::is_one_way`]. `None` for a file, and until a sample of its tap has told.
     #[serde(default)]
     pub is_one_way: Option<bool>,
     /// See [`Close::Cut`].
@@ -324,7 +324,7 @@ pub struct Ledger {
     /// The last time in any of its blind spots, or in a batch of a former source.
     #[serde(default)]
     last_blind: Option<Time>,
-    /// The newest sample of its tap showed both sides. Without a sample, that is not known.
+    /// The newest sample of its tap showed both sides. Up to format 6, its progress said so with no sample too.
     #[serde(default)]
     pub is_two_way: bool,
     /// `None` until a batch has brought one.
@@ -547,11 +547,9 @@ impl Ledger {
         self.progress.observed =
             batch.tap.as_ref().map_or(0, |tap| self.progress.observed().max(tap.mark.until));
         let was_one_way = self.progress.is_one_way == Some(true);
-        self.progress.is_one_way =
-            batch.tap.as_ref().map(|tap| tap.is_one_way.unwrap_or(was_one_way));
-        let sampled =
-            batch.tap.as_ref().map(|tap| tap.is_one_way.map_or(self.is_two_way, |one| !one));
-        self.is_two_way = sampled.unwrap_or(false);
+        let known = (was_one_way || self.is_two_way).then_some(was_one_way);
+        self.progress.is_one_way = batch.tap.as_ref().and_then(|tap| tap.is_one_way.or(known));
+        self.is_two_way = self.progress.is_one_way == Some(false);
         self.tap = batch.tap.map(|tap| tap.mark);
         if batch.last_second.is_some() || batch.last.is_some() && self.last_second.is_some() {
             let (news, latest) =

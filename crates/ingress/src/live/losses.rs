@@ -27,13 +27,14 @@ impl Losses {
     }
 
     /// The reading may have ended as late as `done_at`, if the process stalled after `time_now`.
-    pub fn read(&mut self, counters: Counters, [time_now, done_at]: [Time; 2], is_one_way: bool) {
+    /// A tap `may_answer` the tries of others unless it is known to be two-way.
+    pub fn read(&mut self, counters: Counters, [time_now, done_at]: [Time; 2], may_answer: bool) {
         let before = std::mem::replace(&mut self.counters, counters);
         let from_ns = std::mem::replace(&mut self.read_at, time_now);
         if !(counters.is_up && before.is_up) {
             let since = self.down.filter(|_| !before.is_up).map_or(from_ns, |[since, _]| since);
             self.down = Some([since, time_now]);
-            if counters.is_up != before.is_up || is_one_way && time_now < since + LONGEST_ABSENCE {
+            if counters.is_up != before.is_up || may_answer && time_now < since + LONGEST_ABSENCE {
                 self.link_spots.push(BlindSpot::of_all(from_ns..time_now));
             }
         }

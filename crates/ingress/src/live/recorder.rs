@@ -241,7 +241,7 @@ impl Recorder {
         let Builder { losses, symmetry, .. } = &mut self.builder;
         let counters: Counters = self.frames.counters().unwrap_or(losses.counters);
         let done_at = clock.time_of(counters.read_at).max(time_now);
-        losses.read(counters, [time_now, done_at], symmetry.is_one_way() == Some(true));
+        losses.read(counters, [time_now, done_at], symmetry.is_one_way() != Some(false));
     }
 
     /// Reads what is at hand. An idle tap ends an empty chunk only if that spans `quiet_span`.
