@@ -99,7 +99,9 @@ fn is_reply(packet: &Packet) -> bool {
     match packet.proto {
         _ if packet.fragment.is_some() => false,
         proto::TCP => packet.flags & (tcp::ACK | tcp::RST) == tcp::ACK,
-        proto::UDP => CLIENT_PORTS_FROM.iter().any(|&from| packet.src_port < from && packet.dst_port >= from),
+        proto::UDP => {
+            CLIENT_PORTS_FROM.iter().any(|&from| packet.src_port < from && packet.dst_port >= from)
+        }
         proto::ICMP => packet.flags == ECHO_REPLY,
         proto::ICMPV6 => packet.flags == ECHO_REPLY_V6,
         _ => false,
@@ -138,9 +140,11 @@ mod tests {
 
     #[test]
     fn a_datagram_from_a_servers_port_to_a_clients_is_a_reply() {
-        let replies = [(53, 2_000), (5_060, 42_000), (42_000, 5_060), (5_060, 5_060)].map(|(src_port, dst_port)| {
-            is_reply(&Packet { proto: proto::UDP, src_port, dst_port, ..Packet::default() })
-        });
+        let replies = [(53, 2_000), (5_060, 42_000), (42_000, 5_060), (5_060, 5_060)].map(
+            |(src_port, dst_port)| {
+                is_reply(&Packet { proto: proto::UDP, src_port, dst_port, ..Packet::default() })
+            },
+        );
         assert_eq!(replies, [true, true, false, false]);
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seine_capture::Refusal;
+use seine_detect::{BlindSpan, Blindness};
 use seine_model::{SECOND, Time};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +35,8 @@ pub(super) struct Activity {
     pub shed: LastLoss,
     pub dropped: LastLoss,
     pub pauses: Pauses,
+    #[serde(default)]
+    pub missed: LastLoss,
 }
 
 impl Control {
@@ -57,15 +60,23 @@ impl Control {
         progress: &Progress,
         at: Time,
     ) -> Activity {
-        let Activity { late, shed, dropped, mut pauses } =
+        let Activity { late, shed, dropped, mut pauses, missed } =
             self.activities.sources.get(&source).cloned().unwrap_or_default();
-        let (before, after) = (&self.progress[&source].totals, &progress.totals);
-        let grew = |count: fn(&Totals) -> u64| count(after) > count(before);
+        let before = &self.progress[&source];
+        let grew = |count: fn(&Totals) -> u64| count(&progress.totals) > count(&before.totals);
+        // A loss may have no count.
+        let is_listed = |is_meant: fn(&BlindSpan) -> bool| {
+            progress.blind_spans.iter().any(|it| is_meant(it) && !before.blind_spans.contains(it))
+        };
+        let has_drops = is_listed(|it| it.cause != Blindness::NoCapture && it.frames != Some(0));
+        pauses.reopen(before.promised, progress.session);
         pauses.read(progress, self.map.sources[&source].start);
         Activity {
             late: late.after(grew(late_frames), at),
             shed: shed.after(grew(shed_frames), at),
-            dropped: dropped.after(grew(|it| total([it.kernel_drops, it.card_drops])), at),
+            dropped: dropped
+                .after(grew(|it| total([it.kernel_drops, it.card_drops])) || has_drops, at),
+            missed: missed.after(grew(|it| it.missed) || is_listed(is_gap), at),
             pauses,
         }
     }
@@ -81,6 +92,10 @@ impl Activities {
         let grew = self.saved.until > 0 && saved.tally.withheld > self.saved.tally.withheld;
         self.withheld.after(grew, at)
     }
+}
+
+pub(super) fn is_gap(span: &BlindSpan) -> bool {
+    span.cause == Blindness::NoCapture && span.frames != Some(0)
 }
 
 pub(super) fn late_frames(totals: &Totals) -> u64 {
@@ -128,13 +143,18 @@ pub(super) struct Pauses {
 }
 
 impl Pauses {
+    /// The time without an ingress is no pause, but only a frame ends a silence.
+    fn reopen(&mut self, reached: Time, session: u64) {
+        if std::mem::replace(&mut self.session, session) != session {
+            self.is_fault = self.unusual(reached).is_some();
+            self.since = self.since.filter(|_| self.is_fault);
+        }
+    }
+
     fn read(&mut self, progress: &Progress, session_start: Time) {
         let totals = &progress.totals;
         let frames = total(totals.refused.values().copied().chain([totals.accepted]));
         let has_frames = std::mem::replace(&mut self.frames, frames) != frames;
-        if std::mem::replace(&mut self.session, progress.session) != progress.session {
-            self.since = None;
-        }
         match self.since {
             // Until its first batch, a session stands at a horizon that may be old.
             _ if progress.promised <= session_start => {}

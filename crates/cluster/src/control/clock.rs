@@ -16,7 +16,7 @@ use crate::group::state_machine::Context;
 use crate::message::control::Command;
 use crate::message::ledger::Standing;
 use crate::message::map::KeeperId;
-use crate::message::tap::{FAR, LONGEST_ABSENCE, Lead, LONGEST_SLEWED, MOST_AHEAD, SLEW_AFTER};
+use crate::message::tap::{FAR, LONGEST_ABSENCE, LONGEST_SLEWED, Lead, MOST_AHEAD, SLEW_AFTER};
 use crate::message::tuning::ms;
 use crate::timing;
 
@@ -116,7 +116,8 @@ impl ClusterClock {
         // A new ingress is no witness, and dates its frames by the answer. Clocks that are still
         // behind may have been put partly right, so no more has surely passed than its own age.
         let stored = control.lead.time_at(clock);
-        let untold = |age| if clock < reached { stored.min(reached.saturating_add(age)) } else { 0 };
+        let untold =
+            |age| if clock < reached { stored.min(reached.saturating_add(age)) } else { 0 };
         let taps_time = taps.furthest_time(untold);
         // Clocks that were set back in an outage hide its length, but the taps' frames are dated
         // across it. The bound keeps one tap from throwing time far ahead, unless the clocks
@@ -148,7 +149,8 @@ impl ClusterClock {
             (*since, *from) = (*since + passed, carried(*from, passed));
         }
         let until = misses_a_tap.then(|| now + SLEW_AFTER + READINGS_LAST);
-        self.steady = until.or(steady.map(|it| it.end)).map(|end| now..end).filter(|it| !it.is_empty());
+        self.steady =
+            until.or(steady.map(|it| it.end)).map(|end| now..end).filter(|it| !it.is_empty());
     }
 
     /// A leap would part tries from their answers, so taps that balk at one run a little faster

@@ -8,7 +8,7 @@ use seine_model::{ConnectionId, Time};
 
 use crate::message::ledger::Progress;
 use crate::message::streams::{MAX_STREAMS, Stream};
-use crate::message::tap::{CaptureId, Stance, TapHealth, TapReport};
+use crate::message::tap::{CaptureId, Stance, TapHealth, TapReport, Unlisted};
 use crate::message::tuning::ms;
 use crate::timing;
 
@@ -145,8 +145,16 @@ impl Ingresses {
         self.present(now).next().is_some()
     }
 
+    /// Whether one runs out of room, and no other could keep the frames instead.
     pub fn is_pressed(&self, now: Duration) -> bool {
-        self.present(now).any(|it| it.report.health.is_pressed)
+        let healths = self.present(now).map(|it| it.report.health);
+        let waiting = healths.filter(|it| it.is_pressed).map(|it| it.spool_bytes).max();
+        let has_room = |Heard { report: TapReport { health, stance, .. }, .. }: &Heard| {
+            !(health.is_pressed || stance.is_leaving)
+                && stance.whole_since.is_some()
+                && Some(health.spool_limit_bytes / 2) > waiting
+        };
+        waiting.is_some() && !self.present(now).any(has_room)
     }
 
     /// The open streams that are not heard, and for how long. The leader began at `led_since`.
@@ -185,9 +193,25 @@ impl Ingresses {
 
     /// What the last appender says of itself, and the largest recent error of its clock.
     pub fn health(&self, source: &Progress, now: Duration) -> Option<(TapHealth, i64)> {
-        let appender = source.streams.turn.and_then(|turn| self.hears(turn.stream, now));
-        let shown = appender.or(self.present(now).next())?;
-        Some((shown.report.health, shown.worst_offset.0))
+        self.healths(source, now).next()
+    }
+
+    /// The same of each one that is heard, that one first.
+    pub fn healths(
+        &self,
+        source: &Progress,
+        now: Duration,
+    ) -> impl Iterator<Item = (TapHealth, i64)> {
+        let appender = source.streams.turn.map(|turn| turn.stream);
+        let others = self.present(now).filter(move |it| Some(it.report.capture) != appender);
+        let all = appender.and_then(|it| self.hears(it, now)).into_iter().chain(others);
+        all.map(|it| (it.report.health, it.worst_offset.0))
+    }
+
+    /// The losses behind the appender's backlog, unless another has every frame from there on.
+    pub fn unlisted(&self, source: &Progress, now: Duration) -> Unlisted {
+        let health = self.health(source, now).filter(|_| self.standbys(source, now) == 0);
+        health.unwrap_or_default().0.unlisted
     }
 
     /// Those that could take over just now with no frame lost.

@@ -274,6 +274,17 @@ pub struct TapHealth {
     pub is_pressed: bool,
     /// The age of the oldest frames that wait to be sent.
     pub spooled_for: Duration,
+    /// Its spool has lately refused frames.
+    pub was_full: bool,
+    pub unlisted: Unlisted,
+}
+
+/// The losses in a spool, which the journal lists only once it has taken all frames before them.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Unlisted {
+    pub refused: u64,
+    pub dropped: u64,
+    pub has_gap: bool,
 }
 
 /// Control's answer to a [`TapReport`].

@@ -11,6 +11,7 @@ mod spool;
 mod spool_place;
 mod spool_thread;
 mod succession;
+mod syncer;
 mod tap;
 mod threads;
 

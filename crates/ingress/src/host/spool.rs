@@ -1,20 +1,17 @@
 //! A live source's spool, as a folder.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::thread::{self, JoinHandle};
-use std::time::Duration;
 
-use crossbeam_channel::{Receiver, Sender};
 use seine_node::access::make_private_unsynced;
 use seine_node::driver::random;
 
+use super::syncer::{Syncer, Written};
 use crate::SpoolDisk;
 
-const SYNC_EVERY: Duration = Duration::from_millis(500);
 /// Ten minutes of 2 million packets a second, at several times the usual bytes for each.
 const DEFAULT_BYTES: u64 = 64 << 30;
 const LEAST_DEFAULT_BYTES: u64 = 64 << 20;
@@ -24,8 +21,7 @@ pub(crate) struct SpoolFolder {
     locks: HashMap<String, File>,
     /// How long the files that this process appends to must be.
     lengths: HashMap<String, u64>,
-    /// The files to sync go to a thread, since the tap must be read meanwhile.
-    syncer: Option<(Sender<PathBuf>, JoinHandle<()>)>,
+    syncer: Option<Syncer>,
 }
 
 impl SpoolFolder {
@@ -58,11 +54,7 @@ impl SpoolFolder {
     }
 
     fn sync_soon(&mut self, path: PathBuf) -> io::Result<()> {
-        let (written, _) = self.syncer.get_or_insert_with(|| {
-            let (written, to_sync) = crossbeam_channel::unbounded();
-            (written, thread::spawn(move || sync_files(&to_sync)))
-        });
-        written.send(path).map_err(io::Error::other)
+        self.syncer.get_or_insert_with(Syncer::start).sync_soon(Written::Named(path))
     }
 
     fn create(&mut self, name: &str) -> io::Result<File> {
@@ -107,24 +99,6 @@ pub(super) fn folder_name(source: &str) -> String {
     match plain == source && !source.is_empty() {
         true => plain,
         false => format!("{plain}.{:08x}", crc32fast::hash(source.as_bytes())),
-    }
-}
-
-fn sync_files(written: &Receiver<PathBuf>) {
-    while let Ok(first) = written.recv() {
-        let (mut paths, deadline) =
-            (BTreeSet::from([first]), std::time::Instant::now() + SYNC_EVERY);
-        paths.extend(std::iter::from_fn(|| written.recv_deadline(deadline).ok()));
-        for path in paths {
-            let synced = File::open(&path).and_then(|file| file.sync_data());
-            match synced.and_then(|()| seine_files::sync_name(&path)) {
-                // It has been sent and removed.
-                Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                    tracing::warn!(%error, path = %path.display(), "cannot sync the spool");
-                }
-                _ => {}
-            }
-        }
     }
 }
 
@@ -173,6 +147,15 @@ impl SpoolDisk for SpoolFolder {
         removed
     }
 
+    fn sync_for_trial(&mut self, name: &str) -> io::Result<()> {
+        let syncer = self.syncer.get_or_insert_with(Syncer::start);
+        // Another process may have removed it, after a trial of its own.
+        if let Ok(file) = File::open(self.path.join(name)) {
+            syncer.sync_soon(Written::Trial(file))?;
+        }
+        syncer.outcome()
+    }
+
     fn free_locks(&mut self) {
         self.locks.clear();
     }
@@ -200,17 +183,11 @@ impl SpoolDisk for SpoolFolder {
     }
 }
 
-impl Drop for SpoolFolder {
-    fn drop(&mut self) {
-        if let Some((written, syncer)) = self.syncer.take() {
-            drop(written);
-            let _ = syncer.join();
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+    use std::thread;
+
     use super::*;
 
     #[test]
@@ -239,6 +216,21 @@ mod tests {
         folder.append("second", b"header").unwrap();
         folder.append("second", b", chunk").unwrap();
         assert_eq!(folder.read("second", 0, 99).unwrap(), b"header, chunk");
+    }
+
+    #[test]
+    fn a_sync_that_fails_fails_the_next_probes() {
+        let root = tempfile::tempdir().unwrap();
+        let mut folder = SpoolFolder::new(root.path(), "eth1");
+        folder.probe().unwrap();
+        // It takes every write, and no sync.
+        std::os::unix::fs::symlink("/dev/null", folder.path().join("probe")).unwrap();
+        let mut probes = (0..6_000).map(|_| {
+            thread::sleep(std::time::Duration::from_millis(10));
+            folder.probe()
+        });
+        let error = probes.find_map(Result::err).unwrap();
+        assert!(error.to_string().contains("sync") && probes.next().unwrap().is_err(), "{error}");
     }
 
     #[test]

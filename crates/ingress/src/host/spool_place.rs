@@ -76,6 +76,10 @@ impl SpoolDisk for MovedSpool {
         if is_absent(&present) { former } else { present }
     }
 
+    fn sync_for_trial(&mut self, name: &str) -> io::Result<()> {
+        self.present.sync_for_trial(name)
+    }
+
     fn try_lock(&mut self, name: &str) -> io::Result<bool> {
         let in_former = self.former.try_lock(name);
         if !is_absent(&in_former) && !in_former? {

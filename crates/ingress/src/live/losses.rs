@@ -1,10 +1,13 @@
 //! Turns the readings of an interface's counters into the spans in which frames were lost.
 
+use std::collections::VecDeque;
+
 use seine_capture::Counters;
 use seine_detect::{BlindSpan, BlindSpot, Blindness, Reach};
 use seine_model::Time;
 
-use crate::message::tap::{InterfaceCount, LONGEST_ABSENCE, TapMark};
+use super::chunk::Chunk;
+use crate::message::tap::{InterfaceCount, LONGEST_ABSENCE, TapMark, Unlisted};
 
 pub(super) struct Losses {
     pub counters: Counters,
@@ -97,5 +100,39 @@ impl Losses {
         (mark.count, mark.port) = (InterfaceCount { series, frames }, Some(port));
         mark.extends = extends.into_iter().filter(|series| *series != 0).collect();
         spans
+    }
+}
+
+/// What this process's chunks have lost, until the journal has passed them.
+#[derive(Default)]
+pub(super) struct SpooledLosses {
+    /// Each one's end, and its refused and dropped frames.
+    chunks: VecDeque<(Time, u64, u64)>,
+    sum: Unlisted,
+}
+
+impl SpooledLosses {
+    pub fn note(&mut self, chunk: &Chunk) {
+        let refused = chunk.offered - chunk.outline.accepted;
+        let dropped = chunk.tap.lost(Blindness::KernelDrops) + chunk.tap.lost(Blindness::CardDrops);
+        self.chunks.extend((refused + dropped > 0).then_some((
+            chunk.outline.until,
+            refused,
+            dropped,
+        )));
+        self.sum.refused += refused;
+        self.sum.dropped += dropped;
+    }
+
+    pub fn shift(&mut self, shift: i64) {
+        self.chunks.iter_mut().for_each(|(end, ..)| *end = end.saturating_add_signed(shift));
+    }
+
+    pub fn after(&mut self, settled: Time) -> Unlisted {
+        while let Some((_, refused, dropped)) = self.chunks.pop_front_if(|it| it.0 <= settled) {
+            self.sum.refused -= refused;
+            self.sum.dropped -= dropped;
+        }
+        self.sum
     }
 }

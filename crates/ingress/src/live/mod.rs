@@ -59,6 +59,7 @@ use self::cull::{Allowance, Culler};
 pub use self::fuzzing::count_spooled_chunks;
 use self::holdings::Holdings;
 use self::leaving::Leaving;
+use self::losses::SpooledLosses;
 pub use self::neighbours::Neighbours;
 use self::recorder::Recorder;
 pub use self::report::Shipment;
@@ -142,6 +143,8 @@ pub struct TapIngress {
     followed: Option<u64>,
     /// When it last had no room for frames, or for the originals of a guess.
     short_at: Option<Duration>,
+    full_at: Option<Duration>,
+    unlisted: SpooledLosses,
     admission: Admission,
     culler: Culler,
     /// The frames that it has refused, and those in the spool that it has yet to send.
@@ -242,6 +245,8 @@ impl TapIngress {
             reported_rules: None,
             followed: None,
             short_at: None,
+            full_at: None,
+            unlisted: SpooledLosses::default(),
             admission: Admission::default(),
             culler: Culler::default(),
             refused_frames: 0,

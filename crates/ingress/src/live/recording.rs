@@ -55,6 +55,7 @@ impl TapIngress {
         if has_overflowed || lacks_originals || self.spool.is_full() {
             self.short_at = Some(now.uptime);
         }
+        self.full_at = self.spool.is_full().then_some(now.uptime).or(self.full_at);
         let everything = Permit::all(recorder.batch_bytes());
         let permit = match (&self.writer, &self.control.view) {
             _ if self.spool.is_full() => Permit::none(recorder.batch_bytes(), Refusal::Overload),
@@ -95,6 +96,7 @@ impl TapIngress {
         for mut chunk in chunks {
             chunk.batch.rules = self.report_rules(chunk.batch.rules, chunk.outline.until);
             self.refused_frames += chunk.offered - chunk.outline.accepted;
+            self.unlisted.note(&chunk);
             self.spool.push(chunk);
             self.count_unsent();
         }

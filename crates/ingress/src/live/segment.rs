@@ -31,6 +31,8 @@ const SEGMENT_BYTES: u64 = 64 << 20;
 /// How the names of the two kinds of segment end.
 pub(super) const CHUNKS: &str = ".spool";
 pub(super) const ORIGINALS: &str = ".whole";
+const PROBE_FILE: &str = "probe";
+const PROBE_BYTES: usize = 64 << 10;
 
 /// A disk that has not answered for this long hangs. A busy one answers sooner.
 pub const HUNG_AFTER: Duration = Duration::from_secs(1);
@@ -52,6 +54,20 @@ pub trait SpoolDisk: Send {
     fn replace(&mut self, name: &str, bytes: &[u8]) -> io::Result<()>;
 
     fn remove(&mut self, name: &str) -> io::Result<()>;
+
+    /// Whether the disk would take and keep more. An idle tap's chunks can still fit on one that is
+    /// full, and are gone before they are synced.
+    fn probe(&mut self) -> io::Result<()> {
+        let written = self.append(PROBE_FILE, &[0; PROBE_BYTES]);
+        let kept = written.and_then(|()| self.sync_for_trial(PROBE_FILE));
+        let _ = self.remove(PROBE_FILE);
+        kept
+    }
+
+    /// Has the file synced soon, even if it is removed. It fails if a sync has failed of late.
+    fn sync_for_trial(&mut self, _name: &str) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Creates and locks a file until it is removed or this process ends. False if another has it.
     fn try_lock(&mut self, name: &str) -> io::Result<bool>;

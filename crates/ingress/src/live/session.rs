@@ -10,7 +10,7 @@ use crate::actor::Now;
 use crate::actor::calls::Answer;
 use crate::message::control::{Claim, Command, Reply, Request};
 use crate::message::map::{GroupId, Session, SourceId, SourceInfo, View};
-use crate::message::tap::{FAR, Home, TapHealth, TapReport};
+use crate::message::tap::{FAR, Home, OVERLAP, TapHealth, TapReport, Unlisted};
 use crate::message::tuning::ms;
 use crate::message::watch::Watcher;
 use crate::message::wire::pack;
@@ -18,6 +18,8 @@ use crate::{IngressError, IngressTag};
 
 /// An ingress that started in an outage is no stream yet, and has this long to become one.
 const OTHERS_JOIN_WITHIN: Duration = ms(1_200);
+/// A spool that is too small is full only now and then.
+const FULL_SHOWS_FOR: Duration = Duration::from_nanos(2 * OVERLAP);
 
 impl TapIngress {
     pub(super) fn watch(&mut self, now: Now) {
@@ -48,10 +50,16 @@ impl TapIngress {
             health: TapHealth {
                 link_down: recorder.is_some_and(|recorder| !recorder.losses().counters.is_up),
                 clock_offset_ns: self.clock.error(),
-                spool_bytes: self.spool.bytes,
+                spool_bytes: self.spool.bytes_after(self.settled.0),
                 spool_limit_bytes: self.spool.limit_bytes,
                 spool_fails: self.spool.write_error.is_some(),
-                is_pressed: self.spool.is_half_full(),
+                // Out of touch, it cannot tell which of its frames the journal has from another.
+                is_pressed: self.is_in_touch(now) && self.spool.is_half_full_after(self.settled.0),
+                was_full: self.full_at.is_some_and(|at| now.uptime - at < FULL_SHOWS_FOR),
+                unlisted: Unlisted {
+                    has_gap: self.knows_its_frames() && self.spool.has_hole_after(self.settled.0),
+                    ..self.unlisted.after(self.settled.0)
+                },
                 spooled_for: Duration::from_nanos(time_now.saturating_sub(oldest)),
             },
         };
@@ -117,6 +125,7 @@ impl TapIngress {
         self.news = std::mem::take(&mut self.control.tap);
         let shift =
             view.clock.time.and_then(|time| self.clock.hear(time, self.asked_at, self.input_at));
+        shift.into_iter().for_each(|shift| self.unlisted.shift(shift));
         let is_new = self.followed.replace(view.map.version) != Some(view.map.version);
         // The spool's settings may be from before a restore, with other rules under these numbers.
         let is_unknown = |(number, rules)| self.known_rules.get(&number) != Some(&rules);

@@ -318,11 +318,24 @@ impl Spool {
     }
 
     pub fn is_full(&self) -> bool {
-        self.fills_one_part_in(1)
+        self.fills_one_part_in(1, self.bytes)
     }
 
-    pub fn is_half_full(&self) -> bool {
-        self.fills_one_part_in(2)
+    /// Whether the chunks that end after this time take half of the room.
+    pub fn is_half_full_after(&self, time: Time) -> bool {
+        self.fills_one_part_in(2, self.bytes_after(time))
+    }
+
+    /// The earlier chunks are kept only for a seam, and go by themselves.
+    pub fn bytes_after(&self, time: Time) -> u64 {
+        let earlier = self.runs.iter().flat_map(|run| run.entries.range(..run.after(time)));
+        self.bytes - earlier.map(Entry::bytes).sum::<u64>()
+    }
+
+    /// Whether no capture covers some time between two of the runs that end after this one.
+    pub fn has_hole_after(&self, time: Time) -> bool {
+        let spans = || self.runs.iter().map(Run::span).filter(|span| span.end > time);
+        spans().filter(|span| !spans().any(|other| other.contains(&span.end))).count() > 1
     }
 
     /// Whether some gave way since the last look, or they come faster than they are written.
@@ -335,9 +348,9 @@ impl Spool {
         self.reserve.load(&mut *self.disk, (chunk.tap.mark.capture, chunk.outline.number))
     }
 
-    fn fills_one_part_in(&self, parts: u64) -> bool {
-        self.bytes >= self.limit_bytes / parts
-            || self.write_error.is_some() && self.memory_bytes >= UNWRITTEN_BYTES / parts
+    fn fills_one_part_in(&self, parts: u64, bytes: u64) -> bool {
+        bytes >= self.limit_bytes / parts
+            || self.write_error.is_some() && self.memory_bytes.min(bytes) >= UNWRITTEN_BYTES / parts
     }
 
     /// The accepted frames that would outlive this process, and those that would not.

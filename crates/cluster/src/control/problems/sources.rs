@@ -6,12 +6,13 @@ use seine_detect::Reach;
 use seine_model::{SECOND, Time};
 
 use super::BEHIND_AFTER;
-use crate::control::activity::{Activity, SHOWS_FOR, late_frames, shed_frames};
+use crate::control::activity::{Activity, SHOWS_FOR, is_gap, late_frames, shed_frames};
 use crate::control::{Control, Leader};
 use crate::message::control::Warning;
 use crate::message::ledger::Totals;
 use crate::message::problem::{Problem, ProblemKind as Kind};
-use crate::message::status::{BlindSpan, Blindness, Source, Standing, Status};
+use crate::message::status::{Source, Standing, Status};
+use crate::message::tap::{TapHealth, Unlisted};
 
 /// A smaller error is within what a busy network adds to the measurement.
 const CLOCK_OFF_FROM: Time = SECOND / 2;
@@ -48,7 +49,9 @@ pub(super) fn find(
         let progress = leader.sources.latest(control, id);
         let activity = control.activity_after(id, progress, leader.wall);
         let undecoded = control.warnings.get(&Warning::Undecoded(id));
-        found.extend(losses(source, &progress.totals, &activity, undecoded.copied()));
+        let taps = leader.sources.taps.of(&source.name);
+        let unlisted = taps.unlisted(progress, now);
+        found.extend(losses(source, (&progress.totals, unlisted), &activity, undecoded.copied()));
         let refusing = leader.unheard.stuck_refusing(id);
         if refusing.is_some_and(|it| it.end - it.start > BEHIND_AFTER && now - it.end < SHOWS_FOR)
             && !activity.late.is_recent()
@@ -56,7 +59,13 @@ pub(super) fn find(
             let what = "has all its frames refused for their stamps: look at its sensor's clock";
             found.push((Kind::SourceLate, what.into()));
         }
-        found.extend(ingress_faults(source));
+        for (nth, health) in taps.healths(progress, now).enumerate().filter(|_| source.live) {
+            for (kind, what) in ingress_faults(health, nth > 0) {
+                let whose = if nth > 0 { "has a standby that " } else { "" };
+                let is_new = found.iter().all(|(known, _)| *known != kind);
+                found.extend(is_new.then(|| (kind, format!("{whose}{what}"))));
+            }
+        }
         let name = &source.name;
         let named = |(kind, what): (Kind, _)| kind.of(name, format!("the source {name:?} {what}"));
         problems.extend(found.into_iter().map(named));
@@ -124,7 +133,7 @@ fn absence(
 /// Frames that go uninspected.
 fn losses(
     source: &Source,
-    totals: &Totals,
+    (totals, unlisted): (&Totals, Unlisted),
     activity: &Activity,
     undecoded_percent: Option<u64>,
 ) -> Vec<(Kind, String)> {
@@ -136,30 +145,37 @@ fn losses(
         );
         found.push((Kind::SourceLate, what));
     }
-    if activity.shed.is_recent() && source.live {
-        let frames = shed_frames(totals);
+    if activity.shed.is_recent() && source.live || unlisted.refused > 0 {
+        let frames = shed_frames(totals).saturating_add(unlisted.refused);
         let what = format!(
             "has had frames refused ({frames} so far), because the cluster was too slow, or its \
              memory or the spool was full: attacks in them are missed"
         );
         found.push((Kind::FramesRefused, what));
     }
-    if activity.dropped.is_recent()
-        || recent_spans(source).any(|span| span.cause != Blindness::NoCapture)
-    {
+    if activity.dropped.is_recent() || unlisted.dropped > 0 {
+        let more = match unlisted.dropped {
+            0 => String::new(),
+            frames => format!(", and {frames} more amid the frames in its spool"),
+        };
         let Source { kernel_drops, card_drops, .. } = source;
         let what = format!(
             "has frames dropped before ingress reads them: so far {kernel_drops} by the kernel \
-             and {card_drops} by the card"
+             and {card_drops} by the card{more}"
         );
         found.push((Kind::FramesDropped, what));
     }
-    if let Some(gap) = recent_spans(source).find(|span| span.cause == Blindness::NoCapture) {
+    let gap = source.blind_spans.iter().rfind(|span| is_gap(span));
+    if let Some(gap) = gap.filter(|_| activity.missed.is_recent()) {
         let seconds = gap.length() as f64 / SECOND as f64;
         let frames = gap.frames.map_or("an unknown number of".into(), |frames| frames.to_string());
         let what =
             format!("was blind for {seconds:.1} s with no ingress, and missed {frames} frames");
         found.push((Kind::FramesMissed, what));
+    } else if activity.missed.is_recent()
+        || unlisted.has_gap && u128::from(source.spooled_ms) > BEHIND_AFTER.as_millis()
+    {
+        found.push((Kind::FramesMissed, "was blind for a time with no ingress".into()));
     }
     if let Some(percent) = undecoded_percent.filter(|_| !source.standing.is_sealed()) {
         let what = format!(
@@ -180,17 +196,10 @@ fn losses(
     found
 }
 
-/// Newest first.
-fn recent_spans(source: &Source) -> impl Iterator<Item = &BlindSpan> {
-    let since = source.promised_ns.saturating_sub(SHOWS_FOR.as_nanos() as Time);
-    let spans = source.blind_spans.iter().rev().filter(|_| source.standing == Standing::Open);
-    spans.filter(move |span| span.until_ns >= since && span.frames != Some(0))
-}
-
 /// What costs no frame yet, on the machine of a live source's ingress.
-fn ingress_faults(source: &Source) -> Vec<(Kind, String)> {
+fn ingress_faults((health, worst): (TapHealth, i64), is_standby: bool) -> Vec<(Kind, String)> {
     let mut found = Vec::new();
-    let [present, worst] = [source.clock_offset_ns, source.recent_clock_offset_ns];
+    let present = health.clock_offset_ns;
     let is_off = |offset: i64| offset.unsigned_abs() >= CLOCK_OFF_FROM;
     if is_off(present) || is_off(worst) {
         let (tense, offset) = if is_off(present) { ("is", present) } else { ("was just", worst) };
@@ -201,18 +210,25 @@ fn ingress_faults(source: &Source) -> Vec<(Kind, String)> {
         );
         found.push((Kind::ClockOffset, what));
     }
-    if source.spool_fails {
+    if is_standby && health.link_down {
+        let what = "sees nothing, because its interface is down";
+        found.push((Kind::InterfaceDown, what.into()));
+    }
+    if health.spool_fails {
         found.push((
             Kind::SpoolFailing,
             "cannot write to its spool, so an outage would cost frames".into(),
         ));
     }
-    if source.spool_bytes > source.spool_limit_bytes / 2 {
-        let (used, limit) = (source.spool_bytes >> 20, source.spool_limit_bytes >> 20);
+    if health.spool_bytes > health.spool_limit_bytes / 2 {
+        let (used, limit) = (health.spool_bytes >> 20, health.spool_limit_bytes >> 20);
         let what = format!(
             "has filled {used} of its spool's {limit} MiB, beyond which frames are refused"
         );
         found.push((Kind::SpoolFilling, what));
+    } else if is_standby && health.was_full {
+        let what = "has too small a spool for its last seconds, so a takeover would cost frames";
+        found.push((Kind::SpoolFilling, what.into()));
     }
     found
 }

@@ -10,16 +10,12 @@ use seine_encryption::Keyring;
 use crate::live::chunk::Chunk;
 use crate::live::segment::{Appender, Extent, Segment, SpoolDisk};
 
-const PROBE_FILE: &str = "probe";
-const PROBE_BYTES: usize = 64 << 10;
-
 /// Chunks to write, and the files that take them and their originals.
 pub(super) struct Scribe {
     pub files: [Appender; 2],
     /// Each chunk that is written, by its number, and the same for originals.
     pub written: [Vec<(u64, Arc<Segment>, Extent)>; 2],
     pub outcome: io::Result<()>,
-    /// Whether the disk would take more. An idle tap's chunks can still fit on one that is full.
     pub probed: io::Result<()>,
 }
 
@@ -38,8 +34,7 @@ impl Scribe {
                 Self { files, written: Default::default(), outcome: Ok(()), probed: Ok(()) };
             scribe.outcome = chunks.into_iter().try_for_each(|it| scribe.write(disk, &keys, it));
             if probes && scribe.outcome.is_ok() {
-                scribe.probed = disk.append(PROBE_FILE, &[0; PROBE_BYTES]);
-                let _ = disk.remove(PROBE_FILE);
+                scribe.probed = disk.probe();
             }
             let _ = done.send(scribe);
         });

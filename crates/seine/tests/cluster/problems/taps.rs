@@ -162,19 +162,19 @@ fn a_spool_that_fills_or_takes_no_writes_is_named() {
         lab.status_when("room", |status| named(status, "spool_failing").is_none());
 
         worker.kill().unwrap();
-        sends_until("spool_filling");
-        shows(&lab, "spool_filling", "idle");
-        lab.status_when("a full spool", |status| {
-            cable.send(2_000);
-            status["sources"][0]["spool_bytes"].as_u64() >= Some(64 << 10)
+        // Until its credit is spent, a spool is full only of batches that are on their way.
+        lab.status_when("frames that wait", |status| {
+            cable.send(100);
+            status["sources"][0]["spooled_ms"].as_u64() > Some(2_000)
+                && status["journal_bytes"].as_u64() > Some(10_000)
         });
-        // A spool that has just reached its limit can still take one burst.
-        for _ in 0..10 {
-            cable.send(2_000);
-            std::thread::sleep(std::time::Duration::from_millis(100));
+        for kind in ["spool_filling", "frames_refused"] {
+            sends_until(kind);
+            shows(&lab, kind, "idle");
         }
         lab.cluster.start(worker).unwrap();
         lab.status_when("the spool to empty", |status| named(status, "spool_filling").is_none());
+        lab.status_when("the count", |status| status["sources"][0]["refused"].as_u64() > Some(0));
         shows(&lab, "frames_refused", "idle");
 
         // Control's next leader has not seen them happen.
