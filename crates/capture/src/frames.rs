@@ -52,6 +52,11 @@ pub trait Frames: Send {
     /// Tells it the time that its source had reached before this input.
     fn go_on_from(&mut self, _latest: Time) {}
 
+    /// Whether an idle pipe's writer has stopped amid a record, and so keeps frames in a buffer.
+    fn is_held_back(&self) -> bool {
+        false
+    }
+
     /// Whether one part may repeat frames of another.
     fn may_overlap_itself(&self) -> bool {
         false

@@ -272,7 +272,8 @@ impl Ingress {
     fn is_idle_pipe(&mut self, now: Now) -> bool {
         let Some((_, outgoing)) = &self.writing else { return false };
         let totals = &outgoing.ledger().progress.totals;
-        self.idleness.judge(self.reading.is_dry, self.reading.taken, totals, now.uptime)
+        let pipe = [self.reading.is_dry, self.reading.is_held_back()];
+        self.idleness.judge(pipe, self.reading.taken, totals, now.uptime)
     }
 
     /// Promises `time` with no frame to show for it, so any earlier one that still comes is late.

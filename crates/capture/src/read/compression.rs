@@ -2,10 +2,12 @@
 
 use std::io::{self, BufRead, ErrorKind, Read};
 
+use liblzma::stream::{CONCATENATED, Stream};
+
 /// What compression after rotation adds to a name.
 pub const SUFFIXES: [&str; 5] = ["gz", "zst", "bz2", "xz", "lz4"];
 /// `xz -9` needs a quarter of this.
-const MAX_XZ_KIB: u32 = 256 << 10;
+const MAX_XZ_BYTES: u64 = 256 << 20;
 
 pub enum Compression {
     Gzip,
@@ -34,14 +36,15 @@ impl Compression {
             Self::Zstd => Box::new(zstd::Decoder::with_buffer(packed)?),
             Self::Bzip2 => Box::new(bzip2::bufread::MultiBzDecoder::new(packed)),
             Self::Xz => {
-                Box::new(lzma_rust2::XzReader::new_mem_limit(Patient(packed), true, MAX_XZ_KIB))
+                let stream = Stream::new_stream_decoder(MAX_XZ_BYTES, CONCATENATED)?;
+                Box::new(liblzma::bufread::XzDecoder::new_stream(packed, stream))
             }
             Self::Lz4 => Box::new(Lz4Frames(lz4_flex::frame::FrameDecoder::new(Patient(packed)))),
         })
     }
 }
 
-/// Waits for a quiet pipe, for decoders that cannot go on after a read that gave nothing.
+/// Waits for a quiet pipe, for a decoder that cannot go on after a read that gave nothing.
 struct Patient<R>(R);
 
 impl<R: BufRead> Patient<R> {

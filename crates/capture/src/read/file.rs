@@ -17,6 +17,8 @@ pub struct CaptureFile {
     input: Input,
     format: Format,
     is_cut: bool,
+    /// Where zeros first stood in the place of frames.
+    blank_at: Option<u64>,
     /// How many captures with frames have ended, and whether the present one has any.
     joined_after: u32,
     has_frames: bool,
@@ -45,6 +47,7 @@ impl CaptureFile {
             input: Input::new(raw),
             format: Format::Unknown,
             is_cut: false,
+            blank_at: None,
             joined_after: 0,
             has_frames: false,
             peeked: None,
@@ -131,6 +134,7 @@ impl CaptureFile {
                     }
                     self.input.take(bytes)
                 }
+                Parsed::Blank(bytes) => self.pass_blank(bytes),
                 Parsed::NextCapture if self.begin_capture() == Some(true) => continue,
                 Parsed::NextCapture | Parsed::Incomplete => return Ok(None),
                 Parsed::Damaged(_) if self.input.compression().is_some() => {
@@ -143,18 +147,39 @@ impl CaptureFile {
         }
     }
 
+    /// A joined capture may begin at any byte after the zeros.
+    #[cold]
+    fn pass_blank(&mut self, bytes: usize) -> usize {
+        self.blank_at.get_or_insert(self.input.offset());
+        let rest = &self.input.unread()[bytes..];
+        let zeros = rest.iter().take(bytes).take_while(|byte| **byte == 0).count();
+        let next = &rest[zeros..];
+        let is_capture = Pcap::recognise(next).is_some() || Pcapng::recognise(next).is_some();
+        self.input.take(bytes + if is_capture { zeros } else { 0 })
+    }
+
+    /// Whether what has come so far lacks the rest of a frame or of the file's header.
+    pub fn is_amid_record(&self) -> bool {
+        matches!(self.format, Format::Unknown) || !self.input.unread().is_empty()
+    }
+
     /// Returns `None` if there is more to parse.
     fn refill(&mut self) -> Result<Option<Step>, Fault> {
-        let cut = Fault::Cut { offset: self.input.offset() };
+        let cut = Fault::Cut { offset: self.blank_at.unwrap_or(self.input.offset()) };
+        // A decoder must not be asked again after its error.
+        if self.is_cut {
+            return Err(cut);
+        }
         let is_unknown = matches!(self.format, Format::Unknown);
         match self.input.refill() {
-            _ if self.is_cut => Err(cut),
             Ok(true) if is_unknown => self.recognise().map(|()| None),
             Ok(true) => Ok(None),
             Ok(false) if is_unknown && self.input.unread().len() < MAGIC_BYTES => {
                 Err(Fault::NotCapture)
             }
-            Ok(false) if self.input.unread().is_empty() => Ok(Some(Step::End)),
+            Ok(false) if self.input.unread().is_empty() && self.blank_at.is_none() => {
+                Ok(Some(Step::End))
+            }
             Ok(false) => Err(cut),
             Err(error) => match error.kind() {
                 ErrorKind::WouldBlock => Ok(Some(Step::Idle)),

@@ -184,6 +184,10 @@ impl<F: Frames> Frames for Jumps<F> {
         self.sure_time.get_or_insert(latest);
     }
 
+    fn is_held_back(&self) -> bool {
+        self.input.is_held_back()
+    }
+
     fn may_overlap_itself(&self) -> bool {
         self.input.may_overlap_itself()
     }

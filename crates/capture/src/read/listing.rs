@@ -89,7 +89,7 @@ fn examine(entry: &DirEntry, real_directory: &Path) -> Result<Option<Listed>, Re
             Ok(Some(Listed { path, first: file.next_digest(), stamps: Stamps::of(file) }))
         }
         Err(ReadError { fault: Fault::NotCapture, .. })
-            if !is_named_as_capture(&path) || unpacks_to_nothing(&path).map_err(blame)? =>
+            if !is_named_as_capture(&path) || holds_nothing(&path).map_err(blame)? =>
         {
             Ok(None)
         }
@@ -97,9 +97,18 @@ fn examine(entry: &DirEntry, real_directory: &Path) -> Result<Option<Listed>, Re
     }
 }
 
-fn unpacks_to_nothing(path: &Path) -> io::Result<bool> {
+/// A loss of power can leave a new file with its length, and only zeros in it.
+fn holds_nothing(path: &Path) -> io::Result<bool> {
     let mut input = Input::new(fs::File::open(path)?);
-    Ok(input.refill()? && input.decompress()? && !input.refill()?)
+    input.refill()?;
+    input.decompress()?;
+    while input.unread().iter().all(|byte| *byte == 0) {
+        input.take(input.unread().len());
+        if !input.refill()? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Leaves out empty files: a capture program creates its next file before it writes to it. Also

@@ -59,6 +59,8 @@ impl Pcap {
         // A magic number is also a valid second, but a file header has 0 where a frame has its length.
         if word(12) == 0 && Self::recognise(header).is_some() {
             return Parsed::NextCapture;
+        } else if word(12) == 0 && *header == [0; 16] {
+            return Parsed::Blank(header.len());
         }
         let bytes = self.header_bytes + data_len as usize;
         if bytes > unread.len() {

@@ -68,6 +68,8 @@ pub enum Parsed {
     },
     /// The header of another capture, as `cat` and `zcat` leave it.
     NextCapture,
+    /// So many bytes that end in zeros, as a loss of power leaves them.
+    Blank(usize),
     Incomplete,
     Damaged(&'static str),
 }

@@ -32,8 +32,7 @@ fn both_formats_read_back_plain_and_compressed() {
 
 fn packed_otherwise(bytes: &[u8]) -> [(&'static str, Vec<u8>); 3] {
     let mut bzip2 = bzip2::write::BzEncoder::new(Vec::new(), bzip2::Compression::fast());
-    let mut xz =
-        lzma_rust2::XzWriter::new(Vec::new(), lzma_rust2::XzOptions::with_preset(0)).unwrap();
+    let mut xz = liblzma::write::XzEncoder::new(Vec::new(), 0);
     let mut lz4 = lz4_flex::frame::FrameEncoder::new(Vec::new());
     for encoder in [&mut bzip2 as &mut dyn std::io::Write, &mut xz, &mut lz4] {
         encoder.write_all(bytes).unwrap();
@@ -305,5 +304,42 @@ fn a_jump_announces_the_first_frame_that_comes_back_if_half_of_them_do() {
         let Ok(Next::Frame(jump)) = frames.next() else { panic!("it has a third frame") };
         assert_eq!(jump.next_time, Some(announced * SECOND));
         assert_eq!(read_bytes(&bytes).0.len(), 3 + after.len());
+    }
+}
+
+#[test]
+fn an_xz_file_that_is_cut_anywhere_gives_the_frames_before_that() {
+    let noise = |n: u64| (n.wrapping_mul(seine_model::GOLDEN_RATIO)).to_le_bytes().to_vec();
+    let all = Vec::from_iter((1..=100).map(|n| (n * SECOND, noise(n))));
+    let [_, (_, packed), _] = packed_otherwise(&pcap(&all));
+    for len in (6..packed.len()).rev() {
+        let (frames, error) = read_bytes(&packed[..len]);
+        assert!(error.is_some_and(|it| it.is_cut()) && all.starts_with(&frames), "{len}");
+        assert!(frames.len() + 15 >= 100 * len / packed.len(), "{} at {len}", frames.len());
+    }
+}
+
+#[test]
+fn zeros_after_a_loss_of_power_are_a_cut_and_no_frames() {
+    let parts =
+        [[1, 2, 3], [4, 5, 6], [7, 8, 9]].map(|it| at_seconds(&it.map(|s| 1_700_000_000 + s)));
+    for (write, lost) in [(pcap as fn(&[_]) -> _, 0), (pcapng, 0), (pcapng, 9)] {
+        for zeros in [16, 21, 20_480, 600_001] {
+            let [first, mut harmed, last] = parts.each_ref().map(|it| write(it));
+            harmed.truncate(harmed.len() - lost);
+            harmed.resize(harmed.len() + zeros, 0);
+            let wanted = [&parts[0], &parts[1][..3 - lost.min(1)], &parts[2]].concat();
+            let joined = read_bytes(&join![first, harmed, last]);
+            let files = [
+                ("c.pcap", first),
+                ("b.pcap", harmed),
+                ("a.pcap", last),
+                ("d.pcap", vec![0; zeros]),
+            ];
+            for (frames, error) in [joined, read_directory(&files)] {
+                assert_eq!(frames, wanted, "{lost} {zeros}");
+                assert!(error.is_some_and(|it| it.is_cut()));
+            }
+        }
     }
 }

@@ -270,6 +270,10 @@ impl Reading {
         self.cut.clone().or((self.strays > 0).then_some(Cut { message, mid_frame: true }))
     }
 
+    pub(super) fn is_held_back(&self) -> bool {
+        self.frames.is_held_back()
+    }
+
     pub fn is_pipe(&self) -> bool {
         self.reopen.is_none()
     }
