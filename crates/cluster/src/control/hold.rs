@@ -33,6 +33,8 @@ pub(super) struct Hold {
     end: Option<(Time, Duration)>,
     /// When each tap that has just started was first heard.
     starts: BTreeMap<String, Duration>,
+    /// When each tap that an operator has sealed was first seen so.
+    seals: BTreeMap<SourceId, Duration>,
     /// When this leader last did not know the time.
     pub untold_at: Duration,
 }
@@ -69,7 +71,23 @@ impl Hold {
             _ => 0,
         };
         let after_start = self.after_start(control, sources, present, now);
-        after_outage.min(after_start).min(self.after_end(control, sources, now))
+        let after_seal = self.after_seal(control, sources, now);
+        after_outage.min(after_start).min(after_seal).min(self.after_end(control, sources, now))
+    }
+
+    /// A seal ends only the appender. Any other ingress opens the source again, and goes on from there.
+    fn after_seal(&mut self, control: &Control, sources: &SourceTracker, now: Duration) -> Time {
+        let (earlier, mut limit) = (std::mem::take(&mut self.seals), Time::MAX);
+        for (&id, info) in control.map.sources.iter().filter(|(_, it)| it.live && it.abandoned) {
+            let progress = sources.latest(control, id);
+            if progress.standing.is_sealed() {
+                let at = *self.seals.entry(id).or_insert(*earlier.get(&id).unwrap_or(&now));
+                let is_expected = now < at.max(self.untold_at) + TAPS_RETURN_WITHIN
+                    && sources.taps.of(&info.name).has_heir(progress, now);
+                limit = limit.min(if is_expected { progress.promised } else { Time::MAX });
+            }
+        }
+        limit
     }
 
     /// From its first word, a tap needs several more exchanges to open its source.

@@ -39,6 +39,7 @@ pub(super) struct SourceTracker {
     writers: BTreeMap<SourceId, (Duration, Option<Schedule>, bool)>,
     pub hold: Hold,
     pub taps: Taps,
+    pub led_since: Duration,
     /// Each source's session, and when its journal was first heard to have it.
     opened: BTreeMap<SourceId, (u64, Duration)>,
     /// Each vault's oldest checkpoint, and its size.
@@ -229,7 +230,7 @@ impl SourceTracker {
         if timed < control.horizon && self.steps.len() < TIMED_STEPS {
             self.steps.push_back((control.horizon, now));
         }
-        self.disk_room = disk_room;
+        (self.disk_room, self.led_since) = (disk_room, context.since);
         self.call_for_checkpoints(control);
 
         let all_vaults = self.vaults.len() == usize::from(control.map.shape.vaults);

@@ -8,7 +8,7 @@ use seine_model::{ConnectionId, Time};
 
 use crate::message::ledger::Progress;
 use crate::message::streams::{MAX_STREAMS, Stream};
-use crate::message::tap::{CaptureId, Stance, TapHealth, TapReport, Unlisted};
+use crate::message::tap::{CaptureId, LONGEST_STALL, Stance, TapHealth, TapReport, Unlisted};
 use crate::message::tuning::ms;
 use crate::timing;
 
@@ -170,6 +170,25 @@ impl Ingresses {
         })
     }
 
+    /// Whether each stream that is not heard may be an earlier build's, which no keeper admits since
+    /// the switch, and which ends by itself because its successor runs in its folder.
+    pub fn await_predecessors(
+        &self,
+        source: &Progress,
+        led_since: Duration,
+        now: Duration,
+    ) -> bool {
+        let (heard, silent): (Vec<_>, Vec<_>) =
+            source.streams.open.iter().partition(|(id, _)| self.hears(**id, now).is_some());
+        let is_replaced = |(id, Stream { seat, .. }): &(&CaptureId, &Stream)| {
+            !self.by_capture.contains_key(id)
+                && heard
+                    .iter()
+                    .any(|(_, it)| seat.folder.is_none() || seat.folder == it.seat.folder)
+        };
+        now - led_since < LONGEST_STALL && !silent.is_empty() && silent.iter().all(is_replaced)
+    }
+
     /// How long each stream that still captures has not been heard.
     pub fn silences(
         &self,
@@ -223,6 +242,12 @@ impl Ingresses {
                 && stance.whole_since.is_some_and(|since| since <= source.observed())
         };
         self.present(now).map(|it| &it.report).filter(is_ready).count() as u32
+    }
+
+    /// Whether one is heard that means to stay, and did not append last.
+    pub fn has_heir(&self, source: &Progress, now: Duration) -> bool {
+        let last = source.streams.turn.map(|turn| turn.stream);
+        self.present(now).any(|it| Some(it.report.capture) != last && !it.report.stance.is_leaving)
     }
 
     pub fn peers_of(&self, capture: CaptureId, now: Duration) -> BTreeMap<CaptureId, Stance> {

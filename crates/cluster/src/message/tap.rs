@@ -248,6 +248,8 @@ pub struct Stance {
     /// Since when it has every frame of its mirror, as the rules need it. `None` while its link is
     /// down or its journal does not answer.
     pub whole_since: Option<Time>,
+    /// The same for every frame that its interface has had, whether or not its link is up.
+    pub attentive_since: Option<Time>,
     /// It sends nothing because the cluster has it wait, as it would any other.
     pub is_held: bool,
     /// It sends nothing, so that this one can take over.

@@ -7,7 +7,9 @@ use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use seine_cluster::Process;
 
+use super::post::open_files;
 use crate::Neighbours;
+use crate::live::segment::lock_name;
 
 /// Ids mean the same within one boot and one namespace. `None` if those cannot be told.
 pub(super) fn neighbours() -> Option<Neighbours> {
@@ -15,7 +17,11 @@ pub(super) fn neighbours() -> Option<Neighbours> {
     let boot = u128::from_str_radix(&boot.trim().replace('-', ""), 16).ok()?;
     let namespace = std::fs::metadata("/proc/self/ns/pid").ok()?.ino();
     let own = Process { host: boot as u64 ^ namespace, id: std::process::id() };
-    Some(Neighbours::new(own, has_ended))
+    Some(Neighbours::new(own, has_ended, holds_lock))
+}
+
+fn holds_lock(id: u32, capture: u64) -> bool {
+    open_files(id).iter().any(|path| path.contains(&lock_name(capture)))
 }
 
 /// Also if its parent has yet to wait for it.

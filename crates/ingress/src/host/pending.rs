@@ -1,4 +1,4 @@
-//! What a tap sets up on its spool's disk as it starts. If that disk hangs, the tap goes on without.
+//! What a tap sets up on its spool's disk as it starts. If that disk fails or hangs, the tap goes on without.
 
 use std::thread;
 use std::time::Instant;
@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use seine_node::Error;
 
 use crate::HUNG_AFTER;
+use crate::live::segment::is_disk_fault;
 
 pub(super) struct Pending<T> {
     made: Receiver<Result<T, Error>>,
@@ -36,8 +37,14 @@ impl<T: Send + 'static> Pending<T> {
     }
 
     fn take_by(&self, deadline: Instant) -> Result<(), Error> {
-        if let Ok(made) = self.made.recv_deadline(deadline) {
-            *self.value.lock() = Some(made?);
+        match self.made.recv_deadline(deadline) {
+            Ok(Err(Error::File { path, error } | Error::Folder { path, error }))
+                if is_disk_fault(&error) =>
+            {
+                tracing::warn!(%error, path = %path.display(), "captures without the spool's disk");
+            }
+            Ok(made) => *self.value.lock() = Some(made?),
+            Err(_) => {}
         }
         Ok(())
     }

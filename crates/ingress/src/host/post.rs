@@ -60,12 +60,16 @@ impl Post {
     }
 }
 
+pub(super) fn open_files(process: u32) -> Vec<String> {
+    let files = fs::read_dir(format!("/proc/{process}/fd")).into_iter().flatten().flatten();
+    let files = files.filter_map(|it| it.path().read_link().ok());
+    files.filter_map(|path| path.into_os_string().into_string().ok()).collect()
+}
+
 /// Each source's folder, and its interface if that can be told, by the files that a process holds
 /// open. Before 0.4.0 there are no posts, so its sockets are matched with the taps that are `known`.
 pub fn taps_of(process: u32, known: &BTreeMap<String, String>) -> BTreeMap<String, Option<String>> {
-    let files = fs::read_dir(format!("/proc/{process}/fd")).into_iter().flatten().flatten();
-    let files = files.filter_map(|it| it.path().read_link().ok());
-    let files = Vec::from_iter(files.filter_map(|path| path.into_os_string().into_string().ok()));
+    let files = open_files(process);
     let interfaces = seine_capture::interface_names().unwrap_or_default();
     let mut taps = BTreeMap::new();
     for file in &files {

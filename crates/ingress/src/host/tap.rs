@@ -60,7 +60,7 @@ impl LiveTap {
         let root = spool_root(access, options)?;
         let (spools, source, name) =
             (root.clone(), interface.source.clone(), interface.name.clone());
-        let post = Pending::start(move || Post::take(&spools, &source, &name).map_err(advise));
+        let post = Pending::start(move || Post::take(&spools, &source, &name));
         Ok(Self { interface, options: options.clone(), taps, root, post })
     }
 
@@ -99,13 +99,13 @@ impl LiveTap {
             threads: tap_threads(),
         };
         let open = || {
-            self.post.wait().and(builds.wait()).map_err(|error| error.to_string())?;
+            self.post.wait().and(builds.wait()).map_err(|error| advise(error).to_string())?;
             let is_known = self.post.with(|post| post.has_captured()) == Some(true);
             Ok(((self.interface.open)(is_known)?, now()))
         };
         let tap = TapIngress::new(options, (spool, keys), open);
         // If the folder is at fault, this says more.
-        self.post.wait()?;
+        self.post.wait().map_err(advise)?;
         let tap = tap.map_err(Error::Other)?;
         let is_dropped = self.options.dropped_taps.contains(&self.interface.source);
         Ok((Box::new(tap), Watch::new(self.source().into(), standby, is_dropped, builds)))

@@ -268,7 +268,9 @@ impl Chunk {
     /// It must have accepted none.
     pub fn disown(&mut self) {
         if self.counted() > 0 {
-            let span = self.outline.from..self.outline.until;
+            // A gap before it is listed with it.
+            let starts = self.tap.blind_spans.iter().map(|span| span.from_ns);
+            let span = starts.fold(self.outline.from, Time::min)..self.outline.until;
             self.tap.blind_spans = vec![uncounted(span, Blindness::NoCapture)];
         }
         (self.offered, self.batch.refusals, self.tap.mark.latest) = (0, Vec::new(), None);

@@ -46,7 +46,8 @@ impl TapIngress {
         let (id, stream) = self.line.streams.appender()?;
         let stance = self.news.peers.get(&id).filter(|_| self.is_in_touch(now))?;
         let has_all =
-            stance.whole_since.is_some_and(|it| it.max(stream.lacks_until) <= self.line.mark);
+            stance.whole_since.is_some_and(|it| it.max(stream.lacks_until) <= self.line.mark)
+                || self.shares_dead_link(stream, stance, self.line.mark);
         // It may have died a moment ago, and then only this one has the last frames.
         let is_done = self.leaves_from.is_some_and(|at| {
             self.settled.0 >= self.clock.time_at(at) || has_all && now.uptime - at >= STOP_PATIENCE

@@ -158,6 +158,8 @@ pub struct TapIngress {
     session: Option<Session>,
     /// A seal is meant for it. Otherwise it stood by or waited, and opens the source again.
     ends_at_seal: bool,
+    /// When it last had a fellow, until control has answered a later watch.
+    had_fellow_at: Option<Duration>,
     join_at: Duration,
     /// It has nothing to add before this time.
     lacks_until: Time,
@@ -256,6 +258,7 @@ impl TapIngress {
             has_opened: false,
             session: None,
             ends_at_seal: false,
+            had_fellow_at: None,
             join_at: Duration::ZERO,
             lacks_until: 0,
             has_found_frames: false,
@@ -326,12 +329,14 @@ impl TapIngress {
                 let silent = open.filter(|(id, _)| !self.news.peers.contains_key(id));
                 neighbours.look(silent, self.clock.time_at(now.uptime));
             }
-            if let Err(error) = self.spool.adopt(&self.silent_in_folder())
+            let has_ended = |id| self.options.neighbours.iter().any(|it| it.ended_by(id).is_some());
+            if let Err(error) = self.spool.adopt(&self.silent_in_folder(), has_ended)
                 && self.spool.write_error.is_none()
             {
                 tracing::warn!(%error, "cannot look through the spool");
             }
         }
+        self.look_for_copies();
         if !self.spool.is_listed() {
             (self.lacks_until, self.has_found_frames) = (0, false);
             self.writer.iter_mut().for_each(Writer::look_again);

@@ -456,6 +456,7 @@ mod tests {
 
     use super::*;
     use crate::actor::Now;
+    use crate::live::chunk::uncounted;
     use crate::live::clock::Machine;
 
     /// It has dropped one more frame at each look, and those are a second apart.
@@ -503,6 +504,25 @@ mod tests {
         let found =
             Vec::from_iter(chunks.map(|it| (it.tap.mark.link_down, it.batch.blind_spots.len())));
         assert_eq!(found, [(false, 0), (true, 1)]);
+    }
+
+    #[test]
+    fn a_chunk_that_is_disowned_still_lists_the_gap_before_it() {
+        let (start, wall) = (Duration::ZERO, 1_700_000_000 * SECOND);
+        let clock = TapClock::new(Now { uptime: start, wall }, Machine::default());
+        let recorder = Recorder::new(
+            1,
+            Box::new(Falling(0)),
+            &Map::guessed(),
+            &clock,
+            start,
+            Threads::default(),
+        );
+        let mut chunk = Chunk { offered: 1, ..recorder.unwrap().finish(&clock, start).remove(0) };
+        let gap = |until| uncounted(wall - SECOND..until, seine_detect::Blindness::NoCapture);
+        chunk.tap.blind_spans.push(gap(wall));
+        chunk.disown();
+        assert_eq!(chunk.tap.blind_spans, [gap(chunk.outline.until)]);
     }
 
     #[test]

@@ -95,6 +95,17 @@ impl dyn SpoolDisk + '_ {
     }
 }
 
+/// Whether the disk is at fault, and not the choice of the folder. A tap then goes on without it.
+pub fn is_disk_fault(error: &io::Error) -> bool {
+    use io::ErrorKind::*;
+    /// It has no kind of its own.
+    const EIO: i32 = 5;
+    matches!(
+        error.kind(),
+        TimedOut | ReadOnlyFilesystem | StorageFull | QuotaExceeded | StaleNetworkFileHandle
+    ) || error.raw_os_error() == Some(EIO)
+}
+
 pub fn hung() -> io::Error {
     io::Error::new(io::ErrorKind::TimedOut, "its disk does not answer")
 }
@@ -145,7 +156,7 @@ pub(super) struct Extent {
 
 pub(super) type Contents = Vec<(Outline, Extent)>;
 
-pub(super) fn lock_name(capture: CaptureId) -> String {
+pub(crate) fn lock_name(capture: CaptureId) -> String {
     format!("{capture:016x}.lock")
 }
 

@@ -122,6 +122,7 @@ impl TapIngress {
                 (now.uptime + OTHERS_JOIN_WITHIN, now.uptime);
         }
         self.heard_at = Some(now.uptime);
+        self.had_fellow_at.take_if(|at| *at < self.asked_at);
         self.news = std::mem::take(&mut self.control.tap);
         let shift =
             view.clock.time.and_then(|time| self.clock.hear(time, self.asked_at, self.input_at));
@@ -191,7 +192,7 @@ impl TapIngress {
             }
             (None, Some((source, info))) if info.live && !info.abandoned => {
                 self.session = Some(Session { source, number: info.session });
-                self.ends_at_seal = !self.has_fellow();
+                self.ends_at_seal = self.is_alone();
             }
             (None, _) => {}
         }

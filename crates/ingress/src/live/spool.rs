@@ -25,7 +25,9 @@ use self::reserve::Reserve;
 use self::scribe::Scribe;
 use super::chunk::{Chunk, Outline};
 use super::dating::{Calibration, Dating};
-use super::segment::{self, Appender, CHUNKS, Extent, HUNG_AFTER, Segment, SpoolDisk};
+use super::segment::{
+    self, Appender, CHUNKS, Extent, HUNG_AFTER, Segment, SpoolDisk, is_disk_fault,
+};
 use crate::message::map::Map;
 use crate::message::stored;
 use crate::message::tap::{CaptureId, TapMark};
@@ -112,6 +114,7 @@ pub(super) struct Spool {
     runs: Vec<Run>,
     /// The dead captures that this process has taken over, with or without chunks.
     adopted: BTreeSet<CaptureId>,
+    copied: BTreeSet<CaptureId>,
     /// Those whose locks are still in the folder.
     dead_locks: BTreeSet<CaptureId>,
     /// Their segments that are yet to be listed. The next is last.
@@ -137,8 +140,8 @@ pub(super) struct Spool {
     siblings: BTreeSet<CaptureId>,
 }
 
-fn unless_hung<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
-    outcome.or_else(|error| if error.kind() == TimedOut { Ok(T::default()) } else { Err(error) })
+fn unless_faulty<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
+    outcome.or_else(|error| if is_disk_fault(&error) { Ok(T::default()) } else { Err(error) })
 }
 
 impl Spool {
@@ -149,10 +152,10 @@ impl Spool {
         own: CaptureId,
         limit_bytes: u64,
     ) -> io::Result<(Self, Option<Map>)> {
-        // A disk that hangs takes the lock once it is back.
+        // A disk that fails or hangs takes the lock once it is back.
         disk.set_urgent(true);
-        let files = unless_hung(disk.list())?;
-        unless_hung(disk.try_lock(&segment::lock_name(own)))?;
+        let files = unless_faulty(disk.list())?;
+        unless_faulty(disk.try_lock(&segment::lock_name(own)))?;
         let has_map = files.iter().any(|name| name == MAP_FILE);
         let mut spool = Self {
             folder: Folder::open(&mut *disk, &keys, &files, own),
@@ -163,6 +166,7 @@ impl Spool {
             reserve_limit_bytes: limit_bytes,
             runs: Vec::new(),
             adopted: BTreeSet::new(),
+            copied: BTreeSet::new(),
             dead_locks: BTreeSet::new(),
             unlisted: Vec::new(),
             has_strays: files.iter().any(|name| segment::is_segment(name)),
@@ -177,7 +181,7 @@ impl Spool {
             has_sibling: false,
             siblings: BTreeSet::new(),
         };
-        unless_hung(spool.adopt(&[]))?;
+        unless_faulty(spool.adopt(&[], |_| false))?;
         let map = has_map.then(|| spool.saved_map()).flatten();
         Ok((spool, map))
     }
@@ -195,9 +199,13 @@ impl Spool {
     }
 
     /// Takes over what ingresses that have ended left in the folder. Those that are `known` to have
-    /// worked here may have left nothing.
-    pub fn adopt(&mut self, known: &[CaptureId]) -> io::Result<()> {
-        self.disk.try_lock(&segment::lock_name(self.own))?;
+    /// worked here may have left nothing. Where the disk takes no lock, only `has_ended` tells.
+    pub fn adopt(
+        &mut self,
+        known: &[CaptureId],
+        has_ended: impl Fn(CaptureId) -> bool,
+    ) -> io::Result<()> {
+        self.try_lock(self.own)?;
         let files = self.disk.list()?;
         self.folder.keep_name(&mut *self.disk, &files);
         let listed = files.iter().filter_map(|name| segment::capture_of(name));
@@ -205,7 +213,7 @@ impl Spool {
         for capture in BTreeSet::from_iter(listed.chain(known.iter().copied())) {
             if capture == self.own || self.adopted.contains(&capture) {
                 continue;
-            } else if !self.disk.try_lock(&segment::lock_name(capture))? {
+            } else if !self.try_lock(capture)?.unwrap_or_else(|| has_ended(capture)) {
                 self.has_sibling = true;
                 self.siblings.insert(capture);
                 continue;
@@ -226,13 +234,26 @@ impl Spool {
         Ok(())
     }
 
+    /// `None` if the disk takes no new file.
+    fn try_lock(&mut self, capture: CaptureId) -> io::Result<Option<bool>> {
+        match self.disk.try_lock(&segment::lock_name(capture)) {
+            Err(error) if is_disk_fault(&error) && error.kind() != TimedOut => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    }
+
+    /// Its lock here is a copy of the one that it holds. Its chunks can be sent, but are not all of them.
+    pub fn note_copy(&mut self, capture: CaptureId) {
+        self.copied.insert(capture);
+    }
+
     pub fn has_adopted(&self, capture: CaptureId) -> bool {
-        self.adopted.contains(&capture)
+        self.adopted.contains(&capture) && !self.copied.contains(&capture)
     }
 
     /// Whether it has ever tried that capture's lock.
     pub fn knows(&self, capture: CaptureId) -> bool {
-        capture == self.own || self.has_adopted(capture) || self.siblings.contains(&capture)
+        capture == self.own || self.adopted.contains(&capture) || self.siblings.contains(&capture)
     }
 
     /// Where the last chunk that it has adopted ends.

@@ -42,6 +42,21 @@ impl TapIngress {
         self.line.streams.open.keys().any(|&id| id != self.id && !self.spool.has_adopted(id))
     }
 
+    /// A fellow that has ended may have done so for a seal, of which this one has yet to hear.
+    pub(super) fn is_alone(&self) -> bool {
+        !self.has_fellow() && self.had_fellow_at.is_none()
+    }
+
+    /// A copy of a running ingress's folder has its lock file, but not its lock.
+    pub(super) fn look_for_copies(&mut self) {
+        let Some(neighbours) = &mut self.options.neighbours else { return };
+        for (&id, stream) in &self.line.streams.open {
+            if self.spool.has_adopted(id) && neighbours.still_runs(id, stream) {
+                self.spool.note_copy(id);
+            }
+        }
+    }
+
     /// The silent streams that have ended unless their locks in this spool's folder are held.
     pub(super) fn silent_in_folder(&self) -> Vec<CaptureId> {
         let is_here = |(id, Stream { seat, .. }): &(&CaptureId, &Stream)| match seat.folder {
@@ -74,7 +89,8 @@ impl TapIngress {
             }
             return Ok(());
         }
-        self.ends_at_seal = !self.has_fellow() || self.appends_own_frames();
+        self.had_fellow_at = self.has_fellow().then_some(now.uptime).or(self.had_fellow_at);
+        self.ends_at_seal = self.is_alone() || self.appends_own_frames();
         if streams.open.len() > 1 {
             self.find_lack(view);
             let open = self.line.streams.open.iter();

@@ -60,6 +60,7 @@ impl TapIngress {
             capturing_since: recorder.map(|recorder| recorder.since() + NEAR),
             whole_since: (whole.filter(|since| *since < Time::MAX && !is_cut))
                 .map(|since| since.max(had_room)),
+            attentive_since: recorder.filter(|_| !is_cut).map(|it| had_room.max(it.since() + NEAR)),
             is_held: now.uptime < self.hold_until
                 || idle.zip(self.control.view.as_ref()).is_some_and(lacks_credit),
             makes_way_for: idle.and(self.turns.makes_way).map(|(other, _)| other),
@@ -146,6 +147,13 @@ impl TapIngress {
             && stance.capturing_since > since
     }
 
+    /// Whether that one lacks frames from this time on only because their common link is down.
+    pub(super) fn shares_dead_link(&self, stream: &Stream, stance: &Stance, time: Time) -> bool {
+        self.recorder.as_ref().is_some_and(|it| !it.losses().counters.is_up)
+            && stream.seat.port == self.seat.port
+            && stance.attentive_since.is_some_and(|since| since <= time)
+    }
+
     fn consider_making_way(&mut self, now: Now) {
         let sent = self.writer.as_ref().map_or(0, Writer::until);
         let is_ready = |stream: &Stream, stance: &Stance| {
@@ -153,6 +161,7 @@ impl TapIngress {
             let overlap = if stream.seat.port == self.seat.port { 0 } else { OVERLAP };
             stream.lacks_until <= sent
                 && stance.whole_since.is_some_and(|since| since.saturating_add(overlap) <= sent)
+                || self.shares_dead_link(stream, stance, sent)
         };
         let is_better = |stream: &Stream, stance: &Stance| {
             !stance.is_leaving

@@ -3,6 +3,7 @@
 
 mod clocks;
 mod cuts;
+mod health;
 mod keepers;
 mod mirrors;
 mod restarts;

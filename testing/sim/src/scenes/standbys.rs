@@ -1,15 +1,20 @@
 //! A tap has two ingresses, and one of them has every frame.
 
 use seine_cluster::Request;
-use seine_cluster::status::Status;
+use seine_cluster::status::{ProblemKind, Status};
 use seine_model::SECOND;
 use seine_rules::RuleSet;
 
 use super::Mirror::{First, Second};
 use super::wires::{QUIET, filler, scan, scanners};
-use super::{EAST, Scene, WEST, source, stage};
+use super::{EAST, Scene, Stage, WEST, has_problem, source, stage};
 
 impl Scene {
+    fn seal(&mut self, tap: usize) {
+        self.run.site.record.lock().sources[tap].was_sealed = true;
+        self.request(Request::Seal { source: format!("tap{tap}"), session: None });
+    }
+
     /// From then on, frames that were thinned for the built-in rules lack bytes that a rule reads.
     fn apply_a_pattern(&mut self) {
         let text = r#"use builtin
@@ -273,5 +278,110 @@ fn a_writer_that_is_stopped_with_a_full_spool_accounts_for_all_that_it_captured(
         let totals = source(&status, EAST).unwrap();
         assert!(totals.refused > 0, "the spool is full");
         assert_eq!(totals.accepted + totals.refused, frames as u64);
+    });
+}
+
+#[test]
+fn a_standby_whose_frames_are_all_in_the_journal_gets_no_tap_given_up() {
+    let wires = [filler(0.02, 10, 0.0..26.0), scanners(2, 0.5, 0.0..26.0)];
+    Stage { spool_bytes: 100 << 10, ..stage(1, 1, wires) }.play(|scene| {
+        let [_, west] = [EAST, WEST].map(|tap| scene.writer(tap));
+        let standby = scene.standby(EAST, First);
+        scene.at(3.0);
+        scene.cut_off(west, 19.0);
+        scene.at(20.0);
+        let kept = scene.ingresses[&standby].1.spool.lock().bytes();
+        assert!(kept > 55 << 10, "{kept}");
+        scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn a_seal_just_after_the_writer_froze_costs_none_of_the_standbys_frames() {
+    for frozen_for in [0.0, 0.3, 1.0, 1.6] {
+        stage(3, 1, [1, 2].map(|net| scanners(net, 0.1, 0.0..9.0))).play(|scene| {
+            let [_, west] = [EAST, WEST].map(|tap| scene.writer(tap));
+            scene.standby(WEST, First);
+            scene.at(3.0);
+            scene.pause(&[west], 60.0);
+            scene.pass(frozen_for);
+            scene.seal(WEST);
+            scene.assert_is_whole();
+        });
+    }
+}
+
+#[test]
+fn a_standby_that_hears_late_of_the_writers_seal_opens_the_tap_again() {
+    stage(3, 1, [scanners(1, 0.25, 0.0..12.0)]).play(|scene| {
+        let writer = scene.writer(EAST);
+        let standby = scene.ingress_beside(writer, true);
+        scene.start(&[standby]);
+        scene.at(3.0);
+        scene.cut_off(standby, 2.0);
+        scene.seal(EAST);
+        scene.wait_for_exit(writer, 2.0);
+        scene.at(8.0);
+        scene.wait_for_source(EAST);
+    });
+}
+
+#[test]
+fn an_ingress_on_a_copy_of_a_running_ones_folder_gives_none_of_its_frames_up() {
+    stage(3, 1, [scanners(1, 0.25, 0.0..18.0)]).play(|scene| {
+        let (first, second) = (scene.writer(EAST), scene.ingress(EAST, First, false));
+        scene.at(3.0);
+        scene.cut_off(first, 10.0);
+        scene.at(7.0);
+        *scene.ingresses[&second].1.spool.lock() = scene.ingresses[&first].1.spool.lock().copy();
+        scene.at(9.0);
+        scene.start(&[second]);
+        scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn ingresses_follow_each_other_on_a_disk_that_is_read_only() {
+    stage(1, 1, [scanners(1, 0.25, 0.0..14.0)]).play(|scene| {
+        let writer = scene.writer(EAST);
+        scene.ingresses[&writer].1.spool.lock().is_read_only = true;
+        for second in [3.0, 7.0] {
+            scene.at(second);
+            scene.restart(&[writer], 1.0);
+        }
+        let from = scene.wall() + SECOND / 10;
+        scene.catch_up(3.0);
+        assert_eq!(scene.named_from(from).len(), 23);
+        assert!(has_problem(&scene.run.status(), ProblemKind::SpoolFailing));
+    });
+}
+
+#[test]
+fn a_successor_replaces_an_ingress_whose_link_is_down() {
+    stage(1, 1, [[0.0..2.0, 12.0..14.0].map(|it| scanners(1, 0.25, it)).concat()]).play(|scene| {
+        let old = scene.writer(EAST);
+        let new = scene.ingress_beside(old, false);
+        scene.at(4.0);
+        let down = scene.wall()..scene.wall() + 7 * SECOND;
+        scene.run.site.record.lock().sources[EAST].tap.links_down.insert(First.series(EAST), down);
+        scene.at(5.0);
+        scene.start(&[new]);
+        scene.wait_for_exit(old, 4.0);
+        scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn no_seal_is_advised_at_first_for_a_predecessor_that_restarted_keepers_never_hear() {
+    stage(1, 1, [scanners(1, 0.25, 0.0..30.0)]).play(|scene| {
+        let old = scene.writer(EAST);
+        let new = scene.ingress_beside(old, false);
+        scene.at(1.0);
+        scene.cut_off(old, 60.0);
+        scene.start(&[new]);
+        scene.restart(&[0], 1.0);
+        let advises = |it: &Status| it.problems.iter().any(|text| text.contains("--silent"));
+        scene.never(10.0, advises);
+        scene.until(8.0, advises);
     });
 }

@@ -218,3 +218,21 @@ fn a_tap_of_answers_that_has_nothing_to_carry_hides_no_scanner() {
         },
     );
 }
+
+#[test]
+fn answers_move_to_an_idle_tap_that_is_left_behind_or_whose_link_is_down() {
+    for is_cut in [true, false] {
+        stage(1, 1, honest_halves(0.5, 3.0..20.0)).with(leave_after_13_s).play(|scene| {
+            let [_, west] = [EAST, WEST].map(|tap| scene.writer(tap));
+            scene.at(1.0);
+            if is_cut {
+                scene.cut_off(west, 60.0);
+            } else {
+                let tap = &mut scene.run.site.record.lock().sources[WEST].tap;
+                tap.links_down.insert(First.series(WEST), scene.wall()..u64::MAX);
+            }
+            scene.catch_up(5.0);
+            assert_eq!(scene.run.status().alerts, 0);
+        });
+    }
+}

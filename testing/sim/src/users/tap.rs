@@ -173,10 +173,16 @@ impl TapFeeder {
         let (record, source) = (self.env.record.clone(), self.source);
         let processes = &mut self.env.record.lock().sources[source].tap.processes;
         processes.push(Arc::downgrade(&self.surroundings));
-        Neighbours::new(Process { host: 0, id: processes.len() as u32 - 1 }, move |id| {
+        let runs = move |id| {
             let processes = &record.lock().sources[source].tap.processes;
-            processes.get(id as usize).is_some_and(|it| it.strong_count() == 0)
-        })
+            processes.get(id as usize).map(|it| it.strong_count() > 0)
+        };
+        let (own, holds_lock) = (Process { host: 0, id: processes.len() as u32 - 1 }, runs.clone());
+        Neighbours::new(
+            own,
+            move |id| runs(id) == Some(false),
+            move |id, _| holds_lock(id) == Some(true),
+        )
     }
 
     fn is_over(&self, now: Now) -> bool {

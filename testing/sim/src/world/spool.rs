@@ -26,6 +26,7 @@ pub struct SpoolState {
     files: BTreeMap<String, File>,
     pub now: Duration,
     pub full_until: Duration,
+    pub is_read_only: bool,
     /// The most that it has held.
     pub peak_bytes: usize,
 }
@@ -38,6 +39,16 @@ impl SpoolState {
     /// Those of its segments.
     pub fn bytes(&self) -> usize {
         self.files.iter().filter(|(name, _)| is_segment(name)).map(|(_, it)| it.bytes.len()).sum()
+    }
+
+    /// As `cp` makes it, with no lock held.
+    #[cfg(test)]
+    pub fn copy(&self) -> Self {
+        let copy = |it: &File| File { bytes: it.bytes.clone(), ..File::default() };
+        Self {
+            files: self.files.iter().map(|(name, it)| (name.clone(), copy(it))).collect(),
+            ..*self
+        }
     }
 
     pub fn lose_power(&mut self, now: Duration, rng: &mut Rng) {
@@ -71,6 +82,10 @@ impl SpoolState {
         has_any
     }
 
+    fn check_writable(&self) -> io::Result<()> {
+        if self.is_read_only { Err(io::ErrorKind::ReadOnlyFilesystem.into()) } else { Ok(()) }
+    }
+
     fn file(&mut self, name: &str) -> io::Result<&mut File> {
         self.files.get_mut(name).ok_or(io::ErrorKind::NotFound.into())
     }
@@ -100,6 +115,7 @@ impl SpoolDisk for SpoolFolder {
 
     fn append(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let state = &mut *self.state.lock();
+        state.check_writable()?;
         let (is_full, file) =
             (state.now < state.full_until, state.files.entry(name.into()).or_default());
         file.appends.push((state.now, file.bytes.len()));
@@ -109,16 +125,21 @@ impl SpoolDisk for SpoolFolder {
     }
 
     fn replace(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.state.lock().check_writable()?;
         self.state.lock().files.remove(name);
         self.append(name, bytes)
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
+        self.state.lock().check_writable()?;
         self.state.lock().files.remove(name).map(drop).ok_or(io::ErrorKind::NotFound.into())
     }
 
     fn try_lock(&mut self, name: &str) -> io::Result<bool> {
         let mut state = self.state.lock();
+        if !state.files.contains_key(name) {
+            state.check_writable()?;
+        }
         let lock = &mut state.files.entry(name.into()).or_default().lock;
         let is_free = lock.strong_count() == 0;
         if is_free {

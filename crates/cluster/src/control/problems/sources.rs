@@ -35,21 +35,24 @@ pub(super) fn find(
             && open > 1
             && leader.sources.unstarted_for(control, id, now) > START_WITHIN;
         let unstarted = || (Kind::SourceBehind, "has not begun, and holds time back".into());
+        let (taps, progress) =
+            (leader.sources.taps.of(&source.name), leader.sources.latest(control, id));
+        let is_handed_over = taps.await_predecessors(progress, leader.sources.led_since, now);
         // An ingress that has just started does not yet know which frames it holds.
         let is_away = source.live
             && (!source.attended
-                || held_back > BEHIND_AFTER && leader.sources.is_away(control, id, now));
+                || held_back > BEHIND_AFTER
+                    && !is_handed_over
+                    && leader.sources.is_away(control, id, now));
         let absence = absence(source, is_away, status, furthest, held_back);
         let mut found = Vec::from_iter(absence.or(is_unstarted.then(unstarted)));
-        if !is_away && !source.silent_streams.is_empty() {
+        if !is_away && !is_handed_over && !source.silent_streams.is_empty() {
             let what = "has an ingress that is silent, and saved alerts will wait for that one at its \
                         next gap or stop: bring it back, or `seine seal` the source with `--silent`";
             found.push((Kind::StandbyLost, what.into()));
         }
-        let progress = leader.sources.latest(control, id);
         let activity = control.activity_after(id, progress, leader.wall);
         let undecoded = control.warnings.get(&Warning::Undecoded(id));
-        let taps = leader.sources.taps.of(&source.name);
         let unlisted = taps.unlisted(progress, now);
         found.extend(losses(source, (&progress.totals, unlisted), &activity, undecoded.copied()));
         let refusing = leader.unheard.stuck_refusing(id);

@@ -1,0 +1,93 @@
+//! The status names each loss and each fault of an ingress, from when it happens.
+
+use seine_cluster::status::ProblemKind::{self, *};
+use seine_model::Time;
+
+use super::Mirror::Second;
+use super::wires::{busy, scanners};
+use super::{EAST, Scene, Stage, has_problem, source, stage};
+
+impl Scene {
+    #[track_caller]
+    fn assert_names(&mut self, kind: ProblemKind, within: f64, lasting: f64) {
+        self.until(within, |it| has_problem(it, kind));
+        self.never(lasting, |it| !has_problem(it, kind));
+    }
+}
+
+fn with_little_credit(spool_bytes: u64) -> Stage {
+    Stage { spool_bytes, ..stage(1, 1, [busy(1, 0.5, 0.0..30.0)]) }
+        .with(|charter| charter.shape.tuning.live_credit_bytes = 10_000)
+}
+
+#[test]
+fn refusals_are_named_while_they_wait_behind_a_backlog() {
+    with_little_credit(64 << 10).play(|scene| {
+        scene.writer(EAST);
+        scene.at(1.0);
+        scene.kill(&scene.worker_nodes());
+        scene.assert_names(FramesRefused, 15.0, 40.0);
+        assert_eq!(source(&scene.run.status(), EAST).unwrap().refused, 0);
+    });
+}
+
+#[test]
+fn a_crash_is_named_while_its_gap_waits_behind_a_backlog() {
+    with_little_credit(1 << 30).play(|scene| {
+        let writer = scene.writer(EAST);
+        scene.at(1.0);
+        scene.kill(&scene.worker_nodes());
+        scene.never(20.0, |it| has_problem(it, FramesMissed));
+        scene.restart(&[writer], 2.0);
+        scene.assert_names(FramesMissed, 3.0, 5.0);
+    });
+}
+
+#[test]
+fn a_crash_early_in_a_cut_is_named_for_the_full_time() {
+    stage(1, 1, [scanners(1, 0.5, 0.0..80.0)]).play(|scene| {
+        let writer = scene.writer(EAST);
+        scene.at(1.0);
+        scene.cut_off(writer, 40.0);
+        scene.at(3.0);
+        scene.restart(&[writer], 3.0);
+        scene.at(41.0);
+        scene.assert_names(FramesMissed, 5.0, 28.0);
+        scene.until(8.0, |it| !has_problem(it, FramesMissed));
+    });
+}
+
+#[test]
+fn each_fault_of_a_standby_is_named() {
+    for kind in [SpoolFailing, InterfaceDown, ClockOffset] {
+        stage(1, 1, [scanners(1, 0.5, -9.0..20.0)]).play(|scene| {
+            let (_, standby) = (scene.writer(EAST), scene.standby(EAST, Second));
+            scene.never(2.0, |it| has_problem(it, kind));
+            let (now, site) = (scene.wall(), &mut scene.run.site);
+            match kind {
+                SpoolFailing => {
+                    scene.ingresses[&standby].1.spool.lock().full_until = std::time::Duration::MAX;
+                }
+                InterfaceDown => {
+                    let tap = &mut site.record.lock().sources[EAST].tap;
+                    tap.links_down.insert(Second.series(EAST), now..Time::MAX);
+                }
+                _ => site.world.processes[standby].wall_error_ns = 5_000_000_000,
+            }
+            scene.assert_names(kind, 3.0, 5.0);
+        });
+    }
+}
+
+#[test]
+fn only_a_frame_ends_a_silence() {
+    stage(1, 1, [[0.0..3.0, 30.0..35.0].map(|it| scanners(1, 0.5, it)).concat()]).play(|scene| {
+        scene.at(-1.0);
+        let writer = scene.writer(EAST);
+        scene.assert_names(TapSilent, 16.0, 1.0);
+        scene.stop_and_start(writer);
+        scene.assert_names(TapSilent, 3.0, 8.0);
+        scene.at(31.0);
+        scene.never(3.0, |it| has_problem(it, TapSilent));
+    });
+}
