@@ -1,11 +1,11 @@
 # A gap before a disowned chunk is in no list
-**Open. Its fix is left to land.**
-
 **Found by** seed 868015754 on 2d643a7f, which later changes have redrawn. A tap was cut off, sealed and rebooted. Its gap of 2.2 s seemed to be listed 2 s late, and its frames were in no count.
 
 **Cause.** Late frames of a misdated boot are left to the source's other ingress, and their span is listed as a gap. `Chunk::disown` put that span in the place of the gap before the chunk.
 
-**Fix.** The span begins where that gap does (210c06f2, with a unit test). Applied to 2d643a7f, it makes the seed pass. It also passed the tests of `ingress` and the simulator's 91 tests of taps, but after the release's code was final.
+**Fix.** The span begins where that gap does.
+
+**Test.** `a_chunk_that_is_disowned_still_lists_the_gap_before_it`
 
 Two more seeds on 2d643a7f seem to be the simulator's own faults.
 

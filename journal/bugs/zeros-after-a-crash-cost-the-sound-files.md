@@ -1,0 +1,8 @@
+# Zeros after a crash cost the sound files
+**Found by** a tester's script, `readers/zeros-after-a-crash-cost-the-sound-files.py`. All 717 real frames were refused as `future`.
+
+**Cause.** Each 16 zeros passed for an empty frame of 1970, and those outvoted the sound stamps.
+
+**Fix.** Zeros are no frames, in pcap and pcapng. The file counts as cut there, and a directory goes on. A file of only zeros is passed over like an empty one.
+
+**Test.** `zeros_after_a_loss_of_power_are_a_cut_and_no_frames`
