@@ -5,8 +5,6 @@ use seine_model::{SECOND, Time};
 use super::pcap::Pcap;
 use super::record::{ByteOrder, MAX_RECORD_BYTES, Parsed, Record};
 
-/// Fewer zeros than this amid other bytes are damage.
-const BLANK_FROM: usize = 32;
 const SECTION: u32 = 0x0a0d_0d0a;
 const INTERFACE: u32 = 1;
 const OBSOLETE_PACKET: u32 = 2;
@@ -70,7 +68,7 @@ impl Pcapng {
             self.order = order;
         } else if kind > ENHANCED_PACKET && Pcap::recognise(header).is_some() {
             return Parsed::NextCapture;
-        } else if header[4..] == [0; 8] && unread[4..].iter().take(BLANK_FROM).all(|it| *it == 0) {
+        } else if header[4..] == [0; 8] {
             return Parsed::Blank(header.len());
         }
         let len = self.order.u32(header, 4).unwrap_or(0);
@@ -80,9 +78,7 @@ impl Pcapng {
         let bytes = len as usize;
         match self.order.u32(unread, bytes - 4) {
             None => Parsed::Incomplete,
-            Some(0) if unread[bytes..].iter().take(BLANK_FROM).all(|it| *it == 0) => {
-                Parsed::Blank(bytes)
-            }
+            Some(0) => Parsed::Blank(bytes),
             Some(again) if again != len => Parsed::Damaged("a block's two lengths differ"),
             Some(_) => match self.block(kind, &unread[..bytes - 4]) {
                 Ok(Some(record)) => Parsed::Frame { record, bytes },

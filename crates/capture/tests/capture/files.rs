@@ -147,7 +147,7 @@ fn damage_is_told_from_a_cut() {
     let frames = at_seconds(&[1, 2]);
     for (good, bad) in [
         (pcap(&frames), vec![0xff; 40]),
-        (pcapng(&frames), vec![0; 40]),
+        (pcapng(&frames), join![[0; 8], [1; 32]]),
         (pcapng(&frames), block(6, &[1, 0, 0, 1, 1], b"no such interface")),
         (pcapng(&frames), block(6, &[0, 0, 0, 99, 99], b"too short")),
     ] {

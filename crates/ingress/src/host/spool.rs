@@ -223,9 +223,9 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let mut folder = SpoolFolder::new(root.path(), "eth1");
         folder.probe().unwrap();
-        // It takes every write, and no sync.
-        std::os::unix::fs::symlink("/dev/null", folder.path().join("probe")).unwrap();
         let mut probes = (0..6_000).map(|_| {
+            // It takes every write, and no sync.
+            std::os::unix::fs::symlink("/dev/null", folder.path().join("probe")).unwrap();
             thread::sleep(std::time::Duration::from_millis(10));
             folder.probe()
         });

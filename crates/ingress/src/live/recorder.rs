@@ -503,7 +503,7 @@ mod tests {
         let chunks = recorder.take_chunks(0).into_iter();
         let found =
             Vec::from_iter(chunks.map(|it| (it.tap.mark.link_down, it.batch.blind_spots.len())));
-        assert_eq!(found, [(false, 0), (true, 1)]);
+        assert_eq!(found, [(false, 0), (true, 2)]);
     }
 
     #[test]
