@@ -10,7 +10,7 @@ use super::chunk::Chunk;
 use super::spool::Spool;
 use crate::message::tap::{CaptureId, FAR, TapMark};
 
-/// So many frames bear a place out. Equal ones count as one, since they say little.
+/// So many frames bear a place out.
 const COMPARED: usize = 16;
 /// The tap is read in between.
 const CHUNKS_AT_ONCE: usize = 16;
@@ -56,8 +56,7 @@ impl Search {
         for (place, hash) in chunk.hashes().enumerate() {
             self.recent.truncate(COMPARED - 1);
             self.recent.push_front(hash);
-            let shared = || BTreeSet::from_iter(self.recent.iter().filter(|it| tail.contains(it)));
-            if mark.tail.last() == Some(&hash) && shared().len() * 4 >= self.recent.len() * 3 {
+            if mark.tail.last() == Some(&hash) && bears_out(&self.recent, &tail) {
                 let time = chunk.times()?.get(place).copied();
                 if time >= Some(mark.tail_time.saturating_sub(FAR)) {
                     return Ok(time);
@@ -66,4 +65,21 @@ impl Search {
         }
         Ok(None)
     }
+}
+
+/// A mirror may give each frame several times, but a loop of a few says little.
+fn bears_out(recent: &VecDeque<u32>, tail: &BTreeSet<&u32>) -> bool {
+    let shared = recent.iter().filter(|it| tail.contains(it));
+    shared.clone().count() * 4 >= recent.len() * 3
+        && BTreeSet::from_iter(shared).len() * 4 >= recent.len()
+}
+
+#[test]
+fn frames_that_a_mirror_gives_twice_bear_a_place_out_but_a_loop_does_not() {
+    let verdicts = [16, 8, 2].map(|distinct| {
+        let recent = VecDeque::from_iter((0..COMPARED as u32).map(|nth| nth % distinct));
+        bears_out(&recent, &BTreeSet::from_iter(&recent))
+    });
+    assert_eq!(verdicts, [true, true, false]);
+    assert!(!bears_out(&(0..16).collect(), &[0, 1, 2, 3, 4, 5].iter().collect()));
 }

@@ -266,6 +266,23 @@ fn only_a_loss_excuses(wires: &[Wire], all: &[Alert], seen: &[Alert]) -> Result<
     Promise::Vigilant.holds(hidden.is_none(), || format!("{hidden:?}"))
 }
 
+/// Whether the wires show its client go on within the wait for an answer.
+fn is_followed_up(scenario: &Scenario, alert: &Alert) -> bool {
+    let frames =
+        scenario.sources.iter().flat_map(|source| &source.files).flat_map(|file| file.iter());
+    let ends = &alert.endpoints;
+    let sent = Vec::from_iter(frames.filter_map(|it| {
+        let packet = seine_capture::Source::peek(&it.frame(), Zones::default())?;
+        let is_its = (packet.src, packet.src_port, packet.dst)
+            == (ends.client, ends.client_port, ends.server);
+        is_its.then_some((it.due(), packet.flags & tcp::SYN != 0))
+    }));
+    let goes_on = |from: Time| {
+        sent.iter().any(|(time, is_syn)| !is_syn && (from..from + SECOND).contains(time))
+    };
+    sent.iter().all(|&(time, is_syn)| !is_syn || goes_on(time))
+}
+
 fn no_loss_accuses(
     scenario: &Scenario,
     record: &Record,
@@ -382,8 +399,10 @@ fn no_loss_accuses(
         _ if wires.iter().any(|wire| wire.repeats.contains(&wait_of(alert).start)) => false,
         _ if is_from_the_future(alert) || is_moved_past_its_answer(alert) => false,
         "unconfirmed" if alert.time >= until => false,
-        // A SYN that its client never follows up is a miss, whether or not it was answered.
-        "failed" => !is_true(&["failed", "missed", "refused"], alert),
+        // A SYN that its client does not follow up in time is a miss, whether or not it was answered.
+        "failed" => {
+            !is_true(&["failed", "missed", "refused"], alert) && is_followed_up(scenario, alert)
+        }
         "unconfirmed" | "followed_up" => {
             !is_true(&["unconfirmed"], alert)
                 && !is_unforeseeable(alert)

@@ -93,7 +93,10 @@ pub(super) fn accepted_frames(
         gaps.iter().map(|gap| match record.clocks_were_set || scenario.has_unpaced_file() {
             true => seen,
             false => {
-                due_in(gap.from_ns.saturating_sub(delay + CLOCK_ERROR)..gap.until_ns + CLOCK_ERROR)
+                // A capture whose first frame is stamped too early seems to have begun then.
+                let first = wire.iter().find(|it| it.frame().time + delay == gap.until_ns);
+                let until = first.map_or(0, Captured::due).max(gap.until_ns);
+                due_in(gap.from_ns.saturating_sub(delay + CLOCK_ERROR)..until + CLOCK_ERROR)
             }
         });
     let is_all_counted = read + kernel_drops + in_gaps.sum::<u64>() >= seen - tap.seen_before
@@ -148,7 +151,12 @@ pub(super) fn accepted_frames(
         // of the wire that takes over goes on from the end of a later one's chunk.
         let latest = delay + tolerance + 10;
         let is_at = |frame: &Captured, time: Time| {
-            (frame.due() - tolerance - 10..=frame.due() + latest).contains(&time)
+            // Each chunk that ends among them adds one.
+            let is_parted = || {
+                (frame.due() + latest + 1..=time)
+                    .all(|it| tap.batches.values().any(|batch| batch.until == it))
+            };
+            time >= frame.due() - tolerance - 10 && is_parted()
         };
         // The match above may have been a twin that was lost or refused. A frame that is stamped out
         // of order takes the time of the one before it.
