@@ -379,7 +379,12 @@ impl Ingress {
             last_second,
             ..batch
         };
-        if let Some(spool) = self.spool.as_mut().filter(|_| batch.file != outgoing.file_mark()) {
+        if let Some(spool) = self
+            .spool
+            .as_mut()
+            .filter(|_| batch.file != outgoing.file_mark() && self.reading.is_pipe())
+        {
+            self.control.view.iter().for_each(|view| spool.keep_rules(batch.rules, &view.map));
             let numbered = Batch { number: outgoing.next_batch(), ..batch.clone() };
             spool.keep(outgoing.file_mark(), numbered, slices.clone());
         }

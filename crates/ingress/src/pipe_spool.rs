@@ -2,9 +2,10 @@
 //! ingest of the source sends what a dead one has left, before it reads anything.
 //!
 //! All pipes share a folder. A run has the lock `SOURCE.RUN.lock` there, and the files
-//! `SOURCE.RUN.BATCH`, with numbers in hexadecimal.
+//! `SOURCE.RUN.BATCH`, with numbers in hexadecimal. `SOURCE.RUN.rules-VERSION` has the rules that
+//! they were thinned for.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -14,6 +15,7 @@ use seine_capture::Refusal;
 use seine_detect::Grouper;
 use seine_encryption::Keyring;
 use seine_model::Time;
+use seine_rules::{Program, RuleSet};
 use serde::{Deserialize, Serialize};
 
 use crate::live::segment::{self, SpoolDisk};
@@ -22,6 +24,7 @@ use crate::message::map::{Map, in_force};
 use crate::message::wire::{pack, unpack};
 
 const LOCK: &str = "lock";
+const RULES: &str = "rules-";
 
 /// The start of a file. The slices follow.
 #[derive(Serialize, Deserialize)]
@@ -50,6 +53,10 @@ pub struct PipeSpool {
     adopted: BTreeSet<String>,
     /// Their batches' files.
     inherited: Vec<String>,
+    /// The versions of the rules that this run has saved.
+    saved_rules: BTreeSet<u32>,
+    /// What the dead runs have lost, beyond any count.
+    pub(crate) loss: Option<String>,
 }
 
 impl PipeSpool {
@@ -62,8 +69,20 @@ impl PipeSpool {
     ) -> Self {
         disk.set_urgent(true);
         let run = format!("{source}.{nonce:016x}");
-        let (unsettled, has_warned, adopted, inherited) = Default::default();
-        Self { disk, keys, source, run, spare_bytes, unsettled, has_warned, adopted, inherited }
+        let (unsettled, has_warned, adopted, inherited, saved_rules, loss) = Default::default();
+        Self {
+            disk,
+            keys,
+            source,
+            run,
+            spare_bytes,
+            unsettled,
+            has_warned,
+            adopted,
+            inherited,
+            saved_rules,
+            loss,
+        }
     }
 
     /// Takes over what dead runs have left, and says whether there is anything.
@@ -79,38 +98,45 @@ impl PipeSpool {
         self.inherited = self.disk.list().unwrap_or_default();
         let is_adopted = |name: &str| stem(name).is_some_and(|run| self.adopted.contains(run));
         self.inherited.retain(|name| is_adopted(name) && !name.ends_with(LOCK));
-        !self.inherited.is_empty()
+        self.inherited.iter().any(|name| rules_version(name).is_none())
     }
 
     /// The batches of dead runs that go on from where the journal stands.
     pub(crate) fn inherit(&mut self, ledger: &Ledger, map: &Map) -> Vec<(Batch, Bytes)> {
         self.adopt();
-        let mut left: Vec<(Head, Bytes)> = Vec::new();
+        let (mut left, mut rules, mut unread) = (Vec::<(Head, Bytes)>::new(), BTreeMap::new(), 0);
         for name in &self.inherited {
-            let file = segment::read_small(&mut *self.disk, &self.keys, name);
-            match file.and_then(|file| unpack(&file).ok()) {
-                Some(batch) => left.push(batch),
-                None => {
-                    tracing::error!(name, "cannot read a pipe's spool file; its frames are lost")
-                }
+            let file = segment::read_small(&mut *self.disk, &self.keys, name).unwrap_or_default();
+            if let Some(version) = rules_version(name) {
+                rules.extend(unpack::<RuleSet>(&file).ok().map(|(set, _)| (version, set)));
+            } else if let Ok(batch) = unpack(&file) {
+                left.push(batch);
+            } else {
+                unread += 1;
             }
         }
         left.sort_by_key(|(head, _)| head.batch.number);
         let (mut mark, group_key) = (ledger.file.mark, Some(Grouper::key_of(map.shape.secret)));
         let settled = left.iter().rposition(|(head, _)| head.batch.file == mark);
-        let (mut batches, mut strays) = (Vec::new(), 0);
-        for (Head { follows, batch }, slices) in left.drain(settled.map_or(0, |at| at + 1)..) {
-            if (follows, batch.group_key) == (mark, group_key) {
+        let (mut batches, mut strays) = (Vec::<(Batch, Bytes)>::new(), 0);
+        for (head, slices) in left.drain(settled.map_or(0, |at| at + 1)..) {
+            let promised = batches.last().map_or(ledger.progress.promised, |it| it.0.promised);
+            let (bridge, Head { follows, batch }) = (bridge(mark, &head, promised), head);
+            if (follows == mark || bridge.is_some()) && batch.group_key == group_key {
+                let had = rules.get(&batch.rules);
                 mark = batch.file;
-                batches.push(revive(batch, slices, ledger.progress.promised, map));
+                batches.extend(bridge.map(|it| (it, Bytes::new())));
+                batches.push(revive(batch, slices, ledger.progress.promised, (map, had)));
             } else {
                 strays += offered(&batch);
             }
         }
-        if strays > 0 {
-            let source = &self.source;
-            tracing::warn!("{source}: dropped {strays} spooled frames that do not follow its last");
-        }
+        self.loss = (strays + unread > 0).then(|| {
+            format!(
+                "the spool of a killed pipe had {unread} files that cannot be read, and {strays} \
+                 frames that do not follow the source's last; they are left out"
+            )
+        });
         batches
     }
 
@@ -121,6 +147,23 @@ impl PipeSpool {
         for name in self.inherited.drain(..).chain(locks) {
             segment::remove(&mut *self.disk, &name);
         }
+    }
+
+    /// Comes before the batches that these rules' needs have thinned.
+    pub(crate) fn keep_rules(&mut self, version: u32, map: &Map) {
+        if let Some((_, rules)) = map.all_rules().find(|(number, _)| *number == version)
+            && self.saved_rules.insert(version)
+        {
+            let (name, lock) = (self.rules_file(version), format!("{}.{LOCK}", self.run));
+            let file = self.keys.encrypt_file(&name, &pack(&rules));
+            // Without them, any later rules count as wider.
+            self.disk
+                .soon(move |disk| _ = disk.try_lock(&lock).and_then(|_| disk.append(&name, &file)));
+        }
+    }
+
+    fn rules_file(&self, version: u32) -> String {
+        format!("{}.{RULES}{version}", self.run)
     }
 
     /// A batch that the disk does not take is still sent, unless this process dies.
@@ -159,6 +202,10 @@ impl PipeSpool {
 
 impl Drop for PipeSpool {
     fn drop(&mut self) {
+        for &version in self.saved_rules.iter().filter(|_| self.unsettled.is_empty()) {
+            let name = self.rules_file(version);
+            segment::remove(&mut *self.disk, &name);
+        }
         segment::remove(&mut *self.disk, &format!("{}.{LOCK}", self.run));
     }
 }
@@ -167,21 +214,52 @@ fn stem(name: &str) -> Option<&str> {
     Some(name.rsplit_once('.')?.0)
 }
 
+fn rules_version(name: &str) -> Option<u32> {
+    name.rsplit_once('.')?.1.strip_prefix(RULES)?.parse().ok()
+}
+
+/// Refuses the frames of batches that are lost, so that the next one of the same pipe can follow.
+fn bridge(from: FileMark, Head { follows, batch }: &Head, promised: Time) -> Option<Batch> {
+    let is_begun =
+        (from.first_digest, from.frames_before) == (follows.first_digest, follows.frames_before);
+    let frames = follows.frames.checked_sub(from.frames).filter(|it| *it > 0 && is_begun)?;
+    Some(Batch {
+        file: *follows,
+        refusals: vec![RefusedRun::whole(from.frames + 1, frames, Refusal::Late)],
+        promised,
+        rules: batch.rules,
+        group_key: batch.group_key,
+        ..Batch::default()
+    })
+}
+
 fn offered(batch: &Batch) -> u64 {
     batch.accepted + batch.refusals.iter().map(RefusedRun::count).sum::<u64>()
 }
 
 /// If the source was given up meanwhile, time may have passed some frames, or new rules may read what
 /// the batch left out. Those frames are refused.
-fn revive(mut batch: Batch, slices: Bytes, promised: Time, map: &Map) -> (Batch, Bytes) {
+fn revive(
+    mut batch: Batch,
+    slices: Bytes,
+    promised: Time,
+    (map, had): (&Map, Option<&RuleSet>),
+) -> (Batch, Bytes) {
+    let program = |rules| Program::shared(rules).ok();
+    let covers = |wanted| {
+        had.and_then(program)
+            .zip(program(wanted))
+            .is_some_and(|(had, wanted)| had.needs().covers(wanted.needs()))
+    };
     let is_passed = batch.promised < promised;
     (batch.promised, batch.close) = (batch.promised.max(promised), None);
     let mut frames = Unsharded::new(Sharder::new(map.shape.secret, map.shape.shards));
     let is_complete = frames.add(&batch.slices, &slices).is_ok()
-        && batch
-            .last
-            .and_then(|last| in_force(&map.rules, last))
-            .is_none_or(|(_, rules)| rules.number <= batch.rules);
+        && frames.times().next().zip(batch.last).is_none_or(|(first, last)| {
+            let from = in_force(&map.rules, first).map_or(0, |(from, _)| from);
+            let mut versions = map.rules.range(from..=last.max(from));
+            versions.all(|(_, it)| it.number <= batch.rules || covers(&it.rules))
+        });
     let passed = frames.times().take_while(|time| *time < promised).count() as u64;
     if is_complete && passed == 0 && !is_passed {
         return (batch, slices);
@@ -219,3 +297,6 @@ fn refuse_first(batch: &mut Batch, frames: u64) -> u64 {
     (batch.refusals, batch.accepted) = (runs.into(), batch.accepted - late);
     late
 }
+
+#[cfg(all(test, feature = "host"))]
+mod tests;

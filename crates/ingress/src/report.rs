@@ -170,7 +170,16 @@ impl SourceIngress for Ingress {
             (_, Some((_, outgoing)), Some(recognition)) if outgoing.is_finished() => {
                 match recognition {
                     Recognition::Earlier => Phase::Failed(IngressError::Repeated),
-                    _ => Phase::Done { cut: self.reading.shortfall() },
+                    _ => Phase::Done {
+                        cut: self.reading.shortfall().or_else(|| {
+                            let message = format!(
+                                "{}: {}",
+                                self.reading.name,
+                                self.spool.as_ref()?.loss.as_ref()?
+                            );
+                            Some(Cut { message, mid_frame: true })
+                        }),
+                    },
                 }
             }
             _ if self.pace.is_some() => Phase::Running,

@@ -3,6 +3,8 @@
 use std::io::{self, IsTerminal};
 
 use tracing::level_filters::LevelFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 use crate::exit::usage;
 
@@ -17,4 +19,11 @@ pub fn start() -> anyhow::Result<()> {
         false => logs.json().flatten_event(true).init(),
     }
     Ok(())
+}
+
+/// A pipe's ingest keeps no log, but must say if its spool fails.
+pub fn warn_of_spools() {
+    let lines = tracing_subscriber::fmt::layer().log_internal_errors(false).with_writer(io::stderr);
+    let own = Targets::new().with_target("seine_ingress", LevelFilter::WARN);
+    tracing_subscriber::registry().with(lines.without_time().with_target(false)).with(own).init();
 }

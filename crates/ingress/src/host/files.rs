@@ -30,7 +30,14 @@ pub(super) fn open(
     let claims = files.iter().map(claim).collect();
     let names = Vec::from_iter(files.iter().map(|file| file.name.clone()));
     let mut files: Vec<_> = files.into_iter().map(Reading::from).collect();
-    let spool = |file: &Reading| file.is_pipe().then(|| open_spool(access, options, &file.name))?;
+    // A file needs no spool, but must not pass the frames that a killed pipe of its name has left.
+    let is_used =
+        spool_root(access, options).is_ok_and(|it| SpoolFolder::of_pipes(&it).path().exists());
+    let spool = |file: &Reading| {
+        let mut spool =
+            (file.is_pipe() || is_used).then(|| open_spool(access, options, &file.name))??;
+        (file.is_pipe() || spool.adopt()).then_some(spool)
+    };
     let mut spools = Vec::from_iter(files.iter().map(spool));
     let (sessions, before) =
         register(client, claims, (&mut files, &mut spools), options.standby, stop)?;
@@ -80,8 +87,10 @@ fn register(
             // What a dead run has spooled is sent even if this one's input is refused.
             let mut inherits =
                 spools.iter_mut().map(|it| it.as_mut().is_some_and(PipeSpool::adopt));
-            let named = named.filter(|_| inherits.next() == Some(false));
-            let tried = named.filter(|(name, tap)| is_worth_a_trial(&status, name, tap));
+            let tried = named.filter(|(name, tap)| {
+                let can_wait = inherits.next() == Some(false) && !tap.is_pipe();
+                is_worth_a_trial(&status, name, can_wait)
+            });
             rehearse(client, tried.unzip(), &goes_on)?;
         }
         let sources = claims.clone();
@@ -97,12 +106,12 @@ fn register(
 /// To register ends a source's present writer, and makes one that had ended hold time while its
 /// known files are read. A source that holds time already must be heard soon, or taps leave it
 /// behind, and a pipe's first frames may be on their way.
-fn is_worth_a_trial(status: &Status, name: &str, tap: &Reading) -> bool {
+fn is_worth_a_trial(status: &Status, name: &str, can_wait: bool) -> bool {
     status.sources.iter().any(|source| {
         let is_written = source.attended && source.standing == Standing::Open;
         source.name == name
             && !source.live
-            && (is_written || source.standing.is_sealed() && !tap.is_pipe())
+            && (is_written || source.standing.is_sealed() && can_wait)
     })
 }
 

@@ -7,7 +7,7 @@ mod machine;
 mod neighbours;
 mod pending;
 mod post;
-mod spool;
+pub(crate) mod spool;
 mod spool_place;
 mod spool_thread;
 mod succession;

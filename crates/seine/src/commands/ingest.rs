@@ -180,6 +180,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if !sources.interfaces.is_empty() {
         crate::logs::start()?;
         signals.stop = exit::stop_on_signal()?;
+    } else if sources.files.iter().any(|it| it.reopen.is_none()) {
+        crate::logs::warn_of_spools();
     }
     let roster = succession::roster(&inputs, args.standby);
     let watch = || Succession::watch(&signals, roster.clone());
