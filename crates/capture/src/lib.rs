@@ -25,4 +25,4 @@ pub use live::{
 pub use read::open;
 pub use seine_decode::{Frame, Headers, Undecoded, UnknownZones, Zones, link};
 pub use sorted::sorted;
-pub use source::Source;
+pub use source::{DOUBTED_FRAME_KEY, Source};

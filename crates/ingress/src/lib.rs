@@ -229,6 +229,12 @@ impl Ingress {
         let due = match (self.recognition, self.pace) {
             (None, _) => {
                 self.recognition = self.reading.recognise(outgoing.ledger())?;
+                if self.recognition == Some(Recognition::New)
+                    && let Some(file) = self.reading.bear_out_last_run(intake, outgoing.ledger())
+                {
+                    let (batch, slices) = intake.cut(intake.passed());
+                    outgoing.push(now, Batch { file, ..batch }, slices, false);
+                }
                 self.file_begun =
                     matches!(self.recognition, Some(Recognition::Same | Recognition::Earlier));
                 now.uptime
@@ -368,7 +374,8 @@ impl Ingress {
         let Some((intake, outgoing)) = &mut self.writing else { return };
         let starts_file = self.recognition == Some(Recognition::New) && self.first_batch.is_none();
         let last_second = self.reading.last_second(intake, ended);
-        let (batch, slices) = intake.cut(promise);
+        let (mut batch, slices) = intake.cut(promise);
+        batch.carry.extend(self.reading.doubted.take().map(|frame| frame.saved()));
         self.is_busy = batch.accepted >= BUSY_FROM_FRAMES;
         let ended_files = std::mem::take(&mut self.reading.ended_files);
         let batch = Batch {

@@ -10,6 +10,7 @@ use seine_model::{Addr, Packet, Stamp, Time};
 
 use crate::clock::Clock;
 use crate::{Counts, Frame, Refusal, Zones};
+pub use saved::DOUBTED_FRAME_KEY;
 use tunnel_fragments::TunnelFragments;
 use unopened::Unopened;
 

@@ -17,6 +17,8 @@ const DATAGRAM: u8 = 1;
 const SSH_MARK: u8 = 2;
 /// Since version 3.
 const SPLIT_TUNNEL: u8 = 3;
+/// Also since then. The source's ingress keeps this entry.
+pub const DOUBTED_FRAME_KEY: u8 = 4;
 
 type Change = (Vec<u8>, Option<Vec<u8>>);
 
@@ -96,6 +98,7 @@ impl Source {
                     let waits = &mut source.fragments.split.waits;
                     waits.insert(postcard::from_bytes(direction)?, postcard::from_bytes(value)?);
                 }
+                Some((&DOUBTED_FRAME_KEY, _)) => {}
                 Some((&SSH_MARK, _)) => source.obsolete_keys.push(key.clone()),
                 _ => return Err(ResumeError::Damaged),
             }

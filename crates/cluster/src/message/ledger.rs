@@ -368,7 +368,7 @@ impl File {
     }
 
     /// Whether the frame after its mark was refused, for want of a next one to bear out its stamp.
-    fn ends_in_doubt(&self) -> bool {
+    pub fn ends_in_doubt(&self) -> bool {
         self.refusals.back().is_some_and(|run| {
             run.reason == Refusal::Future
                 && run.first.checked_add(run.frames) == self.mark.frames.checked_add(2)
@@ -513,10 +513,12 @@ impl Ledger {
         self.progress.totals.add(&batch, bytes);
         self.note_run(&batch);
         let file = &mut self.file;
+        let is_borne_out = file.ends_in_doubt() && batch.file.frames == file.mark.frames + 1;
         file.take_back_doubt();
         file.totals.add(&batch, bytes);
         // A second run on a finished file must not reopen it, or its death would bar the next file.
-        file.finished = batch.close.is_some() || file.finished && file.mark == batch.file;
+        file.finished =
+            batch.close.is_some() || file.finished && (file.mark == batch.file || is_borne_out);
         file.mark = batch.file;
         self.progress.file =
             batch.tap.is_none().then(|| (file.mark.first_digest, file.mark.own_frames()));

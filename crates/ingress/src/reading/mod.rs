@@ -1,5 +1,6 @@
 //! Reads a tap, and accepts or refuses its frames.
 
+mod doubted;
 mod earlier;
 mod known;
 mod resuming;
@@ -10,6 +11,7 @@ use seine_capture::{
 };
 use seine_model::Time;
 
+use self::doubted::Doubted;
 use self::known::KnownFiles;
 use self::resuming::Place;
 pub(super) use self::resuming::Recognition;
@@ -93,8 +95,10 @@ pub struct Reading {
     pub(super) mark: FileMark,
     /// The marks of the files that have ended since the last batch.
     pub(super) ended_files: Vec<FileMark>,
-    /// The mark before the last frame that was refused because none came after it.
-    before_doubted: Option<FileMark>,
+    /// The last frame that was refused because none came after it, and the mark before it.
+    before_doubted: Option<(FileMark, Doubted)>,
+    /// That frame, if the input has ended with it.
+    pub(super) doubted: Option<Doubted>,
     last_second: LastSecond,
     /// Since the last batch.
     has_begun_file: bool,
@@ -127,6 +131,7 @@ impl From<Tap> for Reading {
             mark: FileMark::default(),
             ended_files: Vec::new(),
             before_doubted: None,
+            doubted: None,
             last_second: LastSecond::default(),
             has_begun_file: false,
             bytes: 0,
@@ -200,7 +205,7 @@ impl Reading {
             return Stop::Yielded;
         }
         let mut last_second = std::mem::take(&mut self.last_second);
-        let mut before_doubted = self.before_doubted;
+        let mut before_doubted = self.before_doubted.take();
         let stop = self.each_burst(|burst, mark| {
             // The frames to accept gather at the front.
             let (mut clock, mut accepted, mut early) = (intake.clock(), 0, None);
@@ -243,9 +248,10 @@ impl Reading {
         (self.last_second, self.before_doubted) = (last_second, before_doubted);
         // A later run offers that frame again, when the next may have come to bear it out.
         if stop == Stop::Ended
-            && let Some(mark) = before_doubted.filter(|it| it.frames + 1 == self.mark.frames)
+            && let Some((mark, frame)) =
+                self.before_doubted.take_if(|(it, _)| it.frames + 1 == self.mark.frames)
         {
-            (self.mark, self.before_doubted) = (mark, None);
+            (self.mark, self.doubted) = (mark, Some(frame));
         }
         stop
     }
@@ -283,7 +289,7 @@ impl Reading {
         if !self.is_at_new_frames(intake) {
             return;
         }
-        let mut before_doubted = self.before_doubted;
+        let mut before_doubted = self.before_doubted.take();
         self.each(|frame, mark| {
             let Err(reason) = intake.admit(frame) else { return Some((Stop::Gate, false)) };
             before_doubted = refuse(intake, mark, frame, reason);
@@ -317,7 +323,8 @@ fn refuse(
     mark: &FileMark,
     frame: &Frame,
     reason: Refusal,
-) -> Option<FileMark> {
+) -> Option<(FileMark, Doubted)> {
     intake.refuse(mark.frames + 1, 1, reason);
-    (reason == Refusal::Future && frame.next_time == Some(Frame::NO_NEXT)).then_some(*mark)
+    (reason == Refusal::Future && frame.next_time == Some(Frame::NO_NEXT))
+        .then(|| (*mark, Doubted::of(frame)))
 }

@@ -12,6 +12,7 @@ mod demo;
 mod detect;
 mod down;
 mod drill;
+mod expect;
 mod forward;
 mod generate;
 mod grant;
@@ -59,6 +60,7 @@ pub enum Command {
     Restore(restore::Args),
     Restart(restart::Args),
     Upgrade(upgrade::Args),
+    Expect(expect::Args),
     Seal(seal::Args),
     Keepers(keepers::Args),
     Init(init::Args),
@@ -97,6 +99,7 @@ impl Command {
             Self::Restart(args) => restart::run(args),
             Self::Upgrade(args) => upgrade::run(args),
             Self::Supervise(args) => supervise::run(args),
+            Self::Expect(args) => expect::run(args),
             Self::Seal(args) => seal::run(args),
             Self::Keepers(args) => keepers::run(args),
             Self::Init(args) => init::run(args),

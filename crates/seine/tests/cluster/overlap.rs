@@ -276,6 +276,31 @@ fn a_quiet_files_last_frame_counts_once_the_next_bears_it_out() {
 }
 
 #[test]
+fn a_quiet_files_last_frame_counts_once_the_next_run_brings_only_the_next_file() {
+    let lab = Lab::up(Dir::new(), POOL);
+    // The fourth stamp is wild, and the last file is given twice.
+    for (nth, second) in [(0, 0), (1, 90), (2, 180), (3, 9_000), (4, 270), (5, 360), (5, 360)] {
+        let file = Capture::new().syn(second * SECOND_US, nth).years_earlier();
+        fs::write(lab.path("tap"), file.0).unwrap();
+        lab.seine("ingest -r tap --more --wait").exits(if nth > 0 { 3 } else { 0 });
+    }
+    lab.seine("seal tap").exits(0);
+    assert_eq!(lab.status()["packets"]["accepted"], 4);
+}
+
+#[test]
+fn a_file_that_is_expected_is_not_late() {
+    let file = |seconds: [u64; 2]| {
+        seconds.into_iter().fold(Capture::new(), |file, at| file.syn(at * SECOND_US, 1)).0
+    };
+    let lab = Lab::up(Dir::new().with("east", file([0, 30])).with("west", file([10, 20])), POOL);
+    for command in ["expect west", "ingest -r east", "expect west", "ingest -r west --wait"] {
+        lab.seine(command).exits(0);
+    }
+    assert_eq!(lab.status()["packets"]["accepted"], 4);
+}
+
+#[test]
 fn a_busy_links_late_frames_count_after_a_rotation_and_its_repeats_do_not() {
     // In whole seconds too, as some cards stamp frames.
     for gap_us in [10, 0] {
@@ -396,11 +421,12 @@ fn frames_of_no_known_file_do_not_bar_the_unfinished_one_after_them() {
 
     let lab = Lab::up(Dir::new(), POOL);
     let doubted = Capture::new().syn(0, 1).syn(1, 2).syn(90 * SECOND_US, 3);
-    fill_ring(&lab, &[("1", doubted.0), ("2", slow(100).0)]);
+    fill_ring(&lab, &[("1", doubted.clone().0), ("2", slow(100).0)]);
     lab.seine("ingest -r ring=ring/1 --more").exits(3);
-    crash_at(&lab, "ingest -r ring=ring/2", 3);
+    crash_at(&lab, "ingest -r ring=ring/2", 4);
+    fs::write(lab.path("ring/1"), doubted.syn(91 * SECOND_US, 4).0).unwrap();
     lab.seine("ingest -r ring --wait").exits(3).says("passed over 1 frames");
-    assert_eq!(offered(&lab), [202, 1]);
+    assert_eq!(offered(&lab), [203, 1]);
 
     let lab = Lab::up(Dir::new(), POOL);
     let interleaved = Capture::new().syn(0, 201).syn(SECOND_US + 1, 202);

@@ -283,7 +283,7 @@ fn a_writer_that_is_stopped_with_a_full_spool_accounts_for_all_that_it_captured(
 
 #[test]
 fn a_standby_whose_frames_are_all_in_the_journal_gets_no_tap_given_up() {
-    let wires = [filler(0.02, 10, 0.0..26.0), scanners(2, 0.5, 0.0..26.0)];
+    let wires = [filler(0.02, 10, 0.0..26.0), scanners(2, 3.0, 0.0..26.0)];
     Stage { spool_bytes: 64 << 10, ..stage(1, 1, wires) }.play(|scene| {
         let [_, west] = [EAST, WEST].map(|tap| scene.writer(tap));
         let standby = scene.standby(EAST, First);

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use seine_cluster::Charter;
 use seine_cluster::status::ProblemKind;
+use seine_cluster::{Charter, Claim, Request};
 
 use super::Mirror::First;
 use super::wires::{
@@ -235,4 +235,21 @@ fn answers_move_to_an_idle_tap_that_is_left_behind_or_whose_link_is_down() {
             assert_eq!(scene.run.status().alerts, 0);
         });
     }
+}
+
+#[test]
+fn a_tap_that_is_expected_keeps_its_spool_however_late_it_joins() {
+    stage(3, 1, [1, 2].map(|net| scanners(net, 0.25, 2.0..25.0))).play(|scene| {
+        scene.writer(EAST);
+        let west = scene.ingress(WEST, First, false);
+        let sources = vec![Claim { name: "tap1".into(), live: false, after_session: Some(0) }];
+        scene.request(Request::Register { sources, writer: 1 });
+        scene.at(0.0);
+        scene.kill(&scene.keepers());
+        scene.cut_off(west, 20.0);
+        scene.start(&[west]);
+        scene.at(5.0);
+        scene.start(&scene.keepers());
+        scene.assert_is_whole();
+    });
 }
