@@ -49,7 +49,11 @@ def body():
     west = source("west")
     lost = offered - west["accepted"] - west["refused"] - west.get("missed", 0)
     said = log("again")
-    return lost and "spool" not in said and f"{lost} frames are in no count; it exits with {again.returncode} and says {said!r}"
+    return (
+        lost
+        and "spool" not in said
+        and f"{lost} frames are in no count; it exits with {again.returncode} and says {said!r}"
+    )
 
 
 main(body)
