@@ -12,6 +12,7 @@ use seine_node::driver::random;
 use super::syncer::{Syncer, Written};
 use crate::SpoolDisk;
 
+const TRIAL_FILE: &str = "trial";
 /// Ten minutes of 2 million packets a second, at several times the usual bytes for each.
 const DEFAULT_BYTES: u64 = 64 << 30;
 const LEAST_DEFAULT_BYTES: u64 = 64 << 20;
@@ -147,13 +148,13 @@ impl SpoolDisk for SpoolFolder {
         removed
     }
 
-    fn sync_for_trial(&mut self, name: &str) -> io::Result<()> {
+    fn probe_syncs(&mut self) -> io::Result<()> {
+        let mut file = self.create(TRIAL_FILE)?;
+        // Another process may have done so, for a trial of its own.
+        let _ = fs::remove_file(self.path.join(TRIAL_FILE));
+        file.write_all(&[0])?;
         let syncer = self.syncer.get_or_insert_with(Syncer::start);
-        // Another process may have removed it, after a trial of its own.
-        if let Ok(file) = File::open(self.path.join(name)) {
-            syncer.sync_soon(Written::Trial(file))?;
-        }
-        syncer.outcome()
+        syncer.sync_soon(Written::Trial(file)).and_then(|()| syncer.outcome())
     }
 
     fn free_locks(&mut self) {
@@ -225,7 +226,7 @@ mod tests {
         folder.probe().unwrap();
         let mut probes = (0..6_000).map(|_| {
             // It takes every write, and no sync.
-            std::os::unix::fs::symlink("/dev/null", folder.path().join("probe")).unwrap();
+            std::os::unix::fs::symlink("/dev/null", folder.path().join(TRIAL_FILE)).unwrap();
             thread::sleep(std::time::Duration::from_millis(10));
             folder.probe()
         });

@@ -76,8 +76,8 @@ impl SpoolDisk for MovedSpool {
         if is_absent(&present) { former } else { present }
     }
 
-    fn sync_for_trial(&mut self, name: &str) -> io::Result<()> {
-        self.present.sync_for_trial(name)
+    fn probe_syncs(&mut self) -> io::Result<()> {
+        self.present.probe_syncs()
     }
 
     fn try_lock(&mut self, name: &str) -> io::Result<bool> {

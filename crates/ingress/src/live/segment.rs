@@ -59,13 +59,12 @@ pub trait SpoolDisk: Send {
     /// full, and are gone before they are synced.
     fn probe(&mut self) -> io::Result<()> {
         let written = self.append(PROBE_FILE, &[0; PROBE_BYTES]);
-        let kept = written.and_then(|()| self.sync_for_trial(PROBE_FILE));
         let _ = self.remove(PROBE_FILE);
-        kept
+        written.and_then(|()| self.probe_syncs())
     }
 
-    /// Has the file synced soon, even if it is removed. It fails if a sync has failed of late.
-    fn sync_for_trial(&mut self, _name: &str) -> io::Result<()> {
+    /// Has a few bytes synced soon. It fails if a sync has failed of late.
+    fn probe_syncs(&mut self) -> io::Result<()> {
         Ok(())
     }
 

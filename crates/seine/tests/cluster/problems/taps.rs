@@ -157,6 +157,11 @@ fn a_spool_that_fills_or_takes_no_writes_is_named() {
         };
         let worker = &lab.nodes("worker")[0];
         let ballast = disk.fill();
+        // The spool may just then have held room, which it gives back.
+        lab.status_when("a full disk", |status| {
+            disk.fill();
+            named(status, "spool_failing").is_some()
+        });
         shows(&lab, "spool_failing", "idle");
         std::fs::remove_file(ballast).unwrap();
         lab.status_when("room", |status| named(status, "spool_failing").is_none());

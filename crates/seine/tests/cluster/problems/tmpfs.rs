@@ -20,8 +20,10 @@ impl Tmpfs {
     /// Returns the file that fills it.
     pub fn fill(&self) -> PathBuf {
         let ballast = self.0.join("ballast");
-        let filled =
-            io::copy(&mut io::repeat(0).take(256 << 20), &mut File::create(&ballast).unwrap());
+        let filled = io::copy(
+            &mut io::repeat(0).take(256 << 20),
+            &mut File::options().create(true).append(true).open(&ballast).unwrap(),
+        );
         assert_eq!(filled.unwrap_err().kind(), io::ErrorKind::StorageFull);
         ballast
     }
