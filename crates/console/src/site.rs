@@ -61,6 +61,7 @@ pub struct Site {
     access: Access,
     cluster: Cluster,
     alert_reads: Semaphore,
+    given: Arc<alerts::GivenPlaces>,
 }
 
 impl Site {
@@ -86,6 +87,7 @@ impl Site {
             cluster: Cluster::new(access.clone()),
             access,
             alert_reads: Semaphore::new(MAX_ALERT_READS),
+            given: Arc::default(),
         }
     }
 
@@ -131,8 +133,10 @@ impl Site {
             }
             ("/api/alerts", _) => {
                 let (filter, read): (_, alerts::Read) = query(&uri, &alerts::Read::NAMES)?;
-                let lines =
-                    self.search(move |access, asked| read.run(access, filter, asked)).await?;
+                let given = self.given.clone();
+                let lines = self
+                    .search(move |access, asked| read.run(access, filter, &given, asked))
+                    .await?;
                 let mut reply = reply("application/x-ndjson", lines.eve);
                 reply.headers_mut().insert("seine-next-offset", lines.next.into());
                 reply.headers_mut().insert("seine-oldest-offset", lines.oldest.into());

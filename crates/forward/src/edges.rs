@@ -5,6 +5,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::fs::FileExt;
 
 use rustix::fs::{Advice, fadvise};
+use seine_cluster::{LogMark, Origin};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -31,8 +32,21 @@ impl Mark {
         Some(Self { offset, saved_at: field("saved_at")?.into() })
     }
 
+    pub fn in_log(&self, origin: Option<Origin>) -> LogMark {
+        let time = self.saved_at.parse::<jiff::Timestamp>().ok();
+        // No log has a line whose time is unreadable.
+        let saved_at = time.and_then(|it| it.as_nanosecond().try_into().ok()).unwrap_or(u64::MAX);
+        LogMark { offset: self.offset, saved_at, origin }
+    }
+
     pub fn of_first_line(stream: impl Read) -> Option<Self> {
         Self::of(&BufReader::new(stream.take(EDGE_BYTES)).split(b'\n').next()?.ok()?)
+    }
+}
+
+impl From<LogMark> for Mark {
+    fn from(mark: LogMark) -> Self {
+        Self { offset: mark.offset, saved_at: seine_detect::eve_timestamp(mark.saved_at) }
     }
 }
 

@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use seine_cluster::SavedAlert;
+use seine_cluster::{LogMark, Origin, Page, SavedAlert};
 use seine_node::{At, Error, files};
 
 use crate::claim::release;
@@ -53,14 +53,19 @@ impl EveFile {
         let locks = [&folder].into_iter().chain(&linked).map(lock).collect::<Result<_, _>>()?;
         let state_path = folder.join("state.json");
         seine_files::remove_unfinished(&folder).at(&folder)?;
-        let record = match state_path.exists() {
-            true => files::read_versioned(&state_path)?,
-            false => Record::starting_at(from.map_or_else(|| first_start(&path), Ok)?),
+        let saved = state_path.exists().then(|| files::read_versioned::<Record>(&state_path));
+        let is_replaced =
+            |it: &Record| from.is_some() && it.is_unproven() && it.begun_unix_s.is_none();
+        let record = match saved.transpose()?.filter(|it| !is_replaced(it)) {
+            Some(record) => record,
+            None => Record::starting_at(from.map_or_else(|| first_start(&path), Ok)?),
         };
         let present = recover(&path, &record).at(&path)?;
         rotated::leave_trace(&path);
         let file = Self { path, state_path, present, _locks: locks };
-        file.save()?;
+        if file.state_path.exists() || !file.present.record.is_unproven() {
+            file.save()?;
+        }
         Ok(file)
     }
 
@@ -73,14 +78,25 @@ impl EveFile {
         self.present.record.next
     }
 
-    pub(crate) fn last(&self) -> Option<&Mark> {
-        self.present.record.last.as_ref()
+    pub(crate) fn last(&self) -> Option<LogMark> {
+        let Record { last, origin, .. } = &self.present.record;
+        last.as_ref().map(|last| last.in_log(*origin))
     }
 
-    /// Records the alert before [`Self::next`], which is in no file.
-    pub(crate) fn follows(&mut self, alert: &SavedAlert) -> Result<(), Error> {
-        self.present.record.last = Mark::of(alert.eve_line().as_bytes());
+    /// Takes what its place lacks from the log's page there: the alert before, and the origin.
+    pub(crate) fn belongs_to(&mut self, page: &Page) -> Result<(), Error> {
+        let record = &mut self.present.record;
+        if record.last.is_some() && record.origin.is_some() {
+            return Ok(());
+        }
+        record.last = record.last.take().or(page.reached.map(Mark::from));
+        self.reads(page.origin);
         self.save()
+    }
+
+    /// The next write saves it.
+    pub(crate) fn reads(&mut self, origin: Origin) {
+        self.present.record.origin = Some(origin);
     }
 
     /// `page` follows on from [`Self::next`]. An empty one only looks for a rotation.

@@ -2,6 +2,7 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use seine_cluster::{Provisional, ProvisionalCursor};
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::invalid;
 use crate::record::FileId;
+use crate::recovery::FILE_MODE;
 use crate::rotated::state_folder;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -94,22 +96,20 @@ pub(crate) fn read_on<E: From<Error>>(
     let mut stream = ProvisionalAlerts::open(access, cursor, patience())?;
     loop {
         let page = stream.next_page()?;
-        if page.cursor.next > page.end {
+        if page.has_restarted {
             tracing::warn!("the cluster was restored; writing its open provisional alerts again");
-            stream = ProvisionalAlerts::open(access, None, patience())?;
-            continue;
         } else if page.has_skipped {
             tracing::warn!("retention dropped provisional alerts before they were forwarded");
         }
         take(&page.records, page.cursor)?;
-        if !follow && page.cursor.next == page.end {
+        if !follow && page.cursor.next >= page.end {
             return Ok(());
         }
     }
 }
 
 fn append_to(path: &Path) -> Result<File, Error> {
-    OpenOptions::new().read(true).append(true).create(true).open(path).at(path)
+    OpenOptions::new().read(true).append(true).create(true).mode(FILE_MODE).open(path).at(path)
 }
 
 /// Cuts off a line that was left unfinished.
@@ -155,7 +155,7 @@ fn a_write_that_is_cut_at_any_byte_is_completed_with_no_repeat() {
         let place = Some((FileId::of(&path.metadata().unwrap()), earlier.len() as u64));
         let state_path = ProvisionalFile::open(&path).unwrap().state_path;
         files::write_versioned(&state_path, &State { cursor: None, place }).unwrap();
-        let cursor = ProvisionalCursor { next: 2, began: 0 };
+        let cursor = ProvisionalCursor::at(2, 0);
         ProvisionalFile::open(&path).unwrap().append(&records, cursor).unwrap();
         assert_eq!(std::fs::read_to_string(&path).unwrap(), [earlier, &lines].concat());
         assert_eq!(ProvisionalFile::open(&path).unwrap().state.cursor, Some(cursor));

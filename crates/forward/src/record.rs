@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::time::SystemTime;
 
+use seine_cluster::Origin;
 use serde::{Deserialize, Serialize};
 
 use crate::edges::Mark;
@@ -34,6 +35,9 @@ pub(crate) struct Record {
     /// All before it is written and synced.
     pub next: u64,
     pub last: Option<Mark>,
+    /// Of the log that gave that alert.
+    #[serde(default)]
+    pub origin: Option<Origin>,
     /// A write that may have been made in whole, in part or not at all.
     pub writing: Option<Range<u64>>,
     /// The folder that a rotation was last seen to move the file to.
@@ -55,6 +59,11 @@ pub(crate) struct Record {
 impl Record {
     pub fn starting_at(offset: u64) -> Self {
         Self { first: offset, next: offset, ..Self::default() }
+    }
+
+    /// Whether its place is only what somebody typed, and no log has borne it out.
+    pub fn is_unproven(&self) -> bool {
+        self.last.is_none() && self.writing.is_none() && self.is_empty() && self.next > 0
     }
 
     /// Whether the file has no confirmed line.

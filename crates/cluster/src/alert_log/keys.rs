@@ -25,6 +25,11 @@ impl Keys {
         first_of(alert.window_start_s) | hasher.finish128().as_u128() >> (u128::BITS - DIGEST_BITS)
     }
 
+    /// Names the cluster, and gives nothing of its secret away.
+    pub fn cluster(&self) -> u64 {
+        SipHasher13::new_with_keys(self.secret, 1).finish128().h1
+    }
+
     pub fn has(&self, alert: &Alert) -> bool {
         self.keys.contains(&self.of(alert))
     }

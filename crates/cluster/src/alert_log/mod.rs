@@ -7,6 +7,7 @@ mod entry;
 mod incidents;
 mod index;
 mod keys;
+mod marks;
 mod postings;
 mod provisional;
 #[cfg(test)]
@@ -90,11 +91,6 @@ impl AlertLog {
         self.runs.front().map_or(self.len, |run| run.offset)..self.len
     }
 
-    fn mark_of(&self, offset: u64) -> Option<LogMark> {
-        let nth = self.runs.partition_point(|run| run.offset <= offset).checked_sub(1)?;
-        (offset < self.len).then(|| LogMark { offset, saved_at: self.runs[nth].saved_at })
-    }
-
     /// The first of each key that the log lacks. What is older than all that retention has left was
     /// saved and dropped, since alerts are raised in order of time.
     fn new_among(&self, alerts: &[Alert]) -> Vec<Alert> {
@@ -163,11 +159,12 @@ impl AlertLog {
         let kept = self.kept();
         let unseen_rules = filter.rules.iter().filter(|rule| !self.index.has_rule(rule));
         let (rest, unseen_rules) = (overlap(offsets, &kept), unseen_rules.cloned().collect());
-        let newest = self.mark_of(self.len.saturating_sub(1));
+        let newest = self.mark_before(self.len);
         Page {
             rest,
             kept,
             newest,
+            origin: self.origin(),
             unseen_rules,
             restored_until: self.restore.end,
             ..Page::default()
@@ -181,8 +178,7 @@ impl AlertLog {
 
     /// Returns the work that it took.
     fn answer(&self, caller: Caller, search: &Search, context: &mut Context) -> usize {
-        let dated = search.seen.filter(|seen| seen.saved_at > 0);
-        if dated.is_some_and(|seen| self.mark_of(seen.offset).is_some_and(|it| it != seen)) {
+        if search.seen.is_some_and(|seen| self.disowns(&seen)) {
             context.waiting.answer(caller, Err(Rejection(LogMark::MISSING.into())), context.out);
             return 0;
         }
@@ -191,6 +187,7 @@ impl AlertLog {
             tracing::error!(error, "saved alerts are unreadable here until they are repaired");
             (self.blank_page(search), 0)
         });
+        let page = Page { reached: self.mark_before(page.rest.start), ..page };
         context.answer(caller, &page, Vec::new());
         work
     }

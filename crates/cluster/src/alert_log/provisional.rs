@@ -188,8 +188,8 @@ impl Stream {
         keys: &Keys,
         context: &mut Context,
     ) -> ProvisionalPage {
-        let ProvisionalCursor { next, began } =
-            cursor.unwrap_or(ProvisionalCursor { next: 0, began: self.len });
+        let ProvisionalCursor { next, began, .. } =
+            cursor.unwrap_or(ProvisionalCursor::at(0, self.len));
         let kept_from = self.entries.front().map_or(self.len, |entry| entry.offset);
         let has_skipped = next.max(began) < kept_from;
         let wanted_from = |next: u64| {
@@ -213,7 +213,7 @@ impl Stream {
             });
             records.extend(news.map(|(_, record)| record));
         }
-        let (cursor, open) = (ProvisionalCursor { next, began }, self.open.len() as u64);
-        ProvisionalPage { records, cursor, end: self.len, open, has_skipped }
+        let (cursor, open) = (ProvisionalCursor::at(next, began), self.open.len() as u64);
+        ProvisionalPage { records, cursor, end: self.len, open, has_skipped, has_restarted: false }
     }
 }

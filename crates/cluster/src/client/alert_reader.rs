@@ -9,6 +9,7 @@ use crate::actor::calls::Calls;
 use crate::actor::subscription::{NewsError, Subscription};
 use crate::actor::{Actor, Input, Now, Outbox};
 use crate::message::alert_log::{Append, Page, Query};
+use crate::message::history::Era;
 use crate::message::map::{Address, GroupId, View};
 use crate::message::search::{LogMark, Search, Want};
 use crate::message::watch::Watcher;
@@ -80,6 +81,26 @@ impl AlertReader {
         self.search.seen.is_some_and(|seen| seen.offset >= length)
     }
 
+    fn starts_beyond(&self, length: u64) -> bool {
+        self.search.want == Want::OldestFirst && self.search.offsets.start > length
+    }
+
+    /// The log has judged the mark's time or its cluster. Only control knows the eras.
+    fn settle_era(&self, page: &mut Page) -> Result<(), String> {
+        let view = self.control.view.as_ref().expect("nothing is asked without one");
+        if let Some(LogMark { offset, saved_at, origin: Some(origin) }) = self.search.seen
+            && (saved_at == 0 || offset < page.kept.start)
+            && page.restored_until.is_none_or(|end| offset >= end)
+            && !origin.era.is_in(view)
+        {
+            return Err(LogMark::MISSING.into());
+        }
+        page.origin.era = Era::of(view);
+        let marks = page.newest.iter_mut().chain(&mut page.reached);
+        marks.for_each(|mark| mark.origin = Some(page.origin));
+        Ok(())
+    }
+
     fn take_answers(&mut self) -> Result<(), String> {
         while let Some((tag, answer)) = self.calls.poll_answer() {
             match tag {
@@ -92,19 +113,27 @@ impl AlertReader {
                     let length = answer.value()?;
                     if self.has_seen_beyond(length) {
                         return Err(format!("it has {length} alerts, so {}", LogMark::MISSING));
+                    } else if self.starts_beyond(length) {
+                        return Err(format!(
+                            "offset {} is past the end of its alert log, whose next alert gets \
+                             {length}. If that is no slip, {}",
+                            self.search.offsets.start,
+                            LogMark::MISSING
+                        ));
                     } else if !self.follows {
                         self.search.offsets.end = self.search.offsets.end.min(length);
                     }
                     self.needs_length = false;
                 }
                 ReaderTag::Page => {
-                    let page: Page = answer.value()?;
+                    let mut page: Page = answer.value()?;
                     // Only a quorum can tell a deposed leader from a log that has stepped back.
-                    if self.has_seen_beyond(page.kept.end) {
+                    if self.has_seen_beyond(page.kept.end) || self.starts_beyond(page.kept.end) {
                         self.needs_length = true;
                         continue;
                     }
-                    self.search.seen = self.search.seen.max(page.newest);
+                    self.settle_era(&mut page)?;
+                    self.search.seen = page.newest;
                     match self.search.want {
                         Want::OldestFirst => self.search.offsets.start = page.rest.start,
                         Want::NewestFirst | Want::Counts => self.search.offsets = page.rest.clone(),

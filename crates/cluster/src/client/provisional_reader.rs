@@ -6,6 +6,7 @@ use crate::actor::calls::Calls;
 use crate::actor::subscription::{NewsError, Subscription};
 use crate::actor::{Actor, Input, Now, Outbox};
 use crate::message::alert_log::Query;
+use crate::message::history::Era;
 use crate::message::map::{Address, GroupId};
 use crate::message::provisional::{ProvisionalCursor, ProvisionalPage, ProvisionalQuery};
 use crate::message::watch::Watcher;
@@ -23,6 +24,7 @@ pub struct ProvisionalReader {
     calls: Calls<ReaderTag>,
     control: Subscription,
     cursor: Option<ProvisionalCursor>,
+    has_restarted: bool,
     page: Option<Result<ProvisionalPage, String>>,
 }
 
@@ -30,12 +32,30 @@ impl ProvisionalReader {
     /// Without a cursor, it begins with the alerts that are open now.
     pub fn new(seeds: Vec<Address>, nonce: u64, cursor: Option<ProvisionalCursor>) -> Self {
         let calls = Calls::new(Port::Node, seeds, nonce);
-        Self { calls, control: Subscription::default(), cursor, page: None }
+        Self { calls, control: Subscription::default(), cursor, has_restarted: false, page: None }
     }
 
     /// The next page is asked for at the first turn after this.
     pub fn poll(&mut self) -> Option<Result<ProvisionalPage, String>> {
         self.page.take()
+    }
+
+    fn restart(&mut self) {
+        (self.cursor, self.has_restarted) = (None, true);
+    }
+
+    fn take_page(&mut self, mut page: ProvisionalPage) {
+        let view = self.control.view.as_ref().expect("nothing is asked without one");
+        let is_foreign = match self.cursor.and_then(|cursor| cursor.era) {
+            Some(era) => !era.is_in(view),
+            None => (page.end + 1..u64::MAX).contains(&page.cursor.next),
+        };
+        if is_foreign {
+            return self.restart();
+        }
+        page.cursor.era = Some(Era::of(view));
+        page.has_restarted = std::mem::take(&mut self.has_restarted);
+        (self.cursor, self.page) = (Some(page.cursor), Some(Ok(page)));
     }
 }
 
@@ -51,14 +71,14 @@ impl Actor for ProvisionalReader {
                     Ok(_) => {}
                     Err(NewsError::SteppedBack) => {
                         self.calls.cancel(|_| true);
-                        self.cursor = None;
+                        self.restart();
                     }
                     Err(error) => _ = self.page.get_or_insert(Err(error.to_string())),
                 },
-                ReaderTag::Page => {
-                    let page = self.page.insert(answer.value());
-                    self.cursor = page.as_ref().map_or(self.cursor, |page| Some(page.cursor));
-                }
+                ReaderTag::Page => match answer.value() {
+                    Ok(page) => self.take_page(page),
+                    Err(error) => self.page = Some(Err(error)),
+                },
             }
         }
         if !self.calls.any(|tag| *tag == ReaderTag::Watch) {

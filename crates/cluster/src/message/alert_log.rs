@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::message::backup::BackupQuery;
 use crate::message::incidents::Question;
 use crate::message::provisional::ProvisionalQuery;
-use crate::message::search::{LogMark, Search};
+use crate::message::search::{LogMark, Origin, Search};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedAlert {
@@ -20,6 +20,11 @@ pub struct SavedAlert {
 }
 
 impl SavedAlert {
+    /// `origin` is its page's.
+    pub fn mark(&self, origin: Origin) -> LogMark {
+        LogMark { offset: self.offset, saved_at: self.saved_at, origin: Some(origin) }
+    }
+
     /// One line of EVE JSON, with its end.
     pub fn eve_line(&self) -> String {
         seine_detect::eve_json(&self.alert, Some((self.offset, self.saved_at))) + "\n"
@@ -38,6 +43,9 @@ pub struct Page {
     pub kept: Range<u64>,
     /// The last of those.
     pub newest: Option<LogMark>,
+    /// Of the alert before `rest`.
+    pub reached: Option<LogMark>,
+    pub origin: Origin,
     /// The filter's rules of which the log knows no alert.
     pub unseen_rules: Vec<String>,
     /// The first offset after the backup that this cluster was made from.

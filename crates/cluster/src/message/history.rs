@@ -6,11 +6,12 @@
 //! an index are the same up to there.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::message::map::{Address, KeeperInfo};
+use crate::message::map::{Address, KeeperInfo, View};
 use crate::message::tuning::ms;
 
 /// Longer than a keeper waits between two comparisons of its map.
@@ -30,6 +31,41 @@ pub struct Moment {
 pub(crate) struct Descent {
     moment: Moment,
     parent: Moment,
+}
+
+/// The start of an era, which a reader keeps with its place.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Era {
+    name: u64,
+    start: u64,
+    parent: u64,
+}
+
+impl Era {
+    /// As it is displayed.
+    pub(crate) fn read(text: &str) -> Option<Self> {
+        let numbers = text.split('-').map(|it| u64::from_str_radix(it, 16).ok());
+        let [name, start, parent] = numbers.collect::<Option<Vec<_>>>()?.try_into().ok()?;
+        Some(Self { name, start, parent })
+    }
+
+    pub(crate) fn of(view: &View) -> Self {
+        let Descent { moment, parent } = view.map.history.descent(view.moment().index);
+        Self { name: moment.era, start: parent.index + 1, parent: parent.era }
+    }
+
+    /// Whether it is one of that log's, or the next one, which a deposed leader does not know.
+    pub(crate) fn is_in(self, view: &View) -> bool {
+        let moment = Moment { era: self.name, index: self.start };
+        let parent = Moment { era: self.parent, index: self.start.saturating_sub(1) };
+        view.map.history.is_kin(view.moment().index, Descent { moment, parent })
+    }
+}
+
+impl fmt::Display for Era {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:x}-{:x}-{:x}", self.name, self.start, self.parent)
+    }
 }
 
 /// Where each era began, oldest first.

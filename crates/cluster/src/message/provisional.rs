@@ -7,6 +7,7 @@ use bytes::Bytes;
 use seine_model::{Alert, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::message::history::Era;
 use crate::message::stored::{self, v6};
 use crate::message::wire::WireError;
 
@@ -33,16 +34,25 @@ pub struct ProvisionalCursor {
     /// The stream's length when the reader began. Of the records before that, it gets only the
     /// alerts that are neither confirmed nor withdrawn.
     pub began: u64,
+    /// Tells this stream from another cluster's, and from one that a restore has replaced.
+    #[serde(default)]
+    pub(crate) era: Option<Era>,
 }
 
 impl ProvisionalCursor {
     /// Gets a page at once, with no records.
-    pub const END: Self = Self { next: u64::MAX, began: u64::MAX };
+    pub const END: Self = Self::at(u64::MAX, u64::MAX);
+
+    /// In whichever stream it is used.
+    pub const fn at(next: u64, began: u64) -> Self {
+        Self { next, began, era: None }
+    }
 }
 
 impl fmt::Display for ProvisionalCursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{}", self.next, self.began)
+        write!(f, "{}-{}", self.next, self.began)?;
+        self.era.iter().try_for_each(|era| write!(f, "-{era}"))
     }
 }
 
@@ -50,10 +60,13 @@ impl FromStr for ProvisionalCursor {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let read = |(next, began): (&str, &str)| {
-            Some(Self { next: next.parse().ok()?, began: began.parse().ok()? })
+        let mut parts = text.splitn(3, '-');
+        let mut read = || {
+            let (next, began) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+            let era = parts.next().map_or(Some(None), |it| Era::read(it).map(Some))?;
+            Some(Self { next, began, era })
         };
-        text.split_once('-').and_then(read).ok_or("give a cursor as the cluster gave it")
+        read().ok_or("give a cursor as the cluster gave it")
     }
 }
 
@@ -68,6 +81,8 @@ pub struct ProvisionalPage {
     pub open: u64,
     /// Whether retention has dropped records that the reader had yet to get.
     pub has_skipped: bool,
+    /// The reader's place was in another stream, so it has begun again with the open alerts.
+    pub has_restarted: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

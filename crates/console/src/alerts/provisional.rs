@@ -61,7 +61,7 @@ impl ReadProvisional {
         loop {
             let page = stream.next_page()?;
             asked()?;
-            if page.cursor.next > page.end {
+            if page.has_restarted || page.cursor.next > page.end {
                 return Err(Error::Denied("this cluster has not given that cursor".into()).into());
             }
             found.extend(page.records.into_iter().filter(|it| filter.passes(&it.alert)));
@@ -84,11 +84,13 @@ fn newest(
     filter: &Filter,
     asked: StillAsked,
 ) -> Result<Records, SearchError> {
-    let began = open(access, Some(ProvisionalCursor::END))?.next_page()?.end;
+    let last = open(access, Some(ProvisionalCursor::END))?.next_page()?;
+    let (mut cursor, began) = (last.cursor, last.end);
+    (cursor.next, cursor.began) = (began, began);
     let (mut found, mut until) = (Vec::new(), began);
     while found.len() < count && until > 0 {
         let next = began.saturating_sub(4 * (began - until).max(count as u64));
-        let mut stream = open(access, Some(ProvisionalCursor { next, began: u64::MAX }))?;
+        let mut stream = open(access, Some(ProvisionalCursor::at(next, u64::MAX)))?;
         found.clear();
         loop {
             let page = stream.next_page()?;
@@ -100,5 +102,5 @@ fn newest(
             }
         }
     }
-    Ok((found.into_iter().rev().take(count).collect(), ProvisionalCursor { next: began, began }))
+    Ok((found.into_iter().rev().take(count).collect(), cursor))
 }

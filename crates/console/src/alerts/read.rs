@@ -1,9 +1,11 @@
 //! One request's worth of the log, from an offset.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use seine_cluster::{Filter, LogMark, Search};
-use seine_node::{Access, Patience};
+use parking_lot::Mutex;
+use seine_cluster::{Filter, LogMark, Page, Search};
+use seine_node::{Access, Error, Patience};
 use serde::Deserialize;
 
 use super::{Results, SearchError, StillAsked};
@@ -11,6 +13,22 @@ use crate::cluster::ANSWER_WITHIN;
 
 pub(super) const MAX_LIMIT: usize = 10_000;
 pub(super) const MAX_WAIT_S: u64 = 60;
+/// In place of a mark: the reader knows that its offset is one of this log.
+const TRUSTED: &str = "current";
+const REMEMBERED_PLACES: usize = 4_096;
+
+/// The last places that readers with no mark were given: each a cluster, and the next offset.
+#[derive(Default)]
+pub(crate) struct GivenPlaces(Mutex<VecDeque<(u64, u64)>>);
+
+impl GivenPlaces {
+    fn note(&self, place: (u64, u64)) {
+        let mut places = self.0.lock();
+        places.retain(|it| *it != place);
+        places.push_front(place);
+        places.truncate(REMEMBERED_PLACES);
+    }
+}
 
 #[derive(Deserialize)]
 #[serde(default)]
@@ -47,40 +65,63 @@ impl Read {
         &self,
         access: &Access,
         filter: Filter,
+        given: &GivenPlaces,
         asked: StillAsked,
     ) -> Result<Lines, SearchError> {
         let (limit, wait) = (self.limit, Duration::from_secs(self.wait.min(MAX_WAIT_S)));
         if !(1..=MAX_LIMIT).contains(&limit) {
             return Err(SearchError::WrongLimit(MAX_LIMIT));
         }
-        let mark = Some(&self.mark).filter(|mark| !mark.is_empty());
+        let mark = Some(&*self.mark).filter(|mark| !["", TRUSTED].contains(mark));
         let seen = mark.map(|mark| mark.parse()).transpose().map_err(SearchError::WrongMark)?;
-        let search = Search {
-            filter: filter.clone(),
-            seen: seen.or(LogMark::before(self.from)),
-            ..Search::all_from(self.from)
-        };
+        let search = Search { filter, seen, ..Search::all_from(self.from) };
         let mut results = Results::open(access, search, true, Patience::silent(ANSWER_WITHIN))?;
-        let (began, mut lines, mut found) = (Instant::now(), Lines::default(), 0);
+        let (began, mut lines, mut room) = (Instant::now(), Lines::default(), limit);
         while let Some(page) = results.next_page()? {
             asked()?;
-            // A search checks one mark, and this one has passed.
-            if seen.is_some() && page.kept.end < self.from {
-                return Self { mark: String::new(), ..*self }.run(access, filter, asked);
-            }
+            self.check_place(seen, &page, given)?;
             (lines.next, lines.oldest, lines.mark) =
-                (page.rest.start, page.kept.start, page.newest);
-            for saved in &page.alerts {
+                (page.rest.start, page.kept.start, page.reached);
+            for saved in page.alerts.iter().take(room) {
                 lines.eve += &saved.eve_line();
-                found += 1;
-                if found == limit {
-                    return Ok(Lines { next: saved.offset + 1, ..lines });
+                room -= 1;
+                if room == 0 {
+                    (lines.next, lines.mark) = (saved.offset + 1, Some(saved.mark(page.origin)));
                 }
             }
-            if page.rest.is_empty() && (found > 0 || began.elapsed() >= wait) {
+            if room == 0 || page.rest.is_empty() && (room < limit || began.elapsed() >= wait) {
+                if seen.is_none() {
+                    given.note((page.origin.cluster, lines.next));
+                }
                 break;
             }
         }
         Ok(lines)
+    }
+
+    /// An offset beyond a backup's end may be one of the log that was lost. Only the mark of the
+    /// alert before it, or an answer that gave it, shows that it is not.
+    fn check_place(
+        &self,
+        seen: Option<LogMark>,
+        page: &Page,
+        given: &GivenPlaces,
+    ) -> Result<(), Error> {
+        let Some(end) = page.restored_until.filter(|end| *end < self.from) else { return Ok(()) };
+        let cluster = page.origin.cluster;
+        let is_own =
+            |it: LogMark| it.offset >= end || it.origin.is_some_and(|it| it.cluster == cluster);
+        if seen.is_some_and(is_own)
+            || self.mark == TRUSTED
+            || given.0.lock().contains(&(cluster, self.from))
+        {
+            return Ok(());
+        }
+        Err(Error::Denied(format!(
+            "it was restored from a backup, so offsets from {end} on name other alerts than before. \
+             Read it again from {end}, and pass each answer's mark on. If you know that {} is an \
+             offset of the restored log, add mark={TRUSTED}",
+            self.from
+        )))
     }
 }

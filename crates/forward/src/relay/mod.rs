@@ -17,7 +17,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use seine_cluster::SavedAlert;
+use seine_cluster::{LogMark, Origin, SavedAlert};
 use seine_model::Time;
 use seine_node::{Access, Alerts, Error, Patience};
 
@@ -88,7 +88,7 @@ pub struct Relay {
 
 struct Unconfirmed {
     since: Instant,
-    last: SavedAlert,
+    last: LogMark,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -105,11 +105,20 @@ impl Relay {
         receiver: Receiver,
         credentials: &Credentials,
         state: &Path,
-        from: u64,
+        from: Option<u64>,
     ) -> Result<Self, Error> {
         let sink = receiver.sink(credentials)?;
         let position = Position::open(&state.join(receiver.folder_name()), from)?;
         Ok(Self { receiver, sink, position })
+    }
+
+    /// Fails unless its position is a place in this cluster's log.
+    pub fn check_place(
+        &mut self,
+        access: &Access,
+        patience: impl Fn() -> Patience,
+    ) -> Result<(), Error> {
+        self.position.check(access, patience)
     }
 
     /// With `limit` it returns at the log's end, or once the receiver has failed for that long.
@@ -122,7 +131,7 @@ impl Relay {
         tracing::info!(to = %self.receiver, offset = self.position.next(), "forwarding");
         let (mut moved_at, mut last_said) = (Instant::now(), String::new());
         loop {
-            let (before, search) = (self.position.next(), self.position.search(access, &patience)?);
+            let (before, search) = (self.position.next(), self.position.search());
             let log = Alerts::search(access, search, limit.is_none(), patience())?;
             let error = match self.send_on(log) {
                 Err(RelayError::Receiver(error)) if self.sink.can_return() => error,
@@ -144,10 +153,10 @@ impl Relay {
 
     fn send_on(&mut self, mut log: Alerts) -> Result<(), RelayError> {
         let mut unconfirmed = None;
-        while let Some(page) = log.next_page()? {
-            let mut rest = &page[..];
+        while let Some(page) = log.next_step()? {
+            let mut rest = &page.alerts[..];
             loop {
-                self.send_batch(&mut rest, &mut unconfirmed)?;
+                self.send_batch(&mut rest, page.origin, &mut unconfirmed)?;
                 let patience = self.sink.confirms_after();
                 self.confirm(unconfirmed.take_if(|it| it.since.elapsed() >= patience))?;
                 if rest.is_empty() {
@@ -162,6 +171,7 @@ impl Relay {
     fn send_batch(
         &mut self,
         alerts: &mut &[SavedAlert],
+        origin: Origin,
         unconfirmed: &mut Option<Unconfirmed>,
     ) -> io::Result<()> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
@@ -177,14 +187,14 @@ impl Relay {
             tracing::warn!(lost, "retention dropped alerts before they were forwarded");
         }
         let since = unconfirmed.as_ref().map_or_else(Instant::now, |it| it.since);
-        *unconfirmed = Some(Unconfirmed { since, last: last.clone() });
+        *unconfirmed = Some(Unconfirmed { since, last: last.mark(origin) });
         self.sink.send(&batch)
     }
 
     fn confirm(&mut self, sent: Option<Unconfirmed>) -> Result<(), RelayError> {
         if let Some(sent) = sent {
             self.sink.confirm()?;
-            self.position.pass(&sent.last)?;
+            self.position.pass(sent.last)?;
         }
         Ok(())
     }

@@ -3,17 +3,19 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use seine_cluster::{SavedAlert, Search};
+use seine_cluster::{LogMark, Origin, Search};
 use seine_node::{Access, At, Error, Patience, files};
 use serde::{Deserialize, Serialize};
 
 use crate::edges::Mark;
-use crate::{find, invalid};
+use crate::{invalid, place};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Confirmed {
     next: u64,
     last: Option<Mark>,
+    #[serde(default)]
+    origin: Option<Origin>,
 }
 
 pub(super) struct Position {
@@ -23,38 +25,43 @@ pub(super) struct Position {
 }
 
 impl Position {
-    pub fn open(folder: &Path, from: u64) -> Result<Self, Error> {
+    /// `from` counts until a log has borne a place out.
+    pub fn open(folder: &Path, from: Option<u64>) -> Result<Self, Error> {
         let lock = lock_folder(folder)?;
         let path = folder.join("position.json");
-        if !path.exists() {
-            files::write_versioned(&path, &Confirmed { next: from, last: None })?;
-        }
-        Ok(Self { confirmed: files::read_versioned(&path)?, path, _lock: lock })
+        let saved = path.exists().then(|| files::read_versioned(&path)).transpose()?;
+        let mut confirmed: Confirmed = saved.unwrap_or_default();
+        confirmed.next = from.filter(|_| confirmed.last.is_none()).unwrap_or(confirmed.next);
+        Ok(Self { confirmed, path, _lock: lock })
     }
 
     pub fn next(&self) -> u64 {
         self.confirmed.next
     }
 
-    /// For the rest of the log, once that has proved to be the log that this position is in.
-    pub fn search(
-        &self,
-        access: &Access,
-        patience: impl Fn() -> Patience,
-    ) -> Result<Search, Error> {
-        let mut search = Search::all_from(self.next());
-        if let Some(last) = &self.confirmed.last {
-            let why = "it is a place in another cluster's log, or one that a restore has undone; \
-                       delete it, and start again with --from";
-            let missing = |advice: &str| invalid(&self.path, &format!("{why}{advice}"));
-            search.seen = find(last, access, patience, missing)?;
-        }
-        Ok(search)
+    fn last(&self) -> Option<LogMark> {
+        self.confirmed.last.as_ref().map(|last| last.in_log(self.confirmed.origin))
     }
 
-    pub fn pass(&mut self, alert: &SavedAlert) -> Result<(), Error> {
-        let last = Mark::of(alert.eve_line().as_bytes());
-        self.confirmed = Confirmed { next: alert.offset + 1, last };
+    /// Fails unless it is a place in this cluster's log. A new one is saved only then.
+    pub fn check(&mut self, access: &Access, patience: impl Fn() -> Patience) -> Result<(), Error> {
+        let why = "it is a place in another cluster's log, or one that a restore has undone; \
+                   delete it, and start again with --from";
+        let page = place::check((self.next(), self.last()), access, patience, (&self.path, why))?;
+        let Some(reached) = page.reached.filter(|_| self.confirmed.origin.is_none()) else {
+            return Ok(());
+        };
+        self.pass(LogMark { origin: reached.origin, ..self.last().unwrap_or(reached) })
+    }
+
+    /// For the rest of the log.
+    pub fn search(&self) -> Search {
+        Search { seen: self.last(), ..Search::all_from(self.next()) }
+    }
+
+    pub fn pass(&mut self, last: LogMark) -> Result<(), Error> {
+        let (next, origin) = (last.offset + 1, last.origin);
+        self.confirmed = Confirmed { next, last: Some(last.into()), origin };
         files::write_versioned(&self.path, &self.confirmed)
     }
 }

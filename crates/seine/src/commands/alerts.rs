@@ -137,9 +137,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         if next < page.kept.start {
             eprintln!("Retention has dropped the alerts before offset {}.", page.kept.start);
         }
+        if let Some(end) = page.restored_until.filter(|end| seen.is_none() && *end < next) {
+            eprintln!(
+                "note: this cluster was restored from a backup, so offsets from {end} on name other \
+                 alerts than before that"
+            );
+        }
         searched += page.rest.start - next.max(page.kept.start);
         printed += page.alerts.len();
-        (next, seen) = (page.rest.start, seen.max(page.newest));
+        (next, seen) = (page.rest.start, page.reached);
         for saved in &page.alerts {
             lines += &style.line(&saved.offset.to_string(), &saved.alert, || saved.eve_line());
         }
@@ -175,7 +181,9 @@ fn print_provisional(
     let mut stream = ProvisionalAlerts::open(access, *lock(), patience)?;
     loop {
         let page = stream.next_page()?;
-        if page.has_skipped {
+        if page.has_restarted {
+            eprintln!("The cluster was restored. These provisional alerts are open now.");
+        } else if page.has_skipped {
             eprintln!("Retention has dropped some provisional alerts or withdrawals.");
         }
         let lines = page.records.iter().filter(|it| filter.passes(&it.alert)).map(|record| {

@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use seine_forward::{
     Credentials, EveFile, IncidentRelay, ProvisionalFile, Receiver, Relay, RelayError, Target,
-    forward,
+    check_place, forward,
 };
 use seine_node::{Access, Patience};
 use signal_hook::consts::SIGHUP;
@@ -86,7 +86,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         move || Patience::new(limit, |why| tracing::warn!(why, "waiting for the cluster"));
     // Neither stream waits for the other, and the first failure ends both.
     let (done, results) = mpsc::channel();
-    let start = move |stream: Stream| {
+    let start = |stream: Stream| {
         let (access, done) = (access.clone(), done.clone());
         std::thread::spawn(move || done.send(stream(&access)).ok());
     };
@@ -99,22 +99,24 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         Target::File(path) => {
             let (mut file, follow) = (EveFile::open(&path, args.from)?, !args.once);
-            if let Some(second) = args.provisional {
-                let mut file =
-                    ProvisionalFile::open(&second.unwrap_or(ProvisionalFile::beside(&path)))?;
+            let second = args.provisional.map(|it| it.unwrap_or(ProvisionalFile::beside(&path)));
+            let second = second.as_deref().map(ProvisionalFile::open).transpose()?;
+            check_place(&access, &mut file, patience).map_err(follow_upgrade)?;
+            if let Some(mut file) = second {
                 start(Box::new(move |access| Ok(file.forward(access, follow, patience)?)));
             }
             start(Box::new(move |access| Ok(forward(access, &mut file, follow, patience)?)));
         }
         Target::Receiver(receiver) => {
-            let mut relay = Relay::open(receiver, &credentials, &state, args.from.unwrap_or(0))?;
+            let mut relay = Relay::open(receiver, &credentials, &state, args.from)?;
+            relay.check_place(&access, patience).map_err(follow_upgrade)?;
             if let Some(relay) = args.provisional.map(|_| relay.provisional(&state)) {
                 start(Box::new(move |access| relay.run(&credentials, access, limit, patience)));
             }
             start(Box::new(move |access| relay.run(access, limit, patience)));
         }
     }
-    drop(start);
+    drop(done);
     results.into_iter().collect::<Result<(), _>>().map_err(|error| match error {
         RelayError::Log(error) => anyhow::Error::from(follow_upgrade(error)),
         failure => failure.into(),

@@ -21,6 +21,7 @@ mod live;
 mod networks;
 mod operate;
 mod overlap;
+mod places;
 mod problems;
 mod provisional;
 mod quorum;

@@ -1,14 +1,14 @@
 //! Which alerts a reader wants. The command line, the API and the console all search with this.
 
+mod mark;
 mod term;
 
-use std::fmt;
 use std::ops::Range;
-use std::str::FromStr;
 
 use seine_model::{Alert, Hosts, PortBlock, Time, Way};
 use serde::{Deserialize, Serialize};
 
+pub use self::mark::{LogMark, Origin};
 pub use self::term::{Subject, read_hosts};
 pub(crate) use self::term::{Term, Word, ends, for_each_term};
 
@@ -68,41 +68,6 @@ pub enum Want {
     NewestFirst,
     /// Only how many each rule has, from the newest back.
     Counts,
-}
-
-/// Tells a saved alert from one that another log has at the same offset.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LogMark {
-    pub(crate) offset: u64,
-    /// 0 if only the offset is known.
-    pub(crate) saved_at: Time,
-}
-
-impl LogMark {
-    pub(crate) const MISSING: &str = "its alert log is another cluster's, or has stepped back, as \
-        after a restore. Its offsets now name other alerts, so read it again from the start";
-
-    /// For a reader that has read up to this offset, and knows no more.
-    pub fn before(offset: u64) -> Option<Self> {
-        Some(Self { offset: offset.checked_sub(1)?, saved_at: 0 })
-    }
-}
-
-impl fmt::Display for LogMark {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{}", self.offset, self.saved_at)
-    }
-}
-
-impl FromStr for LogMark {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let mark = text.split_once('-').and_then(|(offset, saved_at)| {
-            Some(Self { offset: offset.parse().ok()?, saved_at: saved_at.parse().ok()? })
-        });
-        mark.ok_or("give a mark as the log gave it")
-    }
 }
 
 /// A question to the alert log. Each answer settles some of its offsets.
