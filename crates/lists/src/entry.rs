@@ -24,7 +24,7 @@ pub(crate) enum Entry {
 impl Entries {
     pub(crate) fn add(&mut self, entry: Entry) {
         match entry {
-            Entry::Prefix(prefix) => self.prefixes.push(prefix.trunc()),
+            Entry::Prefix(prefix) => self.prefixes.push(prefix),
             Entry::Range(IpAddr::V4(first), IpAddr::V4(last)) => {
                 self.prefixes.extend(Ipv4Subnets::new(first, last, 0).map(IpNet::from))
             }
@@ -61,13 +61,14 @@ impl Entry {
     fn range(first: &str, last: &str) -> Option<Self> {
         let (first, last): (IpAddr, IpAddr) =
             (first.trim().parse().ok()?, last.trim().parse().ok()?);
+        let (first, last) = (first.to_canonical(), last.to_canonical());
         (first <= last && first.is_ipv4() == last.is_ipv4()).then_some(Self::Range(first, last))
     }
 
     fn of_addresses(value: &str) -> Option<Self> {
         let addr = value.parse().or_else(|_| value.parse::<SocketAddr>().map(|it| it.ip()));
-        match addr.map(|addr| addr.to_canonical().into()).or_else(|_| value.parse()) {
-            Ok(prefix) => Some(Self::Prefix(prefix)),
+        match addr.map(IpNet::from).or_else(|_| value.parse()) {
+            Ok(prefix) => Some(Self::Prefix(canonical(prefix))),
             Err(_) => value.split_once('-').and_then(|(first, last)| Self::range(first, last)),
         }
     }
@@ -89,6 +90,21 @@ impl Entry {
         };
         (is_likely && is_plain_name(name)).then(|| Self::Domain(name.into()))
     }
+}
+
+/// Packets have no IPv4-mapped addresses. The block of them all is in lists of IPv6 bogons, and
+/// does not mean all of IPv4.
+fn canonical(prefix: IpNet) -> IpNet {
+    match (prefix.addr().to_canonical(), prefix.prefix_len()) {
+        (addr @ IpAddr::V4(_), bits @ 97..) => IpNet::new_assert(addr, bits - 96),
+        _ => prefix,
+    }
+}
+
+/// As feeds do: one address has no length.
+pub(crate) fn spelt(prefix: &IpNet) -> String {
+    let is_one = prefix.prefix_len() == prefix.max_prefix_len();
+    if is_one { prefix.addr().to_string() } else { prefix.to_string() }
 }
 
 /// Whether it is a name as a list holds it: labels in lower case, and nothing else.

@@ -1,7 +1,10 @@
 //! Finds the entries in a feed: plain text, a hosts file, CSV, or one of Zeek's intel files.
 
-use crate::entry::{Entries, Entry};
-use crate::rows::{Row, Rows, delimiter_of};
+use ipnet::IpNet;
+
+use crate::damage::Signs;
+use crate::entry::{Entries, Entry, spelt};
+use crate::rows::{Row, Rows, delimiter_of, has_comment};
 use crate::{List, MAX_BYTES};
 
 /// What headers call the column of entries, with letters and digits only. The surer group is first.
@@ -27,9 +30,27 @@ const COLUMNS: [&[&str]; 2] = [
     ],
 ];
 const TYPE_COLUMNS: [&str; 3] = ["indicatortype", "ioctype", "type"];
-/// Parts of the names of the types that are no host.
-const OTHER_TYPES: [&str; 10] =
-    ["url", "uri", "hash", "md5", "sha", "mail", "file", "software", "username", "cve"];
+const MASK_COLUMNS: [&str; 6] =
+    ["mask", "netmask", "subnetmask", "masklen", "prefixlen", "prefixlength"];
+/// Words in the names of the types that are no host. Digits do not count.
+const OTHER_TYPES: [&str; 16] = [
+    "url",
+    "uri",
+    "link",
+    "hash",
+    "filehash",
+    "md",
+    "sha",
+    "mail",
+    "email",
+    "emailaddress",
+    "file",
+    "filename",
+    "filepath",
+    "software",
+    "username",
+    "cve",
+];
 /// The addresses and the names that a hosts file has for its own sake.
 const SINKS: [&str; 4] = ["0.0.0.0", "127.0.0.1", "::", "::1"];
 const OWN_NAMES: [&str; 2] = ["localhost.localdomain", "0.0.0.0"];
@@ -41,6 +62,7 @@ pub struct Feed {
     pub list: List,
     /// The rows whose type says that they are of something else, such as a file's hash.
     pub skipped: usize,
+    pub(crate) signs: Signs,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -49,6 +71,18 @@ pub enum FeedError {
     Line { line: usize, why: String },
     #[error("it is empty, as after a failed download; a list with no entries needs a # comment")]
     Empty,
+    #[error(
+        "none of its {0} rows is of an address or a domain; a list with no entries needs a file of # comments"
+    )]
+    AllSkipped(usize),
+    #[error(
+        "its last line breaks off, as after a failed download; if the file is whole, end that line"
+    )]
+    Cut,
+    #[error(
+        "its only entry is part of a sentence, as in a server's error; if it is meant, put it first and a # after it"
+    )]
+    Sentence,
     #[error("it is not text in UTF-8; unpack it, or save it as UTF-8")]
     NotText,
     #[error("no header names a column {0:?}")]
@@ -64,6 +98,7 @@ enum Layout {
     Table {
         column: usize,
         types: Option<usize>,
+        masks: Option<usize>,
         header: Vec<String>,
     },
 }
@@ -76,27 +111,69 @@ impl Feed {
         }
         // Entries are ASCII, so the encoding of remarks does not matter.
         let text = String::from_utf8_lossy(file);
-        if text.trim_start_matches('\u{feff}').trim().is_empty() {
-            return Err(FeedError::Empty);
-        }
         let (mut rows, mut entries, mut skipped) = (Rows::new(&text), Entries::default(), 0);
         let (layout, first) = Layout::find(&mut rows, column)?;
+        let (mut signs, mut fewest_fields) = (Signs::default(), None);
+        signs.open_end = (!text.ends_with(['\n', '\r'])).then(String::new);
+        let is_amid_words = first.as_ref().is_some_and(|row| {
+            matches!(layout, Layout::Table { column: 1.., .. }) && delimiter_of(row.text).is_none()
+        });
+        let has_prose = first.as_ref().is_some_and(|row| {
+            let words = row.fields.iter().flat_map(|field| field.split_whitespace());
+            let words = words.map(|word| word.trim_end_matches(['.', ',', ':', '!']));
+            words.filter(|word| word.chars().all(char::is_alphabetic)).count() > 1
+        });
         for row in first.map(Ok).into_iter().chain(rows) {
             let row = row?;
-            if !row.is_comment {
-                skipped += usize::from(!layout.read(&row, &mut entries)?);
+            if row.is_comment {
+                continue;
             }
+            skipped += usize::from(!layout.read(&row, &mut entries)?);
+            if row.is_open {
+                signs.open_end = Some(layout.last_entry(&row, fewest_fields)?);
+            }
+            fewest_fields = Some(row.fields.len().min(fewest_fields.unwrap_or(usize::MAX)));
             // Ranges can give far more than the file holds. No entry takes under five bytes.
             if entries.prefixes.len() > MAX_BYTES / 5 {
                 return Err(FeedError::TooLarge);
             }
         }
         let list = Some(List::new(entries)).filter(|list| list.image().len() <= MAX_BYTES);
-        Ok(Self { list: list.ok_or(FeedError::TooLarge)?, skipped })
+        let list = list.ok_or(FeedError::TooLarge)?;
+        match list.entry_count() {
+            0 if skipped > 0 => return Err(FeedError::AllSkipped(skipped)),
+            0 if !has_comment(&text) => return Err(FeedError::Empty),
+            1 if column.is_none() && is_amid_words => return Err(FeedError::Sentence),
+            1 => signs.is_sentence = has_prose && !has_comment(&text),
+            _ => {}
+        }
+        Ok(Self { list, skipped, signs })
     }
 }
 
 impl Layout {
+    /// Of a row with no line end. Fails if the file itself shows that the row went on.
+    fn last_entry(&self, row: &Row, fewest_fields: Option<usize>) -> Result<String, FeedError> {
+        let mut last = Entries::default();
+        self.read(row, &mut last)?;
+        let usual_fields = match self {
+            Self::Table { header, .. } => fewest_fields.unwrap_or(header.len()),
+            Self::Hosts => fewest_fields.unwrap_or(0).min(2),
+            Self::Plain => 0,
+        };
+        let lacks_digit = |it: &IpNet| (1..=it.max_prefix_len() / 10).contains(&it.prefix_len());
+        let ends_in = |it: &IpNet| row.text.ends_with(&format!("/{}", it.prefix_len()));
+        // Short prefixes that lists of private and reserved addresses end with.
+        let is_reserved =
+            |it: &IpNet| ["224.", "f"].iter().any(|start| spelt(it).starts_with(start));
+        if row.fields.len() < usual_fields
+            || last.prefixes.iter().any(|it| lacks_digit(it) && ends_in(it) && !is_reserved(it))
+        {
+            return Err(FeedError::Cut);
+        }
+        Ok(last.domains.pop().or(last.prefixes.last().map(spelt)).unwrap_or_default())
+    }
+
     /// Reads up to the header, or up to the first row of entries, which it then returns.
     fn find<'a>(
         rows: &mut Rows<'a>,
@@ -133,7 +210,7 @@ impl Layout {
         let Some(row) = first else { return Ok((Self::Plain, None)) };
         let named = header.map(|it| Self::of_header(&it, wanted)).transpose()?.flatten();
         let columns = entry_columns(&row);
-        let table = |column| Self::Table { column, types: None, header: Vec::new() };
+        let table = |column| Self::Table { column, types: None, masks: None, header: Vec::new() };
         let layout = match (named, number, wanted, &columns[..]) {
             (_, Some(column), ..) => table(column),
             (.., None, _) if is_of_hosts_file(&row) => Self::Hosts,
@@ -161,11 +238,12 @@ impl Layout {
         };
         let is_prose = names.len() > 1 && delimiter_of(row.text).is_none() && wanted.is_none();
         let (types, header) = (among(&TYPE_COLUMNS).first().copied(), row.fields.clone());
+        let masks = among(&MASK_COLUMNS).first().copied();
         match found[..] {
             _ if is_prose && COLUMNS[1].contains(&names.concat().as_str()) => {
-                Ok(Some(Self::Table { column: 0, types, header }))
+                Ok(Some(Self::Table { column: 0, types, masks: None, header }))
             }
-            [column] if !is_prose => Ok(Some(Self::Table { column, types, header })),
+            [column] if !is_prose => Ok(Some(Self::Table { column, types, masks, header })),
             [_, _, ..] if !is_prose => Err(unclear(row, &found)),
             _ => Ok(None),
         }
@@ -184,15 +262,12 @@ impl Layout {
             }
             Self::Plain => entries.add(plain_entry(row)?),
             Self::Table { header, .. } if *header == row.fields => {}
-            &Self::Table { column, types, .. } => {
-                let kind = types.map(|it| simplified(row.field(it))).unwrap_or_default();
-                let kind = kind.trim_start_matches("intel");
-                let value = entry(row, row.field(column));
+            &Self::Table { column, types, masks, .. } => {
+                let [kind, mask] = [types, masks].map(|it| it.map_or("", |it| row.field(it)));
+                let value = masked_entry(row, row.field(column), mask);
                 // The name of a file or a user can look like a domain.
-                if ["filename", "username", "software"].contains(&kind)
-                    || OTHER_TYPES
-                        .iter()
-                        .any(|it| kind == *it || value.is_err() && kind.contains(it))
+                if is_other_type(simplified(kind).trim_start_matches("intel"))
+                    || value.is_err() && kind.split(|c: char| !c.is_alphabetic()).any(is_other_type)
                 {
                     return Ok(false);
                 }
@@ -213,7 +288,7 @@ fn plain_entry(row: &Row) -> Result<Entry, FeedError> {
         return if is_full { Err(unclear(row, &[0, 1])) } else { Ok(first) };
     };
     match Entry::read(&format!("{}/{}", row.field(0), row.field(2))) {
-        Ok(Entry::Prefix(it)) if row.field(1).parse() == Ok(it.broadcast()) => {
+        Ok(Entry::Prefix(it)) if row.field(1).parse() == Ok(it.broadcast()) && it == it.trunc() => {
             Ok(Entry::Prefix(it))
         }
         _ => Err(unclear(row, &[0, second])),
@@ -226,8 +301,33 @@ fn is_of_hosts_file(row: &Row) -> bool {
         && (name == "localhost" || matches!(Entry::read(name), Ok(Entry::Domain(_))))
 }
 
+fn is_other_type(word: &str) -> bool {
+    let word = word.to_lowercase();
+    let word = word.trim_end_matches(|c: char| c.is_ascii_digit());
+    OTHER_TYPES.iter().any(|it| word == *it || word.strip_suffix('s') == Some(it))
+        || ["hash", "hashmd", "hashsha", "url"].iter().any(|end| word.ends_with(end))
+}
+
 fn entry(row: &Row, value: &str) -> Result<Entry, FeedError> {
-    Entry::read(value).map_err(|why| row.error(format!("{} {why}", shown(value))))
+    let why = match Entry::read(value) {
+        // It may be a URL with a number for its path, or have lost a digit.
+        Ok(Entry::Prefix(it)) if it != it.trunc() => {
+            &format!("does not begin its prefix; write {} or {}", it.addr(), it.trunc())
+        }
+        Ok(entry) => return Ok(entry),
+        Err(why) => why,
+    };
+    Err(row.error(format!("{} {why}", shown(value))))
+}
+
+/// `mask` is empty, a length, or a mask such as `255.255.255.0`.
+fn masked_entry(row: &Row, value: &str, mask: &str) -> Result<Entry, FeedError> {
+    if mask.is_empty() || value.parse::<std::net::IpAddr>().is_err() {
+        return entry(row, value);
+    }
+    let bits = mask.parse().ok().and_then(|mask| ipnet::ip_mask_to_prefix(mask).ok());
+    let bits = bits.map_or(mask.trim_start_matches('/').into(), |bits| bits.to_string());
+    entry(row, &format!("{value}/{bits}"))
 }
 
 fn entry_columns(row: &Row) -> Vec<usize> {

@@ -20,6 +20,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256};
 
+use crate::entry::spelt;
 use crate::{Entries, ListVersion};
 
 const FORMAT: u8 = 1;
@@ -107,6 +108,25 @@ impl List {
             let stored = names.get(record as u32 as usize..).and_then(<[u8]>::split_first);
             stored.is_some_and(|(&len, rest)| rest.get(..len.into()) == Some(name))
         })
+    }
+
+    pub(crate) fn entry_count(&self) -> usize {
+        self.prefixes as usize + self.index().len()
+    }
+
+    /// A prefix comes again after each one inside it.
+    pub(crate) fn spelt_entries(&self) -> impl Iterator<Item = String> {
+        let [v4_end, v6_end, index_end] = self.ends;
+        let v4 = self.image[HEAD_BYTES..v4_end].as_chunks::<V4_RECORD>().0.iter();
+        let v6 = self.image[v4_end..v6_end].as_chunks::<V6_RECORD>().0.iter();
+        let v4 = v4.map(|[addr @ .., bits]| IpNet::new((*addr).into(), *bits));
+        let v6 = v6.map(|[addr @ .., bits]| IpNet::new((*addr).into(), *bits));
+        let mut rest = &self.image[index_end..];
+        let names = std::iter::from_fn(move || {
+            let len = *rest.split_off_first()?;
+            Some(String::from_utf8_lossy(rest.split_off(..usize::from(len))?).into())
+        });
+        v4.chain(v6).flatten().map(|prefix| spelt(&prefix.trunc())).chain(names)
     }
 
     fn index(&self) -> &[[u8; DOMAIN_RECORD]] {

@@ -3,6 +3,7 @@
 //! `feed` reads a published file, and `entry` each of its values. The result is a [`List`]: one
 //! image of bytes that is stored, sent and searched as it is.
 
+mod damage;
 mod entry;
 mod feed;
 mod image;

@@ -18,6 +18,8 @@ pub struct Row<'a> {
     /// Many feeds have their header in one.
     pub is_comment: bool,
     pub fields: Vec<String>,
+    /// The file ends in it, with no line end.
+    pub is_open: bool,
 }
 
 impl Row<'_> {
@@ -34,6 +36,7 @@ impl Row<'_> {
 pub struct Rows<'a> {
     rest: &'a str,
     line: usize,
+    is_open: bool,
     /// Once it is set, every row is parted by it. Until then each goes by its own first.
     pub delimiter: Option<usize>,
     pub has_quotes: bool,
@@ -46,10 +49,17 @@ pub fn delimiter_of(line: &str) -> Option<usize> {
     unquoted.find_map(|c| DELIMITERS.iter().position(|it| *it == c))
 }
 
+/// Whether somebody wrote a comment. A row of bare semicolons is a spreadsheet's empty one.
+pub fn has_comment(text: &str) -> bool {
+    let lines = text.split(['\n', '\r']).map(|it| it.trim_start_matches('\u{feff}').trim());
+    let mut written = lines.filter(|line| !line.trim_matches(';').is_empty());
+    written.any(|line| COMMENTS.iter().any(|mark| line.starts_with(mark)))
+}
+
 impl<'a> Rows<'a> {
     pub fn new(text: &'a str) -> Self {
         let readers = DELIMITERS.map(|it| ReaderBuilder::new().delimiter(it as u8).build());
-        Self { rest: text, line: 0, delimiter: None, has_quotes: true, readers }
+        Self { rest: text, line: 0, is_open: false, delimiter: None, has_quotes: true, readers }
     }
 
     fn next_line(&mut self) -> Option<&'a str> {
@@ -57,7 +67,7 @@ impl<'a> Rows<'a> {
         let end = memchr::memchr2(b'\n', b'\r', rest.as_bytes()).unwrap_or(rest.len());
         let (line, rest) = rest.split_at(end);
         self.rest = rest.strip_prefix("\r\n").or(rest.get(1..)).unwrap_or_default();
-        self.line += 1;
+        (self.line, self.is_open) = (self.line + 1, rest.is_empty());
         Some(line.trim_start_matches('\u{feff}'))
     }
 
@@ -121,8 +131,13 @@ impl<'a> Iterator for Rows<'a> {
                 |mark: &str| self.delimiter.is_some_and(|it| mark.contains(DELIMITERS[it]));
             let mut marks = COMMENTS.into_iter().filter(|mark| !is_delimiter(mark));
             let comment = marks.find_map(|mark| text.trim_start().strip_prefix(mark));
-            let mut row =
-                Row { line: self.line, text, is_comment: comment.is_some(), fields: Vec::new() };
+            let mut row = Row {
+                line: self.line,
+                text,
+                is_comment: comment.is_some(),
+                fields: Vec::new(),
+                is_open: false,
+            };
             row.fields = match comment {
                 Some(comment) => self.split(comment.trim_start(), 1).unwrap_or_default(),
                 None => match self.split(text.trim_start_matches(' '), MAX_ROW_LINES) {
@@ -130,6 +145,7 @@ impl<'a> Iterator for Rows<'a> {
                     None => return Some(Err(row.error("a quote is not closed"))),
                 },
             };
+            row.is_open = self.is_open;
             if row.fields.iter().any(|field| !field.is_empty()) {
                 return Some(Ok(row));
             }

@@ -30,12 +30,16 @@ fn every_form_of_a_feed_gives_the_same_list() {
         "192.0.2.7/32 198.51.100.0/24 evil.example",
         &[
             "192.0.2.7\n198.51.100.0/24\nevil.example",
-            "# A \"feed\n\n  EVIL.example.  \n192.0.2.7 # seen, twice\n192.0.2.7\n198.51.100.9/24",
+            "# A \"feed\n\n  EVIL.example.  \n192.0.2.7 # seen, twice\n192.0.2.7\n198.51.100.0/24",
             "; DROP\n192.0.2.7/32 ; SBL1\n198.51.100.0/24 ; SBL2\n// more\n*.evil.example",
             "192[.]0[.]2[.]7\n198.51.100.0-198.51.100.255\nevil[.]example\n::ffff:192.0.2.7",
             "198.51.100.0 - 198.51.100.255\n192.0.2.7 # the \"worst\"\n\"evil.example\"",
             "# IP\tnumber of lists\n192.0.2.7\t5\n198.51.100.0/24\t1\nevil.example\t2",
             "192.0.2.7\n198.51.100.0\t198.51.100.255\t24\t300\tNET\n||evil.example^",
+            "::ffff:192.0.2.7/128\n::ffff:198.51.100.0/120\nevil.example",
+            "192.0.2.7\n::ffff:198.51.100.0-::ffff:198.51.100.255\nevil.example",
+            "network,mask\n192.0.2.7,32\n198.51.100.0,255.255.255.0\nevil.example,",
+            "today 192.0.2.7 bot\ntoday 198.51.100.0/24 spam\ntoday evil.example bot",
             "IP Address\n192.0.2.7\n198.51.100.0/24\nevil.example",
             "indicator,source\n192.0.2.7,a.example\n198.51.100.0/24,\"b, \"\"c\"\"\nd\"\n,\nevil.example,",
             "Our feed\nof 2027-01-08\n\nsource; Indicator\na.example;192.0.2.7\n;198.51.100.0/24\nb;evil.example",
@@ -75,6 +79,20 @@ fn a_bad_or_unclear_line_is_named() {
         ("192.0.2.7,192.0.2.9", "line 1: the entry could be"),
         ("a.example b.example", "line 1: the entry could be"),
         (" \n", "it is empty"),
+        (",,,\n;;;\n", "it is empty"),
+        ("first_seen,dst_ip,mal", "it is empty"),
+        ("ip,type\n", "it is empty"),
+        ("# feed\nioc,type\nhttp://a.example/x,url\nabc,FileHash-SHA256\n", "none of its 2 rows"),
+        ("ioc,type\n192.0.2.7,ip\n192.0.2.300,security\n", "line 3: "),
+        ("ioc,type\n192.0.2.7,ip\n192.0.2.300,shadowserver\n", "line 3: "),
+        ("Rate limit exceeded for 192.0.2.77\n", "sentence"),
+        ("Error 429: too many requests. See feeds.example for details\n", "sentence"),
+        ("192.0.2.7\n203.0.113.77/1\n", "line 2: \"203.0.113.77/1\" does not begin its prefix"),
+        ("198.51.100.9/24\n", "write 198.51.100.9 or 198.51.100.0/24"),
+        ("::ffff:203.0.113.0/24\n", "does not begin its prefix"),
+        ("203.0.113.0/24\n192.0.0.0/2", "breaks off"),
+        ("2a00::/12", "breaks off"),
+        ("seen,ip,kind\n1,192.0.2.7,bot\n2,192.0.2.1", "breaks off"),
         ("1\x009\x002\x00", "UTF-8"),
     ] {
         let said = read(feed, None).expect_err(feed);
@@ -87,6 +105,27 @@ fn a_bad_or_unclear_line_is_named() {
         read("ip,domain\n192.0.2.7,a.example", Some("host")).unwrap_err().contains("no header")
     );
     assert_eq!(read("# nothing today", None), Ok(List::new(Entries::default())));
+}
+
+#[test]
+fn a_download_that_is_cut_within_a_line_or_is_a_sentence_replaces_no_list() {
+    let replace = |old: &str, new: &str| {
+        let feed = Feed::read(new.as_bytes(), None)?;
+        feed.check_against(&read(old, None).unwrap())
+    };
+    let whole = "# Our feed\n192.0.2.177\n192.0.0.0/24\n*.com.evil.example\n2a00::/29\nbad.co.uk\n";
+    for cut in 0..whole.len() {
+        let is_between_lines = whole[..cut].ends_with('\n') || whole[cut..].starts_with('\n');
+        assert!(is_between_lines || replace(whole, &whole[..cut]).is_err(), "{}", &whole[..cut]);
+    }
+    for sentence in ["192.0.2.77 has exceeded its limit.\n", "Sorry, 192.0.2.77, try later\n"] {
+        assert!(replace(whole, sentence).is_err(), "{sentence}");
+    }
+    for honest in ["# nothing\n", "192.0.2.177", "192.0.2.9 # our own\n", "10.0.0.0/8\nfc00::/7"] {
+        assert!(replace(whole, honest).is_ok(), "{honest}");
+    }
+    let bogons = read("::ffff:0:0/96\n", None).unwrap();
+    assert_eq!(bogons.prefix_of("192.0.2.7".parse().unwrap()), None);
 }
 
 #[test]

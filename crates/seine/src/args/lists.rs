@@ -1,6 +1,6 @@
 use std::path::PathBuf;
 
-use seine_lists::{Feed, ListVersion};
+use seine_lists::{Feed, List, ListVersion};
 
 use crate::exit::usage;
 
@@ -29,12 +29,26 @@ impl ListFile {
     }
 
     pub fn read(&self) -> anyhow::Result<(String, ListVersion)> {
+        self.read_to_replace(|| Ok(None))
+    }
+
+    /// `present` gives the list in force, which shows whether a doubtful file is a failed download.
+    pub fn read_to_replace(
+        &self,
+        present: impl FnOnce() -> anyhow::Result<Option<List>>,
+    ) -> anyhow::Result<(String, ListVersion)> {
         let path = if self.path.as_os_str() == "-" { "/dev/stdin".as_ref() } else { &*self.path };
         let shown = path.display();
         let file = seine_files::read(path, MAX_FEED_BYTES)
             .map_err(|error| usage(format!("cannot read the list {shown}: {error}")))?;
-        let Feed { list, skipped } = Feed::read(&file, self.column.as_deref())
-            .map_err(|error| usage(format!("{shown}: {error}")))?;
+        let refused = |error| usage(format!("{shown}: {error}"));
+        let feed = Feed::read(&file, self.column.as_deref()).map_err(refused)?;
+        if feed.is_doubtful()
+            && let Some(present) = present()?
+        {
+            feed.check_against(&present).map_err(refused)?;
+        }
+        let Feed { list, skipped, .. } = feed;
         if skipped > 0 {
             eprintln!("note: {shown}: rows of other types than addresses and domains: {skipped}");
         }

@@ -81,7 +81,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     match args.action {
         Action::Load { cluster, name, file, column } => {
             let mut client = cluster.patient_client()?;
-            let (name, list) = ListFile { name, column, path: file }.read()?;
+            let file = ListFile { name, column, path: file };
+            let (name, list) = file.read_to_replace(|| {
+                let present = client.newest_rules()?.1.lists.remove(&file.name);
+                Ok(present.map(|it| client.list(&it.hash)).transpose()?.flatten())
+            })?;
             let [prefixes, domains] = [list.prefixes, list.domains].map(|it| HumanCount(it.into()));
             let rules = replace(&mut client, &name, Some(list))?;
             eprintln!(
