@@ -42,6 +42,14 @@ pub struct Credentials {
 }
 
 impl Target {
+    pub fn has_tls(&self) -> bool {
+        matches!(self, Self::Receiver(receiver) if receiver.has_tls())
+    }
+
+    pub fn is_http(&self) -> bool {
+        matches!(self, Self::Receiver(Receiver::Http(_)))
+    }
+
     pub fn parse(typed: OsString) -> Result<Self, String> {
         let text = typed.to_string_lossy();
         let scheme = text.split_once("://").map(|(scheme, _)| scheme.to_ascii_lowercase());
@@ -77,7 +85,7 @@ impl Address {
 }
 
 impl Receiver {
-    pub fn has_tls(&self) -> bool {
+    fn has_tls(&self) -> bool {
         matches!(self, Self::Syslog(address) | Self::Http(address) if address.has_tls)
     }
 

@@ -5,8 +5,8 @@ use std::sync::{Arc, mpsc};
 
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use seine_forward::{
-    Credentials, EveFile, IncidentRelay, ProvisionalFile, Receiver, Relay, RelayError, Target,
-    check_place, forward,
+    Credentials, EveFile, IncidentRelay, ProvisionalFile, Relay, RelayError, Target, check_place,
+    forward,
 };
 use seine_node::{Access, Patience};
 use signal_hook::consts::SIGHUP;
@@ -68,10 +68,10 @@ pub struct Args {
 type Stream = Box<dyn FnOnce(&Access) -> Result<(), RelayError> + Send>;
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    if args.ca.is_some() && !matches!(&args.to, Target::Receiver(to) if to.has_tls()) {
+    if args.ca.is_some() && !args.to.has_tls() {
         return Err(usage("--ca needs a syslog+tls:// or https:// target"));
     }
-    if args.authorization.is_some() && !matches!(args.to, Target::Receiver(Receiver::Http(_))) {
+    if args.authorization.is_some() && !args.to.is_http() {
         return Err(usage("--authorization needs an http:// or https:// target"));
     }
     if matches!((&args.provisional, &args.to), (Some(Some(_)), Target::Receiver(_))) {

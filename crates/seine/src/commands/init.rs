@@ -22,7 +22,7 @@ Examples:
 #[command(after_help = EXAMPLES)]
 pub struct Args {
     /// The folder to make
-    #[arg(long, value_name = "D")]
+    #[arg(long, value_name = "D", env = "SEINE_DIR")]
     dir: PathBuf,
 
     /// One of the first keepers, with the address at which all others reach it

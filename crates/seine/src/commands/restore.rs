@@ -28,7 +28,7 @@ pub struct Args {
     from: PathBuf,
 
     /// The folder to make
-    #[arg(long, value_name = "NEW")]
+    #[arg(long, value_name = "NEW", env = "SEINE_DIR")]
     dir: PathBuf,
 
     /// One of the first keepers of a cluster across machines

@@ -14,12 +14,18 @@ use crate::args;
 use crate::exit::usage;
 use crate::spelling::suggest;
 
-/// One use of a flag.
+/// One key of the file.
 pub struct Setting {
     /// The command that it is for. `None` is every command that has the flag.
     pub section: Option<String>,
     pub long: String,
-    pub value: OsString,
+    /// As the command that runs reads it. A mistake counts only if nothing overrides the key.
+    pub uses: anyhow::Result<Vec<Use>>,
+}
+
+/// One use of a flag.
+pub struct Use {
+    pub value: Option<OsString>,
     pub line: usize,
 }
 
@@ -27,25 +33,16 @@ struct Mistake(Range<usize>, String);
 
 type Value<'a> = Spanned<DeValue<'a>>;
 
-/// Top-level settings come first, and otherwise they are in the file's order.
-pub fn read(path: &Path, root: &Command) -> anyhow::Result<Vec<Setting>> {
-    let name = path.display();
+/// The keys that `running` has flags for. Top-level ones come first, and otherwise they are in the
+/// file's order.
+pub fn read(path: &Path, root: &Command, running: &Command) -> anyhow::Result<Vec<Setting>> {
     let text = seine_files::read_text(path)
-        .map_err(|error| usage(format!("cannot read the config {name}: {error}")))?;
-    let mut reader = ConfigParser {
-        root,
-        text: &text,
-        folder: path.parent().unwrap_or(path),
-        settings: Vec::new(),
-    };
+        .map_err(|error| usage(format!("cannot read the config {}: {error}", path.display())))?;
+    let mut reader = ConfigParser { root, running, path, text: &text, settings: Vec::new() };
     DeTable::parse(&text)
         .map_err(|error| Mistake(error.span().unwrap_or_default(), error.message().into()))
         .and_then(|table| reader.section(table.get_ref(), None))
-        .map_err(|Mistake(span, why)| {
-            let number = line_of(&text, span);
-            let line = text.lines().nth(number - 1).unwrap_or_default().trim();
-            usage(format!("{name}:{number}: {why}\n  {}", line.replace(char::is_control, " ")))
-        })?;
+        .map_err(|mistake| reader.report(mistake))?;
     reader.settings.sort_by_key(|setting| setting.section.is_some());
     Ok(reader.settings)
 }
@@ -57,12 +54,18 @@ fn line_of(text: &str, span: Range<usize>) -> usize {
 struct ConfigParser<'a> {
     root: &'a Command,
     text: &'a str,
-    /// Relative paths start here.
-    folder: &'a Path,
+    running: &'a Command,
+    path: &'a Path,
     settings: Vec<Setting>,
 }
 
 impl ConfigParser<'_> {
+    fn report(&self, Mistake(span, why): Mistake) -> anyhow::Error {
+        let (name, number) = (self.path.display(), line_of(self.text, span));
+        let line = self.text.lines().nth(number - 1).unwrap_or_default().trim();
+        usage(format!("{name}:{number}: {why}\n  {}", line.replace(char::is_control, " ")))
+    }
+
     fn section(&mut self, table: &DeTable, section: Option<&Command>) -> Result<(), Mistake> {
         let flags = flags_of(section.unwrap_or(self.root));
         for (key, value) in in_order(table) {
@@ -75,17 +78,15 @@ impl ConfigParser<'_> {
             // Commands may read one flag differently. The one that runs checks it again.
             let namesakes = flags.iter().filter(|arg| arg.get_long() == Some(&long));
             let readings = namesakes.map(|arg| self.values(arg, value));
-            let values = readings.reduce(Result::or).ok_or_else(|| {
+            readings.reduce(Result::or).ok_or_else(|| {
                 Mistake(key.span(), self.unknown(key.get_ref(), value, &flags, section))
             })??;
-            let section = section.map(|command| command.get_name().to_owned());
-            let setting = |(span, value)| Setting {
-                section: section.clone(),
-                long: long.clone(),
-                value,
-                line: line_of(self.text, span),
-            };
-            self.settings.extend(values.into_iter().map(setting));
+            if let Some(arg) = self.running.get_arguments().find(|it| it.get_long() == Some(&long))
+            {
+                let section = section.map(|command| command.get_name().to_owned());
+                let uses = self.values(arg, value).map_err(|mistake| self.report(mistake));
+                self.settings.push(Setting { section, long, uses });
+            }
         }
         Ok(())
     }
@@ -106,13 +107,15 @@ impl ConfigParser<'_> {
         }
     }
 
-    fn values(&self, arg: &Arg, value: &Value) -> Result<Vec<(Range<usize>, OsString)>, Mistake> {
+    fn values(&self, arg: &Arg, value: &Value) -> Result<Vec<Use>, Mistake> {
+        let used = |span, value| Use { value, line: line_of(self.text, span) };
         let wrong = |why: &str| Err(Mistake(value.span(), why.into()));
         let texts = match value.get_ref() {
-            DeValue::Boolean(on) if !arg.get_action().takes_values() => {
-                return Ok(vec![(value.span(), on.to_string().into())]);
+            DeValue::Boolean(on) if arg.get_num_args().is_some_and(|it| it.min_values() == 0) => {
+                return Ok(Vec::from_iter(on.then(|| used(value.span(), None))));
             }
             _ if !arg.get_action().takes_values() => return wrong("expected true or false"),
+            DeValue::Boolean(_) => return wrong("expected a value, since this is no switch"),
             DeValue::Array(members) if is_repeatable(arg) => {
                 members.iter().map(|member| Ok((member.span(), scalar(member)?))).collect()
             }
@@ -121,18 +124,24 @@ impl ConfigParser<'_> {
         };
         let checked = texts?.into_iter().map(|(span, text)| {
             check(arg, &text).map_err(|why| Mistake(span.clone(), why))?;
-            Ok((span, self.resolve(arg, text)))
+            Ok(used(span, Some(self.resolve(arg, text))))
         });
         checked.collect()
     }
 
+    /// Relative paths start from the file's folder.
     fn resolve(&self, arg: &Arg, text: String) -> OsString {
-        let kind = arg.get_value_parser().type_id();
+        let (kind, folder) = (arg.get_value_parser().type_id(), self.path.with_file_name(""));
+        let in_folder = |file: &str| if file == "-" { file.into() } else { folder.join(file) };
         let is_file = || matches!(Target::parse(text.clone().into()), Ok(Target::File(_)));
         if arg.get_long() == Some("read") {
-            args::source_from(self.folder, &text)
+            args::source_from(&folder, &text)
         } else if kind == TypeId::of::<PathBuf>() || kind == TypeId::of::<Target>() && is_file() {
-            self.folder.join(text).into()
+            in_folder(&text).into()
+        } else if kind == TypeId::of::<args::ListFile>()
+            && let Some((name, file)) = text.split_once('=')
+        {
+            [name.into(), OsString::from(in_folder(file))].join("=".as_ref())
         } else {
             text.into()
         }
@@ -140,7 +149,7 @@ impl ConfigParser<'_> {
 }
 
 /// Those of a command and of all below it.
-fn flags_of(command: &Command) -> Vec<&Arg> {
+pub(super) fn flags_of(command: &Command) -> Vec<&Arg> {
     let is_setting = |arg: &&Arg| {
         let long = arg.get_long();
         !arg.is_hide_set()
@@ -205,6 +214,7 @@ fn scalar(value: &Value) -> Result<String, Mistake> {
 fn check(arg: &Arg, text: &str) -> Result<(), String> {
     let long = arg.get_long().unwrap_or_default();
     let alone = Arg::new("value").long("value").value_parser(arg.get_value_parser().clone());
+    let alone = alone.value_delimiter(arg.get_value_delimiter());
     let parsed = Command::new("").arg(alone).try_get_matches_from(["", &format!("--value={text}")]);
     parsed.map(drop).map_err(|error| {
         let choices: Vec<_> =

@@ -1,6 +1,8 @@
 //! `--config FILE`. Its keys are the long flags, so a flag is declared, checked and documented once.
 
 mod file;
+#[cfg(test)]
+mod tests;
 
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -8,19 +10,20 @@ use std::sync::OnceLock;
 
 use clap::parser::ValueSource;
 use clap::{Arg, ArgMatches, Command};
+use seine_forward::Target;
 
-use self::file::Setting;
+use self::file::{Setting, Use};
 
 pub const FLAG: &str = "config";
 
-/// The file and its settings for this command, some of which only the command can check.
-static READ: OnceLock<(PathBuf, Vec<Setting>)> = OnceLock::new();
+/// The file and its values for this command, some of which only the command can check.
+static READ: OnceLock<(PathBuf, Vec<Use>)> = OnceLock::new();
 
 /// The file and the line that gave a `NAME=VALUE`, unless the command line did.
 pub fn place_of(pair: &str) -> Option<(String, usize)> {
-    let (path, settings) = READ.get()?;
-    let setting = settings.iter().find(|setting| setting.value == pair)?;
-    Some((path.display().to_string(), setting.line))
+    let (path, uses) = READ.get()?;
+    let used = uses.iter().find(|it| it.value.as_ref().is_some_and(|value| value == pair))?;
+    Some((path.display().to_string(), used.line))
 }
 
 /// The command line, with the flags that its config file adds.
@@ -31,28 +34,45 @@ pub fn expand(mut root: Command, mut words: Vec<OsString>) -> anyhow::Result<Vec
     };
     let Some(path) = given.get_one::<PathBuf>(FLAG) else { return Ok(words) };
     root.build();
-    let mut settings = file::read(path, &root)?;
-
     let (mut command, mut given, mut names) = (&root, &given, Vec::new());
     while let Some((name, inner)) = given.subcommand() {
         let Some(subcommand) = command.find_subcommand(name) else { return Ok(words) };
         (command, given) = (subcommand, inner);
         names.push(name);
     }
+    let mut settings = file::read(path, &root, command)?;
     let Some(&section) = names.first() else { return Ok(words) };
     settings.retain(|setting| setting.section.as_deref().is_none_or(|name| name == section));
-    settings.retain(|setting| !is_cancelled(setting, given));
-    let (_, settings) = READ.get_or_init(|| (path.clone(), settings));
-    let in_section =
-        |long: &str| settings.iter().any(|other| other.section.is_some() && other.long == long);
-    let flags = settings.iter().filter_map(|setting| {
-        let arg = command.get_arguments().find(|arg| arg.get_long() == Some(&setting.long))?;
+    let arg_of = |setting: &Setting| {
+        let arg = command.get_arguments().find(|arg| arg.get_long() == Some(&setting.long));
+        arg.expect("only this command's keys are read")
+    };
+    let is_typed =
+        |arg: &&Arg| given.value_source(arg.get_id().as_str()) > Some(ValueSource::DefaultValue);
+    let typed = Vec::from_iter(command.get_arguments().filter(is_typed));
+    let in_section = settings.iter().filter(|it| it.section.is_some());
+    let is_on = |it: &Setting| it.uses.as_ref().is_ok_and(|uses| !uses.is_empty());
+    let in_section = Vec::from_iter(in_section.map(|it| (arg_of(it), is_on(it))));
+    let (mut flags, mut all_uses) = (Vec::new(), Vec::new());
+    for setting in settings {
+        let arg = arg_of(&setting);
         // Where --dir is optional it changes what the command does, so it has to be asked for.
         let is_optional_dir = setting.long == "dir" && !arg.is_required_set();
-        let hidden = setting.section.is_none() && (is_optional_dir || in_section(&setting.long));
-        let applies = adds_up(arg) || !hidden && !is_overridden(command, arg, given);
-        applies.then(|| flag(setting, arg)).flatten()
-    });
+        let hides = |&(other, is_on): &(&Arg, bool)| {
+            other == arg || is_on && are_rivals(command, arg, other)
+        };
+        let is_hidden =
+            setting.section.is_none() && (is_optional_dir || in_section.iter().any(hides));
+        let is_overridden =
+            typed.iter().any(|other| *other == arg || are_rivals(command, arg, other));
+        if adds_up(arg) || !is_hidden && !is_overridden {
+            let mut uses = setting.uses?;
+            uses.retain(|used| !is_cancelled(&setting.long, used, given));
+            flags.extend(uses.iter().map(|used| flag(&setting.long, used)));
+            all_uses.extend(uses);
+        }
+    }
+    READ.get_or_init(|| (path.clone(), all_uses));
 
     // The file's flags come after the command's names and before its other words.
     let mut expanded = vec![words.remove(0)];
@@ -62,13 +82,17 @@ pub fn expand(mut root: Command, mut words: Vec<OsString>) -> anyhow::Result<Vec
     Ok(expanded.into_iter().chain(flags).chain(words).collect())
 }
 
-/// `--unset` beats the file's `set`, and interfaces in place of its captures leave nothing to sort.
-fn is_cancelled(Setting { long, value, .. }: &Setting, given: &ArgMatches) -> bool {
+/// `--unset` beats the file's `set`. Interfaces in place of its captures leave nothing to sort, and
+/// another kind of target has no use for the credentials of the file's.
+fn is_cancelled(long: &str, used: &Use, given: &ArgMatches) -> bool {
     let words = |id| given.try_get_raw(id).ok().flatten().into_iter().flatten();
-    let name = value.to_str().and_then(|pair| pair.split('=').next()).unwrap_or_default();
-    match long.as_str() {
-        "set" => words("unset").any(|unset| unset == name),
+    let name = used.value.as_ref().and_then(|pair| pair.to_str()?.split('=').next());
+    let target = given.try_get_one::<Target>("to").ok().flatten();
+    match long {
+        "set" => words("unset").any(|unset| unset == name.unwrap_or_default()),
         "sort" => words("interfaces").next().is_some() && words("read").next().is_none(),
+        "ca" => target.is_some_and(|target| !target.has_tls()),
+        "authorization" => target.is_some_and(|target| !target.is_http()),
         _ => false,
     }
 }
@@ -78,20 +102,15 @@ fn adds_up(arg: &Arg) -> bool {
     matches!(arg.get_long(), Some("set" | "tune"))
 }
 
-/// A flag also overrides the others of its group: `-r` overrides `interface`.
-fn is_overridden(command: &Command, arg: &Arg, given: &ArgMatches) -> bool {
-    let groups = command.get_groups().filter(|group| group.is_required_set());
-    let groups = groups.filter(|group| group.get_args().any(|id| id == arg.get_id()));
-    let mut rivals = groups.flat_map(|group| group.get_args()).chain([arg.get_id()]);
-    rivals.any(|id| given.value_source(id.as_str()) > Some(ValueSource::DefaultValue))
+/// Whether one takes the other's place: they cannot go together, or both name the sources.
+fn are_rivals(command: &Command, one: &Arg, other: &Arg) -> bool {
+    let excludes = |one, other| command.get_arg_conflicts_with(one).contains(&other);
+    let is_source = |arg: &Arg| matches!(arg.get_long(), Some("read" | "interface"));
+    excludes(one, other) || excludes(other, one) || is_source(one) && is_source(other)
 }
 
-fn flag(Setting { long, value, .. }: &Setting, arg: &Arg) -> Option<OsString> {
+fn flag(long: &str, used: &Use) -> OsString {
     let mut flag = OsString::from(format!("--{long}"));
-    if arg.get_action().takes_values() {
-        flag.extend(["=".as_ref(), value.as_os_str()]);
-    } else if value != "true" {
-        return None;
-    }
-    Some(flag)
+    flag.extend(used.value.iter().flat_map(|value| ["=".as_ref(), value.as_os_str()]));
+    flag
 }
