@@ -137,10 +137,10 @@ impl Site {
                 let lines = self
                     .search(move |access, asked| read.run(access, filter, &given, asked))
                     .await?;
+                let mark = lines.mark();
                 let mut reply = reply("application/x-ndjson", lines.eve);
                 reply.headers_mut().insert("seine-next-offset", lines.next.into());
                 reply.headers_mut().insert("seine-oldest-offset", lines.oldest.into());
-                let mark = lines.mark.map(|mark| mark.to_string()).unwrap_or_default();
                 reply.headers_mut().insert("seine-log-mark", mark.parse().expect("it is ASCII"));
                 Ok(reply)
             }

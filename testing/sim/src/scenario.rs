@@ -122,6 +122,7 @@ impl Scenario {
             secret,
             password_key: secret.is_multiple_of(2).then_some([secret, !secret]),
             backup: None,
+            forebears: Vec::new(),
             shards: pick(rng, &[8, 8, 13, 32]),
             journals: rng.u16(1..=2),
             partitions: pick(rng, &[1, 1, 2, 2, 3]),

@@ -96,7 +96,13 @@ impl AlertLog {
 
     fn export(&self, context: &Context) -> (Export, Vec<Bytes>) {
         let shape = context.view.map.shape.clone();
-        let shape = Shape { secret: 0, password_key: None, backup: None, ..shape };
+        let shape = Shape {
+            secret: 0,
+            password_key: None,
+            backup: None,
+            forebears: self.lineage(&shape),
+            ..shape
+        };
         let pieces = self.incidents.pieces(shape.tuning.transfer_piece_bytes as usize);
         let pieces = Vec::from_iter(pieces.map(|piece| put_marked(&piece, Vec::new())));
         let id = context.run.wrapping_add(context.now.uptime.as_nanos() as u64);

@@ -178,7 +178,7 @@ impl AlertLog {
 
     /// Returns the work that it took.
     fn answer(&self, caller: Caller, search: &Search, context: &mut Context) -> usize {
-        if search.seen.is_some_and(|seen| self.disowns(&seen)) {
+        if search.seen.is_some_and(|seen| self.disowns(&seen, &context.view.map.shape)) {
             context.waiting.answer(caller, Err(Rejection(LogMark::MISSING.into())), context.out);
             return 0;
         }

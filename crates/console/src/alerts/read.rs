@@ -54,7 +54,16 @@ pub(crate) struct Lines {
     pub next: u64,
     /// The oldest offset that retention has left.
     pub oldest: u64,
-    pub mark: Option<LogMark>,
+    /// Of the alert before `next`, and of the log's newest, for a reader that skips ahead.
+    marks: [Option<LogMark>; 2],
+}
+
+impl Lines {
+    pub fn mark(&self) -> String {
+        let mut marks = Vec::from_iter(self.marks.iter().flatten().map(LogMark::to_string));
+        marks.dedup();
+        marks.join(".")
+    }
 }
 
 impl Read {
@@ -73,20 +82,25 @@ impl Read {
             return Err(SearchError::WrongLimit(MAX_LIMIT));
         }
         let mark = Some(&*self.mark).filter(|mark| !["", TRUSTED].contains(mark));
-        let seen = mark.map(|mark| mark.parse()).transpose().map_err(SearchError::WrongMark)?;
+        let marks = mark.into_iter().flat_map(|mark| mark.split('.')).map(str::parse);
+        let marks: Vec<LogMark> =
+            marks.collect::<Result<_, _>>().map_err(SearchError::WrongMark)?;
+        let seen = marks.iter().find(|it| it.offset >= self.from.saturating_sub(1));
+        let seen = seen.or(marks.last()).copied();
         let search = Search { filter, seen, ..Search::all_from(self.from) };
         let mut results = Results::open(access, search, true, Patience::silent(ANSWER_WITHIN))?;
         let (began, mut lines, mut room) = (Instant::now(), Lines::default(), limit);
         while let Some(page) = results.next_page()? {
             asked()?;
             self.check_place(seen, &page, given)?;
-            (lines.next, lines.oldest, lines.mark) =
-                (page.rest.start, page.kept.start, page.reached);
+            (lines.next, lines.oldest, lines.marks) =
+                (page.rest.start, page.kept.start, [page.reached, page.newest]);
             for saved in page.alerts.iter().take(room) {
                 lines.eve += &saved.eve_line();
                 room -= 1;
                 if room == 0 {
-                    (lines.next, lines.mark) = (saved.offset + 1, Some(saved.mark(page.origin)));
+                    (lines.next, lines.marks[0]) =
+                        (saved.offset + 1, Some(saved.mark(page.origin)));
                 }
             }
             if room == 0 || page.rest.is_empty() && (room < limit || began.elapsed() >= wait) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use seine_cluster::{Page, Search};
+use seine_cluster::{Filter, Page, Search};
 use seine_node::{Access, Alerts, Client, Patience};
 use seine_rules::Program;
 
@@ -47,7 +47,7 @@ pub(crate) type StillAsked<'a> = &'a dyn Fn() -> Result<(), SearchError>;
 pub struct Results {
     log: Alerts,
     /// Until the first page has shown whether the rules exist.
-    unchecked: Option<Access>,
+    unchecked: Option<(Access, Filter)>,
 }
 
 impl Results {
@@ -61,8 +61,8 @@ impl Results {
         {
             return Err(SearchError::EmptyTimeRange);
         }
-        let log = Alerts::search(access, search, follow, patience)?;
-        Ok(Self { log, unchecked: Some(access.clone()) })
+        let unchecked = Some((access.clone(), search.filter.clone()));
+        Ok(Self { log: Alerts::search(access, search, follow, patience)?, unchecked })
     }
 
     /// The taps that the log waits for, or is being repaired with.
@@ -71,13 +71,22 @@ impl Results {
     }
 
     pub fn next_page(&mut self) -> Result<Option<Page>, SearchError> {
-        let page = self.log.next_step()?;
-        if let Some((page, access)) = page.as_ref().zip(self.unchecked.take())
-            && !page.unseen_rules.is_empty()
-        {
-            check_rules(&access, &page.unseen_rules)?;
+        let page = self.log.next_step();
+        if let Some((access, filter)) = self.unchecked.take().filter(|it| !it.1.rules.is_empty()) {
+            let unseen = match &page {
+                Ok(page) => page.as_ref().map(|page| page.unseen_rules.clone()),
+                // A misspelt rule is named before a wrong place.
+                Err(seine_node::Error::Denied(_)) => {
+                    let search = Search { filter, offsets: 0..0, ..Search::all_from(0) };
+                    let mut log =
+                        Alerts::search(&access, search, true, Patience::silent(ANSWER_WITHIN))?;
+                    log.next_step()?.map(|page| page.unseen_rules)
+                }
+                Err(_) => None,
+            };
+            unseen.filter(|it| !it.is_empty()).map_or(Ok(()), |it| check_rules(&access, &it))?;
         }
-        Ok(page)
+        Ok(page?)
     }
 }
 

@@ -130,6 +130,7 @@ impl ShapeArgs {
             retain_alerts: self.retain_alerts.or(saved.and_then(|it| it.retain_alerts)),
             tuning: self.tuning(saved.map_or(&Tuning::default(), |it| &it.tuning))?,
             backup: saved.and_then(|it| it.backup),
+            forebears: saved.map(|it| it.forebears.clone()).unwrap_or_default(),
             follows: self.follows(),
         };
         Ok(Charter { id: random(), shape, founders, rules, workers })

@@ -6,8 +6,9 @@ use clap::CommandFactory;
 
 use super::*;
 
-const SAMPLES: [&str; 16] = [
+const SAMPLES: [&str; 17] = [
     "3",
+    "30",
     "1GiB",
     "15m",
     "192.0.2.7",

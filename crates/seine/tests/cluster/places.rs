@@ -77,7 +77,7 @@ fn a_restore_stops_exactly_the_readers_that_had_passed_its_backup() {
     let backed_up = length(&old);
     old.seine("backup --to backup").exits(0);
     flood(&old, 2, 1);
-    let (behind, ahead) = (read(&old, "limit=10"), read(&old, ""));
+    let (behind, ahead) = (read(&old, "limit=10"), read(&old, "limit=10000"));
     let cursor_at = |lab: &Lab, query: &str| {
         let address = url(lab, &lab.nodes("keeper")[0], &format!("/api/provisional?{query}"));
         get(&address, &["-D", "-", "-o", "/dev/null", "--retry", "5"])
