@@ -168,7 +168,7 @@ async function turnToNewer() {
   const left = query;
   list.ariaBusy = "true";
   try {
-    const lines = await askText(`api/alerts?${queryAt({ from: before() })}`);
+    const lines = await askText(`api/alerts?${queryAt({ from: before(), mark: "current" })}`);
     const next = lines.split("\n")[PAGE_ALERTS];
     if (left === query) turnTo(next ? readAlert(next).offset : "");
   } catch (error) {

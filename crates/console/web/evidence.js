@@ -33,7 +33,7 @@ export function openAlert(alert) {
 async function fetchAlert(offset) {
   if (offset.startsWith("provisional")) throw new Error("A provisional alert has no lasting link.");
   if (!/^\d+$/.test(offset)) throw new Error("An alert's offset is a whole number.");
-  const path = `api/alerts?from=${encodeURIComponent(offset)}&limit=1`;
+  const path = `api/alerts?from=${encodeURIComponent(offset)}&limit=1&mark=current`;
   const line = await askText(path).catch((/** @type {Error} */ error) => {
     if (error.cause !== PAST_THE_END) throw error;
   });

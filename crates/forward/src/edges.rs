@@ -15,7 +15,7 @@ use crate::record::{FileId, Record};
 const EDGE_BYTES: u64 = 16 << 20;
 /// More than one write holds.
 const UNSYNCED_BYTES: u64 = 32 << 20;
-const LINE_START: &[u8] = br#"{"timestamp":""#;
+pub(crate) const LINE_START: &[u8] = br#"{"timestamp":""#;
 
 /// Tells one saved alert from any other, also from another cluster's.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

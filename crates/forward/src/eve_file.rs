@@ -9,15 +9,12 @@ use std::path::{Path, PathBuf};
 use seine_cluster::{LogMark, Origin, Page, SavedAlert};
 use seine_node::{At, Error, files};
 
-use crate::claim::release;
+use crate::claim::{Content, release, reserve};
 use crate::edges::Mark;
 use crate::invalid;
 use crate::record::Record;
 use crate::recovery::{Present, recover};
 use crate::rotated::{self, state_folder};
-
-/// Linux follows no more.
-const MOST_LINKS: usize = 40;
 
 #[derive(Debug, PartialEq)]
 pub enum Written {
@@ -40,17 +37,7 @@ impl EveFile {
         path.file_name().ok_or_else(|| invalid(&path, "it names no file"))?;
         let folder = state_folder(&path);
         fs::create_dir_all(&folder).at(&folder)?;
-        // Another forwarder may know the file by the name that a link leads to.
-        let follow = |link: &PathBuf| Some(link.with_file_name(fs::read_link(link).ok()?));
-        let linked = std::iter::successors(follow(&path), follow).take(MOST_LINKS).last();
-        let linked = linked
-            .map(|file| state_folder(&file))
-            .filter(|folder| fs::create_dir_all(folder).is_ok());
-        let lock = |folder: &PathBuf| {
-            let lock = files::try_lock(&folder.join("lock"))?;
-            lock.ok_or_else(|| invalid(&path, "another forwarder writes it"))
-        };
-        let locks = [&folder].into_iter().chain(&linked).map(lock).collect::<Result<_, _>>()?;
+        let locks = reserve(&path, Content::Alerts)?;
         let state_path = folder.join("state.json");
         seine_files::remove_unfinished(&folder).at(&folder)?;
         let saved = state_path.exists().then(|| files::read_versioned::<Record>(&state_path));

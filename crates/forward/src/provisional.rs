@@ -9,7 +9,7 @@ use seine_cluster::{Provisional, ProvisionalCursor};
 use seine_node::{Access, At, Error, Patience, ProvisionalAlerts, files};
 use serde::{Deserialize, Serialize};
 
-use crate::invalid;
+use crate::claim::{Content, claim, reserve};
 use crate::record::FileId;
 use crate::recovery::FILE_MODE;
 use crate::rotated::state_folder;
@@ -28,7 +28,7 @@ pub struct ProvisionalFile {
     state: State,
     /// The lines that an interrupted write has left.
     unconfirmed: Vec<String>,
-    _lock: File,
+    _locks: Vec<File>,
 }
 
 impl ProvisionalFile {
@@ -43,15 +43,14 @@ impl ProvisionalFile {
     pub fn open(path: &Path) -> Result<Self, Error> {
         let folder = state_folder(path);
         std::fs::create_dir_all(&folder).at(&folder)?;
-        let lock = files::try_lock(&folder.join("lock"))?;
-        let _lock = lock.ok_or_else(|| invalid(path, "a forwarder writes it already"))?;
+        let _locks = reserve(path, Content::Provisional)?;
         let state_path = folder.join("provisional.json");
         let state: State = match state_path.exists() {
             true => files::read_versioned(&state_path)?,
             false => State::default(),
         };
         let unconfirmed = whole_lines_at(&mut append_to(path)?, state.place).at(path)?;
-        Ok(Self { path: path.into(), state_path, state, unconfirmed, _lock })
+        Ok(Self { path: path.into(), state_path, state, unconfirmed, _locks })
     }
 
     pub fn forward(
@@ -109,7 +108,8 @@ pub(crate) fn read_on<E: From<Error>>(
 }
 
 fn append_to(path: &Path) -> Result<File, Error> {
-    OpenOptions::new().read(true).append(true).create(true).mode(FILE_MODE).open(path).at(path)
+    let file = OpenOptions::new().read(true).append(true).create(true).mode(FILE_MODE).open(path);
+    file.and_then(|file| claim(&file).map(|()| file)).at(path)
 }
 
 /// Cuts off a line that was left unfinished.
@@ -160,4 +160,11 @@ fn a_write_that_is_cut_at_any_byte_is_completed_with_no_repeat() {
         assert_eq!(std::fs::read_to_string(&path).unwrap(), [earlier, &lines].concat());
         assert_eq!(ProvisionalFile::open(&path).unwrap().state.cursor, Some(cursor));
     }
+}
+
+#[test]
+fn others_may_not_read_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = ProvisionalFile::open(&folder.path().join("early.json")).unwrap();
+    assert_eq!(std::os::unix::fs::MetadataExt::mode(&file.path.metadata().unwrap()) & 0o007, 0);
 }

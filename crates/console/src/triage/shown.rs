@@ -3,9 +3,9 @@
 use seine_detect::eve_timestamp;
 use seine_incidents::{Actor, Incident, Silence};
 use seine_model::{Hosts, Way};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
-#[derive(Serialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct ShownIncident {
     pub id: String,
     pub source: String,

@@ -5,14 +5,32 @@ use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 
-use super::{Message, Sink};
+use seine_node::Error;
 
-pub(super) struct Appended(pub PathBuf);
+use super::{Message, Sink};
+use crate::claim::{Content, claim, reserve};
+use crate::recovery::FILE_MODE;
+
+pub(super) struct Appended {
+    path: PathBuf,
+    _locks: Vec<File>,
+}
+
+impl Appended {
+    pub fn open(path: PathBuf) -> Result<Self, Error> {
+        Ok(Self { _locks: reserve(&path, Content::Incidents)?, path })
+    }
+}
 
 impl Sink for Appended {
     fn send(&mut self, messages: &[Message]) -> io::Result<()> {
-        let mut file =
-            File::options().read(true).append(true).create(true).mode(0o640).open(&self.0)?;
+        let mut file = File::options()
+            .read(true)
+            .append(true)
+            .create(true)
+            .mode(FILE_MODE)
+            .open(&self.path)?;
+        claim(&file)?;
         let mut last = [b'\n'];
         file.read_at(&mut last, file.metadata()?.len().saturating_sub(1))?;
         // A line that a kill has torn must not spoil the next.
@@ -20,6 +38,6 @@ impl Sink for Appended {
         text.extend(messages.iter().map(|message| &*message.line));
         file.write_all(text.as_bytes())?;
         file.sync_data()?;
-        seine_files::sync_name(&self.0)
+        seine_files::sync_name(&self.path)
     }
 }

@@ -1,34 +1,48 @@
-//! Lines of JSON in POST requests. A status of 2xx confirms them.
+//! Lines of JSON in POST requests. A status of 2xx confirms them, unless its body reports errors.
 
-use std::io;
+use std::io::{self, ErrorKind};
+use std::time::{Duration, Instant};
 
 use rustls::pki_types::CertificateDer;
+use serde_json::Value;
 use ureq::Agent;
 use ureq::http::header::AUTHORIZATION;
-use ureq::http::{HeaderValue, Uri};
+use ureq::http::{HeaderValue, StatusCode, Uri};
 use ureq::tls::{Certificate, TlsConfig};
 
 use super::{Message, STEP_WITHIN, Sink, trust};
+
+const LONGEST_WAIT: Duration = Duration::from_secs(640);
+const SHOWN_CHARACTERS: usize = 300;
 
 pub(super) struct Http {
     agent: Agent,
     uri: Uri,
     authorization: Option<HeaderValue>,
+    /// Work on a request cannot be seen, so a receiver that needs more time gets more.
+    patience: Duration,
+    longest_wait: Duration,
 }
 
 impl Http {
-    pub fn new(uri: Uri, roots: &[CertificateDer], authorization: Option<HeaderValue>) -> Self {
+    pub fn new(
+        uri: Uri,
+        roots: &[CertificateDer],
+        authorization: Option<HeaderValue>,
+        limit: Option<Duration>,
+    ) -> Self {
         let tls = TlsConfig::builder()
             .root_certs(roots.iter().map(|root| Certificate::from_der(root).to_owned()).into())
             .unversioned_rustls_crypto_provider(trust::provider());
         let config = Agent::config_builder()
             .tls_config(tls.build())
-            .timeout_global(Some(STEP_WITHIN))
+            .timeout_connect(Some(STEP_WITHIN))
             .user_agent(concat!("seine/", env!("CARGO_PKG_VERSION")))
             // A redirect is followed with no body, and its answer would confirm what nobody got.
             .max_redirects(0)
             .http_status_as_error(false);
-        Self { agent: config.build().new_agent(), uri, authorization }
+        let (patience, longest_wait) = (STEP_WITHIN, limit.unwrap_or(LONGEST_WAIT));
+        Self { agent: config.build().new_agent(), uri, authorization, patience, longest_wait }
     }
 }
 
@@ -39,12 +53,82 @@ impl Sink for Http {
         if let Some(value) = &self.authorization {
             request = request.header(AUTHORIZATION, value);
         }
-        let mut response = request.send(body).map_err(ureq::Error::into_io)?;
-        if !response.status().is_success() {
-            return Err(io::Error::other(format!("it answered {}", response.status())));
+        let (request, began) =
+            (request.config().timeout_global(Some(self.patience)), Instant::now());
+        let mut response = request.build().send(body).map_err(|error| match error {
+            ureq::Error::Timeout(ureq::Timeout::Connect) | ureq::Error::HostNotFound => {
+                io::Error::new(ErrorKind::HostUnreachable, error)
+            }
+            ureq::Error::Timeout(_) => {
+                self.patience = self.longest_wait.min(2 * self.patience);
+                io::Error::new(ErrorKind::TimedOut, "it did not answer in time")
+            }
+            other => other.into_io(),
+        })?;
+        let (status, taken) = (response.status(), began.elapsed());
+        let said = response.body_mut().read_to_string().unwrap_or_default();
+        if status.is_success() && !reports_errors(&said) {
+            let wanted = (3 * taken).max(self.patience * 9 / 10).max(STEP_WITHIN);
+            self.patience = wanted.min(self.longest_wait);
+            return Ok(());
         }
-        // This only lets the connection be used again.
-        let _ = response.body_mut().read_to_vec();
-        Ok(())
+        let kind = match status {
+            StatusCode::PAYLOAD_TOO_LARGE => ErrorKind::FileTooLarge,
+            StatusCode::UNAUTHORIZED | StatusCode::NOT_FOUND => ErrorKind::PermissionDenied,
+            _ => ErrorKind::InvalidInput,
+        };
+        let said = String::from_iter(said.trim().chars().take(SHOWN_CHARACTERS));
+        let said = if said.is_empty() { said } else { format!(": {said:?}") };
+        Err(io::Error::new(kind, format!("it answered {status}{said}")))
+    }
+
+    /// Some servers hang up on a long body, and some give any status.
+    fn may_be_for_size(&self, error: &io::Error) -> bool {
+        use ErrorKind::*;
+        matches!(
+            error.kind(),
+            FileTooLarge | TimedOut | InvalidInput | BrokenPipe | ConnectionReset | UnexpectedEof
+        )
+    }
+}
+
+/// As Elasticsearch's bulk API and many hooks do, under a status of 200.
+fn reports_errors(body: &str) -> bool {
+    let body: Value = serde_json::from_str(body).unwrap_or_default();
+    let is_set = |name| match &body[name] {
+        Value::Null => false,
+        Value::Bool(is_set) => *is_set,
+        Value::Number(count) => count.as_f64() != Some(0.0),
+        Value::String(text) => {
+            !["", "0", "false", "none", "null", "ok"].contains(&&*text.to_lowercase())
+        }
+        Value::Array(all) => !all.is_empty(),
+        Value::Object(all) => !all.is_empty(),
+    };
+    ["error", "errors", "failed", "rejected"].into_iter().any(is_set)
+        || ["ok", "success"].into_iter().any(|name| body[name] == false)
+        || body["status"] == "error"
+}
+
+#[test]
+fn an_answer_confirms_only_with_a_2xx_and_no_errors() {
+    use std::io::{Read, Write};
+    for (status, body, failure) in [
+        (200, "thanks", None),
+        (200, r#"{"errors":false,"error":null,"failed":0,"items":[{}]}"#, None),
+        (200, r#"{"took":3,"errors":true}"#, Some(ErrorKind::InvalidInput)),
+        (202, r#"{"ok":false}"#, Some(ErrorKind::InvalidInput)),
+        (413, "", Some(ErrorKind::FileTooLarge)),
+    ] {
+        let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let uri = format!("http://{}/", server.local_addr().unwrap()).parse().unwrap();
+        std::thread::spawn(move || {
+            let mut client = server.accept().unwrap().0;
+            io::BufReader::new(&client).bytes().find(|byte| matches!(byte, Ok(b'}') | Err(_)));
+            write!(client, "HTTP/1.1 {status} X\r\ncontent-length: {}\r\n\r\n{body}", body.len())
+        });
+        let message = Message { name: String::new(), line: "{}".into(), time: 0, severity: 1 };
+        let sent = Http::new(uri, &[], None, None).send(&[message]);
+        assert_eq!(sent.err().map(|error| error.kind()), failure, "{body}");
     }
 }

@@ -1,4 +1,4 @@
-//! Sends each incident when it opens, gets worse, is handled or ends.
+//! Sends each incident when it opens, gets worse, is handled, ends or is withdrawn.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -8,89 +8,142 @@ use std::time::{Duration, Instant};
 
 use seine_console::ShownIncident;
 use seine_incidents::{Incident, Selection};
+use seine_model::Time;
 use seine_node::{Access, At, Client, Desk, Error, Patience, files};
 use serde::{Deserialize, Serialize};
 
 use super::appended::Appended;
+use super::outbox::Outbox;
 use super::position::lock_folder;
-use super::{Credentials, Message, RelayError, Sink, Target, deliver};
+use super::{Credentials, Message, RelayError, Sink, Target};
+use crate::{invalid, place};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// A long listing is asked for less often, so that it takes only this part of the keeper's time.
 const BUSY_ONE_IN: u32 = 10;
+const TEND_EVERY: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 pub struct IncidentRelay {
-    sink: Box<dyn Sink>,
+    outbox: Outbox<Told>,
+    follows: bool,
     path: PathBuf,
-    confirmed: Confirmed,
+    told: Told,
     _lock: File,
 }
 
-#[derive(Default, PartialEq, Serialize, Deserialize)]
-struct Confirmed {
+/// What the receiver knows, once it has confirmed all that was sent.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+struct Told {
+    cluster: Option<u64>,
     /// Each incident's [`stage`], by its id.
     stages: BTreeMap<String, u32>,
+    /// The last line of each that has yet to end, and its time.
+    open: BTreeMap<String, (ShownIncident, Time)>,
 }
 
 impl IncidentRelay {
-    pub fn open(target: Target, credentials: &Credentials, state: &Path) -> Result<Self, Error> {
-        let (name, sink): (_, Box<dyn Sink>) = match target {
-            Target::Receiver(receiver) => (receiver.folder_name(), receiver.sink(credentials)?),
+    /// With `limit` it runs for one look, or until the receiver has failed for that long.
+    pub fn open(
+        target: Target,
+        credentials: &Credentials,
+        state: &Path,
+        limit: Option<Duration>,
+    ) -> Result<Self, Error> {
+        let (folder, sink): (_, Box<dyn Sink>) = match target {
+            Target::Receiver(to) => {
+                (to.folder(credentials, state, "incidents-")?, to.sink(credentials, limit)?)
+            }
             Target::File(path) => {
                 let path = std::path::absolute(&path).at(&path)?;
-                let name = format!("file-{:08x}", crc32fast::hash(path.as_os_str().as_bytes()));
-                (name, Box::new(Appended(path)))
+                let name = crc32fast::hash(path.as_os_str().as_bytes());
+                (state.join(format!("incidents-file-{name:08x}")), Box::new(Appended::open(path)?))
             }
         };
-        let folder = state.join(format!("incidents-{name}"));
-        let (lock, path) = (lock_folder(&folder)?, folder.join("stages.json"));
-        let confirmed = path.exists().then(|| files::read_versioned(&path)).transpose()?;
-        Ok(Self { sink, path, confirmed: confirmed.unwrap_or_default(), _lock: lock })
+        let (_lock, path) = (lock_folder(&folder)?, folder.join("stages.json"));
+        let told = path.exists().then(|| files::read_versioned(&path)).transpose()?;
+        let (outbox, told) = (Outbox::new(sink, limit), told.unwrap_or_default());
+        Ok(Self { outbox, follows: limit.is_none(), path, told, _lock })
     }
 
-    /// With `limit` it returns after one look, or once the receiver has failed for that long.
     pub fn run(
         &mut self,
         access: &Access,
-        limit: Option<Duration>,
         patience: impl Fn() -> Patience,
     ) -> Result<(), RelayError> {
+        let Self { outbox, path, told, .. } = self;
+        let why = "it tells of another cluster's incidents; delete it to send this one's";
+        let log = place::check((0, None), access, &patience, (path, why))?;
+        if told.cluster.is_some_and(|it| it != log.origin.cluster) && log.restored_until.is_none() {
+            return Err(invalid(path, why).into());
+        }
         let mut control = Client::connect(access, patience())?;
         let mut desk = Desk::connect(access, patience())?;
+        let save = |told| files::write_versioned(path, &told);
         loop {
             let (now, began) = (control.status()?.saved_ns, Instant::now());
             let incidents = desk.incidents(Selection::default(), now)?.incidents;
             let pause = (began.elapsed() * BUSY_ONE_IN).clamp(LOOK_EVERY, LONGEST_PAUSE);
-            self.send_changes(incidents, limit)?;
-            if limit.is_some() {
-                return Ok(());
+            let (changes, present) = told.changes(incidents, log.origin.cluster);
+            if present != *told {
+                outbox.push(changes, present.clone());
+                *told = present;
             }
-            std::thread::sleep(pause);
+            if !self.follows {
+                return outbox.deliver(true, save);
+            }
+            for _ in 0..pause.div_duration_f32(TEND_EVERY) as u32 {
+                outbox.deliver(false, save)?;
+                std::thread::sleep(TEND_EVERY);
+            }
         }
     }
+}
 
-    fn send_changes(
-        &mut self,
-        incidents: Vec<Incident>,
-        limit: Option<Duration>,
-    ) -> Result<(), RelayError> {
-        let (mut present, mut changes) = (Confirmed::default(), Vec::new());
+impl Told {
+    /// Also returns what the receiver knows after them.
+    fn changes(&self, incidents: Vec<Incident>, cluster: u64) -> (Vec<Message>, Self) {
+        let (mut present, mut changes) =
+            (Self { cluster: Some(cluster), ..Self::default() }, Vec::new());
         for incident in incidents {
             let (time, shown) = (incident.last_seen, ShownIncident::from(incident));
-            let stage = stage(&shown);
-            if self.confirmed.stages.get(&shown.id) != Some(&stage) {
-                let line = serde_json::to_string(&shown).map_err(std::io::Error::from)? + "\n";
-                changes.push(Message { line, time, severity: shown.severity });
+            let (id, stage) = (shown.id.clone(), stage(&shown));
+            let is_told = self.stages.get(&id) == Some(&stage);
+            changes.extend((!is_told).then(|| message(&shown, time, false)));
+            if shown.active || shown.provisional {
+                let told = self.open.get(&id).filter(|_| is_told).cloned();
+                present.open.insert(id.clone(), told.unwrap_or((shown, time)));
             }
-            present.stages.insert(shown.id, stage);
+            present.stages.insert(id, stage);
         }
-        deliver(&mut *self.sink, &changes, limit)?;
-        if present != self.confirmed {
-            files::write_versioned(&self.path, &present)?;
-            self.confirmed = present;
-        }
-        Ok(())
+        let gone = self.open.iter().filter(|(id, _)| !present.stages.contains_key(*id));
+        changes.extend(gone.map(|(_, (last, time))| {
+            message(
+                &ShownIncident { active: false, provisional: false, ..last.clone() },
+                *time,
+                true,
+            )
+        }));
+        (changes, present)
+    }
+}
+
+fn message(incident: &ShownIncident, time: Time, withdrawn: bool) -> Message {
+    #[derive(Serialize)]
+    struct Line<'a> {
+        #[serde(flatten)]
+        incident: &'a ShownIncident,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        withdrawn: bool,
+    }
+    let line =
+        serde_json::to_string(&Line { incident, withdrawn }).expect("its keys are text") + "\n";
+    Message {
+        name: format!("the incident {}", incident.id),
+        line,
+        time,
+        severity: incident.severity,
     }
 }
 

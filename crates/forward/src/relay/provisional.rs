@@ -1,12 +1,13 @@
 //! Sends provisional alerts and their withdrawals to a receiver, each at least once.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use seine_cluster::{Provisional, ProvisionalCursor};
 use seine_node::{Access, Error, Patience, files};
 
-use super::{Credentials, Message, Receiver, Relay, RelayError, deliver};
+use super::outbox::Outbox;
+use super::{Credentials, Message, Receiver, Relay, RelayError};
 use crate::provisional::read_on;
 
 pub struct ProvisionalRelay {
@@ -15,9 +16,9 @@ pub struct ProvisionalRelay {
 }
 
 impl Relay {
-    /// It shares this one's folder in `state`, and its lock.
-    pub fn provisional(&self, state: &Path) -> ProvisionalRelay {
-        let cursor_path = state.join(self.receiver.folder_name()).join("provisional.json");
+    /// It shares this one's folder and its lock.
+    pub fn provisional(&self) -> ProvisionalRelay {
+        let cursor_path = self.folder.join("provisional.json");
         ProvisionalRelay { receiver: self.receiver.clone(), cursor_path }
     }
 }
@@ -31,14 +32,16 @@ impl ProvisionalRelay {
         limit: Option<Duration>,
         patience: impl Fn() -> Patience,
     ) -> Result<(), RelayError> {
-        let (mut sink, mut saved) = (self.receiver.sink(credentials)?, self.cursor()?);
-        read_on(access, saved, limit.is_none(), patience, |records, cursor| {
-            deliver(&mut *sink, &Vec::from_iter(records.iter().map(message)), limit)?;
-            if saved.replace(cursor) != Some(cursor) {
-                files::write_versioned(&self.cursor_path, &cursor)?;
+        let mut outbox = Outbox::new(self.receiver.sink(credentials, limit)?, limit);
+        let save = |cursor| files::write_versioned(&self.cursor_path, &cursor);
+        let mut last = self.cursor()?;
+        read_on(access, last, limit.is_none(), patience, |records, cursor| {
+            if last.replace(cursor) != Some(cursor) {
+                outbox.push(records.iter().map(message), cursor);
             }
-            Ok(())
-        })
+            outbox.deliver(false, save)
+        })?;
+        outbox.deliver(true, save)
     }
 
     fn cursor(&self) -> Result<Option<ProvisionalCursor>, Error> {
@@ -47,5 +50,11 @@ impl ProvisionalRelay {
 }
 
 fn message(record: &Provisional) -> Message {
-    Message { line: record.eve_line(), time: record.alert.time, severity: record.alert.severity }
+    let name = format!("the provisional {} of {:?}", record.alert.rule, record.alert.subject);
+    Message {
+        name,
+        line: record.eve_line(),
+        time: record.alert.time,
+        severity: record.alert.severity,
+    }
 }

@@ -1,14 +1,15 @@
-//! Lines on standard output. A pipe confirms them when its reader has taken them.
+//! Lines on standard output. A pipe or a socket confirms them when its reader has taken them.
 
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::PollFlags;
 use rustix::fs::{FileType, fdatasync, fstat};
-use rustix::io::{ioctl_fionread, retry_on_intr};
+use rustix::io::ioctl_fionread;
+use rustix::net::sockopt::socket_error;
 
+use super::socket::{LOOK_EVERY, ends_within, queued_bytes};
 use super::{Message, Sink};
-
-const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 5_000_000 };
 
 pub(super) struct Stdout;
 
@@ -24,23 +25,46 @@ impl Sink for Stdout {
     }
 
     fn confirm(&mut self) -> io::Result<()> {
-        let out = io::stdout();
-        match FileType::from_raw_mode(fstat(&out)?.st_mode) {
-            FileType::RegularFile => Ok(fdatasync(&out)?),
-            FileType::Fifo => await_reader(&out),
-            _ => Ok(()),
-        }
+        confirm(io::stdout())
     }
 }
 
-fn await_reader(pipe: &io::Stdout) -> io::Result<()> {
+fn confirm(out: impl AsFd) -> io::Result<()> {
+    match FileType::from_raw_mode(fstat(&out)?.st_mode) {
+        FileType::RegularFile => Ok(fdatasync(&out)?),
+        FileType::Fifo => await_reader(&out, || Ok(ioctl_fionread(&out)? == 0)),
+        FileType::Socket => {
+            await_reader(&out, || Ok(queued_bytes(&out)? == 0))?;
+            // A reader that goes takes its unread bytes with it, and leaves this error.
+            socket_error(&out)?.map_err(|_| io::ErrorKind::BrokenPipe.into())
+        }
+        _ => Ok(()),
+    }
+}
+
+fn await_reader(out: impl AsFd, is_empty: impl Fn() -> io::Result<bool>) -> io::Result<()> {
     let mut has_gone = false;
-    while ioctl_fionread(pipe)? > 0 {
+    while !is_empty()? {
         if has_gone {
             return Err(io::ErrorKind::BrokenPipe.into());
         }
-        let mut errors = [PollFd::new(pipe, PollFlags::empty())];
-        has_gone = retry_on_intr(|| poll(&mut errors, Some(&LOOK_EVERY)))? > 0;
+        has_gone = ends_within(&out, PollFlags::empty(), LOOK_EVERY)?;
     }
     Ok(())
+}
+
+#[test]
+fn a_socket_confirms_only_if_its_reader_took_every_byte() {
+    for (taken, is_confirmed) in [(0, false), (4, false), (5, true)] {
+        let (mut out, mut reader) = std::os::unix::net::UnixStream::pair().unwrap();
+        out.write_all(
+            b"line
+",
+        )
+        .unwrap();
+        let waiting = std::thread::spawn(|| confirm(out));
+        io::Read::read_exact(&mut reader, &mut vec![0; taken]).unwrap();
+        drop(reader);
+        assert_eq!(waiting.join().unwrap().is_ok(), is_confirmed);
+    }
 }

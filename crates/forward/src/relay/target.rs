@@ -3,12 +3,14 @@
 use std::ffi::OsString;
 use std::fmt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use rustls::pki_types::ServerName;
 use seine_node::{At, Error};
 use ureq::http::{HeaderValue, Uri};
 
 use super::http::Http;
+use super::position::lock_folder;
 use super::stdout::Stdout;
 use super::syslog::Syslog;
 use super::{Sink, trust};
@@ -89,25 +91,51 @@ impl Receiver {
         matches!(self, Self::Syslog(address) | Self::Http(address) if address.has_tls)
     }
 
-    /// A new password leaves it the same.
-    pub(super) fn folder_name(&self) -> String {
-        let (Self::Syslog(address) | Self::Http(address)) = self else { return "stdout".into() };
+    /// Where its places are kept, under a name that begins with `kind`. Each account has its own,
+    /// and a new password or token leaves that the same.
+    pub(super) fn folder(
+        &self,
+        credentials: &Credentials,
+        state: &Path,
+        kind: &str,
+    ) -> Result<PathBuf, Error> {
+        let (Self::Syslog(address) | Self::Http(address)) = self else {
+            return Ok(state.join(format!("{kind}stdout")));
+        };
         let path = address.uri.path_and_query().map_or("", |path| path.as_str());
         let path = crc32fast::hash(path.as_bytes());
-        format!("{}-{}-{path:08x}", address.host.to_str(), address.port)
+        let of_address = format!("{kind}{}-{}-{path:08x}", address.host.to_str(), address.port);
+        let login = address.uri.authority().and_then(|it| it.as_str().rsplit_once('@'));
+        let user = login.and_then(|(login, _)| login.split(':').next()).unwrap_or_default();
+        let token = credentials.authorization.as_ref().map(|it| std::path::absolute(it).at(it));
+        let account = format!("{user}:{}", token.transpose()?.unwrap_or_default().display());
+        let folder =
+            state.join(format!("{of_address}-{:08x}", crc32fast::hash(account.as_bytes())));
+        // Format 6 had one folder for each address. The first account to come takes it over.
+        let shared = state.join(of_address);
+        if !folder.exists() && shared.exists() {
+            let _lock = lock_folder(&shared)?;
+            std::fs::rename(&shared, &folder).at(&shared)?;
+        }
+        Ok(folder)
     }
 
-    pub(super) fn sink(&self, credentials: &Credentials) -> Result<Box<dyn Sink>, Error> {
+    /// No wait for the receiver is longer than `limit`.
+    pub(super) fn sink(
+        &self,
+        credentials: &Credentials,
+        limit: Option<Duration>,
+    ) -> Result<Box<dyn Sink>, Error> {
         let roots = self.has_tls().then(|| trust::roots(credentials.authorities.as_deref()));
         let roots = roots.transpose()?;
         Ok(match self.clone() {
             Self::Stdout => Box::new(Stdout),
             Self::Syslog(to) => {
-                Box::new(Syslog::new(to.host, to.port, roots.map(trust::client_config)))
+                Box::new(Syslog::new(to.host, to.port, roots.map(trust::client_config), limit))
             }
             Self::Http(to) => {
                 let header = credentials.authorization.as_deref().map(header_in).transpose()?;
-                Box::new(Http::new(to.uri, &roots.unwrap_or_default(), header))
+                Box::new(Http::new(to.uri, &roots.unwrap_or_default(), header, limit))
             }
         })
     }
@@ -143,4 +171,22 @@ fn an_address_gets_its_usual_port_and_is_shown_without_secrets() {
     assert_eq!(shown("http://siem:99999"), "a port is 1 to 65535");
     assert_eq!(shown("http://:80"), "it names no host");
     assert!(shown("kafka://siem").starts_with("a target is a file"));
+}
+
+#[test]
+fn each_account_has_a_folder_and_the_first_takes_over_an_earlier_releases() {
+    let state = tempfile::tempdir().unwrap();
+    let folder = |login: &str, token: Option<&str>| {
+        let Ok(Target::Receiver(to)) = Target::parse(format!("http://{login}siem/in").into())
+        else {
+            panic!()
+        };
+        let credentials = Credentials { authorities: None, authorization: token.map(Into::into) };
+        to.folder(&credentials, state.path(), "").unwrap()
+    };
+    let earlier = state.path().join(format!("siem-80-{:08x}", crc32fast::hash(b"/in")));
+    std::fs::create_dir(earlier).unwrap();
+    assert!(folder("soc:one@", None).exists() && folder("soc:two@", None).exists());
+    assert!(!folder("abuse:one@", None).exists() && !folder("", None).exists());
+    assert_ne!(folder("", Some("soc.token")), folder("", Some("abuse.token")));
 }

@@ -94,8 +94,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let state = args.state.unwrap_or_else(|| args.cluster.dir.join("forwarded"));
     match args.to {
         target if args.incidents => {
-            let mut relay = IncidentRelay::open(target, &credentials, &state)?;
-            start(Box::new(move |access| relay.run(access, limit, patience)));
+            let mut relay = IncidentRelay::open(target, &credentials, &state, limit)?;
+            start(Box::new(move |access| relay.run(access, patience)));
         }
         Target::File(path) => {
             let (mut file, follow) = (EveFile::open(&path, args.from)?, !args.once);
@@ -108,12 +108,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             start(Box::new(move |access| Ok(forward(access, &mut file, follow, patience)?)));
         }
         Target::Receiver(receiver) => {
-            let mut relay = Relay::open(receiver, &credentials, &state, args.from)?;
+            let mut relay = Relay::open(receiver, &credentials, &state, args.from, limit)?;
             relay.check_place(&access, patience).map_err(follow_upgrade)?;
-            if let Some(relay) = args.provisional.map(|_| relay.provisional(&state)) {
+            if let Some(relay) = args.provisional.map(|_| relay.provisional()) {
                 start(Box::new(move |access| relay.run(&credentials, access, limit, patience)));
             }
-            start(Box::new(move |access| relay.run(access, limit, patience)));
+            start(Box::new(move |access| relay.run(access, patience())));
         }
     }
     drop(done);

@@ -96,6 +96,7 @@ fn every_key_gives_its_flag_beside_any_flag_that_can_go_with_it() {
                         pair,
                         ["read" | "sort", "interface"]
                             | ["interface", "read"]
+                            | ["set", "unset"]
                             | ["ca" | "authorization", "to"]
                     );
                 let expected = if is_replaced { &[] } else { &expected[..] };

@@ -67,6 +67,13 @@ fn an_incident_is_sent_once_and_again_when_it_changes() {
     assert_eq!((handled.len(), &news()), (1, &handled));
     let all = [first, handled].concat();
     until("the file has the change", || written() == all);
+
+    let actor = all.iter().find(|it| it["active"] == true && it["source"] != "many").unwrap();
+    let source = actor["source"].as_str().unwrap();
+    lab.seine(&format!("silence add --client {source} --for 1h --why pentest")).exits(0);
+    let ended = news().into_iter().find(|it| it["id"] == actor["id"]).unwrap();
+    assert!(ended["active"] == false && ended["withdrawn"] == true && ended["source"] == source);
+    assert!(news().is_empty());
 }
 
 /// Returns the request's head and body.
@@ -215,4 +222,25 @@ fn rsyslog_gets_alerts_over_tls_only_if_it_is_trusted() {
     for stranger in strangers {
         finish(stranger).exits(1).says("invalid peer certificate");
     }
+}
+
+#[test]
+#[ignore = "needs rsyslog and HAProxy"]
+fn a_proxy_confirms_nothing_until_rsyslog_is_behind_it() {
+    let ((lab, alerts), front, back) = (lab_with_alerts(), free_address(), free_address());
+    let settings = format!(
+        "listen syslog\n mode tcp\n timeout connect 5s\n timeout client 50s\n timeout server 50s\n \
+         bind {front}\n server siem {back}\n"
+    );
+    fs::write(lab.path("haproxy.cfg"), settings).unwrap();
+    let mut haproxy = Command::new("haproxy");
+    haproxy.args(["-db", "-n", "100", "-f"]).arg(lab.path("haproxy.cfg"));
+    let _proxy = Process::start(&mut haproxy).unwrap();
+    until("HAProxy listens", || TcpStream::connect(&front).is_ok());
+    // So few that the proxy reads them all.
+    let from = alerts.lines().count() - 10;
+    let forwarder = lab.spawn(&format!("forward --to syslog://{front} --from {from}"));
+    until("the proxy has given up", || forwarder.stderr().contains("waiting for the receiver"));
+    let _server = rsyslog(&lab, &back, "");
+    await_lines(&lab, &back, &alerts.split_inclusive('\n').skip(from).collect::<String>());
 }

@@ -1,0 +1,97 @@
+use std::io::Read;
+use std::net::TcpListener;
+use std::sync::mpsc::{Receiver, channel};
+use std::thread::sleep;
+
+use super::*;
+
+const FRAME: &str = "61 <171>1 1970-01-01T00:00:00.000000Z here seine - - - {\"é\":1}\n";
+
+/// `serve` gets each connection, and what it returns comes out of the channel.
+fn sink_to<T: Send + 'static>(serve: fn(TcpStream) -> T) -> (Syslog, Receiver<T>) {
+    let (listener, (served, results)) = (TcpListener::bind("127.0.0.1:0").unwrap(), channel());
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        listener.incoming().try_for_each(|it| served.send(serve(it.unwrap())))
+    });
+    let sink = Syslog::new(address.ip().into(), address.port(), None, None);
+    (Syslog { own_name: "here".into(), usual_life: Duration::ZERO, ..sink }, results)
+}
+
+fn send(sink: &mut Syslog, count: usize) -> io::Result<()> {
+    let message =
+        |_| Message { name: String::new(), line: "{\"é\":1}\n".into(), time: 0, severity: 1 };
+    sink.send(&Vec::from_iter((0..count).map(message)))
+}
+
+/// A busy machine can cost a repeat.
+fn is_confirmed_in_the_end(sink: &mut Syslog, count: usize) -> bool {
+    (0..10).any(|_| send(sink, count).and_then(|()| sink.confirm()).is_ok())
+}
+
+#[test]
+fn a_receiver_that_reads_to_the_end_confirms() {
+    let (mut sink, read) = sink_to(|peer| io::read_to_string(peer).unwrap());
+    assert!(is_confirmed_in_the_end(&mut sink, 1));
+    assert_eq!(read.recv().unwrap(), FRAME);
+}
+
+#[test]
+fn one_that_dies_with_unread_bytes_or_reads_all_and_hangs_up_first_does_not() {
+    let peers: [fn(TcpStream); 2] = [
+        |peer| _ = peer.peek(&mut [0]),
+        |mut peer| peer.read_exact(&mut [0; FRAME.len()]).unwrap(),
+    ];
+    for (peer, more) in peers.into_iter().flat_map(|peer| [(peer, false), (peer, true)]) {
+        let (mut sink, closed) = sink_to(peer);
+        send(&mut sink, 1).unwrap();
+        closed.recv().unwrap();
+        let sent = if more { send(&mut sink, 1) } else { Ok(()) };
+        assert!(sent.and_then(|()| sink.confirm()).is_err());
+    }
+}
+
+#[test]
+fn nor_does_a_proxy_that_gives_up_after_the_end() {
+    let (mut sink, _closed) = sink_to(|peer| {
+        _ = io::read_to_string(&peer);
+        sleep(8 * PROMPT);
+    });
+    send(&mut sink, 1).unwrap();
+    assert!(sink.confirm().is_err());
+    // The next connection outlasts that, which no timer of a proxy would let it.
+    assert!(sink.life() > 8 * PROMPT);
+    assert!(is_confirmed_in_the_end(&mut sink, 1));
+}
+
+#[test]
+fn one_that_answers_each_end_with_a_reset_confirms_after_a_repeat() {
+    let (mut sink, _closed) = sink_to(|peer| {
+        _ = io::read_to_string(&peer);
+        rustix::net::sockopt::set_socket_linger(&peer, Some(Duration::ZERO)).unwrap();
+    });
+    send(&mut sink, 1).unwrap();
+    assert!(sink.confirm().is_err());
+    assert!(is_confirmed_in_the_end(&mut sink, 1));
+}
+
+#[test]
+fn one_that_drops_idle_connections_is_kept_busy_with_whole_frames() {
+    let (mut sink, read) = sink_to(|peer| {
+        peer.set_read_timeout(Some(4 * QUIET)).unwrap();
+        io::read_to_string(peer).ok()
+    });
+    sink.usual_life = 6 * QUIET;
+    assert!(is_confirmed_in_the_end(&mut sink, 1));
+    assert_eq!(read.iter().flatten().next().unwrap().replace(FRAME, ""), "");
+}
+
+#[test]
+fn one_that_reads_for_longer_than_a_step_confirms() {
+    let (mut sink, _closed) = sink_to(|mut peer| {
+        while peer.read(&mut [0; 10_000]).is_ok_and(|bytes| bytes > 0) {
+            sleep(STEP_WITHIN / 40);
+        }
+    });
+    assert!(is_confirmed_in_the_end(&mut sink, 450_000 / FRAME.len()));
+}
