@@ -130,7 +130,7 @@ impl Feed {
             }
             skipped += usize::from(!layout.read(&row, &mut entries)?);
             if row.is_open {
-                signs.open_end = Some(layout.last_entry(&row, fewest_fields)?);
+                signs.open_end = Some(layout.last_entry(&row, fewest_fields, &entries)?);
             }
             fewest_fields = Some(row.fields.len().min(fewest_fields.unwrap_or(usize::MAX)));
             // Ranges can give far more than the file holds. No entry takes under five bytes.
@@ -153,7 +153,12 @@ impl Feed {
 
 impl Layout {
     /// Of a row with no line end. Fails if the file itself shows that the row went on.
-    fn last_entry(&self, row: &Row, fewest_fields: Option<usize>) -> Result<String, FeedError> {
+    fn last_entry(
+        &self,
+        row: &Row,
+        fewest_fields: Option<usize>,
+        all: &Entries,
+    ) -> Result<String, FeedError> {
         let mut last = Entries::default();
         self.read(row, &mut last)?;
         let usual_fields = match self {
@@ -161,7 +166,12 @@ impl Layout {
             Self::Hosts => fewest_fields.unwrap_or(0).min(2),
             Self::Plain => 0,
         };
-        let lacks_digit = |it: &IpNet| (1..=it.max_prefix_len() / 10).contains(&it.prefix_len());
+        let lacks_digit = |it: &IpNet| {
+            let (bits, most) = (it.prefix_len(), it.max_prefix_len());
+            let others = all.prefixes.iter().rev().skip(1).filter(|it| it.max_prefix_len() == most);
+            let shortest = others.map(IpNet::prefix_len).min().unwrap_or(most);
+            (1..=most / 10).contains(&bits) && (bits.max(9) + 1..most).contains(&shortest)
+        };
         let ends_in = |it: &IpNet| row.text.ends_with(&format!("/{}", it.prefix_len()));
         // Short prefixes that lists of private and reserved addresses end with.
         let is_reserved =
@@ -201,7 +211,9 @@ impl Layout {
         // A header of unknown words is told by its shape.
         let fits = |header: &Row| {
             first.as_ref().is_some_and(|it| it.fields.len().max(2) == header.fields.len())
-                && !header.fields.iter().any(|name| name.starts_with(|c: char| c.is_ascii_digit()))
+                && !header.fields.iter().any(|name| {
+                    name.starts_with(|c: char| c.is_ascii_digit()) || name.contains("://")
+                })
         };
         if let Some(stray) = titles.first().filter(|_| !titles.last().is_some_and(fits)) {
             return Err(entry(stray, stray.text.trim()).err().unwrap_or(FeedError::Empty));
@@ -254,6 +266,9 @@ impl Layout {
         match self {
             Self::Hosts => {
                 let has_address = row.fields.len() > 1;
+                if has_address && !row.field(1).contains('.') && !is_own_address(row.field(0)) {
+                    return Err(row.error("in a hosts file, an address is followed by a domain"));
+                }
                 for name in row.fields.iter().skip(has_address.into()) {
                     if !OWN_NAMES.contains(&name.as_str()) && (name.contains('.') || !has_address) {
                         entries.add(entry(row, name)?);
@@ -292,6 +307,14 @@ fn plain_entry(row: &Row) -> Result<Entry, FeedError> {
             Ok(Entry::Prefix(it))
         }
         _ => Err(unclear(row, &[0, second])),
+    }
+}
+
+/// One that a hosts file has beside a bare name, such as `broadcasthost`.
+fn is_own_address(text: &str) -> bool {
+    match text.parse::<std::net::Ipv4Addr>() {
+        Ok(it) => it.is_loopback() || it.is_unspecified() || it.is_broadcast() || it.is_private(),
+        Err(_) => text.contains(':') && text.starts_with([':', 'f', 'F']),
     }
 }
 

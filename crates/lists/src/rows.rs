@@ -101,6 +101,10 @@ impl<'a> Rows<'a> {
                 }
             }
             line = if is_last { None } else { self.next_line() }?;
+            // A quote with text behind it opens a later row's field, and closes nothing.
+            let unescaped = line.replace("\"\"", "");
+            let behind = unescaped.split_once('"').map_or("", |it| it.1.trim_start_matches(' '));
+            (behind.is_empty() || behind.starts_with(DELIMITERS[nth])).then_some(())?;
         }
         None
     }

@@ -91,7 +91,10 @@ fn a_bad_or_unclear_line_is_named() {
         ("198.51.100.9/24\n", "write 198.51.100.9 or 198.51.100.0/24"),
         ("::ffff:203.0.113.0/24\n", "does not begin its prefix"),
         ("203.0.113.0/24\n192.0.0.0/2", "breaks off"),
-        ("2a00::/12", "breaks off"),
+        ("2001:db8::/32\n2a00::/12", "breaks off"),
+        ("ip,note\n192.0.2.1,\"odd\n192.0.2.2,a\n192.0.2.3,\"b\"\n", "line 2: a quote is not"),
+        ("0.0.0.0 evil.example\n192.0.2.1 bot\n", "line 2: in a hosts file"),
+        ("http://evil.example/a,bot\n192.0.2.1,bot\n", "line 1: "),
         ("seen,ip,kind\n1,192.0.2.7,bot\n2,192.0.2.1", "breaks off"),
         ("1\x009\x002\x00", "UTF-8"),
     ] {

@@ -6,9 +6,10 @@ use clap::CommandFactory;
 
 use super::*;
 
-const SAMPLES: [&str; 17] = [
+const SAMPLES: [&str; 18] = [
     "3",
     "30",
+    "plain",
     "1GiB",
     "15m",
     "192.0.2.7",
