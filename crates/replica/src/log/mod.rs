@@ -33,6 +33,7 @@ use crate::{
 
 /// How much is read from disk for one old entry, in the hope that the next is wanted too.
 const READ_AHEAD_BYTES: usize = 64 << 10;
+const TRIAL_BYTES: usize = 4 << 10;
 
 pub struct LogStore {
     disk: Box<dyn Disk>,
@@ -214,6 +215,13 @@ impl LogStore {
         self.write(state)?;
         self.sync_time = (self.sync_time * 3 + self.wal.sync(&mut *self.disk)?) / 4;
         Ok(())
+    }
+
+    /// Tries one, to a file that the next opening would remove too.
+    pub fn takes_a_write(&mut self) -> bool {
+        let trial = FileName::new(REWRITE_KIND, 0).text;
+        let written = self.disk.append(&trial, &[&[0; TRIAL_BYTES]]);
+        self.disk.remove(&trial).and(written).is_ok()
     }
 
     fn check_room(&self) -> io::Result<()> {

@@ -5,6 +5,8 @@
 //! backs no candidate, itself included, whose log ends below their best, the *floor*.
 
 mod blank;
+mod earlier;
+mod lineage;
 mod memo;
 #[cfg(test)]
 mod model;
@@ -12,6 +14,7 @@ mod model;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use blank::Blank;
+pub use lineage::Run;
 pub use memo::Memo;
 use serde::{Deserialize, Serialize};
 

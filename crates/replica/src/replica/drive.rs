@@ -29,8 +29,9 @@ impl Replica {
         (self.now, self.has_input) = (now, false);
         let result = self.failure.take().map_or_else(|| self.work(send), Err);
         if result.is_err() {
-            // The next run must stay to answer every peer, since it may stop as soon as it is settled.
-            _ = self.consensus.store_mut().disk().save_memo(&[0]);
+            // The promises stay as they were, since nothing was sent that rests on the failed write.
+            self.memo.set_failed(true);
+            _ = self.memo.save(None, self.consensus.store_mut());
         }
         if let (Err(_), Some(leader)) = (&result, &self.leader)
             && let Some(successor) = leader.successor(&self.config, &self.consensus, now)
@@ -41,6 +42,7 @@ impl Replica {
     }
 
     fn work(&mut self, send: Outbox) -> Result<(), Error> {
+        self.try_failed_disk();
         self.save_memo()?;
         self.ask_and_answer(send);
         if self.is_unreadable() {
@@ -82,8 +84,19 @@ impl Replica {
         Ok(())
     }
 
+    /// A run that resumed on a disk which still fails would stop again at once, and never stay long
+    /// enough to answer a peer that needs all the others.
+    fn try_failed_disk(&mut self) {
+        let is_due = self.now >= self.disk_tried_at + self.config.election;
+        if self.memo.has_failed() && is_due && !self.is_unreadable() {
+            self.disk_tried_at = self.now;
+            let works = self.rejoin.is_settled() || self.consensus.store_mut().takes_a_write();
+            self.memo.set_failed(!works);
+        }
+    }
+
     fn save_memo(&mut self) -> Result<(), Error> {
-        self.memo.save(self.rounds.current().nonce, self.rejoin.floor(), self.consensus.store_mut())
+        self.memo.save(self.rejoin.floor(), self.consensus.store_mut())
     }
 
     fn sender<'a>(&'a self, send: Outbox<'a>) -> impl FnMut(MemberId, Body) + 'a {
@@ -136,8 +149,8 @@ impl Replica {
         for to in std::mem::take(&mut self.rejoin_requesters) {
             let answer = self.rejoin.answer(self.consensus.store().durable());
             self.sender(send)(to, Body::RejoinResponse(answer));
-            if let Some(nonce) = self.memo.former_run_of(to) {
-                self.sender(send)(to, Body::FormerRun { nonce });
+            if let Some(noted) = self.memo.noted_run_of(to) {
+                self.sender(send)(to, Body::Witness { own: self.memo.run(), noted });
             }
         }
         let round = self.rounds.current();
@@ -154,7 +167,7 @@ impl Replica {
             self.unanswered.retain(|id, _| known.contains(id));
             for to in known.into_iter().filter(|&id| id != self.config.id) {
                 self.unanswered.entry(to).or_insert(self.now);
-                self.sender(send)(to, Body::RejoinRequest);
+                self.sender(send)(to, Body::RejoinRequest(self.memo.run()));
             }
         }
     }

@@ -54,6 +54,7 @@ pub struct Replica {
     election: ElectionTimer,
     leader: Option<Leader>,
     opened_at: Duration,
+    disk_tried_at: Duration,
     now: Duration,
     has_input: bool,
     /// Of the message that is being taken.
@@ -99,7 +100,7 @@ impl Replica {
     pub fn open(config: Config, disk: Box<dyn Disk>, now: Duration) -> Result<Self, Error> {
         config.check()?;
         let (mut store, snapshot) = LogStore::open(&config, disk)?;
-        let memo = Memo::inherit(&mut store);
+        let memo = Memo::inherit(&mut store, config.seed);
         let consensus = Consensus::new(config.id, store);
         let replica = Self {
             rounds: Rounds::new(config.seed),
@@ -110,6 +111,7 @@ impl Replica {
             memo,
             leader: None,
             opened_at: now,
+            disk_tried_at: now,
             now,
             has_input: true,
             senders_sync_time: Duration::ZERO,

@@ -24,15 +24,17 @@ impl Replica {
         self.senders_sync_time = Duration::from_millis(sender.sync_ms.into());
         let change = self.rounds.observe(from, &header);
         if change != PeerChange::None {
-            self.memo.hear_run(from, header.round.nonce);
             self.consensus.recount();
             if let Some(leader) = &mut self.leader {
                 leader.new_round(now, from, change);
             }
         }
+        if let Body::RejoinRequest(run) | Body::Witness { own: run, .. } = body {
+            self.memo.hear_run(from, run);
+        }
         let round = self.rounds.current();
         match body {
-            Body::RejoinRequest
+            Body::RejoinRequest(_)
                 if self.rejoin_requesters.len() < MAX_PEERS && !self.is_unreadable() =>
             {
                 _ = self.rejoin_requesters.insert(from)
@@ -42,11 +44,11 @@ impl Replica {
                 self.rejoin.hear(from, header.echo, answer);
                 self.conclude_rejoin();
             }
-            Body::FormerRun { nonce } if header.echo.nonce == round.nonce => {
-                self.memo.hear_witness(from, nonce);
+            Body::Witness { noted, .. } if header.echo.nonce == round.nonce => {
+                self.memo.hear_witness(from, noted);
                 self.conclude_rejoin();
             }
-            Body::RejoinRequest | Body::RejoinResponse(_) | Body::FormerRun { .. } => {}
+            Body::RejoinRequest(_) | Body::RejoinResponse(_) | Body::Witness { .. } => {}
             _ if !self.rejoin.is_settled() => {}
             Body::RollCall { term, number } => self.roll_call = Some((from, term, number)),
             Body::Present { term, number } => {

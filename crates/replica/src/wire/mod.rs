@@ -9,7 +9,7 @@ use crate::{
     log::SnapshotHead,
     membership::Membership,
     position::{Entry, Position},
-    rejoin::RejoinResponse,
+    rejoin::{RejoinResponse, Run},
     rounds::RoundHeader,
 };
 
@@ -39,7 +39,7 @@ pub struct Fitness {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Body {
-    RejoinRequest,
+    RejoinRequest(Run),
     RejoinResponse(RejoinResponse),
     Raft {
         term: u64,
@@ -61,9 +61,10 @@ pub enum Body {
         index: u64,
         blocks: u64,
     },
-    /// The last run of the receiver that the sender heard before the present one.
-    FormerRun {
-        nonce: u64,
+    /// The sender's run, and that of the receiver since which it has heard no other line.
+    Witness {
+        own: Run,
+        noted: Run,
     },
     /// The leader of this term asks whether it still is.
     RollCall {
@@ -167,8 +168,8 @@ impl Body {
 
     fn is_valid(&self) -> bool {
         match self {
-            Self::RejoinRequest | Self::TimeoutNow { .. } | Self::SnapshotAck { .. } => true,
-            Self::FormerRun { .. } | Self::RollCall { .. } | Self::Present { .. } => true,
+            Self::RejoinRequest(_) | Self::TimeoutNow { .. } | Self::SnapshotAck { .. } => true,
+            Self::Witness { .. } | Self::RollCall { .. } | Self::Present { .. } => true,
             Self::RejoinResponse(RejoinResponse { group_state, .. }) => group_state.is_valid(),
             Self::Raft { term, step } => (1..MAX_NUMBER).contains(term) && step.is_valid(*term),
             Self::SnapshotBlock { head, number, data, .. } => {

@@ -57,7 +57,7 @@ impl Forger {
     fn message(&mut self, term: u64, echo: Round) -> Message {
         let term = if self.0.random_ratio(1, 9) { self.number() } else { term };
         let body = match self.0.random_range(0..16) {
-            0 => Body::RejoinRequest,
+            0 => Body::RejoinRequest(crate::rejoin::Run::first(term)),
             1 => {
                 let group_state =
                     GroupState { term, committed: self.position(), members: self.members() };

@@ -80,3 +80,64 @@ fn a_member_with_a_full_disk_stays_to_answer_one_that_has_rebooted() {
     disk.set_limit(None);
     assert_recovers(group);
 }
+
+#[test]
+fn a_majority_goes_on_once_a_full_disk_has_room_again() {
+    for full in [1, 2] {
+        let mut group = running(3);
+        group.stop(3, ms(25_000));
+        let disk = group.member(full).disk.clone();
+        disk.set_limit(Some(disk.used_bytes()));
+        group.propose(1, 100);
+        group.run(ms(4_000));
+        assert_eq!(group.member(full).errors.len(), 1);
+        disk.set_limit(None);
+        assert!(gets_a_leader(&mut group));
+        commit(&mut group, 10);
+        assert_recovers(group);
+    }
+}
+
+#[test]
+fn a_member_that_missed_some_runs_of_another_is_still_its_witness() {
+    let mut group = running(3);
+    group.network.cut_both_ways(3, &[1, 2]);
+    for _ in 0..3 {
+        group.stop(1, ms(0));
+        assert!(gets_a_leader(&mut group));
+        commit(&mut group, 10);
+    }
+    group.stop(2, ms(12_000));
+    group.stop(1, ms(0));
+    group.network.heal();
+    assert!(gets_a_leader(&mut group));
+    assert_recovers(group);
+}
+
+/// Member 3 hears each of these runs of member 2, which hears nothing.
+fn restart_unsettled(group: &mut Group) {
+    group.network.cut.insert((3, 2));
+    for _ in 0..3 {
+        group.stop(2, ms(0));
+        group.run(ms(100));
+    }
+    group.stop(2, ms(0));
+    group.network.cut.remove(&(3, 2));
+}
+
+#[test]
+fn runs_that_end_before_they_settle_neither_void_a_memo_nor_revive_one() {
+    let mut group = running(3);
+    group.stop(1, ms(8_000));
+    restart_unsettled(&mut group);
+    assert!(gets_a_leader(&mut group));
+
+    let mut group = running(3);
+    group.stop(2, ms(0));
+    let first_machine = std::mem::replace(&mut group.member(2).disk, MemoryDisk::new());
+    assert!(group.converges(ms(5_000)));
+    commit_without_the_third(&mut group);
+    group.member(2).disk = first_machine;
+    restart_unsettled(&mut group);
+    assert_waits_for_the_first(group);
+}

@@ -5,6 +5,7 @@
 //! restart, alone or all at once, with or without their disks. Any message may be lost, and a few
 //! may be held back for any time. The membership is fixed here, and changes in `moved`.
 
+mod lines;
 mod moved;
 mod state;
 mod tests;

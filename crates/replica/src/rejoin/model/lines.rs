@@ -1,0 +1,112 @@
+//! A model of the real [`Run`]: one member runs on two machines in turn, and any run may be heard by
+//! any of the others, or end before it settles. It must resume only from its last promises.
+
+use std::collections::BTreeSet;
+
+use stateright::{Checker, Model, Property};
+
+use crate::rejoin::Run;
+
+const SAFE: &str = "no run resumes from promises that another machine has outdone";
+const GOES_ON: &str = "a member that stays on its machine has all the others as witnesses";
+
+struct Lines {
+    others: usize,
+    starts: u8,
+    vouches: fn(Run, Run) -> bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct State {
+    /// On each machine, the last run and the last that was settled.
+    memos: [Option<(Run, Option<Run>)>; 2],
+    machine: usize,
+    noted: Vec<Run>,
+    /// Those who have answered the present run.
+    answered: BTreeSet<usize>,
+    last_settled: Run,
+    starts: u8,
+    is_unsafe: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Action {
+    Start { machine: usize, has_rebooted: bool },
+    Ask(usize),
+}
+
+impl Model for Lines {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let run = Run::first(0);
+        vec![State {
+            memos: [Some((run, Some(run))), None],
+            machine: 0,
+            noted: vec![run; self.others],
+            answered: BTreeSet::new(),
+            last_settled: run,
+            starts: 0,
+            is_unsafe: false,
+        }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        actions.extend((0..self.others).map(Action::Ask));
+        for machine in (0..2).filter(|_| state.starts < self.starts) {
+            actions.extend([false, true].map(|it| Action::Start { machine, has_rebooted: it }));
+        }
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut state = state.clone();
+        match action {
+            Action::Start { machine, has_rebooted } => {
+                state.starts += 1;
+                let memo = state.memos[machine].filter(|_| !has_rebooted);
+                let fresh = (Run::first(state.starts.into()), None);
+                state.memos[machine] = Some(memo.map_or(fresh, |(run, it)| (run.next(), it)));
+                (state.machine, state.answered) = (machine, BTreeSet::new());
+            }
+            Action::Ask(other) => {
+                let (run, settled) = state.memos[state.machine].as_mut()?;
+                state.noted[other] = run.noted_after(Some(state.noted[other]));
+                state.answered.insert(other);
+                let vouches =
+                    |it: &&usize| settled.is_some_and(|run| (self.vouches)(state.noted[**it], run));
+                let majority = self.others.div_ceil(2) + 1;
+                let resumes = state.answered.iter().filter(vouches).count() + 1 >= majority;
+                state.is_unsafe |= resumes && *settled != Some(state.last_settled);
+                if resumes || state.answered.len() >= majority {
+                    (*settled, state.last_settled) = (Some(*run), *run);
+                }
+            }
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let goes_on = Property::always(GOES_ON, |model: &Self, state: &State| {
+            let has_stayed = matches!(state.memos, [Some((run, _)), None] if Run::first(0).vouches_for(run));
+            !has_stayed || state.noted.iter().all(|it| (model.vouches)(*it, state.last_settled))
+        });
+        vec![Property::always(SAFE, |_, state: &State| !state.is_unsafe), goes_on]
+    }
+}
+
+fn holds(others: usize, vouches: fn(Run, Run) -> bool) -> [bool; 2] {
+    let checked = Lines { others, starts: 8 - others as u8, vouches }.checker().spawn_dfs().join();
+    [SAFE, GOES_ON].map(|property| checked.discovery(property).is_none())
+}
+
+#[test]
+fn witnesses_of_a_line_are_safe_and_never_lacking() {
+    assert_eq!([2, 3, 4].map(|others| holds(others, Run::vouches_for)), [[true; 2]; 3]);
+}
+
+#[test]
+fn witnesses_of_one_run_are_lacking_and_those_of_any_run_of_the_line_are_unsafe() {
+    assert_eq!(holds(2, |noted, settled| noted == settled), [true, false]);
+    assert_eq!(holds(2, |noted, it| it.noted_after(Some(noted)) == noted), [false, true]);
+}
