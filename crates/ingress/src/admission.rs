@@ -21,6 +21,8 @@ use crate::message::tuning::ms;
 
 /// State that one byte of journal can cause: a spoofed SYN is about 20 bytes.
 const STATE_PER_JOURNAL_BYTE: u64 = 16;
+/// With its log, and its next image or checkpoint.
+const DISK_PER_STATE_BYTE: u64 = 4;
 const LEAST_CREDIT_BYTES: u64 = 64 << 10;
 /// A paced file reads on through a fault, with this many times the credit. Work that it put off
 /// would compete with the recovery.
@@ -266,11 +268,20 @@ impl Admission {
         // Any other source's credit shrinks with the room.
         let is_unbounded = matches!(manner, Manner::Sheds { .. }) && outgoing.saved_frames() > 0;
         let unapplied = if is_unbounded { passed.saturating_sub(view.clock.saved) } else { 0 };
-        let is_short_of_time =
-            self.shedder.is_losing_ground() || sheds && pressure.state_outgrows_disks;
-        let means = Means { can_wait: !sheds, unapplied, is_short_of_time, ..self.means(view) };
+        let will_catch_up = pressure.has_straggler && !self.shedder.is_overloaded();
+        let is_short_of_time = self.shedder.is_losing_ground() && !will_catch_up
+            || sheds && pressure.state_outgrows_disks;
+        let mut means = Means { can_wait: !sheds, unapplied, is_short_of_time, ..self.means(view) };
+        // A file is never short of time, and loses nothing while it waits for full disks.
+        if !sheds && pressure.state_outgrows_disks && !pressure.disks_are_full {
+            let on_disks = pressure.disk_bytes_per_source.map(|it| it / DISK_PER_STATE_BYTE);
+            means.room_bytes = means.room_bytes.into_iter().chain(on_disks).min();
+            means.spare_bytes = 0;
+        }
         self.sieve.floodgate.review(&source.intake.census, means, passed);
         if !sheds && affordable < 1.0 {
+            let has_credit = outgoing.unsaved_bytes() < disk_credit_bytes(view);
+            (affordable == 0.0 || has_credit && !lacks_disk(view, outgoing)).then_some(())?;
             permit.gate = self.expiry_gate(now, view, source)?;
             permit.taken = self.sieve.taken();
         } else if sheds {
@@ -331,11 +342,15 @@ impl Admission {
 }
 
 /// How much may be accepted ahead of the saved alerts. What is accepted must be applied, so it is
-/// no more than memory has room for.
+/// no more than memory and disks have room for.
 fn credit_bytes(view: &View, paced: bool) -> u64 {
     let credits = if paced { PACED_CREDITS } else { 1 };
     let most = view.map.shape.tuning.file_credit_bytes.saturating_mul(credits);
-    most.min(room_bytes(view))
+    most.min(room_bytes(view)).min(disk_credit_bytes(view))
+}
+
+fn disk_credit_bytes(view: &View) -> u64 {
+    view.clock.pressure.disk_credit_bytes.unwrap_or(u64::MAX).max(LEAST_CREDIT_BYTES)
 }
 
 fn room_bytes(view: &View) -> u64 {

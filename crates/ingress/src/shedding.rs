@@ -89,6 +89,10 @@ impl Shedder {
         self.backlog.ground_lost >= LOSING_FROM && self.quiet_at.is_none()
     }
 
+    pub fn is_overloaded(&self) -> bool {
+        self.overload.is_some()
+    }
+
     /// `None` unless there is overload.
     pub fn budget(&mut self, position: &Position) -> Option<&Budget> {
         let Position { sample: Sample { at, .. }, lag, hot_shards, .. } = *position;

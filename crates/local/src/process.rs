@@ -88,47 +88,55 @@ impl Local {
     }
 
     pub(super) fn signal_named(&self, names: &[&str], signal: Signal) -> Result<usize, Error> {
-        let signalled = self.send(names, signal)?;
-        match self.first_to_outlast(names, STOP_WITHIN)? {
-            Some(name) => Err(Error::Other(format!("{name} does not stop"))),
-            None => Ok(signalled),
-        }
+        self.end(self.runs_of(names)?, signal)
     }
 
-    /// Gives the nodes a moment to stop by themselves.
+    /// Gives the nodes a moment to stop by themselves, and returns those that have not.
     pub(super) fn ask_to_stop<'a>(
         &self,
         nodes: impl Iterator<Item = &'a Node>,
-    ) -> Result<(), Error> {
-        let names: Vec<_> = nodes.map(|node| &*node.name).collect();
-        self.send(&names, Signal::TERM)?;
-        self.first_to_outlast(&names, LEAVE_WITHIN).map(drop)
+    ) -> Result<Vec<Run<'a>>, Error> {
+        let runs = self.runs_of(&Vec::from_iter(nodes.map(|node| &*node.name)))?;
+        self.outlasting(send(runs, Signal::TERM), LEAVE_WITHIN)
     }
 
-    fn send(&self, names: &[&str], signal: Signal) -> Result<usize, Error> {
-        let mut signalled = 0;
-        for name in names {
-            if let Some(pid) = self.roster.pid(name)?.and_then(|pid| Pid::from_raw(pid as i32)) {
-                signalled += usize::from(kill_process(pid, signal).is_ok());
-            }
+    /// Returns how many were still running, once none is.
+    pub(super) fn end(&self, runs: Vec<Run>, signal: Signal) -> Result<usize, Error> {
+        let signalled = send(runs, signal);
+        let count = signalled.len();
+        match self.outlasting(signalled, STOP_WITHIN)?.first() {
+            Some((name, _)) => Err(Error::Other(format!("{name} does not stop"))),
+            None => Ok(count),
         }
-        Ok(signalled)
     }
 
-    fn first_to_outlast<'a>(
+    fn runs_of<'a>(&self, names: &[&'a str]) -> Result<Vec<Run<'a>>, Error> {
+        let run = |&name| self.roster.pid(name).map(|pid| Some((name, pid?))).transpose();
+        names.iter().filter_map(run).collect()
+    }
+
+    fn outlasting<'a>(
         &self,
-        names: &[&'a str],
+        mut runs: Vec<Run<'a>>,
         limit: Duration,
-    ) -> Result<Option<&'a str>, Error> {
+    ) -> Result<Vec<Run<'a>>, Error> {
         let began = Instant::now();
-        for name in names {
-            while self.roster.is_running(name)? {
-                if began.elapsed() > limit {
-                    return Ok(Some(name));
-                }
-                thread::sleep(POLL);
-            }
+        while !runs.is_empty() && began.elapsed() <= limit {
+            thread::sleep(POLL);
+            let present = self.runs_of(&Vec::from_iter(runs.iter().map(|(name, _)| *name)))?;
+            runs.retain(|run| present.contains(run));
         }
-        Ok(None)
+        Ok(runs)
     }
+}
+
+/// A name and its process. Another command may start the name again as soon as that has ended.
+type Run<'a> = (&'a str, u32);
+
+/// Returns those that it has reached.
+fn send(mut runs: Vec<Run>, signal: Signal) -> Vec<Run> {
+    runs.retain(|(_, pid)| {
+        Pid::from_raw(*pid as i32).is_some_and(|it| kill_process(it, signal).is_ok())
+    });
+    runs
 }

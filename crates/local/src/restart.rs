@@ -1,5 +1,7 @@
 //! A rolling restart.
 
+use std::fs::File;
+
 use seine_cluster::Survey;
 use seine_net::Role;
 
@@ -24,23 +26,32 @@ impl Local {
 
     fn stop_and_start(&self, client: &mut Client, node: &Node) -> Result<(), Error> {
         let only = std::slice::from_ref(node);
-        if self.roster.is_running(&node.name)? {
-            let signal = if node.role == Role::Keeper {
-                client.survey_until(&[], |it| it.is_whole() || it.runs_without(&node.name))?;
-                self.ask_to_stop(only.iter())?;
-                Signal::KILL
-            } else {
-                let status = client.wait_until(|status| status.settled)?;
-                // The only worker node has nobody to hand over to, and replays the journal instead.
-                if status.worker_nodes.len() > 1 { Signal::TERM } else { Signal::KILL }
-            };
-            self.signal(only, signal)?;
-        }
+        // Not in its turn, since another restart may be what the others need.
+        self.await_dispensable(client, node)?;
+        let _turn = self.lock("restarts.lock", File::lock)?;
+        let has_heir = self.await_dispensable(client, node)?;
+        match node.role {
+            Role::Keeper => self.end(self.ask_to_stop(only.iter())?, Signal::KILL)?,
+            // The only worker node has nobody to hand over to, and replays the journal instead.
+            _ => self.signal(only, if has_heir { Signal::TERM } else { Signal::KILL })?,
+        };
         if node.role == Role::Worker {
             // Until then, its earlier run would be taken for the new one.
-            client.wait_until(|status| !has_joined(status, node))?;
+            client.wait_until(|status| !has_joined(status, node) || !self.has_stopped(node))?;
         }
         self.await_ready(client, &self.start_listed(only)?)
+    }
+
+    /// Returns whether it is a worker node that another can take over from.
+    fn await_dispensable(&self, client: &mut Client, node: &Node) -> Result<bool, Error> {
+        if !self.roster.is_running(&node.name)? {
+            Ok(false)
+        } else if node.role == Role::Keeper {
+            client.survey_until(&[], |it| it.is_whole() || it.runs_without(&node.name))?;
+            Ok(false)
+        } else {
+            Ok(client.wait_until(|status| status.settled)?.worker_nodes.len() > 1)
+        }
     }
 
     /// Returns those that it has started.

@@ -64,7 +64,11 @@ impl Local {
         self.lock("starts.lock", File::lock)
     }
 
-    fn lock(&self, name: &str, take: fn(&File) -> io::Result<()>) -> Result<File, Error> {
+    pub(super) fn lock(
+        &self,
+        name: &str,
+        take: fn(&File) -> io::Result<()>,
+    ) -> Result<File, Error> {
         let path = self.roster.run_file(name)?;
         let lock = files::open_lock(&path)?;
         take(&lock).at(&path)?;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use seine_cluster::status::ProblemKind;
+use seine_cluster::{GroupCount, Request, Tier};
 
 use crate::run::Run;
 use crate::scenario::{FaultLevel, Feed, Scenario, WARM_UP, keeper, pick};
@@ -198,5 +199,26 @@ fn a_cut_between_two_followers_is_named_while_it_lasts() {
     for (second, is_cut) in [(3, false), (9, true), (12, false)] {
         run.wait_until(WARM_UP + Duration::from_secs(second), |_| None).unwrap();
         assert_eq!(is_named(&run), is_cut, "at {second} s");
+    }
+}
+
+#[test]
+fn a_reshape_does_without_a_link_that_no_group_has_needed() {
+    let mut run = start(6, 3, Feed::Live);
+    let groups = Vec::from_iter(run.status().groups.iter().map(|it| members(&run, &it.name)));
+    let keepers = run.site.all(|job| matches!(job, Job::Keeper(_)));
+    let pairs = keepers.iter().flat_map(|&a| keepers.iter().map(move |&b| [a, b]));
+    let mut apart =
+        pairs.filter(|pair| !groups.iter().any(|it| pair.iter().all(|id| it.contains(id))));
+    let [one, other] = apart.find(|[a, b]| a != b).expect("two keepers share no group");
+    cut(&mut run, &[one], &[other], Duration::MAX);
+    for count in 6..10 {
+        let counts = [(Tier::Partitions, GroupCount(Some(count)))].into();
+        run.site.record.lock().requests.push_back(Request::Reshape(counts));
+        let is_done = |run: &Run| {
+            (run.status().partitions == count && run.status().reshapes.is_empty()).then_some(())
+        };
+        let deadline = run.site.world.now + Duration::from_secs(30);
+        assert!(run.wait_until(deadline, is_done).unwrap(), "{:?}", run.status().reshapes);
     }
 }

@@ -193,6 +193,47 @@ fn so_does_one_in_a_file_at_full_speed() {
     assert_costs_only_itself(flooded(ACKS, Feed::File, 0, lack_room), "a file");
 }
 
+/// Gives whether any write has found its disk full so far.
+fn resize_disks(run: &Run, bytes: u64) -> bool {
+    let keepers = run.site.all(|job| matches!(job, Job::Keeper(_)));
+    keepers.iter().for_each(|&id| run.site.hardware(id).state().size_bytes = Some(bytes));
+    keepers.iter().any(|&id| run.site.hardware(id).state().has_overflowed)
+}
+
+fn with_default_tuning(feed: Feed) -> Run {
+    flooded(SYNS, feed, 0, |scenario| {
+        (scenario.overload, scenario.memory, scenario.has_small_disks) = (None, None, true);
+        (scenario.charter.shape.tuning, scenario.fault_level) =
+            (Default::default(), FaultLevel::Storm);
+    })
+}
+
+#[test]
+fn so_does_one_that_would_fill_the_disks() {
+    [Feed::File, Feed::Paced, Feed::Live, Feed::Shedding].into_par_iter().for_each(|feed| {
+        let mut run = with_default_tuning(feed);
+        resize_disks(&run, 10 << 20);
+        run.converge().unwrap();
+        assert!(!resize_disks(&run, 10 << 20), "{feed:?} has filled a disk");
+        assert_costs_only_itself(run, &format!("{feed:?}"));
+    });
+}
+
+#[test]
+fn disks_without_a_free_byte_are_trimmed_once_they_are_given_room() {
+    let mut run = with_default_tuning(Feed::Live);
+    named_at(&mut run, 12);
+    let used = run.site.all(|job| matches!(job, Job::Keeper(_))).into_iter();
+    let used = used.map(|id| run.site.hardware(id).state().used_bytes()).max().unwrap();
+    resize_disks(&run, used);
+    named_at(&mut run, 18);
+    assert!(resize_disks(&run, used * 3));
+    run.converge().and_then(|()| run.audit()).unwrap();
+    let packets = run.status().packets;
+    assert_eq!(packets.applied_checksum, packets.accepted_checksum);
+    assert!(run.status().groups.iter().all(|group| group.leader.is_some()));
+}
+
 #[test]
 fn so_does_one_that_the_workers_have_no_time_for() {
     [Feed::Live, Feed::Shedding].into_par_iter().zip(1..3).for_each(|(feed, nth)| {

@@ -82,6 +82,8 @@ pub struct Scenario {
     pub worker_nodes: Vec<u32>,
     /// Of every node. Some limits are so low that frames are refused.
     pub memory: Option<MemoryLimit>,
+    /// They limit the state as memory does.
+    pub has_small_disks: bool,
     pub trace: Spec,
     pub sources: Vec<Source>,
     pub latency: Duration,
@@ -164,6 +166,7 @@ impl Scenario {
             worker_clock: Duration::default,
             overload: None,
             flood: None,
+            has_small_disks: false,
         }
     }
 
@@ -270,6 +273,7 @@ impl Scenario {
 
     pub fn is_short_of_memory(&self) -> bool {
         self.memory.is_some_and(|limit| limit.bytes < MemoryLimit::LEAST_BYTES)
+            || self.has_small_disks
     }
 
     /// Such a file moves packet time ahead of the clocks.

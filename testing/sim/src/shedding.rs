@@ -206,3 +206,18 @@ fn known_issue_an_overload_costs_alerts() {
     let run = overloaded_for(45, 0);
     check::alerts_are_those_of_the_wires(&run.site.scenario, &run.site.record.lock()).unwrap();
 }
+
+#[test]
+fn elections_in_control_neither_hide_the_lag_nor_keep_an_overload_from_being_refused() {
+    let mut run = overloaded(60, 0, |it| it.fault_level = FaultLevel::Storm);
+    let began = run.site.scenario.overload.as_ref().unwrap().span.start;
+    let mut most_lag_ms = 0;
+    for second in (7..56).step_by(7) {
+        run.wait_until(began + Duration::from_secs(second), |_| None).unwrap();
+        most_lag_ms = most_lag_ms.max(run.status().lag_ms);
+        let leader = run.leader_of("control");
+        run.site.world.kill(leader);
+        run.site.down_until[leader] = run.site.world.now + Duration::from_secs(1);
+    }
+    assert!(most_lag_ms > 8_000 && run.status().packets.refused > 0, "{most_lag_ms}");
+}

@@ -30,6 +30,11 @@ impl Pulse {
         true
     }
 
+    /// The first sign of starvation.
+    pub fn stutters(&self) -> bool {
+        self.late_beats > 1 || self.is_starved
+    }
+
     /// The actor has worked until now, so a late beat says nothing of the machine either way.
     pub fn excuse(&mut self, now: Duration) {
         if now >= self.due + LATE_BY {

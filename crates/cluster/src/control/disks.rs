@@ -1,13 +1,24 @@
-//! Keeps journals from filling the disks, which would leave no room for the very checkpoints
-//! that trim them.
+//! Keeps journals and state from filling the disks, which would leave no room for the very
+//! checkpoints that trim them.
 
 use std::collections::BTreeMap;
 
 use crate::message::checkpoint::MOST_LAYERS;
 use crate::message::map::{KeeperId, Map};
+use crate::message::watch::DiskSpace;
 
 /// Kept free for what is on its way when ingress is told to stop.
 const RESERVE_BYTES: u64 = 512 << 20;
+/// What no frame may take, or a quarter of a smaller disk. Votes, snapshots and images need it.
+const KEPT_BACK_BYTES: u64 = 48 << 20;
+/// The share of the rest that state may take, with floods and without. The journals need some too.
+const FLOODS_UP_TO: f64 = 0.7;
+const STATE_UP_TO: f64 = 0.8;
+/// Less state than this is not what has filled a large disk.
+const BLAMELESS_BYTES: u64 = 128 << 20;
+/// All of a keeper's groups together leave one in so many free bytes untrimmed between two snapshots.
+const FREE_PER_UNTRIMMED: u64 = 16;
+const LEAST_TRIM_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Room {
@@ -21,34 +32,83 @@ pub(super) enum Room {
 
 #[derive(Default)]
 pub(super) struct Disks {
-    free_bytes: BTreeMap<KeeperId, u64>,
+    /// Each with all that the journals had taken when it was heard.
+    heard: BTreeMap<KeeperId, (DiskSpace, u64)>,
+    /// What they have taken by now.
+    pub journal_bytes: u64,
+    pub down: Vec<KeeperId>,
+    /// What a checkpoint of every shard would take now.
+    pub next_checkpoint_bytes: u64,
+    /// The logs of the vaults and the store, and the most that those checkpoints could take.
+    pub state_bytes: u64,
 }
 
 impl Disks {
-    pub fn hear(&mut self, keeper: KeeperId, free_bytes: Option<u64>) {
-        self.free_bytes.extend(free_bytes.map(|bytes| (keeper, bytes)));
+    pub fn hear(&mut self, keeper: KeeperId, space: Option<DiskSpace>, journal_bytes: u64) {
+        self.heard.extend(space.map(|space| (keeper, (space, journal_bytes))));
     }
 
     pub fn free_bytes(&self, keeper: KeeperId) -> Option<u64> {
-        self.free_bytes.get(&keeper).copied()
+        self.heard.get(&keeper).map(|(space, _)| space.free_bytes)
     }
 
-    /// Goes by each group's majority, since one full disk is a fault like any other.
-    pub fn least_free_bytes(&self, map: &Map) -> Option<u64> {
+    /// What frames and copies may take, since trimming will not need it.
+    pub fn spare_bytes(&self, map: &Map, keeper: KeeperId) -> Option<u64> {
+        let (space, journal_bytes) = self.heard.get(&keeper)?;
+        // Frames that have come since then have left their updates too.
+        let unheard = self.journal_bytes.saturating_sub(*journal_bytes).saturating_mul(2);
+        let checkpoints = self.next_checkpoint_bytes / map.separate_vaults();
+        let needs = [kept_back_bytes(space), checkpoints, unheard];
+        Some(needs.into_iter().fold(space.free_bytes, u64::saturating_sub))
+    }
+
+    /// Goes by each group's best majority that is up, since one full disk is a fault like any other.
+    fn least(&self, map: &Map, figure: impl Fn(KeeperId) -> Option<u64>) -> Option<u64> {
         let majorities = map.groups.values().filter_map(|placement| {
-            let free = |&keeper| self.free_bytes(keeper).unwrap_or(u64::MAX);
-            let mut free: Vec<_> = placement.wanted.iter().map(free).collect();
-            free.sort_unstable();
-            free.get(free.len().saturating_sub(1) / 2).copied()
+            let up = placement.wanted.iter().filter(|keeper| !self.down.contains(keeper));
+            let mut figures = Vec::from_iter(up.map(|&it| figure(it).unwrap_or(u64::MAX)));
+            figures.sort_unstable();
+            figures.into_iter().rev().take(placement.wanted.len() / 2 + 1).min()
         });
         majorities.min()
     }
 
-    /// Whether a keeper's share of the state is more than it has free. A share within the reserve is
-    /// not what has filled a disk.
+    pub fn least_free_bytes(&self, map: &Map) -> Option<u64> {
+        self.least(map, |keeper| self.free_bytes(keeper))
+    }
+
+    pub fn least_spare_bytes(&self, map: &Map) -> u64 {
+        self.least(map, |keeper| self.spare_bytes(map, keeper)).unwrap_or(u64::MAX)
+    }
+
+    /// What state needs over what it may take. It goes by the disks' size, so that another program
+    /// which fills them for a while costs no frame.
+    pub fn state_share(&self, map: &Map) -> f64 {
+        let usable = |(space, _): &(DiskSpace, _)| space.size_bytes - kept_back_bytes(space);
+        let usable = self.least(map, |keeper| self.heard.get(&keeper).map(usable));
+        let most = usable.unwrap_or(u64::MAX).max(1) as f64 * STATE_UP_TO;
+        (self.state_bytes / map.separate_vaults()) as f64 / most
+    }
+
+    pub fn are_crowded_by_state(&self, map: &Map) -> bool {
+        self.state_share(map) > FLOODS_UP_TO / STATE_UP_TO
+    }
+
+    /// Whether the state nears that limit, or a keeper's share of it all that it has free.
     pub fn are_outgrown_by(&self, map: &Map, state_bytes: u64) -> bool {
-        let share = state_bytes / map.separate_vaults();
-        self.least_free_bytes(map).is_some_and(|free| share > free.max(RESERVE_BYTES))
+        let free = self.least_free_bytes(map).unwrap_or(u64::MAX);
+        let left = free.saturating_sub(2 * KEPT_BACK_BYTES).max(BLAMELESS_BYTES);
+        state_bytes / map.separate_vaults() > left || self.are_crowded_by_state(map)
+    }
+
+    /// A power of two, so that it seldom changes.
+    pub fn trim_after_bytes(&self, map: &Map) -> Option<u64> {
+        let replicas: usize = map.groups.values().map(|placement| placement.wanted.len()).sum();
+        let each = replicas.div_ceil(map.keepers.len().max(1)).max(1) as u64;
+        let bytes = self.least_free_bytes(map)? / FREE_PER_UNTRIMMED / each;
+        let bytes = 1 << bytes.max(LEAST_TRIM_BYTES).ilog2();
+        let tuning = &map.shape.tuning;
+        (bytes < tuning.snapshot_after_bytes.max(tuning.log_file_bytes)).then_some(bytes)
     }
 
     pub fn room(&self, map: &Map, checkpoint_bytes: u64) -> Room {
@@ -73,6 +133,10 @@ impl Disks {
     }
 }
 
+fn kept_back_bytes(space: &DiskSpace) -> u64 {
+    KEPT_BACK_BYTES.min(space.size_bytes / 4)
+}
+
 #[cfg(test)]
 mod tests {
     use seine_rules::RuleSet;
@@ -84,10 +148,10 @@ mod tests {
         let founders =
             ["a", "b", "c"].map(|name| KeeperInfo { name: name.into(), address: name.into() });
         let mut disks = Disks::default();
-        founders
-            .iter()
-            .zip(free_mib)
-            .for_each(|(keeper, mib)| disks.hear(keeper.id(), Some(mib << 20)));
+        for (keeper, mib) in founders.iter().zip(free_mib) {
+            let space = DiskSpace { free_bytes: mib << 20, size_bytes: 32 << 30 };
+            disks.hear(keeper.id(), Some(space), 0);
+        }
         let shape = Shape { replicas: 3, ..Shape::smallest() };
         let charter = Charter {
             id: 0,
@@ -113,7 +177,7 @@ mod tests {
         assert!(is_blamed([3_000, 3_000, 9_000], 3_100));
         assert!(!is_blamed([3_000, 3_000, 9_000], 2_900));
         assert!(!is_blamed([0, 9_000, 9_000], 3_100));
-        assert!(!is_blamed([0; 3], 400));
+        assert!(!is_blamed([0; 3], 100));
     }
 
     #[test]
@@ -130,6 +194,13 @@ mod tests {
         assert_eq!(room([0, 9_000, 9_000], 0), Room::Plenty);
         assert_eq!(room([0, 1_000, 9_000], 0), Room::Tight);
         assert_eq!(room([0, 500, 9_000], 0), Room::Full);
+    }
+
+    #[test]
+    fn a_keeper_that_is_down_lends_no_room() {
+        let (mut disks, map) = cluster([100, 9_000, 9_000]);
+        disks.down.push(crate::message::map::keeper_id("c"));
+        assert_eq!(disks.room(&map, 0), Room::Full);
     }
 
     #[test]

@@ -46,13 +46,14 @@ impl Following {
 /// `None` during a fault, which says nothing about the size that the cluster should have.
 fn better_count(tier: Tier, control: &Control, placer: &Placer, now: Duration) -> Option<u16> {
     let (map, layout) = (&control.map, control.map.layout(tier));
+    let keepers = || map.keepers.keys().filter(|keeper| !control.retired.contains(keeper));
     let is_whole = || {
-        map.groups.values().flat_map(Placement::holders).all(|keeper| placer.is_up(keeper, now))
+        let holders = map.groups.values().flat_map(Placement::holders);
+        holders.chain(keepers().copied()).all(|keeper| placer.is_up(keeper, now))
             && control.wait.holes.0.is_empty()
     };
     (layout.asked.is_none() && layout.step == Step::Steady && is_whole()).then_some(())?;
-    let keepers = map.keepers.keys().filter(|keeper| !control.retired.contains(keeper));
-    let keepers = keepers.filter(|keeper| placer.is_up(**keeper, now)).count() as u16;
+    let keepers = keepers().count() as u16;
     let sources = map.sources.values().zip(control.progress.values());
     let taps = sources.filter(|(info, progress)| info.live && !progress.standing.is_sealed());
     let present = layout.serving.count;

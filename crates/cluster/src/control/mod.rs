@@ -12,6 +12,7 @@ mod file_ends;
 mod following;
 mod founding;
 mod hold;
+mod lag;
 mod placement;
 mod pool;
 mod pressure;
@@ -168,6 +169,9 @@ impl StateMachine for Control {
             Command::Request(Request::SetRules(rules) | Request::AmendRules { rules, .. }) => {
                 self.check_size_of(rules)
             }
+            Command::Request(Request::Reshape(counts)) => {
+                counts.iter().try_for_each(|(tier, it)| self.check_fit(*tier, it.0.unwrap_or(0)))
+            }
             Command::Request(Request::Register { sources, .. }) => {
                 sources.iter().try_for_each(|claim| self.check_spares_taps(claim))
             }
@@ -241,7 +245,7 @@ impl StateMachine for Control {
                         unheard,
                         lost,
                         memory,
-                        disk_free_bytes,
+                        disk,
                         builds,
                         time,
                     } => {
@@ -252,7 +256,7 @@ impl StateMachine for Control {
                         leader.placer.hear_cuts(keeper.id(), unheard, now);
                         let earliest = leader.watchers.prompted_at(keeper.id(), caller, watch.seen);
                         leader.clock.hear(keeper.id(), time, earliest, now);
-                        leader.gauge.disks.hear(keeper.id(), disk_free_bytes);
+                        leader.gauge.disks.hear(keeper.id(), disk, sources::journal_bytes(self));
                         leader.gauge.hear_keeper(keeper.id(), memory);
                         leader.builds.hear(keeper.id(), builds, now);
                     }
@@ -331,6 +335,11 @@ impl StateMachine for Control {
             }
             return Duration::MAX;
         }
+        leader.sources.steps.inherit(
+            &context.view.clock,
+            self.activities.saved.until,
+            context.now.uptime,
+        );
         let time = leader.clock.read(self, &leader.sources.taps, context);
         leader.wall = time.map_or(context.now.wall, |time| time.wall);
         let present = time.map_or(self.horizon, |time| time.taps);
@@ -375,7 +384,7 @@ impl StateMachine for Control {
         );
         let present = time.map_or(context.now.wall, |time| time.taps);
         let due = sources
-            .plan(self, gauge.disk_room, (present, *wall), context)
+            .plan(self, (gauge.disk_room, gauge.disk_spare_bytes), (present, *wall), context)
             .min(status_at)
             .min(review_at);
         let due =

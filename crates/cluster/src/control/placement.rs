@@ -205,9 +205,30 @@ impl Placer {
                 }
             }
         }
+        // A new group needs all of its founders, so it gets no leader that would tell of a cut.
+        for (&group, new) in
+            control.map.groups.iter().filter(|(it, _)| !control.map.relies_on(**it))
+        {
+            let is_cut_off = |id: &&KeeperId| {
+                let mut cuts = self.cuts.get(id).into_iter().flatten();
+                cuts.any(|(other, since)| {
+                    now - *since >= DOWN_AFTER
+                        && new.founders.contains(other)
+                        && !self.unreached.contains_key(other)
+                })
+            };
+            if !self.health.contains_key(&group)
+                && let Some(&id) =
+                    new.founders.iter().filter(is_cut_off).max_by_key(|id| self.cuts[id].len())
+            {
+                self.unreached.insert(id, (group, now));
+            }
+        }
         let kept_for = ms(control.map.shape.tuning.replace_keeper_after_ms).max(DOWN_AFTER);
         let is_cut = |id: &KeeperId| self.cuts.get(id).is_some_and(|cuts| !cuts.is_empty());
-        self.unreached.retain(|id, (_, at)| now - *at < kept_for || is_cut(id));
+        self.unreached.retain(|id, (by, at)| {
+            now - *at < kept_for && control.map.groups.contains_key(by) || is_cut(id)
+        });
     }
 
     fn next_move(&self, control: &Control, disks: &Disks, context: &Context) -> Option<Command> {

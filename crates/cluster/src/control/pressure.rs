@@ -8,15 +8,16 @@ use seine_capture::Refusal;
 use seine_incidents::Incidents;
 
 use super::disks::{Disks, Room};
-use super::placement::Placer;
+use super::placement::{DOWN_AFTER, Placer};
 use super::scheduler::Scheduler;
 use super::scout::Spare;
-use super::sources::SourceTracker;
+use super::sources::{SourceTracker, journal_bytes};
 use super::{Control, total};
 use crate::message::control::Saved;
 use crate::message::map::{GroupId, KeeperId, Pressure, ShardId};
 use crate::message::memory::MemoryLimit;
 use crate::message::status::Memory;
+use crate::message::store::Tally;
 use crate::message::tuning::ms;
 
 const READ_EVERY: Duration = ms(50);
@@ -30,6 +31,9 @@ const LACKS: [Refusal; 2] = [Refusal::NoMemory, Refusal::Overload];
 const FLOODS_UP_TO: f64 = 0.8;
 /// What a byte of updates takes while it waits for the slowest shard, with its place and spare room.
 const WAITING_PER_UPDATE_BYTE: u64 = 8;
+/// What a byte of journal can come to on a disk, with its updates, images and checkpoints.
+const DISK_PER_JOURNAL_BYTE: u64 = 16;
+const LOG_PER_STATE_BYTE: u64 = 2;
 /// A hot shard has this many times the packets of the median one.
 const HOT: u32 = 16;
 const MAX_HOT_SHARDS: usize = 16;
@@ -43,11 +47,15 @@ pub(super) struct PressureGauge {
     pub fullest: Option<Memory>,
     pub disks: Disks,
     pub disk_room: Room,
+    pub disk_spare_bytes: u64,
+    /// The state over what the disks can hold of it.
+    pub disk_share: f64,
     pub spare: Spare,
     keeper_state_bytes: BTreeMap<KeeperId, u64>,
     keeper_limits: BTreeMap<KeeperId, MemoryLimit>,
     /// Refused frames, and when their count last grew.
     refused: BTreeMap<Refusal, (u64, Option<Duration>)>,
+    first_read_at: Option<Duration>,
     read_at: Option<Duration>,
 }
 
@@ -97,7 +105,8 @@ impl PressureGauge {
         let spare_bytes = room_below(FLOODS_UP_TO, &fills);
         let fills = fills.into_iter().map(|(memory, _)| memory);
         self.fullest = fills.max_by(|a, b| a.share().total_cmp(&b.share()));
-        self.disk_room = self.disks.room(&control.map, sources.checkpoint_bytes());
+        self.read_disks(control, sources, placer, now);
+        let is_disk_short = self.disk_room == Room::Full;
         let applied_per_s = total(scheduler.packets_per_s.values().map(|&rate| rate.into()));
         let (tally, nodes) =
             (sources.latest_saved(control).tally, control.pool.nodes.len().max(1) as u64);
@@ -107,12 +116,13 @@ impl PressureGauge {
         self.pressure = Pressure {
             lag: self.pressure.lag,
             saturated: scheduler.heard.values().any(|heard| heard.beat.busy >= SATURATED),
+            has_straggler: scheduler.has_straggler(control),
             quiet_frames_per_s: applied_per_s / (open * QUIET),
             hot_shards: hot_shards(control, scheduler),
             has_open_tap,
             is_paced: has_open_tap
                 || control.progress.keys().any(|&it| sources.schedule(it, now).is_some()),
-            memory_share: self.fullest.as_ref().map_or(0.0, Memory::share),
+            memory_share: self.fullest.as_ref().map_or(0.0, Memory::share).max(self.disk_share),
             room_bytes_per_source,
             spare_bytes,
             blamed_from_bytes: if open > 1 { state_bytes / open } else { 0 },
@@ -120,8 +130,11 @@ impl PressureGauge {
             // Half stays free for the checkpoints that will trim it.
             disk_bytes_per_source: (self.disks.least_free_bytes(&control.map))
                 .map(|free| free / 2 / open),
-            // With no checkpoints under way there is nothing to wait for.
-            disks_are_full: self.disk_room == Room::Full && control.trim < sources.checkpoint_from,
+            disk_credit_bytes: is_disk_short
+                .then_some(self.disk_spare_bytes / DISK_PER_JOURNAL_BYTE / open),
+            disks_are_full: is_disk_short
+                && (self.disk_spare_bytes == 0 || control.trim < sources.checkpoint_from),
+            trim_after_bytes: self.disks.trim_after_bytes(&control.map),
             lacks_room_for_layers: !self
                 .disks
                 .afford_layers(&control.map, sources.checkpoint_bytes()),
@@ -130,6 +143,41 @@ impl PressureGauge {
         let [worker_bytes, store_bytes] = rooms.map(|room| room.unwrap_or(u64::MAX));
         let (has_disk, has_time) = (self.disk_room == Room::Plenty, !self.pressure.saturated);
         self.spare = Spare { worker_bytes, store_bytes, has_disk, has_time };
+    }
+
+    fn read_disks(
+        &mut self,
+        control: &Control,
+        sources: &SourceTracker,
+        placer: &Placer,
+        now: Duration,
+    ) {
+        let (map, stored) = (&control.map, sources.checkpoint_bytes());
+        let has_heard_all = now - *self.first_read_at.get_or_insert(now) >= DOWN_AFTER;
+        let is_down = |keeper: &KeeperId| has_heard_all && !placer.is_up(*keeper, now);
+        self.disks.down = map.keepers.keys().copied().filter(is_down).collect();
+        self.disks.journal_bytes = journal_bytes(control);
+        let Tally { worker_bytes, store_bytes, .. } = sources.latest_saved(control).tally;
+        // A checkpoint has up to half of its shard's bytes, or all if a flood's are packed.
+        self.disks.next_checkpoint_bytes = stored.clamp(worker_bytes / 2, worker_bytes);
+        let logs = placer.health.iter().filter(|(group, _)| match group {
+            GroupId::Partition(number) => map.partitions().serving.numbers().contains(number),
+            _ => matches!(group, GroupId::Vault(_) | GroupId::Central),
+        });
+        // Logs are long in following state that has expired.
+        let log_bytes = total(logs.map(|(_, it)| it.replica.disk_bytes))
+            .min(total([worker_bytes, store_bytes]).saturating_mul(LOG_PER_STATE_BYTE));
+        self.disks.state_bytes = total([log_bytes, worker_bytes]);
+        self.disk_spare_bytes = self.disks.least_spare_bytes(map);
+        let is_spent = self.disk_spare_bytes == 0;
+        // Only expiry makes room then, and only refusals let time go on.
+        let is_stuck = is_spent && self.disks.are_crowded_by_state(map);
+        self.disk_share = if is_stuck { Pressure::ALL_PAY } else { self.disks.state_share(map) };
+        self.disk_room = if is_spent { Room::Full } else { self.disks.room(map, stored) };
+    }
+
+    pub fn most_replicas(&self, keeper: KeeperId) -> usize {
+        self.keeper_limits.get(&keeper).map_or(usize::MAX, |limit| limit.most_replicas())
     }
 
     /// How much more rule state it can hold for a while.

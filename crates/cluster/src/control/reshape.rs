@@ -14,6 +14,19 @@ use crate::message::status::{Reshape, ReshapeStep};
 use crate::message::wire::WireError;
 
 impl Control {
+    /// Only for new requests, since an earlier release may have logged a larger one.
+    pub(super) fn check_fit(&self, tier: Tier, count: u16) -> Result<(), Rejection> {
+        let keepers = self.map.keepers.keys().filter(|it| !self.retired.contains(it)).count();
+        // Beyond its tier's range it gets another refusal.
+        let grows =
+            (self.map.layout(tier).serving.count + 1..=tier.most(&self.map.shape)).contains(&count);
+        if grows {
+            tier.check_fit(count, self.map.shape.replicas, keepers).map_err(Rejection)
+        } else {
+            Ok(())
+        }
+    }
+
     pub(super) fn ask_for(&mut self, counts: BTreeMap<Tier, GroupCount>) -> Result<(), Rejection> {
         for (tier, count) in counts.iter().filter_map(|(tier, count)| Some((*tier, count.0?))) {
             let (layout, most) = (self.map.layout(tier), tier.most(&self.map.shape));
@@ -176,10 +189,13 @@ impl Leader {
             holds: (0, placements().filter(|it| it.wanted.contains(&keeper)).count()),
             leads: (0, placements().filter(|it| it.wanted[0] == keeper).count()),
             room_bytes: self.gauge.keeper_room_bytes(keeper),
+            // The other half is for the traffic.
+            disk_bytes: self.gauge.disks.spare_bytes(map, keeper).unwrap_or(u64::MAX) / 2,
         }));
         let has_heard_all = loads.len() + control.retired.len() >= map.keepers.len()
             || now - context.since >= DOWN_AFTER;
-        if loads.len() < central.len() || !has_heard_all {
+        if loads.len() < central.len() || !has_heard_all || control.check_fit(tier, count).is_err()
+        {
             return Err(ReshapeStep::NeedsKeepers);
         } else if loads.len() == central.len() {
             // As at the founding, the stages of a path then share a leader.
@@ -191,6 +207,10 @@ impl Leader {
             Tier::Partitions => total(self.sources.latest_saved(control).partition_bytes.clone()),
         };
         let bytes = state_bytes / u64::from(count);
+        let health = |group| self.placer.health.get(&group).ok_or(ReshapeStep::NeedsKeepers);
+        let logs =
+            map.layout(tier).serving.groups(tier).map(|it| Ok(health(it)?.replica.disk_bytes));
+        let copy_bytes = total(logs.collect::<Result<Vec<_>, _>>()?) / u64::from(count);
         let choose = |_| {
             loads.sort_by_key(|load| (load.is_cut, load.room_bytes < bytes, load.leads));
             let (leader, others) = loads.split_first_mut().ok_or(ReshapeStep::NeedsKeepers)?;
@@ -199,7 +219,15 @@ impl Leader {
             leader.leads.0 += 1;
             others.sort_by_key(|load| (load.is_cut, load.holds));
             let members = &mut loads[..central.len()];
-            members.iter_mut().for_each(|load| load.holds.0 += 1);
+            for load in members.iter_mut() {
+                load.holds.0 += 1;
+                let grows = count > map.layout(tier).serving.count;
+                if grows && load.holds.0 + load.holds.1 > self.gauge.most_replicas(load.keeper) {
+                    return Err(ReshapeStep::NeedsMemory);
+                }
+                load.disk_bytes =
+                    load.disk_bytes.checked_sub(copy_bytes).ok_or(ReshapeStep::NeedsDisk)?;
+            }
             Ok(members.iter().map(|load| load.keeper).collect())
         };
         (0..count).map(choose).collect()
@@ -213,6 +241,7 @@ struct Load {
     holds: (usize, usize),
     leads: (usize, usize),
     room_bytes: u64,
+    disk_bytes: u64,
 }
 
 /// The groups that know how far a reshape is. Cells are whole where they arrive, and a journal knows

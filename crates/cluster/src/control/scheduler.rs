@@ -150,6 +150,13 @@ impl Scheduler {
         assignments
     }
 
+    pub fn has_straggler(&self, control: &Control) -> bool {
+        let working = control.pool.nodes.iter().filter(|(_, node)| node.workers > 0);
+        let mut beats = working.filter_map(|(id, _)| Some(&self.heard.get(id)?.beat));
+        beats.clone().any(|it| it.stutters)
+            && beats.any(|it| !it.stutters && it.busy < SATURATED / 2.0)
+    }
+
     pub fn moving_shards(&self) -> usize {
         self.planned.len() + self.leaving.len()
     }
@@ -241,6 +248,7 @@ impl Scheduler {
             if !moves.is_empty() && control.horizon > 0 {
                 self.shards_moved_at = Some(now);
             }
+            tracing::debug!(nodes = nodes.len(), moves = moves.len(), "the pool changes");
             let nodes = (nodes != pool.nodes).then_some(nodes);
             context.propose(&Command::Pool(Change { nodes, moves }));
             (self.is_committing, self.plan_at) = (true, now);

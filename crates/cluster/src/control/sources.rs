@@ -1,12 +1,13 @@
 //! The leader's watch on time: it moves the horizon, calls for checkpoints and trims journals.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seine_model::Time;
 
 use super::disks::Room;
 use super::hold::Hold;
+use super::lag::Lag;
 use super::state::merged_time;
 use super::taps::{Ingresses, Taps};
 use super::{Control, total};
@@ -27,8 +28,6 @@ const UNATTENDED_AFTER: Duration = ms(timing::INGRESS_SILENT);
 /// Journal bytes between two checkpoints of a shard, for each byte that all checkpoints have.
 const JOURNAL_PER_CHECKPOINT: u64 = 3;
 const SOONER_WHEN_TIGHT: u64 = 8;
-/// Steps of the horizon whose time is remembered until their alerts are saved.
-const TIMED_STEPS: usize = 4_096;
 
 #[derive(Default)]
 pub(super) struct SourceTracker {
@@ -46,8 +45,7 @@ pub(super) struct SourceTracker {
     vaults: BTreeMap<u16, (Time, u64)>,
     stepped_at: Duration,
     news_since: Option<Duration>,
-    /// Horizons that are not yet saved, and when they were reached.
-    steps: VecDeque<(Time, Duration)>,
+    pub steps: Lag,
     pub checkpoint_from: Time,
     /// The journals' bytes when that was set.
     called_at_bytes: u64,
@@ -110,14 +108,14 @@ impl SourceTracker {
         self.has_heard_saved = true;
         let until = saved.until;
         if until >= self.saved.until && saved.tally.packets >= self.saved.tally.packets {
-            self.steps.retain(|(horizon, _)| *horizon > until);
+            self.steps.save(until);
             self.saved = saved;
         }
     }
 
     /// How long the oldest unsaved step of the horizon has waited.
     pub fn lag(&self, now: Duration) -> Duration {
-        self.steps.front().map_or(Duration::ZERO, |(_, at)| now - *at)
+        self.steps.at(now)
     }
 
     pub fn checkpoint_bytes(&self) -> u64 {
@@ -221,17 +219,14 @@ impl SourceTracker {
     pub fn plan(
         &mut self,
         control: &Control,
-        disk_room: Room,
+        (disk_room, spare_bytes): (Room, u64),
         (present, wall): (Time, Time),
         context: &mut Context,
     ) -> Duration {
         let now = context.now.uptime;
-        let timed = self.steps.back().map_or(self.saved.until, |(horizon, _)| *horizon);
-        if timed < control.horizon && self.steps.len() < TIMED_STEPS {
-            self.steps.push_back((control.horizon, now));
-        }
+        self.steps.reach(control.horizon, self.saved.until, now);
         (self.disk_room, self.led_since) = (disk_room, context.since);
-        self.call_for_checkpoints(control);
+        self.call_for_checkpoints(control, spare_bytes);
 
         let all_vaults = self.vaults.len() == usize::from(control.map.shape.vaults);
         let oldest = self.vaults.values().map(|(oldest, _)| *oldest).min().filter(|_| all_vaults);
@@ -313,10 +308,10 @@ impl SourceTracker {
     }
 
     /// With full disks, the shards do not wait for their turns.
-    fn call_for_checkpoints(&mut self, control: &Control) {
+    fn call_for_checkpoints(&mut self, control: &Control, spare_bytes: u64) {
         let grown = journal_bytes(control).saturating_sub(self.called_at_bytes);
         if self.disk_room == Room::Full
-            && grown >= self.checkpoint_after_bytes(control)
+            && grown >= self.checkpoint_after_bytes(control).min(spare_bytes)
             && (self.checkpoint_from..control.horizon).contains(&control.trim)
         {
             (self.checkpoint_from, self.called_at_bytes) =

@@ -202,8 +202,11 @@ impl<M: StateMachine> Open<M> {
     }
 
     fn compact(&mut self, env: &ReplicaEnv) -> Result<(), Rejection> {
+        let tuning = &env.view.map.shape.tuning;
+        let most_bytes = env.view.clock.pressure.trim_after_bytes.unwrap_or(u64::MAX);
+        self.replica.set_segment_bytes(tuning.log_file_bytes.min(most_bytes));
         // A snapshot must cost less than the log that it replaces.
-        let least_bytes = env.view.map.shape.tuning.snapshot_after_bytes.max(1);
+        let least_bytes = tuning.snapshot_after_bytes.min(most_bytes).max(1);
         // They wait in memory until the log can be trimmed, so large ones make for fewer trims.
         let has_room = || {
             self.snapshots.iter().map(|(_, it)| it.len() as u64).sum::<u64>()

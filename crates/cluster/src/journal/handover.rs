@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::Journal;
-use crate::group::state_machine::{Context, LeaderTag, Notifier, Rejection};
+use crate::group::state_machine::{Context, LeaderTag, Notifier, Rejection, StateMachine};
 use crate::message::control::Note;
 use crate::message::journal::Command;
 use crate::message::layout::{Generation, Layout, Readiness, Step};
@@ -43,6 +43,12 @@ impl Handover {
                 None
             }
             Step::Copying(next) if is_own(serving) => self.send_ledgers(journal, next, context),
+            // Trimming needs no copy, and leaves less to send.
+            _ if context.view.clock.pressure.disks_are_full
+                && journal.oldest_needed().is_some() =>
+            {
+                None
+            }
             Step::Retiring(former) if is_own(former) && journal.is_closed => {
                 self.send_batches(journal, serving, context).unwrap_or_else(|Rejection(why)| {
                     tracing::error!(why, "a batch cannot be sent to its next journal");

@@ -38,7 +38,7 @@ use crate::message::memory::MemoryLimit;
 use crate::message::status::Builds;
 use crate::message::stored;
 use crate::message::survey::Inspection;
-use crate::message::watch::Watcher;
+use crate::message::watch::{DiskSpace, Watcher};
 use crate::message::wire::{self, Introduction, Kind, Message, Path, Port, Response, Verb};
 use crate::store::{Central, Partition};
 
@@ -64,8 +64,7 @@ pub trait KeeperHost: Send {
     /// from its data, so that it does not found the cluster again when that is lost.
     fn load_later_keepers(&mut self) -> Vec<KeeperInfo>;
     fn save_later_keepers(&mut self, keepers: &[KeeperInfo]);
-    /// The room left on the disk, if that is known.
-    fn free_bytes(&mut self) -> Option<u64>;
+    fn disk_space(&mut self) -> Option<DiskSpace>;
     /// This keeper's build, and the peers whose connections it refuses for theirs.
     fn builds(&mut self) -> Builds {
         Builds::default()
@@ -414,11 +413,13 @@ impl Actor for Keeper {
             // Provisional alerts are withdrawn as a repair goes on, and when it has ended.
             let saved = if clock.holes.0.is_empty() { clock.saved.min(1) } else { clock.saved };
             let wait = (clock.scout.map(|it| it.id), clock.holes.clone(), saved);
-            (clock.trim, clock.unheard.clone(), wait)
+            let room = (clock.pressure.disks_are_full, clock.pressure.trim_after_bytes);
+            (clock.trim, clock.unheard.clone(), wait, room, clock.pressure.is_out_of_disk())
         };
         let orders_before = self.control.view.as_ref().map(orders);
         let time_before = self.control.view.as_ref().and_then(|view| view.clock.time);
         let horizon_before = self.control.view.as_ref().map(|view| view.clock.horizon);
+        let lag_before = self.control.view.as_ref().map(|view| view.clock.pressure.lag);
         if let Some(((), answer)) = self.calls.poll_answer() {
             self.gossip.control_answered();
             self.addresses.control_answered();
@@ -454,6 +455,8 @@ impl Actor for Keeper {
         let has_orders = is_new || has_moves || orders_before != Some(orders(&view));
         for &group in &self.hosted {
             let has_news = match group {
+                // Whichever member leads next goes on from it.
+                GroupId::Control => Some(view.clock.pressure.lag) != lag_before,
                 GroupId::Journal(_) => view.clock.time != time_before,
                 GroupId::Partition(_) => {
                     Some(view.clock.horizon) != horizon_before && view.map.is_reshaping()
@@ -487,7 +490,7 @@ impl Actor for Keeper {
                 unheard: self.fellows.unheard(now.uptime),
                 lost: self.gossip.doubt.lost.iter().copied().collect(),
                 memory,
-                disk_free_bytes: self.host.free_bytes(),
+                disk: self.host.disk_space(),
                 builds: self.host.builds(),
                 time,
             };

@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::message::map::{GroupId, KeeperId, Map, Shape, SourceId};
 use crate::message::store::CELLS;
 
+/// Replicas of one tier.
+const MOST_ON_A_KEEPER: usize = 256;
+
 const MOST_GROUPS: u16 = 1_024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,6 +33,14 @@ impl Tier {
             Self::Journals => GroupId::Journal(number),
             Self::Partitions => GroupId::Partition(number),
         }
+    }
+
+    /// Each replica has files, timers and heartbeats of its own, and more would starve the others'.
+    pub fn check_fit(self, count: u16, replicas: u8, keepers: usize) -> Result<(), String> {
+        let most = MOST_ON_A_KEEPER * keepers.max(replicas.into()) / usize::from(replicas.max(1));
+        let refusal =
+            || format!("{keepers} keepers can hold {most} {self}; for more, add keepers first");
+        (usize::from(count) <= most).then_some(()).ok_or_else(refusal)
     }
 
     /// Cells move whole, and a partition needs one.

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 const PROCESS_BYTES: u64 = 32 << 20;
 /// What a keeper has on its way while it rebuilds another, whatever its size.
 const RECOVERY_BYTES: u64 = 144 << 20;
+/// An idle one, with its buffers and its queue.
+const REPLICA_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemoryLimit {
@@ -41,6 +43,10 @@ impl MemoryLimit {
     fn keeper_share(self, incident_bytes: u64, parts: u64, of: u64) -> u64 {
         let spendable = self.spendable(1);
         (spendable.saturating_sub(RECOVERY_BYTES + incident_bytes) / of * parts).max(spendable / 4)
+    }
+
+    pub(crate) fn most_replicas(self) -> usize {
+        (self.spendable(1) / 2 / REPLICA_BYTES).max(32) as usize
     }
 
     pub(crate) fn keeper_cache_bytes(self) -> u64 {

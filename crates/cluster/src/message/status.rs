@@ -194,6 +194,7 @@ pub struct Reshape {
 pub enum ReshapeStep {
     NeedsKeepers,
     NeedsMemory,
+    NeedsDisk,
     Founding,
     Copying,
     Retiring,
@@ -204,8 +205,9 @@ impl fmt::Display for Reshape {
         let step = match self.step {
             ReshapeStep::NeedsKeepers => "waiting for as many sound keepers as there are replicas",
             ReshapeStep::NeedsMemory => {
-                "waiting for keepers with memory for a second copy of the rule state"
+                "waiting for keepers with memory for the new groups beside the old"
             }
+            ReshapeStep::NeedsDisk => "waiting for room for a second copy on the keepers' disks",
             ReshapeStep::Founding => "starting the new groups",
             ReshapeStep::Copying => "copying to the new groups",
             ReshapeStep::Retiring => "retiring the old groups",

@@ -29,6 +29,12 @@ pub(crate) struct Watch {
     pub seen: u64,
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DiskSpace {
+    pub free_bytes: u64,
+    pub size_bytes: u64,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Watcher {
     Keeper {
@@ -40,7 +46,7 @@ pub enum Watcher {
         /// Those that it waited for, until an operator presumed them lost.
         lost: Vec<KeeperId>,
         memory: Option<MemoryLimit>,
-        disk_free_bytes: Option<u64>,
+        disk: Option<DiskSpace>,
         builds: Builds,
         /// Its clock, less any jump that has not lasted.
         time: Time,
@@ -84,6 +90,7 @@ pub struct Heartbeat {
     pub busy: f32,
     /// Its machine gives it too few turns, so no shard is to blame.
     pub is_starved: bool,
+    pub stutters: bool,
     pub state_bytes: u64,
     pub memory: Option<MemoryLimit>,
     /// The error that makes it start again from the checkpoints, time after time.

@@ -188,7 +188,7 @@ fn a_new_leader_applies_each_update_once_from_a_log_that_stays_short() {
             loop {
                 let engine = store.engine.as_mut().unwrap();
                 engine.release(engine.applied());
-                match upload::next_piece(&mut upload, &store.catalog, engine) {
+                match upload::next_piece(&mut upload, &store.catalog, engine, &Default::default()) {
                     Some(piece) => _ = append(&mut store, &mut log, piece),
                     None if engine.has_image_to_make() => _ = catch_up(&mut store, &log),
                     None => break,

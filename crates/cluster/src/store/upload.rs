@@ -5,6 +5,7 @@ use bytes::Bytes;
 use super::catalog::Catalog;
 use super::cell::Tier;
 use super::engine::Engine;
+use crate::message::map::Pressure;
 use crate::message::store::{Command, ImageHead, ImagePiece};
 use crate::message::wire::pack_to_vec;
 
@@ -32,8 +33,9 @@ pub(super) fn next_piece<T: Tier>(
     upload: &mut Option<Upload>,
     catalog: &Catalog,
     engine: &mut Engine<T>,
+    pressure: &Pressure,
 ) -> Option<Bytes> {
-    if !catalog.may_log_an_image() {
+    if !catalog.may_log_an_image(pressure) {
         return None;
     }
     if upload.is_none() {

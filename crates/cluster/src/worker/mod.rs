@@ -272,6 +272,7 @@ impl WorkerNode {
             committed: time.min(Some(self.exact.reports.committed_until())),
             busy: self.crew.meter.busy,
             is_starved: self.crew.meter.pulse.is_starved,
+            stutters: self.crew.meter.pulse.stutters(),
             fault: self
                 .fault
                 .lasting()

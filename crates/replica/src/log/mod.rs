@@ -161,6 +161,10 @@ impl LogStore {
         &mut *self.disk
     }
 
+    pub fn set_segment_bytes(&mut self, bytes: u64) {
+        self.wal.segment_bytes = bytes;
+    }
+
     pub fn metadata(&self) -> &LogMetadata {
         &self.metadata
     }

@@ -23,7 +23,7 @@ const DEAD_FRACTION: u64 = 32;
 #[derive(Default)]
 pub struct Wal {
     segments: Vec<Segment>,
-    segment_bytes: u64,
+    pub segment_bytes: u64,
     last_number: u64,
     /// The end of the log on disk, and the state that was written last.
     pub last: Position,

@@ -18,7 +18,8 @@ impl Blank {
     }
 
     pub fn answer(&mut self, from: MemberId, message: &Bytes) -> Option<Vec<Bytes>> {
-        let asked = Message::decode(message).filter(|it| matches!(it.body, Body::RejoinRequest(_)))?;
+        let asked =
+            Message::decode(message).filter(|it| matches!(it.body, Body::RejoinRequest(_)))?;
         self.0.observe(from, &asked.header);
         // No receiver takes a membership of index 0.
         let group_state =

@@ -238,6 +238,11 @@ impl Replica {
         Ok(if entry.is_membership { Bytes::new() } else { entry.data })
     }
 
+    /// Takes the place of [`Config::segment_bytes`], if it is less.
+    pub fn set_segment_bytes(&mut self, bytes: u64) {
+        self.consensus.store_mut().set_segment_bytes(bytes.min(self.config.segment_bytes));
+    }
+
     /// How much `read` has had to fetch from the disk so far.
     pub fn reread_bytes(&self) -> u64 {
         self.consensus.store().reread_bytes

@@ -85,7 +85,7 @@ fn a_member_with_a_full_disk_stays_to_answer_one_that_has_rebooted() {
 fn a_majority_goes_on_once_a_full_disk_has_room_again() {
     for full in [1, 2] {
         let mut group = running(3);
-        group.stop(3, ms(25_000));
+        group.stop(3, ms(15_000));
         let disk = group.member(full).disk.clone();
         disk.set_limit(Some(disk.used_bytes()));
         group.propose(1, 100);

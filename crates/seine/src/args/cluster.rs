@@ -133,6 +133,9 @@ impl ShapeArgs {
             forebears: saved.map(|it| it.forebears.clone()).unwrap_or_default(),
             follows: self.follows(),
         };
+        for (tier, count) in Tier::ALL.into_iter().zip([shape.journals, shape.partitions]) {
+            tier.check_fit(count, replicas, keepers.into()).map_err(usage)?;
+        }
         Ok(Charter { id: random(), shape, founders, rules, workers })
     }
 

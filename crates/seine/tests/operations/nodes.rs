@@ -27,6 +27,16 @@ fn a_rolling_restart_refuses_nothing() {
 }
 
 #[test]
+fn restarts_at_once_all_end() {
+    let lab = Lab::up(Dir::new(), "--shards 16");
+    for node in ["worker-1", "keeper-1"] {
+        for restart in [(); 4].map(|()| lab.spawn(&format!("restart {node}"))) {
+            finish(restart).exits(0);
+        }
+    }
+}
+
+#[test]
 fn a_log_that_cannot_be_written_stops_nothing() {
     let lab = Lab::up(Dir::new(), "--shards 16");
     let mut command = lab.command("node --dir cluster/access/worker --name logless");

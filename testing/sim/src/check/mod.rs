@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use seine_cluster::status::Status;
 use seine_detect::{Detector, Options, Receipt, Reference, ScheduledRules, Summary};
-use seine_model::Alert;
+use seine_model::{Alert, Time};
 
 use self::account::{Account, Input};
 use crate::scenario::{FaultLevel, Scenario};
@@ -227,10 +227,23 @@ fn alerts_equal_the_references(record: &Record, expected: Vec<Alert>) -> Result<
         .holds(saved.is_empty() && unread == 0, || format!("extra: {:?}", saved.values().next()))
 }
 
+/// Time stands once the traffic is over and its taps have ended, until one is started again.
+fn due_at(time: Time, scenario: &Scenario, record: &Record) -> Time {
+    let taps = record.sources.iter().map(|source| &source.tap);
+    let ended = taps.filter(|tap| tap.gaps_after_traffic > 0).flat_map(|tap| {
+        let pauses = tap.pauses.iter().filter(|(from, to)| *from < time && Some(time) < *to);
+        pauses.filter_map(|(from, _)| tap.starts.iter().copied().filter(|start| start > from).min())
+    });
+    let restart = ended.min().filter(|_| time > scenario.wall(scenario.traffic_end()));
+    restart.unwrap_or(time).max(time)
+}
+
 /// From when an alert's timestamp was due at ingress to when a reader first had it.
 pub fn slowest_alert(scenario: &Scenario, record: &Record) -> Duration {
     let delays = record.alerts.values().map(|(saved, read_at)| {
-        let due = Duration::from_nanos(saved.alert.time.saturating_sub(scenario.epoch()));
+        let due = Duration::from_nanos(
+            due_at(saved.alert.time, scenario, record).saturating_sub(scenario.epoch()),
+        );
         read_at.saturating_sub(due)
     });
     delays.max().unwrap_or_default()

@@ -180,6 +180,29 @@ fn cells_are_not_copied_to_keepers_that_have_no_room_for_them() {
 }
 
 #[test]
+fn journals_are_not_copied_to_disks_that_have_no_room_for_them() {
+    let mut run = three_taps(20, |it| it.fault_level = FaultLevel::Storm);
+    for id in run.site.running(|job| matches!(job, Job::Worker(_))) {
+        run.site.world.processes[id].paused_until = FAULT_AT + Duration::from_secs(12);
+    }
+    after(&mut run, 8.0);
+    let journal = run.status().groups.into_iter().find(|it| it.name == "journal-0").unwrap();
+    let leave = |run: &Run, room_bytes| {
+        for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
+            run.site.hardware(id).state().room_bytes = room_bytes;
+        }
+    };
+    leave(&run, Some((48 << 20) + journal.disk_bytes));
+    after(&mut run, 9.0);
+    reshape(&mut run, [2, 2]);
+    after(&mut run, 11.0);
+    assert_eq!(steps(&run), [ReshapeStep::NeedsDisk]);
+    leave(&run, None);
+    await_counts(&mut run, [2, 2]);
+    assert_ends_exact(run, None);
+}
+
+#[test]
 fn tiers_follow_new_keepers_unless_they_were_given_numbers() {
     [(&Tier::ALL[..], [3, 4]), (&[Tier::Journals], [3, 2])].into_par_iter().for_each(|case| {
         let mut run = three_taps(80, |it| {
@@ -195,4 +218,32 @@ fn tiers_follow_new_keepers_unless_they_were_given_numbers() {
         await_counts(&mut run, case.1);
         assert_ends_exact(run, None);
     });
+}
+
+#[test]
+fn tiers_do_not_follow_a_keeper_that_is_only_down() {
+    let mut run = three_taps(90, |it| {
+        (it.charter.shape.follows, it.spare_keepers) = ([Tier::Partitions].into(), 1);
+        (it.charter.shape.partitions, it.charter.shape.tuning.replace_keeper_after_ms) = (1, 3_000);
+    });
+    let spare = run.site.the(Job::Keeper(3));
+    run.site.down_until[spare] = FAULT_AT;
+    after(&mut run, 31.0);
+    await_counts(&mut run, [1, 3]);
+    kill(&mut run, Job::Keeper(3), Duration::MAX);
+    after(&mut run, 88.0);
+    assert_has(&run, [1, 3]);
+}
+
+#[test]
+fn more_journals_than_the_keepers_can_hold_are_never_founded() {
+    assert!(Tier::Journals.check_fit(1_024, 3, 3).is_err());
+    assert!(Tier::Journals.check_fit(1_024, 3, 12).is_ok());
+    let mut run =
+        three_taps(9, |it| it.memory = Some(MemoryLimit { bytes: 128 << 20, shared: false }));
+    reshape(&mut run, [200, 2]);
+    after(&mut run, 3.0);
+    assert_eq!(steps(&run), [ReshapeStep::NeedsMemory]);
+    reshape(&mut run, [8, 2]);
+    await_counts(&mut run, [8, 2]);
 }

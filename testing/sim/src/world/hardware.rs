@@ -8,7 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
-use seine_cluster::{Actor, Background, DiskOpener, GroupId, Input, KeeperHost, KeeperInfo};
+use seine_cluster::{
+    Actor, Background, DiskOpener, DiskSpace, GroupId, Input, KeeperHost, KeeperInfo,
+};
 use seine_encryption::Keyring;
 use seine_replica::{Disk, MemoryDisk, Part, Position};
 
@@ -69,6 +71,9 @@ pub struct State {
     pub full_until: Duration,
     /// What a disk that is not full says is free, if there is a limit.
     pub room_bytes: Option<u64>,
+    /// What all of its groups may hold together, and whether a write has ever passed that.
+    pub size_bytes: Option<u64>,
+    pub has_overflowed: bool,
     /// How long it takes to run a job in the background.
     pub job_time: Duration,
     /// Each with the time at which it is done.
@@ -78,6 +83,15 @@ pub struct State {
 }
 
 impl State {
+    pub fn used_bytes(&self) -> u64 {
+        self.storage.disks.values().map(MemoryDisk::used_bytes).sum()
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        let left = self.size_bytes.map(|size| size.saturating_sub(self.used_bytes()));
+        if self.now < self.full_until { Some(FULL_ROOM_BYTES) } else { left }
+    }
+
     pub fn has_blown(&self) -> bool {
         self.fuse == Some(0)
     }
@@ -141,10 +155,10 @@ impl KeeperHost for Hardware {
         state.requests.push(HostRequest::Remove(group));
     }
 
-    fn free_bytes(&mut self) -> Option<u64> {
+    fn disk_space(&mut self) -> Option<DiskSpace> {
         let state = self.state();
-        let room = state.room_bytes.unwrap_or(u64::MAX);
-        Some(if state.now < state.full_until { FULL_ROOM_BYTES } else { room })
+        let free_bytes = state.free_bytes().or(state.room_bytes).unwrap_or(u64::MAX);
+        Some(DiskSpace { free_bytes, size_bytes: state.size_bytes.unwrap_or(u64::MAX) })
     }
 
     fn load_later_keepers(&mut self) -> Vec<KeeperInfo> {
@@ -189,10 +203,9 @@ impl Disk for Folder {
     }
 
     fn append(&mut self, name: &str, parts: &[&dyn Part]) -> io::Result<()> {
-        let state = self.hardware.operate()?;
-        let full = state.now < state.full_until;
-        self.files.set_limit(full.then(|| self.files.used_bytes() + FULL_ROOM_BYTES));
-        self.files.append(name, parts)
+        let mut state = self.hardware.operate()?;
+        self.files.set_limit(state.free_bytes().map(|free| self.files.used_bytes() + free));
+        self.files.append(name, parts).inspect_err(|_| state.has_overflowed = true)
     }
 
     fn truncate(&mut self, name: &str, len: u64) -> io::Result<()> {

@@ -75,7 +75,12 @@ pub(super) fn find(status: &Status, leader: &Leader, now: Duration, problems: &m
         }
     }
     if leader.gauge.disk_room != Room::Plenty {
-        let text = "the keepers' disks are nearly full, which slows ingress";
+        let text = match leader.gauge.disk_spare_bytes {
+            0 => {
+                "the keepers' disks have no room for more frames, so ingress waits: make room on them"
+            }
+            _ => "the keepers' disks are nearly full, which slows ingress",
+        };
         problems.push(Kind::DisksTight.of_cluster(text));
     }
 }

@@ -132,7 +132,11 @@ fn floods(status: &Status) -> impl Iterator<Item = Problem> {
 }
 
 fn refusals(status: &Status, control: &Control, leader: &Leader) -> Option<Problem> {
-    if leader.gauge.pressure.is_memory_full() {
+    if leader.gauge.disk_share > 1.0 {
+        let text = "the keepers' disks cannot hold more state: address pairs are refused, so their \
+                    attacks are missed until state expires; give the keepers larger disks";
+        return Some(Kind::MemoryFull.of("the keepers' disks", text));
+    } else if leader.gauge.pressure.is_memory_full() {
         let Memory { node, state_bytes, state_limit_bytes } = status.memory.as_ref()?;
         let (used, limit) = (state_bytes >> 20, state_limit_bytes >> 20);
         let greedy = greedy_rule(control, leader).map_or(String::new(), |(rule, bytes)| {

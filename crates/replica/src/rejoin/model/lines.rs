@@ -88,7 +88,8 @@ impl Model for Lines {
 
     fn properties(&self) -> Vec<Property<Self>> {
         let goes_on = Property::always(GOES_ON, |model: &Self, state: &State| {
-            let has_stayed = matches!(state.memos, [Some((run, _)), None] if Run::first(0).vouches_for(run));
+            let has_stayed =
+                matches!(state.memos, [Some((run, _)), None] if Run::first(0).vouches_for(run));
             !has_stayed || state.noted.iter().all(|it| (model.vouches)(*it, state.last_settled))
         });
         vec![Property::always(SAFE, |_, state: &State| !state.is_unsafe), goes_on]
