@@ -40,4 +40,6 @@ The tap of the later fragments holds those of all other links, and a busy tunnel
 Linux gives a datagram up after 64 other fragments from its sender, which takes a count for each sender. Here a new datagram ends those with the next 256 IDs that have waited for 0.1 s.
 Plain datagrams are left alone, since an attacker picks their IDs and could end his own.
 
+Both guesses [hid attacks on sound taps](bugs/split-tunnel-guesses-hide-whole-packets.md), and were narrowed.
+
 **Still lost:** the bytes of the later fragments, a packet whose inner headers reach into them, the packets of that first 0.1 s, and split packets where a balancer sprays fragments at random.

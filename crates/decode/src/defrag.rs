@@ -45,6 +45,11 @@ impl Key {
         let proto = if packet.src.is_v4() { packet.proto } else { 0 };
         Self { id: fragment.id, src: packet.src, dst: packet.dst, zone: packet.zone, proto }
     }
+
+    /// What all datagrams between its two ends share.
+    pub fn direction(self) -> Self {
+        Self { id: 0, ..self }
+    }
 }
 
 /// A run of a datagram's bytes, of which a snap length may have cut off the last.
@@ -110,8 +115,10 @@ impl Datagram {
     }
 
     /// Whether the bytes so far show a tunnel.
-    pub fn is_tunnel(&self) -> bool {
-        self.packet() == Err(Undecoded::SplitTunnel)
+    pub fn is_tunnel(&self, zones: Zones) -> bool {
+        let mut depth = 0;
+        _ = self.ip_packet().and_then(|outer| tunnel::innermost(outer, zones, &mut depth));
+        depth > 0
     }
 
     pub fn key(&self) -> Key {
@@ -260,6 +267,10 @@ impl Defragmenter {
 
     pub fn get(&self, key: &Key) -> Option<&Datagram> {
         self.datagrams.get(key)
+    }
+
+    pub fn holds_any_of(&self, direction: Key) -> bool {
+        self.datagrams.range(direction..=Key { id: u32::MAX, ..direction }).next().is_some()
     }
 
     /// The datagrams that [`Self::push`] has held since before `time`, and whose IDs a sender that

@@ -1,5 +1,6 @@
 //! The per-source stage that the reference and ingress share.
 
+mod leftovers;
 mod saved;
 mod split_tunnels;
 mod tunnel_fragments;

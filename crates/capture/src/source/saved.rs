@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::Source;
+use super::leftovers::Leftovers;
 use super::split_tunnels::SplitTunnels;
 use crate::{ResumeError, Zones};
 
@@ -19,6 +20,7 @@ const SSH_MARK: u8 = 2;
 const SPLIT_TUNNEL: u8 = 3;
 /// Also since then. The source's ingress keeps this entry.
 pub const DOUBTED_FRAME_KEY: u8 = 4;
+const ROUND: u8 = 5;
 
 type Change = (Vec<u8>, Option<Vec<u8>>);
 
@@ -75,6 +77,8 @@ impl Source {
             .extend(self.fragments.changed.take(DATAGRAM, |key| self.fragments.datagrams.get(key)));
         let SplitTunnels { waits, changed } = &mut self.fragments.split;
         changes.extend(changed.take(SPLIT_TUNNEL, |direction| waits.get(direction)));
+        let Leftovers { rounds, changed } = &mut self.fragments.leftovers;
+        changes.extend(changed.take(ROUND, |direction| rounds.get(direction)));
         changes.extend(self.obsolete_keys.drain(..).map(|key| (key, None)));
         changes
     }
@@ -99,6 +103,10 @@ impl Source {
                     waits.insert(postcard::from_bytes(direction)?, postcard::from_bytes(value)?);
                 }
                 Some((&DOUBTED_FRAME_KEY, _)) => {}
+                Some((&ROUND, direction)) => {
+                    let rounds = &mut source.fragments.leftovers.rounds;
+                    rounds.insert(postcard::from_bytes(direction)?, postcard::from_bytes(value)?);
+                }
                 Some((&SSH_MARK, _)) => source.obsolete_keys.push(key.clone()),
                 _ => return Err(ResumeError::Damaged),
             }
@@ -106,6 +114,7 @@ impl Source {
         source.saved_clock = Some(source.clock);
         source.fragments.changed = Changed::tracking();
         source.fragments.split.changed = Changed::tracking();
+        source.fragments.leftovers.changed = Changed::tracking();
         Ok(source)
     }
 }

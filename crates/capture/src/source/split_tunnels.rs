@@ -36,7 +36,7 @@ impl SplitTunnels {
     pub fn take_first(&mut self, fragment: &Packet) -> bool {
         let (direction, now) = (direction_of(fragment), fragment.stamp.time);
         match self.waits.get_mut(&direction) {
-            Some(wait) if wait.has_several => return now.saturating_sub(wait.since) >= PATIENCE,
+            Some(wait) if wait.has_several => return self.is_split(fragment),
             Some(wait) => {
                 wait.has_several = true;
                 self.changed.note(direction, true);
@@ -48,6 +48,11 @@ impl SplitTunnels {
             }
         }
         false
+    }
+
+    pub fn is_split(&self, fragment: &Packet) -> bool {
+        let has_waited = |wait: &Wait| fragment.stamp.time.saturating_sub(wait.since) >= PATIENCE;
+        self.waits.get(&direction_of(fragment)).is_some_and(|it| it.has_several && has_waited(it))
     }
 
     pub fn take_later(&mut self, fragment: &Packet) {

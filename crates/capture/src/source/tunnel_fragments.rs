@@ -3,12 +3,14 @@
 //! Only a datagram's start shows whether it is a tunnel, and a plain datagram's fragments may
 //! come over different taps. So a fragment is both held and passed on, until a tunnel shows.
 //! Where the rest passes another tap, a first fragment is opened alone, as if a snap length had cut it.
+//! That is a guess, so it is still held, and the whole packet follows if the rest does come.
 
 use std::collections::BTreeMap;
 
 use seine_decode::{Datagram, Defragmenter, Key, tunnel};
 use seine_model::{Packet, Time};
 
+use super::leftovers::Leftovers;
 use super::saved::Changed;
 use super::split_tunnels::{PATIENCE, SplitTunnels};
 use crate::{Counts, Undecoded, Zones};
@@ -24,6 +26,7 @@ pub struct TunnelFragments {
     pub changed: Changed<Key>,
     pub has_met_tunnel: bool,
     pub split: SplitTunnels,
+    pub leftovers: Leftovers,
     /// What the last packet from a reassembled tunnel borrows.
     payload: Vec<u8>,
 }
@@ -42,22 +45,32 @@ impl TunnelFragments {
         let mut is_reassembled = false;
         while let Some(fragment) = packet.fragment.filter(|_| tunnel::is_possible(&packet)) {
             let key = Key::of(&packet, fragment);
-            self.make_room(stamp.time, counts);
+            self.make_room(stamp.time, zones, counts);
             let is_held = self.datagrams.get(&key).is_some();
             self.changed.note(key, is_held);
+            let overtaken_before = self.leftovers.count(key, stamp.time, &self.datagrams);
             if !is_held {
-                self.free_next_ids(key, stamp.time, counts);
+                let before = overtaken_before.min(stamp.time.saturating_sub(PATIENCE));
+                self.free_next_ids(key, before, zones, counts);
             }
             let payload = if is_reassembled { &self.payload } else { packet.payload };
             let is_first = fragment.offset_bytes == 0;
             if !is_first {
                 self.split.take_later(&packet);
+            } else if self.split.is_split(&packet)
+                && self.datagrams.get(&key).is_some_and(|it| it.is_tunnel(zones))
+            {
+                // Its ID has come round.
+                self.datagrams.remove(&key);
+                counts.incomplete_tunnel_datagrams += 1;
             }
-            let datagram = match self.datagrams.push(&Packet { payload, ..packet }) {
-                Some(whole) if whole.is_tunnel() => Some(whole),
-                None if self.datagrams.get(&key).is_some_and(Datagram::is_tunnel) => {
+            let whole = self.datagrams.push(&Packet { payload, ..packet });
+            self.leftovers.release(key, &self.datagrams);
+            let datagram = match whole {
+                Some(whole) if whole.is_tunnel(zones) => Some(whole),
+                None if self.datagrams.get(&key).is_some_and(|it| it.is_tunnel(zones)) => {
                     let is_alone = is_first && self.split.take_first(&packet);
-                    is_alone.then(|| self.take_start(&key, depth, zones, counts)).flatten()
+                    is_alone.then(|| self.start_of(&key, depth, zones)).flatten()
                 }
                 _ => break,
             };
@@ -72,65 +85,60 @@ impl TunnelFragments {
         Ok(Some(if is_reassembled { Packet { payload: &self.payload, ..packet } } else { packet }))
     }
 
-    /// Stops waiting for the rest of a datagram, if its start shows the inner headers.
-    fn take_start(
-        &mut self,
-        key: &Key,
-        mut depth: u8,
-        zones: Zones,
-        counts: &mut Counts,
-    ) -> Option<Datagram> {
-        tunnel::innermost(self.datagrams.get(key)?.ip_packet().ok()?, zones, &mut depth).ok()?;
-        counts.incomplete_tunnel_datagrams += 1;
-        self.datagrams.remove(key)
+    /// What has come of a datagram, if that shows the inner headers.
+    fn start_of(&self, key: &Key, mut depth: u8, zones: Zones) -> Option<Datagram> {
+        let start = self.datagrams.get(key)?;
+        tunnel::innermost(start.ip_packet().ok()?, zones, &mut depth).ok()?;
+        Some(start.clone())
     }
 
     /// A busy tunnel goes through all IDs in seconds, and a leftover would join the wrong datagram.
-    fn free_next_ids(&mut self, key: Key, now: Time, counts: &mut Counts) {
-        for stale in self.datagrams.soon_reused(key, now.saturating_sub(PATIENCE)) {
+    fn free_next_ids(&mut self, key: Key, before: Time, zones: Zones, counts: &mut Counts) {
+        for stale in self.datagrams.soon_reused(key, before) {
             if let Some(datagram) = self.datagrams.remove(&stale) {
-                self.give_up(&datagram, counts);
+                self.give_up(&datagram, zones, counts);
             }
         }
     }
 
-    fn make_room(&mut self, now: Time, counts: &mut Counts) {
+    fn make_room(&mut self, now: Time, zones: Zones, counts: &mut Counts) {
         while self.datagrams.next_expiry().is_some_and(|due| due <= now)
             && let Some(oldest) = self.datagrams.remove_oldest()
         {
-            self.give_up(&oldest, counts);
+            self.give_up(&oldest, zones, counts);
         }
         if self.datagrams.memory_bytes() > MAX_HELD_BYTES {
-            for key in crowding(&self.datagrams) {
+            for key in crowding(&self.datagrams, zones) {
                 if self.datagrams.memory_bytes() > MAX_HELD_BYTES - FREED_BYTES
                     && let Some(datagram) = self.datagrams.remove(&key)
                 {
-                    self.give_up(&datagram, counts);
+                    self.give_up(&datagram, zones, counts);
                 }
             }
         }
     }
 
-    fn give_up(&mut self, datagram: &Datagram, counts: &mut Counts) {
-        if let Some(start) = datagram.ip_packet().ok().filter(|_| datagram.is_tunnel()) {
+    fn give_up(&mut self, datagram: &Datagram, zones: Zones, counts: &mut Counts) {
+        if let Some(start) = datagram.ip_packet().ok().filter(|_| datagram.is_tunnel(zones)) {
             counts.incomplete_tunnel_datagrams += 1;
             self.split.forget_if_single(&start);
         }
         self.changed.note(datagram.key(), true);
+        self.leftovers.release(datagram.key(), &self.datagrams);
     }
 }
 
 /// The datagrams that take the room, oldest first, so that a flood pushes out its own. They are of
 /// the heaviest kind (tunnel, plain or not yet known), and one sender's if that has most of the kind.
-fn crowding(datagrams: &Defragmenter) -> Vec<Key> {
+fn crowding(datagrams: &Defragmenter, zones: Zones) -> Vec<Key> {
     let all = Vec::from_iter(datagrams.oldest_first());
-    let kind = heaviest(&all, |datagram| (datagram.has_start(), datagram.is_tunnel()));
+    let kind = heaviest(&all, |datagram| (datagram.has_start(), datagram.is_tunnel(zones)));
     let sender = heaviest(&kind, Datagram::sender);
     let crowd = if bytes(&sender) > bytes(&kind) / 2 { sender } else { kind };
     crowd.into_iter().map(Datagram::key).collect()
 }
 
-fn heaviest<'a, G: Ord>(all: &[&'a Datagram], group: fn(&Datagram) -> G) -> Vec<&'a Datagram> {
+fn heaviest<'a, G: Ord>(all: &[&'a Datagram], group: impl Fn(&Datagram) -> G) -> Vec<&'a Datagram> {
     let mut groups = BTreeMap::<G, Vec<_>>::new();
     all.iter().for_each(|&datagram| groups.entry(group(datagram)).or_default().push(datagram));
     groups.into_values().max_by_key(|members| bytes(members)).unwrap_or_default()

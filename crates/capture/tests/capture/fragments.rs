@@ -142,8 +142,44 @@ fn a_tap_that_gets_only_first_fragments_opens_them_until_it_gets_another() {
         let time = Time::from(id) * 20 * SECOND;
         let parts = [0, tap].into_iter().zip(halves(id));
         let read = Vec::from_iter(parts.filter_map(|(tap, ip)| taps.send(tap, time, &ip)));
-        assert_eq!(read, Vec::from_iter((bytes > 0).then(|| Ok((53, data()[..bytes].to_vec())))));
+        // A rest that comes after all gives the whole packet too.
+        let whole = (tap == 0 && bytes < 256).then_some(256);
+        let lengths = (bytes > 0).then_some(bytes).into_iter().chain(whole);
+        assert_eq!(read, Vec::from_iter(lengths.map(|len| Ok((53, data()[..len].to_vec())))));
     }
+}
+
+#[test]
+fn a_first_fragment_that_was_opened_alone_does_not_stand_for_the_next_with_its_id() {
+    let mut source = Source::default();
+    (0..2).for_each(|id| _ = accept(&mut source, 0, &halves(id)[0]));
+    for lap in 1..4 {
+        let parts = fragments(&vxlan(1, &ipv4(99, &[lap; 256])), 7, 200);
+        let packet = accept(&mut source, Time::from(lap) * SECOND, &parts[0]).unwrap();
+        assert_eq!(packet.payload[0], lap);
+    }
+}
+
+#[test]
+fn a_lower_id_does_not_end_a_datagram_that_its_receiver_still_awaits() {
+    let mut taps = Taps::default();
+    assert_eq!(taps.send(0, 0, &halves(100)[0]), None);
+    for id in 70..100 {
+        let read = halves(id).into_iter().filter_map(|ip| taps.send(0, SECOND, &ip));
+        assert_eq!(Vec::from_iter(read), [Ok((53, data()))]);
+    }
+    assert_eq!(taps.send(0, 2 * SECOND, &halves(100)[1]), Some(Ok((53, data()))));
+}
+
+#[test]
+fn fragments_to_a_given_mirror_port_are_opened() {
+    let zones = seine_capture::Zones::None.with(None, Some(9999));
+    let mut source = Source::resume(zones, &Default::default()).unwrap();
+    let mirrored = join![[0, 0, 1, 1, 0, 0, 0, 7], ipv4(17, &udp(999, 53, &data()))];
+    let parts = fragments(&ipv4(17, &udp(5, 9999, &mirrored)), 1, 200);
+    assert_eq!(accept(&mut source, 0, &parts[0]), None);
+    let packet = accept(&mut source, 0, &parts[1]).unwrap();
+    assert_eq!((packet.dst_port, packet.payload), (53, &data()[..]));
 }
 
 #[test]

@@ -84,6 +84,7 @@ fn an_alert_is_found_by_whatever_it_names_as_a_person_types_it() {
         ("pairs", "10.0.0.12 2001:db8:5::7"),
         ("users", r"CORP\x5calice m\xc3\xbcller J\xf6rg HQ\x5cxaddy bob@mail.example 1001"),
         ("names", "a.b.Tunnel.test"),
+        ("last_user", r"ann\xe3\x80\x80lee\x09may"),
         ("count", "25"),
         ("summary", "tried 25 servers"),
     ];
@@ -96,7 +97,11 @@ fn an_alert_is_found_by_whatever_it_names_as_a_person_types_it() {
         CORP\alice corp\ALICE alice CORP\x5calice müller MÜLLER m\xc3\xbcller jörg HQ\xaddy
         bob bob@mail.example @mail.example 1001
         a.b.tunnel.test tunnel.test TUNNEL.test. *.tunnel.test .test";
-    for word in named.split_whitespace().chain(["203.0.113.7 23", " alice  10.0.0.0/8 "]) {
+    for word in named.split_whitespace().chain([
+        "203.0.113.7 23",
+        " alice  10.0.0.0/8 ",
+        "ann\u{3000}lee\tmay",
+    ]) {
         assert_eq!(found(word), 2_048, "{word}");
     }
     let others = r"10.0.0.1 10.0.0.120 10.0.0.0/29 100.64.12.0 100.64.7.0/24 2001:db8:5::70 12 2

@@ -19,6 +19,9 @@ impl Connection {
         packet: &Packet,
         reading: &mut Reading,
     ) -> bool {
+        if self.stream(true).waits_at_cut() {
+            self.pass_cuts(reading);
+        }
         let close = match self.may_be_taken(reading.config.readers(), from_client, packet) {
             false => Close::Ignored,
             true if packet.flags & tcp::RST != 0 => Close::Reset,

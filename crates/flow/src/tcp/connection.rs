@@ -213,6 +213,10 @@ impl Connection {
         }
         if from_client {
             self.drop_early_data(packet, reading.config.readers());
+        } else if self.stream(true).waits_at_cut()
+            && known_ack(packet).is_none_or(|ack| self.stream(true).ahead(ack) > 0)
+        {
+            self.pass_cuts(reading);
         }
         self.admit(from_client, packet, reading).then_some(())?;
         self.half_mut(from_client).is_silent = false;
@@ -253,7 +257,13 @@ impl Connection {
                 self.held.push(Held { header, reason, captured: bytes.into() });
                 Some(if is_brief { Wait::brief } else { Wait::long }(header.seq, limits))
             }
-            None => self.read((&header, false), bytes, reading).map(|seq| Wait::long(seq, limits)),
+            None => self.read((&header, false), bytes, reading).map(|seq| {
+                (if self.stream(header.from_client).waits_at_cut() {
+                    Wait::brief
+                } else {
+                    Wait::long
+                })(seq, limits)
+            }),
         };
         for segment in outdone {
             if self.held.has_room(segment.header.len, limits.hole_bytes) {

@@ -8,7 +8,7 @@ use seine_protocols::Readers;
 
 use super::connection::{Connection, Reading};
 use super::queue::{Held, Reason};
-use super::reassembly::Stream;
+use super::reassembly::{Cuts, Stream};
 use super::segment::{Header, NEAR_BYTES, distance};
 
 impl Connection {
@@ -106,15 +106,29 @@ impl Connection {
             true => self.audience.conversation.as_thinned(readers, header.from_client, bytes),
             false => bytes.into(),
         };
+        // No reply waits for a cut.
+        let may_wait =
+            header.from_client && !was_held && self.held.iter().all(|it| it.header.from_client);
+        let cuts = if may_wait { Cuts::Wait } else { Cuts::AreGaps };
         let waiting = {
             let (stream, mut reader) = self.reassembly(header.from_client, reading);
-            stream.segment(header.seq, header.payload(bytes), hole_bytes, &mut reader)
+            stream.segment(header.seq, header.payload(bytes), (hole_bytes, cuts), &mut reader)
         };
+        if self.stream(true).waits_at_cut() && !self.is_followed(readers, true) {
+            self.pass_cuts(reading);
+        }
         reading.context.now = now;
         if is_late {
             self.audience.conversation.drop_commands();
         }
         waiting
+    }
+
+    /// Stops waiting for a longer copy of the client's cut segments.
+    #[cold]
+    pub(super) fn pass_cuts(&mut self, reading: &mut Reading) {
+        let (stream, mut reader) = self.reassembly(true, reading);
+        stream.pass_cuts(&mut reader);
     }
 
     /// Whether the client's next segment may have had its reply, which did not wait for it.

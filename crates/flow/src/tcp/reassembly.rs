@@ -43,6 +43,11 @@ impl<'a> Payload<'a> {
         Self { captured, len, starts_segment: true, urgent }
     }
 
+    #[inline]
+    fn is_cut(self) -> bool {
+        self.captured.len() < self.len as usize
+    }
+
     fn slice(self, start: u32, end: u32) -> Self {
         let clamp = |at: u32| (at as usize).min(self.captured.len());
         Self {
@@ -77,7 +82,26 @@ struct Piece {
     urgent: Option<u32>,
 }
 
-/// The bytes behind holes. Pieces never overlap, and keep the bounds of their segments.
+impl Piece {
+    fn of(Payload { captured, len, starts_segment, urgent }: Payload) -> Self {
+        Self { captured: captured.into(), len, starts_segment, urgent }
+    }
+
+    fn payload(&self) -> Payload<'_> {
+        let &Self { ref captured, len, starts_segment, urgent } = self;
+        Payload { captured, len, starts_segment, urgent }
+    }
+}
+
+/// What becomes of the bytes that a snap length cut off.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cuts {
+    AreGaps,
+    /// The stream stops at them, since a longer copy may come.
+    Wait,
+}
+
+/// The bytes behind holes and cuts. Pieces never overlap, and keep the bounds of their segments.
 #[derive(Default, Serialize, Deserialize)]
 struct Waiting {
     /// By distance from where the stream stood when the first of them came.
@@ -88,6 +112,18 @@ struct Waiting {
 }
 
 impl Waiting {
+    /// Gives the pieces that were cut what this copy has more of them.
+    fn lengthen(&mut self, start: u64, copy: &[u8]) {
+        let before_end = self.pieces.range_mut(..start + copy.len() as u64).rev();
+        for (&at, piece) in before_end.take_while(|(at, it)| **at + u64::from(it.len) > start) {
+            let cut_at = (at + piece.captured.len() as u64).checked_sub(start);
+            let end = copy.len().min((at + u64::from(piece.len) - start) as usize);
+            if let Some(more @ [_, ..]) = cut_at.and_then(|from| copy.get(from as usize..end)) {
+                piece.captured = [&piece.captured, more].concat().into();
+            }
+        }
+    }
+
     /// Keeps the bytes that have no copy yet, and gives where the last of those starts.
     fn keep(&mut self, start: u64, payload: Payload) -> Option<u64> {
         let end = start + u64::from(payload.len);
@@ -100,11 +136,9 @@ impl Waiting {
             at = resume;
         }
         for &(at, stop) in &holes {
-            let Payload { captured, len, starts_segment, urgent } =
-                payload.slice((at - start) as u32, (stop - start) as u32);
-            self.pieces
-                .insert(at, Piece { captured: captured.into(), len, starts_segment, urgent });
-            self.bytes += u64::from(len);
+            let new = payload.slice((at - start) as u32, (stop - start) as u32);
+            self.pieces.insert(at, Piece::of(new));
+            self.bytes += u64::from(new.len);
         }
         holes.last().map(|hole| hole.0)
     }
@@ -166,7 +200,7 @@ impl Stream {
         &mut self,
         seq: u32,
         payload: Payload,
-        hole_bytes: u32,
+        (hole_bytes, cuts): (u32, Cuts),
         reader: &mut impl FnMut(Read),
     ) -> Option<u32> {
         let ahead = self.ahead(seq);
@@ -174,8 +208,8 @@ impl Stream {
             return None;
         }
         let unread = payload.slice((-ahead).max(0) as u32, payload.len);
-        if ahead > 0 || self.has_hole() {
-            return self.wait(ahead.max(0) as u64, unread, hole_bytes, reader);
+        if ahead > 0 || self.has_hole() || unread.is_cut() && cuts == Cuts::Wait {
+            return self.wait(ahead.max(0) as u64, unread, (hole_bytes, cuts), reader);
         }
         unread.read(reader);
         self.next_seq = self.next_seq.wrapping_add(unread.len);
@@ -187,14 +221,26 @@ impl Stream {
         &mut self,
         ahead: u64,
         payload: Payload,
-        hole_bytes: u32,
+        (hole_bytes, cuts): (u32, Cuts),
         reader: &mut impl FnMut(Read),
     ) -> Option<u32> {
         let waiting = self.waiting.get_or_insert_default();
-        let last_new = waiting.keep(waiting.passed + ahead, payload)?;
-        let seq = self.next_seq.wrapping_add((last_new - waiting.passed) as u32);
-        self.read_while(|waiting| waiting.bytes >= hole_bytes.into(), reader);
-        self.waiting.as_ref().is_some_and(|waiting| last_new > waiting.passed).then_some(seq)
+        waiting.lengthen(waiting.passed + ahead, payload.captured);
+        let last_new = waiting.keep(waiting.passed + ahead, payload);
+        let first_seq = self.next_seq.wrapping_sub(waiting.passed as u32);
+        self.read_while(|waiting| waiting.bytes >= hole_bytes.into(), cuts, reader);
+        let passed = self.waiting.as_ref()?.passed;
+        last_new.filter(|&at| at > passed).map(|at| first_seq.wrapping_add(at as u32))
+    }
+
+    #[inline]
+    pub fn waits_at_cut(&self) -> bool {
+        self.waiting.as_ref().is_some_and(|waiting| waiting.pieces.contains_key(&waiting.passed))
+    }
+
+    /// Reads up to the first hole, and turns the cuts before it into gaps.
+    pub fn pass_cuts(&mut self, reader: &mut impl FnMut(Read)) {
+        self.read_while(|_| false, Cuts::AreGaps, reader);
     }
 
     /// Turns the holes before `seq` into gaps, if bytes still wait there.
@@ -203,7 +249,7 @@ impl Stream {
         let at = waiting.passed + u64::from(seq.wrapping_sub(self.next_seq));
         let last = waiting.pieces.range(..=at).next_back();
         if let Some((&at, _)) = last.filter(|(start, piece)| at < *start + u64::from(piece.len)) {
-            self.read_while(|waiting| waiting.passed < at, reader);
+            self.read_while(|waiting| waiting.passed < at, Cuts::AreGaps, reader);
         }
     }
 
@@ -212,7 +258,11 @@ impl Stream {
     pub fn read_before(&mut self, seq: u32, reader: &mut impl FnMut(Read)) -> u64 {
         let passed = self.waiting.as_ref().map_or(0, |waiting| waiting.passed);
         let to = passed + self.ahead(seq).max(0) as u64;
-        self.read_while(|waiting| waiting.pieces.range(..=to).next().is_some(), reader);
+        self.read_while(
+            |waiting| waiting.pieces.range(..=to).next().is_some(),
+            Cuts::AreGaps,
+            reader,
+        );
         to
     }
 
@@ -225,8 +275,13 @@ impl Stream {
         }
     }
 
-    /// Reads waiting pieces up to the first hole that `skips` does not allow.
-    fn read_while(&mut self, skips: impl Fn(&Waiting) -> bool, reader: &mut impl FnMut(Read)) {
+    /// Reads waiting pieces up to the first hole, or cut that waits, that `skips` does not allow.
+    fn read_while(
+        &mut self,
+        skips: impl Fn(&Waiting) -> bool,
+        cuts: Cuts,
+        reader: &mut impl FnMut(Read),
+    ) {
         let Some(waiting) = &mut self.waiting else { return };
         while let Some((&at, piece)) = waiting.pieces.first_key_value() {
             let hole = (at - waiting.passed) as u32;
@@ -236,12 +291,25 @@ impl Stream {
                 }
                 reader(Read::Hole { seq: self.next_seq, len: hole });
             }
-            let &Piece { ref captured, len, starts_segment, urgent } = piece;
-            Payload { captured, len, starts_segment, urgent }.read(reader);
-            self.next_seq = self.next_seq.wrapping_add(hole).wrapping_add(piece.len);
-            waiting.passed = at + u64::from(piece.len);
-            waiting.bytes -= u64::from(piece.len);
+            let payload = piece.payload();
+            let stops = payload.is_cut()
+                && cuts == Cuts::Wait
+                && !(payload.captured.is_empty() && skips(waiting));
+            let len = if stops { payload.captured.len() as u32 } else { payload.len };
+            if len > 0 {
+                payload.slice(0, len).read(reader);
+            }
+            let cut = stops.then(|| Piece::of(payload.slice(len, payload.len)));
+            self.next_seq = self.next_seq.wrapping_add(hole).wrapping_add(len);
+            waiting.passed = at + u64::from(len);
+            waiting.bytes -= u64::from(len);
             waiting.pieces.pop_first();
+            if let Some(cut) = cut {
+                waiting.pieces.insert(waiting.passed, cut);
+            }
+            if len == 0 {
+                return;
+            }
         }
         self.waiting = None;
     }

@@ -20,6 +20,20 @@ struct Stream {
     doubted: bool,
     /// By distance from `next`: each waiting byte, unless it was cut off, and when it came.
     waiting: BTreeMap<u32, (Option<u8>, Stamp)>,
+    /// When the holes and cuts before a waiting byte are given up, by its sequence number.
+    deadlines: BTreeMap<u32, Moment>,
+}
+
+impl Stream {
+    fn waits_at_cut(&self) -> bool {
+        self.waiting.contains_key(&0)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Passes {
+    Nothing,
+    Cuts,
 }
 
 #[derive(Default)]
@@ -108,9 +122,7 @@ impl<'a> Model<'a> {
             timers.push((flow.end, Timer::Forget, index));
             timers.extend(flow.pending.map(|(moment, _)| (moment, Timer::Decide, index)));
             for (up, stream) in [false, true].into_iter().zip(&flow.streams) {
-                let first = stream.waiting.values().map(|byte| byte.1).min();
-                timers
-                    .extend(first.map(|at| (after(at, self.limits.hole), Timer::Hole(up), index)));
+                timers.extend(stream.deadlines.values().map(|&at| (at, Timer::Hole(up), index)));
             }
         }
         timers.into_iter().min()
@@ -120,7 +132,7 @@ impl<'a> Model<'a> {
         while let Some((moment, timer, index)) = self.next_timer().filter(|t| t.0.time < until) {
             let flow = &mut self.flows[index];
             match (timer, flow.pending) {
-                (Timer::Hole(up), _) => self.read(index, up, true, moment),
+                (Timer::Hole(up), _) => self.read(index, up, Passes::Cuts, moment),
                 (Timer::Decide, Some((_, forward))) => {
                     flow.pending = None;
                     let kind = match flow.ends.proto {
@@ -208,6 +220,15 @@ impl<'a> Model<'a> {
         if control.is_some() && !reset && flow.ends.server_port == 21 {
             self.segment(index, up, packet);
         }
+        if control.is_some() && flags & (FIN | RST) != 0 {
+            self.pass_cuts(index, now);
+        }
+    }
+
+    fn pass_cuts(&mut self, index: usize, now: Moment) {
+        if self.flows[index].streams[1].waits_at_cut() {
+            self.read(index, true, Passes::Cuts, now);
+        }
     }
 
     fn segment(&mut self, index: usize, up: bool, packet: &Packet) {
@@ -224,6 +245,12 @@ impl<'a> Model<'a> {
         if packet.len == 0 {
             return;
         }
+        let now = Moment::of_packet(packet.stamp);
+        if !up {
+            self.pass_cuts(index, now);
+        }
+        let flow = &mut self.flows[index];
+        let stream = &mut flow.streams[usize::from(up)];
         let conversation = flow.conversation.get_or_insert_with(|| self.readers.open(21));
         let confirmed = stream.had_syn && other_had_syn;
         let distance = |from: u32, to: u32| to.wrapping_sub(from) as i32;
@@ -237,34 +264,57 @@ impl<'a> Model<'a> {
             (Some(syn), Some(next)) if stream.doubted && confirmed && distance(next, syn) > 0 => {
                 conversation.gap(up, 1);
                 (stream.next, stream.doubted, stream.waiting) = (Some(syn), false, BTreeMap::new());
+                stream.deadlines.clear();
             }
             _ => {}
         }
+        let (mut last_run, mut was_new) = (None, false);
         for offset in 0..packet.len {
             if let Ok(at) = (distance(stream.next.unwrap(), seq) + offset as i32).try_into() {
                 let byte = packet.payload.get(offset as usize).copied();
-                stream.waiting.entry(at).or_insert((byte, packet.stamp));
+                let is_new = !stream.waiting.contains_key(&at);
+                if is_new && !was_new {
+                    last_run = Some(seq.wrapping_add(offset));
+                }
+                was_new = is_new;
+                let before = stream.waiting.get(&u32::wrapping_sub(at, 1)).copied();
+                let kept = stream.waiting.entry(at).or_insert((byte, packet.stamp));
+                // A copy counts from where a segment was cut.
+                if before != Some((None, kept.1)) {
+                    kept.0 = kept.0.or(byte);
+                }
             }
         }
-        self.read(index, up, false, Moment::of_packet(packet.stamp));
+        self.read(index, up, if up { Passes::Nothing } else { Passes::Cuts }, now);
+        let (stream, limits) = (&mut self.flows[index].streams[usize::from(up)], self.limits);
+        if let Some(seq) = last_run.filter(|&seq| distance(stream.next.unwrap(), seq) > 0) {
+            let most = if stream.waits_at_cut() { limits.attempt } else { limits.hole };
+            stream.deadlines.insert(seq, after(packet.stamp, limits.hole.min(most)));
+        }
     }
 
-    /// Reads what can be read, after giving up on the first hole if `overdue`.
-    fn read(&mut self, index: usize, up: bool, mut overdue: bool, moment: Moment) {
+    fn read(&mut self, index: usize, up: bool, passes: Passes, moment: Moment) {
         let Flow { streams, conversation, ends, number: flow, first_flags, heard_client, .. } =
             &mut self.flows[index];
         let is_one_way = *first_flags == Some(SYN | ACK) && !*heard_client;
         let context = seine_protocols::Context { is_one_way, ..Default::default() };
         let (stream, conversation) =
             (&mut streams[usize::from(up)], conversation.as_mut().unwrap());
-        let mut passed = 0;
-        while let Some((&at, &(byte, _))) = stream.waiting.first_key_value() {
+        let (mut passed, mut last) = (0, None);
+        let due = stream.deadlines.iter().find(|(_, at)| **at == moment);
+        let due_at = due.map(|(seq, _)| seq.wrapping_sub(stream.next.unwrap_or_default()));
+        while let Some((&at, &(byte, came))) = stream.waiting.first_key_value() {
+            let has_room = stream.waiting.len() < self.limits.hole_bytes as usize;
             if at > passed {
-                if !overdue && stream.waiting.len() < self.limits.hole_bytes as usize {
+                if Some(at) > due_at && has_room {
                     break;
                 }
-                overdue = false;
                 conversation.gap(up, at - passed);
+                passed = at;
+            }
+            let starts_cut = last.replace((byte, came)) != Some((None, came)) && byte.is_none();
+            if starts_cut && has_room && passes == Passes::Nothing {
+                break;
             }
             match byte {
                 None => conversation.gap(up, 1),
@@ -313,5 +363,7 @@ impl<'a> Model<'a> {
         }
         stream.next = stream.next.map(|next| next.wrapping_add(passed));
         stream.waiting = stream.waiting.iter().map(|(at, byte)| (at - passed, *byte)).collect();
+        let next = stream.next.unwrap_or_default();
+        stream.deadlines.retain(|seq, _| stream.waiting.contains_key(&seq.wrapping_sub(next)));
     }
 }

@@ -120,8 +120,8 @@ fn modelled(config: &Config, limits: Limits, trace: &[Sent], end: Time) -> Vec<S
 fn flows_agree_with_the_model_whole_and_sharded() {
     let cases = std::env::var("SEINE_CASES").map_or(2000, |cases| cases.parse().unwrap());
     let mut kinds_seen = BTreeSet::new();
-    // The last repeats a login a nanosecond before it would be forgotten.
-    for seed in (0..cases).chain([7267]) {
+    // One has a hole behind an overdue cut. The last repeats a login a nanosecond before it would be forgotten.
+    for seed in (0..cases).chain([3683, 7267]) {
         let rng = &mut Rng::with_seed(seed);
         let (trace, limits) = (trace(rng, 400), limits(rng));
         let end = trace[399].header.stamp.time + pick(rng, &[1, SECOND, SECOND + 1, 9 * SECOND]);

@@ -119,12 +119,30 @@ fn waiting_bytes_are_read_only_if_their_timer_comes_before_the_flows_end() {
 }
 
 #[test]
-fn what_a_snap_length_cuts_off_is_a_gap_at_once() {
+fn what_a_snap_length_cuts_off_is_a_gap_before_the_reply() {
     let mut talk = Talk::ftp();
     talk.say(UP, "PASS x\r\nSITE something long\r\n").last().payload.truncate(12);
     talk.say(DOWN, "530 no\r\n").at(1).guess("ann");
     assert_eq!(talk.guesses(), ["ann@1"]);
     assert_eq!(talk.run(&config(&[LoginFailed])).1.cut_bytes, 17);
+}
+
+#[test]
+fn a_later_copy_gives_what_was_cut_off_the_clients_segments() {
+    for (kept, late_ms) in (0..10).flat_map(|kept| [0, 900].map(|ms| (kept, ms))) {
+        let mut talk = Talk::ftp();
+        let whole = ["USER ann\r\n", "PASS secret\r\n"].map(|line| {
+            let sent = talk.say(UP, line).last();
+            sent.payload.truncate(kept);
+            (sent.header.seq, line)
+        });
+        for (seq, line) in whole {
+            talk.at(late_ms).send(UP, ACK, seq, line.as_bytes());
+        }
+        talk.at(950).say(DOWN, "331 go on\r\n530 no\r\n");
+        assert_eq!(talk.guesses(), ["ann@950"], "{kept} bytes, {late_ms} ms");
+        assert_eq!(talk.run(&config(&[LoginFailed])).1.cut_bytes, 0);
+    }
 }
 
 #[test]
@@ -222,4 +240,15 @@ fn blank_lines_before_a_request_hide_nothing() {
         bytes.as_bytes().chunks(mss).for_each(|segment| _ = talk.say(UP, segment));
         assert_eq!(talk.say(DOWN, "HTTP/1.1 401 No\r\n\r\n").guesses(), ["ann@0"], "{lines} {mss}");
     }
+}
+
+#[test]
+#[should_panic = "the whole copy is not read"]
+fn known_issue_a_whole_copy_after_the_reply_is_not_read() {
+    let (mut talk, lines) = (Talk::ftp(), "USER ann\r\nPASS secret\r\n");
+    let sent = talk.say(UP, lines).last();
+    sent.payload.truncate(3);
+    let seq = sent.header.seq;
+    talk.at(1).say(DOWN, "331 go on\r\n530 no\r\n").at(50).send(UP, ACK, seq, lines.as_bytes());
+    assert!(talk.guesses().concat().starts_with("ann@"), "the whole copy is not read");
 }

@@ -174,7 +174,14 @@ pub(crate) fn for_each_term(alert: &Alert, mut take: impl FnMut(Term)) {
         for word in text.split_ascii_whitespace() {
             match Hosts::read(word) {
                 Some(hosts) => take(Term::Addresses(hosts)),
-                None => for_each_name(without_root(&readable(word)), &mut take),
+                None => {
+                    // An escaped blank shows only now, and a search parts its words there.
+                    let name = readable(word);
+                    let parts = name.split_whitespace().filter(|part| *part != name);
+                    for name in parts.chain([&*name]) {
+                        for_each_name(without_root(name), &mut take);
+                    }
+                }
             }
         }
     }

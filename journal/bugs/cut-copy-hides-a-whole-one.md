@@ -1,0 +1,18 @@
+# A cut copy of a segment hid the whole one
+**Found by** the check of clients and connectors, on a real cluster.
+
+**It showed** with a full tap that gave 40 TLS names and a guesser. Beside a second tap that saw the clients' frames a moment sooner, cut to 128 bytes or as a split tunnel's first fragments, it gave at most one name.
+
+**Cause.** Cut bytes were a gap at once, so the whole copy passed for a retransmission.
+
+**Fix.** The client's stream reads what was captured, and stops at the cut. A longer copy fills it. The server's next data or a close turns it into a gap, so no verdict waits, and the directions keep their order. The saved form is the same.
+
+**Not built.** To take a cut for a hole would make every reply on a slicing tap wait for 1 s. To hold the whole segment would delay its captured bytes.
+
+**What failed.** At first a cut waited only while no segment at all was held. Seed 1536 of the flows' model showed that a client's own held junk then turned the wait off.
+
+**Cost.** On a slicing tap, the client's next segments wait for the reply, or 1 s.
+
+**Still open.** A whole copy that comes after the reply, and any of a server's cut segment, is not read: `known_issue_a_whole_copy_…`.
+
+**Tests.** `a_later_copy_gives_what_was_cut_off_…`, and `flows_agree_with_the_model_…`, whose model has the new rule.
