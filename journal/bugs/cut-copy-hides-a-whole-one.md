@@ -10,6 +10,8 @@
 **Not built.** To take a cut for a hole would make every reply on a slicing tap wait for 1 s. To hold the whole segment would delay its captured bytes.
 
 **What failed.** At first a cut waited only while no segment at all was held. Seed 1536 of the flows' model showed that a client's own held junk then turned the wait off.
+The check of the fix then found a cluster with 40 names where `detect` had none. A tap that gives only headers does not ship a hello's second segment, so only the reference made a gap of it at the reply.
+To count only replies that are surely shipped did not help. A reply now ends the wait only where order matters. That check also saw one Redis login off its port, and one `spoofable`, differ in 16,000 connections beside such a tap. Those are not traced.
 
 **Cost.** On a slicing tap, the client's next segments wait for the reply, or 1 s.
 

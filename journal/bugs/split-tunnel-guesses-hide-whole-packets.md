@@ -12,6 +12,6 @@ A datagram is a leftover only after 64 other fragments of its direction, where L
 
 **Not built.** To read a first fragment only after it has waited would need no guess, but a source gives one packet for each frame.
 
-**Cost.** The tap of a split tunnel holds up to 32 MiB of first fragments, as 6cdc6deb did. Where the guess was wrong, a rule on `packet` sees that packet twice.
+**Cost.** The tap of a split tunnel holds up to 32 MiB of first fragments, as 6cdc6deb did. A file saves them with its batches: one run wrote 107 MB to its keeper, in place of 11. Where the guess was wrong, a rule on `packet` sees that packet twice.
 
 **Tests.** `a_tap_that_gets_only_first_fragments_…` and `a_lower_id_does_not_end_…`.

@@ -2,7 +2,7 @@
 """A burst on a busy tap puts the cluster about 3 s behind, which it makes up by itself. Meanwhile scanners of 1,000 hosts each appear on
 a quiet tap (80 frames a second otherwise). A tap may shed only if the cluster would need 10 s for the frames that wait. But the
 quiet tap refuses a good part of its frames, and its scanners go unnamed, while the busy tap refuses none.
-The worker gets its cores back at a lag of 8 s, or 4 s with `relieved`. With `unrelieved` it never does, so the busy tap may shed and
+The worker gets its cores back at a lag of 8 s, or 4 s with `relieved`. With `unrelieved` it does only at the end, so the busy tap may shed and
 cost alerts, but the quiet one still may not. With `control` the busy tap has no burst."""
 
 import math
@@ -11,7 +11,7 @@ import sys
 import threading
 import time
 
-from lib.base import CONTROL, main, stop
+from lib.base import CONTROL, main, stop, until
 from lib.live import at, await_sources, delays, finish, flood, ingest, scan, send, slow_worker, traffic, up, workers
 from lib.local import N, follow, status
 from lib.taps import counts, tap
@@ -59,6 +59,10 @@ def body():
         time.sleep(0.5)
     threads[1].join()
     time.sleep(4)
+    if "unrelieved" in sys.argv:
+        ended = time.time_ns()
+        relieve()
+        assert until(lambda: status()["saved_ns"] > ended, 60, 0.2), "the cluster does not catch up"
     missing, extra, count = finish()
     worst = max(delay for _, delay in delays())
     print(

@@ -214,7 +214,7 @@ impl Connection {
         if from_client {
             self.drop_early_data(packet, reading.config.readers());
         } else if self.stream(true).waits_at_cut()
-            && known_ack(packet).is_none_or(|ack| self.stream(true).ahead(ack) > 0)
+            && self.must_follow_cut(reading.config.readers(), packet)
         {
             self.pass_cuts(reading);
         }

@@ -9,7 +9,7 @@ use seine_protocols::Readers;
 use super::connection::{Connection, Reading};
 use super::queue::{Held, Reason};
 use super::reassembly::{Cuts, Stream};
-use super::segment::{Header, NEAR_BYTES, distance};
+use super::segment::{Header, NEAR_BYTES, distance, known_ack};
 
 impl Connection {
     /// Where the last bytes that a direction has shown end.
@@ -122,6 +122,14 @@ impl Connection {
             self.audience.conversation.drop_commands();
         }
         waiting
+    }
+
+    /// Of a server's segment. A hello alone waits on, since a tap that cut its start does not ship the rest.
+    pub(super) fn must_follow_cut(&self, readers: &Readers, reply: &Packet) -> bool {
+        known_ack(reply).is_none_or(|ack| self.stream(true).ahead(ack) > 0)
+            && (self.has_unread_start(true)
+                || self.audience.conversation.is_dialogue(true)
+                || self.audience.is_searched(readers))
     }
 
     /// Stops waiting for a longer copy of the client's cut segments.
