@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use seine_model::{Addr, Fragment, Packet, SECOND, Stamp, Time};
+use seine_model::{Addr, Birthmark, Fingerprint, Fragment, Packet, SECOND, Stamp, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::{Undecoded, Zones, ip, tunnel};
@@ -98,7 +98,8 @@ impl Datagram {
     pub fn ip_packet(&self) -> Result<Packet<'_>, Undecoded> {
         let len = self.len.unwrap_or(MAX_DATAGRAM_BYTES);
         let captured = &self.head.captured;
-        let Key { src, dst, zone, .. } = self.key;
+        let Key { src, dst, zone, id, .. } = self.key;
+        let ip_id = if src.is_v4() { id as u16 } else { 0 };
         let packet = ip::skip_extensions(Packet {
             stamp: self.stamp,
             src,
@@ -106,6 +107,9 @@ impl Datagram {
             zone,
             proto: self.proto,
             ttl: self.ttl,
+            // No source ships the TTL of a UDP fragment.
+            fingerprint: Fingerprint::of_ip(ip_id, 0),
+            birthmark: Birthmark::of_ip(ip_id),
             len,
             payload: &captured[..captured.len().min(len as usize)],
             ..Packet::default()

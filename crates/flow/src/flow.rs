@@ -3,6 +3,8 @@
 use seine_model::{SECOND, Time};
 
 use crate::key::Side;
+use crate::memories::MS;
+use crate::sightings::LATEST_COPY;
 
 /// The bits of [`Flow::state`].
 pub mod bit {
@@ -72,6 +74,18 @@ impl Flow {
     #[inline]
     pub fn has_failed(&self) -> bool {
         !self.has(of(Side::Low, bit::SENT) | of(Side::High, bit::SENT))
+    }
+
+    /// Whether a flow that takes its place with this state may be a slower tap's sight of it.
+    #[inline(always)]
+    pub fn may_be_copied_by(&self, state: u16, now: Time) -> bool {
+        /// Each copy takes the next serial, which can so get ahead of the clock.
+        const MOST_TAPS: i32 = 8;
+        let age_ms = serial(now, None).wrapping_sub(self.serial) as i32;
+        self.has(bit::CLOSED)
+            && self.deadline > now
+            && (self.state ^ state) & bit::CLIENT_IS_HIGH == 0
+            && (-MOST_TAPS..(LATEST_COPY / MS) as i32).contains(&age_ms)
     }
 
     /// Whether any body may matter to it, and not only a telling one.

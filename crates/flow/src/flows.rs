@@ -226,7 +226,7 @@ impl Flows {
         plan.pick(self, config, burst, span);
         let Self { timers, history, sightings, connections, counts, handshakes, ranking, .. } =
             self;
-        let history = RefCell::new(history);
+        let (history, sightings) = (RefCell::new(history), RefCell::new(sightings));
         let notes = &mut |ends: &_, now, name, new| history.borrow_mut().note(ends, now, name, new);
         let emit = &mut |event: &mut Event| history.borrow_mut().pass(config, event, emit);
         let keep_in_use = &mut |ends: &_, now, is_answered| {
@@ -240,11 +240,15 @@ impl Flows {
         let is_copy = &mut |ends: &_, packet, stamp: Stamp| {
             let source = || ranking.source_of(stamp).unwrap_or(stamp.source.into());
             crate::seen_twice::is_copy(
-                (sightings, &history.borrow().memories),
+                (&mut sightings.borrow_mut(), &history.borrow().memories),
                 ends,
                 packet,
                 (stamp.time, source),
             )
+        };
+        let copied_flows = &mut |ends: &_, serial, now, notes| {
+            let tables = (&mut **sightings.borrow_mut(), &history.borrow().memories);
+            crate::seen_twice::is_copied_flow(tables, (ends, serial), now, notes)
         };
         let datagrams = &datagrams;
         Turns {
@@ -261,6 +265,7 @@ impl Flows {
             emit,
             keep_in_use,
             is_copy,
+            copied_flows,
         }
         .take_all(plan);
         plan.end(self);

@@ -114,6 +114,9 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
         }
         let client = self.flow.client();
         self.event(client, EventData::Packet { from_client: sender == client, flags, length: 0 });
+        if is_first_reply && segment.is_none() {
+            self.event(sender, EventData::FlowJoined { flags });
+        }
         if is_first_reply && segment.is_none() && self.flow.has(bit::PENDING) {
             self.decide(EventData::ProbeAnswered {}, !sender);
         }

@@ -27,11 +27,13 @@ pub enum Purpose {
     Linger,
     /// Settles the successes that wait for proof, if the server has sent nothing from this position on.
     Rest(u32),
+    /// Drops a connection that was kept only to know the copies of its segments.
+    Copies,
 }
 
 impl Purpose {
     pub fn is_of_stream(self) -> bool {
-        matches!(self, Self::Hole(_) | Self::Silence(_) | Self::Rest(_))
+        matches!(self, Self::Hole(_) | Self::Silence(_) | Self::Rest(_) | Self::Copies)
     }
 }
 

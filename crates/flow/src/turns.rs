@@ -38,6 +38,8 @@ pub struct Turns<'a> {
     /// As [`History::keep_in_use`](crate::history::History::keep_in_use).
     pub keep_in_use: &'a mut dyn FnMut(&Endpoints, Time, bool),
     pub is_copy: &'a mut IsCopy<'a>,
+    /// As [`seen_twice::is_copied_flow`](crate::seen_twice::is_copied_flow).
+    pub copied_flows: &'a mut dyn FnMut(&Endpoints, u32, Time, bool) -> bool,
 }
 
 /// As [`seen_twice::is_copy`](crate::seen_twice::is_copy).
@@ -185,6 +187,11 @@ impl<'a> Turns<'a> {
         let (ends, old) = (&self.burst.ends(arrival.series), *flow);
         if step.has(effect::STARTS) {
             flow.serial = serial(arrival.time, (old.deadline > arrival.time).then_some(old.serial));
+            if old.may_be_copied_by(step.state, arrival.time) {
+                // It keeps its age, so that copies cannot follow each other for ever.
+                flow.serial = old.serial.wrapping_add(1);
+                (self.copied_flows)(ends, flow.serial, arrival.time, true);
+            }
             self.counts.flows_started += 1;
             self.counts.one_way_flows += 1;
         }
@@ -250,6 +257,13 @@ impl<'a> Turns<'a> {
         let say = |client, mut data: EventData<'static>, is_new| {
             if let EventData::Packet { length, .. } = &mut data {
                 *length = len;
+            } else if let EventKind::FlowStarted
+            | EventKind::AttemptAnswered
+            | EventKind::AttemptFailed = data.kind()
+                && ends.proto == proto::TCP
+                && (self.copied_flows)(ends, serials[usize::from(is_new)], arrival.time, false)
+            {
+                return;
             }
             let (moment, endpoints) =
                 (Moment::of_packet(arrival.stamp()), Ends(ends).endpoints(client));
@@ -297,6 +311,10 @@ impl<'a> Turns<'a> {
                 let emit = &mut awaiting_answers(config, ends, self.timers, self.emit);
                 let output = &mut Output { config, key, moment, emit };
                 return self.connections.end_if_silent(flow, seq, self.counts, output);
+            }
+            Purpose::Copies => {
+                let output = &mut Output { config, key, moment, emit: self.emit };
+                return self.connections.await_no_copies(flow, self.counts, output);
             }
             Purpose::Linger if flow.deadline == *time => return self.keep_connection(flow, *time),
             Purpose::Linger => return,

@@ -147,6 +147,7 @@ declare_events! {
         from_client: bool,
         spoofable: bool,
     }
+    FlowJoined "flow_joined" "the first packet of a flow's second side, except in TCP. Its sender is the client." { flags: u8 }
 }
 
 impl EventKind {

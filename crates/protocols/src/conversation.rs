@@ -612,6 +612,14 @@ impl Conversation {
         });
     }
 
+    /// Says that a direction has been read to its close.
+    pub fn close(&mut self, readers: &Readers, from_client: bool, emit: &mut impl FnMut(Finding)) {
+        if let Some(searches) = &mut self.searches {
+            searches.align(readers.patterns(), self.server_port, self.started);
+            searches.close(readers.patterns(), self.server_port, from_client, emit);
+        }
+    }
+
     /// Says that no more replies are coming for now. With `is_whole`, the last of them was read, and so was
     /// every command before it.
     pub fn settle(&mut self, readers: &Readers, is_whole: bool, emit: &mut impl FnMut(Finding)) {

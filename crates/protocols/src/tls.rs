@@ -44,6 +44,12 @@ enum Field {
     Sought,
 }
 
+/// Some clients send the name with its final dot.
+fn hello_to(name: &[u8]) -> Finding<'_> {
+    let name = name.strip_suffix(b".").unwrap_or(name);
+    Finding { data: EventData::TlsHello { name }, from_client: true }
+}
+
 impl Field {
     fn bytes(self) -> u64 {
         match self {
@@ -91,8 +97,7 @@ impl Tls {
                 continue;
             }
             let Some((name, after)) = after.split_at_checked(len) else { break };
-            let name = &name.to_ascii_lowercase();
-            emit(Finding { data: EventData::TlsHello { name }, from_client: true });
+            emit(hello_to(&name.to_ascii_lowercase()));
             rest = after;
         }
         self.held = rest.into();
@@ -120,7 +125,7 @@ impl Tls {
             Field::NameTypeAndLength => (self.hello_left, Field::End),
             Field::Name(_) | Field::End => {
                 held.make_ascii_lowercase();
-                emit(Finding { data: EventData::TlsHello { name: &held }, from_client: true });
+                emit(hello_to(&held));
                 (0, Field::Done)
             }
             _ => (0, Field::Done),

@@ -35,7 +35,11 @@ impl RuleSet {
                 *text = text.replacen(written, &format!("(@{name})"), 1);
                 rules.lists.insert(name, list.clone());
             }
-            (rules.check_list_sizes().is_ok() && Program::compile(&rules).is_ok()).then_some(rules)
+            // A rule that is disabled now may need it in the store too.
+            let mut enabled = rules.clone();
+            enabled.settings.push(("all.enabled".into(), "true".into()));
+            (rules.check_list_sizes().is_ok() && Program::compile(&enabled).is_ok())
+                .then_some(rules)
         };
         match found.first().and_then(|_| with(&self, &found)) {
             Some(rules) => self = rules,

@@ -63,6 +63,10 @@ pub struct RuleSet {
     /// stored up to 0.5.0, whose state lies there.
     #[serde(default = "stored_without_this_field")]
     pub routes_by_network: bool,
+    /// Whether port blocks and the contents of lists may decide where state lives. That is so only for
+    /// rules stored up to format 6, whose state lies there.
+    #[serde(default = "stored_without_this_field")]
+    pub layout_follows_data: bool,
     /// By name. One that rules name, and that is not here, is empty.
     #[serde(default)]
     pub lists: BTreeMap<String, ListVersion>,

@@ -182,8 +182,7 @@ fn an_ignored_domain_may_be_pasted_with_quotes_or_disarmed_dots() {
 }
 
 #[test]
-#[should_panic(expected = "amounts have faded early")]
-fn known_issue_a_key_with_very_many_amounts_fades_early() {
+fn a_key_with_very_many_amounts_is_exact() {
     let threshold = 100_001;
     let mut run = Run::new(&counting(KINDS[0], threshold), &[]);
     for _ in 0..2 * threshold {

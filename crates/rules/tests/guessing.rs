@@ -620,3 +620,25 @@ fn forged_refusals_neither_borrow_a_proof_nor_take_one_away() {
     assert_eq!(proved_rules(19, 1), [false; 2]);
     assert_eq!(proved_rules(20, 70), [true; 2]);
 }
+
+#[test]
+fn a_verdict_counts_once_before_a_nat_behind_it_and_behind_a_balancer() {
+    for order in [[0, 1, 2], [2, 1, 0], [0, 2, 1], [1, 2, 0]] {
+        let mut run = Run::new("", &[]);
+        for (nth, hop) in (0..14).flat_map(|nth| order.map(|hop| (nth, hop))) {
+            let public = host(1000 + nth);
+            let sights = [(host(nth), SERVER, 40_000), (public, SERVER, 2000), (public, NAT, 2000)];
+            let (client, server, port) = sights[hop];
+            let mut login = event(LoginFailed, client, server, 21);
+            login.endpoints.client_port = port;
+            let password = Value::Number(u64::from(2 * nth + 1));
+            let fields = [
+                ("user", Value::Text(b"office")),
+                ("password", password),
+                ("reply_seq", Value::Number(77)),
+            ];
+            run.send(with_fields(login, &fields));
+        }
+        assert_eq!(run.raised(), NOTHING);
+    }
+}

@@ -409,3 +409,41 @@ fn a_handler_is_skipped_only_where_it_can_do_nothing() {
         }
     }
 }
+
+#[test]
+fn an_own_pattern_takes_the_place_of_a_templates_equal_one() {
+    let text = r#"template t { on stream r"evil" port 80 { alert server }  on stream r"other" port 80 { alert server } }
+        rule r { use t  on stream r"evil" port 80 { alert client } }"#;
+    assert_eq!(common::compile(text, &[]).needs().patterns.len(), 2);
+}
+
+#[test]
+fn a_setting_of_0_4_has_no_escapes() {
+    let rules = common::rule_set(
+        "rule r { on login_failed { alert user } }",
+        &[r"r.ignore_users=a\x41\x42"],
+    );
+    let ignores_plain_name = |literal_settings| {
+        let rules = seine_rules::RuleSet { literal_settings, ..rules.clone() };
+        seine_rules::Program::compile(&rules).unwrap().rules()[0]
+            .settings
+            .iter()
+            .any(|it| it.value == "aAB")
+    };
+    assert_eq!([true, false].map(ignores_plain_name), [false, true]);
+}
+
+#[test]
+fn a_table_by_subnet_is_reported_to_move_ipv6_hosts() {
+    let [old, new] = ["", "nets[client.prefix(24, 64)].add()"].map(|more| {
+        let text = format!(
+            "rule r {{
+                table hosts[addr]: counter within window
+                table nets[prefix]: counter within window
+                on attempt_failed {{ hosts[client].add()  {more} }}
+            }}"
+        );
+        common::compile(&text, &[])
+    });
+    assert!(!new.keeps_counts(&old, "r"));
+}

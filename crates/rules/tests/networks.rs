@@ -87,3 +87,10 @@ fn a_wrong_network_or_block_is_refused() {
     let twice = common::rule_set("", &["network:a=10.0.0.0/8", "network:b=10.0.0.0/8"]);
     assert!(seine_rules::Program::compile(&twice).unwrap_err().to_string().contains("already"));
 }
+
+#[test]
+fn a_first_port_block_keeps_all_counts() {
+    let [old, new] =
+        [&[][..], &["port-block:192.0.2.0/24=512"]].map(|sets| common::compile("", sets));
+    assert!(old.rule_names().all(|rule| new.keeps_counts(&old, rule)));
+}

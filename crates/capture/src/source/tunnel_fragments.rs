@@ -79,8 +79,9 @@ impl TunnelFragments {
             let outer = Packet { route: packet.route, ..datagram.ip_packet()? };
             let inner = tunnel::innermost(outer, zones, &mut depth)?;
             inner.payload.clone_into(&mut self.payload);
-            let tcp_header = inner.decoded_tcp_header();
-            (packet, is_reassembled) = (Packet { stamp, payload: &[], tcp_header, ..inner }, true);
+            let (tcp_header, birthmark) = (inner.decoded_tcp_header(), inner.whole_birthmark());
+            (packet, is_reassembled) =
+                (Packet { stamp, payload: &[], tcp_header, birthmark, ..inner }, true);
         }
         Ok(Some(if is_reassembled { Packet { payload: &self.payload, ..packet } } else { packet }))
     }

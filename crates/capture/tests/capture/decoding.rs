@@ -567,3 +567,10 @@ fn a_sample_stands_for_few_frames_once_the_tap_is_quiet() {
         unopened(&mut source, [30 * SECOND, SECOND / 50], std::iter::repeat_n(&tunnel, 200));
     assert!((195..=200).contains(&found), "{found}");
 }
+
+#[test]
+fn a_homes_port_may_be_lower_than_its_servers() {
+    let mut ip = inner();
+    ip[12..24].copy_from_slice(&[192, 168, 1, 2, 198, 51, 100, 1, 0x07, 0xd0, 0x1f, 0x90]);
+    assert_eq!(accept(&mut Source::default(), 1, &ipv6(4, &ip)).unwrap().src, CLIENT_V6);
+}

@@ -186,7 +186,14 @@ fn name_home(mut packet: Packet, [src_end, dst_end]: [Addr; 2]) -> Packet {
     let (IpAddr::V4(src), IpAddr::V4(dst)) = (packet.src.into(), packet.dst.into()) else {
         return packet;
     };
-    let serves = |port: u16, other_port: u16| port < other_port.min(FIRST_EPHEMERAL_PORT);
+    let serves = |port: u16, other_port: u16| {
+        // Some clients count their ports from 1024.
+        port < if other_port < FIRST_EPHEMERAL_PORT {
+            other_port.min(1024)
+        } else {
+            FIRST_EPHEMERAL_PORT
+        }
+    };
     let is_icmp = |kind| (packet.proto, packet.flags) == (proto::ICMP, kind);
     let is_shared = |address: Ipv4Addr| matches!(address.octets(), [192, 0, 0, 2..8]);
     let is_home = |own: Ipv4Addr, other: Ipv4Addr, is_server: bool| {

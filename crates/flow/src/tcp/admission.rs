@@ -6,7 +6,7 @@ use seine_protocols::Readers;
 use super::audience::Gap;
 use super::connection::{Connection, Reading};
 use super::half::Start;
-use super::segment::{MAX_LAG_BYTES, NEAR_BYTES, first_seq, is_copy, known_ack};
+use super::segment::{MAX_LAG_BYTES, NEAR_BYTES, distance, first_seq, is_copy, known_ack};
 
 impl Connection {
     /// Whether a direction's first bytes are still to come, so that no source has judged it by them.
@@ -38,6 +38,12 @@ impl Connection {
             || self.awaits_start(from_client)
     }
 
+    /// Whether a direction's receiver has lately taken the bytes before `end`.
+    pub(super) fn is_acknowledged(&self, from_client: bool, end: u32) -> bool {
+        let ack = self.half(!from_client).ack;
+        ack != 0 && (0..=NEAR_BYTES).contains(&distance(end, ack))
+    }
+
     /// Whether a segment that it does not follow takes its direction up.
     pub(super) fn is_woken_by(
         &self,
@@ -45,8 +51,10 @@ impl Connection {
         from_client: bool,
         packet: &Packet,
     ) -> bool {
-        // A client may follow junk with the real bytes. A server only repeats itself.
-        let next_seq = self.next_seq(from_client).filter(|_| !from_client);
+        // A client may follow junk with the real bytes, until they are acknowledged. A server only repeats itself.
+        let is_past = || self.is_acknowledged(true, first_seq(packet).wrapping_add(packet.len));
+        let next_seq =
+            self.next_seq(from_client).filter(|_| !from_client || self.awaits_copies && is_past());
         !next_seq.is_some_and(|next_seq| is_copy(packet, next_seq))
             && self.audience.conversation.would_recognise(readers, from_client, packet.payload)
     }

@@ -42,6 +42,17 @@ impl Connection {
         }
         if close > Close::Ignored {
             self.end(from_client, reading);
+            let is_read =
+                self.next_seq(from_client) == Some(first_seq(packet).wrapping_add(packet.len));
+            let ends_peer = close == Close::Reset || self.is_over();
+            for (side, is_at_end) in [(from_client, is_read), (!from_client, ends_peer)] {
+                if is_at_end && self.next_seq(side) == self.shown_to(side) {
+                    let readers = reading.config.readers();
+                    self.audience
+                        .conversation
+                        .close(readers, side, &mut |it| (reading.found)(it, false));
+                }
+            }
         }
         close > Close::Ignored
     }

@@ -50,6 +50,9 @@ pub struct Connection {
     pub(super) awaits_rest: bool,
     /// Whether the client's latest segment was flawed.
     pub(super) was_flawed: bool,
+    /// Whether it has raised an event, which a slower tap's copies must not raise again.
+    #[serde(skip)]
+    pub(super) awaits_copies: bool,
     /// The least with which segments are known to arrive.
     pub(super) trusted: Credit,
     pub(super) held: Queue,
@@ -63,7 +66,8 @@ pub struct Connection {
 }
 
 /// The fields that version 7 of the saved flows has after a connection's others.
-type Additions = (Identity, Option<Routes>, Option<Conversation>);
+type Additions = (Identity, bool, Option<RareAdditions>);
+type RareAdditions = (Option<Routes>, Option<Conversation>, [Option<u32>; 2]);
 
 /// What few connections have.
 #[derive(Default, Serialize, Deserialize)]
@@ -79,6 +83,9 @@ pub(super) struct Oddities {
     pub reset_at: [Option<u32>; 2],
     #[serde(skip)]
     pub routes: Option<Routes>,
+    /// Where the last segment of a direction ends that was part of an anomaly.
+    #[serde(skip)]
+    pub accused_to: [Option<u32>; 2],
 }
 
 /// What reading needs beside the connection.
@@ -125,6 +132,7 @@ impl Connection {
             has_shown_all: false,
             awaits_rest: false,
             was_flawed: false,
+            awaits_copies: false,
             trusted: Credit::AMPLE,
             held: Queue::default(),
             recent: Recent::default(),
@@ -136,13 +144,20 @@ impl Connection {
     }
 
     pub fn additions(&self) -> impl Serialize {
-        (self.identity, self.routes(), self.audience.spare())
+        let (odd, spare) = (self.oddities.as_ref(), self.audience.spare());
+        let rare =
+            (odd.is_some() || spare.is_some()).then(|| (self.routes(), spare, self.accused_to()));
+        (self.identity, self.awaits_copies, rare)
     }
 
-    pub fn with(mut self, (identity, routes, spare): Additions) -> Self {
+    pub fn with(mut self, (identity, awaits_copies, rare): Additions) -> Self {
+        let (routes, spare, accused_to) = rare.unwrap_or_default();
         self.audience.set_spare(spare);
         self.set_routes(routes);
-        Self { identity, ..self }
+        if accused_to != [None; 2] {
+            self.oddities().accused_to = accused_to;
+        }
+        Self { identity, awaits_copies, ..self }
     }
 
     #[inline]
@@ -225,9 +240,12 @@ impl Connection {
             self.hear(from_client, packet, reading);
         }
         if from_client && let Some(origin) = self.half(true).origin() {
+            let (before, readers) = (self.opening, reading.config.readers());
+            // Every source ships what follows a start that it knows, as far as that is read.
+            let follows_start =
+                before.is_telling() && self.audience.depth(readers, true) >= header.len;
             let sum =
-                || appraisal.sum * u16::from(is_evident(reading.config.readers(), true, packet));
-            let before = self.opening;
+                || appraisal.sum * u16::from(follows_start || is_evident(readers, true, packet));
             self.opening.add(header.seq.wrapping_sub(origin), header.len, sum);
             // A connection that goes on has no successor.
             if self.opening != before
@@ -295,6 +313,11 @@ impl Connection {
 
     #[inline]
     pub(super) fn is_done(&self) -> bool {
+        !self.awaits_copies && self.is_read_out()
+    }
+
+    #[inline]
+    pub(super) fn is_read_out(&self) -> bool {
         self.is_open
             && self.audience.is_done()
             && !self.has_unread_start(false)

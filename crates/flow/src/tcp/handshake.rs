@@ -18,6 +18,8 @@ use crate::flow::serial;
 
 /// The oldest that has no answer makes room. A connection that then goes by it is found among the strays.
 const MAX_OFFERS: usize = 4;
+/// The most by which a slower tap's sight of a connection lags.
+pub const LATEST_TWIN: Time = SECOND;
 
 /// Its arrays go by the present connection's roles.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -81,7 +83,7 @@ pub enum Belonging {
 
 /// Whether a copy of a handshake from that time may still come, through a slower tap.
 fn is_young(began: u32, now: Time) -> bool {
-    distance(began, serial(now.saturating_sub(SECOND), None)) <= 0
+    distance(began, serial(now.saturating_sub(LATEST_TWIN), None)) <= 0
 }
 
 impl Connection {
@@ -137,11 +139,12 @@ impl Connection {
             || offer.is_turned && !is_next && self.half(from_client).origin() == Some(origin);
         // Earlier journals do not say what a SYN-ACK answers.
         let is_known = packet.ack() == known_ack(packet);
-        if !is_own && self.is_inherited && self.is_over() {
+        // After a close it is more likely the next connection, unless its client's bytes can show otherwise.
+        let is_twin = is_young && !offer.is_turned && (!has_closed || self.opening.is_telling());
+        if !is_own && !is_twin && self.is_inherited && self.is_over() {
             self.give_way_to(offer, reading);
             from_client ^= offer.is_turned;
         } else if is_known && (!is_own || self.oddities.is_some()) {
-            let is_twin = is_young && !has_closed && !offer.is_turned;
             from_client ^= self.consider(Offer { is_twin, ..offer }, is_own, reading);
         }
         known_ack(packet).into_iter().for_each(|ack| self.judge_early_data(from_client, ack));

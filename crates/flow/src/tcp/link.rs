@@ -5,7 +5,7 @@ use seine_protocols::{Finding, Readers, ReversedSearch};
 
 use super::audience::Audience;
 use super::connection::Reading;
-use super::handshake::Belonging;
+use super::handshake::{Belonging, LATEST_TWIN};
 use super::segment::{first_seq, is_copy, known_ack};
 use super::{Connection, Connections, Wait};
 use crate::Counts;
@@ -96,26 +96,37 @@ impl Connections {
         }
         connection.note_route(output.config, from_client, packet);
         self.has_both_starts = connection.is_second_start(from_client, packet);
-        self.read(flow, sender, counts, output, |connection, from_client, reading| {
-            let replied_to = connection.next_seq(false);
-            if !earlier.is_empty() {
-                connection.replay(earlier, reading);
-            }
-            let wait = connection.data(from_client, packet, reading);
-            let wait = wait.or_else(|| connection.wait_for_successor(reading));
-            let (limits, conversation) =
-                (&reading.config.limits, &connection.audience.conversation);
-            // A server speaks in answer, so the client is there to acknowledge it at once.
-            let delay = if from_client { limits.hole } else { limits.attempt };
-            let has_deadline = needs_deadline && conversation.has_dialogue();
-            let silence = connection
-                .next_seq(false)
-                .filter(|&seq| Some(seq) != replied_to && conversation.holds_back());
-            wait.or(has_deadline.then_some(Wait { purpose: Purpose::Hole(packet.seq), delay }))
-                .or(silence
-                    .map(|seq| Wait { purpose: Purpose::Silence(seq), delay: limits.tcp_idle }))
-                .or_else(|| connection.await_rest())
-        })?
+        let is_kept = |it: &Connection| it.awaits_copies && it.is_read_out();
+        let was_kept = self.get(flow).is_some_and(is_kept);
+        let wait =
+            self.read(flow, sender, counts, output, |connection, from_client, reading| {
+                let replied_to = connection.next_seq(false);
+                if !earlier.is_empty() {
+                    connection.replay(earlier, reading);
+                }
+                let wait = connection.data(from_client, packet, reading);
+                let wait = wait.or_else(|| connection.wait_for_successor(reading));
+                let (limits, conversation) =
+                    (&reading.config.limits, &connection.audience.conversation);
+                // A server speaks in answer, so the client is there to acknowledge it at once.
+                let delay = if from_client { limits.hole } else { limits.attempt };
+                let has_deadline = needs_deadline && conversation.has_dialogue();
+                let silence = connection
+                    .next_seq(false)
+                    .filter(|&seq| Some(seq) != replied_to && conversation.holds_back());
+                wait.or(has_deadline.then_some(Wait { purpose: Purpose::Hole(packet.seq), delay }))
+                    .or(silence
+                        .map(|seq| Wait { purpose: Purpose::Silence(seq), delay: limits.tcp_idle }))
+                    .or_else(|| connection.await_rest())
+            })?;
+        let is_kept_from_now = !was_kept && self.get(flow).is_some_and(is_kept);
+        wait.or(is_kept_from_now.then_some(Wait { purpose: Purpose::Copies, delay: LATEST_TWIN }))
+    }
+
+    pub fn await_no_copies(&mut self, flow: &mut Flow, counts: &mut Counts, output: &mut Output) {
+        self.read(flow, Side::Low, counts, output, |it, _, _| {
+            it.awaits_copies &= !it.is_read_out()
+        });
     }
 
     /// Takes a SYN or a SYN-ACK, and says whether it has data to read.
@@ -322,7 +333,9 @@ impl Connections {
             };
             context.is_one_way &= !connection.is_inherited;
             let mark = connection.reply_mark();
+            let mut has_found = false;
             let found = &mut |mut finding: Finding, is_reversed| {
+                has_found = true;
                 if let Some((_, reply_mark)) = finding.data.reply_numbers() {
                     *reply_mark = mark();
                 }
@@ -332,7 +345,12 @@ impl Connections {
                     finding.data,
                 )
             };
-            read(connection, sender == client, &mut Reading { config, context, counts, found })
+            let outcome =
+                read(connection, sender == client, &mut Reading { config, context, counts, found });
+            // A lone segment that anybody can forge is worth no memory.
+            connection.awaits_copies |= has_found
+                && (connection.is_mutual || connection.halves.iter().any(|half| half.has_syn));
+            outcome
         })
     }
 

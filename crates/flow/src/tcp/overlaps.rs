@@ -110,9 +110,10 @@ impl Connection {
     fn is_keep_alive(&self, new: &Sent, captured: &[u8]) -> bool {
         let is_idle = |old: &Sent| new.time.saturating_sub(old.time) >= KEEP_ALIVE_AFTER;
         new.len == 1
-            && self.shown_to(new.from_client) == Some(new.end())
+            && (self.shown_to(new.from_client) == Some(new.end())
+                || self.is_acknowledged(new.from_client, new.end()))
             && (captured == [0]
-                || self.half(!new.from_client).ack == new.end()
+                || self.is_acknowledged(new.from_client, new.end())
                 || self.recent.iter().filter(|old| old.overlaps(new)).all(is_idle))
     }
 
@@ -168,7 +169,8 @@ impl Connection {
             self.audience.search_aside(new.from_client, last(), reading);
         }
         let is_anomaly = (differs || is_late_login) && (new.is_proven || overlap.is_proven);
-        if is_anomaly && !overlap.is_repeat {
+        if is_anomaly && !overlap.is_repeat && !self.is_settled_dispute(new) {
+            self.oddities().accused_to[usize::from(new.from_client)] = Some(new.end());
             self.recent.name(new);
             reading.accuse(
                 new.from_client,
@@ -176,6 +178,17 @@ impl Connection {
             );
         }
         is_anomaly
+    }
+
+    pub(super) fn accused_to(&self) -> [Option<u32>; 2] {
+        self.oddities.as_ref().map_or([None; 2], |odd| odd.accused_to)
+    }
+
+    /// Whether a segment's bytes are acknowledged, and no later than the last anomaly's. A slower tap shows both again.
+    fn is_settled_dispute(&self, new: &Sent) -> bool {
+        let accused_to = self.accused_to()[usize::from(new.from_client)];
+        accused_to.is_some_and(|end| distance(new.seq, end) > 0)
+            && self.is_acknowledged(new.from_client, new.end())
     }
 
     /// Whether every tap ships the client's segments. One that junk alone has made a dialogue looks

@@ -26,6 +26,10 @@ impl Opening {
     pub const EMPTY: Self = Self { bytes: 0, sum: u16::MAX };
     pub const UNKNOWN: Self = Self { bytes: 0, sum: 0 };
 
+    pub fn is_telling(self) -> bool {
+        self.bytes > 0
+    }
+
     /// Takes a segment that starts so far after the SYN.
     #[inline]
     pub fn add(&mut self, offset: u32, len: u32, sum: impl FnOnce() -> u16) {
@@ -60,7 +64,7 @@ impl Connection {
     /// Takes a new offer, which is the last from now on.
     pub(super) fn expect_successor(&mut self, is_twin: bool) {
         let successor = Successor { opening: Opening::EMPTY, segments: Vec::new() };
-        self.oddities().successor = (is_twin && self.opening.bytes > 0).then_some(successor);
+        self.oddities().successor = (is_twin && self.opening.is_telling()).then_some(successor);
     }
 
     /// Takes data with the numbers of the last offer, whose client starts at `origin`. Says whether that has taken over.
@@ -72,7 +76,10 @@ impl Connection {
     ) -> bool {
         let (own, slot) = (self.opening, &mut self.oddities.get_or_insert_default().successor);
         let Some(Successor { opening, segments }) = slot else { return false };
-        let is_evident = is_evident(reading.config.readers(), from_client, packet);
+        let follows_start = from_client
+            && opening.is_telling()
+            && packet.seq.wrapping_sub(origin) == opening.bytes.into();
+        let is_evident = follows_start || is_evident(reading.config.readers(), from_client, packet);
         if from_client && is_evident {
             opening
                 .add(packet.seq.wrapping_sub(origin), packet.len, || packet.checksum_and_sum().1);

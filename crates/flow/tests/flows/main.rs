@@ -2,6 +2,7 @@
 
 mod attempts;
 mod contacts;
+mod copies;
 mod dialogues;
 mod disputes;
 mod early_data;

@@ -47,6 +47,8 @@ struct Flow {
     heard_client: bool,
     finished: [bool; 2],
     closed: bool,
+    /// Until then it is a copy, and its packets decide nothing aloud.
+    copy_until: Time,
     end: Moment,
     streams: [Stream; 2],
     conversation: Option<Conversation>,
@@ -62,6 +64,8 @@ pub struct Model<'a> {
     started: u64,
     /// When each client last gave each server a user and password.
     credentials: HashMap<Login, Time>,
+    /// The ends of each key's last flow, and its millisecond, which is later than the one before's.
+    starts: Vec<(Endpoints, i64)>,
     pub events: Vec<Seen>,
 }
 
@@ -96,12 +100,17 @@ impl<'a> Model<'a> {
             flows: Vec::new(),
             started: 0,
             credentials: HashMap::new(),
+            starts: Vec::new(),
             events: Vec::new(),
         }
     }
 
     fn emit(&mut self, index: usize, kind: EventKind, moment: Moment, forward: bool, number: u8) {
-        let Flow { number: flow, ends, .. } = self.flows[index];
+        let Flow { number: flow, ends, copy_until, .. } = self.flows[index];
+        if moment.time < copy_until && matches!(kind, FlowStarted | AttemptAnswered | AttemptFailed)
+        {
+            return;
+        }
         let ends = if forward { ends } else { reversed(ends) };
         self.events.push(Seen {
             is_spoofable: false,
@@ -160,6 +169,8 @@ impl<'a> Model<'a> {
         let reset = control.is_some() && flags & RST != 0;
         let now = Moment::of_packet(stamp);
 
+        let has_key = |ends: &Endpoints| [sent, reversed(sent)].contains(ends);
+        let was_open = self.flows.iter().any(|flow| has_key(&flow.ends) && !flow.closed);
         self.flows.retain(|flow| {
             let belongs = flow.first_flags == Some(SYN)
                 || (flow.first_flags == Some(SYN | ACK) && flow.ends == sent);
@@ -174,10 +185,16 @@ impl<'a> Model<'a> {
             }
             let forward = syn || (!syn_ack && server_port <= client_port);
             let probe = proto == proto::UDP || (proto, flags) == (proto::ICMP, 8);
+            let (ends, ms) =
+                (if forward { sent } else { reversed(sent) }, (stamp.time / 1_000_000) as i64);
+            let last = self.starts.extract_if(.., |it| has_key(&it.0)).next().unwrap_or_default();
+            let is_copy = !was_open && last.0 == ends && (-8..250).contains(&(ms - last.1));
+            self.starts.push((ends, if is_copy { last.1 + 1 } else { ms.max(last.1 + 1) }));
             self.started += 1;
             self.flows.push(Flow {
                 number: self.started,
-                ends: if forward { sent } else { reversed(sent) },
+                ends,
+                copy_until: if is_copy { stamp.time + 250_000_000 } else { 0 },
                 first_flags: control,
                 pending: (syn || probe).then_some((after(stamp, self.limits.attempt), forward)),
                 ..Flow::default()

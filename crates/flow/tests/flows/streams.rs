@@ -252,3 +252,13 @@ fn known_issue_a_whole_copy_after_the_reply_is_not_read() {
     talk.at(1).say(DOWN, "331 go on\r\n530 no\r\n").at(50).send(UP, ACK, seq, lines.as_bytes());
     assert!(talk.guesses().concat().starts_with("ann@"), "the whole copy is not read");
 }
+
+#[test]
+fn a_close_ends_a_word() {
+    let matches = |regex, text: &str| {
+        let talk = crate::dialogues::talk(9999, [(UP, text.into())]);
+        talk.run(&searching(regex, 9999, &[StreamMatch])).0.len()
+    };
+    assert_eq!(["run evil", "run evils"].map(|text| matches(r"evil\b", text)), [1, 0]);
+    assert_eq!([r"evil\s", r"evil\B"].map(|regex| matches(regex, "run evil")), [0, 0]);
+}

@@ -125,6 +125,11 @@ impl Automaton {
             || packet.payload.len() == packet.len as usize && self.matches_at_end[state as usize]
     }
 
+    /// Whether a stream's end completes a match, as the end of a word or a line does.
+    pub fn matches_at_close(&self, state: State) -> bool {
+        self.matches_at_end.get(state as usize) == Some(&true) && self.run(state, b"\n") == MATCHED
+    }
+
     /// Like [`Self::run`], but once no match is under way it reads only `coverage` of the rest.
     #[inline]
     pub fn skim(&self, mut state: State, mut bytes: &[u8], coverage: Coverage) -> State {

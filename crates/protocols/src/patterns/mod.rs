@@ -161,6 +161,24 @@ impl Searches {
         }
     }
 
+    /// Takes the end of a direction, once aligned.
+    pub fn close(&mut self, patterns: &Patterns, server_port: u16, from_client: bool, emit: Emit) {
+        let Some(port) = patterns.ports.get(&(proto::TCP, server_port)) else { return };
+        for (search, &(index, _)) in self.searches.iter_mut().zip(&port.searches) {
+            if search.from_client == from_client
+                && search.state > MATCHED
+                && patterns.automata[index].matches_at_close(search.state)
+            {
+                search.state = MATCHED;
+                let pattern = PatternIndex(index as u32);
+                emit(Finding {
+                    data: EventData::StreamMatch { from_client, pattern },
+                    from_client,
+                });
+            }
+        }
+    }
+
     /// No match spans a gap.
     pub fn gap(&mut self, from_client: bool) {
         for search in &mut self.searches {

@@ -71,7 +71,9 @@ impl<T: DeserializeOwned> Waiting<T> {
         load(from, |notable: Vec<(u32, T)>, tail: u64| {
             let [.., owed, gaps, surely_owed, turns] = tail.to_le_bytes().map(u8::cast_signed);
             let mut pairing = Pairing::default();
-            (pairing.pipelines, pairing.is_stray) = (turns == -1, owed < 0);
+            // Before format 5 no stray reply left a trace. One may have come if nothing waits.
+            pairing.is_stray = owed < 0 || tail == 0 && notable.is_empty();
+            pairing.pipelines = turns == -1;
             if surely_owed > 0 {
                 pairing.gap(Missed::Command, true);
             } else if gaps > 0 {

@@ -74,10 +74,12 @@ impl Layout {
     }
 
     /// Whether a partition must have the tables of a network together with those of its hosts.
-    pub fn joins_networks(&self, rule: &Rule) -> bool {
+    /// Up to format 6, a NAT address passed for the network of its subscribers.
+    pub fn joins_networks(&self, rule: &Rule, is_nat_a_network: bool) -> bool {
         (0..self.tables.len()).any(|table| {
             let is_network = |used: Use, column: usize| {
-                routes_as(&used.handler.graph, used.entry.key[column]) != used.entry.key[column]
+                let (graph, key) = (&used.handler.graph, used.entry.key[column]);
+                routes_as(graph, key) != if is_nat_a_network { key } else { address_of(graph, key) }
             };
             self.route(table)
                 .is_some_and(|column| uses(rule, table).any(|used| is_network(used, column)))
@@ -202,6 +204,15 @@ fn route_by<'a>(
         }
     }
     if varies { Ok(routes) } else { Err(Reason::NoRoute) }
+}
+
+fn address_of(graph: &Graph, value: Value) -> Value {
+    match *graph.node(value) {
+        Node::Unary(Unary::Host, addr) | Node::Binary(Binary::Subscriber, addr, _) => {
+            address_of(graph, addr)
+        }
+        _ => value,
+    }
 }
 
 /// The simplest value that chooses the same partition.

@@ -31,11 +31,15 @@ pub struct Given {
     /// A flag gives bare text, with commas or line breaks between a list's members.
     form: Result<Constant, String>,
     pub span: Span,
+    /// Whether `\x41` is four letters.
+    is_literal: bool,
 }
 
 impl Change {
     pub fn of_file(set: &ast::Set, constants: &Constants) -> Checked<Self> {
-        let given = |expr| Ok(Given { form: Ok(constants.evaluate(expr)?), span: expr.span });
+        let given = |expr| {
+            Ok(Given { form: Ok(constants.evaluate(expr)?), span: expr.span, is_literal: false })
+        };
         Ok(Self {
             rule: set.rule.clone(),
             name: set.name.clone(),
@@ -63,7 +67,8 @@ impl Change {
             );
         };
         let named = |span| Name { text: sources.text(span).to_owned(), span };
-        let given = |span| Given { form: Err(sources.text(span).to_owned()), span };
+        let given =
+            |span| Given { form: Err(sources.text(span).to_owned()), span, is_literal: false };
         Ok(Self {
             rule: named(rule),
             name: named(name),
@@ -71,6 +76,12 @@ impl Change {
             value: given(value),
             addition: OnceCell::new(),
         })
+    }
+
+    /// As releases up to 0.4.0 read it.
+    pub fn literal(mut self) -> Self {
+        self.value.is_literal = true;
+        self
     }
 
     /// An ignored domain includes the names under it, so `*.` before one adds nothing. Any other
@@ -146,7 +157,7 @@ impl Given {
     pub fn one(&self, ty: &Type) -> Checked<Constant> {
         match &self.form {
             Ok(constant) => self.convert(constant, ty),
-            Err(text) => self.convert(&bare(text, Some(ty))[0], ty),
+            Err(text) => self.convert(&bare(text, Some(ty), self.is_literal)[0], ty),
         }
     }
 
@@ -158,10 +169,22 @@ impl Given {
                 .split([',', '\n', '\r'])
                 .map(str::trim)
                 .filter(|member| !member.is_empty());
-            Constant::List(members.flat_map(|member| bare(member, ty.as_ref())).collect())
+            Constant::List(
+                members.flat_map(|member| bare(member, ty.as_ref(), self.is_literal)).collect(),
+            )
         });
         let ty = ty.or(list.member_type()).unwrap_or(Type::Text);
         list.members().iter().map(|member| self.convert(member, &ty)).collect()
+    }
+
+    /// A list that can take the place of a named one, which holds prefixes or texts.
+    pub fn list_like_named(&self) -> Checked<Vec<Constant>> {
+        let may_be_listed =
+            |it: &Constant| matches!(it.ty(), None | Some(Type::Prefix | Type::Text));
+        match self.list(None) {
+            Ok(members) if members.iter().all(may_be_listed) => Ok(members),
+            other => self.list(Some(Type::Text)).or(other),
+        }
     }
 
     fn convert(&self, constant: &Constant, ty: &Type) -> Checked<Constant> {
@@ -196,10 +219,11 @@ fn named_list(text: &str) -> Option<Constant> {
 }
 
 /// Reads a flag's value, in which text has no quotes. Gives each thing that it may mean.
-fn bare(text: &str, ty: Option<&Type>) -> Vec<Constant> {
+fn bare(text: &str, ty: Option<&Type>, is_literal: bool) -> Vec<Constant> {
     let parsed = text.parse().ok().map(Constant::Bool).or_else(|| Constant::parse(text));
     match parsed.or_else(|| named_list(text)).filter(|_| ty != Some(&Type::Text)) {
         Some(constant) => vec![constant],
+        None if is_literal => vec![Constant::Text(text.as_bytes().into())],
         None => readings(text).into_iter().map(Constant::Text).collect(),
     }
 }

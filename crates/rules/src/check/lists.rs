@@ -21,6 +21,7 @@ use crate::wire::Repr;
 
 pub struct Lists<'a> {
     loaded: &'a BTreeMap<String, ListVersion>,
+    folds_empty: bool,
     lookups: RefCell<BTreeMap<(String, Search), Arc<Lookup>>>,
     /// Each list and end that the handlers of alerts ask about, in the order of their bits.
     asked_of_alerts: RefCell<Vec<(String, Value)>>,
@@ -30,24 +31,37 @@ pub struct Lists<'a> {
 #[derive(Default)]
 pub struct ListUse {
     pub names: BTreeSet<String>,
-    /// Whether a search was left out, since its list has nothing of that kind.
+    /// Whether it searches a list that has nothing of that kind.
     pub has_idle_search: bool,
+    /// Whether it does nothing until such a list is loaded, so that its events need not be computed.
+    pub is_idle: bool,
 }
 
 impl<'a> Lists<'a> {
-    pub fn new(loaded: &'a BTreeMap<String, ListVersion>) -> Self {
-        Self { loaded, lookups: RefCell::default(), asked_of_alerts: RefCell::default() }
+    pub fn new(loaded: &'a BTreeMap<String, ListVersion>, folds_empty: bool) -> Self {
+        Self {
+            loaded,
+            folds_empty,
+            lookups: RefCell::default(),
+            asked_of_alerts: RefCell::default(),
+        }
     }
 
     pub fn are_asked_of_alerts(&self) -> bool {
         !self.asked_of_alerts.borrow().is_empty()
     }
 
-    fn lookup(&self, name: &str, search: Search) -> Option<Arc<Lookup>> {
-        let list = self.loaded.get(name)?;
+    fn has_entries(&self, name: &str, search: Search) -> bool {
         let is_of_address = matches!(search, Search::HasPrefix | Search::Prefix);
-        (if is_of_address { list.prefixes } else { list.domains } > 0).then(|| {
-            let new = || Arc::new(Lookup::Listed(search, list.entries.clone()));
+        self.loaded
+            .get(name)
+            .is_some_and(|it| if is_of_address { it.prefixes > 0 } else { it.domains > 0 })
+    }
+
+    fn lookup(&self, name: &str, search: Search) -> Option<Arc<Lookup>> {
+        (!self.folds_empty || self.has_entries(name, search)).then(|| {
+            let entries = self.loaded.get(name).and_then(|list| list.entries.clone());
+            let new = || Arc::new(Lookup::Listed(search, entries));
             self.lookups.borrow_mut().entry((name.into(), search)).or_insert_with(new).clone()
         })
     }
@@ -56,8 +70,8 @@ impl<'a> Lists<'a> {
 impl Body<'_> {
     pub fn search_list(&mut self, name: &str, search: Search, value: Value) -> Value {
         self.list_use.names.insert(name.into());
+        self.list_use.has_idle_search |= !self.lists.has_entries(name, search);
         let Some(lookup) = self.lists.lookup(name, search) else {
-            self.list_use.has_idle_search = true;
             return match search.gives() {
                 Repr::Text => self.graph.add(Node::Text([].into()), Repr::Text),
                 _ => FALSE,

@@ -57,32 +57,46 @@ pub fn check(
     let of_flags = of_flags.map(|(key, value)| Change::of_flag(key, value, sources));
     let mut limits = Limits::default();
     all(in_files.chain(of_flags).map(|change| {
-        let change =
-            if rule_set.literal_settings { change? } else { change?.without_wildcards()? };
+        let change = if rule_set.literal_settings {
+            change?.literal()
+        } else {
+            change?.without_wildcards()?
+        };
         change.apply(&names, &mut settings, &mut limits)
     }))?;
     if !rule_set.literal_settings {
         all(declared.iter().zip(&mut settings).map(|((rule, _), it)| it.follow_params(rule)))?;
     }
 
-    let (zoned, lists) = (!rule_set.zoneless_keys, &Lists::new(&rule_set.lists));
+    let zoned = !rule_set.zoneless_keys;
+    let lists = &Lists::new(&rule_set.lists, rule_set.layout_follows_data);
     let handlers = declared.iter().flat_map(|(rule, _)| &rule.items.handlers);
     let handled = handlers.flat_map(|it| &it.triggers).filter_map(|(trigger, _)| match trigger {
         ast::Trigger::Alert(rule) => Some(&rule.text),
         _ => None,
     });
     let handled: HashSet<_> = handled.collect();
-    let check_rules = || {
-        all(declared.iter().zip(&settings).map(|((rule, (file, _)), settings)| {
-            let is_handled = handled.contains(&rule.name.text);
-            let addressing = Addressing { zoned, networks: &networks, lists, is_handled };
-            Rule::check(rule, settings, &file.definitions, &names, addressing)
-        }))
+    let check_rule = |at: usize, lists: &Lists| {
+        let (rule, (file, _)) = declared[at];
+        let is_handled = handled.contains(&rule.name.text);
+        let addressing = Addressing { zoned, networks: &networks, lists, is_handled };
+        Rule::check(rule, &settings[at], &file.definitions, &names, addressing)
     };
+    let check_rules = || all((0..declared.len()).map(|at| check_rule(at, lists)));
     let mut rules = check_rules()?;
     // Only now is it known what each firing must carry.
     if lists.are_asked_of_alerts() {
         rules = check_rules()?;
+    }
+    // A rule is laid out whatever its lists hold. They decide only which handlers can be spared.
+    let folded = &Lists::new(&rule_set.lists, true);
+    for (at, rule) in rules.iter_mut().enumerate() {
+        if rule.handlers.iter().any(|handler| handler.list_use.has_idle_search) {
+            let as_loaded = check_rule(at, folded).into_iter().flat_map(|rule| rule.handlers);
+            for (handler, as_loaded) in rule.handlers.iter_mut().zip(as_loaded) {
+                handler.list_use.is_idle = crate::analysis::awaits_list(&as_loaded);
+            }
+        }
     }
     check_ids(&rules)?;
     Ok((rules, limits, networks))

@@ -94,6 +94,13 @@ impl Rule {
         for handler in &rule.items.handlers {
             for (trigger, span) in &handler.triggers {
                 let trigger = Trigger::check(trigger, constants, rules)?;
+                let nearer = rule.items.handlers.iter().filter(|it| it.depth < handler.depth);
+                let mut nearer = nearer.flat_map(|it| &it.triggers);
+                if nearer
+                    .any(|it| Trigger::check(&it.0, constants, rules).is_ok_and(|it| it == trigger))
+                {
+                    continue;
+                }
                 if let Some(first) = handlers.iter().find(|first| first.trigger == trigger) {
                     return Err(Error::new(*span, "this rule already handles that event")
                         .also(first.span, "here")

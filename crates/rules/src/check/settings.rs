@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ipnet::IpNet;
 use seine_model::SECOND;
 
-use super::change::Change;
+use super::change::{Change, Given};
 use super::constants::{Constants, in_range};
 use crate::constant::Constant;
 use crate::diagnostics::{Checked, Error, Span};
@@ -230,7 +230,7 @@ impl Settings {
             (Some(param), None) => {
                 let new = match param.value.ty() {
                     Some(ty) => value.one(&ty)?,
-                    None => match &value.list(param.value.member_type())?[..] {
+                    None => match &list_like(&param.value, value)?[..] {
                         [named @ Constant::Named(_)] => named.clone(),
                         members => Constant::List(members.into()),
                     },
@@ -255,6 +255,14 @@ impl Settings {
             },
         }
         Ok(())
+    }
+}
+
+/// A long list has lost its members' type when it was taken out of the rules.
+fn list_like(old: &Constant, new: &Given) -> Checked<Vec<Constant>> {
+    match old {
+        Constant::Named(name) if crate::long_lists::is_from_rules(name) => new.list_like_named(),
+        _ => new.list(old.member_type()),
     }
 }
 

@@ -89,6 +89,8 @@ pub struct Handler {
     /// Each with its span.
     pub triggers: Vec<(Trigger, Span)>,
     pub body: Vec<Statement>,
+    /// Through how many templates it has come.
+    pub depth: usize,
 }
 
 pub enum Trigger {

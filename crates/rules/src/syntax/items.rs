@@ -165,7 +165,7 @@ impl Parser<'_> {
             let start = self.peek().span;
             triggers.push((self.trigger()?, self.since(start)));
         }
-        Ok(Handler { triggers, body: self.block()? })
+        Ok(Handler { triggers, body: self.block()?, depth: 0 })
     }
 
     fn trigger(&mut self) -> Checked<Trigger> {

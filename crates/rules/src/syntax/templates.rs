@@ -56,6 +56,7 @@ impl Items {
                 inherited.triggers.retain(|(trigger, _)| !is_same_event(trigger, handled));
             }
         }
+        self.handlers.iter_mut().for_each(|inherited| inherited.depth += 1);
         self.handlers.extend(own.handlers);
         self
     }
@@ -74,6 +75,7 @@ fn amend<T>(items: &mut Vec<T>, own: Vec<T>, name: fn(&T) -> &Name) {
     }
 }
 
+/// Only the checker can tell which patterns are equal.
 fn is_same_event(a: &Trigger, b: &Trigger) -> bool {
     match (a, b) {
         (Trigger::Event(a), Trigger::Event(b)) | (Trigger::Alert(a), Trigger::Alert(b)) => {

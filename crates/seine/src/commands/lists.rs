@@ -115,10 +115,16 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 fn replace(client: &mut Client, name: &str, list: Option<ListVersion>) -> anyhow::Result<RuleSet> {
     loop {
         let (version, mut rules) = client.newest_rules()?;
+        let before = args::program(&rules)?;
         rules.lists.remove(name);
         rules.lists.extend(list.clone().map(|list| (name.into(), list)));
         rules.check_list_sizes().map_err(usage)?;
-        args::program(&rules)?;
+        let after = args::program(&rules)?;
+        if let Some(rule) = before.rule_names().find(|rule| !after.keeps_counts(&before, rule)) {
+            return Err(usage(format!(
+                "this would empty the counts of `{rule}`, which an earlier release laid out by its lists; run `seine rules apply` once"
+            )));
+        }
         match client.amend_rules(version, &rules) {
             Err(seine_node::Error::Denied(_)) if client.newest_rules()?.0 != version => {}
             applied => return wait_for_start(client, applied?).map(|()| rules),

@@ -29,9 +29,8 @@ impl Counter {
     pub fn add(&mut self, spec: &Spec, now: Time, amount: u64) {
         self.sum += u128::from(amount);
         self.drop_while(|_, rest| spec.is_full(rest));
-        let held = self.amounts.len();
         match self.amounts.back_mut() {
-            Some((time, newest)) if spec.joins(held, *time, now) => {
+            Some((time, newest)) if *time == now => {
                 let joined = newest.saturating_add(amount);
                 self.sum -= u128::from(amount - (joined - *newest));
                 *newest = joined;

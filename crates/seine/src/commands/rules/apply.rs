@@ -35,7 +35,28 @@ pub fn apply(
     out: &mut impl Write,
 ) -> anyhow::Result<Option<u32>> {
     let loaded = given.load()?;
-    let (version, old) = client.newest_rules()?;
+    let mut newest = client.newest_rules()?;
+    loop {
+        let outcome = apply_to(client, &newest, (given, loaded.clone()), options, out);
+        let denial = outcome.as_ref().err().and_then(|error| error.downcast_ref());
+        let Some(seine_node::Error::Denied(_)) = denial else { return outcome };
+        // Lists share the rules' version, and a job may load one at any time.
+        let (version, old) = std::mem::replace(&mut newest, client.newest_rules()?);
+        if version == newest.0
+            || (&old.files, &old.settings) != (&newest.1.files, &newest.1.settings)
+        {
+            return outcome;
+        }
+    }
+}
+
+fn apply_to(
+    client: &mut Client,
+    &(version, ref old): &(u32, RuleSet),
+    (given, loaded): (&RuleArgs, RuleSet),
+    options: &Options,
+    out: &mut impl Write,
+) -> anyhow::Result<Option<u32>> {
     let mut kept = old.settings.clone();
     kept.retain(|(key, _)| !options.reset || Networks::is_setting(key));
     for name in &options.unset {
@@ -57,7 +78,9 @@ pub fn apply(
             "note: the built-in rules stay those of an earlier release; `seine rules apply` with no flag renews them"
         );
     }
-    let mut new = RuleSet { files, lists: old.lists.clone(), ..loaded };
+    // Amended rules keep their meaning and their layout.
+    let base = if amends { old.clone() } else { RuleSet::default() };
+    let mut new = RuleSet { files, settings: loaded.settings, lists: old.lists.clone(), ..base };
     args::program(&new)?;
     if gives_files {
         args::check_new(&new)?;
@@ -69,14 +92,20 @@ pub fn apply(
         usage(format!("{error}\nThat setting is one that the cluster has from earlier: {advice}"))
     })?;
 
-    let mut lines = changes(&*args::program(&old)?, &after);
-    lines.extend(edited_parts(&old, &new));
-    lines.extend(changed_networks(&old, &new));
+    let mut lines = changes(&*args::program(old)?, &after);
+    lines.extend(edited_parts(old, &new));
+    lines.extend(changed_networks(old, &new));
     let same_settings = new.settings.len() == old.settings.len()
         && new.settings.iter().all(|setting| old.settings.contains(setting));
-    let meaning =
-        |rules: &RuleSet| (rules.zoneless_keys, rules.literal_settings, rules.routes_by_network);
-    let same_meaning = amends || meaning(&new) == meaning(&old);
+    let meaning = |rules: &RuleSet| {
+        (
+            rules.zoneless_keys,
+            rules.literal_settings,
+            rules.routes_by_network,
+            rules.layout_follows_data,
+        )
+    };
+    let same_meaning = meaning(&new) == meaning(old);
     if lines.is_empty() && same_settings && same_meaning && new.files == old.files {
         eprintln!("Version {version} already has these rules. Nothing changed.");
         return Ok(None);

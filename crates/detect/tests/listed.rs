@@ -1,0 +1,95 @@
+//! `listed_contact` names a host at each try, in whichever order taps show it, and none that only answers.
+
+use std::sync::Arc;
+
+use seine_flow::{Config, Flows};
+use seine_lists::{Entries, List};
+use seine_model::proto::{ICMP, TCP, UDP};
+use seine_model::tcp::{ACK, RST, SYN};
+use seine_model::{Addr, Packet, SECOND, Stamp};
+use seine_rules::{Program, RuleSet, Whole};
+
+const HOST: Addr = Addr::v4(0x0a00_0001);
+const LISTED: Addr = Addr::v4(0xcb00_711e);
+const OUT: bool = true;
+const IN: bool = false;
+
+/// Its millisecond, its way, the host's port and the other's, and its flags.
+type Step = (u64, bool, [u16; 2], u8);
+
+fn packet(proto: u8, (ms, is_out, [own, other], flags): Step) -> Packet<'static> {
+    let mut ends = [(LISTED, other), (HOST, own)];
+    ends.rotate_left(is_out.into());
+    let [(src, src_port), (dst, dst_port)] = ends;
+    let stamp = Stamp { time: 1000 * SECOND + ms * 1_000_000, ..Stamp::default() };
+    Packet { stamp, src, dst, src_port, dst_port, proto, flags, ..Packet::default() }
+}
+
+/// The highest threshold up to 3 that they reach.
+fn count(packets: &[Packet]) -> usize {
+    let reaches = |threshold: &usize| {
+        let mut rules =
+            RuleSet::load(None, &[format!("listed_contact.threshold={threshold}")]).unwrap();
+        let (prefixes, domains) = (vec!["203.0.113.30/32".parse().unwrap()], vec!["a.b".into()]);
+        rules.lists.insert("threats".into(), List::new(Entries { prefixes, domains }).into());
+        let program = Arc::new(Program::compile(&rules).unwrap());
+        let (config, mut flows) = (Config::new(program.needs()).unwrap(), Flows::new(1));
+        let (mut whole, mut alerts) = (Whole::new(program), Vec::new());
+        for packet in packets {
+            flows.packet(&config, packet, &mut |event| whole.event(event, &mut alerts));
+        }
+        flows.advance(&config, 2000 * SECOND, &mut |event| whole.event(event, &mut alerts));
+        assert!(alerts.iter().all(|alert| alert.endpoints.client == HOST));
+        !alerts.is_empty()
+    };
+    (1..=3).take_while(reaches).count()
+}
+
+fn tries(proto: u8, steps: &[Step]) -> usize {
+    count(&Vec::from_iter(steps.iter().map(|&step| packet(proto, step))))
+}
+
+const WEB: [u16; 2] = [40_000, 443];
+
+#[test]
+fn a_try_counts_once_whatever_its_repeats_and_copies() {
+    assert_eq!(tries(TCP, &[0, 1020, 3040, 7060, 15_080].map(|ms| (ms, OUT, WEB, SYN))), 1);
+    let refused = |ms| [(ms, OUT, WEB, SYN), (ms + 1, IN, WEB, RST | ACK)];
+    assert_eq!(tries(TCP, [0, 10, 500].map(refused).as_flattened()), 1);
+    assert_eq!(tries(TCP, &[(0, OUT, WEB, SYN), (5, OUT, [40_001, 443], SYN)]), 2);
+    assert_eq!(tries(UDP, &[(0, OUT, WEB, 0), (1500, IN, WEB, 0)]), 1);
+    assert_eq!(tries(UDP, &[(0, OUT, [20_000, 50_000], 0)]), 1);
+}
+
+#[test]
+fn its_answer_may_be_stamped_first() {
+    assert_eq!(tries(TCP, &[(0, IN, WEB, SYN | ACK), (1, OUT, WEB, SYN), (2, OUT, WEB, ACK)]), 1);
+    assert_eq!(tries(TCP, &[(0, IN, WEB, RST | ACK), (1, OUT, WEB, SYN)]), 1);
+    assert_eq!(tries(UDP, &[(0, IN, WEB, 0), (1, OUT, WEB, 0)]), 1);
+    assert_eq!(tries(ICMP, &[(0, IN, [0; 2], 0), (1, OUT, [0; 2], 8)]), 1);
+}
+
+#[test]
+fn an_answer_is_no_try() {
+    let dns = [53, 40_000];
+    assert_eq!(tries(UDP, &[(0, OUT, dns, 0)]), 0);
+    assert_eq!(tries(UDP, &[(0, OUT, dns, 0), (1, IN, dns, 0)]), 0);
+    assert_eq!(tries(UDP, &[(0, IN, dns, 0), (1, OUT, dns, 0)]), 0);
+    assert_eq!(tries(UDP, &[(0, IN, [69, 40_000], 0), (1, OUT, [51_000, 40_000], 0)]), 0);
+    assert_eq!(tries(UDP, &[(0, OUT, [51_000, 40_000], 0), (1, IN, [69, 40_000], 0)]), 0);
+    assert_eq!(tries(ICMP, &[(0, OUT, [0; 2], 0), (1, IN, [0; 2], 8)]), 0);
+    assert_eq!(tries(TCP, &[(0, IN, WEB, SYN | ACK), (1, OUT, WEB, RST)]), 0);
+    assert_eq!(tries(TCP, &[(0, OUT, dns, SYN | ACK), (1, IN, dns, SYN), (2, IN, dns, ACK)]), 0);
+}
+
+#[test]
+fn a_final_dot_hides_no_name() {
+    let payload = &[
+        &b"\x16\x03\x01\0\x3c\x01\0\0\x38\x03\x03"[..],
+        &[9; 32],
+        b"\0\0\x02\x13\x01\x01\0\0\x0d\0\0\0\x09\0\x07\0\0\x04a.b.",
+    ]
+    .concat();
+    let (dst, len) = (Addr::v4(1), payload.len() as u32);
+    assert_eq!(count(&[Packet { dst, len, payload, ..packet(TCP, (0, OUT, WEB, ACK)) }]), 1);
+}

@@ -1,0 +1,8 @@
+# An accepted rule blocked every later feed with a domain
+**Found by** a check that applied a rule while its list had only addresses.
+
+**Cause.** A search in a list with no entry of its kind was folded to `false` before the rule was analysed.
+
+**Fix.** Rules are checked and laid out with every search in place. Empty lists decide only which handlers are spared.
+
+**Test.** `a_fault_behind_an_empty_list_is_refused_at_once`.
