@@ -3,6 +3,8 @@
 
 **Cause.** An alert took `spoofable` from its last event. After 19 forged refusals, the victim's own typo or login listed it.
 
-**Fix.** A rule counts unproved evidence apart. While there is any, only a threshold's worth of proved evidence proves the alert. So a guesser gains nothing by adding forged refusals either.
+**Fix.** A rule counts unproved evidence apart. An alert is proved if half of its evidence is, or a threshold's worth.
+
+A first attempt asked for a threshold's worth whenever any was unproved. A check then found that one missed handshake kept a guesser off the list. One that forges most of its first alert's refusals still stays off it for that window.
 
 **Test.** `forged_refusals_neither_borrow_a_proof_nor_take_one_away`.

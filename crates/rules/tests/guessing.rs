@@ -617,6 +617,7 @@ fn forged_refusals_neither_borrow_a_proof_nor_take_one_away() {
         ["password_guessing", "guess_succeeded"].map(proves)
     };
     assert_eq!(proved_rules(0, 20), [true; 2]);
+    assert_eq!(proved_rules(1, 19), [true; 2]);
     assert_eq!(proved_rules(19, 1), [false; 2]);
     assert_eq!(proved_rules(20, 70), [true; 2]);
 }

@@ -69,7 +69,9 @@ fn packets(options: &str) -> Vec<(Packet<'static>, Vec<u8>)> {
         if let seine_model::TcpHeader::Decoded { sum, .. } = &mut tcp_header {
             *sum = 0;
         }
-        packets.push((Packet { payload: &[], tcp_header, ..*packet }, packet.payload.to_vec()));
+        let route = seine_model::Route::DIRECT;
+        packets
+            .push((Packet { payload: &[], tcp_header, route, ..*packet }, packet.payload.to_vec()));
     });
     packets
 }

@@ -305,7 +305,6 @@ impl Connection {
         }
         self.recent.acknowledge(!from_client, ack, is_searched);
         if self.oddities.is_some() {
-            self.judge_early_data(from_client, ack);
             self.judge_reset(!from_client, ack, reading);
             self.judge_strays(!from_client, reading);
         }

@@ -192,8 +192,8 @@ impl Connection {
         self.audience.set_spare(None);
     }
 
-    /// Takes an end's acknowledgement. A server that has taken the SYN's data takes no other in its place.
-    pub(super) fn judge_early_data(&mut self, from_client: bool, ack: u32) {
+    /// Takes what a SYN-ACK acknowledges. A server that has taken the SYN's data takes no other in its place.
+    fn judge_early_data(&mut self, from_client: bool, ack: u32) {
         if let Some(odd) = self.oddities.as_mut().filter(|_| !from_client)
             && odd
                 .early_end

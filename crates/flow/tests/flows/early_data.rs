@@ -21,3 +21,14 @@ fn every_protocol_is_read_behind_data_that_the_server_dropped() {
         }
     }
 }
+
+#[test]
+fn a_reply_that_is_stamped_first_does_not_bear_out_the_junk() {
+    let request = "GET / HTTP/1.1\r\nAuthorization: Basic YTpi\r\n\r\n";
+    let mut talk = Talk::tcp(80);
+    talk.send(UP, SYN, talk.seq[1] - 1, b"\xff\x01junk").flags(DOWN, SYN | ACK).flags(UP, ACK);
+    let seq = talk.skip(UP, request.len());
+    talk.say(DOWN, "HTTP/1.1 401 No\r\n\r\n").send(UP, ACK, seq, request.as_bytes());
+    *talk.last().tcp_fields().0 = Talk::tcp(80).seq[0];
+    assert_eq!(talk.guesses(), ["a@0"]);
+}

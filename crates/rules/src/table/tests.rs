@@ -156,21 +156,21 @@ fn a_score_is_the_greatest_sum_of_a_span_that_ends_now() {
 
 /// It has 900 exact amounts and one for each of 900 ticks, of 16 bytes each, in a queue that doubles.
 #[track_caller]
-fn assert_holds_one_busy_key(table: &Table) {
+fn assert_charges_for(table: &Table, amounts: usize) {
     let (queue, all) = (table.longs.memory_bytes(), table.memory_bytes());
-    let fitting = 2 * 900 * 16..=(2 * 900_usize).next_power_of_two() * 16;
+    let fitting = amounts * 16..=amounts * 32;
     assert!(fitting.contains(&queue) && all - queue < 2_048, "{queue} of {all}");
 }
 
 #[test]
-fn a_score_has_no_cap_yet_stays_small_and_leaves_nothing_at_zero() {
+fn a_score_has_no_cap_and_leaves_nothing_at_zero() {
     let mut table = Tested::new(Kind::Score, 1_000_000 * SECOND, u64::MAX);
     table.at(b"key", 0, |entry| entry.lower(1));
     assert!(table.table.is_empty());
     for nth in 0..1_000_000 {
         assert_eq!(table.at(b"key", nth * SECOND, |entry| entry.raise(1)), nth + 1);
     }
-    assert_holds_one_busy_key(&table.table);
+    assert_charges_for(&table.table, 1_000_000);
     (0..1_000_000).for_each(|_| table.at(b"key", 999_999 * SECOND, |entry| entry.lower(1)));
     assert!(table.table.memory_bytes() < 4096 && table.table.longs.memory_bytes() == 0);
     table.sweep(2_000_000 * SECOND);
@@ -208,18 +208,15 @@ fn a_small_sum_is_forgotten_once_its_newest_amount_is_old() {
 }
 
 #[test]
-fn a_busy_sum_stays_small_and_fades_at_most_a_tick_early() {
+fn a_busy_sum_is_exact_and_its_memory_is_counted() {
     const WINDOW: u64 = 128_000;
     let mut table = Tested::new(Kind::Counter, WINDOW, 0);
     table.spec = table.spec.bounded(Some(1 << 30), None);
     for now in 0..3 * WINDOW {
         let (sum, exact) = (table.at(b"key", now, |entry| entry.raise(1)), WINDOW.min(now + 1));
-        assert!(
-            (exact.min(WINDOW - WINDOW.div_ceil(900))..=exact).contains(&sum),
-            "{sum} at {now}"
-        );
+        assert_eq!(sum, exact, "at {now}");
     }
-    assert_holds_one_busy_key(&table.table);
+    assert_charges_for(&table.table, WINDOW as usize);
 }
 
 #[test]
