@@ -229,7 +229,7 @@ impl Client {
         loop {
             match self.request(Request::AmendRules { version, rules: rules.clone() })? {
                 Reply::RulesVersion(version) => return Ok(version),
-                Reply::NoRoom => std::thread::sleep(SAY_AFTER),
+                Reply::NoRoom => std::thread::sleep(SAY_AFTER / 10),
                 _ => return Err(unexpected()),
             }
             let why =

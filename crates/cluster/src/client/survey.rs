@@ -43,7 +43,7 @@ pub struct SurveyedKeeper {
     pub in_doubt: bool,
     /// The keepers whose silence keeps it in doubt, or its replicas from rejoining.
     pub waiting_for: BTreeSet<String>,
-    /// Its replicas that are silent, have no leader, or have yet to catch up.
+    /// Its replicas that are silent, have no leader, have yet to catch up, or have no room to write.
     pub groups_not_ready: Vec<String>,
     /// The keepers that share a group with it, and do not reach it.
     pub unheard: Vec<String>,
@@ -84,6 +84,7 @@ pub(crate) struct Surveyor {
     map: Option<Map>,
     /// Those whose last answer was that they hear control.
     running: BTreeSet<KeeperId>,
+    full: BTreeSet<KeeperId>,
     /// When each last answered, and the version of its map.
     keepers: BTreeMap<KeeperId, (Duration, Moment)>,
     /// Whose word each keeper in doubt waits for.
@@ -105,6 +106,7 @@ impl Surveyor {
             lost: lost.iter().map(|name| keeper_id(name)).collect(),
             map: None,
             running: BTreeSet::new(),
+            full: BTreeSet::new(),
             keepers: BTreeMap::new(),
             doubts: BTreeMap::new(),
             unheard: BTreeMap::new(),
@@ -128,13 +130,18 @@ impl Surveyor {
 
     fn hear(&mut self, now: Now, body: &Bytes) {
         match wire::unpack(body) {
-            Ok((Inspection::Keeper { id, map, hears_control, awaited, unheard }, _)) => {
+            Ok((
+                Inspection::Keeper { id, map, hears_control, is_disk_full, awaited, unheard },
+                _,
+            )) => {
                 self.unheard.insert(id, unheard);
                 self.doubts.insert(id, awaited);
                 self.keepers.insert(id, (now.uptime, map.moment()));
                 let leads_to = |old: &Map, new: &Map| {
                     old.version <= new.version && new.history.holds(old.moment())
                 };
+                self.full.remove(&id);
+                self.full.extend(is_disk_full.then_some(id));
                 self.running.remove(&id);
                 self.running.extend(hears_control.then_some(id));
                 // Before a founding only the first keepers' charter counts. Others may have any.
@@ -238,7 +245,9 @@ impl Surveyor {
                     leader.is_some_and(|(at, its)| is_fresh(at) && its.caught_up.contains(&id))
                         && self.committed.get(&group).is_some_and(|it| status.last_index >= *it)
                 };
-                if status.is_none_or(|it| it.rejoining || it.is_behind || !has_caught_up(it)) {
+                if self.full.contains(&id)
+                    || status.is_none_or(|it| it.rejoining || it.is_behind || !has_caught_up(it))
+                {
                     surveyed.groups_not_ready.push(group.to_string());
                 }
                 let awaited = status.iter().flat_map(|status| &status.waiting_for);
@@ -304,6 +313,31 @@ mod tests {
     }
 
     #[test]
+    fn a_keeper_with_a_full_disk_is_not_ready_though_its_replicas_have_caught_up() {
+        let (now, id) = (Now { uptime: ms(0), wall: 0 }, keeper_id("a"));
+        let are_whole = [false, true].map(|is_disk_full| {
+            let founders = vec![KeeperInfo { name: "a".into(), address: "a".into() }];
+            let (shape, rules) = (Shape::smallest(), Default::default());
+            let map = Map::founding(&Charter { id: 1, shape, founders, rules, workers: None });
+            let mut surveyor = Surveyor::new(Vec::new(), 1, &[]);
+            let (map, awaited, unheard) = (map.clone().into(), Vec::new(), Vec::new());
+            let seen =
+                Inspection::Keeper { id, map, hears_control: true, is_disk_full, awaited, unheard };
+            surveyor.hear(now, &wire::pack(&seen));
+            for &group in map.groups.keys() {
+                let status = seine_replica::Status {
+                    leader: Some(id),
+                    caught_up: vec![id],
+                    ..Default::default()
+                };
+                surveyor.hear(now, &wire::pack(&Inspection::Replica(id, group, status.into())));
+            }
+            surveyor.survey(now).unwrap().is_whole()
+        });
+        assert_eq!(are_whole, [true, false]);
+    }
+
+    #[test]
     fn before_a_founding_it_goes_by_the_charter_of_a_first_keeper() {
         let answer = |name, journals| {
             let founders = vec![KeeperInfo { name: "first".into(), address: "first".into() }];
@@ -311,7 +345,14 @@ mod tests {
             let map =
                 Map::founding(&Charter { id: 1, shape, founders, rules, workers: None }).into();
             let (id, awaited, unheard) = (keeper_id(name), Vec::new(), Vec::new());
-            wire::pack(&Inspection::Keeper { id, map, hears_control: false, awaited, unheard })
+            wire::pack(&Inspection::Keeper {
+                id,
+                map,
+                hears_control: false,
+                is_disk_full: false,
+                awaited,
+                unheard,
+            })
         };
         let (first, spare) = (answer("first", 1), answer("spare", 2));
         for answers in [[&first, &spare], [&spare, &first]] {
@@ -331,7 +372,14 @@ mod tests {
             map.keepers.extend(["a", "b"].map(|name| (keeper_id(name), info(name))));
             map.groups.values_mut().for_each(|placed| placed.wanted = vec![keeper_id("b")]);
             let (id, awaited) = (keeper_id(name), Vec::new());
-            wire::pack(&Inspection::Keeper { id, map, hears_control, awaited, unheard: Vec::new() })
+            wire::pack(&Inspection::Keeper {
+                id,
+                map,
+                hears_control,
+                is_disk_full: false,
+                awaited,
+                unheard: Vec::new(),
+            })
         };
         let (restored, lost) = (answer("a", 5, true), answer("b", 9, false));
         for answers in [[&restored, &lost], [&lost, &restored]] {

@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 use crate::message::map::ShardId;
 use crate::message::watch::NodeId;
 
+/// A node that would have so little more than its room is not worth any move.
+const FIT_WITHIN: f64 = 1.05;
+
 /// New owners for the shards that have none and, with `even_out`, for as few others as balance
 /// needs. Shards go out in runs, which a journal serves as one piece.
 pub(super) fn moves(
@@ -61,6 +64,29 @@ pub(super) fn moves(
     moves
 }
 
+/// Lowers the weights of nodes that would get more of the state than they have `rooms` for, as shares of
+/// all state. If they lack the room together, all fill evenly. Returns whether it has lowered any.
+pub(super) fn fit_weights(
+    weights: &mut BTreeMap<NodeId, f64>,
+    rooms: impl Fn(NodeId) -> f64,
+) -> bool {
+    let mut nodes = Vec::from_iter(weights.iter_mut().filter(|(_, weight)| **weight > 0.0));
+    let all_room = nodes.iter().map(|(id, _)| rooms(**id)).sum::<f64>().min(1.0);
+    nodes.sort_by(|a, b| (rooms(*a.0) / *a.1).total_cmp(&(rooms(*b.0) / *b.1)));
+    let (mut state_left, mut weight_left) = (1.0, nodes.iter().map(|(_, it)| **it).sum::<f64>());
+    if nodes
+        .first()
+        .is_none_or(|(id, weight)| **weight / weight_left <= FIT_WITHIN * rooms(**id) / all_room)
+    {
+        return false;
+    }
+    for (&id, weight) in nodes {
+        let share = (state_left * *weight / weight_left).min(rooms(id) / all_room);
+        (state_left, weight_left, *weight) = (state_left - share, weight_left - *weight, share);
+    }
+    true
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -103,6 +129,19 @@ mod tests {
         settle(&mut owners, &costs, &[1.0; 4], false);
         assert_eq!(settle(&mut owners, &costs, &[1.0, 1.0, 1.0, 0.02], true), 9);
         assert_eq!(settle(&mut owners, &costs, &[1.0, 1.0, 1.0, 0.02], true), 0);
+    }
+
+    #[test]
+    fn a_small_node_gets_no_more_state_than_it_has_room_for() {
+        let shards = |rooms: [f64; 3]| {
+            let (mut weights, mut owners) = ((0..3).map(|id| (id, 1.0)).collect(), [None; 120]);
+            fit_weights(&mut weights, |id| rooms[id as usize]);
+            settle(&mut owners, &[1.0; 120], &Vec::from_iter(weights.into_values()), false);
+            [0, 1, 2].map(|node| held(&owners, node))
+        };
+        assert_eq!(shards([0.4, 5.0, f64::INFINITY]), [40; 3]);
+        assert_eq!(shards([0.1, 5.0, f64::INFINITY]), [12, 54, 54]);
+        assert_eq!(shards([0.1, 0.1, 0.4]), [20, 20, 80]);
     }
 
     #[test]

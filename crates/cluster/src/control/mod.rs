@@ -12,6 +12,7 @@ mod file_ends;
 mod following;
 mod founding;
 mod hold;
+mod keeper_memory;
 mod lag;
 mod placement;
 mod pool;
@@ -21,6 +22,7 @@ mod quarantine;
 mod replies;
 mod report;
 mod reshape;
+mod rules_room;
 mod scaler;
 mod scheduler;
 mod scout;
@@ -179,11 +181,27 @@ impl StateMachine for Control {
         }
     }
 
-    fn answer_at_once(&self, _: &Leader, _: Duration, command: &Command) -> Option<Bytes> {
+    fn admit(&self, leader: &Leader, command: &Command) -> Result<(), Rejection> {
+        let list_bytes = match command {
+            Command::Request(Request::SetRules(rules) | Request::AmendRules { rules, .. }) => {
+                rules_room::list_bytes(rules)
+            }
+            Command::Request(Request::OfferList(piece)) => piece.total_bytes as u64,
+            _ => return Ok(()),
+        };
+        leader.gauge.rules.check_lists(self, list_bytes)
+    }
+
+    fn answer_at_once(&self, leader: &Leader, _: Duration, command: &Command) -> Option<Bytes> {
+        let put_off = |rules: &RuleSet| {
+            let is_full =
+                leader.gauge.rules.is_full(self) && *self.map.newest_rules().rules != *rules;
+            if is_full { Some(Reply::NoRoom) } else { self.put_off(rules) }
+        };
         let reply = match command {
-            Command::Request(Request::SetRules(rules)) => self.put_off(rules),
+            Command::Request(Request::SetRules(rules)) => put_off(rules),
             Command::Request(Request::AmendRules { version, rules }) => {
-                self.put_off(rules).filter(|_| *version == self.map.newest_rules().number)
+                put_off(rules).filter(|_| *version == self.map.newest_rules().number)
             }
             _ => None,
         };
@@ -257,7 +275,7 @@ impl StateMachine for Control {
                         let earliest = leader.watchers.prompted_at(keeper.id(), caller, watch.seen);
                         leader.clock.hear(keeper.id(), time, earliest, now);
                         leader.gauge.disks.hear(keeper.id(), disk, sources::journal_bytes(self));
-                        leader.gauge.hear_keeper(keeper.id(), memory);
+                        leader.gauge.keepers.hear(keeper.id(), memory);
                         leader.builds.hear(keeper.id(), builds, now);
                     }
                     Watcher::Worker(beat) => {
@@ -382,6 +400,9 @@ impl StateMachine for Control {
             (scout::Spare { has_disk, ..gauge.spare }, present),
             context,
         );
+        if gauge.rules.is_full(self) {
+            sources.call_for_checkpoints(self);
+        }
         let present = time.map_or(context.now.wall, |time| time.taps);
         let due = sources
             .plan(self, (gauge.disk_room, gauge.disk_spare_bytes), (present, *wall), context)

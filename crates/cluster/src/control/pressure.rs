@@ -5,17 +5,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seine_capture::Refusal;
-use seine_incidents::Incidents;
 
 use super::disks::{Disks, Room};
+use super::keeper_memory::KeeperMemory;
 use super::placement::{DOWN_AFTER, Placer};
+use super::rules_room::RulesRoom;
 use super::scheduler::Scheduler;
 use super::scout::Spare;
 use super::sources::{SourceTracker, journal_bytes};
 use super::{Control, total};
-use crate::message::control::Saved;
 use crate::message::map::{GroupId, KeeperId, Pressure, ShardId};
-use crate::message::memory::MemoryLimit;
 use crate::message::status::Memory;
 use crate::message::store::Tally;
 use crate::message::tuning::ms;
@@ -51,8 +50,8 @@ pub(super) struct PressureGauge {
     /// The state over what the disks can hold of it.
     pub disk_share: f64,
     pub spare: Spare,
-    keeper_state_bytes: BTreeMap<KeeperId, u64>,
-    keeper_limits: BTreeMap<KeeperId, MemoryLimit>,
+    pub keepers: KeeperMemory,
+    pub rules: RulesRoom,
     /// Refused frames, and when their count last grew.
     refused: BTreeMap<Refusal, (u64, Option<Duration>)>,
     first_read_at: Option<Duration>,
@@ -60,10 +59,6 @@ pub(super) struct PressureGauge {
 }
 
 impl PressureGauge {
-    pub fn hear_keeper(&mut self, keeper: KeeperId, limit: Option<MemoryLimit>) {
-        self.keeper_limits.extend(limit.map(|limit| (keeper, limit)));
-    }
-
     pub fn refusing(&self, now: Duration) -> Option<Refusal> {
         let is_recent = |reason: &Refusal| {
             let grew_at = self.refused.get(reason).and_then(|(_, at)| *at);
@@ -97,7 +92,8 @@ impl PressureGauge {
             }
         }
 
-        let keepers = self.keeper_fills(control, sources.latest_saved(control), placer, now);
+        let keepers = self.keepers.read(control, sources.latest_saved(control), placer);
+        self.rules = RulesRoom::of(control, &self.keepers, scheduler);
         let fills = [worker_fills(control, scheduler), keepers];
         let (rooms, fills) = (fills.each_ref().map(|fills| room_below(1.0, fills)), fills.concat());
         let open = latest().filter(|source| !source.standing.is_sealed()).count().max(1) as u64;
@@ -175,76 +171,6 @@ impl PressureGauge {
         self.disk_share = if is_stuck { Pressure::ALL_PAY } else { self.disks.state_share(map) };
         self.disk_room = if is_spent { Room::Full } else { self.disks.room(map, stored) };
     }
-
-    pub fn most_replicas(&self, keeper: KeeperId) -> usize {
-        self.keeper_limits.get(&keeper).map_or(usize::MAX, |limit| limit.most_replicas())
-    }
-
-    /// How much more rule state it can hold for a while.
-    pub fn keeper_room_bytes(&self, keeper: KeeperId) -> u64 {
-        let most = self.keeper_limits.get(&keeper).map_or(u64::MAX, |it| it.heir_state_bytes(0));
-        most.saturating_sub(self.keeper_state_bytes.get(&keeper).copied().unwrap_or(0))
-    }
-
-    /// A keeper must have room for the state that it holds, and for more when another keeper fails.
-    fn keeper_fills(
-        &mut self,
-        control: &Control,
-        saved: &Saved,
-        placer: &Placer,
-        now: Duration,
-    ) -> Vec<(Memory, f64)> {
-        let map = &control.map;
-        let central =
-            saved.tally.store_bytes.saturating_sub(total(saved.partition_bytes.iter().copied()));
-        let serving = map.partitions().serving;
-        let partitions =
-            serving.numbers().map(GroupId::Partition).zip(saved.partition_bytes.iter().copied());
-        let mut loads = BTreeMap::<KeeperId, KeeperLoad>::new();
-        for (group, bytes) in partitions.chain([(GroupId::Central, central)]) {
-            let health = placer.fresh_health(group, now);
-            for keeper in map.groups.get(&group).into_iter().flat_map(|group| group.holders()) {
-                let load = loads.entry(keeper).or_default();
-                let part = match health.map(|it| (it.led_by, &it.replica.standbys[..])) {
-                    Some((leader, [])) if leader != keeper => {
-                        load.inherited.entry(leader).or_default()
-                    }
-                    Some((leader, standbys)) if leader != keeper && !standbys.contains(&keeper) => {
-                        continue;
-                    }
-                    _ => &mut load.held,
-                };
-                *part =
-                    (part.0.saturating_add(bytes), part.1 + u32::from(group != GroupId::Central));
-            }
-        }
-        self.keeper_state_bytes = loads.iter().map(|(id, load)| (*id, load.held.0)).collect();
-        let fills = loads.into_iter().filter_map(|(keeper, KeeperLoad { held, inherited })| {
-            let (limit, node) = (self.keeper_limits.get(&keeper)?, &map.keepers.get(&keeper)?.name);
-            let fill = |(state_bytes, partitions): (u64, u32), state_limit_bytes| {
-                let share = f64::from(partitions.max(1)) / f64::from(serving.count);
-                (Memory { node: node.clone(), state_bytes, state_limit_bytes }, share)
-            };
-            let more = inherited.into_values().max().unwrap_or_default();
-            let after_failure = (held.0.saturating_add(more.0), held.1 + more.1);
-            let has_alerts = map.groups.get(&GroupId::AlertLog)?.holders().any(|it| it == keeper);
-            let incidents = if has_alerts { Incidents::most_memory_bytes(saved.alerts) } else { 0 };
-            Some([
-                fill(held, limit.keeper_state_bytes(incidents)),
-                fill(after_failure, limit.heir_state_bytes(incidents)),
-            ])
-        });
-        fills.flatten().collect()
-    }
-}
-
-/// Bytes of state, and the number of partitions that they are of.
-#[derive(Default)]
-struct KeeperLoad {
-    /// As a leader or a standby, or while a group has no leader.
-    held: (u64, u32),
-    /// What it may have to build if that leader fails.
-    inherited: BTreeMap<KeeperId, (u64, u32)>,
 }
 
 /// How much new state brings the first of these nodes to this share of its limit.
@@ -256,6 +182,7 @@ fn room_below(mark: f64, fills: &[(Memory, f64)]) -> Option<u64> {
 /// Each node's memory, with the share of all new state that it gets.
 fn worker_fills(control: &Control, scheduler: &Scheduler) -> Vec<(Memory, f64)> {
     let workers = f64::from(control.pool.workers().max(1));
+    let lists = control.needed_list_bytes(None);
     let (mut fills, mut sharing) = (Vec::new(), Vec::new());
     for (id, node) in &control.pool.nodes {
         let Some(beat) = scheduler.heard.get(id).map(|heard| &heard.beat) else { continue };
@@ -263,7 +190,7 @@ fn worker_fills(control: &Control, scheduler: &Scheduler) -> Vec<(Memory, f64)> 
             Some(limit) if limit.shared => sharing.push((limit, beat.state_bytes)),
             Some(limit) => {
                 let (state_bytes, state_limit_bytes) =
-                    (beat.state_bytes, limit.worker_state_bytes(1));
+                    (beat.state_bytes, limit.worker_state_bytes(1, lists));
                 let memory = Memory { node: node.name.clone(), state_bytes, state_limit_bytes };
                 fills.push((memory, f64::from(node.workers.max(1)) / workers));
             }
@@ -274,7 +201,7 @@ fn worker_fills(control: &Control, scheduler: &Scheduler) -> Vec<(Memory, f64)> 
         let memory = Memory {
             node: "the worker nodes".into(),
             state_bytes: total(sharing.iter().map(|(_, bytes)| *bytes)),
-            state_limit_bytes: limit.worker_state_bytes(sharing.len() as u64),
+            state_limit_bytes: limit.worker_state_bytes(sharing.len() as u64, lists),
         };
         (memory, 1.0)
     }));

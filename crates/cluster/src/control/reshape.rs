@@ -188,7 +188,7 @@ impl Leader {
             is_cut: self.placer.cut_from(keeper, now).is_some(),
             holds: (0, placements().filter(|it| it.wanted.contains(&keeper)).count()),
             leads: (0, placements().filter(|it| it.wanted[0] == keeper).count()),
-            room_bytes: self.gauge.keeper_room_bytes(keeper),
+            room_bytes: self.gauge.keepers.room_bytes(keeper),
             // The other half is for the traffic.
             disk_bytes: self.gauge.disks.spare_bytes(map, keeper).unwrap_or(u64::MAX) / 2,
         }));
@@ -222,7 +222,9 @@ impl Leader {
             for load in members.iter_mut() {
                 load.holds.0 += 1;
                 let grows = count > map.layout(tier).serving.count;
-                if grows && load.holds.0 + load.holds.1 > self.gauge.most_replicas(load.keeper) {
+                if grows
+                    && load.holds.0 + load.holds.1 > self.gauge.keepers.most_replicas(load.keeper)
+                {
                     return Err(ReshapeStep::NeedsMemory);
                 }
                 load.disk_bytes =
@@ -230,7 +232,14 @@ impl Leader {
             }
             Ok(members.iter().map(|load| load.keeper).collect())
         };
-        (0..count).map(choose).collect()
+        let members = (0..count).map(choose).collect::<Result<Vec<_>, _>>()?;
+        let saved = self.sources.latest_saved(control);
+        if tier == Tier::Partitions
+            && self.gauge.keepers.would_overfill(&members, control, saved, &self.placer)
+        {
+            return Err(ReshapeStep::NeedsMemory);
+        }
+        Ok(members)
     }
 }
 

@@ -114,7 +114,8 @@ fn memory_workers(scheduler: &Scheduler) -> f64 {
     let filled = scheduler.heard.values().filter_map(|heard| {
         let (beat, limit) = (&heard.beat, heard.beat.memory.filter(|limit| !limit.shared)?);
         Some(
-            beat.state_bytes as f64 / limit.worker_state_bytes(1) as f64 * f64::from(beat.capacity),
+            beat.state_bytes as f64 / limit.worker_state_bytes(1, 0) as f64
+                * f64::from(beat.capacity),
         )
     });
     filled.sum()

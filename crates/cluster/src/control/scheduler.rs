@@ -21,6 +21,12 @@ use crate::timing;
 const PLAN_EVERY: Duration = ms(100);
 /// Nodes that start together are waited for, so that shards move once.
 const JOINS_SETTLE_FOR: Duration = ms(150);
+/// After a power loss, machines come back a few seconds apart.
+const NEXT_JOINS_WITHIN: Duration = ms(5_000);
+/// The share of its room for state that a node is given while others have more, and from which it
+/// gives shards up to them. Floods are refused only later.
+const FILLED_UP_TO: f64 = 0.6;
+const RELIEVED_FROM: f64 = 0.75;
 /// How long moved shards are given to catch up.
 const REPLAYS_FOR: Duration = ms(timing::REPLAY);
 /// The flows that may be on their way from or to one node, which bounds the pause of a move.
@@ -58,6 +64,7 @@ pub(super) struct Scheduler {
     balanced_for: BTreeMap<NodeId, Node>,
     /// The earliest uptime for planning them again.
     balance_at: Duration,
+    more_may_join_until: Duration,
     shards_moved_at: Option<Duration>,
     leaving_revision: u64,
     /// Whether the pool has yet to show the last change, whose moves are no longer in `leaving`.
@@ -202,8 +209,15 @@ impl Scheduler {
         let is_strained = self.review(control, pressure, all_groups_led, now);
         let nodes = self.members(control, context);
         let weight = |id, node: &Node| f64::from(node.workers) * self.stragglers.speed(id);
-        let weights: BTreeMap<_, _> =
+        let mut weights: BTreeMap<_, _> =
             nodes.iter().map(|(&id, node)| (id, weight(id, node))).collect();
+        let room =
+            |id| FILLED_UP_TO * self.room_bytes(id) as f64 / tally.worker_bytes.max(1) as f64;
+        let is_crowded = balance::fit_weights(&mut weights, room)
+            && !self.is_recovering(control, now)
+            && (self.heard.iter()).any(|(&id, it)| {
+                it.beat.state_bytes as f64 > RELIEVED_FROM * self.room_bytes(id) as f64
+            });
         let owned = |owner: &Option<NodeId>| owner.is_some_and(|id| nodes.contains_key(&id));
         let mut moves = Vec::new();
         if nodes != pool.nodes {
@@ -213,6 +227,9 @@ impl Scheduler {
                 is_loss && self.balanced_for == pool.nodes && self.moving_shards() == 0;
             self.balanced_for = if stays_balanced { nodes.clone() } else { BTreeMap::new() };
             self.balance_at = now + JOINS_SETTLE_FOR;
+            if nodes.keys().any(|id| !pool.nodes.contains_key(id)) {
+                self.more_may_join_until = now + NEXT_JOINS_WITHIN;
+            }
             self.planned.clear();
             self.leaving_revision += u64::from(!self.leaving.is_empty());
             self.leaving.clear();
@@ -220,8 +237,10 @@ impl Scheduler {
         // The first rates that a new leader hears are those of catching up after the election.
         let knows_rates = control.horizon == 0 || context.since + REPLAYS_FOR <= now;
         if !pool.owners.iter().all(owned) {
-            moves = balance::moves(&pool.owners, &self.costs(pool), &weights, false);
-        } else if is_strained && nodes == pool.nodes
+            if !self.awaits_more_nodes(&nodes, tally, now) {
+                moves = balance::moves(&pool.owners, &self.costs(pool), &weights, false);
+            }
+        } else if (is_strained || is_crowded) && nodes == pool.nodes
             || self.balanced_for != nodes && self.balance_at <= now && knows_rates
         {
             self.planned = balance::moves(&pool.owners, &self.costs(pool), &weights, true).into();
@@ -260,6 +279,23 @@ impl Scheduler {
         let suspects_at = silences.min().unwrap_or(now) + patience;
         self.calm_until = if self.is_settled(control) { suspects_at } else { now };
         self.plan_at.max(self.calm_until).max(now + ms(1))
+    }
+
+    /// The first nodes to return must not load shards that they have no room for.
+    fn awaits_more_nodes(
+        &self,
+        nodes: &BTreeMap<NodeId, Node>,
+        tally: &Tally,
+        now: Duration,
+    ) -> bool {
+        let rooms = nodes.keys().map(|&id| self.room_bytes(id));
+        now < self.more_may_join_until && super::total(rooms) < tally.worker_bytes
+    }
+
+    /// For state, on a node whose limit is its own.
+    fn room_bytes(&self, node: NodeId) -> u64 {
+        let own = self.heard.get(&node).and_then(|it| it.beat.memory).filter(|it| !it.shared);
+        own.map_or(u64::MAX, |limit| limit.worker_state_bytes(1, 0))
     }
 
     /// Looks for nodes that hold the pool back. Says whether balancing again would help.
@@ -384,4 +420,20 @@ fn a_node_that_stands_still_gets_only_its_share_of_lost_shards() {
     let survivors = (0..3).map(|id| (id, 1.0)).collect();
     let moves = balance::moves(&pool.owners, &scheduler.costs(&pool), &survivors, false);
     assert_eq!([0, 1, 2].map(|id| moves.iter().filter(|(_, to)| *to == id).count()), [10; 3]);
+}
+
+#[test]
+fn nodes_that_return_one_by_one_get_the_shards_once_they_have_the_room_or_none_follows() {
+    let mut scheduler =
+        Scheduler { more_may_join_until: NEXT_JOINS_WITHIN, ..Scheduler::default() };
+    let (mut nodes, tally) =
+        (BTreeMap::new(), Tally { worker_bytes: 140 << 20, ..Tally::default() });
+    let waits = [0, 1, 2].map(|id| {
+        let memory = Some(crate::message::memory::MemoryLimit { bytes: 128 << 20, shared: false });
+        scheduler.hear(Heartbeat { id, memory, ..Heartbeat::default() }, id, Duration::ZERO);
+        nodes.insert(id, Node { name: String::new(), capacity: 1, draining: false, workers: 1 });
+        assert!(!scheduler.awaits_more_nodes(&nodes, &tally, NEXT_JOINS_WITHIN));
+        scheduler.awaits_more_nodes(&nodes, &tally, Duration::ZERO)
+    });
+    assert_eq!(waits, [true, true, false]);
 }

@@ -226,7 +226,11 @@ impl SourceTracker {
         let now = context.now.uptime;
         self.steps.reach(control.horizon, self.saved.until, now);
         (self.disk_room, self.led_since) = (disk_room, context.since);
-        self.call_for_checkpoints(control, spare_bytes);
+        let grown = journal_bytes(control).saturating_sub(self.called_at_bytes);
+        if disk_room == Room::Full && grown >= self.checkpoint_after_bytes(control).min(spare_bytes)
+        {
+            self.call_for_checkpoints(control);
+        }
 
         let all_vaults = self.vaults.len() == usize::from(control.map.shape.vaults);
         let oldest = self.vaults.values().map(|(oldest, _)| *oldest).min().filter(|_| all_vaults);
@@ -307,13 +311,9 @@ impl SourceTracker {
         if self.disk_room == Room::Plenty { worth } else { worth / SOONER_WHEN_TIGHT }
     }
 
-    /// With full disks, the shards do not wait for their turns.
-    fn call_for_checkpoints(&mut self, control: &Control, spare_bytes: u64) {
-        let grown = journal_bytes(control).saturating_sub(self.called_at_bytes);
-        if self.disk_room == Room::Full
-            && grown >= self.checkpoint_after_bytes(control).min(spare_bytes)
-            && (self.checkpoint_from..control.horizon).contains(&control.trim)
-        {
+    /// Where they make room, the shards do not wait for their turns.
+    pub fn call_for_checkpoints(&mut self, control: &Control) {
+        if (self.checkpoint_from..control.horizon).contains(&control.trim) {
             (self.checkpoint_from, self.called_at_bytes) =
                 (control.horizon, journal_bytes(control));
         }

@@ -34,6 +34,8 @@ const MAX_NAME_BYTES: usize = 255;
 /// Replaced rule sets are still listed for receipts: so many, or as many as fit in so many bytes.
 const PAST_RULES: usize = 64;
 const PAST_RULES_BYTES: usize = 32 << 20;
+/// The same for the text that they share, which a receipt repeats.
+const SHARED_TEXT_BYTES: usize = 256 << 20;
 /// Of the rule sets that have come since the oldest one that a replay needs. The map holds them all,
 /// and must fit in a frame.
 const MAX_NEW_RULES_BYTES: usize = 128 << 20;
@@ -63,6 +65,9 @@ pub(crate) struct Control {
     pub(super) wait: Wait,
     #[serde(default)]
     shelf: lists::Shelf,
+    /// The past rules that a list's load replaced. They leave so many bytes of text to the next version.
+    #[serde(default)]
+    shared_texts: BTreeMap<Time, usize>,
     /// Where a second keeper of each name has lately been turned away.
     #[serde(default)]
     pub(super) doubled: BTreeMap<KeeperId, Address>,
@@ -86,6 +91,7 @@ impl Control {
             given_up: BTreeSet::new(),
             wait: Wait::default(),
             shelf: lists::Shelf::of(&charter.rules),
+            shared_texts: BTreeMap::new(),
             doubled: BTreeMap::new(),
         }
     }
@@ -313,12 +319,14 @@ impl Control {
 
     pub(super) fn rule_schedule(&self, from: Time) -> Reply {
         let mut versions = self.past_rules.range(from..).chain(self.map.rules.range(from..));
-        let scheduled = |(&from_ns, version): (&Time, &RulesVersion)| ScheduledRules {
-            from_ns,
-            rules: RuleSet::clone(&version.rules),
+        let scheduled = |(&from_ns, version): (&Time, &RulesVersion)| {
+            let mut later = self.past_rules.range(from_ns..).chain(self.map.rules.range(from_ns..));
+            let with_text = later.find(|(from, _)| !self.shared_texts.contains_key(from));
+            let files = with_text.map_or(version, |(_, it)| it).rules.files.clone();
+            ScheduledRules { from_ns, rules: RuleSet { files, ..RuleSet::clone(&version.rules) } }
         };
-        let first = first_bytes(versions.clone(), self.map.shape.tuning.message_bytes());
-        let first = Vec::from_iter(first.map(scheduled));
+        let most = self.map.shape.tuning.message_bytes();
+        let first = Vec::from_iter(first_bytes(versions.clone().map(scheduled), most));
         match versions.nth(first.len()) {
             Some((&next, _)) => Reply::FirstRules(first, next),
             None => Reply::Rules(first),
@@ -363,13 +371,27 @@ impl Control {
             let map = self.edit_map();
             map.rankings = map.rankings.split_off(&ranked);
             let kept = map.rules.split_off(&ruled);
-            let mut past = std::mem::replace(&mut map.rules, kept);
-            self.past_rules.append(&mut past);
-            while self.past_rules.len() > PAST_RULES
-                && packed_bytes(&self.past_rules) > PAST_RULES_BYTES
-            {
-                self.past_rules.pop_first();
+            let past = std::mem::replace(&mut map.rules, kept);
+            self.add_past_rules(past);
+        }
+    }
+
+    fn add_past_rules(&mut self, past: BTreeMap<Time, RulesVersion>) {
+        let successors = past.values().chain(self.map.rules.values()).skip(1);
+        for ((&from, version), next) in past.iter().zip(successors) {
+            let mut version = version.clone();
+            if version.rules.lists != next.rules.lists && version.rules.files == next.rules.files {
+                let text = std::mem::take(&mut Arc::make_mut(&mut version.rules).files);
+                self.shared_texts.insert(from, packed_bytes(&text));
             }
+            self.past_rules.insert(from, version);
+        }
+        while self.past_rules.len() > PAST_RULES
+            && (packed_bytes(&self.past_rules) > PAST_RULES_BYTES
+                || self.shared_texts.values().sum::<usize>() > SHARED_TEXT_BYTES)
+            && let Some((from, _)) = self.past_rules.pop_first()
+        {
+            self.shared_texts.remove(&from);
         }
     }
 

@@ -151,6 +151,7 @@ impl<M: StateMachine> Open<M> {
                     M::permits_command(role, &command).then_some(()).ok_or_else(forbidden)?;
                     (M::TAKES_BULK || bulk.is_empty()).then_some(()).ok_or(WireError::Malformed)?;
                     self.machine.screen(&command)?;
+                    self.machine.admit(&term.leader, &command)?;
                     if let Some(answer) =
                         self.machine.answer_at_once(&term.leader, now.uptime, &command)
                     {

@@ -54,6 +54,11 @@ pub(crate) trait StateMachine: Send + 'static {
         Ok(())
     }
 
+    /// The same, by what only the leader knows.
+    fn admit(&self, _: &Self::Leader, _: &Self::Command) -> Result<(), Rejection> {
+        Ok(())
+    }
+
     /// Refuses a command before it is proposed. Only the leader does this, so it may be costly.
     fn inspect(&self, _: &Shape, _: &Self::Command, _bulk: &Bytes) -> Result<(), Rejection> {
         Ok(())

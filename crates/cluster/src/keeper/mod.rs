@@ -44,6 +44,7 @@ use crate::store::{Central, Partition};
 
 /// Longer than a caller waits between two probes.
 const EACH_HINT_FOR: Duration = Duration::from_millis(250);
+const LEAST_FREE_BYTES: u64 = 4 << 20;
 
 /// What a keeper needs from the machine that it runs on.
 pub trait KeeperHost: Send {
@@ -243,7 +244,7 @@ impl Keeper {
         }
     }
 
-    fn describe(&self, now: Now, caller: Caller, out: &mut dyn Outbox) {
+    fn describe(&mut self, now: Now, caller: Caller, out: &mut dyn Outbox) {
         let mut map = Box::new(Map::clone(&self.map));
         // Any role may ask.
         map.redact();
@@ -253,6 +254,7 @@ impl Keeper {
             id: self.me.id(),
             map,
             hears_control: self.gossip.hears_control(),
+            is_disk_full: self.host.disk_space().is_some_and(|it| it.free_bytes < LEAST_FREE_BYTES),
             unheard: self.fellows.unheard(now.uptime),
             awaited: awaited.unwrap_or_default(),
         };
@@ -413,13 +415,17 @@ impl Actor for Keeper {
             // Provisional alerts are withdrawn as a repair goes on, and when it has ended.
             let saved = if clock.holes.0.is_empty() { clock.saved.min(1) } else { clock.saved };
             let wait = (clock.scout.map(|it| it.id), clock.holes.clone(), saved);
-            let room = (clock.pressure.disks_are_full, clock.pressure.trim_after_bytes);
-            (clock.trim, clock.unheard.clone(), wait, room, clock.pressure.is_out_of_disk())
+            let pressure = &clock.pressure;
+            let disks =
+                (pressure.disks_are_full, pressure.is_out_of_disk(), pressure.trim_after_bytes);
+            let memory = clock.time.map(|_| pressure.has_spare_memory());
+            (clock.trim, clock.unheard.clone(), wait, disks, memory)
         };
         let orders_before = self.control.view.as_ref().map(orders);
         let time_before = self.control.view.as_ref().and_then(|view| view.clock.time);
         let horizon_before = self.control.view.as_ref().map(|view| view.clock.horizon);
         let lag_before = self.control.view.as_ref().map(|view| view.clock.pressure.lag);
+        let saved_before = self.control.view.as_ref().map(|view| view.clock.saved);
         if let Some(((), answer)) = self.calls.poll_answer() {
             self.gossip.control_answered();
             self.addresses.control_answered();
@@ -464,6 +470,7 @@ impl Actor for Keeper {
                 GroupId::Central => {
                     Some(view.clock.horizon) != horizon_before
                         && view.map.names_taps_on(self.me.id())
+                        || Some(view.clock.saved) != saved_before
                 }
                 _ => false,
             };

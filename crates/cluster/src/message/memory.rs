@@ -20,29 +20,30 @@ impl MemoryLimit {
     /// Below this, an idle node would be at its limit.
     pub const LEAST_BYTES: u64 = 2 * PROCESS_BYTES;
 
-    fn spendable(self, processes: u64) -> u64 {
+    pub(crate) fn spendable(self, processes: u64) -> u64 {
         self.bytes.saturating_sub(processes * PROCESS_BYTES).max(self.bytes / 4)
     }
 
     /// The rest is for slices, checkpoints and updates on their way, and tables that are growing.
-    pub(crate) fn worker_state_bytes(self, processes: u64) -> u64 {
-        self.spendable(processes) / 2
+    pub(crate) fn worker_state_bytes(self, processes: u64, list_bytes: u64) -> u64 {
+        let spendable = self.spendable(processes);
+        (spendable.saturating_sub(processes * list_bytes) / 2).max(spendable / 4)
     }
 
     /// The rest is for caches, the image of a cell, and reports on their way.
-    pub(crate) fn keeper_state_bytes(self, incident_bytes: u64) -> u64 {
-        self.keeper_share(incident_bytes, 2, 3)
+    pub(crate) fn keeper_state_bytes(self, lasting_bytes: u64) -> u64 {
+        self.keeper_share(lasting_bytes, 2, 3)
     }
 
     /// With the partitions of a keeper that has failed.
-    pub(crate) fn heir_state_bytes(self, incident_bytes: u64) -> u64 {
-        self.keeper_share(incident_bytes, 3, 4)
+    pub(crate) fn heir_state_bytes(self, lasting_bytes: u64) -> u64 {
+        self.keeper_share(lasting_bytes, 3, 4)
     }
 
-    /// Incidents never expire, so they must leave some room.
-    fn keeper_share(self, incident_bytes: u64, parts: u64, of: u64) -> u64 {
+    /// Incidents and lists never expire, so they must leave some room.
+    fn keeper_share(self, lasting_bytes: u64, parts: u64, of: u64) -> u64 {
         let spendable = self.spendable(1);
-        (spendable.saturating_sub(RECOVERY_BYTES + incident_bytes) / of * parts).max(spendable / 4)
+        (spendable.saturating_sub(RECOVERY_BYTES + lasting_bytes) / of * parts).max(spendable / 4)
     }
 
     pub(crate) fn most_replicas(self) -> usize {

@@ -11,6 +11,8 @@ pub(crate) enum Inspection {
         id: KeeperId,
         map: Box<Map>,
         hears_control: bool,
+        /// Its replicas would stop at their next write.
+        is_disk_full: bool,
         /// Without their word it takes no later map, or founds no cluster.
         awaited: Vec<KeeperInfo>,
         /// Of the keepers that share a group with it.

@@ -24,7 +24,14 @@ pub(crate) trait Tier: Send + Sized + 'static {
     /// The output that a snapshot of an earlier format held.
     type EarlierOutput: Stored;
 
+    /// A cell stops advancing once it has made so much output, and a leader's once so much is unsaved.
+    const MOST_OUTPUT: usize = usize::MAX;
+
     fn time_of(output: &Self::Output) -> Time;
+    /// Whether it is safe downstream once the alerts before this time are saved.
+    fn is_saved(_: &Self::Output, _saved: Time) -> bool {
+        false
+    }
     /// Also gives the time before which all output was safe.
     fn convert(earlier: Self::EarlierOutput) -> (Time, Vec<Self::Output>);
 
@@ -119,7 +126,7 @@ impl<T: Tier> Cell<T> {
     ) -> Result<(), Rejection> {
         self.pending.sort_in(fresh);
         let until = self.pending.stop(until, most);
-        while self.time < until {
+        while self.time < until && out.len() < T::MOST_OUTPUT {
             if let Some(program) = rules.programs.get(&self.time).cloned() {
                 match &mut self.tier {
                     Some(tier) => tier.set_program(program, self.time),

@@ -44,7 +44,14 @@ impl Tier for seine_rules::Central {
     type Output = Output;
     type EarlierOutput = (u64, Vec<Alert>);
 
+    /// An alert takes a kilobyte or two, thirty times as much as its update.
+    const MOST_OUTPUT: usize = 4 * OFFER_ALERTS;
+
     upkeep!();
+
+    fn is_saved(output: &Output, saved: Time) -> bool {
+        output.alert().is_some_and(|alert| alert.time < saved)
+    }
 
     fn time_of(output: &Output) -> Time {
         output.time()
@@ -79,6 +86,8 @@ pub(crate) struct Progress {
     /// How much of its output this leader has dropped from that held, and how much it is done with.
     dropped: u64,
     passed: u64,
+    /// How much it was done with when it last dropped any.
+    swept: u64,
     offers: u64,
     attempts: Outgoing,
     /// What the inputs had reached when it began. Up to there, it may offer what was saved before.
@@ -97,9 +106,10 @@ impl Progress {
         let until = self.attempts.unsaved_since().unwrap_or(Time::MAX);
         let saved = passed.iter().take_while(|output| output.time() < until).count();
         // Moving the rest up then costs no more than was saved.
-        if saved >= held.len() - saved {
-            held.drain(..saved);
-            self.dropped += saved as u64;
+        if 2 * saved.max((self.passed - self.swept) as usize) >= held.len() {
+            let is_saved = |it: &mut Output| it.alert().is_some() || it.time() < until;
+            self.dropped += held.extract_if(..passed.len(), is_saved).count() as u64;
+            self.swept = self.passed;
         }
     }
 
@@ -177,6 +187,9 @@ impl Stage for ToAlertLog {
         };
         let unsaved = progress.unsaved(&engine.held);
         let alerts_until = unsaved.first().map_or(engine.applied(), Output::time);
+        let was_backed_up =
+            std::mem::replace(&mut engine.is_backed_up, unsaved.len() >= Self::Tier::MOST_OUTPUT);
+        let due = if was_backed_up && !engine.is_backed_up { Duration::ZERO } else { due };
         let all_until = progress.attempts.unsaved_since().unwrap_or(Time::MAX).min(alerts_until);
         let until = if may_rest { alerts_until } else { all_until };
         engine.held_from = engine.held_from.max(all_until);
@@ -205,4 +218,19 @@ fn a_tally_is_held_for_the_next_term_until_the_log_has_it() {
     progress.attempts.confirm();
     progress.drop_saved(&mut held);
     assert!(held.is_empty());
+}
+
+#[test]
+fn saved_alerts_are_not_held_behind_a_tally_that_waits() {
+    let (actor, rule) = (seine_incidents::Id(1), "scan".into());
+    let tally = Attempts { actor, rule, since: 0, count: 5, latest: 0 };
+    let (mut held, mut progress) = (vec![Output::Attempts(tally.clone())], Progress::default());
+    let alert =
+        |subject| Output::Alert(crate::alert_log::tests::alert("scan", "::1", subject, &[]));
+    held.extend(["a", "b", "c"].map(alert));
+    progress.attempts.add(tally);
+    progress.passed = 3;
+    progress.drop_saved(&mut held);
+    assert!(matches!(&held[..], [Output::Attempts(_), Output::Alert(it)] if it.subject == "c"));
+    assert_eq!(progress.unsaved(&held).len(), 1);
 }

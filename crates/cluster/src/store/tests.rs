@@ -223,3 +223,16 @@ fn pieces_of_two_images_of_one_cell_and_time_are_never_joined() {
     }
     assert_eq!(store.catalog.images[0].as_ref().unwrap().indexes, [2, 4, 6]);
 }
+
+#[test]
+fn a_leader_with_too_much_unsaved_output_applies_nothing_until_that_has_gone() {
+    let (store, log) = (&mut Partition::new(FIRST, 0, &shape(99)), &mut Log::new());
+    catch_up(store, log).unwrap();
+    append(store, log, report((0, 0, 10), Some(RuleSet::default()), &[5, 9]));
+    append(store, log, report((1, 0, 10), None, &[]));
+    let updates = [true, false].map(|is_backed_up| {
+        store.engine.as_mut().unwrap().is_backed_up = is_backed_up;
+        catch_up(store, log).unwrap().unwrap().updates
+    });
+    assert_eq!(updates, [0, 2]);
+}

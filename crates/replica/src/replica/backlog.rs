@@ -22,6 +22,11 @@ impl Replica {
         self.now >= self.rests_until || self.leader.is_some() || self.leader().is_none()
     }
 
+    /// The same, but not for mere silence, which all of a machine's replicas meet at once if it is cut off.
+    pub fn is_called_on(&self) -> bool {
+        self.leader.is_some() || self.leader().is_some() && self.rests_until.is_zero()
+    }
+
     /// Whether it should be able to lead soon, and is not.
     pub fn is_behind(&self) -> bool {
         self.may_lead_soon() && self.backlog_bytes > self.config.quick_bytes

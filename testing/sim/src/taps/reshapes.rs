@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use seine_cluster::status::{ReshapeStep, Status};
-use seine_cluster::{GroupCount, MemoryLimit, Request, Tier};
+use seine_cluster::{GroupCount, GroupId, MemoryLimit, Request, Tier};
 
 use super::scouts::{assert_provisional_alerts_are_on_time, count_flows, pause};
 use super::waiting::{after, busy_taps, kill, stall};
@@ -246,4 +246,43 @@ fn more_journals_than_the_keepers_can_hold_are_never_founded() {
     assert_eq!(steps(&run), [ReshapeStep::NeedsMemory]);
     reshape(&mut run, [8, 2]);
     await_counts(&mut run, [8, 2]);
+}
+
+/// A follower reads its log only to build the state.
+fn builders_of(run: &Run, partition: u16) -> usize {
+    let group = GroupId::Partition(partition);
+    let mut keepers = run.site.all(|job| matches!(job, Job::Keeper(_)));
+    keepers.retain(|&id| id != run.leader_of(&group.to_string()));
+    keepers
+        .iter()
+        .filter(|&&id| run.site.hardware(id).state().read_bytes.contains_key(&group))
+        .count()
+}
+
+#[test]
+fn only_its_leader_builds_a_new_partition() {
+    let mut run = three_taps(20, |it| it.charter.shape.tuning.transfer_piece_bytes = 4_000);
+    after(&mut run, 15.0);
+    for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
+        run.site.hardware(id).state().job_time = Duration::from_millis(300);
+    }
+    reshape(&mut run, [1, 1]);
+    await_counts(&mut run, [1, 1]);
+    assert_eq!(builders_of(&run, 2), 0);
+}
+
+#[test]
+fn a_follower_that_is_cut_off_builds_the_state_only_with_memory_to_spare() {
+    let builders = [1 << 30, 16 << 20].map(|bytes| {
+        let mut run = three_taps(20, |it| it.memory = Some(MemoryLimit { bytes, shared: false }));
+        after(&mut run, 8.0);
+        let keepers = run.site.all(|job| matches!(job, Job::Keeper(_)));
+        keepers.iter().for_each(|&id| run.site.hardware(id).state().read_bytes.clear());
+        let follower = keepers.into_iter().find(|&id| id != run.leader_of("partition-0")).unwrap();
+        let (side, links) = (crate::world::Side::from_iter([follower]), &mut run.site.world.links);
+        links.add_fault(side.others(), side, crate::world::LinkFault::Cut, Duration::MAX);
+        after(&mut run, 11.0);
+        builders_of(&run, 0)
+    });
+    assert_eq!(builders, [1, 0]);
 }

@@ -74,6 +74,7 @@ pub struct State {
     /// What all of its groups may hold together, and whether a write has ever passed that.
     pub size_bytes: Option<u64>,
     pub has_overflowed: bool,
+    pub read_bytes: BTreeMap<GroupId, usize>,
     /// How long it takes to run a job in the background.
     pub job_time: Duration,
     /// Each with the time at which it is done.
@@ -123,7 +124,7 @@ impl KeeperHost for Hardware {
         let hardware = self.clone();
         Box::new(move || {
             let files = hardware.state().storage.disks.entry(group).or_default().clone();
-            Ok(Box::new(Folder { hardware: hardware.clone(), files }))
+            Ok(Box::new(Folder { hardware: hardware.clone(), group, files }))
         })
     }
 
@@ -184,6 +185,7 @@ impl KeeperHost for Hardware {
 /// One group's files, with the faults of the machine that they are on.
 struct Folder {
     hardware: Hardware,
+    group: GroupId,
     files: MemoryDisk,
 }
 
@@ -199,6 +201,7 @@ impl Disk for Folder {
     fn read(&mut self, name: &str, offset: u64, len: usize) -> io::Result<Bytes> {
         let (mut state, bytes) = (self.hardware.state(), self.files.read(name, offset, len)?);
         state.now = state.now + state.read_time_per_byte * bytes.len() as u32;
+        *state.read_bytes.entry(self.group).or_default() += bytes.len();
         Ok(bytes)
     }
 

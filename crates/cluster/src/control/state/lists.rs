@@ -89,10 +89,15 @@ impl Control {
         versions.flat_map(|version| version.rules.lists.values())
     }
 
+    /// With those of these rules.
+    pub fn needed_list_bytes(&self, next: Option<&RuleSet>) -> u64 {
+        let lists = self.needed_lists().chain(next.into_iter().flat_map(|it| it.lists.values()));
+        let sizes = BTreeMap::from_iter(lists.map(|list| (&list.hash, u64::from(list.bytes))));
+        sizes.values().sum()
+    }
+
     pub(super) fn has_room_for_lists(&self, rules: &RuleSet) -> bool {
-        let lists = self.needed_lists().chain(rules.lists.values());
-        let sizes = BTreeMap::from_iter(lists.map(|list| (&list.hash, list.bytes as usize)));
-        sizes.values().sum::<usize>() <= MAX_NEEDED_BYTES
+        self.needed_list_bytes(Some(rules)) <= MAX_NEEDED_BYTES as u64
     }
 
     /// Asks for the first of their lists that it lacks.
@@ -176,6 +181,24 @@ mod tests {
         control.advance(Vec::new(), 185, None);
         let needed = BTreeSet::from([18, 19, 20].map(|number| list(number).0.hash().clone()));
         assert_eq!(BTreeSet::from_iter(control.shelf.whole.into_keys()), needed);
+    }
+
+    #[test]
+    fn loads_share_the_rules_text_and_are_all_listed_whole() {
+        let mut control = control();
+        let files = vec![("site".to_owned(), " ".repeat(1 << 20))];
+        let rules = |number| RuleSet { files: files.clone(), ..list(number).1 };
+        for number in 1..=100 {
+            control.horizon = 10 * number;
+            control.advance(Vec::new(), 10 * number - 5, None);
+            offer(&mut control, &list(number).0);
+            control.grant(Request::SetRules(rules(number))).unwrap();
+        }
+        assert!(crate::message::size::packed_bytes(&control) < 4 << 20);
+        let Reply::FirstRules(first, _) = control.rule_schedule(10) else {
+            panic!("they do not fit")
+        };
+        assert!(first[0].rules == rules(1));
     }
 
     #[test]
