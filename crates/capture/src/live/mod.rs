@@ -11,6 +11,7 @@ mod device;
 mod ethtool;
 mod feed;
 mod hook;
+mod lull;
 mod memory;
 mod mirror;
 mod netlink;

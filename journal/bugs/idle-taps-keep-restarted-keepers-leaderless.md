@@ -1,0 +1,10 @@
+# Idle taps kept restarted keepers leaderless
+**Found by** the check under load.
+
+**How it showed.** Beside 160 idle taps with rings of 2 MiB on three cores, control had no leader 35 s after a restart.
+
+**Cause.** A reader rests only for as long as its ring could take to fill, which was 0.5 ms. Those wake-ups took three quarters of the machine.
+
+**Fix.** After 200 ms with no frame, a rest lasts at least eight times as long as wake-ups have lately been late, up to the 20 ms of a large ring. On a crowded machine, a burst that ends a lull can so overflow a small ring sooner.
+
+**Test.** `only_an_idle_reader_on_a_crowded_machine_…`.
