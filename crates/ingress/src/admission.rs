@@ -355,6 +355,7 @@ fn disk_credit_bytes(view: &View) -> u64 {
 
 fn room_bytes(view: &View) -> u64 {
     let room = view.clock.pressure.room_bytes_per_source.unwrap_or(u64::MAX);
+    let room = if view.clock.pressure.is_room_unknown { 0 } else { room };
     (room / STATE_PER_JOURNAL_BYTE).max(LEAST_CREDIT_BYTES)
 }
 

@@ -320,11 +320,12 @@ mod tests {
             let (shape, rules) = (Shape::smallest(), Default::default());
             let map = Map::founding(&Charter { id: 1, shape, founders, rules, workers: None });
             let mut surveyor = Surveyor::new(Vec::new(), 1, &[]);
-            let (map, awaited, unheard) = (map.clone().into(), Vec::new(), Vec::new());
+            let groups = Vec::from_iter(map.groups.keys().copied());
+            let (map, awaited, unheard) = (map.into(), Vec::new(), Vec::new());
             let seen =
                 Inspection::Keeper { id, map, hears_control: true, is_disk_full, awaited, unheard };
             surveyor.hear(now, &wire::pack(&seen));
-            for &group in map.groups.keys() {
+            for group in groups {
                 let status = seine_replica::Status {
                     leader: Some(id),
                     caught_up: vec![id],

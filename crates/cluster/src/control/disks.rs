@@ -19,6 +19,7 @@ const BLAMELESS_BYTES: u64 = 128 << 20;
 /// All of a keeper's groups together leave one in so many free bytes untrimmed between two snapshots.
 const FREE_PER_UNTRIMMED: u64 = 16;
 const LEAST_TRIM_BYTES: u64 = 64 << 10;
+const TRIMMING_NEEDS_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Room {
@@ -101,10 +102,16 @@ impl Disks {
         state_bytes / map.separate_vaults() > left || self.are_crowded_by_state(map)
     }
 
+    /// A write that fails stops its group, which could otherwise still serve readers.
+    pub fn allow_trimming(&self, map: &Map) -> bool {
+        self.least_free_bytes(map).is_none_or(|free| free >= TRIMMING_NEEDS_BYTES)
+    }
+
     /// A power of two, so that it seldom changes.
     pub fn trim_after_bytes(&self, map: &Map) -> Option<u64> {
         let replicas: usize = map.groups.values().map(|placement| placement.wanted.len()).sum();
         let each = replicas.div_ceil(map.keepers.len().max(1)).max(1) as u64;
+        self.allow_trimming(map).then_some(())?;
         let bytes = self.least_free_bytes(map)? / FREE_PER_UNTRIMMED / each;
         let bytes = 1 << bytes.max(LEAST_TRIM_BYTES).ilog2();
         let tuning = &map.shape.tuning;

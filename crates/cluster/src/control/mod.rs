@@ -405,7 +405,7 @@ impl StateMachine for Control {
         }
         let present = time.map_or(context.now.wall, |time| time.taps);
         let due = sources
-            .plan(self, (gauge.disk_room, gauge.disk_spare_bytes), (present, *wall), context)
+            .plan(self, (gauge.disk_room, gauge.call_after_bytes), (present, *wall), context)
             .min(status_at)
             .min(review_at);
         let due =

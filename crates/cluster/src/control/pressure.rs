@@ -47,6 +47,8 @@ pub(super) struct PressureGauge {
     pub disks: Disks,
     pub disk_room: Room,
     pub disk_spare_bytes: u64,
+    /// The most journal that the disks allow between two calls for checkpoints.
+    pub call_after_bytes: u64,
     /// The state over what the disks can hold of it.
     pub disk_share: f64,
     pub spare: Spare,
@@ -112,6 +114,7 @@ impl PressureGauge {
         self.pressure = Pressure {
             lag: self.pressure.lag,
             saturated: scheduler.heard.values().any(|heard| heard.beat.busy >= SATURATED),
+            is_room_unknown: !control.pool.nodes.keys().all(|id| scheduler.heard.contains_key(id)),
             has_straggler: scheduler.has_straggler(control),
             quiet_frames_per_s: applied_per_s / (open * QUIET),
             hot_shards: hot_shards(control, scheduler),
@@ -165,6 +168,8 @@ impl PressureGauge {
             .min(total([worker_bytes, store_bytes]).saturating_mul(LOG_PER_STATE_BYTE));
         self.disks.state_bytes = total([log_bytes, worker_bytes]);
         self.disk_spare_bytes = self.disks.least_spare_bytes(map);
+        self.call_after_bytes =
+            if self.disks.allow_trimming(map) { self.disk_spare_bytes } else { u64::MAX };
         let is_spent = self.disk_spare_bytes == 0;
         // Only expiry makes room then, and only refusals let time go on.
         let is_stuck = is_spent && self.disks.are_crowded_by_state(map);

@@ -219,7 +219,7 @@ impl SourceTracker {
     pub fn plan(
         &mut self,
         control: &Control,
-        (disk_room, spare_bytes): (Room, u64),
+        (disk_room, call_after_bytes): (Room, u64),
         (present, wall): (Time, Time),
         context: &mut Context,
     ) -> Duration {
@@ -227,7 +227,8 @@ impl SourceTracker {
         self.steps.reach(control.horizon, self.saved.until, now);
         (self.disk_room, self.led_since) = (disk_room, context.since);
         let grown = journal_bytes(control).saturating_sub(self.called_at_bytes);
-        if disk_room == Room::Full && grown >= self.checkpoint_after_bytes(control).min(spare_bytes)
+        if disk_room == Room::Full
+            && grown >= self.checkpoint_after_bytes(control).min(call_after_bytes)
         {
             self.call_for_checkpoints(control);
         }

@@ -106,7 +106,7 @@ impl Progress {
         let until = self.attempts.unsaved_since().unwrap_or(Time::MAX);
         let saved = passed.iter().take_while(|output| output.time() < until).count();
         // Moving the rest up then costs no more than was saved.
-        if 2 * saved.max((self.passed - self.swept) as usize) >= held.len() {
+        if saved.max((self.passed - self.swept) as usize) >= held.len().div_ceil(2) {
             let is_saved = |it: &mut Output| it.alert().is_some() || it.time() < until;
             self.dropped += held.extract_if(..passed.len(), is_saved).count() as u64;
             self.swept = self.passed;
