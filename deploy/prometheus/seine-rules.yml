@@ -112,6 +112,13 @@ groups:
         annotations:
           summary: The store has not reported to control since an election.
 
+      - alert: SeineRestoreUnfinished
+        expr: max by (job, kind, subject) (seine_cluster_problem{kind="restore_unfinished"}) == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: No alert is saved until `seine restore` has finished.
+
       - alert: SeineSourceLost
         expr: >-
           label_replace(

@@ -5,7 +5,8 @@ mod folder;
 use std::ops::Range;
 use std::path::Path;
 
-use seine_cluster::{BackupPart, Export, Search, Shape};
+use seine_cluster::status::Status;
+use seine_cluster::{BackupPart, Search, Shape};
 use seine_model::Time;
 use seine_node::{Access, Alerts, At, Client, Desk, Error, Patience, files};
 use seine_rules::RuleSet;
@@ -16,6 +17,8 @@ use self::folder::{Reader, Writer};
 const CONTENTS: &str = "backup.json";
 const ALERTS: &str = "alerts-";
 const INCIDENTS: &str = "incidents-";
+/// Retention may overtake a backup so often before it gives up.
+const TRIES: usize = 10;
 
 fn alerts_file(number: usize) -> String {
     format!("{ALERTS}{number:06}.json")
@@ -45,43 +48,67 @@ pub fn save(
 ) -> Result<Contents, Error> {
     let mut client = Client::connect(access, patience())?;
     let mut desk = Desk::connect(access, patience())?;
-    let (saved_ns, rules) = (client.status()?.saved_ns, client.whole_rules()?);
-    let mut writer = Writer::create(folder)?;
-    loop {
-        writer.start_over(&[ALERTS, INCIDENTS])?;
-        let (Export { mut alerts, shape, restored_time, .. }, pieces) = desk.export()?;
-        let search = Search { offsets: alerts.clone(), ..Search::all_from(0) };
-        let log = Alerts::search(access, search, false, patience())?;
-        let Some(alert_files) = save_alerts(log, &mut alerts, &mut writer)? else { continue };
+    // A cluster that does not answer leaves no folder behind.
+    client.status()?;
+    let mut copy = Copied { writer: Writer::create(folder)?, alerts: 0..0, alert_files: 0 };
+    copy.writer.start_over(&[ALERTS, INCIDENTS])?;
+    let read = |offsets| {
+        Alerts::search(access, Search { offsets, ..Search::all_from(0) }, false, patience())
+    };
+    let mut overtaken = 0;
+    while overtaken < TRIES {
+        let (status, rules) = (client.status()?, client.whole_rules()?);
+        // Nearly all are read first, so that retention has little time to drop the rest.
+        copy.add_alerts(read(copy.alerts.end..u64::MAX)?)?;
+        let export = desk.export()?;
+        copy.add_alerts(read(copy.alerts.end..export.alerts.end)?)?;
+        let Some(pieces) = desk.fetch(&export)? else { continue };
+        if copy.alerts.start > export.alerts.start || copy.alerts.end != export.alerts.end {
+            overtaken += 1;
+            continue;
+        }
+        let Copied { mut writer, alerts, alert_files } = copy;
         for (number, piece) in pieces.iter().enumerate() {
             writer.add(&incidents_file(number), piece)?;
         }
-        let (incident_files, saved_ns) = (pieces.len(), saved_ns.max(restored_time));
+        // The alert log's keeper may have yet to hear of new settings.
+        let Status { saved_ns, retain_alerts, tuning, .. } = status;
+        let (incident_files, shape) =
+            (pieces.len(), Shape { retain_alerts, tuning, ..export.shape });
         let contents = Contents { alerts, alert_files, incident_files, saved_ns, shape, rules };
         writer.add(CONTENTS, files::versioned_json(folder, &contents)?.as_bytes())?;
         return writer.finish().map(|()| contents);
     }
+    Err(Error::Other(
+        "retention drops alerts faster than they can be copied, so there is no backup; raise it \
+         with `seine reshape --retain-alerts`, and try again"
+            .into(),
+    ))
 }
 
-/// Leaves out what retention drops before it is read. Returns the number of files, or `None` if it
-/// has dropped all.
-fn save_alerts(
-    mut log: Alerts,
-    offsets: &mut Range<u64>,
-    writer: &mut Writer,
-) -> Result<Option<usize>, Error> {
-    let (mut next, mut written) = (offsets.start, 0);
-    while let Some(page) = log.next_page()? {
-        let Some(first) = page.first() else { continue };
-        if first.offset != next {
-            writer.start_over(&[ALERTS])?;
-            (offsets.start, written) = (first.offset, 0);
+/// The alerts that have been written so far. They have no gap.
+struct Copied {
+    writer: Writer,
+    alerts: Range<u64>,
+    alert_files: usize,
+}
+
+impl Copied {
+    /// Starts over where retention has left a gap.
+    fn add_alerts(&mut self, mut log: Alerts) -> Result<(), Error> {
+        while let Some(page) = log.next_page()? {
+            let Some(first) = page.first() else { continue };
+            if first.offset != self.alerts.end {
+                self.writer.start_over(&[ALERTS])?;
+                (self.alerts, self.alert_files) = (first.offset..first.offset, 0);
+            }
+            let name = alerts_file(self.alert_files);
+            self.writer.add(&name, &serde_json::to_vec(&page).at(name.as_ref())?)?;
+            self.alerts.end += page.len() as u64;
+            self.alert_files += 1;
         }
-        let name = alerts_file(written);
-        writer.add(&name, &serde_json::to_vec(&page).at(name.as_ref())?)?;
-        (next, written) = (first.offset + page.len() as u64, written + 1);
+        Ok(())
     }
-    Ok((next == offsets.end).then_some(written))
 }
 
 pub struct Backup {

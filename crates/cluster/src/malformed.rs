@@ -83,6 +83,7 @@ impl<M: StateMachine> LoneReplica<M> {
         let view = View { map: Arc::new(Map::founding(&charter())), clock: Default::default() };
         let disk = Box::new(|| Ok(Box::new(MemoryDisk::default()) as _));
         let env = ReplicaEnv {
+            time: Some(Now { uptime: Default::default(), wall: 0 }),
             placed_before_upgrade: None,
             group,
             keeper: charter().founders[0].id(),

@@ -32,6 +32,12 @@ pub enum Bug {
     CheckpointEarly,
     /// Checkpoints and images are saved with a byte too many. The cluster must survive this one.
     SaveWrongly,
+    /// Each replica of the alert log takes the retention from its keeper's map.
+    RetainByOwnMap,
+    /// Control grants each copy of a request.
+    GrantLateCopies,
+    /// The alert log goes by its leader's own clock.
+    SaveByOwnClock,
 }
 
 thread_local! {

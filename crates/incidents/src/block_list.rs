@@ -1,13 +1,12 @@
 //! The addresses that are safe to block.
 
 use std::net::IpAddr;
-use std::ops::Bound;
 
-use seine_model::{Addr, Hosts, SECOND, Time, Way};
+use seine_model::{Addr, Hosts, SECOND, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::decision::Silences;
-use crate::record::Record;
+use crate::record::{Proof, Record};
 use crate::{Actor, Clocks, Id, Incidents};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,37 +17,53 @@ pub struct Blocked {
     pub seconds_left: u64,
 }
 
-impl Incidents {
-    /// Strangers whose address a saved alert has proved within `lasts`, by both clocks, so that an
-    /// entry expires also while packet time stands still. They come in the order of their ids.
-    pub fn block_list(
-        &self,
-        lasts: Time,
-        now: Clocks,
-        after: Option<Id>,
-    ) -> impl Iterator<Item = Blocked> {
-        let (silences, mut parts) = (Silences::new(self.silences(now.wall)), Vec::new());
-        let rest = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        self.records.range(rest).filter_map(move |(&incident, record)| {
-            let address = stranger(record)?;
-            silences.sift(record, &mut parts);
-            let (time, saved_at) = parts.iter().filter_map(|part| part.proof).max()?;
-            let age = now.packet.saturating_sub(time).max(now.wall.saturating_sub(saved_at));
-            let seconds_left = lasts.saturating_sub(age).div_ceil(SECOND);
-            (seconds_left > 0).then_some(Blocked { incident, address, seconds_left })
-        })
+/// Finds, a step at a time, the strangers whose address a saved alert has proved within `lasts`. That
+/// goes by both clocks, so that an entry expires also while packet time stands still.
+pub struct BlockListing {
+    lasts: Time,
+    now: Clocks,
+    silences: Silences,
+    passed: Option<Id>,
+    /// In the order of their ids.
+    pub found: Vec<Blocked>,
+}
+
+impl BlockListing {
+    pub fn new(view: &Incidents, lasts: Time, now: Clocks, after: Option<Id>) -> Self {
+        let silences = Silences::new(view.silences(now.wall));
+        Self { lasts, now, silences, passed: after, found: Vec::new() }
+    }
+
+    /// Returns whether there is more to do.
+    pub fn step(&mut self, view: &Incidents) -> bool {
+        let (Clocks { packet, wall }, mut parts) = (self.now, Vec::new());
+        let age = |proof: &Proof| {
+            let by_packets = packet.max(proof.restored_at).saturating_sub(proof.time);
+            by_packets.max(wall.saturating_sub(proof.saved_at))
+        };
+        let mut rest = view.records.after(self.passed);
+        for (incident, record) in rest.by_ref().take(self.silences.records_per_step()) {
+            self.passed = Some(incident);
+            self.silences.sift(record, &mut parts);
+            if let Some(age) = parts.iter().filter_map(|part| part.proof.as_deref()).map(age).min()
+                && age < self.lasts
+                && let Some(address) = routed_host(record).filter(|it| !view.ours.contains_key(it))
+            {
+                let seconds_left = (self.lasts - age).div_ceil(SECOND);
+                self.found.push(Blocked { incident, address, seconds_left });
+            }
+        }
+        rest.next().is_some()
     }
 }
 
-/// Its address, if it is one host that no alert has called ours, and that a router could forward for.
-fn stranger(record: &Record) -> Option<Addr> {
+/// Its address, if it is one host that a router could forward for.
+fn routed_host(record: &Record) -> Option<Addr> {
     let Actor::Hosts(Hosts { first, last, ports: None }) = record.actor else { return None };
-    let was_ours = |way: Way| record.parts.iter().any(|part| part.ways[way as usize] > 0);
     let is_local = match IpAddr::from(first) {
         ip if ip.is_unspecified() || ip.is_loopback() || ip.is_multicast() => true,
         IpAddr::V4(ip) => ip.is_link_local() || ip.is_broadcast(),
         IpAddr::V6(ip) => ip.is_unicast_link_local(),
     };
-    (first == last && !is_local && !was_ours(Way::Outbound) && !was_ours(Way::Internal))
-        .then_some(first)
+    (first == last && !is_local).then_some(first)
 }

@@ -10,6 +10,8 @@ use crate::{Actor, Id};
 
 pub(crate) const MAX_SILENCES: usize = 1_000;
 const MAX_TEXT_BYTES: usize = 500;
+/// So many look-ups take a millisecond or two, for which new alerts wait.
+const STEP_WORK: usize = 16_384;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Decision {
@@ -33,7 +35,7 @@ pub struct Silence {
     pub lasts: Time,
 }
 
-#[derive(Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum Refusal {
     #[error("there is no incident {0}")]
     NoIncident(Id),
@@ -52,12 +54,16 @@ impl Silence {
         self.added_at.saturating_add(self.lasts)
     }
 
-    pub(crate) fn check(&self) -> Result<(), Refusal> {
+    pub fn check(&self) -> Result<(), Refusal> {
         let is_long = self.rule.iter().chain([&self.why]).any(|text| text.len() > MAX_TEXT_BYTES);
         if is_long || self.why.trim().is_empty() {
             return Err(Refusal::NoReason);
         }
         self.server.and_then(|server| server.ports).map_or(Ok(()), |_| Err(Refusal::ServerPort))
+    }
+
+    pub(crate) fn covers(&self, actor: &Actor, part: &Part) -> bool {
+        self.covers_actor(actor) && self.covers_part(part)
     }
 
     fn covers_actor(&self, actor: &Actor) -> bool {
@@ -75,43 +81,49 @@ impl Silence {
     }
 }
 
-/// Silences, arranged so that an actor meets only those that may be of it.
-#[derive(Default)]
-pub(crate) struct Silences<'a> {
-    of_anyone: Vec<&'a Silence>,
-    /// By the open bits of their client's prefix, and then by its first address.
-    by_client: BTreeMap<u128, BTreeMap<u128, Vec<&'a Silence>>>,
+/// Of a client's prefix, and of a server's.
+type Bits = [u128; 2];
+
+/// Silences, arranged so that a part meets only those that may cover it.
+pub(crate) struct Silences {
+    /// By their prefixes' open bits, then by those prefixes' first addresses, and sorted by rule.
+    by_prefixes: BTreeMap<Bits, BTreeMap<Bits, Vec<Silence>>>,
 }
 
-impl<'a> Silences<'a> {
-    pub fn new(all: Vec<&'a Silence>) -> Self {
-        let mut arranged = Self::default();
+impl Silences {
+    pub fn new(mut all: Vec<&Silence>) -> Self {
+        all.sort_by_key(|silence| &silence.rule);
+        let mut by_prefixes = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
         for silence in all {
-            let place = silence.client.map_or(&mut arranged.of_anyone, |client| {
-                arranged
-                    .by_client
-                    .entry(client.open())
-                    .or_default()
-                    .entry(client.first.0)
-                    .or_default()
-            });
-            place.push(silence);
+            let ends = [silence.client, silence.server];
+            let open = ends.map(|end| end.map_or(u128::MAX, |it| it.open()));
+            let first = ends.map(|end| end.map_or(0, |it| it.first.0));
+            by_prefixes.entry(open).or_default().entry(first).or_default().push(silence.clone());
         }
-        arranged
+        Self { by_prefixes }
+    }
+
+    pub fn records_per_step(&self) -> usize {
+        STEP_WORK / (2 + self.by_prefixes.len())
+    }
+
+    pub fn cover(&self, actor: &Actor, part: &Part) -> bool {
+        let client = if let Actor::Hosts(hosts) = actor { hosts.first.0 } else { 0 };
+        let mut likely = self.by_prefixes.iter().filter_map(|(open, by_first)| {
+            by_first.get(&[client & !open[0], part.servers[0].0 & !open[1]])
+        });
+        likely.any(|by_rule| {
+            [None, Some(&part.rule)].into_iter().any(|rule| {
+                let from = by_rule.partition_point(|it| it.rule.as_ref() < rule);
+                let mut of_rule = by_rule[from..].iter().take_while(|it| it.rule.as_ref() == rule);
+                of_rule.any(|silence| silence.covers(actor, part))
+            })
+        })
     }
 
     /// Fills `heard` with the record's parts that none of them covers.
     pub fn sift<'r>(&self, record: &'r Record, heard: &mut Vec<&'r Part>) {
         heard.clear();
-        heard.extend(&record.parts);
-        let of_its_prefixes =
-            self.by_client.iter().filter_map(|(open, by_first)| match record.actor {
-                Actor::Hosts(hosts) => by_first.get(&(hosts.first.0 & !open)),
-                Actor::Crowd { .. } => None,
-            });
-        let likely = of_its_prefixes.flatten().chain(&self.of_anyone);
-        for silence in likely.filter(|silence| silence.covers_actor(&record.actor)) {
-            heard.retain(|part| !silence.covers_part(part));
-        }
+        heard.extend(record.parts.iter().filter(|part| !self.cover(&record.actor, part)));
     }
 }

@@ -6,16 +6,20 @@
 mod actor;
 mod block_list;
 mod decision;
+pub mod earlier;
 mod listing;
 mod pieces;
 mod record;
+mod records;
+mod tally;
 mod timeline;
 mod view;
 
 pub use actor::{Actor, Attempts, Id};
-pub use block_list::Blocked;
+pub use block_list::{BlockListing, Blocked};
 pub use decision::{Decision, Refusal, Silence};
-pub use listing::{Clocks, Incident, Listing, Selection};
+pub use listing::{Clocks, Incident, Lister, Listing, Selection};
 pub use pieces::Piece;
+pub use record::first_seen;
 pub use timeline::Plot;
 pub use view::Incidents;

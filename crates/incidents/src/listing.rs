@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::decision::Silences;
 use crate::record::{Mark, Part, QUIET, Record, attempts, way};
+use crate::records::beyond;
 use crate::{Actor, Id, Incidents, Plot};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,7 +40,8 @@ pub struct Selection {
 pub struct Listing {
     /// In the order of their ids.
     pub incidents: Vec<Incident>,
-    /// How many pass the selection, on all pages, and how many of those have severity 1.
+    /// How many pass the selection, on all pages, and how many of those have severity 1. Only the
+    /// first page tells.
     pub total: u64,
     pub severe: u64,
     /// All alerts of that time and direction, silenced or not.
@@ -74,48 +76,88 @@ impl Incidents {
         now: Clocks,
         provisional: impl IntoIterator<Item = &'a Alert>,
     ) -> Listing {
-        let (amended, silences) =
-            (self.amended_by(provisional), Silences::new(self.silences(now.wall)));
-        let unamended = self.records.iter().filter(|(id, _)| !amended.contains_key(id));
-        let (mut listing, mut ranked, mut parts) = (Listing::default(), Vec::new(), Vec::new());
-        for (&id, record) in unamended.chain(&amended).filter(|(id, it)| selection.wants(**id, it))
-        {
-            silences.sift(record, &mut parts);
-            if selection.wants_parts(&parts) {
-                listing.total += 1;
-                listing.severe += u64::from(parts.iter().any(|part| part.severity == 1));
-                let rank = (Reverse(attempts(parts.iter().copied())), id);
-                ranked.push((rank, record));
-            }
-        }
-        if let Some(top) = selection.top.filter(|&top| top < ranked.len()) {
-            ranked.select_nth_unstable_by_key(top, |(rank, _)| *rank);
-            ranked.truncate(top);
-        }
-        ranked.retain(|((_, id), _)| Some(*id) > selection.after);
-        ranked.sort_by_key(|((_, id), _)| *id);
-        ranked.truncate(selection.page_entries.unwrap_or(usize::MAX));
-        for ((_, id), record) in ranked {
-            parts.clear();
-            self.records.get(&id).into_iter().for_each(|it| silences.sift(it, &mut parts));
-            let saved = alerts(&parts);
-            silences.sift(record, &mut parts);
-            listing.incidents.push(Incident::new(id, record, &parts, saved, now.packet));
-        }
-        let since = selection.since.unwrap_or(0);
-        Listing { plot: self.timeline.plot(since, now.packet, selection.direction), ..listing }
+        let mut lister = Lister::new(self, selection.clone(), now);
+        provisional.into_iter().for_each(|alert| lister.amend(self, alert));
+        while lister.step(self) {}
+        lister.finish(self)
+    }
+}
+
+/// Makes a listing in short steps, between which the view may change.
+pub struct Lister {
+    selection: Selection,
+    now: Clocks,
+    silences: Silences,
+    amended: BTreeMap<Id, Record>,
+    passed: Option<Id>,
+    /// Those that pass the selection, in the order of their ids.
+    ranked: Vec<(Reverse<u64>, Id)>,
+    severe: u64,
+}
+
+impl Lister {
+    pub fn new(view: &Incidents, selection: Selection, now: Clocks) -> Self {
+        let before_id = selection.id.and_then(|id| id.0.checked_sub(1)).map(Id);
+        let passed = selection.after.filter(|_| selection.top.is_none()).max(before_id);
+        let silences = Silences::new(view.silences(now.wall));
+        let (amended, ranked, severe) = Default::default();
+        Self { selection, now, silences, amended, passed, ranked, severe }
     }
 
-    fn amended_by<'a>(&self, alerts: impl IntoIterator<Item = &'a Alert>) -> BTreeMap<Id, Record> {
-        let mut amended = BTreeMap::new();
-        for alert in alerts {
-            let (actor, zone) = (Actor::of(alert), alert.endpoints.zone);
-            let id = actor.id(zone);
-            let saved =
-                || self.records.get(&id).cloned().unwrap_or_else(|| Record::new(actor, zone));
-            amended.entry(id).or_insert_with(saved).add_alert(alert, 0);
+    /// Takes a provisional alert, before the first step.
+    pub fn amend(&mut self, view: &Incidents, alert: &Alert) {
+        let (actor, zone) = (Actor::of(alert), alert.endpoints.zone);
+        let id = actor.id(zone);
+        let saved = || view.records.get(id).cloned().unwrap_or_else(|| Record::new(actor, zone));
+        let record = self.amended.entry(id).or_insert_with(saved);
+        record.add_alert(alert, 0, |actor, part| self.silences.cover(actor, part));
+    }
+
+    /// Returns whether there is more to do.
+    pub fn step(&mut self, view: &Incidents) -> bool {
+        let Self { selection, silences, amended, passed, ranked, severe, .. } = self;
+        let mut saved = view.records.after(*passed).peekable();
+        let mut amended = amended.range(beyond(*passed)).map(|(id, it)| (*id, it)).peekable();
+        let needs_all = selection.after.is_none() || selection.top.is_some();
+        let (enough, mut parts) = (selection.page_entries.filter(|_| !needs_all), Vec::new());
+        for _ in 0..silences.records_per_step() {
+            let next = amended.next_if(|(id, _)| saved.peek().is_none_or(|(other, _)| id <= other));
+            let Some((id, record)) = next.or(saved.peek().copied()) else { return false };
+            if selection.id.is_some_and(|wanted| wanted < id) || Some(ranked.len()) == enough {
+                return false;
+            }
+            saved.next_if(|(other, _)| *other == id);
+            *passed = Some(id);
+            silences.sift(record, &mut parts);
+            if selection.wants(record, &parts) {
+                *severe += u64::from(parts.iter().any(|part| part.severity == 1));
+                ranked.push((Reverse(attempts(parts.iter().copied())), id));
+            }
         }
-        amended
+        true
+    }
+
+    pub fn finish(self, view: &Incidents) -> Listing {
+        let Self { selection, now, silences, amended, mut ranked, severe, .. } = self;
+        let (total, mut parts) = (ranked.len() as u64, Vec::new());
+        if let Some(top) = selection.top.filter(|&top| top < ranked.len()) {
+            let first_left_out = *ranked.clone().select_nth_unstable(top).1;
+            ranked.retain(|rank| *rank < first_left_out);
+        }
+        let show = |id| {
+            let saved = view.records.get(id);
+            parts.clear();
+            saved.into_iter().for_each(|it| silences.sift(it, &mut parts));
+            let (record, saved_alerts) = (amended.get(&id).or(saved)?, alerts(&parts));
+            silences.sift(record, &mut parts);
+            let is_wanted = selection.wants(record, &parts);
+            is_wanted.then(|| Incident::new(id, record, &parts, saved_alerts, now.packet))
+        };
+        let rest = ranked.into_iter().map(|(_, id)| id).filter(|id| Some(*id) > selection.after);
+        let page = rest.filter_map(show).take(selection.page_entries.unwrap_or(usize::MAX));
+        let since = selection.since.unwrap_or(0);
+        let plot = view.timeline.plot(since, now.packet, selection.direction);
+        Listing { incidents: page.collect(), total, severe, plot }
     }
 }
 
@@ -124,16 +166,12 @@ fn alerts(parts: &[&Part]) -> u64 {
 }
 
 impl Selection {
-    fn wants(&self, id: Id, record: &Record) -> bool {
+    fn wants(&self, record: &Record, parts: &[&Part]) -> bool {
         let is_source =
             |source: Hosts| matches!(&record.actor, Actor::Hosts(it) if source.finds(it));
-        self.id.is_none_or(|wanted| wanted == id)
-            && self.source.is_none_or(is_source)
-            && self.handled.is_none_or(|it| it == matches!(record.mark, Mark::Handled { .. }))
-    }
-
-    fn wants_parts(&self, parts: &[&Part]) -> bool {
-        parts.iter().any(|part| part.last_seen >= self.since.unwrap_or(0))
+        self.source.is_none_or(is_source)
+            && self.handled.is_none_or(|it| it == (record.mark(parts) == Mark::Handled))
+            && parts.iter().any(|part| part.last_seen >= self.since.unwrap_or(0))
             && self.severity.is_none_or(|least| parts.iter().any(|part| part.severity <= least))
             && self.direction.is_none_or(|wanted| way(parts) == Some(wanted))
     }
@@ -156,9 +194,9 @@ impl Incident {
             direction: way(parts),
             first_seen: parts.iter().map(|part| part.first_seen).min().unwrap_or(0),
             last_seen,
-            active: now.saturating_sub(last_seen) <= QUIET,
-            handled: matches!(record.mark, Mark::Handled { .. }),
-            returned: record.mark == Mark::Returned,
+            active: now.max(record.restored_at).saturating_sub(last_seen) <= QUIET,
+            handled: record.mark(parts) == Mark::Handled,
+            returned: record.mark(parts) == Mark::Returned,
             severity: parts.iter().map(|part| part.severity).min().unwrap_or(0),
             rules,
             alerts: saved,

@@ -1,30 +1,30 @@
-//! What is kept of one actor. Its size does not grow with its alerts.
-
-use std::cmp::Ordering;
+//! What is kept of one actor. Its size has a bound, however many alerts name it.
 
 use seine_model::{Addr, Alert, SECOND, Time, Way};
 use serde::{Deserialize, Serialize};
 
 use crate::actor::digest;
+use crate::tally::Tally;
 use crate::{Actor, Attempts};
 
 /// An actor that has been quiet for this long has stopped.
 pub const QUIET: Time = 15 * 60 * SECOND;
+const REMEMBERED_KEYS: usize = 64;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Record {
     pub actor: Actor,
     pub zone: u32,
     pub parts: Vec<Part>,
-    pub mark: Mark,
+    pub was_handled: bool,
+    /// The packet time of the backup that it came with, until it is seen again.
+    pub restored_at: Time,
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Mark {
     Open,
-    Handled {
-        attempts: u64,
-    },
+    Handled,
     /// It was handled, and has got worse.
     Returned,
 }
@@ -34,34 +34,67 @@ pub enum Mark {
 pub struct Part {
     pub rule: String,
     /// Rules of one category and IP protocol count the same attempts.
-    family: u16,
+    pub family: u16,
     pub severity: u8,
     pub alerts: u64,
+    /// Digests of the last ones' keys, which outlast retention.
+    pub keys: Vec<u32>,
     /// The alerts in each of [`Way::ALL`].
     pub ways: [u32; 4],
     pub first_seen: Time,
     pub last_seen: Time,
     /// The lowest and the highest of its alerts' servers.
     pub servers: [Addr; 2],
-    /// The packet time of the last alert that proved its client's address, and when that was saved.
-    pub proof: Option<(Time, Time)>,
-    window_since: Time,
-    in_window: u64,
-    before_window: u64,
+    pub proof: Option<Box<Proof>>,
+    pub tally: Tally,
+    pub attempts_when_handled: u64,
+    /// Since then it has come, grown more severe, or raised an alert after a quiet time.
+    pub is_worse: bool,
+}
+
+/// The last saved alert that proved its client's address.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Proof {
+    pub time: Time,
+    pub saved_at: Time,
+    /// The packet time of the backup that it came with.
+    pub restored_at: Time,
+}
+
+pub fn is_proof(alert: &Alert) -> bool {
+    alert.shows("spoofable") == Some("false")
+}
+
+/// The time of the first attempt that its evidence tells of.
+pub fn first_seen(alert: &Alert) -> Option<Time> {
+    let began = alert.shows("first_seen")?.parse::<jiff::Timestamp>().ok()?;
+    Time::try_from(began.as_nanosecond()).ok().filter(|&time| time > 0)
+}
+
+pub fn key_of(alert: &Alert) -> u32 {
+    digest(&(&alert.subject, alert.window_start_s)) as u32
 }
 
 impl Record {
     pub fn new(actor: Actor, zone: u32) -> Self {
-        Self { actor, zone, parts: Vec::new(), mark: Mark::Open }
+        Self { actor, zone, parts: Vec::new(), was_handled: false, restored_at: 0 }
     }
 
-    pub fn add_alert(&mut self, alert: &Alert, saved_at: Time) {
+    pub fn add_alert(
+        &mut self,
+        alert: &Alert,
+        saved_at: Time,
+        is_silenced: impl Fn(&Actor, &Part) -> bool,
+    ) {
         let known = self.parts.iter().position(|part| part.rule == alert.rule);
-        let had_stopped =
-            self.parts.iter().all(|it| alert.time.saturating_sub(it.last_seen) > QUIET);
-        if had_stopped || known.is_none_or(|at| alert.severity < self.parts[at].severity) {
-            self.worsen();
-        }
+        let was_quiet = |part: &Part| {
+            alert.time.saturating_sub(part.last_seen) > QUIET
+                || part.first_seen.saturating_sub(alert.time) > QUIET
+                || part.rule != alert.rule && is_silenced(&self.actor, part)
+        };
+        let is_worse = self.was_handled
+            && (known.is_none_or(|at| alert.severity < self.parts[at].severity)
+                || self.parts.iter().all(was_quiet));
         let at = known.unwrap_or_else(|| {
             let part = Part::new(alert);
             let at = self.parts.partition_point(|other| other.family <= part.family);
@@ -70,41 +103,54 @@ impl Record {
             at
         });
         self.parts[at].add(alert, saved_at);
+        self.parts[at].is_worse |= is_worse;
+        self.restored_at = 0;
     }
 
     pub fn add_attempts(&mut self, tally: &Attempts) {
         let Some(part) = self.parts.iter_mut().find(|part| part.rule == tally.rule) else { return };
-        match tally.since.cmp(&part.window_since) {
-            Ordering::Less => {}
-            Ordering::Equal => part.in_window = part.in_window.max(tally.count),
-            Ordering::Greater => {
-                part.before_window = part.before_window.saturating_add(part.in_window);
-                (part.window_since, part.in_window) = (tally.since, tally.count);
-            }
-        }
+        part.tally.add(tally);
         part.last_seen = part.last_seen.max(tally.latest);
-        if let Mark::Handled { attempts: then } = self.mark
-            && attempts(&self.parts) > then.saturating_add(then / 2)
-        {
-            self.worsen();
+    }
+
+    pub fn set_handled(&mut self, is_handled: bool) {
+        self.was_handled = is_handled;
+        for part in &mut self.parts {
+            (part.attempts_when_handled, part.is_worse) = (part.attempts(), false);
         }
     }
 
-    fn worsen(&mut self) {
-        if self.mark != Mark::Open {
-            self.mark = Mark::Returned;
+    /// It goes by the parts that no silence covers, as all else that an incident shows.
+    pub fn mark(&self, heard: &[&Part]) -> Mark {
+        if !self.was_handled {
+            return Mark::Open;
+        }
+        let then = weigh(heard.iter().copied(), |part| part.attempts_when_handled);
+        let has_grown = attempts(heard.iter().copied()) > then.saturating_add(then / 2);
+        if has_grown || heard.iter().any(|it| it.is_worse) { Mark::Returned } else { Mark::Handled }
+    }
+
+    /// Nothing of it is younger than it was at this packet time.
+    pub fn age_to(&mut self, time: Time) {
+        self.restored_at = self.restored_at.max(time);
+        for proof in self.parts.iter_mut().flat_map(|part| &mut part.proof) {
+            proof.restored_at = proof.restored_at.max(time);
         }
     }
 }
 
-/// The most that a rule has counted, summed over families. Those of one family must come together.
 pub fn attempts<'a>(parts: impl IntoIterator<Item = &'a Part>) -> u64 {
+    weigh(parts, Part::attempts)
+}
+
+/// The most that a rule has counted, summed over families. Those of one family must come together.
+fn weigh<'a>(parts: impl IntoIterator<Item = &'a Part>, count: fn(&Part) -> u64) -> u64 {
     let (mut others, mut most, mut family) = (0_u64, 0, None);
     for part in parts {
         if family.replace(part.family) != family {
             others = others.saturating_add(std::mem::take(&mut most));
         }
-        most = part.before_window.saturating_add(part.in_window).max(part.alerts).max(most);
+        most = count(part).max(most);
     }
     others.saturating_add(most)
 }
@@ -117,27 +163,33 @@ pub fn way(parts: &[&Part]) -> Option<Way> {
 
 impl Part {
     fn new(alert: &Alert) -> Self {
-        let began = alert.shows("first_seen").and_then(|time| time.parse::<jiff::Timestamp>().ok());
-        let began = began.and_then(|time| Time::try_from(time.as_nanosecond()).ok());
         Self {
             rule: alert.rule.clone(),
             family: digest(&(&alert.category, alert.endpoints.proto)) as u16,
             severity: alert.severity,
             alerts: 0,
+            keys: Vec::new(),
             ways: [0; 4],
-            first_seen: began.filter(|&time| time > 0).unwrap_or(alert.time),
+            first_seen: first_seen(alert).unwrap_or(alert.time),
             last_seen: alert.time,
             servers: [alert.endpoints.server; 2],
             proof: None,
-            window_since: 0,
-            in_window: 0,
-            before_window: 0,
+            tally: Tally::default(),
+            attempts_when_handled: 0,
+            is_worse: false,
         }
+    }
+
+    pub fn attempts(&self) -> u64 {
+        self.tally.sum().max(self.alerts)
     }
 
     fn add(&mut self, alert: &Alert, saved_at: Time) {
         let ([lowest, highest], server) = (self.servers, alert.endpoints.server);
         self.alerts += 1;
+        self.keys.drain(..(self.keys.len() + 1).saturating_sub(REMEMBERED_KEYS));
+        self.keys.push(key_of(alert));
+        self.tally.note_new_alert(alert.time);
         self.severity = self.severity.min(alert.severity);
         self.first_seen = self.first_seen.min(alert.time);
         self.last_seen = self.last_seen.max(alert.time);
@@ -145,8 +197,10 @@ impl Part {
         if let Some(way) = alert.way() {
             self.ways[way as usize] = self.ways[way as usize].saturating_add(1);
         }
-        if alert.shows("spoofable") == Some("false") {
-            self.proof = self.proof.max(Some((alert.time, saved_at)));
+        // After a restore, an older capture must not shorten what the backup has proved.
+        if is_proof(alert) {
+            let time = self.proof.as_ref().map_or(0, |it| it.time).max(alert.time);
+            self.proof = Some(Proof { time, saved_at, restored_at: 0 }.into());
         }
     }
 }

@@ -1,7 +1,8 @@
 use std::net::IpAddr;
 
 use seine_incidents::{
-    Actor, Attempts, Clocks, Decision, Id, Incident, Incidents, Refusal, Selection, Silence,
+    Actor, Attempts, BlockListing, Clocks, Decision, Id, Incident, Incidents, Lister, Refusal,
+    Selection, Silence,
 };
 use seine_model::{Alert, Endpoints, Hosts, Label, SECOND, Time};
 
@@ -45,6 +46,12 @@ fn tally(alert: &Alert, since: Time, count: u64) -> Attempts {
 
 fn all(view: &Incidents, wall: Time) -> Vec<Incident> {
     view.list(&Selection::default(), Clocks { packet: 0, wall }, []).incidents
+}
+
+fn blocked(view: &Incidents, now: Clocks) -> Vec<String> {
+    let mut listing = BlockListing::new(view, HOUR, now, None);
+    while listing.step(view) {}
+    listing.found.iter().map(|it| format!("{} {}", it.address, it.seconds_left)).collect()
 }
 
 fn silence(id: u64, rule: &str, client: &str, server: &str) -> Decision {
@@ -139,10 +146,7 @@ fn only_a_proved_stranger_is_blocked_and_only_until_either_clock_runs_out() {
     alerts.push(alert("scan", "203.0.113.7", HOUR));
     let mut view = view_of(&alerts);
     view.decide(silence(1, "", "203.0.113.9", ""), 0);
-    let blocked = |packet, wall| {
-        let list = view.block_list(HOUR, Clocks { packet, wall }, None);
-        Vec::from_iter(list.map(|it| format!("{} {}", it.address, it.seconds_left)))
-    };
+    let blocked = |packet, wall| blocked(&view, Clocks { packet, wall });
     assert_eq!(blocked(60 * SECOND, 0), ["203.0.113.7 3540"]);
     assert!(blocked(HOUR, 0).is_empty() && blocked(0, HOUR).is_empty());
 }
@@ -174,4 +178,159 @@ fn pages_leave_none_out_and_a_flood_of_actors_pushes_out_no_heavy_one() {
     assert_eq!((first.incidents[0].id, first.total), (id(&heavy), 460_001));
     let six = page(None, Some(6)).incidents;
     assert_eq!(page(Some(six[2].id), Some(6)).incidents, six[3..]);
+}
+
+fn flood(view: &mut Incidents, actors: u32, time: Time) {
+    for nth in 0..actors {
+        view.add_alert(&alert("scan", &std::net::Ipv4Addr::from(nth).to_string(), time), 0);
+    }
+}
+
+#[test]
+fn a_flood_on_the_next_day_takes_nobody_off_the_block_list() {
+    let mut view = view_of(&[alert("guess", "203.0.113.7", 24 * HOUR - SECOND)]);
+    flood(&mut view, 560_000, 24 * HOUR);
+    assert_eq!(blocked(&view, Clocks { packet: 24 * HOUR, wall: 0 }), ["203.0.113.7 3599"]);
+}
+
+#[test]
+fn a_listing_takes_short_steps_and_a_later_page_only_those_that_fill_it() {
+    let mut view = Incidents::default();
+    flood(&mut view, 100_000, 0);
+    (0..999).for_each(|nth| {
+        view.decide(silence(nth, "", "", &format!("10.{}.{}.2", nth / 250, nth % 250)), 0)
+    });
+    let steps = |after| {
+        let selection = Selection { after, page_entries: Some(100), ..Selection::default() };
+        let mut lister = Lister::new(&view, selection, Clocks::default());
+        let steps = (1..).find(|_| !lister.step(&view)).unwrap();
+        assert_eq!(lister.finish(&view).incidents.len(), 100);
+        steps
+    };
+    assert!(steps(None) > 10 && steps(Some(Id(0))) == 1);
+}
+
+#[test]
+fn an_address_that_was_ours_as_any_actor_is_never_blocked() {
+    for (subject, zone) in [("203.0.113.1:4096-4607", 0), ("203.0.113.1", 7), ("admin", 0)] {
+        let mut ours = alert("guess", subject, 0);
+        ours.endpoints.zone = zone;
+        ours.add_label(Label::Direction, ["outbound"]);
+        let mut view = restored(&view_of(&[ours]), 0);
+        view.add_alert(&alert("guess", "203.0.113.1", 1), 0);
+        assert!(blocked(&view, Clocks::default()).is_empty(), "{subject}");
+    }
+}
+
+fn restored(view: &Incidents, time: Time) -> Incidents {
+    let mut restored = Incidents::default();
+    view.pieces(1).for_each(|piece| restored.take_piece(piece));
+    restored.finish_restore(time, 0);
+    restored
+}
+
+#[test]
+fn a_backup_has_the_view_of_its_start() {
+    let mut view = view_of(&[alert("scan", "203.0.113.7", 0)]);
+    let (pieces, before, mut copy) = (view.pieces(1), all(&view, 0), Incidents::default());
+    view.add_alert(&alert("scan", "203.0.113.7", 1), 0);
+    flood(&mut view, 10, 0);
+    pieces.for_each(|piece| copy.take_piece(piece));
+    assert_eq!(all(&copy, 0), before);
+}
+
+#[test]
+fn after_a_restore_only_new_attempts_count_whatever_their_time() {
+    let scan = |second| alert("scan", "203.0.113.7", second * SECOND);
+    let counted = |(since, latest, count)| Attempts {
+        latest: latest * SECOND,
+        ..tally(&scan(0), since * SECOND, count)
+    };
+    let mut old = view_of(&[scan(600), scan(900)]);
+    [(600, 630, 100), (900, 930, 1_000)].into_iter().for_each(|it| old.add_attempts(&counted(it)));
+    for (new_alert, tallies, more) in [
+        (None, &[(910, 930, 800)][..], 0),
+        (None, &[(600, 630, 100), (900, 940, 1_050)], 50),
+        (None, &[(910, 930, 800), (910, 940, 850), (960, 961, 5)], 55),
+        (None, &[(931, 940, 50)], 50),
+        (Some(60), &[(60, 70, 30)], 30),
+        (Some(720), &[(720, 730, 30), (910, 930, 800)], 30),
+    ] {
+        let mut view = restored(&old, HOUR);
+        new_alert.into_iter().for_each(|second| view.add_alert(&scan(second), 0));
+        [tallies, tallies].concat().into_iter().for_each(|it| view.add_attempts(&counted(it)));
+        assert_eq!(all(&view, 0)[0].attempts, 1_100 + more, "{tallies:?}");
+    }
+}
+
+#[test]
+fn after_a_restore_each_proof_ages_by_its_own_clusters_time() {
+    let mut view = restored(&view_of(&[alert("guess", "203.0.113.7", 8 * HOUR)]), 10 * HOUR);
+    view.add_alert(&alert("guess", "203.0.113.8", HOUR), 0);
+    assert_eq!(blocked(&view, Clocks { packet: HOUR, wall: 0 }), ["203.0.113.8 3600"]);
+}
+
+/// What the manual says of one rule's share in an incident.
+#[derive(Clone, Copy, Default)]
+struct Modelled {
+    alerts: u64,
+    tallied: u64,
+    last_seen: Time,
+    when_handled: u64,
+    is_news: bool,
+    silence: Option<u64>,
+}
+
+#[test]
+fn attempts_and_marks_are_those_of_a_model_that_sees_only_what_is_not_silenced() {
+    // The last is on `packet`, and sends no tallies.
+    const RULES: [&str; 4] = ["fast_scan", "slow_scan", "guess", "backdoor"];
+    let weight = |it: [u64; 4]| it[0].max(it[1]) + it[2] + it[3];
+    for seed in 0..500 {
+        let (rng, mut view) = (&mut fastrand::Rng::with_seed(seed), Incidents::default());
+        let (mut model, mut is_marked, mut now) = ([Modelled::default(); 4], false, HOUR);
+        for step in 0..40 {
+            now += rng.choice([1, 1, 60, 600, 1_000]).unwrap() * SECOND;
+            let at = rng.usize(..4);
+            let raised = alert(RULES[at], "203.0.113.7", now);
+            let mut heard = (0..4).filter(|it| *it == at || model[*it].silence.is_none());
+            let was_quiet = heard.all(|it| now - model[it].last_seen > 900 * SECOND);
+            let rule = &mut model[at];
+            match rng.u8(..10) {
+                0..3 => {
+                    view.add_alert(&raised, 0);
+                    rule.is_news |= was_quiet || rule.alerts == 0;
+                    (rule.alerts, rule.last_seen) = (rule.alerts + 1, now);
+                }
+                3..6 if rule.alerts > 0 && at < 3 => {
+                    let count = rng.choice([1, 5, 100]).unwrap();
+                    view.add_attempts(&Attempts { latest: now, ..tally(&raised, now, count) });
+                    (rule.tallied, rule.last_seen) = (rule.tallied + count, now);
+                }
+                6 => match rule.silence.take() {
+                    Some(id) => view.decide(Decision::Unsilence(Id(id)), 0),
+                    None => view.decide(silence(*rule.silence.insert(step), RULES[at], "", ""), 0),
+                },
+                7..10 if rule.alerts > 0 => {
+                    is_marked = rng.u8(..4) > 0;
+                    view.decide(
+                        if is_marked { Decision::Handle } else { Decision::Reopen }(id(&raised)),
+                        0,
+                    );
+                    for it in &mut model {
+                        (it.when_handled, it.is_news) = (it.tallied.max(it.alerts), false);
+                    }
+                }
+                _ => {}
+            }
+            let shown = model.map(|it| if it.silence.is_some() { Modelled::default() } else { it });
+            let attempts = weight(shown.map(|it| it.tallied.max(it.alerts)));
+            let is_worse = shown.iter().any(|it| it.is_news)
+                || 2 * attempts > 3 * weight(shown.map(|it| it.when_handled));
+            let expected =
+                (attempts > 0).then_some((attempts, is_marked && !is_worse, is_marked && is_worse));
+            let found = all(&view, 0).pop().map(|it| (it.attempts, it.handled, it.returned));
+            assert_eq!(found, expected, "seed {seed}, step {step}");
+        }
+    }
 }

@@ -23,6 +23,8 @@ const CHARTER: &str = "charter.json";
 const PARTS: [&str; 3] = [Authority::FILE_NAME, CREDENTIAL, CHARTER];
 /// It is there until a new cluster's folder is whole, and nothing uses the folder before that.
 const UNFINISHED: &str = "unfinished-cluster";
+/// It lies beside a charter whose backup has been restored, and so outlasts the data.
+const RESTORED: &str = "restore-finished";
 
 #[derive(Serialize, Deserialize)]
 struct Addresses {
@@ -153,6 +155,24 @@ impl Access {
         Ok(charter.of_format(format))
     }
 
+    /// The charter for a founding, which waits for a backup only the first time.
+    pub fn founding_charter(&self) -> Result<Charter, Error> {
+        let mut charter = self.charter()?;
+        if self.dir.join(RESTORED).exists() {
+            charter.shape = charter.shape.without_backup();
+        }
+        Ok(charter)
+    }
+
+    /// Also in the keepers' folders that were made with it.
+    pub fn note_restored(&self) -> Result<(), Error> {
+        let granted = fs::read_dir(self.dir.join("access")).into_iter().flatten().flatten();
+        let folders = granted.map(|folder| folder.path()).chain([self.dir.clone()]);
+        let mut unnoted =
+            folders.filter(|it| it.join(CHARTER).exists() && !it.join(RESTORED).exists());
+        unnoted.try_for_each(|folder| files::replace(&folder.join(RESTORED), b""))
+    }
+
     /// Writes a folder for another node or client. Over an earlier one, it renews the credential,
     /// which a running process picks up. It needs the authority, which only the founder's folder has.
     pub fn grant(&self, role: Role, name: &str, dir: &Path) -> Result<Self, Error> {
@@ -195,6 +215,9 @@ impl Access {
                 later_keepers::save(dir, charter.id, later_keepers::load(&self.dir, charter.id))?;
             }
             files::write_versioned(&dir.join(CHARTER), &charter)?;
+            if self.dir.join(RESTORED).exists() {
+                granted.note_restored()?;
+            }
         }
         granted.save_seeds()?;
         Ok(granted)

@@ -25,16 +25,18 @@ impl Desk {
     /// The heaviest first. Here and below, `now` is the status's `saved_ns`.
     pub fn incidents(&mut self, mut selection: Selection, now: Time) -> Result<Listing, Error> {
         let (wanted, mut all) = (selection.top.unwrap_or(usize::MAX), Vec::new());
+        let mut counts = None;
         loop {
             let question = Question::Incidents { selection: selection.clone().into(), now };
             let Answer::Incidents(mut page) = self.ask(question)? else { return Err(unexpected()) };
             selection.after = page.incidents.last().map(|last| last.id);
-            let is_whole = page.incidents.len() == wanted.min(page.total as usize);
+            let (total, severe) = *counts.get_or_insert((page.total, page.severe));
+            let is_whole = page.incidents.len() == wanted.min(total as usize);
             all.append(&mut page.incidents);
             if is_whole || selection.after.is_none() {
                 all.sort_by_key(Incident::rank);
                 all.truncate(wanted);
-                return Ok(Listing { incidents: all, ..page });
+                return Ok(Listing { incidents: all, total, severe, ..page });
             }
         }
     }
@@ -69,21 +71,30 @@ impl Desk {
         }
     }
 
-    /// With the pieces of the incidents. It starts again if the leader changes.
-    pub fn export(&mut self) -> Result<(Export, Vec<Bytes>), Error> {
+    /// Returns once the alert log goes by the retention that control has now.
+    pub fn follow_retention(&mut self) -> Result<(), Error> {
+        self.driver.actor.ask_to_follow_retention();
+        self.answer().map(drop)
+    }
+
+    /// Has the incidents set aside as they are now.
+    pub fn export(&mut self) -> Result<Export, Error> {
+        match self.ask_for_backup(BackupQuery::Export { nonce: random() })? {
+            Answer::Exported(export) => Ok(*export),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// Those incidents. `None` if they have lapsed, or the leader has changed.
+    pub fn fetch(&mut self, export: &Export) -> Result<Option<Vec<Bytes>>, Error> {
+        let mut pieces = Vec::new();
         loop {
-            let Answer::Exported(export) =
-                self.ask_for_backup(BackupQuery::Export { nonce: random() })?
-            else {
-                return Err(unexpected());
-            };
-            let (mut pieces, fetch) =
-                (Vec::new(), |piece| BackupQuery::Fetch { export: export.id, piece });
-            while let Answer::Fetched(Some(piece)) = self.ask_for_backup(fetch(pieces.len()))? {
-                pieces.push(piece);
-            }
-            if pieces.len() == export.pieces {
-                return Ok((*export, pieces));
+            let next = BackupQuery::Fetch { export: export.id, piece: pieces.len() };
+            match self.ask_for_backup(next)? {
+                Answer::Fetched(Some(piece)) => pieces.push(piece),
+                Answer::Fetched(None) => return Ok(Some(pieces)),
+                Answer::NoExport => return Ok(None),
+                _ => return Err(unexpected()),
             }
         }
     }

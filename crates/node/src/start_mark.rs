@@ -36,12 +36,15 @@ pub(crate) fn check(data: &Path, starts: Option<&[String]>) -> Result<(), Error>
     )))
 }
 
-/// Adds this start's mark to the list, and returns it.
-pub(crate) fn add(starts: &mut Vec<String>) -> String {
-    let mark = format!("{PREFIX}{:016x}", random());
-    starts.push(mark.clone());
+pub(crate) fn new() -> String {
+    format!("{PREFIX}{:016x}", random())
+}
+
+/// Lists this start's mark once, however often a full disk makes it try.
+pub(crate) fn add(starts: &mut Vec<String>, mark: &str) {
+    starts.retain(|listed| listed != mark);
+    starts.push(mark.into());
     starts.drain(..starts.len().saturating_sub(REMEMBERED));
-    mark
 }
 
 /// Only once the identity lists it.
@@ -53,4 +56,12 @@ pub(crate) fn renew(data: &Path, mark: &str) -> Result<(), Error> {
     }
     .and_then(|()| seine_files::sync_name(&path))
     .at(&path)
+}
+
+#[test]
+fn a_start_that_is_noted_again_and_again_pushes_no_other_out() {
+    let (earlier, this) = (new(), new());
+    let mut starts = vec![earlier.clone()];
+    (0..=REMEMBERED).for_each(|_| add(&mut starts, &this));
+    assert_eq!(starts, [earlier, this]);
 }

@@ -70,23 +70,22 @@ fn ask(
 
 fn back_up(run: &mut Run) -> Vec<BackupPart> {
     let exchange = start_archivist(run);
-    let pieces = loop {
+    let mut most_pieces = 1;
+    let pieces = 'export: loop {
         let nonce = run.site.world.rng.u64(..);
         let Ok(Answer::Exported(it)) = ask(run, &exchange, 2, BackupQuery::Export { nonce }) else {
             panic!()
         };
-        let fetch = |piece| match ask(
-            run,
-            &exchange,
-            it.pieces + 1,
-            BackupQuery::Fetch { export: it.id, piece },
-        ) {
-            Ok(Answer::Fetched(piece)) => piece.map(BackupPart::Incidents),
-            other => panic!("{other:?}"),
-        };
-        let pieces = Vec::from_iter((0..).map_while(fetch));
-        if pieces.len() == it.pieces {
-            break pieces;
+        let mut pieces = Vec::new();
+        loop {
+            let next = BackupQuery::Fetch { export: it.id, piece: pieces.len() };
+            match ask(run, &exchange, most_pieces + 1, next) {
+                Ok(Answer::Fetched(Some(piece))) => pieces.push(BackupPart::Incidents(piece)),
+                Ok(Answer::Fetched(None)) => break 'export pieces,
+                Ok(Answer::NoExport) => break,
+                other => panic!("{other:?}"),
+            }
+            most_pieces = most_pieces.max(pieces.len());
         }
     };
     let alerts = Vec::from_iter(run.site.record.lock().alerts.values().map(|(it, _)| it.clone()));

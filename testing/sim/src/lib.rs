@@ -85,10 +85,13 @@ pub struct Outcome {
 pub fn simulate(seed: u64) -> Outcome {
     let mut run = Run::of_seed(seed);
     let verdict = catch_unwind(AssertUnwindSafe(|| {
-        run.play()?;
+        let (played, difference) = seine_cluster::comparing_replicas(|| run.play());
+        Promise::Alike.holds(difference.is_none(), || format!("they differ at {difference:?}"))?;
+        played?;
         if seed.is_multiple_of(4) {
             run.audit_after_a_rest()?;
         }
+        check::dates::are_true(&run.site.scenario, &run.site.record.lock())?;
         check::check(&run.site.scenario, &run.site.record.lock())
     }));
     let Site { world, scenario, record, .. } = &run.site;

@@ -62,7 +62,19 @@ impl Run {
         scenario.sources.iter_mut().for_each(|it| it.are_neighbours = (75..85).contains(&kind));
         let opening = has_wait.then_some(Nemesis::cut_tap_for_long as Action);
         let reshapes = seed >= RESHAPING_SEEDS;
-        Self { favoured, opening, reshapes, ..Self::new(Site::new(scenario, rng)) }
+        let run = Self { favoured, opening, reshapes, ..Self::new(Site::new(scenario, rng)) };
+        if (85..90).contains(&kind) { run.with_late_copies_and_a_wrong_clock() } else { run }
+    }
+
+    fn with_late_copies_and_a_wrong_clock(mut self) -> Self {
+        let Site { world, scenario, .. } = &mut self.site;
+        world.copies_within = Some(Duration::from_secs(3));
+        if scenario.charter.shape.replicas >= 3 {
+            // Of two keepers that start alone, the earlier clock counts.
+            let is_slow = scenario.fault_level == FaultLevel::Calm && world.rng.bool();
+            world.processes[0].wall_error_ns = if is_slow { -7_200 } else { 7_200 } * 1_000_000_000;
+        }
+        Self { opening: Some(Nemesis::scale_twice), ..self }
     }
 
     pub fn with_lists(mut rng: Rng) -> Self {

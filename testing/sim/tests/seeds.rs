@@ -94,6 +94,31 @@ fn assert_caught(bug: Bug, promises: &[Promise]) {
     assert_eq!(simulate(seed).violation, None);
 }
 
+fn seeds_with_late_copies_and_a_wrong_clock() -> impl Iterator<Item = u64> {
+    (500..1_000).filter(|seed| (85..90).contains(&(seed % 100)))
+}
+
+#[test]
+fn every_promise_is_kept_beside_late_copies_and_a_wrong_clock() {
+    for outcome in seeds_with_late_copies_and_a_wrong_clock().map(simulate) {
+        assert!(outcome.violation.is_none(), "{outcome}");
+    }
+}
+
+#[test]
+fn a_late_copy_that_is_granted_and_a_leaders_own_clock_are_caught() {
+    for bug in [Bug::GrantLateCopies, Bug::SaveByOwnClock] {
+        let seeds = seeds_with_late_copies_and_a_wrong_clock();
+        let mut violations = seeds.filter_map(|seed| bug.during(|| simulate(seed)).violation);
+        assert!(violations.any(|it| it.promise == Promise::Kept), "{bug:?} went unnoticed");
+    }
+}
+
+#[test]
+fn a_replica_that_goes_by_more_than_its_log_is_caught() {
+    assert_caught(Bug::RetainByOwnMap, &[Promise::Alike]);
+}
+
 const WRONG_ANSWERS: &[Promise] =
     &[Promise::SameAlerts, Promise::SavedOnce, Promise::AppliedOnce, Promise::RefusalsCounted];
 

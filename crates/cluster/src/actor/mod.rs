@@ -36,6 +36,13 @@ pub struct Now {
     pub wall: Time,
 }
 
+impl Now {
+    /// What its clock shows at a later uptime, if it does not jump.
+    pub(crate) fn wall_at(self, uptime: Duration) -> Time {
+        self.wall.saturating_add(uptime.saturating_sub(self.uptime).as_nanos() as Time)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Peer {
     Keeper(Address),
@@ -53,6 +60,8 @@ pub enum Input {
     /// A keeper passes on to its groups what it hears from control.
     View(View),
     Handicaps(Handicaps),
+    /// And the time on which the keepers' clocks agreed at an uptime.
+    Time(Now),
     /// Where else keepers may be, for an actor that hears from none.
     Seeds(Vec<Address>),
     /// Finish in good order, as on SIGTERM.

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seine_incidents::Piece;
+use seine_incidents::{Piece, earlier};
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +21,7 @@ use crate::message::map::Shape;
 use crate::message::tuning::ms;
 use crate::message::wire::WireError;
 
-/// An export that is not fetched for so long makes way for the next.
+/// An export that is not fetched for so long lapses, since it comes to cost memory.
 const ABANDONED_AFTER: Duration = ms(10_000);
 const UNFINISHED: &str =
     "its restore has not finished; if `seine restore` has stopped, run it again";
@@ -50,36 +50,50 @@ impl Restore {
 #[derive(Default)]
 pub(super) struct Backups {
     pub asking: VecDeque<(Caller, BackupQuery)>,
-    export: Option<SetAside>,
+    exports: Vec<SetAside>,
 }
 
 struct SetAside {
     nonce: u64,
     export: Export,
-    pieces: Vec<Bytes>,
+    pieces: Box<dyn Iterator<Item = Piece> + Send>,
+    /// How many have been asked for, and the last of those.
+    fetched: (usize, Option<Bytes>),
     until: Duration,
+}
+
+impl SetAside {
+    fn fetch(&mut self, piece: usize, until: Duration) -> Answer {
+        if piece == self.fetched.0 {
+            self.fetched = (piece + 1, self.pieces.next().map(|it| put_marked(&it, Vec::new())));
+            if self.fetched.1.is_none() {
+                self.pieces = Box::new(std::iter::empty());
+            }
+        } else if self.fetched.0.checked_sub(1) != Some(piece) {
+            return Answer::NoExport;
+        }
+        self.until = until;
+        Answer::Fetched(self.fetched.1.clone())
+    }
 }
 
 impl AlertLog {
     pub(super) fn serve_backups(&self, backups: &mut Backups, context: &mut Context) {
-        let (now, Backups { asking, export: held }) = (context.now.uptime, backups);
+        let (now, Backups { asking, exports }) = (context.now.uptime, backups);
         let until = now + ABANDONED_AFTER;
         for (caller, query) in std::mem::take(asking) {
             let answer = match &query {
                 BackupQuery::Export { nonce } => {
-                    let held = held.get_or_insert_with(|| {
-                        let (export, pieces) = self.export(context);
-                        SetAside { nonce: *nonce, export, pieces, until }
+                    let known = exports.iter().position(|it| it.nonce == *nonce);
+                    let at = known.unwrap_or_else(|| {
+                        exports.push(self.set_aside(*nonce, until, context));
+                        exports.len() - 1
                     });
-                    Ok((held.nonce == *nonce).then(|| Answer::Exported(held.export.clone().into())))
+                    Ok(Some(Answer::Exported(exports[at].export.clone().into())))
                 }
                 BackupQuery::Fetch { export, piece } => {
-                    held.take_if(|it| it.export.id == *export && *piece >= it.pieces.len());
-                    let fetched = held.as_mut().filter(|it| it.export.id == *export).map(|it| {
-                        it.until = until;
-                        it.pieces[*piece].clone()
-                    });
-                    Ok(Some(Answer::Fetched(fetched)))
+                    let held = exports.iter_mut().find(|it| it.export.id == *export);
+                    Ok(Some(held.map_or(Answer::NoExport, |it| it.fetch(*piece, until))))
                 }
                 BackupQuery::Restore { backup, number, part } => {
                     self.take_part(*backup, *number, part, context)
@@ -91,10 +105,10 @@ impl AlertLog {
                 Err(rejection) => context.waiting.answer(caller, Err(rejection), context.out),
             }
         }
-        held.take_if(|it| it.until <= now);
+        exports.retain(|it| now < it.until);
     }
 
-    fn export(&self, context: &Context) -> (Export, Vec<Bytes>) {
+    fn set_aside(&self, nonce: u64, until: Duration, context: &Context) -> SetAside {
         let shape = context.view.map.shape.clone();
         let shape = Shape {
             secret: 0,
@@ -103,19 +117,10 @@ impl AlertLog {
             forebears: self.lineage(&shape),
             ..shape
         };
-        let pieces = self.incidents.pieces(shape.tuning.transfer_piece_bytes as usize);
-        let pieces = Vec::from_iter(pieces.map(|piece| put_marked(&piece, Vec::new())));
-        let id = context.run.wrapping_add(context.now.uptime.as_nanos() as u64);
-        (
-            Export {
-                id,
-                pieces: pieces.len(),
-                alerts: self.kept(),
-                shape,
-                restored_time: self.restore.time,
-            },
-            pieces,
-        )
+        let pieces = Box::new(self.incidents.pieces(shape.tuning.transfer_piece_bytes as usize));
+        let id = context.run.wrapping_add(context.now.uptime.as_nanos() as u64) ^ nonce;
+        let export = Export { id, alerts: self.kept(), shape };
+        SetAside { nonce, export, pieces, fetched: (0, None), until }
     }
 
     /// `None` until the log has it.
@@ -154,7 +159,7 @@ impl AlertLog {
             BackupPart::Incidents(piece) => unpack_piece(piece).map(|_| part.clone())?,
             BackupPart::Start { .. } | BackupPart::End { .. } => part.clone(),
         };
-        propose(&Annotation::Restored(stored), context);
+        propose(&Annotation::Restored(stored), 0, context);
         context.settled = false;
         Ok(None)
     }
@@ -165,6 +170,8 @@ impl AlertLog {
             BackupPart::Alerts(_) => {}
             BackupPart::Incidents(piece) => self.incidents.take_piece(unpack_piece(&piece)?),
             BackupPart::End { time } => {
+                let first = self.runs.front().filter(|run| run.offset > 0);
+                self.incidents.finish_restore(time, first.map_or(0, |run| *run.times.start()));
                 self.restore = Restore { awaited: None, end: Some(self.len), time, ..self.restore }
             }
         }
@@ -174,5 +181,5 @@ impl AlertLog {
 }
 
 fn unpack_piece(bytes: &[u8]) -> Result<Piece, WireError> {
-    take_marked(bytes)?.ok_or(WireError::Malformed)
+    take_marked(bytes, earlier::Piece::into)?.ok_or(WireError::Malformed)
 }

@@ -3,36 +3,50 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use seine_incidents::{Clocks, Incidents};
-use seine_model::{Alert, Time};
+use seine_incidents::{BlockListing, Clocks, Decision, Lister};
+use seine_model::Time;
 use seine_rules::Networks;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::AlertLog;
 use crate::group::state_machine::{Caller, Context};
 use crate::message::alert_log::Append;
 use crate::message::incidents::{Annotation, Answer, Question};
+use crate::message::once::Ticket;
 use crate::message::size::first_bytes;
 use crate::message::wire::{WireError, pack_to_vec};
 
 /// Begins an annotation after an empty [`Append`], and the view in a snapshot. It is also the
 /// version of their format.
-const MARK: u8 = 0x80;
+const MARK: u8 = 0x81;
+/// That of format 6.
+const FIRST_MARK: u8 = 0x80;
 const PAGE_ENTRIES: usize = 10_000;
+const PROVISIONAL_PER_STEP: usize = 1_024;
 
 pub(super) fn put_marked(value: &impl Serialize, mut out: Vec<u8>) -> Bytes {
     out.push(MARK);
     postcard::to_extend(value, out).expect("a Vec grows").into()
 }
 
-/// `None` if they are no bytes of [`put_marked`].
-pub(super) fn take_marked<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<T>, WireError> {
-    bytes.strip_prefix(&[MARK]).map(postcard::from_bytes).transpose().or(Err(WireError::Malformed))
+/// `None` if they are no bytes of [`put_marked`]. `convert` takes what format 6 has stored.
+pub(super) fn take_marked<Old: DeserializeOwned, T: DeserializeOwned>(
+    bytes: &[u8],
+    convert: impl FnOnce(Old) -> T,
+) -> Result<Option<T>, WireError> {
+    match bytes {
+        [MARK, rest @ ..] => postcard::from_bytes(rest),
+        [FIRST_MARK, rest @ ..] => postcard::from_bytes(rest).map(convert),
+        _ => return Ok(None),
+    }
+    .map(Some)
+    .or(Err(WireError::Malformed))
 }
 
-/// False if the leader is handing over.
-pub(super) fn propose(annotation: &Annotation, context: &mut Context) -> bool {
-    let empty = Append { saved_at: context.now.wall, ..Append::default() };
+/// False if the leader is handing over. Only a decision needs a time.
+pub(super) fn propose(annotation: &Annotation, saved_at: Time, context: &mut Context) -> bool {
+    let empty = Append { saved_at, ..Append::default() };
     context.propose_packed(put_marked(annotation, pack_to_vec(&empty)))
 }
 
@@ -40,59 +54,112 @@ pub(super) fn propose(annotation: &Annotation, context: &mut Context) -> bool {
 #[derive(Default)]
 pub(super) struct Analysts {
     pub asking: VecDeque<(Caller, Question)>,
-    /// Whose decision is proposed.
-    deciding: Option<Caller>,
+    /// Whose turn it is to go through all incidents.
+    searching: Option<(Caller, Search)>,
 }
 
-impl Analysts {
-    /// Takes one question, since alerts wait meanwhile. Returns whether it has.
-    pub fn serve<'a>(
-        &mut self,
-        view: &Incidents,
-        restored_time: Time,
-        provisional: impl IntoIterator<Item = &'a Alert>,
-        context: &mut Context,
-    ) -> bool {
-        if let Some(caller) = self.deciding.take_if(|_| context.settled) {
-            context.answer(caller, &Answer::Decided(Ok(())), Vec::new());
+enum Search {
+    /// With the offset of the next provisional alert, until it has them all.
+    Incidents(Box<Lister>, Option<u64>),
+    BlockList(BlockListing, Networks),
+}
+
+impl AlertLog {
+    pub(super) fn decide_once(&mut self, ticket: Ticket, decision: Decision, wall: Time) {
+        if let Ok(None) = self.decisions.of(ticket) {
+            let outcome = self.incidents.check(&decision, wall);
+            self.decisions.note(ticket, outcome.map(|()| self.incidents.decide(decision, wall)));
         }
-        let is_ready =
-            |(_, it): &(_, Question)| context.settled || !matches!(it, Question::Decide(_));
-        let next = self.asking.iter().position(is_ready).and_then(|at| self.asking.remove(at));
-        let Some((caller, question)) = next else { return false };
-        let (map, wall) = (&context.view.map, context.now.wall);
-        let most = map.shape.tuning.message_bytes();
-        let clocks = |now: Time| Clocks { packet: now.max(restored_time), wall };
-        let answer = match question {
-            Question::Incidents { mut selection, now } => {
-                selection.page_entries = Some(PAGE_ENTRIES);
-                let mut listing = view.list(&selection, clocks(now), provisional);
+    }
+
+    /// Takes one step of one search, since alerts wait meanwhile. Returns whether it has.
+    pub(super) fn serve_analysts(&self, analysts: &mut Analysts, context: &mut Context) -> bool {
+        let (Some(wall), Analysts { asking, searching }) = (context.time, analysts) else {
+            return false;
+        };
+        let (view, clocks) = (&self.incidents, |packet: &Time| Clocks { packet: *packet, wall });
+        asking.retain(|(caller, question)| {
+            let answer = match question {
+                Question::Incidents { .. } | Question::BlockList { .. } if searching.is_some() => {
+                    return true;
+                }
+                Question::Incidents { selection, now } => {
+                    let mut selection = *selection.clone();
+                    selection.page_entries = Some(PAGE_ENTRIES);
+                    let lister = Lister::new(view, selection, clocks(now));
+                    *searching = Some((*caller, Search::Incidents(lister.into(), Some(0))));
+                    return false;
+                }
+                Question::BlockList { lasts, after, now } => {
+                    let listing = BlockListing::new(view, *lasts, clocks(now), *after);
+                    let ours = Networks::of(&context.view.map.newest_rules().rules);
+                    *searching = Some((*caller, Search::BlockList(listing, ours)));
+                    return false;
+                }
+                Question::Silences => {
+                    Answer::Silences(view.silences(wall).into_iter().cloned().collect())
+                }
+                Question::Decide(decision) => match view.check(decision, wall) {
+                    Ok(()) => Answer::Ticket(self.decisions.count()),
+                    refused => Answer::Decided(refused),
+                },
+                Question::Confirm(ticket, decision) => match self.decisions.of(*ticket) {
+                    Ok(Some(outcome)) => Answer::Decided(outcome.clone()),
+                    Ok(None) => {
+                        if context.settled {
+                            propose(
+                                &Annotation::Confirmed(*ticket, decision.clone()),
+                                wall,
+                                context,
+                            );
+                        }
+                        return true;
+                    }
+                    Err(overtaken) => {
+                        context.waiting.answer(*caller, Err(overtaken.into()), context.out);
+                        return false;
+                    }
+                },
+            };
+            context.answer(*caller, &answer, Vec::new());
+            false
+        });
+        let Some((caller, mut search)) = searching.take() else { return false };
+        if self.step_search(&mut search) {
+            *searching = Some((caller, search));
+            return true;
+        }
+        let most = context.view.map.shape.tuning.message_bytes();
+        let answer = match search {
+            Search::Incidents(lister, _) => {
+                let mut listing = lister.finish(view);
                 listing.incidents.truncate(first_bytes(&listing.incidents, most).count());
                 Answer::Incidents(listing)
             }
-            Question::BlockList { lasts, after, now } => {
-                let ours = Networks::of(&map.newest_rules().rules);
-                let all = view.block_list(lasts, clocks(now), after);
-                let strangers = all.filter(|blocked| ours.name_of(blocked.address).is_none());
-                let page = Vec::from_iter(strangers.take(PAGE_ENTRIES));
-                Answer::BlockList(first_bytes(&page, most).copied().collect())
+            Search::BlockList(listing, _) => {
+                Answer::BlockList(first_bytes(&listing.found, most).copied().collect())
             }
-            Question::Silences => {
-                Answer::Silences(view.silences(wall).into_iter().cloned().collect())
-            }
-            Question::Decide(decision) => match view.check(&decision, wall) {
-                Ok(()) if propose(&Annotation::Decision(decision.clone()), context) => {
-                    self.deciding = Some(caller);
-                    return true;
-                }
-                Ok(()) => {
-                    self.asking.push_back((caller, Question::Decide(decision)));
-                    return false;
-                }
-                refused => Answer::Decided(refused),
-            },
         };
         context.answer(caller, &answer, Vec::new());
         true
+    }
+
+    /// Returns whether there is more to do.
+    fn step_search(&self, search: &mut Search) -> bool {
+        match search {
+            Search::Incidents(lister, next) => {
+                let Some(from) = *next else { return lister.step(&self.incidents) };
+                let mut open = self.provisional.open_alerts(from);
+                let some = open.by_ref().take(PROVISIONAL_PER_STEP);
+                some.for_each(|(_, alert)| lister.amend(&self.incidents, alert));
+                *next = open.next().map(|(offset, _)| *offset);
+                true
+            }
+            Search::BlockList(listing, ours) => {
+                let has_more = listing.step(&self.incidents);
+                listing.found.retain(|blocked| ours.name_of(blocked.address).is_none());
+                has_more && listing.found.len() < PAGE_ENTRIES
+            }
+        }
     }
 }

@@ -10,15 +10,17 @@ mod keys;
 mod marks;
 mod postings;
 mod provisional;
+mod retention;
 #[cfg(test)]
 pub(crate) mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::convert::identity;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use bytes::Bytes;
-use seine_incidents::Incidents;
+use seine_incidents::{Decision, Incidents, Refusal, earlier};
 use seine_model::{Alert, Role, Time};
 
 use self::backup::{Backups, Restore};
@@ -26,11 +28,14 @@ use self::entry::Entry;
 use self::incidents::{Analysts, put_marked, take_marked};
 use self::index::{Index, Slot};
 use self::keys::Keys;
-use crate::group::state_machine::{Caller, Context, Rejection, StateMachine};
+use crate::actor::calls::Answer;
+use crate::group::state_machine::{Caller, Context, Notifier, Rejection, StateMachine};
 use crate::message::alert_log::{Append, Offer, Page, Query, SavedAlert, Taken};
 use crate::message::backup::BackupQuery;
+use crate::message::control::Note;
 use crate::message::incidents::{Annotation, Question};
-use crate::message::map::{Shape, View};
+use crate::message::map::{Retention, Shape};
+use crate::message::once::Outcomes;
 use crate::message::provisional::ProvisionalQuery;
 use crate::message::search::{LogMark, Search, Want};
 use crate::message::size::packed_bytes;
@@ -54,6 +59,7 @@ struct Run {
 }
 
 pub(crate) struct AlertLog {
+    /// As its entries have set it.
     retain: Option<u64>,
     page_bytes: usize,
     len: u64,
@@ -62,6 +68,7 @@ pub(crate) struct AlertLog {
     keys: Keys,
     provisional: provisional::Stream,
     incidents: Incidents,
+    decisions: Outcomes<Result<(), Refusal>>,
     restore: Restore,
 }
 
@@ -70,6 +77,8 @@ pub(crate) struct Leader {
     offers: VecDeque<(Caller, Offer)>,
     analysts: Analysts,
     backups: Backups,
+    retention: retention::Follower,
+    notifier: Notifier,
     /// In the order in which they came.
     readers: Vec<Reader>,
     provisional: provisional::Queries,
@@ -80,28 +89,47 @@ type Reader = (Caller, Search, Duration);
 
 impl AlertLog {
     pub fn new(shape: &Shape) -> Self {
-        let (retain, keys) = (shape.retain_alerts, Keys::new(shape.secret));
-        let page_bytes = shape.tuning.message_bytes();
-        let (runs, index, provisional, incidents) = Default::default();
+        let (keys, page_bytes) = (Keys::new(shape.secret), shape.tuning.message_bytes());
+        let (retain, len, runs, index, provisional, incidents, decisions) = Default::default();
         let restore = Restore::new(shape);
-        Self { retain, page_bytes, len: 0, runs, index, keys, provisional, incidents, restore }
+        Self {
+            retain,
+            page_bytes,
+            len,
+            runs,
+            index,
+            keys,
+            provisional,
+            incidents,
+            decisions,
+            restore,
+        }
     }
 
     fn kept(&self) -> Range<u64> {
         self.runs.front().map_or(self.len, |run| run.offset)..self.len
     }
 
+    /// The offset after those that came from a backup.
+    fn first_own(&self) -> u64 {
+        self.restore.end.unwrap_or(0)
+    }
+
     /// The first of each key that the log lacks. What is older than all that retention has left was
-    /// saved and dropped, since alerts are raised in order of time.
+    /// saved and dropped, since alerts are raised in order of time. A backup's alerts say nothing of
+    /// that, since time starts afresh after them.
     fn new_among(&self, alerts: &[Alert]) -> Vec<Alert> {
-        let first = self.runs.front().filter(|run| run.offset > 0);
+        let first = self.runs.front().filter(|run| run.offset > self.first_own());
         // A snapshot can have cut the oldest instant in two, but only once a later one had begun.
         let newest = self.runs.back().map_or(0, |run| *run.times.end());
         let since =
             first.map(|run| *run.times.start()).map_or(0, |it| it + Time::from(it < newest));
         let mut seen = BTreeSet::new();
         let is_new = |alert: &&Alert| {
-            alert.time >= since && !self.keys.has(alert) && seen.insert(self.keys.of(alert))
+            alert.time >= since
+                && !self.keys.has(alert)
+                && !(self.first_own() > 0 && self.incidents.had_before_restore(alert))
+                && seen.insert(self.keys.of(alert))
         };
         alerts.iter().filter(is_new).cloned().collect()
     }
@@ -111,14 +139,11 @@ impl AlertLog {
             let alerts = self.new_among(&offer.alerts);
             if !alerts.is_empty() || !offer.attempts.is_empty() {
                 if !alerts.is_empty() {
-                    context.propose(&Append {
-                        offset: self.len,
-                        saved_at: context.now.wall,
-                        alerts,
-                    });
+                    let Some(saved_at) = context.time else { return };
+                    context.propose(&Append { offset: self.len, saved_at, alerts });
                 }
                 let tallies = Annotation::Attempts(offer.attempts.clone());
-                if !offer.attempts.is_empty() && incidents::propose(&tallies, context) {
+                if !offer.attempts.is_empty() && incidents::propose(&tallies, 0, context) {
                     offer.attempts.clear();
                 }
                 return;
@@ -144,7 +169,10 @@ impl AlertLog {
     fn drop_oldest(&mut self, retain: u64) {
         let keep_from = self.len.saturating_sub(retain);
         let spare = self.runs.partition_point(|run| run.offset <= keep_from);
-        let is_cut = |&nth: &usize| self.runs[nth - 1].times.end() < self.runs[nth].times.start();
+        let is_cut = |&nth: &usize| {
+            let (last, next) = (&self.runs[nth - 1], &self.runs[nth]);
+            next.offset <= self.first_own() || last.times.end() < next.times.start()
+        };
         let Some(first) = (1..spare).rfind(is_cut) else { return };
         self.runs.drain(..first);
         self.provisional.forget_before(self.runs[0].index);
@@ -303,9 +331,9 @@ impl StateMachine for AlertLog {
 
     fn permits_query(role: Role, query: &Query) -> bool {
         match query {
-            Query::Analyst(Question::Decide(_)) => may_decide(role),
+            Query::Analyst(Question::Decide(_) | Question::Confirm(..)) => may_decide(role),
             Query::Analyst(_) => may_read(role),
-            Query::Backup(_) => role == Role::Operator,
+            Query::Backup(_) | Query::FollowRetention => role == Role::Operator,
             Query::Search(_) | Query::Provisional(ProvisionalQuery::Read(_)) => may_read(role),
             Query::Offer(_) | Query::Provisional(ProvisionalQuery::Offer(_)) => {
                 role == Role::Keeper
@@ -317,6 +345,7 @@ impl StateMachine for AlertLog {
         matches!(
             query,
             Query::Search(_)
+                | Query::Analyst(_)
                 | Query::Provisional(ProvisionalQuery::Read(_))
                 | Query::Backup(BackupQuery::Export { .. })
         )
@@ -327,11 +356,15 @@ impl StateMachine for AlertLog {
     }
 
     fn apply(&mut self, index: u64, append: Append, bulk: Bytes) -> Result<Bytes, Rejection> {
-        match take_marked(&bulk)? {
+        match take_marked(&bulk, identity)? {
             Some(Annotation::Attempts(all)) => {
                 all.iter().for_each(|it| self.incidents.add_attempts(it))
             }
             Some(Annotation::Decision(it)) => self.incidents.decide(it, append.saved_at),
+            Some(Annotation::Confirmed(ticket, it)) => {
+                self.decide_once(ticket, it, append.saved_at)
+            }
+            Some(Annotation::Retain(Retention(retain))) => self.retain = retain,
             Some(Annotation::Restored(part)) => self.apply_part(part)?,
             None if bulk.is_empty() => {}
             None => self.provisional.apply(index, &bulk, &self.keys)?,
@@ -356,7 +389,11 @@ impl StateMachine for AlertLog {
         if !matches!(query, Query::Offer(_) | Query::Backup(BackupQuery::Restore { .. })) {
             self.restore.check_finished()?;
         }
+        if let Query::Analyst(Question::Confirm(_, Decision::Silence(silence))) = &query {
+            silence.check()?;
+        }
         match query {
+            Query::FollowRetention => leader.retention.asking.push(caller),
             Query::Backup(it) => leader.backups.asking.push_back((caller, it)),
             Query::Analyst(question) => leader.analysts.asking.push_back((caller, question)),
             Query::Search(it) => leader.readers.push((caller, *it, context.now.uptime + POLL_FOR)),
@@ -367,17 +404,14 @@ impl StateMachine for AlertLog {
     }
 
     fn lead(&mut self, leader: &mut Leader, context: &mut Context) -> Duration {
-        let Leader { offers, analysts, backups, readers, provisional } = leader;
+        let Leader { offers, analysts, backups, retention, notifier, readers, provisional } =
+            leader;
         self.serve_backups(backups, context);
         if self.restore.check_finished().is_err() {
-            return Duration::MAX;
+            return notifier.tell(context, Note::Restoring);
         }
-        let has_more = analysts.serve(
-            &self.incidents,
-            self.restore.time,
-            self.provisional.open_alerts(),
-            context,
-        ) && !analysts.asking.is_empty();
+        retention.lead(Retention(self.retain), context);
+        let has_more = self.serve_analysts(analysts, context);
         self.take_offers(offers, context);
         context.settled &= offers.is_empty();
         let provisional_due = self.provisional.lead(provisional, &self.keys, context);
@@ -407,15 +441,20 @@ impl StateMachine for AlertLog {
         readers.iter().map(|reader| self.due_at(reader)).fold(provisional_due, Duration::min)
     }
 
-    /// A saved map may be from before the retention was raised, so it waits for control's word.
-    fn observe(&mut self, view: &View) {
-        self.retain = view.map.shape.retain_alerts.filter(|_| view.clock.index > 0);
-        self.retain.into_iter().for_each(|retain| self.drop_oldest(retain));
+    fn handed_over(leader: &mut Leader, answer: Answer) {
+        leader.retention.hear(answer);
+    }
+
+    #[cfg(feature = "planted-bugs")]
+    fn observe(&mut self, view: &crate::message::map::View) {
+        if crate::planted::Bug::RetainByOwnMap.is_planted() {
+            self.retain = view.map.shape.retain_alerts.filter(|_| view.clock.index > 0);
+        }
     }
 
     fn snapshot(&self) -> Bytes {
         put_marked(
-            &(&self.incidents, &self.restore),
+            &(&self.incidents, &self.restore, self.retain, &self.decisions),
             [pack(&self.len), self.provisional.snapshot()].concat(),
         )
     }
@@ -423,7 +462,13 @@ impl StateMachine for AlertLog {
     fn restore(&mut self, snapshot: Bytes) -> Result<(), Rejection> {
         let (len, rest) = stored::load(&snapshot)?;
         let (provisional, rest) = provisional::Stream::restore(&rest)?;
-        (self.incidents, self.restore) = take_marked(&rest)?.unwrap_or_default();
+        let convert = |(incidents, restore): (earlier::Incidents, Restore)| {
+            let mut incidents = Incidents::from(incidents);
+            incidents.age_to(restore.time);
+            (incidents, restore, None, Outcomes::default())
+        };
+        (self.incidents, self.restore, self.retain, self.decisions) =
+            take_marked(&rest, convert)?.unwrap_or_default();
         self.provisional = provisional;
         (self.len, self.runs) = (len, VecDeque::new());
         self.index = Index::default();

@@ -55,8 +55,9 @@ impl Stream {
         Ok((Self { len, ..Self::default() }, rest))
     }
 
-    pub fn open_alerts(&self) -> impl Iterator<Item = &Alert> {
-        self.open.values()
+    /// With their offsets.
+    pub fn open_alerts(&self, from: u64) -> impl Iterator<Item = (&u64, &Alert)> {
+        self.open.range(from..)
     }
 
     pub fn oldest_needed(&self) -> Option<u64> {
@@ -109,7 +110,7 @@ impl Stream {
     pub fn lead(&self, queries: &mut Queries, keys: &Keys, context: &mut Context) -> Duration {
         // What is new depends on all earlier entries, so there is one proposal at a time.
         let (now, mut may_propose) = (context.now.uptime, context.settled);
-        if may_propose {
+        if may_propose && context.time.is_some() {
             let withdrawn = self.overtaken(context).unwrap_or_else(|Rejection(error)| {
                 tracing::error!(error, "provisional alerts are unreadable until they are repaired");
                 Vec::new()
@@ -169,7 +170,7 @@ impl Stream {
 
     /// The withdrawals that are due in the oldest entry with an open alert.
     fn overtaken(&self, context: &mut Context) -> Result<Vec<Provisional>, Rejection> {
-        let (clock, withdrawn_at) = (&context.view.clock, Some(context.now.wall));
+        let (clock, withdrawn_at) = (&context.view.clock, context.time);
         let grace = if clock.holes.0.is_empty() { 0 } else { CONFIRMED_WITHIN };
         let is_due =
             |alert: &Alert| alert.time.saturating_add(grace) < clock.saved.max(clock.void_until);

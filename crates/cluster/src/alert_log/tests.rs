@@ -34,7 +34,7 @@ struct Log {
 
 impl Log {
     fn new(retain: Option<u64>) -> Self {
-        let machine = AlertLog::new(&Shape { retain_alerts: retain, ..Shape::smallest() });
+        let machine = AlertLog { retain, ..AlertLog::new(&Shape::smallest()) };
         Self { machine, entries: Vec::new(), alerts: Vec::new() }
     }
 
@@ -323,4 +323,45 @@ fn an_instant_that_a_snapshot_has_cut_in_two_is_not_saved_again() {
     log.push(2, 0, &[at(5, "kept")]);
     log.push(3, 0, &[at(6, "later")]);
     assert_eq!(log.new_among(&[at(5, "dropped"), at(6, "new")]), [at(6, "new")]);
+}
+
+fn annotate(log: &mut AlertLog, annotation: Annotation) {
+    log.apply(0, Append::default(), put_marked(&annotation, Vec::new())).unwrap();
+}
+
+fn scan_at(time: u64) -> Alert {
+    Alert { time, window_start_s: time, ..alert("scan", "192.0.2.1", "192.0.2.1", &[]) }
+}
+
+#[test]
+fn the_retention_comes_with_the_log_and_its_snapshots() {
+    let (mut log, mut reopened) = (Log::new(None), Log::new(None).machine);
+    (0..10).for_each(|time| log.append(0, [scan_at(time)]));
+    annotate(&mut log.machine, Annotation::Retain(Retention(Some(3))));
+    reopened.restore(log.machine.snapshot()).unwrap();
+    assert_eq!((log.machine.kept(), reopened.retain), (7..10, Some(3)));
+}
+
+#[test]
+fn a_restored_log_takes_older_alerts_unless_it_has_had_them() {
+    use crate::message::backup::BackupPart;
+    let (mut old, mut new) = (Log::new(Some(2)), Log::new(Some(2)).machine);
+    (10..15).for_each(|nth| old.append(0, [scan_at(10 * nth)]));
+    annotate(&mut new, Annotation::Restored(BackupPart::Start { offset: 3 }));
+    new.push(1, 0, &old.alerts[3..]);
+    let pieces = old
+        .machine
+        .incidents
+        .pieces(1)
+        .map(|it| BackupPart::Incidents(put_marked(&it, Vec::new())));
+    pieces
+        .chain([BackupPart::End { time: 200 }])
+        .for_each(|it| annotate(&mut new, Annotation::Restored(it)));
+    assert_eq!(new.new_among(&[5, 100, 105, 110, 140].map(scan_at)), [5, 105].map(scan_at));
+    for time in 5..9 {
+        let append = Append { offset: new.len, saved_at: 0, alerts: vec![scan_at(time)] };
+        new.apply(time, append, Bytes::new()).unwrap();
+        assert_eq!(new.new_among(&[5, time + 1].map(scan_at)), [scan_at(time + 1)]);
+    }
+    assert_eq!(new.kept(), 7..9);
 }

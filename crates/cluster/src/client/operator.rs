@@ -12,6 +12,7 @@ use crate::client::rule_change::{RuleChange, Step};
 use crate::client::survey::{Survey, Surveyor};
 use crate::message::control::{Command, Query, Reply, Request};
 use crate::message::map::{Address, GroupId};
+use crate::message::once::Ticket;
 use crate::message::watch::Watcher;
 use crate::message::wire::{Port, pack};
 
@@ -24,6 +25,9 @@ pub struct Operator {
     /// Of a schedule that is still coming.
     first_rules: Vec<ScheduledRules>,
     change: Option<RuleChange>,
+    /// A request that waits for its ticket, and the last ticket.
+    unsent: Option<Request>,
+    ticket: Ticket,
     /// A question that waits: for how long, and since when.
     paused: Option<(Query, Duration, Option<Duration>)>,
     reply: Option<Result<Reply, String>>,
@@ -34,7 +38,19 @@ impl Operator {
     pub fn new(seeds: Vec<Address>, nonce: u64) -> Self {
         let calls = Calls::new(Port::Node, seeds, nonce);
         let (surveyor, first_rules, change, paused, reply, watch) = Default::default();
-        Self { calls, next_survey: u64::MAX, surveyor, first_rules, change, paused, reply, watch }
+        let (unsent, ticket) = (None, Ticket::seed(nonce));
+        Self {
+            calls,
+            next_survey: u64::MAX,
+            unsent,
+            ticket,
+            surveyor,
+            first_rules,
+            change,
+            paused,
+            reply,
+            watch,
+        }
     }
 
     pub fn seeds(&self) -> &[Address] {
@@ -83,13 +99,14 @@ impl Operator {
     }
 
     pub fn request(&mut self, mut request: Request) {
-        self.cancel();
+        self.ask(&Query::Ticket);
         self.change = RuleChange::of(&mut request);
-        self.send(request);
+        self.unsent = Some(request);
     }
 
     fn send(&mut self, request: Request) {
-        self.calls.command(GroupId::Control, vec![pack(&Command::Request(request))], ());
+        let body = vec![pack(&Command::Request(request)), self.ticket.bytes()];
+        self.calls.command(GroupId::Control, body, ());
     }
 
     pub fn ask_status(&mut self) {
@@ -123,6 +140,10 @@ impl Operator {
     fn take_answer(&mut self) {
         let Some(((), answer)) = self.calls.poll_answer() else { return };
         match answer.value() {
+            Ok(Reply::Ticket(after)) => {
+                self.ticket = self.ticket.next(after);
+                self.unsent.take().into_iter().for_each(|request| self.send(request));
+            }
             Ok(Reply::FirstRules(rules, from)) => {
                 self.first_rules.extend(rules);
                 self.ask(&Query::Rules { from });
@@ -161,7 +182,7 @@ impl Operator {
 
     fn cancel(&mut self) {
         self.calls.cancel(|()| true);
-        (self.reply, self.change, self.paused) = Default::default();
+        (self.reply, self.change, self.unsent, self.paused) = Default::default();
     }
 }
 

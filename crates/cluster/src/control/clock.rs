@@ -45,6 +45,8 @@ pub(super) struct ClusterTime {
     pub wall: Time,
     /// See [`TimeReading::keeps_pace`](crate::message::tap::TimeReading::keeps_pace).
     pub keeps_pace: bool,
+    /// Whether most of the clocks that have been heard are near that.
+    pub is_agreed: bool,
 }
 
 /// What a keeper's clock said, at some moment between two uptimes of this leader's.
@@ -137,8 +139,9 @@ impl ClusterClock {
             context.settled = false;
         }
         let slewed = self.slew(least..time, taps, context.now.uptime);
+        let is_agreed = self.most_are_near(clock, context.now.uptime);
         let (taps, keeps_pace) = (slewed.unwrap_or(time).max(reached), self.steady.is_some());
-        Some(ClusterTime { keepers: time, taps, wall: clock, keeps_pace })
+        Some(ClusterTime { keepers: time, taps, wall: clock, keeps_pace, is_agreed })
     }
 
     /// Takes the time in which a tap is missed out of both corrections.
@@ -151,6 +154,12 @@ impl ClusterClock {
         let until = misses_a_tap.then(|| now + SLEW_AFTER + READINGS_LAST);
         self.steady =
             until.or(steady.map(|it| it.end)).map(|end| now..end).filter(|it| !it.is_empty());
+    }
+
+    fn most_are_near(&self, time: Time, now: Duration) -> bool {
+        let newest = self.readings.values().filter_map(VecDeque::back);
+        2 * newest.filter(|it| it.earliest(now).abs_diff(time) < SECOND).count()
+            > self.readings.len()
     }
 
     /// A leap would part tries from their answers, so taps that balk at one run a little faster

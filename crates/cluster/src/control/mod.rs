@@ -49,7 +49,8 @@ use crate::group::state_machine::{Caller, Context, PUT_OFF, Rejection, StateMach
 use crate::message::control::{Command, Note, Query, Reply, Request};
 use crate::message::layout::Readiness;
 use crate::message::ledger::Progress;
-use crate::message::map::GroupId;
+use crate::message::map::{GroupId, Retention, Shape};
+use crate::message::once::Ticket;
 use crate::message::stored::{self, stored};
 use crate::message::watch::{Watch, Watcher};
 use crate::message::wire::{WireError, pack};
@@ -77,6 +78,7 @@ pub(crate) struct Leader {
     founding: founding::Founding,
     /// What groups have said in a reshape.
     readiness: BTreeMap<GroupId, Readiness>,
+    has_heard_of_restore: bool,
     /// Callers that wait for a status.
     askers: Vec<Caller>,
     /// The horizon when this leader began. No earlier one can have shown totals beyond it.
@@ -137,8 +139,6 @@ impl StateMachine for Control {
     type Query = Query;
     type Leader = Leader;
 
-    const TAKES_BULK: bool = false;
-
     fn permits_command(role: Role, command: &Command) -> bool {
         matches!(
             (role, command),
@@ -162,8 +162,25 @@ impl StateMachine for Control {
             | Query::Rules { .. }
             | Query::NewestRules
             | Query::List { .. }
+            | Query::Ticket
+            | Query::Retention
             | Query::WorkersHave(_) => true,
         }
+    }
+
+    fn needs_quorum(query: &Query) -> bool {
+        matches!(
+            query,
+            Query::Status
+                | Query::Rules { .. }
+                | Query::NewestRules
+                | Query::List { .. }
+                | Query::Retention
+        )
+    }
+
+    fn inspect(&self, _: &Shape, _: &Command, bulk: &Bytes) -> Result<(), Rejection> {
+        Ok(Ticket::read(bulk).map(drop)?)
     }
 
     fn screen(&self, command: &Command) -> Result<(), Rejection> {
@@ -208,12 +225,21 @@ impl StateMachine for Control {
         reply.as_ref().map(pack)
     }
 
-    fn apply(&mut self, index: u64, command: Command, _: Bytes) -> Result<Bytes, Rejection> {
+    fn apply(&mut self, index: u64, command: Command, bulk: Bytes) -> Result<Bytes, Rejection> {
         let last_index = std::mem::replace(&mut self.index, index);
         match command {
             Command::Era { name, snapshot } => self.begin_era(name, snapshot, last_index)?,
             Command::Request(_) if self.map.is_in_doubt() => return Ok(PUT_OFF.into()),
-            Command::Request(request) => return Ok(pack(&self.grant(request)?)),
+            Command::Request(request) => {
+                return Ok(pack(&match Ticket::read(&bulk)? {
+                    #[cfg(feature = "planted-bugs")]
+                    _ if crate::planted::Bug::GrantLateCopies.is_planted() => {
+                        self.grant(request)?
+                    }
+                    Some(ticket) => self.grant_once(ticket, request)?,
+                    None => self.grant(request)?,
+                }));
+            }
             Command::Advance { progress, trim, limit, witness, notes_file_ends } => {
                 if notes_file_ends {
                     self.note_file_ends(&progress);
@@ -313,6 +339,7 @@ impl StateMachine for Control {
                         leader.sources.hear_vault(number, oldest, bytes)
                     }
                     Note::Saved(saved) => leader.sources.hear_saved(saved),
+                    Note::Restoring => leader.has_heard_of_restore = true,
                     Note::Scouted(scouted) => leader.lookout.hear(scouted),
                     Note::Ready(group, readiness) => _ = leader.readiness.insert(group, readiness),
                     Note::Stopped { group, keeper, error } => {
@@ -322,6 +349,12 @@ impl StateMachine for Control {
                 context.answer(caller, &(), Vec::new());
             }
             Query::Recall(keepers) => leader.founding.hear(self, keepers, caller, context),
+            Query::Ticket => {
+                context.answer(caller, &Reply::Ticket(self.outcomes.count()), Vec::new())
+            }
+            Query::Retention => {
+                context.answer(caller, &Retention(self.map.shape.retain_alerts), Vec::new())
+            }
             Query::Status => leader.askers.push(caller),
             Query::Rules { from } => context.answer(caller, &self.rule_schedule(from), Vec::new()),
             Query::List { hash, offset } => {
@@ -427,6 +460,12 @@ impl StateMachine for Control {
     fn caller_lost(leader: &mut Leader, connection: ConnectionId) {
         leader.scheduler.lose(connection);
         leader.sources.taps.lose(connection);
+    }
+
+    /// Until the first era, each replica has its own keeper's charter.
+    #[cfg(feature = "planted-bugs")]
+    fn agreed_state(&self) -> Option<Bytes> {
+        (!self.map.history.is_empty()).then(|| self.snapshot())
     }
 
     fn snapshot(&self) -> Bytes {

@@ -22,6 +22,7 @@ use crate::message::map::{
     Address, Charter, GroupId, KeeperId, Map, PoolSize, RulesVersion, Session, SourceId,
     SourceInfo, in_force, keeper_id,
 };
+use crate::message::once::{Outcomes, Ticket};
 use crate::message::scout::Wait;
 use crate::message::size::{first_bytes, packed_bytes};
 use crate::message::store::Skipped;
@@ -71,6 +72,17 @@ pub(crate) struct Control {
     /// Where a second keeper of each name has lately been turned away.
     #[serde(default)]
     pub(super) doubled: BTreeMap<KeeperId, Address>,
+    #[serde(default)]
+    pub(super) outcomes: Outcomes<Outcome>,
+}
+
+/// The last word on a request.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Outcome {
+    Done(u64),
+    Sessions(Vec<Session>),
+    RulesVersion(u32),
+    Refused(String),
 }
 
 impl Control {
@@ -93,6 +105,7 @@ impl Control {
             shelf: lists::Shelf::of(&charter.rules),
             shared_texts: BTreeMap::new(),
             doubled: BTreeMap::new(),
+            outcomes: Outcomes::default(),
         }
     }
 
@@ -128,6 +141,32 @@ impl Control {
         let map = Arc::make_mut(&mut self.map);
         map.version = self.index;
         map
+    }
+
+    /// A later copy of the request gets the first one's answer, and changes nothing.
+    pub(super) fn grant_once(
+        &mut self,
+        ticket: Ticket,
+        request: Request,
+    ) -> Result<Reply, Rejection> {
+        match self.outcomes.of(ticket)?.cloned() {
+            Some(Outcome::Done(index)) => return Ok(Reply::Done { index }),
+            Some(Outcome::Sessions(sessions)) => return Ok(Reply::Sessions(sessions)),
+            Some(Outcome::RulesVersion(number)) => return Ok(Reply::RulesVersion(number)),
+            Some(Outcome::Refused(why)) => return Err(Rejection(why)),
+            None => {}
+        }
+        let reply = self.grant(request);
+        let outcome = match &reply {
+            Ok(Reply::Done { index }) => Outcome::Done(*index),
+            Ok(Reply::Sessions(sessions)) => Outcome::Sessions(sessions.clone()),
+            Ok(Reply::RulesVersion(number)) => Outcome::RulesVersion(*number),
+            Err(Rejection(why)) => Outcome::Refused(why.clone()),
+            // It comes again once control has its lists.
+            Ok(_) => return reply,
+        };
+        self.outcomes.note(ticket, outcome);
+        reply
     }
 
     pub(super) fn grant(&mut self, request: Request) -> Result<Reply, Rejection> {

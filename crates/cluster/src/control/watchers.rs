@@ -182,6 +182,10 @@ impl Watchers {
             let keeps_pace = time.is_some_and(|time| time.keeps_pace);
             let mut clock = Clock {
                 time: sent.map(|sent| TimeReading { sent, held: now - poll.since, keeps_pace }),
+                wall: time
+                    .map(|it| (it.wall, it.is_agreed))
+                    .filter(|_| matches!(poll.interest, Interest::Map(Some(_)))),
+                is_restored: control.map.shape.backup.is_some() && sources.has_heard_saved,
                 unheard: unheard.to_vec(),
                 unreached: unreached.to_vec(),
                 holes: control.wait.holes.clone(),

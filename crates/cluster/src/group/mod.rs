@@ -1,5 +1,7 @@
 //! One keeper's replica of one group: the glue between Raft and a [`StateMachine`].
 
+#[cfg(feature = "planted-bugs")]
+pub(crate) mod audit;
 pub(crate) mod background;
 pub(crate) mod bystander;
 mod group_commit;
@@ -48,6 +50,8 @@ pub(crate) struct ReplicaEnv {
     pub keeper: KeeperId,
     pub memory: Option<MemoryLimit>,
     pub view: View,
+    /// The last [`Input::Time`].
+    pub time: Option<Now>,
     /// The group's `since` in the map that this keeper has saved, if that was before format 5.
     pub placed_before_upgrade: Option<u64>,
     pub disk: DiskOpener,
@@ -156,6 +160,7 @@ impl<M: StateMachine> Actor for Group<M> {
                 self.open.take_if(|_| is_resized || !old.is_like(new));
                 self.env.view = view.clone();
             }
+            Input::Time(time) => self.env.time = Some(*time),
             Input::Message { role: Role::Keeper, message, .. } => match message.kind {
                 Kind::Raft(route) if !self.senders.admit(&self.env, route, out) => return,
                 Kind::Replaced { run } if run == self.env.seed && self.open.is_some() => {

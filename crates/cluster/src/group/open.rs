@@ -105,6 +105,8 @@ impl<M: StateMachine> Open<M> {
                 Committed::Snapshot { index, data } => self.restore(index, data)?,
                 Committed::Entry { index, data } => self.apply(index, data, out)?,
             }
+            #[cfg(feature = "planted-bugs")]
+            super::audit::note(env.group, self.applied, || self.machine.agreed_state());
             // To ask the machine after each entry would cost more than applying it.
             self.replica.expect_reads_from(0);
         }

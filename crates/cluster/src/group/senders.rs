@@ -70,6 +70,7 @@ mod tests {
     #[test]
     fn a_frame_for_another_keeper_or_cluster_or_from_another_address_is_dropped() {
         let env = ReplicaEnv {
+            time: None,
             placed_before_upgrade: None,
             group: GroupId::Control,
             keeper: 1,

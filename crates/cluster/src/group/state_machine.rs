@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seine_encryption::Envelope;
-use seine_model::{ConnectionId, Role};
+use seine_model::{ConnectionId, Role, Time};
 use seine_replica::Replica;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -97,10 +97,17 @@ pub(crate) trait StateMachine: Send + 'static {
     /// Gets the answer to each [`LeaderTag::Handover`].
     fn handed_over(_leader: &mut Self::Leader, _: Answer) {}
 
-    /// Every replica hears what its keeper hears from control.
+    /// Every replica hears what its keeper hears from control. Each does so at another point of
+    /// the log, so it must not change what an entry does.
     fn observe(&mut self, _view: &View) {}
 
     fn caller_lost(_leader: &mut Self::Leader, _connection: ConnectionId) {}
+
+    /// What every replica must have alike at this place of the log.
+    #[cfg(feature = "planted-bugs")]
+    fn agreed_state(&self) -> Option<Bytes> {
+        Some(self.snapshot())
+    }
 
     /// The state, less whatever is read from the log by index.
     fn snapshot(&self) -> Bytes;
@@ -209,6 +216,8 @@ pub(crate) enum LeaderTag {
 /// What a leading machine can do.
 pub(crate) struct Context<'a> {
     pub now: Now,
+    /// The time on which the keepers' clocks agree, once it is known. Only the alert log is told.
+    pub time: Option<Time>,
     pub view: &'a View,
     /// Whose replica it is.
     pub seat: (GroupId, KeeperId),

@@ -61,6 +61,7 @@ impl<M: StateMachine> Term<M> {
     ) -> (&'a mut M::Leader, Context<'a>) {
         let context = Context {
             now,
+            time: env.time.map(|agreed| agreed.wall_at(now.uptime)),
             view: &env.view,
             seat: (env.group, env.keeper),
             since: self.since,
@@ -141,6 +142,7 @@ mod tests {
         let (shape, rules) = (Shape::smallest(), Default::default());
         let map = Map::founding(&Charter { id: 1, shape, founders, rules, workers: None });
         let env = ReplicaEnv {
+            time: None,
             placed_before_upgrade: None,
             group: GroupId::Central,
             keeper: 1,

@@ -139,7 +139,8 @@ impl Gossip {
                 out.send(from, wire::frame(Port::Node, Kind::Gossip(blank), None));
             }
             let (theirs, _): (Arc<Map>, _) = wire::unpack(&body).ok()?;
-            return (theirs.is_sound() && theirs.shape.is_like(&mine.shape)).then_some(theirs);
+            let is_alike = theirs.shape.without_backup().is_like(&mine.shape.without_backup());
+            return (theirs.is_sound() && is_alike).then_some(theirs);
         } else if version.index <= mine.version && !mine.history.holds(version) {
             out.send(from, self.frame(Kind::Stranger, mine, None));
             self.note_stranger(now, sender);

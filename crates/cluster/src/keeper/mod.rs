@@ -16,7 +16,7 @@ use seine_model::{ConnectionId, Role};
 use seine_rules::RuleSet;
 
 use self::addresses::Addresses;
-use self::clock::SteadyClock;
+use self::clock::{AgreedClock, SteadyClock};
 use self::fellows::Fellows;
 use self::gossip::{FOUND_AFTER, Gossip};
 use self::relay::Relayer;
@@ -65,6 +65,8 @@ pub trait KeeperHost: Send {
     /// from its data, so that it does not found the cluster again when that is lost.
     fn load_later_keepers(&mut self) -> Vec<KeeperInfo>;
     fn save_later_keepers(&mut self, keepers: &[KeeperInfo]);
+    /// Told again and again once the cluster has its backup, which no later founding must wait for.
+    fn note_restored(&mut self) {}
     fn disk_space(&mut self) -> Option<DiskSpace>;
     /// This keeper's build, and the peers whose connections it refuses for theirs.
     fn builds(&mut self) -> Builds {
@@ -99,6 +101,7 @@ pub struct Keeper {
     fellows: Fellows,
     relayer: Relayer,
     clock: SteadyClock,
+    agreed: AgreedClock,
     /// Taken here, since a replica's turns are also late when it is merely busy.
     pulse: Pulse,
     has_handicaps: bool,
@@ -155,6 +158,7 @@ impl Keeper {
             bystanders: BTreeMap::new(),
             fellows: Fellows::default(),
             clock: SteadyClock::default(),
+            agreed: AgreedClock::default(),
             pulse: Pulse::default(),
             has_handicaps: false,
             found_at: None,
@@ -244,6 +248,18 @@ impl Keeper {
         }
     }
 
+    fn follow_clock(&mut self, now: Now) {
+        let Some(View { clock, .. }) = &self.control.view else { return };
+        if let Some(time) = clock.wall.and_then(|sent| self.agreed.hear(sent, now)) {
+            #[cfg(feature = "planted-bugs")]
+            let time = if crate::planted::Bug::SaveByOwnClock.is_planted() { now } else { time };
+            self.host.tell(GroupId::AlertLog, Input::Time(time));
+        }
+        if clock.is_restored {
+            self.host.note_restored();
+        }
+    }
+
     fn describe(&mut self, now: Now, caller: Caller, out: &mut dyn Outbox) {
         let mut map = Box::new(Map::clone(&self.map));
         // Any role may ask.
@@ -271,6 +287,7 @@ impl Keeper {
             keeper,
             memory,
             view,
+            time: self.agreed.reading.filter(|_| group == GroupId::AlertLog),
             placed_before_upgrade,
             disk,
             background,
@@ -430,7 +447,8 @@ impl Actor for Keeper {
             self.gossip.control_answered();
             self.addresses.control_answered();
             match self.control.hear(answer, &mut self.calls) {
-                Ok(_) => {}
+                Ok(Some(_)) => self.follow_clock(now),
+                Ok(None) => {}
                 Err(NewsError::Refused(why)) => self.refusal = Some(why),
                 Err(error) => tracing::error!(%error, "control's log is not the one that it knew"),
             }
@@ -502,6 +520,7 @@ impl Actor for Keeper {
                 time,
             };
             self.control.watch(who, &mut self.calls, ());
+            self.agreed.asked_at = now.uptime;
         }
         let due = self.calls.drive(now, out).min(self.gossip.drive(now, &view.map, out));
         let due = due.min(self.pulse.due);

@@ -61,6 +61,8 @@ pub(crate) enum Query {
     Provisional(ProvisionalQuery),
     Analyst(Question),
     Backup(BackupQuery),
+    /// Answered once the log goes by the retention that control has now.
+    FollowRetention,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

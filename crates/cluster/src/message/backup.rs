@@ -13,7 +13,7 @@ use crate::message::map::Shape;
 pub enum BackupQuery {
     /// Has the leader set aside the incidents as they are now, once for each nonce.
     Export { nonce: u64 },
-    /// The piece after the last ends the export.
+    /// Pieces are fetched in order, from 0.
     Fetch { export: u64, piece: usize },
     /// A new cluster takes the parts of its backup in order, from 0, and each once.
     Restore { backup: u64, number: u64, part: BackupPart },
@@ -22,13 +22,10 @@ pub enum BackupQuery {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Export {
     pub id: u64,
-    pub pieces: usize,
     /// The alerts that the log held at that moment.
     pub alerts: Range<u64>,
     /// Without its secrets.
     pub shape: Shape,
-    /// The packet time of the backup that this cluster was made from, or 0.
-    pub restored_time: Time,
 }
 
 /// In the order in which they come. All but alerts are stored as they are.

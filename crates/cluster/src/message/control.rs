@@ -101,10 +101,13 @@ pub enum Reply {
         version: u32,
         rules: RuleSet,
     },
+    /// The number of changes so far, for the ticket of the next.
+    Ticket(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Command {
+    /// An operator's is followed by its ticket.
     Request(Request),
     Advance {
         progress: Vec<(SourceId, Progress)>,
@@ -180,6 +183,10 @@ pub(crate) enum Query {
     WorkersHave(Vec<ListHash>),
     /// These keepers once held data. It is answered when none of them can have an earlier founding's.
     Recall(Vec<KeeperInfo>),
+    /// Answered with [`Reply::Ticket`].
+    Ticket,
+    /// Answered with the [`Retention`] alone.
+    Retention,
 }
 
 /// What the leaders of other groups tell control.
@@ -206,6 +213,8 @@ pub(crate) enum Note {
         error: String,
     },
     Ready(GroupId, Readiness),
+    /// The alert log waits for its backup.
+    Restoring,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

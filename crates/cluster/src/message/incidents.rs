@@ -6,14 +6,25 @@ use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::message::backup::{BackupPart, Export};
+use crate::message::map::Retention;
+use crate::message::once::Ticket;
 
 /// `now` is the packet time that the detector has reached, which only control knows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
-    Incidents { selection: Box<Selection>, now: Time },
-    BlockList { lasts: Time, after: Option<Id>, now: Time },
+    Incidents {
+        selection: Box<Selection>,
+        now: Time,
+    },
+    BlockList {
+        lasts: Time,
+        after: Option<Id>,
+        now: Time,
+    },
     Silences,
+    /// It changes nothing yet. Unless it is refused, an `Analyst` gets a ticket and confirms it.
     Decide(Decision),
+    Confirm(Ticket, Decision),
 }
 
 /// The first two are one page. An empty one is the last.
@@ -22,18 +33,26 @@ pub enum Answer {
     Incidents(Listing),
     BlockList(Vec<Blocked>),
     Silences(Vec<Silence>),
+    /// The number of decisions so far.
+    Ticket(u64),
     /// If it was taken, a majority has it.
     Decided(Result<(), Refusal>),
     Exported(Box<Export>),
-    /// `None` if the export has ended, or was another leader's.
+    /// `None` after the last piece.
     Fetched(Option<Bytes>),
+    /// The export has lapsed, or was another leader's.
+    NoExport,
     Restored,
+    Retains,
 }
 
-/// An entry of the alert log that holds no alert.
+/// An entry of the alert log that holds no alert. It is stored, so variants are only appended.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Annotation {
     Attempts(Vec<Attempts>),
+    /// Only in format 6.
     Decision(Decision),
     Restored(BackupPart),
+    Confirmed(Ticket, Decision),
+    Retain(Retention),
 }

@@ -16,6 +16,7 @@ pub(crate) mod lists;
 pub mod map;
 pub(crate) mod memory;
 mod number;
+pub(crate) mod once;
 pub(crate) mod problem;
 pub(crate) mod provisional;
 pub mod scout;

@@ -56,6 +56,7 @@ kinds! {
     RepliesUnseen = "replies_unseen", Failing;
     MirrorSampled = "mirror_sampled", Failing;
     TotalsUnknown = "totals_unknown", Failing;
+    RestoreUnfinished = "restore_unfinished", Failing;
 
     SourceLost = "source_lost", Failing;
     SourceBehind = "source_behind", Failing;

@@ -3,8 +3,9 @@ use std::process::ExitCode;
 
 use seine_cluster::status::Status;
 use seine_cluster::{GroupCount, Request, Retention, Tier};
+use seine_node::Desk;
 
-use crate::args::{ClusterArgs, settings};
+use crate::args::{ClusterArgs, patience, settings};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -60,6 +61,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let request = Request::Tune { settings, retain_alerts };
         after =
             client.change(request, |status| status.groups.iter().all(|it| it.leader.is_some()))?;
+    }
+    if retain_alerts.is_some() {
+        Desk::connect(client.access(), patience(None))?.follow_retention()?;
     }
     let [old, new] = [&before, &after].map(shown);
     for ((name, old), (_, new)) in old.iter().zip(&new).filter(|(old, new)| old != new) {

@@ -1,15 +1,16 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::ensure;
+use anyhow::bail;
 use seine_backup::Backup;
-use seine_cluster::{Charter, KeeperInfo, Shape};
+use seine_cluster::{Charter, KeeperInfo, Request, Shape};
 use seine_local::Local;
 use seine_node::{Access, Client, Desk};
 
-use super::init;
 use super::up::{self, Pool, READY_WITHIN};
-use crate::args::patience;
+use super::{init, rules};
+use crate::args::{compile, patience};
+use crate::exit::usage;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -42,32 +43,73 @@ pub struct Args {
 pub fn run(Args { from, dir, founders, mut pool }: Args) -> anyhow::Result<ExitCode> {
     let backup = Backup::open(&from)?;
     let saved = &backup.contents;
-    pool.shape.shards.get_or_insert(saved.shape.shards);
-    pool.shape.saved = Some(Shape { backup: Some(backup.id()), ..saved.shape.clone() }.into());
+    let mut rules = saved.rules.clone();
+    if pool.rules.given() {
+        rules = rules::propose(&rules, pool.rules.load()?, &pool.rules, &Default::default())?.new;
+        compile(&rules)?;
+    }
     if Access::exists(&dir) {
-        let is_resumed = |charter: Charter| charter.shape.backup == Some(backup.id());
-        ensure!(
-            Access::open(&dir)?.charter().is_ok_and(is_resumed),
-            "{} already holds a cluster; a restore makes a new one, so choose another folder",
-            dir.display()
-        );
-    } else if founders.is_empty() {
-        pool.keepers.get_or_insert(pool.shape.replicas.unwrap_or(saved.shape.replicas).into());
-        pool.create_with(&dir, saved.rules.clone())?;
+        check_resumes(&dir, &backup, &founders, &pool)?;
     } else {
-        init::create(&dir, &founders, pool.shape.clone(), saved.rules.clone(), pool.workers)?;
+        pool.shape.shards.get_or_insert(saved.shape.shards);
+        pool.shape.saved = Some(Shape { backup: Some(backup.id()), ..saved.shape.clone() }.into());
+        pool.rules = Default::default();
+        if founders.is_empty() {
+            pool.keepers.get_or_insert(pool.shape.replicas.unwrap_or(saved.shape.replicas).into());
+            pool.create_with(&dir, rules)?;
+        } else {
+            init::create(&dir, &founders, pool.shape.clone(), rules, pool.workers.take())?;
+        }
     }
     let (access, local) = (Access::open(&dir)?, Local::open(&dir)?);
     let patience = || patience(local.as_ref().map(|_| READY_WITHIN));
     let mut client = Client::connect(&access, patience())?;
     match &local {
         Some(local) => drop(pool.bring_up(local)?),
-        None => pool.apply_rules(&mut client)?,
+        None => {
+            pool.apply_rules(&mut client)?;
+            pool.workers.map(|size| client.request(Request::Scale(size))).transpose()?;
+        }
     }
     backup.restore(&mut Desk::connect(&access, patience())?)?;
+    access.note_restored()?;
     let (count, end) = (saved.alerts.clone().count(), saved.alerts.end);
     let status = client.wait_until(|status| status.alerts >= end)?;
     eprintln!("Restored. Alerts: {count}. New ones start at offset {end}.");
     local.iter().try_for_each(|local| up::announce(local, &status))?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Refuses a folder of any other cluster, and the flags that come too late for this one.
+fn check_resumes(
+    dir: &Path,
+    backup: &Backup,
+    founders: &[KeeperInfo],
+    pool: &Pool,
+) -> anyhow::Result<()> {
+    let is_resumed = |charter: &Charter| charter.shape.backup == Some(backup.id());
+    let Some(charter) = Access::open(dir)?.charter().ok().filter(is_resumed) else {
+        let advice = "a restore makes a new one, so choose another folder";
+        bail!("{} already holds a cluster; {advice}", dir.display());
+    };
+    let are_same = founders.len() == charter.founders.len()
+        && charter.founders.iter().all(|it| founders.contains(it));
+    let mut flags = Vec::from_iter((!founders.is_empty() && !are_same).then(|| "--keeper".into()));
+    match Local::open(dir)? {
+        Some(local) if flags.is_empty() => pool.check_against(&local)?,
+        Some(_) => {}
+        None => {
+            flags.extend(pool.shape.against(&charter.shape)?);
+            flags.extend(pool.keepers.map(|_| "--keepers".into()));
+            flags.extend(pool.worker_nodes.map(|_| "--worker-nodes".into()));
+            flags.extend(pool.memory.map(|_| "--memory".into()));
+        }
+    }
+    if flags.is_empty() {
+        return Ok(());
+    }
+    Err(usage(format!(
+        "this restore has begun, and has made its cluster with another {}; leave that out, or give a new --dir",
+        flags.join(" and ")
+    )))
 }

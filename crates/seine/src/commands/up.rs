@@ -6,7 +6,7 @@ use seine_cluster::status::Status;
 use seine_cluster::{Charter, PoolSize, Shape};
 use seine_local::Local;
 use seine_net::Role;
-use seine_node::{Access, Client};
+use seine_node::{Access, Client, Desk};
 use seine_rules::RuleSet;
 
 use super::rules;
@@ -72,7 +72,13 @@ pub fn run(Args { cluster: ClusterArgs { dir }, pool }: Args) -> anyhow::Result<
     } else {
         pool.create(&dir)?
     };
-    announce(&local, &pool.bring_up(&local)?).map(|()| ExitCode::SUCCESS)
+    let status = pool.bring_up(&local)?;
+    if local.access.founding_charter()?.shape.backup.is_some() {
+        // It is denied until the restore has finished.
+        Desk::connect(&local.access, patience(Some(READY_WITHIN)))?.silences()?;
+        local.access.note_restored()?;
+    }
+    announce(&local, &status).map(|()| ExitCode::SUCCESS)
 }
 
 pub fn announce(local: &Local, status: &Status) -> anyhow::Result<()> {
@@ -109,7 +115,7 @@ impl Pool {
 
     /// Refuses what only a new cluster can have. The flags that made this one always pass, and so do
     /// those that `reshape` has given it.
-    fn check_against(&self, local: &Local) -> anyhow::Result<()> {
+    pub fn check_against(&self, local: &Local) -> anyhow::Result<()> {
         let Charter { shape, founders, .. } = local.access.charter()?;
         let mut flags = self.shape.against(&shape)?;
         let keepers = local.roster.nodes()?.iter().filter(|node| node.role == Role::Keeper).count();

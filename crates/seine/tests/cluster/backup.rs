@@ -100,6 +100,8 @@ fn a_restore_across_machines_shows_nothing_until_it_has_been_finished() {
     let _keeper = new.spawn("node --dir cluster/access/a --data data");
     new.status_when("the founding", |_| true);
     new.seine("alerts").exits(1).says("restore has not finished");
+    new.status_when("the problem", |status| status.to_string().contains("restore_unfinished"));
+    new.seine(&format!("{command} --retain-alerts 7")).exits(2).says("--retain-alerts");
     finish(new.spawn(&command)).exits(0);
     assert_eq!(alerts(&new), alerts(&old));
 }
@@ -117,4 +119,45 @@ fn a_folder_whose_making_was_interrupted_is_made_again() {
     seine_node::found(&new.cluster.dir, &charter, interrupt).unwrap_err();
     new.seine("status").exits(1).says("holds no cluster");
     restore(&old, &new).exits(0);
+}
+
+#[test]
+fn a_restore_ignores_no_flag_and_its_cluster_can_later_be_founded_anew() {
+    let old = Lab::up(Dir::new(), "--keepers 1 --workers 1 --set address_scan.threshold=1");
+    old.seine("backup --to backup").exits(0);
+    let new = Lab::new(Dir::new());
+    let restore = |flags: &str| {
+        new.seine(&format!("restore --workers 1 --from {} {flags}", old.path("backup").display()))
+    };
+    restore("--set port_scan.treshold=77").exits(2);
+    assert!(!new.cluster.dir.exists());
+    restore("--set port_scan.threshold=77 --retain-alerts 9000").exits(0);
+    assert!(new.seine("rules show").exits(0).stdout.contains("77"));
+    restore("--retain-alerts 9001").exits(2).says("--retain-alerts");
+    restore("--keeper a=localhost:1").exits(2).says("--keeper");
+    assert_eq!(new.status()["retain_alerts"], 9_000);
+
+    new.seine("down").exits(0);
+    fs::remove_dir_all(new.cluster.dir.join("data/keeper-1")).unwrap();
+    fs::create_dir(new.cluster.dir.join("data/keeper-1")).unwrap();
+    new.seine("up").exits(0);
+    assert_eq!(alerts(&new), "");
+    flood(&new, 1, 1);
+    assert_ne!(alerts(&new), "");
+}
+
+#[test]
+fn a_backup_that_retention_overtakes_is_still_whole() {
+    let flags = "--keepers 1 --workers 1 --retain-alerts 250 --set address_scan.threshold=1";
+    let lab = Lab::up(Dir::new(), flags);
+    (1..=4).for_each(|nth| flood(&lab, nth, 1));
+    // More alerts come before each of its first connections.
+    let floods = std::cell::RefCell::new(5..=9);
+    let patience = || {
+        floods.borrow_mut().next().into_iter().for_each(|nth| flood(&lab, nth, 1));
+        seine_node::Patience::new(None, |_| {})
+    };
+    let access = seine_node::Access::open(&lab.cluster.dir).unwrap();
+    let saved = seine_backup::save(&access, &lab.path("backup"), patience).unwrap().alerts;
+    assert!(saved.start > 0 && saved.end - saved.start >= 250, "{saved:?}");
 }

@@ -1,6 +1,7 @@
 //! One checker for each promise. They see only what users sent and got back.
 
 mod account;
+pub mod dates;
 mod incidents;
 mod overload;
 mod provisional;
@@ -45,6 +46,10 @@ pub enum Promise {
     Vigilant,
     /// Each provisional alert is told once, and is then confirmed by a saved one, or withdrawn.
     Settled,
+    /// A group's replicas have the same state at the same place of their log.
+    Alike,
+    /// A confirmed change shows until the next, and one wrong clock dates nothing.
+    Kept,
     /// A reader can change nothing.
     Roles,
     /// No frame is too large for the network.
@@ -65,7 +70,7 @@ impl Promise {
         Violation { promise: self, detail }
     }
 
-    fn holds(self, held: bool, detail: impl FnOnce() -> String) -> Result<(), Violation> {
+    pub fn holds(self, held: bool, detail: impl FnOnce() -> String) -> Result<(), Violation> {
         if held { Ok(()) } else { Err(self.broken(detail())) }
     }
 }

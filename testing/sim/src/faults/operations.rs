@@ -31,6 +31,12 @@ impl Nemesis {
         Some(format!("scale to {workers}..{}", size.max))
     }
 
+    pub fn scale_twice(&mut self, site: &mut Site) -> Option<String> {
+        // A run's only fault may take the workers that would be left.
+        (site.scenario.fault_level != crate::FaultLevel::OneFault).then_some(())?;
+        Some(self.scale(site)? + ", and then " + &self.scale(site)?)
+    }
+
     pub fn tune(&mut self, site: &mut Site) -> Option<String> {
         site.is_storm().then_some(())?;
         let choices: [(&str, [u64; 2]); 7] = [

@@ -3,6 +3,7 @@
 
 mod clocks;
 mod cuts;
+mod decisions;
 mod health;
 mod keepers;
 mod mirrors;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seine_cluster::{Actor, Input, Now, Operator, Outbox, Reply, Request};
+use seine_cluster::{Actor, Input, Now, Operator, Outbox, PoolSize, Reply, Request};
 
 use super::ClientEnv;
 use crate::check::Promise;
@@ -17,12 +17,14 @@ pub struct Administrator {
     /// When the open question was asked, and whether it is a request.
     asked: Option<(Duration, bool)>,
     next_at: Duration,
+    /// The last that control has confirmed.
+    pool_size: Option<PoolSize>,
 }
 
 impl Administrator {
     pub fn new(env: ClientEnv) -> Self {
         let control = Operator::new(env.seeds(), env.nonce);
-        Self { env, control, asked: None, next_at: Duration::ZERO }
+        Self { env, control, asked: None, next_at: Duration::ZERO, pool_size: None }
     }
 
     fn ask(&mut self, now: Now) {
@@ -40,8 +42,17 @@ impl Administrator {
         if let Err(why) = &reply {
             self.env.tell(now, format!("turned down: {why}"));
         }
+        if let Ok(Reply::Status(status)) = &reply
+            && self.pool_size.is_some_and(|confirmed| status.pool_size != Some(confirmed))
+        {
+            self.env.complain(now, Promise::Kept, format!("the pool is {:?}", status.pool_size));
+        }
         let mut record = self.env.record.lock();
-        record.requests.pop_front_if(|_| was_request);
+        if let (Some(Request::Scale(size)), Ok(_)) =
+            (record.requests.pop_front_if(|_| was_request), &reply)
+        {
+            self.pool_size = Some(size);
+        }
         self.next_at = now.uptime;
         match reply {
             Ok(Reply::Status(status)) => {

@@ -68,6 +68,7 @@ enum Event {
     Wake(ProcessId, Port),
     Deliver(Delivery),
     Imitate(ProcessId, Role, Bytes),
+    LateCopy(ProcessId, Bytes),
 }
 
 pub struct World {
@@ -78,6 +79,8 @@ pub struct World {
     /// Until then, malformed and forbidden frames come with the real ones.
     pub strangers_until: Duration,
     pub garble: Garble,
+    /// Each frame of an operator's comes again, up to so much later.
+    pub copies_within: Option<Duration>,
     pub turns: u64,
     /// A frame that was dropped for its size.
     pub oversized: Option<String>,
@@ -102,6 +105,7 @@ impl World {
             processes: Vec::new(),
             strangers_until: Duration::ZERO,
             garble: |_, _, _| None,
+            copies_within: None,
             turns: 0,
             oversized: None,
             limits,
@@ -230,6 +234,7 @@ impl World {
             self.now = Duration::from_nanos(at_ns);
             match self.events[place as usize].take().expect("each place is queued once") {
                 Event::Wake(process, port) => self.wake(process, port),
+                Event::LateCopy(process, frame) => self.deliver_late_copy(process, &frame),
                 Event::Deliver(delivery) => self.deliver(delivery),
                 Event::Imitate(process, role, frame) => self.imitate(process, role, &frame),
             }

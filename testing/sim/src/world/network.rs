@@ -143,6 +143,10 @@ impl World {
                     let later = self.now + up_to(Duration::from_secs(1), &mut self.rng);
                     self.schedule(later, Event::Imitate(to.process, role, frame.clone()));
                 }
+                if let Some(within) = self.copies_within.filter(|_| role == Role::Operator) {
+                    let later = self.now + up_to(within, &mut self.rng);
+                    self.schedule(later, Event::LateCopy(to.process, frame.clone()));
+                }
                 tracing::trace!(
                     "{:.4?} {} to {}: {:.160}",
                     self.now,
@@ -170,6 +174,10 @@ impl World {
             }
             _ => {}
         }
+    }
+
+    pub(super) fn deliver_late_copy(&mut self, to: ProcessId, frame: &Bytes) {
+        self.receive(to, NOWHERE, Role::Operator, frame);
     }
 
     fn receive(&mut self, to: ProcessId, connection: ConnectionId, role: Role, frame: &Bytes) {

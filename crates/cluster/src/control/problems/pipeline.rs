@@ -64,7 +64,10 @@ pub(super) fn find(
         let text = "the built-in rules are those of an earlier release: run `seine rules apply`";
         problems.push(Kind::RulesOutdated.of_cluster(text));
     }
-    if !leader.sources.has_heard_saved {
+    if !leader.sources.has_heard_saved && leader.has_heard_of_restore {
+        let text = "no alert is saved until the restore has finished; if `seine restore` has stopped, run it again";
+        problems.push(Kind::RestoreUnfinished.of_cluster(text));
+    } else if !leader.sources.has_heard_saved {
         let text = "the store has not reported since an election: its totals are from before";
         problems.push(Kind::TotalsUnknown.of_cluster(text));
     }

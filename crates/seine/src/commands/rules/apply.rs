@@ -57,6 +57,48 @@ fn apply_to(
     options: &Options,
     out: &mut impl Write,
 ) -> anyhow::Result<Option<u32>> {
+    let Proposal { new, kept, amends } = propose(old, loaded, given, options)?;
+    let after = args::program(&new)?;
+    let mut lines = changes(&*args::program(old)?, &after);
+    lines.extend(edited_parts(old, &new));
+    lines.extend(changed_networks(old, &new));
+    let same_settings = new.settings.len() == old.settings.len()
+        && new.settings.iter().all(|setting| old.settings.contains(setting));
+    let meaning = |rules: &RuleSet| {
+        (
+            rules.zoneless_keys,
+            rules.literal_settings,
+            rules.routes_by_network,
+            rules.layout_follows_data,
+        )
+    };
+    let same_meaning = meaning(&new) == meaning(old);
+    if lines.is_empty() && same_settings && same_meaning && new.files == old.files {
+        eprintln!("Version {version} already has these rules. Nothing changed.");
+        return Ok(None);
+    }
+    lines.extend(kept.iter().map(|(key, value)| format!("kept     {key}={value}")));
+    // The change comes first, so that a closed pipe cannot pass for success without it.
+    let applied = (!options.dry_run).then(|| client.amend_rules(version, &new)).transpose()?;
+    lines.iter().try_for_each(|line| writeln!(out, "{line}"))?;
+    Ok(applied)
+}
+
+pub struct Proposal {
+    pub new: RuleSet,
+    /// The earlier settings that stay.
+    kept: Vec<(String, String)>,
+    /// Only settings change.
+    amends: bool,
+}
+
+/// What the flags make of these rules.
+pub fn propose(
+    old: &RuleSet,
+    loaded: RuleSet,
+    given: &RuleArgs,
+    options: &Options,
+) -> anyhow::Result<Proposal> {
     let mut kept = old.settings.clone();
     kept.retain(|(key, _)| !options.reset || Networks::is_setting(key));
     for name in &options.unset {
@@ -87,34 +129,11 @@ fn apply_to(
     }
     new.settings.splice(..0, kept.iter().cloned());
     let new = new.with_long_lists_apart();
-    let after = args::program(&new).map_err(|error| {
+    args::program(&new).map_err(|error| {
         let advice = "drop it with `seine rules apply --unset RULE.NAME` and try again, or drop all with --reset";
         usage(format!("{error}\nThat setting is one that the cluster has from earlier: {advice}"))
     })?;
-
-    let mut lines = changes(&*args::program(old)?, &after);
-    lines.extend(edited_parts(old, &new));
-    lines.extend(changed_networks(old, &new));
-    let same_settings = new.settings.len() == old.settings.len()
-        && new.settings.iter().all(|setting| old.settings.contains(setting));
-    let meaning = |rules: &RuleSet| {
-        (
-            rules.zoneless_keys,
-            rules.literal_settings,
-            rules.routes_by_network,
-            rules.layout_follows_data,
-        )
-    };
-    let same_meaning = meaning(&new) == meaning(old);
-    if lines.is_empty() && same_settings && same_meaning && new.files == old.files {
-        eprintln!("Version {version} already has these rules. Nothing changed.");
-        return Ok(None);
-    }
-    lines.extend(kept.iter().map(|(key, value)| format!("kept     {key}={value}")));
-    // The change comes first, so that a closed pipe cannot pass for success without it.
-    let applied = (!options.dry_run).then(|| client.amend_rules(version, &new)).transpose()?;
-    lines.iter().try_for_each(|line| writeln!(out, "{line}"))?;
-    Ok(applied)
+    Ok(Proposal { new, kept, amends })
 }
 
 /// Ignore lists add up, and any other setting takes its last value.

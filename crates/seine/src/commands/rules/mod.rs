@@ -12,7 +12,7 @@ use seine_capture::Zones;
 use seine_detect::Options;
 use seine_rules::{Program, RuleSet};
 
-pub use self::apply::{apply, wait_for_start};
+pub use self::apply::{apply, propose, wait_for_start};
 use self::describe::{check, explain, list, source};
 use self::expected::test;
 use crate::args::{self, ClusterArgs, InputArgs, RuleArgs};
