@@ -7,7 +7,9 @@
 //! one, and that replaces the others. So the totals are exact through any replay, and a busy scanner
 //! costs the central tier one update a round.
 
-use seine_incidents::{Actor, Attempts, Id};
+use std::collections::BTreeSet;
+
+use seine_incidents::{Actor, Attempts, Id, first_seen};
 use seine_model::{Alert, EventKind, Order, Time, put_varint, take_varint};
 
 use super::Updates;
@@ -15,7 +17,7 @@ use super::outbox::Outbox;
 use super::registers::Registers;
 use super::state::State;
 use crate::check::Facts;
-use crate::graph::{Typed, field};
+use crate::graph::{Access, Action, Node, Typed, Value, field};
 use crate::slice::Sliced;
 use crate::table::{Kind, Spec, stable_hash};
 use crate::types::Type;
@@ -33,10 +35,16 @@ enum Row {
     Counted,
     /// By key, window and origin: the last count that was reported.
     Reported,
-    /// By key, while it has fired within a window: its actor.
+    /// By key, while it has fired within a window: its actor, and 1 while the firing that raised
+    /// its alert, which is tallied already, has yet to be reported.
     Named,
     /// By actor and window: its attempts, and the time of its first firing.
     Total,
+    /// By actor: the window of its last attempt. A wider window can begin where an earlier one did.
+    Window,
+    /// By key, in the rule's table of counts: the part of its `count` that has been tallied, and the
+    /// time of its last firing.
+    Tallied,
 }
 
 /// What a runtime has yet to hand on. It is empty between calls, but for `tallies`.
@@ -63,12 +71,51 @@ pub struct Firings {
     ends: Vec<usize>,
 }
 
-pub fn table_of(rule: &Facts) -> Spec {
-    let item = Type::Tuple(vec![Type::Int; 2]);
-    let mut spec = Spec::new(Kind::Value, &[Type::Text], &item, rule.window_ns);
-    spec.identity = stable_hash(0, format!("attempts {} {}", rule.name, rule.window_ns).as_bytes());
-    spec.lineage = spec.identity;
-    spec
+/// Each rule's table of attempts, and then each one's table of counts.
+pub fn tables_of(program: &Program) -> Vec<Spec> {
+    let table = |what: &str, rule: &Facts, lifetime: Time| {
+        let item = Type::Tuple(vec![Type::Int; 2]);
+        let mut spec = Spec::new(Kind::Value, &[Type::Text], &item, lifetime);
+        spec.identity = stable_hash(0, format!("{what} {} {lifetime}", rule.name).as_bytes());
+        spec.lineage = stable_hash(0, format!("{what} {}", rule.name).as_bytes());
+        spec
+    };
+    let attempts = program.rules.iter().map(|rule| table("attempts", rule, rule.window_ns));
+    let counts = program.rules.iter().enumerate().map(|(index, rule)| {
+        table("counts", rule, count_lifetime(program, index).max(rule.window_ns))
+    });
+    attempts.chain(counts).collect()
+}
+
+/// How long an attempt can stay in the `count` of a rule's alerts. A table that the rule clears is
+/// taken to count afresh.
+fn count_lifetime(program: &Program, rule: usize) -> Time {
+    let handlers = program.handlers.iter().filter(|it| it.context.rule == rule);
+    let accesses = handlers.clone().flat_map(|it| &it.source.effects).filter_map(|it| it.access());
+    let is_cleared =
+        |table| accesses.clone().any(|(at, how)| at.table == table && how == Access::Clear);
+    let mut longest = 0;
+    for Sliced { source, context, .. } in handlers {
+        let evidence = source.effects.iter().flat_map(|effect| match &effect.action {
+            Action::Raise { evidence, .. } => &evidence[..],
+            _ => &[],
+        });
+        let counts = evidence.filter(|(name, _)| name == "count");
+        let mut unvisited: BTreeSet<Value> = counts.flat_map(|(_, it)| it.words.clone()).collect();
+        // A value's operands come before it.
+        while let Some(value) = unvisited.pop_last() {
+            let node = source.graph.node(value);
+            unvisited.extend(node.operands());
+            if let Node::Result(effect) = node
+                && let Some((entry, _)) = source.effects[*effect].access()
+                && !is_cleared(entry.table)
+            {
+                longest =
+                    program.tables[context.first_table + entry.table].lifetime_ns.max(longest);
+            }
+        }
+    }
+    longest
 }
 
 /// In the place of a handler's index, it begins an update that is a firing or a report.
@@ -195,50 +242,83 @@ impl State {
     /// Where alerts are raised.
     fn add_firings(&mut self, key: Key, count: u64, now: Time) -> Result<(), StateError> {
         let rule = self.rule_of(key)?;
-        if let Some([actor, _]) = self.update((rule, now), (Row::Named, &[], key), |known| known) {
-            self.add_attempts(rule, Id(actor), count, now);
+        let (at, mut more) = ((rule, now), 0);
+        let named = self.update(at, (Row::Named, &[], key), |known| {
+            let [actor, ahead] = known?;
+            more = count.saturating_sub(ahead);
+            Some([actor, ahead.saturating_sub(count)])
+        });
+        if let Some([actor, _]) = named {
+            self.add_attempts(rule, Id(actor), more, now);
+            if self.count_outlasts_window(rule) {
+                self.update(at, (Row::Tallied, &[], key), |known| {
+                    Some([known?[0].saturating_add(more), now])
+                });
+            }
         }
         Ok(())
     }
 
     /// Has the alert's actor tallied from now on. If its key was not firing, the tally starts at the
     /// alert's `count`, unless that is of the guesses before a login, which have their own rules.
+    /// Returns false if it needs an alert to tell the actor.
     pub fn name_actor(
         &mut self,
         handler: &Sliced,
         subject: &Typed,
         registers: &Registers,
         alert: Option<&Alert>,
-    ) {
+    ) -> bool {
         if self.tallying.is_off || !handler.counts_attempts() {
-            return;
+            return true;
         }
         let (rule, mut key, mut is_new) = (handler.context.rule, Buffer::default(), false);
         put_key(handler, (subject, subject.ty.tag()), registers, &mut key);
-        let (at, row) = ((rule, registers.now()), (Row::Named, &[][..], key.since(0).bytes()));
+        let (at, key) = ((rule, registers.now()), key.since(0).bytes());
         // Another statement has raised this key. The name must still last until the window's reports.
         let Some(alert) = alert else {
-            if let Some([actor, _]) = self.update(at, row, |known| known) {
-                self.add_attempts(rule, Id(actor), 0, registers.now());
-            }
-            return;
+            let named = self.update(at, (Row::Named, &[], key), |known| known);
+            return named.map(|[actor, _]| self.add_attempts(rule, Id(actor), 0, at.1)).is_some();
         };
         let actor = Actor::of(alert).id(alert.endpoints.zone);
-        self.update(at, row, |known| {
+        self.update(at, (Row::Named, &[], key), |known| {
             is_new = known.is_none();
-            Some([actor.0, 0])
+            Some([actor.0, known.map_or(1, |[_, ahead]| ahead)])
         });
         let is_login =
             matches!(handler.event, Some(EventKind::LoginSucceeded | EventKind::LoginRedirected));
         let count = alert.shows("count").and_then(|count| count.parse::<u64>().ok());
-        let earlier = count.filter(|_| is_new && !is_login).unwrap_or(0).saturating_sub(1);
-        self.add_attempts(rule, actor, earlier, alert.time);
+        let (count, mut tallied) = (count.filter(|_| !is_login).unwrap_or(0), 0);
+        if self.count_outlasts_window(rule) {
+            self.update(at, (Row::Tallied, &[], key), |known| {
+                let is_in_count = |&[_, last]: &[u64; 2]| first_seen(alert) <= Some(last);
+                tallied = known.filter(is_in_count).map_or(0, |[tallied, _]| tallied);
+                Some([count, alert.time])
+            });
+        }
+        let more = if is_new { count.saturating_sub(tallied).max(1) } else { 0 };
+        self.add_attempts(rule, actor, more, alert.time);
+        true
+    }
+
+    fn count_outlasts_window(&self, rule: usize) -> bool {
+        self.program.tables[self.table_of(rule, Row::Tallied)].lifetime_ns
+            > self.program.rules[rule].window_ns
+    }
+
+    fn table_of(&self, rule: usize, row: Row) -> usize {
+        let passed = if let Row::Tallied = row { self.program.rules.len() } else { 0 };
+        self.program.first_table_of_attempts() + passed + rule
     }
 
     fn add_attempts(&mut self, rule: usize, actor: Id, more: u64, latest: Time) {
-        let row = (Row::Total, &[self.window_of(rule, latest), actor.0][..], &[][..]);
-        let total = self.update((rule, latest), row, |known| {
-            let [before, since] = known.unwrap_or([0, latest]);
+        let (at, window, mut goes_on) = ((rule, latest), self.window_of(rule, latest), true);
+        self.update(at, (Row::Window, &[actor.0], &[]), |known| {
+            goes_on = known.is_none_or(|[last, _]| last == window);
+            Some([window, 0])
+        });
+        let total = self.update(at, (Row::Total, &[window, actor.0], &[]), |known| {
+            let [before, since] = known.filter(|_| goes_on).unwrap_or([0, latest]);
             Some([before.saturating_add(more), since])
         });
         let ([count, since], rule) =
@@ -265,8 +345,8 @@ impl State {
         // The rule's index is left out, since it moves as other rules come and go.
         let mut rest = key;
         take_varint(&mut rest);
-        let Self { program, tables, tallying, .. } = self;
-        let (index, bytes) = (program.first_table_of_attempts() + rule, &mut tallying.scratch);
+        let index = self.table_of(rule, row);
+        let Self { program, tables, tallying: Tallying { scratch: bytes, .. }, .. } = self;
         bytes.truncate(0);
         bytes.varint((1 + size_of_val(numbers) + rest.len()) as u64);
         bytes.extend(&[row as u8]);
