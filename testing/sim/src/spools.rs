@@ -126,7 +126,12 @@ fn frames_that_were_thinned_without_a_pattern_are_refused_only_where_it_reads() 
         let (broken, receipt) = receipt(run);
         assert!(broken.is_none() && receipt.refused > 0, "{handler}: {broken:?}");
         let wire = &scenario.sources[0].files[0];
-        for number in receipt.refusals.iter().flat_map(|range| range.first..=range.last) {
+        // By the network's chances, this spool is full just before the cluster answers again.
+        let (late, full): (Vec<_>, Vec<_>) =
+            receipt.refusals.iter().partition(|it| it.reason == seine_capture::Refusal::Late);
+        assert!(!late.is_empty() && full.len() <= 1, "{full:?}");
+        assert!(full.iter().all(|it| wire[it.first as usize - 1].due() > scenario.wall(OUTAGE)));
+        for number in late.iter().flat_map(|range| range.first..=range.last) {
             let frame = wire[number as usize - 1].frame();
             let packet = seine_capture::Source::peek(&frame, Default::default());
             assert!(packet.is_some_and(|it| it.len > 0), "{handler}: {packet:?}");

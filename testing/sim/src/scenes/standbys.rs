@@ -70,10 +70,14 @@ fn a_new_standby_is_stopped_while_the_writer_is_cut_off() {
         stage(3, 2, [wire.concat(), QUIET]).play(|scene| {
             let [writer, _] = [EAST, WEST].map(|tap| scene.writer(tap));
             scene.at(2.0);
-            let standby = scene.standby(EAST, Second);
+            let standby = scene.ingress(EAST, Second, true);
+            scene.start(&[standby]);
             scene.at(cut_at);
             scene.cut_off(writer, 18.0);
-            scene.pass(1.0);
+            // One status in a quarter of a second may show it only after the cut.
+            scene
+                .until(0.5, |status| super::source(status, EAST).is_some_and(|it| it.standbys > 0));
+            scene.at(cut_at + 1.0);
             scene.stop(standby);
             scene.assert_is_whole();
         });

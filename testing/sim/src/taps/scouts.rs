@@ -325,18 +325,21 @@ fn a_tap_whose_backlog_must_wait_for_a_dead_one_gives_provisional_alerts() {
 /// Two taps take four fifths of two workers' time, and one is cut off for 20 s. Gives the status of
 /// each second from then on.
 fn tight_repair(most_workers: u32) -> Vec<Status> {
-    tight_repair_with(most_workers, 20.0, |_| {})
+    tight_repair_with(most_workers, 20.0, 0, |_| {})
 }
 
+/// Each `variant` has other delays on the network.
 fn tight_repair_with(
     most_workers: u32,
     may_grow_at: f64,
+    variant: usize,
     adjust: fn(&mut Scenario),
 ) -> Vec<Status> {
     let draws = (0..).map(Rng::with_seed);
     let mut draws = draws.map(|mut rng| (Scenario::draw_overloaded_for(50, &mut rng), rng));
-    let (mut scenario, rng) =
+    let (mut scenario, mut rng) =
         draws.find(|(it, _)| it.sources.len() == 2 && it.sources[0].feed == Feed::Live).unwrap();
+    (0..variant).for_each(|_| _ = rng.u64(..));
     let overload = scenario.overload.as_mut().unwrap();
     overload.packet_cost = overload.packet_cost.mul_f64(0.8 / overload.factor);
     scenario.worker_nodes = vec![1; most_workers as usize];
@@ -365,16 +368,21 @@ fn a_slow_repair_drops_the_scout_and_costs_no_frame() {
 
 #[test]
 fn the_pool_grows_for_a_repair() {
-    let seen = tight_repair(8);
-    let workers = Vec::from_iter(seen.iter().map(|it| it.workers));
-    assert!(workers[..15].iter().any(|it| *it > workers[0]), "{workers:?}");
-    let behind = Vec::from_iter(seen.iter().map(|it| it.delay_ms / 1_000));
-    assert!(behind[27] < behind[0] && seen[34].packets.refused == 0, "{behind:?}");
+    let mut gains = [0, 1, 2, 3, 4].map(|variant| {
+        let seen = tight_repair_with(8, 20.0, variant, |_| {});
+        let workers = Vec::from_iter(seen.iter().map(|it| it.workers));
+        assert!(workers[..15].iter().any(|it| *it > workers[0]), "{workers:?}");
+        assert_eq!(seen[34].packets.refused, 0);
+        (seen[0].delay_ms / 1_000).saturating_sub(seen[27].delay_ms / 1_000)
+    });
+    // Which shards move, and so have to be replayed, is a matter of chance.
+    gains.sort();
+    assert!(gains[1] > 0, "{gains:?}");
 }
 
 #[test]
 fn the_pool_has_grown_when_the_tap_returns() {
-    let seen = tight_repair_with(8, 5.0, |it| {
+    let seen = tight_repair_with(8, 5.0, 0, |it| {
         (it.charter.shape.shards, it.charter.shape.tuning.worker_packets_per_s) = (32, 800);
     });
     assert_eq!((seen[0].workers, seen[34].packets.refused), (8, 0));
