@@ -20,6 +20,7 @@ struct Tallies([Vec<Attempts>; 2]);
 
 impl Tallies {
     fn miss(&mut self, run: &mut Run, server: u32) {
+        run.whole.tally_attempts();
         run.fail(host(1), host(server), 22);
         self.0[0].extend(run.whole.take_attempts());
         self.0[1].extend(run.central.take_attempts());
