@@ -190,11 +190,13 @@ impl Access {
         }
         let authority = Authority::load(&self.dir)?;
         let mut credential = authority.issue(role, name)?;
-        if let Ok(Charter { founders, .. }) = self.charter() {
+        if let Ok(Charter { id, shape, founders, .. }) = self.charter() {
             // Not its id: a new authority may come from another `seine init` for the same keepers.
             let mut founders =
                 Vec::from_iter(founders.iter().map(|it| format!("{}={}", it.name, it.address)));
             founders.sort();
+            // A restore is a new cluster, also on the old one's machines.
+            founders.extend(shape.backup.map(|_| id.to_string()));
             credential = credential
                 .for_cluster(&format!("{:08x}", crc32fast::hash(founders.join(" ").as_bytes())));
         }
