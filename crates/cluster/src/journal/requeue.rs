@@ -37,7 +37,7 @@ impl Requeuer {
         }
         let waiting_bytes = waiting.values().map(|&(.., bytes)| bytes as u64).sum();
         self.spent_bytes = self.spent_bytes.max(written_bytes.saturating_sub(waiting_bytes));
-        let turn_ends = self.spent_bytes + context.view.map.shape.tuning.batch_bytes;
+        let turn_ends = self.spent_bytes.saturating_add(context.view.map.shape.tuning.batch_bytes);
         for (index, (source, number, bytes)) in waiting {
             // With full disks, sources write nothing until these have been moved.
             if self.spent_bytes > written_bytes && !clock.pressure.disks_are_full {
