@@ -57,7 +57,7 @@ fn apply_to(
     options: &Options,
     out: &mut impl Write,
 ) -> anyhow::Result<Option<u32>> {
-    let Proposal { new, kept, amends } = propose(old, loaded, given, options)?;
+    let Proposal { new, kept } = propose(old, loaded, given, options)?;
     let after = args::program(&new)?;
     let mut lines = changes(&*args::program(old)?, &after);
     lines.extend(edited_parts(old, &new));
@@ -88,8 +88,6 @@ pub struct Proposal {
     pub new: RuleSet,
     /// The earlier settings that stay.
     kept: Vec<(String, String)>,
-    /// Only settings change.
-    amends: bool,
 }
 
 /// What the flags make of these rules.
@@ -133,7 +131,7 @@ pub fn propose(
         let advice = "drop it with `seine rules apply --unset RULE.NAME` and try again, or drop all with --reset";
         usage(format!("{error}\nThat setting is one that the cluster has from earlier: {advice}"))
     })?;
-    Ok(Proposal { new, kept, amends })
+    Ok(Proposal { new, kept })
 }
 
 /// Ignore lists add up, and any other setting takes its last value.
