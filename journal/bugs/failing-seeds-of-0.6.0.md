@@ -10,13 +10,8 @@ A cause is from reading the log, unless the row says otherwise. **The open ones 
 | 12902bc0, 2d643a7f | 868011050, 868021302 | `Vigilant` | A seal ended a capture beside a late mirror. Every frame was accepted, but a blind spot of 1 ns withheld a second of misses. | Open. To try: list no gap for a run that lies before the mark once its lag is taken off. None of about 30 scenes without a late mirror showed it. |
 | 5cba2786 | 6587422340 | `Vigilant` | Such a spot on a tap with a late mirror, around a power loss | Open, and not traced |
 | 1826335e | 6587501006 | `Vigilant` | A try was withheld on taps with wrong clocks and a damaged spool. | Open, and not traced |
-| 1826335e, 6cdc6deb | 6587502396 | `Innocent` | An answered try counted as failed, on a tap that lost 743 of 1,821 frames. | Open, and not traced |
-| 0ef78594 | 868108550, 868108145 | `Innocent` | A try counted as failed, which on the whole wire it had not. The first is short: a tap with a small spool is cut off for 14 s. | Open, and not traced. Both also fail on 6cdc6deb. |
 | 0ef78594 | 6587504243 | `Innocent` | A try counted as unconfirmed beside an unpaced file, which had drawn time ahead of the tap. | Open, and not traced |
 | 1826335e | 6587500051 | `AppliedOnce` | A tap rebooted with wrong clocks before any frame was accepted. A capture that was dated a year back went in before an earlier one. | Open. The log shows frames out of order, and none twice. |
-| 12902bc0 | 868015754 | `RefusalsCounted` | The gap of a sealed tap's reboot was in no list or count. | Open. [Its fix is left to land](gap-before-a-disowned-chunk.md). |
-| 0ef78594 | 868108653, 868110917 | `RefusalsCounted` | A tap lost more frames than its counts and gaps explain. | Open, and not traced. The first has the faults of the row above. |
-| Two on da22fef4, and 0ef78594 | 6587425534, 6587426791, 6587507564 | `RefusalsCounted` | A file's frame was refused as `out_of_order`, which the checker finds in order. The first two follow a seal. | Open, and not traced |
 | 12902bc0 | 6587413233 | `OnTime` | A tap that ended three times in 1.5 s put packet time 1.53 s ahead. The limit is 1.5 s. | Open |
 | 5cba2786, 0ef78594 | 868030324, 868105881 | `OnTime` | An alert took 2.1 s from its stamp, in a run with handovers and no fault. | Open, and not traced |
 | 2d643a7f, and three on 5cba2786 | 868023127, 868028748, 868030897, 868031480 | `OnTime` | With no fault, alerts took 1.2 to 2.1 s from their stamps. Three have pieces of 300 bytes. | Probably da96e5ec, which 329e08df mended. The last three pass before it. |
@@ -24,3 +19,19 @@ A cause is from reading the log, unless the row says otherwise. **The open ones 
 | 2d643a7f | 868023231 | `Bounded` | A tap sent 106 KB at once, with `batch_bytes` of 2,000. | Open, and not traced |
 | 2d643a7f | 868022774 | `Vigilant` | A power loss left a true gap, in which the wire was empty. | Probably the checker's fault |
 | 2d643a7f | 868021698 | `RefusalsCounted` | A refused ingest ended its source, so the next file was late. | The simulator's fault, and not mended: its feeder guesses `was_open`. The seed passes once that is true for a repeat. |
+
+## Traced on 6cdc6deb
+Unless its row says otherwise, each of these fails on 6cdc6deb, and passes there with the change applied.
+
+| Seed | Checker | Cause | State |
+|---|---|---|---|
+| 7310003253 | `AppliedOnce` | A standby looked for a misdated boot's last 16 frames, and wanted 12 different ones. The wire had doubled some, so it missed the place and sent them again. | Fixed: four different ones will do. `frames_that_a_mirror_gives_twice_…` |
+| 7310016472 | `Innocent` | A one-way tap that was sealed was missed only beside other taps. Beside a file or pipe, its lost answers counted as misses. | Fixed. `a_one_way_tap_is_missed_beside_a_pipe_too` |
+| 7310013011 | `Vigilant` | A chunk at a seam listed a gap for frames that it had refused before that seam. | Fixed. `refusals_before_a_seam_…` |
+| 7310002651 | `RefusalsCounted` | [The gap before a disowned chunk](gap-before-a-disowned-chunk.md). 868015754 and 868108653 of other commits have the same faults, and were not run again. | Fixed |
+| 868108550, 868108145, 6587502396 | `Innocent` | The answer was lost on another tap, and the client did not follow up within the wait. Such a SYN is a miss by design. | The checker now looks for the follow-up. |
+| 868110917 | `RefusalsCounted` | A capture's first frame was stamped 2 s early, so the gap before it ended that much too soon. | The checker lets that gap reach the frame. |
+| 7310009077, 6587507564 | `RefusalsCounted` | A new file had an exact copy of a frame that was shed from the last one. A file that is read again does not show which frames were shed, so the copy is refused, and counted. | The checker allows that refusal. |
+| 7310002281 | `Whole` | Eleven chunks shared the frames of one time, and each sets its own 1 ns later. | The checker counts those chunks. |
+| 7310005007 | `Converges` | A provisional alert lay beyond the end of all sources. | By its log, the bug of ac457e33 above. Not run with that fix. |
+| 7310015586 | `OnTime` | An alert took 1.007 s amid four reshapes, with pieces of 300 bytes. | Open, and not traced |

@@ -37,7 +37,10 @@ impl Control {
             let until_ns = from_ns.saturating_add(length).min(OPEN_ENDED);
             Absence { source: info.name.clone(), from_ns, until_ns, reach }
         };
-        let others_go_on = other_taps.any(|(id, _)| self.progress[id].standing == Standing::Open);
+        let mut files = self.progress.iter().filter(|(id, _)| !self.map.sources[id].live);
+        let a_file_goes_on = files.any(|(_, it)| !it.standing.is_sealed() || it.end() > from_ns);
+        let others_go_on = a_file_goes_on
+            || other_taps.any(|(id, _)| self.progress[id].standing == Standing::Open);
         let restart = restart.as_nanos().try_into().unwrap_or(Time::MAX);
         let mut begun = Vec::from_iter(match progress.standing {
             // A file that did not end by itself may have carried the taps' answers.
@@ -56,7 +59,10 @@ impl Control {
         // But one that was ended before it showed any half must not excuse forgers for good.
         let is_retired = is_unsampled && progress.standing == Standing::Ended;
         let length = if is_retired { LONGEST_ABSENCE } else { OPEN_ENDED };
-        begun.extend((may_answer && has_others).then(|| absence(length, Reach::Handshakes)));
+        begun.extend(
+            (may_answer && (has_others || a_file_goes_on))
+                .then(|| absence(length, Reach::Handshakes)),
+        );
         if !begun.is_empty() {
             let trim = self.trim;
             let absences = &mut self.edit_map().absences;
@@ -180,6 +186,18 @@ mod tests {
         let missed = [(100, 700, Reach::Handshakes)];
         assert_eq!(absences(Standing::Open, false, |control| end_a_file(control, 0)), missed);
         assert_eq!(absences(Standing::Open, false, |control| end_a_file(control, 1)), []);
+    }
+
+    #[test]
+    fn a_one_way_tap_is_missed_beside_a_pipe_too() {
+        let (shape, founders, rules) = (Shape::smallest(), Vec::new(), Default::default());
+        let control = &mut Control::new(&Charter { id: 1, shape, founders, rules, workers: None });
+        register(control, "tap");
+        let sources = vec![Claim { name: "pipe".into(), live: false, after_session: None }];
+        control.grant(Request::Register { sources, writer: 9 }).unwrap();
+        hear(control, 0, 100, Standing::Ended, true);
+        let reaches = Vec::from_iter(control.map.absences.iter().map(|it| it.reach));
+        assert_eq!(reaches, [Reach::Everyone, Reach::Handshakes]);
     }
 
     #[test]

@@ -254,7 +254,11 @@ impl Chunk {
         let Self { outline, batch, tap: TapBatch { blind_spans, mark, .. }, offered, .. } = self;
         if outline.from < seam && !batch.refusals.is_empty() {
             (*offered, batch.refusals) = (batch.accepted, Vec::new());
-            blind_spans.push(uncounted(outline.from..outline.until, Blindness::NoCapture));
+            // Its spots show when it refused frames.
+            if batch.blind_spots.iter().map(|spot| spot.until_ns).max().is_none_or(|end| end > seam)
+            {
+                blind_spans.push(uncounted(outline.from..outline.until, Blindness::NoCapture));
+            }
         }
         blind_spans.retain(|span| span.from_ns >= seam || span.until_ns > seam);
         for span in blind_spans.iter_mut().filter(|span| span.from_ns < seam) {

@@ -458,6 +458,7 @@ mod tests {
     use crate::actor::Now;
     use crate::live::chunk::uncounted;
     use crate::live::clock::Machine;
+    use crate::message::ledger::RefusedRun;
 
     /// It has dropped one more frame at each look, and those are a second apart.
     struct Dropping(Counters);
@@ -506,8 +507,8 @@ mod tests {
         assert_eq!(found, [(false, 0), (true, 2)]);
     }
 
-    #[test]
-    fn a_chunk_that_is_disowned_still_lists_the_gap_before_it() {
+    /// It begins at the time that is returned, and has refused one frame.
+    fn chunk_with_a_refusal() -> (Chunk, Time) {
         let (start, wall) = (Duration::ZERO, 1_700_000_000 * SECOND);
         let clock = TapClock::new(Now { uptime: start, wall }, Machine::default());
         let recorder = Recorder::new(
@@ -519,6 +520,25 @@ mod tests {
             Threads::default(),
         );
         let mut chunk = Chunk { offered: 1, ..recorder.unwrap().finish(&clock, start).remove(0) };
+        chunk.batch.refusals.push(RefusedRun::whole(1, 1, seine_capture::Refusal::Overload));
+        chunk.outline.until = wall + SECOND;
+        (chunk, wall)
+    }
+
+    #[test]
+    fn refusals_before_a_seam_leave_no_gap_after_it() {
+        let gaps = [5, 50].map(|refused_at| {
+            let (mut chunk, from) = chunk_with_a_refusal();
+            chunk.batch.blind_spots.push(BlindSpot::of_all(from..from + refused_at));
+            chunk.begin_at(from + 10);
+            chunk.tap.blind_spans.len()
+        });
+        assert_eq!(gaps, [0, 1]);
+    }
+
+    #[test]
+    fn a_chunk_that_is_disowned_still_lists_the_gap_before_it() {
+        let (mut chunk, wall) = chunk_with_a_refusal();
         let gap = |until| uncounted(wall - SECOND..until, seine_detect::Blindness::NoCapture);
         chunk.tap.blind_spans.push(gap(wall));
         chunk.disown();

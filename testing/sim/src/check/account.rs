@@ -120,6 +120,7 @@ impl Account {
         let grouper = Grouper::new(self.receipt.group_key.unwrap_or(0));
         let mut ranges = self.receipt.refusals.iter().peekable();
         let (mut earlier, mut own) = (BTreeSet::new(), Vec::new());
+        let mut file_start = 0;
         for (number, captured) in (1..).zip(self.frames.iter()) {
             while ranges.next_if(|range| range.last < number).is_some() {}
             let frame = captured.frame();
@@ -128,6 +129,7 @@ impl Account {
             let listed = ranges.peek().filter(is_listed).map(|range| range.reason);
             if file_starts.binary_search(&number).is_ok() {
                 earlier.extend(own.drain(..));
+                file_start = number as usize - 1;
             }
             // A stamp of whole microseconds may be a finer one that was cut.
             let cut = frame.time - frame.time % 1_000;
@@ -135,6 +137,13 @@ impl Account {
                 earlier.range((cut, &[][..])..(cut + 1_000, &[][..])).any(|&(time, data)| {
                     data == frame.data && (time == frame.time || time.min(frame.time) == cut)
                 });
+            // A file that is read again does not show which of its frames were refused.
+            let is_copy = || {
+                self.frames[..file_start]
+                    .iter()
+                    .map(Captured::frame)
+                    .any(|it| (it.time, it.data) == (frame.time, frame.data))
+            };
             let due = source.admit(&frame, 0);
             match (
                 due.and_then(|time| if is_repeat { Err(Refusal::OutOfOrder) } else { Ok(time) }),
@@ -146,6 +155,7 @@ impl Account {
                     checksum = checksum.wrapping_add(seine_batch::checksum(stamp, packet.as_ref()));
                 }
                 (Err(reason), Some(listed)) if reason == listed => {}
+                (Ok(_), Some(Refusal::OutOfOrder)) if is_copy() => {}
                 (_, Some(listed)) if has_cause(listed, source.latest().is_some()) => {}
                 (due, _) => {
                     let name = &self.receipt.name;
