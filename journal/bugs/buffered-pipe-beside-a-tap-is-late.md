@@ -3,6 +3,6 @@
 
 **Cause.** An empty pipe's time followed the clock, past the frames in its writer's buffer.
 
-**Fix.** A pipe that has stopped before its header or amid a record is waited for. If a buffer happens to end with a record, nothing shows it.
+**Fix.** A pipe that has stopped before its header or amid a record stays 13 s behind the clock. Frames that are held for longer are still late: a first fix waited with no bound, and a link with no traffic then stopped all saved alerts. If a buffer happens to end with a record, nothing shows it.
 
-**Test.** `a_pipe_whose_writer_holds_frames_back_is_not_idle`
+**Test.** `time_stays_further_behind_a_pipe_whose_writer_holds_frames_back`

@@ -20,15 +20,8 @@ pub(super) struct Idleness {
 }
 
 impl Idleness {
-    /// Only an empty pipe is idle, so time passes no frame that its ingress holds. Nor does it pass
-    /// those that its writer is seen to hold back.
-    pub fn judge(
-        &mut self,
-        [is_dry, is_held_back]: [bool; 2],
-        taken: u64,
-        totals: &Totals,
-        now: Duration,
-    ) -> bool {
+    /// Only an empty pipe is idle, so time passes no frame that its ingress holds.
+    pub fn judge(&mut self, is_dry: bool, taken: u64, totals: &Totals, now: Duration) -> bool {
         let still = self.fed.filter(|(before, _)| is_dry && *before == taken);
         let (_, fed_at) = *self.fed.insert(still.unwrap_or((taken, now)));
         let is_empty = now - fed_at >= IDLE_AFTER;
@@ -39,8 +32,7 @@ impl Idleness {
             self.mistimed_since.get_or_insert(now);
         }
         // One that only lags catches up while time stands.
-        is_empty && !is_held_back
-            || is_dry && self.mistimed_since.is_some_and(|since| now - since >= LONGEST_STALL)
+        is_empty || is_dry && self.mistimed_since.is_some_and(|since| now - since >= LONGEST_STALL)
     }
 }
 
@@ -52,18 +44,7 @@ fn a_pipe_that_gives_only_mistimed_frames_is_idle_until_one_is_accepted() {
             0 | 18.. => totals.accepted += 1,
             _ => *totals.refused.entry(seine_capture::Refusal::Late).or_default() += 1,
         }
-        idleness.judge([second != 16, false], second, &totals, Duration::from_secs(second))
+        idleness.judge(second != 16, second, &totals, Duration::from_secs(second))
     });
     assert_eq!(Vec::from_iter(idle), [14, 15, 17]);
-}
-
-#[test]
-fn a_pipe_whose_writer_holds_frames_back_is_not_idle() {
-    for is_held_back in [false, true] {
-        let mut idleness = Idleness::default();
-        let idle = [0, 60].map(|second| {
-            idleness.judge([true, is_held_back], 1, &Totals::default(), Duration::from_secs(second))
-        });
-        assert_eq!(idle, [false, !is_held_back]);
-    }
 }

@@ -67,8 +67,6 @@ const AHEAD_OF_PRESENT: Time = 60 * SECOND;
 /// whole batch at its end would delay its alerts.
 const BUSY_FROM_FRAMES: u64 = 100_000;
 const BUSY_READS_PER_BATCH: u32 = 8;
-/// tcpdump holds frames back for a second, so an idle pipe's time stays this far behind the taps'.
-const PIPE_HOLDS_BACK: Time = 5 * SECOND / 4;
 
 #[derive(Clone, Debug)]
 pub struct IngressOptions {
@@ -256,7 +254,7 @@ impl Ingress {
         if self.is_idle_pipe(now)
             && let Some(time_now) = time_now.filter(|_| view.clock.pressure.has_open_tap)
         {
-            let passed = time_now.saturating_sub(PIPE_HOLDS_BACK);
+            let passed = time_now.saturating_sub(self.reading.holds_back(&view.map.shape.tuning));
             self.keep_up_with_taps(now, view.map.shape.tuning.on_grid(passed));
         }
         if self.stopping && self.has_spent_its_disk() && self.can_leave_the_rest() {
@@ -278,8 +276,7 @@ impl Ingress {
     fn is_idle_pipe(&mut self, now: Now) -> bool {
         let Some((_, outgoing)) = &self.writing else { return false };
         let totals = &outgoing.ledger().progress.totals;
-        let pipe = [self.reading.is_dry, self.reading.is_held_back()];
-        self.idleness.judge(pipe, self.reading.taken, totals, now.uptime)
+        self.idleness.judge(self.reading.is_dry, self.reading.taken, totals, now.uptime)
     }
 
     /// Promises `time` with no frame to show for it, so any earlier one that still comes is late.
@@ -375,7 +372,7 @@ impl Ingress {
         let starts_file = self.recognition == Some(Recognition::New) && self.first_batch.is_none();
         let last_second = self.reading.last_second(intake, ended);
         let (mut batch, slices) = intake.cut(promise);
-        batch.carry.extend(self.reading.doubted.take().map(|frame| frame.saved()));
+        batch.carry.extend(self.reading.doubted.take().map(|frame| frame.saved(self.reading.mark)));
         self.is_busy = batch.accepted >= BUSY_FROM_FRAMES;
         let ended_files = std::mem::take(&mut self.reading.ended_files);
         let batch = Batch {

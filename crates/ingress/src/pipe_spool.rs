@@ -101,8 +101,14 @@ impl PipeSpool {
         self.inherited.iter().any(|name| rules_version(name).is_none())
     }
 
-    /// The batches of dead runs that go on from where the journal stands.
-    pub(crate) fn inherit(&mut self, ledger: &Ledger, map: &Map) -> Vec<(Batch, Bytes)> {
+    /// The batches of dead runs that go on from where the journal stands. They end before any
+    /// loss if this run's input `brings_again` their file.
+    pub(crate) fn inherit(
+        &mut self,
+        ledger: &Ledger,
+        map: &Map,
+        mut brings_again: impl FnMut(&FileMark) -> bool,
+    ) -> Vec<(Batch, Bytes)> {
         self.adopt();
         let (mut left, mut rules, mut unread) = (Vec::<(Head, Bytes)>::new(), BTreeMap::new(), 0);
         for name in &self.inherited {
@@ -125,8 +131,13 @@ impl PipeSpool {
             if (follows == mark || bridge.is_some()) && batch.group_key == group_key {
                 let had = rules.get(&batch.rules);
                 mark = batch.file;
+                let accepted = batch.accepted;
+                let revived = revive(batch, slices, ledger.progress.promised, (map, had));
+                if (bridge.is_some() || revived.0.accepted < accepted) && brings_again(&mark) {
+                    return batches;
+                }
                 batches.extend(bridge.map(|it| (it, Bytes::new())));
-                batches.push(revive(batch, slices, ledger.progress.promised, (map, had)));
+                batches.push(revived);
             } else {
                 strays += offered(&batch);
             }

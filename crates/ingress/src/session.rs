@@ -51,7 +51,10 @@ impl Ingress {
             return Err(IngressError::Fenced);
         }
         let intake = Intake::new(&view.map.shape, &ledger)?;
-        let inherited = self.spool.as_mut().map(|spool| spool.inherit(&ledger, &view.map));
+        let inherited = self
+            .spool
+            .as_mut()
+            .map(|spool| spool.inherit(&ledger, &view.map, |it| self.reading.begins_like(it)));
         let mut outgoing = Outgoing::new(self.session, ledger);
         self.inheriting = inherited.is_some().then_some(outgoing.ledger().file.finished);
         for (batch, slices) in inherited.into_iter().flatten() {

@@ -4,6 +4,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use super::input::Input;
+use super::listing::is_named_as_capture;
 use super::pcap::{self, Pcap};
 use super::pcapng::Pcapng;
 use super::raw::RawInput;
@@ -59,10 +60,25 @@ impl CaptureFile {
                     file.is_cut = true;
                     break;
                 }
+                Err(Fault::NotCapture) if is_named_as_capture(path) && file.is_blank() => {
+                    (file.is_cut, file.blank_at) = (true, Some(0));
+                    break;
+                }
                 outcome => outcome.map_err(|fault| file.blame(fault))?,
             };
         }
         Ok(file)
+    }
+
+    /// A loss of power can leave a new file with its length, and only zeros in it.
+    fn is_blank(&mut self) -> bool {
+        while self.input.unread().iter().all(|byte| *byte == 0) {
+            self.input.take(self.input.unread().len());
+            if !self.input.refill().unwrap_or(false) {
+                return self.input.offset() > 0;
+            }
+        }
+        false
     }
 
     /// Adds the next records up to this many in all, while that takes no reading and all is well.

@@ -89,7 +89,7 @@ fn examine(entry: &DirEntry, real_directory: &Path) -> Result<Option<Listed>, Re
             Ok(Some(Listed { path, first: file.next_digest(), stamps: Stamps::of(file) }))
         }
         Err(ReadError { fault: Fault::NotCapture, .. })
-            if !is_named_as_capture(&path) || holds_nothing(&path).map_err(blame)? =>
+            if !is_named_as_capture(&path) || unpacks_to_nothing(&path).map_err(blame)? =>
         {
             Ok(None)
         }
@@ -97,18 +97,9 @@ fn examine(entry: &DirEntry, real_directory: &Path) -> Result<Option<Listed>, Re
     }
 }
 
-/// A loss of power can leave a new file with its length, and only zeros in it.
-fn holds_nothing(path: &Path) -> io::Result<bool> {
+fn unpacks_to_nothing(path: &Path) -> io::Result<bool> {
     let mut input = Input::new(fs::File::open(path)?);
-    input.refill()?;
-    input.decompress()?;
-    while input.unread().iter().all(|byte| *byte == 0) {
-        input.take(input.unread().len());
-        if !input.refill()? {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+    Ok(input.refill()? && input.decompress()? && !input.refill()?)
 }
 
 /// Leaves out empty files: a capture program creates its next file before it writes to it. Also
@@ -135,7 +126,7 @@ fn leads_nowhere(error: &io::Error) -> bool {
 }
 
 /// Notes and checksums may lie beside the captures, but a damaged capture is never passed over.
-fn is_named_as_capture(path: &Path) -> bool {
+pub fn is_named_as_capture(path: &Path) -> bool {
     let extension = path.extension().and_then(|extension| extension.to_str()).unwrap_or("");
     match extension.trim_end_matches(|letter: char| letter.is_ascii_digit()) {
         "pcap" | "pcapng" | "cap" => true,

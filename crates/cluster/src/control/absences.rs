@@ -31,7 +31,9 @@ impl Control {
         let may_answer = is_unsampled || progress.is_one_way == Some(true);
         let mut other_taps = self.map.sources.iter().filter(|(id, tap)| **id != source && tap.live);
         let has_others = other_taps.clone().next().is_some();
-        let is_missed = may_answer && !info.abandoned;
+        let is_spare =
+            is_unsampled && progress.standing == Standing::Ended && progress.last.is_none();
+        let is_missed = may_answer && !info.abandoned && !is_spare;
         let from_ns = progress.promised.max(self.horizon);
         let absence = |length: Time, reach| {
             let until_ns = from_ns.saturating_add(length).min(OPEN_ENDED);

@@ -19,6 +19,7 @@ pub(super) struct Losses {
     pub unseen: Vec<BlindSpan>,
     /// The last time in which the link was down, from the reading before to the one after.
     down: Option<[Time; 2]>,
+    was_ever_up: bool,
     pub link_spots: Vec<BlindSpot>,
 }
 
@@ -26,14 +27,30 @@ impl Losses {
     pub fn new(since: Time) -> Self {
         let counters = Counters { is_up: true, ..Counters::default() };
         let (unlisted, unseen, link_spots) = Default::default();
-        Self { counters, read_at: since, unlisted, listed_drops: 0, unseen, down: None, link_spots }
+        Self {
+            counters,
+            read_at: since,
+            unlisted,
+            listed_drops: 0,
+            unseen,
+            down: None,
+            was_ever_up: false,
+            link_spots,
+        }
     }
 
     /// The reading may have ended as late as `done_at`, if the process stalled after `time_now`.
-    /// A tap `may_answer` the tries of others unless it is known to be two-way.
-    pub fn read(&mut self, counters: Counters, [time_now, done_at]: [Time; 2], may_answer: bool) {
+    pub fn read(
+        &mut self,
+        counters: Counters,
+        [time_now, done_at]: [Time; 2],
+        is_one_way: Option<bool>,
+    ) {
         let before = std::mem::replace(&mut self.counters, counters);
         let from_ns = std::mem::replace(&mut self.read_at, time_now);
+        self.was_ever_up |= counters.is_up;
+        // With no sample it may carry the answers to other taps' tries, unless it was never plugged in.
+        let may_answer = is_one_way.unwrap_or(self.was_ever_up);
         if !(counters.is_up && before.is_up) {
             let since = self.down.filter(|_| !before.is_up).map_or(from_ns, |[since, _]| since);
             self.down = Some([since, time_now]);

@@ -241,7 +241,7 @@ impl Recorder {
         let Builder { losses, symmetry, .. } = &mut self.builder;
         let counters: Counters = self.frames.counters().unwrap_or(losses.counters);
         let done_at = clock.time_of(counters.read_at).max(time_now);
-        losses.read(counters, [time_now, done_at], symmetry.is_one_way() != Some(false));
+        losses.read(counters, [time_now, done_at], symmetry.is_one_way());
     }
 
     /// Reads what is at hand. An idle tap ends an empty chunk only if that spans `quiet_span`.
@@ -505,6 +505,13 @@ mod tests {
         let found =
             Vec::from_iter(chunks.map(|it| (it.tap.mark.link_down, it.batch.blind_spots.len())));
         assert_eq!(found, [(false, 0), (true, 2)]);
+    }
+
+    #[test]
+    fn a_link_that_has_never_been_up_blinds_only_its_start() {
+        let mut losses = Losses::new(0);
+        (1..5).for_each(|second| losses.read(Counters::default(), [second * SECOND; 2], None));
+        assert_eq!(losses.link_spots.len(), 1);
     }
 
     /// It begins at the time that is returned, and has refused one frame.

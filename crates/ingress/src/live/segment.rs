@@ -20,7 +20,7 @@ use crate::message::stored::{self, v2, v3, v4, v5};
 use crate::message::tap::CaptureId;
 
 /// The first byte of each record.
-const FORMAT: u8 = 5;
+const FORMAT: u8 = 6;
 const LENGTH_BYTES: usize = size_of::<u32>();
 const MAX_RECORD_BYTES: usize = 1 << 30;
 /// An outline is a few numbers, so its length tells it from other bytes.
@@ -287,7 +287,8 @@ impl Segment {
 
     fn decode<T: Spooled>(&self, at: Extent, mut record: Vec<u8>) -> io::Result<T> {
         match &*self.cipher.decrypt(at.offset, &mut record).ok_or_else(damaged)? {
-            [FORMAT, packed @ ..] => postcard::from_bytes(packed).map_err(|_| damaged()),
+            // Format 5 differs only in the version of its slices.
+            [FORMAT | 5, packed @ ..] => postcard::from_bytes(packed).map_err(|_| damaged()),
             [1, packed @ ..] => convert::<T::V1, T>(packed),
             [2, packed @ ..] => convert::<T::V2, T>(packed),
             [3, packed @ ..] => convert::<T::V3, T>(packed),

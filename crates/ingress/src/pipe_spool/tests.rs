@@ -33,7 +33,9 @@ fn inherit_after(change: impl FnOnce(&Path, &mut Map, &mut Ledger)) -> (u64, u64
     drop(killed);
     change(folder().path(), &mut map, &mut ledger);
     let mut next = open(2);
-    for (batch, slices) in next.inherit(&ledger, &map) {
+    let beside_its_input = next.inherit(&ledger, &map, |_| true);
+    assert!(beside_its_input.iter().all(|(batch, _)| batch.refusals.is_empty()));
+    for (batch, slices) in next.inherit(&ledger, &map, |_| false) {
         let batch = Batch { number: ledger.progress.next_batch, ..batch };
         assert_eq!(ledger.screen(&batch, &slices).unwrap(), None);
         ledger.record(batch, 0);

@@ -25,10 +25,11 @@ impl Doubted {
         Self { time, link, wire_len, data: data.into() }
     }
 
-    /// As a change to its source's saved state.
-    pub fn saved(&self) -> (Vec<u8>, Option<Vec<u8>>) {
-        let value =
-            postcard::to_extend(self, Vec::new()).ok().filter(|_| self.data.len() <= LONGEST_KEPT);
+    /// As a change to its source's saved state. It counts only while the source stands at `mark`.
+    pub fn saved(&self, mark: FileMark) -> (Vec<u8>, Option<Vec<u8>>) {
+        let value = postcard::to_extend(&((mark.frames, mark.digest), self), Vec::new())
+            .ok()
+            .filter(|_| self.data.len() <= LONGEST_KEPT);
         (vec![DOUBTED_FRAME_KEY], value)
     }
 }
@@ -41,16 +42,17 @@ impl Reading {
         intake: &mut Intake,
         ledger: &Ledger,
     ) -> Option<FileMark> {
-        let saved =
-            ledger.carry.get(&[DOUBTED_FRAME_KEY][..]).filter(|_| ledger.file.ends_in_doubt())?;
-        let Doubted { time, link, wire_len, data } = postcard::from_bytes(saved).ok()?;
+        let saved = ledger.carry.get(&[DOUBTED_FRAME_KEY][..])?;
+        let (after, Doubted { time, link, wire_len, data }): ((u64, u64), _) =
+            postcard::from_bytes(saved).ok()?;
+        let mut mark = ledger.file.mark;
+        (after == (mark.frames, mark.digest) && Some(time) > ledger.progress.last).then_some(())?;
         // An input that begins no later may hold that frame itself.
         let next_time = Some(self.held.as_ref()?.frame().time).filter(|next| *next > time)?;
         let frame = Frame { time, link, wire_len, data: &data, next_time: Some(next_time) };
         intake.accept(&[Frame { time: intake.admit(&frame).ok()?, ..frame }], &[]);
         self.last_second.own.add(Digests::of(&frame));
         self.last_second.begin_file(intake.clock().latest());
-        let mut mark = ledger.file.mark;
         mark.add(&frame);
         Some(mark)
     }

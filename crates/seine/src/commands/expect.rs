@@ -21,9 +21,11 @@ pub fn run(Args { cluster, source }: Args) -> anyhow::Result<ExitCode> {
     let mut client = cluster.client()?;
     let known = client.status()?.sources.into_iter().find(|it| it.name == source);
     if known.as_ref().is_none_or(|it| it.standing.is_sealed()) {
+        // A tap's ingress that still runs would make way for a file.
+        let live = known.as_ref().is_some_and(|it| it.live);
         // An ingress that has opened it since must keep it.
         let after_session = Some(known.map_or(0, |it| it.opening));
-        let sources = vec![Claim { name: source.clone(), live: false, after_session }];
+        let sources = vec![Claim { name: source.clone(), live, after_session }];
         client.request(Request::Register { sources, writer: seine_node::driver::random() })?;
     }
     eprintln!("Time waits for {source:?}. If it will not come, end the wait with `seine seal`.");

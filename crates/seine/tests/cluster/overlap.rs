@@ -283,6 +283,10 @@ fn a_quiet_files_last_frame_counts_once_the_next_run_brings_only_the_next_file()
         let file = Capture::new().syn(second * SECOND_US, nth).years_earlier();
         fs::write(lab.path("tap"), file.0).unwrap();
         lab.seine("ingest -r tap --more --wait").exits(if nth > 0 { 3 } else { 0 });
+        if nth == 1 {
+            fs::write(lab.path("tap"), Capture::new().0).unwrap();
+            lab.seine("ingest -r tap --more --wait").exits(0);
+        }
     }
     lab.seine("seal tap").exits(0);
     assert_eq!(lab.status()["packets"]["accepted"], 4);

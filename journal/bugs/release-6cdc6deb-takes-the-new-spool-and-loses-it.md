@@ -1,0 +1,8 @@
+# An earlier release takes a new spool and loses it
+**Found by** a tester's script of this name. After an upgrade was called off, 422,368 frames counted as accepted, and the workers skipped them.
+
+**Cause.** The slices had a new version, but the spool's format had not.
+
+**Fix.** The spool has format 6, which that release leaves alone.
+
+**Test.** Only that script, which needs both programs.
