@@ -3,6 +3,6 @@
 
 **Cause.** Any spool file made an ingest register without a trial of its input.
 
-**Fix.** The trial is never left out while the source is being written, and a file's ingest leaves no stale spool.
+**Fix.** A file's ingest sends and removes the spool, so none goes stale. To try the input whenever the source is attended failed: after an election every source seems so, and a quiet pipe then never sent the spool.
 
 **Test.** `clients/stale-pipe-spool-lets-a-refused-run-stop-a-sound-one.py`

@@ -87,10 +87,8 @@ fn register(
             // What a dead run has spooled is sent even if this one's input is refused.
             let mut inherits =
                 spools.iter_mut().map(|it| it.as_mut().is_some_and(PipeSpool::adopt));
-            let tried = named.filter(|(name, tap)| {
-                let can_wait = inherits.next() == Some(false) && !tap.is_pipe();
-                is_worth_a_trial(&status, name, can_wait)
-            });
+            let named = named.filter(|_| inherits.next() == Some(false));
+            let tried = named.filter(|(name, tap)| is_worth_a_trial(&status, name, tap));
             rehearse(client, tried.unzip(), &goes_on)?;
         }
         let sources = claims.clone();
@@ -106,12 +104,12 @@ fn register(
 /// To register ends a source's present writer, and makes one that had ended hold time while its
 /// known files are read. A source that holds time already must be heard soon, or taps leave it
 /// behind, and a pipe's first frames may be on their way.
-fn is_worth_a_trial(status: &Status, name: &str, can_wait: bool) -> bool {
+fn is_worth_a_trial(status: &Status, name: &str, tap: &Reading) -> bool {
     status.sources.iter().any(|source| {
         let is_written = source.attended && source.standing == Standing::Open;
         source.name == name
             && !source.live
-            && (is_written || source.standing.is_sealed() && can_wait)
+            && (is_written || source.standing.is_sealed() && !tap.is_pipe())
     })
 }
 
