@@ -3,6 +3,6 @@
 
 **Cause.** The slices had a new version, but the spool's format had not.
 
-**Fix.** The spool has format 6, which that release leaves alone.
+**Fix.** The spool has format 6, which that release leaves alone. It cannot read those frames, so it now counts them as missed, and the script still finds its scans unnamed.
 
 **Test.** Only that script, which needs both programs.

@@ -39,8 +39,10 @@ impl Control {
             let until_ns = from_ns.saturating_add(length).min(OPEN_ENDED);
             Absence { source: info.name.clone(), from_ns, until_ns, reach }
         };
+        // Files seldom have their answers on a tap, so it takes a sample to doubt their tries.
         let mut files = self.progress.iter().filter(|(id, _)| !self.map.sources[id].live);
-        let a_file_goes_on = files.any(|(_, it)| !it.standing.is_sealed() || it.end() > from_ns);
+        let a_file_goes_on =
+            !is_unsampled && files.any(|(_, it)| !it.standing.is_sealed() || it.end() > from_ns);
         let others_go_on = a_file_goes_on
             || other_taps.any(|(id, _)| self.progress[id].standing == Standing::Open);
         let restart = restart.as_nanos().try_into().unwrap_or(Time::MAX);
