@@ -40,8 +40,9 @@ pub(super) struct Disks {
     pub down: Vec<KeeperId>,
     /// What a checkpoint of every shard would take now.
     pub next_checkpoint_bytes: u64,
-    /// The logs of the vaults and the store, and the most that those checkpoints could take.
-    pub state_bytes: u64,
+    /// Of the vaults and the store.
+    pub state_log_bytes: u64,
+    pub worker_bytes: u64,
 }
 
 impl Disks {
@@ -85,21 +86,28 @@ impl Disks {
     /// What state needs over what it may take. It goes by the disks' size, so that another program
     /// which fills them for a while costs no frame.
     pub fn state_share(&self, map: &Map) -> f64 {
+        self.share_with(self.next_checkpoint_bytes, map)
+    }
+
+    fn share_with(&self, checkpoint_bytes: u64, map: &Map) -> f64 {
         let usable = |(space, _): &(DiskSpace, _)| space.size_bytes - kept_back_bytes(space);
         let usable = self.least(map, |keeper| self.heard.get(&keeper).map(usable));
         let most = usable.unwrap_or(u64::MAX).max(1) as f64 * STATE_UP_TO;
-        (self.state_bytes / map.separate_vaults()) as f64 / most
+        let needed = self.state_log_bytes.saturating_add(checkpoint_bytes);
+        (needed / map.separate_vaults()) as f64 / most
     }
 
     pub fn are_crowded_by_state(&self, map: &Map) -> bool {
         self.state_share(map) > FLOODS_UP_TO / STATE_UP_TO
     }
 
-    /// Whether the state nears that limit, or a keeper's share of it all that it has free.
+    /// Whether the state nears that limit, or a keeper's share of it all that it has free. A flood's
+    /// state is packed, so its checkpoints are as large.
     pub fn are_outgrown_by(&self, map: &Map, state_bytes: u64) -> bool {
         let free = self.least_free_bytes(map).unwrap_or(u64::MAX);
         let left = free.saturating_sub(2 * KEPT_BACK_BYTES).max(BLAMELESS_BYTES);
-        state_bytes / map.separate_vaults() > left || self.are_crowded_by_state(map)
+        state_bytes / map.separate_vaults() > left
+            || self.share_with(self.worker_bytes, map) > FLOODS_UP_TO / STATE_UP_TO
     }
 
     /// A write that fails stops its group, which could otherwise still serve readers.
@@ -201,6 +209,13 @@ mod tests {
         assert_eq!(room([0, 9_000, 9_000], 0), Room::Plenty);
         assert_eq!(room([0, 1_000, 9_000], 0), Room::Tight);
         assert_eq!(room([0, 500, 9_000], 0), Room::Full);
+    }
+
+    #[test]
+    fn state_needs_its_logs_and_its_next_checkpoints() {
+        let (mut disks, map) = cluster([20_000; 3]);
+        (disks.state_log_bytes, disks.next_checkpoint_bytes) = (10 << 30, 6 << 30);
+        assert_eq!((disks.state_share(&map) * 100.0) as u32, 62);
     }
 
     #[test]

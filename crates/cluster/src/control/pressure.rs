@@ -157,6 +157,7 @@ impl PressureGauge {
         self.disks.down = map.keepers.keys().copied().filter(is_down).collect();
         self.disks.journal_bytes = journal_bytes(control);
         let Tally { worker_bytes, store_bytes, .. } = sources.latest_saved(control).tally;
+        self.disks.worker_bytes = worker_bytes;
         // A checkpoint has up to half of its shard's bytes, or all if a flood's are packed.
         self.disks.next_checkpoint_bytes = stored.clamp(worker_bytes / 2, worker_bytes);
         let logs = placer.health.iter().filter(|(group, _)| match group {
@@ -164,9 +165,8 @@ impl PressureGauge {
             _ => matches!(group, GroupId::Vault(_) | GroupId::Central),
         });
         // Logs are long in following state that has expired.
-        let log_bytes = total(logs.map(|(_, it)| it.replica.disk_bytes))
+        self.disks.state_log_bytes = total(logs.map(|(_, it)| it.replica.disk_bytes))
             .min(total([worker_bytes, store_bytes]).saturating_mul(LOG_PER_STATE_BYTE));
-        self.disks.state_bytes = total([log_bytes, worker_bytes]);
         self.disk_spare_bytes = self.disks.least_spare_bytes(map);
         self.call_after_bytes =
             if self.disks.allow_trimming(map) { self.disk_spare_bytes } else { u64::MAX };

@@ -211,24 +211,24 @@ impl Leader {
         let logs =
             map.layout(tier).serving.groups(tier).map(|it| Ok(health(it)?.replica.disk_bytes));
         let copy_bytes = total(logs.collect::<Result<Vec<_>, _>>()?) / u64::from(count);
+        let grows = count > map.layout(tier).serving.count;
+        let lack = |load: &Load| match self.gauge.keepers.most_replicas(load.keeper) {
+            most if grows && load.holds.0 + load.holds.1 >= most => Some(ReshapeStep::NeedsMemory),
+            _ => (load.disk_bytes < copy_bytes.max(1)).then_some(ReshapeStep::NeedsDisk),
+        };
+        let unfit = |load: &Load| (lack(load).is_some(), load.is_cut);
         let choose = |_| {
-            loads.sort_by_key(|load| (load.is_cut, load.room_bytes < bytes, load.leads));
+            loads.sort_by_key(|load| (unfit(load), load.room_bytes < bytes, load.leads));
             let (leader, others) = loads.split_first_mut().ok_or(ReshapeStep::NeedsKeepers)?;
             leader.room_bytes =
                 leader.room_bytes.checked_sub(bytes).ok_or(ReshapeStep::NeedsMemory)?;
             leader.leads.0 += 1;
-            others.sort_by_key(|load| (load.is_cut, load.holds));
+            others.sort_by_key(|load| (unfit(load), load.holds));
             let members = &mut loads[..central.len()];
             for load in members.iter_mut() {
+                lack(load).map_or(Ok(()), Err)?;
                 load.holds.0 += 1;
-                let grows = count > map.layout(tier).serving.count;
-                if grows
-                    && load.holds.0 + load.holds.1 > self.gauge.keepers.most_replicas(load.keeper)
-                {
-                    return Err(ReshapeStep::NeedsMemory);
-                }
-                load.disk_bytes =
-                    load.disk_bytes.checked_sub(copy_bytes).ok_or(ReshapeStep::NeedsDisk)?;
+                load.disk_bytes -= copy_bytes;
             }
             Ok(members.iter().map(|load| load.keeper).collect())
         };

@@ -286,3 +286,13 @@ fn a_follower_that_is_cut_off_builds_the_state_only_with_memory_to_spare() {
     });
     assert_eq!(builders, [1, 0]);
 }
+
+#[test]
+fn a_reshape_does_without_a_keeper_whose_disk_is_tight() {
+    let mut run =
+        three_taps(9, |it| it.charter.founders = (0..5).map(crate::scenario::keeper).collect());
+    run.site.hardware(run.site.the(Job::Keeper(4))).state().room_bytes = Some(45 << 20);
+    after(&mut run, 1.0);
+    reshape(&mut run, [3, 4]);
+    await_counts(&mut run, [3, 4]);
+}
