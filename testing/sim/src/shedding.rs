@@ -98,6 +98,17 @@ fn a_file_that_sheds_is_whole_while_disks_are_tight() {
     }
 }
 
+#[test]
+fn a_file_that_waits_for_full_disks_is_not_keeping_up() {
+    let mut run = runs(Feed::Paced).next().unwrap();
+    for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
+        run.site.hardware(id).state().room_bytes = Some(40 << 20);
+    }
+    run.wait_until(run.site.world.now + Duration::from_secs(2), |_| None).unwrap();
+    assert!(run.status().problems.iter().any(|it| it.contains("alerts wait for room")));
+    assert!(!run.status().keeping_up);
+}
+
 fn overloaded(seconds: u64, seed: u64, adjust: impl FnOnce(&mut Scenario)) -> Run {
     let mut rng = Rng::with_seed(seed);
     let mut scenario = Scenario::draw_overloaded_for(seconds, &mut rng);

@@ -82,5 +82,13 @@ pub(super) fn find(status: &Status, leader: &Leader, now: Duration, problems: &m
             _ => "the keepers' disks are nearly full, which slows ingress",
         };
         problems.push(Kind::DisksTight.of_cluster(text));
+        if leader.gauge.disk_spare_bytes == 0
+            && status.sources.iter().any(|it| !it.standing.is_sealed())
+        {
+            problems.push(
+                Kind::AlertsLate
+                    .of("the keepers' disks", "alerts wait for room on the keepers' disks"),
+            );
+        }
     }
 }
