@@ -273,14 +273,14 @@ fn is_followed_up(scenario: &Scenario, alert: &Alert) -> bool {
     let ends = &alert.endpoints;
     let sent = Vec::from_iter(frames.filter_map(|it| {
         let packet = seine_capture::Source::peek(&it.frame(), Zones::default())?;
-        let is_its = (packet.src, packet.src_port, packet.dst)
-            == (ends.client, ends.client_port, ends.server);
+        let is_its = (packet.src, packet.src_port, packet.dst, packet.dst_port)
+            == (ends.client, ends.client_port, ends.server, ends.server_port);
         is_its.then_some((it.due(), packet.flags & tcp::SYN != 0))
     }));
     let goes_on = |from: Time| {
         sent.iter().any(|(time, is_syn)| !is_syn && (from..from + SECOND).contains(time))
     };
-    sent.iter().all(|&(time, is_syn)| !is_syn || goes_on(time))
+    sent.is_empty() || sent.iter().any(|&(time, is_syn)| is_syn && goes_on(time))
 }
 
 fn no_loss_accuses(
@@ -401,7 +401,9 @@ fn no_loss_accuses(
         "unconfirmed" if alert.time >= until => false,
         // A SYN that its client does not follow up in time is a miss, whether or not it was answered.
         "failed" => {
-            !is_true(&["failed", "missed", "refused"], alert) && is_followed_up(scenario, alert)
+            let has_own_loss = || carriers(wires, alert).any(|it| it.has_loss_in(&wait_of(alert)));
+            !is_true(&["failed", "missed", "refused"], alert)
+                && (has_own_loss() || is_followed_up(scenario, alert))
         }
         "unconfirmed" | "followed_up" => {
             !is_true(&["unconfirmed"], alert)

@@ -31,7 +31,8 @@ fn shows(lab: &Lab, kind: &str, subject: &str) -> Value {
     // A new leader of control has yet to hear of it.
     until(kind, || {
         let printed = lab.seine("status").stdout;
-        !printed.contains("Keeping up.") && printed.contains(&format!("[{kind}]"))
+        assert!(!printed.contains("Keeping up."), "{printed}");
+        printed.contains(&format!("[{kind}]"))
     });
     let series = format!("seine_cluster_problem{{kind={kind:?},subject={subject:?}}} 1");
     until(&series, || metrics(lab).contains(&series));
