@@ -5,6 +5,7 @@ use fastrand::Rng;
 use seine_model::{Alert, Endpoints, Hosts, Label, Way};
 
 use super::*;
+use crate::message::backup::BackupPart;
 use crate::message::search::{Filter, Subject};
 
 pub fn alert(rule: &str, client: &str, subject: &str, evidence: &[(&str, &str)]) -> Alert {
@@ -344,7 +345,6 @@ fn the_retention_comes_with_the_log_and_its_snapshots() {
 
 #[test]
 fn a_restored_log_takes_older_alerts_unless_it_has_had_them() {
-    use crate::message::backup::BackupPart;
     let (mut old, mut new) = (Log::new(Some(2)), Log::new(Some(2)).machine);
     (10..15).for_each(|nth| old.append(0, [scan_at(10 * nth)]));
     annotate(&mut new, Annotation::Restored(BackupPart::Start { offset: 3 }));
@@ -364,4 +364,27 @@ fn a_restored_log_takes_older_alerts_unless_it_has_had_them() {
         assert_eq!(new.new_among(&[5, time + 1].map(scan_at)), [scan_at(time + 1)]);
     }
     assert_eq!(new.kept(), 7..9);
+}
+
+/// The samples are the two pieces of a backup that a cluster of format 6 wrote.
+#[test]
+fn incidents_of_format_6_keep_their_attempts_marks_silences_and_proofs() {
+    let head = include_bytes!("../../tests/samples/incidents-format-6-0");
+    let records = include_bytes!("../../tests/samples/incidents-format-6-1");
+    let [mut restored, mut reopened] = [(); 2].map(|()| Log::new(None).machine);
+    for piece in [&head[..], records] {
+        annotate(&mut restored, Annotation::Restored(BackupPart::Incidents(piece.into())));
+    }
+    assert_eq!(restored.incidents.silences(0)[0].rule.as_deref(), Some("port_scan"));
+    // The lengths of both streams, the view with its mark, and no restore.
+    reopened.restore([&[6, 4, 6, 0, records[0]], &records[2..], &[0; 4]].concat().into()).unwrap();
+    for AlertLog { incidents: view, .. } in [restored, reopened] {
+        let listed = view.list(&Default::default(), Default::default(), []).incidents;
+        let shown = Vec::from_iter(listed.iter().map(|it| (it.attempts, it.handled, it.returned)));
+        assert_eq!(shown, [(150, true, false), (30, false, false), (130, false, true)]);
+        let mut blocked = seine_incidents::BlockListing::new(&view, 1, Default::default(), None);
+        while blocked.step(&view) {}
+        let blocked = Vec::from_iter(blocked.found.iter().map(|it| it.address.to_string()));
+        assert_eq!(blocked, ["203.0.113.7", "203.0.113.8"]);
+    }
 }

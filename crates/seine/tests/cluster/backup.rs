@@ -161,3 +161,17 @@ fn a_backup_that_retention_overtakes_is_still_whole() {
     let saved = seine_backup::save(&access, &lab.path("backup"), patience).unwrap().alerts;
     assert!(saved.start > 0 && saved.end - saved.start >= 250, "{saved:?}");
 }
+
+#[test]
+fn a_restore_onto_the_same_keepers_marks_its_credentials_as_another_clusters() {
+    let lab = Lab::new(Dir::new());
+    lab.seine("init --keeper a=localhost:1").exits(0);
+    let mut charter = seine_node::Access::open(&lab.cluster.dir).unwrap().charter().unwrap();
+    charter.shape.backup = Some(7);
+    seine_node::found(&lab.path("restored"), &charter, Ok).unwrap();
+    let marks = ["cluster", "restored"].map(|dir| {
+        let credential = fs::read_to_string(lab.path(dir).join("credential.pem")).unwrap();
+        credential.lines().nth(1).unwrap().to_owned()
+    });
+    assert!(marks[0] != marks[1] && marks[0].to_lowercase().contains("cluster"), "{marks:?}");
+}
