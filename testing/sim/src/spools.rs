@@ -130,7 +130,12 @@ fn frames_that_were_thinned_without_a_pattern_are_refused_only_where_it_reads() 
         let (late, full): (Vec<_>, Vec<_>) =
             receipt.refusals.iter().partition(|it| it.reason == seine_capture::Refusal::Late);
         assert!(!late.is_empty() && full.len() <= 1, "{full:?}");
-        assert!(full.iter().all(|it| wire[it.first as usize - 1].due() > scenario.wall(OUTAGE)));
+        let return_of_cluster = scenario.wall(OUTAGE)..scenario.wall(OUTAGE) + 3 * SECOND / 2;
+        for range in full {
+            assert_eq!(range.reason, seine_capture::Refusal::Overload);
+            let times = [range.first, range.last].map(|it| wire[it as usize - 1].due());
+            assert!(times.iter().all(|it| return_of_cluster.contains(it)), "{range:?}");
+        }
         for number in late.iter().flat_map(|range| range.first..=range.last) {
             let frame = wire[number as usize - 1].frame();
             let packet = seine_capture::Source::peek(&frame, Default::default());

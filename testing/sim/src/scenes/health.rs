@@ -52,7 +52,9 @@ fn a_crash_early_in_a_cut_is_named_for_the_full_time() {
         scene.at(3.0);
         scene.restart(&[writer], 3.0);
         scene.at(41.0);
-        scene.assert_names(FramesMissed, 5.0, 28.0);
+        // Before that, the ingress's own word may name it for a moment.
+        scene.until(5.0, |it| !source(it, EAST).unwrap().blind_spans.is_empty());
+        scene.never(28.0, |it| !has_problem(it, FramesMissed));
         scene.until(8.0, |it| !has_problem(it, FramesMissed));
     });
 }

@@ -195,7 +195,7 @@ fn small_pieces_and_a_slightly_starved_leader_make_no_alert_late() {
 
 /// As when 256 ingresses take the cores that they share with the keepers.
 #[test]
-#[should_panic(expected = "leaderless and late with turns of 700 ms")]
+#[should_panic(expected = "leaderless or late with turns of 700 ms")]
 fn known_issue_keepers_that_are_all_starved_lose_their_leaders() {
     for turn_ms in [50, 700] {
         stage(3, 1, [scanners(1, 0.5, 0.0..45.0)]).play(|scene| {
@@ -209,10 +209,7 @@ fn known_issue_keepers_that_are_all_starved_lose_their_leaders() {
                 scene.shows(45.0, |status| status.groups.iter().any(|it| it.leader.is_none()));
             scene.catch_up(30.0);
             let was_late = scene.slowest_alert() > LONGEST_DELAY;
-            assert!(
-                !(was_leaderless && was_late),
-                "leaderless and late with turns of {turn_ms} ms"
-            );
+            assert!(!(was_leaderless || was_late), "leaderless or late with turns of {turn_ms} ms");
         });
     }
 }

@@ -373,6 +373,7 @@ fn the_pool_grows_for_a_repair() {
         let workers = Vec::from_iter(seen.iter().map(|it| it.workers));
         assert!(workers[..15].iter().any(|it| *it > workers[0]), "{workers:?}");
         assert_eq!(seen[34].packets.refused, 0);
+        assert!(seen[34].delay_ms / 1_000 < seen[0].delay_ms / 1_000, "variant {variant}");
         (seen[0].delay_ms / 1_000).saturating_sub(seen[27].delay_ms / 1_000)
     });
     // Which shards move, and so have to be replayed, is a matter of chance.
