@@ -146,3 +146,16 @@ export async function decide(path, parameters) {
 
 /** @param {unknown} error */
 export const reason = (error) => (error instanceof Error ? error.message : String(error));
+
+const AIM_LASTS_MS = 3000;
+
+/**
+ * Gives a test of whether somebody may be about to choose one of its rows. That lapses by itself, so
+ * a list cannot stay frozen under a resting pointer or the focus.
+ * @param {HTMLElement} list
+ */
+export function watchAim(list) {
+  let until = 0;
+  list.onpointermove = list.onpointerdown = () => (until = performance.now() + AIM_LASTS_MS);
+  return () => performance.now() < until && list.matches(":has([tabindex])");
+}

@@ -2,15 +2,18 @@
 
 /** @import { Found, Incident, Listing } from "./types" */
 
-import { ask, byId, decide, el, fill, reason } from "./dom.js";
+import { ask, askText, byId, decide, el, fill, reason } from "./dom.js";
 import { counted, whole } from "./format.js";
-import { readAlert } from "./record.js";
+import { readAlert, readAlerts } from "./record.js";
 import { offerSilence } from "./silences.js";
 import { bindDialog, changeView, view } from "./view.js";
 
 const NEWEST_ALERTS = 5;
 /** Those that would hide some of its alerts. */
 const OTHER_FILTERS = ["server", "port", "direction", "severity", "since", "until", "before"];
+
+/** The one that is shown is provisional, and is not being asked for. */
+let mayChange = false;
 
 /** @param {Incident} incident */
 const clientOf = ({ source, client_ports, target }) =>
@@ -47,14 +50,18 @@ const searchOf = (incident) => ({
 
 /** @param {Incident} incident */
 async function newestAlerts(incident) {
-  const query = new URLSearchParams({ limit: String(NEWEST_ALERTS) });
+  const query = new URLSearchParams();
   for (const [name, values] of Object.entries(searchOf(incident))) {
     for (const value of values.filter(Boolean)) query.append(name, value);
   }
-  const { alerts } = /** @type {Found} */ (await ask(`api/search?${query.toString()}`));
-  return alerts.map(readAlert).map(({ time, title, summary }) => {
+  const newest = `${NEWEST_ALERTS}&${query.toString()}`;
+  const open = incident.provisional ? await askText(`api/provisional?newest=${newest}`) : "";
+  const { alerts } = /** @type {Found} */ (await ask(`api/search?limit=${newest}`));
+  const all = [...readAlerts(open), ...alerts.map(readAlert)].slice(0, NEWEST_ALERTS);
+  return all.map(({ time, title, summary, isProvisional }) => {
     const text = summary ? `${title}: ${summary}` : title;
-    return el("li", "", el("span", "mono note", time.slice(0, 19)), " ", text);
+    const mark = isProvisional ? [" ", el("span", "badge warn", "provisional")] : [];
+    return el("li", "", el("span", "mono note", time.slice(0, 19)), " ", text, ...mark);
   });
 }
 
@@ -86,7 +93,8 @@ function show(incident) {
     const client = clientOf(incident);
     offerSilence({ client, rule: client ? "" : incident.rules.join() }, () => dialog.close());
   };
-  byId("incident-search").textContent = `Show its ${counted(incident.alerts, "alert")}`;
+  const alerts = incident.provisional ? "alerts" : counted(incident.alerts, "alert");
+  byId("incident-search").textContent = `Show its ${alerts}`;
   byId("incident-search").onclick = () => {
     const cleared = Object.fromEntries([...OTHER_FILTERS, "incident"].map((name) => [name, []]));
     changeView("alerts", { ...cleared, ...searchOf(incident) });
@@ -102,20 +110,36 @@ function fail(error) {
 /** @param {string} id */
 async function load(id) {
   const isWanted = () => view().get("incident") === id;
-  byId("incident-title").textContent = "Incident";
-  byId("incident-actions").hidden = true;
-  for (const part of ["fields", "alerts", "error"]) fill(`incident-${part}`, []);
   const listing = /** @type {Listing} */ (await ask(`api/incidents?id=${encodeURIComponent(id)}`));
   const [incident] = listing.incidents;
   if (!isWanted()) return;
-  if (!incident) throw new Error("This incident is silenced, or this cluster has no such one.");
+  if (!incident) {
+    clear();
+    return fail("This incident is silenced or withdrawn, or this cluster has no such one.");
+  }
   show(incident);
   const alerts = await newestAlerts(incident);
-  if (isWanted()) fill("incident-alerts", alerts);
+  if (!isWanted()) return;
+  fill("incident-alerts", alerts);
+  mayChange = incident.provisional;
+}
+
+function clear() {
+  byId("incident-title").textContent = "Incident";
+  byId("incident-actions").hidden = true;
+  for (const part of ["fields", "alerts", "error"]) fill(`incident-${part}`, []);
+}
+
+export function refreshIncident() {
+  const id = view().get("incident");
+  if (!mayChange || id === null) return;
+  mayChange = false;
+  load(id).catch(() => (mayChange = true));
 }
 
 const dialog = /** @type {HTMLDialogElement} */ (byId("incident"));
 bindDialog(dialog, "incident", "incidents", (id) => {
   if (!dialog.open) dialog.showModal();
+  clear();
   load(id).catch(fail);
 });

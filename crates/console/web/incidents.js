@@ -2,7 +2,18 @@
 
 /** @import { Incident, Listing } from "./types" */
 
-import { ask, byId, el, emptyRow, fill, onChoice, reason, severityBadge, titled } from "./dom.js";
+import {
+  ask,
+  byId,
+  el,
+  emptyRow,
+  fill,
+  onChoice,
+  reason,
+  severityBadge,
+  titled,
+  watchAim,
+} from "./dom.js";
 import { counted, minute, short, utc, whole } from "./format.js";
 import { actorOf, openIncident, stateBadges } from "./incident.js";
 import { bindForm, changeView, view, watchView } from "./view.js";
@@ -21,6 +32,7 @@ let restUntil = 0;
 /** The choices that the list stands for. */
 let chosen = "";
 
+const isAimedAt = watchAim(byId("incident-rows"));
 const rowsWanted = () => Math.min(Number(view().get("top")) || FIRST_ROWS, MAX_ROWS);
 
 function choices() {
@@ -55,8 +67,7 @@ async function load(mayHold) {
   byId("severe").textContent = `${whole(severe)} of high severity`;
   byId("more-incidents").hidden = incidents.length >= Math.min(total, MAX_ROWS);
   draw(plot);
-  const isInUse = byId("incident-rows").matches(":has([tabindex]):is(:hover, :focus-within)");
-  if (mayHold && isInUse) return;
+  if (mayHold && isAimedAt()) return;
   fill("incident-rows", total ? incidents.map(row) : [emptyRow(COLUMNS, "No incident matches.")]);
 }
 

@@ -8,6 +8,7 @@ import { ask, byId, el, fill, reason } from "./dom.js";
 import { refreshEvidence } from "./evidence.js";
 import { bytes, short, utc, whole } from "./format.js";
 import { showHealth } from "./health.js";
+import { refreshIncident } from "./incident.js";
 import { refreshIncidents } from "./incidents.js";
 import { plot } from "./plots.js";
 import { fetchAdvice, judge } from "./problems.js";
@@ -58,6 +59,7 @@ function show(status) {
   showShards(status);
   showHealth(status, rate);
   refreshEvidence();
+  refreshIncident();
   void refreshAlerts(status.alerts);
   void refreshProvisional(status.waiting);
   const parts = [refreshIncidents(status.saved_ns), refreshSilences(), refreshRules(status.rules)];

@@ -3,10 +3,9 @@
 /** @import { Waiting } from "./types" */
 
 import { COLUMNS, filterQuery, row } from "./alerts.js";
-import { askText, byId, emptyRow, fill, reason } from "./dom.js";
+import { askText, byId, emptyRow, fill, reason, watchAim } from "./dom.js";
 import { duration, utc } from "./format.js";
-import { readAlert } from "./record.js";
-import { view } from "./view.js";
+import { readAlerts } from "./record.js";
 
 const SHOWN = 15;
 /** A search waits this many times as long as it takes. */
@@ -14,6 +13,7 @@ const REST_FACTOR = 4;
 const LACKS = { memory: "memory", disks: "disk space", workers: "workers" };
 
 const block = byId("provisional");
+const isAimedAt = watchAim(block);
 let query = "";
 let restUntil = 0;
 
@@ -33,13 +33,11 @@ export async function refreshProvisional(waiting) {
   if (!waiting) return fill("provisional-rows", []);
   byId("provisional-note").textContent = explain(waiting);
   const [began, wanted] = [performance.now(), filterQuery({ newest: String(SHOWN) })];
-  const isInUse = block.matches(":hover, :focus-within") || view().has("alert");
-  const isHeld = isInUse && query === wanted && block.querySelector("[tabindex]");
+  const isHeld = isAimedAt() && query === wanted;
   if (isHeld || began < restUntil) return;
   [query, restUntil] = [wanted, Infinity];
   try {
-    const lines = (await askText(`api/provisional?${query}`)).split("\n").filter(Boolean);
-    const rows = lines.map(readAlert).map(row);
+    const rows = readAlerts(await askText(`api/provisional?${query}`)).map(row);
     fill("provisional-rows", rows.length ? rows : [emptyRow(COLUMNS, "None so far.")]);
   } catch (error) {
     fill("provisional-rows", [emptyRow(COLUMNS, `The search failed: ${reason(error)}`)]);

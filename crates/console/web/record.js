@@ -18,10 +18,13 @@ export function readAlert(line) {
   const record = /** @type {EveRecord} */ (parsed);
   const text = (/** @type {string} */ name) => record.alert.metadata[name]?.join(" ") ?? "";
   const isProvisional = "provisional" in record.alert.metadata;
+  const key = ["rule", "window", "zone", "subject"].map(text).join(" ");
   return {
     record,
+    /** A provisional alert shares it with the saved one that confirms it. */
+    key,
     isProvisional,
-    offset: isProvisional ? `provisional ${text("rule")} ${text("subject")}` : text("log_offset"),
+    offset: isProvisional ? `provisional ${key}` : text("log_offset"),
     time: record.timestamp.slice(0, 23).replace("T", " "),
     rule: text("rule"),
     title: record.alert.signature,
@@ -36,3 +39,6 @@ export function readAlert(line) {
 }
 
 /** @typedef {ReturnType<typeof readAlert>} Alert */
+
+/** @param {string} lines */
+export const readAlerts = (lines) => lines.split("\n").filter(Boolean).map(readAlert);

@@ -21,7 +21,10 @@ const fail = (error) => fill("silences-error", [new Text(reason(error))]);
 /** @param {Silence} silence */
 function row({ id, rule, client, server, expires, why }) {
   const remove = el("button", "", "Remove");
-  remove.onclick = () => decide("api/silences/remove", { id }).catch(fail);
+  remove.onclick = ({ detail: clicks }) => {
+    // The next row has moved up under the second click of a double one.
+    if (clicks < 2) decide("api/silences/remove", { id }).catch(fail);
+  };
   const scope = [rule ?? "any rule", client ?? "any client", server ?? "any server"];
   const cells = [why, ...scope, `until ${minute(expires)}`, remove];
   return keyed(el("tr", "", ...cells.map((cell) => el("td", "", cell))), id);

@@ -98,6 +98,19 @@ inPage(
   },
 );
 
+inPage("a double click removes one silence", async (page, shows) => {
+  for (const host of [1, 2]) cluster.seine(`silence add --client 192.0.2.${host} --for 1h --why x`);
+  await shows("#silenced", "2");
+  const removals = [];
+  page.on("request", (request) => request.url().includes("remove") && removals.push(request));
+  await page.getByRole("button", { name: "Remove" }).first().click();
+  await shows("#silenced", "1");
+  await page.getByRole("button", { name: "Remove" }).dispatchEvent("click", { detail: 2 });
+  await page.waitForResponse("**/api/silences");
+  assert.equal(removals.length, 1);
+  cluster.seine(`silence remove ${list("silence list")[0].id}`);
+});
+
 inPage("another site's page can change nothing", async (page) => {
   const site = createServer((_, answer) => answer.end()).listen(0, "127.0.0.1");
   await once(site, "listening");

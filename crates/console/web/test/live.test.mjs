@@ -59,6 +59,15 @@ inPage("the keyboard's focus outlives refreshes", async (page, shows) => {
   await shows("#rule-list [data-key=port_scan][aria-pressed=true]:focus");
 });
 
+inPage("the list of incidents goes on after one was opened", async (page, shows) => {
+  await page.goto(`${cluster.url()}?top=1000`);
+  await page.click("#incident-rows [data-key]");
+  await shows("#incident[open]");
+  await page.keyboard.press("Escape");
+  await changeOf(page, "#incident-rows");
+  await changeOf(page, "#incident-rows");
+});
+
 inPage("the count leaves out what retention has dropped", async (page, shows) => {
   await shows("#alerts-note", "retention has dropped");
   ingress.kill("SIGKILL");

@@ -1,0 +1,11 @@
+# A provisional alert's link was dead
+
+**Found by** the check of the console in a browser.
+
+**How it showed.** It led nowhere once the page was loaded again.
+
+**Cause.** The link named no offset, and nothing looked it up.
+
+**Fix.** It has the alert's key, and leads to the open alert or the saved one.
+
+**Test.** `web/test/provisional.test.mjs`, on a real cluster with a tap that is away.
