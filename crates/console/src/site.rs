@@ -61,6 +61,8 @@ pub struct Site {
     access: Access,
     cluster: Cluster,
     alert_reads: Semaphore,
+    /// Apart, so that readers which wait for alerts hold up no block list or silence.
+    questions: Semaphore,
     given: Arc<alerts::GivenPlaces>,
 }
 
@@ -87,6 +89,7 @@ impl Site {
             cluster: Cluster::new(access.clone()),
             access,
             alert_reads: Semaphore::new(MAX_ALERT_READS),
+            questions: Semaphore::new(MAX_ALERT_READS),
             given: Arc::default(),
         }
     }
@@ -101,7 +104,9 @@ impl Site {
         let request = request.map_err(|why| Refusal(StatusCode::BAD_REQUEST, why))?;
         if let Some(request) = request.filter(|_| self.host != Host::Worker) {
             let now = self.blocking(|site| Ok(site.cluster.sample()?.status.saved_ns)).await?;
-            let answer = self.search(move |access, _| request.answer(access, now)).await;
+            let answer = self
+                .among(|site| &site.questions, move |access, _| request.answer(access, now))
+                .await;
             // The log denies these only for the role.
             return answer.map_err(|refusal| match refusal {
                 Refusal(StatusCode::CONFLICT, why) => Refusal(StatusCode::FORBIDDEN, why),
@@ -192,11 +197,20 @@ impl Site {
         self: &Arc<Self>,
         run: impl FnOnce(&Access, StillAsked) -> Result<T, SearchError> + Send + 'static,
     ) -> Result<T, Refusal> {
+        self.among(|site| &site.alert_reads, run).await
+    }
+
+    /// Runs it if one of those places is free.
+    async fn among<T: Send + 'static>(
+        self: &Arc<Self>,
+        places: fn(&Self) -> &Semaphore,
+        run: impl FnOnce(&Access, StillAsked) -> Result<T, SearchError> + Send + 'static,
+    ) -> Result<T, Refusal> {
         let asker = Asker::default();
         let asked = asker.watch();
         let found = self.blocking(move |site| {
             let busy = |_| format!("{MAX_ALERT_READS} reads are under way; try again");
-            let _place = site.alert_reads.try_acquire().map_err(busy)?;
+            let _place = places(site).try_acquire().map_err(busy)?;
             Ok(run(&site.access, &asked))
         });
         found.await?.map_err(|error| match error {

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use flate2::read::MultiGzDecoder;
 use rustix::fs::{XattrFlags, getxattr, setxattr};
+use rustix::io::Errno;
 
 use crate::edges::{Edges, Held, Mark};
 use crate::record::{FileId, Record};
@@ -205,15 +206,17 @@ pub(crate) fn copied(
 /// The offset after the last alert in any file that is named as a rotated one.
 pub(crate) fn furthest_end(path: &Path) -> io::Result<Option<u64>> {
     let record = Record::default();
-    // People name their exports so too. Rotation keeps a file's mode, and a shell gives another.
+    // People name their exports so too. Where the folder can keep no trace, the mode must tell:
+    // rotation keeps a file's, and a shell mostly gives another.
     let (folder, attribute) = trace(path);
-    let is_first = getxattr(folder, attribute, &mut [0_u8; 1]).is_err();
+    let no_trace = getxattr(folder, attribute, &mut [0_u8; 1]).err();
     let dated = format!("{}-", path.file_stem().unwrap_or_default().display());
     let is_export = |file: &Neighbour| {
         file.path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(&dated))
-            && is_first
             && path.extension().is_some()
-            && file.metadata.mode() & 0o777 != FILE_MODE
+            && no_trace.is_some_and(|why| {
+                why == Errno::NODATA || file.metadata.mode() & 0o777 != FILE_MODE
+            })
     };
     let files =
         neighbours(path, &record)?.into_iter().filter(|it| it.is_numbered() && !is_export(it));

@@ -400,6 +400,16 @@ fn a_first_forwarder_starts_beside_a_dated_export() {
 }
 
 #[test]
+#[ignore = "needs extended attributes in the temporary folder"]
+fn it_does_so_too_if_the_export_has_its_own_mode() {
+    let logs = Logs::new();
+    let export = logs.dir.path().join("eve-20270107.json");
+    fs::write(&export, lines(0..5)).unwrap();
+    fs::set_permissions(export, fs::Permissions::from_mode(0o640)).unwrap();
+    assert_eq!(logs.open().next(), 0);
+}
+
+#[test]
 fn a_state_of_an_earlier_release_goes_on_after_a_kill_and_a_rotation() {
     // In the second, retention had left a gap before the file's first line.
     for (first, is_compressed) in [(4, false), (2, false), (4, true)] {

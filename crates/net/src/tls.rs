@@ -5,6 +5,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use rustls::client::Resumption;
@@ -31,6 +32,7 @@ pub struct Configs {
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
     pub role: Role,
+    expires: SystemTime,
     cluster: Option<String>,
     authorities: Vec<CertificateDer<'static>>,
     /// Why its own authorities did not vouch for it when it was loaded.
@@ -89,6 +91,7 @@ impl Configs {
             client: Arc::new(client),
             server: Arc::new(server),
             role: credential.role(),
+            expires: credential.expires(),
             cluster: credential.cluster().map(String::from),
             authorities: credential.authorities().into(),
             flaw,
@@ -144,6 +147,13 @@ impl CredentialFile {
             None => Err(Error::credential(&self.path, format!("its role is not {role}"))),
         }
     }
+}
+
+/// The role and the expiry of the credential that this process's new connections show.
+pub fn credential_in_use(path: &Path) -> Result<(Role, SystemTime), Error> {
+    let mut file = CredentialFile::open(path)?;
+    let Configs { role, expires, .. } = *file.configs();
+    Ok((role, expires))
 }
 
 fn version_of(path: &Path) -> Option<FileVersion> {

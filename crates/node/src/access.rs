@@ -149,6 +149,11 @@ impl Access {
         Ok(Credential::load(&self.credential_path())?)
     }
 
+    /// Its role and expiry. After a bad renewal, they are not those of the file.
+    pub fn credential_in_use(&self) -> Result<(Role, std::time::SystemTime), Error> {
+        Ok(seine_net::credential_in_use(&self.credential_path())?)
+    }
+
     /// Only the founder's folder and those of keepers have it.
     pub fn charter(&self) -> Result<Charter, Error> {
         let (charter, format): (Charter, _) = files::read_with_format(&self.dir.join(CHARTER))?;

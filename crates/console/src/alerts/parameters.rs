@@ -24,9 +24,9 @@ pub(crate) fn read_filter<'a>(
                 "server" => once(&mut filter.server, read_hosts(value)?)?,
                 "port" => once(&mut filter.port, value.trim().parse()?)?,
                 "direction" => once(&mut filter.direction, value.parse()?)?,
-                "severity" => filter.severity = Some(read_severity(value)?),
-                "since" => since = Some(value.parse()?),
-                "until" => until = Some(value.parse()?),
+                "severity" => once(&mut filter.severity, read_severity(value)?)?,
+                "since" => once(&mut since, value.parse()?)?,
+                "until" => once(&mut until, value.parse()?)?,
                 _ => Err("no such parameter")?,
             }
             Ok(())

@@ -1,12 +1,12 @@
 //! One request's worth of the provisional alerts.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use seine_cluster::{Filter, Provisional, ProvisionalCursor};
 use seine_node::{Access, Error, Patience, ProvisionalAlerts};
 use serde::Deserialize;
 
-use super::read::{MAX_LIMIT, MAX_WAIT_S};
+use super::read::{MAX_LIMIT, wait_of};
 use super::results::check_rules;
 use super::{SearchError, StillAsked};
 use crate::cluster::ANSWER_WITHIN;
@@ -56,7 +56,7 @@ impl ReadProvisional {
         if !filter.rules.is_empty() {
             check_rules(access, &filter.rules)?;
         }
-        let (began, wait) = (Instant::now(), Duration::from_secs(self.wait.min(MAX_WAIT_S)));
+        let (began, wait) = (Instant::now(), wait_of(self.wait)?);
         let (mut stream, mut found) = (open(access, cursor)?, Vec::new());
         loop {
             let page = stream.next_page()?;

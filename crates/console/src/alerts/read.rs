@@ -12,7 +12,7 @@ use super::{Results, SearchError, StillAsked};
 use crate::cluster::ANSWER_WITHIN;
 
 pub(super) const MAX_LIMIT: usize = 10_000;
-pub(super) const MAX_WAIT_S: u64 = 60;
+const MAX_WAIT_S: u64 = 60;
 /// In place of a mark: the reader knows that its offset is one of this log.
 const TRUSTED: &str = "current";
 const REMEMBERED_PLACES: usize = 4_096;
@@ -66,6 +66,12 @@ impl Lines {
     }
 }
 
+pub(super) fn wait_of(seconds: u64) -> Result<Duration, SearchError> {
+    (seconds <= MAX_WAIT_S)
+        .then(|| Duration::from_secs(seconds))
+        .ok_or(SearchError::WrongWait(MAX_WAIT_S))
+}
+
 impl Read {
     pub const NAMES: [&str; 4] = ["from", "limit", "wait", "mark"];
 
@@ -77,7 +83,7 @@ impl Read {
         given: &GivenPlaces,
         asked: StillAsked,
     ) -> Result<Lines, SearchError> {
-        let (limit, wait) = (self.limit, Duration::from_secs(self.wait.min(MAX_WAIT_S)));
+        let (limit, wait) = (self.limit, wait_of(self.wait)?);
         if !(1..=MAX_LIMIT).contains(&limit) {
             return Err(SearchError::WrongLimit(MAX_LIMIT));
         }

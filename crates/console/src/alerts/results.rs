@@ -17,6 +17,8 @@ pub enum SearchError {
     EmptyTimeRange,
     #[error("limit: give 1 to {0}")]
     WrongLimit(usize),
+    #[error("wait: give at most {0} seconds")]
+    WrongWait(u64),
     #[error("nobody waits for the answer")]
     Abandoned,
     #[error("mark: {0}")]

@@ -169,7 +169,9 @@ fn read_tokens(path: &Path) -> Result<Vec<String>, Error> {
     let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
     let tokens: Vec<_> =
         lines.filter(|line| !line.is_empty() && !line.starts_with('#')).map(String::from).collect();
-    if tokens.iter().any(|line| token_of(line).0.len() < MIN_TOKEN_BYTES) {
+    if text.contains('\0') {
+        return Err(Error::file(path, "it has zeros in place of text, as after a crash"));
+    } else if tokens.iter().any(|line| token_of(line).0.len() < MIN_TOKEN_BYTES) {
         let advice = "make one with `openssl rand -hex 24`";
         return Err(Error::file(
             path,
@@ -259,6 +261,29 @@ mod tests {
         fs::write(&file, "# none").unwrap();
         gate.read.lock().0 -= 2 * REREAD_AFTER;
         assert_eq!(gate.keys().tokens, Some(Vec::new()));
+    }
+
+    #[test]
+    fn a_file_of_zeros_changes_nothing() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, [0; 48]).unwrap();
+        let mut tokens = Some(vec![TOKEN.into()]);
+        renew(&mut tokens, Some(file.path()), read_tokens);
+        assert_eq!(tokens, Some(vec![TOKEN.into()]));
+    }
+
+    #[test]
+    fn a_port_that_is_taken_leaves_piped_tokens_unread() {
+        let (pipe, mut writer) = std::io::pipe().unwrap();
+        std::io::Write::write_all(&mut writer, TOKEN.as_bytes()).unwrap();
+        drop(writer);
+        let path = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&pipe));
+        let bind =
+            |at| crate::Server::bind(at, KeyFiles { tls: None, tokens: Some((&path).into()) });
+        let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        assert!(bind(taken.local_addr().unwrap()).is_err());
+        let server = bind(([127, 0, 0, 1], 0).into()).unwrap();
+        assert_eq!(server.gate.keys().tokens, Some(vec![TOKEN.into()]));
     }
 
     proptest! {

@@ -48,14 +48,16 @@ impl Server {
         if !address.ip().is_loopback() && (files.tls.is_none() || files.tokens.is_none()) {
             return Err(Error::Exposed(address));
         }
-        let gate = Gate::open(files)?;
         let listen = || {
             let mut builder = tokio::runtime::Builder::new_current_thread();
             let runtime = builder.enable_all().thread_name("http-cluster").build()?;
             let listener = runtime.block_on(TcpListener::bind(address))?;
-            Ok(Self { runtime, address: listener.local_addr()?, listener, gate })
+            Ok((runtime, listener.local_addr()?, listener))
         };
-        listen().map_err(|error| Error::Listen { address, error })
+        let (runtime, address, listener) =
+            listen().map_err(|error| Error::Listen { address, error })?;
+        // The keys come last: a pipe can be read only once, and the caller may try another port.
+        Ok(Self { runtime, address, listener, gate: Gate::open(files)? })
     }
 
     pub fn address(&self) -> SocketAddr {

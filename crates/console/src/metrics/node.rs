@@ -12,7 +12,7 @@ use crate::health;
 
 pub(crate) fn process(metrics: &mut Metrics, name: &str, access: &Access) {
     metrics.register(ProcessCollector::for_self());
-    identity(metrics, name, access.credential().ok().map(|it| (it.role().as_str(), it.expires())));
+    identity(metrics, name, access.credential_in_use().ok().map(|(role, at)| (role.as_str(), at)));
 }
 
 /// A credential is given as its role and its expiry.

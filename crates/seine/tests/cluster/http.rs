@@ -172,3 +172,32 @@ fn only_this_machine_or_a_token_gets_in() {
     until("the new token", || ask("/metrics", &["--oauth2-bearer", TOKENS[1]]) == 200);
     assert_eq!(ask("/metrics", &["--oauth2-bearer", TOKENS[0]]), 401);
 }
+
+#[test]
+fn a_bad_renewal_leaves_the_expiry_of_the_credential_in_use() {
+    let lab = Lab::up(Dir::new(), "--keepers 1 --workers 1");
+    let keeper = &lab.nodes("keeper")[0];
+    let expiry = || metric(&lab, keeper, "seine_node_credential_expiry_timestamp_seconds");
+    let (before, file) = (expiry(), lab.path("cluster/access/keeper-1/credential.pem"));
+    let whole = fs::read(&file).unwrap();
+    fs::write(&file, &whole[..400]).unwrap();
+    assert!(before.is_some() && expiry() == before);
+}
+
+#[test]
+fn waiting_readers_hold_up_no_block_list_and_no_parameter_is_dropped() {
+    let lab = Lab::up(Dir::new(), "--keepers 1 --workers 1");
+    let address = url(&lab, &lab.nodes("keeper")[0], "");
+    let code = |path: &str| get(&format!("{address}{path}"), &[]).code;
+    for query in ["wait=61", "since=1h&since=2h", "until=1h&until=2h", "severity=1&severity=2"] {
+        assert_eq!(code(&format!("/api/alerts?{query}")), 400, "{query}");
+    }
+    let mut waiting = Vec::new();
+    until("every place for a read is taken", || {
+        let mut reader = TcpStream::connect(address.trim_start_matches("http://")).unwrap();
+        reader.write_all(b"GET /api/alerts?wait=60 HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+        waiting.push(reader);
+        waiting.len() > 16 && code("/api/alerts") == 503
+    });
+    assert!((0..5).any(|_| code("/api/blocklist") == 200));
+}
