@@ -215,9 +215,9 @@ fn a_rotated_file_may_keep_its_extension_and_is_told_from_another_forwarders() {
         let other = logs.dir.path().join(folder).join("eve-2.json");
         catch_up(&mut EveFile::open(&other, None).unwrap(), 9);
         fs::copy(&other, logs.dir.path().join("eve-2.1.json")).unwrap();
-        fs::write(logs.dir.path().join(rotated), lines(0..5)).unwrap();
-        fs::set_permissions(logs.dir.path().join(rotated), fs::Permissions::from_mode(0o640))
-            .unwrap();
+        catch_up(&mut logs.open(), 5);
+        fs::rename(logs.path(""), logs.dir.path().join(rotated)).unwrap();
+        fs::remove_dir_all(logs.state_path().parent().unwrap()).unwrap();
         let error = EveFile::open(&logs.path(""), None).err().unwrap().to_string();
         assert!(error.contains("--from 5"), "{error}");
     }
