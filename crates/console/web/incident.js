@@ -9,6 +9,7 @@ import { offerSilence } from "./silences.js";
 import { bindDialog, changeView, view } from "./view.js";
 
 const NEWEST_ALERTS = 5;
+const ADDRESS = /^(\d+(\.\d+){3}|[\da-f]*(:[\da-f]*){2,})(\/\d+)?$/;
 /** Those that would hide some of its alerts. */
 const OTHER_FILTERS = ["server", "port", "direction", "severity", "since", "until", "before"];
 
@@ -91,7 +92,10 @@ function show(incident) {
     );
   byId("incident-silence").onclick = () => {
     const client = clientOf(incident);
-    offerSilence({ client, rule: client ? "" : incident.rules.join() }, () => dialog.close());
+    const server = incident.target?.split(" ").find((word) => ADDRESS.test(word)) ?? "";
+    offerSilence({ client, server, rule: client ? "" : incident.rules.join() }, () =>
+      dialog.close(),
+    );
   };
   const alerts = incident.provisional ? "alerts" : counted(incident.alerts, "alert");
   byId("incident-search").textContent = `Show its ${alerts}`;

@@ -54,6 +54,12 @@ export async function refreshSilences() {
 export function offerSilence(values, onAdded = () => {}) {
   for (const input of inputs) input.value = values[input.name] ?? input.defaultValue;
   fill("silence-error", []);
+  const sayScope = () => {
+    const isNarrow = inputs.some(({ name, value }) => /client|server/.test(name) && value.trim());
+    byId("silence-scope").hidden = isNarrow;
+  };
+  form.oninput = sayScope;
+  sayScope();
   form.onsubmit = async (/** @type {Event} */ event) => {
     event.preventDefault();
     if (form.ariaBusy === "true") return;

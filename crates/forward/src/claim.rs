@@ -92,7 +92,7 @@ fn incidents_and_provisional_alerts_stay_out_of_a_file_of_alerts() {
     let line = r#"{"timestamp":"","alert":{"metadata":{"log_offset":["0"],"saved_at":[""]}}}"#;
     fs::write(&copy, line).unwrap();
     let is_refused = |path: &PathBuf| {
-        let none = crate::Credentials { authorities: None, authorization: None };
+        let none = crate::Credentials::default();
         let target = crate::Target::File(path.clone());
         crate::IncidentRelay::open(target, &none, folder.path(), None).is_err()
             && crate::ProvisionalFile::open(path).is_err()

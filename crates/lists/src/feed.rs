@@ -32,6 +32,9 @@ const COLUMNS: [&[&str]; 2] = [
 const TYPE_COLUMNS: [&str; 3] = ["indicatortype", "ioctype", "type"];
 const MASK_COLUMNS: [&str; 6] =
     ["mask", "netmask", "subnetmask", "masklen", "prefixlen", "prefixlength"];
+/// Types whose values are no host even if they look like one.
+const LOOKALIKE_TYPES: [&str; 8] =
+    ["url", "uri", "mail", "file", "filename", "filepath", "software", "username"];
 /// Words in the names of the types that are no host. Digits do not count.
 const OTHER_TYPES: [&str; 16] = [
     "url",
@@ -113,7 +116,7 @@ impl Feed {
         let text = String::from_utf8_lossy(file);
         let (mut rows, mut entries, mut skipped) = (Rows::new(&text), Entries::default(), 0);
         let (layout, first) = Layout::find(&mut rows, column)?;
-        let (mut signs, mut fewest_fields) = (Signs::default(), None);
+        let (mut signs, mut fewest_fields, mut has_footer) = (Signs::default(), None, false);
         signs.open_end = (!text.ends_with(['\n', '\r'])).then(String::new);
         let is_amid_words = first.as_ref().is_some_and(|row| {
             matches!(layout, Layout::Table { column: 1.., .. }) && delimiter_of(row.text).is_none()
@@ -126,6 +129,7 @@ impl Feed {
         for row in first.map(Ok).into_iter().chain(rows) {
             let row = row?;
             if row.is_comment {
+                has_footer = true;
                 continue;
             }
             skipped += usize::from(!layout.read(&row, &mut entries)?);
@@ -143,6 +147,8 @@ impl Feed {
         match list.entry_count() {
             0 if skipped > 0 => return Err(FeedError::AllSkipped(skipped)),
             0 if !has_comment(&text) => return Err(FeedError::Empty),
+            // A comment behind the header is a footer.
+            0 if matches!(layout, Layout::Table { .. }) && has_footer => signs.open_end = None,
             1 if column.is_none() && is_amid_words => return Err(FeedError::Sentence),
             1 => signs.is_sentence = has_prose && !has_comment(&text),
             _ => {}
@@ -280,9 +286,8 @@ impl Layout {
             &Self::Table { column, types, masks, .. } => {
                 let [kind, mask] = [types, masks].map(|it| it.map_or("", |it| row.field(it)));
                 let value = masked_entry(row, row.field(column), mask);
-                // The name of a file or a user can look like a domain.
-                if is_other_type(simplified(kind).trim_start_matches("intel"))
-                    || value.is_err() && kind.split(|c: char| !c.is_alphabetic()).any(is_other_type)
+                if LOOKALIKE_TYPES.contains(&simplified(kind).trim_start_matches("intel"))
+                    || value.is_err() && names_other_type(kind)
                 {
                     return Ok(false);
                 }
@@ -324,6 +329,13 @@ fn is_of_hosts_file(row: &Row) -> bool {
         && (name == "localhost" || matches!(Entry::read(name), Ok(Entry::Domain(_))))
 }
 
+fn names_other_type(kind: &str) -> bool {
+    let words = || kind.split(|c: char| !c.is_ascii_alphabetic());
+    let is_one_word = |a: &u8, b: &u8| a.is_ascii_uppercase() || b.is_ascii_lowercase();
+    let parts = words().flat_map(|word| word.as_bytes().chunk_by(is_one_word));
+    words().chain(parts.flat_map(str::from_utf8)).any(is_other_type)
+}
+
 fn is_other_type(word: &str) -> bool {
     let word = word.to_lowercase();
     let word = word.trim_end_matches(|c: char| c.is_ascii_digit());
@@ -350,7 +362,10 @@ fn masked_entry(row: &Row, value: &str, mask: &str) -> Result<Entry, FeedError> 
     }
     let bits = mask.parse().ok().and_then(|mask| ipnet::ip_mask_to_prefix(mask).ok());
     let bits = bits.map_or(mask.trim_start_matches('/').into(), |bits| bits.to_string());
-    entry(row, &format!("{value}/{bits}"))
+    let masked = format!("{value}/{bits}");
+    // An inventory gives each host the mask of its network.
+    let is_host = masked.parse::<IpNet>().is_ok_and(|it| it != it.trunc());
+    entry(row, if is_host { value } else { &masked })
 }
 
 fn entry_columns(row: &Row) -> Vec<usize> {

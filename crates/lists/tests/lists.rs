@@ -40,6 +40,9 @@ fn every_form_of_a_feed_gives_the_same_list() {
             "192.0.2.7\n::ffff:198.51.100.0-::ffff:198.51.100.255\nevil.example",
             "network,mask\n192.0.2.7,32\n198.51.100.0,255.255.255.0\nevil.example,",
             "today 192.0.2.7 bot\ntoday 198.51.100.0/24 spam\ntoday evil.example bot",
+            "ip,netmask\n192.0.2.7,255.255.255.0\n198.51.100.0,24\nevil.example,",
+            "ioc,type\n192.0.2.7,email\nabab,StixFile\na@b.example,SenderEmail\nabab,FileSha256\n\
+             198.51.100.0/24,net\nevil.example,phishing_url",
             "IP Address\n192.0.2.7\n198.51.100.0/24\nevil.example",
             "indicator,source\n192.0.2.7,a.example\n198.51.100.0/24,\"b, \"\"c\"\"\nd\"\n,\nevil.example,",
             "Our feed\nof 2027-01-08\n\nsource; Indicator\na.example;192.0.2.7\n;198.51.100.0/24\nb;evil.example",
@@ -124,7 +127,13 @@ fn a_download_that_is_cut_within_a_line_or_is_a_sentence_replaces_no_list() {
     for sentence in ["192.0.2.77 has exceeded its limit.\n", "Sorry, 192.0.2.77, try later\n"] {
         assert!(replace(whole, sentence).is_err(), "{sentence}");
     }
-    for honest in ["# nothing\n", "192.0.2.177", "192.0.2.9 # our own\n", "10.0.0.0/8\nfc00::/7"] {
+    for honest in [
+        "# nothing\n",
+        "ip,kind\n# END 0 entries",
+        "192.0.2.177",
+        "192.0.2.9 # our own\n",
+        "10.0.0.0/8\nfc00::/7",
+    ] {
         assert!(replace(whole, honest).is_ok(), "{honest}");
     }
     let bogons = read("::ffff:0:0/96\n", None).unwrap();

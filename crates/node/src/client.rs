@@ -41,6 +41,11 @@ impl Patience {
         Self::new(Some(limit), |_| {})
     }
 
+    /// A wait with no limit must end once the cluster has switched to the installed build.
+    pub(crate) fn check_build<A: Actor>(&self, driver: &Driver<A>) -> Result<(), Error> {
+        if self.limit.is_none() { driver.check_build() } else { Ok(()) }
+    }
+
     /// Returns the reason once the limit has passed.
     pub fn bear(&mut self, waited: Duration, why: impl FnOnce() -> String) -> Result<(), String> {
         if self.limit.is_some_and(|limit| waited > limit) {
@@ -103,6 +108,7 @@ impl Client {
                 return reply.map_err(Error::Denied);
             }
             check()?;
+            self.patience.check_build(&self.driver)?;
             let survey = self.driver.actor.survey(now());
             if survey.is_none() && watch.waited() > SURVEY_AFTER {
                 self.driver.actor.start_survey(&[]);

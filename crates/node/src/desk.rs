@@ -121,6 +121,7 @@ impl Desk {
             if let Some(answer) = self.driver.actor.poll() {
                 return answer.map_err(Error::Denied);
             }
+            self.patience.check_build(&self.driver)?;
             let why = || why_silent(&self.driver.wire);
             self.patience.bear(watch.waited(), why).map_err(Error::Unreachable)?;
         }

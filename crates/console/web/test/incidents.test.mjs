@@ -98,6 +98,22 @@ inPage(
   },
 );
 
+inPage("a crowd's silence is for its server, or says that it hides more", async (page, shows) => {
+  for (const [target, server] of [
+    ["192.0.2.9 ssh", "192.0.2.9"],
+    ["evil.example", ""],
+  ]) {
+    await page.route("**/api/incidents?id=*", (route) =>
+      route.fulfill({ json: { incidents: [{ ...list("incidents --top 1")[0], target }] } }),
+    );
+    await page.goto(`${cluster.url()}?incident=1`);
+    await page.click("#incident-silence");
+    await shows("#silence[open]");
+    assert.equal(await page.inputValue("#silence [name=server]"), server);
+    assert.equal(await page.isVisible("#silence-scope"), !server);
+  }
+});
+
 inPage("a double click removes one silence", async (page, shows) => {
   for (const host of [1, 2]) cluster.seine(`silence add --client 192.0.2.${host} --for 1h --why x`);
   await shows("#silenced", "2");

@@ -12,7 +12,9 @@ use ureq::tls::{Certificate, TlsConfig};
 
 use super::{Message, STEP_WITHIN, Sink, trust};
 
-const LONGEST_WAIT: Duration = Duration::from_secs(640);
+const LONGEST_WAIT: Duration = Duration::from_secs(120);
+/// A receiver that says that it is busy is believed for longer than a minute's quota lasts.
+const BUSY_FOR: Duration = Duration::from_secs(90);
 const SHOWN_CHARACTERS: usize = 300;
 
 pub(super) struct Http {
@@ -22,6 +24,7 @@ pub(super) struct Http {
     /// Work on a request cannot be seen, so a receiver that needs more time gets more.
     patience: Duration,
     longest_wait: Duration,
+    refuses_since: Option<Instant>,
 }
 
 impl Http {
@@ -42,7 +45,14 @@ impl Http {
             .max_redirects(0)
             .http_status_as_error(false);
         let (patience, longest_wait) = (STEP_WITHIN, limit.unwrap_or(LONGEST_WAIT));
-        Self { agent: config.build().new_agent(), uri, authorization, patience, longest_wait }
+        Self {
+            agent: config.build().new_agent(),
+            uri,
+            authorization,
+            patience,
+            longest_wait,
+            refuses_since: None,
+        }
     }
 }
 
@@ -60,7 +70,9 @@ impl Sink for Http {
                 io::Error::new(ErrorKind::HostUnreachable, error)
             }
             ureq::Error::Timeout(_) => {
-                self.patience = self.longest_wait.min(2 * self.patience);
+                // A dead request holds alerts up for as long, so a smaller batch is tried first.
+                let more = if messages.len() == 1 { self.patience * 5 / 4 } else { self.patience };
+                self.patience = self.longest_wait.min(more.max(STEP_WITHIN * 3 / 2));
                 io::Error::new(ErrorKind::TimedOut, "it did not answer in time")
             }
             other => other.into_io(),
@@ -70,9 +82,18 @@ impl Sink for Http {
         if status.is_success() && !reports_errors(&said) {
             let wanted = (3 * taken).max(self.patience * 9 / 10).max(STEP_WITHIN);
             self.patience = wanted.min(self.longest_wait);
+            self.refuses_since = None;
             return Ok(());
         }
+        let is_recent = self.refuses_since.get_or_insert(began).elapsed() < BUSY_FOR;
         let kind = match status {
+            StatusCode::TOO_MANY_REQUESTS
+            | StatusCode::BAD_GATEWAY
+            | StatusCode::SERVICE_UNAVAILABLE
+                if is_recent =>
+            {
+                ErrorKind::ResourceBusy
+            }
             StatusCode::PAYLOAD_TOO_LARGE => ErrorKind::FileTooLarge,
             StatusCode::UNAUTHORIZED | StatusCode::NOT_FOUND => ErrorKind::PermissionDenied,
             _ => ErrorKind::InvalidInput,
@@ -105,7 +126,7 @@ fn reports_errors(body: &str) -> bool {
         Value::Array(all) => !all.is_empty(),
         Value::Object(all) => !all.is_empty(),
     };
-    ["error", "errors", "failed", "rejected"].into_iter().any(is_set)
+    ["error", "errors", "failed"].into_iter().any(is_set)
         || ["ok", "success"].into_iter().any(|name| body[name] == false)
         || body["status"] == "error"
 }
@@ -115,9 +136,10 @@ fn an_answer_confirms_only_with_a_2xx_and_no_errors() {
     use std::io::{Read, Write};
     for (status, body, failure) in [
         (200, "thanks", None),
-        (200, r#"{"errors":false,"error":null,"failed":0,"items":[{}]}"#, None),
+        (200, r#"{"errors":false,"error":null,"failed":0,"rejected":5,"items":[{}]}"#, None),
         (200, r#"{"took":3,"errors":true}"#, Some(ErrorKind::InvalidInput)),
         (202, r#"{"ok":false}"#, Some(ErrorKind::InvalidInput)),
+        (429, "", Some(ErrorKind::ResourceBusy)),
         (413, "", Some(ErrorKind::FileTooLarge)),
     ] {
         let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();

@@ -24,8 +24,8 @@ const CONNECTION_LASTS: Duration = Duration::from_secs(10);
 const QUIET: Duration = Duration::from_millis(500);
 /// A close within this time, and a few round trips, is an answer.
 const PROMPT: Duration = Duration::from_millis(250);
-/// A proxy with no server, and its kernel, take less.
-const NEEDS_A_READER_BYTES: usize = 256 << 10;
+/// A receiver may always take this long to close. A proxy's timers are longer.
+const LINGERS: Duration = Duration::from_secs(3);
 const LONGEST_STEP: Duration = Duration::from_secs(160);
 /// Suricata's default too.
 const FACILITY_LOCAL5: u8 = 21;
@@ -130,8 +130,9 @@ impl Syslog {
         }
         // A slow reader closes late, and so does a proxy that gives up.
         let has_outlived = self.doubted_age.is_some();
-        let had_reader = has_outlived || connection.bytes > NEEDS_A_READER_BYTES;
-        if has_outlived && after < STEP_WITHIN || had_reader && self.is_served() {
+        let had_reader = has_outlived || close.was_reading;
+        let lingers = has_outlived && self.filler.is_none() && after < LINGERS;
+        if lingers || had_reader && self.is_served() {
             return Ok(());
         }
         self.doubted_age = Some(connection.opened.elapsed()).filter(|_| !has_outlived);

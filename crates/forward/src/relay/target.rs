@@ -5,7 +5,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use rustls::pki_types::ServerName;
+use rustls::pki_types::{CertificateDer, ServerName};
 use seine_node::{At, Error};
 use ureq::http::{HeaderValue, Uri};
 
@@ -37,10 +37,26 @@ pub struct Address {
     has_tls: bool,
 }
 
-/// Files that a receiver's side needs.
+/// What a receiver's side needs. It is read once, since a file may be a pipe.
+#[derive(Default)]
 pub struct Credentials {
-    pub authorities: Option<PathBuf>,
-    pub authorization: Option<PathBuf>,
+    authorities: Option<Vec<CertificateDer<'static>>>,
+    authorization: Option<HeaderValue>,
+    /// The path of that header's file. A pipe's path says nothing, so there it is the header.
+    account: String,
+}
+
+impl Credentials {
+    pub fn read(authorities: Option<&Path>, authorization: Option<&Path>) -> Result<Self, Error> {
+        let authorities = authorities.map(|file| trust::roots(Some(file))).transpose()?;
+        let Some(file) = authorization else { return Ok(Self { authorities, ..Self::default() }) };
+        let header = header_in(file)?;
+        let account = match file.is_file() && !file.starts_with("/dev/fd") && file != "/dev/stdin" {
+            true => std::path::absolute(file).at(file)?.display().to_string(),
+            false => String::from_utf8_lossy(header.as_bytes()).into(),
+        };
+        Ok(Self { authorities, authorization: Some(header), account })
+    }
 }
 
 impl Target {
@@ -107,8 +123,7 @@ impl Receiver {
         let of_address = format!("{kind}{}-{}-{path:08x}", address.host.to_str(), address.port);
         let login = address.uri.authority().and_then(|it| it.as_str().rsplit_once('@'));
         let user = login.and_then(|(login, _)| login.split(':').next()).unwrap_or_default();
-        let token = credentials.authorization.as_ref().map(|it| std::path::absolute(it).at(it));
-        let account = format!("{user}:{}", token.transpose()?.unwrap_or_default().display());
+        let account = format!("{user}:{}", credentials.account);
         let folder =
             state.join(format!("{of_address}-{:08x}", crc32fast::hash(account.as_bytes())));
         // Format 6 had one folder for each address. The first account to come takes it over.
@@ -126,7 +141,9 @@ impl Receiver {
         credentials: &Credentials,
         limit: Option<Duration>,
     ) -> Result<Box<dyn Sink>, Error> {
-        let roots = self.has_tls().then(|| trust::roots(credentials.authorities.as_deref()));
+        let roots = self
+            .has_tls()
+            .then(|| credentials.authorities.clone().map_or_else(|| trust::roots(None), Ok));
         let roots = roots.transpose()?;
         Ok(match self.clone() {
             Self::Stdout => Box::new(Stdout),
@@ -134,7 +151,7 @@ impl Receiver {
                 Box::new(Syslog::new(to.host, to.port, roots.map(trust::client_config), limit))
             }
             Self::Http(to) => {
-                let header = credentials.authorization.as_deref().map(header_in).transpose()?;
+                let header = credentials.authorization.clone();
                 Box::new(Http::new(to.uri, &roots.unwrap_or_default(), header, limit))
             }
         })
@@ -176,17 +193,30 @@ fn an_address_gets_its_usual_port_and_is_shown_without_secrets() {
 #[test]
 fn each_account_has_a_folder_and_the_first_takes_over_an_earlier_releases() {
     let state = tempfile::tempdir().unwrap();
-    let folder = |login: &str, token: Option<&str>| {
+    let folder = |login: &str, token: Option<PathBuf>| {
         let Ok(Target::Receiver(to)) = Target::parse(format!("http://{login}siem/in").into())
         else {
             panic!()
         };
-        let credentials = Credentials { authorities: None, authorization: token.map(Into::into) };
+        let credentials = Credentials::read(None, token.as_deref()).unwrap();
         to.folder(&credentials, state.path(), "").unwrap()
     };
     let earlier = state.path().join(format!("siem-80-{:08x}", crc32fast::hash(b"/in")));
     std::fs::create_dir(earlier).unwrap();
     assert!(folder("soc:one@", None).exists() && folder("soc:two@", None).exists());
     assert!(!folder("abuse:one@", None).exists() && !folder("", None).exists());
-    assert_ne!(folder("", Some("soc.token")), folder("", Some("abuse.token")));
+    let of_file = |name: &str, token: &str| {
+        std::fs::write(state.path().join(name), token).unwrap();
+        folder("", Some(state.path().join(name)))
+    };
+    assert!(of_file("soc", "a") == of_file("soc", "b") && of_file("soc", "a") != of_file("x", "a"));
+    let pipe = state.path().join("pipe");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, 0o600.into()).unwrap();
+    let of_pipe = |token: &str| {
+        std::thread::scope(|scope| {
+            scope.spawn(|| std::fs::write(&pipe, token));
+            folder("", Some(pipe.clone()))
+        })
+    };
+    assert_ne!(of_pipe("a"), of_pipe("b"));
 }

@@ -9,7 +9,7 @@ use seine_console::{Results, SearchError, When, read_severity, time_range};
 use seine_detect::eve_timestamp;
 use seine_drill::unix_now;
 use seine_model::{Alert, Hosts, PortBlock, Way};
-use seine_node::{Access, Patience, ProvisionalAlerts};
+use seine_node::{Access, Alerts, Patience, ProvisionalAlerts};
 
 use crate::args::{ANSWER_WITHIN, ClusterArgs, patience};
 use crate::exit::usage;
@@ -109,10 +109,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let (access, filter, cursor) = (access.clone(), filter.clone(), cursor.clone());
         move || print_provisional(&access, &filter, &cursor, style, args.follow)
     });
-    let search = Search { filter, seen: args.mark, ..Search::all_from(args.from) };
-    let failed = |error, next, seen: Option<LogMark>| match error {
+    let failed = |error, next: u64, seen: Option<LogMark>| match error {
         SearchError::Cluster(error) => {
             // A release that could not notice a restore refuses this flag.
+            let (seen, next) = (seen.filter(|_| next >= args.from), next.max(args.from));
             let mark = seen.map(|mark| format!("--mark={mark}"));
             // A relative time would be read anew.
             let times = [("since", since), ("until", until)].map(|(flag, time)| {
@@ -124,16 +124,28 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         wrong => usage(wrong),
     };
-    let patience = patience((!args.follow).then_some(ANSWER_WITHIN));
-    let mut results = Results::open(&access, search, args.follow, patience)
+    let patience = || patience((!args.follow).then_some(ANSWER_WITHIN));
+    let mut start = args.from;
+    if start > 0 && args.mark.is_none() {
+        let end =
+            log_end(&access, patience()).map_err(|error| failed(error.into(), start, None))?;
+        if end < start {
+            eprintln!(
+                "warning: offset {start} is past the end of the log, whose next alert gets {end}"
+            );
+            start = end;
+        }
+    }
+    let search = Search { filter, seen: args.mark, ..Search::all_from(start) };
+    let mut results = Results::open(&access, search, args.follow, patience())
         .map_err(|error| failed(error, args.from, args.mark))?;
     let mut lines = match args.table {
         true => columns(["offset", "time (UTC)", "rule", "subject", "flow", "summary"]),
         false => String::new(),
     };
     let (mut follower, mut awaited) = (None, Vec::new());
-    let (mut searched, mut printed, mut next, mut seen) = (0, 0, args.from, args.mark);
-    while let Some(page) = results.next_page().map_err(|error| failed(error, next, seen))? {
+    let (mut searched, mut printed, mut next, mut seen) = (0, 0, start, args.mark);
+    while let Some(mut page) = results.next_page().map_err(|error| failed(error, next, seen))? {
         if next < page.kept.start {
             eprintln!("Retention has dropped the alerts before offset {}.", page.kept.start);
         }
@@ -144,6 +156,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             );
         }
         searched += page.rest.start - next.max(page.kept.start);
+        page.alerts.retain(|saved| saved.offset >= args.from);
         printed += page.alerts.len();
         (next, seen) = (page.rest.start, page.reached);
         for saved in &page.alerts {
@@ -165,6 +178,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         eprintln!("{printed} of {searched} alerts.");
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn log_end(access: &Access, patience: Patience) -> Result<u64, seine_node::Error> {
+    let nothing = Search { offsets: 0..0, ..Search::all_from(0) };
+    let page = Alerts::search(access, nothing, true, patience)?.next_step()?;
+    Ok(page.map_or(0, |page| page.kept.end))
 }
 
 /// Those that are open now, and if it follows, all records from then on.

@@ -90,7 +90,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let (access, done) = (access.clone(), done.clone());
         std::thread::spawn(move || done.send(stream(&access)).ok());
     };
-    let credentials = Credentials { authorities: args.ca, authorization: args.authorization };
+    let credentials = Credentials::read(args.ca.as_deref(), args.authorization.as_deref())?;
     let state = args.state.unwrap_or_else(|| args.cluster.dir.join("forwarded"));
     match args.to {
         target if args.incidents => {

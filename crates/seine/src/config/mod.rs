@@ -65,6 +65,13 @@ pub fn expand(mut root: Command, mut words: Vec<OsString>) -> anyhow::Result<Vec
             setting.section.is_none() && (is_optional_dir || in_section.iter().any(hides));
         let is_overridden =
             typed.iter().any(|other| *other == arg || are_rivals(command, arg, other));
+        // It says what is sent, so a flag that cannot go with it is a mistake to report.
+        let is_overridden = is_overridden && (setting.long != "incidents" || typed.contains(&arg));
+        // A value at the top is meant for the commands whose flag takes one.
+        let is_hidden = is_hidden
+            || setting.section.is_none()
+                && setting.uses.is_err()
+                && !arg.get_action().takes_values();
         if adds_up(arg) || !is_hidden && !is_overridden {
             let mut uses = setting.uses?;
             uses.retain(|used| !is_cancelled(&setting.long, used, given));

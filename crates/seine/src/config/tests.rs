@@ -93,6 +93,7 @@ fn every_key_gives_its_flag_beside_any_flag_that_can_go_with_it() {
                 let both = [&["seine".into()], &words[..], &expected].concat();
                 let clash = root.try_get_matches_from_mut(both).err().map(|error| error.kind());
                 let is_replaced = clash == Some(clap::error::ErrorKind::ArgumentConflict)
+                    && long != "incidents"
                     || matches!(
                         pair,
                         ["read" | "sort", "interface"]
@@ -117,6 +118,7 @@ fn a_section_replaces_the_top_as_the_command_line_does() {
         ("forward", "provisional = true\n[forward]\nprovisional = false", ""),
         ("forward", "provisional = true\n[forward]\nincidents = false", "--provisional"),
         ("node", "workers = '2..4'\n[node]\nworkers = 2", "--workers=2"),
+        ("alerts", "provisional = 'early.json'", ""),
         ("gen", "merged = '-'", "--merged=-"),
     ] {
         assert_eq!(added(command, config).unwrap().join(" "), flags, "{config}");

@@ -63,7 +63,7 @@ fn retention_hides_neither_another_cluster_nor_a_copy_of_the_own() {
 fn an_offset_past_the_end_is_refused_and_not_kept() {
     let lab = up("");
     flood(&lab, 1, 1);
-    lab.seine("alerts --from 5000").exits(1).says("past the end");
+    lab.seine("alerts --from 5000").exits(0).says("past the end");
     _ = forward(&lab, &lab, " --from 5000").map(|run| run.exits(1).says("past the end"));
     let all = lab.seine("alerts").exits(0).stdout;
     let [_, printed] = forward(&lab, &lab, "").map(|run| run.exits(0).stdout);

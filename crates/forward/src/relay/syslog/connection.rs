@@ -28,13 +28,15 @@ pub(super) struct Connection {
     waits: Waits,
     pub opened: Instant,
     pub round_trip: Duration,
-    pub bytes: usize,
+    bytes: usize,
 }
 
 /// The receiver's answer to the end of what was sent.
 pub(super) struct Close {
     pub after: Duration,
     pub reset: Option<io::Error>,
+    /// It was seen to take the last bytes slowly. Mere buffers fill at once.
+    pub was_reading: bool,
 }
 
 impl Connection {
@@ -118,7 +120,9 @@ impl Connection {
         if let Some(tls) = self.tls.as_mut().filter(|tls| tls.is_handshaking()) {
             tls.complete_io(&mut self.socket)?;
         }
+        let written = Instant::now();
         self.await_queue(0)?;
+        let was_reading = written.elapsed() > Duration::from_secs(1) + 10 * self.round_trip;
         self.stay_open(quiet)?;
         self.socket.set_read_timeout(Some(self.patience()?))?;
         let ended = Instant::now();
@@ -127,7 +131,7 @@ impl Connection {
             Err(error) if is_reset(&error) => Some(error),
             Err(error) => return Err(error),
         };
-        Ok(Close { after: ended.elapsed(), reset })
+        Ok(Close { after: ended.elapsed(), reset, was_reading })
     }
 
     fn await_close(&mut self) -> io::Result<()> {

@@ -95,3 +95,20 @@ fn one_that_reads_for_longer_than_a_step_confirms() {
     });
     assert!(is_confirmed_in_the_end(&mut sink, 450_000 / FRAME.len()));
 }
+
+#[test]
+fn a_proxy_that_buffers_for_a_frozen_server_and_times_out_confirms_nothing() {
+    // An empty connection is answered, as by another server.
+    let (mut sink, _closed) = sink_to(|peer| {
+        if io::read_to_string(&peer).is_ok_and(|read| !read.is_empty()) {
+            sleep(LINGERS);
+        }
+    });
+    assert!(send(&mut sink, 300_000 / FRAME.len()).and_then(|()| sink.confirm()).is_err());
+
+    let (mut sink, _closed) = sink_to(|peer| {
+        _ = io::read_to_string(&peer);
+        sleep(LINGERS + PROMPT);
+    });
+    assert!((0..2).all(|_| send(&mut sink, 1).and_then(|()| sink.confirm()).is_err()));
+}
