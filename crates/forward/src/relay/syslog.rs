@@ -37,6 +37,7 @@ pub(super) struct Syslog {
     own_name: String,
     waits: Waits,
     usual_life: Duration,
+    prompt: Duration,
     connection: Option<Connection>,
     /// The age at which a connection was closed late. A proxy's timer would end the next by then.
     doubted_age: Option<Duration>,
@@ -62,6 +63,7 @@ impl Syslog {
             own_name: rustix::system::uname().nodename().to_string_lossy().into(),
             waits: Waits { step: STEP_WITHIN, longest: limit.unwrap_or(Duration::MAX) },
             usual_life: CONNECTION_LASTS,
+            prompt: PROMPT,
             connection: None,
             doubted_age: None,
             has_answered_by_reset: false,
@@ -119,7 +121,7 @@ impl Syslog {
         }
         self.write(&mut connection, &[])?;
         let close = connection.end(QUIET)?;
-        let (is_answer, after) = (is_answer(&close, &connection), close.after);
+        let (is_answer, after) = (is_answer(&close, &connection, self.prompt), close.after);
         let was_usual =
             std::mem::replace(&mut self.has_answered_by_reset, is_answer && close.reset.is_some());
         if let Some(reset) = close.reset.filter(|_| !(is_answer && was_usual)) {
@@ -143,7 +145,7 @@ impl Syslog {
     /// Whether the end of an empty connection is answered.
     fn is_served(&self) -> bool {
         let Ok(mut empty) = self.connect() else { return false };
-        empty.end(QUIET).is_ok_and(|close| is_answer(&close, &empty))
+        empty.end(QUIET).is_ok_and(|close| is_answer(&close, &empty, self.prompt))
     }
 
     /// Learns from a connection that has failed.
@@ -160,8 +162,8 @@ impl Syslog {
     }
 }
 
-fn is_answer(close: &Close, connection: &Connection) -> bool {
-    close.after <= PROMPT + 3 * connection.round_trip.min(PROMPT)
+fn is_answer(close: &Close, connection: &Connection, prompt: Duration) -> bool {
+    close.after <= prompt + 3 * connection.round_trip.min(PROMPT)
 }
 
 impl Sink for Syslog {

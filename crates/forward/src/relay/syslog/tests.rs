@@ -32,7 +32,8 @@ fn is_confirmed_in_the_end(sink: &mut Syslog, count: usize) -> bool {
 #[test]
 fn a_receiver_that_reads_to_the_end_confirms() {
     let (mut sink, read) = sink_to(|peer| io::read_to_string(peer).unwrap());
-    assert!(is_confirmed_in_the_end(&mut sink, 1));
+    sink.prompt = STEP_WITHIN;
+    send(&mut sink, 1).and_then(|()| sink.confirm()).unwrap();
     assert_eq!(read.recv().unwrap(), FRAME);
 }
 
