@@ -15,7 +15,7 @@ Many scripts slept for a few seconds after starting an ingress, or counted its s
 Of those four, one took its taps from a config, which the rig now reads too. Three need their tap to see a link's change in time, which [it cannot](cases-that-delay-each-other.md) while the lock is held.
 
 **Fix.**
-- `launch` in the rig returns only once each of an ingress's taps has its watching thread. Two scripts race on purpose, and say so.
+- `launch` in the rig returns only once each of an ingress's taps has its watching thread. Five scripts race on purpose, or time the start, and say so.
 - Scripts that change links run in `still_links`, and the two that count hidden frames run alone.
 - Tests on real processes no longer start beside those that only compute, which took the load to 90. The scripts of open bugs run last.
 

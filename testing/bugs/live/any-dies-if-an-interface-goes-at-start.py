@@ -21,7 +21,7 @@ def body():
         names = [f"c{n}x{i}" for i in range(12)]
         for c in names:
             assert sh("ip", "link", "add", "name", c, "type", "veth", "peer", "name", c + "o").returncode == 0
-        p = ingest(f"try{n}", "all=any")
+        p = ingest(f"try{n}", "all=any", races=True)
         for c in [] if CONTROL else names:
             sh("ip", "link", "del", c)
             time.sleep(0.02)

@@ -29,7 +29,7 @@ def body():
         traffic("east", filler=100)
     try:
         assert CONTROL or sh("fsfreeze", "-f", disk).returncode == 0
-        east = ingest("east", "east", flags=["--spool-dir", disk], ring="1MiB" if is_reload else "96MiB")
+        east = ingest("east", "east", flags=["--spool-dir", disk], ring="1MiB" if is_reload else "96MiB", races=True)
         time.sleep(4)
         send("east", scan("10.1.0.1"))
         time.sleep(1)

@@ -22,7 +22,7 @@ def body():
     traffic("east")
     try:
         CONTROL or must(sh("fsfreeze", "-f", disk))
-        ingest("new", "east", flags=["--spool-dir", disk])
+        ingest("new", "east", flags=["--spool-dir", disk], races=True)
         time.sleep(3)
         old.terminate()
         time.sleep(6)

@@ -12,7 +12,7 @@ mod postings;
 mod provisional;
 mod retention;
 #[cfg(test)]
-pub(crate) mod tests;
+mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::convert::identity;

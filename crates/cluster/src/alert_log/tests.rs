@@ -5,27 +5,9 @@ use fastrand::Rng;
 use seine_model::{Alert, Endpoints, Hosts, Label, Way};
 
 use super::*;
+use crate::message::alert_log::sample_alert as alert;
 use crate::message::backup::BackupPart;
 use crate::message::search::{Filter, Subject};
-
-pub fn alert(rule: &str, client: &str, subject: &str, evidence: &[(&str, &str)]) -> Alert {
-    let [client, server] = [client, "198.51.100.1"].map(|it| it.parse::<IpAddr>().unwrap().into());
-    Alert {
-        time: 0,
-        endpoints: Endpoints { client, server, client_port: 1, server_port: 2, proto: 6, zone: 0 },
-        rule: rule.into(),
-        subject: subject.into(),
-        window_start_s: 0,
-        signature_id: 1,
-        revision: 1,
-        signature: String::new(),
-        category: String::new(),
-        severity: 2,
-        technique: String::new(),
-        evidence: evidence.iter().map(|&(name, value)| (name.into(), vec![value.into()])).collect(),
-        cause: None,
-    }
-}
 
 struct Log {
     machine: AlertLog,

@@ -96,3 +96,36 @@ pub(crate) struct Append {
     pub saved_at: Time,
     pub alerts: Vec<Alert>,
 }
+
+#[cfg(test)]
+pub(crate) fn sample_alert(
+    rule: &str,
+    client: &str,
+    subject: &str,
+    evidence: &[(&str, &str)],
+) -> Alert {
+    let [client, server] =
+        [client, "198.51.100.1"].map(|it| it.parse::<std::net::IpAddr>().unwrap().into());
+    Alert {
+        time: 0,
+        endpoints: seine_model::Endpoints {
+            client,
+            server,
+            client_port: 1,
+            server_port: 2,
+            proto: 6,
+            zone: 0,
+        },
+        rule: rule.into(),
+        subject: subject.into(),
+        window_start_s: 0,
+        signature_id: 1,
+        revision: 1,
+        signature: String::new(),
+        category: String::new(),
+        severity: 2,
+        technique: String::new(),
+        evidence: evidence.iter().map(|&(name, value)| (name.into(), vec![value.into()])).collect(),
+        cause: None,
+    }
+}

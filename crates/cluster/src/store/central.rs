@@ -225,8 +225,9 @@ fn saved_alerts_are_not_held_behind_a_tally_that_waits() {
     let (actor, rule) = (seine_incidents::Id(1), "scan".into());
     let tally = Attempts { actor, rule, since: 0, count: 5, latest: 0 };
     let (mut held, mut progress) = (vec![Output::Attempts(tally.clone())], Progress::default());
-    let alert =
-        |subject| Output::Alert(crate::alert_log::tests::alert("scan", "::1", subject, &[]));
+    let alert = |subject| {
+        Output::Alert(crate::message::alert_log::sample_alert("scan", "::1", subject, &[]))
+    };
     held.extend(["a", "b", "c"].map(alert));
     progress.attempts.add(tally);
     progress.passed = 3;

@@ -252,7 +252,11 @@ impl Window {
     }
 
     fn gap_until(&self, time: Time) -> Result<Seam, SliceError> {
-        Ok(Seam::Gap(self.before(time)?, time.max(self.span.start).min(self.span.end)))
+        let settled = self.before(time)?;
+        // A frame that is stamped too early stretches the span back, to a time when nothing was captured.
+        let since = self.chunks[0].tap.mark.since;
+        let began = self.time_at(settled.end).map_or(since, |next| next.min(since));
+        Ok(Seam::Gap(settled, time.max(self.span.start).max(began).min(self.span.end)))
     }
 
     /// Counts on from a landmark to the mark.

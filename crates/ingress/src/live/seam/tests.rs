@@ -315,3 +315,14 @@ fn a_long_silence_is_whole_at_once_and_a_sure_gap_holds_no_time_back() {
     let passed = EPOCH + soon.end;
     assert_eq!(seam(&beats, &beats, 1, soon).0, Seam::Unknown { passed, is_gap: true });
 }
+
+#[test]
+fn a_first_frame_that_is_stamped_too_early_does_not_shorten_the_gap() {
+    let mark = capture(&wire(MS, |n| n), 0, 0..MARK_AT).pop().unwrap().tap.mark;
+    let (stamp, began, end) = (9 * SECOND, 11 * SECOND, 14 * SECOND);
+    let mut chunks = capture(&vec![(stamp, 90_000), (12 * SECOND, 90_001)], 1, stamp..end);
+    chunks.iter_mut().for_each(|chunk| chunk.tap.mark.since = EPOCH + began);
+    let window = Window { chunks, span: EPOCH + stamp..EPOCH + end, grows: true };
+    let settled = Settled { end: 1, swapped: Vec::new() };
+    assert_eq!(window.seam(&mark).unwrap().0, Seam::Gap(settled, EPOCH + began));
+}
