@@ -12,7 +12,7 @@ use serde::Serialize;
 use crate::actor::calls::Calls;
 use crate::actor::{Actor, Input, Now, Outbox, Peer};
 use crate::alert_log::AlertLog;
-use crate::alert_log::tests::alert;
+use crate::message::alert_log::sample_alert as alert;
 use crate::control::Control;
 use crate::group::state_machine::{Rejection, StateMachine};
 use crate::group::{Group, ReplicaEnv};
