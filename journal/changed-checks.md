@@ -250,3 +250,61 @@ No case went from `fixed.txt` to `open.txt`.
 | 37bf753a | The outside check's judge | A tap may have as many frames refused as its case has forged, and its tallies and alerts must still be whole. No earlier case forges any. |
 | 37bf753a | `upgrade_in_place` | Its steps moved to the rig, unchanged. |
 | 3a4ae6b2 | The new case `operations` | `seine scale` may say that the nodes which have joined run too few workers. **Changed after seed 409308 had failed**, in which one of two was dead. |
+
+## Changed in the fixes after 6cdc6deb's release
+A model that wrote none of the changes judged those from c8f49464 to 630807f1 by their diffs, and ran nothing. Laxer ones come first. "New" marks a check that was first written in this span.
+
+| Commit | Check | What changed | Verdict |
+|---|---|---|---|
+| 40051e85 | The console's `provisional.test.mjs` (new) | Deleted. In 6 runs of 30 the page never showed the wait for a frozen tap, and that was not traced. | **Laxer**: nothing replaces it. Take it back from cf11d230, and find the cause. |
+| 7d0bbfd9 | `a_crash_early_in_a_cut_…` (new) | Its 28 s begin when the gap is listed, not when `frames_missed` first shows. | **Laxer**: it had seen that problem lapse, which is not fixed. Fix it, and put `assert_names` back. |
+| 347ffab3, 7d0bbfd9 | `the_pool_grows_for_a_repair` | Five runs, not one. Four must have gained by second 27, and all by second 34. | **Laxer**: the old run now misses second 27. Require `gains[0] > 0`. |
+| 347ffab3, 7d0bbfd9 | `frames_that_were_thinned_…` | It allows one range refused as `overload` within 1.5 s of the outage's end. | **Laxer**, within bounds. Require that there is none. |
+| 8a08a866, 96ed0ba8 | `quiet-tap-sheds-on-time unrelieved` (new) | From a lag of 9 s any alert may be missing. It later got its cores back at the end, and 60 s to catch up. | **Laxer** than the other forms, which are unchanged. Require the quiet tap's scanners. |
+| 45af2234, 06059661 | `problems::shows` | The printed status has 120 s to name the problem, where it had one look. `Keeping up.` still fails at once. | **Slightly laxer.** Look again only after an election. |
+| 42de018c, 06059661 | `Innocent` | It excuses a failed try that its client never followed up, if its own tap lost nothing then. | A new excuse, but sound: the cluster's README had that rule before. |
+| 42de018c | `RefusalsCounted`, for taps | A gap that ends at a frame's early stamp reaches to that frame's true time. | A new, narrow excuse. The listed gap is still that much too short. |
+| 4d53ec4a | `RefusalsCounted`, for files | An exact copy of an earlier file's frame may be `out_of_order`, also if that one was shed. | A new excuse, but sound: the frame was counted before. |
+| 42de018c | `Whole` | Beyond its 10 ns, a frame may be 1 ns later for each batch that ends there. | A new excuse, but sound. |
+| 686e303e | `OnTime` | An alert that is stamped after all traffic, while its tap had ended, is timed from that tap's next start. | A new excuse, but sound: time stands meanwhile. |
+| 2d6570cd | `a_busy_sum_…`, `a_score_has_no_cap_…` | Exact sums, at 16 to 32 bytes an amount. | Deliberate. Stricter on sums, but a key's bound of 32 KiB is gone. |
+| 8234fef3 | The flows' model | A flow that starts again within 250 ms raises no start or attempt. | Deliberate. A real second attempt that soon is not counted either. |
+| 686e303e | `state_is_blamed_only_if_…` | Blameless state is 100 MiB, not 400. | Deliberate: the limit fell from 512 to 128 MiB. |
+| 8d28e115 | `a_rotated_file_may_keep_…` | It rotates a real forwarder's file, not one that only has mode 0640. | Deliberate, and an easier case. Without the folder's attribute, such a file is now repeated. |
+| f5cfd207 | The flows' model, and the tests of cuts and first fragments | A client's cut bytes wait for a longer copy, and a late rest gives the whole packet. One more seed. | Deliberate, and as exact. |
+| c5837cd1 | `damage_is_told_from_a_cut` | Zeros are a cut, so its damage has other bytes too. | Deliberate. Zeros have their own test. |
+| a2e2ba9e, c5837cd1 | Two tests of blind spots | A tap with no sample counts as one-way. | Deliberate, and as exact. More is withheld. |
+| 9fb5dafd, 3ccb1edb, 40051e85 | The feeds' tests | A prefix with host bits is refused. Many more cases. | Deliberate, and stricter. |
+| 40051e85 | `an_offset_past_the_end_…` (new) | `seine alerts` warns and exits with 0, as an older test requires. | Deliberate. |
+| 8a08a866, 258aa35c | The scripts' `launch` | It waits up to 60 s for an ingress to capture. | Three scripts lost their race or their limit on a start, and have them back. Only the 12 likeliest scripts were read for this. |
+| 5285c5f6, bbb59915 | The syslog sink's tests | The honest receiver had ten tries, and has one again, with 10 s to close. Four refusals, not two. | As strict. |
+| 8a08a866, 258aa35c | `needs.toml` and the schedule | Real processes run apart from computing tests and open bugs, and more scripts get still links. | The same limits, on a quieter machine. |
+| c5837cd1, 797b21bd | `a_standby_whose_frames_…` (new) | A smaller spool, and a sixth of the scanners on the cut tap. | A lighter workload, but the standby's spool must still be over half full. |
+| 347ffab3 | `a_new_standby_is_stopped_…` | The status may show the standby after the cut. The faults keep their times. | As strict. |
+| 686e303e | `a_majority_goes_on_once_…` (new) | The third member is away for 15 s, not 25. | As strict: it is still away at the commit. |
+| 90029ba6 | `releases::` | Format 6's samples are those of the release. | The same assertions. |
+| d1d788b5, 2d6570cd | Two tests of wrappings, and the flows' harness | They leave out the new route and proof. | As strict on the old fields. |
+| fe15a44f | The simulator's backups, and the block list's test | They follow new interfaces. | The same assertions. |
+| 5285c5f6, d6933df8, 45af2234, 2f815975, 40051e85 | New tests of the config, places, syncs and attempts | Mended set-ups, and more samples. `--unset` replaces `set`. | As strict. |
+| aa189c5d, 45af2234 | `a_spool_that_fills_…` | It sends until the refusal shows, and requires that during the outage, and its count. | Stricter. |
+| 8a08a866 | `lost-pipe-holds-taps-16s` | An alert that never comes counts as late. | Stricter. |
+| fe15a44f, 3f8f21ec | The simulator's runs | New checkers `Alike` and `Kept`, late copies and a wrong clock. | Stricter. |
+| 7d0bbfd9 | `known_issue_keepers_that_are_all_starved_…` | Either symptom fails it, where both had to show. | Stricter. |
+| 8234fef3 | `a_key_with_very_many_amounts_…` | No longer expected to fail. | Stricter. |
+| 797b21bd, 2d22ee90 | Tests of overlaps, and of a pipe's spool | One more frame, an empty file and one more assertion. | As strict, or stricter. |
+
+No case left `fixed.txt`. Nine joined `open.txt`.
+
+The documents promise less in these places:
+
+| Page | What is weaker |
+|---|---|
+| `lists.md` | Lists may take 64 MiB only if that is at most a fifteenth of the smallest node's memory. |
+| `rules.md` | A busy key's sum grows with its traffic, where it took about 32 KiB. |
+| `live-taps.md` | A pipe that stops amid a frame or before its header delays the taps' alerts by 13 s, not 1.25 s. |
+| `operations.md` | Tight disks refuse floods from 128 MiB of state, not 512, and a file that could wait loses them too. |
+| `lost-frames.md` | A loss on a tap that has shown no conversation withholds more of the other taps' misses. |
+| `flows.md` | A remote mirror proves no address until it is named. A second attempt within 250 ms is a copy. A guesser can delay its blocking by forged refusals. |
+| `limits.md` | The forwarder that has lost all its traces repeats a dated rotation of mode 0640 too. |
+| `alerts.md` | A syslog peer that always closes over 3 s late is never believed. After a restore, a reader with no `mark` can get 409 for a sound offset. |
+| `backup.md`, `upgrading.md`, `capture.md` | Limits that were unstated: alerts that retention dropped can be saved again, an upgrade from 0.5.0 needs every keeper, and a copied spool passes for an ended ingress. |
