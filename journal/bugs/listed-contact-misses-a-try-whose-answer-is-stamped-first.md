@@ -3,6 +3,6 @@
 
 **Cause.** The rule looked only at a flow's first packet.
 
-**Fix.** A flow that began with a SYN-ACK counts once it has a contact, which needs the host's SYN. For UDP and pings, the new event `flow_joined` shows the second side's first packet. Between two ports of which neither is a service's, the first sender still passes for the client.
+**Fix.** A flow that began with a SYN-ACK counts once it has a contact, which needs the host's SYN. For pings, the new event `flow_joined` shows the second side's first packet. In UDP the first sender still passes for the client, since [ports prove nothing](listed-scanner-on-a-service-port-gets-its-target-named.md).
 
 **Test.** `its_answer_may_be_stamped_first`.

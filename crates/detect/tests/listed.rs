@@ -65,7 +65,6 @@ fn a_try_counts_once_whatever_its_repeats_and_copies() {
 fn its_answer_may_be_stamped_first() {
     assert_eq!(tries(TCP, &[(0, IN, WEB, SYN | ACK), (1, OUT, WEB, SYN), (2, OUT, WEB, ACK)]), 1);
     assert_eq!(tries(TCP, &[(0, IN, WEB, RST | ACK), (1, OUT, WEB, SYN)]), 1);
-    assert_eq!(tries(UDP, &[(0, IN, WEB, 0), (1, OUT, WEB, 0)]), 1);
     assert_eq!(tries(ICMP, &[(0, IN, [0; 2], 0), (1, OUT, [0; 2], 8)]), 1);
 }
 
@@ -80,6 +79,25 @@ fn an_answer_is_no_try() {
     assert_eq!(tries(ICMP, &[(0, OUT, [0; 2], 0), (1, IN, [0; 2], 8)]), 0);
     assert_eq!(tries(TCP, &[(0, IN, WEB, SYN | ACK), (1, OUT, WEB, RST)]), 0);
     assert_eq!(tries(TCP, &[(0, OUT, dns, SYN | ACK), (1, IN, dns, SYN), (2, IN, dns, ACK)]), 0);
+}
+
+#[test]
+fn an_answer_to_a_services_port_is_no_try() {
+    for ports in [[27_015, 53], [5080, 5060], WEB] {
+        for ms in [1, 500, 1500] {
+            let steps = [(0, IN, ports, 0), (ms, OUT, ports, 0)];
+            assert_eq!(tries(UDP, &steps), 0, "{steps:?}");
+        }
+    }
+}
+
+#[test]
+fn a_services_port_may_be_answered_from_a_new_port() {
+    let probe = (0, IN, [5080, 5060], 0);
+    for ms in [1, 500, 1500] {
+        assert_eq!(tries(UDP, &[probe, (ms, OUT, [51_000, 5060], 0)]), 0, "{ms}");
+        assert_eq!(tries(UDP, &[probe, (ms, OUT, WEB, 0)]), 1, "{ms}");
+    }
 }
 
 #[test]

@@ -1,0 +1,10 @@
+# A listed scanner on a service's port got its target named
+**Found by** a check in which a listed address sent UDP from port 53 to 27015, and the host answered.
+
+**Cause.** `listed_contact` took a flow's second side for its client if it sent to a service's port, as if two taps had swapped the stamps. It also awaited no answer from a new port after such a probe.
+
+**Fix.** A listed address that sends first has asked, whatever its port. So a UDP try whose answer is stamped first is missed again: its headers are those of this scan.
+
+A bound on the delay would not tell them apart. A host beside the tap answers within the 2 ms by which taps' clocks may differ.
+
+**Test.** `an_answer_to_a_services_port_is_no_try` and `a_services_port_may_be_answered_from_a_new_port`.
