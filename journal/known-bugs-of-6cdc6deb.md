@@ -43,7 +43,7 @@ Each fix has its file in [bugs](bugs), named like its script.
 | running | cut-between-two-keepers-holds-a-reshape | fixed | `cuts::a_reshape_does_without_a_link_…` |
 | running | auto-reshapes-while-a-keeper-is-down | fixed | `tiers_do_not_follow_a_keeper_…` |
 | running | two-restarts-at-once-hang, L9 | fixed | `nodes::restarts_at_once_all_end` |
-| running | idle-taps-keep-restarted-keepers-leaderless, J66 | fixed for 160 taps (script held in its one run; 256 not tried) | `only_an_idle_reader_on_a_crowded_machine_…` |
+| running | idle-taps-keep-restarted-keepers-leaderless, J66 | open, narrowed: the script held once, and failed once on a busy machine | `only_an_idle_reader_on_a_crowded_machine_…` |
 | running | elections-keep-an-overload-from-being-refused, L20 | fixed (a standby's takeover still resets the shedder: not tried) | `shedding::elections_in_control_…` |
 | running | lists-take-nodes-past-their-memory | fixed | `small_nodes_refuse_large_lists_…` |
 | running | many-alerts-take-a-keeper-past-its-memory | fixed | `saved_alerts_are_not_held_…`, `a_leader_with_too_much_unsaved_output_…` |

@@ -35,3 +35,7 @@ Unless its row says otherwise, each of these fails on 6cdc6deb, and passes there
 | 7310002281 | `Whole` | Eleven chunks shared the frames of one time, and each sets its own 1 ns later. | The checker counts those chunks. |
 | 7310005007 | `Converges` | A provisional alert lay beyond the end of all sources. | By its log, the bug of ac457e33 above. Not run with that fix. |
 | 7310015586 | `OnTime` | An alert took 1.007 s amid four reshapes, with pieces of 300 bytes. | Open, and not traced |
+
+## Traced on 3f8f21ec
+Seed 516 broke `Vigilant`. Its only keeper's clock leapt by 70 minutes, which hides a second of scans: the open bug of `known_issue_clocks_that_leap_…`.
+The checker takes such a leap for a loss, but saw it only between two frames, and this tap had sent its last. It now also sees one of over 10 minutes before a tap's end.
