@@ -252,7 +252,7 @@ No case went from `fixed.txt` to `open.txt`.
 | 3a4ae6b2 | The new case `operations` | `seine scale` may say that the nodes which have joined run too few workers. **Changed after seed 409308 had failed**, in which one of two was dead. |
 
 ## Changed in the fixes after 6cdc6deb's release
-A model that wrote none of the changes judged those from c8f49464 to 630807f1 by their diffs, and ran nothing. Laxer ones come first. "New" marks a check that was first written in this span.
+A model that wrote none of the changes judged those from c8f49464 to 630807f1, and 91540e21 and e21ea227, by their diffs, and ran nothing. Laxer ones come first. "New" marks a check that was first written in this span.
 
 | Commit | Check | What changed | Verdict |
 |---|---|---|---|
@@ -262,6 +262,7 @@ A model that wrote none of the changes judged those from c8f49464 to 630807f1 by
 | 347ffab3, 7d0bbfd9 | `frames_that_were_thinned_…` | It allows one range refused as `overload` within 1.5 s of the outage's end. | **Laxer**, within bounds. Require that there is none. |
 | 8a08a866, 96ed0ba8 | `quiet-tap-sheds-on-time unrelieved` (new) | From a lag of 9 s any alert may be missing. It later got its cores back at the end, and 60 s to catch up. | **Laxer** than the other forms, which are unchanged. Require the quiet tap's scanners. |
 | 45af2234, 06059661 | `problems::shows` | The printed status has 120 s to name the problem, where it had one look. `Keeping up.` still fails at once. | **Slightly laxer.** Look again only after an election. |
+| e21ea227 | `Vigilant` | If a keeper's clock was set and a tap ends over 10 minutes after its last frame, all that time counts as a loss. | **Slightly laxer.** Seed 516 showed a true, open bug, which `known_issue_clocks_that_leap_…` still pins. Between two frames such a leap was excused already. Drop this excuse with that bug. |
 | 42de018c, 06059661 | `Innocent` | It excuses a failed try that its client never followed up, if its own tap lost nothing then. | A new excuse, but sound: the cluster's README had that rule before. |
 | 42de018c | `RefusalsCounted`, for taps | A gap that ends at a frame's early stamp reaches to that frame's true time. | A new, narrow excuse. The listed gap is still that much too short. |
 | 4d53ec4a | `RefusalsCounted`, for files | An exact copy of an earlier file's frame may be `out_of_order`, also if that one was shed. | A new excuse, but sound: the frame was counted before. |
@@ -269,6 +270,7 @@ A model that wrote none of the changes judged those from c8f49464 to 630807f1 by
 | 686e303e | `OnTime` | An alert that is stamped after all traffic, while its tap had ended, is timed from that tap's next start. | A new excuse, but sound: time stands meanwhile. |
 | 2d6570cd | `a_busy_sum_…`, `a_score_has_no_cap_…` | Exact sums, at 16 to 32 bytes an amount. | Deliberate. Stricter on sums, but a key's bound of 32 KiB is gone. |
 | 8234fef3 | The flows' model | A flow that starts again within 250 ms raises no start or attempt. | Deliberate. A real second attempt that soon is not counted either. |
+| 91540e21 | `its_answer_may_be_stamped_first` (new) | Its UDP case must now give no try, where it gave one. It moved to one of two new tests of answers to a service's port. | Deliberate, and as exact: a listed scanner's probe has the same headers. A true UDP try whose answer is stamped first is missed again. |
 | 686e303e | `state_is_blamed_only_if_…` | Blameless state is 100 MiB, not 400. | Deliberate: the limit fell from 512 to 128 MiB. |
 | 8d28e115 | `a_rotated_file_may_keep_…` | It rotates a real forwarder's file, not one that only has mode 0640. | Deliberate, and an easier case. Without the folder's attribute, such a file is now repeated. |
 | f5cfd207 | The flows' model, and the tests of cuts and first fragments | A client's cut bytes wait for a longer copy, and a late rest gives the whole packet. One more seed. | Deliberate, and as exact. |
@@ -307,4 +309,6 @@ The documents promise less in these places:
 | `flows.md` | A remote mirror proves no address until it is named. A second attempt within 250 ms is a copy. A guesser can delay its blocking by forged refusals. |
 | `limits.md` | The forwarder that has lost all its traces repeats a dated rotation of mode 0640 too. |
 | `alerts.md` | A syslog peer that always closes over 3 s late is never believed. After a restore, a reader with no `mark` can get 409 for a sound offset. |
+| `built-in-rules.md` | Where two taps swap a UDP request and its answer, `listed_contact` misses the try, and can name a host that answers. |
+| `README.md` | Keepers can also lose their leaders at a restart beside 160 idle taps on three busy cores. |
 | `backup.md`, `upgrading.md`, `capture.md` | Limits that were unstated: alerts that retention dropped can be saved again, an upgrade from 0.5.0 needs every keeper, and a copied spool passes for an ended ingress. |
