@@ -89,7 +89,7 @@ Each fix has its file in [bugs](bugs), named like its script.
 | delivery | Lead: provisional cursor misses a restore | fixed | `places::a_restore_stops_*` |
 | delivery | Lead: syslog peer that never closes, or always hangs up first | impossible (not yet checked by another): it gets repeats |  |
 | delivery | Console: frozen list, double click | fixed | `web/test/{live,incidents}.test.mjs` |
-| delivery | Console: the three on provisional alerts | fixed, but NO test in the suite | /work/team/notes/delivery-provisional.test.mjs (real taps, one frozen) held 24 of 30; in 6 the page never showed the wait in 120 s. Not traced: test or product. |
+| delivery | Console: the three on provisional alerts | fixed, but no test in the suite | `provisional.test.mjs` of cf11d230 (real taps, one frozen) held 24 of 30; in 6 the page never showed the wait in 120 s. Not traced. The status showed the wait in 16 of 16 runs without a browser. |
 | delivery | Console: silence of a crowd | fixed where the crowd's subject has an address; open for a user or a domain (the form only warns) | `web/test/incidents.test.mjs` |
 | delivery | New finds: frozen-server-*, rate-limited-*, piped-tokens-*, feed-types-*, receiver-that-rejects-*, incident-forwarder-* | fixed | named in their journal files |
 | delivery | New find: proxys-short-timeout-* | fixed for timers of 3 s or more; shorter fin timers look like a late closer | `syslog::tests::a_proxy_that_buffers_*` |
@@ -162,6 +162,9 @@ Each fix has its file in [bugs](bugs), named like its script.
 | frames | J16, J18, J19, J22, J26-30, J32, J36, J76, J77, J83, J93; X5-11, X13-16; L3, L14, L32 | open, not tried | as before |
 | answers | New: fragments at a mirror port, cut copies, guesses about split tunnels, names with wide spaces | fixed, but for whole copies after the reply | In their files |
 | kept | New: data of 6cdc6deb did not open | fixed | `releases::*_of_format_6_*` |
+| kept | New: a second restore founds an empty cluster | fixed | `an_earlier_restore_…` |
+| answers | New: a listed scanner on a service's port gets its target named | fixed, unless taps swap it with its answer | `an_answer_to_a_services_port_…` |
+| kept, answers | New, and caused by the fixes: `file-ingested-after-a-restore-saves-*`, `one-slow-clock-beside-*`, `sliding-count-*`, `list-cannot-be-loaded-*` | open, not tried. The fixes stay, since the bugs that they ended were worse. | In `open.txt` |
 | running | J11 | no bug: the plain script held in 30 of 30 runs | `operator/removed-founder-*` |
 | CI | The 21 failures of one run, J102 | [the rig waits for its ingress](bugs/scripts-race-their-ingress.md); about half are not traced | |
 | CI | J97-101, J103, L1, L2, L5, L12, L27, L28, `full-disk-leaves-*` | open, not traced | |

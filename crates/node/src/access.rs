@@ -23,7 +23,7 @@ const CHARTER: &str = "charter.json";
 const PARTS: [&str; 3] = [Authority::FILE_NAME, CREDENTIAL, CHARTER];
 /// It is there until a new cluster's folder is whole, and nothing uses the folder before that.
 const UNFINISHED: &str = "unfinished-cluster";
-/// It lies beside a charter whose backup has been restored, and so outlasts the data.
+/// It lies beside a charter whose backup has been restored, and so outlasts the data. It holds the cluster's id.
 const RESTORED: &str = "restore-finished";
 
 #[derive(Serialize, Deserialize)]
@@ -38,6 +38,10 @@ pub struct Access {
     pub seeds: Vec<Address>,
     /// The keepers that its clients have been told of, which all its clones share.
     pub learnt: Arc<Mutex<BTreeSet<Address>>>,
+}
+
+fn is_restored(folder: &Path, charter: &Charter) -> bool {
+    fs::read_to_string(folder.join(RESTORED)).is_ok_and(|id| id == charter.id.to_string())
 }
 
 /// Makes a cluster's identity in `dir`, with an operator's access to it, and lets `finish` add the
@@ -163,19 +167,30 @@ impl Access {
     /// The charter for a founding, which waits for a backup only the first time.
     pub fn founding_charter(&self) -> Result<Charter, Error> {
         let mut charter = self.charter()?;
-        if self.dir.join(RESTORED).exists() {
+        if is_restored(&self.dir, &charter) {
             charter.shape = charter.shape.without_backup();
         }
         Ok(charter)
     }
 
-    /// Also in the keepers' folders that were made with it.
     pub fn note_restored(&self) -> Result<(), Error> {
+        let charter = self.charter()?;
+        let id = charter.id.to_string();
+        let mut unnoted = self.charter_folders().filter(|it| !is_restored(it, &charter));
+        unnoted.try_for_each(|folder| files::replace(&folder.join(RESTORED), id.as_bytes()))
+    }
+
+    /// Makes keepers whose data is gone wait for the backup again.
+    pub fn forget_restored(&self) -> Result<(), Error> {
+        let mut notes = self.charter_folders().map(|it| it.join(RESTORED)).filter(|it| it.exists());
+        notes.try_for_each(|note| fs::remove_file(&note).at(&note))
+    }
+
+    /// Its own, and the keepers' that were made with it.
+    fn charter_folders(&self) -> impl Iterator<Item = PathBuf> {
         let granted = fs::read_dir(self.dir.join("access")).into_iter().flatten().flatten();
         let folders = granted.map(|folder| folder.path()).chain([self.dir.clone()]);
-        let mut unnoted =
-            folders.filter(|it| it.join(CHARTER).exists() && !it.join(RESTORED).exists());
-        unnoted.try_for_each(|folder| files::replace(&folder.join(RESTORED), b""))
+        folders.filter(|it| it.join(CHARTER).exists())
     }
 
     /// Writes a folder for another node or client. Over an earlier one, it renews the credential,
@@ -222,7 +237,7 @@ impl Access {
                 later_keepers::save(dir, charter.id, later_keepers::load(&self.dir, charter.id))?;
             }
             files::write_versioned(&dir.join(CHARTER), &charter)?;
-            if self.dir.join(RESTORED).exists() {
+            if is_restored(&self.dir, &charter) {
                 granted.note_restored()?;
             }
         }

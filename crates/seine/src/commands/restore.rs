@@ -65,7 +65,10 @@ pub fn run(Args { from, dir, founders, mut pool }: Args) -> anyhow::Result<ExitC
     let patience = || patience(local.as_ref().map(|_| READY_WITHIN));
     let mut client = Client::connect(&access, patience())?;
     match &local {
-        Some(local) => drop(pool.bring_up(local)?),
+        Some(local) => {
+            access.forget_restored()?;
+            pool.bring_up(local)?;
+        }
         None => {
             pool.apply_rules(&mut client)?;
             pool.workers.map(|size| client.request(Request::Scale(size))).transpose()?;

@@ -147,6 +147,27 @@ fn a_restore_ignores_no_flag_and_its_cluster_can_later_be_founded_anew() {
 }
 
 #[test]
+fn an_earlier_restore_does_not_stand_for_a_later_one() {
+    let old = Lab::up(Dir::new(), "--keepers 1 --workers 1 --set address_scan.threshold=1");
+    flood(&old, 1, 1);
+    old.seine("backup --to backup").exits(0);
+    let restore = format!("restore --workers 1 --from {}", old.path("backup").display());
+    let [first, second] = [(); 2].map(|()| Lab::new(Dir::new()));
+    first.seine(&restore).exits(0);
+    first.seine("down").exits(0);
+    fs::remove_dir_all(first.cluster.dir.join("data/keeper-1")).unwrap();
+    fs::create_dir(first.cluster.dir.join("data/keeper-1")).unwrap();
+    first.seine(&restore).exits(0);
+    assert_eq!(alerts(&first), alerts(&old));
+
+    second.seine(&restore).exits(0);
+    let [from, to] = [&first, &second].map(|lab| lab.cluster.dir.join("restore-finished"));
+    fs::copy(from, to).unwrap();
+    let access = seine_node::Access::open(&second.cluster.dir).unwrap();
+    assert!(access.founding_charter().unwrap().shape.backup.is_some());
+}
+
+#[test]
 fn a_backup_that_retention_overtakes_is_still_whole() {
     let flags = "--keepers 1 --workers 1 --retain-alerts 250 --set address_scan.threshold=1";
     let lab = Lab::up(Dir::new(), flags);
