@@ -1,5 +1,5 @@
 # Any change of rules makes a pipe's spool late
-**Found by** a tester's script of this name. After a seal and a new threshold, 300 spooled frames were refused.
+**Found by** a check of the real cluster. After a seal and a new threshold, 300 spooled frames were refused.
 
 **Cause.** The spool compared the rules' numbers, and not what they read.
 

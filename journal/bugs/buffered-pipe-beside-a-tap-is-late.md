@@ -1,5 +1,5 @@
 # A buffered pipe beside a tap is late
-**Found by** a tester's script, `readers/buffered-pipe-beside-a-tap-is-late.py`. Without `-U`, 96 of tcpdump's 150 frames were refused.
+**Found by** the script `readers/buffered-pipe-beside-a-tap-is-late.py`. Without `-U`, 96 of tcpdump's 150 frames were refused.
 
 **Cause.** An empty pipe's time followed the clock, past the frames in its writer's buffer.
 

@@ -1,5 +1,5 @@
 # A copied spool gives up a running ingress
-**Found by** a tester's script, `waits/copied-spool-gives-up-a-running-ingress.py`. 1,870 frames counted as missed, though the first ingress had them.
+**Found by** the script `waits/copied-spool-gives-up-a-running-ingress.py`. 1,870 frames counted as missed, though the first ingress had them.
 
 **Cause.** The copy has the first one's lock file with no lock on it, which passed for proof of its end.
 

@@ -1,5 +1,5 @@
 # A crash early in an outage is not named
-**Found by** a tester's script, `live/crash-early-in-an-outage-is-not-named.py`. `frames_missed` showed for under a second.
+**Found by** the script `live/crash-early-in-an-outage-is-not-named.py`. `frames_missed` showed for under a second.
 
 **Cause.** Its 30 s were packet time, which a spool's replay passes at once.
 

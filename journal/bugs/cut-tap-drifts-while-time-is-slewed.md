@@ -1,5 +1,5 @@
 # A tap that is cut off drifts while time is slewed
-**Found by** a tester's script, `waits/cut-tap-drifts-while-time-is-slewed.py`. The keepers' clocks moved by 20 s, and a one-way tap was cut off for 40 s. No frame was lost, yet 121 false alerts were saved.
+**Found by** the script `waits/cut-tap-drifts-while-time-is-slewed.py`. The keepers' clocks moved by 20 s, and a one-way tap was cut off for 40 s. No frame was lost, yet 121 false alerts were saved.
 
 **Cause.** Only taps that heard control followed its correction. The other dated its answers up to 1.6 s apart from their tries. A step during the cut did the same.
 

@@ -1,5 +1,5 @@
 # A cut xz file hangs its reader
-**Found by** a tester's script, `readers/cut-xz-file-hangs-its-reader.py`.
+**Found by** the script `readers/cut-xz-file-hangs-its-reader.py`.
 
 **Cause.** The reader asked the decoder again after its error, and that spun.
 

@@ -1,5 +1,5 @@
 # A cut xz file loses whole frames
-**Found by** a tester's script, `readers/cut-xz-file-loses-whole-frames.py`.
+**Found by** the script `readers/cut-xz-file-loses-whole-frames.py`.
 
 **Cause.** The decoder took only whole chunks, and its error dropped what the same read had unpacked.
 

@@ -1,5 +1,5 @@
 # A full spool refuses frames unseen
-**Found by** a tester's script, `live/full-spool-refuses-unseen.py`. 192,000 frames were lost while the status said only `spool_filling`.
+**Found by** the script `live/full-spool-refuses-unseen.py`. 192,000 frames were lost while the status said only `spool_filling`.
 
 **Cause.** Losses travelled only in chunks, behind the backlog.
 

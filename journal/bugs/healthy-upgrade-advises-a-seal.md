@@ -1,5 +1,5 @@
 # A healthy upgrade advises a seal
-**Found by** a tester's script, `deploy/healthy-upgrade-advises-a-seal.py`.
+**Found by** the script `deploy/healthy-upgrade-advises-a-seal.py`.
 
 **Cause.** The new keepers never hear the old build's ingress, which passed for a lost standby until it had ended.
 

@@ -1,5 +1,5 @@
 # A standby with nothing to send gets another tap given up
-**Found by** a tester's script, `live/idle-standby-gives-up-another-tap.py`. 13,900 frames that were safe in a spool were refused as `late`.
+**Found by** the script `live/idle-standby-gives-up-another-tap.py`. 13,900 frames that were safe in a spool were refused as `late`.
 
 **Cause.** A spool counted as half full by the chunks that it keeps only for a seam.
 

@@ -1,5 +1,5 @@
 # One-frame files are all refused
-**Found by** a tester's script, `readers/one-frame-files-are-all-refused.py`. Of 8 frames that lay 90 s apart, 1 was accepted.
+**Found by** the script `readers/one-frame-files-are-all-refused.py`. Of 8 frames that lay 90 s apart, 1 was accepted.
 
 **Cause.** A frame after a silence needs a next one, and a run that was given only the next file no longer had it.
 

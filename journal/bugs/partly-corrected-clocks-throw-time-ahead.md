@@ -1,5 +1,5 @@
 # Clocks that are partly put right throw time ahead
-**Found by** a tester's script, `waits/partly-corrected-clocks-throw-time-ahead.py`. Alerts were dated 3,398 s in the future.
+**Found by** the script `waits/partly-corrected-clocks-throw-time-ahead.py`. Alerts were dated 3,398 s in the future.
 
 **Cause.** With only a new ingress as a witness, control took all that the clocks had gained in an outage for time that had passed.
 

@@ -1,5 +1,5 @@
 # No ingress starts on a read-only spool
-**Found by** a tester's script, `live/read-only-spool-stops-a-restart.py`. After a crash, every start failed, and all saved alerts waited.
+**Found by** the script `live/read-only-spool-stops-a-restart.py`. After a crash, every start failed, and all saved alerts waited.
 
 **Cause.** A start forgave only a disk that hangs.
 

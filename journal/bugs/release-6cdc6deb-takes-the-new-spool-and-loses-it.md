@@ -1,5 +1,5 @@
 # An earlier release takes a new spool and loses it
-**Found by** a tester's script of this name. After an upgrade was called off, 422,368 frames counted as accepted, and the workers skipped them.
+**Found by** a check of the real cluster. After an upgrade was called off, 422,368 frames counted as accepted, and the workers skipped them.
 
 **Cause.** The slices had a new version, but the spool's format had not.
 

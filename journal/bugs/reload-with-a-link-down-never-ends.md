@@ -1,5 +1,5 @@
 # A reload with a link down never ends
-**Found by** a tester's script, `manual/reload-with-a-link-down-never-ends.py`.
+**Found by** the script `manual/reload-with-a-link-down-never-ends.py`.
 
 **Cause.** A handover needed a successor with every frame of the mirror, which none on a dead link has.
 

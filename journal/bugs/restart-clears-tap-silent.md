@@ -1,5 +1,5 @@
 # A restart clears `tap_silent`
-**Found by** a tester's script, `deploy/restart-clears-tap-silent.py`.
+**Found by** the script `deploy/restart-clears-tap-silent.py`.
 
 **Cause.** Each session began a new pause.
 

@@ -1,5 +1,5 @@
 # A seal ends the standby too
-**Found by** a tester's script, `history/seal-ends-the-standby-too.py`.
+**Found by** the script `history/seal-ends-the-standby-too.py`.
 
 **Cause.** The standby saw the writer end before it heard of the seal, and so took itself for the only ingress.
 

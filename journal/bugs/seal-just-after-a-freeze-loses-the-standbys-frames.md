@@ -1,5 +1,5 @@
 # A seal just after a freeze loses the standby's frames
-**Found by** a tester's script, `waits/seal-just-after-a-freeze-loses-the-standbys-frames.py`. Up to 1,160 frames were refused as `late`.
+**Found by** the script `waits/seal-just-after-a-freeze-loses-the-standbys-frames.py`. Up to 1,160 frames were refused as `late`.
 
 **Cause.** After a seal, time waited only for a tap that had counted as away.
 

@@ -1,7 +1,7 @@
 # Shedding cuts the pairs of a fragmented tunnel
 **Open.**
 
-**Found by** a tester's script of this name. In an overload, 153 to 453 of 12,000 pairs that were not shed lost their one full-sized packet. The frames are counted as refused.
+**Found by** a check of the real cluster. In an overload, 153 to 453 of 12,000 pairs that were not shed lost their one full-sized packet. The frames are counted as refused.
 
 **Cause.** An outer fragment is shed by the tunnel's ends, and not by the pair inside it.
 

@@ -1,5 +1,5 @@
 # A spool that cannot sync is not named
-**Found by** a tester's script, `live/spool-that-cannot-sync-is-not-named.py`.
+**Found by** the script `live/spool-that-cannot-sync-is-not-named.py`.
 
 **Cause.** The thread that syncs only logged its errors, and the probe's file was gone before its sync.
 

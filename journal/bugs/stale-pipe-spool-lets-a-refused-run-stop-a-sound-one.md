@@ -1,5 +1,5 @@
 # A stale pipe spool lets a refused run stop a sound one
-**Found by** a tester's script of this name. 
+**Found by** a check of the real cluster. 
 
 **Cause.** Any spool file made an ingest register without a trial of its input.
 

@@ -1,5 +1,5 @@
 # A standby's faults are not named
-**Found by** a tester's script, `live/standbys-faults-are-not-named.py`. The status said `Keeping up.` with a standby whose disk was full or whose link was down.
+**Found by** the script `live/standbys-faults-are-not-named.py`. The status said `Keeping up.` with a standby whose disk was full or whose link was down.
 
 **Cause.** Control showed only the appender's health.
 

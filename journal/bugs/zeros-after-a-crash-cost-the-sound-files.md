@@ -1,5 +1,5 @@
 # Zeros after a crash cost the sound files
-**Found by** a tester's script, `readers/zeros-after-a-crash-cost-the-sound-files.py`. All 717 real frames were refused as `future`.
+**Found by** the script `readers/zeros-after-a-crash-cost-the-sound-files.py`. All 717 real frames were refused as `future`.
 
 **Cause.** Each 16 zeros passed for an empty frame of 1970, and those outvoted the sound stamps.
 

@@ -154,11 +154,11 @@ fn a_score_is_the_greatest_sum_of_a_span_that_ends_now() {
     }
 }
 
-/// It has 900 exact amounts and one for each of 900 ticks, of 16 bytes each, in a queue that doubles.
+/// A packed amount takes a byte and its gap, in a queue that doubles.
 #[track_caller]
-fn assert_charges_for(table: &Table, amounts: usize) {
+fn assert_charges_for(table: &Table, amounts: usize, bytes_each: usize) {
     let (queue, all) = (table.longs.memory_bytes(), table.memory_bytes());
-    let fitting = amounts * 16..=amounts * 32;
+    let fitting = amounts * bytes_each..=2 * amounts * bytes_each;
     assert!(fitting.contains(&queue) && all - queue < 2_048, "{queue} of {all}");
 }
 
@@ -170,7 +170,7 @@ fn a_score_has_no_cap_and_leaves_nothing_at_zero() {
     for nth in 0..1_000_000 {
         assert_eq!(table.at(b"key", nth * SECOND, |entry| entry.raise(1)), nth + 1);
     }
-    assert_charges_for(&table.table, 1_000_000);
+    assert_charges_for(&table.table, 1_000_000, 4);
     (0..1_000_000).for_each(|_| table.at(b"key", 999_999 * SECOND, |entry| entry.lower(1)));
     assert!(table.table.memory_bytes() < 4096 && table.table.longs.memory_bytes() == 0);
     table.sweep(2_000_000 * SECOND);
@@ -216,7 +216,7 @@ fn a_busy_sum_is_exact_and_its_memory_is_counted() {
         let (sum, exact) = (table.at(b"key", now, |entry| entry.raise(1)), WINDOW.min(now + 1));
         assert_eq!(sum, exact, "at {now}");
     }
-    assert_charges_for(&table.table, WINDOW as usize);
+    assert_charges_for(&table.table, WINDOW as usize, 2);
 }
 
 #[test]
