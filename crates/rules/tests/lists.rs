@@ -90,3 +90,25 @@ fn a_disabled_rule_keeps_a_long_list_that_it_needs_in_the_store() {
     let rules = rule_set(&text, &["r.enabled=false"]).with_long_lists_apart();
     Program::compile(&RuleSet { settings: Vec::new(), ..rules }).unwrap();
 }
+
+#[test]
+fn a_table_that_an_empty_list_leaves_unused_has_no_counts_to_lose() {
+    let emptied = |rest: &str| {
+        let text = format!(
+            "rule r {{
+                table listed[addr]: counter within window
+                table tries[addr]: counter within window
+                on contact_missed {{
+                    if client in @feed {{ listed[server].add()  if listed[server].count >= 5 {{ alert server }} }}
+                    {rest} {{ tries[client].add()  if tries[client].count >= 100 {{ alert client }} }}
+                }}
+            }}"
+        );
+        let stored = |rules| Program::compile(&RuleSet { layout_follows_data: true, ..rules });
+        let [none, loaded, _] = variants(&text).map(|rules| stored(rules).unwrap());
+        [loaded.rule_that_lists_empty(&none), none.rule_that_lists_empty(&loaded)]
+            .map(|rule| rule.is_some())
+    };
+    assert_eq!(emptied("if client in @feed"), [false; 2]);
+    assert_eq!(emptied("if proto == TCP"), [true; 2]);
+}

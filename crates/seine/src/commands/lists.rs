@@ -120,7 +120,7 @@ fn replace(client: &mut Client, name: &str, list: Option<ListVersion>) -> anyhow
         rules.lists.extend(list.clone().map(|list| (name.into(), list)));
         rules.check_list_sizes().map_err(usage)?;
         let after = args::program(&rules)?;
-        if let Some(rule) = before.rule_names().find(|rule| !after.keeps_counts(&before, rule)) {
+        if let Some(rule) = after.rule_that_lists_empty(&before) {
             return Err(usage(format!(
                 "this would empty the counts of `{rule}`, which an earlier release laid out by its lists; run `seine rules apply` once"
             )));
