@@ -40,6 +40,8 @@ struct Call<T> {
     enveloped_bytes: usize,
     attempt: u32,
     probes: u32,
+    /// The leaders that this attempt was told of. With no leader, keepers guess at each member in turn.
+    hints: BTreeSet<Address>,
     /// Where the present attempt went; `None` until it is sent.
     sent_to: Option<Address>,
     due: Duration,
@@ -51,6 +53,7 @@ impl<T> Call<T> {
     fn start_again(&mut self) {
         (self.attempt, self.probes) = (self.attempt + 1, 0);
         (self.sent_to, self.due) = (None, Duration::ZERO);
+        self.hints.clear();
     }
 }
 
@@ -200,6 +203,7 @@ impl<T> Calls<T> {
             enveloped_bytes,
             attempt: 0,
             probes: 0,
+            hints: BTreeSet::new(),
             sent_to: None,
             due: Duration::ZERO,
             turned_away_at: None,
@@ -304,7 +308,8 @@ impl<T> Calls<T> {
                 if hint != call.sent_to {
                     call.turned_away_at = Some(now.uptime);
                 }
-                let soon = if hint.is_some() { PROBE_AGAIN_AFTER / 10 } else { PROBE_AGAIN_AFTER };
+                let is_news = hint.clone().is_some_and(|hint| call.hints.insert(hint));
+                let soon = if is_news { PROBE_AGAIN_AFTER / 10 } else { PROBE_AGAIN_AFTER };
                 if hint.is_none() || hint.as_ref() != self.leaders.get(&call.group) {
                     call.due = call.due.min(now.uptime + soon);
                 }
@@ -425,4 +430,24 @@ fn keepers_in_turn<'a>(
     };
     let first = turn as usize * RELAYS_TRIED % all.len().max(1);
     all.into_iter().cycle().skip(first).take(RELAYS_TRIED)
+}
+
+#[test]
+fn keepers_that_guess_at_different_leaders_do_not_keep_a_call_in_a_hurry() {
+    let seeds = Vec::from(["a", "b"].map(Address::from));
+    let (mut calls, mut sent) = (Calls::new(Port::Node, seeds.clone(), 0), 0_usize);
+    calls.query(GroupId::Control, Bytes::new(), ());
+    let id = CallId { port: Port::Node, number: 1, attempt: 0, path: Path::Direct, heard: None };
+    let mut rounds = Vec::new();
+    for at in 0..1_000 {
+        let (now, before) = (Now { uptime: ms(at), wall: 0 }, sent);
+        calls.drive(now, &mut sent);
+        if sent > before {
+            rounds.push(at);
+            for hint in seeds.iter().cloned().map(Some) {
+                calls.respond(now, id, Response::NotLeader { hint }, Bytes::new());
+            }
+        }
+    }
+    assert_eq!(rounds[..4], [0, 10, 110, 210]);
 }
