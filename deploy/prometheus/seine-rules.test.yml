@@ -63,3 +63,25 @@ tests:
           - exp_labels: { job: seine, kind: keeper_down, subject: k2, keeper: k2, severity: warning }
             exp_annotations:
               summary: The keeper k2 is down.
+
+  - name: a keeper stays down when control loses its quorum, until that outage fires
+    interval: 10s
+    input_series:
+      - { series: 'up{job="seine", instance="k1"}', values: 1x20 }
+      - { series: 'seine_cluster_reachable{job="seine", instance="k1"}', values: 1x6 0x13 }
+      - series: 'seine_cluster_problem{job="seine", kind="keeper_down", subject="k2"}'
+        values: 1x6 stale
+    promql_expr_test:
+      - expr: count_over_time(count(ALERTS{alertstate="firing"})[95s:10s])
+        eval_time: 150s
+        exp_samples: [{ labels: "{}", value: 10 }]
+
+  - name: events that are withheld between two scrapes fire
+    interval: 10s
+    input_series:
+      - { series: 'seine_cluster_withheld_events_total{job="seine", instance="k1"}', values: 0x6 3x20 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SeineEventsWithheld", alertstate="firing"})
+        eval_time: 80s
+        exp_samples: [{ labels: "{}", value: 1 }]
+      - { expr: ALERTS, eval_time: 3m, exp_samples: [] }

@@ -161,7 +161,10 @@ groups:
           summary: The tap {{ $labels.subject }} had no ingress for a while, and missed frames.
 
       - alert: SeineEventsWithheld
-        expr: max by (job, kind, subject) (seine_cluster_problem{kind="events_withheld"}) == 1
+        # The problem can pass between two scrapes, but the count stays.
+        expr: >-
+          max by (job, kind, subject) (seine_cluster_problem{kind="events_withheld"}) == 1
+          or on (job) max by (job) (delta(seine_cluster_withheld_events_total[1m])) > 0
         labels: { severity: critical }
         annotations:
           summary: Unanswered tries are kept from the rules because frames are lost, so scans may go unnamed.
@@ -252,6 +255,8 @@ groups:
             max by (job, kind, subject) (seine_cluster_problem{kind="keeper_down"}) == 1,
             "keeper", "$1", "subject", "(.*)")
         for: 30s
+        # Without a quorum nobody names it, and SeineUnreachable has yet to fire.
+        keep_firing_for: 1m
         labels: { severity: warning }
         annotations:
           summary: The keeper {{ $labels.keeper }} is down.
