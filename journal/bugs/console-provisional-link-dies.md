@@ -8,4 +8,4 @@
 
 **Fix.** It has the alert's key, and leads to the open alert or the saved one.
 
-**Test.** None in the suite. A browser test on a real cluster with a frozen tap held in 24 of 30 runs. In the others the page never showed the wait, which is not traced, so it was left out.
+**Test.** `web/test/provisional.test.mjs`, on a real cluster with a frozen tap. Its first form failed in 6 of 30 runs. Its links got their IPv6 addresses just as the page loaded, and Chromium then aborted the page's scripts with `ERR_NETWORK_CHANGED`, as a log of the requests showed. The links now get no address.

@@ -8,4 +8,4 @@
 
 **Fix.** While it shows something provisional, it asks again each second.
 
-**Test.** None in the suite. A browser test on a real cluster with a frozen tap held in 24 of 30 runs. In the others the page never showed the wait, which is not traced, so it was left out.
+**Test.** `web/test/provisional.test.mjs`, on a real cluster with a frozen tap.
