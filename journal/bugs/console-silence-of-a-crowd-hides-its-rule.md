@@ -6,8 +6,8 @@
 
 **Cause.** The form began with the rule alone.
 
-**Fix.** It begins with the crowd's server too. A silence with no client or server says what it will hide.
+**Fix.** A silence can name a crowd's target, and the form begins with it. One with no target, client or server says what it will hide. Stored silences keep their bytes.
 
-**What does not work.** A silence cannot name a user or a domain, so a crowd with such a subject can only be silenced with its whole rule.
+**What did not work.** Beginning with the crowd's server left no way to silence one user or domain, and hid that server's other crowds.
 
-**Test.** `a crowd's silence is for its server, or says that it hides more`, in `web/test/incidents.test.mjs`.
+**Test.** `a_crowds_silence_hides_no_other_incident_of_its_rule`, and `a crowd's silence is for its rule and target alone` in `web/test/incidents.test.mjs`.

@@ -9,7 +9,6 @@ import { offerSilence } from "./silences.js";
 import { bindDialog, changeView, view } from "./view.js";
 
 const NEWEST_ALERTS = 5;
-const ADDRESS = /^(\d+(\.\d+){3}|[\da-f]*(:[\da-f]*){2,})(\/\d+)?$/;
 /** Those that would hide some of its alerts. */
 const OTHER_FILTERS = ["server", "port", "direction", "severity", "since", "until", "before"];
 
@@ -92,8 +91,8 @@ function show(incident) {
     );
   byId("incident-silence").onclick = () => {
     const client = clientOf(incident);
-    const server = incident.target?.split(" ").find((word) => ADDRESS.test(word)) ?? "";
-    offerSilence({ client, server, rule: client ? "" : incident.rules.join() }, () =>
+    const target = incident.target ?? "";
+    offerSilence({ client, target, rule: client ? "" : incident.rules.join() }, () =>
       dialog.close(),
     );
   };

@@ -19,13 +19,14 @@ let restUntil = 0;
 const fail = (error) => fill("silences-error", [new Text(reason(error))]);
 
 /** @param {Silence} silence */
-function row({ id, rule, client, server, expires, why }) {
+function row({ id, rule, target, client, server, expires, why }) {
   const remove = el("button", "", "Remove");
   remove.onclick = ({ detail: clicks }) => {
     // The next row has moved up under the second click of a double one.
     if (clicks < 2) decide("api/silences/remove", { id }).catch(fail);
   };
-  const scope = [rule ?? "any rule", client ?? "any client", server ?? "any server"];
+  const what = (rule ?? "any rule") + (target === undefined ? "" : ` on ${target}`);
+  const scope = [what, client ?? "any client", server ?? "any server"];
   const cells = [why, ...scope, `until ${minute(expires)}`, remove];
   return keyed(el("tr", "", ...cells.map((cell) => el("td", "", cell))), id);
 }
@@ -55,7 +56,9 @@ export function offerSilence(values, onAdded = () => {}) {
   for (const input of inputs) input.value = values[input.name] ?? input.defaultValue;
   fill("silence-error", []);
   const sayScope = () => {
-    const isNarrow = inputs.some(({ name, value }) => /client|server/.test(name) && value.trim());
+    const isNarrow = inputs.some(
+      ({ name, value }) => /target|client|server/.test(name) && value.trim(),
+    );
     byId("silence-scope").hidden = isNarrow;
   };
   form.oninput = sayScope;

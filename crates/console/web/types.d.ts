@@ -125,6 +125,7 @@ export interface Incident {
 export interface Silence {
   id: string;
   rule: string | null;
+  target?: string;
   client: string | null;
   server: string | null;
   expires: string;

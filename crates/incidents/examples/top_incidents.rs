@@ -15,8 +15,8 @@ fn main() {
     for silences in [0, 1_000] {
         for nth in 0..silences {
             let (id, client) = (Id(nth.into()), Some(Hosts::at(Addr::v4(nth), None)));
-            let (rule, server, why, added_at) = Default::default();
-            let silence = Silence { id, rule, client, server, why, added_at, lasts: SECOND };
+            let (scope, server, why, added_at) = Default::default();
+            let silence = Silence { id, scope, client, server, why, added_at, lasts: SECOND };
             view.decide(Decision::Silence(silence.into()), 0);
         }
         let (top, began) = (Selection { top: Some(20), ..Selection::default() }, Instant::now());

@@ -10,6 +10,8 @@ use crate::{Actor, Id};
 
 pub(crate) const MAX_SILENCES: usize = 1_000;
 const MAX_TEXT_BYTES: usize = 500;
+/// A name from a packet can take four bytes for each of its own.
+const MAX_TARGET_BYTES: usize = 2_048;
 /// So many look-ups take a millisecond or two, for which new alerts wait.
 const STEP_WORK: usize = 16_384;
 
@@ -26,13 +28,46 @@ pub enum Decision {
 pub struct Silence {
     /// Its author draws it, so that a request which is repeated adds it once.
     pub id: Id,
-    pub rule: Option<String>,
+    pub scope: Scope,
     pub client: Option<Hosts>,
     pub server: Option<Hosts>,
     pub why: String,
     /// The wall-clock time at which the log took it.
     pub added_at: Time,
     pub lasts: Time,
+}
+
+/// Format 6 stored an optional rule, whose bytes are those of the first two.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Scope {
+    #[default]
+    AllRules,
+    Rule(String),
+    Crowd {
+        rule: String,
+        target: String,
+    },
+}
+
+impl Scope {
+    /// Its rule and its target.
+    pub fn names(&self) -> [Option<&str>; 2] {
+        match self {
+            Self::AllRules => [None, None],
+            Self::Rule(rule) => [Some(rule), None],
+            Self::Crowd { rule, target } => [Some(rule), Some(target.trim())],
+        }
+    }
+
+    /// The names of each scope that holds this part.
+    fn around<'a>(actor: &'a Actor, part: &'a Part) -> impl Iterator<Item = [Option<&'a str>; 2]> {
+        let rule = Some(part.rule.as_str());
+        let crowd = match actor {
+            Actor::Crowd { subject, .. } => Some([rule, Some(subject.trim())]),
+            Actor::Hosts(_) => None,
+        };
+        [[None, None], [rule, None]].into_iter().chain(crowd)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -47,6 +82,8 @@ pub enum Refusal {
     NoReason,
     #[error("a silence's server is an address or a prefix, with no port")]
     ServerPort,
+    #[error("a silence's target has at most {MAX_TARGET_BYTES} bytes, and needs a rule")]
+    WrongTarget,
 }
 
 impl Silence {
@@ -55,7 +92,11 @@ impl Silence {
     }
 
     pub fn check(&self) -> Result<(), Refusal> {
-        let is_long = self.rule.iter().chain([&self.why]).any(|text| text.len() > MAX_TEXT_BYTES);
+        let [rule, target] = self.scope.names().map(Option::unwrap_or_default);
+        if target.len() > MAX_TARGET_BYTES {
+            return Err(Refusal::WrongTarget);
+        }
+        let is_long = rule.len().max(self.why.len()) > MAX_TEXT_BYTES;
         if is_long || self.why.trim().is_empty() {
             return Err(Refusal::NoReason);
         }
@@ -63,7 +104,9 @@ impl Silence {
     }
 
     pub(crate) fn covers(&self, actor: &Actor, part: &Part) -> bool {
-        self.covers_actor(actor) && self.covers_part(part)
+        self.covers_actor(actor)
+            && self.covers_servers(part)
+            && Scope::around(actor, part).any(|names| names == self.scope.names())
     }
 
     fn covers_actor(&self, actor: &Actor) -> bool {
@@ -75,9 +118,8 @@ impl Silence {
         })
     }
 
-    fn covers_part(&self, part: &Part) -> bool {
+    fn covers_servers(&self, part: &Part) -> bool {
         self.server.is_none_or(|server| part.servers.iter().all(|it| server.holds(*it)))
-            && self.rule.as_ref().is_none_or(|rule| *rule == part.rule)
     }
 }
 
@@ -86,13 +128,13 @@ type Bits = [u128; 2];
 
 /// Silences, arranged so that a part meets only those that may cover it.
 pub(crate) struct Silences {
-    /// By their prefixes' open bits, then by those prefixes' first addresses, and sorted by rule.
+    /// By their prefixes' open bits, then by those prefixes' first addresses, and sorted by scope.
     by_prefixes: BTreeMap<Bits, BTreeMap<Bits, Vec<Silence>>>,
 }
 
 impl Silences {
     pub fn new(mut all: Vec<&Silence>) -> Self {
-        all.sort_by_key(|silence| &silence.rule);
+        all.sort_by_key(|silence| silence.scope.names());
         let mut by_prefixes = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
         for silence in all {
             let ends = [silence.client, silence.server];
@@ -112,11 +154,11 @@ impl Silences {
         let mut likely = self.by_prefixes.iter().filter_map(|(open, by_first)| {
             by_first.get(&[client & !open[0], part.servers[0].0 & !open[1]])
         });
-        likely.any(|by_rule| {
-            [None, Some(&part.rule)].into_iter().any(|rule| {
-                let from = by_rule.partition_point(|it| it.rule.as_ref() < rule);
-                let mut of_rule = by_rule[from..].iter().take_while(|it| it.rule.as_ref() == rule);
-                of_rule.any(|silence| silence.covers(actor, part))
+        likely.any(|sorted| {
+            Scope::around(actor, part).any(|names| {
+                let from = sorted.partition_point(|it| it.scope.names() < names);
+                let mut alike = sorted[from..].iter().take_while(|it| it.scope.names() == names);
+                alike.any(|silence| silence.covers(actor, part))
             })
         })
     }

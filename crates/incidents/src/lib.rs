@@ -17,7 +17,7 @@ mod view;
 
 pub use actor::{Actor, Attempts, Id};
 pub use block_list::{BlockListing, Blocked};
-pub use decision::{Decision, Refusal, Silence};
+pub use decision::{Decision, Refusal, Scope, Silence};
 pub use listing::{Clocks, Incident, Lister, Listing, Selection};
 pub use pieces::Piece;
 pub use record::first_seen;

@@ -2,7 +2,7 @@ use std::net::IpAddr;
 
 use seine_incidents::{
     Actor, Attempts, BlockListing, Clocks, Decision, Id, Incident, Incidents, Lister, Refusal,
-    Selection, Silence,
+    Scope, Selection, Silence,
 };
 use seine_model::{Alert, Endpoints, Hosts, Label, SECOND, Time};
 
@@ -55,10 +55,10 @@ fn blocked(view: &Incidents, now: Clocks) -> Vec<String> {
 }
 
 fn silence(id: u64, rule: &str, client: &str, server: &str) -> Decision {
-    let rule = (!rule.is_empty()).then(|| rule.into());
+    let scope = if rule.is_empty() { Scope::AllRules } else { Scope::Rule(rule.into()) };
     let (client, server, why) = (Hosts::read(client), Hosts::read(server), "audit".into());
     Decision::Silence(
-        Silence { id: Id(id), rule, client, server, why, added_at: 0, lasts: HOUR }.into(),
+        Silence { id: Id(id), scope, client, server, why, added_at: 0, lasts: HOUR }.into(),
     )
 }
 
@@ -133,6 +133,28 @@ fn a_silence_covers_just_what_it_names_until_it_expires_or_is_removed() {
         view.decide(silence, HOUR);
         assert_eq!(left(&view, HOUR), 6, "a late copy of its request brought it back");
         assert_eq!(view.check(&Decision::Unsilence(Id(2)), 0), Err(Refusal::NoSilence(Id(2))));
+    }
+}
+
+#[test]
+fn a_crowds_silence_hides_no_other_incident_of_its_rule() {
+    let subjects = ["admin", "root", "ssh ", "ssh root", "203.0.113.7 root"];
+    let mut alerts = Vec::from(subjects.map(|subject| alert("guess", subject, 0)));
+    alerts.push(alert("spray", "root", 0));
+    for hidden in &alerts[..4] {
+        let Decision::Silence(mut silence) = silence(1, "", "", "") else { unreachable!() };
+        silence.scope = Scope::Crowd { rule: "guess".into(), target: hidden.subject.trim().into() };
+        let mut view = view_of(&alerts);
+        view.decide(Decision::Silence(silence), 0);
+        let left = all(&view, 0);
+        assert!(left.len() == 5 && left.iter().all(|it| it.id != id(hidden)), "{left:?}");
+    }
+}
+
+#[test]
+fn a_stored_silences_rule_is_read_as_its_scope() {
+    for (rule, scope) in [(None, Scope::AllRules), (Some("scan"), Scope::Rule("scan".into()))] {
+        assert_eq!(postcard::from_bytes(&postcard::to_allocvec(&rule).unwrap()), Ok(scope));
     }
 }
 

@@ -357,7 +357,7 @@ fn incidents_of_format_6_keep_their_attempts_marks_silences_and_proofs() {
     for piece in [&head[..], records] {
         annotate(&mut restored, Annotation::Restored(BackupPart::Incidents(piece.into())));
     }
-    assert_eq!(restored.incidents.silences(0)[0].rule.as_deref(), Some("port_scan"));
+    assert_eq!(restored.incidents.silences(0)[0].scope.names(), [Some("port_scan"), None]);
     // The lengths of both streams, the view with its mark, and no restore.
     reopened.restore([&[6, 4, 6, 0, records[0]], &records[2..], &[0; 4]].concat().into()).unwrap();
     for AlertLog { incidents: view, .. } in [restored, reopened] {

@@ -135,6 +135,7 @@ fn selection(given: &mut Parameters) -> Result<Selection, String> {
 fn new_silence(given: &mut Parameters) -> Result<NewSilence, String> {
     Ok(NewSilence {
         rule: given.take("rule", str::parse)?,
+        target: given.take("target", str::parse)?,
         client: given.take("client", read_hosts)?,
         server: given.take("server", read_hosts)?,
         lasts: given.need("for", read_duration)?,

@@ -5,7 +5,7 @@ mod block_list;
 mod shown;
 
 use jiff::{Span, SpanRelativeTo};
-use seine_incidents::{Decision, Id, Silence};
+use seine_incidents::{Decision, Id, Refusal, Scope, Silence};
 use seine_model::{Hosts, Time};
 use seine_node::{Access, Desk};
 
@@ -19,6 +19,7 @@ use crate::alerts::check_rules;
 #[derive(Default)]
 pub struct NewSilence {
     pub rule: Option<String>,
+    pub target: Option<String>,
     pub client: Option<Hosts>,
     pub server: Option<Hosts>,
     pub lasts: Time,
@@ -27,10 +28,16 @@ pub struct NewSilence {
 
 impl NewSilence {
     pub fn add(self, access: &Access, desk: &mut Desk) -> Result<Id, SearchError> {
-        let Self { rule, client, server, lasts, why } = self;
+        let Self { rule, target, client, server, lasts, why } = self;
         check_rules(access, rule.as_slice())?;
+        let scope = match (rule, target) {
+            (Some(rule), Some(target)) => Scope::Crowd { rule, target },
+            (Some(rule), None) => Scope::Rule(rule),
+            (None, None) => Scope::AllRules,
+            (None, Some(_)) => return Err(Refusal::WrongTarget.into()),
+        };
         let id = Id(seine_node::random());
-        let silence = Silence { id, rule, client, server, why, added_at: 0, lasts };
+        let silence = Silence { id, scope, client, server, why, added_at: 0, lasts };
         desk.decide(Decision::Silence(silence.into()))??;
         Ok(id)
     }

@@ -59,6 +59,8 @@ impl From<Incident> for ShownIncident {
 pub struct ShownSilence {
     pub id: String,
     pub rule: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub target: Option<String>,
     pub client: Option<String>,
     pub server: Option<String>,
     pub added: String,
@@ -68,13 +70,15 @@ pub struct ShownSilence {
 
 impl From<Silence> for ShownSilence {
     fn from(silence: Silence) -> Self {
+        let [rule, target] = silence.scope.names().map(|name| name.map(String::from));
         Self {
             id: silence.id.to_string(),
             client: silence.client.map(|hosts| hosts.to_string()),
             server: silence.server.map(|hosts| hosts.to_string()),
             added: eve_timestamp(silence.added_at),
             expires: eve_timestamp(silence.expires_at()),
-            rule: silence.rule,
+            rule,
+            target,
             why: silence.why,
         }
     }

@@ -98,20 +98,20 @@ inPage(
   },
 );
 
-inPage("a crowd's silence is for its server, or says that it hides more", async (page, shows) => {
-  for (const [target, server] of [
-    ["192.0.2.9 ssh", "192.0.2.9"],
-    ["evil.example", ""],
-  ]) {
-    await page.route("**/api/incidents?id=*", (route) =>
-      route.fulfill({ json: { incidents: [{ ...list("incidents --top 1")[0], target }] } }),
-    );
-    await page.goto(`${cluster.url()}?incident=1`);
-    await page.click("#incident-silence");
-    await shows("#silence[open]");
-    assert.equal(await page.inputValue("#silence [name=server]"), server);
-    assert.equal(await page.isVisible("#silence-scope"), !server);
-  }
+inPage("a crowd's silence is for its rule and target alone", async (page, shows) => {
+  const incident = list("incidents").find(({ target }) => target?.includes(MARKUP));
+  await page.goto(`${cluster.url()}?incident=${incident.id}`);
+  await page.click("#incident-silence");
+  await page.fill("[name=why]", "audit");
+  assert.equal(await page.isVisible("#silence-scope"), false);
+  await page.keyboard.press("Enter");
+  await shows("#silence-rows td", `odd_name on ${incident.target}`);
+  const [{ id, rule, target }] = list("silence list");
+  assert.deepEqual([rule, target], ["odd_name", incident.target]);
+  assert.ok(list("incidents").every((it) => it.id !== incident.id));
+  cluster.seine(`silence remove ${id}`);
+  await page.click("#add-silence");
+  await shows("#silence-scope", "hides every incident");
 });
 
 inPage("a double click removes one silence", async (page, shows) => {

@@ -26,7 +26,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Silence the alerts that pass each of --rule, --client and --server, and print the silence's id
+    /// Silence the alerts that pass each of --rule, --target, --client and --server, and print the silence's id
     Add(Box<Add>),
     /// List the silences in force
     List {
@@ -55,6 +55,10 @@ struct Add {
     /// Only this rule
     #[arg(long, value_name = "NAME")]
     rule: Option<String>,
+
+    /// Only that rule's incident of a crowd with this target, as `seine incidents` shows it
+    #[arg(long, value_name = "TEXT", requires = "rule")]
+    target: Option<String>,
 
     /// Only this address, prefix or subscriber, such as 192.0.2.50:4096-4607
     #[arg(long, value_name = "PREFIX", value_parser = read_hosts)]
@@ -93,9 +97,9 @@ pub fn run(Args { action }: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn add(Add { cluster, rule, client, server, lasts, why }: Add) -> anyhow::Result<()> {
+fn add(Add { cluster, rule, target, client, server, lasts, why }: Add) -> anyhow::Result<()> {
     let covers_all = rule.is_none() && client.or(server).is_none();
-    let new = NewSilence { rule, client, server, lasts, why };
+    let new = NewSilence { rule, target, client, server, lasts, why };
     let id = new.add(&cluster.access()?, &mut cluster.desk()?).map_err(|error| match error {
         SearchError::Cluster(error) => error.into(),
         wrong => usage(wrong),
@@ -106,7 +110,9 @@ fn add(Add { cluster, rule, client, server, lasts, why }: Add) -> anyhow::Result
     Ok(writeln!(io::stdout(), "{id}")?)
 }
 
-fn row(ShownSilence { id, rule, client, server, expires, why, .. }: ShownSilence) -> [String; 6] {
+fn row(silence: ShownSilence) -> [String; 6] {
+    let ShownSilence { id, rule, target, client, server, expires, why, .. } = silence;
     let [rule, client, server] = [rule, client, server].map(|it| it.unwrap_or("any".into()));
+    let rule = target.map(|target| format!("{rule} on {target}")).unwrap_or(rule);
     [id, expires[..19].replace('T', " "), rule, client, server, why]
 }

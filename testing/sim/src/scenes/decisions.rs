@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use seine_cluster::{
     Actor, Analyst, Answer, BackupQuery, Input, Now, Outbox, Question, Request, Retention,
 };
-use seine_incidents::{Decision, Id, Incident, Silence};
+use seine_incidents::{Decision, Id, Incident, Scope, Silence};
 use seine_model::{SECOND, Time};
 
 use super::wires::scanners;
@@ -70,8 +70,9 @@ impl Scene {
 }
 
 fn silence(id: u64, lasts: Time) -> Decision {
-    let (rule, why) = (Some("any".into()), "audit".into());
-    let silence = Silence { id: Id(id), rule, client: None, server: None, why, added_at: 0, lasts };
+    let (scope, why) = (Scope::Rule("any".into()), "audit".into());
+    let silence =
+        Silence { id: Id(id), scope, client: None, server: None, why, added_at: 0, lasts };
     Decision::Silence(silence.into())
 }
 
