@@ -195,7 +195,7 @@ impl Layout {
         rows: &mut Rows<'a>,
         wanted: Option<&str>,
     ) -> Result<(Self, Option<Row<'a>>), FeedError> {
-        let number = wanted.and_then(|it| it.parse::<usize>().ok()?.checked_sub(1));
+        let number = column_number(wanted);
         let (mut titles, mut comments) = (Vec::<Row>::new(), Vec::new());
         let first = loop {
             let Some(mut row) = rows.next().transpose()? else { break None };
@@ -230,10 +230,10 @@ impl Layout {
         let columns = entry_columns(&row);
         let table = |column| Self::Table { column, types: None, masks: None, header: Vec::new() };
         let layout = match (named, number, wanted, &columns[..]) {
-            (_, Some(column), ..) => table(column),
             (.., None, _) if is_of_hosts_file(&row) => Self::Hosts,
             // A comment may be mere prose.
             (Some(named), ..) if named.read(&row, &mut Entries::default()).is_ok() => named,
+            (_, Some(column), ..) => table(column),
             (_, _, Some(name), _) => return Err(FeedError::NoColumn(name.into())),
             (.., [0, ..]) => Self::Plain,
             (.., &[only]) => table(only),
@@ -250,13 +250,15 @@ impl Layout {
         let among = |known: &[&str]| {
             Vec::from_iter((0..names.len()).filter(|&nth| known.contains(&names[nth].as_str())))
         };
-        let found = match wanted {
-            Some(name) => among(&[&simplified(name)]),
-            None => COLUMNS.into_iter().map(among).find(|it| !it.is_empty()).unwrap_or_default(),
-        };
-        let is_prose = names.len() > 1 && delimiter_of(row.text).is_none() && wanted.is_none();
         let (types, header) = (among(&TYPE_COLUMNS).first().copied(), row.fields.clone());
         let masks = among(&MASK_COLUMNS).first().copied();
+        let has_delimiter = delimiter_of(row.text).is_some();
+        let found = match (column_number(wanted), wanted) {
+            (Some(column), _) if has_delimiter && types.or(masks).is_some() => vec![column],
+            (_, Some(name)) => among(&[&simplified(name)]),
+            _ => COLUMNS.into_iter().map(among).find(|it| !it.is_empty()).unwrap_or_default(),
+        };
+        let is_prose = names.len() > 1 && !has_delimiter && wanted.is_none();
         match found[..] {
             _ if is_prose && COLUMNS[1].contains(&names.concat().as_str()) => {
                 Ok(Some(Self::Table { column: 0, types, masks: None, header }))
@@ -271,12 +273,13 @@ impl Layout {
     fn read(&self, row: &Row, entries: &mut Entries) -> Result<bool, FeedError> {
         match self {
             Self::Hosts => {
-                let has_address = row.fields.len() > 1;
-                if has_address && !row.field(1).contains('.') && !is_own_address(row.field(0)) {
+                let first_name = row.words().nth(1);
+                let has_address = first_name.is_some();
+                if first_name.is_some_and(|it| !it.contains('.')) && !is_own_address(row.field(0)) {
                     return Err(row.error("in a hosts file, an address is followed by a domain"));
                 }
-                for name in row.fields.iter().skip(has_address.into()) {
-                    if !OWN_NAMES.contains(&name.as_str()) && (name.contains('.') || !has_address) {
+                for name in row.words().skip(has_address.into()) {
+                    if !OWN_NAMES.contains(&name) && (name.contains('.') || !has_address) {
                         entries.add(entry(row, name)?);
                     }
                 }
@@ -304,8 +307,20 @@ fn plain_entry(row: &Row) -> Result<Entry, FeedError> {
     let first = entry(row, row.field(0))?;
     let is_address = |nth: &usize| matches!(Entry::read(row.field(*nth)), Ok(Entry::Prefix(_)));
     let Some(second) = (1..row.fields.len()).find(is_address) else {
-        let is_full = row.fields.len() > 1 && entry_columns(row).len() == row.fields.len();
-        return if is_full { Err(unclear(row, &[0, 1])) } else { Ok(first) };
+        let remarks = || row.fields[1..].iter().flat_map(|field| field.split_whitespace());
+        if remarks().any(|word| word.eq_ignore_ascii_case("rpz-passthru.")) {
+            return Err(
+                row.error("it spares that name, and a list has no exceptions; delete the line")
+            );
+        }
+        // Several tabs only align, but commas around nothing show a column of remarks.
+        let has_blank = !row.text.contains('\t') && row.fields.iter().any(String::is_empty);
+        return match (1..row.fields.len()).find(|nth| !row.field(*nth).is_empty()) {
+            Some(next) if !has_blank && remarks().all(|word| Entry::read(word).is_ok()) => {
+                Err(unclear(row, &[0, next]))
+            }
+            _ => Ok(first),
+        };
     };
     match Entry::read(&format!("{}/{}", row.field(0), row.field(2))) {
         Ok(Entry::Prefix(it)) if row.field(1).parse() == Ok(it.broadcast()) && it == it.trunc() => {
@@ -324,7 +339,7 @@ fn is_own_address(text: &str) -> bool {
 }
 
 fn is_of_hosts_file(row: &Row) -> bool {
-    let name = row.field(1);
+    let name = row.words().nth(1).unwrap_or_default();
     SINKS.contains(&row.field(0))
         && (name == "localhost" || matches!(Entry::read(name), Ok(Entry::Domain(_))))
 }
@@ -366,6 +381,11 @@ fn masked_entry(row: &Row, value: &str, mask: &str) -> Result<Entry, FeedError> 
     // An inventory gives each host the mask of its network.
     let is_host = masked.parse::<IpNet>().is_ok_and(|it| it != it.trunc());
     entry(row, if is_host { value } else { &masked })
+}
+
+/// From 0.
+fn column_number(wanted: Option<&str>) -> Option<usize> {
+    wanted?.parse::<usize>().ok()?.checked_sub(1)
 }
 
 fn entry_columns(row: &Row) -> Vec<usize> {

@@ -6,6 +6,8 @@ use crate::FeedError;
 use crate::entry::Entry;
 
 const COMMENTS: [&str; 4] = ["#", ";", "!", "//"];
+/// Adblock puts these straight after a site that it only restyles.
+const STYLES: [&str; 5] = ["##", "#@", "#?#", "#$#", "#%#"];
 const DELIMITERS: [char; 4] = ['\t', ',', ';', '|'];
 /// A field in quotes may go on for so many lines. Beyond that, its closing quote is missing.
 const MAX_ROW_LINES: usize = 100;
@@ -25,6 +27,10 @@ pub struct Row<'a> {
 impl Row<'_> {
     pub fn field(&self, nth: usize) -> &str {
         self.fields.get(nth).map_or("", String::as_str)
+    }
+
+    pub fn words(&self) -> impl Iterator<Item = &str> {
+        self.fields.iter().flat_map(|field| field.split_whitespace())
     }
 
     pub fn error(&self, why: impl Into<String>) -> FeedError {
@@ -113,12 +119,22 @@ impl<'a> Rows<'a> {
 fn without_comment(line: &str) -> &str {
     let unquoted = line.split('"').next().unwrap_or_default();
     let ends = ["#", " ;", "\t;", " //"].iter().filter_map(|mark| unquoted.find(mark));
-    line[..ends.min().unwrap_or(line.len())].trim()
+    let (kept, comment) = line.split_at(ends.min().unwrap_or(line.len()));
+    let restyles = !kept.ends_with([' ', '\t']) && STYLES.iter().any(|it| comment.starts_with(it));
+    if restyles { line } else { kept }.trim()
 }
 
 /// The fields of a line that no header describes.
 fn words(line: &str) -> Vec<String> {
+    let has_remark = |nth: usize| {
+        let field = line.split(DELIMITERS[nth]).next().unwrap_or_default().trim();
+        field.split_once(' ').is_some_and(|(first, _)| Entry::read(first).is_ok())
+            && !field.contains(" - ")
+    };
     match delimiter_of(line) {
+        Some(nth) if has_remark(nth) => {
+            line.split(DELIMITERS[nth]).flat_map(str::split_whitespace).map(String::from).collect()
+        }
         Some(nth) => line.split(DELIMITERS[nth]).map(|it| it.trim().into()).collect(),
         None if line.contains(" - ") && Entry::read(line).is_ok() => vec![line.into()],
         None => line.split_whitespace().map(String::from).collect(),

@@ -25,6 +25,47 @@ fn assert_gives(entries: &str, feeds: &[&str]) {
 }
 
 #[test]
+fn any_spaces_and_tabs_part_a_line_that_no_header_describes() {
+    assert_gives(
+        "evil.example bad.example",
+        &[
+            "0.0.0.0\t\tevil.example\n0.0.0.0\t\tbad.example\n",
+            "0.0.0.0\tevil.example bad.example\n",
+            "0.0.0.0 evil.example\tbad.example\n",
+            "127.0.0.1\t\tlocalhost\n0.0.0.0 \t evil.example\t\tbad.example # two\n",
+            "evil.example,ns.example,bot\nbad.example,ns.example,\n",
+            "evil.example scanner, ssh\nbad.example\n",
+        ],
+    );
+    assert!(read("10.9.9.9\t\tevil.example\n10.9.9.9\t\tbad.example\n", None).is_err());
+}
+
+#[test]
+fn a_columns_number_gives_what_its_name_gives() {
+    for (feed, name, number) in [
+        ("network,mask\n192.0.2.0,24\n", "network", "1"),
+        ("# network,mask\n192.0.2.0,24\n", "network", "1"),
+        ("Our feed\ntype,what\nfilename,invoice.zip\ndomain,evil.example\n", "what", "2"),
+        (
+            "#fields\tindicator\tindicator_type\na.zip\tIntel::FILE_NAME\nb.example\tIntel::DOMAIN\n",
+            "indicator",
+            "1",
+        ),
+    ] {
+        assert_eq!(read(feed, Some(number)), Ok(read(feed, Some(name)).unwrap()), "{feed}");
+    }
+}
+
+#[test]
+fn a_name_that_a_feed_spares_or_only_restyles_is_not_listed() {
+    for line in ["good.example##.ad", "good.example#@#.ad", "good.example CNAME rpz-passthru."] {
+        let error = read(&format!("evil.example\n{line}\n"), None).unwrap_err();
+        assert!(error.starts_with("line 2"), "{error}");
+    }
+    assert_gives("evil.example bad.example", &["evil.example#seen\nbad.example ## twice\n"]);
+}
+
+#[test]
 fn every_form_of_a_feed_gives_the_same_list() {
     assert_gives(
         "192.0.2.7/32 198.51.100.0/24 evil.example",
