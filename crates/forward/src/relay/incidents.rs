@@ -1,6 +1,6 @@
 //! Sends each incident when it opens, gets worse, is handled, ends or is withdrawn.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -25,15 +25,24 @@ const TEND_EVERY: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 pub struct IncidentRelay {
-    outbox: Outbox<Told>,
+    outbox: Outbox<usize>,
     follows: bool,
     path: PathBuf,
-    told: Told,
+    state: State,
     _lock: File,
 }
 
+/// It is saved before its lines are sent, since the receiver may get what it never confirms.
+#[derive(Default, Serialize, Deserialize)]
+struct State {
+    #[serde(flatten)]
+    told: Told,
+    #[serde(default)]
+    unconfirmed: Vec<Message>,
+}
+
 /// What the receiver knows, once it has confirmed all that was sent.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 struct Told {
     cluster: Option<u64>,
@@ -62,9 +71,9 @@ impl IncidentRelay {
             }
         };
         let (_lock, path) = (lock_folder(&folder)?, folder.join("stages.json"));
-        let told = path.exists().then(|| files::read_versioned(&path)).transpose()?;
-        let (outbox, told) = (Outbox::new(sink, limit), told.unwrap_or_default());
-        Ok(Self { outbox, follows: limit.is_none(), path, told, _lock })
+        let state = path.exists().then(|| files::read_versioned(&path)).transpose()?;
+        let (outbox, state) = (Outbox::new(sink, limit), state.unwrap_or_default());
+        Ok(Self { outbox, follows: limit.is_none(), path, state, _lock })
     }
 
     pub fn run(
@@ -72,29 +81,39 @@ impl IncidentRelay {
         access: &Access,
         patience: impl Fn() -> Patience,
     ) -> Result<(), RelayError> {
-        let Self { outbox, path, told, .. } = self;
+        let Self { outbox, path, state, .. } = self;
         let why = "it tells of another cluster's incidents; delete it to send this one's";
         let log = place::check((0, None), access, &patience, (path, why))?;
-        if told.cluster.is_some_and(|it| it != log.origin.cluster) && log.restored_until.is_none() {
+        let is_of_another = state.told.cluster.is_some_and(|it| it != log.origin.cluster);
+        if is_of_another && log.restored_until.is_none() {
             return Err(invalid(path, why).into());
         }
         let mut control = Client::connect(access, patience())?;
         let mut desk = Desk::connect(access, patience())?;
-        let save = |told| files::write_versioned(path, &told);
+        let (mut left_over, mut confirmed) = (std::mem::take(&mut state.unconfirmed), 0);
         loop {
             let (now, began) = (control.status()?.saved_ns, Instant::now());
             let incidents = desk.incidents(Selection::default(), now)?.incidents;
             let pause = (began.elapsed() * BUSY_ONE_IN).clamp(LOOK_EVERY, LONGEST_PAUSE);
-            let (changes, present) = told.changes(incidents, log.origin.cluster);
-            if present != *told {
-                outbox.push(changes, present.clone());
-                *told = present;
+            let (changes, present) = state.told.changes(incidents, log.origin.cluster);
+            if present != state.told || !left_over.is_empty() {
+                let changed = BTreeSet::from_iter(changes.iter().map(|it| &it.name));
+                left_over.retain(|it| !changed.contains(&it.name));
+                let lines = Vec::from_iter(left_over.drain(..).chain(changes));
+                state.told = present;
+                state.unconfirmed.extend_from_slice(&lines);
+                files::write_versioned(path, state)?;
+                outbox.push(lines, confirmed + state.unconfirmed.len());
             }
+            let mut save = |count| {
+                state.unconfirmed.drain(..count - std::mem::replace(&mut confirmed, count));
+                files::write_versioned(path, state)
+            };
             if !self.follows {
                 return outbox.deliver(true, save);
             }
             for _ in 0..pause.div_duration_f32(TEND_EVERY) as u32 {
-                outbox.deliver(false, save)?;
+                outbox.deliver(false, &mut save)?;
                 std::thread::sleep(TEND_EVERY);
             }
         }

@@ -34,6 +34,7 @@ const STEP_WITHIN: Duration = Duration::from_secs(10);
 /// Only a batch of one message is longer. Many HTTP servers take only 1 MB.
 const BATCH_BYTES: usize = 256 << 10;
 
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 struct Message {
     /// For the operator.
     name: String,

@@ -116,6 +116,32 @@ fn http_gets_again_what_it_did_not_confirm() {
     assert_eq!(taken, alerts);
 }
 
+#[test]
+fn an_incident_that_was_sent_but_not_confirmed_is_withdrawn_after_a_restart() {
+    let lab = Lab::up(Dir::new(), "--workers 2");
+    lab.seine("ingest -r gen:rate=100,seconds=60,start=1800000000,attacks=light --wait").exits(0);
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let line = format!("forward --incidents --once --to http://{}/", server.local_addr().unwrap());
+    let lines = |body: &str| -> Vec<Value> {
+        body.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    };
+    let killed = lab.spawn(&line);
+    let (_unanswered, _, body) = next_request(&server);
+    drop(killed);
+    let sent = lines(&body);
+    let actor = sent.iter().find(|it| it["active"] == true && it["source"] != "many").unwrap();
+    let source = actor["source"].as_str().unwrap();
+    lab.seine(&format!("silence add --client {source} --for 1h --why pentest")).exits(0);
+
+    let successor = lab.spawn(&line);
+    let (mut client, _, body) = next_request(&server);
+    client.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n").unwrap();
+    finish(successor).exits(0);
+    let again = lines(&body);
+    assert_eq!(again.len(), sent.len());
+    assert!(again.iter().any(|it| it["id"] == actor["id"] && it["withdrawn"] == true));
+}
+
 /// Writes `siem.pem` and `siem.key`.
 fn certify(lab: &Lab, host: &str) {
     let line = format!(
