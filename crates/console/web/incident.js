@@ -12,8 +12,9 @@ const NEWEST_ALERTS = 5;
 /** Those that would hide some of its alerts. */
 const OTHER_FILTERS = ["server", "port", "direction", "severity", "since", "until", "before"];
 
-/** The one that is shown is provisional, and is not being asked for. */
+/** One is shown, and is not being asked for. */
 let mayChange = false;
+let shown = "";
 
 /** @param {Incident} incident */
 const clientOf = ({ source, client_ports, target }) =>
@@ -120,14 +121,17 @@ async function load(id) {
     clear();
     return fail("This incident is silenced or withdrawn, or this cluster has no such one.");
   }
-  show(incident);
-  const alerts = await newestAlerts(incident);
-  if (!isWanted()) return;
-  fill("incident-alerts", alerts);
-  mayChange = incident.provisional;
+  if (incident.provisional || JSON.stringify(incident) !== shown) {
+    show(incident);
+    const alerts = await newestAlerts(incident);
+    if (!isWanted()) return;
+    fill("incident-alerts", alerts);
+  }
+  [mayChange, shown] = [true, JSON.stringify(incident)];
 }
 
 function clear() {
+  shown = "";
   byId("incident-title").textContent = "Incident";
   byId("incident-actions").hidden = true;
   for (const part of ["fields", "alerts", "error"]) fill(`incident-${part}`, []);

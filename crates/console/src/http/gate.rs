@@ -102,12 +102,18 @@ impl Keys {
         let refuse = |status, why: &str| Err(Refusal(status, why.into()));
         let is_changeable = |path: &&str| head.uri.path().starts_with(path);
         let writes = head.method == Method::POST && WRITE_PATHS.iter().any(is_changeable);
+        let has_body = header(header::CONTENT_LENGTH).is_some_and(|length| length != "0")
+            || head.headers.contains_key(header::TRANSFER_ENCODING);
         match &self.tokens {
             _ if !writes && !matches!(head.method, Method::GET | Method::HEAD) => {
                 refuse(StatusCode::METHOD_NOT_ALLOWED, "this path does not take that method")
             }
             _ if writes && !head.headers.contains_key(WRITE_HEADER) => {
                 refuse(StatusCode::FORBIDDEN, "a change needs the header `Seine-Write: 1`")
+            }
+            // A client or rule in the body would go unread, and leave the silence too wide.
+            _ if has_body && head.uri.path() == "/api/silences/add" => {
+                refuse(StatusCode::BAD_REQUEST, "give all parameters in the address, and no body")
             }
             // A web page could otherwise point its own name at 127.0.0.1 and read the answers.
             None if !header(header::HOST).is_some_and(names_loopback) => refuse(

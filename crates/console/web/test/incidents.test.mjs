@@ -114,6 +114,17 @@ inPage("a crowd's silence is for its rule and target alone", async (page, shows)
   await shows("#silence-scope", "hides every incident");
 });
 
+inPage("an open incident shows what it has become", async (page, shows) => {
+  const [incident] = list("incidents --top 1");
+  await page.click(rowOf(incident));
+  await shows("#incident-alerts li");
+  const worse = { ...incident, rules: [...incident.rules, "break_in"] };
+  await page.route("**/api/incidents?id=*", (route) =>
+    route.fulfill({ json: { incidents: [worse] } }),
+  );
+  await shows("#incident-fields dd", "break_in");
+});
+
 inPage("a double click removes one silence", async (page, shows) => {
   for (const host of [1, 2]) cluster.seine(`silence add --client 192.0.2.${host} --for 1h --why x`);
   await shows("#silenced", "2");

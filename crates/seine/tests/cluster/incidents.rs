@@ -106,6 +106,7 @@ fn the_api_gives_the_same_and_takes_no_change_that_another_site_could_send() {
     let path = format!("{add}203.0.113.7");
     assert_eq!([ask(&path, &[]).code, ask(&path, &write[..1]).code], [404, 403]);
     assert_eq!([ask(add, &write).code, ask(&format!("{path}&rules=a"), &write).code], [400; 2]);
+    assert_eq!(ask("/api/silences/add?for=1h&why=a", &["-dclient=192.0.2.1", write[1]]).code, 400);
     assert_eq!(list(&lab, "silence list").len(), 0);
     assert_eq!(ask(&path, &write).code, 200);
     assert!(lab.seine("silence list").exits(0).stdout.ends_with("\\u{1b}[2J\n"));
