@@ -13,7 +13,7 @@ use super::{Control, Leader};
 use crate::group::state_machine::Context;
 use crate::message::ledger::Progress;
 use crate::message::map::SourceId;
-use crate::message::tap::{LONGEST_STALL, TAPS_RETURN_WITHIN, TapReport};
+use crate::message::tap::{LONGEST_ABSENCE, LONGEST_STALL, TAPS_RETURN_WITHIN, TapReport};
 use crate::timing;
 
 /// A tap that control has not heard for this long beyond its batch has been through an outage.
@@ -22,6 +22,11 @@ const OUTAGE_FROM: Time = SECOND * 4 / 5;
 const RECOVERY_LIMIT: Time = timing::span(timing::RECOVERY_DELAY);
 /// From its first frame to its session, for an ingress that can reach control.
 const REGISTERS_WITHIN: Time = SECOND / 2;
+
+/// An election and a tap's search for its winner take less.
+const KEEPERS_AWAY_FROM: Time = timing::span(2 * timing::ELECTION + 2 * timing::LEADER_INFORMED);
+/// From the end of such an outage, so long is left for a stopped tap that has started in it.
+const STOPPED_TAPS_JOIN_WITHIN: Duration = Duration::from_millis(timing::TAP_MISSING);
 
 #[derive(Default)]
 pub(super) struct Hold {
@@ -143,7 +148,14 @@ impl Hold {
         });
         // No tap registers until its leader knows the time.
         let informed_at = context.since + Leader::INFORMED_AFTER;
-        self.returns.retain(|&(_, at)| now < at.max(informed_at) + TAPS_RETURN_WITHIN);
+        let led_for = now - context.since;
+        let awaits_stopped =
+            led_for < STOPPED_TAPS_JOIN_WITHIN && expects_a_tap_back(control, sources);
+        let led_from = present.saturating_sub(nanos(led_for));
+        self.returns.retain(|&(observed, at)| {
+            now < at.max(informed_at) + TAPS_RETURN_WITHIN
+                || awaits_stopped && led_from.saturating_sub(observed) >= KEEPERS_AWAY_FROM
+        });
     }
 
     /// Timers run on for a second after the last source, and after a tap that second is yet to come.
@@ -161,6 +173,14 @@ impl Hold {
         let open_for = now.saturating_sub(at.max(self.untold_at));
         passed.max(end.saturating_add(nanos(open_for).saturating_sub(REGISTERS_WITHIN)))
     }
+}
+
+/// Whether a tap had lately been stopped or left behind, and no operator has called it gone.
+fn expects_a_tap_back(control: &Control, sources: &SourceTracker) -> bool {
+    let taps = control.map.sources.iter().filter(|(_, info)| info.live && !info.abandoned);
+    taps.map(|(&id, _)| sources.latest(control, id)).any(|tap| {
+        tap.standing.is_sealed() && control.horizon.saturating_sub(tap.promised) < LONGEST_ABSENCE
+    })
 }
 
 fn nanos(span: Duration) -> Time {

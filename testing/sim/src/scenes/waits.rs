@@ -253,3 +253,58 @@ fn a_tap_that_is_expected_keeps_its_spool_however_late_it_joins() {
         scene.assert_is_whole();
     });
 }
+
+#[test]
+fn a_stopped_tap_that_starts_again_in_an_outage_keeps_its_spool_though_it_joins_late() {
+    for (outage, later, are_all_stopped) in
+        [(5.0, 4.5, false), (20.0, 8.0, false), (20.0, 8.0, true)]
+    {
+        stage(3, 1, [1, 2].map(|net| scanners(net, 0.25, 4.0..36.0))).play(|scene| {
+            let taps = [WEST, EAST].map(|tap| scene.writer(tap));
+            let stopped = &taps[..1 + usize::from(are_all_stopped)];
+            scene.at(0.0);
+            stopped.iter().for_each(|&id| scene.stop(id));
+            scene.at(3.0);
+            scene.kill(&scene.keepers());
+            scene.cut_off(taps[0], outage + later);
+            scene.start(stopped);
+            scene.pass(outage);
+            scene.start(&scene.keepers());
+            scene.assert_is_whole();
+        });
+    }
+}
+
+#[test]
+fn a_stopped_tap_that_stays_away_delays_a_recovery_within_the_promise_and_only_until_its_seal() {
+    for (is_sealed, longest) in [(false, 15), (true, 10)] {
+        stage(3, 1, [scanners(1, 0.25, 0.0..20.0), QUIET]).play(|scene| {
+            scene.at(-2.0);
+            let [_, west] = [EAST, WEST].map(|tap| scene.writer(tap));
+            scene.at(0.0);
+            scene.stop(west);
+            scene.at(2.0);
+            if is_sealed {
+                scene.request(Request::Seal { source: "tap1".into(), session: None });
+            }
+            scene.at(3.0);
+            scene.restart(&scene.keepers(), 5.0);
+            scene.assert_is_whole();
+            assert!(scene.slowest_alert().as_secs() < longest, "{:?}", scene.slowest_alert());
+        });
+    }
+}
+
+#[test]
+fn the_first_two_taps_of_a_cluster_start_in_an_outage_and_join_a_second_apart() {
+    stage(3, 1, [1, 2].map(|net| scanners(net, 0.25, 1.0..16.0))).play(|scene| {
+        let taps = [EAST, WEST].map(|tap| scene.ingress(tap, First, false));
+        scene.at(0.0);
+        scene.kill(&scene.keepers());
+        scene.start(&taps);
+        scene.at(8.0);
+        scene.start(&scene.keepers());
+        scene.hold_until(|scene| scene.cut_off(taps[1], 1.0), |it| source(it, EAST).is_some());
+        scene.assert_is_whole();
+    });
+}
