@@ -170,12 +170,68 @@ pub struct Redated {
 
 /// A time in which a live tap's frames were lost before ingress could read them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct BlindSpan {
     pub from_ns: Time,
     pub until_ns: Time,
     /// `None` where no counter spans it: across a reboot, or between two machines.
     pub frames: Option<u64>,
     pub cause: Blindness,
+    /// The most frames that a gap with no count can have had, if a capture saw all around it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub at_most: Option<u64>,
+}
+
+/// Its stored form, in which earlier releases' spools are read too.
+#[derive(Serialize, Deserialize)]
+struct PackedSpan {
+    from_ns: Time,
+    until_ns: Time,
+    frames: Option<u64>,
+    cause: PackedCause,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum PackedCause {
+    NoCapture,
+    KernelDrops,
+    CardDrops,
+    NoCaptureOfAtMost(u64),
+}
+
+impl Serialize for BlindSpan {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return Self::serialize(self, serializer);
+        }
+        let Self { from_ns, until_ns, frames, cause, at_most } = *self;
+        let cause = match cause {
+            Blindness::NoCapture => {
+                at_most.map_or(PackedCause::NoCapture, PackedCause::NoCaptureOfAtMost)
+            }
+            Blindness::KernelDrops => PackedCause::KernelDrops,
+            Blindness::CardDrops => PackedCause::CardDrops,
+        };
+        PackedSpan { from_ns, until_ns, frames, cause }.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for BlindSpan {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        let PackedSpan { from_ns, until_ns, frames, cause } =
+            PackedSpan::deserialize(deserializer)?;
+        let (cause, at_most) = match cause {
+            PackedCause::NoCapture => (Blindness::NoCapture, None),
+            PackedCause::KernelDrops => (Blindness::KernelDrops, None),
+            PackedCause::CardDrops => (Blindness::CardDrops, None),
+            PackedCause::NoCaptureOfAtMost(most) => (Blindness::NoCapture, Some(most)),
+        };
+        Ok(Self { from_ns, until_ns, frames, cause, at_most })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -196,7 +252,10 @@ impl BlindSpan {
         match spans.back_mut() {
             Some(last) if last.cause == self.cause && last.until_ns >= self.from_ns => {
                 last.until_ns = last.until_ns.max(self.until_ns);
-                last.frames = last.frames.zip(self.frames).map(|(a, b)| a.saturating_add(b));
+                let sum = |a: Option<u64>, b: Option<u64>| Some(a?.saturating_add(b?));
+                let most = sum(last.frames.or(last.at_most), self.frames.or(self.at_most));
+                last.frames = sum(last.frames, self.frames);
+                last.at_most = most.filter(|_| last.frames.is_none());
             }
             _ => spans.push_back(self),
         }

@@ -433,7 +433,8 @@ fn a_loss_beside_a_listed_gap_and_a_needless_gap_are_noticed() {
     assert_eq!(broken_by(0, forget_one), check::Promise::RefusalsCounted);
     let add_one = |tap: &mut TapRecord| {
         let (from_ns, cause) = (tap.starts[0] + 5 * SECOND, Blindness::NoCapture);
-        let gap = BlindSpan { from_ns, until_ns: from_ns + SECOND, frames: None, cause };
+        let gap =
+            BlindSpan { from_ns, until_ns: from_ns + SECOND, frames: None, cause, at_most: None };
         tap.receipt.as_mut().unwrap().blind_spans.push(gap);
     };
     assert_eq!(broken_by(1, add_one), check::Promise::Whole);

@@ -67,6 +67,30 @@ impl Control {
             (may_answer && (has_others || a_file_goes_on))
                 .then(|| absence(length, Reach::Handshakes)),
         );
+        self.list_absences(begun);
+    }
+
+    /// See [`super::answers`].
+    pub(super) fn doubt_answers(&mut self, mut doubts: Vec<Absence>) {
+        self.cut_absences(0, |absence| absence.reach == Reach::OwnAnswers);
+        doubts.iter_mut().for_each(|it| it.from_ns = it.from_ns.max(self.horizon));
+        let listed = &mut self.edit_map().absences;
+        listed.retain(|it| it.reach != Reach::OwnAnswers || it.from_ns < it.until_ns);
+        // One that goes on stays one entry.
+        doubts.retain(|new| {
+            let goes_on = |old: &&mut Absence| {
+                (&old.source, old.reach, old.until_ns) == (&new.source, new.reach, new.from_ns)
+            };
+            listed
+                .iter_mut()
+                .find(goes_on)
+                .map(|old| old.until_ns = new.until_ns.max(new.from_ns))
+                .is_none()
+        });
+        self.list_absences(doubts);
+    }
+
+    fn list_absences(&mut self, begun: Vec<Absence>) {
         if !begun.is_empty() {
             let trim = self.trim;
             let absences = &mut self.edit_map().absences;

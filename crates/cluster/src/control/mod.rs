@@ -3,6 +3,7 @@
 
 mod absences;
 mod activity;
+mod answers;
 mod balance;
 mod builds;
 mod clock;
@@ -114,6 +115,7 @@ impl Leader {
         let has_heard = has_totals
             && self.sources.saved.until >= first_horizon
             && self.sources.has_heard_all_sources(control)
+            && self.sources.has_heard_all_ingresses(control)
             && (control.map.groups.keys())
                 .all(|it| self.placer.health.contains_key(it) || !control.map.relies_on(*it));
         if !has_heard && context.now.uptime < informed_at {
@@ -257,6 +259,7 @@ impl StateMachine for Control {
             Command::Warn(warnings) => self.warnings = warnings,
             Command::Recall(recalled) => self.recall(recalled),
             Command::Doubled(doubled) => self.doubled = doubled,
+            Command::DoubtAnswers(doubts) => self.doubt_answers(doubts),
             Command::Target(workers) => self.pool.aim_at(workers),
             Command::Keeper(keeper) => drop(self.edit_map().keepers.insert(keeper.id(), keeper)),
             Command::Place { wanted, .. } if wanted.is_empty() => Err(WireError::Malformed)?,

@@ -115,6 +115,7 @@ fn sources(control: &Control, leader: &Leader, context: &Context) -> Vec<Source>
             refused: total(progress.totals.refused.values().copied()),
             kernel_drops: progress.totals.kernel_drops,
             missed: progress.totals.missed,
+            maybe_missed: progress.totals.maybe_missed,
             card_drops: progress.totals.card_drops,
             blind_ns: progress.totals.blind,
             blind_spans: progress.blind_spans.iter().copied().collect(),

@@ -10,7 +10,7 @@ use super::hold::Hold;
 use super::lag::Lag;
 use super::state::merged_time;
 use super::taps::{Ingresses, Taps};
-use super::{Control, total};
+use super::{Control, answers, total};
 use crate::group::state_machine::Context;
 use crate::message::control::{Command, Saved, Witness};
 use crate::message::ledger::{Progress, Standing};
@@ -78,6 +78,13 @@ impl SourceTracker {
     pub fn has_heard_all_sources(&self, control: &Control) -> bool {
         let mut begun = control.progress.iter().filter(|(_, known)| known.totals.accepted > 0);
         begun.all(|(source, _)| self.heard.contains_key(source))
+    }
+
+    pub fn has_heard_all_ingresses(&self, control: &Control) -> bool {
+        control.progress.keys().all(|&source| {
+            self.ingresses(control, source)
+                .is_none_or(|taps| taps.have_all_spoken(self.latest(control, source)))
+        })
     }
 
     pub fn hear_writer(
@@ -279,6 +286,9 @@ impl SourceTracker {
         let links_down = progress.iter().map(|(source, _)| *source).filter(is_down).collect();
         let witness = Witness { at, saved: self.latest_saved(control).clone(), links_down };
         let (limit, witness) = (Some(limit), Some(Box::new(witness)));
+        if let Some(doubts) = answers::new_doubts(control, self, now) {
+            context.propose(&Command::DoubtAnswers(doubts));
+        }
         context.propose(&Command::Advance {
             progress,
             trim,

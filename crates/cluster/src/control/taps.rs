@@ -141,6 +141,19 @@ impl Ingresses {
         self.by_capture.values().filter_map(|it| counted(&it.report)).max()
     }
 
+    pub fn have_all_spoken(&self, source: &Progress) -> bool {
+        source
+            .streams
+            .open
+            .iter()
+            .all(|(id, it)| it.ends_at.is_some() || self.by_capture.contains_key(id))
+    }
+
+    /// Whether some are heard, and the link of each is down.
+    pub fn have_no_link(&self, now: Duration) -> bool {
+        self.is_attended(now) && self.present(now).all(|it| it.report.health.link_down)
+    }
+
     pub fn is_attended(&self, now: Duration) -> bool {
         self.present(now).next().is_some()
     }

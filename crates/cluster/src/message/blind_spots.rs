@@ -18,7 +18,7 @@ pub(super) fn of(batch: &Batch, ledger: &Ledger) -> Vec<BlindSpot> {
     let mut spots = batch.blind_spots.clone();
     let refused = batch.refusals.iter().map(RefusedRun::count);
     let arrived = refused.fold(batch.accepted, u64::saturating_add);
-    for &BlindSpan { from_ns, until_ns, frames, cause } in
+    for &BlindSpan { from_ns, until_ns, frames, cause, .. } in
         batch.tap.iter().flat_map(|tap| &tap.blind_spans)
     {
         match (cause, frames) {
@@ -71,8 +71,13 @@ mod tests {
 
     /// A tap's batch that has sampled this much, and has shed and dropped heavily.
     fn eventful(is_one_way: Option<bool>) -> Batch {
-        let drop =
-            BlindSpan { from_ns: 0, until_ns: 9, frames: Some(2), cause: Blindness::KernelDrops };
+        let drop = BlindSpan {
+            from_ns: 0,
+            until_ns: 9,
+            frames: Some(2),
+            cause: Blindness::KernelDrops,
+            at_most: None,
+        };
         let shed = BlindSpot::of_all(0..9);
         let tap = Some(TapBatch { is_one_way, blind_spans: vec![drop], ..TapBatch::default() });
         Batch { tap, blind_spots: vec![shed, shed.reaching(Reach::Handshakes)], ..Batch::default() }

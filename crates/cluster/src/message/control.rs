@@ -153,6 +153,8 @@ pub enum Command {
     Warn(Warnings),
     Recall(Recalled),
     Doubled(BTreeMap<KeeperId, Address>),
+    /// Replaces all such absences from the horizon on.
+    DoubtAnswers(Vec<seine_detect::Absence>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

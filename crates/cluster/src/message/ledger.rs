@@ -212,6 +212,9 @@ pub struct Totals {
     /// What the last batch with each kind of refusal promised.
     #[serde(default)]
     pub refused_at: BTreeMap<Refusal, Time>,
+    /// The sum of the bounds of its gaps with no count.
+    #[serde(default)]
+    pub maybe_missed: u64,
 }
 
 impl Totals {
@@ -246,6 +249,8 @@ impl Totals {
         if let Some(tap) = &batch.tap {
             let spans = tap.blind_spans.iter().map(BlindSpan::length);
             self.blind = spans.fold(self.blind, Time::saturating_add);
+            let bounds = tap.blind_spans.iter().filter_map(|span| span.at_most);
+            self.maybe_missed = bounds.fold(self.maybe_missed, u64::saturating_add);
         }
         for run in &batch.refusals {
             let refused = self.refused.entry(run.reason).or_default();

@@ -268,6 +268,8 @@ pub struct Source {
     pub kernel_drops: u64,
     /// Frames that the interface saw while nothing captured them.
     pub missed: u64,
+    /// At most so many more were given up at takeovers that found no place.
+    pub maybe_missed: u64,
     /// Frames that the card dropped, which the interface does not count as seen.
     pub card_drops: u64,
     /// The length of all its blind spans, and the newest of them.

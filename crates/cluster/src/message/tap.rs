@@ -286,7 +286,8 @@ pub struct TapHealth {
 pub struct Unlisted {
     pub refused: u64,
     pub dropped: u64,
-    pub has_gap: bool,
+    /// Where its last gap ends, or 0.
+    pub gap_until: Time,
 }
 
 /// Control's answer to a [`TapReport`].

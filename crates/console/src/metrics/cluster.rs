@@ -76,6 +76,7 @@ fn packets(metrics: &mut Metrics, status: &Status) {
     metrics.each(sources, "source_kernel_drops_total", "Frames that the kernel dropped before ingress.", |s| s.kernel_drops as f64);
     metrics.each(sources, "source_card_drops_total", "Frames that the network card dropped.", |s| s.card_drops as f64);
     metrics.each(sources, "source_missed_total", "Frames that the interface saw while nothing captured them.", |s| s.missed as f64);
+    metrics.each(sources, "source_maybe_missed_total", "The most frames that takeovers amid equal frames can have given up.", |s| s.maybe_missed as f64);
     metrics.each(sources, "source_blind_seconds_total", "Time in which frames were missed or dropped.", |s| seconds(s.blind_ns));
     metrics.each(sources, "source_packet_time_seconds", "The packet time that a source has reached.", |s| seconds(s.promised_ns));
     metrics.each(sources, "source_lost", "Whether a source that has not ended is without an ingress.", |s| {

@@ -297,7 +297,7 @@ impl Chunk {
             let lost = seen.unwrap_or(0).saturating_sub(counted);
             counted += lost;
             if lost > 0 {
-                blind_spans.insert(0, BlindSpan { frames: Some(lost), ..span });
+                blind_spans.insert(0, BlindSpan { frames: Some(lost), at_most: None, ..span });
             } else if is_open {
                 self.batch.blind_spots.push(BlindSpot::of_all(span.from_ns..span.until_ns));
             }
@@ -338,5 +338,5 @@ impl Chunk {
 }
 
 pub(super) fn uncounted(Range { start, end }: Range<Time>, cause: Blindness) -> BlindSpan {
-    BlindSpan { from_ns: start, until_ns: end.max(start), frames: None, cause }
+    BlindSpan { from_ns: start, until_ns: end.max(start), frames: None, cause, at_most: None }
 }

@@ -63,7 +63,13 @@ impl Losses {
         }
         let span = |cause, frames: fn(&Counters) -> u64, [from_ns, until_ns]: [Time; 2]| {
             let frames = Some(frames(&counters) - frames(&before));
-            (frames > Some(0)).then_some(BlindSpan { from_ns, until_ns, frames, cause })
+            (frames > Some(0)).then_some(BlindSpan {
+                from_ns,
+                until_ns,
+                frames,
+                cause,
+                at_most: None,
+            })
         };
         self.unlisted.extend(span(
             Blindness::KernelDrops,
@@ -145,7 +151,9 @@ impl SpooledLosses {
         self.chunks.iter_mut().for_each(|(end, ..)| *end = end.saturating_add_signed(shift));
     }
 
-    pub fn after(&mut self, settled: Time) -> Unlisted {
+    /// The spool forgets a gap with the frames before it, which is before control hears of it.
+    pub fn after(&mut self, settled: Time, gap_until: Option<Time>) -> Unlisted {
+        self.sum.gap_until = gap_until.unwrap_or(self.sum.gap_until);
         while let Some((_, refused, dropped)) = self.chunks.pop_front_if(|it| it.0 <= settled) {
             self.sum.refused -= refused;
             self.sum.dropped -= dropped;

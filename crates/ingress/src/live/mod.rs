@@ -25,6 +25,7 @@ mod dating;
 mod fuzzing;
 mod holdings;
 mod landmarks;
+mod leap;
 mod leaving;
 mod losses;
 mod neighbours;

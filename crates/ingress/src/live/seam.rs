@@ -210,10 +210,10 @@ impl Window {
             let is_young =
                 (self.span.end - self.span.start).max(mark.until.saturating_sub(mark.since)) < FAR;
             let is_open = self.chunks_of(settled.edge()).end == self.chunks.len() && !is_read;
-            return Ok(if self.grows && (is_young || is_open) {
-                WAIT
-            } else {
-                Seam::Whole(settled)
+            return Ok(match self.end_of_twins(&settled, mark) {
+                _ if self.grows && (is_young || is_open) => WAIT,
+                Some(end) => Seam::Gap(settled, end),
+                None => Seam::Whole(settled),
             });
         }
         let may_come = |it: &Landmark| {
@@ -228,6 +228,17 @@ impl Window {
         } else {
             Ok(WAIT)
         }
+    }
+
+    /// A capture that began too late for the mark's last frames takes their next round for a late
+    /// copy of them. Gives the end of the frames that it would so pass over unawares.
+    fn end_of_twins(&self, settled: &Settled, mark: &TapMark) -> Option<Time> {
+        let since = self.chunks[0].tap.mark.since;
+        let is_varied = BTreeSet::from_iter(&mark.tail).len() * 2 >= *TAIL_FRAMES.start();
+        let may_have_missed =
+            since > mark.until || !is_varied && since.saturating_add(FAR) > mark.tail_time;
+        let is_in_doubt = may_have_missed && self.lag(mark) > Some(NEAR as i64);
+        is_in_doubt.then(|| self.time_at(settled.end.checked_sub(1)?))?
     }
 
     /// Where its link came back, if the mark lies before that: its mirror is known to show the same
@@ -245,6 +256,26 @@ impl Window {
             && mark.unlisted_from.is_none()
             && !since.any(|hash| tail.contains(&hash));
         is_in_it.then_some(hole.outline.until)
+    }
+
+    /// The most frames that can lie between the mark and this time. `None` unless it has seen or
+    /// counted all that the earliest copy of the wire can have had since the mark.
+    pub fn most_frames_until(&self, mark: &TapMark, end: Time) -> Option<u64> {
+        let earlier = mark.until.min(mark.unlisted_from.unwrap_or(Time::MAX)).saturating_sub(FAR);
+        let (first, last) = (self.chunks.first()?, self.chunks.last()?);
+        let is_covered = first.outline.from.max(first.tap.mark.since) <= earlier
+            && end <= last.outline.until
+            && mark.latest.is_none();
+        let unheld = |chunk: &Chunk| {
+            let TapMark { link_down, unlisted_from, .. } = chunk.tap.mark;
+            let lost: Option<u64> = chunk.tap.blind_spans.iter().map(|span| span.frames).sum();
+            (!link_down && unlisted_from.is_none())
+                .then_some(lost? + chunk.offered - chunk.batch.accepted)
+        };
+        let around = self.chunks.iter().filter(|chunk| chunk.reaches_into(earlier..end));
+        let unheld = around.map(unheld).sum::<Option<u64>>().filter(|_| is_covered)?;
+        let [from, until] = [earlier, end.saturating_add(1)].map(|it| self.frames_before(it).ok());
+        Some(unheld + until?.saturating_sub(from?) as u64)
     }
 
     pub fn before(&self, time: Time) -> Result<Settled, SliceError> {

@@ -10,7 +10,7 @@ use crate::actor::Now;
 use crate::actor::calls::Answer;
 use crate::message::control::{Claim, Command, Reply, Request};
 use crate::message::map::{GroupId, Session, SourceId, SourceInfo, View};
-use crate::message::tap::{FAR, Home, OVERLAP, TapHealth, TapReport, Unlisted};
+use crate::message::tap::{FAR, Home, OVERLAP, TapHealth, TapReport};
 use crate::message::tuning::ms;
 use crate::message::watch::Watcher;
 use crate::message::wire::pack;
@@ -35,6 +35,8 @@ impl TapIngress {
         let (recorder, time_now) = (self.recorder.as_deref(), self.clock.time_at(now.uptime));
         let oldest = self.spool.oldest_after(self.settled.0).unwrap_or(time_now);
         let home = Home { folder: self.spool.folder.name, boot: self.clock.boot().id };
+        let gap_until =
+            self.spool.last_hole_after(self.settled.0).filter(|_| self.knows_its_frames());
         let report = TapReport {
             source: self.options.source.clone(),
             capture: self.id,
@@ -56,10 +58,7 @@ impl TapIngress {
                 // Out of touch, it cannot tell which of its frames the journal has from another.
                 is_pressed: self.is_in_touch(now) && self.spool.is_half_full_after(self.settled.0),
                 was_full: self.full_at.is_some_and(|at| now.uptime - at < FULL_SHOWS_FOR),
-                unlisted: Unlisted {
-                    has_gap: self.knows_its_frames() && self.spool.has_hole_after(self.settled.0),
-                    ..self.unlisted.after(self.settled.0)
-                },
+                unlisted: self.unlisted.after(self.settled.0, gap_until),
                 spooled_for: Duration::from_nanos(time_now.saturating_sub(oldest)),
             },
         };

@@ -353,10 +353,12 @@ impl Spool {
         self.bytes - earlier.map(Entry::bytes).sum::<u64>()
     }
 
-    /// Whether no capture covers some time between two of the runs that end after this one.
-    pub fn has_hole_after(&self, time: Time) -> bool {
+    /// The end of the last time that no capture covers, between two runs that end after this one.
+    pub fn last_hole_after(&self, time: Time) -> Option<Time> {
         let spans = || self.runs.iter().map(Run::span).filter(|span| span.end > time);
-        spans().filter(|span| !spans().any(|other| other.contains(&span.end))).count() > 1
+        let is_covered = |start: &Time| spans().any(|it| it.start < *start && *start <= it.end);
+        let starts = spans().map(|span| span.start).filter(|start| !is_covered(start));
+        starts.clone().max().filter(|last| Some(*last) > starts.min())
     }
 
     /// Whether some gave way since the last look, or they come faster than they are written.

@@ -9,6 +9,7 @@ use seine_model::Time;
 
 use super::chunk::{Chunk, Fate, Outline, uncounted};
 use super::holdings::Holdings;
+use super::leap;
 use super::originals::Reencoder;
 use super::redating::Search;
 use super::seam::{Seam, Settled, Window};
@@ -49,6 +50,8 @@ pub(super) struct Writer {
     pub useless: Vec<(CaptureId, Time)>,
     /// Where the mark stood before a search dated it later, until that leap has been listed.
     leapt_from: Option<Time>,
+    /// The frames after the mark that the bounds of its gaps have covered so far.
+    bounded: u64,
     reencoder: Reencoder,
 }
 
@@ -95,6 +98,7 @@ impl Writer {
             search: None,
             useless: Vec::new(),
             leapt_from: None,
+            bounded: 0,
             reencoder: Reencoder::default(),
             outgoing: Outgoing::new(session, ledger),
         }
@@ -227,8 +231,10 @@ impl Writer {
             let batch = held.map.shape.tuning.batch_ms * 1_000_000;
             from = start.saturating_sub(window.chunks[0].outline.number * batch);
         }
-        let gap_until =
-            |end: Time| uncounted(from..end.saturating_sub(delay), Blindness::NoCapture);
+        let gap_until = |end: Time| BlindSpan {
+            at_most: window.most_frames_until(mark, end).map(|it| it.saturating_sub(self.bounded)),
+            ..uncounted(from..end.saturating_sub(delay), Blindness::NoCapture)
+        };
         // The mark's own stream has none of the frames that it dropped.
         let has_dropped = lag.is_some() && mark.last_drop > Some(mark.tail_time);
         let unproved = |end: Time| {
@@ -381,7 +387,13 @@ impl Writer {
         if !chunk.has_lost_frames() {
             chunk.tap.mark.recall(&self.mark);
         }
-        if Boot::step_from(chunk.tap.mark.boot, self.mark.boot) > LONGEST_STEP {
+        let step = Boot::step_from(chunk.tap.mark.boot, self.mark.boot);
+        if step > LONGEST_STEP && chunk.tap.mark.capture == self.mark.capture {
+            let leap =
+                self.promised..self.promised.saturating_add_signed(step).min(chunk.outline.until);
+            let Some(spots) = leap::spots(leap, &chunk, held)? else { return Ok(None) };
+            chunk.batch.blind_spots.extend(spots);
+        } else if step > LONGEST_STEP {
             chunk.batch.blind_spots.push(BlindSpot::of_all(self.promised..chunk.outline.until));
         }
         Ok(Some(chunk))
@@ -404,8 +416,9 @@ impl Writer {
         let leap = self.leapt_from.take().map(|from| from..self.until);
         tap.blind_spans.splice(..0, leap.map(|leap| uncounted(leap, Blindness::NoCapture)));
         tracing::trace!(?outline, capture = tap.mark.capture, offered, "sends a chunk");
+        self.bounded += tap.blind_spans.iter().filter_map(|span| span.at_most).sum::<u64>();
         if tap.mark != self.mark {
-            (self.sought, self.search) = (None, None);
+            (self.sought, self.search, self.bounded) = (None, None, 0);
         }
         self.until = self.until.max(tap.mark.until);
         self.promised = self.promised.max(outline.until);

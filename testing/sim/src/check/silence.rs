@@ -87,14 +87,6 @@ impl Wire {
         }
     }
 
-    /// No later frame shows that one, so only the tap's end can.
-    fn note_leap_after_last_frame(&mut self, end: Time) {
-        /// No run lasts so long.
-        const LEAST_LEAP: Time = 600 * SECOND;
-        let last = self.accepted.last().filter(|&last| last + LEAST_LEAP < end);
-        self.losses.extend(last.map(|&last| last..end));
-    }
-
     /// Whether any sample must by then have found halves of conversations.
     fn is_plainly_one_way(&self, time: Time) -> bool {
         let known = self.conversations.iter().filter(|(first, _)| first + SECOND < time);
@@ -214,11 +206,7 @@ pub(super) fn blind_spots_fit_the_losses(
         let may_leap = record.clocks_were_set
             || scenario.has_unpaced_file()
             || scenario.fault_level == FaultLevel::Storm;
-        let mut wire = Wire::of(source, account, away.unwrap_or_default(), may_leap);
-        if source.feed == Feed::Live && record.keeper_clocks_were_set {
-            wire.note_leap_after_last_frame(account.counted.promised_ns);
-        }
-        wire
+        Wire::of(source, account, away.unwrap_or_default(), may_leap)
     };
     let wires: Vec<_> =
         scenario.sources.iter().zip(&record.sources).zip(accounts).map(wire).collect();

@@ -99,6 +99,7 @@ pub(super) fn accepted_frames(
                 due_in(gap.from_ns.saturating_sub(delay + CLOCK_ERROR)..until + CLOCK_ERROR)
             }
         });
+    let in_gaps = in_gaps.zip(&gaps).map(|(due, gap)| due.min(gap.at_most.unwrap_or(due)));
     let is_all_counted = read + kernel_drops + in_gaps.sum::<u64>() >= seen - tap.seen_before
         || !is_one_interface && source.ring_frames < usize::MAX;
     let is_counted_once =

@@ -229,3 +229,30 @@ fn slow_clocks_are_partly_put_right_in_an_outage_in_which_the_only_ingress_resta
         scene.assert_alerts_keep_their_times(5.0);
     });
 }
+
+#[test]
+fn a_leap_hides_no_scan_and_names_no_client_whose_answers_come_after_it() {
+    let slow_clients = || {
+        let [requests, answers] = honest_halves(0.1, 0.0..14.0);
+        let is_syn = |burst: &[Vec<u8>]| burst[0][47] == seine_model::tcp::SYN;
+        let slow = |(at, burst): (f64, Vec<_>)| (if is_syn(&burst) { at } else { at + 0.7 }, burst);
+        [requests, answers].map(|wire| Wire::from_iter(wire.into_iter().map(slow)))
+    };
+    let scans = [scanners(1, 0.1, 0.0..14.0), honest_clients(0.1, 0.05..14.0)].concat();
+    let stages = [vec![scans], vec![slow_clients().concat()], slow_clients().into()];
+    for (wires, alerts) in stages.into_iter().zip([140, 0, 0]) {
+        stage(3, 1, wires.clone()).play(|scene| {
+            (0..wires.len()).for_each(|tap| _ = scene.writer(tap));
+            scene.at(3.0);
+            scene.reboot(&scene.keepers(), 0.0, 4_200.0);
+            scene.at(17.0);
+            scene.assert_accepts_every_frame();
+            assert!(scene.run.status().horizon_ns > scene.wall() + 4_000 * SECOND);
+            let record = scene.run.site.record.lock();
+            let named =
+                record.alerts.values().filter(|(it, _)| it.alert.rule == "address_scan").count();
+            drop(record);
+            assert_eq!(named, alerts);
+        });
+    }
+}

@@ -45,18 +45,18 @@ fn a_crash_is_named_while_its_gap_waits_behind_a_backlog() {
 
 #[test]
 fn a_crash_early_in_a_cut_is_named_for_the_full_time() {
-    stage(1, 1, [scanners(1, 0.5, 0.0..80.0)]).play(|scene| {
-        let writer = scene.writer(EAST);
-        scene.at(1.0);
-        scene.cut_off(writer, 40.0);
-        scene.at(3.0);
-        scene.restart(&[writer], 3.0);
-        scene.at(41.0);
-        // Before that, the ingress's own word may name it for a moment.
-        scene.until(5.0, |it| !source(it, EAST).unwrap().blind_spans.is_empty());
-        scene.never(28.0, |it| !has_problem(it, FramesMissed));
-        scene.until(8.0, |it| !has_problem(it, FramesMissed));
-    });
+    for crash_at in (0..12).map(|nth| 3.0 + 0.7 * f64::from(nth)) {
+        stage(1, 1, [scanners(1, 0.5, 0.0..80.0)]).play(|scene| {
+            let writer = scene.writer(EAST);
+            scene.at(1.0);
+            scene.cut_off(writer, 40.0);
+            scene.at(crash_at);
+            scene.restart(&[writer], 3.0);
+            scene.at(41.0);
+            scene.assert_names(FramesMissed, 5.0, 28.0);
+            scene.until(8.0, |it| !has_problem(it, FramesMissed));
+        });
+    }
 }
 
 #[test]
@@ -91,5 +91,18 @@ fn only_a_frame_ends_a_silence() {
         scene.assert_names(TapSilent, 3.0, 8.0);
         scene.at(31.0);
         scene.never(3.0, |it| has_problem(it, TapSilent));
+    });
+}
+
+#[test]
+fn an_election_hides_no_fault_of_an_ingress_that_is_heard_last() {
+    stage(3, 1, [scanners(1, 0.5, -9.0..20.0)]).play(|scene| {
+        let writer = scene.writer(EAST);
+        scene.ingresses[&writer].1.spool.lock().full_until = std::time::Duration::MAX;
+        scene.until(8.0, |it| has_problem(it, SpoolFailing));
+        let leader = scene.leader("control");
+        scene.restart(&[leader], 0.0);
+        scene.pause(&[writer], 1.1);
+        scene.never(8.0, |it| !has_problem(it, SpoolFailing));
     });
 }

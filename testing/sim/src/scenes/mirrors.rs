@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::Mirror::{self, First, Second};
-use super::wires::{busy, filler, honest_halves, scanners};
+use super::wires::{busy, each, filler, honest_clients, honest_halves, scanners, udp_scan};
 use super::{EAST, Scene, WEST, source, stage};
 use crate::world::ProcessId;
 
@@ -129,4 +129,71 @@ fn the_tap_of_the_answers_restarts_while_its_link_is_down_and_no_client_is_named
             assert_eq!(scene.run.status().alerts, 0);
         });
     }
+}
+
+#[test]
+fn a_two_way_tap_that_loses_anothers_answers_accuses_nobody_and_hides_no_scan_on_a_two_way_one() {
+    for fault in ["crash", "stop", "link"] {
+        println!("{fault}");
+        let [requests, answers] = honest_halves(0.25, 0.0..8.0).map(|mut wire| {
+            wire.retain(|(second, _)| *second >= 6.0);
+            wire
+        });
+        let whole = honest_clients(0.5, 0.0..4.0);
+        let scan = |second, nth| vec![(second, udp_scan(nth))];
+        let wires = [
+            [whole.clone(), answers].concat(),
+            [requests, scan(25.0, 0)].concat(),
+            [whole, scan(7.0, 1)].concat(),
+        ];
+        stage(3, 2, wires).play(|scene| {
+            let [writer, ..] = [0, 1, 2].map(|tap| scene.writer(tap));
+            scene.at(4.0);
+            match fault {
+                "crash" => scene.restart(&[writer], 6.0),
+                "stop" => {
+                    scene.stop(writer);
+                    scene.at(10.0);
+                    scene.start(&[writer]);
+                }
+                _ => scene.link_is_down(First, 5.0..10.0),
+            }
+            scene.catch_up(5.0);
+            let record = scene.run.site.record.lock();
+            let named = record.alerts.values().map(|(it, _)| it.alert.endpoints.client.to_string());
+            let named = std::collections::BTreeSet::from_iter(named);
+            drop(record);
+            assert_eq!(
+                Vec::from_iter(named),
+                ["10.8.0.1", "10.8.1.1"],
+                "{:?}",
+                scene.run.status().absences
+            );
+        });
+    }
+}
+
+#[test]
+fn the_frames_that_a_takeover_amid_equal_ones_gives_up_have_a_bound() {
+    let equal = filler(1.0, 1, 0.0..1.0).remove(0).1;
+    stage(3, 1, [each(0.01, -12.0..14.0, |_| equal.clone())]).play(|scene| {
+        let (writer, _) = (scene.writer(EAST), scene.standby(EAST, Second));
+        scene.at(6.0);
+        scene.kill(&[writer]);
+        scene.at(10.0);
+        let streams = source(&scene.run.status(), EAST).unwrap().silent_streams.clone();
+        scene.request(seine_cluster::Request::GiveUp { source: "tap0".into(), streams });
+        scene.catch_up(5.0);
+        let status = scene.run.status();
+        let (tap, site) = (source(&status, EAST).unwrap(), &scene.run.site);
+        let early = site.record.lock().sources[EAST].tap.seen_before;
+        let lost = site.scenario.sources[EAST].files[0].len() as u64 - early - tap.accepted;
+        let [gap] = tap.blind_spans[..] else { panic!("{tap:?}") };
+        assert!(
+            lost > 0 && gap.at_most.is_some_and(|it| (lost..=500).contains(&it)),
+            "{lost} in {gap:?}"
+        );
+        assert_eq!(Some(tap.maybe_missed), gap.at_most);
+        assert!(status.problems.iter().any(|it| it.contains("missed at most")));
+    });
 }

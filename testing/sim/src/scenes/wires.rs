@@ -69,6 +69,11 @@ pub fn scan_with_forged_acks(nth: u32) -> Vec<Vec<u8>> {
     (0..100).flat_map(|to| probe([(host(8, nth), 41_000), (host(202, to), 23)])).collect()
 }
 
+/// Only the lack of answers tells it from a client.
+pub fn udp_scan(nth: u32) -> Vec<Vec<u8>> {
+    (1..=200).map(|port| datagram([(host(8, nth), 41_000), (host(202, 0), port)], b"")).collect()
+}
+
 /// Bursts of numbered datagrams, which raise no alert.
 pub fn filler(apart: f64, count: u8, span: Range<f64>) -> Wire {
     let ends = [(host(99, 0), 40_000), (host(9, 0), 7)];

@@ -9,7 +9,7 @@ use super::BEHIND_AFTER;
 use crate::control::activity::{Activity, SHOWS_FOR, is_gap, late_frames, shed_frames};
 use crate::control::{Control, Leader};
 use crate::message::control::Warning;
-use crate::message::ledger::Totals;
+use crate::message::ledger::Progress;
 use crate::message::problem::{Problem, ProblemKind as Kind};
 use crate::message::status::{Source, Standing, Status};
 use crate::message::tap::{TapHealth, Unlisted};
@@ -54,7 +54,7 @@ pub(super) fn find(
         let activity = control.activity_after(id, progress, leader.wall);
         let undecoded = control.warnings.get(&Warning::Undecoded(id));
         let unlisted = taps.unlisted(progress, now);
-        found.extend(losses(source, (&progress.totals, unlisted), &activity, undecoded.copied()));
+        found.extend(losses(source, (progress, unlisted), &activity, undecoded.copied()));
         let refusing = leader.unheard.stuck_refusing(id);
         if refusing.is_some_and(|it| it.end - it.start > BEHIND_AFTER && now - it.end < SHOWS_FOR)
             && !activity.late.is_recent()
@@ -136,7 +136,7 @@ fn absence(
 /// Frames that go uninspected.
 fn losses(
     source: &Source,
-    (totals, unlisted): (&Totals, Unlisted),
+    (progress @ Progress { totals, .. }, unlisted): (&Progress, Unlisted),
     activity: &Activity,
     undecoded_percent: Option<u64>,
 ) -> Vec<(Kind, String)> {
@@ -171,12 +171,17 @@ fn losses(
     let gap = source.blind_spans.iter().rfind(|span| is_gap(span));
     if let Some(gap) = gap.filter(|_| activity.missed.is_recent()) {
         let seconds = gap.length() as f64 / SECOND as f64;
-        let frames = gap.frames.map_or("an unknown number of".into(), |frames| frames.to_string());
+        let frames = match (gap.frames, gap.at_most) {
+            (Some(frames), _) => frames.to_string(),
+            (None, Some(most)) => format!("at most {most}"),
+            (None, None) => "an unknown number of".into(),
+        };
         let what =
             format!("was blind for {seconds:.1} s with no ingress, and missed {frames} frames");
         found.push((Kind::FramesMissed, what));
     } else if activity.missed.is_recent()
-        || unlisted.has_gap && u128::from(source.spooled_ms) > BEHIND_AFTER.as_millis()
+        || unlisted.gap_until > progress.observed()
+            && u128::from(source.spooled_ms) > BEHIND_AFTER.as_millis()
     {
         found.push((Kind::FramesMissed, "was blind for a time with no ingress".into()));
     }

@@ -326,3 +326,16 @@ fn a_first_frame_that_is_stamped_too_early_does_not_shorten_the_gap() {
     let settled = Settled { end: 1, swapped: Vec::new() };
     assert_eq!(window.seam(&mark).unwrap().0, Seam::Gap(settled, EPOCH + began));
 }
+
+#[test]
+fn the_next_round_of_a_few_frames_does_not_pass_for_a_late_copy() {
+    let round = |at: Time| (0..3).map(move |n| (at + Time::from(n) * MS, n));
+    let first = MARK_AT - 50 * MS;
+    let wire =
+        Wire::from_iter(round(first).chain([(MARK_AT + MS, 9)]).chain(round(first + 1_680 * MS)));
+    let earlier = Wire::from_iter(wire.iter().map(|&(time, n)| (time - 300 * MS, n)));
+    for (ours, began) in [(&wire, MARK_AT + 500 * MS), (&earlier, MARK_AT - 100 * MS)] {
+        let (seam, _) = seam(&wire, ours, 1, began..14 * SECOND);
+        assert!(matches!(seam, Seam::Gap(Settled { end: 3, .. }, _)), "{seam:?}");
+    }
+}

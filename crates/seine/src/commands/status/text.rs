@@ -190,8 +190,11 @@ fn print_tap(tap: &Source, out: &mut impl Write) -> io::Result<()> {
         writeln!(out, "  spool {spooled} of {limit}, clock {offset:+.3} s, standbys {standbys}")?;
     }
     for span in &tap.blind_spans[tap.blind_spans.len().saturating_sub(LISTED_BLIND_SPANS)..] {
-        let frames =
-            span.frames.map_or("uncounted".into(), |frames| HumanCount(frames).to_string());
+        let frames = match (span.frames, span.at_most) {
+            (Some(frames), _) => HumanCount(frames).to_string(),
+            (None, Some(most)) => format!("at most {}", HumanCount(most)),
+            (None, None) => "uncounted".into(),
+        };
         let how = match span.cause {
             Blindness::NoCapture => "missed",
             Blindness::KernelDrops => "dropped by the kernel",

@@ -28,12 +28,11 @@ fn shows(lab: &Lab, kind: &str, subject: &str) -> Value {
     assert!(text.as_str().unwrap().contains(subject), "{text}");
     assert!(status["problems"].as_array().unwrap().contains(text));
 
-    // A new leader of control has yet to hear of it.
-    until(kind, || {
-        let printed = lab.seine("status").stdout;
-        assert!(!printed.contains("Keeping up."), "{printed}");
-        printed.contains(&format!("[{kind}]"))
-    });
+    let printed = lab.seine("status").stdout;
+    assert!(
+        !printed.contains("Keeping up.") && printed.contains(&format!("[{kind}]")),
+        "{printed}"
+    );
     let series = format!("seine_cluster_problem{{kind={kind:?},subject={subject:?}}} 1");
     until(&series, || metrics(lab).contains(&series));
     status
