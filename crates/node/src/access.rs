@@ -41,7 +41,7 @@ pub struct Access {
 }
 
 fn is_restored(folder: &Path, charter: &Charter) -> bool {
-    fs::read_to_string(folder.join(RESTORED)).is_ok_and(|id| id == charter.id.to_string())
+    fs::read_to_string(folder.join(RESTORED)).is_ok_and(|id| id.trim() == charter.id.to_string())
 }
 
 /// Makes a cluster's identity in `dir`, with an operator's access to it, and lets `finish` add the
@@ -236,7 +236,9 @@ impl Access {
             } else if !dir.join(CHARTER).exists() {
                 later_keepers::save(dir, charter.id, later_keepers::load(&self.dir, charter.id))?;
             }
-            files::write_versioned(&dir.join(CHARTER), &charter)?;
+            // It keeps its format, since the keeper may still run the program that wrote it.
+            let original = self.dir.join(CHARTER);
+            files::replace(&dir.join(CHARTER), &fs::read(&original).at(&original)?)?;
             if is_restored(&self.dir, &charter) {
                 granted.note_restored()?;
             }

@@ -105,7 +105,7 @@ impl Leader {
         // A majority has elected it, so it must not call them down while they are still looking for it.
         let voters = &control.map.groups[&GroupId::Control].wanted;
         let heard = voters.iter().filter(|id| self.placer.is_up(**id, context.now.uptime));
-        let has_totals = self.sources.has_heard_saved
+        let has_totals = (self.sources.has_heard_saved || self.has_heard_of_restore)
             && 2 * heard.count() > voters.len()
             && (knows_time || !control.progress.iter().any(is_open_tap));
         let informed_at =

@@ -5,7 +5,7 @@ use anyhow::bail;
 use seine_backup::Backup;
 use seine_cluster::{Charter, KeeperInfo, Request, Shape};
 use seine_local::Local;
-use seine_node::{Access, Client, Desk};
+use seine_node::{Access, Client, Desk, Error};
 
 use super::up::{self, Pool, READY_WITHIN};
 use super::{init, rules};
@@ -74,8 +74,13 @@ pub fn run(Args { from, dir, founders, mut pool }: Args) -> anyhow::Result<ExitC
             pool.workers.map(|size| client.request(Request::Scale(size))).transpose()?;
         }
     }
-    backup.restore(&mut Desk::connect(&access, patience())?)?;
-    access.note_restored()?;
+    let mut desk = Desk::connect(&access, patience())?;
+    let restored = backup.restore(&mut desk);
+    // A cluster that refuses the backup and yet answers readers has been founded anew since.
+    if restored.is_ok() || matches!(restored, Err(Error::Denied(_))) && desk.silences().is_ok() {
+        access.note_restored()?;
+    }
+    restored?;
     let (count, end) = (saved.alerts.clone().count(), saved.alerts.end);
     let status = client.wait_until(|status| status.alerts >= end)?;
     eprintln!("Restored. Alerts: {count}. New ones start at offset {end}.");
