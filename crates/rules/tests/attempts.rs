@@ -67,6 +67,34 @@ fn each_miss_counts_once_at_any_pace_and_with_any_windows() {
 }
 
 #[test]
+fn a_count_that_slides_adds_what_came_since_its_last_alert() {
+    let by_pair = rule("1h", "").replace("tries[addr]", "tries[addr, addr]");
+    let by_pair = by_pair.replace("tries[client]", "tries[client, server]");
+    let on_shard = by_pair.replace(" and ever[client].count >= 2", "");
+    let central = rule("1h", "").replace("tries[addr]", "tries").replace("tries[client]", "tries");
+    for (seed, rule) in (0..120).zip([rule("1h", ""), by_pair, on_shard, central].iter().cycle()) {
+        let (mut run, rng) = (Run::new(rule, &[]), &mut Rng::with_seed(seed));
+        let (mut tallies, mut minute, mut misses) = (Tallies::default(), 0, Vec::new());
+        for burst in 0..20 {
+            for _ in 0..if burst == 0 { 5 } else { rng.u8(1..8) } {
+                run.wait(rng.u64(..2));
+                tallies.miss(&mut run, 2);
+                misses.push((minute, false));
+                let first = misses.partition_point(|(then, _)| then + 60 <= minute);
+                if misses.len() - first >= 5 {
+                    misses[first..].iter_mut().for_each(|(_, is_counted)| *is_counted = true);
+                }
+            }
+            let pause = 7 * rng.u64(1..10);
+            minute += pause;
+            run.wait(pause * 60 * SECOND);
+        }
+        let counted = misses.iter().filter(|(_, is_counted)| *is_counted).count() as u64;
+        assert_eq!(tallies.weights(&run), [counted; 2], "seed {seed}: {rule}");
+    }
+}
+
+#[test]
 fn a_count_that_has_begun_afresh_is_added_whole() {
     for rule in [rule("60s", ""), rule("1d", "tries[client].clear()")] {
         let mut run = Run::new(&rule, &[]);

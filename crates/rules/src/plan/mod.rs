@@ -12,6 +12,7 @@ use self::fold::{Folded, Folding};
 use crate::code::{Amount, KeyCode, Op, Part, Piece, Plan, Probe, Target, Test};
 use crate::graph::{Access, Action, Condition, Entry, Node, Value, field};
 use crate::operators::{Binary, Unary};
+use crate::run::{count_outlasts_window, counted_entries};
 use crate::table::Spec;
 use crate::wire::{Buffer, Repr, Texts, int};
 use crate::{Program, Tier};
@@ -32,7 +33,7 @@ pub fn write(
     let (sends, mut writer) = (folding.sends(), Writer::new(folding, index as u32));
     for (effect, guard) in folding.effects(&sends) {
         writer.enter(&guard);
-        writer.effect(effect, &program.tables, plan);
+        writer.effect(effect, program, plan);
         writer.ran.push((effect, guard));
     }
     for guard in &sends {
@@ -81,19 +82,16 @@ impl<'a> Writer<'a> {
         Self { folding, handler, code, open, ready, counts, ran, zeroed }
     }
 
-    fn effect(&mut self, index: usize, tables: &[Spec], plan: &mut Plan) {
+    fn effect(&mut self, index: usize, program: &Program, plan: &mut Plan) {
         let (context, effect) =
             (self.folding.handler.context, &self.folding.handler.source.effects[index]);
         let op = match &effect.action {
             Action::Access { entry, how, item } => {
                 let result = effect.results.first().copied().unwrap_or_default();
                 self.known_count(entry, *how, result).unwrap_or_else(|| {
-                    let table = context.first_table + entry.table;
-                    let key =
-                        position(self.key(&entry.key[..tables[table].key.len()]), &mut plan.keys);
-                    let probe = position(Probe { key, table: table as u32 }, &mut plan.probes);
-                    let target = Target { probe, result };
-                    self.access(&tables[table], target, *how, item, effect.results.len() as u8)
+                    let target = Target { probe: self.probe(entry, program, plan), result };
+                    let spec = &program.tables[context.first_table + entry.table];
+                    self.access(spec, target, *how, item, effect.results.len() as u8)
                 })
             }
             Action::Raise { .. } => {
@@ -115,7 +113,38 @@ impl<'a> Writer<'a> {
                 effect: effect as u16,
                 subject_type: subject.ty.tag(),
             });
+            if count_outlasts_window(program, context.rule) {
+                self.recount((index, effect), subject.ty.tag(), program, plan);
+            }
         }
+    }
+
+    /// Only if this tier can tell, at the alert's claim, which entries give its count.
+    fn recount(
+        &mut self,
+        (claim, alert): (usize, usize),
+        subject_type: u16,
+        program: &Program,
+        plan: &mut Plan,
+    ) {
+        let (folding, handler) = (self.folding, self.handler);
+        let mut entries = counted_entries(folding.handler, alert);
+        entries.retain(|(.., how)| matches!(how, Access::Count | Access::Add));
+        let are_here = entries.iter().all(|(effect, entry, _)| {
+            folding.handler.runs_in(folding.tier, *effect)
+                && entry.key.iter().all(|&word| folding.last_effect(word) < Some(claim))
+        });
+        if are_here && !entries.is_empty() {
+            let probes = entries.iter().map(|(_, entry, _)| self.probe(entry, program, plan));
+            let targets = probes.map(|probe| Target { probe, result: 0 }).collect();
+            self.code.push(Op::Recount { handler, effect: alert as u16, subject_type, targets });
+        }
+    }
+
+    fn probe(&mut self, entry: &Entry, program: &Program, plan: &mut Plan) -> u32 {
+        let table = self.folding.handler.context.first_table + entry.table;
+        let key = position(self.key(&entry.key[..program.tables[table].key.len()]), &mut plan.keys);
+        position(Probe { key, table: table as u32 }, &mut plan.probes)
     }
 
     /// Saves looking an entry up again for the count that an earlier access gave.

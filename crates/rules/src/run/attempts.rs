@@ -7,17 +7,18 @@
 //! one, and that replaces the others. So the totals are exact through any replay, and a busy scanner
 //! costs the central tier one update a round.
 
-use std::collections::BTreeSet;
+mod recount;
 
 use seine_incidents::{Actor, Attempts, Id, first_seen};
 use seine_model::{Alert, EventKind, Order, Time, put_varint, take_varint};
 
+pub use self::recount::{Recount, counted_entries};
 use super::Updates;
 use super::outbox::Outbox;
 use super::registers::Registers;
 use super::state::State;
 use crate::check::Facts;
-use crate::graph::{Access, Action, Node, Typed, Value, field};
+use crate::graph::{Access, Typed, field};
 use crate::slice::Sliced;
 use crate::table::{Kind, Spec, stable_hash};
 use crate::types::Type;
@@ -45,6 +46,11 @@ enum Row {
     /// By key, in the rule's table of counts: the part of its `count` that has been tallied, and the
     /// time of its last firing.
     Tallied,
+    /// Where a count is kept, by key and by the entries that it reads, in the table of counts: the time
+    /// of their last firing, and the rule's window then.
+    Read,
+    /// By key, statement and time of an alert after a pause: its `count`, and what it has added.
+    Unsettled,
 }
 
 /// What a runtime has yet to hand on. It is empty between calls, but for `tallies`.
@@ -55,6 +61,8 @@ pub struct Tallying {
     pub tallies: Vec<Attempts>,
     /// By key, followed by the window.
     unreported: foldhash::HashMap<Vec<u8>, Unreported>,
+    /// On their way to the central tier.
+    recounts: Vec<(Order, Vec<u8>)>,
     scratch: Buffer,
 }
 
@@ -69,6 +77,7 @@ struct Unreported {
 pub struct Firings {
     bytes: Buffer,
     ends: Vec<usize>,
+    recounts: Vec<Vec<u8>>,
 }
 
 /// Each rule's table of attempts, and then each one's table of counts.
@@ -95,23 +104,12 @@ fn count_lifetime(program: &Program, rule: usize) -> Time {
     let is_cleared =
         |table| accesses.clone().any(|(at, how)| at.table == table && how == Access::Clear);
     let mut longest = 0;
-    for Sliced { source, context, .. } in handlers {
-        let evidence = source.effects.iter().flat_map(|effect| match &effect.action {
-            Action::Raise { evidence, .. } => &evidence[..],
-            _ => &[],
-        });
-        let counts = evidence.filter(|(name, _)| name == "count");
-        let mut unvisited: BTreeSet<Value> = counts.flat_map(|(_, it)| it.words.clone()).collect();
-        // A value's operands come before it.
-        while let Some(value) = unvisited.pop_last() {
-            let node = source.graph.node(value);
-            unvisited.extend(node.operands());
-            if let Node::Result(effect) = node
-                && let Some((entry, _)) = source.effects[*effect].access()
-                && !is_cleared(entry.table)
-            {
-                longest =
-                    program.tables[context.first_table + entry.table].lifetime_ns.max(longest);
+    for handler in handlers {
+        let effects = 0..handler.source.effects.len();
+        for (_, entry, _) in effects.flat_map(|effect| counted_entries(handler, effect)) {
+            if !is_cleared(entry.table) {
+                let table = &program.tables[handler.context.first_table + entry.table];
+                longest = table.lifetime_ns.max(longest);
             }
         }
     }
@@ -123,11 +121,24 @@ fn marker(program: &Program) -> u64 {
     program.handlers.len() as u64
 }
 
-/// What follows the marker.
+fn recount_marker(program: &Program) -> u64 {
+    marker(program) + 1
+}
+
+/// What follows a marker.
+pub enum Marked<'a> {
+    Firings(&'a [u8]),
+    Recount(&'a [u8]),
+}
+
 #[inline(always)]
-pub fn unmarked<'a>(program: &Program, update: &'a [u8]) -> Option<&'a [u8]> {
+pub fn unmarked<'a>(program: &Program, update: &'a [u8]) -> Option<Marked<'a>> {
     let mut unread = Decoder(update);
-    (unread.varint() == Ok(marker(program))).then_some(unread.0)
+    match unread.varint().ok()? {
+        first if first == marker(program) => Some(Marked::Firings(unread.0)),
+        first if first == recount_marker(program) => Some(Marked::Recount(unread.0)),
+        _ => None,
+    }
 }
 
 fn put_key(
@@ -178,6 +189,12 @@ impl State {
             }
         }
         firings.bytes.truncate(0);
+        for recount in firings.recounts.drain(..) {
+            match tier {
+                Some(Tier::Shard) => outbox.add_apart(recount_marker(&self.program), &recount),
+                _ => _ = self.take_recount(&recount, tier, order),
+            }
+        }
     }
 
     /// In a keyed partition.
@@ -201,6 +218,7 @@ impl State {
     }
 
     pub fn report_firings(&mut self, out: &mut impl Updates) {
+        let mut reports = std::mem::take(&mut self.tallying.recounts);
         let mut all = Vec::from_iter(self.tallying.unreported.drain());
         all.sort_unstable_by(|a, b| (a.1.last, &a.0).cmp(&(b.1.last, &b.0)));
         for (key_and_window, Unreported { count, first, last }) in all {
@@ -219,8 +237,10 @@ impl State {
             numbers.for_each(|number| put_varint(&mut report, number));
             report.extend(key);
             // It must follow the alert that the same firing may have raised.
-            out.push(0, Order { step: u32::MAX, ..last }, &report);
+            reports.push((Order { step: u32::MAX, ..last }, report));
         }
+        reports.sort_by_key(|(order, _)| *order);
+        reports.iter().for_each(|(order, report)| out.push(0, *order, report));
     }
 
     /// In the central tier.
@@ -250,7 +270,7 @@ impl State {
         });
         if let Some([actor, _]) = named {
             self.add_attempts(rule, Id(actor), more, now);
-            if self.count_outlasts_window(rule) {
+            if count_outlasts_window(&self.program, rule) {
                 self.update(at, (Row::Tallied, &[], key), |known| {
                     Some([known?[0].saturating_add(more), now])
                 });
@@ -265,7 +285,7 @@ impl State {
     pub fn name_actor(
         &mut self,
         handler: &Sliced,
-        subject: &Typed,
+        (statement, subject): ((usize, usize), &Typed),
         registers: &Registers,
         alert: Option<&Alert>,
     ) -> bool {
@@ -289,7 +309,7 @@ impl State {
             matches!(handler.event, Some(EventKind::LoginSucceeded | EventKind::LoginRedirected));
         let count = alert.shows("count").and_then(|count| count.parse::<u64>().ok());
         let (count, mut tallied) = (count.filter(|_| !is_login).unwrap_or(0), 0);
-        if self.count_outlasts_window(rule) {
+        if count_outlasts_window(&self.program, rule) {
             self.update(at, (Row::Tallied, &[], key), |known| {
                 let is_in_count = |&[_, last]: &[u64; 2]| first_seen(alert) <= Some(last);
                 tallied = known.filter(is_in_count).map_or(0, |[tallied, _]| tallied);
@@ -298,17 +318,10 @@ impl State {
         }
         let more = if is_new { count.saturating_sub(tallied).max(1) } else { 0 };
         self.add_attempts(rule, actor, more, alert.time);
+        if is_new && more < count {
+            self.await_recount(at, statement, key, [count, more]);
+        }
         true
-    }
-
-    fn count_outlasts_window(&self, rule: usize) -> bool {
-        self.program.tables[self.table_of(rule, Row::Tallied)].lifetime_ns
-            > self.program.rules[rule].window_ns
-    }
-
-    fn table_of(&self, rule: usize, row: Row) -> usize {
-        let passed = if let Row::Tallied = row { self.program.rules.len() } else { 0 };
-        self.program.first_table_of_attempts() + passed + rule
     }
 
     fn add_attempts(&mut self, rule: usize, actor: Id, more: u64, latest: Time) {
@@ -345,7 +358,7 @@ impl State {
         // The rule's index is left out, since it moves as other rules come and go.
         let mut rest = key;
         take_varint(&mut rest);
-        let index = self.table_of(rule, row);
+        let index = table_of(&self.program, rule, row);
         let Self { program, tables, tallying: Tallying { scratch: bytes, .. }, .. } = self;
         bytes.truncate(0);
         bytes.varint((1 + size_of_val(numbers) + rest.len()) as u64);
@@ -364,6 +377,16 @@ impl State {
         tables.entry(index, &key, spec, now).put(item.since(0));
         Some(changed)
     }
+}
+
+pub fn count_outlasts_window(program: &Program, rule: usize) -> bool {
+    program.tables[table_of(program, rule, Row::Tallied)].lifetime_ns
+        > program.rules[rule].window_ns
+}
+
+fn table_of(program: &Program, rule: usize, row: Row) -> usize {
+    let passed = if let Row::Tallied | Row::Read = row { program.rules.len() } else { 0 };
+    program.first_table_of_attempts() + passed + rule
 }
 
 fn origin_of(first_firing: Order) -> u64 {

@@ -154,6 +154,24 @@ impl<'a> Entry<'a> {
         }
     }
 
+    /// How much of its count has come after that time, and all of it.
+    pub fn share_after(self, after: Option<Time>) -> [u64; 2] {
+        let (spec, window, mut sums) = (self.spec, self.spec.window(self.now), [0; 2]);
+        let Some(mut entry) = self.present().map(Present::unfolded) else { return [0; 2] };
+        let mut add = |time: Time, item: &[u8]| {
+            let amount = if spec.kind.holds_amounts() { Amount::read(item).into() } else { 1 };
+            if window.holds(time) {
+                sums = [sums[0] + if Some(time) > after { amount } else { 0 }, sums[1] + amount];
+            }
+        };
+        match entry.held() {
+            Held::Short(record, first) => (first..record.head.count())
+                .for_each(|nth| add(record.time(nth), record.item(nth).bytes())),
+            Held::Long(number) => entry.long(number, |long| long.for_each(&mut add)),
+        }
+        sums.map(|sum| reported(spec, sum))
+    }
+
     /// Visits the key's value, or its set's newest members, oldest first. Zeros may follow each.
     #[inline]
     pub fn newest(self, mut visit: impl FnMut(&[u8])) {

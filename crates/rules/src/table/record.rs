@@ -259,6 +259,10 @@ impl<'a> Record<'a> {
 pub struct Amount([u8; 16], usize);
 
 impl Amount {
+    pub fn read(item: &[u8]) -> u64 {
+        item.iter().rev().fold(0, |sum, &byte| sum << 8 | u64::from(byte))
+    }
+
     #[inline(always)]
     pub fn new(amount: u64) -> Self {
         Self(u128::from(amount).to_le_bytes(), (amount | 1).ilog2() as usize / 8 + 1)

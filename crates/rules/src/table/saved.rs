@@ -219,10 +219,9 @@ fn load_long(spec: &Spec, saved: &mut Decoder) -> Result<Long, StateError> {
         time = time.wrapping_add(saved.varint()?);
         Ok((time, saved.bytes()?))
     });
-    let amount = |item: &[u8]| item.iter().rev().fold(0, |sum, &byte| sum << 8 | u64::from(byte));
     match spec.kind.holds_amounts() {
         true => {
-            let amounts = items.map(|item| item.map(|(time, item)| (time, amount(item))));
+            let amounts = items.map(|item| item.map(|(time, item)| (time, Amount::read(item))));
             amounts.collect::<Result<_, _>>().map(Long::Counter)
         }
         false => items.collect::<Result<_, _>>().map(Long::Members),

@@ -1,0 +1,119 @@
+//! Finds how much of an alert's `count` is new after a pause.
+//!
+//! The central tier knows what it has tallied, but not how much of that has left the count since. So
+//! it adds the least that can be new. The tier that keeps the count then tells it which share has come
+//! since the last firing, and it adds the rest.
+
+use std::collections::BTreeSet;
+
+use seine_incidents::Id;
+use seine_model::{Order, Time, put_varint};
+
+use super::{Firings, Key, Row, put_key, recount_marker};
+use crate::graph::{Access, Action, Entry, Node, Value};
+use crate::run::registers::Registers;
+use crate::run::state::State;
+use crate::slice::Sliced;
+use crate::wire::{Buffer, Decoder};
+use crate::{StateError, Tier};
+
+/// The accesses that give an alert its `count`, each with the index of its effect.
+pub fn counted_entries(handler: &Sliced, effect: usize) -> Vec<(usize, &Entry, Access)> {
+    let (source, mut entries) = (&handler.source, Vec::new());
+    let Action::Raise { evidence, .. } = &source.effects[effect].action else { return entries };
+    let counts = evidence.iter().filter(|(name, _)| name == "count");
+    let mut unvisited: BTreeSet<Value> = counts.flat_map(|(_, it)| it.words.clone()).collect();
+    // A value's operands come before it.
+    while let Some(value) = unvisited.pop_last() {
+        let node = source.graph.node(value);
+        unvisited.extend(node.operands());
+        if let Node::Result(effect) = *node {
+            entries
+                .extend(source.effects[effect].access().map(|(entry, how)| (effect, entry, how)));
+        }
+    }
+    entries
+}
+
+/// A firing of an alert whose count outlasts its window.
+pub struct Recount {
+    /// The handler, and the alert's effect in it.
+    pub statement: (usize, usize),
+    pub subject_type: u16,
+    /// A hash of the keys that the count reads.
+    pub entries: u64,
+}
+
+impl Firings {
+    /// `share` gives how much the entries have gained after a time, and how much they hold.
+    #[inline(never)]
+    pub fn recount(
+        &mut self,
+        Recount { statement: (index, effect), subject_type, entries }: Recount,
+        (registers, state): (&mut Registers, &mut State),
+        share: impl FnOnce(Option<Time>, &mut Registers, &mut State) -> [u64; 2],
+    ) {
+        let (handler, mut key) = (&state.program.handlers[index], Buffer::default());
+        let Some((_, subject)) = handler.next_subject(effect) else { return };
+        put_key(handler, (subject, subject_type), registers, &mut key);
+        let (rule, now, key) = (handler.context.rule, registers.now(), key.since(0).bytes());
+        let (window, mut last) = (state.program.rules[rule].window_ns, None);
+        state.update((rule, now), (Row::Read, &[entries], key), |known| {
+            last = known;
+            Some([now, window])
+        });
+        if last.is_none_or(|[then, width]| now.saturating_sub(then) >= width.min(window)) {
+            let [new, all] = share(last.map(|[then, _]| then), registers, state);
+            let mut recount = Vec::new();
+            for number in [index as u64, effect as u64, new, all] {
+                put_varint(&mut recount, number);
+            }
+            self.recounts.push([&recount, key].concat());
+        }
+    }
+}
+
+impl State {
+    pub(super) fn await_recount(
+        &mut self,
+        at @ (_, now): (usize, Time),
+        (handler, effect): (usize, usize),
+        key: Key,
+        count_and_added: [u64; 2],
+    ) {
+        let numbers = [handler as u64, effect as u64, now];
+        self.update(at, (Row::Unsettled, &numbers, key), |_| Some(count_and_added));
+    }
+
+    pub fn take_recount(
+        &mut self,
+        recount: &[u8],
+        tier: Option<Tier>,
+        order: Order,
+    ) -> Result<(), StateError> {
+        let (mut unread, now) = (Decoder(recount), order.moment.time);
+        let numbers = [unread.varint()?, unread.varint()?, now];
+        let (new, all, key) = (unread.varint()?, unread.varint()?, unread.0);
+        let (rule, mut more) = (self.rule_of(key)?, 0);
+        if tier == Some(Tier::Keyed) {
+            let mut update = Vec::new();
+            put_varint(&mut update, recount_marker(&self.program));
+            update.extend(recount);
+            // It must follow its alert.
+            self.tallying.recounts.push((Order { step: u32::MAX, ..order }, update));
+            return Ok(());
+        }
+        self.update((rule, now), (Row::Unsettled, &numbers, key), |known| {
+            let [count, added] = known?;
+            let due = u128::from(count) * u128::from(new.min(all)) / u128::from(all.max(1));
+            more = (due as u64).saturating_sub(added);
+            Some([0, 0])
+        });
+        if more > 0
+            && let Some([actor, _]) = self.update((rule, now), (Row::Named, &[], key), |it| it)
+        {
+            self.add_attempts(rule, Id(actor), more, now);
+        }
+        Ok(())
+    }
+}
