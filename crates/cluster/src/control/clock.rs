@@ -10,6 +10,7 @@ use std::time::Duration;
 use seine_model::{SECOND, Time};
 
 use super::Control;
+use super::clock_trust::{Trust, WRONG_FROM};
 use super::taps::Taps;
 use crate::actor::Now;
 use crate::group::state_machine::Context;
@@ -67,8 +68,12 @@ impl Reading {
     }
 }
 
+/// The least and the most that a keeper's clock says now.
+type Bounds = (Time, Time, KeeperId);
+
 #[derive(Default)]
 pub(super) struct ClusterClock {
+    pub trust: Trust,
     readings: BTreeMap<KeeperId, VecDeque<Reading>>,
     /// An uptime of this leader's, and the packet time then, if that was ahead of the clocks.
     led_from: Option<(Duration, Time)>,
@@ -140,6 +145,12 @@ impl ClusterClock {
         }
         let slewed = self.slew(least..time, taps, context.now.uptime);
         let is_agreed = self.most_are_near(clock, context.now.uptime);
+        if (is_agreed || self.trust.has_decided)
+            && context.settled
+            && let Some(verdict) = self.trust.news(&control.clocks, clock)
+        {
+            context.propose(&Command::Clocks(verdict));
+        }
         let (taps, keeps_pace) = (slewed.unwrap_or(time).max(reached), self.steady.is_some());
         Some(ClusterTime { keepers: time, taps, wall: clock, keeps_pace, is_agreed })
     }
@@ -198,27 +209,53 @@ impl ClusterClock {
         }
     }
 
-    fn median(&self, control: &Control, taps: &Taps, now: Now, since: Duration) -> Option<Time> {
-        let bounds = |readings: &VecDeque<Reading>| {
+    fn median(
+        &mut self,
+        control: &Control,
+        taps: &Taps,
+        now: Now,
+        since: Duration,
+    ) -> Option<Time> {
+        let bounds = |(keeper, readings): (&KeeperId, &VecDeque<Reading>)| {
             let earliest = readings.iter().map(|it| it.earliest(now.uptime)).max()?;
             let latest = readings.iter().filter_map(|it| it.latest(now.uptime)).min()?;
-            Some((earliest, latest.max(earliest)))
+            Some((earliest, latest.max(earliest), *keeper))
         };
-        let (mut times, mut latest): (Vec<_>, Vec<_>) =
-            self.readings.values().filter_map(bounds).unzip();
+        let mut all = Vec::from_iter(self.readings.iter().filter_map(bounds));
+        all.sort_unstable();
+        let (times, mut latest): (Vec<_>, Vec<_>) = all.iter().map(|it| (it.0, it.1)).unzip();
         let keepers = control.map.keepers.len() - control.retired.len();
         let majority = keepers.min(control.map.shape.replicas.into()) / 2 + 1;
         let needed = if now.uptime - since < ALL_HEARD_WITHIN { keepers } else { majority };
         if times.len() < needed.max(1) {
             return None;
         }
-        times.sort_unstable();
-        let middle = middle_of(&times, || taps.present_time(now.uptime));
-        let [median, latest] =
-            [&mut times, &mut latest].map(|it| *it.select_nth_unstable(middle).1);
+        let trusted = self.trusted_middle(control, &all);
+        let middle = trusted.unwrap_or_else(|| middle_of(&times, || taps.present_time(now.uptime)));
+        let (median, latest) = (times[middle], *latest.select_nth_unstable(middle).1);
         // Readings that were held up, as by a slow disk, are no evidence against its own clock.
         let off_by = now.wall.abs_diff(now.wall.clamp(median, latest));
-        Some(if off_by < OWN_CLOCK_WITHIN { now.wall } else { median })
+        let (time, latest) =
+            if off_by < OWN_CLOCK_WITHIN { (now.wall, now.wall) } else { (median, latest) };
+        let offset = |&(least, most, keeper): &Bounds| {
+            (
+                keeper,
+                i128::from(least.saturating_sub(latest)) - i128::from(time.saturating_sub(most)),
+            )
+        };
+        self.trust.offsets.extend(all.iter().map(offset));
+        self.trust.has_decided = trusted.is_some();
+        Some(time)
+    }
+
+    /// If the two halves disagree, the middle one of the half that has more credit.
+    fn trusted_middle(&self, control: &Control, sorted: &[Bounds]) -> Option<usize> {
+        let (earlier, later) = ((sorted.len() - 1) / 2, sorted.len() / 2);
+        (sorted[later].0 >= sorted[earlier].1.saturating_add(WRONG_FROM)).then_some(())?;
+        let credit = |&(_, most, keeper): &Bounds| self.trust.credit(&control.clocks, keeper, most);
+        let [slow, fast] =
+            [&sorted[..later], &sorted[later..]].map(|half| half.iter().map(credit).sum::<i32>());
+        (slow != fast).then_some(if slow > fast { earlier } else { later })
     }
 }
 

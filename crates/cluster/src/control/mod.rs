@@ -7,6 +7,7 @@ mod answers;
 mod balance;
 mod builds;
 mod clock;
+mod clock_trust;
 mod delay;
 mod disks;
 mod file_ends;
@@ -253,6 +254,7 @@ impl StateMachine for Control {
             }
             Command::Pool(change) => self.pool.apply(change, index)?,
             Command::Rosters(_) => {}
+            Command::Clocks(verdict) => self.clocks = verdict,
             Command::Lead(lead) => self.lead = lead,
             Command::Wait(wait) => self.wait = wait,
             Command::Reshape(tier, transition) => self.reshape(tier, transition)?,
@@ -295,6 +297,7 @@ impl StateMachine for Control {
                         disk,
                         builds,
                         time,
+                        keeps_time,
                     } => {
                         for stranger in strangers {
                             leader.placer.strangers.hear(stranger, now);
@@ -303,6 +306,7 @@ impl StateMachine for Control {
                         leader.placer.hear_cuts(keeper.id(), unheard, now);
                         let earliest = leader.watchers.prompted_at(keeper.id(), caller, watch.seen);
                         leader.clock.hear(keeper.id(), time, earliest, now);
+                        leader.clock.trust.hear(keeper.id(), keeps_time);
                         leader.gauge.disks.hear(keeper.id(), disk, sources::journal_bytes(self));
                         leader.gauge.keepers.hear(keeper.id(), memory);
                         leader.builds.hear(keeper.id(), builds, now);

@@ -16,7 +16,7 @@ use super::absences::RESTARTS_WITHIN;
 use super::activity::Activities;
 use super::pool::Pool;
 use crate::group::state_machine::Rejection;
-use crate::message::control::{Claim, Reply, Request, Warnings};
+use crate::message::control::{Claim, ClockVerdict, Reply, Request, Warnings};
 use crate::message::ledger::{Progress, Standing};
 use crate::message::map::{
     Address, Charter, GroupId, KeeperId, Map, PoolSize, RulesVersion, Session, SourceId,
@@ -74,6 +74,8 @@ pub(crate) struct Control {
     pub(super) doubled: BTreeMap<KeeperId, Address>,
     #[serde(default)]
     pub(super) outcomes: Outcomes<Outcome>,
+    #[serde(default)]
+    pub(super) clocks: ClockVerdict,
 }
 
 /// The last word on a request.
@@ -106,6 +108,7 @@ impl Control {
             shared_texts: BTreeMap::new(),
             doubled: BTreeMap::new(),
             outcomes: Outcomes::default(),
+            clocks: ClockVerdict::default(),
         }
     }
 

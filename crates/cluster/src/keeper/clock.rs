@@ -47,6 +47,11 @@ pub(super) struct AgreedClock {
 }
 
 impl AgreedClock {
+    pub fn bears_out(&self, vote: Time, now: Now) -> Option<bool> {
+        let agreed = self.reading.filter(|_| self.was_agreed)?.wall_at(now.uptime);
+        Some(agreed.abs_diff(vote) < SECOND)
+    }
+
     /// Takes the time in control's answer. Returns the reading if it has changed.
     pub fn hear(&mut self, (sent, is_agreed): (Time, bool), now: Now) -> Option<Now> {
         if !is_agreed && self.was_agreed {

@@ -518,6 +518,7 @@ impl Actor for Keeper {
                 disk: self.host.disk_space(),
                 builds: self.host.builds(),
                 time,
+                keeps_time: self.agreed.bears_out(time, now),
             };
             self.control.watch(who, &mut self.calls, ());
             self.agreed.asked_at = now.uptime;

@@ -1,6 +1,6 @@
 //! What clients, nodes and the leaders of other groups send to control, and what it replies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seine_detect::ScheduledRules;
 use seine_lists::ListHash;
@@ -155,6 +155,14 @@ pub enum Command {
     Doubled(BTreeMap<KeeperId, Address>),
     /// Replaces all such absences from the horizon on.
     DoubtAnswers(Vec<seine_detect::Absence>),
+    Clocks(ClockVerdict),
+}
+
+/// When the keepers' clocks could last be judged, and whose were wrong then.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ClockVerdict {
+    pub time: Time,
+    pub wrong: BTreeSet<KeeperId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

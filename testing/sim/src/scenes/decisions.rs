@@ -136,6 +136,43 @@ fn silences_last_their_time_beside_one_wrong_clock_also_with_another_keeper_down
 }
 
 #[test]
+fn a_restart_beside_one_wrong_clock_and_a_dead_keeper_keeps_the_time_and_names_that_clock() {
+    // The clock goes wrong while all are up, once one is down, or while all are down.
+    for (hours, up) in [(-2, 3), (2, 3), (-2, 2), (2, 2), (-2, 0), (2, 0)] {
+        stage(3, 1, [scanners(1, 0.5, 0.0..1.0)]).play(|scene| {
+            let (_, desk) = scene.desk();
+            let [odd, dead, right] = scene.keepers()[..] else { panic!() };
+            scene.decide(&desk, silence(1, HOUR));
+            scene.kill(&[dead, right, odd][..3 - up]);
+            scene.run.site.world.processes[odd].wall_error_ns = hours * HOUR as i64;
+            if up == 0 {
+                scene.start(&[odd, right])
+            } else {
+                scene.restart(&[odd], 0.1)
+            }
+            scene.pass(5.0);
+            if up == 3 {
+                scene.kill(&[dead]);
+            }
+            scene.restart(&[odd, right], 0.1);
+            scene.pass(10.0);
+            scene.decide(&desk, silence(2, HOUR));
+            scene.decide(&desk, silence(3, SECOND));
+            let name = scene.run.site.world.processes[odd].name.clone();
+            let is_named = scene.shows(2.0, |status| {
+                let named =
+                    status.named_problems.iter().filter(|it| it.kind.name() == "clock_offset");
+                named.map(|it| &*it.subject).eq([&*name])
+            });
+            scene.start(&[dead]);
+            scene.pass(10.0);
+            assert_eq!(scene.silences(&desk), [1, 2], "{hours} h, {up} up");
+            assert!(is_named, "{hours} h, {up} up");
+        });
+    }
+}
+
+#[test]
 fn a_keeper_that_missed_a_longer_retention_drops_no_alert() {
     let stage = stage(3, 1, [scanners(1, 0.1, 4.0..8.0)]);
     stage.with(|charter| charter.shape.retain_alerts = Some(5)).play(|scene| {

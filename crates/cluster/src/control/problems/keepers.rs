@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use seine_model::SECOND;
+
 use crate::control::Leader;
+use crate::control::clock_trust::WRONG_FROM;
 use crate::control::disks::Room;
 use crate::control::placement::FULL_BELOW_BYTES;
 use crate::message::history::Stranger;
@@ -60,6 +63,16 @@ pub(super) fn find(status: &Status, leader: &Leader, now: Duration, problems: &m
     }
     for keeper in status.keepers.iter().filter(|keeper| keeper.up) {
         let id = keeper_id(&keeper.name);
+        let offset = leader.clock.trust.offsets.get(&id).copied().unwrap_or(0);
+        if offset.abs() >= WRONG_FROM.into() {
+            let (name, way) = (&keeper.name, if offset > 0 { "ahead of" } else { "behind" });
+            let text = format!(
+                "the keeper {name} has a clock that is {:.1} s {way} the cluster's: check the \
+                 keepers' time service",
+                offset.abs() as f64 / SECOND as f64
+            );
+            problems.push(Kind::ClockOffset.of(name, text));
+        }
         let group = leader.placer.unreached.get(&id).map(|(group, _)| group.to_string());
         let is_cut =
             |other: &&Keeper| leader.placer.cut_from(id, now) == Some(keeper_id(&other.name));
