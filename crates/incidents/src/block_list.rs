@@ -36,7 +36,7 @@ impl BlockListing {
 
     /// Returns whether there is more to do.
     pub fn step(&mut self, view: &Incidents) -> bool {
-        let (Clocks { packet, wall }, mut parts) = (self.now, Vec::new());
+        let Clocks { packet, wall } = self.now;
         let age = |proof: &Proof| {
             let by_packets = packet.max(proof.restored_at).saturating_sub(proof.time);
             by_packets.max(wall.saturating_sub(proof.saved_at))
@@ -44,10 +44,10 @@ impl BlockListing {
         let mut rest = view.records.after(self.passed);
         for (incident, record) in rest.by_ref().take(self.silences.records_per_step()) {
             self.passed = Some(incident);
-            self.silences.sift(record, &mut parts);
-            if let Some(age) = parts.iter().filter_map(|part| part.proof.as_deref()).map(age).min()
+            let parts = self.silences.sift(&record);
+            if let Some(age) = parts.iter().filter_map(|part| part.proof.as_ref()).map(age).min()
                 && age < self.lasts
-                && let Some(address) = routed_host(record).filter(|it| !view.ours.contains_key(it))
+                && let Some(address) = routed_host(&record).filter(|it| !view.ours.has(*it))
             {
                 let seconds_left = (self.lasts - age).div_ceil(SECOND);
                 self.found.push(Blocked { incident, address, seconds_left });

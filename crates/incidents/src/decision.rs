@@ -146,7 +146,7 @@ impl Silences {
     }
 
     pub fn records_per_step(&self) -> usize {
-        STEP_WORK / (2 + self.by_prefixes.len())
+        STEP_WORK / (4 + self.by_prefixes.len())
     }
 
     pub fn cover(&self, actor: &Actor, part: &Part) -> bool {
@@ -163,9 +163,8 @@ impl Silences {
         })
     }
 
-    /// Fills `heard` with the record's parts that none of them covers.
-    pub fn sift<'r>(&self, record: &'r Record, heard: &mut Vec<&'r Part>) {
-        heard.clear();
-        heard.extend(record.parts.iter().filter(|part| !self.cover(&record.actor, part)));
+    /// The record's parts that none of them covers.
+    pub fn sift<'r>(&self, record: &'r Record) -> Vec<&'r Part> {
+        record.parts.iter().filter(|part| !self.cover(&record.actor, part)).collect()
     }
 }

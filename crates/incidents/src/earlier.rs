@@ -61,14 +61,15 @@ impl From<Incidents> for crate::Incidents {
         let mut view = Self { timeline, silences, removed: removed.into(), ..Self::default() };
         for (id, record) in records {
             for part in &record.parts {
+                view.keys.known_since = view.keys.known_since.max(part.last_seen.saturating_add(1));
                 if let Actor::Hosts(hosts) = record.actor
                     && hosts.first == hosts.last
                     && [Way::Outbound, Way::Internal].iter().any(|it| part.ways[*it as usize] > 0)
                 {
-                    view.note_ours(hosts.first, (part.proof.is_some(), part.last_seen));
+                    view.ours.note(hosts.first, part.proof.is_some(), part.last_seen);
                 }
             }
-            view.records.extend([(id, record.into())]);
+            view.records.put(id, record.into());
         }
         view
     }
@@ -77,7 +78,7 @@ impl From<Incidents> for crate::Incidents {
 impl From<Piece> for crate::Piece {
     fn from(piece: Piece) -> Self {
         Self(match piece {
-            Piece::Head(head) => Content::Head(head.into()),
+            Piece::Head(head) => Content::KeylessHead(head.into()),
             Piece::Records(some) => Content::More(some.into()),
         })
     }
@@ -90,12 +91,11 @@ impl From<Record> for record::Record {
             family: it.family,
             severity: it.severity,
             alerts: it.alerts,
-            keys: Vec::new(),
             ways: it.ways,
             first_seen: it.first_seen,
             last_seen: it.last_seen,
             servers: it.servers,
-            proof: it.proof.map(|(time, saved_at)| Proof { time, saved_at, restored_at: 0 }.into()),
+            proof: it.proof.map(|(time, saved_at)| Proof { time, saved_at, restored_at: 0 }),
             tally: Tally::of(it.window_since, it.in_window, it.before_window),
             attempts_when_handled: 0,
             is_worse: mark == Mark::Returned,

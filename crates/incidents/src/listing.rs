@@ -2,13 +2,13 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use seine_model::{Alert, Hosts, Time, Way};
 use serde::{Deserialize, Serialize};
 
 use crate::decision::Silences;
 use crate::record::{Mark, Part, QUIET, Record, attempts, way};
-use crate::records::beyond;
 use crate::{Actor, Id, Incidents, Plot};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -108,7 +108,7 @@ impl Lister {
     pub fn amend(&mut self, view: &Incidents, alert: &Alert) {
         let (actor, zone) = (Actor::of(alert), alert.endpoints.zone);
         let id = actor.id(zone);
-        let saved = || view.records.get(id).cloned().unwrap_or_else(|| Record::new(actor, zone));
+        let saved = || view.records.get(id).unwrap_or_else(|| Record::new(actor, zone));
         let record = self.amended.entry(id).or_insert_with(saved);
         record.add_alert(alert, 0, |actor, part| self.silences.cover(actor, part));
     }
@@ -117,19 +117,20 @@ impl Lister {
     pub fn step(&mut self, view: &Incidents) -> bool {
         let Self { selection, silences, amended, passed, ranked, severe, .. } = self;
         let mut saved = view.records.after(*passed).peekable();
-        let mut amended = amended.range(beyond(*passed)).map(|(id, it)| (*id, it)).peekable();
+        let rest = (passed.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let mut amended = amended.range(rest).map(|(id, it)| (*id, it.clone())).peekable();
         let needs_all = selection.after.is_none() || selection.top.is_some();
-        let (enough, mut parts) = (selection.page_entries.filter(|_| !needs_all), Vec::new());
+        let enough = selection.page_entries.filter(|_| !needs_all);
         for _ in 0..silences.records_per_step() {
             let next = amended.next_if(|(id, _)| saved.peek().is_none_or(|(other, _)| id <= other));
-            let Some((id, record)) = next.or(saved.peek().copied()) else { return false };
+            let Some((id, record)) = next.or_else(|| saved.next()) else { return false };
             if selection.id.is_some_and(|wanted| wanted < id) || Some(ranked.len()) == enough {
                 return false;
             }
             saved.next_if(|(other, _)| *other == id);
             *passed = Some(id);
-            silences.sift(record, &mut parts);
-            if selection.wants(record, &parts) {
+            let parts = silences.sift(&record);
+            if selection.wants(&record, &parts) {
                 *severe += u64::from(parts.iter().any(|part| part.severity == 1));
                 ranked.push((Reverse(attempts(parts.iter().copied())), id));
             }
@@ -139,17 +140,16 @@ impl Lister {
 
     pub fn finish(self, view: &Incidents) -> Listing {
         let Self { selection, now, silences, amended, mut ranked, severe, .. } = self;
-        let (total, mut parts) = (ranked.len() as u64, Vec::new());
+        let total = ranked.len() as u64;
         if let Some(top) = selection.top.filter(|&top| top < ranked.len()) {
             let first_left_out = *ranked.clone().select_nth_unstable(top).1;
             ranked.retain(|rank| *rank < first_left_out);
         }
         let show = |id| {
             let saved = view.records.get(id);
-            parts.clear();
-            saved.into_iter().for_each(|it| silences.sift(it, &mut parts));
-            let (record, saved_alerts) = (amended.get(&id).or(saved)?, alerts(&parts));
-            silences.sift(record, &mut parts);
+            let saved_alerts = saved.as_ref().map_or(0, |it| alerts(&silences.sift(it)));
+            let record = amended.get(&id).or(saved.as_ref())?;
+            let parts = silences.sift(record);
             let is_wanted = selection.wants(record, &parts);
             is_wanted.then(|| Incident::new(id, record, &parts, saved_alerts, now.packet))
         };

@@ -9,7 +9,6 @@ use crate::{Actor, Attempts};
 
 /// An actor that has been quiet for this long has stopped.
 pub const QUIET: Time = 15 * 60 * SECOND;
-const REMEMBERED_KEYS: usize = 64;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Record {
@@ -37,15 +36,13 @@ pub struct Part {
     pub family: u16,
     pub severity: u8,
     pub alerts: u64,
-    /// Digests of the last ones' keys, which outlast retention.
-    pub keys: Vec<u32>,
     /// The alerts in each of [`Way::ALL`].
     pub ways: [u32; 4],
     pub first_seen: Time,
     pub last_seen: Time,
     /// The lowest and the highest of its alerts' servers.
     pub servers: [Addr; 2],
-    pub proof: Option<Box<Proof>>,
+    pub proof: Option<Proof>,
     pub tally: Tally,
     pub attempts_when_handled: u64,
     /// Since then it has come, grown more severe, or raised an alert after a quiet time.
@@ -69,10 +66,6 @@ pub fn is_proof(alert: &Alert) -> bool {
 pub fn first_seen(alert: &Alert) -> Option<Time> {
     let began = alert.shows("first_seen")?.parse::<jiff::Timestamp>().ok()?;
     Time::try_from(began.as_nanosecond()).ok().filter(|&time| time > 0)
-}
-
-pub fn key_of(alert: &Alert) -> u32 {
-    digest(&(&alert.subject, alert.window_start_s)) as u32
 }
 
 impl Record {
@@ -168,7 +161,6 @@ impl Part {
             family: digest(&(&alert.category, alert.endpoints.proto)) as u16,
             severity: alert.severity,
             alerts: 0,
-            keys: Vec::new(),
             ways: [0; 4],
             first_seen: first_seen(alert).unwrap_or(alert.time),
             last_seen: alert.time,
@@ -187,8 +179,6 @@ impl Part {
     fn add(&mut self, alert: &Alert, saved_at: Time) {
         let ([lowest, highest], server) = (self.servers, alert.endpoints.server);
         self.alerts += 1;
-        self.keys.drain(..(self.keys.len() + 1).saturating_sub(REMEMBERED_KEYS));
-        self.keys.push(key_of(alert));
         self.tally.note_new_alert(alert.time);
         self.severity = self.severity.min(alert.severity);
         self.first_seen = self.first_seen.min(alert.time);
@@ -200,7 +190,7 @@ impl Part {
         // After a restore, an older capture must not shorten what the backup has proved.
         if is_proof(alert) {
             let time = self.proof.as_ref().map_or(0, |it| it.time).max(alert.time);
-            self.proof = Some(Proof { time, saved_at, restored_at: 0 }.into());
+            self.proof = Some(Proof { time, saved_at, restored_at: 0 });
         }
     }
 }

@@ -1,68 +1,91 @@
-//! The records by id. A copy shares them until they change, so it takes no time to set one aside.
+//! The records by id. Every keeper of the alert log holds them all, so each is packed into about 60 bytes.
 
-use std::collections::BTreeMap;
-use std::ops::Bound;
 use std::sync::Arc;
 
+use seine_model::Addr;
 use serde::{Deserialize, Serialize};
 
-use crate::Id;
 use crate::record::Record;
-
-const SHELF_BITS: u32 = 12;
+use crate::shelves::Shelves;
+use crate::{Actor, Id};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Records {
-    shelves: BTreeMap<u16, Arc<BTreeMap<Id, Record>>>,
-    len: usize,
-}
-
-fn shelf_of(id: Id) -> u16 {
-    (id.0 >> (u64::BITS - SHELF_BITS)) as u16
+    packed: Shelves,
+    /// A packed part names its rule by a place in these.
+    rules: Arc<Vec<String>>,
 }
 
 impl Records {
     pub fn len(&self) -> usize {
-        self.len
+        self.packed.len()
     }
 
-    pub fn get(&self, id: Id) -> Option<&Record> {
-        self.shelves.get(&shelf_of(id))?.get(&id)
+    pub fn get(&self, id: Id) -> Option<Record> {
+        self.unpack(self.packed.get(id)?)
     }
 
-    pub fn get_mut(&mut self, id: Id) -> Option<&mut Record> {
-        Arc::make_mut(self.shelves.get_mut(&shelf_of(id))?).get_mut(&id)
+    pub fn put(&mut self, id: Id, mut record: Record) {
+        let rules = record.parts.iter_mut().map(|part| {
+            let rule = std::mem::take(&mut part.rule);
+            self.rules.iter().position(|known| *known == rule).unwrap_or_else(|| {
+                Arc::make_mut(&mut self.rules).push(rule);
+                self.rules.len() - 1
+            })
+        });
+        let rules = Vec::from_iter(rules);
+        toggle_shared_bits(&mut record);
+        self.packed.put(id, &(record, rules));
     }
 
-    pub fn get_or_insert(&mut self, id: Id, new: impl FnOnce() -> Record) -> &mut Record {
-        Arc::make_mut(self.shelves.entry(shelf_of(id)).or_default()).entry(id).or_insert_with(
-            || {
-                self.len += 1;
-                new()
-            },
-        )
+    fn unpack(&self, bytes: &[u8]) -> Option<Record> {
+        let (mut record, rules): (Record, Vec<usize>) = postcard::from_bytes(bytes).ok()?;
+        toggle_shared_bits(&mut record);
+        for (part, rule) in record.parts.iter_mut().zip(rules) {
+            part.rule.clone_from(self.rules.get(rule)?);
+        }
+        Some(record)
+    }
+
+    pub fn edit(&mut self, id: Id, change: impl FnOnce(&mut Record)) {
+        if let Some(mut record) = self.get(id) {
+            change(&mut record);
+            self.put(id, record);
+        }
+    }
+
+    pub fn edit_all(&mut self, change: impl Fn(&mut Record)) {
+        let ids = Vec::from_iter(self.packed.after(None).map(|(id, _)| id));
+        ids.into_iter().for_each(|id| self.edit(id, &change));
     }
 
     pub fn remove(&mut self, id: Id) {
-        let shelf = self.shelves.get_mut(&shelf_of(id));
-        self.len -= usize::from(shelf.and_then(|it| Arc::make_mut(it).remove(&id)).is_some());
+        self.packed.remove(id);
     }
 
     /// In the order of their ids.
-    pub fn after(&self, id: Option<Id>) -> impl Iterator<Item = (Id, &Record)> {
-        let shelves = self.shelves.range(id.map_or(0, shelf_of)..);
-        shelves.flat_map(move |(_, shelf)| shelf.range(beyond(id))).map(|(id, it)| (*id, it))
-    }
-
-    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Record> {
-        self.shelves.values_mut().flat_map(|shelf| Arc::make_mut(shelf).values_mut())
+    pub fn after(&self, id: Option<Id>) -> impl Iterator<Item = (Id, Record)> {
+        self.packed.after(id).filter_map(|(id, bytes)| Some((id, self.unpack(bytes)?)))
     }
 
     pub fn extend(&mut self, records: impl IntoIterator<Item = (Id, Record)>) {
-        records.into_iter().for_each(|(id, record)| _ = self.get_or_insert(id, || record));
+        records.into_iter().for_each(|(id, record)| self.put(id, record));
     }
 }
 
-pub(crate) fn beyond<K>(key: Option<K>) -> (Bound<K>, Bound<K>) {
-    (key.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)
+/// Takes from addresses and times the high bits that they share with others, or gives those back.
+/// Small numbers pack into few bytes.
+fn toggle_shared_bits(record: &mut Record) {
+    let toggle = |first: &Addr, last: &mut Addr| last.0 ^= first.0;
+    if let Actor::Hosts(hosts) = &mut record.actor {
+        toggle(&hosts.first, &mut hosts.last);
+    }
+    for part in &mut record.parts {
+        let [lowest, highest] = &mut part.servers;
+        toggle(lowest, highest);
+        let proof = part.proof.iter_mut().flat_map(|it| [&mut it.time, &mut it.saved_at]);
+        for time in proof.chain([&mut part.last_seen, &mut part.tally.window_since]) {
+            *time ^= part.first_seen;
+        }
+    }
 }

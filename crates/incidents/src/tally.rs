@@ -11,7 +11,7 @@ const MAX_NEW_ALERTS: usize = 1_024;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Tally {
-    window_since: Time,
+    pub window_since: Time,
     in_window: u64,
     before_window: u64,
     restored: Option<Box<Restored>>,
@@ -27,6 +27,8 @@ struct Restored {
     new_alerts: Vec<Time>,
     /// The part of `in_window` that is counted again.
     repeated: u64,
+    /// Whether its first alert has come again.
+    is_reread: bool,
 }
 
 impl Tally {
@@ -63,12 +65,25 @@ impl Tally {
     pub fn restore(&mut self, span: RangeInclusive<Time>) {
         let earlier = self.restored.as_ref().filter(|it| it.span.end() == span.end());
         let in_last_window = earlier.map_or(0, |it| it.in_last_window).max(self.in_window);
-        let restored = Restored { span, in_last_window, new_alerts: Vec::new(), repeated: 0 };
+        let (new_alerts, repeated, is_reread) = Default::default();
+        let restored = Restored { span, in_last_window, new_alerts, repeated, is_reread };
         *self = Self { restored: Some(restored.into()), ..Self::of(0, 0, self.sum()) };
     }
 
     pub fn backup_spans(&self, time: Time) -> bool {
         self.restored.as_ref().is_some_and(|it| it.span.contains(&time))
+    }
+
+    pub fn backup_began_at(&self, time: Time) -> bool {
+        self.restored.as_ref().is_some_and(|it| *it.span.start() == time)
+    }
+
+    pub fn is_reread(&self) -> bool {
+        self.restored.as_ref().is_some_and(|it| it.is_reread)
+    }
+
+    pub fn note_rereading(&mut self) {
+        self.restored.iter_mut().for_each(|it| it.is_reread = true);
     }
 
     pub fn note_new_alert(&mut self, time: Time) {

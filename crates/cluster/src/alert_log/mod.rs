@@ -136,6 +136,12 @@ impl AlertLog {
 
     fn take_offers(&self, offers: &mut VecDeque<(Caller, Offer)>, context: &mut Context) {
         while let Some((caller, offer)) = offers.front_mut().filter(|_| context.settled) {
+            let reread = offer.alerts.iter().filter_map(|it| self.incidents.starts_rereading(it));
+            let reread = Vec::from_iter(reread);
+            if !reread.is_empty() {
+                incidents::propose(&Annotation::Reread(reread), 0, context);
+                return;
+            }
             let alerts = self.new_among(&offer.alerts);
             if !alerts.is_empty() || !offer.attempts.is_empty() {
                 if !alerts.is_empty() {
@@ -175,6 +181,7 @@ impl AlertLog {
         };
         let Some(first) = (1..spare).rfind(is_cut) else { return };
         self.runs.drain(..first);
+        self.incidents.follow_retention(self.len - self.runs[0].offset);
         self.provisional.forget_before(self.runs[0].index);
         if self.index.forget_before(self.kept().start) {
             let oldest = self.runs.iter().map(|run| run.oldest_window_s).min();
@@ -366,6 +373,9 @@ impl StateMachine for AlertLog {
             }
             Some(Annotation::Retain(Retention(retain))) => self.retain = retain,
             Some(Annotation::Restored(part)) => self.apply_part(part)?,
+            Some(Annotation::Reread(all)) => {
+                all.into_iter().for_each(|it| self.incidents.note_rereading(it))
+            }
             None if bulk.is_empty() => {}
             None => self.provisional.apply(index, &bulk, &self.keys)?,
         }

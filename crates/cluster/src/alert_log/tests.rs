@@ -348,6 +348,25 @@ fn a_restored_log_takes_older_alerts_unless_it_has_had_them() {
     assert_eq!(new.kept(), 7..9);
 }
 
+#[test]
+fn a_restored_log_knows_each_of_an_actors_many_dropped_alerts_also_after_another_restore() {
+    let mut log = Log::new(Some(2));
+    (1..9_000).for_each(|nth| log.append(0, [scan_at(10 * nth)]));
+    for _ in 0..2 {
+        let mut new = Log::new(Some(2)).machine;
+        annotate(&mut new, Annotation::Restored(BackupPart::Start { offset: 8_997 }));
+        new.push(1, 0, &log.alerts[8_997..]);
+        let pieces = log.machine.incidents.pieces(10_000);
+        let pieces = pieces.map(|it| BackupPart::Incidents(put_marked(&it, Vec::new())));
+        for part in pieces.chain([BackupPart::End { time: 90_000 }]) {
+            annotate(&mut new, Annotation::Restored(part));
+        }
+        log.machine.restore(new.snapshot()).unwrap();
+        assert_eq!(log.machine.new_among(&log.alerts).len(), 0);
+        assert_eq!(log.machine.new_among(&[15, 45_005].map(scan_at)).len(), 2);
+    }
+}
+
 /// The samples are the two pieces of a backup that a cluster of format 6 wrote.
 #[test]
 fn incidents_of_format_6_keep_their_attempts_marks_silences_and_proofs() {

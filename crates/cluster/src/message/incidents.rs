@@ -55,4 +55,6 @@ pub(crate) enum Annotation {
     Restored(BackupPart),
     Confirmed(Ticket, Decision),
     Retain(Retention),
+    /// The frames behind these actors' alerts of these rules are being read again, after a restore.
+    Reread(Vec<(Id, String)>),
 }
