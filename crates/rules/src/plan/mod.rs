@@ -12,7 +12,7 @@ use self::fold::{Folded, Folding};
 use crate::code::{Amount, KeyCode, Op, Part, Piece, Plan, Probe, Target, Test};
 use crate::graph::{Access, Action, Condition, Entry, Node, Value, field};
 use crate::operators::{Binary, Unary};
-use crate::run::{count_outlasts_window, counted_entries};
+use crate::run::{count_outlasts_window, recounted_entries};
 use crate::table::Spec;
 use crate::wire::{Buffer, Repr, Texts, int};
 use crate::{Program, Tier};
@@ -108,36 +108,20 @@ impl<'a> Writer<'a> {
             && self.folding.handler.source.effects[effect].conditions().last() == Some(is_first)
         {
             entry.key.iter().for_each(|&word| self.put_in_place(word));
-            self.code.push(Op::Fire {
-                handler: self.handler,
-                effect: effect as u16,
-                subject_type: subject.ty.tag(),
-            });
-            if count_outlasts_window(program, context.rule) {
-                self.recount((index, effect), subject.ty.tag(), program, plan);
+            let (handler, subject_type) = (self.handler, subject.ty.tag());
+            self.code.push(Op::Fire { handler, effect: effect as u16, subject_type });
+            if count_outlasts_window(program, context.rule)
+                && let Some(entries) = recounted_entries(self.folding.handler, index, effect)
+            {
+                let probes = entries.iter().map(|entry| self.probe(entry, program, plan));
+                let targets = probes.map(|probe| Target { probe, result: 0 }).collect();
+                self.code.push(Op::Recount {
+                    handler,
+                    effect: effect as u16,
+                    subject_type,
+                    targets,
+                });
             }
-        }
-    }
-
-    /// Only if this tier can tell, at the alert's claim, which entries give its count.
-    fn recount(
-        &mut self,
-        (claim, alert): (usize, usize),
-        subject_type: u16,
-        program: &Program,
-        plan: &mut Plan,
-    ) {
-        let (folding, handler) = (self.folding, self.handler);
-        let mut entries = counted_entries(folding.handler, alert);
-        entries.retain(|(.., how)| matches!(how, Access::Count | Access::Add));
-        let are_here = entries.iter().all(|(effect, entry, _)| {
-            folding.handler.runs_in(folding.tier, *effect)
-                && entry.key.iter().all(|&word| folding.last_effect(word) < Some(claim))
-        });
-        if are_here && !entries.is_empty() {
-            let probes = entries.iter().map(|(_, entry, _)| self.probe(entry, program, plan));
-            let targets = probes.map(|probe| Target { probe, result: 0 }).collect();
-            self.code.push(Op::Recount { handler, effect: alert as u16, subject_type, targets });
         }
     }
 

@@ -12,7 +12,8 @@ mod recount;
 use seine_incidents::{Actor, Attempts, Id, first_seen};
 use seine_model::{Alert, EventKind, Order, Time, put_varint, take_varint};
 
-pub use self::recount::{Recount, counted_entries};
+use self::recount::counted_entries;
+pub use self::recount::{Recount, recounted_entries};
 use super::Updates;
 use super::outbox::Outbox;
 use super::registers::Registers;

@@ -18,21 +18,39 @@ use crate::wire::{Buffer, Decoder};
 use crate::{StateError, Tier};
 
 /// The accesses that give an alert its `count`, each with the index of its effect.
-pub fn counted_entries(handler: &Sliced, effect: usize) -> Vec<(usize, &Entry, Access)> {
-    let (source, mut entries) = (&handler.source, Vec::new());
-    let Action::Raise { evidence, .. } = &source.effects[effect].action else { return entries };
+pub fn counted_entries(handler: &Sliced, alert: usize) -> Vec<(usize, &Entry, Access)> {
+    let effects = &handler.source.effects;
+    let Action::Raise { evidence, .. } = &effects[alert].action else { return Vec::new() };
     let counts = evidence.iter().filter(|(name, _)| name == "count");
-    let mut unvisited: BTreeSet<Value> = counts.flat_map(|(_, it)| it.words.clone()).collect();
+    let behind = effects_behind(handler, counts.flat_map(|(_, it)| &it.words));
+    behind.filter_map(|it| effects[it].access().map(|(entry, how)| (it, entry, how))).collect()
+}
+
+/// Those that it counts, if all are at hand where it claims its key. That goes by the slices even in
+/// the reference, which must tally as a cluster does.
+pub fn recounted_entries(handler: &Sliced, claim: usize, alert: usize) -> Option<Vec<&Entry>> {
+    let mut entries = counted_entries(handler, alert);
+    entries.retain(|(.., how)| matches!(how, Access::Count | Access::Add));
+    let tier_of = |effect| [Tier::Shard, Tier::Keyed].map(|it| handler.runs_in(Some(it), effect));
+    let are_at_hand = entries.iter().all(|(effect, entry, _)| {
+        tier_of(*effect) == tier_of(claim)
+            && effects_behind(handler, &entry.key).all(|it| it < claim)
+    });
+    (are_at_hand && !entries.is_empty()).then(|| entries.iter().map(|it| it.1).collect())
+}
+
+fn effects_behind<'a>(
+    handler: &Sliced,
+    values: impl IntoIterator<Item = &'a Value>,
+) -> impl Iterator<Item = usize> {
+    let mut unvisited = BTreeSet::from_iter(values.into_iter().copied());
     // A value's operands come before it.
-    while let Some(value) = unvisited.pop_last() {
-        let node = source.graph.node(value);
+    let nodes = std::iter::from_fn(move || {
+        let node = handler.source.graph.node(unvisited.pop_last()?);
         unvisited.extend(node.operands());
-        if let Node::Result(effect) = *node {
-            entries
-                .extend(source.effects[effect].access().map(|(entry, how)| (effect, entry, how)));
-        }
-    }
-    entries
+        Some(node)
+    });
+    nodes.filter_map(|node| if let Node::Result(effect) = node { Some(*effect) } else { None })
 }
 
 /// A firing of an alert whose count outlasts its window.
