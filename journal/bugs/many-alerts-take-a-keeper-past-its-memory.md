@@ -6,6 +6,18 @@
 **Cause.** The central partition made alerts as fast as updates came, however few the log had taken. Saved ones stayed behind any tally that waited, and a standby or a replay held all since the last image.
 
 **Fix.** A leader applies nothing while 8,192 outputs are unsaved. Saved alerts are dropped at once, on followers by what control says is saved. The same file now peaks at 210 MiB.
-The incidents and index of the alert log are still bounded only by their count.
 
 **Test.** `saved_alerts_are_not_held_behind_a_tally_that_waits` and `a_leader_with_too_much_unsaved_output_…`.
+
+## Its incidents (J68)
+**How it showed.** 480,000 actors took every keeper past a limit of 256 MiB.
+
+**Cause.** An incident took about 500 bytes, in a tree and several allocations. To drop incidents by a keeper's limit was rejected: replicas must agree, and 500,000 are promised.
+
+**Fix.** Incidents and own addresses lie packed by id, about 30 to an allocation, and one is unpacked to be read or changed. Control sets 200 bytes aside for each, which includes snapshots.
+
+**Cost.** Measured once with that script: the keepers peak at 143 MiB, and at 234 MiB on the one that also leads the partitions. A listing now unpacks every incident, in steps of half as many.
+
+**What is left.** They are still not bounded by the limit, so the most incidents do not fit in much under 256 MiB.
+
+**Test.** `the_most_incidents_fit_in_what_is_set_aside_for_them`.

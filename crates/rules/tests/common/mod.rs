@@ -153,9 +153,9 @@ impl Run {
             self.partitions[route as usize % 3].apply(&[(order, &bytes)], &mut onward).unwrap();
         }
         self.central_updates += onward.iter().filter(|update| !is_report(update)).count();
-        onward.iter().for_each(|(_, order, bytes)| {
-            self.central.apply(&[(*order, bytes)], &mut found).unwrap()
-        });
+        let mut onward = Vec::from_iter(onward.iter().map(|(_, order, it)| (*order, &it[..])));
+        onward.sort_by_key(|(order, _)| *order);
+        self.central.apply(&onward, &mut found).unwrap();
         [&mut expected, &mut found]
             .into_iter()
             .for_each(|alerts| alerts.sort_by_key(|a| a.rule.clone()));
