@@ -12,7 +12,7 @@
 |---|---|
 | Closes first | Nothing is confirmed. The repeat is kept busy, a byte at a time, in case the peer only drops idle connections. |
 | Closes within 250 ms of the end | It has read the end, and so all before it. A reset counts so from the second time in a row. |
-| Closes later | It is a slow reader, or a proxy's timer. The repeat is held open for longer than that connection lived, which a timer would not allow. A peer that was seen to take the last bytes slowly needs no repeat. Either way, an empty connection must then be answered, unless the repeat was closed within 3 s. |
+| Closes later | It is a slow reader, or a proxy's timer. The repeat is held open for longer than that connection lived, which a timer would not allow. A peer that was seen to take the last bytes slowly needs no repeat. Either way, an empty connection must then be answered. |
 
 **What does not work.** Ending the next connection sooner would suit a receiver that hangs up by itself, but a proxy that aborts when its client closes would then confirm. Three pairs send the same packets, so no sender can do better:
 

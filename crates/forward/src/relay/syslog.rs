@@ -24,8 +24,6 @@ const CONNECTION_LASTS: Duration = Duration::from_secs(10);
 const QUIET: Duration = Duration::from_millis(500);
 /// A close within this time, and a few round trips, is an answer.
 const PROMPT: Duration = Duration::from_millis(250);
-/// A receiver may always take this long to close. A proxy's timers are longer.
-const LINGERS: Duration = Duration::from_secs(3);
 const LONGEST_STEP: Duration = Duration::from_secs(160);
 /// Suricata's default too.
 const FACILITY_LOCAL5: u8 = 21;
@@ -121,7 +119,7 @@ impl Syslog {
         }
         self.write(&mut connection, &[])?;
         let close = connection.end(QUIET)?;
-        let (is_answer, after) = (is_answer(&close, &connection, self.prompt), close.after);
+        let is_answer = is_answer(&close, &connection, self.prompt);
         let was_usual =
             std::mem::replace(&mut self.has_answered_by_reset, is_answer && close.reset.is_some());
         if let Some(reset) = close.reset.filter(|_| !(is_answer && was_usual)) {
@@ -133,11 +131,10 @@ impl Syslog {
         // A slow reader closes late, and so does a proxy that gives up.
         let has_outlived = self.doubted_age.is_some();
         let had_reader = has_outlived || close.was_reading;
-        let lingers = has_outlived && self.filler.is_none() && after < LINGERS;
-        if lingers || had_reader && self.is_served() {
+        if had_reader && self.is_served() {
             return Ok(());
         }
-        self.doubted_age = Some(connection.opened.elapsed()).filter(|_| !has_outlived);
+        self.doubted_age = Some(connection.opened.elapsed());
         let kind = if has_outlived { ErrorKind::Other } else { ErrorKind::Interrupted };
         Err(io::Error::new(kind, "it closed late, as a proxy does that gives up on its server"))
     }

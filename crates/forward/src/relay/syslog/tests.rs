@@ -58,6 +58,20 @@ fn nor_does_a_proxy_that_gives_up_after_the_end() {
         _ = io::read_to_string(&peer);
         sleep(8 * PROMPT);
     });
+    for _ in 0..3 {
+        let life = sink.life();
+        assert!(send(&mut sink, 1).and_then(|()| sink.confirm()).is_err());
+        assert!(sink.life() > life + life / 4, "repeats must grow rare");
+    }
+}
+
+#[test]
+fn one_that_is_slow_to_close_only_after_alerts_confirms_after_a_repeat() {
+    let (mut sink, _closed) = sink_to(|peer| {
+        if io::read_to_string(&peer).is_ok_and(|read| !read.is_empty()) {
+            sleep(8 * PROMPT);
+        }
+    });
     send(&mut sink, 1).unwrap();
     assert!(sink.confirm().is_err());
     // The next connection outlasts that, which no timer of a proxy would let it.
@@ -102,14 +116,18 @@ fn a_proxy_that_buffers_for_a_frozen_server_and_times_out_confirms_nothing() {
     // An empty connection is answered, as by another server.
     let (mut sink, _closed) = sink_to(|peer| {
         if io::read_to_string(&peer).is_ok_and(|read| !read.is_empty()) {
-            sleep(LINGERS);
+            sleep(12 * PROMPT);
         }
     });
     assert!(send(&mut sink, 300_000 / FRAME.len()).and_then(|()| sink.confirm()).is_err());
+}
 
-    let (mut sink, _closed) = sink_to(|peer| {
-        _ = io::read_to_string(&peer);
-        sleep(LINGERS + PROMPT);
-    });
-    assert!((0..2).all(|_| send(&mut sink, 1).and_then(|()| sink.confirm()).is_err()));
+#[test]
+#[should_panic = "later alerts wait"]
+fn known_issue_a_receiver_that_never_closes_holds_later_alerts_up() {
+    let (mut sink, _open) = sink_to(|peer| (io::read_to_string(&peer), peer));
+    sink.waits.step = PROMPT;
+    send(&mut sink, 1).unwrap();
+    let waited = sink.confirm().is_err_and(|error| error.kind() == ErrorKind::TimedOut);
+    assert!(!waited, "later alerts wait for as long as the slowest reader could take");
 }
