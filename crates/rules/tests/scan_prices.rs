@@ -191,3 +191,19 @@ fn silent_dns_servers_take_four_times_as_many_if_only_the_domain_is_the_same() {
     };
     price("udp_sweep", 200, FREE).holds(&ask, &|_, _| {});
 }
+
+#[test]
+fn a_miss_that_stays_alone_counts_for_the_whole_window() {
+    let rotating = |nth: u32| Addr(0x2001_0db8 << 96 | u128::from(nth));
+    for (rule, client) in
+        [("slow_scan", (|_| host(SCANNER)) as fn(u32) -> Addr), ("rotating_slow_scan", rotating)]
+    {
+        let mut run = Run::new("", &[]);
+        for nth in 0..200 {
+            assert!(run.alerts.is_empty(), "{rule} {nth}");
+            run.miss(client(nth), server(nth), 22);
+            run.wait(if nth < 2 { 140 } else { 3 } * seine_model::SECOND);
+        }
+        assert_eq!(Vec::from_iter(run.alerts.iter().map(|alert| &*alert.rule)), [rule]);
+    }
+}
