@@ -209,6 +209,9 @@ impl Conversation {
                 }
             }
         }
+        if starts_segment && from_client && self.skips(true) == 0 {
+            self.seek_login(readers, bytes);
+        }
         let port = self.server_port;
         let middle = LazyCell::new(|| {
             opaque_middle(bytes)
@@ -238,6 +241,20 @@ impl Conversation {
             self.searches = None;
         }
         self.started[usize::from(from_client)] = true;
+    }
+
+    /// Gives Redis a client's segment that holds a login behind other bytes, unless the port's own protocol reads it whole.
+    fn seek_login(&mut self, readers: &Readers, bytes: &[u8]) {
+        let reads_all = |service: Service| matches!(service.reads(true), Reads::All);
+        if !readers.on_port(self.server_port).services().any(reads_all)
+            && readers.finds_login_within(true, bytes)
+        {
+            let is_midway = !self.awaits_start(true);
+            if is_midway && let Attached { reader, left: [_, 0] } = self.attach(Service::Redis) {
+                reader.get_mut().seek_login();
+            }
+            self.hand_over(Service::Redis, true, Probe::DIALOGUE_BYTES, is_midway);
+        }
     }
 
     /// How often a reader has needed the middle of an opaque segment since the last call.
@@ -335,6 +352,7 @@ impl Conversation {
     /// Whether a protocol would take up a direction at a segment that starts so.
     pub fn would_recognise(&self, readers: &Readers, from_client: bool, bytes: &[u8]) -> bool {
         readers.knows(from_client, !self.started[usize::from(from_client)], bytes)
+            || readers.finds_login_within(from_client, bytes)
     }
 
     /// Whether a direction has a reader that pairs it with the other, so that their order matters.

@@ -175,6 +175,9 @@ pub(crate) trait Protocol {
 
     fn drop_commands(&mut self) {}
 
+    /// It gets the client's direction from a segment that holds a login after its start.
+    fn seek_login(&mut self) {}
+
     /// A direction starts without its SYN.
     fn missed_start(&mut self, from_client: bool) {
         if !from_client {

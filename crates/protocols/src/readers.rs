@@ -196,10 +196,18 @@ impl Readers {
         self.read_ports.has(port)
     }
 
-    /// Whether a probe may know a segment that starts so. It is quick to say no.
+    /// Whether a reader may take up a direction at this segment.
     #[inline(always)]
     pub fn may_know(&self, bytes: &[u8]) -> bool {
-        !self.prefilter.candidates(bytes).is_empty()
+        !self.prefilter.candidates(bytes).is_empty() || self.finds_login_within(true, bytes)
+    }
+
+    /// Whether a segment holds a login of Redis behind other bytes. That may get no reply, so only
+    /// the client's side shows it.
+    pub fn finds_login_within(&self, from_client: bool, bytes: &[u8]) -> bool {
+        from_client
+            && self.has_service(Service::Redis)
+            && crate::redis::login_within(bytes).is_some()
     }
 
     /// Whether some protocol knows a segment that starts so, as the client's or the server's.

@@ -210,7 +210,11 @@ impl Connections {
         if !is_awaited && !readers.has_port(port) && reversed.is_none() {
             let is_repeated =
                 is_late && !from_client && flow.has(bit::HAS_SEQ) && is_copy(packet, flow.reading);
-            (!is_repeated && (is_reversed || is_known())).then_some(())?;
+            (!is_repeated
+                && (is_reversed
+                    || is_known()
+                    || readers.finds_login_within(from_client, packet.payload)))
+            .then_some(())?;
         }
         let conversation = if is_late { readers.open(port).midway() } else { readers.open(port) };
         let connection = self.get_or_attach(flow)?;

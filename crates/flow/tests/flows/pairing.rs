@@ -196,8 +196,7 @@ fn nor_does_a_plain_line_on_the_port_of_redis() {
 }
 
 #[test]
-#[should_panic(expected = "the guesses are hidden")]
-fn known_issue_a_plain_line_hides_guesses_off_the_port_of_redis() {
+fn nor_does_one_off_that_port() {
     assert_eq!(behind_a_line(4444), ["-"; 3], "the guesses are hidden");
 }
 
@@ -208,4 +207,23 @@ fn the_lines_of_a_value_after_a_gap_are_no_requests_to_redis() {
     talk.say(UP, "one\ntwo\nthree\r\n").say(DOWN, "+OK\r\n");
     talk.say(UP, "*3\r\n$4\r\nAUTH\r\n$1\r\na\r\n$1\r\nx\r\n").say(DOWN, "+OK\r\n");
     assert_eq!(redis_logins(talk.trace), ["+a"]);
+}
+
+#[test]
+fn late_guesses_behind_any_request_count_unless_they_were_stored() {
+    let big = format!("*2\r\n$3\r\nGET\r\n$1400\r\n{:1400}\r\n", "");
+    let befores = ["INFO\r\n", "the end\nof a value\r\n", &big];
+    for guess in ["auth x\r\n", "*2\r\n$4\r\nAUTH\r\n$1\r\nx\r\n"] {
+        for (nth, before) in befores.into_iter().enumerate() {
+            let logins_at = |reply: &str| {
+                let mut talk = Talk::tcp(4444);
+                talk.flags(UP, SYN).flags(DOWN, SYN | ACK).flags(UP, ACK);
+                (0..20).for_each(|_| _ = talk.say(UP, &big).say(DOWN, reply));
+                talk.say(UP, before.to_owned() + &guess.repeat(3)).say(DOWN, reply);
+                logins(talk.trace)
+            };
+            assert_eq!(logins_at("-NOAUTH x\r\n"), ["-"; 3], "{nth} {guess:?}");
+            assert!(before == big || logins_at("+OK\r\n").is_empty(), "{nth} {guess:?}");
+        }
+    }
 }

@@ -5,6 +5,10 @@
 mod requests;
 mod turns;
 
+use std::sync::LazyLock;
+
+use regex_automata::dfa::regex::Regex;
+use regex_automata::util::syntax;
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
@@ -55,11 +59,8 @@ fn probe(Segment { bytes, from_client, is_start }: Segment) -> Probe {
         )
         .max(behind_other_request(bytes, is_start)),
         [b'P' | b'p', ..] if from_client && is_start => any(&["PING "]),
-        // The mail protocols have an AUTH too.
         _ if from_client => match Probe::command(bytes, &["AUTH ", "HELLO "]) {
-            Probe::Yes(_) if is_mechanism(split_word(split_word(bytes.trim_ascii()).1).0) => {
-                Probe::No
-            }
+            Probe::Yes(_) if names_mechanism(bytes) => Probe::No,
             answer => answer,
         },
         // A refusal is longer than its try.
@@ -87,6 +88,22 @@ fn behind_other_request(bytes: &[u8], is_start: bool) -> Probe {
     }
 }
 
+/// Where the first login starts that follows a line in a client's segment. No probe sees that far.
+pub(crate) fn login_within(segment: &[u8]) -> Option<usize> {
+    const PATTERN: &str = r"\n(\*\d\r\n\$(4\r\nAUTH|5\r\nHELLO)\r|[ \t]*(AUTH[ \t]|HELLO[ \t]+\d))";
+    static LOGIN: LazyLock<Regex> = LazyLock::new(|| {
+        let syntax = syntax::Config::new().unicode(false).utf8(false).case_insensitive(true);
+        Regex::builder().syntax(syntax).build(PATTERN).expect("the pattern is constant")
+    });
+    LOGIN.find_iter(segment).map(|it| it.start() + 1).find(|&at| !names_mechanism(&segment[at..]))
+}
+
+/// The mail protocols have an AUTH too.
+fn names_mechanism(line: &[u8]) -> bool {
+    let start = line[..line.len().min(PROBE_BYTES)].trim_ascii();
+    is_mechanism(split_word(split_word(start).1).0)
+}
+
 fn may_start_request(bytes: &[u8]) -> bool {
     Probe::pattern(bytes, &[b"*#\r\n$", b"*##\r\n$", b"AUTH ", b"HELLO ", b"PING"]) != Probe::No
 }
@@ -95,6 +112,14 @@ impl Protocol for Redis {
     fn data(&mut self, from_client: bool, mut bytes: &[u8], context: Context, emit: Emit) {
         self.turns.hear(from_client, context.now, emit);
         self.turns.is_surely_redis |= from_client && bytes.starts_with(b"*");
+        if from_client
+            && self.requests.is_lost()
+            && !may_start_request(bytes)
+            && let Some(start) = login_within(bytes)
+        {
+            self.turns.skip_to_login();
+            (self.requests, bytes) = (Requests::default(), &bytes[start..]);
+        }
         while !bytes.is_empty() && !self.is_done() {
             if !from_client {
                 self.turns.read_reply(&mut bytes, emit);
@@ -114,6 +139,10 @@ impl Protocol for Redis {
         if from_client {
             self.requests = Requests::lost();
         }
+    }
+
+    fn seek_login(&mut self) {
+        self.requests = Requests::lost();
     }
 
     fn drop_commands(&mut self) {

@@ -110,6 +110,10 @@ impl Requests {
         Self { place: Place::Lost, ..Self::default() }
     }
 
+    pub fn is_lost(&self) -> bool {
+        matches!(self.place, Place::Lost)
+    }
+
     pub fn has_begun(&self) -> bool {
         !matches!(self.place, Place::Start | Place::Lost)
     }

@@ -26,7 +26,7 @@ pub(super) struct Turns {
     parts: u64,
     heard_at: Time,
     batch: Batch,
-    /// Whether it has shown more than POP3 could, which has AUTH and `+OK` too.
+    /// Whether it has shown more than POP3 or a stored text could, which have AUTH and `+OK` too.
     pub is_surely_redis: bool,
     pub is_logged_in: bool,
 }
@@ -92,6 +92,14 @@ impl Turns {
         self.waiting.push(tried.map(|tried| Login { tried, is_behind_another }));
     }
 
+    /// What came before it was some request, or the start of a value that merely holds such a line.
+    pub fn skip_to_login(&mut self) {
+        self.is_surely_redis = false;
+        if self.waiting.is_empty() {
+            self.request(None);
+        }
+    }
+
     /// Takes a line or a piece of a string. A reply is judged by its first line.
     pub fn read_reply(&mut self, bytes: &mut &[u8], emit: Emit) {
         take(bytes, &mut self.string_bytes);
@@ -135,6 +143,11 @@ impl Turns {
             matches!(line, [b'$' | b':' | b'_', ..] | b"+PONG") || line.starts_with(b"-NOAUTH");
         if is_for_no_login && is_in_step {
             self.refuse_unanswered(usize::MAX, emit);
+        }
+        self.is_surely_redis |= line.starts_with(b"-NOAUTH");
+        if !is_in_step && !self.is_surely_redis && !line.starts_with(b"-") {
+            // Those that wait may be the lines of a value.
+            return self.gap(Missed::Replies, 0);
         }
         // HELLO is answered with a map, or with an array in its place.
         let accepts = matches!(line, [b'%' | b'*', ..] | b"+OK");

@@ -121,6 +121,8 @@ impl Slot {
                 u32::MAX
             }
             Phase::Awaited | Phase::AwaitedUnsummed => AWAITED_TICKS,
+            Phase::Doubted if self.plain().run_bytes == 0 => AWAITED_TICKS,
+            Phase::Doubted => IDLE_TICKS,
             phase if self.has(flag::CLOSED) && phase != Phase::Missed => CLOSED_TICKS,
             _ => IDLE_TICKS,
         };
