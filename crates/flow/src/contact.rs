@@ -31,6 +31,12 @@ pub fn is_awaited(flow: &Flow) -> bool {
     flow.has(bit::UNANSWERED)
 }
 
+/// Whether it began with a SYN-ACK, and no try of its client is under way.
+#[inline]
+pub fn lacks_its_syn(flow: &Flow) -> bool {
+    flow.has(bit::BEGAN_WITH_SYN_ACK) && !flow.has(bit::DUE | bit::UNANSWERED)
+}
+
 /// Whether it has no handshake and no answer, so that its contact goes by the count of its packets.
 #[inline(always)]
 pub fn counts_packets(state: u16) -> bool {

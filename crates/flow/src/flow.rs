@@ -79,13 +79,14 @@ impl Flow {
     /// Whether a flow that takes its place with this state may be a slower tap's sight of it.
     #[inline(always)]
     pub fn may_be_copied_by(&self, state: u16, now: Time) -> bool {
-        /// Each copy takes the next serial, which can so get ahead of the clock.
-        const MOST_TAPS: i32 = 8;
         let age_ms = serial(now, None).wrapping_sub(self.serial) as i32;
-        self.has(bit::CLOSED)
+        let began_alike = self.has(bit::BEGAN_WITH_SYN | bit::BEGAN_WITH_SYN_ACK)
+            || self.has_failed() && state & bit::BEGAN_WITH_SYN != 0;
+        began_alike
+            && self.has(bit::CLOSED)
             && self.deadline > now
             && (self.state ^ state) & bit::CLIENT_IS_HIGH == 0
-            && (-MOST_TAPS..(LATEST_COPY / MS) as i32).contains(&age_ms)
+            && Time::from(age_ms.unsigned_abs()) < LATEST_COPY / MS
     }
 
     /// Whether any body may matter to it, and not only a telling one.

@@ -246,10 +246,6 @@ impl Flows {
                 (stamp.time, source),
             )
         };
-        let copied_flows = &mut |ends: &_, serial, now, notes| {
-            let tables = (&mut **sightings.borrow_mut(), &history.borrow().memories);
-            crate::seen_twice::is_copied_flow(tables, (ends, serial), now, notes)
-        };
         let datagrams = &datagrams;
         Turns {
             config,
@@ -265,7 +261,6 @@ impl Flows {
             emit,
             keep_in_use,
             is_copy,
-            copied_flows,
         }
         .take_all(plan);
         plan.end(self);

@@ -111,6 +111,13 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
         let is_first_reply = !self.flow.has(of(sender, bit::SENT));
         if is_first_reply {
             self.reply(sender, segment);
+        } else if segment == Some(Segment::Syn)
+            && self.config.wants_contacts()
+            && contact::lacks_its_syn(&self.flow)
+        {
+            // A faster tap has shown the rest of the handshake.
+            self.flow.state |= bit::DUE;
+            self.effects |= effect::WAITS;
         }
         let client = self.flow.client();
         self.event(client, EventData::Packet { from_client: sender == client, flags, length: 0 });

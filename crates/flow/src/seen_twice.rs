@@ -14,20 +14,6 @@ const EARLIEST_REPEAT: Time = 5 * MS;
 
 /// In the place of a protocol, in the name of a packet. No event has it.
 const PACKET: u8 = u8::MAX - 1;
-/// The same of a flow.
-const FLOW: u8 = u8::MAX - 2;
-
-/// Whether the flow with this serial has just been noted as a copy. With `notes`, it is from now on.
-#[inline]
-pub fn is_copied_flow(
-    (sightings, names): (&mut Sightings, &Memories),
-    (ends, serial): (&Endpoints, u32),
-    now: Time,
-    notes: bool,
-) -> bool {
-    let name = names.hashed(&Endpoints { proto: FLOW, ..*ends }).with(serial.into(), 0);
-    (notes || sightings.memory_bytes() > 0) && sightings.look_up(name, now, |_| notes).is_some()
-}
 
 /// Notes a packet from the client of `ends`. `digest` is that of the bytes which are read of it, so
 /// that no sender can make one datagram hide another.

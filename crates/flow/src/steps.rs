@@ -48,6 +48,10 @@ impl Case {
         Self(self.0 | u32::from(state))
     }
 
+    pub fn with_other(self, state: u16) -> Self {
+        Self(self.0 ^ u32::from(self.state())).with(state)
+    }
+
     #[inline(always)]
     pub fn state(self) -> u16 {
         self.0 as u16

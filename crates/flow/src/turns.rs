@@ -38,8 +38,6 @@ pub struct Turns<'a> {
     /// As [`History::keep_in_use`](crate::history::History::keep_in_use).
     pub keep_in_use: &'a mut dyn FnMut(&Endpoints, Time, bool),
     pub is_copy: &'a mut IsCopy<'a>,
-    /// As [`seen_twice::is_copied_flow`](crate::seen_twice::is_copied_flow).
-    pub copied_flows: &'a mut dyn FnMut(&Endpoints, u32, Time, bool) -> bool,
 }
 
 /// As [`seen_twice::is_copy`](crate::seen_twice::is_copy).
@@ -183,15 +181,13 @@ impl<'a> Turns<'a> {
 
     /// Takes a packet that does more than change a state and a deadline.
     #[inline(never)]
-    fn take(&mut self, flow: &mut Flow, arrival: &Arrival, step: Step) {
+    fn take(&mut self, flow: &mut Flow, arrival: &Arrival, mut step: Step) {
         let (ends, old) = (&self.burst.ends(arrival.series), *flow);
+        if step.has(effect::STARTS) && old.may_be_copied_by(step.state, arrival.time) {
+            step = self.rejoin(&old, step);
+        }
         if step.has(effect::STARTS) {
             flow.serial = serial(arrival.time, (old.deadline > arrival.time).then_some(old.serial));
-            if old.may_be_copied_by(step.state, arrival.time) {
-                // It keeps its age, so that copies cannot follow each other for ever.
-                flow.serial = old.serial.wrapping_add(1);
-                (self.copied_flows)(ends, flow.serial, arrival.time, true);
-            }
             self.counts.flows_started += 1;
             self.counts.one_way_flows += 1;
         }
@@ -206,7 +202,7 @@ impl<'a> Turns<'a> {
         }
         if step.has(effect::RELEASES) {
             match old.deadline > arrival.time {
-                true => self.connections.bequeath(&old, flow),
+                true => self.connections.bequeath(&old, flow, arrival.time),
                 false => self.connections.release(&old),
             }
         }
@@ -216,14 +212,18 @@ impl<'a> Turns<'a> {
             self.set_timer(flow, (ends, arrival), purpose, self.config.limits.attempt);
         }
         let is_read = step.has(effect::READS) & arrival.has(mark::BODY);
-        if (is_read | step.has(effect::ENDS) & flow.has(bit::HAS_CONNECTION))
-            && let Some(Wait { purpose, delay }) = self.read(flow, (ends, arrival), step)
-            // If the flow ends at the same time, the timer that was set first wins.
-            && (!step.has(effect::WAS_CLOSED)
-                || flow.deadline > arrival.time.saturating_add(delay)
-                || self.connections.outlasts(flow, self.config.readers()))
-        {
-            self.set_timer(flow, (ends, arrival), purpose, delay);
+        if is_read | step.has(effect::ENDS) & flow.has(bit::HAS_CONNECTION) {
+            for Wait { purpose, delay } in
+                self.read(flow, (ends, arrival), step).into_iter().flatten()
+            {
+                // If the flow ends at the same time, the timer that was set first wins.
+                if !step.has(effect::WAS_CLOSED)
+                    || flow.deadline > arrival.time.saturating_add(delay)
+                    || self.connections.outlasts(flow, self.config.readers())
+                {
+                    self.set_timer(flow, (ends, arrival), purpose, delay);
+                }
+            }
         }
         if step.effects & effect::LIFE == effect::LINGERS
             && flow.has(bit::CLOSED)
@@ -231,6 +231,25 @@ impl<'a> Turns<'a> {
         {
             self.set_timer(flow, (ends, arrival), Purpose::Linger, self.config.limits.linger);
         }
+    }
+
+    /// The step by which half a handshake joins the flow that it would replace. That flow's try stands
+    /// as it is. Only its connection can tell a copy from the next one, so it is open again.
+    #[cold]
+    fn rejoin(&self, old: &Flow, start: Step) -> Step {
+        let both = |bit| of(Side::Low, bit) | of(Side::High, bit);
+        let reading = bit::HAS_SEQ | bit::READ_OUT | bit::HAS_CONNECTION;
+        let open = old.state & !(bit::CLOSED | both(bit::FINISHED) | reading);
+        if old.has_failed() {
+            let case = start.case.with_other(open | bit::BEGAN_WITH_SYN | both(bit::SENT));
+            let effects = self.config.step(case).1 & effect::SPEAKS;
+            return Step { case, state: old.state, effects, deadline: old.deadline };
+        }
+        // Only what follows a SYN shows whether its client has come to talk.
+        let is_try = contact::lacks_its_syn(old) && start.state & bit::BEGAN_WITH_SYN != 0;
+        let case = start.case.with_other(open & !(u16::from(is_try) * of(old.client(), bit::SENT)));
+        let (state, effects) = self.config.step(case);
+        Step { case, state, effects: effects | start.effects & effect::RELEASES, ..start }
     }
 
     #[inline(always)]
@@ -257,13 +276,6 @@ impl<'a> Turns<'a> {
         let say = |client, mut data: EventData<'static>, is_new| {
             if let EventData::Packet { length, .. } = &mut data {
                 *length = len;
-            } else if let EventKind::FlowStarted
-            | EventKind::AttemptAnswered
-            | EventKind::AttemptFailed = data.kind()
-                && ends.proto == proto::TCP
-                && (self.copied_flows)(ends, serials[usize::from(is_new)], arrival.time, false)
-            {
-                return;
             }
             let (moment, endpoints) =
                 (Moment::of_packet(arrival.stamp()), Ends(ends).endpoints(client));
@@ -330,7 +342,7 @@ impl<'a> Turns<'a> {
         flow.deadline = select_unpredictable(effects & effect::LIFE != 0, closed, flow.deadline);
         flow.state = state;
         if effects & effect::RELEASES != 0 {
-            self.connections.bequeath(&old, flow);
+            self.connections.bequeath(&old, flow, *time);
             self.keep_connection(flow, *time);
         }
     }
@@ -341,18 +353,18 @@ impl<'a> Turns<'a> {
         if self.connections.outlasts(flow, self.config.readers()) {
             let old = *flow;
             (flow.state, flow.deadline) = (0, now.saturating_add(self.config.limits.tcp_idle));
-            self.connections.bequeath(&old, flow);
+            self.connections.bequeath(&old, flow, now);
         }
     }
 
-    /// Hands a packet to its readers, if it has any. Gives the timer that they need.
+    /// Hands a packet to its readers, if it has any. Gives the timers that they need.
     #[inline(always)]
     fn read(
         &mut self,
         flow: &mut Flow,
         (ends, arrival): (&Endpoints, &Arrival),
         step: Step,
-    ) -> Option<Wait> {
+    ) -> [Option<Wait>; 2] {
         let (config, key, sender, bodies) = (self.config, Ends(ends), sender(arrival), self.bodies);
         let is_whole = arrival.has(REASSEMBLED);
         let mut packet = match is_whole {
@@ -377,7 +389,7 @@ impl<'a> Turns<'a> {
             emit(event);
         };
         let output = &mut Output { config, key, moment: Moment::of_packet(cause), emit };
-        let mut wait = None;
+        let (mut wait, mut wait_of_close) = (None, None);
         match ends.proto {
             proto::TCP => {
                 packet.is_header_only |= !config.readers().may_read_segment(&packet);
@@ -393,15 +405,17 @@ impl<'a> Turns<'a> {
                         self.handshakes.at(arrival.source).unbroken += 1;
                     }
                 }
-                if step.has(effect::ENDS)
-                    && flow.has(bit::HAS_CONNECTION)
-                    && !connections.close(flow, &packet, sender, self.counts, output)
-                {
-                    take_back_close(
-                        flow,
-                        step.case.state(),
-                        cause.time.saturating_add(config.limits.tcp_idle),
-                    );
+                if step.has(effect::ENDS) && flow.has(bit::HAS_CONNECTION) {
+                    let is_taken;
+                    (is_taken, wait_of_close) =
+                        connections.close(flow, &packet, sender, self.counts, output);
+                    if !is_taken {
+                        take_back_close(
+                            flow,
+                            step.case.state(),
+                            cause.time.saturating_add(config.limits.tcp_idle),
+                        );
+                    }
                 }
             }
             proto::UDP => {
@@ -417,7 +431,7 @@ impl<'a> Turns<'a> {
                     .for_each(|data| output.event((flow, Proof::OfFlow), !sender, data));
             }
         }
-        wait
+        [wait, wait_of_close]
     }
 
     #[cold]

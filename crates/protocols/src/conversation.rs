@@ -323,7 +323,7 @@ impl Conversation {
             let reader = attached.reader.get_mut();
             if from_client {
                 reader.pairing().into_iter().for_each(Pairing::miss_start);
-            } else {
+            } else if has_started || !reader.reads_sizes() {
                 reader.missed_greeting();
                 if has_started {
                     reader.missed_replies();
@@ -423,7 +423,9 @@ impl Conversation {
 
     /// The same of a direction with a hole, which may hold the first bytes that would show it.
     pub fn may_be_dialogue(&self, from_client: bool) -> bool {
-        self.is_dialogue(from_client) || self.awaits_start(from_client) && self.has_dialogue()
+        let is_open =
+            self.awaits_start(from_client) || self.undecided[usize::from(from_client)].is_some();
+        self.is_dialogue(from_client) || is_open && self.has_dialogue()
     }
 
     /// Whether a segment that has overtaken its direction's start looks like part of a dialogue.
@@ -559,10 +561,12 @@ impl Conversation {
         self.started[usize::from(from_client)] = true;
     }
 
-    /// Says that a stream starts without its SYN, so perhaps in mid-session.
-    pub fn miss_start(&mut self, from_client: bool) {
+    /// Says that a stream starts without its SYN, so perhaps in mid-session. Turns can be counted from either half
+    /// of a handshake.
+    pub fn miss_start(&mut self, from_client: bool, has_other_syn: bool) {
         self.stop_awaiting_start(from_client);
-        for reader in self.readers.iter_mut().map(|attached| attached.reader.get_mut()) {
+        let readers = self.readers.iter_mut().map(|attached| attached.reader.get_mut());
+        for reader in readers.filter(|reader| !(has_other_syn && reader.reads_sizes())) {
             reader.missed_start(from_client);
             reader.pairing().into_iter().for_each(Pairing::miss_start);
         }

@@ -248,6 +248,10 @@ impl Protocol for DirectTls {
         self.0.get_or_insert_with(Encrypted::done).gap(from_client, len, &Limits::POSTGRES);
     }
 
+    fn reads_sizes(&self) -> bool {
+        true
+    }
+
     fn missed_start(&mut self, _from_client: bool) {
         self.0 = Some(Encrypted::done());
     }

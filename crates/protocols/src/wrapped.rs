@@ -58,6 +58,14 @@ macro_rules! wrapped {
                 self.0 = Encrypted::done();
             }
 
+            fn missed_start(&mut self, _from_client: bool) {
+                self.missed_greeting();
+            }
+
+            fn reads_sizes(&self) -> bool {
+                true
+            }
+
             fn end(&mut self, _: Context, emit: Emit) {
                 self.0.end(Service::$reader, &$limits, emit);
             }

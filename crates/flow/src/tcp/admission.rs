@@ -107,13 +107,13 @@ impl Connection {
             follows = self.follows(readers, from_client, packet);
         }
         self.is_settled |= known_ack(packet).is_some();
-        let confirmed = self.is_synchronised();
+        let (confirmed, has_other_syn) = (self.is_synchronised(), self.half(!from_client).has_syn);
         let (half, audience) = (&mut self.halves[usize::from(from_client)], &mut self.audience);
         let (ahead, origin) = (half.stream.ahead(seq), half.origin().unwrap_or(seq));
         match half.start {
             Start::Unknown => {
                 half.restart(Start::AtData, seq);
-                audience.conversation.miss_start(from_client);
+                audience.conversation.miss_start(from_client, has_other_syn);
                 // If this is junk, the real bytes lie before it. Those further back are strays.
                 let gap = Gap { seq: seq.wrapping_sub(MAX_LAG_BYTES), len: MAX_LAG_BYTES };
                 let may_matter = audience.is_searched(readers)
@@ -136,7 +136,7 @@ impl Connection {
             // look like old data. The byte just before it is a keep-alive's.
             Start::Announced if !confirmed && ahead < -1 => {
                 half.restart(Start::BeforeSyn, seq);
-                audience.conversation.miss_start(from_client);
+                audience.conversation.miss_start(from_client, false);
                 reading.counts.false_starts += u64::from(audience.depth(readers, from_client) > 0);
             }
             Start::Announced => {}

@@ -2,15 +2,25 @@
 
 use seine_model::{Checksum, Packet, tcp};
 use seine_protocols::Readers;
+use serde::{Deserialize, Serialize};
 
 use super::anomaly::Anomaly;
-use super::connection::{Connection, Reading};
+use super::connection::{Connection, Reading, Wait};
 use super::doubt::Credit;
 use super::half::Close;
-use super::segment::{NEAR_BYTES, distance, first_seq};
+use super::segment::{NEAR_BYTES, distance, first_seq, known_ack};
+
+/// Bytes of which only the numbers of a close have told. A slower tap may have them.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Unseen {
+    /// Where each direction's end.
+    ends: [Option<u32>; 2],
+    /// The number of the timer that gives them up.
+    timer: u32,
+}
 
 impl Connection {
-    /// Takes a FIN or a RST, after its data, and says whether its receiver may. Its sender is then not
+    /// Takes a FIN or a RST, after its data, and says whether its receiver may, and what to wait for. Its sender is then not
     /// waited for. A hole still is, since a slower tap may fill it, unless half a handshake may have
     /// forged it.
     pub(super) fn close(
@@ -18,7 +28,7 @@ impl Connection {
         from_client: bool,
         packet: &Packet,
         reading: &mut Reading,
-    ) -> bool {
+    ) -> (bool, Option<Wait>) {
         if self.stream(true).waits_at_cut() {
             self.pass_cuts(reading);
         }
@@ -40,7 +50,9 @@ impl Connection {
             let end = first_seq(packet).wrapping_add(packet.len);
             self.has_shown_all = self.shown_to(false) == Some(end);
         }
+        let mut wait = None;
         if close > Close::Ignored {
+            wait = self.note_unseen(from_client, packet, reading);
             self.end(from_client, reading);
             let is_read =
                 self.next_seq(from_client) == Some(first_seq(packet).wrapping_add(packet.len));
@@ -54,13 +66,63 @@ impl Connection {
                 }
             }
         }
-        close > Close::Ignored
+        (close > Close::Ignored, wait)
+    }
+
+    fn note_unseen(
+        &mut self,
+        from_client: bool,
+        close: &Packet,
+        reading: &Reading,
+    ) -> Option<Wait> {
+        (!close.is_header_only
+            && self.is_established()
+            && self.audience.conversation.has_dialogue())
+        .then_some(())?;
+        let mut ends = [known_ack(close); 2];
+        ends[usize::from(from_client)] = Some(first_seq(close).wrapping_add(close.len));
+        self.falls_short_of(ends, reading.config.readers()).then_some(())?;
+        let timer = self.unseen().map(|earlier| earlier.timer);
+        self.oddities().unseen = Some(Unseen { ends, timer: timer.unwrap_or(close.seq) });
+        timer.is_none().then(|| Wait::brief(close.seq, &reading.config.limits))
+    }
+
+    #[inline]
+    pub(super) fn unseen(&self) -> Option<Unseen> {
+        self.oddities.as_ref()?.unseen
+    }
+
+    pub(super) fn awaits_unseen(&self, readers: &Readers) -> bool {
+        self.unseen().is_some_and(|unseen| self.falls_short_of(unseen.ends, readers))
+    }
+
+    /// A FIN takes one number.
+    fn falls_short_of(&self, ends: [Option<u32>; 2], readers: &Readers) -> bool {
+        [false, true].into_iter().zip(ends).any(|(side, end)| {
+            let missing =
+                self.shown_to(side).zip(end).map_or(0, |(shown, end)| distance(shown, end));
+            (2..=NEAR_BYTES).contains(&missing) && self.is_awaited(readers, side)
+        })
+    }
+
+    /// Says whether the timer was for that.
+    pub(super) fn give_up_on_unseen(
+        &mut self,
+        from_client: bool,
+        seq: u32,
+        reading: &mut Reading,
+    ) -> bool {
+        let due = self.oddities.as_mut().and_then(|odd| odd.unseen.take_if(|it| it.timer == seq));
+        due.map(|_| self.end(from_client, reading)).is_some()
     }
 
     /// Tells its readers that an end has said its last. They can read on, so a forged close hides nothing.
     pub(super) fn end(&mut self, from_client: bool, reading: &mut Reading) {
         let [server, client] = self.halves.each_ref().map(|half| half.has_syn);
-        if server != client || !(self.has_hole(false) || self.has_hole(true)) {
+        let lacks_bytes = self.has_hole(false)
+            || self.has_hole(true)
+            || self.awaits_unseen(reading.config.readers());
+        if server != client || !lacks_bytes {
             self.stop_waiting(!from_client, |_| true, reading);
             self.half_mut(from_client).is_silent = true;
         }

@@ -7,6 +7,7 @@ use seine_protocols::{Context, Conversation, Finding};
 use serde::{Deserialize, Serialize};
 
 use super::audience::Audience;
+use super::closing::Unseen;
 use super::doubt::Credit;
 use super::half::{Half, Start};
 use super::handshake::Offer;
@@ -67,7 +68,7 @@ pub struct Connection {
 
 /// The fields that version 7 of the saved flows has after a connection's others.
 type Additions = (Identity, bool, Option<RareAdditions>);
-type RareAdditions = (Option<Routes>, Option<Conversation>, [Option<u32>; 2]);
+type RareAdditions = (Option<Routes>, Option<Conversation>, [Option<u32>; 2], Option<Unseen>);
 
 /// What few connections have.
 #[derive(Default, Serialize, Deserialize)]
@@ -86,6 +87,8 @@ pub(super) struct Oddities {
     /// Where the last segment of a direction ends that was part of an anomaly.
     #[serde(skip)]
     pub accused_to: [Option<u32>; 2],
+    #[serde(skip)]
+    pub unseen: Option<Unseen>,
 }
 
 /// What reading needs beside the connection.
@@ -145,17 +148,20 @@ impl Connection {
 
     pub fn additions(&self) -> impl Serialize {
         let (odd, spare) = (self.oddities.as_ref(), self.audience.spare());
-        let rare =
-            (odd.is_some() || spare.is_some()).then(|| (self.routes(), spare, self.accused_to()));
+        let rare = (odd.is_some() || spare.is_some())
+            .then(|| (self.routes(), spare, self.accused_to(), self.unseen()));
         (self.identity, self.awaits_copies, rare)
     }
 
     pub fn with(mut self, (identity, awaits_copies, rare): Additions) -> Self {
-        let (routes, spare, accused_to) = rare.unwrap_or_default();
+        let (routes, spare, accused_to, unseen) = rare.unwrap_or_default();
         self.audience.set_spare(spare);
         self.set_routes(routes);
         if accused_to != [None; 2] {
             self.oddities().accused_to = accused_to;
+        }
+        if unseen.is_some() {
+            self.oddities().unseen = unseen;
         }
         Self { identity, awaits_copies, ..self }
     }

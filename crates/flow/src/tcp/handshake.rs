@@ -120,8 +120,11 @@ impl Connection {
         }
         let is_young = is_young(self.began, reading.context.now);
         let has_closed = self.halves.iter().any(|half| half.close > Close::None);
-        // In mid-stream there is no handshake that it could belong to.
-        let may_be_own = !self.is_inherited || self.half(from_client).has_syn;
+        // In mid-stream there is no handshake that it could belong to, unless a faster tap has just missed it.
+        let leads_there = |shown| (0..=NEAR_BYTES).contains(&distance(origin, shown));
+        let may_be_own = !self.is_inherited
+            || self.half(from_client).has_syn
+            || is_young && self.shown_to(from_client).is_none_or(leads_there);
         // A client may open its next connection with the same number.
         let is_next = has_closed && !is_young && self.is_inherited && packet.flags & tcp::ACK == 0;
         let is_own = may_be_own && !is_next && self.own_offer().agrees_with(&offer);
@@ -202,6 +205,11 @@ impl Connection {
         {
             self.audience.set_spare(None);
         }
+    }
+
+    /// Whether it has had data, and a slower tap may yet bring the handshake that a faster one has missed.
+    pub(super) fn may_get_its_handshake(&self, now: Time) -> bool {
+        is_young(self.began, now) && self.halves.iter().any(|half| half.ack != 0)
     }
 
     /// Whether both ends have sent their half of a handshake.

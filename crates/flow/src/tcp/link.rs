@@ -1,6 +1,6 @@
 //! Joins a flow to its connection, which it has only while something may read it.
 
-use seine_model::{Packet, Tunnel, tcp};
+use seine_model::{Packet, Time, Tunnel, tcp};
 use seine_protocols::{Finding, Readers, ReversedSearch};
 
 use super::audience::Audience;
@@ -238,7 +238,9 @@ impl Connections {
         self.read(flow, sender, counts, output, |connection, from_client, reading| {
             connection.give_up_on_successor(seq, reading);
             connection.give_up_on_stray(from_client, seq, reading);
-            connection.give_up(from_client, seq, reading);
+            if !connection.give_up_on_unseen(from_client, seq, reading) {
+                connection.give_up(from_client, seq, reading);
+            }
             if is_monologue {
                 connection.audience.conversation.drop_dialogues();
             }
@@ -258,7 +260,7 @@ impl Connections {
         self.read(flow, Side::Low, counts, output, |it, _, reading| it.rest(seq, reading))?
     }
 
-    /// Takes a FIN or a RST, after its data. Says whether its receiver may take it too.
+    /// Takes a FIN or a RST, after its data. Says whether its receiver may take it too, and when to [`Self::give_up`].
     #[inline(never)]
     pub fn close(
         &mut self,
@@ -267,9 +269,9 @@ impl Connections {
         sender: Side,
         counts: &mut Counts,
         output: &mut Output,
-    ) -> bool {
+    ) -> (bool, Option<Wait>) {
         let close = |it: &mut Connection, up, reading: &mut Reading| it.close(up, packet, reading);
-        self.read(flow, sender, counts, output, close).unwrap_or(true)
+        self.read(flow, sender, counts, output, close).unwrap_or((true, None))
     }
 
     /// A connection can end without a FIN or a RST. Its readers are told so if the server is still at `seq`.
@@ -287,8 +289,8 @@ impl Connections {
 
     /// Passes the connection of a flow that has ended on to what takes its place, where only its
     /// numbers can tell whether that is another. Otherwise it goes with its flow.
-    pub fn bequeath(&mut self, old: &Flow, new: &mut Flow) {
-        match self.get_mut(old).filter(|connection| connection.is_established()) {
+    pub fn bequeath(&mut self, old: &Flow, new: &mut Flow, now: Time) {
+        match self.get_mut(old).filter(|it| it.is_established() || it.may_get_its_handshake(now)) {
             Some(connection) => {
                 connection.is_inherited = true;
                 new.state |= bit::HAS_CONNECTION;
@@ -353,7 +355,8 @@ impl Connections {
                 read(connection, sender == client, &mut Reading { config, context, counts, found });
             // A lone segment that anybody can forge is worth no memory.
             connection.awaits_copies |= has_found
-                && (connection.is_mutual || connection.halves.iter().any(|half| half.has_syn));
+                && (connection.halves.iter().all(|half| half.next_seq().is_some())
+                    || connection.halves.iter().any(|half| half.has_syn));
             outcome
         })
     }

@@ -264,7 +264,10 @@ impl Connection {
             let segment = self.held.take(nth);
             self.release(segment, false, reading);
         }
-        if self.is_ending && self.held.iter().all(|each| each.reason == Reason::InGap) {
+        if self.is_ending
+            && self.held.iter().all(|each| each.reason == Reason::InGap)
+            && !self.awaits_unseen(readers)
+        {
             self.is_ending = false;
             self.audience.end(reading);
             self.rest_at_close(reading);

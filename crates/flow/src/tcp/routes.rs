@@ -74,11 +74,12 @@ impl Connection {
     #[inline]
     pub(super) fn note_route_of_answer(&mut self, config: &Config, packet: &Packet) {
         let (tunnel, origin) = (config.tunnel_of(packet), self.half(false).origin());
-        if origin != Some(first_seq(packet))
-            && !self.has_had_data(false)
+        if !self.has_had_data(false)
             && let Some(routes) = self.routes_with(tunnel).filter(|it| it.of_server != tunnel)
         {
-            routes.of_server = if origin.is_none() { tunnel } else { Tunnel::UNKNOWN };
+            let is_agreed = origin
+                .is_none_or(|it| it == first_seq(packet) && routes.of_server != Tunnel::UNKNOWN);
+            routes.of_server = if is_agreed { tunnel } else { Tunnel::UNKNOWN };
         }
     }
 
@@ -91,8 +92,10 @@ impl Connection {
         {
             return;
         }
-        let goes_on = self.has_had_data(false)
-            && (-NEAR_BYTES..=0).contains(&self.stream(false).ahead(first_seq(packet)));
+        let goes_on = match self.has_had_data(false) {
+            true => (-NEAR_BYTES..=0).contains(&self.stream(false).ahead(first_seq(packet))),
+            false => self.half(false).origin() == Some(first_seq(packet)),
+        };
         let Some(routes) = self.routes_with(tunnel) else { return };
         if !from_client {
             (routes.is_anchored, routes.of_server) = (goes_on && routes.are_two_way(), tunnel);

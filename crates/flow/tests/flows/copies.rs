@@ -87,3 +87,92 @@ fn a_datagram_in_fragments_is_known_by_its_id() {
     talk.trace.extend(copies);
     assert_eq!(talk.events(&[Nxdomain]), [(Nxdomain, 0)]);
 }
+
+/// What its readers and its contact say, in any order.
+fn findings(talk: &Talk) -> Vec<String> {
+    let kinds = [
+        ContactMade,
+        ContactMissed,
+        ContactLost,
+        LoginFailed,
+        LoginSucceeded,
+        ShortSession,
+        LongSession,
+        KeyRefused,
+        TlsHello,
+        Nxdomain,
+        StreamMatch,
+        StreamAnomaly,
+        AttemptFailed,
+    ];
+    let events = talk.run(&searching("evil", 9999, &kinds)).0.into_iter();
+    let mut found =
+        Vec::from_iter(events.map(|it| format!("{:?} {}", it.kind, it.text.escape_ascii())));
+    found.sort();
+    found
+}
+
+/// `losses` gives the sets of frames that one tap misses, of so many.
+fn check_losses(is_meant: impl Fn(&str) -> bool, losses: impl Fn(u32) -> Vec<Vec<u32>>) {
+    let mut wrong = Vec::new();
+    for (name, talk) in
+        scenes().into_iter().filter(|(name, _)| *name != "conflicts" && is_meant(name))
+    {
+        let once = findings(&talk);
+        for missed in losses(talk.trace.len() as u32) {
+            for (source, delay_us) in [(0, 100), (0, 3500), (0, 200_000), (1, 200_000)] {
+                let mut both = seen_twice(&talk, delay_us, 0);
+                both.trace.retain(|Sent { header, .. }| {
+                    header.stamp.source != source || !missed.contains(&header.stamp.tie)
+                });
+                let twice = findings(&both);
+                if twice != once {
+                    wrong.push(format!(
+                        "{name}, {missed:?} at tap {source}, {delay_us} us: {twice:?}, not {once:?}"
+                    ));
+                }
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{} differ:\n{}", wrong.len(), wrong.join("\n"));
+}
+
+/// Its server's side is known only by its first two segments together.
+fn asks_postgres_for_tls(name: &str) -> bool {
+    name.starts_with("postgres-tls") || name == "hydra-postgres"
+}
+
+#[test]
+fn either_tap_may_miss_any_frame() {
+    check_losses(|_| true, |frames| Vec::from_iter((2..frames).chain([0]).map(|nth| vec![nth])));
+    check_losses(|name| !asks_postgres_for_tls(name), |_| vec![vec![1]]);
+}
+
+#[test]
+fn or_all_from_some_frame_on() {
+    check_losses(|_| true, |frames| Vec::from_iter((1..frames).map(|nth| (nth..frames).collect())));
+}
+
+#[test]
+fn or_the_whole_handshake() {
+    check_losses(
+        |name| !asks_postgres_for_tls(name) && name != "tls",
+        |_| vec![vec![0, 1], vec![0, 1, 2]],
+    );
+}
+
+#[test]
+#[should_panic(expected = "differ")]
+fn known_issue_a_late_handshake_doubles_a_hello_and_hides_a_session_of_postgres() {
+    check_losses(|name| asks_postgres_for_tls(name) || name == "tls", |_| vec![vec![0, 1]]);
+}
+
+#[test]
+fn a_copy_does_not_hasten_a_contact() {
+    let config =
+        Config::new(&seine_model::Needs { scores: true, ..needs(&[ContactMade, ContactMissed]) })
+            .unwrap();
+    for (name, talk) in scenes() {
+        assert_eq!(seen_twice(&talk, 100_000, 0).run(&config).0, talk.run(&config).0, "{name}");
+    }
+}

@@ -47,8 +47,6 @@ struct Flow {
     heard_client: bool,
     finished: [bool; 2],
     closed: bool,
-    /// Until then it is a copy, and its packets decide nothing aloud.
-    copy_until: Time,
     end: Moment,
     streams: [Stream; 2],
     conversation: Option<Conversation>,
@@ -64,8 +62,8 @@ pub struct Model<'a> {
     started: u64,
     /// When each client last gave each server a user and password.
     credentials: HashMap<Login, Time>,
-    /// The ends of each key's last flow, and its millisecond, which is later than the one before's.
-    starts: Vec<(Endpoints, i64)>,
+    /// The ends of each key's last flow, its millisecond, which is later than the one before's, and its number.
+    starts: Vec<(Endpoints, i64, u64)>,
     pub events: Vec<Seen>,
 }
 
@@ -106,11 +104,7 @@ impl<'a> Model<'a> {
     }
 
     fn emit(&mut self, index: usize, kind: EventKind, moment: Moment, forward: bool, number: u8) {
-        let Flow { number: flow, ends, copy_until, .. } = self.flows[index];
-        if moment.time < copy_until && matches!(kind, FlowStarted | AttemptAnswered | AttemptFailed)
-        {
-            return;
-        }
+        let Flow { number: flow, ends, .. } = self.flows[index];
         let ends = if forward { ends } else { reversed(ends) };
         self.events.push(Seen {
             is_spoofable: false,
@@ -170,7 +164,25 @@ impl<'a> Model<'a> {
         let now = Moment::of_packet(stamp);
 
         let has_key = |ends: &Endpoints| [sent, reversed(sent)].contains(ends);
-        let was_open = self.flows.iter().any(|flow| has_key(&flow.ends) && !flow.closed);
+        let (ms, opened) = ((stamp.time / MS) as i64, if syn { sent } else { reversed(sent) });
+        let is_copied = |it: &&(_, i64, _)| (syn || syn_ack) && it.0 == opened && ms - it.1 < 250;
+        if let Some(&(ends, _, number)) = self.starts.iter().find(is_copied) {
+            match self.flows.iter_mut().find(|flow| flow.number == number) {
+                // Its attempt has failed.
+                None if syn => {
+                    self.flows.push(Flow { number, ends, ..Flow::default() });
+                    self.emit(self.flows.len() - 1, EventKind::Packet, now, true, flags);
+                    return drop(self.flows.pop());
+                }
+                Some(flow)
+                    if flow.closed && [Some(SYN), Some(SYN | ACK)].contains(&flow.first_flags) =>
+                {
+                    (flow.closed, flow.finished) = Default::default();
+                    (flow.streams, flow.conversation) = Default::default();
+                }
+                _ => {}
+            }
+        }
         self.flows.retain(|flow| {
             let belongs = flow.first_flags == Some(SYN)
                 || (flow.first_flags == Some(SYN | ACK) && flow.ends == sent);
@@ -185,16 +197,13 @@ impl<'a> Model<'a> {
             }
             let forward = syn || (!syn_ack && server_port <= client_port);
             let probe = proto == proto::UDP || (proto, flags) == (proto::ICMP, 8);
-            let (ends, ms) =
-                (if forward { sent } else { reversed(sent) }, (stamp.time / 1_000_000) as i64);
+            let ends = if forward { sent } else { reversed(sent) };
             let last = self.starts.extract_if(.., |it| has_key(&it.0)).next().unwrap_or_default();
-            let is_copy = !was_open && last.0 == ends && (-8..250).contains(&(ms - last.1));
-            self.starts.push((ends, if is_copy { last.1 + 1 } else { ms.max(last.1 + 1) }));
+            self.starts.push((ends, ms.max(last.1 + 1), self.started + 1));
             self.started += 1;
             self.flows.push(Flow {
                 number: self.started,
                 ends,
-                copy_until: if is_copy { stamp.time + 250_000_000 } else { 0 },
                 first_flags: control,
                 pending: (syn || probe).then_some((after(stamp, self.limits.attempt), forward)),
                 ..Flow::default()

@@ -72,3 +72,21 @@ fn forged_replies_take_no_proof_away_and_get_none_without_the_numbers() {
         assert_eq!(proofs(&talk), [is_proof]);
     }
 }
+
+#[test]
+fn a_copy_in_a_one_way_tunnel_takes_no_proof_away() {
+    for routes in [[tunnel(STRANGER, OURS), Route::DIRECT], [Route::DIRECT, tunnel(STRANGER, OURS)]]
+    {
+        let mut talk = Talk::tcp(80);
+        talk.flags(UP, SYN).flags(DOWN, SYN | ACK);
+        talk.say(UP, "GET / HTTP/1.1\r\nAuthorization: Basic YTpi\r\n\r\n");
+        talk.say(DOWN, "HTTP/1.1 401 No\r\n\r\n");
+        for sent in std::mem::take(&mut talk.trace) {
+            talk.trace.extend(routes.map(|route| Sent {
+                header: seine_model::Packet { route, ..sent.header },
+                ..sent.clone()
+            }));
+        }
+        assert_eq!(proofs(&talk), [true]);
+    }
+}

@@ -49,7 +49,8 @@ fn an_answer_is_due_also_for_an_event_that_a_timer_or_a_close_releases() {
         talk.say(UP, format!("REGISTER sip:a SIP/2.0\r\n{head}{proof}\r\n")).skip(UP, 4);
         talk.at(10).say(DOWN, format!("SIP/2.0 401 No\r\n{head}\r\n"));
         if closes {
-            talk.at(20).flags(UP, FIN | ACK);
+            let shown = talk.seq[1].wrapping_sub(4);
+            talk.at(20).send(UP, FIN | ACK, shown, &[]);
         }
         // Nothing happens between the two timers, and this comes after both.
         talk.ends.client_port += 1;

@@ -214,7 +214,7 @@ impl Tap {
                 thinner.thin(&Packet {
                     src_port,
                     dst_port,
-                    flags: tcp::SYN,
+                    flags: if src_port == CLIENT_PORT { tcp::SYN } else { tcp::SYN | tcp::ACK },
                     len: 0,
                     payload: &[],
                     ..packet

@@ -263,7 +263,7 @@ fn a_stream_is_picked_up_at_its_next_message() {
         [up("the host\r\nAccept: */*\r\n\r\n"), down("</html>\r\n"), get("a"), down(REFUSED)];
     let readers = readers(&[]);
     let mut conversation = readers.open(80);
-    [true, false].into_iter().for_each(|from_client| conversation.miss_start(from_client));
+    [true, false].into_iter().for_each(|from_client| conversation.miss_start(from_client, false));
     assert_eq!(names(&Player::plain().resume(&readers, &mut conversation, 80, &script)), ["-a"]);
 }
 
