@@ -13,7 +13,7 @@ For each seed we looked for the first packet whose thinning changed an event.
 | Three bytes passed for a record of TLS. | It takes a whole header. |
 
 ## Forged starts
-One cause is left. A client shows a source a SYN and a start that no probe knows, while the real start passes another tap, or passed before a restart.
+One cause was left, and is [now mended for clients](bugs/forged-start-hides-a-login.md). A client shows a source a SYN and a start that no probe knows, while the real start passes another tap, or passed before a restart.
 That source sees a perfect stream of no protocol, as it does in any download. Before the last two fixes above, 17 of 120,000 seeds differed. Of the 13 that were traced, 12 had this cause, or junk that only the other tap saw.
 
 Two cures were built and measured with `examples/encoding` in `crates/batch`, with `seed=7,rate=100k,seconds=6,attacks=light`. All rows had the first, dearer way to [keep line ends](opaque-segments.md#commands-amid-noise).

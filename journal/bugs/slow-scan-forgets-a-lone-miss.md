@@ -1,8 +1,13 @@
-# `slow_scan` forgets a miss that stays alone for a minute (left)
-**Found by** the check of rules. `testing/bugs/rules/slow-scan-forgets-a-lone-miss.py` shows it: 201 misses are needed instead of 200.
+# `slow_scan` forgot a miss that stayed alone for a minute (J43)
+**Found by** the check of rules: 201 misses were needed instead of 200. `rotating_slow_scan` did the same.
 
-**Why it stays.** A lone miss is what each source of a forged flood leaves. Keeping it for the window would make that state 15 times as large, and a store that is full refuses
-traffic, which loses whole alerts. A scanner gains one miss for each minute in which he keeps silent, so at most 14 in a window. Starting the count at one would name 199 misses.
+**Cause.** A lone miss is what each source of a forged flood leaves, so both rules used `forget`.
 
-**Tried again with typed rows,** by taking `forget` out of the scan rules. `seine detect` read 900 s of 10,000 forged SYNs a second, once each way on a busy machine.
-Its memory peaked at 183 MiB instead of 95, and it took 106 s instead of 71. At a million a second that is 9 GiB more, so the flood would be refused much sooner. It stays.
+**Fix.** They keep each miss for the window. That state is charged like any other, and a flood that would fill it is refused. Stored rules keep `forget` until `seine rules apply`.
+
+Starting the count at one would name 199 misses.
+
+**Cost.** Measured earlier, once each way on a busy machine: `seine detect` read 900 s of 10,000 forged SYNs a second in 183 MiB instead of 95, and in 106 s instead of 71.
+At a million a second that is 9 GiB more, so such a flood is refused sooner.
+
+**Tests.** The script, and `a_miss_that_stays_alone_counts_for_the_whole_window`.

@@ -1,0 +1,13 @@
+# Off its port, another request hid guesses at Redis (J37)
+**Found by** the check of pipelined logins against Redis 7.2, which sends no refusal while an earlier reply is unsent.
+
+**Cause.** A probe sees a segment's first 64 bytes, and such guesses get no reply that could wake the reader.
+
+**Fix.** Sources now ship all of a client's text, so flows search each such segment for a login at the start of any line.
+
+A stored value can hold such lines too, and off the port its start may have passed unread. So after a plain line in mid-stream they count only if the server refuses them, or answers with an error.
+A server that has a default user without a password gives the same frames for both.
+
+**Cost.** One more pass over each payload that a flow gets, by reckoning about 50 ns for a full segment. That falls mostly on `seine detect`.
+
+**Tests.** `nor_does_one_off_that_port`, which failed with "the guesses are hidden", and `late_guesses_behind_any_request_count_unless_they_were_stored`.

@@ -1,0 +1,15 @@
+# A SYN that the earlier tap missed doubled all logins
+**Found by** a check with two taps: 10 refusals fired a threshold of 20.
+
+**Cause.** The slower tap's SYN replaced the flow, and a connection that had lacked its SYN took it for the next one's.
+
+**Fix.** For 1 s a connection outlives its flow, and takes a handshake whose numbers lead to its data.
+
+**Siblings.** A late SYN made no contact (J56). A missed SYN-ACK made readers of TLS and RDP give their session up, though the SYN shows where its turns begin.
+
+**Still open.** If the earlier tap misses both halves, a hello counts twice: a lone segment is kept in no memory. If it misses the SYN-ACK, a session that asks PostgreSQL for TLS is not judged.
+See `known_issue_a_late_handshake_…`.
+
+**Cost.** None to speak of, by reckoning.
+
+**Tests.** `either_tap_may_miss_any_frame`, which failed with four `StreamMatch` for two among others, and `or_the_whole_handshake`.
