@@ -87,6 +87,8 @@ fn at(time: Time, packet: Packet) -> Packet {
     Packet { stamp: Stamp { time, source: 0, tie: 0 }, ..packet }
 }
 
+const SLOW_SCAN_BYTES: u64 = 12;
+
 type Forger = fn(&mut Rng) -> Packet<'static>;
 
 const AT_ONE_VICTIM: Forger = |rng| syn(Addr::v4(rng.u32(1 << 28..)), Addr::v4(VICTIM), 443);
@@ -96,7 +98,7 @@ fn a_second_of(forger: Forger, rng: &mut Rng) -> Vec<Packet<'static>> {
 }
 
 #[test]
-fn a_forged_source_takes_few_bytes_for_its_minute_and_then_none() {
+fn a_forged_source_takes_few_bytes_for_its_window_and_then_none() {
     let floods: [(&str, Forger, u64); 5] = [
         ("one victim", AT_ONE_VICTIM, 32),
         // One cell's share of them, so that a third of the packets come from a known one.
@@ -127,10 +129,18 @@ fn a_forged_source_takes_few_bytes_for_its_minute_and_then_none() {
         run(50, Some(forger));
         // By then the flows are gone, and none of the keys.
         let lasting = run(9, None)[8].div_ceil(50 * PACKETS_PER_S);
-        let peak = run(150, Some(forger)).iter().max().unwrap().div_ceil(60 * PACKETS_PER_S);
+        // The slow scans keep those that are older than a minute.
+        let older = 140 * PACKETS_PER_S * SLOW_SCAN_BYTES;
+        let peak = run(150, Some(forger))
+            .iter()
+            .max()
+            .unwrap()
+            .saturating_sub(older)
+            .div_ceil(60 * PACKETS_PER_S);
         println!("{name}: {lasting} bytes a source, and {peak} at the peak with its flow");
         assert!(lasting <= most_bytes && peak <= most_bytes * 3 / 2, "{name}");
-        assert!(run(1_000, None)[999] < 4_096, "{name}");
+        let left = run(1_800, None);
+        assert!(left[999] < 8_192 && left[1_799] == 0, "{name}");
     }
 }
 

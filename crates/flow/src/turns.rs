@@ -184,7 +184,7 @@ impl<'a> Turns<'a> {
     fn take(&mut self, flow: &mut Flow, arrival: &Arrival, mut step: Step) {
         let (ends, old) = (&self.burst.ends(arrival.series), *flow);
         if step.has(effect::STARTS) && old.may_be_copied_by(step.state, arrival.time) {
-            step = self.rejoin(&old, step);
+            step = self.rejoin(&old, step, arrival.time);
         }
         if step.has(effect::STARTS) {
             flow.serial = serial(arrival.time, (old.deadline > arrival.time).then_some(old.serial));
@@ -236,10 +236,10 @@ impl<'a> Turns<'a> {
     /// The step by which half a handshake joins the flow that it would replace. That flow's try stands
     /// as it is. Only its connection can tell a copy from the next one, so it is open again.
     #[cold]
-    fn rejoin(&self, old: &Flow, start: Step) -> Step {
+    fn rejoin(&mut self, old: &Flow, start: Step, now: Time) -> Step {
         let both = |bit| of(Side::Low, bit) | of(Side::High, bit);
-        let reading = bit::HAS_SEQ | bit::READ_OUT | bit::HAS_CONNECTION;
-        let open = old.state & !(bit::CLOSED | both(bit::FINISHED) | reading);
+        let read_out = if old.has(bit::READ_OUT) { bit::READ_OUT | bit::HAS_SEQ } else { 0 };
+        let open = old.state & !(bit::CLOSED | both(bit::FINISHED) | read_out);
         if old.has_failed() {
             let case = start.case.with_other(open | bit::BEGAN_WITH_SYN | both(bit::SENT));
             let effects = self.config.step(case).1 & effect::SPEAKS;
@@ -249,7 +249,8 @@ impl<'a> Turns<'a> {
         let is_try = contact::lacks_its_syn(old) && start.state & bit::BEGAN_WITH_SYN != 0;
         let case = start.case.with_other(open & !(u16::from(is_try) * of(old.client(), bit::SENT)));
         let (state, effects) = self.config.step(case);
-        Step { case, state, effects: effects | start.effects & effect::RELEASES, ..start }
+        self.connections.hand_on(old, now);
+        Step { case, state, effects, ..start }
     }
 
     #[inline(always)]

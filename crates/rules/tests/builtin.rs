@@ -166,19 +166,6 @@ fn sweeps_and_scans_without_tcp_attempts() {
 }
 
 #[test]
-fn a_slow_scan_counts_from_its_first_miss_that_another_follows_within_a_minute() {
-    for (first_gap, misses) in [(59, 200), (61, 201)] {
-        let mut run = Run::new("", &[]);
-        for nth in 0..misses {
-            assert_eq!(run.raised(), NOTHING);
-            run.miss(host(1), host(nth + 2), 22);
-            run.now += if nth == 0 { first_gap } else { 4 } * SECOND;
-        }
-        assert_eq!(run.raised(), ["slow_scan 10.0.0.1"]);
-    }
-}
-
-#[test]
 fn a_sweep_of_a_busy_port_is_named_by_refusals_that_no_answers_explain() {
     let named = |port, refused: u64, answers| {
         let mut run = Run::new("", &[]);

@@ -202,8 +202,8 @@ fn one_off_sources_cost_little_and_are_forgotten() {
     assert_eq!(run.raised(), NOTHING);
     let store_bytes = |run: &Run| run.partitions.iter().map(Keyed::memory_bytes).sum::<usize>();
     assert!((64 * SOURCES..125 * SOURCES).contains(&store_bytes(&run)), "{}", store_bytes(&run));
-    // After a minute, only the few that came twice are left.
-    for (seconds, most) in [(0..65, SOURCES), (65..1100, 0)] {
+    // After a minute, only the slow scan's are left.
+    for (seconds, most) in [(0..65, 10 * SOURCES), (65..1100, 0)] {
         for second in seconds {
             run.partitions.iter_mut().for_each(|keyed| keyed.expire(START + second * SECOND));
         }

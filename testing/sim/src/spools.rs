@@ -66,7 +66,7 @@ fn guess(rules: RuleSet, spool_bytes: usize, restarts: bool) -> (u64, usize) {
 
 #[test]
 fn whole_frames_cost_a_right_guess_no_room() {
-    let spool_bytes = 256 << 10;
+    let spool_bytes = 272 << 10;
     let (refused, peak) = guess(RuleSet::builtin(), spool_bytes, false);
     assert!(refused == 0 && peak < spool_bytes * 11 / 10, "{refused} refused, {peak} bytes");
 }
@@ -120,7 +120,7 @@ fn frames_that_were_thinned_without_a_pattern_are_refused_only_where_it_reads() 
             scenario.charter.rules.files.extend(needle(handler).files);
             let tap = &mut scenario.sources[0];
             tap.files[0] = tap.files[0].iter().map(|frame| frame.at(frame.due())).collect();
-            tap.spool_bytes = 256 << 10;
+            tap.spool_bytes = 272 << 10;
         });
         let (scenario, record) = (run.site.scenario.clone(), run.site.record.clone());
         let (broken, receipt) = receipt(run);

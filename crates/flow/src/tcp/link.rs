@@ -290,13 +290,17 @@ impl Connections {
     /// Passes the connection of a flow that has ended on to what takes its place, where only its
     /// numbers can tell whether that is another. Otherwise it goes with its flow.
     pub fn bequeath(&mut self, old: &Flow, new: &mut Flow, now: Time) {
-        match self.get_mut(old).filter(|it| it.is_established() || it.may_get_its_handshake(now)) {
-            Some(connection) => {
-                connection.is_inherited = true;
-                new.state |= bit::HAS_CONNECTION;
-            }
-            None => self.release(old),
+        match self.hand_on(old, now) {
+            true => new.state |= bit::HAS_CONNECTION,
+            false => self.release(old),
         }
+    }
+
+    /// Tells such a connection that its flow begins again. Says whether it is one.
+    pub fn hand_on(&mut self, old: &Flow, now: Time) -> bool {
+        let heir =
+            self.get_mut(old).filter(|it| it.is_established() || it.may_get_its_handshake(now));
+        heir.map(|connection| connection.is_inherited = true).is_some()
     }
 
     /// Whether a closed flow's connection is kept once the flow is forgotten.

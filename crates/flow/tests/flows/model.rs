@@ -178,7 +178,6 @@ impl<'a> Model<'a> {
                     if flow.closed && [Some(SYN), Some(SYN | ACK)].contains(&flow.first_flags) =>
                 {
                     (flow.closed, flow.finished) = Default::default();
-                    (flow.streams, flow.conversation) = Default::default();
                 }
                 _ => {}
             }
