@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use seine_model::{Alert, Hosts, Time};
+use seine_model::{Alert, Hosts, SECOND, Time};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
@@ -62,4 +62,12 @@ pub struct Attempts {
     pub since: Time,
     pub count: u64,
     pub latest: Time,
+}
+
+impl Attempts {
+    /// However many attempts are read at once, each minute that has any gets a tally. So tallies show
+    /// when their actor was quiet.
+    pub fn minute_of(time: Time) -> u64 {
+        time / (60 * SECOND)
+    }
 }

@@ -99,6 +99,7 @@ impl From<Record> for record::Record {
             tally: Tally::of(it.window_since, it.in_window, it.before_window),
             attempts_when_handled: 0,
             is_worse: mark == Mark::Returned,
+            pauses: Vec::new(),
         };
         let mut parts = Vec::from_iter(parts.into_iter().map(convert));
         // Only the sum was stored, so each part gets its present share of that.

@@ -9,6 +9,7 @@ use crate::{Actor, Attempts};
 
 /// An actor that has been quiet for this long has stopped.
 pub const QUIET: Time = 15 * 60 * SECOND;
+const REMEMBERED_PAUSES: usize = 16;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Record {
@@ -47,6 +48,8 @@ pub struct Part {
     pub attempts_when_handled: u64,
     /// Since then it has come, grown more severe, or raised an alert after a quiet time.
     pub is_worse: bool,
+    /// Its last quiet times since then.
+    pub pauses: Vec<[Time; 2]>,
 }
 
 /// The last saved alert that proved its client's address.
@@ -80,14 +83,13 @@ impl Record {
         is_silenced: impl Fn(&Actor, &Part) -> bool,
     ) {
         let known = self.parts.iter().position(|part| part.rule == alert.rule);
-        let was_quiet = |part: &Part| {
-            alert.time.saturating_sub(part.last_seen) > QUIET
-                || part.first_seen.saturating_sub(alert.time) > QUIET
-                || part.rule != alert.rule && is_silenced(&self.actor, part)
-        };
+        let is_heard = |part: &&Part| part.rule == alert.rule || !is_silenced(&self.actor, part);
+        let heard = Vec::from_iter(self.parts.iter().filter(|it| self.was_handled && is_heard(it)));
+        let ended = heard.iter().flat_map(|part| &part.pauses).map(|[_, until]| *until);
+        let was_quiet = |until| heard.iter().all(|part| part.was_quiet_until(until));
         let is_worse = self.was_handled
             && (known.is_none_or(|at| alert.severity < self.parts[at].severity)
-                || self.parts.iter().all(was_quiet));
+                || ended.chain([alert.time]).any(was_quiet));
         let at = known.unwrap_or_else(|| {
             let part = Part::new(alert);
             let at = self.parts.partition_point(|other| other.family <= part.family);
@@ -95,6 +97,9 @@ impl Record {
             self.parts.insert(at, part);
             at
         });
+        if self.was_handled {
+            self.parts[at].note_pause(alert.time);
+        }
         self.parts[at].add(alert, saved_at);
         self.parts[at].is_worse |= is_worse;
         self.restored_at = 0;
@@ -103,6 +108,9 @@ impl Record {
     pub fn add_attempts(&mut self, tally: &Attempts) {
         let Some(part) = self.parts.iter_mut().find(|part| part.rule == tally.rule) else { return };
         part.tally.add(tally);
+        if self.was_handled {
+            part.note_pause(tally.latest);
+        }
         part.last_seen = part.last_seen.max(tally.latest);
     }
 
@@ -110,6 +118,7 @@ impl Record {
         self.was_handled = is_handled;
         for part in &mut self.parts {
             (part.attempts_when_handled, part.is_worse) = (part.attempts(), false);
+            part.pauses.clear();
         }
     }
 
@@ -169,11 +178,25 @@ impl Part {
             tally: Tally::default(),
             attempts_when_handled: 0,
             is_worse: false,
+            pauses: Vec::new(),
         }
     }
 
     pub fn attempts(&self) -> u64 {
         self.tally.sum().max(self.alerts)
+    }
+
+    fn note_pause(&mut self, until: Time) {
+        if until.saturating_sub(self.last_seen) > QUIET {
+            self.pauses.insert(0, [self.last_seen, until]);
+            self.pauses.truncate(REMEMBERED_PAUSES);
+        }
+    }
+
+    fn was_quiet_until(&self, time: Time) -> bool {
+        let mut pauses = self.pauses.iter().copied().chain([[self.last_seen, Time::MAX]]);
+        pauses.any(|[from, until]| time.saturating_sub(from) > QUIET && time <= until)
+            || self.first_seen.saturating_sub(time) > QUIET
     }
 
     fn add(&mut self, alert: &Alert, saved_at: Time) {

@@ -297,7 +297,6 @@ fn after_a_restore_each_proof_ages_by_its_own_clusters_time() {
 struct Modelled {
     alerts: u64,
     tallied: u64,
-    last_seen: Time,
     when_handled: u64,
     is_news: bool,
     silence: Option<u64>,
@@ -311,30 +310,34 @@ fn attempts_and_marks_are_those_of_a_model_that_sees_only_what_is_not_silenced()
     for seed in 0..500 {
         let (rng, mut view) = (&mut fastrand::Rng::with_seed(seed), Incidents::default());
         let (mut model, mut is_marked, mut now) = ([Modelled::default(); 4], false, HOUR);
+        let (mut seen, mut marked_at) = (Vec::<(usize, Time)>::new(), 0);
         for step in 0..40 {
             now += rng.choice([1, 1, 60, 600, 1_000]).unwrap() * SECOND;
             let at = rng.usize(..4);
             let raised = alert(RULES[at], "203.0.113.7", now);
-            let mut heard = (0..4).filter(|it| *it == at || model[*it].silence.is_none());
-            let was_quiet = heard.all(|it| now - model[it].last_seen > 900 * SECOND);
+            let heard = seen.iter().filter(|(it, _)| *it == at || model[*it].silence.is_none());
+            let times = Vec::from_iter(heard.map(|(_, time)| *time).chain([now]));
+            let was_quiet = times.windows(2).any(|it| it[1] > marked_at.max(it[0] + 900 * SECOND));
             let rule = &mut model[at];
             match rng.u8(..10) {
                 0..3 => {
                     view.add_alert(&raised, 0);
                     rule.is_news |= was_quiet || rule.alerts == 0;
-                    (rule.alerts, rule.last_seen) = (rule.alerts + 1, now);
+                    rule.alerts += 1;
+                    seen.push((at, now));
                 }
                 3..6 if rule.alerts > 0 && at < 3 => {
                     let count = rng.choice([1, 5, 100]).unwrap();
                     view.add_attempts(&Attempts { latest: now, ..tally(&raised, now, count) });
-                    (rule.tallied, rule.last_seen) = (rule.tallied + count, now);
+                    rule.tallied += count;
+                    seen.push((at, now));
                 }
                 6 => match rule.silence.take() {
                     Some(id) => view.decide(Decision::Unsilence(Id(id)), 0),
                     None => view.decide(silence(*rule.silence.insert(step), RULES[at], "", ""), 0),
                 },
                 7..10 if rule.alerts > 0 => {
-                    is_marked = rng.u8(..4) > 0;
+                    (is_marked, marked_at) = (rng.u8(..4) > 0, now);
                     view.decide(
                         if is_marked { Decision::Handle } else { Decision::Reopen }(id(&raised)),
                         0,

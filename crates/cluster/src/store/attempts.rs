@@ -15,8 +15,8 @@ const MOST_REST: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct Outgoing {
-    /// By window first, since the log wants an actor's windows in order.
-    waiting: BTreeMap<(Time, Id, String), Attempts>,
+    /// By minute and window first, since the log wants an actor's tallies in order.
+    waiting: BTreeMap<(u64, Time, Id, String), Attempts>,
     /// The round that is under way, and how many of its first are on offer.
     round: Vec<Attempts>,
     offered: usize,
@@ -29,7 +29,8 @@ pub(super) struct Outgoing {
 impl Outgoing {
     pub fn add(&mut self, tally: Attempts) {
         self.waiting_since.get_or_insert(tally.latest);
-        self.waiting.insert((tally.since, tally.actor, tally.rule.clone()), tally);
+        let minute = Attempts::minute_of(tally.latest);
+        self.waiting.insert((minute, tally.since, tally.actor, tally.rule.clone()), tally);
     }
 
     /// A new leader must make the tallies from this time on again.

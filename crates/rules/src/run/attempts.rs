@@ -60,7 +60,7 @@ pub struct Tallying {
     /// Whether firings are left out.
     pub is_off: bool,
     pub tallies: Vec<Attempts>,
-    /// By key, followed by the window.
+    /// By key, followed by the window and the minute.
     unreported: foldhash::HashMap<Vec<u8>, Unreported>,
     /// On their way to the central tier.
     recounts: Vec<(Order, Vec<u8>)>,
@@ -205,6 +205,7 @@ impl State {
         scratch.truncate(0);
         scratch.extend(key);
         scratch.extend(&window.to_le_bytes());
+        scratch.extend(&Attempts::minute_of(order.moment.time).to_le_bytes());
         let key = scratch.since(0).bytes();
         match unreported.get_mut(key) {
             Some(Unreported { count, first, last }) => {
@@ -222,7 +223,8 @@ impl State {
         let mut reports = std::mem::take(&mut self.tallying.recounts);
         let mut all = Vec::from_iter(self.tallying.unreported.drain());
         all.sort_unstable_by(|a, b| (a.1.last, &a.0).cmp(&(b.1.last, &b.0)));
-        for (key_and_window, Unreported { count, first, last }) in all {
+        for (mut key_and_window, Unreported { count, first, last }) in all {
+            key_and_window.truncate(key_and_window.len() - size_of::<u64>());
             let key = &key_and_window[..key_and_window.len() - size_of::<Time>()];
             let rule = self.rule_of(key).expect("it was read when it was counted");
             let counted = self.update(
