@@ -111,13 +111,26 @@ impl Client {
             self.patience.check_build(&self.driver)?;
             let survey = self.driver.actor.survey(now());
             if survey.is_none() && watch.waited() > SURVEY_AFTER {
-                self.driver.actor.start_survey(&[]);
-                self.driver.wake();
+                self.start_survey(&[]);
             }
             let survey = survey.and_then(Result::ok).unwrap_or_default();
             let why = || explain(&survey, &self.driver.wire);
             self.patience.bear(watch.waited(), why).map_err(Error::Unreachable)?;
         }
+    }
+
+    fn start_survey(&mut self, lost: &[String]) {
+        if self.access().can_grant() {
+            self.permit_founding();
+        }
+        self.driver.actor.start_survey(lost);
+        self.driver.wake();
+    }
+
+    /// Lets empty keepers found a cluster, unless a keeper that this folder knows may have data.
+    pub fn permit_founding(&mut self) {
+        let later = self.access().later_keepers();
+        self.operator().permit_founding(later);
     }
 
     /// What the keepers say of themselves, with or without a quorum.
@@ -133,8 +146,7 @@ impl Client {
         lost: &[String],
         done: impl Fn(&Survey) -> bool,
     ) -> Result<Survey, Error> {
-        self.driver.actor.start_survey(lost);
-        self.driver.wake();
+        self.start_survey(lost);
         let mut watch = Stopwatch::start();
         loop {
             self.driver.turn(TURN);

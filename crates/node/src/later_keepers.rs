@@ -5,8 +5,9 @@
 //! operators and ingresses also recall those that they have seen with data.
 
 use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 
-use seine_cluster::KeeperInfo;
+use seine_cluster::{Departure, KeeperInfo, LaterKeepers};
 use seine_net::Authority;
 use serde::{Deserialize, Serialize};
 
@@ -14,9 +15,26 @@ use crate::{Access, Error, files};
 
 const FILE: &str = "later-keepers.json";
 const RECALLED: &str = "recalled-keepers.json";
+const DEPARTURES: &str = "departures.json";
+/// It holds the second in which a founder's folder was granted.
+const PERMIT: &str = "founding-permit";
+/// A folder that is older may be a copy from before the cluster grew.
+const PERMIT_LASTS: Duration = Duration::from_secs(3_600);
 
 #[derive(Serialize, Deserialize)]
-struct LaterKeepers {
+struct Recalled {
+    cluster: u64,
+    #[serde(flatten)]
+    later: LaterKeepers,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Departures {
+    departures: Vec<Departure>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Listed {
     cluster: u64,
     /// One that has only been granted has an empty address.
     keepers: Vec<KeeperInfo>,
@@ -31,7 +49,7 @@ pub(crate) fn save(dir: &Path, cluster: u64, keepers: Vec<KeeperInfo>) -> Result
 }
 
 fn read(path: &Path, cluster: u64) -> Vec<KeeperInfo> {
-    let saved = files::read_versioned::<LaterKeepers>(path).ok();
+    let saved = files::read_versioned::<Listed>(path).ok();
     saved.filter(|saved| saved.cluster == cluster).map_or(Vec::new(), |it| it.keepers)
 }
 
@@ -39,17 +57,56 @@ fn write(path: &Path, cluster: u64, keepers: Vec<KeeperInfo>) -> Result<(), Erro
     if read(path, cluster) == keepers {
         return Ok(());
     }
-    files::write_versioned(path, &LaterKeepers { cluster, keepers })
+    files::write_versioned(path, &Listed { cluster, keepers })
+}
+
+pub(crate) fn load_departures(dir: &Path) -> Vec<Departure> {
+    files::read_versioned(&dir.join(DEPARTURES)).map_or(Vec::new(), |it: Departures| it.departures)
+}
+
+pub(crate) fn save_departures(dir: &Path, departures: &[Departure]) -> Result<(), Error> {
+    files::write_versioned(&dir.join(DEPARTURES), &Departures { departures: departures.into() })
+}
+
+fn seconds_now() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+pub(crate) fn permit(dir: &Path) -> Result<(), Error> {
+    files::write_json(&dir.join(PERMIT), &seconds_now())
+}
+
+pub(crate) fn has_permit(dir: &Path) -> bool {
+    let granted = files::read_json::<u64>(&dir.join(PERMIT));
+    granted.is_ok_and(|it| it.abs_diff(seconds_now()) < PERMIT_LASTS.as_secs())
 }
 
 impl Access {
-    pub(crate) fn load_recollection(&self) -> Vec<KeeperInfo> {
-        read(&self.dir.join(RECALLED), self.issuer())
+    pub(crate) fn load_recollection(&self) -> LaterKeepers {
+        let saved = files::read_versioned::<Recalled>(&self.dir.join(RECALLED)).ok();
+        saved.filter(|it| it.cluster == self.issuer()).map(|it| it.later).unwrap_or_default()
     }
 
-    pub(crate) fn save_recollection(&self, keepers: &[KeeperInfo]) {
+    pub(crate) fn save_recollection(&self, later: &LaterKeepers) {
+        let recalled = Recalled { cluster: self.issuer(), later: later.clone() };
         // The folder may be one where nothing can be written.
-        _ = write(&self.dir.join(RECALLED), self.issuer(), keepers.into());
+        _ = files::write_versioned(&self.dir.join(RECALLED), &recalled);
+    }
+
+    /// Every keeper has its credential from such a folder, so that knows them all.
+    pub(crate) fn can_grant(&self) -> bool {
+        self.dir.join(Authority::FILE_NAME).exists()
+    }
+
+    /// All that this folder knows of, but for control's founders.
+    pub fn later_keepers(&self) -> Vec<KeeperInfo> {
+        let mut later = Vec::new();
+        if let Ok(charter) = self.charter() {
+            later.extend(charter.founders.iter().filter(|it| !charter.founds_control(it)).cloned());
+            later.extend(load(&self.dir, charter.id));
+        }
+        later.extend(self.load_recollection().keepers);
+        later
     }
 
     /// It stands for the cluster, since another one's files may be copied over this folder.
@@ -72,8 +129,7 @@ impl Access {
 
     /// In a folder that can grant, lists the `present` keepers, and no longer the `removed` one.
     pub(crate) fn note_keepers(&self, present: &[KeeperInfo], removed: Option<&str>) {
-        let can_grant = self.dir.join(Authority::FILE_NAME).exists();
-        let Some(charter) = self.charter().ok().filter(|_| can_grant) else { return };
+        let Some(charter) = self.charter().ok().filter(|_| self.can_grant()) else { return };
         let mut later = load(&self.dir, charter.id);
         for keeper in present {
             match later.iter_mut().find(|known| known.name == keeper.name) {

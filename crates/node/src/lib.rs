@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod client;
+mod copy_mark;
 mod desk;
 pub mod driver;
 mod error;
@@ -26,7 +27,7 @@ pub use client::{Alerts, Client, Patience, ProvisionalAlerts, problems};
 pub use desk::Desk;
 pub use driver::{Driver, random};
 pub use error::{At, Error};
-pub use keeper::{check_keeper, run_keeper, saved_holder};
+pub use keeper::{check_keeper, mark_restored, run_keeper, saved_holder};
 pub use layouts::check_layouts;
 pub use silence::describe_keepers;
 pub use worker::run_worker;

@@ -76,7 +76,7 @@ impl Folder {
             (group, disk)
         };
         let disks = charter.shape.groups().map(load).collect();
-        Storage { disks, map: Some(self.map.clone().into()) }
+        Storage { copy_mark: None, disks, map: Some(self.map.clone().into()) }
     }
 }
 

@@ -12,8 +12,9 @@ use serde::de::DeserializeOwned;
 use crate::actor::recollection::Recollection;
 use crate::actor::{Input, Now, Outbox, Peer};
 use crate::message::control::Query;
+use crate::message::history::LaterKeepers;
 use crate::message::history::Moment;
-use crate::message::map::{Address, GroupId, KeeperId, KeeperInfo, Map, View};
+use crate::message::map::{Address, GroupId, KeeperId, Map, View};
 use crate::message::tuning::ms;
 use crate::message::wire::{self, CallId, Kind, Message, Path, Port, Relay, Response, Verb};
 use crate::timing;
@@ -171,7 +172,7 @@ impl<T> Calls<T> {
 
     /// Takes the later keepers of a cluster that has had a source, or `None` for any other. That one
     /// is not to be believed if it must first be told of those that are recalled.
-    pub fn believes(&mut self, later_keepers: Option<Vec<KeeperInfo>>) -> bool {
+    pub fn believes(&mut self, later_keepers: Option<LaterKeepers>) -> bool {
         let Some(Some(recollection)) = &mut self.recollection else { return true };
         if let Some(keepers) = later_keepers {
             recollection.note(keepers);

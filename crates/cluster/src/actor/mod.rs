@@ -12,7 +12,8 @@ use bytes::Bytes;
 use seine_model::{ConnectionId, Role, Time};
 
 use crate::actor::vitals::Vitals;
-use crate::message::map::{Address, KeeperId, KeeperInfo, View};
+use crate::message::history::LaterKeepers;
+use crate::message::map::{Address, KeeperId, View};
 use crate::message::wire::Message;
 
 /// A node that is awake anyway drives an actor up to this long before its deadline. Chores that are
@@ -105,11 +106,11 @@ pub trait Outbox {
     }
 
     /// The later keepers that this process's folder has noted. `None` if its role notes nothing.
-    fn load_recollection(&mut self) -> Option<Vec<KeeperInfo>> {
+    fn load_recollection(&mut self) -> Option<LaterKeepers> {
         None
     }
 
-    fn save_recollection(&mut self, _keepers: &[KeeperInfo]) {}
+    fn save_recollection(&mut self, _: &LaterKeepers) {}
 }
 
 impl dyn Outbox + '_ {

@@ -70,6 +70,9 @@ pub(crate) struct AlertLog {
     incidents: Incidents,
     decisions: Outcomes<Result<(), Refusal>>,
     restore: Restore,
+    copied_until: Option<u64>,
+    /// Whether this replica's folder was put back from a copy. Only the leader acts on it.
+    is_copy: bool,
 }
 
 #[derive(Default)]
@@ -103,7 +106,13 @@ impl AlertLog {
             incidents,
             decisions,
             restore,
+            copied_until: None,
+            is_copy: false,
         }
+    }
+
+    pub fn copied(self, is_copy: bool) -> Self {
+        Self { is_copy, ..self }
     }
 
     fn kept(&self) -> Range<u64> {
@@ -202,6 +211,7 @@ impl AlertLog {
             origin: self.origin(),
             unseen_rules,
             restored_until: self.restore.end,
+            copied_until: self.copied_until,
             ..Page::default()
         }
     }
@@ -376,6 +386,7 @@ impl StateMachine for AlertLog {
             Some(Annotation::Reread(all)) => {
                 all.into_iter().for_each(|it| self.incidents.note_rereading(it))
             }
+            Some(Annotation::Copied) => _ = self.copied_until.get_or_insert(self.len),
             None if bulk.is_empty() => {}
             None => self.provisional.apply(index, &bulk, &self.keys)?,
         }
@@ -419,6 +430,11 @@ impl StateMachine for AlertLog {
         self.serve_backups(backups, context);
         if self.restore.check_finished().is_err() {
             return notifier.tell(context, Note::Restoring);
+        } else if self.is_copy && self.copied_until.is_none() {
+            if context.settled {
+                incidents::propose(&Annotation::Copied, 0, context);
+            }
+            return Duration::MAX;
         }
         retention.lead(Retention(self.retain), context);
         let has_more = self.serve_analysts(analysts, context);
@@ -464,7 +480,7 @@ impl StateMachine for AlertLog {
 
     fn snapshot(&self) -> Bytes {
         put_marked(
-            &(&self.incidents, &self.restore, self.retain, &self.decisions),
+            &(&self.incidents, &self.restore, self.retain, &self.decisions, self.copied_until),
             [pack(&self.len), self.provisional.snapshot()].concat(),
         )
     }
@@ -475,9 +491,9 @@ impl StateMachine for AlertLog {
         let convert = |(incidents, restore): (earlier::Incidents, Restore)| {
             let mut incidents = Incidents::from(incidents);
             incidents.age_to(restore.time);
-            (incidents, restore, None, Outcomes::default())
+            (incidents, restore, None, Outcomes::default(), None)
         };
-        (self.incidents, self.restore, self.retain, self.decisions) =
+        (self.incidents, self.restore, self.retain, self.decisions, self.copied_until) =
             take_marked(&rest, convert)?.unwrap_or_default();
         self.provisional = provisional;
         (self.len, self.runs) = (len, VecDeque::new());

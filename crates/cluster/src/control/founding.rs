@@ -1,34 +1,40 @@
 //! A founding stays tentative until its first source. Before that, a client may recall keepers with
 //! the data of an earlier one. Each must then join, or be presumed lost, or the cluster gives way to it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::Control;
 use super::placement::Placer;
+use super::{Control, Leader};
 use crate::group::state_machine::{Caller, Context};
 use crate::message::control::Command;
+use crate::message::history::{Departure, LaterKeepers};
 use crate::message::map::{KeeperId, KeeperInfo, Recalled};
 
 #[derive(Default)]
 pub(super) struct Founding {
     unrecorded: Recalled,
     pub presumed_lost: BTreeSet<KeeperId>,
+    /// A founder that has seen one has itself waited for the keepers that had the data afterwards.
+    pub departures: BTreeMap<KeeperId, Vec<Departure>>,
 }
 
 impl Founding {
     pub fn hear(
         &mut self,
         control: &Control,
-        keepers: Vec<KeeperInfo>,
+        recalled: LaterKeepers,
         caller: Caller,
         context: &mut Context,
     ) {
         let is_excused =
             |keeper: &KeeperInfo| control.map.recalled.get(&keeper.id()) == Some(&None);
-        if !control.map.sources.is_empty() || keepers.iter().all(is_excused) {
+        let is_outdated = self.departures.values().flatten().any(|it| it.outdates(&recalled));
+        let keepers = recalled.keepers;
+        if !control.map.sources.is_empty() || is_outdated || keepers.iter().all(is_excused) {
             return context.answer(caller, &(), Vec::new());
+        } else if context.now.uptime >= context.since + Leader::INFORMED_AFTER {
+            self.unrecorded.extend(keepers.into_iter().map(|keeper| (keeper.id(), Some(keeper))));
         }
-        self.unrecorded.extend(keepers.into_iter().map(|keeper| (keeper.id(), Some(keeper))));
         context.waiting.put_off(caller);
     }
 

@@ -293,6 +293,7 @@ impl StateMachine for Control {
                         strangers,
                         unheard,
                         lost,
+                        departures,
                         memory,
                         disk,
                         builds,
@@ -303,6 +304,7 @@ impl StateMachine for Control {
                             leader.placer.strangers.hear(stranger, now);
                         }
                         leader.founding.presumed_lost.extend(lost);
+                        leader.founding.departures.insert(keeper.id(), departures);
                         leader.placer.hear_cuts(keeper.id(), unheard, now);
                         let earliest = leader.watchers.prompted_at(keeper.id(), caller, watch.seen);
                         leader.clock.hear(keeper.id(), time, earliest, now);

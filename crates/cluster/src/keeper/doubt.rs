@@ -5,7 +5,8 @@
 //! shows that there was none. Any other keeper may be left over from the history that was given up.
 //!
 //! A founder with an empty disk cannot tell its first start from a lost disk. So it founds nothing
-//! while a later keeper may have the cluster's data.
+//! while a later keeper may have the cluster's data. Its access folder lists those, but may be an old
+//! copy. Unless that is new, it therefore waits for the operator's list.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -28,13 +29,16 @@ pub(super) struct Doubt {
     /// When another keeper that holds data in its map last spoke with no later one.
     peer_heard_at: Duration,
     pub lost: BTreeSet<KeeperId>,
+    pub needs_permit: bool,
+    /// The operator has said that its disk was restored, together with all the others.
+    pub is_restored: bool,
 }
 
 impl Doubt {
     pub fn new(me: KeeperId, later: Vec<KeeperInfo>) -> Self {
         let later = later.into_iter().map(|keeper| (keeper.id(), keeper)).collect();
-        let (since, peer_heard_at, lost) = Default::default();
-        Self { me, later, since, peer_heard_at, lost }
+        let (since, peer_heard_at, lost, needs_permit, is_restored) = Default::default();
+        Self { me, later, since, peer_heard_at, lost, needs_permit, is_restored }
     }
 
     /// Notes what the sender's introduction shows, with or without a map.
@@ -56,14 +60,15 @@ impl Doubt {
         theirs: &Map,
     ) -> bool {
         let (mine, since) = (&*view.map, *self.since.get_or_insert(now));
-        let has_waited = now >= since.max(self.peer_heard_at) + BELIEVE_NEWCOMER_AFTER;
+        let has_waited =
+            !self.is_restored && now >= since.max(self.peer_heard_at) + BELIEVE_NEWCOMER_AFTER;
         let is_believed = if view.clock.index > 0 || mine.is_holder(sender.keeper.id()) {
             true
         } else if mine.has_data_on(self.me) {
             let is_excused = self.fellows(mine).all(|fellow| self.lost.contains(&fellow));
             is_excused && !self.lost.is_empty() || has_waited && self.may_be_only_old(mine, theirs)
         } else {
-            sender.hears_control || has_waited
+            sender.hears_control && !self.is_restored || has_waited
         };
         if is_believed {
             self.since = None;
@@ -95,7 +100,14 @@ impl Doubt {
     }
 
     pub fn allows_founding(&self) -> bool {
-        self.later.is_empty()
+        self.later.is_empty() && !self.needs_permit
+    }
+
+    /// An operator knows of no keeper that may have data, but for these.
+    pub fn permit(&mut self, later: Vec<KeeperInfo>) {
+        if std::mem::take(&mut self.needs_permit) {
+            self.later.extend(later.into_iter().map(|keeper| (keeper.id(), keeper)));
+        }
     }
 
     /// The keepers whose word would end it.

@@ -32,7 +32,7 @@ use crate::group::bystander::Bystander;
 use crate::group::state_machine::Caller;
 use crate::group::{Background, DiskOpener, Group, ReplicaEnv};
 use crate::journal::Journal;
-use crate::message::history::Moment;
+use crate::message::history::{Departure, Moment};
 use crate::message::map::{Address, Charter, GroupId, KeeperInfo, Map, View};
 use crate::message::memory::MemoryLimit;
 use crate::message::status::Builds;
@@ -45,6 +45,15 @@ use crate::store::{Central, Partition};
 /// Longer than a caller waits between two probes.
 const EACH_HINT_FOR: Duration = Duration::from_millis(250);
 const LEAST_FREE_BYTES: u64 = 4 << 20;
+const REMEMBERED_DEPARTURES: usize = 8;
+
+/// The operator's word that all data folders were put back from a copy.
+#[derive(Clone, Copy, PartialEq)]
+pub enum CopyMark {
+    New,
+    /// The restored cluster has run since.
+    Settled,
+}
 
 /// What a keeper needs from the machine that it runs on.
 pub trait KeeperHost: Send {
@@ -65,6 +74,13 @@ pub trait KeeperHost: Send {
     /// from its data, so that it does not found the cluster again when that is lost.
     fn load_later_keepers(&mut self) -> Vec<KeeperInfo>;
     fn save_later_keepers(&mut self, keepers: &[KeeperInfo]);
+    /// Whether that list is so new that it may found a cluster unasked.
+    fn has_founding_permit(&mut self) -> bool;
+    /// They are stored beside it.
+    fn load_departures(&mut self) -> Vec<Departure>;
+    fn save_departures(&mut self, departures: &[Departure]);
+    fn copy_mark(&mut self) -> Option<CopyMark>;
+    fn settle_copy_mark(&mut self);
     /// Told again and again once the cluster has its backup, which no later founding must wait for.
     fn note_restored(&mut self) {}
     fn disk_space(&mut self) -> Option<DiskSpace>;
@@ -96,6 +112,7 @@ pub struct Keeper {
     /// The groups that reshapes have ended, and that it has deleted since it started.
     ended: BTreeSet<GroupId>,
     gossip: Gossip,
+    departures: Vec<Departure>,
     /// For the groups that it does not host.
     bystanders: BTreeMap<GroupId, Bystander>,
     fellows: Fellows,
@@ -137,8 +154,16 @@ impl Keeper {
         let later = if map.version == 0 { host.load_later_keepers() } else { Vec::new() };
         let (calls, map) = (Calls::new(Port::Node, seeds.clone(), nonce), Arc::new(map));
         let control = Subscription::of_keeper(Map::clone(&map));
-        let gossip = Gossip::new(me.clone(), &charter, seeds, later);
+        let mut gossip = Gossip::new(me.clone(), &charter, seeds, later);
+        gossip.doubt.is_restored = map.version > 0 && host.copy_mark() == Some(CopyMark::New);
+        if map.version == 0 && gossip.is_founder(me.id()) && !host.has_founding_permit() {
+            tracing::info!(
+                "its disk is empty: it joins the cluster, or awaits `seine keepers found`"
+            );
+            gossip.doubt.needs_permit = true;
+        }
         Self {
+            departures: host.load_departures(),
             relayer: Relayer::new(me.address.clone(), nonce),
             me,
             host,
@@ -225,6 +250,17 @@ impl Keeper {
         }
     }
 
+    fn note_departure(&mut self, before: &Map, map: &Map) {
+        let held = before.later_keepers().unwrap_or_default().keepers;
+        if self.gossip.is_founder(self.me.id()) && held.iter().any(|it| !map.is_holder(it.id())) {
+            self.departures.retain(|it| !map.history.holds(it.history.at(it.version)));
+            self.departures
+                .insert(0, Departure { history: map.history.clone(), version: map.version });
+            self.departures.truncate(REMEMBERED_DEPARTURES);
+            self.host.save_departures(&self.departures);
+        }
+    }
+
     fn arrange(&mut self, view: &View, word: Word) {
         for version in view.map.rules.values().chain(&view.map.next_rules) {
             self.host.record_rules(version.number, &version.rules);
@@ -273,6 +309,7 @@ impl Keeper {
             is_disk_full: self.host.disk_space().is_some_and(|it| it.free_bytes < LEAST_FREE_BYTES),
             unheard: self.fellows.unheard(now.uptime),
             awaited: awaited.unwrap_or_default(),
+            needs_permit: self.gossip.doubt.needs_permit && self.map.version == 0,
         };
         caller.respond(Response::Done, vec![wire::pack(&seen)], out);
     }
@@ -304,7 +341,12 @@ impl Keeper {
                     Control::new(&Charter { shape, ..charter.clone() })
                 }))
             }
-            GroupId::AlertLog => Box::new(Group::new(env, |view| AlertLog::new(&view.map.shape))),
+            GroupId::AlertLog => {
+                let is_copy = self.host.copy_mark().is_some();
+                Box::new(Group::new(env, move |view| {
+                    AlertLog::new(&view.map.shape).copied(is_copy)
+                }))
+            }
             GroupId::Central => Box::new(Group::new(env, |view| Central::new(&view.map.shape))),
             GroupId::Partition(index) => {
                 Box::new(Group::new(env, move |view| Partition::of_map(index, &view.map)))
@@ -386,9 +428,12 @@ impl Actor for Keeper {
                 role,
                 message: Message { kind: Kind::Request(Verb::Inspect, call), body, .. },
             } => {
-                if let (Role::Operator, Ok((lost, _))) = (role, wire::unpack(&body))
+                if let (Role::Operator, Ok((lost, rest))) = (role, wire::unpack(&body))
                     && let Some(view) = &self.control.view
                 {
+                    if let Ok((Some(later), _)) = wire::unpack(&rest) {
+                        self.gossip.permit(later);
+                    }
                     self.gossip.doubt.presume_lost(now.uptime, view, lost);
                 }
                 self.describe(now, Caller { connection, call }, out);
@@ -472,6 +517,10 @@ impl Actor for Keeper {
         if is_new {
             // First, so that no restart finds a map from before a deletion.
             self.save(&heard);
+            self.note_departure(&before, &heard);
+            if word == Word::Control && std::mem::take(&mut self.gossip.doubt.is_restored) {
+                self.host.settle_copy_mark();
+            }
             self.check_name(&heard, word);
             self.arrange(&view, word);
         }
@@ -514,6 +563,9 @@ impl Actor for Keeper {
                 strangers: self.gossip.strangers.recent(now.uptime).cloned().collect(),
                 unheard: self.fellows.unheard(now.uptime),
                 lost: self.gossip.doubt.lost.iter().copied().collect(),
+                departures: Vec::from_iter(
+                    self.departures.iter().filter(|_| view.map.sources.is_empty()).cloned(),
+                ),
                 memory,
                 disk: self.host.disk_space(),
                 builds: self.host.builds(),

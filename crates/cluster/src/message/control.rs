@@ -8,6 +8,7 @@ use seine_model::Time;
 use seine_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
+use crate::message::history::LaterKeepers;
 use crate::message::layout::{GroupCount, Readiness, Tier, Transition};
 use crate::message::ledger::Progress;
 use crate::message::lists::ListPiece;
@@ -192,7 +193,7 @@ pub(crate) enum Query {
     /// Whether every worker node has these lists.
     WorkersHave(Vec<ListHash>),
     /// These keepers once held data. It is answered when none of them can have an earlier founding's.
-    Recall(Vec<KeeperInfo>),
+    Recall(LaterKeepers),
     /// Answered with [`Reply::Ticket`].
     Ticket,
     /// Answered with the [`Retention`] alone.

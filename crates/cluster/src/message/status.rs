@@ -8,9 +8,10 @@ pub use seine_detect::{Absence, BlindSpan, Blindness, Flood};
 use seine_model::{Role, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::message::history::LaterKeepers;
 use crate::message::layout::{GroupCount, Tier};
 pub use crate::message::ledger::Standing;
-use crate::message::map::{Address, KeeperInfo, PoolSize};
+use crate::message::map::{Address, PoolSize};
 pub use crate::message::problem::{Problem, ProblemKind, Severity};
 pub use crate::message::store::Skipped;
 use crate::message::tuning::Tuning;
@@ -98,7 +99,7 @@ pub struct Status {
     pub keepers: Vec<Keeper>,
     /// Those that hold data and did not found control, once the cluster has had a source.
     #[serde(default)]
-    pub later_keepers: Option<Vec<KeeperInfo>>,
+    pub later_keepers: Option<LaterKeepers>,
     pub groups: Vec<Group>,
 }
 

@@ -7,7 +7,7 @@ use seine_detect::{Conversations, Handshakes};
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::message::history::{Moment, Stranger};
+use crate::message::history::{Departure, Moment, Stranger};
 use crate::message::map::{Clock, KeeperId, KeeperInfo, Map, Session, ShardId};
 use crate::message::memory::MemoryLimit;
 use crate::message::status::Builds;
@@ -45,6 +45,8 @@ pub enum Watcher {
         unheard: Vec<KeeperId>,
         /// Those that it waited for, until an operator presumed them lost.
         lost: Vec<KeeperId>,
+        /// Those that a founder has seen, until the cluster has had a source.
+        departures: Vec<Departure>,
         memory: Option<MemoryLimit>,
         disk: Option<DiskSpace>,
         builds: Builds,

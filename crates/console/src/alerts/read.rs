@@ -111,7 +111,7 @@ impl Read {
             }
             if room == 0 || page.rest.is_empty() && (room < limit || began.elapsed() >= wait) {
                 if seen.is_none() {
-                    given.note((page.origin.cluster, lines.next));
+                    given.note((log_of(&page), lines.next));
                 }
                 break;
             }
@@ -127,21 +127,27 @@ impl Read {
         page: &Page,
         given: &GivenPlaces,
     ) -> Result<(), Error> {
-        let Some(end) = page.restored_until.filter(|end| *end < self.from) else { return Ok(()) };
+        let ends = page.restored_until.into_iter().chain(page.copied_until);
+        let Some(end) = ends.min().filter(|end| *end < self.from) else { return Ok(()) };
         let cluster = page.origin.cluster;
         let is_own =
             |it: LogMark| it.offset >= end || it.origin.is_some_and(|it| it.cluster == cluster);
         if seen.is_some_and(is_own)
             || self.mark == TRUSTED
-            || given.0.lock().contains(&(cluster, self.from))
+            || given.0.lock().contains(&(log_of(page), self.from))
         {
             return Ok(());
         }
         Err(Error::Denied(format!(
-            "it was restored from a backup, so offsets from {end} on name other alerts than before. \
+            "it was restored from a backup or copy, so offsets from {end} on name other alerts than before. \
              Read it again from {end}, and pass each answer's mark on. If you know that {} is an \
              offset of the restored log, add mark={TRUSTED}",
             self.from
         )))
     }
+}
+
+/// It differs from that of the log which a restore has replaced.
+fn log_of(page: &Page) -> u64 {
+    page.origin.cluster ^ u64::from(page.copied_until.is_some())
 }

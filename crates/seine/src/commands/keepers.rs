@@ -1,4 +1,5 @@
 use std::cell::Cell;
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -6,7 +7,7 @@ use anyhow::{bail, ensure};
 use seine_cluster::status::Status;
 use seine_cluster::{KeeperInfo, Request, Survey};
 use seine_local::Local;
-use seine_node::{Client, describe_keepers};
+use seine_node::{Client, describe_keepers, mark_restored};
 
 use crate::args::{ClusterArgs, patience};
 use crate::exit::usage;
@@ -53,6 +54,20 @@ enum Action {
         #[command(flatten)]
         cluster: ClusterArgs,
     },
+    /// Let first keepers with empty disks found a cluster, unless a known keeper may have its data
+    ///
+    /// They do so unasked within an hour of `seine init` or `seine grant`, and when `seine status`
+    /// runs in the folder that has the authority. Any other folder may not know all later keepers.
+    Found {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+    },
+    /// Note in data folders that they were put back from a copy, so that no keeper undoes that
+    MarkRestored {
+        /// The data folders of keepers on this machine that have not been started since
+        #[arg(value_name = "DATA", required = true)]
+        folders: Vec<PathBuf>,
+    },
     /// Last resort: let restarted keepers go on without dead ones that they wait for
     ///
     /// After a reboot a keeper cannot tell an intact disk from an old one, so it waits until others
@@ -76,6 +91,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Action::Remove { cluster, keeper } => remove(&cluster, keeper)?,
         Action::Restore { cluster, keeper } => restore(&cluster, &keeper)?,
         Action::Wait { cluster } => wait(&cluster)?,
+        Action::Found { cluster } => found(&cluster)?,
+        Action::MarkRestored { folders } => mark(&folders)?,
         Action::PresumeLost { cluster, keepers, disks_are_intact } => {
             presume_lost(&cluster, &keepers, disks_are_intact)?;
         }
@@ -90,6 +107,26 @@ fn wait(cluster: &ClusterArgs) -> anyhow::Result<()> {
         survey.keepers.into_iter().map(|it| KeeperInfo { name: it.name, address: it.address });
     access.note_holders(&Vec::from_iter(seen), None);
     eprintln!("Every replica has caught up.");
+    Ok(())
+}
+
+fn found(cluster: &ClusterArgs) -> anyhow::Result<()> {
+    let mut client = Client::connect(&cluster.access()?, patience(None))?;
+    client.permit_founding();
+    client.status()?;
+    eprintln!("The cluster runs.");
+    Ok(())
+}
+
+fn mark(folders: &[PathBuf]) -> anyhow::Result<()> {
+    let mut has_marked = false;
+    for folder in folders {
+        let is_marked = mark_restored(folder)?;
+        let outcome = if is_marked { "is marked as restored" } else { "holds no keeper's data" };
+        eprintln!("{} {outcome}.", folder.display());
+        has_marked |= is_marked;
+    }
+    ensure!(has_marked, "nothing was marked; put the copies back first");
     Ok(())
 }
 

@@ -60,6 +60,23 @@ fn retention_hides_neither_another_cluster_nor_a_copy_of_the_own() {
 }
 
 #[test]
+fn a_bare_offset_does_not_pass_beyond_a_copy_that_is_marked_as_restored() {
+    let lab = up("");
+    flood(&lab, 1, 1);
+    let copied = length(&lab);
+    shell(&lab, "$SEINE down --dir cluster; cp -a cluster/data copy; $SEINE up --dir cluster");
+    flood(&lab, 2, 1);
+    let (_, lost, _) = read(&lab, "limit=10000");
+    shell(&lab, "! $SEINE keepers mark-restored cluster/data/*");
+    shell(&lab, "$SEINE down --dir cluster; rm -r cluster/data; mv copy cluster/data");
+    shell(&lab, "$SEINE keepers mark-restored cluster/data/*; $SEINE up --dir cluster");
+    flood(&lab, 3, 3);
+    assert_eq!(read(&lab, &lost).0, 409);
+    let (_, given, mark) = read(&lab, &format!("from={copied}&limit=7"));
+    assert_eq!([read(&lab, &given).0, read(&lab, &format!("{given}&{mark}")).0], [200; 2]);
+}
+
+#[test]
 fn an_offset_past_the_end_is_refused_and_not_kept() {
     let lab = up("");
     flood(&lab, 1, 1);

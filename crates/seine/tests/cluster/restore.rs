@@ -120,3 +120,26 @@ fn the_founders_folders_from_init_learn_of_later_keepers() {
     let wait = lab.spawn("keepers wait");
     until("its wait", || wait.stderr().contains("waits for later"));
 }
+
+#[test]
+fn a_founder_with_an_old_folder_founds_only_on_an_operators_word_and_by_its_list() {
+    let lab = Lab::new(Dir::new());
+    lab.seine(&format!("init --keeper a={} --shards 8", seine_local::free_address())).exits(0);
+    lab.seine("grant operator deputy --out deputy").exits(0);
+    let build_machine = || {
+        shell(&lab, "rm -rf a data-a; cp -a cluster/access/a a; echo 1 > a/founding-permit");
+        lab.spawn("node --dir a --data data-a")
+    };
+    let founder = build_machine();
+    let wait = lab.spawn("keepers wait --dir deputy");
+    until("its advice", || wait.stderr().contains("seine keepers found"));
+    lab.seine("keepers found --dir deputy").exits(0);
+    finish(wait).exits(0);
+    lab.seine("grant keeper later --out later").exits(0);
+    drop(founder);
+    let _rebuilt = build_machine();
+    let wait = lab.spawn("keepers wait");
+    until("its wait", || wait.stderr().contains("waits for later"));
+    lab.seine("keepers presume-lost later --disks-are-intact").exits(0);
+    finish(wait).exits(0);
+}

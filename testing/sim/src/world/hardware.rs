@@ -9,7 +9,8 @@ use bytes::Bytes;
 use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
 use seine_cluster::{
-    Actor, Background, DiskOpener, DiskSpace, GroupId, Input, KeeperHost, KeeperInfo,
+    Actor, Background, CopyMark, Departure, DiskOpener, DiskSpace, GroupId, Input, KeeperHost,
+    KeeperInfo,
 };
 use seine_encryption::Keyring;
 use seine_replica::{Disk, MemoryDisk, Part, Position};
@@ -22,12 +23,13 @@ const FULL_ROOM_BYTES: u64 = 11;
 pub struct Storage {
     pub disks: BTreeMap<GroupId, MemoryDisk>,
     pub map: Option<Bytes>,
+    pub copy_mark: Option<CopyMark>,
 }
 
 impl Storage {
     pub fn copy(&self) -> Self {
         let disks = self.disks.iter().map(|(group, disk)| (*group, disk.deep_copy())).collect();
-        Self { disks, map: self.map.clone() }
+        Self { disks, map: self.map.clone(), copy_mark: self.copy_mark }
     }
 
     pub fn lose_power(&self, rng: &mut Rng) {
@@ -61,6 +63,8 @@ pub struct State {
     pub storage: Storage,
     /// It is in the access folder, which outlives the data disk.
     pub later_keepers: Vec<KeeperInfo>,
+    pub departures: Vec<Departure>,
+    pub has_permit_lapsed: bool,
     pub requests: Vec<HostRequest>,
     /// The time for the actor that is running. Each sync moves it on.
     pub now: Duration,
@@ -168,6 +172,26 @@ impl KeeperHost for Hardware {
 
     fn save_later_keepers(&mut self, keepers: &[KeeperInfo]) {
         self.state().later_keepers = keepers.into();
+    }
+
+    fn has_founding_permit(&mut self) -> bool {
+        !self.state().has_permit_lapsed
+    }
+
+    fn load_departures(&mut self) -> Vec<Departure> {
+        self.state().departures.clone()
+    }
+
+    fn save_departures(&mut self, departures: &[Departure]) {
+        self.state().departures = departures.into();
+    }
+
+    fn copy_mark(&mut self) -> Option<CopyMark> {
+        self.state().storage.copy_mark
+    }
+
+    fn settle_copy_mark(&mut self) {
+        self.state().storage.copy_mark = Some(CopyMark::Settled);
     }
 
     fn load_map(&mut self) -> Option<Bytes> {

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use bytes::Bytes;
-use seine_cluster::{Actor, Address, Input, KeeperInfo, Now, Outbox, Peer, Port};
+use seine_cluster::{Actor, Address, Input, LaterKeepers, Now, Outbox, Peer, Port};
 use seine_model::Role;
 
 use super::hardware::{Hardware, HostRequest};
@@ -49,7 +49,7 @@ pub(super) struct Task {
 struct Sent<'a> {
     hardware: Option<&'a Hardware>,
     now: Duration,
-    recollection: Option<&'a mut Vec<KeeperInfo>>,
+    recollection: Option<&'a mut LaterKeepers>,
     frames: Vec<(Duration, Peer, Vec<Bytes>, usize)>,
 }
 
@@ -58,12 +58,12 @@ impl Outbox for Sent<'_> {
         self.send_enveloped(to, parts, 0);
     }
 
-    fn load_recollection(&mut self) -> Option<Vec<KeeperInfo>> {
+    fn load_recollection(&mut self) -> Option<LaterKeepers> {
         self.recollection.as_deref().cloned()
     }
 
-    fn save_recollection(&mut self, keepers: &[KeeperInfo]) {
-        self.recollection.iter_mut().for_each(|saved| **saved = keepers.into());
+    fn save_recollection(&mut self, keepers: &LaterKeepers) {
+        self.recollection.iter_mut().for_each(|saved| **saved = keepers.clone());
     }
 
     fn send_enveloped(&mut self, to: Peer, parts: Vec<Bytes>, enveloped_bytes: usize) {

@@ -1,4 +1,4 @@
-use seine_cluster::{Claim, GroupId, Tuning};
+use seine_cluster::{Claim, CopyMark, GroupId, Tuning};
 use seine_replica::{Disk, MemoryDisk};
 
 use super::*;
@@ -136,6 +136,7 @@ fn empty_founders_that_hear_from_no_later_keeper_wait_for_them() {
 /// Their access folders are as `seine init` made them.
 fn rebuild_machines(run: &Run, keepers: &[ProcessId]) {
     keepers.iter().for_each(|&id| run.site.hardware(id).state().later_keepers.clear());
+    keepers.iter().for_each(|&id| run.site.hardware(id).state().departures.clear());
 }
 
 #[test]
@@ -219,6 +220,46 @@ fn rebuilt_founders_go_on_once_the_recalled_keepers_are_emptied_or_presumed_lost
     assert!(run.wait_until(run.site.world.now + seconds(5), answers).unwrap());
 }
 
+fn let_permits_lapse(run: &Run) {
+    for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
+        run.site.hardware(id).state().has_permit_lapsed = true;
+    }
+}
+
+#[test]
+fn founders_that_are_rebuilt_from_old_folders_wait_though_no_client_recalls_a_keeper() {
+    let (mut run, later) = rebuilt_without_later_keepers(|run, client| {
+        rebuild_client(run, client);
+        let_permits_lapse(run);
+    });
+    resume(&mut run, &later, 0);
+    wait(&mut run, 20);
+    let follower = run.site.the(Job::Follower);
+    resume(&mut run, &[follower], 0);
+    assert_nothing_lost(run);
+}
+
+#[test]
+fn a_cluster_that_starts_over_waits_for_no_recalled_keeper_that_its_founders_saw_leave() {
+    let mut run = founded(3, 1);
+    let (founders, later) = (run.members("control"), run.site.the(Job::Keeper(3)));
+    run.grow().unwrap();
+    let operator = run.site.the(Job::Administrator);
+    let recalled = run.site.world.processes[operator].recollection.clone();
+    assert_eq!(recalled.keepers.len(), 1);
+    run.retire(&[later]);
+    run.wait_for_moves().unwrap();
+    wait(&mut run, 2);
+    let others = run.site.all(|job| !matches!(job, Job::Keeper(..3) | Job::Administrator));
+    stop(&mut run, &others);
+    wipe(&mut run, &founders);
+    rebuild_client(&mut run, operator);
+    run.site.world.processes[operator].recollection = recalled;
+    let answers = |run: &Run| run.site.record.lock().status.as_ref().map(drop);
+    assert!(run.wait_until(run.site.world.now + seconds(15), answers).unwrap(), "it waits");
+}
+
+/// Within the hour of their permits, they have the files and hear the frames of their first start.
 #[test]
 #[should_panic(expected = "a second cluster took a source")]
 fn known_issue_empty_founders_whose_clients_recall_nothing_run_a_second_cluster() {
@@ -227,7 +268,7 @@ fn known_issue_empty_founders_whose_clients_recall_nothing_run_a_second_cluster(
 
 fn rebuild_client(run: &mut Run, client: ProcessId) {
     run.site.world.kill(client);
-    run.site.world.processes[client].recollection.clear();
+    run.site.world.processes[client].recollection = Default::default();
     // It would say that the totals have stepped back.
     run.site.record.lock().status = None;
 }
@@ -474,8 +515,18 @@ fn an_empty_keeper_that_a_removed_founder_misleads_lets_the_others_resume() {
 /// The first restored keeper has the files and hears the frames of the old disk above.
 #[test]
 #[should_panic(expected = "the restore is undone")]
-fn known_issue_later_keepers_with_a_majority_of_every_group_undo_a_restore() {
+fn known_issue_later_keepers_with_a_majority_of_every_group_undo_an_unmarked_restore() {
+    restore_beside_a_later_majority(None);
+}
+
+#[test]
+fn later_keepers_with_a_majority_of_every_group_undo_no_marked_restore() {
+    restore_beside_a_later_majority(Some(CopyMark::New));
+}
+
+fn restore_beside_a_later_majority(mark: Option<CopyMark>) {
     let (mut run, founders, later) = restored_beside_replacements(2);
+    founders.iter().for_each(|&id| run.site.hardware(id).state().storage.copy_mark = mark);
     resume(&mut run, &[&founders[..1], &later].concat(), 0);
     resume(&mut run, &founders[1..], 20);
     wait(&mut run, 40);
