@@ -1,4 +1,4 @@
-Not in the product, but for culling a spool for lack of memory: it refuses frames that the cluster would save late. Its last commit is 90076349.
+These three attempts were undone. [The fourth](bugs/starved-worker-makes-alerts-late.md) is in the product.
 
 # Refusing at the head of a backlog
 

@@ -1,5 +1,5 @@
 # J39, N32: alerts are late at the onset of an overload
-**Open, and later than before**, since [K15](k15-shedding-on-a-forecast.md) was mended.
+**Fixed since** for taps and files, by [keeping frames back](starved-worker-makes-alerts-late.md). This page has the attempts before that.
 
 **Found by** the outside check: `crowd_overload` took 15.6 to 31.5 s. `live/starved-worker-makes-alerts-late.py` shows the same.
 

@@ -13,11 +13,12 @@ use super::lanes::Route;
 use super::outgoing::Outgoing;
 use super::ration::{Budget, Quota, Ration};
 use super::refusals::{Terms, Verdict};
-use super::shedding::{Position, Shedder};
+use super::shedding::{Head, Position, Shedder, Spooled};
 use crate::actor::Now;
 use crate::message::map::View;
-use crate::message::tap::FAR;
+use crate::message::tap::{FAR, TAPS_RETURN_WITHIN};
 use crate::message::tuning::ms;
+use crate::message::watch::Arrears;
 
 /// State that one byte of journal can cause: a spoofed SYN is about 20 bytes.
 const STATE_PER_JOURNAL_BYTE: u64 = 16;
@@ -33,6 +34,9 @@ const EXPIRY_STEP: Time = SECOND;
 const EXPIRY_WAIT: Duration = ms(1_000);
 /// A shedding file with no schedule waits for a cluster that is less behind than this.
 const UNPACED_PATIENCE: Duration = ms(1_000);
+const AWAY_FROM: Duration = ms(1_000);
+/// After an outage, control first elects a leader and waits for the other taps.
+const AT_WORK_WITHIN: Duration = TAPS_RETURN_WITHIN.saturating_add(ms(5_000));
 /// A cluster that has had no work for this long waits for another source.
 pub(super) const HELD_AFTER: Duration = ms(1_000);
 
@@ -206,13 +210,6 @@ pub(super) struct Applicant<'a> {
     pub next_frame: Option<Time>,
 }
 
-/// Accepted frames that have not been sent, and how long the oldest have waited.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Spooled {
-    pub frames: u64,
-    pub waited: Duration,
-}
-
 #[derive(Default)]
 pub(super) struct Admission {
     shedder: Shedder,
@@ -223,9 +220,54 @@ pub(super) struct Admission {
     held_at: Option<Time>,
     /// Whether its own new flows can have filled its share of the memory.
     is_blamed: bool,
+    /// When it last had a batch to send, and when either it or its journal was last away.
+    asked_at: Option<Duration>,
+    away_at: Duration,
 }
 
 impl Admission {
+    pub fn after(arrears: Option<Arrears>, now: Now) -> Self {
+        let shedder = arrears.map(|it| Shedder::after(it, now.uptime)).unwrap_or_default();
+        Self { shedder, ..Self::default() }
+    }
+
+    pub fn arrears(&self, now: Now) -> Option<Arrears> {
+        self.shedder.arrears(now.uptime)
+    }
+
+    /// Whether the next frames, which have `waited` so long, stay where they can still be refused.
+    pub fn holds_back(
+        &mut self,
+        now: Now,
+        view: &View,
+        outgoing: &Outgoing,
+        waited: Duration,
+        may_be_flood: bool,
+    ) -> bool {
+        let was_away =
+            self.asked_at.replace(now.uptime).is_none_or(|at| now.uptime - at >= AWAY_FROM);
+        if was_away || outgoing.waited(now) >= AWAY_FROM {
+            self.away_at = now.uptime;
+        }
+        let head = Head {
+            unsaved: outgoing.unsaved_frames(),
+            next: outgoing.last_frames,
+            waited,
+            may_be_flood,
+            follows_outage: now.uptime - self.away_at < AT_WORK_WITHIN,
+            quiet_frames_per_s: view.clock.pressure.quiet_frames_per_s,
+        };
+        // Control measures a repair by what the journal has, and drops a scout that is too slow.
+        let holes = &view.clock.holes;
+        (holes.0.is_empty() || may_be_flood && holes.is_missing(outgoing.source()))
+            && self.shedder.holds_back(now.uptime, head)
+    }
+
+    fn lacks_time_for_flood(&self, view: &View, time: Option<Time>) -> bool {
+        let will_catch_up = view.clock.pressure.has_straggler && !self.shedder.is_overloaded();
+        self.shedder.lacks_time_for_flood(time) && !will_catch_up
+    }
+
     /// Whether no credit comes back until another source goes on. That one may be waiting for this
     /// run to return, so the file goes on as far as memory has room.
     pub fn is_held(&self, view: &View) -> bool {
@@ -240,7 +282,8 @@ impl Admission {
             spare_bytes: pressure.spare_bytes.unwrap_or(u64::MAX),
             unapplied: 0,
             can_wait: true,
-            is_short_of_time: false,
+            is_short_of_time: self.lacks_time_for_flood(view, None),
+            is_losing_ground: self.lacks_time_for_flood(view, Some(Time::MAX)),
             quiet_frames_per_s: pressure.quiet_frames_per_s,
         }
     }
@@ -268,9 +311,8 @@ impl Admission {
         // Any other source's credit shrinks with the room.
         let is_unbounded = matches!(manner, Manner::Sheds { .. }) && outgoing.saved_frames() > 0;
         let unapplied = if is_unbounded { passed.saturating_sub(view.clock.saved) } else { 0 };
-        let will_catch_up = pressure.has_straggler && !self.shedder.is_overloaded();
-        let is_short_of_time = self.shedder.is_losing_ground() && !will_catch_up
-            || sheds && pressure.state_outgrows_disks;
+        let is_short_of_time =
+            self.lacks_time_for_flood(view, Some(passed)) || sheds && pressure.state_outgrows_disks;
         let mut means = Means { can_wait: !sheds, unapplied, is_short_of_time, ..self.means(view) };
         // A file is never short of time, and loses nothing while it waits for full disks.
         if !sheds && pressure.state_outgrows_disks && !pressure.disks_are_full {
@@ -286,6 +328,15 @@ impl Admission {
             permit.taken = self.sieve.taken();
         } else if sheds {
             if let Manner::Sheds { can_wait, spool_bytes } = manner {
+                let waited = source.spooled.waited;
+                if can_wait && self.holds_back(now, view, outgoing, waited, false) {
+                    return None;
+                } else if !waited.is_zero() {
+                    // It is behind its schedule, and would read seconds at once.
+                    (outgoing.keeps_up() || self.shedder.awaits_recovery(now.uptime))
+                        .then_some(())?;
+                    permit.gate = tuning.on_grid(passed) + tuning.batch_ms * 1_000_000;
+                }
                 let held = outgoing.unsaved_bytes();
                 if held >= spool_bytes.min(tuning.live_credit_bytes) {
                     let waits =
@@ -392,6 +443,7 @@ fn position<'a>(now: Now, view: &'a View, source: &Applicant, gate: &Floodgate) 
     let pressure = &view.clock.pressure;
     // Credit that is spent beyond the horizon waits for another source, which no refusal hurries.
     let spooled_wait = if awaits_another(view, outgoing) { Duration::ZERO } else { spooled.waited };
+    let unread = if source.manner == Manner::Live { Duration::ZERO } else { spooled.waited };
     Position {
         sample: Sample {
             at: now.uptime,
@@ -400,12 +452,18 @@ fn position<'a>(now: Now, view: &'a View, source: &Applicant, gate: &Floodgate) 
             read: intake.passed(),
             read_frames,
         },
-        unsaved_frames: outgoing.unsaved_frames() + spooled.frames + intake.frames(),
+        unsaved_frames: outgoing.unsaved_frames() + intake.frames(),
+        spooled: (!matches!(source.manner, Manner::Sheds { can_wait: false, .. }))
+            .then_some(spooled),
+        present: intake.passed().saturating_add(unread.as_nanos() as Time),
+        queued: pressure.lag,
         lag: outgoing.waited(now).max(spooled_wait).saturating_add(pressure.lag),
         batch: ms(view.map.shape.tuning.batch_ms),
         hot_shards: &pressure.hot_shards,
         is_saturated: pressure.saturated,
-        refuses_flood: !gate.refused.is_empty(),
+        used_share: pressure.used_share,
+        flood: gate.state(),
+        batch_frames: outgoing.last_frames,
         quiet_frames_per_s: pressure.quiet_frames_per_s,
     }
 }

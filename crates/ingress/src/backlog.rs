@@ -6,6 +6,7 @@ use std::time::Duration;
 use seine_model::Time;
 
 use crate::message::tuning::ms;
+use crate::message::watch::{Arrears, Rates};
 use crate::timing;
 
 /// A cluster that is less behind than this has no backlog.
@@ -28,26 +29,6 @@ pub(super) struct Sample {
     pub read_frames: u64,
 }
 
-/// Frames a second.
-pub(super) struct Rates {
-    pub saved: f64,
-    pub offered: f64,
-}
-
-impl Rates {
-    fn between(from: &Sample, to: &Sample) -> Option<Self> {
-        let read = Duration::from_nanos(to.read.saturating_sub(from.read));
-        // A takeover passes over frames that were counted as read.
-        let read_frames = to.read_frames.saturating_sub(from.read_frames);
-        let saved_frames = to.saved_frames.saturating_sub(from.saved_frames);
-        // Until a frame of this session is saved, the cluster works on those of the one before.
-        (read_frames > 0 && !read.is_zero() && from.saved_frames > 0).then(|| Self {
-            saved: saved_frames as f64 / (to.at - from.at).as_secs_f64(),
-            offered: read_frames as f64 / read.as_secs_f64(),
-        })
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Backlog {
     /// The part of the lag that has built up while the cluster worked. A fault is one stall, which
@@ -59,10 +40,26 @@ pub(super) struct Backlog {
     saves: VecDeque<Sample>,
     /// Since the cluster was last on time.
     has_stalled: bool,
+    on_time_at: Duration,
+    /// A file that is held back has read nothing, but its frames still fall due at this rate.
+    offered: Option<f64>,
+    /// Those of the ingress before, until there are others.
+    inherited: Option<Rates>,
 }
 
 impl Backlog {
-    fn stalled_for(&self, now: Duration) -> Duration {
+    /// The takeover was one more stall.
+    pub fn after(arrears: Arrears) -> Self {
+        let ground_lost = arrears.ground_lost.saturating_add(MEASURED_OVER);
+        Self { ground_lost, inherited: arrears.rates, ..Self::default() }
+    }
+
+    /// Control's new leader says 0 until it has heard the store.
+    pub fn saved(&self) -> Time {
+        self.saves.back().map_or(0, |last| last.saved)
+    }
+
+    pub fn stalled_for(&self, now: Duration) -> Duration {
         self.saves.back().map_or(Duration::ZERO, |last| now - last.at)
     }
 
@@ -75,14 +72,17 @@ impl Backlog {
     }
 
     pub fn add(&mut self, sample: Sample, lag: Duration) {
+        if lag < ON_TIME {
+            (self.on_time_at, self.inherited) = (sample.at, None);
+        }
         if self.saves.back().is_some_and(|last| sample.saved <= last.saved) {
             return;
         }
         self.has_stalled = lag >= ON_TIME && self.follows_fault(sample.at);
         let from = *self.counted.get_or_insert(sample);
         let took = sample.at - from.at;
-        if took >= STRETCH {
-            let saved = Duration::from_nanos(sample.saved - from.saved);
+        let saved = Duration::from_nanos(sample.saved - from.saved);
+        if took >= STRETCH || took > saved && self.ground_lost > MEASURED_OVER {
             let lost = (self.ground_lost + took).saturating_sub(saved);
             self.ground_lost = lost.min(self.ground_lost + MEASURED_OVER);
             self.counted = Some(sample);
@@ -92,16 +92,48 @@ impl Backlog {
         while self.saves.get(1).is_some_and(|next| sample.at - next.at >= MEASURED_OVER) {
             self.saves.pop_front();
         }
+        self.offered = self.rates_over(MEASURED_OVER).map(|rates| rates.offered);
+        self.inherited.take_if(|_| self.offered.is_some());
+    }
+
+    /// The saves of late and since the cluster fell behind, each with the one before it.
+    fn recent_saves(&self, now: Duration) -> impl Iterator<Item = (&Sample, &Sample)> {
+        let since = now.saturating_sub(MEASURED_OVER).max(self.on_time_at);
+        let saves = self.saves.iter().rev().zip(self.saves.iter().rev().skip(1));
+        saves.take_while(move |(save, _)| save.at > since)
+    }
+
+    /// Their frames a second.
+    pub fn proven_rate(&self, now: Duration) -> f64 {
+        let ends = self.saves.back().zip(self.recent_saves(now).last());
+        ends.map_or(0.0, |(last, (_, first))| {
+            let frames = last.saved_frames.saturating_sub(first.saved_frames);
+            frames as f64 / (now - first.at).max(STRETCH).as_secs_f64()
+        })
+    }
+
+    pub fn longest_pause(&self, now: Duration) -> Duration {
+        self.recent_saves(now).map(|(save, before)| save.at - before.at).max().unwrap_or_default()
     }
 
     /// A rise is believed sooner than a fall.
     pub fn rates(&self, now: Duration) -> Option<Rates> {
         let newest = self.rates_over(STRETCH).filter(|_| self.stalled_for(now) < ON_TIME);
-        newest.filter(|it| it.saved >= it.offered).or_else(|| self.rates_over(MEASURED_OVER))
+        let rising = newest.filter(|it| it.saved >= it.offered);
+        rising.or_else(|| self.rates_over(MEASURED_OVER)).or(self.inherited)
     }
 
     fn rates_over(&self, span: Duration) -> Option<Rates> {
-        let last = self.saves.back()?;
-        Rates::between(self.saves.iter().rfind(|it| last.at - it.at >= span)?, last)
+        let to = self.saves.back()?;
+        // Until a frame of this session is saved, the cluster works on those of the one before.
+        let from = self.saves.iter().rfind(|it| to.at - it.at >= span && it.saved_frames > 0)?;
+        // A takeover passes over frames that were counted as read.
+        let read_frames = to.read_frames.saturating_sub(from.read_frames);
+        let offered = match Duration::from_nanos(to.read.saturating_sub(from.read)) {
+            Duration::ZERO => self.offered?,
+            read => (read_frames > 0).then(|| read_frames as f64 / read.as_secs_f64())?,
+        };
+        let saved_frames = to.saved_frames.saturating_sub(from.saved_frames);
+        Some(Rates { saved: saved_frames as f64 / (to.at - from.at).as_secs_f64(), offered })
     }
 }

@@ -34,7 +34,7 @@ use seine_cluster::planted;
 use seine_cluster::{actor, message, timing};
 use seine_model::{SECOND, Time};
 
-use self::admission::{Admission, Applicant, Manner, Spooled};
+use self::admission::{Admission, Applicant, Manner};
 use self::idleness::Idleness;
 use self::intake::Intake;
 #[cfg(feature = "fuzzing")]
@@ -49,6 +49,7 @@ use self::reading::Recognition;
 pub use self::reading::{Cut, Opener, Reading, Tap};
 pub use self::rehearsal::Rehearsal;
 pub use self::report::{IngressError, Phase, SourceIngress};
+use self::shedding::Spooled;
 pub use self::staffing::Threads;
 use crate::actor::calls::Calls;
 use crate::actor::subscription::Subscription;
@@ -149,6 +150,8 @@ pub struct Ingress {
     is_busy: bool,
     /// Since when it has had no credit to read with.
     blocked_at: Option<Duration>,
+    /// Whether it is behind its schedule because it has kept frames back.
+    is_held_back: bool,
     failure: Option<IngressError>,
 }
 
@@ -178,6 +181,7 @@ impl Ingress {
             cut_at: Duration::ZERO,
             is_busy: false,
             blocked_at: None,
+            is_held_back: false,
             failure: None,
         }
     }
@@ -311,6 +315,9 @@ impl Ingress {
             }
             due += wait;
         }
+        let behind = Duration::from_nanos(schedule.unwrap_or(0).saturating_sub(intake.passed()));
+        self.is_held_back =
+            (self.is_held_back || self.admission.arrears(now).is_some()) && behind > step;
         let applicant = Applicant {
             manner: match self.options.shed {
                 false => Manner::Waits { paced: schedule.is_some(), more: self.options.more },
@@ -322,7 +329,7 @@ impl Ingress {
             },
             intake,
             outgoing,
-            spooled: Spooled::default(),
+            spooled: Spooled { frames: u64::MAX, waited: behind * self.is_held_back.into() },
             read_frames: self.reading.mark.frames,
             blocked,
             next_frame: self.reading.next_time(intake),
@@ -330,6 +337,7 @@ impl Ingress {
         let stop = match self.admission.permit(now, view, &applicant) {
             _ if self.stopping => reading::Stop::Ended,
             Some(mut permit) => {
+                due = if permit.gate < gate && self.is_held_back { now.uptime } else { due };
                 permit.gate = permit.gate.min(gate);
                 gate = permit.gate;
                 self.reading.read(intake, permit)
@@ -416,11 +424,13 @@ impl Ingress {
         }
         if !self.calls.any(|tag| *tag == IngressTag::Watch) {
             let schedule = self.pace.and_then(|pace| pace.schedule(now));
+            let is_reading = self.writing.as_ref().is_some_and(|(_, it)| !it.is_closed());
             let who = Watcher::Ingress {
                 session: self.session,
                 schedule: schedule.filter(|_| !self.reading.is_dry),
                 undecoded_percent: undecoded,
                 is_pressed: self.is_pressed(),
+                arrears: self.admission.arrears(now).filter(|_| is_reading),
             };
             self.control.watch(who, &mut self.calls, IngressTag::Watch);
         }

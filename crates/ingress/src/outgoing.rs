@@ -1,6 +1,7 @@
 //! Batches on their way to the journal, and the credit that they use until their alerts are saved.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +13,7 @@ use crate::actor::Now;
 use crate::actor::calls::Calls;
 use crate::message::journal::{Command, PulledBatch};
 use crate::message::ledger::{Batch, FileMark, Ledger};
-use crate::message::map::{GroupId, Session};
+use crate::message::map::{GroupId, Session, SourceId};
 use crate::message::scout::Preview;
 use crate::message::streams::Terms;
 use crate::message::tap::CaptureId;
@@ -38,12 +39,14 @@ pub(super) struct Outgoing {
     sent: usize,
     /// The batch that was last sent again with all before it confirmed.
     resent_first: Option<u64>,
-    /// The promise, size and frames of each batch whose alerts are not yet saved. A source that holds
+    /// The times, size and frames of each batch whose alerts are not yet saved. A source that holds
     /// time back gets all its credit again, so admission cannot deadlock.
-    unsaved: VecDeque<(Time, u64, u64)>,
+    unsaved: VecDeque<(Range<Time>, u64, u64)>,
     unsaved_bytes: u64,
     unsaved_frames: u64,
     saved_frames: u64,
+    /// Those of the last batch that had any.
+    pub last_frames: u64,
     closed: bool,
 }
 
@@ -59,8 +62,13 @@ impl Outgoing {
             unsaved_bytes: 0,
             unsaved_frames: 0,
             saved_frames: 0,
+            last_frames: 0,
             closed: false,
         }
+    }
+
+    pub fn source(&self) -> SourceId {
+        self.session.source
     }
 
     pub fn ledger(&self) -> &Ledger {
@@ -79,6 +87,11 @@ impl Outgoing {
     /// Where the file will stand once the journal has all batches.
     pub fn file_mark(&self) -> FileMark {
         self.unsettled.back().map_or(self.ledger.file.mark, |last| last.batch.file)
+    }
+
+    /// The same for the source's promise.
+    fn promised(&self) -> Time {
+        self.unsettled.back().map_or(self.ledger.progress.promised, |last| last.batch.promised)
     }
 
     pub fn next_batch(&self) -> u64 {
@@ -118,10 +131,21 @@ impl Outgoing {
     }
 
     pub fn release_credit(&mut self, saved: Time) {
-        while let Some((_, bytes, frames)) = self.unsaved.pop_front_if(|batch| batch.0 <= saved) {
+        while let Some((_, bytes, frames)) = self.unsaved.pop_front_if(|batch| batch.0.end <= saved)
+        {
             self.unsaved_bytes -= bytes;
             self.unsaved_frames -= frames;
             self.saved_frames += frames;
+        }
+        // A slow cluster takes seconds over one batch, and its rate must show meanwhile.
+        if let Some((times, _, frames)) = self.unsaved.front_mut().filter(|it| it.0.start < saved) {
+            let share = (saved - times.start) as f64 / (times.end - times.start) as f64;
+            let part = (*frames as f64 * share) as u64;
+            if part > 0 {
+                (times.start, *frames) = (saved, *frames - part);
+                self.unsaved_frames -= part;
+                self.saved_frames += part;
+            }
         }
     }
 
@@ -131,7 +155,9 @@ impl Outgoing {
             (self.session.source, self.session.number, self.next_batch());
         let (batch, slices) = envelope(Batch { source, session, number, ..batch }, slices);
         if !slices.is_empty() {
-            self.unsaved.push_back((batch.promised, slices.len() as u64, batch.accepted));
+            let times = self.promised()..batch.promised;
+            self.unsaved.push_back((times, slices.len() as u64, batch.accepted));
+            self.last_frames = batch.accepted;
             self.unsaved_frames += batch.accepted;
             self.unsaved_bytes += slices.len() as u64;
         }

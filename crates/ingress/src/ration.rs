@@ -19,6 +19,8 @@ pub(super) struct Budget {
     pub offered: u64,
     /// If there are any, only the heavy groups that load these are shed.
     pub hot_shards: Vec<ShardId>,
+    /// Unless the others have more frames than this, which even all workers could not take.
+    pub spared: u64,
 }
 
 /// A budget, and the share of the frames that memory has room for.
@@ -38,13 +40,14 @@ impl Quota {
         let frames = (self.budget.frames as f64 * batches).min(offered as f64 * self.affordable);
         let hot_shards =
             if self.affordable < 1.0 { Vec::new() } else { self.budget.hot_shards.clone() };
-        Budget { frames: frames as u64, offered, hot_shards }
+        let spared = (self.budget.spared as f64 * batches) as u64;
+        Budget { frames: frames as u64, offered, hot_shards, spared }
     }
 }
 
 impl Budget {
     pub const UNLIMITED: Self =
-        Self { frames: u64::MAX, offered: GROUPS as u64, hot_shards: Vec::new() };
+        Self { frames: u64::MAX, offered: GROUPS as u64, hot_shards: Vec::new(), spared: 0 };
 }
 
 pub(super) struct Ration {
@@ -97,13 +100,15 @@ impl Ration {
             |group| is_heavy(group) && budget.hot_shards.contains(&self.shards[usize::from(group)]);
         order.sort_by_key(|&group| (is_heavy(group), is_hot(group)));
 
+        let others: f64 = order.iter().filter(|&&it| !is_hot(it)).map(|&it| weight(it)).sum();
+        let spares_others = !budget.hot_shards.is_empty() && others <= budget.spared as f64;
         let mut left = budget.frames as f64;
         if affordable < 1.0 {
             left = left.min(total * affordable);
         }
         let fitting =
             order.iter().take((GROUPS as f64 * affordable) as usize).take_while(|&&group| {
-                let fits = weight(group) <= left || !budget.hot_shards.is_empty() && !is_hot(group);
+                let fits = weight(group) <= left || spares_others && !is_hot(group);
                 left -= if fits { weight(group) } else { 0.0 };
                 fits
             });
@@ -154,7 +159,7 @@ mod tests {
     }
 
     fn budget(frames: u64) -> Budget {
-        Budget { frames, offered: 2_560, hot_shards: Vec::new() }
+        Budget { frames, offered: 2_560, hot_shards: Vec::new(), spared: 9_000 }
     }
 
     #[test]

@@ -280,6 +280,33 @@ fn so_does_one_that_is_already_in_a_spool() {
     });
 }
 
+/// The same where the workers lack the time. The spooled part would take them 50 s.
+#[test]
+fn so_does_a_spooled_one_that_the_workers_have_no_time_for() {
+    let mut run = flooded(SYNS, Feed::Live, 1, |scenario| {
+        let overload = scenario.overload.as_mut().unwrap();
+        (overload.span, overload.packet_cost) = (WARM_UP..WARM_UP * 99, Duration::from_millis(1));
+        scenario.fault_level = FaultLevel::Storm;
+        // This guesser connects amid the flood.
+        let late =
+            logins((0x0a63_0003, 40_003), scenario.trace.start_time() + 8 * SECOND + 7, "530 no");
+        let mut frames = [&scenario.sources[0].files[0][..], &late].concat();
+        frames.sort_by_key(Captured::due);
+        scenario.sources[0].files = vec![frames.into()];
+    });
+    run.wait_until(WARM_UP + Duration::from_millis(900), |_| None).unwrap();
+    let back_at = WARM_UP + Duration::from_secs(15);
+    for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
+        run.site.world.processes[id].paused_until = back_at;
+    }
+    let is_named = |run: &Run| {
+        let record = run.site.record.lock();
+        record.alerts.values().any(|(it, _)| it.alert.subject.contains("10.99.0.3")).then_some(())
+    };
+    assert!(run.wait_until(back_at + check::LONGEST_DELAY, is_named).unwrap());
+    assert_costs_only_itself(run, "spooled");
+}
+
 /// No prefix describes the first source's flows, and there are too few of them for a wide flood.
 #[test]
 fn memory_that_no_flood_has_filled_costs_only_the_source_that_has() {

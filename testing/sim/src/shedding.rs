@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fastrand::Rng;
+use rayon::prelude::*;
 use seine_model::{SECOND, proto, tcp};
 
 use crate::check::{self, LONGEST_DELAY};
@@ -45,6 +46,23 @@ fn no_frame_is_refused_for_a_node_that_stutters() {
             assert_eq!(outcome(run).0, None, "{job:?}, {still_ms} ms");
         }
     }
+}
+
+/// No node can relieve another, so a frame takes several of their pauses.
+#[test]
+fn nor_while_all_worker_nodes_stutter_for_long() {
+    [(0, 500), (1, 500), (0, 1_200), (1, 1_200)].into_par_iter().for_each(|(seed, still_ms)| {
+        let mut run = overloaded(30, seed, |it| it.overload = None);
+        run.wait_until(FAULT_AT, |_| None).unwrap();
+        while run.site.world.now < run.site.scenario.traffic_end() {
+            let until = run.site.world.now + Duration::from_millis(still_ms);
+            for id in run.site.all(|job| matches!(job, Job::Worker(_))) {
+                run.site.world.processes[id].paused_until = until;
+            }
+            run.wait_until(until + Duration::from_millis(2), |_| None).unwrap();
+        }
+        assert_eq!(outcome(run).0, None, "seed {seed}, {still_ms} ms");
+    });
 }
 
 #[test]
@@ -175,19 +193,12 @@ fn delay_at_first_refusal(huge_flow_s: u64) -> Duration {
     Duration::from_millis(run.status().delay_ms)
 }
 
+/// The shard of one that has ended is still hot while it is worked off, but nothing is left to pay.
 #[test]
-fn refusals_begin_before_alerts_are_overdue_with_no_huge_flow_or_one_that_lasts() {
-    for delay in [0, 45].map(delay_at_first_refusal) {
+fn refusals_begin_before_alerts_are_overdue_however_long_a_huge_flow_lasts() {
+    for delay in [0, 5, 45].map(delay_at_first_refusal) {
         assert!((Duration::from_secs(10)..LONGEST_DELAY).contains(&delay), "{delay:?}");
     }
-}
-
-/// Its shard is hot while it is worked off, so only that flow is to pay, and none of it is left.
-#[test]
-#[should_panic(expected = "refusals began")]
-fn known_issue_alerts_are_late_before_any_refusal_if_a_huge_flow_has_ended() {
-    let delay = delay_at_first_refusal(5);
-    assert!(delay < LONGEST_DELAY, "refusals began {delay:?} behind");
 }
 
 #[test]
@@ -199,20 +210,54 @@ fn alerts_are_on_time_again_in_an_overload_that_lasts() {
     }
 }
 
-/// Frames are accepted until the lag shows the overload, and then wait for one another.
+fn assert_is_shed_on_time(mut run: Run, case: impl std::fmt::Debug) {
+    run.converge().and_then(|()| run.audit()).unwrap();
+    let verdict = check::check(&run.site.scenario, &run.site.record.lock());
+    verdict.unwrap_or_else(|violation| panic!("{case:?}: {violation:?}"));
+    assert!(run.status().packets.refused > 0, "{case:?}");
+}
+
+fn make_times(factor: f64, scenario: &mut Scenario) {
+    let overload = scenario.overload.as_mut().unwrap();
+    overload.packet_cost = overload.packet_cost.mul_f64(factor / overload.factor);
+    overload.factor = factor;
+}
+
 #[test]
-#[should_panic(expected = "an alert took")]
-fn known_issue_alerts_are_late_at_the_onset_of_an_overload() {
-    for seed in 0..3 {
-        let run = overloaded_for(45, seed);
-        let slowest = check::slowest_alert(&run.site.scenario, &run.site.record.lock());
-        assert!(slowest <= LONGEST_DELAY, "an alert took {slowest:?}");
-    }
+fn alerts_are_on_time_at_the_onset_of_an_overload() {
+    let cases = [2.0, 3.0, 5.0, 8.0].map(|factor| [0, 1, 2].map(|seed| (factor, seed)));
+    cases.as_flattened().into_par_iter().for_each(|&(factor, seed)| {
+        assert_is_shed_on_time(overloaded(30, seed, |it| make_times(factor, it)), (factor, seed));
+    });
+}
+
+/// The successor's spool has all the frames that the writer had kept back.
+#[test]
+fn a_takeover_does_not_begin_an_overload_anew() {
+    let cases = [true, false].map(|has_standby| [6, 10, 14, 18, 30].map(|at| (has_standby, at)));
+    cases.as_flattened().into_par_iter().for_each(|&(has_standby, second)| {
+        let mut run = overloaded(45, 0, |scenario| {
+            make_times(3.0, scenario);
+            for source in &mut scenario.sources {
+                (source.feed, source.has_standby) = (Feed::Live, has_standby);
+                source.files[0] =
+                    source.files[0].iter().map(|it| it.misstamped(it.due())).collect();
+            }
+        });
+        let began = run.site.scenario.overload.as_ref().unwrap().span.start;
+        run.wait_until(began + Duration::from_secs(second), |_| None).unwrap();
+        let writer = run.site.the(Job::Feeder(0));
+        run.site.world.kill(writer);
+        if has_standby {
+            run.site.down_until[writer] = run.site.world.now + Duration::from_secs(8);
+        }
+        assert_is_shed_on_time(run, (has_standby, second));
+    });
 }
 
 /// The receipt explains what is missing, but the wires carried those attacks all the same.
 #[test]
-#[should_panic(expected = "but None")]
+#[should_panic(expected = "SameAlerts")]
 fn known_issue_an_overload_costs_alerts() {
     let run = overloaded_for(45, 0);
     check::alerts_are_those_of_the_wires(&run.site.scenario, &run.site.record.lock()).unwrap();

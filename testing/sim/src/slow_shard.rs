@@ -28,6 +28,7 @@ pub struct Overload {
     pub span: Range<Duration>,
     pub packet_cost: Duration,
     /// The traffic is so many times what they can take.
+    #[cfg_attr(not(test), expect(dead_code, reason = "a seed's story shows it"))]
     pub factor: f64,
 }
 

@@ -320,7 +320,14 @@ impl StateMachine for Control {
                         }
                         leader.scheduler.hear(beat, caller.connection, now)
                     }
-                    Watcher::Ingress { session, schedule, undecoded_percent, is_pressed } => {
+                    Watcher::Ingress {
+                        session,
+                        schedule,
+                        undecoded_percent,
+                        is_pressed,
+                        arrears,
+                    } => {
+                        leader.sources.steps.hear(session.source, session.number, arrears, now);
                         leader.warner.hear_undecoded(session.source, undecoded_percent, now);
                         leader.sources.hear_writer(self, session, schedule, is_pressed, now)
                     }
@@ -330,6 +337,7 @@ impl StateMachine for Control {
                         {
                             leader.warner.hear_undecoded(source, report.undecoded_percent, now);
                             leader.lookout.hear_preview(source, report.previewed, now);
+                            leader.sources.steps.hear(source, report.capture, report.arrears, now);
                         }
                         leader.sources.hold.hear(&report, now);
                         leader.sources.taps.hear(report, caller.connection, now)

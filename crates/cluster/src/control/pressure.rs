@@ -80,7 +80,7 @@ impl PressureGauge {
         placer: &Placer,
         now: Duration,
     ) {
-        self.pressure.lag = sources.lag(now);
+        self.pressure.lag = sources.steps.at(now);
         if self.read_at.is_some_and(|at| now - at < READ_EVERY) {
             return;
         }
@@ -114,6 +114,7 @@ impl PressureGauge {
         self.pressure = Pressure {
             lag: self.pressure.lag,
             saturated: scheduler.heard.values().any(|heard| heard.beat.busy >= SATURATED),
+            used_share: used_share(control, scheduler),
             is_room_unknown: !control.pool.nodes.keys().all(|id| scheduler.heard.contains_key(id)),
             has_straggler: scheduler.has_straggler(control),
             quiet_frames_per_s: applied_per_s / (open * QUIET),
@@ -211,6 +212,14 @@ fn worker_fills(control: &Control, scheduler: &Scheduler) -> Vec<(Memory, f64)> 
         (memory, 1.0)
     }));
     fills
+}
+
+fn used_share(control: &Control, scheduler: &Scheduler) -> f64 {
+    let used = control.pool.nodes.iter().filter_map(|(id, node)| {
+        let heard = scheduler.heard.get(id)?;
+        Some(f64::from(heard.beat.busy.max(heard.cores)).min(node.workers.into()))
+    });
+    used.sum::<f64>() / f64::from(control.pool.workers().max(1))
 }
 
 /// The shards that saturate their node: each has a quarter of what one of its workers gets through.

@@ -120,9 +120,9 @@ impl SourceTracker {
         }
     }
 
-    /// How long the oldest unsaved step of the horizon has waited.
+    /// How long the oldest frame has waited for the cluster, and not for a source.
     pub fn lag(&self, now: Duration) -> Duration {
-        self.steps.at(now)
+        self.steps.with_arrears(now)
     }
 
     pub fn checkpoint_bytes(&self) -> u64 {
@@ -205,6 +205,7 @@ impl SourceTracker {
             may_open: may_open || source.is_some_and(|(_, it)| !it.live) && taps.is_pressed(now),
             peers: taps.peers_of(capture, now),
             changed: taps.changed,
+            arrears: source.and_then(|(source, _)| self.steps.arrears_of(source, now)),
         }
     }
 

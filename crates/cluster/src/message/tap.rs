@@ -8,6 +8,7 @@ use seine_model::{SECOND, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::message::ledger::Line;
+use crate::message::watch::Arrears;
 use crate::timing;
 
 /// A tap that has been away for longer is taken to be gone, and silence counts again.
@@ -233,6 +234,7 @@ pub struct TapReport {
     /// The share of its recent frames that gave no packet, if that is most.
     pub undecoded_percent: Option<u8>,
     pub health: TapHealth,
+    pub arrears: Option<Arrears>,
     /// If it stands at a gap, or has yet to catch up after one: how far it has previewed, or 0.
     pub previewed: Option<Time>,
 }
@@ -301,6 +303,8 @@ pub struct TapNews {
     pub peers: BTreeMap<CaptureId, Stance>,
     /// Differs whenever there is news of them or of the streams.
     pub changed: u64,
+    /// The last word of the one that appends, from which its successor goes on.
+    pub arrears: Option<Arrears>,
 }
 
 /// Packet time had reached `time` when the keepers' clocks said `clock`, which is earlier.

@@ -64,9 +64,28 @@ pub enum Watcher {
         undecoded_percent: Option<u8>,
         /// It sheds, and has used half of the room for its waiting frames.
         is_pressed: bool,
+        arrears: Option<Arrears>,
     },
     Tap(TapReport),
     Reader,
+}
+
+/// Where a source stands that keeps frames back from a cluster which is too slow for them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Arrears {
+    /// The age of its oldest frame whose alerts are not saved.
+    pub lag: Duration,
+    /// The part of that which has built up while the cluster worked.
+    pub ground_lost: Duration,
+    pub is_overloaded: bool,
+    pub rates: Option<Rates>,
+}
+
+/// Frames a second.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Rates {
+    pub saved: f64,
+    pub offered: f64,
 }
 
 /// The packet times at which a paced source began, and which is due now.

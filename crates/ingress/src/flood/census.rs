@@ -1,8 +1,7 @@
 //! A sample of a source's accepted packets that start state. It reads a few slices of each finished
 //! batch, so it adds nothing to the path of a frame.
 
-use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -12,6 +11,7 @@ use seine_model::{SECOND, Time};
 
 use super::sightings::{Sightings, may_start_flow};
 use super::suspects::{self, Sample, Suspect};
+use super::{FRAMES_PER_BLAMED_FLOW, LEAST_FLOWS_PER_S};
 use crate::message::map::ShardId;
 
 /// The most state that the first packet of a flow causes under the built-in rules, less its payload.
@@ -20,11 +20,11 @@ pub(super) const FLOW_BYTES: f64 = 200.0;
 const SHARDS_PER_FOLLOWED: u16 = 64;
 const FOLLOWED_FLOWS: usize = 256 << 10;
 const MOST_RECORDS: usize = 16_384;
-/// A flood between few hosts can miss those shards, but then it swells its own. So the starts of the
-/// largest slices are searched for a pair that has this many of their new flows.
-const LARGEST_SLICES: usize = 4;
+/// A flood between few hosts can miss those shards, but then it swells its own. So the slices at so
+/// many even steps through a batch's bytes are searched, at their starts, for pairs with many new flows.
+const SEARCHED_SLICES: usize = 16;
 const FIRST_RECORDS: usize = 128;
-const BUSY_PAIR_FLOWS: usize = 32;
+const BUSY_PAIR_FLOWS: usize = 16;
 /// It keeps this many samples if the longest span has them, and all of the shortest.
 const SAMPLES: usize = 512;
 const SHORTEST_SPAN: Time = SECOND / 4;
@@ -66,27 +66,20 @@ impl Census {
         times: Range<Time>,
     ) {
         let (followed, mut start) = (self.shards.div_ceil(SHARDS_PER_FOLLOWED), 0);
-        let (mut samples, mut large) = (Vec::new(), Vec::new());
+        let (mut samples, stride) = (Vec::new(), data.len() / SEARCHED_SLICES + 1);
         for &(shard, len) in slices {
             let place = start..start + len as usize;
             start = place.end;
             if shard < followed {
+                let (busy, rest) =
+                    self.read(data.slice(place), MOST_RECORDS / usize::from(followed));
                 let pairs = f64::from(self.shards) / f64::from(followed);
-                samples.extend(self.read(
-                    data.slice(place),
-                    MOST_RECORDS / usize::from(followed),
-                    pairs,
-                ));
-            } else if place.len() * usize::from(self.shards) > 2 * data.len() {
-                large.push(place);
+                samples.extend(rest.into_iter().map(|it| Sample { pairs, ..it }).chain(busy));
+            } else if place.start / stride < place.end / stride {
+                let (busy, _) = self.read(data.slice(place), FIRST_RECORDS);
+                let pairs = (stride as f64 / f64::from(len)).max(1.0);
+                samples.extend(busy.into_iter().map(|it| Sample { pairs, ..it }));
             }
-        }
-        large.sort_by_key(|place| Reverse(place.len()));
-        for place in large.into_iter().take(LARGEST_SLICES) {
-            let mut found = self.read(data.slice(place), FIRST_RECORDS, 1.0);
-            found.sort_by_key(|it| it.traits.addresses);
-            let pairs = found.chunk_by(|a, b| a.traits.addresses == b.traits.addresses);
-            samples.extend(pairs.filter(|pair| pair.len() >= BUSY_PAIR_FLOWS).flatten());
         }
         let step = (samples.len() / SAMPLES).max(1);
         let kept = samples.into_iter().step_by(step);
@@ -108,12 +101,13 @@ impl Census {
         self.rounds.drain(..oldest.unwrap_or(0));
     }
 
-    /// The first records stand for all of the slice, and each of its pairs for so many.
-    fn read(&mut self, slice: Bytes, most_records: usize, pairs: f64) -> Vec<Sample> {
+    /// The first records stand for all of the slice. Gives the samples of busy pairs, and the rest.
+    fn read(&mut self, slice: Bytes, most_records: usize) -> (Vec<Sample>, Vec<Sample>) {
         let (mut cursor, mut record) = (Cursor::new(slice), Record::default());
         let (mut samples, mut scratch) = (Vec::new(), Vec::new());
-        let (all_bytes, packets) = (cursor.unread_bytes(), 1.0);
-        for _ in 0..most_records {
+        let (all_bytes, packets, pairs) = (cursor.unread_bytes(), 1.0, 1.0);
+        let mut first_flows = BTreeMap::<_, usize>::new();
+        for nth in 0..most_records {
             if cursor.is_empty() || cursor.read(&mut record).is_err() {
                 break;
             }
@@ -127,10 +121,16 @@ impl Census {
             let stays = is_new || matches!(traits.kind, FloodKind::Udp | FloodKind::Fragment);
             let kept = if stays { cursor.payload(&record, &mut scratch).len() } else { 0 };
             let bytes = kept as f64 + if is_new { FLOW_BYTES } else { 0.0 };
+            if bytes > 0.0 && nth < FIRST_RECORDS {
+                *first_flows.entry(traits.addresses).or_default() += 1;
+            }
             samples.extend((bytes > 0.0).then_some(Sample { traits, time, bytes, packets, pairs }));
         }
         let packets = all_bytes as f64 / (all_bytes - cursor.unread_bytes()).max(1) as f64;
-        samples.into_iter().map(|it| Sample { packets, ..it }).collect()
+        samples
+            .into_iter()
+            .map(|it| Sample { packets, ..it })
+            .partition(|it| first_flows.get(&it.traits.addresses) >= Some(&BUSY_PAIR_FLOWS))
     }
 
     fn seconds(&self) -> f64 {
@@ -144,6 +144,12 @@ impl Census {
 
     pub fn state_bytes_per_s(&self) -> f64 {
         self.rounds.iter().map(|round| round.state_bytes).sum::<f64>() / self.seconds()
+    }
+
+    /// Whether so many frames start flows that those could be blamed for a lack of time.
+    pub fn may_have_flood(&self) -> bool {
+        let least = (self.frames_per_s() / FRAMES_PER_BLAMED_FLOW).max(LEAST_FLOWS_PER_S);
+        self.state_bytes_per_s() >= least * FLOW_BYTES
     }
 
     pub(super) fn journal_bytes_per_s(&self) -> f64 {

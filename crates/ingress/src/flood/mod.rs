@@ -53,6 +53,7 @@ const RETRIED_AFTER: Time = 30 * SECOND;
 /// A flow with this many packets is a conversation. A forged one has no more than its forger sends.
 const CONVERSATION_PACKETS: u8 = 4;
 const TCP_KINDS: [FloodKind; 3] = [FloodKind::Syn, FloodKind::SynAck, FloodKind::Segment];
+const HANDSHAKE_KINDS: [FloodKind; 2] = [FloodKind::Syn, FloodKind::SynAck];
 const WATCHED_FLOWS: usize = 4 << 20;
 
 /// What the cluster has left for one source.
@@ -64,9 +65,23 @@ pub(super) struct Means {
     /// The packet time whose frames are accepted, and have yet to take their room.
     pub unapplied: Time,
     pub is_short_of_time: bool,
+    /// It will be if a flood goes on.
+    pub is_losing_ground: bool,
     pub can_wait: bool,
     /// So few are no burden to the cluster.
     pub quiet_frames_per_s: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) enum FloodState {
+    #[default]
+    None,
+    /// One costs the cluster ground, but may be only a burst.
+    Tolerated,
+    /// One is refused.
+    GoesOn,
+    /// Those that are refused have fallen to under half.
+    Ebbs,
 }
 
 /// Which of a flood's packets are accepted. It gets stricter for as long as the flood gets through.
@@ -77,6 +92,8 @@ enum Spared {
     Whole,
     /// Also those of a flow that keeps sending, and of two hosts that have had a conversation.
     Regulars,
+    /// Instead those of a connection that is past its handshake, unless it has lost a packet.
+    Connections,
     /// Those of flows that have state.
     UnderWay,
     None,
@@ -103,6 +120,7 @@ pub(super) struct Floodgate {
     /// Those that are refused, and whether for lack of room.
     pub refused: Arc<[Flood]>,
     lacks_room: bool,
+    tolerates: bool,
     sightings: Option<Sightings>,
     reviewed_at: Time,
     is_after_thinning: bool,
@@ -116,6 +134,19 @@ impl Floodgate {
 
     pub fn is_open(&self) -> bool {
         self.watches.is_empty()
+    }
+
+    pub fn state(&self) -> FloodState {
+        let mut refused = self.watches.iter().filter(|it| it.spared > Spared::All);
+        if self.tolerates {
+            FloodState::Tolerated
+        } else if refused.any(|it| it.since < it.strong_at && it.strong_at == self.reviewed_at) {
+            FloodState::GoesOn
+        } else if self.refused.is_empty() {
+            FloodState::None
+        } else {
+            FloodState::Ebbs
+        }
     }
 
     pub fn reason(&self) -> Refusal {
@@ -157,8 +188,9 @@ impl Floodgate {
         let filling = |bytes: f64, within_s: f64| bytes / (within_s + unapplied_s);
         let too_large =
             filling(room, REFUSED_WITHIN_S).max(filling(means.spare_bytes as f64, UNSEEN_FOR_S));
-        let too_fast =
-            if means.is_short_of_time { blamed_flows * FLOW_BYTES } else { f64::INFINITY };
+        let [too_fast, costs_ground] = [means.is_short_of_time, means.is_losing_ground]
+            .map(|is_so| if is_so { blamed_flows * FLOW_BYTES } else { f64::INFINITY });
+        let costs_ground = costs_ground.max(LEAST_FLOWS_PER_S * FLOW_BYTES);
         let refused_from = too_large.min(too_fast).max(LEAST_FLOWS_PER_S * FLOW_BYTES);
         let journal = census.journal_bytes_per_s();
         let allowed = FREE_JOURNAL_BYTES_PER_S.max(JOURNAL_BYTES_PER_FRAME * census.frames_per_s());
@@ -170,8 +202,10 @@ impl Floodgate {
         };
         let least = refused_from
             .min(too_bulky)
+            .min(costs_ground)
             .min(filling(room, WATCHED_WITHIN_S))
             .max(LEAST_FLOWS_PER_S * FLOW_BYTES);
+        self.tolerates = false;
         for Suspect { flood, bytes_per_s, packets_per_s, example } in
             census.suspects(least, is_answered)
         {
@@ -180,10 +214,16 @@ impl Floodgate {
             // Honest first packets are small, and ever so many of them are not bulky.
             let is_bulky = bytes_per_s - 2.0 * FLOW_BYTES * packets_per_s >= too_bulky;
             let refused_from = if is_bulky { 0.0 } else { refused_from };
+            self.tolerates |= (costs_ground..refused_from).contains(&weight);
             let known = self.watches.iter().position(|it| it.matches(&example));
             let spared = match known.map(|at| self.watches[at].spared) {
                 None if (least..refused_from).contains(&weight) => Spared::All,
                 _ if weight < refused_from => continue,
+                None | Some(Spared::All)
+                    if self.is_after_thinning && HANDSHAKE_KINDS.contains(&flood.kind) =>
+                {
+                    Spared::Connections
+                }
                 _ if self.is_after_thinning => Spared::UnderWay,
                 None | Some(Spared::All) => Spared::Regulars,
                 Some(Spared::Regulars) => Spared::UnderWay,
@@ -217,6 +257,21 @@ impl Floodgate {
         }
     }
 
+    /// Is shown a chunk's packets before any is judged, so that a real handshake is told from a forged one.
+    pub fn foresee(&mut self, packet: &Packet, time: Time) {
+        let traits = Traits::of(packet);
+        if traits.kind == FloodKind::Segment
+            && sightings::may_start_flow(packet)
+            && let Some(watch) = self.watches.iter().find(|it| it.matches(&traits))
+            && let Some(sightings) =
+                self.sightings.as_mut().filter(|_| watch.spared == Spared::Connections)
+            && let flow = sightings.flow_of(packet)
+            && sightings.of(flow, time).packets == 0
+        {
+            sightings.note(flow, time, true);
+        }
+    }
+
     #[inline]
     pub fn judge(&mut self, packet: &Packet, time: Time) -> Verdict {
         let traits = Traits::of(packet);
@@ -234,7 +289,7 @@ impl Floodgate {
             Spared::All => true,
             Spared::Whole => before.has_state || traits.kind != FloodKind::Segment,
             Spared::Regulars => before.has_state || converses || sightings.of(pair, time).has_state,
-            Spared::UnderWay => before.has_state,
+            Spared::Connections | Spared::UnderWay => before.has_state,
             Spared::None => false,
         };
         if sightings::may_start_flow(packet) {

@@ -7,6 +7,7 @@ use super::*;
 
 const VICTIM: Addr = Addr::v4(0xc613_0001);
 const SHORT: Means = Means {
+    is_losing_ground: false,
     room_bytes: Some(20 << 20),
     spare_bytes: 0,
     unapplied: 0,
@@ -90,6 +91,17 @@ fn a_flood_between_two_hosts_is_found_in_any_shard() {
     for host in (1..4).map(Addr::v4) {
         let forge = |rng: &mut Rng| Packet { dst_port: rng.u16(..), ..syn(host, VICTIM, rng) };
         assert_eq!(flood(SHORT, forge), stopped(&["198.19.0.1/32"]));
+    }
+}
+
+#[test]
+fn so_is_one_from_a_few_dozen_or_hundred_hosts() {
+    let slow = Means { is_short_of_time: true, quiet_frames_per_s: 12_500, ..Means::default() };
+    for hosts in [12, 40, 100, 256, 700] {
+        let forge = |rng: &mut Rng| syn(Addr::v4(0x0a62_0000 + rng.u32(..hosts)), VICTIM, rng);
+        let (named, leaked) = flood(slow, forge);
+        // Ports come again, and such a flow has state.
+        assert!(named == ["198.19.0.1/32"] && leaked < 5_000, "{hosts}: {named:?}, {leaked}");
     }
 }
 

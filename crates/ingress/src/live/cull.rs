@@ -1,5 +1,5 @@
 //! Refuses frames as they leave the spool. A backlog was recorded before anybody knew that the cluster
-//! would lack the room for it.
+//! would lack the room or the time for it.
 //!
 //! **Why the alerts stay exact.** A spooled frame was thinned on the strength of its flow's earlier
 //! frames. So what is culled once stays culled to the backlog's end, and there the recorder's thinner
@@ -97,6 +97,10 @@ impl Culler {
         self.open = self.open.or(Some((next, recorder.passed()))).filter(|_| !will_sift);
     }
 
+    pub fn suspects_flood(&self) -> bool {
+        self.floods.as_ref().is_some_and(|it| it.census.may_have_flood())
+    }
+
     pub fn apply(&mut self, mut chunk: Chunk, allowance: Allowance) -> Result<Chunk, SliceError> {
         let Allowance { quota, means, shape, running } = allowance;
         if !chunk.encoding.is_sharded_for(shape) {
@@ -110,14 +114,14 @@ impl Culler {
         self.floods.iter_mut().for_each(|it| it.floodgate.review(&it.census, means, from));
         self.groups
             .take_if(|it| it.capture != capture || it.until.is_some_and(|end| end <= number));
-        let quota = quota.filter(|quota| {
-            quota.reason() == Refusal::NoMemory
-                && backlog.is_some_and(|it| (CULLED_FROM..=GROUPS_CULLED_UP_TO).contains(&it))
-        });
+        let age = running.map_or(0, |(_, end)| end.saturating_sub(until));
+        let quota = quota.filter(|_| (CULLED_FROM..=GROUPS_CULLED_UP_TO).contains(&age));
         let is_watched = self.floods.as_ref().is_some_and(|it| !it.floodgate.is_open());
         if quota.is_some() || self.groups.is_some() || is_watched {
             let frames = frames_of(&chunk, shape, self.has_fragmented_tunnels)?;
             quota.into_iter().for_each(|quota| self.widen(&chunk, &frames, quota, shape));
+            let ended = self.groups.as_mut().filter(|_| backlog.is_none());
+            ended.into_iter().for_each(|it| it.until = Some(u64::MAX));
             chunk = self.sift(chunk, &frames)?;
         }
         if let Some(CulledFloods { census, .. }) = &mut self.floods {
@@ -174,6 +178,9 @@ impl Culler {
             .as_ref()
             .map_or((Groups::NONE, floodgate.reason()), |it| (it.groups, it.reason));
         let terms = Terms { reason, groups: &groups, floods: &floodgate.refused.clone() };
+        for Spooled { stamp, packet, .. } in frames.iter().filter(|_| !terms.floods.is_empty()) {
+            packet.iter().for_each(|packet| floodgate.foresee(packet, stamp.time));
+        }
         let mut verdicts = frames.iter().map(|Spooled { stamp, packet, route }| {
             let verdict = match (*route, packet) {
                 (Some((group, _)), _) if groups.has(group) => Verdict::OfGroup(group),

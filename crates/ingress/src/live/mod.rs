@@ -147,6 +147,8 @@ pub struct TapIngress {
     full_at: Option<Duration>,
     unlisted: SpooledLosses,
     admission: Admission,
+    /// Its next chunk stays in the spool, since the cluster has work enough.
+    is_held_back: bool,
     culler: Culler,
     /// The frames that it has refused, and those in the spool that it has yet to send.
     refused_frames: u64,
@@ -251,6 +253,7 @@ impl TapIngress {
             full_at: None,
             unlisted: SpooledLosses::default(),
             admission: Admission::default(),
+            is_held_back: false,
             culler: Culler::default(),
             refused_frames: 0,
             unsent_frames: 0,
@@ -380,7 +383,21 @@ impl TapIngress {
         if now.uptime < self.hold_until {
             return Ok(());
         }
-        let sent_until = writer.until();
+        let (sent_until, time_now) = (writer.until(), self.clock.time_at(now.uptime));
+        // Late alerts are better than a full spool, or a stop that takes long.
+        let may_hold = !matches!(self.leaving, Some(Leaving::Stopped { .. }))
+            && !self.spool.is_filling_after(sent_until);
+        let holds_back = |admission: &mut Admission, culler: &Culler, writer: &Writer| {
+            let waited = Duration::from_nanos(time_now.saturating_sub(writer.until()));
+            may_hold
+                && admission.holds_back(
+                    now,
+                    view,
+                    &writer.outgoing,
+                    waited,
+                    culler.suspects_flood(),
+                )
+        };
         let (spool, known_rules) = (&mut self.spool, &self.known_rules);
         let mut held = Holdings { spool, running, map: &view.map, known_rules };
         let Line { mark, ref streams, .. } = self.line;
@@ -390,6 +407,7 @@ impl TapIngress {
         while held.spool.is_listed()
             && self.turns.makes_way.is_none()
             && admission::may_send(view, &writer.outgoing)
+            && !holds_back(&mut self.admission, &self.culler, writer)
             && let Some(chunk) =
                 writer.next(&mut held, others).map_err(|error| error.to_string())?
         {
@@ -411,6 +429,7 @@ impl TapIngress {
                 break;
             }
         }
+        self.is_held_back = holds_back(&mut self.admission, &self.culler, writer);
         for (its, end) in writer.useless.drain(..) {
             self.spool.discard(|capture, chunk| capture == its && chunk.until <= end);
         }

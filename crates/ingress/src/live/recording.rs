@@ -8,7 +8,8 @@ use seine_model::{SECOND, Time};
 use super::TapIngress;
 use super::leaving::Leaving;
 use crate::actor::Now;
-use crate::admission::{Applicant, Manner, Permit, Spooled};
+use crate::admission::{Applicant, Manner, Permit};
+use crate::shedding::Spooled;
 use crate::timing;
 
 /// A ring that is this full is read at once, on whatever settings there are.
@@ -26,7 +27,7 @@ const NEWS_COMES_WITHIN: Duration = Duration::from_millis(timing::SECOND_POLL_AN
 impl TapIngress {
     pub(super) fn record(&mut self, now: Now) {
         let (in_touch, time_now) = (self.is_in_touch(now), self.clock.time_at(now.uptime));
-        let sheds = in_touch && self.appends_own_frames();
+        let (appends, sheds) = (in_touch && self.is_appender(), self.appends_own_frames());
         let is_old = |news| now.uptime - news >= NEWS_COMES_WITHIN || self.lost_at > Some(news);
         let had_other_rules = self.known_rules.keys().any(|&number| number > 1);
         // Wider rules start without its word only while another stream goes on, or by a restore.
@@ -59,8 +60,7 @@ impl TapIngress {
         let everything = Permit::all(recorder.batch_bytes());
         let permit = match (&self.writer, &self.control.view) {
             _ if self.spool.is_full() => Permit::none(recorder.batch_bytes(), Refusal::Overload),
-            // A refused frame leaves no hash, so none may lie where a seam could yet fall.
-            (Some(writer), Some(view)) if sheds => {
+            (Some(writer), Some(view)) if appends => {
                 let oldest = self.spool.oldest_after(writer.until()).unwrap_or(time_now);
                 let waited = Duration::from_nanos(time_now.saturating_sub(oldest));
                 let (intake, outgoing) = (recorder.intake(), &writer.outgoing);
@@ -78,7 +78,8 @@ impl TapIngress {
                     blocked: Duration::ZERO,
                     next_frame: None,
                 };
-                self.admission.permit(now, view, &applicant).unwrap_or(everything)
+                // A refused frame leaves no hash, so none may lie where a seam could yet fall.
+                self.admission.permit(now, view, &applicant).filter(|_| sheds).unwrap_or(everything)
             }
             _ => everything,
         };

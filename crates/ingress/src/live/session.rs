@@ -49,6 +49,10 @@ impl TapIngress {
             balks: self.clock.balks(),
             undecoded_percent: recorder.and_then(|recorder| recorder.intake().undecoded_percent()),
             previewed: self.previewed(),
+            arrears: self
+                .admission
+                .arrears(now)
+                .filter(|_| self.writer.is_some() && recorder.is_some()),
             health: TapHealth {
                 link_down: recorder.is_some_and(|recorder| !recorder.losses().counters.is_up),
                 clock_offset_ns: self.clock.error(),
@@ -123,6 +127,7 @@ impl TapIngress {
         self.heard_at = Some(now.uptime);
         self.had_fellow_at.take_if(|at| *at < self.asked_at);
         self.news = std::mem::take(&mut self.control.tap);
+        self.hear_arrears(now);
         let shift =
             view.clock.time.and_then(|time| self.clock.hear(time, self.asked_at, self.input_at));
         shift.into_iter().for_each(|shift| self.unlisted.shift(shift));

@@ -347,6 +347,11 @@ impl Spool {
         self.fills_one_part_in(2, self.bytes_after(time))
     }
 
+    /// The same for a third.
+    pub fn is_filling_after(&self, time: Time) -> bool {
+        self.fills_one_part_in(3, self.bytes_after(time))
+    }
+
     /// The earlier chunks are kept only for a seam, and go by themselves.
     pub fn bytes_after(&self, time: Time) -> u64 {
         let earlier = self.runs.iter().flat_map(|run| run.entries.range(..run.after(time)));

@@ -17,6 +17,7 @@ use crate::message::ledger::{Ledger, Line, Verdict};
 use crate::message::streams::{Stream, Turn};
 use crate::message::tap::{CaptureId, FAR, NEAR, OVERLAP, Stance, TAPS_RETURN_WITHIN};
 use crate::message::tuning::ms;
+use crate::message::watch::Arrears;
 use crate::message::wire::pack;
 use crate::timing;
 use crate::{IngressError, IngressTag};
@@ -43,6 +44,8 @@ pub(super) struct Turns {
     /// The stream for which it sends nothing more, and until when.
     pub makes_way: Option<(CaptureId, Duration)>,
     offers_from: Duration,
+    /// The last that control told of, and when. Its leader may die with the ingress that had them.
+    arrears: Option<(Arrears, Duration)>,
 }
 
 impl TapIngress {
@@ -62,6 +65,7 @@ impl TapIngress {
                 .map(|since| since.max(had_room)),
             attentive_since: recorder.filter(|_| !is_cut).map(|it| had_room.max(it.since() + NEAR)),
             is_held: now.uptime < self.hold_until
+                || idle.is_some() && self.is_held_back
                 || idle.zip(self.control.view.as_ref()).is_some_and(lacks_credit),
             makes_way_for: idle.and(self.turns.makes_way).map(|(other, _)| other),
         }
@@ -205,9 +209,18 @@ impl TapIngress {
             self.turns.taken += 1;
             let first_batch = ledger.progress.next_batch;
             let turn = Turn { stream: self.id, number: self.turns.taken, first_batch };
-            (self.admission, self.refused_frames) = (Admission::default(), 0);
+            let recent =
+                self.turns.arrears.filter(|(_, at)| now.uptime - *at < ms(timing::TAP_MISSING));
+            (self.admission, self.refused_frames) =
+                (Admission::after(recent.map(|it| it.0), now), 0);
             self.writer = self.session.map(|session| Writer::new(session, turn, ledger));
             self.count_unsent();
+        }
+    }
+
+    pub(super) fn hear_arrears(&mut self, now: Now) {
+        if self.news.arrears.is_some() || self.has_heard_appender() || self.is_appender() {
+            self.turns.arrears = self.news.arrears.map(|arrears| (arrears, now.uptime));
         }
     }
 

@@ -1,4 +1,4 @@
-//! The policy against a model: a source, one queue that is served at some rate, and a latency.
+//! The policy against a model: a pipe, one queue that is served at some rate, and a latency.
 
 use std::collections::VecDeque;
 
@@ -50,14 +50,20 @@ fn run(seconds: u64, weather: impl Fn(u64) -> Weather) -> Vec<Fate> {
             (sample.saved_frames, saved) = (sample.saved_frames + fate.accepted, saved + 1);
         }
         sample.at = ms(now_ms);
+        let lag = ms(fates.get(saved).map_or(0, |oldest| now_ms - oldest.cut_ms));
         let budget = shedder.budget(&Position {
             sample,
             unsaved_frames: fates[saved..].iter().map(|fate| fate.accepted).sum(),
-            lag: ms(fates.get(saved).map_or(0, |oldest| now_ms - oldest.cut_ms)),
+            spooled: None,
+            present: sample.read,
+            queued: lag,
+            lag,
             batch: ms(BATCH_MS),
             hot_shards: &[],
             quiet_frames_per_s: 0,
-            refuses_flood: false,
+            flood: FloodState::None,
+            batch_frames: 0,
+            used_share: 1.0,
             is_saturated: fates.len() - serving > (BATCH_MS / PART_MS) as usize,
         });
         if now_ms % BATCH_MS == 0 {
@@ -285,10 +291,15 @@ fn budget_at(lag_s: u64, per_s: u64, hot: &[ShardId], quiet_frames_per_s: u64) -
         let position = Position {
             sample: Sample { at, saved, saved_frames, read, read_frames },
             unsaved_frames: read_frames - saved_frames,
+            spooled: None,
+            present: read,
+            queued: at / 2,
             lag: at / 2,
             batch: ms(BATCH_MS),
             hot_shards: hot,
-            refuses_flood: false,
+            flood: FloodState::None,
+            batch_frames: 0,
+            used_share: 1.0,
             is_saturated: true,
             quiet_frames_per_s,
         };
@@ -325,10 +336,15 @@ fn a_source_is_not_blamed_for_slow_workers_that_are_busy_with_other_frames() {
             shedder.budget(&Position {
                 sample: Sample { at, saved, saved_frames, read, read_frames },
                 unsaved_frames: read_frames - saved_frames,
+                spooled: None,
+                present: read,
+                queued: at,
                 lag: at,
                 batch: ms(BATCH_MS),
                 hot_shards: &[],
-                refuses_flood: false,
+                flood: FloodState::None,
+                batch_frames: 0,
+                used_share: 1.0,
                 is_saturated: true,
                 quiet_frames_per_s,
             });

@@ -99,12 +99,10 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
     })?;
     silence::blind_spots_fit_the_losses(scenario, record, &accounts, &receipt)?;
     each_packet_is_applied_once(&accounts, status)?;
-    match scenario.overload {
-        Some(_) if scenario.flood.is_none() => {
-            overload::is_shed_on_time(scenario, record, &accounts)
-        }
-        _ => alerts_are_on_time(scenario, record),
+    if scenario.overload.is_some() && scenario.flood.is_none() {
+        overload::is_shed_only_when_late(scenario, record)?;
     }
+    alerts_are_on_time(scenario, record)
 }
 
 /// The reference is given all that the wires of live taps carried, and no receipt.

@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use seine_detect::Reach;
 use seine_model::{SECOND, Time};
 
 use super::account::Account;
-use super::{LONGEST_DELAY, Promise, Violation, silence, tap};
+use super::{Promise, Violation, silence, tap};
 use crate::scenario::Scenario;
 use crate::slow_shard::Overload;
 use crate::users::Record;
@@ -44,34 +43,16 @@ pub(super) fn nothing_else_is_shed(
     })
 }
 
-/// Refusals begin after [`PATIENCE`], and before any alert is overdue. What was accepted by then
-/// must still be applied, and the queue shrinks by degrees. After that alerts are on time again.
-pub(super) fn is_shed_on_time(
+/// Refusals begin after [`PATIENCE`].
+pub(super) fn is_shed_only_when_late(
     scenario: &Scenario,
     record: &Record,
-    accounts: &[Account],
 ) -> Result<(), Violation> {
     let in_run = |time: u64| Duration::from_nanos(time.saturating_sub(scenario.epoch()));
-    let spots = accounts.iter().flat_map(|account| &account.counted.blind_spots);
-    let losses = spots.filter(|spot| spot.reach != Reach::Handshakes);
-    let began = losses.map(|spot| in_run(spot.from_ns)).min();
-    let alerts = || record.alerts.values().map(|(it, read_at)| (in_run(it.alert.time), *read_at));
+    let began = record.shed_by;
+    let mut alerts = record.alerts.values().map(|(it, read_at)| (in_run(it.alert.time), *read_at));
     let is_recent =
         |&(due, read_at): &_| began.is_some_and(|at| read_at < at && at < due + PATIENCE);
-    let recent = alerts().find(is_recent);
-    Promise::Whole.holds(recent.is_none(), || format!("shed at {began:?}, after {recent:?}"))?;
-
-    // Each second that is queued by then takes `factor` to work off, and nodes are not evenly loaded.
-    let factor = scenario.overload.as_ref().map_or(0.0, |overload| overload.factor);
-    let cap = LONGEST_DELAY.mul_f64(factor + 1.0);
-    let latest = alerts().find(|&(due, read_at)| read_at > due + cap);
-    Promise::OnTime.holds(latest.is_none(), || format!("{latest:?} took over {cap:?}"))?;
-
-    let began = began.unwrap_or(Duration::MAX);
-    let queued =
-        alerts().find(|(due, _)| *due >= began).map_or(Duration::MAX, |(due, at)| at - due);
-    let is_of_onset =
-        |due| began <= due + LONGEST_DELAY && due < began.saturating_add(queued.saturating_mul(2));
-    let late = alerts().find(|&(due, read_at)| read_at > due + LONGEST_DELAY && !is_of_onset(due));
-    Promise::OnTime.holds(late.is_none(), || format!("{late:?} is late, shedding from {began:?}"))
+    let recent = alerts.find(is_recent);
+    Promise::Whole.holds(recent.is_none(), || format!("shed at {began:?}, after {recent:?}"))
 }

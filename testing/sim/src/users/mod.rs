@@ -40,6 +40,8 @@ pub struct Record {
     pub clocks_were_set: bool,
     /// The packet time in which the workers could not keep up.
     pub overloaded: Range<Time>,
+    /// When the status first showed frames that were refused as overload.
+    pub shed_by: Option<Duration>,
     pub keeper_clocks_were_set: bool,
     pub rules: Option<Vec<ScheduledRules>>,
     /// Each that the cluster was given.

@@ -60,6 +60,10 @@ impl Administrator {
                 let says_so =
                     status.problems.iter().any(|text| text.contains("totals are from before"));
                 let misleads = had_totals && status.saved_ns == 0 && !says_so;
+                if status.packets.refused_by_reason.contains_key(&seine_capture::Refusal::Overload)
+                {
+                    record.shed_by.get_or_insert(asked_at);
+                }
                 record.status = Some((asked_at, *status));
                 self.next_at += ASK_EVERY;
                 drop(record);

@@ -1,0 +1,36 @@
+# J74, J23, J24: an overload made alerts late, and a spooled flood cost other frames
+**Found by** the simulator, `live/starved-worker-makes-alerts-late.py` and a starved worker under the carrier mix. Alerts took 15 to 95 s.
+
+**Cause.** Nothing bounded the work that the journal had accepted. At k times the top rate, the 10 s before the first refusal left 10 k seconds of it. A spool went to the journal whole, flood and all.
+An ingress that took a tap over began to measure from zero.
+
+**Fix.** It builds on [the second attempt](../refusing-at-the-head.md).
+
+| Part | Why |
+|---|---|
+| Once the cluster is half a second behind on busy workers, a source sends 2 s of work at the rate proved since then. | The rate from before says nothing of a worker that has just slowed down. |
+| That grows to seven of the pauses between saves, up to 9 s. | Workers that stutter need a long queue, and must cost no frame. |
+| Groups and floods are refused as they leave the spool. A flood goes from a delay of 9 s, or 13.2 s if it has ended. | A burst of new flows looks like a flood until it ends. |
+| A backlog from an outage is metered only if it may hold a flood. | Any other goes to the journal at once, as before. |
+| A SYN whose chunk has a later segment of its flow is spared. | Refusing after thinning had cost the victim all of its new connections. |
+| The appender tells control where it stands, and its successor goes on from there. A standby remembers the last word. | Control's leader and the writer may die together. `lag_ms` also counts the frames that are kept back. |
+| Huge flows pay alone only if all workers together could take the rest. | Their grace had cost 2 s where every worker was busy. |
+| The census searches slices in proportion to their bytes. | It followed one shard in 64, and so overlooked a flood from 256 hosts in two of five real runs. Groups then paid, and 14 and 37 of 41 scanners went unnamed. |
+
+**Attempts that failed.**
+- A queue of up to 6 s whatever the pauses: a real starved worker slowed down fivefold in a second, and alerts took 17 and 18 s.
+- Keeping frames back during the repair after a missing tap: control took the idle moments for spare time, and started its scout again.
+- Culling any spooled flood from 9 s: a burst that the cluster makes up lost 3,200 frames.
+
+**Measured.** In 36 simulated overloads of 3, 5 and 8 times the top rate the slowest alert took 12.8 s. At 3 times it had taken 30 to 50 s.
+A real starved worker under the carrier mix took 12.2 s at 1.6 times its rate, and 13.3 s at 7 times, once each. The script held in three runs of three, at 6.6 to 14.8 s.
+
+**Cost.** A lasting overload now loses the frames that used to be saved after 15 s: by reckoning, about 10 (k - 1) seconds of the cluster's top rate, once. A file with `--shed` cannot see that a burst has ended,
+so it also loses frames of one that would be saved over 12.5 s late. Frames that are kept back are on one machine for up to 13 s longer.
+
+**What is left.** A pipe cannot be kept back. Nor can its batches be culled, since a file's stamps are put in order after its refusals. Workers that both ran for 2 ms in 400 passed their shards back and forth, and saved nothing for 12 s: that is an outage, and cost no frame.
+
+**J24 is impossible beyond floods.** If other traffic alone is more than the workers can take for good, some of it is never applied, and an attack is known only by applying it. `known_issue_an_overload_costs_alerts` shows that.
+
+**Tests.** Every overloaded seed is now held to 14 s after the verdict. So are `alerts_are_on_time_at_the_onset_of_an_overload`, which was expected to fail with "an alert took", and `a_takeover_does_not_begin_an_overload_anew`.
+See also `so_does_a_spooled_one_that_the_workers_have_no_time_for`, `so_is_one_from_a_few_dozen_or_hundred_hosts` and `nor_while_all_worker_nodes_stutter_for_long`.
