@@ -10,5 +10,8 @@ Always taking the heaviest sender would be worse: under forged sources, that is 
 
 **Tests.** `a_flood_spares_the_fragments_of_another_kind_or_sender`, and `rules/tunnel-fragments-are-lost.py flood`.
 
-**Open.** A flood of the same kind, from many senders or in the tunnel's own name, still pushes out the oldest. Outer fragments that pass different taps
+**Many senders.** A flood of the same kind still pushed out the oldest. The choice now narrows further, to the receiver with most of them, and then to the senders that each hold about as many.
+`a_flood_of_the_same_kind_…` opened 0 of 1 datagrams before. A flood in the tunnel's own name, or from senders of its size to its receiver, shows the same first fragments as the tunnel, so no choice can spare that.
+
+**Open.** Outer fragments that pass different taps
 are still not opened (the script with no argument): they meet only on a worker, which would have to hand the inner packet to another shard. [That was tried later](../split-tunnels.md).

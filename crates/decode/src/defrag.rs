@@ -133,6 +133,10 @@ impl Datagram {
         self.key.src
     }
 
+    pub fn receiver(&self) -> Addr {
+        self.key.dst
+    }
+
     pub fn has_start(&self) -> bool {
         self.head.len > 0
     }

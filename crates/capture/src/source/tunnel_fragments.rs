@@ -130,13 +130,23 @@ impl TunnelFragments {
 }
 
 /// The datagrams that take the room, oldest first, so that a flood pushes out its own. They are of
-/// the heaviest kind (tunnel, plain or not yet known), and one sender's if that has most of the kind.
+/// the heaviest kind (tunnel, plain or not yet known), and within that of the sender, the receiver and the
+/// senders' size that have most of it.
 fn crowding(datagrams: &Defragmenter, zones: Zones) -> Vec<Key> {
     let all = Vec::from_iter(datagrams.oldest_first());
     let kind = heaviest(&all, |datagram| (datagram.has_start(), datagram.is_tunnel(zones)));
-    let sender = heaviest(&kind, Datagram::sender);
-    let crowd = if bytes(&sender) > bytes(&kind) / 2 { sender } else { kind };
+    let crowd = most_of(most_of(kind, Datagram::sender), Datagram::receiver);
+    // A flood's forged senders each hold about as many.
+    let mut held = BTreeMap::<_, usize>::new();
+    crowd.iter().for_each(|datagram| *held.entry(datagram.sender()).or_default() += 1);
+    let crowd = most_of(crowd, |datagram| held[&datagram.sender()].ilog2());
     crowd.into_iter().map(Datagram::key).collect()
+}
+
+/// The heaviest group if that has most of them, or else all.
+fn most_of<G: Ord>(all: Vec<&Datagram>, group: impl Fn(&Datagram) -> G) -> Vec<&Datagram> {
+    let members = heaviest(&all, group);
+    if bytes(&members) > bytes(&all) / 2 { members } else { all }
 }
 
 fn heaviest<'a, G: Ord>(all: &[&'a Datagram], group: impl Fn(&Datagram) -> G) -> Vec<&'a Datagram> {

@@ -239,6 +239,28 @@ fn a_flood_of_fragments_pushes_out_the_oldest() {
 }
 
 #[test]
+fn a_flood_of_the_same_kind_from_many_senders_spares_a_tunnels_fragments() {
+    let flood = vxlan(1, &ipv4(99, &[0; 9000]));
+    let honest = |id| fragments(&vxlan(1, &ipv4(99, &data())), id, 256);
+    for (senders, has_other_victim, waiting) in
+        [(10_000, true, 1), (10_000, false, 8), (50, false, 8)]
+    {
+        let mut source = Source::default();
+        (0..waiting).for_each(|id| _ = accept(&mut source, 0, &honest(id)[0]));
+        for id in 0..10_000_u16 {
+            let mut ip = fragments(&flood, id, 4400).swap_remove(0);
+            ip[12..16].copy_from_slice(&join![[100, 64], (id % senders).to_be_bytes()]);
+            ip[19] ^= u8::from(has_other_victim);
+            accept(&mut source, 1 + Time::from(id), &ip);
+        }
+        let opened = (0..waiting).filter(|&id| {
+            accept(&mut source, 20_000, &honest(id)[1]).is_some_and(|it| it.src == CLIENT)
+        });
+        assert_eq!(opened.count(), usize::from(waiting), "{senders} {has_other_victim}");
+    }
+}
+
+#[test]
 fn a_flood_spares_the_fragments_of_another_kind_or_sender() {
     let (plain, tunnel) = (ipv4(17, &udp(9, 53, &[0; 9000])), vxlan(1, &ipv4(99, &[0; 9000])));
     let honest = fragments(&vxlan(1, &ipv4(99, &data())), 1, 256);
