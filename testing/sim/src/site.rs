@@ -164,6 +164,7 @@ impl Site {
         let is_second = id == self.the(Job::Feeder(source)) + 1;
         let delay = self.scenario.sources[source].mirror_delays[usize::from(is_second)];
         Some(TapMachine {
+            host: 0,
             series,
             delay,
             booted_at: process.booted_at,

@@ -172,6 +172,22 @@ fn frames_that_a_slow_clock_has_misdated_are_not_taken_again_from_a_standby() {
 }
 
 #[test]
+#[should_panic(expected = "AppliedOnce")]
+fn known_issue_misdated_frames_are_taken_again_from_a_standby_that_ended_before_the_last() {
+    let mut run = started_in_outage(1, |scenario| scenario.sources[0].has_standby = true);
+    let [tap, standby, ..] = run.site.all(|job| job == Job::Feeder(0))[..] else { panic!() };
+    run.site.record.lock().clocks_were_set = true;
+    run.site.world.processes[tap].wall_error_ns = -5 * SECOND as i64;
+    wait(&mut run, 7);
+    run.site.world.kill(standby);
+    run.site.down_until[standby] = Duration::from_secs(10);
+    wait(&mut run, 9);
+    run.site.world.cut_power(tap);
+    run.site.world.processes[tap].wall_error_ns = 0;
+    assert_eq!(receipt(run).0, None);
+}
+
+#[test]
 fn late_frames_that_a_slow_clock_has_misdated_are_counted_once() {
     let run = reboot_in_outage(2, true, -31_536_000);
     assert_eq!(receipt(run).0, None);

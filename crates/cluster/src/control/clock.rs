@@ -294,18 +294,22 @@ fn witnessed(
 /// Whether an ingress that is still expected back may be dating frames unheard.
 fn misses_a_tap(control: &Control, taps: &Taps, reached: Time, context: &Context) -> bool {
     let mut live = control.map.sources.iter().filter(|(_, info)| info.live && !info.abandoned);
-    live.any(|(id, info)| {
-        let (progress, ingresses) = (&control.progress[id], taps.of(&info.name));
-        let is_missed = |silence: Duration| {
-            silence > OVERDUE_AFTER
-                && (silence < Duration::from_nanos(LONGEST_ABSENCE)
-                    || ingresses.are_away(progress, context.now.uptime))
-        };
-        match progress.standing {
-            Standing::LeftBehind => reached.saturating_sub(progress.observed()) < LONGEST_ABSENCE,
-            _ => ingresses.silences(progress, context.since, context.now.uptime).any(is_missed),
-        }
-    })
+    let is_one_expected = control.progress.keys().any(|&source| control.is_expected(source));
+    is_one_expected
+        || live.any(|(id, info)| {
+            let (progress, ingresses) = (&control.progress[id], taps.of(&info.name));
+            let is_missed = |silence: Duration| {
+                silence > OVERDUE_AFTER
+                    && (silence < Duration::from_nanos(LONGEST_ABSENCE)
+                        || ingresses.are_away(progress, context.now.uptime))
+            };
+            match progress.standing {
+                Standing::LeftBehind => {
+                    reached.saturating_sub(progress.observed()) < LONGEST_ABSENCE
+                }
+                _ => ingresses.silences(progress, context.since, context.now.uptime).any(is_missed),
+            }
+        })
 }
 
 fn reached(control: &Control) -> Time {

@@ -109,6 +109,7 @@ fn sources(control: &Control, leader: &Leader, context: &Context) -> Vec<Source>
                 standing => standing,
             },
             attended: leader.sources.is_attended(control, id, context),
+            expected: control.is_expected(id),
             promised_ns: progress.promised,
             end_ns: progress.end(),
             accepted: progress.totals.accepted,

@@ -1,5 +1,6 @@
 //! Control's replicated state, and what changes it.
 
+mod expected;
 mod lists;
 mod room;
 
@@ -76,6 +77,8 @@ pub(crate) struct Control {
     pub(super) outcomes: Outcomes<Outcome>,
     #[serde(default)]
     pub(super) clocks: ClockVerdict,
+    #[serde(default)]
+    expected: BTreeMap<SourceId, expected::Expectation>,
 }
 
 /// The last word on a request.
@@ -109,6 +112,7 @@ impl Control {
             doubled: BTreeMap::new(),
             outcomes: Outcomes::default(),
             clocks: ClockVerdict::default(),
+            expected: BTreeMap::new(),
         }
     }
 
@@ -175,6 +179,9 @@ impl Control {
     pub(super) fn grant(&mut self, request: Request) -> Result<Reply, Rejection> {
         match request {
             Request::Register { sources, writer } => return self.register(sources, writer),
+            Request::Expect { claim, writer, accepted } => {
+                return self.expect(claim, writer, accepted);
+            }
             Request::SetRules(rules) => return self.set_rules(rules),
             Request::AmendRules { version, rules } => {
                 let newest = self.map.newest_rules();
@@ -395,6 +402,7 @@ impl Control {
                 self.progress.insert(source, progress);
             }
         }
+        self.renew_expectations();
         let merged = self.past_ends(merged_time(self.progress.values()));
         self.horizon = self.horizon.max(merged.min(limit.unwrap_or(Time::MAX)));
         self.schedule_rules();

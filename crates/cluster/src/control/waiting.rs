@@ -39,9 +39,15 @@ pub(super) fn status(control: &Control, leader: &Leader, sources: &[Source]) -> 
         Some(MissingTap { name, since_ns: hole.from, until_ns: hole.until })
     });
     let (front, saved) = (leader.lookout.front(), leader.sources.latest_saved(control).until);
+    // A new cluster has no time until all its sources have one.
+    let behind = if saved == 0 {
+        leader.delay.present
+    } else {
+        Duration::from_nanos(front.saturating_sub(saved))
+    };
     Some(Waiting {
         taps: missing.collect(),
-        behind_ms: Duration::from_nanos(front.saturating_sub(saved)).as_millis() as u64,
+        behind_ms: behind.as_millis() as u64,
         repairing: saved < control.horizon,
         provisional_ns: leader.lookout.scout(control).map(|scout| scout.passed.max(saved)),
         no_provisional: leader.lookout.hindrance,

@@ -65,6 +65,13 @@ pub enum Request {
     Reshape(BTreeMap<Tier, GroupCount>),
     /// An `Operator` sends these, when control asks for a list of the rules that it sets.
     OfferList(ListPiece),
+    /// Opens a source with no ingress, and again after each run that does not bring its frames.
+    Expect {
+        claim: Claim,
+        writer: u64,
+        /// Its frames so far.
+        accepted: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -261,6 +261,8 @@ pub struct Source {
     pub standing: Standing,
     /// Whether an ingress of it has been heard in the last two seconds.
     pub attended: bool,
+    /// `seine expect` has announced it, and no ingress has it yet.
+    pub expected: bool,
     pub promised_ns: Time,
     /// Where timers stop if it is the last source to end.
     pub end_ns: Time,

@@ -9,6 +9,9 @@ use seine_model::Time;
 use super::chunk::Chunk;
 use crate::message::tap::{InterfaceCount, LONGEST_ABSENCE, TapMark, Unlisted};
 
+/// The readings show a link's return this long after its first frame.
+const RETURN_SHOWS_IN: Time = seine_model::SECOND * 3 / 10;
+
 pub(super) struct Losses {
     pub counters: Counters,
     pub read_at: Time,
@@ -19,6 +22,8 @@ pub(super) struct Losses {
     pub unseen: Vec<BlindSpan>,
     /// The last time in which the link was down, from the reading before to the one after.
     down: Option<[Time; 2]>,
+    /// Within that, the pause in the frames: where it began and ended, as far as that is known.
+    pause: [Option<Time>; 2],
     was_ever_up: bool,
     pub link_spots: Vec<BlindSpot>,
 }
@@ -34,6 +39,7 @@ impl Losses {
             listed_drops: 0,
             unseen,
             down: None,
+            pause: [None; 2],
             was_ever_up: false,
             link_spots,
         }
@@ -54,6 +60,9 @@ impl Losses {
         if !(counters.is_up && before.is_up) {
             let since = self.down.filter(|_| !before.is_up).map_or(from_ns, |[since, _]| since);
             self.down = Some([since, time_now]);
+            if before.is_up || self.pause[1].is_some_and(|end| end + RETURN_SHOWS_IN < time_now) {
+                self.pause = [None; 2];
+            }
             if counters.is_up != before.is_up || may_answer && time_now < since + LONGEST_ABSENCE {
                 self.link_spots.push(BlindSpot::of_all(from_ns..time_now));
             }
@@ -85,6 +94,21 @@ impl Losses {
         if self.counters.is_up { self.down.map_or(0, |[_, until]| until) } else { Time::MAX }
     }
 
+    /// The frames have stopped at this time. Says whether that is news of where the link fell.
+    pub fn note_fall(&mut self, time: Time) -> bool {
+        let is_fall = !self.counters.is_up && self.pause == [None; 2];
+        self.pause[0] = self.pause[0].or(is_fall.then_some(time));
+        is_fall
+    }
+
+    /// The first frame of the chunk that began at `from` ends a pause in which the link was down.
+    /// Says whether that is news of its return.
+    pub fn note_return(&mut self, from: Time, time: Time) -> bool {
+        let is_return = self.pause[1].is_none() && from < self.link_up_since();
+        self.pause[1] = self.pause[1].or(is_return.then_some(time));
+        is_return
+    }
+
     /// No loss so far is later than this.
     pub fn end_by(&mut self, time: Time) {
         self.unlisted.iter_mut().for_each(|span| span.until_ns = span.until_ns.min(time));
@@ -94,7 +118,10 @@ impl Losses {
         let spans = self.unlisted.iter_mut().chain(&mut self.unseen);
         let spans = spans.flat_map(|it| [&mut it.from_ns, &mut it.until_ns]);
         let spots = self.link_spots.iter_mut().flat_map(|it| [&mut it.from_ns, &mut it.until_ns]);
-        let times = spans.chain(spots).chain(self.down.iter_mut().flatten());
+        let times = spans
+            .chain(spots)
+            .chain(self.down.iter_mut().flatten())
+            .chain(self.pause.iter_mut().flatten());
         times.chain([&mut self.read_at]).for_each(|time| *time = time.saturating_add_signed(shift));
     }
 
@@ -112,8 +139,11 @@ impl Losses {
             self.listed_drops += span.frames.unwrap_or(0);
             mark.last_drop = Some(span.until_ns);
         }
-        let up_since = self.link_up_since();
-        mark.link_down = up_since > from && self.down.is_some_and(|[since, _]| since < until);
+        let up_since = self.pause[1].unwrap_or(self.link_up_since());
+        mark.link_down = up_since > from
+            && self.down.is_some_and(|[since, _]| {
+                self.pause[0].map_or(since, |fall| fall.max(since)) < until
+            });
         mark.last_drop =
             mark.last_drop.max((from < up_since && up_since <= until).then_some(up_since));
         mark.unlisted_from =

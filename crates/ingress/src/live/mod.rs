@@ -164,6 +164,8 @@ pub struct TapIngress {
     /// When it last had a fellow, until control has answered a later watch.
     had_fellow_at: Option<Duration>,
     join_at: Duration,
+    /// Since when each stream has been heard that may run on a copy of its folder.
+    namesakes: BTreeMap<CaptureId, Duration>,
     /// It has nothing to add before this time.
     lacks_until: Time,
     /// Whether it has a whole chunk there.
@@ -264,6 +266,7 @@ impl TapIngress {
             ends_at_seal: false,
             had_fellow_at: None,
             join_at: Duration::ZERO,
+            namesakes: BTreeMap::new(),
             lacks_until: 0,
             has_found_frames: false,
             turns: Turns::default(),

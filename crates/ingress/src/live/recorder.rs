@@ -256,8 +256,10 @@ impl Recorder {
         self.count_if_due(clock, now);
         let builder = &mut self.builder;
         // A chunk has one time base.
-        if Boot::step_from(Some(clock.boot()), builder.mark.boot).unsigned_abs() > NEAR {
+        let step = Boot::step_from(Some(clock.boot()), builder.mark.boot);
+        if step.unsigned_abs() > NEAR {
             builder.cut(builder.floor.max(builder.from) + 1);
+            builder.redate_last_frames(step);
         }
         let was_idle = self.is_idle;
         if self.staffing.wanted(now) > builder.intake.lanes.count() {
@@ -363,6 +365,23 @@ impl Builder {
         } else if bytes >= fills * full_bytes {
             self.cut(time.max(self.floor + 1));
         }
+        let ends_pause =
+            self.mark.link_down && self.hashes.is_empty() && self.mark.tail_time + SLACK < time;
+        if ends_pause
+            && time > self.floor.max(self.from)
+            && self.losses.note_return(self.from, time)
+        {
+            self.cut(time);
+        }
+    }
+
+    /// A mark gives all its times by one clock, since another capture looks for its frames by them.
+    fn redate_last_frames(&mut self, step: i64) {
+        let TapMark { tail, tail_time, last_drop, .. } = &mut self.mark;
+        for time in last_drop.iter_mut().chain((!tail.is_empty()).then_some(tail_time)) {
+            *time = time.saturating_add_signed(step);
+        }
+        self.landmarks.shift(step);
     }
 
     /// Ends the chunk, if it has frames.
@@ -375,6 +394,13 @@ impl Builder {
     fn pass(&mut self, time: Time, quiet_span: Time) {
         let line = self.shape.tuning.on_grid(time);
         if line >= self.ends_at && (!self.hashes.is_empty() || line - self.from >= quiet_span) {
+            // Another stream passes over a chunk in which the link was down, so the frames beside that get their own.
+            let after_last = self.mark.tail_time.max(self.from) + 1;
+            if !self.hashes.is_empty() && after_last < line && self.losses.note_fall(after_last) {
+                let link_spots = std::mem::take(&mut self.losses.link_spots);
+                self.cut(after_last);
+                self.losses.link_spots = link_spots;
+            }
             self.cut(line);
         }
         self.floor = self.floor.max(time);

@@ -295,7 +295,9 @@ impl Window {
         let place = self.place_of(landmark, mark)?;
         let end = usize::try_from(place.checked_add_unsigned(landmark.frames_after)? + 1).ok()?;
         // If frames were lost on the way, the count holds only where the tail bears it out.
-        let is_lossy = self.has_losses_since(mark, landmark.time, FAR);
+        let last =
+            self.time_at(end.saturating_sub(1)).map_or(Time::MAX, |it| it.saturating_add(NEAR));
+        let is_lossy = self.has_losses_in(mark, landmark.time..last, FAR);
         if is_lossy && landmark.frames_after >= mark.tail.len() as u64 {
             return None;
         }
@@ -304,8 +306,25 @@ impl Window {
 
     /// Whether either capture may have lost a frame from this time on, which is the mark's.
     fn has_losses_since(&self, mark: &TapMark, time: Time, reach: Time) -> bool {
+        self.has_losses_in(mark, time..Time::MAX, reach)
+    }
+
+    /// The same up to a time of this capture's.
+    fn has_losses_in(
+        &self,
+        mark: &TapMark,
+        Range { start: time, end }: Range<Time>,
+        reach: Time,
+    ) -> bool {
         let since = time.saturating_sub(reach);
-        let mut later = self.chunks.iter().filter(|chunk| chunk.outline.until > since);
+        let loses_from = |Chunk { outline, tap, .. }: &Chunk| {
+            let listed = tap.blind_spans.iter().map(|span| span.from_ns);
+            listed.chain(tap.mark.unlisted_from).fold(outline.from, Time::min)
+        };
+        let mut later = self
+            .chunks
+            .iter()
+            .filter(|chunk| chunk.outline.until > since && loses_from(chunk) < end);
         mark.last_drop >= Some(time)
             || mark.unlisted_from.is_some()
             || later.any(Chunk::has_lost_frames)

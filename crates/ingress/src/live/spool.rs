@@ -251,6 +251,10 @@ impl Spool {
         self.adopted.contains(&capture) && !self.copied.contains(&capture)
     }
 
+    pub fn runs_beside(&self, capture: CaptureId) -> bool {
+        self.siblings.contains(&capture)
+    }
+
     /// Whether it has ever tried that capture's lock.
     pub fn knows(&self, capture: CaptureId) -> bool {
         capture == self.own || self.adopted.contains(&capture) || self.siblings.contains(&capture)
@@ -574,7 +578,9 @@ impl Spool {
     /// Removes the locks of adopted captures that have no chunks left.
     pub fn unlock_dead(&mut self, is_kept: impl Fn(CaptureId) -> bool) {
         let mut locks = std::mem::take(&mut self.dead_locks);
-        locks.retain(|&capture| is_kept(capture) || !self.unlock_if_empty(capture));
+        locks.retain(|&capture| {
+            is_kept(capture) && !self.copied.contains(&capture) || !self.unlock_if_empty(capture)
+        });
         self.dead_locks = locks;
     }
 }

@@ -1,6 +1,8 @@
 //! What a live ingress tells its journal of the frames that it holds, and of those that ended
 //! processes have left to it. See [`crate::message::streams`].
 
+use std::time::Duration;
+
 use seine_model::Time;
 
 use super::TapIngress;
@@ -12,7 +14,11 @@ use crate::message::map::View;
 use crate::message::streams::{MAX_STREAMS, Stream, Word};
 use crate::message::tap::CaptureId;
 use crate::message::wire::pack;
-use crate::{IngressError, IngressTag};
+use crate::{IngressError, IngressTag, timing};
+
+/// Control no longer names a process that ended so long ago.
+const ENDED_IS_SILENT_AFTER: Duration =
+    Duration::from_millis(timing::INGRESS_SILENT + timing::POLL_ANSWERED);
 
 impl TapIngress {
     pub(super) fn hear_line(&mut self, now: Now, line: Line) {
@@ -49,12 +55,37 @@ impl TapIngress {
 
     /// A copy of a running ingress's folder has its lock file, but not its lock.
     pub(super) fn look_for_copies(&mut self) {
+        let (earlier, heard_at) =
+            (std::mem::take(&mut self.namesakes), self.heard_at.unwrap_or_default());
+        for (&id, stream) in &self.line.streams.open {
+            if self.may_run_on_a_copy(id, stream) {
+                let since =
+                    *self.namesakes.entry(id).or_insert(*earlier.get(&id).unwrap_or(&heard_at));
+                if heard_at - since >= ENDED_IS_SILENT_AFTER {
+                    self.spool.note_copy(id);
+                    stream
+                        .seat
+                        .folder
+                        .into_iter()
+                        .for_each(|name| self.spool.folder.note_copy(name));
+                }
+            }
+        }
         let Some(neighbours) = &mut self.options.neighbours else { return };
         for (&id, stream) in &self.line.streams.open {
             if self.spool.has_adopted(id) && neighbours.still_runs(id, stream) {
                 self.spool.note_copy(id);
             }
         }
+    }
+
+    /// Whether it is heard from another machine under this folder's name, and holds no lock here.
+    fn may_run_on_a_copy(&self, id: CaptureId, Stream { seat, .. }: &Stream) -> bool {
+        self.news.peers.contains_key(&id)
+            && seat.folder.is_some_and(|name| self.spool.folder.is_named(name))
+            && seat.process.zip(self.seat.process).is_some_and(|(its, own)| its.host != own.host)
+            && !self.spool.runs_beside(id)
+            && self.spool.write_error.is_none()
     }
 
     /// The silent streams that have ended unless their locks in this spool's folder are held.
@@ -111,7 +142,9 @@ impl TapIngress {
     /// What the journal has yet to hear of a stream from this process.
     fn word_for(&self, id: CaptureId, stream: &Stream) -> Option<Word> {
         let is_adopted = self.spool.has_adopted(id);
-        if let Some(holds_until) = self.end_of(id)
+        if self.may_run_on_a_copy(id, stream) {
+            return None;
+        } else if let Some(holds_until) = self.end_of(id)
             && stream.ends_at.is_none_or(|end| end > holds_until)
         {
             return Some(Word::Leave { holds_until });

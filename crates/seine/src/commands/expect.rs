@@ -1,5 +1,6 @@
 use std::process::ExitCode;
 
+use seine_cluster::status::{Source, Standing};
 use seine_cluster::{Claim, Request};
 
 use crate::args::ClusterArgs;
@@ -14,19 +15,24 @@ pub struct Args {
     cluster: ClusterArgs,
 
     /// The name that its ingest will give the tap, file or pipe
+    #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
     source: String,
 }
 
 pub fn run(Args { cluster, source }: Args) -> anyhow::Result<ExitCode> {
     let mut client = cluster.client()?;
     let known = client.status()?.sources.into_iter().find(|it| it.name == source);
-    if known.as_ref().is_none_or(|it| it.standing.is_sealed()) {
-        // A tap's ingress that still runs would make way for a file.
-        let live = known.as_ref().is_some_and(|it| it.live);
-        // An ingress that has opened it since must keep it.
-        let after_session = Some(known.map_or(0, |it| it.opening));
-        let sources = vec![Claim { name: source.clone(), live, after_session }];
-        client.request(Request::Register { sources, writer: seine_node::driver::random() })?;
+    let known = known.unwrap_or(Source { standing: Standing::Ended, ..Source::default() });
+    if known.standing == Standing::Open && !known.expected && (known.live || known.attended) {
+        eprintln!("Time waits for {source:?} until its present ingest ends.");
+        return Ok(ExitCode::SUCCESS);
+    } else if !known.expected {
+        // A tap's ingress that still runs would make way for a file, and one that has opened the
+        // source since must keep it.
+        let claim =
+            Claim { name: source.clone(), live: known.live, after_session: Some(known.opening) };
+        let (writer, accepted) = (seine_node::driver::random(), known.accepted);
+        client.request(Request::Expect { claim, writer, accepted })?;
     }
     eprintln!("Time waits for {source:?}. If it will not come, end the wait with `seine seal`.");
     Ok(ExitCode::SUCCESS)

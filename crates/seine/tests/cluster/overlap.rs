@@ -305,6 +305,27 @@ fn a_file_that_is_expected_is_not_late() {
 }
 
 #[test]
+fn an_expected_file_is_waited_for_through_runs_that_bring_none_or_only_some_of_it() {
+    let (west, last) = (frames(10..14), Capture::new().syn(60 * SECOND_US, 1).0);
+    let cut = west[..west.len() - 1].to_vec();
+    let dir = Dir::new()
+        .with("old", frames(0..2))
+        .with("cut", cut)
+        .with("new", west)
+        .with("east", [frames(2..4), last.clone(), last].concat());
+    let lab = Lab::up(dir, POOL);
+    lab.seine("ingest -r west=old --more").exits(0);
+    lab.seine("expect west").exits(0);
+    lab.seine("ingest -r east");
+    for (run, code) in [("ingest -r west=old", 0), ("ingest -r west=cut", 3)] {
+        lab.seine(run).exits(code);
+        lab.status_when("the wait to go on", |status| status["sources"][0]["expected"] == true);
+    }
+    lab.seine("ingest -r west=new --wait").exits(0);
+    assert_eq!(lab.status()["sources"][0]["accepted"], 6);
+}
+
+#[test]
 fn a_busy_links_late_frames_count_after_a_rotation_and_its_repeats_do_not() {
     // In whole seconds too, as some cards stamp frames.
     for gap_us in [10, 0] {
@@ -379,6 +400,15 @@ fn a_wild_stamp_where_a_file_has_grown_does_not_make_it_an_older_file() {
         assert!(matches!(run.code, 0 | 3), "{}", run.stderr);
     }
     lab.status_when("each sound frame", |status| status["packets"]["accepted"] == 5);
+}
+
+#[test]
+fn detect_counts_the_last_second_of_files_that_overlap_once() {
+    let file = |numbers: Range<u8>| {
+        numbers.fold(Capture::new(), |it, nth| it.syn(u64::from(nth) * 10_000, nth)).0
+    };
+    let dir = Dir::new().with("ring/1", file(0..20)).with("ring/2", file(10..30));
+    dir.seine("detect -r ring").exits(3).says("10 frames");
 }
 
 /// The second file is also what a copy gives that overlaps the first by one frame.

@@ -256,3 +256,44 @@ fn a_leap_hides_no_scan_and_names_no_client_whose_answers_come_after_it() {
         });
     }
 }
+
+#[test]
+fn a_tap_that_is_expected_while_the_clocks_are_wrong_stays_in_step() {
+    stage(3, 1, honest_halves(0.5, 12.0..56.0)).play(|scene| {
+        let (_, west) = (scene.writer(EAST), scene.ingress(WEST, Mirror::First, false));
+        scene.at(0.0);
+        scene.reboot(&scene.keepers(), 0.0, 20.0);
+        scene.at(9.0);
+        scene.expect(WEST);
+        scene.at(11.0);
+        scene.cut_off(west, 45.0);
+        scene.start(&[west]);
+        scene.at(66.0);
+        scene.assert_accepts_every_frame();
+        assert_eq!(scene.run.status().alerts, 0);
+    });
+}
+
+#[test]
+fn a_handover_at_a_leap_counts_each_frame_once() {
+    for (outage, nth) in [false, true].into_iter().flat_map(|it| (0..3).map(move |nth| (it, nth))) {
+        println!("{outage} {nth}");
+        stage(3, 1, [super::wires::filler(0.01, 2, 0.0..22.0)]).play(|scene| {
+            let old = scene.writer(EAST);
+            let new = scene.ingress_beside(old, false);
+            scene.at(1.0);
+            if outage {
+                scene.kill(&scene.keepers());
+                scene.start(&[new]);
+                scene.reboot(&scene.keepers(), 10.0 + 0.07 * f64::from(nth), 20.0);
+            } else {
+                scene.reboot(&scene.keepers(), 0.0, 20.0);
+                scene.at(10.0 + 0.07 * f64::from(nth));
+                scene.kill(&[scene.leader("control")]);
+                scene.start(&[new]);
+            }
+            scene.at(25.0);
+            scene.assert_accepts_every_frame();
+        });
+    }
+}

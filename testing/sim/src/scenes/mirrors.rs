@@ -59,13 +59,13 @@ fn both_links_flap_in_turn_in_an_outage() {
 }
 
 #[test]
-fn flaps_that_overlap_in_an_outage_cost_only_the_chunks_that_both_lack() {
+fn flaps_that_overlap_in_an_outage_cost_only_the_frames_that_both_lack() {
     play(20.0, |scene, _, _| {
         scene.pause(&scene.keepers(), 11.6);
         scene.link_is_down(First, 6.0..9.0);
         scene.link_is_down(Second, 8.6..15.6);
         scene.catch_up(30.0);
-        let (all, unseen) = (scene.run.site.scenario.sources[EAST].files[0].len() as u64, 10 * 26);
+        let (all, unseen) = (scene.run.site.scenario.sources[EAST].files[0].len() as u64, 4 * 26);
         let lost = all - source(&scene.run.status(), EAST).unwrap().accepted;
         assert!(lost <= unseen, "{lost} frames are lost");
     });

@@ -264,6 +264,13 @@ impl Scene {
         self.run.site.record.lock().requests.push_back(request);
     }
 
+    /// As `seine expect` does for a new name.
+    fn expect(&self, tap: usize) {
+        let claim =
+            seine_cluster::Claim { name: format!("tap{tap}"), live: false, after_session: Some(0) };
+        self.request(Request::Expect { claim, writer: 1, accepted: 0 });
+    }
+
     /// One with a spool of its own, which has yet to be started.
     fn ingress(&mut self, tap: usize, mirror: Mirror, is_standby: bool) -> ProcessId {
         let name = format!("tap{tap}-{}", self.ingresses.len());

@@ -345,6 +345,31 @@ fn an_ingress_on_a_copy_of_a_running_ones_folder_gives_none_of_its_frames_up() {
 }
 
 #[test]
+fn a_copy_of_a_folder_on_another_machine_gives_up_none_of_the_originals_frames() {
+    for has_ended in [true, false] {
+        stage(3, 1, [scanners(1, 0.25, 6.0..26.0)]).play(|scene| {
+            let (first, second) =
+                (scene.writer(EAST), scene.ingress(EAST, super::Mirror::Second, !has_ended));
+            let original = if has_ended { scene.ingress_beside(first, true) } else { first };
+            scene.ingresses.get_mut(&second).unwrap().1.host = 1;
+            scene.at(1.0);
+            has_ended.then(|| scene.stop(first));
+            scene.at(4.0);
+            *scene.ingresses[&second].1.spool.lock() =
+                scene.ingresses[&first].1.spool.lock().copy();
+            scene.start(&[second]);
+            scene.at(5.0);
+            has_ended.then(|| scene.start(&[original]));
+            scene.at(12.0);
+            scene.pause(&[original], 9.0);
+            scene.at(15.0);
+            scene.restart(&[second], 2.0);
+            scene.assert_is_whole();
+        });
+    }
+}
+
+#[test]
 fn ingresses_follow_each_other_on_a_disk_that_is_read_only() {
     stage(1, 1, [scanners(1, 0.25, 0.0..14.0)]).play(|scene| {
         let writer = scene.writer(EAST);

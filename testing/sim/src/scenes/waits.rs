@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use seine_cluster::status::ProblemKind;
-use seine_cluster::{Charter, Claim, Request};
+use seine_cluster::{Charter, Request};
 
 use super::Mirror::First;
 use super::wires::{
@@ -242,8 +242,7 @@ fn a_tap_that_is_expected_keeps_its_spool_however_late_it_joins() {
     stage(3, 1, [1, 2].map(|net| scanners(net, 0.25, 2.0..25.0))).play(|scene| {
         scene.writer(EAST);
         let west = scene.ingress(WEST, First, false);
-        let sources = vec![Claim { name: "tap1".into(), live: false, after_session: Some(0) }];
-        scene.request(Request::Register { sources, writer: 1 });
+        scene.expect(WEST);
         scene.at(0.0);
         scene.kill(&scene.keepers());
         scene.cut_off(west, 20.0);
@@ -306,5 +305,34 @@ fn the_first_two_taps_of_a_cluster_start_in_an_outage_and_join_a_second_apart() 
         scene.start(&scene.keepers());
         scene.hold_until(|scene| scene.cut_off(taps[1], 1.0), |it| source(it, EAST).is_some());
         scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn a_new_cluster_that_expects_a_tap_is_only_as_far_behind_as_it_has_waited() {
+    stage(1, 1, [scanners(1, 0.25, 0.0..15.0), QUIET]).play(|scene| {
+        scene.expect(WEST);
+        scene.at(0.0);
+        scene.writer(EAST);
+        scene.at(15.0);
+        let behind = scene.run.status().waiting.as_ref().unwrap().behind_ms;
+        assert!((10_000..20_000).contains(&behind), "{behind} ms");
+    });
+}
+
+#[test]
+fn a_seal_ends_a_lone_ingress_that_still_sends_what_its_predecessor_has_left() {
+    let little_credit = |it: &mut Charter| it.shape.tuning.live_credit_bytes = 10_000;
+    stage(1, 1, [scanners(1, 0.05, 0.0..30.0)]).with(little_credit).play(|scene| {
+        let writer = scene.writer(EAST);
+        scene.at(1.0);
+        scene.kill(&scene.worker_nodes());
+        scene.at(10.0);
+        scene.restart(&[writer], 0.0);
+        scene.at(12.0);
+        assert!(source(&scene.run.status(), EAST).unwrap().spooled_ms > 3_000);
+        scene.request(Request::Seal { source: "tap0".into(), session: None });
+        scene.wait_for_exit(writer, 3.0);
+        scene.never(3.0, |it| !source(it, EAST).unwrap().standing.is_sealed());
     });
 }

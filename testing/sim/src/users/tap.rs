@@ -91,6 +91,8 @@ pub struct TapMachine {
     /// Names its interface's counter, which starts afresh at a boot.
     pub series: u64,
     pub booted_at: Duration,
+    /// Neighbours of one host can tell whether the others run.
+    pub host: u64,
     /// How late its copy of the wire is.
     pub delay: Time,
     pub spool: Arc<Mutex<SpoolState>>,
@@ -177,7 +179,8 @@ impl TapFeeder {
             let processes = &record.lock().sources[source].tap.processes;
             processes.get(id as usize).map(|it| it.strong_count() > 0)
         };
-        let (own, holds_lock) = (Process { host: 0, id: processes.len() as u32 - 1 }, runs.clone());
+        let (own, holds_lock) =
+            (Process { host: self.machine.host, id: processes.len() as u32 - 1 }, runs.clone());
         Neighbours::new(
             own,
             move |id| runs(id) == Some(false),

@@ -97,6 +97,10 @@ fn absence(
              scan: bring it back, or `seine seal` it",
         ),
         Standing::LeftBehind => (Kind::SourceLost, "went unheard and is left behind"),
+        Standing::Open if source.expected && !source.attended && (is_away || holds_time) => (
+            Kind::SourceLost,
+            "is expected, and holds time back: start its ingest, or `seine seal` it",
+        ),
         Standing::Open if is_away && source.attended => (
             Kind::SourceLost,
             "has lost the ingress that may hold its next frames, and all alerts wait for that one: \

@@ -339,3 +339,40 @@ fn the_next_round_of_a_few_frames_does_not_pass_for_a_late_copy() {
         assert!(matches!(seam, Seam::Gap(Settled { end: 3, .. }, _)), "{seam:?}");
     }
 }
+
+#[test]
+fn a_loss_well_after_the_mark_costs_no_gap_on_a_mirror_that_swaps_neighbours() {
+    let theirs = wire(10 * MS, |n| n);
+    let mark = capture(&theirs, 0, 0..MARK_AT).pop().unwrap().tap.mark;
+    let swapped = wire(10 * MS, |n| if n == 0 { 0 } else { ((n - 1) ^ 1) + 1 });
+    let mut chunks = capture(&swapped, 1, 0..14 * SECOND);
+    let later = chunks.iter_mut().find(|it| it.outline.from > EPOCH + MARK_AT + SECOND);
+    later.unwrap().tap.mark.link_down = true;
+    let window = Window { chunks, span: EPOCH..EPOCH + 14 * SECOND, grows: true };
+    let seam = window.seam(&mark).unwrap().0;
+    assert!(matches!(&seam, Seam::Whole(it) if !it.has(799) && it.has(800)), "{seam:?}");
+}
+
+#[test]
+fn a_mark_just_after_a_leap_is_found_in_a_capture_that_had_leapt_before() {
+    const LEAP: Time = 20 * SECOND;
+    let wire = wire(MS, |n| n);
+    let frames = wire.iter().copied().filter(|frame| frame.0 < MARK_AT).collect();
+    let ring = Box::new(Ring(frames, [0; 8], Counters { is_up: true, ..Counters::default() }));
+    let [before, after] = [0, LEAP].map(|ahead| {
+        TapClock::new(Now { uptime: Duration::ZERO, wall: EPOCH + ahead }, Machine::default())
+    });
+    let (map, boot) = (Map::guessed(), Some(after.boot()));
+    let mut old =
+        Recorder::new(2, ring, &map, &before, Duration::ZERO, Default::default()).unwrap();
+    for mut clock in [before, after] {
+        old.read(&mut clock, Duration::from_nanos(MARK_AT + SECOND / 10), Permit::all(1 << 20), 0);
+    }
+    let mark = old.take_chunks(0).pop().unwrap().tap.mark;
+    let span = LEAP + 7 * SECOND..LEAP + 10 * SECOND;
+    let mut chunks = capture(&delayed(&wire, LEAP), 0, span.clone());
+    chunks.iter_mut().for_each(|it| (it.tap.mark.boot, it.outline.boot) = (boot, boot));
+    let window = Window { chunks, span: EPOCH + span.start..EPOCH + span.end, grows: true };
+    let settled = Settled { end: 1_000, swapped: Vec::new() };
+    assert_eq!(window.seam(&mark).unwrap().0, Seam::Whole(settled));
+}

@@ -157,6 +157,7 @@ fn holding_back(status: &Status, version: u32) -> String {
     let open = status.sources.iter().filter(|source| source.standing == Standing::Open);
     let lines = open.filter(|source| source.rules_version < version).map(|source| {
         let state = match source.attended {
+            _ if source.expected => "is expected: start its ingest, or `seine seal` it",
             true => "has yet to send a batch for them",
             false => "has lost its ingress: run its ingest again, or `seine seal` it",
         };
