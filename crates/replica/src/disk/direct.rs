@@ -23,6 +23,8 @@ const SMALL_BUFFER_BYTES: usize = 1 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// A buffer that one record made larger than this is given back after the write.
 const MAX_KEPT_BUFFER_BYTES: usize = 8 << 20;
+/// To write more twice would cost more than a second sync.
+const MAX_COPIED_BYTES: usize = 256 << 10;
 
 /// Aligned memory to write from. It is small until a large write comes, and then huge pages.
 pub struct Buffer {
@@ -60,6 +62,8 @@ pub struct Appender {
     /// The start and content of the block that the data ends in.
     tail_offset: u64,
     tail: Vec<u8>,
+    /// The whole blocks that were written since it began to keep them.
+    kept: Option<Vec<u8>>,
 }
 
 impl Appender {
@@ -82,7 +86,7 @@ impl Appender {
         let mut tail = vec![0; len as usize % block_bytes];
         let tail_offset = len - tail.len() as u64;
         file.read_exact_at(&mut tail, tail_offset)?;
-        Ok(Self { file, block_bytes, tail_offset, tail })
+        Ok(Self { file, block_bytes, tail_offset, tail, kept: None })
     }
 
     pub fn file(&self) -> &File {
@@ -92,6 +96,18 @@ impl Appender {
     /// The offset and content of what the next append writes again.
     pub fn tail(&self) -> (u64, &[u8]) {
         (self.tail_offset, &self.tail)
+    }
+
+    pub fn keep_writes(&mut self) {
+        self.kept.get_or_insert_default();
+    }
+
+    /// The offset and content of all that was written since then, unless that is too much.
+    pub fn take_writes(&mut self) -> Option<(u64, Vec<u8>)> {
+        let mut bytes = self.kept.take()?;
+        let offset = self.tail_offset - bytes.len() as u64;
+        bytes.extend(&self.tail);
+        Some((offset, bytes))
     }
 
     /// Drops the blocks after the last. To cut within that would write it again.
@@ -136,6 +152,9 @@ impl Appender {
         room[filled..padded].fill(0);
         let whole = filled - filled % block_bytes;
         self.tail_offset += self.write(&room[..padded], &loans)? - (padded - whole) as u64;
+        if let Some(kept) = &mut self.kept {
+            kept.truncate(kept.len() - (padded - whole));
+        }
         room[whole..filled].clone_into(&mut self.tail);
         if buffer.len > MAX_KEPT_BUFFER_BYTES {
             *buffer = Buffer::new()?;
@@ -143,9 +162,15 @@ impl Appender {
         Ok(())
     }
 
+    fn keep(&mut self, bytes: &[u8]) {
+        self.kept.take_if(|kept| kept.len() + bytes.len() > MAX_COPIED_BYTES);
+        self.kept.iter_mut().for_each(|kept| kept.extend(bytes));
+    }
+
     /// Writes `own` with each loan put in at its place, and returns how much that is.
-    fn write(&self, own: &[u8], loans: &[(usize, &[u8])]) -> io::Result<u64> {
+    fn write(&mut self, own: &[u8], loans: &[(usize, &[u8])]) -> io::Result<u64> {
         if loans.is_empty() {
+            self.keep(own);
             return self.file.write_all_at(own, self.tail_offset).map(|()| own.len() as u64);
         }
         let (mut pieces, mut from, mut written) = (Vec::new(), 0, 0);
@@ -153,6 +178,7 @@ impl Appender {
             pieces.extend([&own[std::mem::replace(&mut from, at)..at], lent].map(IoSlice::new));
         }
         pieces.push(IoSlice::new(&own[from..]));
+        pieces.iter().for_each(|piece| self.keep(piece));
         let mut rest = &mut pieces[..];
         while !rest.is_empty() {
             let write = || rustix::io::pwritev(&self.file, rest, self.tail_offset + written);

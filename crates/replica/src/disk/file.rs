@@ -43,7 +43,7 @@ pub struct FileDisk {
     /// Spent since the last sync.
     append_time: Duration,
     /// A moving average, for one file alone.
-    sync_time: Duration,
+    pub(super) sync_time: Duration,
     /// The newest file of each kind.
     appenders: Vec<(String, Appender)>,
     /// Retired files, oldest first. Writing over one needs no new blocks, so its syncs are cheaper.
@@ -122,22 +122,25 @@ impl FileDisk {
     }
 
     /// A copy that follows the sync shows that a torn append was never confirmed. A slow disk cannot
-    /// afford that order.
+    /// afford that order, so there the copy has the whole append.
     fn sync_with_copy(&mut self, slot: usize) -> io::Result<()> {
+        let whole = self.appenders[slot].1.take_writes();
         let ((name, appender), start) = (&self.appenders[slot], Instant::now());
         let sync = || appender.file().sync_data().map(|()| start.elapsed());
-        let mut copy = || self.last_block.save(name, appender.tail());
-        let took = if self.sync_time < QUICK_SYNC {
-            sync().and_then(|took| copy().map(|()| took))
-        } else {
-            thread::scope(|scope| {
+        let took = match whole {
+            None => sync().and_then(|it| self.last_block.save(name, appender.tail()).map(|()| it)),
+            Some((offset, bytes)) => thread::scope(|scope| {
+                let last_block = &mut self.last_block;
+                let copy = move || last_block.save(name, (offset, &bytes));
                 let copying = thread::Builder::new().spawn_scoped(scope, copy)?;
                 let took = sync()?;
                 copying.join().unwrap_or_else(|panic| resume_unwind(panic)).map(|()| took)
-            })
+            }),
         };
         self.sync_time = (self.sync_time * 3 + took?) / 4;
-        Ok(())
+        // Each change costs a sync.
+        let limit = if self.last_block.is_beside() { QUICK_SYNC * 3 / 4 } else { QUICK_SYNC };
+        self.last_block.confirm(self.sync_time >= limit)
     }
 
     fn drop_old_spare(&mut self) -> io::Result<()> {
@@ -178,11 +181,16 @@ impl Disk for FileDisk {
         let start = Instant::now();
         self.drop_old_spare()?;
         let slot = self.find(name).map_or_else(|| self.create(name), Ok)?;
-        let tail = self.appenders[slot].1.tail();
-        if self.unsynced.replace(name.to_owned()).as_deref() != Some(name) && !tail.1.is_empty() {
-            self.last_block.save(name, tail)?;
+        let appender = &mut self.appenders[slot].1;
+        if self.unsynced.replace(name.to_owned()).as_deref() != Some(name) {
+            if !matches!(appender.tail(), (0, [])) {
+                self.last_block.save(name, appender.tail())?;
+            }
+            if self.last_block.is_beside() {
+                appender.keep_writes();
+            }
         }
-        self.appenders[slot].1.append(&mut self.buffer, parts)?;
+        appender.append(&mut self.buffer, parts)?;
         self.append_time += start.elapsed();
         Ok(())
     }

@@ -9,6 +9,9 @@
 //! Bytes that cannot be read are given up only on proof that no confirmed entry is among them. A
 //! power loss can tear a copy together with its append, so a copy repeats the log's end in a block
 //! of its own. That is synced with it, and so never says less than what was confirmed.
+//!
+//! On a slow disk the copy is made beside the append's sync, and holds all of it, so that either
+//! mends the other. A note that follows each sync tells a tear of both from later damage to both.
 
 use std::{
     fs::{self, File},
@@ -23,6 +26,7 @@ use super::direct::MIN_BLOCK_BYTES;
 use crate::{Position, encoding::serialize};
 
 const NAMES: [&str; 2] = ["last-block", "last-block-2"];
+const CONFIRMED_NAME: &str = "last-sync";
 
 /// Whether a sector of the file, from this offset on, cannot be read.
 type IsUnreadable<'a> = &'a dyn Fn(&File, u64) -> bool;
@@ -118,6 +122,14 @@ impl<'a> Found<'a> {
         checked(stored).map(Self::Whole).or_else(end).unwrap_or(Self::Nothing)
     }
 
+    /// A damaged copy was torn, if nothing is known to be confirmed beyond the other.
+    fn or_torn(self, other: Self, confirmed: Option<Position>) -> Self {
+        match (self.block(), other.block().and_then(|it| it.end), confirmed) {
+            (None, Some(end), Some(confirmed)) if confirmed <= end => Self::End(end),
+            _ => self,
+        }
+    }
+
     fn block(self) -> Option<Block<'a>> {
         if let Self::Whole(block) = self { Some(block) } else { None }
     }
@@ -134,6 +146,43 @@ pub struct LastBlock {
     saved_up_to: Option<u64>,
     /// The end of the log, for the next copy.
     pub end: Option<Position>,
+    confirmed: Confirmed,
+}
+
+/// The log's end at the last sync. It exists only while copies are made beside syncs, and the kernel
+/// writes it in its own time.
+struct Confirmed {
+    path: PathBuf,
+    file: Option<File>,
+}
+
+impl Confirmed {
+    fn open(directory: &Path) -> Self {
+        let path = directory.join(CONFIRMED_NAME);
+        Self { file: File::options().write(true).open(&path).ok(), path }
+    }
+
+    fn read(&self) -> Option<Position> {
+        checked(&fs::read(&self.path).ok()?)
+    }
+
+    fn write(&mut self, end: Position) -> io::Result<()> {
+        if let Some(file) = &self.file {
+            return file.write_all_at(&checksummed(&end), 0);
+        }
+        let file = self.file.insert(File::create(&self.path)?);
+        file.write_all_at(&checksummed(&end), 0)?;
+        file.sync_data().and_then(|()| sync_parent(&self.path))
+    }
+
+    fn remove(&mut self) -> io::Result<()> {
+        let Some(_) = self.file.take() else { return Ok(()) };
+        fs::remove_file(&self.path).and_then(|()| sync_parent(&self.path))
+    }
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    path.parent().map_or(Ok(()), |directory| File::open(directory)?.sync_all())
 }
 
 impl LastBlock {
@@ -145,7 +194,9 @@ impl LastBlock {
     fn recover_with(directory: &Path, is_unreadable: IsUnreadable) -> io::Result<Self> {
         let paths = NAMES.map(|name| directory.join(name));
         let stored = [BlockCopy::read(&paths[0])?, BlockCopy::read(&paths[1])?];
-        let found = stored.each_ref().map(|stored| Found::in_file(stored));
+        let [one, other] = stored.each_ref().map(|stored| Found::in_file(stored));
+        let confirmed = Confirmed::open(directory);
+        let found = [(one, other), (other, one)].map(|(a, b)| a.or_torn(b, confirmed.read()));
         let recover = |nth: usize| -> io::Result<_> {
             let block = found[nth].block().filter(|block| !block.file.is_empty());
             block.iter().try_for_each(|it| it.mend(directory, found[1 - nth], is_unreadable))?;
@@ -155,8 +206,20 @@ impl LastBlock {
         let [first, second] = found.map(|it| it.block().map(|it| (it.end, it.reach())));
         let newer = usize::from(first < second);
         let copies = [recover(newer)?, recover(1 - newer)?];
-        let recovered = Self { copies, saved_up_to: None, end: None };
+        let recovered = Self { copies, saved_up_to: None, end: None, confirmed };
         Ok(Self { end: recovered.stored_end(), ..recovered })
+    }
+
+    /// Whether copies are made beside syncs, and not after them.
+    pub fn is_beside(&self) -> bool {
+        self.confirmed.file.is_some()
+    }
+
+    /// Ends a sync, and says how the next copy is made.
+    pub fn confirm(&mut self, is_next_beside: bool) -> io::Result<()> {
+        // A disk that has no room for the note does without.
+        let is_noted = is_next_beside && self.confirmed.write(self.end.unwrap_or_default()).is_ok();
+        if is_noted { Ok(()) } else { self.confirmed.remove() }
     }
 
     /// It takes both copies, since a damaged one may have been the newer.
@@ -174,8 +237,7 @@ impl LastBlock {
     /// Does nothing if those bytes and that end are the last that were saved.
     pub fn save(&mut self, file: &str, (offset, bytes): (u64, &[u8])) -> io::Result<()> {
         let (up_to, end) = (Some(offset + bytes.len() as u64), self.end);
-        let has_bytes = bytes.is_empty() || self.saved_up_to == up_to && self.copies[0].is_of(file);
-        if has_bytes && self.copies[0].end == end {
+        if self.saved_up_to == up_to && self.copies[0].is_of(file) && self.copies[0].end == end {
             return Ok(());
         }
         self.copies.swap(0, 1);
@@ -231,22 +293,23 @@ impl BlockCopy {
             none => {
                 let file =
                     File::options().write(true).create(true).truncate(false).open(&self.path)?;
-                self.path.parent().map_or(Ok(()), |directory| File::open(directory)?.sync_all())?;
+                sync_parent(&self.path)?;
                 none.insert(file)
             }
         };
         let mut stored = checksummed(block);
         let used = stored.len().next_multiple_of(MIN_BLOCK_BYTES);
-        // It covers all of the last copy, and with no bytes it takes no more room.
+        // With no bytes it takes no more room, and wipes all of the last copy.
         let spare = if block.bytes.is_empty() { 0 } else { MIN_BLOCK_BYTES };
         let held = (file.metadata()?.len() as usize).next_multiple_of(MIN_BLOCK_BYTES);
         let len = held.max(used + spare);
-        if let Some(end) = block.end.filter(|_| used < len) {
-            stored.resize(len - MIN_BLOCK_BYTES, 0);
-            stored.extend(checksummed(&end));
-        }
-        stored.resize(len, 0);
+        stored.resize(if block.bytes.is_empty() { len } else { used }, 0);
         file.write_all_at(&stored, 0)?;
+        if used < len {
+            let mut last = block.end.as_ref().map_or(Vec::new(), checksummed);
+            last.resize(MIN_BLOCK_BYTES, 0);
+            file.write_all_at(&last, (len - MIN_BLOCK_BYTES) as u64)?;
+        }
         file.sync_data()?;
         self.end = block.end;
         Ok(())
@@ -310,5 +373,71 @@ fn a_bad_sector_costs_the_last_append_only_if_that_was_never_confirmed() {
         let log = fs::read(directory.join("1.log")).unwrap();
         let kept = log.iter().take_while(|byte| **byte == 7).count();
         assert_eq!(kept, FIRST + usize::from(is_confirmed) * 3 * MIN_BLOCK_BYTES, "{junk:?}");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::{Disk, FileDisk};
+
+    fn open(directory: &Path) -> FileDisk {
+        FileDisk::open(directory, seine_encryption::Key::generate().into()).unwrap()
+    }
+
+    fn commit(disk: &mut FileDisk, index: u64, len: usize) {
+        disk.append("1.log", &[&vec![7; len]]).unwrap();
+        disk.note_end(Position { term: 1, index });
+        disk.sync("1.log").unwrap();
+    }
+
+    /// How much of the log is left once this block of it is unreadable. None if it must wait.
+    fn mended(directory: &Path, block: usize) -> Option<usize> {
+        let (path, at) = (directory.join("1.log"), (block * MIN_BLOCK_BYTES) as u64);
+        let file = File::options().write(true).open(&path).unwrap();
+        file.write_all_at(&[0x5a; MIN_BLOCK_BYTES], at).unwrap();
+        LastBlock::recover_with(directory, &|_, from| from <= at).unwrap();
+        let log = fs::read(path).unwrap();
+        (!log.contains(&0x5a)).then(|| log.iter().take_while(|byte| **byte == 7).count())
+    }
+
+    #[test]
+    fn a_slow_disk_mends_any_tear_and_gives_up_nothing_that_was_confirmed() {
+        const FIRST: usize = 1_000;
+        let fates = ["old", "new", "torn", "all torn", "rotten"];
+        let appends = [(10, 0), (12_000, 0), (12_000, 1), (12_000, 3)];
+        for (fate, (len, block)) in fates.into_iter().flat_map(|it| appends.map(|at| (it, at))) {
+            let directory = tempfile::tempdir().unwrap();
+            let (directory, mut disk) = (directory.path(), open(directory.path()));
+            disk.sync_time = Duration::from_secs(9);
+            (1..=2).for_each(|index| commit(&mut disk, index, FIRST / 2));
+            let read = |name| fs::read(directory.join(name)).unwrap_or_default();
+            let (before, note) = (NAMES.map(|name| (name, read(name))), read(CONFIRMED_NAME));
+            commit(&mut disk, 3, len);
+            let (name, old) = before.into_iter().find(|(name, old)| read(name) != *old).unwrap();
+            let mut left = read(name);
+            match fate {
+                "old" => left = old,
+                "torn" => left[..MIN_BLOCK_BYTES].fill(0x5a),
+                "all torn" | "rotten" => left.fill(0x5a),
+                _ => {}
+            }
+            fs::write(directory.join(name), left).unwrap();
+            if fate != "rotten" {
+                fs::write(directory.join(CONFIRMED_NAME), note).unwrap();
+            }
+            let wanted = (fate != "rotten").then_some(FIRST + usize::from(fate == "new") * len);
+            assert_eq!(mended(directory, block), wanted, "{fate}, block {block} of {len} bytes");
+        }
+    }
+
+    #[test]
+    fn a_vote_that_fills_its_block_outlives_a_tear_of_the_next() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut disk = open(directory.path());
+        [10, 10, MIN_BLOCK_BYTES - 20].into_iter().for_each(|len| commit(&mut disk, 1, len));
+        assert_eq!(mended(directory.path(), 1), Some(MIN_BLOCK_BYTES));
     }
 }
