@@ -22,8 +22,6 @@ use crate::message::watch::Arrears;
 
 /// State that one byte of journal can cause: a spoofed SYN is about 20 bytes.
 const STATE_PER_JOURNAL_BYTE: u64 = 16;
-/// With its log, and its next image or checkpoint.
-const DISK_PER_STATE_BYTE: u64 = 4;
 const LEAST_CREDIT_BYTES: u64 = 64 << 10;
 /// A paced file reads on through a fault, with this many times the credit. Work that it put off
 /// would compete with the recovery.
@@ -316,7 +314,7 @@ impl Admission {
         let mut means = Means { can_wait: !sheds, unapplied, is_short_of_time, ..self.means(view) };
         // A file is never short of time, and loses nothing while it waits for full disks.
         if !sheds && pressure.state_outgrows_disks && !pressure.disks_are_full {
-            let on_disks = pressure.disk_bytes_per_source.map(|it| it / DISK_PER_STATE_BYTE);
+            let on_disks = Some(pressure.disk_room_bytes_per_source);
             means.room_bytes = means.room_bytes.into_iter().chain(on_disks).min();
             means.spare_bytes = 0;
         }

@@ -200,8 +200,8 @@ fn resize_disks(run: &Run, bytes: u64) -> bool {
     keepers.iter().any(|&id| run.site.hardware(id).state().has_overflowed)
 }
 
-fn with_default_tuning(feed: Feed) -> Run {
-    flooded(SYNS, feed, 0, |scenario| {
+fn with_default_tuning(feed: Feed, seed: u64) -> Run {
+    flooded(SYNS, feed, seed, |scenario| {
         (scenario.overload, scenario.memory, scenario.has_small_disks) = (None, None, true);
         (scenario.charter.shape.tuning, scenario.fault_level) =
             (Default::default(), FaultLevel::Storm);
@@ -211,7 +211,7 @@ fn with_default_tuning(feed: Feed) -> Run {
 #[test]
 fn so_does_one_that_would_fill_the_disks() {
     [Feed::File, Feed::Paced, Feed::Live, Feed::Shedding].into_par_iter().for_each(|feed| {
-        let mut run = with_default_tuning(feed);
+        let mut run = with_default_tuning(feed, 0);
         resize_disks(&run, 10 << 20);
         run.converge().unwrap();
         assert!(!resize_disks(&run, 10 << 20), "{feed:?} has filled a disk");
@@ -220,8 +220,28 @@ fn so_does_one_that_would_fill_the_disks() {
 }
 
 #[test]
+fn full_disks_that_get_less_room_than_a_round_of_checkpoints_do_not_fill_again() {
+    let mut run = with_default_tuning(Feed::Live, 0);
+    named_at(&mut run, 12);
+    let keepers = run.site.all(|job| matches!(job, Job::Keeper(_)));
+    let leave = |run: &Run, free| {
+        for &id in &keepers {
+            let hardware = run.site.hardware(id);
+            let mut disk = hardware.state();
+            (disk.size_bytes, disk.has_overflowed) = (Some(disk.used_bytes() + free), false);
+        }
+    };
+    leave(&run, 0);
+    named_at(&mut run, 15);
+    leave(&run, 3 << 20);
+    named_at(&mut run, 30);
+    assert!(!resize_disks(&run, 1 << 30), "a disk has filled again");
+    run.converge().and_then(|()| run.audit()).unwrap();
+}
+
+#[test]
 fn disks_without_a_free_byte_are_trimmed_once_they_are_given_room() {
-    let mut run = with_default_tuning(Feed::Live);
+    let mut run = with_default_tuning(Feed::Live, 0);
     named_at(&mut run, 12);
     let used = run.site.all(|job| matches!(job, Job::Keeper(_))).into_iter();
     let used = used.map(|id| run.site.hardware(id).state().used_bytes()).max().unwrap();
@@ -365,5 +385,29 @@ fn a_burst_of_new_flows_that_the_cluster_makes_up_costs_no_frame() {
     [Feed::Live, Feed::Shedding].into_par_iter().for_each(|feed| {
         let (refused, behind) = burst(feed, u32::MAX, 8_000, 4);
         assert!(refused == 0 && behind > Duration::from_secs(5), "{refused}, {behind:?}");
+    });
+}
+
+#[test]
+fn zz_disks() {
+    let seeds: Vec<u64> =
+        std::env::var("ZZ").unwrap().split(' ').map(|it| it.parse().unwrap()).collect();
+    let cases = Vec::from_iter(
+        seeds
+            .iter()
+            .flat_map(|s| [Feed::File, Feed::Paced, Feed::Live, Feed::Shedding].map(|f| (*s, f)))
+            .filter(|(_, f)| std::env::var("FEED").map_or(true, |it| it == format!("{f:?}"))),
+    );
+    cases.into_par_iter().for_each(|(seed, feed)| {
+        let _ = std::panic::catch_unwind(|| {
+            let mut run = with_default_tuning(feed, seed);
+            if seeds.len() == 1 {
+                eprintln!("{}", run.site.scenario);
+            }
+            resize_disks(&run, 10 << 20);
+            run.converge().expect(&format!("CASE {seed} {feed:?}"));
+            assert!(!resize_disks(&run, 10 << 20), "CASE {seed} {feed:?} has filled a disk");
+            assert_costs_only_itself(run, &format!("CASE {seed} {feed:?}"));
+        });
     });
 }

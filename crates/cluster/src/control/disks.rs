@@ -2,9 +2,12 @@
 //! checkpoints that trim them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seine_model::Time;
 
 use crate::message::checkpoint::MOST_LAYERS;
-use crate::message::map::{KeeperId, Map};
+use crate::message::map::{KeeperId, Map, Pressure};
 use crate::message::watch::DiskSpace;
 
 /// Kept free for what is on its way when ingress is told to stop.
@@ -14,8 +17,16 @@ const KEPT_BACK_BYTES: u64 = 48 << 20;
 /// The share of the rest that state may take, with floods and without. The journals need some too.
 const FLOODS_UP_TO: f64 = 0.7;
 const STATE_UP_TO: f64 = 0.8;
-/// Less state than this is not what has filled a large disk.
-const BLAMELESS_BYTES: u64 = 128 << 20;
+/// State is never held to less than this of a larger disk, whatever other programs take.
+const LEAST_USABLE_BYTES: u64 = 32 << 20;
+/// What other programs take for less time than this costs only floods.
+const OTHERS_STAY_AFTER: Duration = Duration::from_secs(300);
+/// With a smaller part of a disk to spare, sources would wait for one round of checkpoints after another.
+const SPENT_WITHIN: u64 = 32;
+/// Its image or checkpoint, and the next.
+const DISK_PER_STATE_BYTE: u64 = 2;
+/// Within this time of a round of checkpoints, the room that it has freed is reported.
+const TRIMMED_WITHIN: Duration = Duration::from_secs(2);
 /// All of a keeper's groups together leave one in so many free bytes untrimmed between two snapshots.
 const FREE_PER_UNTRIMMED: u64 = 16;
 const LEAST_TRIM_BYTES: u64 = 64 << 10;
@@ -40,9 +51,24 @@ pub(super) struct Disks {
     pub down: Vec<KeeperId>,
     /// What a checkpoint of every shard would take now.
     pub next_checkpoint_bytes: u64,
-    /// Of the vaults and the store.
-    pub state_log_bytes: u64,
+    /// The stored checkpoints, and the store's logs.
+    pub stored_state_bytes: u64,
     pub worker_bytes: u64,
+    /// What each keeper's replicas take, once all have been heard.
+    pub own_bytes: BTreeMap<KeeperId, u64>,
+    /// Since when the state has crowded what other programs leave.
+    crowded_since: Option<Duration>,
+    /// The horizon at which nothing was left to spare, and when checkpoints passed it.
+    spent: Option<(Time, Option<Duration>)>,
+    /// Trimming has failed to make room, and the state has crowded the disks ever since.
+    needs_expiry: bool,
+}
+
+/// What a limit is a share of.
+#[derive(Clone, Copy)]
+enum Extent {
+    WholeDisk,
+    LeftByOthers,
 }
 
 impl Disks {
@@ -83,31 +109,79 @@ impl Disks {
         self.least(map, |keeper| self.spare_bytes(map, keeper)).unwrap_or(u64::MAX)
     }
 
-    /// What state needs over what it may take. It goes by the disks' size, so that another program
-    /// which fills them for a while costs no frame.
-    pub fn state_share(&self, map: &Map) -> f64 {
-        self.share_with(self.next_checkpoint_bytes, map)
+    /// What state needs over what it may take. Beyond 1, it costs frames that are no flood's.
+    pub fn judge_state(&mut self, map: &Map, (trim, horizon): (Time, Time), now: Duration) -> f64 {
+        let is_crowded = self.is_crowded(Extent::LeftByOthers, self.next_checkpoint_bytes, map);
+        self.crowded_since = is_crowded.then(|| self.crowded_since.unwrap_or(now));
+        let others_stay = self.crowded_since.is_some_and(|it| now - it >= OTHERS_STAY_AFTER);
+        let extent = if others_stay { Extent::LeftByOthers } else { Extent::WholeDisk };
+        let is_spent = self.least_spare_bytes(map) <= self.usable_bytes(extent, map) / SPENT_WITHIN;
+        self.spent = is_spent.then(|| {
+            let (from, trimmed_at) = self.spent.unwrap_or((horizon, None));
+            let is_over = trim >= from || self.checkpoint_room_bytes(map).is_some();
+            (from, is_over.then(|| trimmed_at.unwrap_or(now)))
+        });
+        let is_stuck =
+            self.spent.and_then(|(_, at)| at).is_some_and(|at| now - at >= TRIMMED_WITHIN);
+        // Only expiry makes room then, and only refusals let time go on. That takes writes too.
+        self.needs_expiry = (self.needs_expiry || is_stuck)
+            && self.allow_trimming(map)
+            && self.is_crowded(extent, self.next_checkpoint_bytes, map);
+        let share = self.share(extent, self.next_checkpoint_bytes, map);
+        match (self.needs_expiry, is_stuck) {
+            (true, true) => Pressure::ALL_PAY,
+            (true, false) => share,
+            (false, _) => share.min(1.0),
+        }
     }
 
-    fn share_with(&self, checkpoint_bytes: u64, map: &Map) -> f64 {
-        let usable = |(space, _): &(DiskSpace, _)| space.size_bytes - kept_back_bytes(space);
-        let usable = self.least(map, |keeper| self.heard.get(&keeper).map(usable));
-        let most = usable.unwrap_or(u64::MAX).max(1) as f64 * STATE_UP_TO;
-        let needed = self.state_log_bytes.saturating_add(checkpoint_bytes);
-        (needed / map.separate_vaults()) as f64 / most
+    fn usable_bytes(&self, extent: Extent, map: &Map) -> u64 {
+        let usable = self.least(map, |keeper| {
+            let (space, _) = self.heard.get(&keeper)?;
+            let left = match (extent, self.own_bytes.get(&keeper)) {
+                (Extent::LeftByOthers, Some(own)) => space.free_bytes.saturating_add(*own),
+                _ => space.size_bytes,
+            };
+            let [left, whole] =
+                [left, space.size_bytes].map(|it| it.saturating_sub(kept_back_bytes(space)));
+            Some(left.max(LEAST_USABLE_BYTES).min(whole))
+        });
+        usable.unwrap_or(u64::MAX)
     }
 
-    pub fn are_crowded_by_state(&self, map: &Map) -> bool {
-        self.state_share(map) > FLOODS_UP_TO / STATE_UP_TO
+    fn needed_bytes(&self, checkpoint_bytes: u64, map: &Map) -> u64 {
+        self.stored_state_bytes.saturating_add(checkpoint_bytes) / map.separate_vaults()
     }
 
-    /// Whether the state nears that limit, or a keeper's share of it all that it has free. A flood's
-    /// state is packed, so its checkpoints are as large.
-    pub fn are_outgrown_by(&self, map: &Map, state_bytes: u64) -> bool {
-        let free = self.least_free_bytes(map).unwrap_or(u64::MAX);
-        let left = free.saturating_sub(2 * KEPT_BACK_BYTES).max(BLAMELESS_BYTES);
-        state_bytes / map.separate_vaults() > left
-            || self.share_with(self.worker_bytes, map) > FLOODS_UP_TO / STATE_UP_TO
+    /// How much more state there can be before nothing is left for frames.
+    pub fn state_room_bytes(&self, map: &Map) -> u64 {
+        let needed = self.needed_bytes(self.next_checkpoint_bytes, map);
+        let left = self.usable_bytes(Extent::LeftByOthers, map).saturating_sub(needed);
+        (left / DISK_PER_STATE_BYTE).saturating_mul(map.separate_vaults())
+    }
+
+    fn share(&self, extent: Extent, checkpoint_bytes: u64, map: &Map) -> f64 {
+        let most = self.usable_bytes(extent, map).max(1) as f64 * STATE_UP_TO;
+        self.needed_bytes(checkpoint_bytes, map) as f64 / most
+    }
+
+    fn is_crowded(&self, extent: Extent, checkpoint_bytes: u64, map: &Map) -> bool {
+        self.share(extent, checkpoint_bytes, map) > FLOODS_UP_TO / STATE_UP_TO
+    }
+
+    /// A flood's state is packed, so its checkpoints are as large.
+    pub fn are_outgrown(&self, map: &Map) -> bool {
+        self.is_crowded(Extent::LeftByOthers, self.worker_bytes, map)
+    }
+
+    /// What checkpoints may take, if a whole round would leave the groups nothing to write to.
+    pub fn checkpoint_room_bytes(&self, map: &Map) -> Option<u64> {
+        let room = |(space, _): &(DiskSpace, _)| {
+            space.free_bytes.saturating_sub(kept_back_bytes(space) / 8 + TRIMMING_NEEDS_BYTES)
+        };
+        let room = self.least(map, |keeper| self.heard.get(&keeper).map(room))?;
+        Some(room.saturating_mul(map.separate_vaults()))
+            .filter(|it| *it < self.next_checkpoint_bytes)
     }
 
     /// A write that fails stops its group, which could otherwise still serve readers.
@@ -186,8 +260,10 @@ mod tests {
     #[test]
     fn state_is_blamed_only_if_it_is_large_and_a_majority_lacks_the_room_for_it() {
         let is_blamed = |free_mib, state_mib: u64| {
-            let (disks, map) = cluster(free_mib);
-            disks.are_outgrown_by(&map, state_mib << 20)
+            let (mut disks, map) = cluster(free_mib);
+            disks.own_bytes = map.keepers.keys().map(|id| (*id, 1_300 << 20)).collect();
+            disks.worker_bytes = state_mib << 20;
+            disks.are_outgrown(&map)
         };
         assert!(is_blamed([3_000, 3_000, 9_000], 3_100));
         assert!(!is_blamed([3_000, 3_000, 9_000], 2_900));
@@ -214,8 +290,37 @@ mod tests {
     #[test]
     fn state_needs_its_logs_and_its_next_checkpoints() {
         let (mut disks, map) = cluster([20_000; 3]);
-        (disks.state_log_bytes, disks.next_checkpoint_bytes) = (10 << 30, 6 << 30);
-        assert_eq!((disks.state_share(&map) * 100.0) as u32, 62);
+        (disks.stored_state_bytes, disks.next_checkpoint_bytes) = (10 << 30, 6 << 30);
+        assert_eq!((disks.judge_state(&map, (0, 0), Duration::ZERO) * 100.0) as u32, 62);
+    }
+
+    #[test]
+    fn a_round_of_checkpoints_that_takes_all_that_is_spare_costs_no_frame() {
+        let (mut disks, map) = cluster([3_000; 3]);
+        (disks.stored_state_bytes, disks.next_checkpoint_bytes) = (16 << 30, 8 << 30);
+        let mut refuses =
+            |trim, s| disks.judge_state(&map, (trim, 9), Duration::from_secs(s)) > 1.0;
+        assert_eq!([refuses(0, 0), refuses(0, 20), refuses(9, 21)], [false; 3]);
+        assert!(refuses(9, 23), "it has freed nothing");
+    }
+
+    #[test]
+    fn a_disk_whose_size_is_only_what_it_holds_costs_no_frame() {
+        let (mut disks, map) = cluster([0; 3]);
+        disks.heard.values_mut().for_each(|(space, _)| space.size_bytes = 2 << 20);
+        disks.stored_state_bytes = 2 << 20;
+        assert!((0..400).all(|s| disks.judge_state(&map, (9, 9), Duration::from_secs(s)) <= 1.0));
+    }
+
+    #[test]
+    fn what_other_programs_take_costs_floods_at_once_and_other_frames_only_if_it_lasts() {
+        let (mut disks, map) = cluster([100; 3]);
+        disks.own_bytes = map.keepers.keys().map(|id| (*id, 70 << 20)).collect();
+        disks.stored_state_bytes = 70 << 20;
+        (disks.worker_bytes, disks.next_checkpoint_bytes) = (60 << 20, 60 << 20);
+        assert!(disks.are_outgrown(&map));
+        let refuses = |s| disks.judge_state(&map, (9, 9), Duration::from_secs(s)) > 1.0;
+        assert_eq!([0, 299, 300].map(refuses), [false, false, true]);
     }
 
     #[test]

@@ -138,7 +138,9 @@ impl PressureGauge {
             lacks_room_for_layers: !self
                 .disks
                 .afford_layers(&control.map, sources.checkpoint_bytes()),
-            state_outgrows_disks: self.disks.are_outgrown_by(&control.map, state_bytes),
+            state_outgrows_disks: self.disks.are_outgrown(&control.map),
+            disk_room_bytes_per_source: self.disks.state_room_bytes(&control.map) / open,
+            checkpoint_room_bytes: self.disks.checkpoint_room_bytes(&control.map),
         };
         let [worker_bytes, store_bytes] = rooms.map(|room| room.unwrap_or(u64::MAX));
         let (has_disk, has_time) = (self.disk_room == Room::Plenty, !self.pressure.saturated);
@@ -163,18 +165,42 @@ impl PressureGauge {
         self.disks.next_checkpoint_bytes = stored.clamp(worker_bytes / 2, worker_bytes);
         let logs = placer.health.iter().filter(|(group, _)| match group {
             GroupId::Partition(number) => map.partitions().serving.numbers().contains(number),
-            _ => matches!(group, GroupId::Vault(_) | GroupId::Central),
+            _ => **group == GroupId::Central,
         });
-        // Logs are long in following state that has expired.
-        self.disks.state_log_bytes = total(logs.map(|(_, it)| it.replica.disk_bytes))
+        // Their sizes are told only once a second, and are long in following state that has expired.
+        let logs = total(logs.map(|(_, it)| it.replica.disk_bytes)).max(store_bytes / 3 * 2);
+        self.disks.stored_state_bytes = total([logs, stored])
             .min(total([worker_bytes, store_bytes]).saturating_mul(LOG_PER_STATE_BYTE));
+        self.disks.own_bytes.clear();
+        for (group, placement) in map.groups.iter().filter(|_| has_heard_all) {
+            let bytes = placer.health.get(group).map_or(0, |it| it.replica.disk_bytes);
+            for keeper in &placement.wanted {
+                let own = self.disks.own_bytes.entry(*keeper).or_default();
+                *own = own.saturating_add(bytes);
+            }
+        }
         self.disk_spare_bytes = self.disks.least_spare_bytes(map);
         self.call_after_bytes =
             if self.disks.allow_trimming(map) { self.disk_spare_bytes } else { u64::MAX };
         let is_spent = self.disk_spare_bytes == 0;
-        // Only expiry makes room then, and only refusals let time go on.
-        let is_stuck = is_spent && self.disks.are_crowded_by_state(map);
-        self.disk_share = if is_stuck { Pressure::ALL_PAY } else { self.disks.state_share(map) };
+        self.disk_share = self.disks.judge_state(map, (control.trim, control.horizon), now);
+        if std::env::var("ZZD").is_ok() {
+            eprintln!(
+                "ZZD {:.2} h{:.1} trim{:.1} w{} s{} stored{} st{} own{:?} free{:?} spare{} share{:.2} out{}",
+                now.as_secs_f64(),
+                (control.horizon % 1000_000_000_000) as f64 / 1e9,
+                (control.trim % 1000_000_000_000) as f64 / 1e9,
+                worker_bytes >> 10,
+                store_bytes >> 10,
+                stored >> 10,
+                self.disks.stored_state_bytes >> 10,
+                self.disks.own_bytes.values().max().map(|it| it >> 10),
+                self.disks.least_free_bytes(map).map(|it| it >> 10),
+                self.disk_spare_bytes >> 10,
+                self.disk_share,
+                self.disks.are_outgrown(map)
+            );
+        }
         self.disk_room = if is_spent { Room::Full } else { self.disks.room(map, stored) };
     }
 }

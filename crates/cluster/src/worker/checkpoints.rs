@@ -29,6 +29,8 @@ const BATCH_EVERY: Duration = ms(500);
 const LONGEST_GATHERING: f64 = 1.0 / 16.0;
 /// A node with many large shards must be through them before the journals fill the disks.
 const FULL_BATCH_EVERY: Duration = ms(50);
+/// Within this time, control's figure of the disks' room shows what a batch has taken.
+const ROOM_SHOWS_AFTER: Duration = ms(1_000);
 /// Checkpoints that are so many laps late no longer make way for the journal.
 const HURRY_AFTER_LAPS: f64 = 0.25;
 /// A batch is sent over this much of its shards' share of a lap, and at most so many laps.
@@ -170,6 +172,16 @@ impl Checkpointer {
             }
         }
         due.sort_by(|(a, _), (b, _)| b.total_cmp(a));
+        if let Some(room) = clock.pressure.checkpoint_room_bytes {
+            // The oldest go first, since a vault's log is trimmed from its start.
+            due.sort_by_key(|(_, slot)| slot.checkpointed);
+            let (share, mut planned) = (room / u64::from(shape.shards) * own as u64, 0);
+            due.retain(|(_, slot)| {
+                let most = if planned == 0 { room } else { share };
+                planned += slot.tally.worker_bytes;
+                planned <= most || slot.must_hand_over()
+            });
+        }
         let (mut due, mut failed) = (due.into_iter(), Vec::new());
         while !is_cut {
             let (mut together, mut planned) = (Vec::new(), bytes);
@@ -216,7 +228,8 @@ impl Checkpointer {
             self.gathers_until =
                 if is_cut { start } else { start + piece_laps.min(LONGEST_GATHERING) };
             let pause = if is_cut || bytes >= BATCH_BYTES { FULL_BATCH_EVERY } else { BATCH_EVERY };
-            self.next_at = now.uptime + pause;
+            let lacks_room = clock.pressure.checkpoint_room_bytes.is_some();
+            self.next_at = now.uptime + if lacks_room { ROOM_SHOWS_AFTER } else { pause };
         }
     }
 
