@@ -7,6 +7,9 @@ use rand_pcg::Pcg64Mcg;
 
 use crate::Config;
 
+/// A pre-vote and a vote each go there and back.
+const TURNS_OF_AN_ELECTION: u32 = 4;
+
 /// The candidate's vote, the voters' and the term's first entry are synced in a row. One hang of a
 /// disk must not put off the next attempt for long.
 pub fn syncs_of_an_election(election: Duration, sync_time: Duration) -> Duration {
@@ -22,6 +25,7 @@ pub struct ElectionTimer {
     expedite_until: Duration,
     /// Until then the leader is thought to be alive, and candidates are ignored.
     lease_until: Duration,
+    grace: Duration,
 }
 
 impl ElectionTimer {
@@ -33,11 +37,23 @@ impl ElectionTimer {
             due: now + config.election,
             expedite_until: now,
             lease_until: now,
+            grace: Duration::ZERO,
         }
     }
 
     pub fn due(&self) -> Duration {
-        self.due
+        self.due + self.grace
+    }
+
+    /// What a member whose own turns are late adds to each wait for the others.
+    pub fn grace(&self) -> Duration {
+        self.grace
+    }
+
+    /// Returns whether that brings the election forward.
+    pub fn set_lateness(&mut self, lateness: Duration) -> bool {
+        let grace = lateness.min(self.election * 2) * TURNS_OF_AN_ELECTION;
+        std::mem::replace(&mut self.grace, grace) > grace
     }
 
     pub fn in_leader_lease(&self, now: Duration) -> bool {

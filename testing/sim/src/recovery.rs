@@ -273,13 +273,13 @@ fn a_node_that_stops_just_after_it_has_joined_hands_over_every_shard() {
 
 #[test]
 fn a_node_with_slow_turns_is_not_taken_for_dead_by_a_new_leader() {
-    for nth in 0..12 {
+    for (turn_ms, nth) in (0..12).flat_map(|nth| [(700, nth), (1_100, nth)]) {
         let mut run = start(|scenario| {
             (scenario.worker_nodes, scenario.fault_level) = (vec![1], FaultLevel::Storm);
         });
         hold_until(&mut run, 2, |_| true);
         let id = run.site.the(Job::Worker(0));
-        run.site.world.processes[id].starved = (Duration::from_millis(700), Duration::MAX);
+        run.site.world.processes[id].starved = (Duration::from_millis(turn_ms), Duration::MAX);
         run.wait_until(WARM_UP + Duration::from_millis(5_000 + 97 * nth), |_| None).unwrap();
         let (leader, world) = (run.leader_of("control"), &mut run.site.world);
         match nth % 2 {

@@ -73,6 +73,7 @@ pub enum Input {
 #[derive(Clone, Debug)]
 pub struct Handicaps {
     pub(crate) is_starved: bool,
+    pub(crate) lateness: Duration,
     pub(crate) unheard: Vec<KeeperId>,
 }
 

@@ -15,6 +15,8 @@ pub(crate) struct Pulse {
     pub due: Duration,
     pub is_starved: bool,
     late_beats: u8,
+    /// The most that beats have lately been late by.
+    lateness: Duration,
 }
 
 impl Pulse {
@@ -26,8 +28,14 @@ impl Pulse {
             false => self.late_beats.saturating_sub(1),
         };
         self.is_starved = self.late_beats == STARVED_FROM || self.is_starved && self.late_beats > 0;
+        self.lateness = if self.late_beats == 0 { late } else { late.max(self.lateness * 7 / 8) };
         self.due = now + BEAT_EVERY;
         true
+    }
+
+    /// Zero unless that keeps happening.
+    pub fn lateness(&self) -> Duration {
+        self.lateness * u32::from(self.stutters())
     }
 
     /// The first sign of starvation.

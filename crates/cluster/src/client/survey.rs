@@ -49,11 +49,17 @@ pub struct SurveyedKeeper {
     pub groups_not_ready: Vec<String>,
     /// The keepers that share a group with it, and do not reach it.
     pub unheard: Vec<String>,
+    /// It has heard the rest since the survey began, so no earlier cut has gone unnoticed.
+    #[serde(skip)]
+    has_fresh_links: bool,
 }
 
 impl SurveyedKeeper {
     fn is_ready(&self) -> bool {
-        self.groups_not_ready.is_empty() && self.unheard.is_empty() && !self.in_doubt
+        self.groups_not_ready.is_empty()
+            && self.unheard.is_empty()
+            && self.has_fresh_links
+            && !self.in_doubt
     }
 }
 
@@ -94,6 +100,8 @@ pub(crate) struct Surveyor {
     /// Whose word each keeper in doubt waits for.
     doubts: BTreeMap<KeeperId, Vec<KeeperInfo>>,
     unheard: BTreeMap<KeeperId, Vec<KeeperId>>,
+    /// When each first answered, and whether it has heard its fellows since.
+    links: BTreeMap<KeeperId, (Duration, bool)>,
     replicas: BTreeMap<(KeeperId, GroupId), (Duration, seine_replica::Status)>,
     /// What each group had committed when its leader was first heard.
     committed: BTreeMap<GroupId, u64>,
@@ -116,6 +124,7 @@ impl Surveyor {
             keepers: BTreeMap::new(),
             doubts: BTreeMap::new(),
             unheard: BTreeMap::new(),
+            links: BTreeMap::new(),
             replicas: BTreeMap::new(),
             committed: BTreeMap::new(),
             refusal: None,
@@ -143,11 +152,14 @@ impl Surveyor {
                     hears_control,
                     is_disk_full,
                     awaited,
-                    needs_permit,
                     unheard,
+                    longest_silence,
+                    needs_permit,
                 },
                 _,
             )) => {
+                let (since, are_fresh) = self.links.entry(id).or_insert((now.uptime, false));
+                *are_fresh |= longest_silence <= now.uptime - *since;
                 self.unheard.insert(id, unheard);
                 self.doubts.insert(id, awaited);
                 self.keepers.insert(id, (now.uptime, map.moment()));
@@ -249,6 +261,7 @@ impl Surveyor {
                     .map(|k| k.name.clone())
                     .collect(),
                 groups_not_ready: Vec::new(),
+                has_fresh_links: self.links.get(&id).is_none_or(|(_, are_fresh)| *are_fresh),
                 unheard: unheard.filter_map(|id| Some(map.keepers.get(id)?.name.clone())).collect(),
             };
             let held = map.groups.iter().filter(|(_, placed)| placed.holders().any(|k| k == id));
@@ -329,37 +342,49 @@ mod tests {
         assert!(has_majority(&["a", "b"]));
     }
 
+    /// After an answer of a lone keeper whose replicas have caught up.
+    fn is_whole(surveyor: &mut Surveyor, at_ms: u64, silence_ms: u64, is_disk_full: bool) -> bool {
+        let (now, id) = (Now { uptime: ms(at_ms), wall: 0 }, keeper_id("a"));
+        let founders = vec![KeeperInfo { name: "a".into(), address: "a".into() }];
+        let (shape, rules) = (Shape::smallest(), Default::default());
+        let map = Map::founding(&Charter { id: 1, shape, founders, rules, workers: None });
+        let groups = Vec::from_iter(map.groups.keys().copied());
+        let (map, awaited, unheard, longest_silence) =
+            (map.into(), Vec::new(), Vec::new(), ms(silence_ms));
+        let seen = Inspection::Keeper {
+            id,
+            map,
+            hears_control: true,
+            is_disk_full,
+            awaited,
+            unheard,
+            longest_silence,
+            needs_permit: false,
+        };
+        surveyor.hear(now, &wire::pack(&seen));
+        for group in groups {
+            let status = seine_replica::Status {
+                leader: Some(id),
+                caught_up: vec![id],
+                ..Default::default()
+            };
+            surveyor.hear(now, &wire::pack(&Inspection::Replica(id, group, status.into())));
+        }
+        surveyor.survey(now).unwrap().is_whole()
+    }
+
     #[test]
     fn a_keeper_with_a_full_disk_is_not_ready_though_its_replicas_have_caught_up() {
-        let (now, id) = (Now { uptime: ms(0), wall: 0 }, keeper_id("a"));
-        let are_whole = [false, true].map(|is_disk_full| {
-            let founders = vec![KeeperInfo { name: "a".into(), address: "a".into() }];
-            let (shape, rules) = (Shape::smallest(), Default::default());
-            let map = Map::founding(&Charter { id: 1, shape, founders, rules, workers: None });
-            let mut surveyor = Surveyor::new(Vec::new(), 1, &[]);
-            let groups = Vec::from_iter(map.groups.keys().copied());
-            let (map, awaited, unheard) = (map.into(), Vec::new(), Vec::new());
-            let seen = Inspection::Keeper {
-                needs_permit: false,
-                id,
-                map,
-                hears_control: true,
-                is_disk_full,
-                awaited,
-                unheard,
-            };
-            surveyor.hear(now, &wire::pack(&seen));
-            for group in groups {
-                let status = seine_replica::Status {
-                    leader: Some(id),
-                    caught_up: vec![id],
-                    ..Default::default()
-                };
-                surveyor.hear(now, &wire::pack(&Inspection::Replica(id, group, status.into())));
-            }
-            surveyor.survey(now).unwrap().is_whole()
-        });
-        assert_eq!(are_whole, [true, false]);
+        let is_whole = |is_full| is_whole(&mut Surveyor::new(Vec::new(), 1, &[]), 0, 0, is_full);
+        assert_eq!([false, true].map(is_whole), [true, false]);
+    }
+
+    #[test]
+    fn a_keeper_is_not_ready_until_it_has_heard_its_fellows_since_the_survey_began() {
+        let surveyor = &mut Surveyor::new(Vec::new(), 1, &[]);
+        let answers = [(0, 300), (1_000, 1_300), (1_250, 200)];
+        let are_whole = answers.map(|(at, silence)| is_whole(surveyor, at, silence, false));
+        assert_eq!(are_whole, [false, false, true]);
     }
 
     #[test]
@@ -378,6 +403,7 @@ mod tests {
                 is_disk_full: false,
                 awaited,
                 unheard,
+                longest_silence: ms(0),
             })
         };
         let (first, spare) = (answer("first", 1), answer("spare", 2));
@@ -406,6 +432,7 @@ mod tests {
                 is_disk_full: false,
                 awaited,
                 unheard: Vec::new(),
+                longest_silence: ms(0),
             })
         };
         let (restored, lost) = (answer("a", 5, true), answer("b", 9, false));

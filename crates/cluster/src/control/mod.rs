@@ -290,6 +290,7 @@ impl StateMachine for Control {
                 match watch.who {
                     Watcher::Keeper {
                         me: keeper,
+                        run,
                         strangers,
                         unheard,
                         lost,
@@ -305,6 +306,7 @@ impl StateMachine for Control {
                         }
                         leader.founding.presumed_lost.extend(lost);
                         leader.founding.departures.insert(keeper.id(), departures);
+                        leader.placer.hear_run(&keeper, run, now);
                         leader.placer.hear_cuts(keeper.id(), unheard, now);
                         let earliest = leader.watchers.prompted_at(keeper.id(), caller, watch.seen);
                         leader.clock.hear(keeper.id(), time, earliest, now);

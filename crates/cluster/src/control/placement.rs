@@ -57,6 +57,8 @@ pub(super) struct Placer {
     pub stopped: BTreeMap<KeeperId, (Duration, GroupId, String)>,
     heard: BTreeMap<KeeperId, (KeeperInfo, Duration)>,
     namesakes: BTreeMap<KeeperId, Namesake>,
+    /// Over what time each process has been heard without a break.
+    runs: BTreeMap<(KeeperId, Address), BTreeMap<u64, Range<Duration>>>,
     /// The keepers that a group has lately failed to reach when it was placed on them, and when.
     pub unreached: BTreeMap<KeeperId, (GroupId, Duration)>,
     /// For each keeper, since when it has not heard others that are up and share a group with it.
@@ -95,7 +97,18 @@ impl Placer {
         Err(Rejection(format!("the keeper {name} is already running at {address}; {advice}")))
     }
 
-    /// Where a second keeper of this name has lately been turned away.
+    /// Names two that share an address as well. Nothing says which of them should be turned away.
+    pub fn hear_run(&mut self, keeper: &KeeperInfo, run: u64, now: Duration) {
+        let runs = self.runs.entry((keeper.id(), keeper.address.clone())).or_default();
+        runs.retain(|_, heard| now - heard.end < DOWN_AFTER);
+        let since = runs.remove(&run).map_or(now, |heard| heard.start);
+        if runs.values().any(|other| other.end >= other.start.max(since) + DOWN_AFTER) {
+            self.doubled.insert(keeper.id(), (now, keeper.address.clone()));
+        }
+        runs.insert(run, since..now);
+    }
+
+    /// Where a second keeper of this name has lately been heard.
     pub fn double_of(&self, keeper: KeeperId, now: Duration) -> Option<&Address> {
         let lately = self.doubled.get(&keeper).filter(|(at, _)| now - *at < STOP_SHOWS_FOR);
         lately.map(|(_, address)| address)
@@ -291,4 +304,16 @@ impl Placer {
             Some(Command::Place { group, wanted })
         })
     }
+}
+
+#[test]
+fn two_keepers_of_one_name_and_address_are_named_and_one_that_restarts_is_not() {
+    let keeper = KeeperInfo { name: "a".into(), address: "a".into() };
+    let is_named = |run_at: fn(u64) -> u64| {
+        let mut placer = Placer::default();
+        (0..40).for_each(|nth| placer.hear_run(&keeper, run_at(nth), ms(200 * nth)));
+        placer.double_of(keeper.id(), ms(8_000)).is_some()
+    };
+    assert!(is_named(|nth| nth % 2));
+    assert!(!is_named(|nth| u64::from(nth > 18 && nth != 22)), "one word of it came late");
 }

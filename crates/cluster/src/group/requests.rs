@@ -21,7 +21,8 @@ impl<M: StateMachine> Open<M> {
     pub fn handle(&mut self, env: &ReplicaEnv, now: Now, input: Input, out: &mut dyn Outbox) {
         match input {
             Input::View(_) => return self.observe(env),
-            Input::Handicaps(Handicaps { is_starved, unheard }) => {
+            Input::Handicaps(Handicaps { is_starved, lateness, unheard }) => {
+                self.replica.set_lateness(lateness);
                 let voters = self.replica.status().voters;
                 let in_reach = voters.iter().filter(|id| !unheard.contains(id)).count();
                 // One that hears its leader but no majority would be handed the lead again and

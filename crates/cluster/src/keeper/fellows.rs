@@ -42,6 +42,12 @@ impl Fellows {
         unheard.map(|(id, _)| *id).collect()
     }
 
+    /// Of those that are not yet unheard.
+    pub fn longest_silence(&self, now: Duration) -> Duration {
+        let silences = self.heard.values().flatten().map(|at| now - *at);
+        silences.filter(|it| *it < UNHEARD_AFTER).max().unwrap_or_default()
+    }
+
     /// The keeper's pulse gives turns often enough.
     pub fn greet(&mut self, me: KeeperId, view: &View, now: Duration, out: &mut dyn Outbox) {
         if self.greet_at <= now {

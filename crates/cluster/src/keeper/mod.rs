@@ -97,6 +97,7 @@ pub struct Keeper {
     host: Box<dyn KeeperHost>,
     charter: Charter,
     memory: Option<MemoryLimit>,
+    run: u64,
     nonce: u64,
     calls: Calls<()>,
     control: Subscription,
@@ -169,6 +170,7 @@ impl Keeper {
             host,
             charter,
             memory: None,
+            run: nonce,
             nonce,
             calls,
             control,
@@ -308,6 +310,7 @@ impl Keeper {
             hears_control: self.gossip.hears_control(),
             is_disk_full: self.host.disk_space().is_some_and(|it| it.free_bytes < LEAST_FREE_BYTES),
             unheard: self.fellows.unheard(now.uptime),
+            longest_silence: self.fellows.longest_silence(now.uptime),
             awaited: awaited.unwrap_or_default(),
             needs_permit: self.gossip.doubt.needs_permit && self.map.version == 0,
         };
@@ -547,8 +550,9 @@ impl Actor for Keeper {
         }
         if self.pulse.take(now.uptime) {
             let unheard = self.fellows.unheard(now.uptime);
-            let handicaps = Handicaps { is_starved: self.pulse.is_starved, unheard };
-            let has_any = handicaps.is_starved || !handicaps.unheard.is_empty();
+            let (is_starved, lateness) = (self.pulse.is_starved, self.pulse.lateness());
+            let handicaps = Handicaps { is_starved, lateness, unheard };
+            let has_any = self.pulse.stutters() || !handicaps.unheard.is_empty();
             // At each beat, for the replicas that have opened since.
             if std::mem::replace(&mut self.has_handicaps, has_any) || has_any {
                 for &group in &self.hosted {
@@ -560,6 +564,7 @@ impl Actor for Keeper {
             let (me, memory) = (self.me.clone(), self.memory);
             let who = Watcher::Keeper {
                 me,
+                run: self.run,
                 strangers: self.gossip.strangers.recent(now.uptime).cloned().collect(),
                 unheard: self.fellows.unheard(now.uptime),
                 lost: self.gossip.doubt.lost.iter().copied().collect(),

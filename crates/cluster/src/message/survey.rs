@@ -1,5 +1,7 @@
 //! What a keeper or a replica says about itself.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::message::map::{GroupId, KeeperId, KeeperInfo, Map};
@@ -19,6 +21,8 @@ pub(crate) enum Inspection {
         needs_permit: bool,
         /// Of the keepers that share a group with it.
         unheard: Vec<KeeperId>,
+        /// Within this time it has heard all the rest.
+        longest_silence: Duration,
     },
     Replica(KeeperId, GroupId, Box<seine_replica::Status>),
 }

@@ -39,6 +39,8 @@ pub struct DiskSpace {
 pub enum Watcher {
     Keeper {
         me: KeeperInfo,
+        /// New at each start of its process.
+        run: u64,
         /// The keepers of another history that it hears.
         strangers: Vec<Stranger>,
         /// Of the keepers that share a group with it.

@@ -58,8 +58,8 @@ pub(super) struct Meter {
     /// What a round takes however short it is, where that is more than a round should take.
     overhead: Duration,
     ticked_at: Duration,
-    /// Whether this turn has come later than a round or the pulse would explain.
-    pub is_turn_late: bool,
+    /// The time since the last turn, if a round or the pulse would not explain it.
+    pub late_turn: Option<Duration>,
     /// The uptime, processor time and `total_busy` at the last measurement.
     measured: (Duration, Duration, Duration),
 }
@@ -84,7 +84,7 @@ impl Meter {
             last_round: Default::default(),
             overhead: Duration::ZERO,
             ticked_at: Duration::ZERO,
-            is_turn_late: false,
+            late_turn: None,
             measured: Default::default(),
         }
     }
@@ -110,11 +110,11 @@ impl Meter {
 
     pub fn tick(&mut self, now: Duration) {
         let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
-        self.is_turn_late = elapsed >= 2 * ROUND_FOR;
+        self.late_turn = Some(elapsed).filter(|it| *it >= 2 * ROUND_FOR);
         let kept = (-elapsed.div_duration_f32(BUSY_OVER)).exp();
         self.busy *= kept;
         if let Some(round @ (covered, packets)) = self.round.take() {
-            if !(self.is_turn_late && self.has_stalled(now)) {
+            if !(self.late_turn.is_some() && self.has_stalled(now)) {
                 self.pulse.excuse(now);
             }
             self.busy += 1.0 - kept;

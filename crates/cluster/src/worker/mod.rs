@@ -291,12 +291,13 @@ impl WorkerNode {
     }
 
     /// Finding control's new leader takes three turns, for which it does not wait if they are slow.
+    /// Very slow ones may not even notice in time that the last has frozen.
     fn speak_through_election(&self, now: Now, out: &mut dyn Outbox) {
-        let Some(view) = self.control.view.as_ref().filter(|_| self.crew.meter.is_turn_late) else {
+        let (Some(view), Some(turn)) = (&self.control.view, self.crew.meter.late_turn) else {
             return;
         };
         let patience = ms(view.map.shape.tuning.suspect_worker_after_ms);
-        if self.calls.seeks_leader(GroupId::Control, patience, now) {
+        if turn >= patience / 3 || self.calls.seeks_leader(GroupId::Control, patience, now) {
             self.crew.meter.watchdog.repeat_beat(out);
         }
     }

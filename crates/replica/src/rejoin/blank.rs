@@ -25,7 +25,12 @@ impl Blank {
         let group_state =
             GroupState { members: Membership::founding(&[from]), ..Default::default() };
         let log = Position::default();
-        let body = Body::RejoinResponse(RejoinResponse { group_state, log, floor: None });
+        let body = Body::RejoinResponse(RejoinResponse {
+            group_state,
+            log,
+            floor: None,
+            best_of_all: None,
+        });
         let (header, sender) = (self.0.header(from), Default::default());
         Some(Message { header, sender, may_rest: false, body }.encode())
     }

@@ -6,6 +6,7 @@
 
 mod blank;
 mod earlier;
+mod introductions;
 mod lineage;
 mod memo;
 #[cfg(test)]
@@ -14,6 +15,7 @@ mod model;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use blank::Blank;
+pub use introductions::Introductions;
 pub use lineage::Run;
 pub use memo::Memo;
 use serde::{Deserialize, Serialize};
@@ -61,6 +63,8 @@ pub struct RejoinResponse {
     pub log: Position,
     /// Its own floor, once it is settled.
     pub floor: Option<Position>,
+    /// The best log of all voters, if each has answered it since it saw the asker start.
+    pub best_of_all: Option<Position>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -68,6 +72,8 @@ struct PeerState {
     round: Round,
     log: Position,
     floor: Option<Position>,
+    /// With the index of the membership that it is of.
+    best_of_all: Option<(Position, u64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -128,17 +134,26 @@ impl Rejoin {
         self.heard.retain(|id, _| voters.contains(id) || self.witnesses.contains(id));
     }
 
-    pub fn answer(&self, log: Position) -> RejoinResponse {
-        RejoinResponse { group_state: self.group_state.clone(), log, floor: self.floor }
+    /// `round` is the present one, which began no sooner than the asker was first heard.
+    pub fn answer(&self, log: Position, round: Round) -> RejoinResponse {
+        let best = || self.heard.values().map(|heard| heard.log).fold(log, Position::max);
+        let best_of_all = self.silent(round).next().is_none().then(best);
+        RejoinResponse {
+            group_state: self.group_state.clone(),
+            log,
+            floor: self.floor,
+            best_of_all,
+        }
     }
 
     /// Takes an answer that was given in `round`, a round of this run.
     pub fn hear(&mut self, from: MemberId, round: Round, answer: RejoinResponse) {
-        let RejoinResponse { group_state, log, floor } = answer;
+        let RejoinResponse { group_state, log, floor, best_of_all } = answer;
+        let best_of_all = best_of_all.map(|best| (best, group_state.members.index));
         self.learn(group_state);
         let newest = self.heard.get(&from).is_none_or(|old| old.round.number <= round.number);
         if newest && self.answerers().any(|id| id == from) {
-            self.heard.insert(from, PeerState { round, log, floor });
+            self.heard.insert(from, PeerState { round, log, floor, best_of_all });
         }
     }
 
@@ -180,6 +195,8 @@ impl Rejoin {
             // What a lost voter said before it went is out of reach.
             let present = self.heard.iter().filter(|(id, _)| !lost.contains(id));
             present.map(|(_, heard)| heard.log).max()
+        } else if let Some(best) = self.best_of_all_by_hearsay() {
+            Some(best)
         } else if self.group_state.members.has_majority(settled) {
             // Every quorum has one of these in it, and each vouches for its own earlier runs.
             self.heard.values().filter_map(|heard| Some(heard.floor?.max(heard.log))).max()
@@ -188,6 +205,14 @@ impl Rejoin {
         };
         let floor = best.unwrap_or_default().max(self.group_state.committed);
         self.floor = Some(self.floor.map_or(floor, |old| old.min(floor)));
+    }
+
+    /// One that reaches all the voters can ask them for those that do not.
+    fn best_of_all_by_hearsay(&self) -> Option<Position> {
+        let members = &self.group_state.members;
+        self.witnesses.is_subset(&members.voters).then_some(())?;
+        let told = self.heard.values().filter_map(|heard| heard.best_of_all);
+        told.filter(|(_, index)| *index == members.index).map(|(best, _)| best).min()
     }
 
     /// Settles on no evidence.

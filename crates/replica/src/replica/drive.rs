@@ -48,9 +48,14 @@ impl Replica {
         if self.is_unreadable() {
             return self.give_up_unreadable_if_safe();
         }
+        self.introduce(send);
         let (is_behind, sync_time) = (self.is_behind(), self.sync_time());
         if let Some(leader) = &mut self.leader {
-            if leader.has_quorum(&self.config, &self.consensus, self.now) {
+            if leader.has_quorum(
+                &self.config,
+                &self.consensus,
+                self.now.saturating_sub(self.election.grace()),
+            ) {
                 (leader.is_behind, leader.sync_time) = (is_behind, sync_time);
                 leader.reconfigure(&self.config, &mut self.consensus, self.now, &self.wanted);
                 if leader.is_congested(&self.config, self.now) {
@@ -146,14 +151,18 @@ impl Replica {
         }
         self.rejoin.learn(self.consensus.group_state());
         self.conclude_rejoin();
+        let round = self.rounds.current();
+        // The askers may not reach each other.
+        let asks_for_others = !self.rejoin_requesters.is_empty()
+            && self.leader().is_none()
+            && self.rejoin.silent(round).next().is_some();
         for to in std::mem::take(&mut self.rejoin_requesters) {
-            let answer = self.rejoin.answer(self.consensus.store().durable());
+            let answer = self.rejoin.answer(self.consensus.store().durable(), round);
             self.sender(send)(to, Body::RejoinResponse(answer));
             if let Some(noted) = self.memo.noted_run_of(to) {
                 self.sender(send)(to, Body::Witness { own: self.memo.run(), noted });
             }
         }
-        let round = self.rounds.current();
         let is_due = self.asked.is_none_or(|(asked_in, asked_at)| {
             self.now >= asked_at + self.config.heartbeat
                 || asked_in != round && !self.rejoin.is_settled()
@@ -168,6 +177,25 @@ impl Replica {
             for to in known.into_iter().filter(|&id| id != self.config.id) {
                 self.unanswered.entry(to).or_insert(self.now);
                 self.sender(send)(to, Body::RejoinRequest(self.memo.run()));
+            }
+        } else if is_due && asks_for_others {
+            self.asked = Some((round, self.now));
+            for to in self.rejoin.silent(round) {
+                self.sender(send)(to, Body::RejoinRequest(self.memo.run()));
+            }
+        }
+    }
+
+    fn introduce(&mut self, send: Outbox) {
+        let (own, me) = (self.memo.run(), self.config.id);
+        for to in std::mem::take(&mut self.introductions.owed_replies) {
+            self.sender(send)(to, Body::Introduction { own, is_reply: true });
+        }
+        // Without a leader it may have been removed, and would call for ever.
+        if self.leader().is_some() {
+            let others = self.consensus.members().all().filter(|id| *id != me);
+            for to in self.introductions.strangers(others, self.now, self.config.heartbeat) {
+                self.sender(send)(to, Body::Introduction { own, is_reply: false });
             }
         }
     }

@@ -21,7 +21,7 @@ use crate::{
     log::{LogStore, SnapshotHead},
     membership::MAX_MEMBERS,
     position::Entry,
-    rejoin::{GroupState, Memo, Rejoin},
+    rejoin::{GroupState, Introductions, Memo, Rejoin},
     rounds::{Round, Rounds},
     transfer::SnapshotReceiver,
 };
@@ -68,6 +68,7 @@ pub struct Replica {
     /// When each member was first asked since its last answer.
     unanswered: BTreeMap<MemberId, Duration>,
     rejoin_requesters: BTreeSet<MemberId>,
+    introductions: Introductions,
     /// The term whose leader has invited this member to take over.
     timeout_now_term: Option<u64>,
     receiving: Option<SnapshotReceiver>,
@@ -121,6 +122,7 @@ impl Replica {
             asked: None,
             unanswered: BTreeMap::new(),
             rejoin_requesters: BTreeSet::new(),
+            introductions: Introductions::default(),
             timeout_now_term: None,
             receiving: None,
             snapshot_ack: None,
@@ -314,6 +316,12 @@ impl Replica {
     /// lead to others.
     pub fn set_unfit(&mut self, is_unfit: bool) {
         self.is_unfit = is_unfit;
+    }
+
+    /// Says how late this machine's turns have lately come. It waits longer for others accordingly,
+    /// since it would do no better, and their word may only be waiting for its turn.
+    pub fn set_lateness(&mut self, lateness: Duration) {
+        self.has_input |= self.election.set_lateness(lateness);
     }
 
     /// Says how far the group is known to have come. A disk that is empty, or holds only the start of

@@ -29,8 +29,14 @@ impl Replica {
                 leader.new_round(now, from, change);
             }
         }
-        if let Body::RejoinRequest(run) | Body::Witness { own: run, .. } = body {
+        if let Body::RejoinRequest(run)
+        | Body::Witness { own: run, .. }
+        | Body::Introduction { own: run, .. } = body
+        {
             self.memo.hear_run(from, run);
+        }
+        if change == PeerChange::Started {
+            self.introductions.acquainted.remove(&from);
         }
         let round = self.rounds.current();
         match body {
@@ -46,9 +52,17 @@ impl Replica {
             }
             Body::Witness { noted, .. } if header.echo.nonce == round.nonce => {
                 self.memo.hear_witness(from, noted);
+                self.introductions.acquainted.insert(from);
                 self.conclude_rejoin();
             }
             Body::RejoinRequest(_) | Body::RejoinResponse(_) | Body::Witness { .. } => {}
+            Body::Introduction { is_reply: false, .. } => {
+                _ = self.introductions.owed_replies.insert(from)
+            }
+            Body::Introduction { .. } if header.echo.nonce == round.nonce => {
+                _ = self.introductions.acquainted.insert(from)
+            }
+            Body::Introduction { .. } => {}
             _ if !self.rejoin.is_settled() => {}
             Body::RollCall { term, number } => self.roll_call = Some((from, term, number)),
             Body::Present { term, number } => {

@@ -76,6 +76,11 @@ pub enum Body {
         term: u64,
         number: u64,
     },
+    /// Lets two members that have settled apart be each other's witnesses.
+    Introduction {
+        own: Run,
+        is_reply: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,6 +174,7 @@ impl Body {
     fn is_valid(&self) -> bool {
         match self {
             Self::RejoinRequest(_) | Self::TimeoutNow { .. } | Self::SnapshotAck { .. } => true,
+            Self::Introduction { .. } => true,
             Self::Witness { .. } | Self::RollCall { .. } | Self::Present { .. } => true,
             Self::RejoinResponse(RejoinResponse { group_state, .. }) => group_state.is_valid(),
             Self::Raft { term, step } => (1..MAX_NUMBER).contains(term) && step.is_valid(*term),

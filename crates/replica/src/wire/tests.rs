@@ -65,6 +65,7 @@ impl Forger {
                     group_state,
                     log: self.position(),
                     floor: Some(self.position()),
+                    best_of_all: Some(self.position()),
                 })
             }
             2 => Body::TimeoutNow { term },

@@ -141,3 +141,35 @@ fn runs_that_end_before_they_settle_neither_void_a_memo_nor_revive_one() {
     restart_unsettled(&mut group);
     assert_waits_for_the_first(group);
 }
+
+#[test]
+fn a_member_that_was_away_at_a_reboot_is_still_a_witness_later() {
+    let mut group = running(5);
+    group.network.cut_both_ways(5, &[1, 2, 3, 4]);
+    group.stop(2, ms(0));
+    group.member(2).disk.power_loss(0);
+    group.run(ms(3_000));
+    group.network.heal();
+    group.run(ms(1_000));
+    [3, 4].into_iter().for_each(|id| group.stop(id, ms(10_000)));
+    group.stop(2, ms(0));
+    assert!(gets_a_leader(&mut group));
+    commit(&mut group, 10);
+    assert_recovers(group);
+}
+
+#[test]
+fn members_that_reach_only_one_of_them_go_on_after_a_power_loss() {
+    for (size, first_rebooted) in [(3, 1), (3, 2), (5, 1), (5, 2)] {
+        let mut group = running(size);
+        commit(&mut group, 10);
+        (3..=size).for_each(|id| group.network.cut_both_ways(id, &Vec::from_iter(2..id)));
+        for id in first_rebooted..=size {
+            group.stop(id, ms(500 * id));
+            group.member(id).disk.power_loss(0);
+        }
+        assert!(gets_a_leader(&mut group), "{size} members, from {first_rebooted} on");
+        commit(&mut group, 10);
+        assert_recovers(group);
+    }
+}

@@ -195,8 +195,7 @@ fn small_pieces_and_a_slightly_starved_leader_make_no_alert_late() {
 
 /// As when 256 ingresses take the cores that they share with the keepers.
 #[test]
-#[should_panic(expected = "leaderless or late with turns of 700 ms")]
-fn known_issue_keepers_that_are_all_starved_lose_their_leaders() {
+fn keepers_that_are_all_starved_keep_their_leaders() {
     for turn_ms in [50, 700] {
         stage(3, 1, [scanners(1, 0.5, 0.0..45.0)]).play(|scene| {
             scene.writer(EAST);

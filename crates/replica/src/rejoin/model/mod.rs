@@ -35,6 +35,8 @@ enum Rule {
     WithoutRounds,
     /// An answer counts towards a majority though its sender is not settled.
     AnyAnswerCounts,
+    /// Answers are passed on that may be older than the asker's run.
+    StaleHearsay,
 }
 
 #[derive(Clone, Copy)]
@@ -46,6 +48,8 @@ struct Rejoining {
     /// Whether the first restart is of the whole group.
     whole_group: bool,
     held_messages: usize,
+    /// Whether members also ask for others. The hash of a state leaves that out, so only walks may.
+    has_hearsay: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -132,7 +136,7 @@ impl Rejoining {
             (
                 Some(counted),
                 PeerChange::Started | PeerChange::SawStart,
-                Rule::Whole | Rule::AnyAnswerCounts,
+                Rule::Whole | Rule::AnyAnswerCounts | Rule::StaleHearsay,
             ) => {
                 counted.retain(|&id| id == COLLECTOR);
             }
@@ -140,10 +144,15 @@ impl Rejoining {
         }
         match body {
             Body::RejoinRequest => {
-                let mut answer = member.rejoin.answer(member.log);
+                let mut answer = member.rejoin.answer(member.log, round);
                 if self.rule == Rule::AnyAnswerCounts {
                     answer.floor.get_or_insert_default();
+                } else if self.rule == Rule::StaleHearsay {
+                    let heard = member.rejoin.heard.values().map(|heard| heard.log);
+                    let has_all = heard.len() as u64 == self.size - 1;
+                    answer.best_of_all = has_all.then(|| heard.fold(member.log, Position::max));
                 }
+                answer.best_of_all.take_if(|_| !self.has_hearsay);
                 return Some(Body::RejoinResponse(answer));
             }
             Body::RejoinResponse(answer) if header.echo.nonce == round.nonce => {
@@ -211,7 +220,7 @@ impl Model for Rejoining {
         let fates = &[Fate::Arrives, Fate::Lost, Fate::Held][..2 + usize::from(can_hold)];
         for (from, member) in (1..).zip(&state.members) {
             let collects = state.collects(from);
-            let asks = member.asks();
+            let asks = member.asks() || self.has_hearsay;
             let Some(body) =
                 collects.then_some(Body::Request).or(asks.then_some(Body::RejoinRequest))
             else {

@@ -90,7 +90,7 @@ impl Model for Moved {
         let (mut rejoin, logs) = state.clone();
         let disk = logs.get(from as usize - 2).map_or(self.whole(), |log| self.disk(log.index));
         let (log, answerer) = self.start(from, disk);
-        rejoin.hear(from, Round::default(), answerer.answer(log));
+        rejoin.hear(from, Round::default(), answerer.answer(log, Round::default()));
         rejoin.conclude(Round::default(), &[]);
         Some((rejoin, logs))
     }

@@ -11,6 +11,7 @@ const THREE: Rejoining = Rejoining {
     restarts: 1,
     whole_group: false,
     held_messages: 0,
+    has_hearsay: false,
 };
 const FIVE: Rejoining = Rejoining { size: 5, ..THREE };
 
@@ -86,6 +87,18 @@ fn five_that_restart_together_lose_a_promise_if_any_answer_counts() {
     let model = Rejoining { whole_group: true, ..FIVE };
     assert!(!seems_safe(Rejoining { rule: Rule::AnyAnswerCounts, ..model }, 500));
     assert!(seems_safe(model, 500));
+}
+
+#[test]
+fn answers_may_be_passed_on_only_if_they_are_newer_than_the_asker() {
+    for (size, whole_group) in [(3, false), (3, true), (5, false), (5, true)] {
+        let (restarts, held_messages, has_hearsay) = (3, 2, true);
+        let model = Rejoining { size, whole_group, restarts, held_messages, has_hearsay, ..THREE };
+        assert!(seems_safe(model, 5_000));
+    }
+    let model = Rejoining { restarts: 3, has_hearsay: true, ..THREE };
+    assert!(!seems_safe(Rejoining { rule: Rule::StaleHearsay, ..model }, 5_000));
+    assert!(seems_safe(model, 5_000));
 }
 
 #[test]
