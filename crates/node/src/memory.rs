@@ -1,4 +1,4 @@
-//! The memory limit of a node that is given none.
+//! The memory limit of a node that is given none, and what it takes.
 
 use std::fs;
 use std::path::Path;
@@ -21,6 +21,13 @@ pub fn default_limit(role: Role, local_keepers: Option<usize>) -> MemoryLimit {
         (_, Some(_)) => (percent * LOCAL_WORKERS, true),
     };
     MemoryLimit { bytes: bytes.max(MemoryLimit::LEAST_BYTES), shared }
+}
+
+/// Of this process. Zero if the system does not say.
+pub fn resident_bytes() -> u64 {
+    let sizes = fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    let pages = sizes.split(' ').nth(1).and_then(|it| it.parse().ok());
+    pages.unwrap_or(0_u64) * rustix::param::page_size() as u64
 }
 
 /// The machine's memory, or the limit of this process's control group if that is less.

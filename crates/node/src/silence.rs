@@ -82,6 +82,7 @@ fn describe(keeper: &SurveyedKeeper) -> String {
         waiting_for,
         groups_not_ready,
         unheard,
+        ..
     } = keeper;
     let up_as = if *in_doubt { "up but in doubt" } else { "up" };
     let state = if *foreign {

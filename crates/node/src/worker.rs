@@ -57,7 +57,10 @@ pub fn run_worker(
         executor: Some(Box::new(ThreadPool::default())),
     };
     let clocks = Clocks { uptime, cpu: cpu_time, applied: |_, _| () };
-    let node = WorkerNode::new(options).with_memory(memory).with_clocks(clocks);
+    let node = WorkerNode::new(options)
+        .with_memory(memory)
+        .with_clocks(clocks)
+        .with_resident_bytes(crate::memory::resident_bytes);
     let driver = Driver::dialing_as(&name, Box::new(node), access)?;
     let (watch, mut stopping_since) = (keep_watch(&driver), None::<Instant>);
     let outcome = driver.run(move |driver| {

@@ -40,12 +40,14 @@ pub struct Config {
 }
 
 impl Config {
+    pub const CACHE_BYTES: usize = 4 << 20;
+
     pub fn new(id: MemberId, founders: Vec<MemberId>, seed: u64) -> Self {
         Self {
             id,
             founders,
             seed,
-            cache_bytes: 4 << 20,
+            cache_bytes: Self::CACHE_BYTES,
             heartbeat: Duration::from_millis(200),
             election: Duration::from_millis(800),
             window_bytes: 16 << 20,

@@ -10,6 +10,8 @@ use crate::{Diagnostics, Program, RuleSet};
 
 /// The rules in force, the next ones, and those that a replay starts with.
 const KEPT: usize = 4;
+/// A program takes several times its text. Beyond this, only the newest is kept.
+const KEPT_TEXT_BYTES: usize = 1 << 20;
 
 /// Oldest first.
 static PROGRAMS: Mutex<VecDeque<(RuleSet, Slot)>> = Mutex::new(VecDeque::new());
@@ -26,6 +28,7 @@ impl Program {
         let known = programs.iter().find(|(known, _)| known == rules).map(|(_, it)| it.clone());
         let slot = known.unwrap_or_else(|| {
             let slot = Slot::default();
+            programs.retain(|(rules, _)| rules.text_bytes() <= KEPT_TEXT_BYTES);
             if programs.len() == KEPT {
                 programs.pop_front();
             }

@@ -125,6 +125,11 @@ impl RuleSet {
         rules
     }
 
+    /// Of its files and settings.
+    pub fn text_bytes(&self) -> usize {
+        self.files.iter().chain(&self.settings).map(|(_, text)| text.len()).sum()
+    }
+
     pub fn check_list_sizes(&self) -> Result<(), String> {
         let bytes: usize = self.lists.values().map(|list| list.bytes as usize).sum();
         match self.lists.len() <= MAX_LISTS && bytes <= MAX_BYTES {

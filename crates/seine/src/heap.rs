@@ -80,16 +80,11 @@ fn give_back_near(limit_bytes: u64) {
 pub fn watch_share_of(bytes: u64, notice: fn(f64)) {
     const EVERY: Duration = Duration::from_millis(200);
     let _ = std::thread::Builder::new().name("memory".into()).spawn(move || {
-        while let Some(resident) = resident_bytes() {
+        while let resident @ 1.. = seine_node::memory::resident_bytes() {
             notice(resident as f64 / bytes as f64);
             std::thread::sleep(EVERY);
         }
     });
-}
-
-fn resident_bytes() -> Option<u64> {
-    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
-    Some(sizes.split(' ').nth(1)?.parse::<u64>().ok()? * rustix::param::page_size() as u64)
 }
 
 /// From now on, the parts of the heap that have filled up move to huge pages, or back to them. That pays within a minute or so.

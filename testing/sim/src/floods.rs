@@ -193,6 +193,30 @@ fn so_does_one_in_a_file_at_full_speed() {
     assert_costs_only_itself(flooded(ACKS, Feed::File, 0, lack_room), "a file");
 }
 
+#[test]
+fn a_small_keeper_that_joins_is_left_with_no_partition_that_would_fill_it() {
+    [0, 10].into_par_iter().for_each(|joins_at| {
+        let mut run = with_default_tuning(Feed::Live, 2);
+        let restart = |run: &mut Run, id, bytes| {
+            run.site.other_memory.insert(id, MemoryLimit { bytes, shared: false });
+            run.site.start(id);
+        };
+        for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
+            run.site.world.kill(id);
+            restart(&mut run, id, 1 << 30);
+        }
+        named_at(&mut run, joins_at);
+        let small = run.site.add(Job::Keeper(3), "keeper3", Duration::MAX);
+        restart(&mut run, small, 4 << 20);
+        named_at(&mut run, FLOODED_S.end);
+        let mut stores =
+            run.status().groups.into_iter().filter(|it| it.name.starts_with("partition"));
+        assert!(!stores.any(|it| it.members.contains(&"keeper3".into())), "from {joins_at} s");
+        run.converge().unwrap();
+        assert!(run.status().keepers[3].replicas > 0);
+    });
+}
+
 /// Gives whether any write has found its disk full so far.
 fn resize_disks(run: &Run, bytes: u64) -> bool {
     let keepers = run.site.all(|job| matches!(job, Job::Keeper(_)));
@@ -210,8 +234,9 @@ fn with_default_tuning(feed: Feed, seed: u64) -> Run {
 
 #[test]
 fn so_does_one_that_would_fill_the_disks() {
-    [Feed::File, Feed::Paced, Feed::Live, Feed::Shedding].into_par_iter().for_each(|feed| {
-        let mut run = with_default_tuning(feed, 0);
+    let feeds = [Feed::File, Feed::Paced, Feed::Live, Feed::Shedding].map(|feed| (feed, 0));
+    feeds.into_par_iter().chain([(Feed::File, 2), (Feed::File, 8)]).for_each(|(feed, seed)| {
+        let mut run = with_default_tuning(feed, seed);
         resize_disks(&run, 10 << 20);
         run.converge().unwrap();
         assert!(!resize_disks(&run, 10 << 20), "{feed:?} has filled a disk");
@@ -385,29 +410,5 @@ fn a_burst_of_new_flows_that_the_cluster_makes_up_costs_no_frame() {
     [Feed::Live, Feed::Shedding].into_par_iter().for_each(|feed| {
         let (refused, behind) = burst(feed, u32::MAX, 8_000, 4);
         assert!(refused == 0 && behind > Duration::from_secs(5), "{refused}, {behind:?}");
-    });
-}
-
-#[test]
-fn zz_disks() {
-    let seeds: Vec<u64> =
-        std::env::var("ZZ").unwrap().split(' ').map(|it| it.parse().unwrap()).collect();
-    let cases = Vec::from_iter(
-        seeds
-            .iter()
-            .flat_map(|s| [Feed::File, Feed::Paced, Feed::Live, Feed::Shedding].map(|f| (*s, f)))
-            .filter(|(_, f)| std::env::var("FEED").map_or(true, |it| it == format!("{f:?}"))),
-    );
-    cases.into_par_iter().for_each(|(seed, feed)| {
-        let _ = std::panic::catch_unwind(|| {
-            let mut run = with_default_tuning(feed, seed);
-            if seeds.len() == 1 {
-                eprintln!("{}", run.site.scenario);
-            }
-            resize_disks(&run, 10 << 20);
-            run.converge().expect(&format!("CASE {seed} {feed:?}"));
-            assert!(!resize_disks(&run, 10 << 20), "CASE {seed} {feed:?} has filled a disk");
-            assert_costs_only_itself(run, &format!("CASE {seed} {feed:?}"));
-        });
     });
 }

@@ -48,6 +48,7 @@ pub struct Site {
     pub down_until: Vec<Duration>,
     /// Of keepers whose folders were made for another cluster.
     pub other_charters: BTreeMap<ProcessId, Charter>,
+    pub other_memory: BTreeMap<ProcessId, seine_cluster::MemoryLimit>,
     pub slow_shard: Arc<Mutex<SlowShard>>,
 }
 
@@ -78,6 +79,7 @@ impl Site {
             jobs: Vec::new(),
             down_until: Vec::new(),
             other_charters: BTreeMap::new(),
+            other_memory: BTreeMap::new(),
             slow_shard: Arc::default(),
         };
         let (at_once, never) = (Duration::ZERO, Duration::MAX);
@@ -245,7 +247,8 @@ impl Site {
 
     pub fn start(&mut self, id: ProcessId) {
         let env = self.env(id);
-        let (seeds, nonce, memory) = (env.seeds(), env.nonce, self.scenario.memory);
+        let (seeds, nonce) = (env.seeds(), env.nonce);
+        let memory = self.other_memory.get(&id).copied().or(self.scenario.memory);
         let program: Box<dyn Program> = match self.jobs[id] {
             Job::Keeper(number) => {
                 let address = self.world.processes[id].address.clone();

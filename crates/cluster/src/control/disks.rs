@@ -25,6 +25,8 @@ const OTHERS_STAY_AFTER: Duration = Duration::from_secs(300);
 const SPENT_WITHIN: u64 = 32;
 /// Its image or checkpoint, and the next.
 const DISK_PER_STATE_BYTE: u64 = 2;
+/// A round of checkpoints that takes longer lacks the room itself.
+const ROUND_WITHIN: Duration = Duration::from_secs(60);
 /// Within this time of a round of checkpoints, the room that it has freed is reported.
 const TRIMMED_WITHIN: Duration = Duration::from_secs(2);
 /// All of a keeper's groups together leave one in so many free bytes untrimmed between two snapshots.
@@ -58,8 +60,8 @@ pub(super) struct Disks {
     pub own_bytes: BTreeMap<KeeperId, u64>,
     /// Since when the state has crowded what other programs leave.
     crowded_since: Option<Duration>,
-    /// The horizon at which nothing was left to spare, and when checkpoints passed it.
-    spent: Option<(Time, Option<Duration>)>,
+    /// The horizon at which nothing was left to spare, and until when checkpoints may yet make room.
+    spent: Option<(Time, Duration)>,
     /// Trimming has failed to make room, and the state has crowded the disks ever since.
     needs_expiry: bool,
 }
@@ -117,12 +119,10 @@ impl Disks {
         let extent = if others_stay { Extent::LeftByOthers } else { Extent::WholeDisk };
         let is_spent = self.least_spare_bytes(map) <= self.usable_bytes(extent, map) / SPENT_WITHIN;
         self.spent = is_spent.then(|| {
-            let (from, trimmed_at) = self.spent.unwrap_or((horizon, None));
-            let is_over = trim >= from || self.checkpoint_room_bytes(map).is_some();
-            (from, is_over.then(|| trimmed_at.unwrap_or(now)))
+            let (from, until) = self.spent.unwrap_or((horizon, now + ROUND_WITHIN));
+            (from, if trim >= from { until.min(now + TRIMMED_WITHIN) } else { until })
         });
-        let is_stuck =
-            self.spent.and_then(|(_, at)| at).is_some_and(|at| now - at >= TRIMMED_WITHIN);
+        let is_stuck = self.spent.is_some_and(|(_, until)| now >= until);
         // Only expiry makes room then, and only refusals let time go on. That takes writes too.
         self.needs_expiry = (self.needs_expiry || is_stuck)
             && self.allow_trimming(map)

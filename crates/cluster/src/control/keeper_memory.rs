@@ -5,24 +5,29 @@ use std::collections::BTreeMap;
 use seine_incidents::Incidents;
 
 use super::placement::Placer;
+use super::pressure::Fill;
+use super::rules_room::rules_bytes;
 use super::{Control, total};
 use crate::message::control::Saved;
 use crate::message::map::{GroupId, KeeperId};
-use crate::message::memory::MemoryLimit;
+use crate::message::memory::{Ledger, MemoryLimit};
 use crate::message::status::Memory;
 
-/// A keeper's charge, with the share of all new state that it gets.
-type Fill = (Memory, f64);
+/// A small keeper gives groups up beyond the first share of its room, and takes none beyond the second.
+const RELIEVED_FROM: f64 = 0.6;
+const CRAMPED_FROM: f64 = 0.4;
 
 #[derive(Default)]
 pub(super) struct KeeperMemory {
-    pub limits: BTreeMap<KeeperId, MemoryLimit>,
-    /// How much more rule state each can hold for a while.
-    rooms: BTreeMap<KeeperId, u64>,
+    pub ledgers: BTreeMap<KeeperId, Ledger>,
+    fills: BTreeMap<KeeperId, [Fill; 3]>,
+    /// What each group's state takes on a keeper that leads it.
+    group_bytes: BTreeMap<GroupId, u64>,
 }
 
 /// One group's rule state.
 struct Part<'a> {
+    group: GroupId,
     load: Load,
     /// The preferred leader comes first.
     members: &'a [KeeperId],
@@ -38,24 +43,49 @@ fn sum(loads: impl IntoIterator<Item = Load>) -> Load {
 }
 
 impl KeeperMemory {
-    pub fn hear(&mut self, keeper: KeeperId, limit: Option<MemoryLimit>) {
-        self.limits.extend(limit.map(|limit| (keeper, limit)));
+    pub fn hear(&mut self, keeper: KeeperId, limit: Option<MemoryLimit>, resident_bytes: u64) {
+        self.ledgers.extend(limit.map(|it| (keeper, it.ledger(1).measured(resident_bytes))));
     }
 
     pub fn most_replicas(&self, keeper: KeeperId) -> usize {
-        self.limits.get(&keeper).map_or(usize::MAX, |limit| limit.most_replicas())
+        self.ledgers.get(&keeper).map_or(usize::MAX, |ledger| ledger.most_replicas())
     }
 
+    /// How much more rule state it can hold for a while.
     pub fn room_bytes(&self, keeper: KeeperId) -> u64 {
-        self.rooms.get(&keeper).copied().unwrap_or(u64::MAX)
+        self.fills.get(&keeper).map_or(u64::MAX, |[held, ..]| held.unused_below(1.0))
     }
 
     pub fn read(&mut self, control: &Control, saved: &Saved, placer: &Placer) -> Vec<Fill> {
-        let charges = self.charges(control, saved, &parts(control, saved, placer));
-        let room =
-            |[(held, _), ..]: &[Fill; 3]| held.state_limit_bytes.saturating_sub(held.state_bytes);
-        self.rooms = charges.iter().map(|(keeper, fills)| (*keeper, room(fills))).collect();
-        charges.into_values().flatten().collect()
+        let parts = parts(control, saved, placer);
+        self.group_bytes = parts.iter().map(|part| (part.group, part.load.0)).collect();
+        self.group_bytes.extend(lasting(control, saved));
+        self.fills = self.charges(control, saved, &parts);
+        let gets_state =
+            |id: &KeeperId| parts.iter().any(|it| it.leader == *id || it.members.contains(id));
+        self.fills.iter().filter(|(id, _)| gets_state(id)).flat_map(|(_, it)| it.clone()).collect()
+    }
+
+    /// Whether that group would make a keeper that is smaller than these others the cluster's limit.
+    pub fn is_cramped_by(&self, keeper: KeeperId, group: GroupId, others: &[KeeperId]) -> bool {
+        let share = |bytes: &u64| self.share_if_small(keeper, *bytes, others);
+        self.group_bytes.get(&group).and_then(share) > Some(CRAMPED_FROM)
+    }
+
+    /// Whether a member of that group is about to become so.
+    pub fn needs_relief(&self, member: KeeperId, group: GroupId, others: &[KeeperId]) -> bool {
+        self.group_bytes.get(&group) > Some(&0)
+            && self.share_if_small(member, 0, others) > Some(RELIEVED_FROM)
+    }
+
+    /// Of its room after one failure, with so much more.
+    fn share_if_small(&self, keeper: KeeperId, bytes: u64, others: &[KeeperId]) -> Option<f64> {
+        let [.., Fill { memory, ledger, .. }] = self.fills.get(&keeper)?;
+        let largest =
+            others.iter().filter_map(|it| self.ledgers.get(it)).map(|it| it.limit_bytes).max()?;
+        let charged = total([memory.state_bytes, ledger.lasting_bytes, bytes]);
+        let room = self.ledgers.get(&keeper)?.heir_state_bytes();
+        (ledger.limit_bytes <= largest / 3 * 2).then(|| charged as f64 / room as f64)
     }
 
     /// Whether partitions with these members would take a keeper over its limit, or further over it.
@@ -68,13 +98,14 @@ impl KeeperMemory {
     ) -> bool {
         let fullest = |parts: &[Part]| {
             let fills = self.charges(control, saved, parts).into_values().flatten();
-            fills.map(|(memory, _)| memory.share()).fold(1.0, f64::max)
+            fills.map(|it| it.memory.share()).fold(1.0, f64::max)
         };
         let mut parts = parts(control, saved, placer);
         let before = fullest(&parts);
         let load = (total(saved.partition_bytes.iter().copied()) / partitions.len() as u64, 1);
         parts.retain(|part| part.load.1 == 0);
-        parts.extend(partitions.iter().map(|members| Part {
+        parts.extend((0..).zip(partitions).map(|(number, members)| Part {
+            group: GroupId::Partition(number),
             load,
             members,
             leader: members[0],
@@ -92,16 +123,14 @@ impl KeeperMemory {
         parts: &[Part],
     ) -> BTreeMap<KeeperId, [Fill; 3]> {
         let (map, (_, partitions)) = (&control.map, sum(parts.iter().map(|part| part.load)));
-        // Control's snapshot is a second copy of the lists.
-        let lasting = [
-            (GroupId::AlertLog, Incidents::most_memory_bytes(saved.alerts)),
-            (GroupId::Control, 2 * control.needed_list_bytes(None)),
-        ];
+        let lasting = lasting(control, saved);
+        let rules_bytes = rules_bytes(map);
         let charges = map.keepers.iter().filter_map(|(&keeper, info)| {
-            let limit = self.limits.get(&keeper)?;
+            let mut ledger = *self.ledgers.get(&keeper)?;
+            ledger.charge(rules_bytes);
             let holds =
                 |group| map.groups.get(group).is_some_and(|it| it.holders().any(|id| id == keeper));
-            let lasting = total(lasting.iter().filter(|(group, _)| holds(group)).map(|it| it.1));
+            lasting.iter().filter(|(group, _)| holds(group)).for_each(|it| ledger.charge(it.1));
             let (mut held, mut planned, mut inherited) =
                 (Load::default(), Load::default(), BTreeMap::new());
             for part in parts {
@@ -119,14 +148,25 @@ impl KeeperMemory {
             let after_failure = sum([planned, inherited.into_values().max().unwrap_or_default()]);
             let fill = |(state_bytes, count): Load, state_limit_bytes| {
                 let memory = Memory { node: info.name.clone(), state_bytes, state_limit_bytes };
-                (memory, f64::from(count.max(1)) / f64::from(partitions.max(1)))
+                Fill {
+                    memory,
+                    ledger,
+                    of_new_state: f64::from(count.max(1)) / f64::from(partitions.max(1)),
+                }
             };
-            let (usual, most) =
-                (limit.keeper_state_bytes(lasting), limit.heir_state_bytes(lasting));
+            let (usual, most) = (ledger.keeper_state_bytes(), ledger.heir_state_bytes());
             Some((keeper, [fill(held, most), fill(planned, usual), fill(after_failure, most)]))
         });
         charges.collect()
     }
+}
+
+fn lasting(control: &Control, saved: &Saved) -> [(GroupId, u64); 2] {
+    // Control's snapshot is a second copy of the lists.
+    [
+        (GroupId::AlertLog, Incidents::most_memory_bytes(saved.alerts)),
+        (GroupId::Control, 2 * control.needed_list_bytes(None)),
+    ]
 }
 
 /// A group that has not been heard since the election counts as led by its preferred leader.
@@ -143,7 +183,7 @@ fn parts<'a>(control: &'a Control, saved: &Saved, placer: &'a Placer) -> Vec<Par
         let members = &control.map.groups.get(&group)?.wanted[..];
         let health = placer.health.get(&group).map(|it| (it.led_by, &it.replica.standbys[..]));
         let (leader, standbys) = health.unwrap_or((*members.first()?, &[]));
-        Some(Part { load, members, leader, standbys })
+        Some(Part { group, load, members, leader, standbys })
     };
     groups.chain([(GroupId::Central, central)]).filter_map(part).collect()
 }
@@ -162,7 +202,7 @@ mod tests {
         let control = Control::new(&Charter { id: 1, shape, founders, rules, workers: None });
         let (mut memory, mut saved) = (KeeperMemory::default(), Saved::default());
         for &keeper in control.map.keepers.keys() {
-            memory.hear(keeper, Some(MemoryLimit { bytes: 320 << 20, shared: false }));
+            memory.hear(keeper, Some(MemoryLimit { bytes: 320 << 20, shared: false }), 0);
         }
         (saved.partition_bytes, saved.tally.store_bytes) = (vec![30 << 20; 5], 150 << 20);
         (memory, control, saved)
@@ -173,7 +213,7 @@ mod tests {
         let (mut memory, control, saved) = cluster();
         let mut fullest = |placer: &Placer| {
             let fills = memory.read(&control, &saved, placer);
-            fills.iter().map(|(it, _)| (it.share() * 100.0) as u32).max()
+            fills.iter().map(|it| (it.memory.share() * 100.0) as u32).max()
         };
         let mut placer = Placer::default();
         assert_eq!(fullest(&placer), Some(55));
@@ -185,6 +225,19 @@ mod tests {
             }
             assert_eq!(fullest(&placer), Some(55));
         }
+    }
+
+    #[test]
+    fn memory_that_no_charge_explains_holds_back_copies_and_floods_and_costs_no_other_frame() {
+        let (mut memory, control, saved) = cluster();
+        let keeper = *control.map.keepers.keys().next().unwrap();
+        let rooms = [100, 290].map(|mib| {
+            memory.hear(keeper, Some(MemoryLimit { bytes: 320 << 20, shared: false }), mib << 20);
+            let fills = memory.read(&control, &saved, &Placer::default());
+            assert!(fills.iter().all(|it| it.memory.share() < 0.6));
+            (memory.room_bytes(keeper) > 0, fills.iter().all(|it| it.left_for_floods() > 0))
+        });
+        assert_eq!(rooms, [(true, true), (false, false)]);
     }
 
     #[test]

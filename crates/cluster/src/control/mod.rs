@@ -202,14 +202,16 @@ impl StateMachine for Control {
     }
 
     fn admit(&self, leader: &Leader, command: &Command) -> Result<(), Rejection> {
-        let list_bytes = match command {
+        let room = &leader.gauge.rules;
+        match command {
             Command::Request(Request::SetRules(rules) | Request::AmendRules { rules, .. }) => {
-                rules_room::list_bytes(rules)
+                room.check(self, rules)
             }
-            Command::Request(Request::OfferList(piece)) => piece.total_bytes as u64,
-            _ => return Ok(()),
-        };
-        leader.gauge.rules.check_lists(self, list_bytes)
+            Command::Request(Request::OfferList(piece)) => {
+                room.check_lists(self, piece.total_bytes as u64)
+            }
+            _ => Ok(()),
+        }
     }
 
     fn answer_at_once(&self, leader: &Leader, _: Duration, command: &Command) -> Option<Bytes> {
@@ -296,6 +298,7 @@ impl StateMachine for Control {
                         lost,
                         departures,
                         memory,
+                        resident_bytes,
                         disk,
                         builds,
                         time,
@@ -312,7 +315,7 @@ impl StateMachine for Control {
                         leader.clock.hear(keeper.id(), time, earliest, now);
                         leader.clock.trust.hear(keeper.id(), keeps_time);
                         leader.gauge.disks.hear(keeper.id(), disk, sources::journal_bytes(self));
-                        leader.gauge.keepers.hear(keeper.id(), memory);
+                        leader.gauge.keepers.hear(keeper.id(), memory, resident_bytes);
                         leader.builds.hear(keeper.id(), builds, now);
                     }
                     Watcher::Worker(beat) => {
@@ -469,7 +472,7 @@ impl StateMachine for Control {
             all_led,
             context,
         ));
-        let due = due.min(placer.plan(self, &gauge.disks, context));
+        let due = due.min(placer.plan(self, gauge, context));
         let due = due.min(watchers.answer(self, sources, scheduler, &bulletin, context));
         // After the lookout, whose word would undo the scout's renewal at a switch.
         leader.plan_reshapes(self, context);

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::Control;
 use super::disks::Disks;
+use super::pressure::PressureGauge;
 use crate::group::state_machine::{Context, Rejection};
 use crate::message::control::Command;
 use crate::message::history::Strangers;
@@ -166,7 +167,12 @@ impl Placer {
             && !self.unreached.contains_key(&keeper)
     }
 
-    pub fn plan(&mut self, control: &Control, disks: &Disks, context: &mut Context) -> Duration {
+    pub fn plan(
+        &mut self,
+        control: &Control,
+        gauge: &PressureGauge,
+        context: &mut Context,
+    ) -> Duration {
         if self.plan_at <= context.now.uptime {
             self.plan_at = context.now.uptime + PLAN_EVERY;
             self.health.retain(|group, _| control.map.groups.contains_key(group));
@@ -195,7 +201,7 @@ impl Placer {
                 }
             }
             self.note_unreached(control, context.now.uptime);
-            if let Some(command) = self.next_move(control, disks, context) {
+            if let Some(command) = self.next_move(control, gauge, context) {
                 context.propose(&command);
             }
         }
@@ -244,14 +250,19 @@ impl Placer {
         });
     }
 
-    fn next_move(&self, control: &Control, disks: &Disks, context: &Context) -> Option<Command> {
+    fn next_move(
+        &self,
+        control: &Control,
+        gauge: &PressureGauge,
+        context: &Context,
+    ) -> Option<Command> {
         let (map, now) = (&control.map, context.now.uptime);
         let is_dead = |keeper: &KeeperId| {
             let heard_at = self.heard.get(keeper).map_or(context.since, |(_, at)| *at);
             now - heard_at >= ms(map.shape.tuning.replace_keeper_after_ms)
         };
         let is_retired = |keeper: &KeeperId| control.retired.contains(keeper);
-        let can_join = |keeper: &KeeperId| self.can_join(*keeper, disks, now);
+        let can_join = |keeper: &KeeperId| self.can_join(*keeper, &gauge.disks, now);
         // Replicas of the same kind are spread first, since journals carry nearly all the bytes.
         let (mut alike, mut all) = (HashMap::new(), HashMap::new());
         for (group, placement) in &map.groups {
@@ -276,8 +287,12 @@ impl Placer {
                 !placement.wanted.contains(keeper) && !is_dead(keeper) && self.is_up(**keeper, now)
             });
             let spares = spares.filter(|keeper| can_join(keeper));
+            let is_cramped =
+                |it: &KeeperId| gauge.keepers.is_cramped_by(*it, group, &placement.wanted);
             // A retired keeper that still runs is better than a dead one, and than no other.
-            let spare = spares.min_by_key(|keeper| (is_retired(keeper), load(keeper, group)))?;
+            let spare = spares.min_by_key(|keeper| {
+                (is_retired(keeper), is_cramped(keeper), load(keeper, group))
+            })?;
             let retired = placement.wanted.iter().find(|k| is_retired(k) && !is_retired(spare));
             let stuck = placement.wanted.iter().find(|k| !voters.contains(k) && !can_join(k));
             let gone = placement.wanted.iter().find(|keeper| is_dead(keeper)).or(stuck).or(retired);
@@ -286,11 +301,18 @@ impl Placer {
             let crowded = crowded.filter(|keeper| {
                 let ((alike, all), (spare_alike, spare_all)) =
                     (load(keeper, group), load(spare, group));
+                alike > spare_alike + 1 || alike > spare_alike && all > spare_all + 1
+            });
+            let small = placement
+                .wanted
+                .iter()
+                .find(|it| gauge.keepers.needs_relief(**it, group, &[*spare]));
+            let crowded = small.or(crowded).filter(|_| {
                 rebuilding == 0
                     && !map.is_reshaping()
                     && all_up
                     && !is_retired(spare)
-                    && (alike > spare_alike + 1 || alike > spare_alike && all > spare_all + 1)
+                    && !is_cramped(spare)
             });
             let replaced =
                 gone.filter(|_| is_rebuilding || rebuilding < REBUILDING_GROUPS).or(crowded)?;

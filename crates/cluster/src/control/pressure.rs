@@ -9,15 +9,17 @@ use seine_capture::Refusal;
 use super::disks::{Disks, Room};
 use super::keeper_memory::KeeperMemory;
 use super::placement::{DOWN_AFTER, Placer};
-use super::rules_room::RulesRoom;
+use super::rules_room::{RulesRoom, rules_bytes};
 use super::scheduler::Scheduler;
 use super::scout::Spare;
 use super::sources::{SourceTracker, journal_bytes};
 use super::{Control, total};
 use crate::message::map::{GroupId, KeeperId, Pressure, ShardId};
+use crate::message::memory::{Ledger, MemoryLimit};
 use crate::message::status::Memory;
 use crate::message::store::Tally;
 use crate::message::tuning::ms;
+use crate::message::watch::Heartbeat;
 
 const READ_EVERY: Duration = ms(50);
 /// The share of the time on packets from which a worker node is the bottleneck.
@@ -97,11 +99,13 @@ impl PressureGauge {
         let keepers = self.keepers.read(control, sources.latest_saved(control), placer);
         self.rules = RulesRoom::of(control, &self.keepers, scheduler);
         let fills = [worker_fills(control, scheduler), keepers];
-        let (rooms, fills) = (fills.each_ref().map(|fills| room_below(1.0, fills)), fills.concat());
+        let rooms = fills.each_ref().map(|fills| least_room(fills, |it| it.unused_below(1.0)));
+        let fills = fills.concat();
         let open = latest().filter(|source| !source.standing.is_sealed()).count().max(1) as u64;
-        let room_bytes_per_source = room_below(1.0, &fills).map(|room| room / open);
-        let spare_bytes = room_below(FLOODS_UP_TO, &fills);
-        let fills = fills.into_iter().map(|(memory, _)| memory);
+        let room_bytes_per_source =
+            least_room(&fills, |it| it.left_below(1.0)).map(|room| room / open);
+        let spare_bytes = least_room(&fills, Fill::left_for_floods);
+        let fills = fills.into_iter().map(|it| it.memory);
         self.fullest = fills.max_by(|a, b| a.share().total_cmp(&b.share()));
         self.read_disks(control, sources, placer, now);
         let is_disk_short = self.disk_room == Room::Full;
@@ -184,59 +188,74 @@ impl PressureGauge {
             if self.disks.allow_trimming(map) { self.disk_spare_bytes } else { u64::MAX };
         let is_spent = self.disk_spare_bytes == 0;
         self.disk_share = self.disks.judge_state(map, (control.trim, control.horizon), now);
-        if std::env::var("ZZD").is_ok() {
-            eprintln!(
-                "ZZD {:.2} h{:.1} trim{:.1} w{} s{} stored{} st{} own{:?} free{:?} spare{} share{:.2} out{}",
-                now.as_secs_f64(),
-                (control.horizon % 1000_000_000_000) as f64 / 1e9,
-                (control.trim % 1000_000_000_000) as f64 / 1e9,
-                worker_bytes >> 10,
-                store_bytes >> 10,
-                stored >> 10,
-                self.disks.stored_state_bytes >> 10,
-                self.disks.own_bytes.values().max().map(|it| it >> 10),
-                self.disks.least_free_bytes(map).map(|it| it >> 10),
-                self.disk_spare_bytes >> 10,
-                self.disk_share,
-                self.disks.are_outgrown(map)
-            );
-        }
         self.disk_room = if is_spent { Room::Full } else { self.disks.room(map, stored) };
     }
 }
 
-/// How much new state brings the first of these nodes to this share of its limit.
-fn room_below(mark: f64, fills: &[(Memory, f64)]) -> Option<u64> {
-    let left = |memory: &Memory| mark * memory.state_limit_bytes as f64 - memory.state_bytes as f64;
-    fills.iter().map(|(memory, share)| (left(memory) / share) as u64).min()
+/// A node's state against one of its limits.
+#[derive(Clone)]
+pub(super) struct Fill {
+    pub memory: Memory,
+    pub ledger: Ledger,
+    /// The share that it gets.
+    pub of_new_state: f64,
 }
 
-/// Each node's memory, with the share of all new state that it gets.
-fn worker_fills(control: &Control, scheduler: &Scheduler) -> Vec<(Memory, f64)> {
+impl Fill {
+    fn left_below(&self, mark: f64) -> u64 {
+        (mark * self.memory.state_limit_bytes as f64 - self.memory.state_bytes as f64) as u64
+    }
+
+    /// The same, if the node really has that much.
+    pub fn unused_below(&self, mark: f64) -> u64 {
+        self.left_below(mark).min(self.ledger.unused_bytes())
+    }
+
+    /// With little state, no flood is to blame for a full node.
+    pub fn left_for_floods(&self) -> u64 {
+        match self.memory.share() < FLOODS_UP_TO / 2.0 {
+            true => self.left_below(FLOODS_UP_TO),
+            false => self.unused_below(FLOODS_UP_TO),
+        }
+    }
+}
+
+/// How much new state uses up what the first of these nodes has left.
+fn least_room(fills: &[Fill], left: impl Fn(&Fill) -> u64) -> Option<u64> {
+    fills.iter().map(|it| (left(it) as f64 / it.of_new_state) as u64).min()
+}
+
+fn worker_fills(control: &Control, scheduler: &Scheduler) -> Vec<Fill> {
     let workers = f64::from(control.pool.workers().max(1));
-    let lists = control.needed_list_bytes(None);
+    let lasting = control.needed_list_bytes(None) + rules_bytes(&control.map);
+    let fill = |node: &str, limit: MemoryLimit, beats: &[&Heartbeat], of_new_state| {
+        let resident = total(beats.iter().map(|it| it.resident_bytes));
+        let mut ledger = limit.ledger(beats.len() as u64).measured(resident);
+        ledger.charge(lasting);
+        let state_bytes = total(beats.iter().map(|it| it.state_bytes));
+        let memory = Memory {
+            node: node.into(),
+            state_bytes,
+            state_limit_bytes: ledger.worker_state_bytes(),
+        };
+        Fill { memory, ledger, of_new_state }
+    };
     let (mut fills, mut sharing) = (Vec::new(), Vec::new());
     for (id, node) in &control.pool.nodes {
         let Some(beat) = scheduler.heard.get(id).map(|heard| &heard.beat) else { continue };
         match beat.memory {
-            Some(limit) if limit.shared => sharing.push((limit, beat.state_bytes)),
-            Some(limit) => {
-                let (state_bytes, state_limit_bytes) =
-                    (beat.state_bytes, limit.worker_state_bytes(1, lists));
-                let memory = Memory { node: node.name.clone(), state_bytes, state_limit_bytes };
-                fills.push((memory, f64::from(node.workers.max(1)) / workers));
-            }
+            Some(limit) if limit.shared => sharing.push(beat),
+            Some(limit) => fills.push(fill(
+                &node.name,
+                limit,
+                &[beat],
+                f64::from(node.workers.max(1)) / workers,
+            )),
             None => {}
         }
     }
-    fills.extend(sharing.first().map(|(limit, _)| {
-        let memory = Memory {
-            node: "the worker nodes".into(),
-            state_bytes: total(sharing.iter().map(|(_, bytes)| *bytes)),
-            state_limit_bytes: limit.worker_state_bytes(sharing.len() as u64, lists),
-        };
-        (memory, 1.0)
-    }));
+    let shared = sharing.first().and_then(|beat| beat.memory);
+    fills.extend(shared.map(|limit| fill("the worker nodes", limit, &sharing, 1.0)));
     fills
 }
 

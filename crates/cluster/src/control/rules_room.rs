@@ -6,6 +6,8 @@ use super::Control;
 use super::keeper_memory::KeeperMemory;
 use super::scheduler::Scheduler;
 use crate::group::state_machine::Rejection;
+use crate::message::map::Map;
+use crate::message::memory::Ledger;
 use crate::message::size::packed_bytes;
 
 /// Those that a replay starts with, those in force, and the next. With no traffic, none is freed.
@@ -15,6 +17,12 @@ const MEMORY_PER_LIST_BYTE: u64 = 5 * VERSIONS;
 const LEAST_LIST_BYTES: u64 = 1 << 20;
 /// Each version's text is in every map that is sent, in snapshots, and compiled.
 const MEMORY_PER_TEXT_BYTE: u64 = 48;
+/// What a version keeps of that once it has been compiled and sent.
+const LASTING_PER_TEXT_BYTE: u64 = 8;
+/// For the version in force, while the next is compiled.
+const CHANGE_PER_TEXT_BYTE: u64 = 40;
+/// The process's own allowance covers so much.
+const FREE_TEXT_BYTES: u64 = 1 << 20;
 
 pub(super) struct RulesRoom {
     /// What the smallest node can spend.
@@ -27,18 +35,28 @@ impl Default for RulesRoom {
     }
 }
 
-pub(super) fn list_bytes(rules: &RuleSet) -> u64 {
+fn list_bytes(rules: &RuleSet) -> u64 {
     rules.lists.values().map(|list| u64::from(list.bytes)).sum()
+}
+
+fn text_bytes(rules: &RuleSet) -> u64 {
+    rules.text_bytes() as u64
+}
+
+/// What every node holds for the versions of the rules, but for their lists.
+pub(super) fn rules_bytes(map: &Map) -> u64 {
+    let text: u64 = map.rules.values().chain(&map.next_rules).map(|it| text_bytes(&it.rules)).sum();
+    text.saturating_sub(FREE_TEXT_BYTES) * LASTING_PER_TEXT_BYTE
 }
 
 impl RulesRoom {
     pub fn of(control: &Control, keepers: &KeeperMemory, scheduler: &Scheduler) -> Self {
         let workers = || scheduler.heard.values().filter_map(|heard| heard.beat.memory);
         let sharing = workers().filter(|limit| limit.shared).count() as u64;
-        let workers = workers()
-            .map(|it| if it.shared { it.spendable(sharing) / sharing } else { it.spendable(1) });
-        let keepers = keepers.limits.iter().filter(|(id, _)| control.map.is_holder(**id));
-        let nodes = keepers.map(|(_, limit)| limit.spendable(1)).chain(workers);
+        let workers = workers().map(|it| it.ledger(if it.shared { sharing } else { 1 }));
+        let keepers = keepers.ledgers.iter().filter(|(id, _)| control.map.is_holder(**id));
+        let nodes =
+            keepers.map(|(_, ledger)| *ledger).chain(workers).map(Ledger::spendable_per_process);
         Self { node_bytes: nodes.min().unwrap_or(u64::MAX) }
     }
 
@@ -48,15 +66,17 @@ impl RulesRoom {
         (self.node_bytes / MEMORY_PER_LIST_BYTE).max(LEAST_LIST_BYTES).max(in_force)
     }
 
+    pub fn check(&self, control: &Control, rules: &RuleSet) -> Result<(), Rejection> {
+        // Rules that are too large already may still be tuned.
+        let in_force =
+            text_bytes(&control.map.newest_rules().rules).next_multiple_of(FREE_TEXT_BYTES);
+        let most = (self.node_bytes / CHANGE_PER_TEXT_BYTE).max(FREE_TEXT_BYTES).max(in_force);
+        fit("the rules' text", text_bytes(rules), most)?;
+        self.check_lists(control, list_bytes(rules))
+    }
+
     pub fn check_lists(&self, control: &Control, bytes: u64) -> Result<(), Rejection> {
-        let most = self.most_list_bytes(control);
-        let refusal = || {
-            let (asked, most) = (bytes.div_ceil(1 << 20), most >> 20);
-            Rejection(format!(
-                "the lists would take {asked} MiB, and the smallest node has room for {most} MiB; raise --memory"
-            ))
-        };
-        (bytes <= most).then_some(()).ok_or_else(refusal)
+        fit("the lists", bytes, self.most_list_bytes(control))
     }
 
     /// Whether checkpoints must free former versions before another comes.
@@ -69,6 +89,16 @@ impl RulesRoom {
     }
 }
 
+fn fit(what: &str, bytes: u64, most: u64) -> Result<(), Rejection> {
+    let refusal = || {
+        let (asked, most) = (bytes.div_ceil(1 << 20), most >> 20);
+        Rejection(format!(
+            "{what} would take {asked} MiB, and the smallest node has room for {most} MiB; raise --memory"
+        ))
+    };
+    (bytes <= most).then_some(()).ok_or_else(refusal)
+}
+
 #[test]
 fn small_nodes_refuse_large_lists_and_hold_few_versions() {
     use crate::message::map::{Charter, RulesVersion, Shape};
@@ -76,8 +106,12 @@ fn small_nodes_refuse_large_lists_and_hold_few_versions() {
     let mut control = Control::new(&Charter { id: 1, shape, founders, rules, workers: None });
     let room = RulesRoom { node_bytes: 224 << 20 };
     assert_eq!([14, 60].map(|mib| room.check_lists(&control, mib << 20).is_ok()), [true, false]);
-    let files = vec![(String::new(), " ".repeat(1 << 20))];
-    let rules = std::sync::Arc::new(RuleSet { files, ..RuleSet::default() });
+    let of_mib = |mib: usize| RuleSet {
+        files: vec![(String::new(), " ".repeat(mib << 20))],
+        ..RuleSet::default()
+    };
+    assert_eq!([5, 6].map(|mib| room.check(&control, &of_mib(mib)).is_ok()), [true, false]);
+    let rules = std::sync::Arc::new(of_mib(1));
     let full_at = (1..).find(|&number| {
         let version = RulesVersion { number, rules: rules.clone() };
         control.edit_map().rules.insert(number.into(), version);

@@ -114,7 +114,7 @@ fn memory_workers(scheduler: &Scheduler) -> f64 {
     let filled = scheduler.heard.values().filter_map(|heard| {
         let (beat, limit) = (&heard.beat, heard.beat.memory.filter(|limit| !limit.shared)?);
         Some(
-            beat.state_bytes as f64 / limit.worker_state_bytes(1, 0) as f64
+            beat.state_bytes as f64 / limit.ledger(1).worker_state_bytes() as f64
                 * f64::from(beat.capacity),
         )
     });

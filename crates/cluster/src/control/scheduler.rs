@@ -295,7 +295,7 @@ impl Scheduler {
     /// For state, on a node whose limit is its own.
     fn room_bytes(&self, node: NodeId) -> u64 {
         let own = self.heard.get(&node).and_then(|it| it.beat.memory).filter(|it| !it.shared);
-        own.map_or(u64::MAX, |limit| limit.worker_state_bytes(1, 0))
+        own.map_or(u64::MAX, |limit| limit.ledger(1).worker_state_bytes())
     }
 
     /// Looks for nodes that hold the pool back. Says whether balancing again would help.

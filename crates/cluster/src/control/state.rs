@@ -67,7 +67,7 @@ pub(crate) struct Control {
     pub(super) wait: Wait,
     #[serde(default)]
     shelf: lists::Shelf,
-    /// The past rules that a list's load replaced. They leave so many bytes of text to the next version.
+    /// The past rules that a list's load or a setting replaced. They leave so many bytes of text to the next version.
     #[serde(default)]
     shared_texts: BTreeMap<Time, usize>,
     /// Where a second keeper of each name has lately been turned away.
@@ -430,7 +430,7 @@ impl Control {
         let successors = past.values().chain(self.map.rules.values()).skip(1);
         for ((&from, version), next) in past.iter().zip(successors) {
             let mut version = version.clone();
-            if version.rules.lists != next.rules.lists && version.rules.files == next.rules.files {
+            if version.rules.files == next.rules.files {
                 let text = std::mem::take(&mut Arc::make_mut(&mut version.rules).files);
                 self.shared_texts.insert(from, packed_bytes(&text));
             }
@@ -514,11 +514,11 @@ fn replaced_rules_are_listed_while_they_fit() {
         let (shape, founders, rules) =
             (crate::message::map::Shape::smallest(), Vec::new(), Default::default());
         let mut control = Control::new(&Charter { id: 1, shape, founders, rules, workers: None });
-        let rules = Arc::new(RuleSet {
-            files: vec![(String::new(), " ".repeat(bytes))],
-            ..RuleSet::default()
-        });
-        let version = |number: u32| (number.into(), RulesVersion { number, rules: rules.clone() });
+        let version = |number: u32| {
+            let files = vec![(number.to_string(), " ".repeat(bytes))];
+            let rules = Arc::new(RuleSet { files, ..RuleSet::default() });
+            (number.into(), RulesVersion { number, rules })
+        };
         control.edit_map().rules = (0..200).map(version).collect();
         control.forget_before(200);
         assert_eq!(control.past_rules.len() + control.map.rules.len(), listed);

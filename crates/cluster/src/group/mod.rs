@@ -72,12 +72,19 @@ impl ReplicaEnv {
         }
     }
 
-    /// One journal's share of what its keeper may cache.
-    fn journal_cache_bytes(&self) -> u64 {
+    /// No more than one journal's share of what its keeper may cache.
+    fn cache_bytes(&self) -> usize {
         let here = self.view.map.groups.iter().filter(|(group, placement)| {
             matches!(group, GroupId::Journal(_)) && placement.holders().any(|k| k == self.keeper)
         });
-        self.memory.map_or(u64::MAX, MemoryLimit::keeper_cache_bytes) / here.count().max(1) as u64
+        let all = self.memory.map_or(u64::MAX, |limit| limit.ledger(1).keeper_cache_bytes());
+        let share = all / here.count().max(1) as u64;
+        let bytes = share.min(self.view.map.shape.tuning.journal_cache_bytes) as usize;
+        if matches!(self.group, GroupId::Journal(_)) {
+            bytes
+        } else {
+            bytes.min(Config::CACHE_BYTES)
+        }
     }
 }
 
@@ -103,10 +110,6 @@ impl<M: StateMachine> Group<M> {
         let tuning = &env.view.map.shape.tuning;
         let founders = env.view.map.groups[&env.group].founders.clone();
         let mut config = Config::new(env.keeper, founders, env.seed);
-        let cache_bytes = tuning.journal_cache_bytes.min(env.journal_cache_bytes()) as usize;
-        if matches!(env.group, GroupId::Journal(_)) || cache_bytes < config.cache_bytes {
-            config.cache_bytes = cache_bytes;
-        }
         config.heartbeat = ms(timing::HEARTBEAT);
         config.election = ms(timing::ELECTION);
         config.segment_bytes = tuning.log_file_bytes;
@@ -195,4 +198,42 @@ impl<M: StateMachine> Actor for Group<M> {
             }
         }
     }
+}
+
+#[test]
+fn a_journals_cache_follows_the_number_of_journals_on_its_keeper() {
+    use crate::message::map::{Charter, KeeperInfo, Map, Shape};
+
+    let me = KeeperInfo { name: "a".into(), address: "a".into() };
+    let view = |journals| {
+        let (shape, founders) = (Shape { journals, ..Shape::smallest() }, vec![me.clone()]);
+        let charter = Charter { id: 1, shape, founders, rules: Default::default(), workers: None };
+        View { map: Map::founding(&charter).into(), clock: Default::default() }
+    };
+    let is_cached = [(8, 1), (1, 8)].map(|(at_first, later)| {
+        let env = ReplicaEnv {
+            group: GroupId::Journal(0),
+            keeper: me.id(),
+            memory: Some(MemoryLimit { bytes: 80 << 20, shared: false }),
+            view: view(at_first),
+            time: None,
+            placed_before_upgrade: None,
+            disk: Box::new(|| Ok(Box::new(seine_replica::MemoryDisk::new()))),
+            background: Box::new(|job| job()),
+            seed: 1,
+        };
+        let mut group = Group::new(env, |_| crate::journal::Journal::new(0));
+        let mut open = group.reopen(Now { uptime: ms(0), wall: 0 }).unwrap();
+        group.env.view = view(later);
+        open.observe(&group.env);
+        let replica = &mut open.replica;
+        let mut index = None;
+        for _ in 0..9 {
+            index = index.or_else(|| replica.propose(vec![0; 2 << 20].into()));
+            replica.drive(replica.deadline(), &mut |_, _, _| {}).unwrap();
+            while replica.poll_committed().unwrap().is_some() {}
+        }
+        replica.read(index.unwrap()).is_ok() && replica.reread_bytes() == 0
+    });
+    assert_eq!(is_cached, [true, false]);
 }

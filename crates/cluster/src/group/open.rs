@@ -55,6 +55,7 @@ impl<M: StateMachine> Open<M> {
             wanted.sort_by_key(|keeper| !placement.founders.contains(keeper));
         }
         self.replica.want_members(&wanted);
+        self.replica.set_cache_bytes(env.cache_bytes());
         match &placement.reached {
             Some(reached) => self.replica.recall(reached.clone(), &[]),
             // A map from before format 5 says only that the group has moved, and who may hold it.

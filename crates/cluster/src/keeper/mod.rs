@@ -84,6 +84,10 @@ pub trait KeeperHost: Send {
     /// Told again and again once the cluster has its backup, which no later founding must wait for.
     fn note_restored(&mut self) {}
     fn disk_space(&mut self) -> Option<DiskSpace>;
+    /// Of its process. Zero if that is unknown.
+    fn resident_bytes(&mut self) -> u64 {
+        0
+    }
     /// This keeper's build, and the peers whose connections it refuses for theirs.
     fn builds(&mut self) -> Builds {
         Builds::default()
@@ -572,6 +576,7 @@ impl Actor for Keeper {
                     self.departures.iter().filter(|_| view.map.sources.is_empty()).cloned(),
                 ),
                 memory,
+                resident_bytes: self.host.resident_bytes(),
                 disk: self.host.disk_space(),
                 builds: self.host.builds(),
                 time,

@@ -20,37 +20,73 @@ impl MemoryLimit {
     /// Below this, an idle node would be at its limit.
     pub const LEAST_BYTES: u64 = 2 * PROCESS_BYTES;
 
-    pub(crate) fn spendable(self, processes: u64) -> u64 {
-        self.bytes.saturating_sub(processes * PROCESS_BYTES).max(self.bytes / 4)
+    /// Of so many processes that share it.
+    pub(crate) fn ledger(self, processes: u64) -> Ledger {
+        Ledger { limit_bytes: self.bytes, processes, lasting_bytes: 0, resident_bytes: 0 }
+    }
+}
+
+/// One node's memory. Whatever can grow gets its room from here.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Ledger {
+    pub limit_bytes: u64,
+    processes: u64,
+    /// Incidents, lists and rules, which never expire.
+    pub lasting_bytes: u64,
+    /// As measured, so also whatever no charge foresees.
+    resident_bytes: u64,
+}
+
+impl Ledger {
+    pub fn measured(self, resident_bytes: u64) -> Self {
+        Self { resident_bytes, ..self }
+    }
+
+    /// Each of its processes holds so much more for good.
+    pub fn charge(&mut self, bytes: u64) {
+        self.lasting_bytes =
+            self.lasting_bytes.saturating_add(bytes.saturating_mul(self.processes));
+    }
+
+    fn spendable(self) -> u64 {
+        self.limit_bytes.saturating_sub(self.processes * PROCESS_BYTES).max(self.limit_bytes / 4)
+    }
+
+    pub fn spendable_per_process(self) -> u64 {
+        self.spendable() / self.processes
+    }
+
+    /// Work that can wait gets no more than this. The last eighth is for what is on its way.
+    pub fn unused_bytes(self) -> u64 {
+        (self.limit_bytes / 8 * 7).saturating_sub(self.resident_bytes)
     }
 
     /// The rest is for slices, checkpoints and updates on their way, and tables that are growing.
-    pub(crate) fn worker_state_bytes(self, processes: u64, list_bytes: u64) -> u64 {
-        let spendable = self.spendable(processes);
-        (spendable.saturating_sub(processes * list_bytes) / 2).max(spendable / 4)
+    pub fn worker_state_bytes(self) -> u64 {
+        self.state_bytes(0, 1, 2)
     }
 
     /// The rest is for caches, the image of a cell, and reports on their way.
-    pub(crate) fn keeper_state_bytes(self, lasting_bytes: u64) -> u64 {
-        self.keeper_share(lasting_bytes, 2, 3)
+    pub fn keeper_state_bytes(self) -> u64 {
+        self.state_bytes(RECOVERY_BYTES, 2, 3)
     }
 
     /// With the partitions of a keeper that has failed.
-    pub(crate) fn heir_state_bytes(self, lasting_bytes: u64) -> u64 {
-        self.keeper_share(lasting_bytes, 3, 4)
+    pub fn heir_state_bytes(self) -> u64 {
+        self.state_bytes(RECOVERY_BYTES, 3, 4)
     }
 
-    /// Incidents and lists never expire, so they must leave some room.
-    fn keeper_share(self, lasting_bytes: u64, parts: u64, of: u64) -> u64 {
-        let spendable = self.spendable(1);
-        (spendable.saturating_sub(RECOVERY_BYTES + lasting_bytes) / of * parts).max(spendable / 4)
+    /// No refusal frees what lasts, so that must leave some room.
+    fn state_bytes(self, kept_back: u64, parts: u64, of: u64) -> u64 {
+        let left = self.spendable().saturating_sub(kept_back).saturating_sub(self.lasting_bytes);
+        (left / of * parts).max(self.spendable() / 4)
     }
 
-    pub(crate) fn most_replicas(self) -> usize {
-        (self.spendable(1) / 2 / REPLICA_BYTES).max(32) as usize
+    pub fn most_replicas(self) -> usize {
+        (self.spendable() / 2 / REPLICA_BYTES).max(32) as usize
     }
 
-    pub(crate) fn keeper_cache_bytes(self) -> u64 {
-        self.spendable(1) / 6
+    pub fn keeper_cache_bytes(self) -> u64 {
+        self.spendable() / 6
     }
 }

@@ -50,6 +50,7 @@ pub enum Watcher {
         /// Those that a founder has seen, until the cluster has had a source.
         departures: Vec<Departure>,
         memory: Option<MemoryLimit>,
+        resident_bytes: u64,
         disk: Option<DiskSpace>,
         builds: Builds,
         /// Its clock, less any jump that has not lasted.
@@ -118,6 +119,7 @@ pub struct Heartbeat {
     pub stutters: bool,
     pub state_bytes: u64,
     pub memory: Option<MemoryLimit>,
+    pub resident_bytes: u64,
     /// The error that makes it start again from the checkpoints, time after time.
     pub fault: Option<String>,
     /// The one shard that has lately taken most of its time.

@@ -87,6 +87,7 @@ pub struct WorkerNode {
     draining: bool,
     fault: Fault,
     resting_until: Duration,
+    resident_bytes: fn() -> u64,
 }
 
 impl WorkerNode {
@@ -106,12 +107,17 @@ impl WorkerNode {
             draining: false,
             fault: Fault::default(),
             resting_until: Duration::ZERO,
+            resident_bytes: || 0,
         }
     }
 
     pub fn with_memory(mut self, limit: MemoryLimit) -> Self {
         self.told.memory = Some(limit);
         self
+    }
+
+    pub fn with_resident_bytes(self, resident_bytes: fn() -> u64) -> Self {
+        Self { resident_bytes, ..self }
     }
 
     pub fn with_clocks(mut self, clocks: Clocks) -> Self {
@@ -278,6 +284,7 @@ impl WorkerNode {
                 .lasting()
                 .or_else(|| self.checkpointer.unloadable.lasting(&self.exact.slots)),
             state_bytes: self.exact.slots.values().map(|slot| slot.tally.worker_bytes).sum(),
+            resident_bytes: (self.resident_bytes)(),
             slow_shard: self.crew.meter.slow_shard,
             lists: self.crew.lists.whole.keys().cloned().collect(),
             ..self.told.clone()

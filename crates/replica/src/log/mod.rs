@@ -45,7 +45,7 @@ pub struct LogStore {
     read_ahead: EntryCache,
     read_cache: ReadCache,
     pub reread_bytes: u64,
-    cache_bytes: usize,
+    pub cache_bytes: usize,
     snapshot: Option<SnapshotFile>,
     saving: Option<SnapshotWriter>,
     /// Files in which the disk could not read all. While there are any, nothing may be written.

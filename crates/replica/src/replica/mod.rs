@@ -245,6 +245,11 @@ impl Replica {
         self.consensus.store_mut().set_segment_bytes(bytes.min(self.config.segment_bytes));
     }
 
+    /// Takes the place of [`Config::cache_bytes`].
+    pub fn set_cache_bytes(&mut self, bytes: usize) {
+        self.consensus.store_mut().cache_bytes = bytes;
+    }
+
     /// How much `read` has had to fetch from the disk so far.
     pub fn reread_bytes(&self) -> u64 {
         self.consensus.store().reread_bytes

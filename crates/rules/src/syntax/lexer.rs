@@ -41,6 +41,45 @@ pub enum Kind {
 
 /// The last token is always `End`.
 pub fn tokens(text: &str, whole: Span) -> Checked<Vec<Token<'_>>> {
+    read(text, whole, |_| {})
+}
+
+/// The same, with long runs of a list's members as one literal each. A token, a comma and an
+/// expression for each member would take twenty times the text.
+pub fn folded_tokens(text: &str, whole: Span) -> Checked<Vec<Token<'_>>> {
+    const RUN: usize = 2 * 1_024;
+    let mut start = 0;
+    read(text, whole, |tokens| {
+        let [.., before, member, comma] = &tokens[..] else { return };
+        let kind = |token: &Token| match &token.kind {
+            Kind::Literal(Constant::Named(_) | Constant::List(_)) => None,
+            Kind::Literal(it) => Some(std::mem::discriminant(it)),
+            _ => None,
+        };
+        if comma.text != "," {
+            return;
+        } else if kind(member).is_none() || before.text != "," {
+            start = tokens.len();
+        } else if kind(member) != kind(&tokens[start]) {
+            start = tokens.len() - 2;
+        } else if tokens.len() - start == RUN {
+            let (text, span) = (tokens[start].text, tokens[start].span);
+            let members = tokens.drain(start..start + RUN - 1).filter_map(|it| match it.kind {
+                Kind::Literal(member) => Some(member),
+                _ => None,
+            });
+            let kind = Kind::Literal(Constant::List(members.collect()));
+            tokens.insert(start, Token { kind, text, span });
+            start = tokens.len();
+        }
+    })
+}
+
+fn read<'a>(
+    text: &'a str,
+    whole: Span,
+    mut after_each: impl FnMut(&mut Vec<Token<'a>>),
+) -> Checked<Vec<Token<'a>>> {
     let file = whole.file;
     let mut tokens: Vec<Token> = Vec::new();
     let mut rest = text.trim_start();
@@ -57,6 +96,7 @@ pub fn tokens(text: &str, whole: Span) -> Checked<Vec<Token<'_>>> {
             text: &rest[..len],
             span: Span { file, start, end: start + len },
         });
+        after_each(&mut tokens);
         rest = rest[len..].trim_start();
     }
     let last = tokens.last().map_or(Span { end: whole.start, ..whole }, |token| token.span);
@@ -150,4 +190,25 @@ fn escape(rest: &str) -> Option<(u8, usize)> {
 
 fn run(text: &str, belongs: impl Fn(char) -> bool) -> &str {
     &text[..text.find(|c| !belongs(c)).unwrap_or(text.len())]
+}
+
+#[test]
+fn a_folded_list_has_the_same_members_in_far_fewer_tokens() {
+    let member = |nth: usize| match nth {
+        3_000 => "-1".into(),
+        5_000 => "other".into(),
+        ..20_000 => nth.to_string(),
+        _ => format!("\"{nth}\""),
+    };
+    let text = format!("[{}]", Vec::from_iter((0..50_000).map(member)).join(", "));
+    let whole = Span { file: 0, start: 0, end: text.len() };
+    let [plain, folded] = [tokens, folded_tokens].map(|read| read(&text, whole).ok().unwrap());
+    let spelt = |token: &Token| match &token.kind {
+        Kind::Literal(it) => Vec::from_iter(it.members().iter().map(Constant::to_string)).join(","),
+        _ => token.text.into(),
+    };
+    assert!(
+        String::from_iter(plain.iter().map(spelt)) == String::from_iter(folded.iter().map(spelt))
+    );
+    assert!(folded.len() < plain.len() / 10);
 }

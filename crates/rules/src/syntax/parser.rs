@@ -24,7 +24,12 @@ pub struct Parser<'a> {
 impl<'a> Parser<'a> {
     /// `span` is where `text` lies in its file.
     pub fn new(text: &'a str, span: Span) -> Checked<Self> {
-        Ok(Self { tokens: lexer::tokens(text, span)?, at: 0, depth: 0, templates: Vec::new() })
+        Ok(Self {
+            tokens: lexer::folded_tokens(text, span)?,
+            at: 0,
+            depth: 0,
+            templates: Vec::new(),
+        })
     }
 
     pub fn position(&self) -> usize {
