@@ -1,10 +1,13 @@
-# A file waited for shared disks, and the status said "Keeping up"
+# A file waited without end for shared disks
 **Found by** the check of the fixes to full disks.
 
-**How it showed.** With 160 MiB free of 1,000, a file stood still, and `keeping_up` was true.
+**How it showed.** With 160 MiB free of 1,000, a file stood still, and at first `keeping_up` was true. Full disks that were given a little room filled again.
 
-**Cause.** The wait was named only as `disks_tight`, which is a risk.
+**Cause.** State was limited by the disk's size, and blamed for the rest only from 128 MiB. Checkpoints were taken whether or not they fitted.
 
-**Fix.** With nothing to spare and a source open, the status also says `alerts_late`. The wait itself stays: another program may free the room.
+**Fix.** Floods are judged by what other programs leave: the free bytes and the keeper's own. Other frames are so only after 5 minutes, since the room may come back. Where a round does not fit, a worker node takes only the oldest checkpoints that do.
+The wait is also named as `alerts_late`.
 
-**Test.** `shedding::a_file_that_waits_for_full_disks_is_not_keeping_up`.
+**What stays.** Sources wait if others leave under 32 MiB beyond what trimming needs and the state is smaller still. No refusal would free anything there.
+
+**Tests.** The script, `what_other_programs_take_…`, `floods::full_disks_that_get_less_room_…` ("a disk has filled again") and `shedding::a_file_that_waits_for_full_disks_…`.

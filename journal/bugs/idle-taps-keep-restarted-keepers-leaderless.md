@@ -8,3 +8,6 @@
 **Fix.** After 200 ms with no frame, a rest lasts at least eight times as long as wake-ups have lately been late, up to the 20 ms of a large ring. On a crowded machine, a burst that ends a lull can so overflow a small ring sooner.
 
 **Test.** `only_an_idle_reader_on_a_crowded_machine_…`.
+
+**On a busy machine** (J66) it still failed. An election takes four turns, and the next began after 0.8 to 1.6 s however slow those were. A keeper whose turns keep coming late now adds four of them to each wait for its peers, and four for each preferred member. With equal waits the votes split for 20 s.
+A sound keeper still stands at once. `keepers_that_are_all_starved_keep_and_elect_leaders` shows it. With turns of 700 ms alerts stay late, since each takes many turns in a row.

@@ -6,6 +6,6 @@
 **Fix.** While a node with slow turns looks for the leader, each turn repeats its heartbeat to all of control's members, as its watchdog does. More patience in a new leader would have
 slowed the recovery from a machine that takes a leader and workers with it.
 
-**What remains.** If the leader freezes, a node whose turns take 0.9 s or more can still be given up.
+**A frozen leader** (J86) was noticed too late by a node whose turns took 0.9 s. From turns of 0.5 s on, a node now always repeats its heartbeat.
 
 **Test.** `a_node_with_slow_turns_is_not_taken_for_dead_by_a_new_leader` in `testing/sim/src/recovery.rs`.

@@ -6,6 +6,6 @@
 **Fix.** Its leader must list it as caught up, and its own log must reach what was committed when the wait began. The first alone goes by what was sent.
 
 **A cut between two followers** was found by the check of the record. They never talked, so the wait allowed their leader to stop, and no alert came. Keepers that share a group now greet each other twice a second.
-The wait needs each to have heard the others in the last 2 s, and the status names a lasting cut as `keeper_down`. A younger cut can still be missed.
+The wait needs each to have heard the others since it began, which takes up to 0.75 s (J95: `a_keeper_is_not_ready_until_…`). The status names a lasting cut as `keeper_down`.
 
 **Tests.** `core/keepers-wait-ignores-*`, `operator/keepers-wait-returns-*`, `record/keepers-wait-misses-*` and `a_cut_between_two_followers_is_named_while_it_lasts`.

@@ -17,6 +17,6 @@ that run again. So each of the two made a majority with another keeper.
 
 **Cost.** 14 bytes a frame, and a move shows in the map up to 2.5 s later. A late frame of a run that a peer never knew makes the present run rejoin.
 
-**What is left.** Two keepers with one name and one address are safe, but not named. With one replica there are no peers to tell two copies apart.
+**What is left.** Two keepers with one address too are named once control has heard both runs for 2.5 s (`two_keepers_of_one_name_and_address_…`), but neither is turned away. With one replica, each copy is a whole cluster, and no peer can tell them apart.
 
 **Tests.** The simulator's `namesakes::a_machine_that_was_given_up_does_not_vote_when_it_wakes`, and `identity::a_second_keeper_of_one_name_and_one_with_another_clusters_data_are_turned_away`.

@@ -313,8 +313,11 @@ impl Admission {
             self.lacks_time_for_flood(view, Some(passed)) || sheds && pressure.state_outgrows_disks;
         let mut means = Means { can_wait: !sheds, unapplied, is_short_of_time, ..self.means(view) };
         // A file is never short of time, and loses nothing while it waits for full disks.
-        if !sheds && pressure.state_outgrows_disks && !pressure.disks_are_full {
-            let on_disks = Some(pressure.disk_room_bytes_per_source);
+        if !sheds
+            && pressure.state_outgrows_disks
+            && !pressure.disks_are_full
+            && let on_disks @ Some(_) = pressure.disk_room_bytes_per_source
+        {
             means.room_bytes = means.room_bytes.into_iter().chain(on_disks).min();
             means.spare_bytes = 0;
         }

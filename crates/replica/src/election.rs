@@ -50,9 +50,11 @@ impl ElectionTimer {
         self.grace
     }
 
+    /// Random waits no longer part late members, so each leaves time for those `ahead` of it.
     /// Returns whether that brings the election forward.
-    pub fn set_lateness(&mut self, lateness: Duration) -> bool {
-        let grace = lateness.min(self.election * 2) * TURNS_OF_AN_ELECTION;
+    pub fn set_lateness(&mut self, lateness: Duration, ahead: usize) -> bool {
+        let turns = TURNS_OF_AN_ELECTION * (1 + ahead.min(4) as u32);
+        let grace = lateness.min(self.election) * turns;
         std::mem::replace(&mut self.grace, grace) > grace
     }
 

@@ -50,6 +50,7 @@ pub enum Peer {
     Caller(ConnectionId),
 }
 
+#[allow(clippy::large_enum_variant, reason = "few inputs wait at a time")]
 pub enum Input {
     Message {
         connection: ConnectionId,

@@ -1,10 +1,10 @@
 //! Keeps journals and state from filling the disks, which would leave no room for the very
 //! checkpoints that trim them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use seine_model::Time;
+use seine_model::{SECOND, Time};
 
 use crate::message::checkpoint::MOST_LAYERS;
 use crate::message::map::{KeeperId, Map, Pressure};
@@ -23,6 +23,8 @@ const LEAST_USABLE_BYTES: u64 = 32 << 20;
 const OTHERS_STAY_AFTER: Duration = Duration::from_secs(300);
 /// With a smaller part of a disk to spare, sources would wait for one round of checkpoints after another.
 const SPENT_WITHIN: u64 = 32;
+const GROWTH_OVER_S: usize = 6;
+const FULL_WITHIN_S: f64 = 8.0;
 /// Its image or checkpoint, and the next.
 const DISK_PER_STATE_BYTE: u64 = 2;
 /// A round of checkpoints that takes longer lacks the room itself.
@@ -56,8 +58,14 @@ pub(super) struct Disks {
     /// The stored checkpoints, and the store's logs.
     pub stored_state_bytes: u64,
     pub worker_bytes: u64,
+    /// With the store's.
+    pub state_bytes: u64,
+    /// The same at the last few seconds of saved packet time.
+    sizes: VecDeque<(Time, u64)>,
     /// What each keeper's replicas take, once all have been heard.
     pub own_bytes: BTreeMap<KeeperId, u64>,
+    /// The last trim, and the most that was spare before it and since.
+    trimmed: (Time, [Option<u64>; 2]),
     /// Since when the state has crowded what other programs leave.
     crowded_since: Option<Duration>,
     /// The horizon at which nothing was left to spare, and until when checkpoints may yet make room.
@@ -117,6 +125,11 @@ impl Disks {
         self.crowded_since = is_crowded.then(|| self.crowded_since.unwrap_or(now));
         let others_stay = self.crowded_since.is_some_and(|it| now - it >= OTHERS_STAY_AFTER);
         let extent = if others_stay { Extent::LeftByOthers } else { Extent::WholeDisk };
+        let (at, [before, since]) = &mut self.trimmed;
+        if std::mem::replace(at, trim) != trim {
+            *before = since.take();
+        }
+        self.trimmed.1[1] = self.trimmed.1[1].max(Some(self.least_spare_bytes(map)));
         let is_spent = self.least_spare_bytes(map) <= self.usable_bytes(extent, map) / SPENT_WITHIN;
         self.spent = is_spent.then(|| {
             let (from, until) = self.spent.unwrap_or((horizon, now + ROUND_WITHIN));
@@ -153,11 +166,23 @@ impl Disks {
         self.stored_state_bytes.saturating_add(checkpoint_bytes) / map.separate_vaults()
     }
 
-    /// How much more state there can be before nothing is left for frames.
-    pub fn state_room_bytes(&self, map: &Map) -> u64 {
-        let needed = self.needed_bytes(self.next_checkpoint_bytes, map);
-        let left = self.usable_bytes(Extent::LeftByOthers, map).saturating_sub(needed);
-        (left / DISK_PER_STATE_BYTE).saturating_mul(map.separate_vaults())
+    /// How much more state there can be before nothing is left for frames. None while the state is
+    /// within its limit, and expires about as fast as it comes.
+    pub fn dwindling_room_bytes(&mut self, map: &Map, saved: Time) -> Option<u64> {
+        let (extent, next) = (Extent::LeftByOthers, self.next_checkpoint_bytes);
+        let left = self.usable_bytes(extent, map).saturating_sub(self.needed_bytes(next, map));
+        let left = left.saturating_mul(map.separate_vaults());
+        if saved > 0 && self.sizes.back().is_none_or(|(at, _)| saved.saturating_sub(*at) >= SECOND)
+        {
+            self.sizes.push_back((saved, self.state_bytes));
+            self.sizes.drain(..self.sizes.len().saturating_sub(GROWTH_OVER_S));
+        }
+        let is_steady = self.sizes.front().is_some_and(|(at, bytes)| {
+            let seconds = saved.saturating_sub(*at) as f64 / SECOND as f64;
+            (self.state_bytes.saturating_sub(*bytes) as f64) * FULL_WITHIN_S < left as f64 * seconds
+        });
+        (!is_steady || self.share(extent, next, map) > 1.0 || self.gain_little_by_trims(map))
+            .then_some(left / DISK_PER_STATE_BYTE)
     }
 
     fn share(&self, extent: Extent, checkpoint_bytes: u64, map: &Map) -> f64 {
@@ -172,6 +197,16 @@ impl Disks {
     /// A flood's state is packed, so its checkpoints are as large.
     pub fn are_outgrown(&self, map: &Map) -> bool {
         self.is_crowded(Extent::LeftByOthers, self.worker_bytes, map)
+            || self.gain_little_by_trims(map)
+    }
+
+    /// Where groups are spread unevenly, some disks reach the limit well before the estimate does.
+    fn gain_little_by_trims(&self, map: &Map) -> bool {
+        let least = self.usable_bytes(Extent::LeftByOthers, map) as f64 * (1.0 - STATE_UP_TO);
+        let [before, since] = self.trimmed.1;
+        before.is_some()
+            && before.max(since) < Some(least as u64)
+            && self.share(Extent::LeftByOthers, self.next_checkpoint_bytes, map) > 0.5
     }
 
     /// What checkpoints may take, if a whole round would leave the groups nothing to write to.
@@ -302,6 +337,20 @@ mod tests {
             |trim, s| disks.judge_state(&map, (trim, 9), Duration::from_secs(s)) > 1.0;
         assert_eq!([refuses(0, 0), refuses(0, 20), refuses(9, 21)], [false; 3]);
         assert!(refuses(9, 23), "it has freed nothing");
+    }
+
+    #[test]
+    fn only_state_that_grows_fast_costs_a_file_its_floods() {
+        let dwindles = [10 << 20, 2 << 30].map(|bytes_per_s| {
+            let (mut disks, map) = cluster([9_000; 3]);
+            disks.stored_state_bytes = 24 << 30;
+            let rooms = [1, 2, 3].map(|s| {
+                disks.state_bytes = s * bytes_per_s;
+                disks.dwindling_room_bytes(&map, s * SECOND)
+            });
+            rooms[2].is_some()
+        });
+        assert_eq!(dwindles, [false, true]);
     }
 
     #[test]

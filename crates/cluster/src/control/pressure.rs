@@ -108,6 +108,8 @@ impl PressureGauge {
         let fills = fills.into_iter().map(|it| it.memory);
         self.fullest = fills.max_by(|a, b| a.share().total_cmp(&b.share()));
         self.read_disks(control, sources, placer, now);
+        let disk_room_bytes =
+            self.disks.dwindling_room_bytes(&control.map, sources.latest_saved(control).until);
         let is_disk_short = self.disk_room == Room::Full;
         let applied_per_s = total(scheduler.packets_per_s.values().map(|&rate| rate.into()));
         let (tally, nodes) =
@@ -143,7 +145,7 @@ impl PressureGauge {
                 .disks
                 .afford_layers(&control.map, sources.checkpoint_bytes()),
             state_outgrows_disks: self.disks.are_outgrown(&control.map),
-            disk_room_bytes_per_source: self.disks.state_room_bytes(&control.map) / open,
+            disk_room_bytes_per_source: disk_room_bytes.map(|room| room / open),
             checkpoint_room_bytes: self.disks.checkpoint_room_bytes(&control.map),
         };
         let [worker_bytes, store_bytes] = rooms.map(|room| room.unwrap_or(u64::MAX));
@@ -165,6 +167,7 @@ impl PressureGauge {
         self.disks.journal_bytes = journal_bytes(control);
         let Tally { worker_bytes, store_bytes, .. } = sources.latest_saved(control).tally;
         self.disks.worker_bytes = worker_bytes;
+        self.disks.state_bytes = total([worker_bytes, store_bytes]);
         // A checkpoint has up to half of its shard's bytes, or all if a flood's are packed.
         self.disks.next_checkpoint_bytes = stored.clamp(worker_bytes / 2, worker_bytes);
         let logs = placer.health.iter().filter(|(group, _)| match group {
@@ -173,8 +176,8 @@ impl PressureGauge {
         });
         // Their sizes are told only once a second, and are long in following state that has expired.
         let logs = total(logs.map(|(_, it)| it.replica.disk_bytes)).max(store_bytes / 3 * 2);
-        self.disks.stored_state_bytes = total([logs, stored])
-            .min(total([worker_bytes, store_bytes]).saturating_mul(LOG_PER_STATE_BYTE));
+        self.disks.stored_state_bytes =
+            total([logs, stored]).min(self.disks.state_bytes.saturating_mul(LOG_PER_STATE_BYTE));
         self.disks.own_bytes.clear();
         for (group, placement) in map.groups.iter().filter(|_| has_heard_all) {
             let bytes = placer.health.get(group).map_or(0, |it| it.replica.disk_bytes);

@@ -326,7 +326,8 @@ impl Replica {
     /// Says how late this machine's turns have lately come. It waits longer for others accordingly,
     /// since it would do no better, and their word may only be waiting for its turn.
     pub fn set_lateness(&mut self, lateness: Duration) {
-        self.has_input |= self.election.set_lateness(lateness);
+        let ahead = self.wanted.iter().take_while(|id| **id != self.config.id).count();
+        self.has_input |= self.election.set_lateness(lateness, ahead);
     }
 
     /// Says how far the group is known to have come. A disk that is empty, or holds only the start of

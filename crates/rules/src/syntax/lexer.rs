@@ -50,15 +50,13 @@ pub fn folded_tokens(text: &str, whole: Span) -> Checked<Vec<Token<'_>>> {
     const RUN: usize = 2 * 1_024;
     let mut start = 0;
     read(text, whole, |tokens| {
-        let [.., before, member, comma] = &tokens[..] else { return };
+        let [.., before, member, Token { text: ",", .. }] = &tokens[..] else { return };
         let kind = |token: &Token| match &token.kind {
             Kind::Literal(Constant::Named(_) | Constant::List(_)) => None,
             Kind::Literal(it) => Some(std::mem::discriminant(it)),
             _ => None,
         };
-        if comma.text != "," {
-            return;
-        } else if kind(member).is_none() || before.text != "," {
+        if kind(member).is_none() || before.text != "," {
             start = tokens.len();
         } else if kind(member) != kind(&tokens[start]) {
             start = tokens.len() - 2;

@@ -209,12 +209,12 @@ fn starve_all_keepers(judge: impl Fn(&mut Scene, u64)) {
 }
 
 #[test]
-fn keepers_that_are_all_starved_elect_leaders_and_save_alerts() {
+fn keepers_that_are_all_starved_keep_and_elect_leaders() {
     starve_all_keepers(|scene, turn_ms| {
-        scene.at(2.0);
+        let is_led = |status: &Status| status.groups.iter().all(|it| it.leader.is_some());
+        assert!(!scene.shows(10.0, |it| !is_led(it)), "leaderless with turns of {turn_ms} ms");
         scene.restart(&scene.keepers(), 1.0);
-        let back = scene.wall();
-        assert!(scene.shows(40.0, |it| it.saved_ns >= back), "with turns of {turn_ms} ms");
+        assert!(scene.shows(20.0, is_led), "no leaders with turns of {turn_ms} ms");
     });
 }
 
@@ -227,9 +227,6 @@ fn known_issue_keepers_that_are_all_starved_make_alerts_late() {
             scene.shows(45.0, |status| status.groups.iter().any(|it| it.leader.is_none()));
         scene.catch_up(30.0);
         let was_late = scene.slowest_alert() > LONGEST_DELAY;
-        assert!(
-            !(was_leaderless || was_late),
-            "leaderless or late with turns of {turn_ms} ms: {was_leaderless}, {was_late}"
-        );
+        assert!(!(was_leaderless || was_late), "leaderless or late with turns of {turn_ms} ms");
     });
 }
