@@ -625,6 +625,17 @@ fn forged_refusals_neither_borrow_a_proof_nor_take_one_away() {
 }
 
 #[test]
+fn forged_conflicts_hide_no_proved_ones() {
+    let mut run = Run::new("", &[]);
+    for nth in 0..40 {
+        let conflict = event(seine_model::EventKind::OverlapConflict, NAT, SERVER, 21);
+        run.send(with_fields(conflict, &[("spoofable", Value::Number((nth < 10).into()))]));
+    }
+    let shown = Vec::from_iter(run.alerts.iter().flat_map(|alert| alert.shows("spoofable")));
+    assert_eq!(shown, ["true", "false"]);
+}
+
+#[test]
 fn a_verdict_counts_once_before_a_nat_behind_it_and_behind_a_balancer() {
     for order in [[0, 1, 2], [2, 1, 0], [0, 2, 1], [1, 2, 0]] {
         let mut run = Run::new("", &[]);
