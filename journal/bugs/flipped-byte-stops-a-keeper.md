@@ -7,6 +7,8 @@
 
 **Fix.** It is now treated as one that does not parse: written anew once the storage key has opened the folder.
 
-**Cost.** Such damage switches that file's guard off for one start. The key and the map's [history](two-histories-mix.md) still keep another cluster out.
+That switched the file's guard off for one start (J14). So each such file now has a twin, which is read in its place and from which it is mended.
 
-**Tests.** `a_changed_byte_passes_neither_for_another_owner_nor_for_a_later_format` and `a_damaged_record_is_no_reason_to_stop`.
+**Cost** (reckoned). One more sync at each start and change of rules, and twice the disk for the layouts. If both twins are damaged, the key and the map's [history](two-histories-mix.md) still keep another cluster out.
+
+**Tests.** `a_file_of_junk_is_read_from_its_twin`, `a_changed_byte_passes_neither_for_another_owner_nor_for_a_later_format` and `a_damaged_record_is_no_reason_to_stop`.

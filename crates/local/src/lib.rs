@@ -13,7 +13,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 pub use rustix::process::Signal;
-use seine_cluster::status::Status;
+use seine_cluster::status::{ProblemKind, Status};
 use seine_cluster::{Charter, KeeperInfo, MemoryLimit, Survey, SurveyedKeeper};
 use seine_net::Role;
 use serde::{Deserialize, Serialize};
@@ -193,7 +193,7 @@ impl Local {
     ) -> Result<Status, Error> {
         let stopped = || nodes.iter().find(|node| self.has_stopped(node));
         let check = || stopped().map_or(Ok(()), |node| Err(self.stopped(&node.name)));
-        client.wait_explaining(done, &problems, &check)
+        client.wait_explaining(done, &problems_of_nodes, &check)
     }
 
     /// Starts every node that is not running, and returns when the cluster is ready.
@@ -338,6 +338,13 @@ impl Local {
     }
 }
 
+/// No wait here is for a source. In an upgrade each ingress is away for a moment, and must not be sealed.
+fn problems_of_nodes(status: &Status) -> String {
+    let mut status = status.clone();
+    status.named_problems.retain(|it| it.kind != ProblemKind::SourceLost);
+    problems(&status)
+}
+
 fn has_joined(status: &Status, node: &Node) -> bool {
     status.worker_nodes.iter().any(|joined| joined.name == node.name)
 }
@@ -361,4 +368,11 @@ fn move_aside(name: &str, data_dir: &Path) -> std::io::Result<()> {
         }
         moved => moved.and_then(|()| fs::create_dir(data_dir)),
     }
+}
+
+#[test]
+fn a_wait_for_nodes_advises_no_seal() {
+    let lost = ProblemKind::SourceLost.of("east", "`seine seal` it");
+    let named_problems = vec![lost, ProblemKind::NoWorkers.of_cluster("no workers")];
+    assert_eq!(problems_of_nodes(&Status { named_problems, ..Status::default() }), "no workers");
 }

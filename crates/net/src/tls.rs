@@ -143,10 +143,20 @@ impl CredentialFile {
             None if new.is_foreign_to(&self.configs) => {
                 Err(Error::credential(&self.path, "it is another cluster's"))
             }
-            None if new.role == role => Ok(new),
+            None if new.role == role => {
+                Ok(Configs { cluster: new.cluster.or(self.configs.cluster.clone()), ..new })
+            }
             None => Err(Error::credential(&self.path, format!("its role is not {role}"))),
         }
     }
+}
+
+/// Names the cluster of a credential from before 0.6.0, so that no other's passes for its renewal.
+pub fn assume_cluster(path: &Path, cluster: String) -> Result<(), Error> {
+    let mut configs = CredentialFile::open(path)?.configs;
+    configs.cluster.get_or_insert(cluster);
+    IN_USE.lock().insert(path.into(), configs);
+    Ok(())
 }
 
 /// The role and the expiry of the credential that this process's new connections show.
@@ -159,4 +169,18 @@ pub fn credential_in_use(path: &Path) -> Result<(Role, SystemTime), Error> {
 fn version_of(path: &Path) -> Option<FileVersion> {
     let file = fs::metadata(path).ok()?;
     Some((file.ino(), file.size(), file.ctime(), file.ctime_nsec()))
+}
+
+#[test]
+fn another_clusters_credential_does_not_renew_one_whose_cluster_is_only_assumed() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("credential.pem");
+    let issue = || crate::Authority::create().unwrap().issue(Role::Keeper, "k").unwrap();
+    issue().save(&path).unwrap();
+    assume_cluster(&path, "own".into()).unwrap();
+    let renews = |cluster| {
+        issue().for_cluster(cluster).save(&path).unwrap();
+        CredentialFile::open(&path).unwrap().renewal().is_ok()
+    };
+    assert_eq!(["own", "other"].map(renews), [true, false]);
 }

@@ -44,6 +44,15 @@ fn is_restored(folder: &Path, charter: &Charter) -> bool {
     fs::read_to_string(folder.join(RESTORED)).is_ok_and(|id| id.trim() == charter.id.to_string())
 }
 
+pub(crate) fn name_in_credentials(Charter { id, shape, founders, .. }: &Charter) -> String {
+    // Not its id: a new authority may come from another `seine init` for the same keepers.
+    let mut words = Vec::from_iter(founders.iter().map(|it| format!("{}={}", it.name, it.address)));
+    words.sort();
+    // A restore is a new cluster, also on the old one's machines.
+    words.extend(shape.backup.map(|_| id.to_string()));
+    format!("{:08x}", crc32fast::hash(words.join(" ").as_bytes()))
+}
+
 /// Makes a cluster's identity in `dir`, with an operator's access to it, and lets `finish` add the
 /// rest. If that fails or is interrupted, the next call starts over.
 pub fn found<T>(
@@ -210,15 +219,8 @@ impl Access {
         }
         let authority = Authority::load(&self.dir)?;
         let mut credential = authority.issue(role, name)?;
-        if let Ok(Charter { id, shape, founders, .. }) = self.charter() {
-            // Not its id: a new authority may come from another `seine init` for the same keepers.
-            let mut founders =
-                Vec::from_iter(founders.iter().map(|it| format!("{}={}", it.name, it.address)));
-            founders.sort();
-            // A restore is a new cluster, also on the old one's machines.
-            founders.extend(shape.backup.map(|_| id.to_string()));
-            credential = credential
-                .for_cluster(&format!("{:08x}", crc32fast::hash(founders.join(" ").as_bytes())));
+        if let Ok(charter) = self.charter() {
+            credential = credential.for_cluster(&name_in_credentials(&charter));
         }
         make_private(dir)?;
         // Keepers store payload, and so does whoever runs an ingress. The key is derived, so that a

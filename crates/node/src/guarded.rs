@@ -1,8 +1,8 @@
 //! Versioned JSON files that say who may use a keeper's folder. They start with a checksum of the
 //! rest, by which a flipped bit is put right. To believe a damaged one would keep the right
-//! keeper out.
+//! keeper out. Each has a twin, which is read if it has worse damage.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use serde::Serialize;
@@ -23,12 +23,33 @@ fn head_of(rest: &[u8]) -> String {
 pub(crate) fn write(path: &Path, content: &impl Serialize) -> Result<(), Error> {
     let rest = &files::versioned_json(path, content)?["{".len()..];
     let bytes = (head_of(rest.as_bytes()) + rest).into_bytes();
-    if fs::read(path).is_ok_and(|old| old == bytes) { Ok(()) } else { files::replace(path, &bytes) }
+    let is_stale = |path: &PathBuf| !fs::read(path).is_ok_and(|old| old == bytes);
+    [path.into(), twin(path)]
+        .into_iter()
+        .filter(is_stale)
+        .try_for_each(|it| files::replace(&it, &bytes))
+}
+
+pub(crate) fn remove(path: &Path) -> Result<(), Error> {
+    // Earlier releases wrote no twin.
+    _ = fs::remove_file(twin(path));
+    fs::remove_file(path).at(path)
+}
+
+fn twin(path: &Path) -> PathBuf {
+    path.with_extension("twin")
+}
+
+pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+    match read_one(path) {
+        Err(damage @ Error::File { .. }) if path.exists() => read_one(&twin(path)).or(Err(damage)),
+        outcome => outcome,
+    }
 }
 
 /// One with no checksum, as from before format 5, is taken at its word. One with more changes than
 /// a bit says nothing, like one that does not parse.
-pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+fn read_one<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     let mut bytes = fs::read(path).at(path)?;
     if mend(&mut bytes).is_none() && bytes.starts_with(BEFORE_CHECKSUM.as_bytes()) {
         return Err(io::Error::other("it fails its checksum")).at(path);
@@ -92,6 +113,17 @@ mod tests {
         for (from, to) in [("keeper-2", "keeper-1"), ("\"format\": ", "\"format\":9")] {
             assert!(matches!(read_after(replacing(from, to)), Err(Error::File { .. })), "{to}");
         }
+    }
+
+    #[test]
+    fn a_file_of_junk_is_read_from_its_twin() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, owner) = (folder.path().join("owner.json"), Owner { keeper: "k".into() });
+        write(&path, &owner).unwrap();
+        fs::write(&path, "junk").unwrap();
+        assert_eq!(read::<Owner>(&path).unwrap(), owner);
+        remove(&path).unwrap();
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
     }
 
     #[test]

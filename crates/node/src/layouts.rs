@@ -93,7 +93,7 @@ pub(crate) fn record(
     let record = Record { build: build().into(), rules: rules.clone(), layout };
     guarded::write(&path, &Stored::encrypt(&record, keys))?;
     let is_old = |(earlier, _): &(u32, _)| version.saturating_sub(*earlier) >= KEPT_VERSIONS;
-    records(data).into_iter().filter(is_old).try_for_each(|(_, at)| fs::remove_file(&at).at(&at))
+    records(data).into_iter().filter(is_old).try_for_each(|(_, at)| guarded::remove(&at))
 }
 
 /// Writes again the records that have a flipped bit, or are not under the newest key, and deletes
@@ -107,7 +107,7 @@ pub(crate) fn renew(data: &Path, keys: &Keyring) -> Result<(), Error> {
         });
         match renewed {
             Some(stored) => guarded::write(&path, &stored)?,
-            None => fs::remove_file(&path).at(&path)?,
+            None => guarded::remove(&path)?,
         }
     }
     Ok(())
