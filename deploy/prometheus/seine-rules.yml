@@ -105,6 +105,12 @@ groups:
         annotations:
           summary: Malformed {{ $labels.subject }} were skipped, so alerts may be missing. Keep the logs and report it.
 
+      - alert: SeineAlertsLost
+        expr: max by (job, kind, subject) (seine_cluster_problem{kind="alerts_lost"}) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: Saved alerts are lost, since most of the alert log's disks came back old or damaged.
+
       - alert: SeineTotalsUnknown
         expr: max by (job, kind, subject) (seine_cluster_problem{kind="totals_unknown"}) == 1
         for: 30s

@@ -60,7 +60,7 @@ pub enum Input {
     /// The connection to or from this peer has closed.
     Lost(Peer),
     /// A keeper passes on to its groups what it hears from control.
-    View(View),
+    View(Box<View>),
     Handicaps(Handicaps),
     /// And the time on which the keepers' clocks agreed at an uptime.
     Time(Now),

@@ -11,6 +11,7 @@ mod marks;
 mod postings;
 mod provisional;
 mod retention;
+mod setbacks;
 #[cfg(test)]
 mod tests;
 
@@ -28,6 +29,7 @@ use self::entry::Entry;
 use self::incidents::{Analysts, put_marked, take_marked};
 use self::index::{Index, Slot};
 use self::keys::Keys;
+use self::setbacks::Setbacks;
 use crate::actor::calls::Answer;
 use crate::group::state_machine::{Caller, Context, Notifier, Rejection, StateMachine};
 use crate::message::alert_log::{Append, Offer, Page, Query, SavedAlert, Taken};
@@ -70,7 +72,7 @@ pub(crate) struct AlertLog {
     incidents: Incidents,
     decisions: Outcomes<Result<(), Refusal>>,
     restore: Restore,
-    copied_until: Option<u64>,
+    setbacks: Setbacks,
     /// Whether this replica's folder was put back from a copy. Only the leader acts on it.
     is_copy: bool,
 }
@@ -106,7 +108,7 @@ impl AlertLog {
             incidents,
             decisions,
             restore,
-            copied_until: None,
+            setbacks: Setbacks::default(),
             is_copy: false,
         }
     }
@@ -211,7 +213,7 @@ impl AlertLog {
             origin: self.origin(),
             unseen_rules,
             restored_until: self.restore.end,
-            copied_until: self.copied_until,
+            copied_until: self.setbacks.copied_until,
             ..Page::default()
         }
     }
@@ -386,7 +388,8 @@ impl StateMachine for AlertLog {
             Some(Annotation::Reread(all)) => {
                 all.into_iter().for_each(|it| self.incidents.note_rereading(it))
             }
-            Some(Annotation::Copied) => _ = self.copied_until.get_or_insert(self.len),
+            Some(Annotation::Copied) => _ = self.setbacks.copied_until.get_or_insert(self.len),
+            Some(Annotation::Expected(len)) => self.setbacks.expect(self.len..len),
             None if bulk.is_empty() => {}
             None => self.provisional.apply(index, &bulk, &self.keys)?,
         }
@@ -430,12 +433,14 @@ impl StateMachine for AlertLog {
         self.serve_backups(backups, context);
         if self.restore.check_finished().is_err() {
             return notifier.tell(context, Note::Restoring);
-        } else if self.is_copy && self.copied_until.is_none() {
+        } else if let Some(setback) = self.unnoted_setback(context) {
             if context.settled {
-                incidents::propose(&Annotation::Copied, 0, context);
+                incidents::propose(&setback, 0, context);
             }
             return Duration::MAX;
         }
+        let lost = self.setbacks.lost.clone().map(Note::LostAlerts);
+        let note_due = lost.map_or(Duration::MAX, |note| notifier.tell(context, note));
         retention.lead(Retention(self.retain), context);
         let has_more = self.serve_analysts(analysts, context);
         self.take_offers(offers, context);
@@ -464,7 +469,10 @@ impl StateMachine for AlertLog {
         if has_more {
             return Duration::ZERO;
         }
-        readers.iter().map(|reader| self.due_at(reader)).fold(provisional_due, Duration::min)
+        readers
+            .iter()
+            .map(|reader| self.due_at(reader))
+            .fold(provisional_due.min(note_due), Duration::min)
     }
 
     fn handed_over(leader: &mut Leader, answer: Answer) {
@@ -480,7 +488,7 @@ impl StateMachine for AlertLog {
 
     fn snapshot(&self) -> Bytes {
         put_marked(
-            &(&self.incidents, &self.restore, self.retain, &self.decisions, self.copied_until),
+            &(&self.incidents, &self.restore, self.retain, &self.decisions, &self.setbacks),
             [pack(&self.len), self.provisional.snapshot()].concat(),
         )
     }
@@ -491,9 +499,9 @@ impl StateMachine for AlertLog {
         let convert = |(incidents, restore): (earlier::Incidents, Restore)| {
             let mut incidents = Incidents::from(incidents);
             incidents.age_to(restore.time);
-            (incidents, restore, None, Outcomes::default(), None)
+            (incidents, restore, None, Outcomes::default(), Setbacks::default())
         };
-        (self.incidents, self.restore, self.retain, self.decisions, self.copied_until) =
+        (self.incidents, self.restore, self.retain, self.decisions, self.setbacks) =
             take_marked(&rest, convert)?.unwrap_or_default();
         self.provisional = provisional;
         (self.len, self.runs) = (len, VecDeque::new());

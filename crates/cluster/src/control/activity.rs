@@ -1,6 +1,7 @@
 //! What has happened of late, which totals do not show. It is replicated, so an election changes nothing.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use seine_capture::Refusal;
@@ -27,6 +28,11 @@ pub(super) struct Activities {
     sources: BTreeMap<SourceId, Activity>,
     pub saved: Saved,
     withheld: LastLoss,
+    #[serde(default)]
+    pub most_alerts: u64,
+    /// The offsets that the alert log has last lost, and whether an operator has acknowledged that.
+    #[serde(default)]
+    pub lost_alerts: Option<(Range<u64>, bool)>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -50,6 +56,7 @@ impl Control {
             }
         }
         self.activities.withheld = self.activities.withheld_after(&witness.saved, witness.at);
+        self.activities.most_alerts = self.activities.most_alerts.max(witness.saved.alerts);
         self.activities.saved = witness.saved;
     }
 

@@ -257,6 +257,7 @@ impl StateMachine for Control {
             Command::Pool(change) => self.pool.apply(change, index)?,
             Command::Rosters(_) => {}
             Command::Clocks(verdict) => self.clocks = verdict,
+            Command::LostAlerts(lost) => self.activities.lost_alerts = Some((lost, false)),
             Command::Lead(lead) => self.lead = lead,
             Command::Wait(wait) => self.wait = wait,
             Command::Reshape(tier, transition) => self.reshape(tier, transition)?,
@@ -361,6 +362,12 @@ impl StateMachine for Control {
                         leader.sources.hear_vault(number, oldest, bytes)
                     }
                     Note::Saved(saved) => leader.sources.hear_saved(saved),
+                    Note::LostAlerts(lost) => {
+                        let known = self.activities.lost_alerts.as_ref();
+                        if known.is_none_or(|(known, _)| known.end < lost.end) {
+                            context.propose(&Command::LostAlerts(lost));
+                        }
+                    }
                     Note::Restoring => leader.has_heard_of_restore = true,
                     Note::Scouted(scouted) => leader.lookout.hear(scouted),
                     Note::Ready(group, readiness) => _ = leader.readiness.insert(group, readiness),

@@ -222,6 +222,7 @@ impl Control {
             Request::Acknowledge(skipped) => {
                 self.acknowledged = self.acknowledged.latest(skipped);
                 self.pool.dead.clear();
+                self.activities.lost_alerts.iter_mut().for_each(|(_, is_seen)| *is_seen = true);
             }
         }
         Ok(Reply::Done { index: self.index })

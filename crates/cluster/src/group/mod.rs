@@ -161,7 +161,7 @@ impl<M: StateMachine> Actor for Group<M> {
                 let (old, new) = (&self.env.view.map.shape, &view.map.shape);
                 let is_resized = old.tuning.of_replicas() != new.tuning.of_replicas();
                 self.open.take_if(|_| is_resized || !old.is_like(new));
-                self.env.view = view.clone();
+                self.env.view = View::clone(view);
             }
             Input::Time(time) => self.env.time = Some(*time),
             Input::Message { role: Role::Keeper, message, .. } => match message.kind {

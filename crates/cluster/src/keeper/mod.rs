@@ -549,7 +549,7 @@ impl Actor for Keeper {
                 _ => false,
             };
             if has_orders || has_news {
-                self.host.tell(group, Input::View(view.clone()));
+                self.host.tell(group, Input::View(view.clone().into()));
             }
         }
         if self.pulse.take(now.uptime) {

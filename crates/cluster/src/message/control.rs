@@ -1,6 +1,7 @@
 //! What clients, nodes and the leaders of other groups send to control, and what it replies.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use seine_detect::ScheduledRules;
 use seine_lists::ListHash;
@@ -164,6 +165,7 @@ pub enum Command {
     /// Replaces all such absences from the horizon on.
     DoubtAnswers(Vec<seine_detect::Absence>),
     Clocks(ClockVerdict),
+    LostAlerts(Range<u64>),
 }
 
 /// When the keepers' clocks could last be judged, and whose were wrong then.
@@ -233,6 +235,8 @@ pub(crate) enum Note {
     Ready(GroupId, Readiness),
     /// The alert log waits for its backup.
     Restoring,
+    /// The alert log had confirmed these offsets, and has come back without them.
+    LostAlerts(Range<u64>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

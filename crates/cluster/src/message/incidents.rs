@@ -59,4 +59,6 @@ pub(crate) enum Annotation {
     Reread(Vec<(Id, String)>),
     /// The log was put back from a copy, which ends here.
     Copied,
+    /// Control knows that the log has been this long.
+    Expected(u64),
 }

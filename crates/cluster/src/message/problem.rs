@@ -52,6 +52,7 @@ kinds! {
     MemoryFull = "memory_full", Failing;
     FloodRefused = "flood_refused", Failing;
     SkippedMalformed = "skipped_malformed", Failing;
+    AlertsLost = "alerts_lost", Failing;
     EventsWithheld = "events_withheld", Failing;
     RepliesUnseen = "replies_unseen", Failing;
     MirrorSampled = "mirror_sampled", Failing;

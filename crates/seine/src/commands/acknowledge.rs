@@ -1,14 +1,14 @@
 use std::process::ExitCode;
 
 use seine_cluster::Request;
-use seine_cluster::status::ProblemKind::{SkippedMalformed, WorkerNodeDown};
+use seine_cluster::status::ProblemKind::{AlertsLost, SkippedMalformed, WorkerNodeDown};
 
 use crate::args::ClusterArgs;
 
 /// Stop listing the problems that only an operator can close
 ///
-/// These are worker nodes that are gone for good, and malformed data that was skipped. Each is
-/// listed again if it happens again. Every other problem goes when its cause does.
+/// These are worker nodes that are gone for good, malformed data that was skipped, and lost alerts.
+/// Each is listed again if it happens again. Every other problem goes when its cause does.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  seine acknowledge --dir cluster")]
 pub struct Args {
@@ -22,7 +22,7 @@ pub fn run(Args { cluster }: Args) -> anyhow::Result<ExitCode> {
     client.change(Request::Acknowledge(status.skipped), |_| true)?;
     status
         .named_problems
-        .retain(|problem| matches!(problem.kind, SkippedMalformed | WorkerNodeDown));
+        .retain(|problem| matches!(problem.kind, AlertsLost | SkippedMalformed | WorkerNodeDown));
     for problem in &status.named_problems {
         eprintln!("Acknowledged {} of {:?}.", problem.kind.name(), problem.subject);
     }

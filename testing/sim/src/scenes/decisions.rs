@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use seine_cluster::status::{ProblemKind, Status};
 use seine_cluster::{
     Actor, Analyst, Answer, BackupQuery, Input, Now, Outbox, Question, Request, Retention,
 };
@@ -168,6 +169,52 @@ fn a_restart_beside_one_wrong_clock_and_a_dead_keeper_keeps_the_time_and_names_t
             scene.pass(10.0);
             assert_eq!(scene.silences(&desk), [1, 2], "{hours} h, {up} up");
             assert!(is_named, "{hours} h, {up} up");
+        });
+    }
+}
+
+#[test]
+fn an_alert_log_that_comes_back_short_is_named_until_that_is_acknowledged() {
+    stage(3, 1, [scanners(1, 0.1, 0.0..8.0)]).play(|scene| {
+        let (keepers, log) = (scene.keepers(), seine_cluster::GroupId::AlertLog);
+        scene.writer(EAST);
+        scene.at(3.0);
+        let copy = |&id| scene.run.site.hardware(id).state().storage.disks[&log].deep_copy();
+        let copies = Vec::from_iter(keepers.iter().map(copy));
+        scene.at(7.0);
+        // It would say that the log has stepped back.
+        let follower = scene.run.site.the(Job::Follower);
+        scene.kill(&[follower]);
+        scene.run.site.down_until[follower] = Duration::MAX;
+        scene.restart(&keepers, 0.1);
+        for (&id, copy) in keepers.iter().zip(copies) {
+            scene.run.site.hardware(id).state().storage.disks.insert(log, copy);
+        }
+        let is_named = |status: &Status| super::has_problem(status, ProblemKind::AlertsLost);
+        scene.until(15.0, is_named);
+        scene.request(Request::Acknowledge(Default::default()));
+        scene.pass(2.0);
+        scene.never(5.0, is_named);
+    });
+}
+
+/// A leader shows what it has heard, which is up to a step ahead of what it has committed.
+#[test]
+#[should_panic(expected = "the totals step back")]
+fn known_issue_totals_step_back_while_a_new_leader_does_not_hear_the_store() {
+    for second in [2.0, 2.3, 2.6, 2.9, 3.2] {
+        stage(3, 1, [scanners(1, 0.1, 0.0..8.0)]).play(|scene| {
+            scene.writer(EAST);
+            scene.at(second);
+            let shown = std::cell::Cell::new(0);
+            scene.until(2.0, |status| shown.replace(status.alerts) > 0);
+            let keepers = scene.keepers();
+            scene.restart(&keepers, 0.1);
+            for id in keepers {
+                let hardware = scene.run.site.hardware(id);
+                hardware.state().storage.disks.remove(&seine_cluster::GroupId::Central);
+            }
+            assert!(!scene.shows(10.0, |it| it.alerts < shown.get()), "the totals step back");
         });
     }
 }

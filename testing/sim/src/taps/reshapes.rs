@@ -113,6 +113,19 @@ fn a_power_loss_at_the_start_or_the_end_costs_only_time() {
 }
 
 #[test]
+fn a_power_loss_while_groups_are_founded_or_copied_costs_only_time() {
+    for step in [ReshapeStep::Founding, ReshapeStep::Copying] {
+        assert_outlasts_power_losses([2, 3], || {
+            // Each step then outlasts the pause between two statuses.
+            let mut run = three_taps(9, |it| it.sync_time = Duration::from_millis(40));
+            reshape(&mut run, [2, 3]);
+            until(&mut run, |status| status.reshapes.iter().any(|it| it.step == step));
+            run
+        });
+    }
+}
+
+#[test]
 fn batches_that_are_half_copied_outlast_a_power_loss() {
     assert_outlasts_power_losses([2, 2], || {
         // Nothing is trimmed, and the batches go one at a time.

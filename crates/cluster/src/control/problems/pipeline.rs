@@ -64,6 +64,14 @@ pub(super) fn find(
         let text = "the built-in rules are those of an earlier release: run `seine rules apply`";
         problems.push(Kind::RulesOutdated.of_cluster(text));
     }
+    if let Some((lost, false)) = &control.activities.lost_alerts {
+        problems.push(Kind::AlertsLost.of_cluster(format!(
+            "at least {} saved alerts from offset {} on are lost, since most of the alert log's disks \
+             came back old or damaged: read again from there, and run `seine acknowledge`",
+            lost.end.saturating_sub(lost.start),
+            lost.start
+        )));
+    }
     if !leader.sources.has_heard_saved && leader.has_heard_of_restore {
         let text = "no alert is saved until the restore has finished; if `seine restore` has stopped, run it again";
         problems.push(Kind::RestoreUnfinished.of_cluster(text));
