@@ -625,6 +625,20 @@ fn forged_refusals_neither_borrow_a_proof_nor_take_one_away() {
 }
 
 #[test]
+fn logins_that_are_put_off_hide_no_proved_guesses() {
+    let mut run = Run::new("", &[]);
+    for nth in 0..60 {
+        let kind = if nth < 25 { seine_model::EventKind::LoginPutOff } else { LoginFailed };
+        let login = Event { flow_serial: nth as u32, ..event(kind, NAT, SERVER, 21) };
+        let fields = [("user", Value::Text(b"ann")), ("password", Value::Number(2 * nth + 1))];
+        run.send(with_fields(login, &fields));
+        run.wait(3 * SECOND);
+    }
+    let own = run.alerts.iter().filter(|alert| alert.rule == "password_guessing");
+    assert_eq!(Vec::from_iter(own.flat_map(|alert| alert.shows("spoofable"))), ["true", "false"]);
+}
+
+#[test]
 fn forged_conflicts_hide_no_proved_ones() {
     let mut run = Run::new("", &[]);
     for nth in 0..40 {
