@@ -3,8 +3,8 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
+use bytes::Bytes;
 use seine_model::{put_varint, take_varint};
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,7 @@ const SHELF_BITS: u32 = 14;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Shelves {
     /// Each value follows its id and its length, in the order of their ids.
-    shelves: BTreeMap<u16, Arc<[u8]>>,
+    shelves: BTreeMap<u16, Bytes>,
     len: usize,
 }
 

@@ -14,7 +14,7 @@ use crate::group::state_machine::{Caller, Context};
 use crate::message::alert_log::Append;
 use crate::message::incidents::{Annotation, Answer, Question};
 use crate::message::once::Ticket;
-use crate::message::size::first_bytes;
+use crate::message::size::{first_bytes, packed_bytes};
 use crate::message::wire::{WireError, pack_to_vec};
 
 /// Begins an annotation after an empty [`Append`], and the view in a snapshot. It is also the
@@ -26,6 +26,8 @@ const PAGE_ENTRIES: usize = 10_000;
 const PROVISIONAL_PER_STEP: usize = 1_024;
 
 pub(super) fn put_marked(value: &impl Serialize, mut out: Vec<u8>) -> Bytes {
+    // To grow a snapshot would hold half of it twice.
+    out.reserve_exact(1 + packed_bytes(value));
     out.push(MARK);
     postcard::to_extend(value, out).expect("a Vec grows").into()
 }
