@@ -7,9 +7,10 @@
 
 **Fix.** A tie goes to the clock with more credit. A running keeper says whether its clock fits the last agreed time. For those that have restarted, control stores whose clock was wrong,
 and a time, renewed each minute, before which no right clock can be. `clock_offset` names a keeper that is surely a second off.
+At first any known error counted against a clock, and a check found that a drift of 1.5 s then handed the time to one that was two hours fast. An error now counts only if it explains most of the difference.
 To prefer the leader's own clock was rejected, since that only mirrors the fault.
 
-**What cannot be told.** Both keepers restart beside a dead one, and one clock has meanwhile become slow by less than the outage plus a minute. That looks like a shorter outage and a fast clock.
+**What cannot be told.** Both keepers restart beside a dead one, and one clock has meanwhile become slow by less than twice the time since that entry. That looks like a shorter outage and a fast clock.
 The earlier one is taken, which deletes no silence.
 
 **Cost** (reckoned). One small entry a minute in control's log.

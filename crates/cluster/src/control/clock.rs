@@ -238,10 +238,7 @@ impl ClusterClock {
         let (time, latest) =
             if off_by < OWN_CLOCK_WITHIN { (now.wall, now.wall) } else { (median, latest) };
         let offset = |&(least, most, keeper): &Bounds| {
-            (
-                keeper,
-                i128::from(least.saturating_sub(latest)) - i128::from(time.saturating_sub(most)),
-            )
+            (keeper, least.saturating_sub(latest).wrapping_sub(time.saturating_sub(most)) as i64)
         };
         self.trust.offsets.extend(all.iter().map(offset));
         self.trust.has_decided = trusted.is_some();
@@ -252,9 +249,12 @@ impl ClusterClock {
     fn trusted_middle(&self, control: &Control, sorted: &[Bounds]) -> Option<usize> {
         let (earlier, later) = ((sorted.len() - 1) / 2, sorted.len() / 2);
         (sorted[later].0 >= sorted[earlier].1.saturating_add(WRONG_FROM)).then_some(())?;
-        let credit = |&(_, most, keeper): &Bounds| self.trust.credit(&control.clocks, keeper, most);
+        let gap = i64::try_from(sorted[later].0 - sorted[earlier].1).ok()?;
         let [slow, fast] =
-            [&sorted[..later], &sorted[later..]].map(|half| half.iter().map(credit).sum::<i32>());
+            [(&sorted[..later], -gap), (&sorted[later..], gap)].map(|(half, ahead)| {
+                let credit = |it: &Bounds| self.trust.credit(&control.clocks, it.2, it.1, ahead);
+                half.iter().map(credit).sum::<i32>()
+            });
         (slow != fast).then_some(if slow > fast { earlier } else { later })
     }
 }

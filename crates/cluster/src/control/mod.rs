@@ -303,7 +303,7 @@ impl StateMachine for Control {
                         disk,
                         builds,
                         time,
-                        keeps_time,
+                        offset,
                     } => {
                         for stranger in strangers {
                             leader.placer.strangers.hear(stranger, now);
@@ -314,7 +314,7 @@ impl StateMachine for Control {
                         leader.placer.hear_cuts(keeper.id(), unheard, now);
                         let earliest = leader.watchers.prompted_at(keeper.id(), caller, watch.seen);
                         leader.clock.hear(keeper.id(), time, earliest, now);
-                        leader.clock.trust.hear(keeper.id(), keeps_time);
+                        leader.clock.trust.hear(keeper.id(), offset);
                         leader.gauge.disks.hear(keeper.id(), disk, sources::journal_bytes(self));
                         leader.gauge.keepers.hear(keeper.id(), memory, resident_bytes);
                         leader.builds.hear(keeper.id(), builds, now);

@@ -47,9 +47,9 @@ pub(super) struct AgreedClock {
 }
 
 impl AgreedClock {
-    pub fn bears_out(&self, vote: Time, now: Now) -> Option<bool> {
+    pub fn offset_of(&self, vote: Time, now: Now) -> Option<i64> {
         let agreed = self.reading.filter(|_| self.was_agreed)?.wall_at(now.uptime);
-        Some(agreed.abs_diff(vote) < SECOND)
+        Some(vote.wrapping_sub(agreed) as i64)
     }
 
     /// Takes the time in control's answer. Returns the reading if it has changed.

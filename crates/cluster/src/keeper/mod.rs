@@ -580,7 +580,7 @@ impl Actor for Keeper {
                 disk: self.host.disk_space(),
                 builds: self.host.builds(),
                 time,
-                keeps_time: self.agreed.bears_out(time, now),
+                offset: self.agreed.offset_of(time, now),
             };
             self.control.watch(who, &mut self.calls, ());
             self.agreed.asked_at = now.uptime;

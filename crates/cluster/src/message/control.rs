@@ -1,6 +1,6 @@
 //! What clients, nodes and the leaders of other groups send to control, and what it replies.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use seine_detect::ScheduledRules;
@@ -168,11 +168,11 @@ pub enum Command {
     LostAlerts(Range<u64>),
 }
 
-/// When the keepers' clocks could last be judged, and whose were wrong then.
+/// When the keepers' clocks could last be judged, and how far ahead the wrong ones were then.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ClockVerdict {
     pub time: Time,
-    pub wrong: BTreeSet<KeeperId>,
+    pub wrong: BTreeMap<KeeperId, i64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -55,8 +55,8 @@ pub enum Watcher {
         builds: Builds,
         /// Its clock, less any jump that has not lasted.
         time: Time,
-        /// Whether that fits the time that was last agreed, if it has heard one since it started.
-        keeps_time: Option<bool>,
+        /// How far that is ahead of the time that was last agreed, if it has heard one since it started.
+        offset: Option<i64>,
     },
     Worker(Heartbeat),
     /// Of a file or a pipe.

@@ -64,12 +64,12 @@ pub(super) fn find(status: &Status, leader: &Leader, now: Duration, problems: &m
     for keeper in status.keepers.iter().filter(|keeper| keeper.up) {
         let id = keeper_id(&keeper.name);
         let offset = leader.clock.trust.offsets.get(&id).copied().unwrap_or(0);
-        if offset.abs() >= WRONG_FROM.into() {
+        if offset.unsigned_abs() >= WRONG_FROM {
             let (name, way) = (&keeper.name, if offset > 0 { "ahead of" } else { "behind" });
             let text = format!(
                 "the keeper {name} has a clock that is {:.1} s {way} the cluster's: check the \
                  keepers' time service",
-                offset.abs() as f64 / SECOND as f64
+                offset.unsigned_abs() as f64 / SECOND as f64
             );
             problems.push(Kind::ClockOffset.of(name, text));
         }
