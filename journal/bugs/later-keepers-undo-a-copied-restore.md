@@ -6,6 +6,7 @@
 **Cause.** No file or frame tells a restore from one old disk, or from a restart. Only the operator knows.
 
 **Fix.** `seine keepers mark-restored` is now a step of the restore. A marked keeper takes no map from a keeper that its copy does not know, until the restored cluster has run.
+The mark names the folder's last start, since a check found that it otherwise outlived a return to an earlier release.
 The alert log notes where the copy ended, and the API treats that like [a backup's end](api-reader-without-a-mark-misses-a-restore.md).
 
 To notice a copy by its files' inodes was rejected, unbuilt. One old disk and a moved cluster are copies too, and the manual promises that both need no command.

@@ -7,6 +7,7 @@
 
 **Fix.** A folder permits a founding only for an hour after it was granted. After that, an empty founder waits for an operator's list of later keepers, and then for those keepers.
 The folder with the authority has granted them all, so any command there that finds no cluster sends its list. The documented start has `seine status` there, and so works at any pace.
+Until that folder has seen the cluster run, its list leaves out keepers that were only granted. A check had found that a spare otherwise held up the first founding.
 Other operators need `seine keepers found`. To ask for that command at every founding was rejected, since a start that runs no operator's command would then hang.
 
 **What is left.** A cluster that grows and loses all its founders within that hour, while no client recalls a later keeper (`known_issue_empty_founders_…`, and the script, which takes a minute). An old copy of the authority's folder is believed too.

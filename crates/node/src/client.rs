@@ -194,6 +194,7 @@ impl Client {
                 let keepers = status.keepers.iter().map(|keeper| keeper.address.clone());
                 self.driver.wire.access.learn(keepers.clone());
                 self.operator().learn(keepers);
+                self.access().note_running();
                 Ok(*status)
             }
             _ => Err(unexpected()),

@@ -16,6 +16,8 @@ use crate::{Access, Error, files};
 const FILE: &str = "later-keepers.json";
 const RECALLED: &str = "recalled-keepers.json";
 const DEPARTURES: &str = "departures.json";
+/// The authority's folder has seen its cluster run.
+const HAS_RUN: &str = "has-run";
 /// It holds the second in which a founder's folder was granted.
 const PERMIT: &str = "founding-permit";
 /// A folder that is older may be a copy from before the cluster grew.
@@ -106,7 +108,17 @@ impl Access {
             later.extend(load(&self.dir, charter.id));
         }
         later.extend(self.load_recollection().keepers);
+        // Before the first founding, a keeper that was only granted has no data.
+        let has_run = self.is_local() || self.dir.join(HAS_RUN).exists();
+        later.retain(|keeper| has_run || !keeper.address.is_empty());
         later
+    }
+
+    pub(crate) fn note_running(&self) {
+        if self.can_grant() && !self.is_local() && !self.dir.join(HAS_RUN).exists() {
+            // An authority may be kept where nothing can be written.
+            _ = files::replace(&self.dir.join(HAS_RUN), b"");
+        }
     }
 
     /// It stands for the cluster, since another one's files may be copied over this folder.
@@ -118,6 +130,7 @@ impl Access {
     /// here, since a rebuilt machine may get its own from there again.
     pub fn note_holders(&self, holders: &[KeeperInfo], removed: Option<&str>) {
         self.note_keepers(holders, removed);
+        self.note_running();
         let Some(charter) = self.charter().ok().filter(|_| !self.is_local()) else { return };
         let later =
             Vec::from_iter(holders.iter().filter(|it| !charter.founds_control(it)).cloned());

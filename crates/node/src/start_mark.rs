@@ -15,7 +15,7 @@ const PREFIX: &str = "start-";
 /// A backup that is refreshed in place can be restored if it began within so many starts.
 const REMEMBERED: usize = 1_000;
 
-fn marks(data: &Path) -> Vec<String> {
+pub(crate) fn marks(data: &Path) -> Vec<String> {
     let files = fs::read_dir(data).into_iter().flatten().flatten();
     let names = files.filter_map(|file| file.file_name().into_string().ok());
     names.filter(|name| name.starts_with(PREFIX)).collect()

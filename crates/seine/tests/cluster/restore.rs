@@ -137,6 +137,10 @@ fn a_founder_with_an_old_folder_founds_only_on_an_operators_word_and_by_its_list
     finish(wait).exits(0);
     lab.seine("grant keeper later --out later").exits(0);
     drop(founder);
+    // To the authority's folder this is the first founding, so its spare holds nothing up.
+    let founder = build_machine();
+    lab.status_when("the founding", |_| true);
+    drop(founder);
     let _rebuilt = build_machine();
     let wait = lab.spawn("keepers wait");
     until("its wait", || wait.stderr().contains("waits for later"));
