@@ -19,3 +19,7 @@ and a reader that is behind adds its ring. A loss of power adds the half second 
 
 **Shorter chunks** were tried with `--tune batch_ms=20`, side by side at 0.2 Mpps. The cluster took 2,780 and 2,962 ns a packet instead of 1,265 and 1,306 on a carrier's mix, and 2,707 and 2,656
 instead of 1,312 and 1,400 on real flows. That doubles the CPU to move a gap's start by 0.18 s, when the restart that follows takes longer.
+
+## J100: a chunk ends with the traffic
+After a lost connection, a chunk also ends once the wire has been silent for 0.1 s. That adds at most one chunk to each, on a quiet tap in an outage.
+`a_crash_in_an_outage_keeps_a_scan_that_silence_has_followed` shows it. A busy wire keeps the window above, which only a ring that outlives its process could close.

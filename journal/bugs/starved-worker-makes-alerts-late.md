@@ -28,7 +28,7 @@ A real starved worker under the carrier mix took 12.2 s at 1.6 times its rate, a
 **Cost.** A lasting overload now loses the frames that used to be saved after 15 s: by reckoning, about 10 (k - 1) seconds of the cluster's top rate, once. A file with `--shed` cannot see that a burst has ended,
 so it also loses frames of one that would be saved over 12.5 s late. Frames that are kept back are on one machine for up to 13 s longer.
 
-**What is left.** A pipe cannot be kept back. Nor can its batches be culled, since a file's stamps are put in order after its refusals. Workers that both ran for 2 ms in 400 passed their shards back and forth, and saved nothing for 12 s: that is an outage, and cost no frame.
+**What is left.** A pipe with no schedule cannot be kept back (`known_issue_a_pipes_alerts_are_late_…`). Nor can its batches be culled, since a file's stamps are put in order after its refusals. Workers that both ran for 2 ms in 400 passed their shards back and forth, and saved nothing for 12 s: that is an outage, and cost no frame.
 
 **J24 is impossible beyond floods.** If other traffic alone is more than the workers can take for good, some of it is never applied, and an attack is known only by applying it. `known_issue_an_overload_costs_alerts` shows that.
 

@@ -198,6 +198,7 @@ fn a_reader_learns_no_secret_and_no_nonce() {
         schedule: None,
         undecoded_percent: None,
         is_pressed: false,
+        spool_fails: false,
         arrears: None,
     };
     assert_eq!(watch(Role::Ingress, ingress()), Some((7, Some([5, 6]), 9)));

@@ -51,9 +51,16 @@ pub(super) enum Manner {
     /// Its frames come at a pace of their own: on a schedule, or from a pipe. In an outage, and
     /// while disks are full, they wait in memory, and beyond the credit in the file, until they
     /// amount to `spool_bytes`.
-    Sheds { can_wait: bool, spool_bytes: u64 },
+    Sheds { can_wait: bool, is_paced: bool, spool_bytes: u64 },
     /// A tap, whose spool holds what the cluster cannot take yet.
     Live,
+}
+
+impl Manner {
+    /// A pipe's writer may drop what is not read, unless a schedule makes it wait anyway.
+    fn can_hold_back(self) -> bool {
+        !matches!(self, Self::Sheds { can_wait: false, is_paced: false, .. })
+    }
 }
 
 /// What to do with the frames of one spell of reading.
@@ -221,6 +228,7 @@ pub(super) struct Admission {
     /// When it last had a batch to send, and when either it or its journal was last away.
     asked_at: Option<Duration>,
     away_at: Duration,
+    judged_at: Duration,
 }
 
 impl Admission {
@@ -281,9 +289,15 @@ impl Admission {
             unapplied: 0,
             can_wait: true,
             is_short_of_time: self.lacks_time_for_flood(view, None),
+            is_behind: self.shedder.is_behind(),
             is_losing_ground: self.lacks_time_for_flood(view, Some(Time::MAX)),
             quiet_frames_per_s: pressure.quiet_frames_per_s,
         }
+    }
+
+    /// What it has found says nothing of a cluster that it has not heard since.
+    pub fn is_stale(&self, now: Now) -> bool {
+        now.uptime - self.judged_at >= AWAY_FROM
     }
 
     pub fn quota(&self) -> Option<&Quota> {
@@ -294,6 +308,7 @@ impl Admission {
     pub fn permit(&mut self, now: Now, view: &View, source: &Applicant) -> Option<Permit<'_>> {
         let (tuning, pressure) = (&view.map.shape.tuning, &view.clock.pressure);
         let Applicant { manner, outgoing, .. } = *source;
+        self.judged_at = now.uptime;
         let mut permit = Permit::none(tuning.full_batch_bytes(), Refusal::Overload);
         let sheds = matches!(manner, Manner::Sheds { .. } | Manner::Live);
         let position = || position(now, view, source, &self.sieve.floodgate);
@@ -328,9 +343,9 @@ impl Admission {
             permit.gate = self.expiry_gate(now, view, source)?;
             permit.taken = self.sieve.taken();
         } else if sheds {
-            if let Manner::Sheds { can_wait, spool_bytes } = manner {
+            if let Manner::Sheds { can_wait, spool_bytes, .. } = manner {
                 let waited = source.spooled.waited;
-                if can_wait && self.holds_back(now, view, outgoing, waited, false) {
+                if manner.can_hold_back() && self.holds_back(now, view, outgoing, waited, false) {
                     return None;
                 } else if !waited.is_zero() {
                     // It is behind its schedule, and would read seconds at once.
@@ -454,8 +469,7 @@ fn position<'a>(now: Now, view: &'a View, source: &Applicant, gate: &Floodgate) 
             read_frames,
         },
         unsaved_frames: outgoing.unsaved_frames() + intake.frames(),
-        spooled: (!matches!(source.manner, Manner::Sheds { can_wait: false, .. }))
-            .then_some(spooled),
+        spooled: source.manner.can_hold_back().then_some(spooled),
         present: intake.passed().saturating_add(unread.as_nanos() as Time),
         queued: pressure.lag,
         lag: outgoing.waited(now).max(spooled_wait).saturating_add(pressure.lag),

@@ -40,8 +40,8 @@ use self::intake::Intake;
 #[cfg(feature = "fuzzing")]
 pub use self::live::count_spooled_chunks;
 pub use self::live::{
-    DiskJob, HUNG_AFTER, Machine, Neighbours, Shipment, SpoolDisk, TapIngress, TapOptions,
-    frame_hash, hung,
+    DiskJob, HUNG_AFTER, Machine, Neighbours, Shipment, SpoolDisk, SpoolSize, TapIngress,
+    TapOptions, frame_hash, hung,
 };
 use self::outgoing::Outgoing;
 pub use self::pipe_spool::PipeSpool;
@@ -324,6 +324,7 @@ impl Ingress {
                 true if schedule.is_none() && !self.reading.is_pipe() => Manner::ShedsUnpaced,
                 true => Manner::Sheds {
                     can_wait: !self.reading.is_pipe(),
+                    is_paced: schedule.is_some(),
                     spool_bytes: self.options.spool_bytes,
                 },
             },
@@ -417,6 +418,9 @@ impl Ingress {
         while let Some((tag, answer)) = self.calls.poll_answer() {
             self.take_answer(now, tag, answer)?;
         }
+        if let Some(spool) = self.spool.as_mut().filter(|_| self.reading.is_pipe()) {
+            spool.try_again(now.uptime);
+        }
         let undecoded = self.writing.as_ref().and_then(|(intake, _)| intake.undecoded_percent());
         // A short file can end before the open watch does.
         if undecoded.is_some() && !std::mem::replace(&mut self.has_told_undecoded, true) {
@@ -430,6 +434,7 @@ impl Ingress {
                 schedule: schedule.filter(|_| !self.reading.is_dry),
                 undecoded_percent: undecoded,
                 is_pressed: self.is_pressed(),
+                spool_fails: self.spool.as_ref().is_some_and(PipeSpool::fails),
                 arrears: self.admission.arrears(now).filter(|_| is_reading),
             };
             self.control.watch(who, &mut self.calls, IngressTag::Watch);

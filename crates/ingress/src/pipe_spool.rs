@@ -6,8 +6,10 @@
 //! they were thinned for.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use seine_batch::{Sharder, Unsharded};
@@ -18,6 +20,7 @@ use seine_model::Time;
 use seine_rules::{Program, RuleSet};
 use serde::{Deserialize, Serialize};
 
+use crate::SpoolSize;
 use crate::live::segment::{self, SpoolDisk};
 use crate::message::ledger::{Batch, FileMark, Ledger, RefusedRun};
 use crate::message::map::{Map, in_force};
@@ -25,6 +28,8 @@ use crate::message::wire::{pack, unpack};
 
 const LOCK: &str = "lock";
 const RULES: &str = "rules-";
+const PROBE_EVERY: Duration = Duration::from_secs(2);
+const TRY_EVERY: Duration = Duration::from_millis(250);
 
 /// The start of a file. The slices follow.
 #[derive(Serialize, Deserialize)]
@@ -34,10 +39,33 @@ struct Head {
     batch: Batch,
 }
 
-struct Unsettled {
+struct File {
     name: String,
-    head: Head,
-    slices: Bytes,
+    /// Its head and its slices.
+    parts: [Bytes; 2],
+    is_written: AtomicBool,
+}
+
+impl File {
+    fn new(name: String, parts: [Bytes; 2]) -> Arc<Self> {
+        Arc::new(Self { name, parts, is_written: false.into() })
+    }
+}
+
+/// What the disk's thread has found.
+#[derive(Default)]
+struct Health {
+    fails: AtomicBool,
+    free_bytes: AtomicU64,
+    has_warned: AtomicBool,
+}
+
+impl Health {
+    fn warn(&self, error: &str) {
+        if !self.has_warned.swap(true, Relaxed) {
+            tracing::warn!(error, "cannot spool a pipe, so a crash would lose what waits");
+        }
+    }
 }
 
 pub struct PipeSpool {
@@ -46,15 +74,19 @@ pub struct PipeSpool {
     source: String,
     /// How the names of this run's files begin.
     run: String,
-    spare_bytes: u64,
-    unsettled: VecDeque<Arc<Unsettled>>,
-    has_warned: Arc<AtomicBool>,
+    size: SpoolSize,
+    held_bytes: u64,
+    is_full: bool,
+    /// By their batches' numbers.
+    unsettled: VecDeque<(u64, Arc<File>)>,
+    health: Arc<Health>,
+    tried_at: Duration,
     /// The dead runs whose locks it holds.
     adopted: BTreeSet<String>,
     /// Their batches' files.
     inherited: Vec<String>,
     /// The versions of the rules that this run has saved.
-    saved_rules: BTreeSet<u32>,
+    saved_rules: BTreeMap<u32, Arc<File>>,
     /// What the dead runs have lost, beyond any count.
     pub(crate) loss: Option<String>,
 }
@@ -65,19 +97,22 @@ impl PipeSpool {
         (mut disk, keys): (Box<dyn SpoolDisk>, Keyring),
         source: String,
         nonce: u64,
-        spare_bytes: u64,
+        size: SpoolSize,
     ) -> Self {
         disk.set_urgent(true);
         let run = format!("{source}.{nonce:016x}");
-        let (unsettled, has_warned, adopted, inherited, saved_rules, loss) = Default::default();
+        let (unsettled, health, adopted, inherited, saved_rules, loss) = Default::default();
         Self {
             disk,
             keys,
             source,
             run,
-            spare_bytes,
+            size,
+            held_bytes: 0,
+            is_full: false,
             unsettled,
-            has_warned,
+            health,
+            tried_at: Duration::ZERO,
             adopted,
             inherited,
             saved_rules,
@@ -142,7 +177,7 @@ impl PipeSpool {
                 strays += offered(&batch);
             }
         }
-        self.loss = (strays + unread > 0).then(|| {
+        self.loss = (strays > 0 || unread > 0 && !brings_again(&mark)).then(|| {
             format!(
                 "the spool of a killed pipe had {unread} files that cannot be read, and {strays} \
                  frames that do not follow the source's last; they are left out"
@@ -160,52 +195,88 @@ impl PipeSpool {
         }
     }
 
-    /// Comes before the batches that these rules' needs have thinned.
+    /// Comes before the batches that these rules' needs have thinned. Without them, any later rules count as wider.
     pub(crate) fn keep_rules(&mut self, version: u32, map: &Map) {
         if let Some((_, rules)) = map.all_rules().find(|(number, _)| *number == version)
-            && self.saved_rules.insert(version)
+            && !self.saved_rules.contains_key(&version)
         {
-            let (name, lock) = (self.rules_file(version), format!("{}.{LOCK}", self.run));
-            let file = self.keys.encrypt_file(&name, &pack(&rules));
-            // Without them, any later rules count as wider.
-            self.disk
-                .soon(move |disk| _ = disk.try_lock(&lock).and_then(|_| disk.append(&name, &file)));
+            let file =
+                File::new(format!("{}.{RULES}{version}", self.run), [pack(&rules), Bytes::new()]);
+            self.write(vec![Arc::downgrade(&file)]);
+            self.saved_rules.insert(version, file);
         }
-    }
-
-    fn rules_file(&self, version: u32) -> String {
-        format!("{}.{RULES}{version}", self.run)
     }
 
     /// A batch that the disk does not take is still sent, unless this process dies.
     pub(crate) fn keep(&mut self, follows: FileMark, batch: Batch, slices: Bytes) {
-        let (name, lock) =
-            (format!("{}.{:016x}", self.run, batch.number), format!("{}.{LOCK}", self.run));
-        let (keys, has_warned) = (self.keys.clone(), self.has_warned.clone());
-        let warn = move |error: String| {
-            if !has_warned.swap(true, Relaxed) {
-                tracing::warn!(error, "cannot spool a pipe, so a crash would lose what waits");
-            }
-        };
-        let Some(spare) = self.spare_bytes.checked_sub(slices.len() as u64) else {
-            return warn("its spool is full".into());
-        };
-        let unsettled = Arc::new(Unsettled { name, head: Head { follows, batch }, slices });
-        let unless_settled = Arc::downgrade(&unsettled);
-        self.spare_bytes = spare;
-        self.unsettled.push_back(unsettled);
+        self.size = self.size.grown(self.health.free_bytes.load(Relaxed), 0);
+        self.is_full = self.held_bytes + slices.len() as u64 > self.size.bytes;
+        if self.is_full {
+            return self.health.warn("its spool is full");
+        }
+        self.held_bytes += slices.len() as u64;
+        let number = batch.number;
+        let file = File::new(
+            format!("{}.{number:016x}", self.run),
+            [pack(&Head { follows, batch }), slices],
+        );
+        self.write(vec![Arc::downgrade(&file)]);
+        self.unsettled.push_back((number, file));
+    }
+
+    pub(crate) fn fails(&self) -> bool {
+        self.is_full || self.health.fails.load(Relaxed)
+    }
+
+    /// Writes what the disk has not taken, and finds out whether it would take more.
+    pub(crate) fn try_again(&mut self, now: Duration) {
+        let pause = if self.health.fails.load(Relaxed) { TRY_EVERY } else { PROBE_EVERY };
+        if now >= self.tried_at + pause {
+            self.tried_at = now;
+            let files =
+                self.saved_rules.values().chain(self.unsettled.iter().map(|(_, file)| file));
+            let (job, health) =
+                (self.job(files.map(Arc::downgrade).collect()), self.health.clone());
+            self.disk.soon(move |disk| {
+                health.fails.store(job(disk).and_then(|()| disk.probe()).is_err(), Relaxed)
+            });
+        }
+    }
+
+    fn write(&mut self, files: Vec<Weak<File>>) {
+        let (job, health) = (self.job(files), self.health.clone());
         self.disk.soon(move |disk| {
-            let Some(it) = unless_settled.upgrade() else { return };
-            let file = keys.encrypt_file(&it.name, &[pack(&it.head), it.slices.clone()].concat());
-            if let Err(error) = disk.try_lock(&lock).and_then(|_| disk.append(&it.name, &file)) {
-                warn(error.to_string());
+            if let Err(error) = job(disk) {
+                health.fails.store(true, Relaxed);
+                health.warn(&error.to_string());
             }
+            health.free_bytes.store(disk.free_bytes().unwrap_or(0), Relaxed);
         });
     }
 
+    /// It leaves out the files that are written or settled by then.
+    fn job(
+        &self,
+        files: Vec<Weak<File>>,
+    ) -> impl FnOnce(&mut dyn SpoolDisk) -> io::Result<()> + use<> {
+        let (keys, lock) = (self.keys.clone(), format!("{}.{LOCK}", self.run));
+        move |disk| {
+            for file in
+                files.iter().filter_map(Weak::upgrade).filter(|it| !it.is_written.load(Relaxed))
+            {
+                disk.try_lock(&lock)?;
+                let bytes = keys.encrypt_file(&file.name, &file.parts.concat());
+                disk.append(&file.name, &bytes).inspect_err(|_| _ = disk.remove(&file.name))?;
+                file.is_written.store(true, Relaxed);
+            }
+            Ok(())
+        }
+    }
+
     pub(crate) fn settle_through(&mut self, number: u64) {
-        while let Some(settled) = self.unsettled.pop_front_if(|it| it.head.batch.number <= number) {
-            self.spare_bytes += settled.slices.len() as u64;
+        while let Some((_, settled)) = self.unsettled.pop_front_if(|(its, _)| *its <= number) {
+            self.held_bytes -= settled.parts[1].len() as u64;
+            self.is_full = false;
             segment::remove(&mut *self.disk, &settled.name);
         }
     }
@@ -213,9 +284,8 @@ impl PipeSpool {
 
 impl Drop for PipeSpool {
     fn drop(&mut self) {
-        for &version in self.saved_rules.iter().filter(|_| self.unsettled.is_empty()) {
-            let name = self.rules_file(version);
-            segment::remove(&mut *self.disk, &name);
+        for file in self.saved_rules.values().filter(|_| self.unsettled.is_empty()) {
+            segment::remove(&mut *self.disk, &file.name);
         }
         segment::remove(&mut *self.disk, &format!("{}.{LOCK}", self.run));
     }

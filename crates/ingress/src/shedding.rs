@@ -174,8 +174,7 @@ impl Shedder {
             || ground_lost < LOSING_FROM && self.backlog.stalled_for(now) >= LONGEST_HOLD;
         // Any other backlog of an outage is no sign of overload.
         let drains_flood = may_be_flood && waited >= LOSING_FROM;
-        let is_pressed =
-            self.is_saturated && self.lag >= ON_TIME || ground_lost >= ON_TIME || drains_flood;
+        let is_pressed = self.is_behind() || drains_flood;
         let is_at_work = self.queued_at.is_some() && !has_stalled || follows_outage && drains_flood;
         if !(is_at_work && is_pressed) {
             return false;
@@ -208,6 +207,11 @@ impl Shedder {
     /// Not if the workers spend their time on other sources' frames.
     fn is_losing_ground(&self) -> bool {
         self.backlog.ground_lost >= LOSING_FROM && self.quiet_at.is_none()
+    }
+
+    /// Only on busy workers is a short lag sure to be more than latency.
+    pub fn is_behind(&self) -> bool {
+        self.is_saturated && self.lag >= ON_TIME || self.backlog.ground_lost >= ON_TIME
     }
 
     pub fn is_overloaded(&self) -> bool {

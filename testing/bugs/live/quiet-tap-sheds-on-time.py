@@ -69,11 +69,13 @@ def body():
         f"  busy {counts(finish.status, ['busy'])['busy']}\nthe cluster was at most {max(lags):.1f} s behind, and the latest alert took {worst} s"
     )
     refused = count["quiet"]["refused"]
+    unnamed = {f"10.77.{k}.1" for k in range(12)} - {alert.get("src_ip") for alert in finish.saved}
     assert CONTROL or refused or max(lags) > 1, "the burst must put the cluster over 1 s behind"
     return [
         b
         for b in (
             refused and f"the quiet tap refused {refused} frames",
+            unnamed and f"the quiet tap's scanners {unnamed} are not named",
             missing and (relief_at < 9 or max(lags) < 9) and f"{len(missing)} alerts are missing",
         )
         if b

@@ -255,6 +255,29 @@ fn a_takeover_does_not_begin_an_overload_anew() {
     });
 }
 
+/// The tap is cut off while it sheds, and the workers have their speed back by its return.
+#[test]
+fn an_overload_from_before_an_outage_costs_none_of_its_frames() {
+    [8, 20].into_par_iter().for_each(|cut_s| {
+        let mut run = overloaded(22, 1, |scenario| {
+            make_times(3.0, scenario);
+            scenario.sources.iter_mut().for_each(|it| it.has_standby = false);
+            scenario.fault_level = FaultLevel::Storm;
+        });
+        let cut_at = run.site.scenario.overload.as_ref().unwrap().span.end;
+        run.wait_until(cut_at, |_| None).unwrap();
+        assert!(run.status().packets.refused > 0);
+        crate::taps::cut_off(&mut run, |job| job == Job::Feeder(0), cut_s);
+        let (latest, record) =
+            (run.site.scenario.wall(cut_at) + 2 * SECOND, run.site.record.clone());
+        assert_eq!(outcome(run).0, None);
+        let receipt = record.lock().sources[0].tap.receipt.clone().unwrap();
+        let shed =
+            receipt.blind_spots.iter().filter(|it| it.reach != seine_detect::Reach::Handshakes);
+        assert!(shed.map(|it| it.until_ns).max() < Some(latest), "{cut_s} s");
+    });
+}
+
 /// The receipt explains what is missing, but the wires carried those attacks all the same.
 #[test]
 #[should_panic(expected = "SameAlerts")]

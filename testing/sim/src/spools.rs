@@ -101,15 +101,48 @@ fn a_wrong_guess_loses_no_frame_until_whole_ones_fill_the_spool() {
     }
 }
 
+fn default_spool(run: &Run, disk_bytes: u64) {
+    let tap = run.site.the(Job::Feeder(0));
+    run.site.tap_machine(tap).unwrap().spool.lock().size_bytes = Some(disk_bytes);
+}
+
 #[test]
-#[should_panic(expected = "its frames are refused")]
-fn known_issue_a_wrong_guess_loses_frames_that_a_default_spool_had_room_for() {
+fn a_wrong_guess_loses_no_frame_that_a_default_spool_has_room_for() {
     let run = started_in_outage(1, |it| {
         (it.charter.rules, it.sources[0].spool_bytes) =
             (needle(r#"datagram r"needle" port 53"#), 2 << 20);
     });
-    run.site.record.lock().sources[0].tap.has_default_spool = true;
+    default_spool(&run, 4 << 20);
     assert_eq!(receipt(run).1.refused, 0, "its frames are refused");
+}
+
+#[test]
+fn a_default_spool_grows_once_room_is_made() {
+    let mut run = started_in_outage(1, |it| it.sources[0].spool_bytes = 64 << 10);
+    default_spool(&run, 128 << 10);
+    wait(&mut run, 2);
+    default_spool(&run, 4 << 20);
+    let (broken, receipt) = receipt(run);
+    assert_eq!((broken, receipt.refused), (None, 0));
+}
+
+#[test]
+fn a_new_folder_has_the_first_frames_at_once() {
+    let mut run = started_in_outage(1, |_| {});
+    wait(&mut run, 4);
+    let spooled_until = run.site.scenario.wall(Duration::from_millis(3_500));
+    let later = run.site.scenario.sources[0].files[0]
+        .iter()
+        .filter(|it| (spooled_until..spooled_until + 2 * SECOND).contains(&it.due()))
+        .count();
+    let frames = run.site.scenario.sources[0].files[0].len();
+    run.site.world.kill(run.site.the(Job::Feeder(0)));
+    let (broken, receipt) = receipt(run);
+    assert!(
+        broken.is_none() && receipt.accepted as usize >= frames - later,
+        "{} of {frames}",
+        receipt.accepted
+    );
 }
 
 #[test]
@@ -120,22 +153,18 @@ fn frames_that_were_thinned_without_a_pattern_are_refused_only_where_it_reads() 
             scenario.charter.rules.files.extend(needle(handler).files);
             let tap = &mut scenario.sources[0];
             tap.files[0] = tap.files[0].iter().map(|frame| frame.at(frame.due())).collect();
-            tap.spool_bytes = 272 << 10;
+            tap.spool_bytes = 384 << 10;
         });
         let (scenario, record) = (run.site.scenario.clone(), run.site.record.clone());
         let (broken, receipt) = receipt(run);
         assert!(broken.is_none() && receipt.refused > 0, "{handler}: {broken:?}");
         let wire = &scenario.sources[0].files[0];
-        // By the network's chances, this spool is full just before the cluster answers again.
-        let (late, full): (Vec<_>, Vec<_>) =
-            receipt.refusals.iter().partition(|it| it.reason == seine_capture::Refusal::Late);
-        assert!(!late.is_empty() && full.len() <= 1, "{full:?}");
-        let return_of_cluster = scenario.wall(OUTAGE)..scenario.wall(OUTAGE) + 3 * SECOND / 2;
-        for range in full {
-            assert_eq!(range.reason, seine_capture::Refusal::Overload);
-            let times = [range.first, range.last].map(|it| wire[it as usize - 1].due());
-            assert!(times.iter().all(|it| return_of_cluster.contains(it)), "{range:?}");
-        }
+        let late = &receipt.refusals;
+        assert!(
+            late.iter().all(|it| it.reason == seine_capture::Refusal::Late),
+            "{handler}: {:?}",
+            late.iter().rfind(|it| it.reason != seine_capture::Refusal::Late)
+        );
         for number in late.iter().flat_map(|range| range.first..=range.last) {
             let frame = wire[number as usize - 1].frame();
             let packet = seine_capture::Source::peek(&frame, Default::default());

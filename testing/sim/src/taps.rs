@@ -54,7 +54,7 @@ fn runs_with(adjust: fn(&mut Scenario)) -> impl Iterator<Item = Run> {
     })
 }
 
-fn cut_off(run: &mut Run, is_it: impl Fn(Job) -> bool, seconds: u64) {
+pub(crate) fn cut_off(run: &mut Run, is_it: impl Fn(Job) -> bool, seconds: u64) {
     cut(run, run.site.all(is_it), FAULT_AT + Duration::from_secs(seconds));
 }
 

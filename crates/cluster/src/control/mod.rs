@@ -331,8 +331,10 @@ impl StateMachine for Control {
                         schedule,
                         undecoded_percent,
                         is_pressed,
+                        spool_fails,
                         arrears,
                     } => {
+                        leader.sources.spool_fails.insert(session.source, spool_fails);
                         leader.sources.steps.hear(session.source, session.number, arrears, now);
                         leader.warner.hear_undecoded(session.source, undecoded_percent, now);
                         leader.sources.hear_writer(self, session, schedule, is_pressed, now)

@@ -36,6 +36,8 @@ pub(super) struct SourceTracker {
     heard: BTreeMap<SourceId, Progress>,
     /// When each file's ingress was last heard, its schedule then, and whether it was pressed.
     writers: BTreeMap<SourceId, (Duration, Option<Schedule>, bool)>,
+    /// Whether each said that of its pipe's spool.
+    pub spool_fails: BTreeMap<SourceId, bool>,
     pub hold: Hold,
     pub taps: Taps,
     pub led_since: Duration,

@@ -67,6 +67,7 @@ pub enum Watcher {
         undecoded_percent: Option<u8>,
         /// It sheds, and has used half of the room for its waiting frames.
         is_pressed: bool,
+        spool_fails: bool,
         arrears: Option<Arrears>,
     },
     Tap(TapReport),

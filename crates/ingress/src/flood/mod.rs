@@ -48,8 +48,10 @@ const JOURNAL_BYTES_PER_FRAME: f64 = 100.0;
 const LEAST_FLOWS_PER_S: f64 = 500.0;
 /// A flood has ended once it has stayed under half of its rate for this long.
 const ENDED_AFTER: Time = 5 * SECOND;
-/// One that goes on is tried again once the cluster has lacked nothing for this long.
+/// One that goes on is tried again once the cluster has lacked nothing for this long. Each trial that it
+/// fails doubles that, so many times.
 const RETRIED_AFTER: Time = 30 * SECOND;
+const MOST_DOUBLINGS: u8 = 5;
 /// A flow with this many packets is a conversation. A forged one has no more than its forger sends.
 const CONVERSATION_PACKETS: u8 = 4;
 const TCP_KINDS: [FloodKind; 3] = [FloodKind::Syn, FloodKind::SynAck, FloodKind::Segment];
@@ -67,6 +69,8 @@ pub(super) struct Means {
     pub is_short_of_time: bool,
     /// It will be if a flood goes on.
     pub is_losing_ground: bool,
+    /// The first sign of that.
+    pub is_behind: bool,
     pub can_wait: bool,
     /// So few are no burden to the cluster.
     pub quiet_frames_per_s: u64,
@@ -112,6 +116,9 @@ struct Watch {
     packets: u64,
     strong_at: Time,
     needed_at: Time,
+    /// While it is let in again: what it goes back to at the first sign of a backlog.
+    on_trial: Option<Spared>,
+    failed_trials: u8,
 }
 
 #[derive(Default)]
@@ -241,6 +248,8 @@ impl Floodgate {
                 packets: 0,
                 strong_at,
                 needed_at,
+                on_trial: None,
+                failed_trials: 0,
             };
             match known {
                 Some(at) if self.watches[at].spared > Spared::All => {
@@ -334,7 +343,18 @@ impl Watch {
         if means.spare_bytes == 0 || means.is_short_of_time {
             self.needed_at = now;
         }
-        let goes_on = now - self.strong_at < ENDED_AFTER && now - self.needed_at < RETRIED_AFTER;
+        let patience =
+            RETRIED_AFTER << if self.on_trial.is_some() { 0 } else { self.failed_trials };
+        if let Some(spared) = self.on_trial.take_if(|_| means.is_behind) {
+            (self.spared, self.since, self.needed_at) = (spared, now, now);
+            self.failed_trials = MOST_DOUBLINGS.min(self.failed_trials + 1);
+        } else if now - self.needed_at >= patience
+            && self.spared > Spared::All
+            && !self.takes_connections
+        {
+            (self.on_trial, self.spared, self.needed_at) = (Some(self.spared), Spared::All, now);
+        }
+        let goes_on = now - self.strong_at < ENDED_AFTER && now - self.needed_at < patience;
         if !goes_on && self.takes_connections && self.spared > Spared::All {
             self.spared = Spared::Whole;
         }

@@ -7,11 +7,12 @@ use super::*;
 
 const VICTIM: Addr = Addr::v4(0xc613_0001);
 const SHORT: Means = Means {
-    is_losing_ground: false,
     room_bytes: Some(20 << 20),
     spare_bytes: 0,
     unapplied: 0,
     is_short_of_time: false,
+    is_losing_ground: false,
+    is_behind: false,
     can_wait: false,
     quiet_frames_per_s: 0,
 };
@@ -103,6 +104,41 @@ fn so_is_one_from_a_few_dozen_or_hundred_hosts() {
         // Ports come again, and such a flow has state.
         assert!(named == ["198.19.0.1/32"] && leaked < 5_000, "{hosts}: {named:?}, {leaked}");
     }
+}
+
+/// The workers fall behind half a second after it is let in, and have lost 3 s after five.
+#[test]
+fn a_flood_that_is_tried_again_goes_at_the_first_sign_of_a_backlog() {
+    let (rng, program) = (&mut Rng::with_seed(1), Program::compile(&RuleSet::builtin()).unwrap());
+    let mut encoder = Encoder::new(Sharder::new(1, 1), program.needs());
+    let (mut census, mut gate) = (Census::new(1, 1), Floodgate::default());
+    let mut spells = vec![0];
+    for start in (0..3_000).map(|batch| batch * SECOND / 10) {
+        let let_in = *spells.last().unwrap();
+        gate.review(
+            &census,
+            Means {
+                spare_bytes: u64::MAX,
+                is_behind: let_in >= 5,
+                is_short_of_time: let_in >= 50,
+                ..Means::default()
+            },
+            start,
+        );
+        for time in start..start + 200 {
+            let packet = syn(anyone(rng), VICTIM, rng);
+            if !gate.judge(&packet, time).is_refusal() {
+                encoder.push(Stamp { time, source: 0, tie: 0 }, Some(&packet));
+            }
+        }
+        let (frames, batch) = (encoder.frames(), encoder.finish());
+        census.add(&batch.slices, &batch.data.into(), frames, start..start + SECOND / 10);
+        match frames {
+            100.. => *spells.last_mut().unwrap() += 1,
+            _ => spells.extend((let_in > 0).then_some(0)),
+        }
+    }
+    assert_eq!(spells, [50, 6, 6, 6, 0]);
 }
 
 #[test]

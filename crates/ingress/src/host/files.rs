@@ -61,9 +61,10 @@ fn open_spool(access: &Access, options: &IngestOptions, source: &str) -> Option<
     let warn = |error: &Error| tracing::warn!("{source}: has no spool: {error}");
     let (root, keys) = place.inspect_err(warn).ok()?;
     let folder = || Box::new(SpoolFolder::of_pipes(&root));
-    let bytes = options.spool_bytes.unwrap_or_else(|| folder().default_bytes(1));
+    let size =
+        options.spool_bytes.map_or_else(|| folder().default_size(1), crate::SpoolSize::given);
     let disk = Box::new(SpoolThread::new(folder(), folder()));
-    Some(PipeSpool::open((disk, keys), folder_name(source), random(), bytes))
+    Some(PipeSpool::open((disk, keys), folder_name(source), random(), size))
 }
 
 /// A standby registers once all their writers have gone quiet. Also returns the status before.

@@ -10,12 +10,9 @@ use seine_node::access::make_private_unsynced;
 use seine_node::driver::random;
 
 use super::syncer::{Syncer, Written};
-use crate::SpoolDisk;
+use crate::{SpoolDisk, SpoolSize};
 
 const TRIAL_FILE: &str = "trial";
-/// Ten minutes of 2 million packets a second, at several times the usual bytes for each.
-const DEFAULT_BYTES: u64 = 64 << 30;
-const LEAST_DEFAULT_BYTES: u64 = 64 << 20;
 
 pub(crate) struct SpoolFolder {
     path: PathBuf,
@@ -44,14 +41,10 @@ impl SpoolFolder {
         &self.path
     }
 
-    /// One source's share of half the disk's room, counting what it holds already.
-    pub fn default_bytes(&self, sources: usize) -> u64 {
+    pub fn default_size(&mut self, sources: usize) -> SpoolSize {
         let files = fs::read_dir(&self.path).into_iter().flatten().flatten();
         let held: u64 = files.filter_map(|file| Some(file.metadata().ok()?.len())).sum();
-        let disk =
-            self.path.ancestors().find_map(|it| rustix::fs::statvfs(Path::new(".").join(it)).ok());
-        let free = disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize);
-        ((free / sources as u64 + held) / 2).clamp(LEAST_DEFAULT_BYTES, DEFAULT_BYTES)
+        SpoolSize::by_default(sources, self.free_bytes().unwrap_or(0), held)
     }
 
     fn sync_soon(&mut self, path: PathBuf) -> io::Result<()> {
@@ -146,6 +139,14 @@ impl SpoolDisk for SpoolFolder {
         self.locks.remove(name);
         self.lengths.remove(name);
         removed
+    }
+
+    fn free_bytes(&mut self) -> Option<u64> {
+        let disk = self
+            .path
+            .ancestors()
+            .find_map(|it| rustix::fs::statvfs(Path::new(".").join(it)).ok())?;
+        Some(disk.f_bavail * disk.f_frsize)
     }
 
     fn probe_syncs(&mut self) -> io::Result<()> {

@@ -76,6 +76,10 @@ impl SpoolDisk for MovedSpool {
         if is_absent(&present) { former } else { present }
     }
 
+    fn free_bytes(&mut self) -> Option<u64> {
+        self.present.free_bytes()
+    }
+
     fn probe_syncs(&mut self) -> io::Result<()> {
         self.present.probe_syncs()
     }

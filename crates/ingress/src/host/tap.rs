@@ -75,8 +75,10 @@ impl LiveTap {
             former_root(access, self.source()).filter(|_| self.options.spool_dir.is_none());
         let builds = self.join_builds(former.clone());
         let folder = || SpoolFolder::new(&self.root, self.source());
-        let spool_bytes =
-            self.options.spool_bytes.unwrap_or_else(|| folder().default_bytes(self.taps));
+        let spool_size = self
+            .options
+            .spool_bytes
+            .map_or_else(|| folder().default_size(self.taps), crate::SpoolSize::given);
         let disk = || -> Box<dyn SpoolDisk> {
             match &former {
                 Some(former) => Box::new(MovedSpool::new(folder(), former, self.source())),
@@ -91,9 +93,7 @@ impl LiveTap {
             nonce: random(),
             standby,
             patient: self.options.wait,
-            spool_bytes,
-            // The default sizes of several processes overbook a disk, and none can make another give way.
-            whole_frame_bytes: self.options.spool_bytes.unwrap_or(spool_bytes / 4),
+            spool_size,
             machine: machine(),
             neighbours: neighbours(),
             threads: tap_threads(),

@@ -66,6 +66,7 @@ use self::recorder::Recorder;
 pub use self::report::Shipment;
 pub use self::segment::{DiskJob, HUNG_AFTER, SpoolDisk, hung};
 use self::spool::Spool;
+pub use self::spool::SpoolSize;
 use self::turns::Turns;
 use self::writer::{Others, Writer};
 use super::admission::{self, Admission};
@@ -85,10 +86,9 @@ use crate::planted::Bug;
 const LOOK_AGAIN_AFTER: Duration = ms(10);
 /// Control is out of reach once it has not answered for this long.
 const UNHEARD_AFTER: Duration = ms(1_500);
-/// Frames wait in the ring this long for the cluster's settings, where the spool has saved some
-/// and where it has none. Then the recorder starts on those, or on the defaults.
-const WAIT_WITH_SAVED_SETTINGS: Duration = ms(300);
-const WAIT_WITHOUT_SETTINGS: Duration = ms(5_000);
+/// Frames wait in the ring, which a crash loses, this long for the cluster's settings. Then the
+/// recorder starts on those that the spool has saved, or on the defaults.
+const WAIT_FOR_SETTINGS: Duration = ms(300);
 const ADOPT_EVERY: Duration = ms(250);
 
 pub struct TapOptions {
@@ -100,9 +100,7 @@ pub struct TapOptions {
     pub standby: bool,
     /// Once told to stop, wait for the cluster to take all, however long it is away.
     pub patient: bool,
-    pub spool_bytes: u64,
-    /// The part of those that whole frames may take.
-    pub whole_frame_bytes: u64,
+    pub spool_size: SpoolSize,
     pub machine: Machine,
     pub neighbours: Option<Neighbours>,
     pub threads: Threads,
@@ -205,9 +203,8 @@ impl TapIngress {
         open: impl FnOnce() -> Result<(Box<dyn Frames>, Now), String>,
     ) -> Result<Self, String> {
         let id = options.nonce;
-        let spool = Spool::open(disk, keys, id, options.spool_bytes);
+        let spool = Spool::open(disk, keys, id, options.spool_size);
         let (mut spool, saved) = spool.map_err(|error| format!("cannot use the spool: {error}"))?;
-        spool.reserve_limit_bytes = options.whole_frame_bytes;
         let (frames, now) = open().inspect_err(|_| _ = spool.unlock_if_empty(id))?;
         let mut known_rules = BTreeMap::from([(0, Arc::new(RuleSet::builtin()))]);
         known_rules.extend(saved.iter().flat_map(Map::all_rules));
@@ -215,8 +212,6 @@ impl TapIngress {
         // Time does not wait for a tap that control has yet to hear of.
         calls.is_in_a_hurry = true;
         saved.iter().for_each(|map| calls.set_map(map.clone().into()));
-        let patience =
-            if saved.is_some() { WAIT_WITH_SAVED_SETTINGS } else { WAIT_WITHOUT_SETTINGS };
         let (map, clock) =
             (saved.unwrap_or_else(Map::guessed), TapClock::new(now, options.machine));
         let threads = std::mem::take(&mut options.threads);
@@ -230,7 +225,7 @@ impl TapIngress {
                 is_standby: options.standby,
             },
             recorder: Some(recorder.into()),
-            read_from: now.uptime + patience,
+            read_from: now.uptime + WAIT_FOR_SETTINGS,
             clock,
             options,
             id,
@@ -374,7 +369,7 @@ impl TapIngress {
     }
 
     fn ship(&mut self, now: Now, view: &View) -> Result<(), IngressError> {
-        let stay = self.has_others();
+        let (stay, is_in_touch) = (self.has_others(), self.is_in_touch(now));
         let (Some((journal, _)), Some(writer)) = (self.journal(), &mut self.writer) else {
             return Ok(());
         };
@@ -409,12 +404,17 @@ impl TapIngress {
             Others { lack: &|gap| have_joined && streams.may_pass(self.id, gap, mark), stay };
         while held.spool.is_listed()
             && self.turns.makes_way.is_none()
+            // Memory that was full at control's last word may not be by now.
+ && (is_in_touch || !view.clock.pressure.is_memory_full())
             && admission::may_send(view, &writer.outgoing)
             && !holds_back(&mut self.admission, &self.culler, writer)
             && let Some(chunk) =
                 writer.next(&mut held, others).map_err(|error| error.to_string())?
         {
-            let (quota, means) = (self.admission.quota(), self.admission.means(view));
+            let is_informed = is_in_touch && !self.admission.is_stale(now);
+            let quota = self.admission.quota().filter(|_| is_informed);
+            let mut means = self.admission.means(view);
+            means.is_short_of_time &= is_informed;
             let allowance = Allowance { quota, means, shape: &view.map.shape, running };
             let accepted = chunk.batch.accepted;
             let chunk = self.culler.apply(chunk, allowance).map_err(super::other)?;

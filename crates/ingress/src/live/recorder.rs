@@ -201,6 +201,13 @@ impl Recorder {
         Ok(())
     }
 
+    /// Ends the chunk if the wire has been silent since its last frame.
+    pub fn cut_after_silence(&mut self) {
+        if self.builder.floor > self.builder.mark.tail_time {
+            self.builder.cut_now();
+        }
+    }
+
     /// Ends the chunk, and thins what follows as if nothing had come before.
     pub fn start_afresh(&mut self) {
         self.builder.cut_now();

@@ -86,6 +86,10 @@ impl TapIngress {
         let sent_until = self.writer.as_ref().map_or(Time::MAX, |writer| writer.until());
         self.culler.follow(recorder, permit.sifts(), sent_until);
         recorder.read(&mut self.clock, now.uptime, permit, if in_touch { 0 } else { QUIET_CHUNK });
+        // In an outage, only the spool can keep frames through a crash.
+        if self.heard_at.is_some() && self.lost_at > self.heard_at {
+            recorder.cut_after_silence();
+        }
         self.cut = recorder.failure.take();
         let is_read = |end| recorder.passed() >= self.clock.time_at(end);
         let has_ended = self.cut.is_some() || self.ends_at.is_some_and(is_read);

@@ -63,6 +63,10 @@ pub trait SpoolDisk: Send {
         written.and_then(|()| self.probe_syncs())
     }
 
+    fn free_bytes(&mut self) -> Option<u64> {
+        None
+    }
+
     /// Has a few bytes synced soon. It fails if a sync has failed of late.
     fn probe_syncs(&mut self) -> io::Result<()> {
         Ok(())
@@ -313,6 +317,10 @@ impl Appender {
     pub fn new(capture: CaptureId, kind: &'static str, spool_bytes: u64) -> Self {
         let segment_bytes = SEGMENT_BYTES.min(spool_bytes / LEAST_SEGMENTS);
         Self { capture, kind, segment_bytes, open: None }
+    }
+
+    pub fn resize(&mut self, spool_bytes: u64) {
+        *self = Self { open: self.open.take(), ..Self::new(self.capture, self.kind, spool_bytes) };
     }
 
     /// The one that it returns goes on with the open segment.

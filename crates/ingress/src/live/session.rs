@@ -57,7 +57,7 @@ impl TapIngress {
                 link_down: recorder.is_some_and(|recorder| !recorder.losses().counters.is_up),
                 clock_offset_ns: self.clock.error(),
                 spool_bytes: self.spool.bytes_after(self.settled.0),
-                spool_limit_bytes: self.spool.limit_bytes,
+                spool_limit_bytes: self.spool.size.bytes,
                 spool_fails: self.spool.write_error.is_some(),
                 // Out of touch, it cannot tell which of its frames the journal has from another.
                 is_pressed: self.is_in_touch(now) && self.spool.is_half_full_after(self.settled.0),

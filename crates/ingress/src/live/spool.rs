@@ -6,6 +6,7 @@
 mod folder;
 mod reserve;
 mod scribe;
+mod size;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
@@ -23,6 +24,7 @@ use seine_model::Time;
 use self::folder::Folder;
 use self::reserve::Reserve;
 use self::scribe::Scribe;
+pub use self::size::SpoolSize;
 use super::chunk::{Chunk, Outline};
 use super::dating::{Calibration, Dating};
 use super::segment::{
@@ -53,11 +55,14 @@ struct Entry {
     /// What calibration has added to the outline's times, but not yet to the chunk's.
     shift: i64,
     place: Place,
+    /// A later capture covers its time. It took room of its own process, and takes none of this one's.
+    is_copy: bool,
 }
 
 impl Entry {
     fn bytes(&self) -> u64 {
         match &self.place {
+            _ if self.is_copy => 0,
             Place::Memory(chunk) => chunk.bytes(),
             Place::Disk(_, extent) => extent.len as u64,
         }
@@ -108,9 +113,9 @@ pub(super) struct Spool {
     disk: Box<dyn SpoolDisk>,
     keys: Keyring,
     own: CaptureId,
-    pub limit_bytes: u64,
+    pub size: SpoolSize,
     /// How much of that whole frames may take, while no chunk needs it.
-    pub reserve_limit_bytes: u64,
+    reserve_limit_bytes: u64,
     runs: Vec<Run>,
     /// The dead captures that this process has taken over, with or without chunks.
     adopted: BTreeSet<CaptureId>,
@@ -150,7 +155,7 @@ impl Spool {
         mut disk: Box<dyn SpoolDisk>,
         keys: Keyring,
         own: CaptureId,
-        limit_bytes: u64,
+        size: SpoolSize,
     ) -> io::Result<(Self, Option<Map>)> {
         // A disk that fails or hangs takes the lock once it is back.
         disk.set_urgent(true);
@@ -162,16 +167,16 @@ impl Spool {
             disk,
             keys,
             own,
-            limit_bytes,
-            reserve_limit_bytes: limit_bytes,
+            size,
+            reserve_limit_bytes: size.for_whole_frames(0, 0),
             runs: Vec::new(),
             adopted: BTreeSet::new(),
             copied: BTreeSet::new(),
             dead_locks: BTreeSet::new(),
             unlisted: Vec::new(),
             has_strays: files.iter().any(|name| segment::is_segment(name)),
-            file: Appender::new(own, CHUNKS, limit_bytes),
-            reserve: Reserve::new(own, limit_bytes),
+            file: Appender::new(own, CHUNKS, size.bytes),
+            reserve: Reserve::new(own, size.bytes),
             scribe: None,
             probe_at: Some(Duration::ZERO),
             dating: None,
@@ -297,18 +302,34 @@ impl Spool {
                 tracing::error!(%error, name, "cannot read a spool file; its frames count as missed");
             }
         }
+        self.discount_copies();
+    }
+
+    /// A writer and its standby spool the same frames, and the survivor adopts the other's.
+    fn discount_copies(&mut self) {
+        let rank = |run: &Run| (run.capture == self.own, run.span().end, run.capture);
+        let spans = Vec::from_iter(self.runs.iter().map(|run| (rank(run), run.span())));
+        for (run, (own, _)) in self.runs.iter_mut().zip(&spans).filter(|(_, (rank, _))| !rank.0) {
+            for (_, span) in spans.iter().filter(|(rank, _)| rank > own) {
+                let covered = run.after(span.start)..run.after(span.end);
+                for entry in run.entries.iter_mut().take(covered.end).skip(covered.start) {
+                    self.bytes -= entry.bytes();
+                    entry.is_copy = true;
+                }
+            }
+        }
     }
 
     pub fn push(&mut self, mut chunk: Chunk) {
         self.reserve.push((self.own, chunk.outline.number), std::mem::take(&mut chunk.originals));
         self.memory_bytes += chunk.bytes();
         self.add(self.own, chunk.outline, Place::Memory(chunk.into()));
-        let room = self.limit_bytes.saturating_sub(self.bytes).min(self.reserve_limit_bytes);
+        let room = self.size.bytes.saturating_sub(self.bytes).min(self.reserve_limit_bytes);
         self.reserve.shrink_to(&mut *self.disk, room);
     }
 
     fn add(&mut self, capture: CaptureId, outline: Outline, place: Place) {
-        let entry = Entry { outline, shift: 0, place };
+        let entry = Entry { outline, shift: 0, place, is_copy: false };
         self.bytes += entry.bytes();
         self.file(capture, entry);
     }
@@ -381,7 +402,7 @@ impl Spool {
     }
 
     fn fills_one_part_in(&self, parts: u64, bytes: u64) -> bool {
-        bytes >= self.limit_bytes / parts
+        bytes >= self.size.bytes / parts
             || self.write_error.is_some() && self.memory_bytes.min(bytes) >= UNWRITTEN_BYTES / parts
     }
 
@@ -489,7 +510,7 @@ impl Spool {
     }
 
     fn take_back(&mut self, scribe: Scribe) {
-        let Scribe { files, written: [chunks, originals], outcome, probed } = scribe;
+        let Scribe { files, written: [chunks, originals], outcome, probed, free_bytes } = scribe;
         ([self.file, self.reserve.file], self.scribe) = (files, None);
         for (number, segment, extent) in chunks {
             let Some(run) = self.run_of(self.own, number) else {
@@ -504,6 +525,14 @@ impl Spool {
         }
         for (number, segment, extent) in originals {
             self.reserve.note_written(&mut *self.disk, (self.own, number), segment, extent);
+        }
+        if let Some(free_bytes) = free_bytes {
+            let whole_bytes = self.reserve.bytes - self.reserve.memory_bytes;
+            self.size = self.size.grown(free_bytes, self.bytes - self.memory_bytes + whole_bytes);
+            self.reserve_limit_bytes = self.size.for_whole_frames(free_bytes, whole_bytes);
+            [&mut self.file, &mut self.reserve.file]
+                .into_iter()
+                .for_each(|it| it.resize(self.size.bytes));
         }
         let is_full =
             outcome.as_ref().is_err_and(|it| matches!(it.kind(), StorageFull | QuotaExceeded));

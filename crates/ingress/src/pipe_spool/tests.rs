@@ -8,17 +8,24 @@ use super::*;
 use crate::host::spool::SpoolFolder;
 use crate::intake::Intake;
 
-/// A killed run leaves four batches of one frame, of which the journal has the first. Gives the
+/// A killed run, whose disk failed at first, leaves four batches of one frame. The journal has the first. Gives the
 /// accepted and the late frames once the next run has sent the rest, and what that says was lost.
 fn inherit_after(change: impl FnOnce(&Path, &mut Map, &mut Ledger)) -> (u64, u64, Option<String>) {
     let root = tempfile::tempdir().unwrap();
     let folder = || Box::new(SpoolFolder::of_pipes(root.path()));
     let keys = Keyring::from(Key::derive(b"test", "ingress"));
-    let open = |nonce| PipeSpool::open((folder(), keys.clone()), "west".into(), nonce, 1 << 20);
+    let open = |nonce| {
+        PipeSpool::open((folder(), keys.clone()), "west".into(), nonce, SpoolSize::given(1 << 20))
+    };
     let (mut map, mut ledger, mut killed) = (Map::guessed(), Ledger::default(), open(1));
     let (mut intake, mut mark) = (Intake::new(&map.shape, &ledger).unwrap(), FileMark::default());
     intake.follow_rules(&map, 0).unwrap();
+    // A file in the folder's place fails every write.
+    std::fs::write(folder().path(), "").unwrap();
     for number in 0..4 {
+        if number == 2 {
+            std::fs::remove_file(folder().path()).unwrap();
+        }
         let time = (1 + number) * SECOND;
         let frame = Frame { time, link: 1, data: &[0; 60], wire_len: 60, next_time: None };
         let follows = mark;
@@ -30,6 +37,9 @@ fn inherit_after(change: impl FnOnce(&Path, &mut Map, &mut Ledger)) -> (u64, u64
         killed.keep(follows, batch.clone(), slices);
         (number == 0).then(|| ledger.record(batch, 0));
     }
+    assert!(killed.fails());
+    killed.try_again(TRY_EVERY);
+    assert!(!killed.fails());
     drop(killed);
     change(folder().path(), &mut map, &mut ledger);
     let mut next = open(2);

@@ -127,6 +127,13 @@ fn overload_is_refused_from_a_lag_of_ten_seconds_keeps_the_rate_and_ends_with_th
 }
 
 #[test]
+#[should_panic(expected = "an alert took")]
+fn known_issue_a_pipes_alerts_are_late_at_the_onset_of_an_overload() {
+    let slowest = slowest_ms(&spell(10_000, 40_000, TWICE), 0);
+    assert!(slowest <= 14_000, "an alert took {slowest} ms");
+}
+
+#[test]
 fn no_rate_is_overload_while_the_lag_is_short() {
     for percent in [1, 5, 20, 50] {
         let fates = spell(10_000, 9_500, Weather { served_per_s: TOP * percent / 100, ..CALM });

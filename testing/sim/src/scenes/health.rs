@@ -60,6 +60,43 @@ fn a_crash_early_in_a_cut_is_named_for_the_full_time() {
 }
 
 #[test]
+fn the_copy_that_a_dead_fellow_leaves_fills_no_spool() {
+    for dead in 0..2 {
+        Stage { spool_bytes: 256 << 10, ..stage(1, 1, [busy(1, 0.5, 0.0..40.0)]) }.play(|scene| {
+            let writer = scene.writer(EAST);
+            let both = [writer, scene.ingress_beside(writer, true)];
+            scene.start(&both[1..]);
+            scene.until(20.0, |it| source(it, EAST).is_some_and(|it| it.standbys > 0));
+            scene.at(1.0);
+            scene.kill(&scene.keepers());
+            let spool = scene.ingresses[&both[0]].1.spool.clone();
+            while spool.lock().chunk_bytes() < 2 * (140 << 10) {
+                assert!(scene.now() < 35.0);
+                scene.pass(0.2);
+            }
+            scene.kill(&[both[dead]]);
+            scene.pass(1.0);
+            scene.start(&scene.keepers());
+            scene.assert_is_whole();
+        });
+    }
+}
+
+#[test]
+fn a_crash_in_an_outage_keeps_a_scan_that_silence_has_followed() {
+    stage(1, 1, [scanners(1, 9.0, 2.01..12.0)]).play(|scene| {
+        let writer = scene.writer(EAST);
+        scene.at(1.9);
+        scene.kill(&scene.keepers());
+        scene.at(2.2);
+        scene.restart(&[writer], 1.0);
+        scene.start(&scene.keepers());
+        scene.at(15.0);
+        scene.assert_accepts_every_frame();
+    });
+}
+
+#[test]
 fn each_fault_of_a_standby_is_named() {
     for kind in [SpoolFailing, InterfaceDown, ClockOffset] {
         stage(1, 1, [scanners(1, 0.5, -9.0..20.0)]).play(|scene| {

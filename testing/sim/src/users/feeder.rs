@@ -161,7 +161,12 @@ impl Feeder {
         let spool = (*feed == Feed::Pipe).then(|| {
             let disk = Box::new(SpoolFolder::open(self.spool.clone()));
             let keys = Keyring::from(Key::derive(b"sim", "ingress"));
-            PipeSpool::open((disk, keys), tap.name.clone(), self.env.nonce, *spool_bytes)
+            PipeSpool::open(
+                (disk, keys),
+                tap.name.clone(),
+                self.env.nonce,
+                seine_ingress::SpoolSize::given(*spool_bytes),
+            )
         });
         let ingress = Ingress::new(tap, session, options).with_spool(spool);
         Feeding { ingress, file, confirmed_before }

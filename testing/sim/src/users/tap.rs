@@ -46,8 +46,6 @@ pub struct TapRecord {
     pub captures: BTreeMap<u64, Range<Time>>,
     /// The series of all their interfaces.
     pub captured_series: BTreeSet<u64>,
-    /// Whether its spools lend whole frames only a quarter, as one of the default size does.
-    pub has_default_spool: bool,
     /// From each time at which an ingress ended the source, to when the next sent a batch.
     pub pauses: Vec<(Time, Option<Time>)>,
     /// Whether there was a moment in which no ingress ran.
@@ -130,15 +128,16 @@ impl TapFeeder {
     fn open(&self, now: Now) -> TapIngress {
         let Self { env, machine, .. } = self;
         let (source, number) = (&env.scenario.sources[self.source], self.source);
-        let has_default_spool = env.record.lock().sources[number].tap.has_default_spool;
         let options = TapOptions {
             source: source.name.clone(),
             seeds: env.seeds(),
             nonce: env.nonce,
             standby: self.standby,
             patient: env.nonce.is_multiple_of(4),
-            spool_bytes: source.spool_bytes,
-            whole_frame_bytes: source.spool_bytes / if has_default_spool { 4 } else { 1 },
+            spool_size: seine_ingress::SpoolSize {
+                bytes: source.spool_bytes,
+                shared_by: machine.spool.lock().size_bytes.and(Some(1)),
+            },
             threads: Threads { first_doublings: (env.nonce / 4 % 3) as u32, ..Threads::default() },
             neighbours: source.are_neighbours.then(|| self.neighbours()),
             machine: Machine {

@@ -27,6 +27,8 @@ pub struct SpoolState {
     pub now: Duration,
     pub full_until: Duration,
     pub is_read_only: bool,
+    /// That of its disk, which a spool of the default size follows.
+    pub size_bytes: Option<u64>,
     /// The most that it has held.
     pub peak_bytes: usize,
 }
@@ -39,6 +41,15 @@ impl SpoolState {
     /// Those of its segments.
     pub fn bytes(&self) -> usize {
         self.files.iter().filter(|(name, _)| is_segment(name)).map(|(_, it)| it.bytes.len()).sum()
+    }
+
+    #[cfg(test)]
+    pub fn chunk_bytes(&self) -> usize {
+        self.files
+            .iter()
+            .filter(|(name, _)| name.ends_with(".spool"))
+            .map(|(_, it)| it.bytes.len())
+            .sum()
     }
 
     /// As `cp` makes it, with no lock held.
@@ -133,6 +144,11 @@ impl SpoolDisk for SpoolFolder {
     fn remove(&mut self, name: &str) -> io::Result<()> {
         self.state.lock().check_writable()?;
         self.state.lock().files.remove(name).map(drop).ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn free_bytes(&mut self) -> Option<u64> {
+        let state = self.state.lock();
+        Some(state.size_bytes?.saturating_sub(state.bytes() as u64))
     }
 
     fn try_lock(&mut self, name: &str) -> io::Result<bool> {

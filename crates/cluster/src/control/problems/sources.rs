@@ -69,6 +69,14 @@ pub(super) fn find(
                 found.extend(is_new.then(|| (kind, format!("{whose}{what}"))));
             }
         }
+        if !source.live
+            && source.attended
+            && source.standing == Standing::Open
+            && leader.sources.spool_fails.get(&id) == Some(&true)
+        {
+            let what = "cannot write to its spool, so a crash would cost frames";
+            found.push((Kind::SpoolFailing, what.into()));
+        }
         let name = &source.name;
         let named = |(kind, what): (Kind, _)| kind.of(name, format!("the source {name:?} {what}"));
         problems.extend(found.into_iter().map(named));

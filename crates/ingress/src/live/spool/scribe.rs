@@ -17,6 +17,7 @@ pub(super) struct Scribe {
     pub written: [Vec<(u64, Arc<Segment>, Extent)>; 2],
     pub outcome: io::Result<()>,
     pub probed: io::Result<()>,
+    pub free_bytes: Option<u64>,
 }
 
 impl Scribe {
@@ -30,12 +31,18 @@ impl Scribe {
     ) -> Receiver<Self> {
         let (done, back) = mpsc::sync_channel(1);
         disk.soon(move |disk| {
-            let mut scribe =
-                Self { files, written: Default::default(), outcome: Ok(()), probed: Ok(()) };
+            let mut scribe = Self {
+                files,
+                written: Default::default(),
+                outcome: Ok(()),
+                probed: Ok(()),
+                free_bytes: None,
+            };
             scribe.outcome = chunks.into_iter().try_for_each(|it| scribe.write(disk, &keys, it));
             if probes && scribe.outcome.is_ok() {
                 scribe.probed = disk.probe();
             }
+            scribe.free_bytes = disk.free_bytes();
             let _ = done.send(scribe);
         });
         back
