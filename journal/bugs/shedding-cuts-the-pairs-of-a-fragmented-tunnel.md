@@ -9,3 +9,6 @@
 By estimate, a few minutes of overload on a busy tunnel would fill a source's 4 million runs, and take 500 MB on each keeper. It was dropped for that, without a run.
 
 **To try.** Let a receipt's share name the inner pair, so that the reference finds it in the same way.
+
+**Two more designs, on paper.** Shedding the tunnel's own group last fails where its fragments are most of the load, as in the script. Judging only first fragments by the inner pair needs no state,
+but passes the orphans to one shard, where a reused ID can join them to another datagram.

@@ -20,6 +20,8 @@ An ingress that took a tap over began to measure from zero.
 **Attempts that failed.**
 - A queue of up to 6 s whatever the pauses: a real starved worker slowed down fivefold in a second, and alerts took 17 and 18 s.
 - Keeping frames back during the repair after a missing tap: control took the idle moments for spare time, and started its scout again.
+- Sizing the queue by the rate alone. A check of the real cluster with syncs of 350 ms found that a queue under the latency proves ever lower rates, until nearly all frames were refused. It also found that the slow start after an outage
+  passed for lost ground, which cost 80% of a flood that fitted. Frames are now kept back only from busy workers, the queue covers six commits, and it doubles every 0.3 s while workers are idle. So an overload of the keepers is late at its onset, as before.
 - Culling any spooled flood from 9 s: a burst that the cluster makes up lost 3,200 frames.
 
 **Measured.** In 36 simulated overloads of 3, 5 and 8 times the top rate the slowest alert took 12.8 s. At 3 times it had taken 30 to 50 s.

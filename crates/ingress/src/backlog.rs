@@ -106,9 +106,10 @@ impl Backlog {
     /// Their frames a second.
     pub fn proven_rate(&self, now: Duration) -> f64 {
         let ends = self.saves.back().zip(self.recent_saves(now).last());
-        ends.map_or(0.0, |(last, (_, first))| {
+        ends.map_or(0.0, |(last, (second, first))| {
             let frames = last.saved_frames.saturating_sub(first.saved_frames);
-            frames as f64 / (now - first.at).max(STRETCH).as_secs_f64()
+            frames as f64
+                / (now - first.at).min(now - second.at + MEASURED_OVER).max(STRETCH).as_secs_f64()
         })
     }
 

@@ -47,6 +47,8 @@ pub(super) struct Outgoing {
     saved_frames: u64,
     /// Those of the last batch that had any.
     pub last_frames: u64,
+    /// What the last few batches waited to be accepted.
+    commits: [Duration; 2 * WINDOW],
     closed: bool,
 }
 
@@ -63,6 +65,7 @@ impl Outgoing {
             unsaved_frames: 0,
             saved_frames: 0,
             last_frames: 0,
+            commits: Default::default(),
             closed: false,
         }
     }
@@ -116,6 +119,11 @@ impl Outgoing {
 
     pub fn waited(&self, now: Now) -> Duration {
         self.unsettled.front().map_or(Duration::ZERO, |oldest| now.uptime - oldest.since)
+    }
+
+    /// The usual wait for the journal. An election delays only one window of batches.
+    pub fn commit(&self) -> Duration {
+        self.commits.into_iter().min().unwrap_or_default()
     }
 
     pub fn unsaved_bytes(&self) -> u64 {
@@ -228,10 +236,11 @@ impl Outgoing {
     }
 
     /// The journal takes batches in order, so it has all up to this one.
-    pub fn accept_through(&mut self, number: u64) {
+    pub fn accept_through(&mut self, now: Now, number: u64) {
         while let Some(settled) =
             self.unsettled.pop_front_if(|oldest| oldest.batch.number <= number)
         {
+            self.commits[settled.batch.number as usize % (2 * WINDOW)] = now.uptime - settled.since;
             self.ledger.record(settled.batch, settled.slices.len());
             self.sent = self.sent.saturating_sub(1);
         }

@@ -25,7 +25,7 @@ impl Ingress {
             (IngressTag::Ledger, _) => self.open(now, answer.value()?)?,
             (IngressTag::Append(number), Some((_, outgoing))) => match answer.value()? {
                 Verdict::Accepted => {
-                    outgoing.accept_through(number);
+                    outgoing.accept_through(now, number);
                     self.spool.iter_mut().for_each(|spool| spool.settle_through(number));
                     self.file_begun |= self.first_batch.is_some_and(|first| first <= number);
                 }

@@ -45,6 +45,11 @@ const SHORTEST_QUEUE: Duration = ms(2_000);
 /// Busy workers may get slower still, so they get no longer queue than their latency needs. A frame
 /// waits for about this many pauses of a node that stutters.
 const PAUSES_IN_LATENCY: u32 = 7;
+/// It also waits for so many commits, which count on slow disks.
+const COMMITS_IN_LATENCY: u32 = 6;
+/// The least queue doubles in the first time while workers are idle for want of frames, and else halves in the second.
+const DOUBLES_IN: Duration = ms(300);
+const HALVES_IN: Duration = ms(2_000);
 /// Nothing is kept back for longer from a cluster that has stalled, or that waits for another source.
 const LONGEST_HOLD: Duration = ms(6_000);
 const AIM: Duration = ms(5_500);
@@ -67,6 +72,8 @@ pub(super) struct Head {
     pub unsaved: u64,
     pub next: u64,
     pub waited: Duration,
+    /// What the journal takes to accept one.
+    pub commit: Duration,
     pub may_be_flood: bool,
     /// The cluster has had no time yet to show what it can take.
     pub follows_outage: bool,
@@ -92,6 +99,8 @@ pub(super) struct Position<'a> {
     pub hot_shards: &'a [ShardId],
     /// Whether some worker node says that it has no time to spare.
     pub is_saturated: bool,
+    /// Whether all are known to have some.
+    pub is_idle: bool,
     pub used_share: f64,
     /// So few are no burden to the cluster, whoever keeps it busy.
     pub quiet_frames_per_s: u64,
@@ -113,6 +122,12 @@ pub(super) struct Shedder {
     queued_at: Option<Duration>,
     /// Whether frames have been kept back since that began.
     has_held_back: bool,
+    /// Whether that has slowed the start on an outage's backlog.
+    meters_backlog: bool,
+    /// In frames. The rate of a cluster that is given too little says nothing of what it can take.
+    least_queue: f64,
+    /// The queue at which it has kept frames back since the last save.
+    held_at_frames: Option<u64>,
     is_saturated: bool,
     lag: Duration,
     /// What the next batch can expect.
@@ -167,7 +182,15 @@ impl Shedder {
 
     /// Whether the next batch is to stay out of the journal.
     pub fn holds_back(&mut self, now: Duration, head: Head) -> bool {
-        let Head { unsaved, next, waited, may_be_flood, follows_outage, quiet_frames_per_s } = head;
+        let Head {
+            unsaved,
+            next,
+            waited,
+            commit,
+            may_be_flood,
+            follows_outage,
+            quiet_frames_per_s,
+        } = head;
         let ground_lost = self.backlog.ground_lost;
         // In an outage all should go there, where they are safe.
         let has_stalled = self.backlog.is_in_outage(now)
@@ -184,10 +207,13 @@ impl Shedder {
             queue = queue.min(self.backlog.longest_pause(now) * PAUSES_IN_LATENCY);
         }
         let rate = self.backlog.proven_rate(now).max(quiet_frames_per_s as f64) + FREE_FRAMES_PER_S;
-        let most = (rate * queue.max(SHORTEST_QUEUE).as_secs_f64()) as u64;
+        let queue = queue.max(SHORTEST_QUEUE) + commit * COMMITS_IN_LATENCY;
+        let most = (rate * queue.as_secs_f64()).max(self.least_queue) as u64;
         // The workers must not run dry, however large a batch is.
         let holds_back = unsaved + next > most && unsaved > most / 2;
         self.has_held_back |= holds_back;
+        self.meters_backlog |= holds_back && follows_outage && drains_flood;
+        self.held_at_frames = holds_back.then_some(unsaved + next).or(self.held_at_frames);
         holds_back
     }
 
@@ -206,12 +232,14 @@ impl Shedder {
 
     /// Not if the workers spend their time on other sources' frames.
     fn is_losing_ground(&self) -> bool {
-        self.backlog.ground_lost >= LOSING_FROM && self.quiet_at.is_none()
+        let own_doing = SHORTEST_QUEUE * self.meters_backlog.into();
+        self.backlog.ground_lost >= LOSING_FROM + own_doing && self.quiet_at.is_none()
     }
 
     /// Only on busy workers is a short lag sure to be more than latency.
     pub fn is_behind(&self) -> bool {
-        self.is_saturated && self.lag >= ON_TIME || self.backlog.ground_lost >= ON_TIME
+        self.is_saturated && self.lag >= ON_TIME
+            || self.has_held_back && self.backlog.ground_lost >= ON_TIME
     }
 
     pub fn is_overloaded(&self) -> bool {
@@ -222,6 +250,8 @@ impl Shedder {
     pub fn budget(&mut self, position: &Position) -> Option<&Budget> {
         let Position { sample: Sample { at, .. }, hot_shards, .. } = *position;
         let lag = self.note_lag(position);
+        self.meters_backlog &= lag >= ON_TIME;
+        self.probe(position);
         self.backlog.add(position.sample, lag);
         self.excuse_flood(position);
         self.quiet_at.take_if(|quiet_at| at - *quiet_at >= LOSING_FROM);
@@ -243,6 +273,16 @@ impl Shedder {
             self.losing_from.or(Some(position.present)).filter(|_| self.is_losing_ground());
         self.budget = self.plan(position);
         self.budget.as_ref()
+    }
+
+    fn probe(&mut self, position: &Position) {
+        if position.sample.saved > self.backlog.saved() {
+            let pause = self.backlog.stalled_for(position.sample.at);
+            self.least_queue = match self.held_at_frames.take().filter(|_| position.is_idle) {
+                Some(frames) => frames as f64 * pause.div_duration_f64(DOUBLES_IN).min(1.0).exp2(),
+                None => self.least_queue / pause.div_duration_f64(HALVES_IN).exp2(),
+            };
+        }
     }
 
     /// Ground counts as lost only at a save, and its first part passes for latency.

@@ -352,6 +352,25 @@ fn so_does_a_spooled_one_that_the_workers_have_no_time_for() {
     assert_costs_only_itself(run, "spooled");
 }
 
+/// The workers can take it one and a half times.
+#[test]
+fn an_outage_costs_no_frame_of_a_flood_that_fits() {
+    [(0, 8), (1, 12), (2, 12)].into_par_iter().for_each(|(seed, seconds)| {
+        let mut run = flooded(SYNS, Feed::Live, seed, |scenario| {
+            lack_time(scenario);
+            scenario.overload.as_mut().unwrap().packet_cost = Duration::from_micros(150);
+            scenario.fault_level = FaultLevel::Storm;
+        });
+        named_at(&mut run, 4);
+        for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
+            run.site.world.processes[id].paused_until =
+                run.site.world.now + Duration::from_secs(seconds);
+        }
+        run.converge().and_then(|()| run.audit()).unwrap();
+        assert_eq!(run.status().packets.refused, 0, "seed {seed}");
+    });
+}
+
 /// No prefix describes the first source's flows, and there are too few of them for a wide flood.
 #[test]
 fn memory_that_no_flood_has_filled_costs_only_the_source_that_has() {

@@ -65,6 +65,29 @@ fn nor_while_all_worker_nodes_stutter_for_long() {
     });
 }
 
+/// A frame then takes longer than the shortest queue, whether the workers are idle or often busy.
+#[test]
+fn nor_after_a_pause_of_keepers_with_slow_disks() {
+    [(150, 0.4), (220, 0.01), (220, 0.4)].into_par_iter().for_each(|(sync_ms, factor)| {
+        let mut run = overloaded(50, 1, |scenario| {
+            make_times(factor, scenario);
+            scenario.fault_level = FaultLevel::Storm;
+        });
+        let keepers = run.site.all(|job| matches!(job, Job::Keeper(_)));
+        run.wait_until(FAULT_AT, |_| None).unwrap();
+        for hardware in keepers.iter().map(|&id| run.site.hardware(id)) {
+            hardware.state().slow_sync_time = Duration::from_millis(sync_ms);
+            hardware.state().slow_until = run.site.scenario.traffic_end();
+        }
+        run.wait_until(Duration::from_secs(12), |_| None).unwrap();
+        for id in keepers {
+            run.site.world.processes[id].paused_until = Duration::from_secs(20);
+        }
+        run.converge().and_then(|()| run.audit()).unwrap();
+        assert_eq!(run.status().packets.refused, 0, "{sync_ms} ms, {factor}");
+    });
+}
+
 #[test]
 fn a_worker_node_that_stutters_gives_up_shards() {
     let suits =

@@ -153,18 +153,22 @@ fn frames_that_were_thinned_without_a_pattern_are_refused_only_where_it_reads() 
             scenario.charter.rules.files.extend(needle(handler).files);
             let tap = &mut scenario.sources[0];
             tap.files[0] = tap.files[0].iter().map(|frame| frame.at(frame.due())).collect();
-            tap.spool_bytes = 384 << 10;
+            tap.spool_bytes = 272 << 10;
         });
         let (scenario, record) = (run.site.scenario.clone(), run.site.record.clone());
         let (broken, receipt) = receipt(run);
         assert!(broken.is_none() && receipt.refused > 0, "{handler}: {broken:?}");
         let wire = &scenario.sources[0].files[0];
-        let late = &receipt.refusals;
-        assert!(
-            late.iter().all(|it| it.reason == seine_capture::Refusal::Late),
-            "{handler}: {:?}",
-            late.iter().rfind(|it| it.reason != seine_capture::Refusal::Late)
-        );
+        // By the network's chances, this spool is full just before the cluster answers again.
+        let (late, full): (Vec<_>, Vec<_>) =
+            receipt.refusals.iter().partition(|it| it.reason == seine_capture::Refusal::Late);
+        assert!(!late.is_empty() && full.len() <= 1, "{full:?}");
+        let return_of_cluster = scenario.wall(OUTAGE)..scenario.wall(OUTAGE) + 3 * SECOND / 2;
+        for range in full {
+            assert_eq!(range.reason, seine_capture::Refusal::Overload);
+            let times = [range.first, range.last].map(|it| wire[it as usize - 1].due());
+            assert!(times.iter().all(|it| return_of_cluster.contains(it)), "{range:?}");
+        }
         for number in late.iter().flat_map(|range| range.first..=range.last) {
             let frame = wire[number as usize - 1].frame();
             let packet = seine_capture::Source::peek(&frame, Default::default());

@@ -237,7 +237,7 @@ impl TapIngress {
         self.hear_line(now, line);
         let Some(Writer { outgoing, .. }) = &mut self.writer else { return Ok(()) };
         match verdict {
-            Verdict::Accepted => outgoing.accept_through(number),
+            Verdict::Accepted => outgoing.accept_through(now, number),
             Verdict::TooEarly => outgoing.fill_in_before(number, &mut self.calls)?,
             Verdict::Ahead => {
                 outgoing.send_again(&mut self.calls);

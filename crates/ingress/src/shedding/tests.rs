@@ -64,6 +64,7 @@ fn run(seconds: u64, weather: impl Fn(u64) -> Weather) -> Vec<Fate> {
             flood: FloodState::None,
             batch_frames: 0,
             used_share: 1.0,
+            is_idle: false,
             is_saturated: fates.len() - serving > (BATCH_MS / PART_MS) as usize,
         });
         if now_ms % BATCH_MS == 0 {
@@ -307,6 +308,7 @@ fn budget_at(lag_s: u64, per_s: u64, hot: &[ShardId], quiet_frames_per_s: u64) -
             flood: FloodState::None,
             batch_frames: 0,
             used_share: 1.0,
+            is_idle: false,
             is_saturated: true,
             quiet_frames_per_s,
         };
@@ -352,6 +354,7 @@ fn a_source_is_not_blamed_for_slow_workers_that_are_busy_with_other_frames() {
                 flood: FloodState::None,
                 batch_frames: 0,
                 used_share: 1.0,
+                is_idle: false,
                 is_saturated: true,
                 quiet_frames_per_s,
             });
