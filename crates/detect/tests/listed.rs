@@ -111,3 +111,23 @@ fn a_final_dot_hides_no_name() {
     let (dst, len) = (Addr::v4(1), payload.len() as u32);
     assert_eq!(count(&[Packet { dst, len, payload, ..packet(TCP, (0, OUT, WEB, ACK)) }]), 1);
 }
+
+#[test]
+fn a_query_shows_who_asks_in_whichever_order() {
+    let dns = |flags: &[u8]| [b"ab", flags, b"\0\x01\0\0\0\0\0\0\x01c\0\0\x01\0\x01"].concat();
+    let (query, response) = (dns(b"\x01\0"), dns(b"\x81\x80"));
+    for (asks, ports) in [(OUT, [40_000, 53]), (OUT, [53, 53]), (IN, [53, 53])] {
+        for [asked, answered] in [[0, 1], [1, 0]] {
+            let mut both =
+                [(asked, asks, &query), (answered, !asks, &response)].map(|(ms, way, payload)| {
+                    Packet {
+                        len: payload.len() as u32,
+                        payload,
+                        ..packet(UDP, (ms, way, ports, 0))
+                    }
+                });
+            both.sort_by_key(|packet| packet.stamp);
+            assert_eq!(count(&both), usize::from(asks), "{asks} {ports:?} {asked}");
+        }
+    }
+}

@@ -482,6 +482,12 @@ impl Conversation {
         is_known
     }
 
+    /// Whether some dialogue needs more than the sizes of segments, or may yet.
+    pub fn needs_bytes(&self, from_client: bool) -> bool {
+        self.awaits_start(from_client)
+            || self.readers.iter().any(|each| !each.reader.get().reads_sizes())
+    }
+
     /// Whether some reader finds credentials in the client's bytes, and does not merely infer them.
     pub fn reads_credentials(&self) -> bool {
         let reads_all = |each: &Attached| matches!(each.reader.service().reads(true), Reads::All);

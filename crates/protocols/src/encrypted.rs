@@ -45,6 +45,8 @@ const SMTP_PROMPT_BYTES: u32 = 18;
 const MAX_PASSWORD_SPREAD_BYTES: u32 = 16;
 /// Servers delay a refusal by a second or more, and no round trip takes this long.
 const PAUSE: Time = SECOND * 9 / 10;
+/// A session is told of at each so many tries whose refusals are delayed, since it may never close.
+const MAX_UNTOLD_TRIES: u16 = 10;
 /// What one try takes of a request that holds several.
 const TRY_BYTES: u32 = 100;
 /// No reply is this long before a login.
@@ -248,7 +250,7 @@ impl Encrypted {
         Self { progress: Progress { stage: Stage::Done, ..Progress::default() }, ..Self::default() }
     }
 
-    /// Comes before [`Self::data`], where more than lengths is shipped.
+    /// Comes before [`Self::data`].
     pub fn look_at(&mut self, from_client: bool, bytes: &[u8], limits: &Limits) {
         let starts_flight = from_client && self.reply > 0 && self.turns == limits.turns_before_tls;
         if starts_flight && bytes.first().is_some_and(|kind| TLS13_FLIGHT_STARTS.contains(kind)) {
@@ -273,6 +275,29 @@ impl Encrypted {
         let may_feign = self.progress.penalty.is_some() && self.reply < MIN_MAIL_BYTES;
         if self.is_long(limits) && !may_feign {
             self.tell(EventData::LongSession { service: service.into() }, emit);
+        } else if self.progress.penalty.is_some() && self.progress.retries.count >= MAX_UNTOLD_TRIES
+        {
+            // The count leaves out one try, which stands for the rest of the session.
+            emit(Finding {
+                data: self.short_session(service, self.progress.retries.count),
+                from_client: false,
+            });
+            (self.progress.retries.count, self.progress.steps.alike) = (0, 0);
+        }
+    }
+
+    /// After one try, an idle client that has got in would pass for a refused one.
+    pub fn holds_back(&self) -> bool {
+        self.progress.retries.count > 0
+    }
+
+    fn short_session(&self, service: Service, refused_tries: u16) -> EventData<'static> {
+        EventData::ShortSession {
+            service: service.into(),
+            spoofable: false,
+            refused_tries,
+            sent_bytes: self.client_bytes,
+            alike_tries: self.progress.steps.alike,
         }
     }
 
@@ -312,14 +337,10 @@ impl Encrypted {
         if whole.is_long(limits) || (is_refused && limits.server_closes && client_spoke_last) {
             self.tell(EventData::LongSession { service: service.into() }, emit);
         } else if is_refused {
-            let session = EventData::ShortSession {
-                service: service.into(),
-                spoofable: false,
-                refused_tries: whole.progress.retries.count.saturating_add(1),
-                sent_bytes: whole.client_bytes,
-                alike_tries: whole.progress.steps.alike,
-            };
-            self.tell(session, emit);
+            self.tell(
+                whole.short_session(service, whole.progress.retries.count.saturating_add(1)),
+                emit,
+            );
         }
     }
 

@@ -3,9 +3,10 @@
 use crate::lines::is_one_of;
 
 /// By these words it says that the server wants TLS, or is full.
-const NO_VERDICT: &str = "TLS SSL STARTTLS STLS FTPS FTPES encryption encrypted secure insecure layer cleartext plaintext maximum";
+const NO_VERDICT: &str = "TLS SSL STARTTLS STLS FTPS FTPES encryption encrypted secure insecure layer cleartext plaintext maximum many busy";
 /// By these it blames the credentials, whatever else it says.
-const BLAME: &str = "incorrect invalid wrong bad unknown attempts tries AUTHENTICATIONFAILED";
+const BLAME: &str =
+    "incorrect invalid wrong bad unknown attempts tries failures AUTHENTICATIONFAILED";
 /// With one of these, a login that "failed" was turned away unjudged.
 const DEMAND: &str = "required requires must clients connections";
 

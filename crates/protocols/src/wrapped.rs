@@ -30,8 +30,8 @@ const RDP: Tcp = {
 };
 
 const fn lengths_on(ports: &'static [u16]) -> Tcp {
-    let reads = Reads::Picked(|_, _| {});
-    Tcp { ports, from_client: reads, from_server: reads, ..Tcp::DEFAULT }
+    let from_client = Reads::Picked(|_, kept| kept.add(0..1));
+    Tcp { ports, from_client, from_server: Reads::Picked(|_, _| {}), ..Tcp::DEFAULT }
 }
 
 macro_rules! wrapped {
@@ -46,6 +46,7 @@ macro_rules! wrapped {
 
         impl Protocol for $reader {
             fn data(&mut self, from_client: bool, bytes: &[u8], context: Context, emit: Emit) {
+                self.0.look_at(from_client, bytes, &$limits);
                 let sent = (from_client, bytes.len(), context.now);
                 self.0.data(sent, Service::$reader, &$limits, emit);
             }
@@ -60,6 +61,10 @@ macro_rules! wrapped {
 
             fn missed_start(&mut self, _from_client: bool) {
                 self.missed_greeting();
+            }
+
+            fn holds_back(&self) -> bool {
+                self.0.holds_back()
             }
 
             fn reads_sizes(&self) -> bool {

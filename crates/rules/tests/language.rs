@@ -447,3 +447,19 @@ fn a_table_by_subnet_is_reported_to_move_ipv6_hosts() {
     });
     assert!(!new.keeps_counts(&old, "r"));
 }
+
+#[test]
+fn tables_that_trade_places_are_reported_as_emptied() {
+    let with = |first: &str, second: &str| {
+        let text = format!(
+            "rule r {{
+                table {first}[addr]: counter within window
+                table {second}[addr]: counter within window
+                on contact_missed {{ a[client].add()  b[server].add()  if a[client].count + b[server].count > 9 {{ alert client }} }}
+            }}"
+        );
+        common::compile(&text, &[])
+    };
+    assert!(with("a", "b").keeps_counts(&with("a", "b"), "r"));
+    assert!(!with("b", "a").keeps_counts(&with("a", "b"), "r"));
+}

@@ -112,6 +112,17 @@ impl Connection {
         let (ahead, origin) = (half.stream.ahead(seq), half.origin().unwrap_or(seq));
         match half.start {
             Start::Unknown => {
+                // What the other end has acknowledged shows how far back a slower tap may bring it.
+                let acks = self
+                    .held
+                    .iter()
+                    .filter(|it| it.header.from_client != from_client)
+                    .filter_map(|it| it.header.ack);
+                let behind = acks
+                    .map(|ack| distance(ack, seq))
+                    .filter(|it| (0..=NEAR_BYTES).contains(it))
+                    .max();
+                let seq = seq.wrapping_sub(behind.unwrap_or(0) as u32);
                 half.restart(Start::AtData, seq);
                 audience.conversation.miss_start(from_client, has_other_syn);
                 // If this is junk, the real bytes lie before it. Those further back are strays.

@@ -76,7 +76,7 @@ impl Connection {
         reading: &Reading,
     ) -> Option<Wait> {
         (!close.is_header_only
-            && self.is_established()
+            && (self.is_established() || known_ack(close).is_some())
             && self.audience.conversation.has_dialogue())
         .then_some(())?;
         let mut ends = [known_ack(close); 2];
@@ -101,7 +101,11 @@ impl Connection {
         [false, true].into_iter().zip(ends).any(|(side, end)| {
             let missing =
                 self.shown_to(side).zip(end).map_or(0, |(shown, end)| distance(shown, end));
+            let is_unheard = self.next_seq(side).is_none()
+                && self.half(!side).has_syn
+                && !self.half(side).is_silent;
             (2..=NEAR_BYTES).contains(&missing) && self.is_awaited(readers, side)
+                || is_unheard && end.is_some()
         })
     }
 
@@ -122,7 +126,9 @@ impl Connection {
         let lacks_bytes = self.has_hole(false)
             || self.has_hole(true)
             || self.awaits_unseen(reading.config.readers());
-        if server != client || !lacks_bytes {
+        if server != client && !self.may_get_its_handshake(reading.context.now) && !self.is_mutual
+            || !lacks_bytes
+        {
             self.stop_waiting(!from_client, |_| true, reading);
             self.half_mut(from_client).is_silent = true;
         }

@@ -12,6 +12,7 @@ use super::doubt::Credit;
 use super::half::{Half, Start};
 use super::handshake::Offer;
 use super::identity::Identity;
+use super::overlaps::Charge;
 use super::queue::{Held, Queue, Reason};
 use super::reassembly::{Read, Stream};
 use super::recent::Recent;
@@ -20,6 +21,7 @@ use super::segment::{Header, known_ack};
 use super::strays::Stray;
 use super::successor::{Opening, Successor, is_evident};
 use crate::key::Side;
+use crate::sightings::LATEST_COPY;
 use crate::timers::Purpose;
 use crate::{Config, Counts};
 
@@ -68,7 +70,8 @@ pub struct Connection {
 
 /// The fields that version 7 of the saved flows has after a connection's others.
 type Additions = (Identity, bool, Option<RareAdditions>);
-type RareAdditions = (Option<Routes>, Option<Conversation>, [Option<u32>; 2], Option<Unseen>);
+type RareAdditions =
+    (Option<Routes>, Option<Conversation>, [Option<u32>; 2], Option<Unseen>, Vec<Charge>);
 
 /// What few connections have.
 #[derive(Default, Serialize, Deserialize)]
@@ -89,6 +92,8 @@ pub(super) struct Oddities {
     pub accused_to: [Option<u32>; 2],
     #[serde(skip)]
     pub unseen: Option<Unseen>,
+    #[serde(skip)]
+    pub charges: Vec<Charge>,
 }
 
 /// What reading needs beside the connection.
@@ -148,20 +153,28 @@ impl Connection {
 
     pub fn additions(&self) -> impl Serialize {
         let (odd, spare) = (self.oddities.as_ref(), self.audience.spare());
-        let rare = (odd.is_some() || spare.is_some())
-            .then(|| (self.routes(), spare, self.accused_to(), self.unseen()));
+        let rare = (odd.is_some() || spare.is_some()).then(|| {
+            (
+                self.routes(),
+                spare,
+                self.accused_to(),
+                self.unseen(),
+                odd.map_or(&[][..], |odd| &odd.charges),
+            )
+        });
         (self.identity, self.awaits_copies, rare)
     }
 
     pub fn with(mut self, (identity, awaits_copies, rare): Additions) -> Self {
-        let (routes, spare, accused_to, unseen) = rare.unwrap_or_default();
+        let (routes, spare, accused_to, unseen, charges) = rare.unwrap_or_default();
         self.audience.set_spare(spare);
         self.set_routes(routes);
         if accused_to != [None; 2] {
             self.oddities().accused_to = accused_to;
         }
-        if unseen.is_some() {
-            self.oddities().unseen = unseen;
+        if unseen.is_some() || !charges.is_empty() {
+            let odd = self.oddities();
+            (odd.unseen, odd.charges) = (unseen, charges);
         }
         Self { identity, awaits_copies, ..self }
     }
@@ -263,6 +276,9 @@ impl Connection {
         let sent = self.compare(&header, appraisal, packet, reading);
         let wait = self.read_or_hold(header, packet.payload, reading);
         self.remember(sent, packet.payload, reading.config.readers());
+        if !from_client {
+            self.press_charges(reading);
+        }
         wait
     }
 
@@ -275,7 +291,16 @@ impl Connection {
     ) -> Option<Wait> {
         let limits = &reading.config.limits;
         let outdone = self.replace_copies(&header, bytes)?;
+        self.held.take_all(|Held { header: old, reason, captured }| {
+            (*reason, old.from_client, old.seq, old.len)
+                == (Reason::Cut, header.from_client, header.seq, header.len)
+                && captured.len() < bytes.len()
+        });
         let wait = match self.reason_to_hold(&header, bytes, reading) {
+            Some(reason @ Reason::Cut) => {
+                self.held.push(Held { header, reason, captured: bytes.into() });
+                Some(Wait { purpose: Purpose::Hole(header.seq), delay: LATEST_COPY })
+            }
             Some(reason) => {
                 let is_brief = self.waits_briefly(&header, reason, bytes, reading);
                 self.held.push(Held { header, reason, captured: bytes.into() });

@@ -10,7 +10,7 @@ use super::queue::{Held, Reason};
 use super::segment::{Header, distance, first_seq};
 
 /// Receivers drop a segment whose acknowledgement is older than a window, which is at least this.
-const MAX_UNACKNOWLEDGED_BYTES: i64 = 1 << 14;
+pub(super) const MAX_UNACKNOWLEDGED_BYTES: i64 = 1 << 14;
 
 /// What else a look at a segment shows. See [`Sent`](super::recent::Sent).
 #[derive(Clone, Copy)]
@@ -194,6 +194,8 @@ impl Connection {
             };
             let is_outdone = ahead < 0 || self.held.iter().any(is_outdone_by);
             if is_outdone { Reason::Outdone } else { Reason::Doubtful }
+        } else if bytes.len() < header.len as usize && self.needs_whole(header) {
+            Reason::Cut
         } else if is_early {
             Reason::Early
         } else {
@@ -202,7 +204,7 @@ impl Connection {
         let conversation = &mut self.audience.conversation;
         let is_dialogue = conversation.is_dialogue(from_client)
             || ahead == 0 && conversation.expect(readers, from_client, bytes)
-            || ahead > 0 && conversation.may_be_dialogue(from_client)
+            || (ahead > 0 || reason == Reason::Cut) && conversation.may_be_dialogue(from_client)
             || ahead > 0 && conversation.foretells_dialogue(readers, from_client, bytes);
         // Bare ACKs soon decide on a searched stream, if a tap shows its receiver.
         let is_held = is_dialogue
@@ -214,6 +216,18 @@ impl Connection {
             return None;
         }
         is_held.then_some(reason)
+    }
+
+    /// Whether a dialogue, if it is one, could use what was cut off a segment. Only acknowledgements keep
+    /// the order meanwhile.
+    fn needs_whole(&self, header: &Header) -> bool {
+        let conversation = &self.audience.conversation;
+        let may_be_verdict =
+            || conversation.has_try() || !self.held.is_empty() || !conversation.reads_requests();
+        header.ack.is_some()
+            && conversation.skips(header.from_client) < header.len.into()
+            && conversation.needs_bytes(header.from_client)
+            && (header.from_client || may_be_verdict())
     }
 
     /// Of a server's segment. Where the client's are flawed too, the mirror is at fault.

@@ -236,6 +236,9 @@ impl Connections {
     ) -> Option<Wait> {
         let is_monologue = self.is_monologue(flow, sender, output);
         self.read(flow, sender, counts, output, |connection, from_client, reading| {
+            if connection.accept_cut(from_client, seq, reading) {
+                return Some(Wait::brief(seq, &reading.config.limits));
+            }
             connection.give_up_on_successor(seq, reading);
             connection.give_up_on_stray(from_client, seq, reading);
             if !connection.give_up_on_unseen(from_client, seq, reading) {

@@ -132,6 +132,31 @@ impl Connection {
                 || self.audience.is_searched(readers))
     }
 
+    /// Lets a segment that was held for a longer copy take its turn, and says whether there was one.
+    pub(super) fn accept_cut(
+        &mut self,
+        from_client: bool,
+        seq: u32,
+        reading: &mut Reading,
+    ) -> bool {
+        let is_meant = |it: &Held| {
+            (it.reason, it.header.from_client, it.header.seq) == (Reason::Cut, from_client, seq)
+        };
+        let Some(nth) = self.held.iter().position(is_meant) else { return false };
+        let readers = reading.config.readers();
+        if self.held.iter().all(|it| {
+            it.header.from_client && !(is_meant(it) && self.is_early(readers, &it.header))
+        }) {
+            // No reply waits, so its stream still can.
+            let Held { header, captured, .. } = self.held.take(nth);
+            self.read((&header, false), &captured, reading);
+        } else {
+            self.held.set_reason(nth, Reason::Early);
+        }
+        self.catch_up(reading);
+        true
+    }
+
     /// Stops waiting for a longer copy of the client's cut segments.
     #[cold]
     pub(super) fn pass_cuts(&mut self, reading: &mut Reading) {

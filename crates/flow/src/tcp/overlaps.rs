@@ -5,16 +5,26 @@ use std::cell::LazyCell;
 
 use seine_model::{Packet, SECOND, Time};
 use seine_protocols::{FILLER, Readers};
+use serde::{Deserialize, Serialize};
 
 use super::anomaly::Anomaly;
-use super::connection::{Connection, Reading};
-use super::doubt::Appraisal;
+use super::connection::{Connection, Oddities, Reading};
+use super::doubt::{Appraisal, MAX_UNACKNOWLEDGED_BYTES};
 use super::half::Start;
 use super::recent::{MAX_BYTES, Role, Sent};
 use super::segment::{Header, distance};
 
 /// No stack sends a keep-alive sooner after its data.
 const KEEP_ALIVE_AFTER: Time = SECOND / 2;
+
+const MAX_CHARGES: usize = 32;
+
+/// A conflict whose sender has yet to be proved.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Charge {
+    ack: u32,
+    end: u32,
+}
 
 /// What the segments that a new one overlaps say of it.
 #[derive(Clone, Copy, Default)]
@@ -91,7 +101,9 @@ impl Connection {
     #[inline]
     pub(super) fn remember(&mut self, sent: Option<Sent>, captured: &[u8], readers: &Readers) {
         if let Some(sent) = sent.filter(|_| self.has_all_copies(readers))
-            && (self.next_seq(!sent.from_client).is_some() || self.audience.is_searched(readers))
+            && (self.next_seq(!sent.from_client).is_some()
+                || !self.held.is_empty()
+                || self.audience.is_searched(readers))
         {
             let is_request = self.is_request(&sent, captured) && captured.len() <= MAX_BYTES;
             let role =
@@ -177,7 +189,40 @@ impl Connection {
                 if differs { Anomaly::Conflict } else { Anomaly::LateLogin },
             );
         }
+        if is_anomaly {
+            self.oddities().charges.retain(|charge| charge.end != new.end());
+        } else if differs && new.from_client {
+            self.charge(header, readers);
+        }
         is_anomaly
+    }
+
+    /// Keeps a client's conflict whose proof may lie in what a slower tap has of the server.
+    fn charge(&mut self, header: &Header, readers: &Readers) {
+        let Some(ack) = header.ack.filter(|_| self.is_early(readers, header)) else { return };
+        let (charges, end) = (&mut self.oddities().charges, header.end());
+        if charges.iter().all(|charge| charge.end != end) {
+            charges.drain(..usize::from(charges.len() >= MAX_CHARGES));
+            charges.push(Charge { ack, end });
+        }
+    }
+
+    /// Call it after each segment of the server's.
+    #[inline]
+    pub(super) fn press_charges(&mut self, reading: &mut Reading) {
+        if self.oddities.as_ref().is_some_and(|odd| !odd.charges.is_empty())
+            && let Some((origin, shown)) = self.half(false).origin().zip(self.shown_to(false))
+        {
+            let Oddities { charges, accused_to, .. } = self.oddities();
+            let is_proven = |it: &mut Charge| {
+                distance(origin, it.ack) >= 0
+                    && (0..=MAX_UNACKNOWLEDGED_BYTES).contains(&distance(it.ack, shown))
+            };
+            for charge in charges.extract_if(.., is_proven) {
+                accused_to[1] = Some(charge.end);
+                reading.accuse(true, Anomaly::Conflict);
+            }
+        }
     }
 
     pub(super) fn accused_to(&self) -> [Option<u32>; 2] {

@@ -19,6 +19,8 @@ pub enum Reason {
     Outdone,
     /// It is the server's, and the client may ask for it again.
     Damaged,
+    /// A snap length has cut it, and a slower tap may have it whole. Until then it is a hole to those that follow.
+    Cut,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,8 +62,8 @@ impl Queue {
     #[inline]
     pub fn whole_from(&self, from_client: bool, seq: u32) -> u32 {
         // The other direction's count as empty, so that the pass takes no branches.
-        let spans = self.iter().map(|Held { header, .. }| {
-            let is_own = i64::from(header.from_client == from_client);
+        let spans = self.iter().map(|Held { header, reason, .. }| {
+            let is_own = i64::from((header.from_client == from_client) & (*reason != Reason::Cut));
             (is_own * distance(seq, header.seq), is_own * i64::from(header.len))
         });
         // Also gives the first start that it had to pass over.
@@ -76,6 +78,10 @@ impl Queue {
             (end, _) = spans.into_iter().fold((end, i64::MAX), join);
         }
         seq.wrapping_add(end as u32)
+    }
+
+    pub fn set_reason(&mut self, nth: usize, reason: Reason) {
+        self.0[nth].reason = reason;
     }
 
     pub fn take(&mut self, nth: usize) -> Held {

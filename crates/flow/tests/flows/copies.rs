@@ -28,6 +28,11 @@ fn scenes() -> Vec<(&'static str, Talk)> {
     dialogues::all().into_iter().chain(more).collect()
 }
 
+fn renumber(sent: &mut Sent, shift: u32) {
+    let number = if sent.header.src == CLIENT { &mut sent.header.seq } else { sent.tcp_fields().0 };
+    *number = number.wrapping_add(shift);
+}
+
 /// A firewall between the taps adds `shift` to the client's numbers.
 fn seen_twice(talk: &Talk, delay_us: u64, shift: u32) -> Talk {
     let mut both = Talk::tcp(0);
@@ -35,9 +40,7 @@ fn seen_twice(talk: &Talk, delay_us: u64, shift: u32) -> Talk {
         both.trace.push(copy.clone());
         copy.header.stamp.time += delay_us * 1000;
         copy.header.stamp.source = 1;
-        let number =
-            if copy.header.src == CLIENT { &mut copy.header.seq } else { copy.tcp_fields().0 };
-        *number = number.wrapping_add(shift);
+        renumber(&mut copy, shift);
         both.trace.push(copy);
     }
     both.trace.sort_by_key(|sent| sent.header.stamp);
@@ -175,4 +178,86 @@ fn a_copy_does_not_hasten_a_contact() {
     for (name, talk) in scenes() {
         assert_eq!(seen_twice(&talk, 100_000, 0).run(&config).0, talk.run(&config).0, "{name}");
     }
+}
+
+#[test]
+fn either_tap_may_cut_frames() {
+    let mut wrong = Vec::new();
+    for (name, talk) in dialogues::all() {
+        let once = findings(&talk);
+        for (source, delay_us, kept) in
+            [(0, 100, 74), (0, 3500, 74), (0, 200_000, 74), (0, 200_000, 14), (1, 3500, 14)]
+        {
+            let mut both = seen_twice(&talk, delay_us, 0);
+            let cut = both.trace.iter_mut().filter(|sent| sent.header.stamp.source == source);
+            cut.for_each(|sent| sent.payload.truncate(kept));
+            let twice = findings(&both);
+            if twice != once {
+                wrong.push(format!(
+                    "{name}, {kept} bytes at tap {source}, {delay_us} us: {twice:?}, not {once:?}"
+                ));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{} differ:\n{}", wrong.len(), wrong.join("\n"));
+}
+
+#[test]
+fn each_direction_may_have_a_tap_with_its_own_delay() {
+    let mut wrong = Vec::new();
+    for (name, talk) in scenes() {
+        let once = findings(&talk);
+        for (late, delay_ms) in [CLIENT, SERVER].into_iter().flat_map(|it| [(it, 5), (it, 200)]) {
+            let mut skewed = seen_twice(&talk, 1000 * delay_ms, 0);
+            skewed
+                .trace
+                .retain(|Sent { header, .. }| (header.src == late) == (header.stamp.source == 1));
+            let found = findings(&skewed);
+            if found != once {
+                wrong.push(format!(
+                    "{name}, {late} at tap 1, {delay_ms} ms: {found:?}, not {once:?}"
+                ));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{} differ:\n{}", wrong.len(), wrong.join("\n"));
+}
+
+/// The earlier tap misses one frame in seven, but none of those that are `spared`.
+fn check_random_losses(spared: &[u32]) {
+    let mut wrong = Vec::new();
+    for seed in 0..1500 {
+        let rng = &mut fastrand::Rng::with_seed(seed);
+        let mut talk = Talk::tcp(0);
+        let (port, ahead) = ([21, 25, 80, 110, 4444][rng.usize(..5)], rng.usize(..2));
+        talk.trace = crate::order::pipelined(port, (1, ahead), 1);
+        // An acknowledgement of 0 says nothing.
+        talk.trace.iter_mut().for_each(|sent| renumber(sent, 9000));
+        let mut both = seen_twice(&talk, rng.choice(DELAYS_US).unwrap(), 0);
+        both.trace.retain(|sent| {
+            sent.header.stamp.source == 1
+                || rng.u8(..7) > 0
+                || spared.contains(&sent.header.stamp.tie)
+        });
+        let missed = Vec::from_iter((0..22).filter(|&n| {
+            !both.trace.iter().any(|it| (it.header.stamp.source, it.header.stamp.tie) == (0, n))
+        }));
+        let [once, twice] = [talk, both].map(|it| crate::order::logins(it.trace));
+        wrong.extend(
+            (once != twice).then(|| format!("seed {seed}, port {port}, {missed:?}: {twice:?}")),
+        );
+    }
+    assert!(wrong.is_empty(), "{} differ:\n{}", wrong.len(), wrong.join("\n"));
+}
+
+#[test]
+fn a_tap_that_misses_frames_at_random_changes_no_login() {
+    check_random_losses(&[0, 1]);
+    check_random_losses(&[3, 4, 5]);
+}
+
+#[test]
+#[should_panic(expected = "differ")]
+fn known_issue_a_tap_that_misses_a_handshake_and_the_first_data_hides_logins() {
+    check_random_losses(&[]);
 }

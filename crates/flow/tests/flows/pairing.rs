@@ -227,3 +227,35 @@ fn late_guesses_behind_any_request_count_unless_they_were_stored() {
         }
     }
 }
+
+#[test]
+fn a_success_that_only_a_login_gets_outlasts_a_second_gap() {
+    for (port, reply) in [(21, "200 Ok\r\n"), (25, "250 Ok\r\n")] {
+        let (greeting, mut turns) = exchanges(port);
+        turns.extend(vec![["NOOP\r\n".to_owned(), reply.into()]; 4]);
+        for (first, second) in (1..12).flat_map(|first| (17..23).map(move |it| (first, it))) {
+            let mut talk = Talk::tcp(port);
+            talk.flags(UP, SYN).flags(DOWN, SYN | ACK).say(DOWN, greeting).say(UP, &turns[0][0]);
+            for (nth, [_, reply]) in turns.iter().enumerate() {
+                turns.get(nth + 1).into_iter().for_each(|[next, _]| _ = talk.say(UP, next));
+                talk.say(DOWN, reply);
+            }
+            [second, first].into_iter().for_each(|lost| _ = talk.trace.remove(3 + lost));
+            let found = entered(&talk.trace);
+            assert!(found == ["+d"] || found == ["+"], "{port} {first} {second}: {found:?}");
+        }
+    }
+}
+
+#[test]
+fn redis_reports_a_second_success_and_one_after_writes() {
+    let (auth, set) =
+        ("*3\r\n$4\r\nAUTH\r\n$1\r\na\r\n$1\r\nx\r\n", "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1\r\nv\r\n");
+    for requests in [&[set, set, auth][..], &[auth, auth], &[auth, set, auth, set]] {
+        let mut talk = Talk::tcp(6379);
+        talk.flags(UP, SYN).flags(DOWN, SYN | ACK);
+        requests.iter().for_each(|request| _ = talk.say(UP, request).say(DOWN, "+OK\r\n"));
+        let count = requests.iter().filter(|&&it| it == auth).count();
+        assert_eq!(redis_logins(talk.trace), vec!["+a"; count], "{requests:?}");
+    }
+}

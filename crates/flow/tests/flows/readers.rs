@@ -217,3 +217,19 @@ fn an_ssh_try_that_is_held_back_is_settled_once_the_server_stays_silent() {
         assert_eq!(talk.guesses(), ["@300000"], "{acks}");
     }
 }
+
+#[test]
+fn retries_under_tls_are_judged_without_a_close() {
+    let sessions = |tries: u64, penalty_ms: u64| {
+        let mut talk = Talk::tcp(993);
+        talk.flags(UP, SYN).flags(DOWN, SYN | ACK);
+        talk.say(UP, [7; 517]).say(DOWN, [7; 1400]).say(UP, [7; 80]).say(DOWN, [7; 700]);
+        for nth in 1..=tries {
+            talk.say(UP, vec![7; 60 + nth as usize % 3]).at(nth * penalty_ms).say(DOWN, [7; 75]);
+        }
+        talk.events(&[ShortSession])
+    };
+    assert_eq!(sessions(1, 0), [], "it may be in, and idle");
+    assert_eq!(sessions(3, 0), [(ShortSession, 300_000)]);
+    assert_eq!(sessions(25, 2000), [22_000, 42_000, 350_000].map(|ms| (ShortSession, ms)));
+}

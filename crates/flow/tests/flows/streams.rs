@@ -123,7 +123,7 @@ fn what_a_snap_length_cuts_off_is_a_gap_before_the_reply() {
     let mut talk = Talk::ftp();
     talk.say(UP, "PASS x\r\nSITE something long\r\n").last().payload.truncate(12);
     talk.say(DOWN, "530 no\r\n").at(1).guess("ann");
-    assert_eq!(talk.guesses(), ["ann@1"]);
+    assert_eq!(talk.guesses(), ["ann@250"]);
     assert_eq!(talk.run(&config(&[LoginFailed])).1.cut_bytes, 17);
 }
 
@@ -243,13 +243,12 @@ fn blank_lines_before_a_request_hide_nothing() {
 }
 
 #[test]
-#[should_panic = "the whole copy is not read"]
-fn known_issue_a_whole_copy_after_the_reply_is_not_read() {
+fn a_whole_copy_after_the_reply_is_read() {
     let (mut talk, lines) = (Talk::ftp(), "USER ann\r\nPASS secret\r\n");
-    let sent = talk.say(UP, lines).last();
-    sent.payload.truncate(3);
-    let seq = sent.header.seq;
-    talk.at(1).say(DOWN, "331 go on\r\n530 no\r\n").at(50).send(UP, ACK, seq, lines.as_bytes());
+    let mut whole = talk.say(UP, lines).last().clone();
+    talk.last().payload.truncate(3);
+    whole.header.stamp.time = 50 * MS;
+    talk.at(1).say(DOWN, "331 go on\r\n530 no\r\n").trace.push(whole);
     assert!(talk.guesses().concat().starts_with("ann@"), "the whole copy is not read");
 }
 

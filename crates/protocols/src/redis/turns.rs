@@ -62,12 +62,16 @@ impl Turns {
     pub fn load<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         /// The stage in which some requests had passed unread.
         const WORKING: u32 = 2;
+        /// The one after a stray refusal, or with other requests in flight.
+        const REFUSED: u32 = 3;
         saved::load(from, |list: Vec<Request>, (lines, string_bytes, stage): (Lines, u64, u32)| {
             let mut turns = Self { lines, string_bytes, is_surely_redis: true, ..Self::default() };
             turns.waiting.pairing.note_sent(usize::MAX);
             list.into_iter().for_each(|request| turns.request(request.login()));
             if stage == WORKING {
                 turns.waiting.pairing.doubt();
+            } else if stage == REFUSED && turns.waiting.is_empty() {
+                turns.waiting.pass_reply();
             }
             turns
         })
@@ -249,4 +253,15 @@ fn a_login_that_waits_in_format_5_keeps_its_verdict() {
         turns.read_reply(&mut &b"+OK\r\n"[..], &mut |finding| found.push(finding.data.kind()));
         assert_eq!(found, [expected]);
     }
+}
+
+#[test]
+fn a_refusal_that_format_5_saw_before_its_gap_is_not_awaited_again() {
+    let old = (Vec::<Credentials>::new(), Lines::default(), 0u64, 3u32);
+    let saved = postcard::to_stdvec(&old).unwrap();
+    let mut turns = Turns::load(&mut postcard::Deserializer::from_bytes(&saved)).unwrap();
+    turns.gap(Missed::Command, 9);
+    turns.request(Some(Credentials::of_user(*b"ann")));
+    turns.read_reply(&mut &b"+OK\r\n"[..], &mut |_| {});
+    assert!(turns.waiting.pairing.patience().is_some(), "its success is never reported");
 }

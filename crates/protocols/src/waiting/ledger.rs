@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use seine_model::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::Answer;
@@ -92,6 +93,8 @@ impl Ledger {
             let place = place.wrapping_sub(self.strays);
             if let Ok(at) = self.tries.list.binary_search_by_key(&place, |it| it.0) {
                 take(answer, &self.tries.list[at].1);
+            } else if answer == Answer::LoginAccepted {
+                take(answer, &Credentials::default());
             }
         }
     }
@@ -102,12 +105,27 @@ impl Ledger {
         if keeps_pairs {
             self.take_pairs(false, |answer, tried| earlier.push(answer, tried.clone()));
         }
+        self.take_pairs(true, |answer, _| earlier.push_orphan(answer));
         let unrefused = self.unrefused.take();
         *self = Self { earlier, is_vague: self.is_vague, unrefused, ..Self::default() };
     }
 
     pub fn drop_earlier(&mut self) {
-        self.earlier = Tries::default();
+        let dropped = std::mem::take(&mut self.earlier).list;
+        dropped.into_iter().for_each(|(answer, _)| self.earlier.push_orphan(answer));
+    }
+
+    /// An orphan is a success that only a login gets, and whose try can no longer be told.
+    pub fn has_orphans(&self) -> bool {
+        self.earlier.list.iter().any(is_orphan)
+    }
+
+    pub fn take_orphans(&mut self) -> usize {
+        let before = self.earlier.list.len();
+        self.earlier.list.retain(|it| !is_orphan(it));
+        let taken = before - self.earlier.list.len();
+        self.earlier.bytes = self.earlier.bytes.saturating_sub(taken * TRY_BYTES);
+        taken
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -116,6 +134,18 @@ impl Ledger {
             + self.tries.bytes.saturating_add(self.earlier.bytes).min(2 * MAX_LIST_BYTES)
             + self.successes.len() * size_of::<(u64, Answer)>()
             + self.unrefused.as_ref().map_or(0, |tried| tried.user.len())
+    }
+}
+
+fn is_orphan((answer, tried): &(Answer, Credentials)) -> bool {
+    *answer == Answer::LoginAccepted && tried.user.is_empty() && tried.password == Digest::UNKNOWN
+}
+
+impl Tries<Answer> {
+    fn push_orphan(&mut self, answer: Answer) {
+        if answer == Answer::LoginAccepted && !self.list.back().is_some_and(is_orphan) {
+            self.push(answer, Credentials::default());
+        }
     }
 }
 

@@ -137,6 +137,7 @@ impl Pairing {
         let is_in_replies = missed == Missed::Replies;
         self.is_stray |= is_in_replies;
         let doubt = self.start_doubt();
+        doubt.has_waited = missed == Missed::Command && !is_unanswered;
         doubt.follows_missed = followed || !is_in_replies;
         doubt.awaits_stray = !is_in_replies && (awaited || drops_commands || is_unanswered);
     }
@@ -179,6 +180,13 @@ impl Pairing {
 
     /// How long the server must stay silent to prove what is held, if that would.
     pub fn patience(&self) -> Option<Time> {
+        if self.doubt.as_ref()?.ledger.as_ref()?.has_orphans() {
+            return Some(USUAL_PENALTY).max(self.patience_of_pairs());
+        }
+        self.patience_of_pairs()
+    }
+
+    fn patience_of_pairs(&self) -> Option<Time> {
         let doubt = self.doubt.as_ref().filter(|doubt| doubt.is_proved_by_rest(self.pipelines))?;
         let ledger = doubt.ledger.as_ref().filter(|ledger| ledger.has_successes())?;
         Some(match (self.pipelines, ledger.is_vague) {
@@ -317,6 +325,9 @@ impl Pairing {
 
     /// No more replies are coming for now. `is_whole` says that the last of both directions was read.
     pub fn rest(&mut self, is_whole: bool, service: Service, emit: Emit) {
+        for _ in 0..self.ledger().map_or(0, Ledger::take_orphans) {
+            emit(Credentials::unseen(service, true));
+        }
         if let Some(doubt) = &mut self.doubt
             && doubt.is_proved_by_rest(self.pipelines)
         {
@@ -365,6 +376,10 @@ impl Doubt {
             ledger.drop_earlier();
         }
         ledger.take_pairs(is_whole, |answer, tried| answer.report(service, tried, emit));
+        if !ledger.is_vague && ledger.has_successes() {
+            ledger.start_over(false);
+            ledger.take_pairs(is_whole, |answer, tried| answer.report(service, tried, emit));
+        }
         self.ledger.take_if(|ledger| !ledger.has_successes());
     }
 

@@ -143,3 +143,16 @@ fn a_reply_that_format_5_saw_before_its_gap_is_not_awaited_again() {
     waiting.pairing.judge(crate::Service::Ftp, tried, super::Answer::LoginAccepted, &mut |_| {});
     assert_eq!(waiting.pairing.patience(), Some(super::REST));
 }
+
+#[test]
+fn commands_whose_replies_format_4_read_first_only_seem_to_be_in_flight() {
+    let saved = postcard::to_stdvec(&(Vec::<u8>::new(), 0_u32)).unwrap();
+    let from = &mut postcard::Deserializer::from_bytes(&saved);
+    let mut waiting = Waiting::<u8>::load_counted(from).unwrap();
+    waiting.gap(Missed::Command, 9);
+    [1, 2].into_iter().for_each(|command| waiting.push(Some(command)));
+    waiting.skip_to(2, |&command| command == 2);
+    let tried = waiting.pop().map(|_| crate::credentials::Credentials::default());
+    waiting.pairing.judge(crate::Service::Ftp, tried, super::Answer::LoginAccepted, &mut |_| {});
+    assert!(waiting.pairing.patience().is_some(), "its success is never reported");
+}

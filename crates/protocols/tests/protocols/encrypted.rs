@@ -188,6 +188,8 @@ fn a_login_that_follows_the_handshake_at_once_counts_whatever_their_length() {
         let rest = [up(vec![20; request]), down([23; 575]), Step::Close];
         let found = Player::plain().play(&readers(&[]), 143, &[&start[..], &rest].concat());
         assert_eq!(names(&found), ["short_session"], "{request}");
+        let found = Player::plain().play(&readers(&[]), 993, &[&start[2..], &rest].concat());
+        assert_eq!(names(&found), ["short_session"], "{request} on the port of TLS");
     }
     let retried = [up([7; 300]), down([7; 99]), up([7; 517]), down([7; 2400])];
     let rest = [up([7; 126]), down([7; 575]), Step::Close];

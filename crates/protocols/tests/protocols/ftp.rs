@@ -112,6 +112,9 @@ fn a_server_that_wants_tls_or_is_full_has_judged_nothing() {
         ("Login failed: TLS required.", false),
         ("Login incorrect. A maximum of 3 attempts is allowed.", true),
         ("Authentication failed. This is a secure system.", true),
+        ("Too many connections from this address.", false),
+        ("Server is busy, try again later.", false),
+        ("Too many login failures.", true),
         ("Permission denied.", true),
         ("User ssl-admin may not log in.", true),
     ];
