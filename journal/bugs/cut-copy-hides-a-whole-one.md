@@ -15,6 +15,13 @@ To count only replies that are surely shipped did not help. A reply now ends the
 
 **Cost.** On a slicing tap, the client's next segments wait for the reply, or 1 s.
 
-**Still open.** A whole copy that comes after the reply, and any of a server's cut segment, is not read: `known_issue_a_whole_copy_…`.
-
 **Tests.** `a_later_copy_gives_what_was_cut_off_…`, and `flows_agree_with_the_model_…`, whose model has the new rule.
+
+## A copy after the reply, and a server's
+**Cause.** No verdict waited for a cut.
+
+**Fix.** In a dialogue a cut segment is held for the 250 ms by which taps may differ. To the other direction it is a hole meanwhile, so the order is kept.
+
+**Cost.** On a slicing tap such a login's event comes up to 250 ms later, and its segments take memory for that long.
+
+**Tests.** `either_tap_may_cut_frames`, in which 174 cases differed, and `a_whole_copy_after_the_reply_is_read`.

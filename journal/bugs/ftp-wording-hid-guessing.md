@@ -8,3 +8,6 @@
 **Left.** A server with other words still misleads.
 
 **Test.** `a_server_that_wants_tls_or_is_full_has_judged_nothing` in `crates/protocols/tests/protocols/ftp.rs`.
+
+**More words (J51).** "Too many connections" and "busy" were verdicts too, and are now none. That test failed with `["?ssl-admin"]`.
+The rest is impossible: 530 is the code of both cases, and words that say neither, such as "Permission denied", are the same frames for both.

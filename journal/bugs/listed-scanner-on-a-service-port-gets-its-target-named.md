@@ -8,3 +8,6 @@
 A bound on the delay would not tell them apart. A host beside the tap answers within the 2 ms by which taps' clocks may differ.
 
 **Test.** `an_answer_to_a_services_port_is_no_try` and `a_services_port_may_be_answered_from_a_new_port`.
+
+**DNS** says in its bytes who asks, so a query now counts in either order: `a_query_shows_who_asks_in_whichever_order`, which failed with 0 tries. It costs nothing without a list.
+For a protocol that Seine does not read, the two cases stay the same frames.

@@ -119,6 +119,11 @@ impl Connection {
             self.give_way_to_successor(None, reading);
         }
         let is_young = is_young(self.began, reading.context.now);
+        if is_young && !offer.is_turned && self.is_better_read_again(from_client) {
+            let routes = self.routes().cloned();
+            *self = Self::new(self.client, self.began);
+            self.set_routes(routes.map(Routes::unanchored));
+        }
         let has_closed = self.halves.iter().any(|half| half.close > Close::None);
         // In mid-stream there is no handshake that it could belong to, unless a faster tap has just missed it.
         let leads_there = |shown| (0..=NEAR_BYTES).contains(&distance(origin, shown));
@@ -205,6 +210,18 @@ impl Connection {
         {
             self.audience.set_spare(None);
         }
+    }
+
+    /// Whether it has been read without this half of its handshake, to no effect. The slower tap that brings
+    /// that half may have more, and no event can double.
+    fn is_better_read_again(&self, from_client: bool) -> bool {
+        let lacks_start = |side| {
+            self.half(side).start == Start::AtData && self.audience.conversation.has_started(side)
+        };
+        self.is_inherited
+            && !self.awaits_copies
+            && !self.half(from_client).has_syn
+            && (lacks_start(true) || lacks_start(false))
     }
 
     /// Whether it has had data, and a slower tap may yet bring the handshake that a faster one has missed.

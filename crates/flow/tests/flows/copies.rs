@@ -261,3 +261,11 @@ fn a_tap_that_misses_frames_at_random_changes_no_login() {
 fn known_issue_a_tap_that_misses_a_handshake_and_the_first_data_hides_logins() {
     check_random_losses(&[]);
 }
+
+#[test]
+fn or_part_of_the_handshake_and_the_first_data() {
+    check_losses(
+        |name| !asks_postgres_for_tls(name),
+        |_| vec![vec![0, 1, 2, 3], vec![0, 3], vec![1, 3], vec![0, 1, 2, 3, 4]],
+    );
+}

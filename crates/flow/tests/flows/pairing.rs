@@ -259,3 +259,27 @@ fn redis_reports_a_second_success_and_one_after_writes() {
         assert_eq!(redis_logins(talk.trace), vec!["+a"; count], "{requests:?}");
     }
 }
+
+#[test]
+fn a_stored_text_holds_no_logins_whatever_follows_it() {
+    let (expire, text) = (
+        "*3\r\n$6\r\nEXPIRE\r\n$1\r\nk\r\n$1\r\n9\r\n",
+        "nothing\n".repeat(1000) + &"auth ok ann\n".repeat(30),
+    );
+    let set = format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n${}\r\n{text}\r\n", text.len());
+    for (port, lost) in [(6380, 0), (6379, 1)] {
+        for (next, replies) in
+            [(expire, "+OK\r\n:1\r\n"), ("", "-OOM full\r\n"), ("", "-ERR no\r\n")]
+        {
+            let mut talk = Talk::tcp(port);
+            talk.flags(UP, SYN)
+                .flags(DOWN, SYN | ACK)
+                .say(UP, "*1\r\n$4\r\nPING\r\n")
+                .say(DOWN, "+PONG\r\n");
+            set.as_bytes().chunks(1400).for_each(|part| _ = talk.say(UP, part));
+            talk.trace.drain(4..4 + lost);
+            talk.say(UP, next).say(DOWN, replies).flags(UP, FIN | ACK);
+            assert_eq!(logins(talk.trace), [""; 0], "{port} {replies:?}");
+        }
+    }
+}

@@ -111,8 +111,11 @@ fn may_start_request(bytes: &[u8]) -> bool {
 impl Protocol for Redis {
     fn data(&mut self, from_client: bool, mut bytes: &[u8], context: Context, emit: Emit) {
         self.turns.hear(from_client, context.now, emit);
-        self.turns.is_surely_redis |= from_client && bytes.starts_with(b"*");
-        if from_client
+        // A request says nothing of the logins that wait before it.
+        let is_first = from_client && self.turns.waiting.notable_count() == 0;
+        self.turns.is_surely_redis |=
+            is_first && bytes.starts_with(b"*") && may_start_request(bytes);
+        if is_first
             && self.requests.is_lost()
             && !may_start_request(bytes)
             && let Some(start) = login_within(bytes)

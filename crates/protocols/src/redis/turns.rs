@@ -148,8 +148,9 @@ impl Turns {
         if is_for_no_login && is_in_step {
             self.refuse_unanswered(usize::MAX, emit);
         }
-        self.is_surely_redis |= line.starts_with(b"-NOAUTH");
-        if !is_in_step && !self.is_surely_redis && !line.starts_with(b"-") {
+        self.is_surely_redis |=
+            line.starts_with(b"-NOAUTH") || line.starts_with(b"-ERR unknown command");
+        if !is_in_step && !self.is_surely_redis {
             // Those that wait may be the lines of a value.
             return self.gap(Missed::Replies, 0);
         }

@@ -93,8 +93,6 @@ impl Ledger {
             let place = place.wrapping_sub(self.strays);
             if let Ok(at) = self.tries.list.binary_search_by_key(&place, |it| it.0) {
                 take(answer, &self.tries.list[at].1);
-            } else if answer == Answer::LoginAccepted {
-                take(answer, &Credentials::default());
             }
         }
     }
@@ -105,7 +103,7 @@ impl Ledger {
         if keeps_pairs {
             self.take_pairs(false, |answer, tried| earlier.push(answer, tried.clone()));
         }
-        self.take_pairs(true, |answer, _| earlier.push_orphan(answer));
+        self.successes.iter().for_each(|&(_, answer)| earlier.push_orphan(answer));
         let unrefused = self.unrefused.take();
         *self = Self { earlier, is_vague: self.is_vague, unrefused, ..Self::default() };
     }
