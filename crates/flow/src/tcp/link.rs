@@ -362,7 +362,8 @@ impl Connections {
                 read(connection, sender == client, &mut Reading { config, context, counts, found });
             // A lone segment that anybody can forge is worth no memory.
             connection.awaits_copies |= has_found
-                && (connection.halves.iter().all(|half| half.next_seq().is_some())
+                && (!connection.is_read_out()
+                    || connection.halves.iter().all(|half| half.next_seq().is_some())
                     || connection.halves.iter().any(|half| half.has_syn));
             outcome
         })

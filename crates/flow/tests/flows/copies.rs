@@ -264,8 +264,9 @@ fn known_issue_a_tap_that_misses_a_handshake_and_the_first_data_hides_logins() {
 
 #[test]
 fn or_part_of_the_handshake_and_the_first_data() {
-    check_losses(
-        |name| !asks_postgres_for_tls(name),
-        |_| vec![vec![0, 1, 2, 3], vec![0, 3], vec![1, 3], vec![0, 1, 2, 3, 4]],
-    );
+    // These replies give no event without their requests.
+    let needs_request =
+        |name: &str| name == "http" || name.contains("ldap") && name.ends_with("right");
+    check_losses(needs_request, |_| vec![vec![0, 1, 2, 3], vec![0, 3], vec![1, 3]]);
+    check_losses(|name| !asks_postgres_for_tls(name), |_| vec![vec![0, 1, 2, 3]]);
 }

@@ -90,9 +90,8 @@ impl Ledger {
         std::mem::take(&mut self.earlier).list.iter().for_each(|(it, tried)| take(*it, tried));
         let first = self.successes.partition_point(|it| !with_moved && it.0 < self.moved_before);
         for (place, answer) in self.successes.drain(first..) {
-            let place = place.wrapping_sub(self.strays);
-            if let Ok(at) = self.tries.list.binary_search_by_key(&place, |it| it.0) {
-                take(answer, &self.tries.list[at].1);
+            if let Some(tried) = self.tries.at(place.wrapping_sub(self.strays)) {
+                take(answer, tried);
             }
         }
     }
@@ -101,11 +100,21 @@ impl Ledger {
     pub fn start_over(&mut self, keeps_pairs: bool) {
         let mut earlier = std::mem::take(&mut self.earlier);
         if keeps_pairs {
+            let unmoved = self.successes.iter().filter(|it| it.0 >= self.moved_before);
+            unmoved
+                .filter(|it| self.tries.at(it.0.wrapping_sub(self.strays)).is_none())
+                .for_each(|it| earlier.push_orphan(it.1));
             self.take_pairs(false, |answer, tried| earlier.push(answer, tried.clone()));
         }
         self.successes.iter().for_each(|&(_, answer)| earlier.push_orphan(answer));
         let unrefused = self.unrefused.take();
         *self = Self { earlier, is_vague: self.is_vague, unrefused, ..Self::default() };
+    }
+
+    /// The successes since the last gap were for commands that it held.
+    pub fn drop_successes(&mut self) {
+        self.successes.clear();
+        self.start_over(false);
     }
 
     pub fn drop_earlier(&mut self) {
@@ -137,6 +146,12 @@ impl Ledger {
 
 fn is_orphan((answer, tried): &(Answer, Credentials)) -> bool {
     *answer == Answer::LoginAccepted && tried.user.is_empty() && tried.password == Digest::UNKNOWN
+}
+
+impl Tries<u64> {
+    fn at(&self, place: u64) -> Option<&Credentials> {
+        Some(&self.list[self.list.binary_search_by_key(&place, |it| it.0).ok()?].1)
+    }
 }
 
 impl Tries<Answer> {

@@ -229,7 +229,7 @@ impl Pairing {
             doubt.awaits_stray = false;
             if let Some(ledger) = &mut doubt.ledger {
                 ledger.reply(true);
-                ledger.start_over(false);
+                ledger.drop_successes();
             }
         } else if let Some(doubt) = &mut self.doubt {
             doubt.take_unrefused();
