@@ -21,7 +21,7 @@ pub fn read(
 ) {
     let (readers, context) = (output.config.readers(), connections.context(flow, output));
     let mut found = |flow: &Flow, Finding { data, from_client }: Finding| {
-        output.event((flow, Proof::OfFlow), if from_client { sender } else { !sender }, data);
+        _ = output.event((flow, Proof::OfFlow), if from_client { sender } else { !sender }, data);
     };
     readers.search_datagram(packet, sender == flow.client(), &mut |finding| found(flow, finding));
     if readers.datagram(packet, connections.key, &mut |finding| found(flow, finding)) {

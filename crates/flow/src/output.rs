@@ -36,15 +36,20 @@ pub struct Output<'a> {
 }
 
 impl Output<'_> {
-    /// `client` may differ from the flow's.
+    /// `client` may differ from the flow's. Says whether the event counts.
     #[inline(always)]
-    pub fn event(&mut self, (flow, proof): (&Flow, Proof), client: Side, mut data: EventData) {
+    pub fn event(
+        &mut self,
+        (flow, proof): (&Flow, Proof),
+        client: Side,
+        mut data: EventData,
+    ) -> bool {
         if let Some(spoofable) = data.spoofable() {
             // A verdict needs its request, or a handshake.
             let has_handshake = proof == Proof::Inherited || has_shaken_hands(flow);
             let is_unasked = std::mem::replace(spoofable, !has_handshake || proof == Proof::Void);
             if is_unasked && !has_handshake && !has_only_replies(flow) {
-                return;
+                return false;
             }
         } else if let EventData::OverlapConflict { spoofable }
         | EventData::StreamAnomaly { spoofable, .. } = &mut data
@@ -55,5 +60,6 @@ impl Output<'_> {
             let (moment, endpoints) = (self.moment, self.key.endpoints(client));
             (self.emit)(&mut Event { moment, endpoints, flow_serial: flow.serial, data });
         }
+        true
     }
 }

@@ -429,7 +429,7 @@ impl<'a> Turns<'a> {
                 let notice = config.readers().notice(&packet);
                 notice
                     .into_iter()
-                    .for_each(|data| output.event((flow, Proof::OfFlow), !sender, data));
+                    .for_each(|data| _ = output.event((flow, Proof::OfFlow), !sender, data));
             }
         }
         [wait, wait_of_close]

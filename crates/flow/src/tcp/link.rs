@@ -348,11 +348,10 @@ impl Connections {
             let mark = connection.reply_mark();
             let mut has_found = false;
             let found = &mut |mut finding: Finding, is_reversed| {
-                has_found = true;
                 if let Some((_, reply_mark)) = finding.data.reply_numbers() {
                     *reply_mark = mark();
                 }
-                output.event(
+                has_found |= output.event(
                     (flow, proof),
                     if is_reversed { !client } else { client },
                     finding.data,
