@@ -33,3 +33,4 @@ These rows were found by reading this journal. None has a fix. The arguments are
 | J46 | `a_client_that_is_met_in_mid_stream_gets_its_own_login_and_no_other` |
 | J49, L19 | `each_direction_may_have_a_tap_with_its_own_delay` |
 | J57 | `redis_reports_a_second_success_and_one_after_writes` |
+| L30, a hello amid changes of rules | 60,000 cases of `a_reader_that_rules_drop_and_take_up_again_changes_no_answer`. Its SSH login from 0.1.0 was not tried. |

@@ -13,3 +13,4 @@ A server that has a default user without a password gives the same frames for bo
 **Tests.** `nor_does_one_off_that_port`, which failed with "the guesses are hidden", and `late_guesses_behind_any_request_count_unless_they_were_stored`.
 
 **The check of this fix** named a client that stored such a text: any error, or a further request, had spoken for its lines. Neither does now: `a_stored_text_holds_no_logins_whatever_follows_it`.
+It also hid guesses by quotes or other blanks, which the reader knew and the search did not. `late_guesses_…` now has those spellings.

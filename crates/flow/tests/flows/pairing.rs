@@ -213,7 +213,9 @@ fn the_lines_of_a_value_after_a_gap_are_no_requests_to_redis() {
 fn late_guesses_behind_any_request_count_unless_they_were_stored() {
     let big = format!("*2\r\n$3\r\nGET\r\n$1400\r\n{:1400}\r\n", "");
     let befores = ["INFO\r\n", "the end\nof a value\r\n", &big];
-    for guess in ["auth x\r\n", "*2\r\n$4\r\nAUTH\r\n$1\r\nx\r\n"] {
+    for guess in
+        ["auth x\r\n", "\"AUTH\" x\n", "\r\x0bA\"UTH\" x\n", "*2\r\n$4\r\nAUTH\r\n$1\r\nx\r\n"]
+    {
         for (nth, before) in befores.into_iter().enumerate() {
             let logins_at = |reply: &str| {
                 let mut talk = Talk::tcp(4444);

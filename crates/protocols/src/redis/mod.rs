@@ -90,10 +90,12 @@ fn behind_other_request(bytes: &[u8], is_start: bool) -> Probe {
 
 /// Where the first login starts that follows a line in a client's segment. No probe sees that far.
 pub(crate) fn login_within(segment: &[u8]) -> Option<usize> {
-    const PATTERN: &str = r"\n(\*\d\r\n\$(4\r\nAUTH|5\r\nHELLO)\r|[ \t]*(AUTH[ \t]|HELLO[ \t]+\d))";
+    /// `~` stands for the quotes that may lie anywhere in a word, and `_` for a blank.
+    const PATTERN: &str = r"\n(\*\d\r\n\$(4\r\nAUTH|5\r\nHELLO)|_*~(A~U~T~H~_+\S|H~E~L~L~O~_+~\d))";
     static LOGIN: LazyLock<Regex> = LazyLock::new(|| {
         let syntax = syntax::Config::new().unicode(false).utf8(false).case_insensitive(true);
-        Regex::builder().syntax(syntax).build(PATTERN).expect("the pattern is constant")
+        let pattern = PATTERN.replace('~', r#"["'\\]*"#).replace('_', r"[^\S\n]");
+        Regex::builder().syntax(syntax).build(&pattern).expect("the pattern is constant")
     });
     LOGIN.find_iter(segment).map(|it| it.start() + 1).find(|&at| !names_mechanism(&segment[at..]))
 }
