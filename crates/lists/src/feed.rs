@@ -340,7 +340,7 @@ fn is_own_address(text: &str) -> bool {
 
 fn is_of_hosts_file(row: &Row) -> bool {
     let name = row.words().nth(1).unwrap_or_default();
-    SINKS.contains(&row.field(0))
+    row.words().next().is_some_and(|address| SINKS.contains(&address))
         && (name == "localhost" || matches!(Entry::read(name), Ok(Entry::Domain(_))))
 }
 

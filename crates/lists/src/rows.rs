@@ -7,7 +7,7 @@ use crate::entry::Entry;
 
 const COMMENTS: [&str; 4] = ["#", ";", "!", "//"];
 /// Adblock puts these straight after a site that it only restyles.
-const STYLES: [&str; 5] = ["##", "#@", "#?#", "#$#", "#%#"];
+const STYLES: [&str; 5] = ["##", "#@", "#?", "#$", "#%"];
 const DELIMITERS: [char; 4] = ['\t', ',', ';', '|'];
 /// A field in quotes may go on for so many lines. Beyond that, its closing quote is missing.
 const MAX_ROW_LINES: usize = 100;
@@ -29,8 +29,14 @@ impl Row<'_> {
         self.fields.get(nth).map_or("", String::as_str)
     }
 
+    /// Its fields that are not empty. One that only lists hosts gives each, but a remark stays whole.
     pub fn words(&self) -> impl Iterator<Item = &str> {
-        self.fields.iter().flat_map(|field| field.split_whitespace())
+        let is_host = |word: &str| word == "localhost" || Entry::read(word).is_ok();
+        let words = self.fields.iter().flat_map(move |field| {
+            let is_list = field.contains(' ') && field.split_whitespace().all(is_host);
+            field.split(move |c| is_list && c == ' ')
+        });
+        words.filter(|word| !word.is_empty())
     }
 
     pub fn error(&self, why: impl Into<String>) -> FeedError {
@@ -79,7 +85,9 @@ impl<'a> Rows<'a> {
 
     /// `None` if a quote is not closed within so many lines.
     fn split(&mut self, mut line: &'a str, most_lines: usize) -> Option<Vec<String>> {
-        if self.delimiter.is_none() {
+        if self.delimiter.is_none() && only_restyles(line) {
+            return Some(vec![line.into()]);
+        } else if self.delimiter.is_none() {
             line = without_comment(line);
         }
         if !line.contains('"') || !self.has_quotes {
@@ -119,17 +127,21 @@ impl<'a> Rows<'a> {
 fn without_comment(line: &str) -> &str {
     let unquoted = line.split('"').next().unwrap_or_default();
     let ends = ["#", " ;", "\t;", " //"].iter().filter_map(|mark| unquoted.find(mark));
-    let (kept, comment) = line.split_at(ends.min().unwrap_or(line.len()));
-    let restyles = !kept.ends_with([' ', '\t']) && STYLES.iter().any(|it| comment.starts_with(it));
-    if restyles { line } else { kept }.trim()
+    line[..ends.min().unwrap_or(line.len())].trim()
+}
+
+fn only_restyles(line: &str) -> bool {
+    let (sites, rest) = line.split_at(line.find(['#', ' ', '\t']).unwrap_or(0));
+    sites.ends_with(char::is_alphabetic) && STYLES.iter().any(|it| rest.starts_with(it))
 }
 
 /// The fields of a line that no header describes.
 fn words(line: &str) -> Vec<String> {
     let has_remark = |nth: usize| {
-        let field = line.split(DELIMITERS[nth]).next().unwrap_or_default().trim();
-        field.split_once(' ').is_some_and(|(first, _)| Entry::read(first).is_ok())
-            && !field.contains(" - ")
+        line.split_once(' ').is_some_and(|(first, rest)| {
+            rest.trim_start().starts_with(char::is_alphabetic)
+                && matches!(Entry::read(first), Ok(Entry::Prefix(_)))
+        }) && line.split(DELIMITERS[nth]).all(|field| Entry::read(field.trim()).is_err())
     };
     match delimiter_of(line) {
         Some(nth) if has_remark(nth) => {

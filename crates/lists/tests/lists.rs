@@ -34,9 +34,16 @@ fn any_spaces_and_tabs_part_a_line_that_no_header_describes() {
             "0.0.0.0 evil.example\tbad.example\n",
             "127.0.0.1\t\tlocalhost\n0.0.0.0 \t evil.example\t\tbad.example # two\n",
             "evil.example,ns.example,bot\nbad.example,ns.example,\n",
-            "evil.example scanner, ssh\nbad.example\n",
+            "good.example phishing,evil.example\ngood.example phishing,bad.example\n",
         ],
     );
+    assert_gives(
+        "192.0.2.2/31",
+        &["192.0.2.2 scanner, ssh\n192.0.2.3##bot\n", "192.0.2.2 -192.0.2.3,bad\n"],
+    );
+    for unclear in ["0.0.0.0\ta.example\tsee good.example\n", "192.0.2.0 /24,bad\n"] {
+        assert!(read(unclear, None).is_err(), "{unclear}");
+    }
     assert!(read("10.9.9.9\t\tevil.example\n10.9.9.9\t\tbad.example\n", None).is_err());
 }
 
@@ -58,7 +65,13 @@ fn a_columns_number_gives_what_its_name_gives() {
 
 #[test]
 fn a_name_that_a_feed_spares_or_only_restyles_is_not_listed() {
-    for line in ["good.example##.ad", "good.example#@#.ad", "good.example CNAME rpz-passthru."] {
+    for line in [
+        "good.example##.ad",
+        "good.example#@#.ad",
+        "good.example#$?#.ad",
+        "a.example,b.example##.ad",
+        "good.example CNAME rpz-passthru.",
+    ] {
         let error = read(&format!("evil.example\n{line}\n"), None).unwrap_err();
         assert!(error.starts_with("line 2"), "{error}");
     }
