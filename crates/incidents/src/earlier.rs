@@ -100,6 +100,7 @@ impl From<Record> for record::Record {
             attempts_when_handled: 0,
             is_worse: mark == Mark::Returned,
             pauses: Vec::new(),
+            comebacks: Vec::new(),
         };
         let mut parts = Vec::from_iter(parts.into_iter().map(convert));
         // Only the sum was stored, so each part gets its present share of that.

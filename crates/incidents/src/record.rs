@@ -9,7 +9,7 @@ use crate::{Actor, Attempts};
 
 /// An actor that has been quiet for this long has stopped.
 pub const QUIET: Time = 15 * 60 * SECOND;
-const REMEMBERED_PAUSES: usize = 16;
+const REMEMBERED_PAUSES: usize = 256;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Record {
@@ -46,10 +46,19 @@ pub struct Part {
     pub proof: Option<Proof>,
     pub tally: Tally,
     pub attempts_when_handled: u64,
-    /// Since then it has come, grown more severe, or raised an alert after a quiet time.
+    /// Since then it has come, grown more severe, or surely come back after a quiet time.
     pub is_worse: bool,
     /// Its last quiet times since then.
     pub pauses: Vec<[Time; 2]>,
+    pub comebacks: Vec<Comeback>,
+}
+
+/// An alert that seemed to follow a quiet time. Tallies of that time may yet come.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Comeback {
+    time: Time,
+    /// The rules that were silenced then.
+    unheard: Vec<String>,
 }
 
 /// The last saved alert that proved its client's address.
@@ -84,12 +93,14 @@ impl Record {
     ) {
         let known = self.parts.iter().position(|part| part.rule == alert.rule);
         let is_heard = |part: &&Part| part.rule == alert.rule || !is_silenced(&self.actor, part);
-        let heard = Vec::from_iter(self.parts.iter().filter(|it| self.was_handled && is_heard(it)));
-        let ended = heard.iter().flat_map(|part| &part.pauses).map(|[_, until]| *until);
-        let was_quiet = |until| heard.iter().all(|part| part.was_quiet_until(until));
+        let (heard, unheard): (Vec<_>, Vec<_>) =
+            self.parts.iter().filter(|_| self.was_handled).partition(is_heard);
+        let unheard = Vec::from_iter(unheard.into_iter().map(|part| part.rule.clone()));
+        // After a restore, it may be of an older capture.
+        let is_earlier = |part: &&Part| part.first_seen.saturating_sub(alert.time) > QUIET;
         let is_worse = self.was_handled
             && (known.is_none_or(|at| alert.severity < self.parts[at].severity)
-                || ended.chain([alert.time]).any(was_quiet));
+                || heard.iter().all(is_earlier));
         let at = known.unwrap_or_else(|| {
             let part = Part::new(alert);
             let at = self.parts.partition_point(|other| other.family <= part.family);
@@ -103,6 +114,33 @@ impl Record {
         self.parts[at].add(alert, saved_at);
         self.parts[at].is_worse |= is_worse;
         self.restored_at = 0;
+        let comeback = Comeback { time: alert.time, unheard };
+        if self.was_handled && self.follows_quiet(&comeback) {
+            self.parts[at].comebacks.retain(|earlier| earlier.unheard != comeback.unheard);
+            self.parts[at].comebacks.push(comeback);
+        }
+        self.settle_if_full();
+    }
+
+    fn follows_quiet(&self, Comeback { time, unheard }: &Comeback) -> bool {
+        let heard = self.parts.iter().filter(|part| !unheard.contains(&part.rule));
+        let mut ends = heard.clone().flat_map(|part| &part.pauses).map(|[_, until]| *until);
+        ends.any(|end| end <= *time && heard.clone().all(|part| part.was_quiet_until(end)))
+    }
+
+    fn is_worse(&self, part: &Part) -> bool {
+        part.is_worse || part.comebacks.iter().any(|it| self.follows_quiet(it))
+    }
+
+    /// What the oldest pauses show must outlast them.
+    fn settle_if_full(&mut self) {
+        if self.parts.iter().any(|it| it.pauses.len().max(it.comebacks.len()) > REMEMBERED_PAUSES) {
+            let verdicts = Vec::from_iter(self.parts.iter().map(|part| self.is_worse(part)));
+            for (part, is_worse) in self.parts.iter_mut().zip(verdicts) {
+                (part.is_worse, part.comebacks) = (is_worse, Vec::new());
+                part.pauses.drain(..part.pauses.len().saturating_sub(REMEMBERED_PAUSES / 2));
+            }
+        }
     }
 
     pub fn add_attempts(&mut self, tally: &Attempts) {
@@ -112,13 +150,14 @@ impl Record {
             part.note_pause(tally.latest);
         }
         part.last_seen = part.last_seen.max(tally.latest);
+        self.settle_if_full();
     }
 
     pub fn set_handled(&mut self, is_handled: bool) {
         self.was_handled = is_handled;
         for part in &mut self.parts {
             (part.attempts_when_handled, part.is_worse) = (part.attempts(), false);
-            part.pauses.clear();
+            (part.pauses, part.comebacks) = Default::default();
         }
     }
 
@@ -129,7 +168,11 @@ impl Record {
         }
         let then = weigh(heard.iter().copied(), |part| part.attempts_when_handled);
         let has_grown = attempts(heard.iter().copied()) > then.saturating_add(then / 2);
-        if has_grown || heard.iter().any(|it| it.is_worse) { Mark::Returned } else { Mark::Handled }
+        if has_grown || heard.iter().any(|it| self.is_worse(it)) {
+            Mark::Returned
+        } else {
+            Mark::Handled
+        }
     }
 
     /// Nothing of it is younger than it was at this packet time.
@@ -179,6 +222,7 @@ impl Part {
             attempts_when_handled: 0,
             is_worse: false,
             pauses: Vec::new(),
+            comebacks: Vec::new(),
         }
     }
 
@@ -186,17 +230,20 @@ impl Part {
         self.tally.sum().max(self.alerts)
     }
 
-    fn note_pause(&mut self, until: Time) {
-        if until.saturating_sub(self.last_seen) > QUIET {
-            self.pauses.insert(0, [self.last_seen, until]);
-            self.pauses.truncate(REMEMBERED_PAUSES);
+    /// An attempt at this time ends a pause, or cuts one.
+    fn note_pause(&mut self, time: Time) {
+        self.pauses.push([self.last_seen, time]);
+        if let Some(at) = self.pauses.iter().position(|it| it[0] < time && time < it[1]) {
+            let until = std::mem::replace(&mut self.pauses[at][1], time);
+            self.pauses.insert(at + 1, [time, until]);
         }
+        self.pauses.retain(|[from, until]| until.saturating_sub(*from) > QUIET);
     }
 
     fn was_quiet_until(&self, time: Time) -> bool {
         let mut pauses = self.pauses.iter().copied().chain([[self.last_seen, Time::MAX]]);
         pauses.any(|[from, until]| time.saturating_sub(from) > QUIET && time <= until)
-            || self.first_seen.saturating_sub(time) > QUIET
+            || time <= self.first_seen
     }
 
     fn add(&mut self, alert: &Alert, saved_at: Time) {

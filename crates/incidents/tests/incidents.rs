@@ -105,6 +105,22 @@ fn a_handled_incident_comes_back_only_if_it_gets_worse() {
 }
 
 #[test]
+fn tallies_that_come_after_an_alert_fill_the_time_before_it_unless_they_are_silenced() {
+    for (rule, until, returns) in [("scan", 60, false), ("scan", 40, true), ("guess", 60, true)] {
+        let [scan, busy] = ["scan", rule].map(|rule| alert(rule, "203.0.113.7", 0));
+        let mut view = view_of(&[scan.clone(), busy.clone()]);
+        view.decide(silence(1, "guess", "", ""), 0);
+        view.add_attempts(&tally(&scan, 0, 1_000));
+        view.decide(Decision::Handle(id(&scan)), 0);
+        view.add_alert(&alert("scan", "203.0.113.7", HOUR), 0);
+        for minute in 1..until {
+            view.add_attempts(&Attempts { latest: minute * 60 * SECOND, ..tally(&busy, 0, 1_000) });
+        }
+        assert_eq!(all(&view, 0)[0].returned, returns, "{rule} until {until}");
+    }
+}
+
+#[test]
 fn a_silence_covers_just_what_it_names_until_it_expires_or_is_removed() {
     let mut elsewhere = alert("guess", "192.0.2.50:4096-4607", 1);
     elsewhere.endpoints.server.0 += 256;
