@@ -9,6 +9,8 @@
 The mark names the folder's last start, since a check found that it otherwise outlived a return to an earlier release.
 The alert log notes where the copy ended, and the API treats that like [a backup's end](api-reader-without-a-mark-misses-a-restore.md).
 
+That note has a random name, so that a console which runs through two restores of one copy trusts no offset from before. It still does if the copy was itself made after a marked restore.
+
 To notice a copy by its files' inodes was rejected, unbuilt. One old disk and a moved cluster are copies too, and the manual promises that both need no command.
 
 **Tests.** `later_keepers_with_a_majority_of_every_group_undo_no_marked_restore`. The same run with no mark fails with `the restore is undone`. `a_bare_offset_does_not_pass_beyond_a_copy_…` has the reader.

@@ -18,6 +18,6 @@
 
 **Cost.** Measured once with that script: the keepers peak at 143 MiB, and at 234 MiB on the one that also leads the partitions. A listing now unpacks every incident, in steps of half as many.
 
-**What is left.** They are still not bounded by the limit, so the most incidents do not fit in much under 256 MiB.
+**What is left.** They are still not bounded by the limit, so the most incidents do not fit in much under 256 MiB. With a million actors and a retention of 100,000, a whole snapshot waits beside them: the keepers peaked at 180 MiB, and the partitions' leader at 265.
 
 **Test.** `the_most_incidents_fit_in_what_is_set_aside_for_them`.

@@ -127,7 +127,7 @@ impl Read {
         page: &Page,
         given: &GivenPlaces,
     ) -> Result<(), Error> {
-        let ends = page.restored_until.into_iter().chain(page.copied_until);
+        let ends = page.restored_until.into_iter().chain(page.copied_until.map(|(end, _)| end));
         let Some(end) = ends.min().filter(|end| *end < self.from) else { return Ok(()) };
         let cluster = page.origin.cluster;
         let is_own =
@@ -149,5 +149,5 @@ impl Read {
 
 /// It differs from that of the log which a restore has replaced.
 fn log_of(page: &Page) -> u64 {
-    page.origin.cluster ^ u64::from(page.copied_until.is_some())
+    page.origin.cluster ^ page.copied_until.map_or(0, |(_, restore)| restore)
 }
