@@ -37,10 +37,8 @@ fn any_spaces_and_tabs_part_a_line_that_no_header_describes() {
             "good.example phishing,evil.example\ngood.example phishing,bad.example\n",
         ],
     );
-    assert_gives(
-        "192.0.2.2/31",
-        &["192.0.2.2 scanner, ssh\n192.0.2.3##bot\n", "192.0.2.2 -192.0.2.3,bad\n"],
-    );
+    assert_gives("192.0.2.2/32 192.0.2.3/32", &["192.0.2.2 scanner, ssh\n192.0.2.3##bot\n"]);
+    assert_gives("192.0.2.2/31", &["192.0.2.2 -192.0.2.3,bad\n"]);
     for unclear in ["0.0.0.0\ta.example\tsee good.example\n", "192.0.2.0 /24,bad\n"] {
         assert!(read(unclear, None).is_err(), "{unclear}");
     }
