@@ -15,3 +15,4 @@ If the old files are read together with a new capture of the same actor and time
 **Cost** (reckoned). 8 bytes of memory and backup for each of those keys, and up to 8 MB in a snapshot. A restored cluster keeps up to 16 MB more.
 
 **Tests.** `a_restored_log_knows_each_of_an_actors_many_dropped_alerts_…` and `without_keys_only_an_actors_first_alert_…`. The script said `56 of 128 alerts were saved a second time`.
+With the keys switched off, the first test finds `8999` new alerts, not 0.

@@ -14,3 +14,4 @@ Past 256 pauses of one rule the verdict is fixed, which can only bring an incide
 **Cost** (reckoned). With files and windows over a minute, up to one tally for each actor, rule and minute.
 
 **Test.** `attempts_and_marks_are_those_of_a_model_…`, whose model now goes by the times of all attempts. `tallies_that_come_after_an_alert_…` has the mirror.
+Without the fixes they fail at `seed 0, step 35` and at `scan until 60`.

@@ -16,3 +16,4 @@ The earlier one is taken, which deletes no silence.
 **Cost** (reckoned). One small entry a minute in control's log.
 
 **Test.** `a_restart_beside_one_wrong_clock_and_a_dead_keeper_…`. Without the fix the script says `a silence of an hour is gone after seconds`.
+The scene then fails with `-2 h, 3 up: left: [1], right: [1, 2]`.

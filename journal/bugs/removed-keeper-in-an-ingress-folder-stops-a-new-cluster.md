@@ -13,3 +13,4 @@ What was recalled before that is ignored, since that founder has itself waited f
 **Cost** (reckoned). A client of a grown cluster writes its recollection once in each run.
 
 **Test.** `a_cluster_that_starts_over_waits_for_no_recalled_keeper_…`.
+Without the fix it fails with `it waits`.

@@ -12,4 +12,4 @@ After a pause it reports which share of the table's entry is newer, and the cent
 
 **Cost** (reckoned). For rules whose count outlasts their window: one row for each key that fires, two look-ups at each firing, and a walk over the entry after a pause.
 
-**Test.** `a_count_that_slides_adds_what_came_since_its_last_alert` compares each tier with a model. A tier without the recount gave `left: [88, 84] right: [88, 88]`.
+**Test.** `a_count_that_slides_adds_what_came_since_its_last_alert` compares each tier with a model. Without the fix: `left: [50, 50], right: [57, 57]`.

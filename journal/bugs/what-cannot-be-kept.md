@@ -19,3 +19,4 @@
 The status then lists `alerts_lost` with the first offset, until `seine acknowledge`.
 
 **Test.** `an_alert_log_that_comes_back_short_…`.
+Without the fix the problem never shows.
