@@ -20,3 +20,4 @@ At first it opened every source as a file, which ended a known tap's returning i
 | A new cluster's alerts were 57 years behind, and an expected source had "lost its ingress". | The status has `expected`, and times the wait itself. | `a_new_cluster_that_expects_…`: 1799064022600 ms |
 
 An `expect` of a running source is not kept for its next run, and now says so. A script that repeats it would otherwise make a stop of months later hold all alerts.
+That holds for an ingest that is unheard too, which the first version fenced (`expect_leaves_an_unheard_ingest_…`).

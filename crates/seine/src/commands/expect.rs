@@ -23,7 +23,7 @@ pub fn run(Args { cluster, source }: Args) -> anyhow::Result<ExitCode> {
     let mut client = cluster.client()?;
     let known = client.status()?.sources.into_iter().find(|it| it.name == source);
     let known = known.unwrap_or(Source { standing: Standing::Ended, ..Source::default() });
-    if known.standing == Standing::Open && !known.expected && (known.live || known.attended) {
+    if known.standing == Standing::Open && !known.expected {
         eprintln!("Time waits for {source:?} until its present ingest ends.");
         return Ok(ExitCode::SUCCESS);
     } else if !known.expected {

@@ -326,6 +326,15 @@ fn an_expected_file_is_waited_for_through_runs_that_bring_none_or_only_some_of_i
 }
 
 #[test]
+fn expect_leaves_an_unheard_ingest_its_session() {
+    let lab = Lab::up(Dir::new(), POOL);
+    drop(feed(&lab, "ingest -r west=-", &frames(0..5), 5));
+    lab.status_when("its silence", |status| status["sources"][0]["attended"] == false);
+    lab.seine("expect west").exits(0).says("until its present ingest ends");
+    assert_eq!(lab.status()["sources"][0]["expected"], false);
+}
+
+#[test]
 fn a_busy_links_late_frames_count_after_a_rotation_and_its_repeats_do_not() {
     // In whole seconds too, as some cards stamp frames.
     for gap_us in [10, 0] {
