@@ -8,7 +8,8 @@
 
 The simulator's `RefusalsCounted` now holds each gap to its bound.
 
-**Cost.** A late mirror whose capture begins after the old one's last batch lists a gap though it may have every frame, and so withholds a second of misses.
+**Cost.** A young capture of a late mirror with under 8 different frames lists a gap though it may have every frame, and so withholds a second of misses.
+At first that held for any frames, and cost 11 of 80 alerts in `a_late_mirror_fills_a_gap_…`. So a longer burst whose first repeat comes at just that moment still passes for a late copy: the two show the same frames.
 
 ## What is impossible
 - **An exact count amid equal frames.** A copy that is 1 s late and one that is in time give both captures the same frames and stamps, but the takeover loses 1 s fewer frames in the first.

@@ -231,12 +231,12 @@ impl Window {
     }
 
     /// A capture that began too late for the mark's last frames takes their next round for a late
-    /// copy of them. Gives the end of the frames that it would so pass over unawares.
+    /// copy of them, unless many different ones speak against that.
+    /// Gives the end of the frames that it would so pass over unawares.
     fn end_of_twins(&self, settled: &Settled, mark: &TapMark) -> Option<Time> {
         let since = self.chunks[0].tap.mark.since;
         let is_varied = BTreeSet::from_iter(&mark.tail).len() * 2 >= *TAIL_FRAMES.start();
-        let may_have_missed =
-            since > mark.until || !is_varied && since.saturating_add(FAR) > mark.tail_time;
+        let may_have_missed = !is_varied && since.saturating_add(FAR) > mark.tail_time;
         let is_in_doubt = may_have_missed && self.lag(mark) > Some(NEAR as i64);
         is_in_doubt.then(|| self.time_at(settled.end.checked_sub(1)?))?
     }

@@ -274,10 +274,19 @@ impl Writer {
         #[cfg(feature = "planted-bugs")]
         let settled =
             if Bug::SpliceWithoutOverlap.is_planted() { Settled::default() } else { settled };
-        // One batch takes it past all that is settled, so its mark alone says how to go on.
-        let (edge, past) = (window.chunks_of(settled.edge()), self.until.max(seam));
-        let behind = window.chunks.iter().take_while(|chunk| chunk.outline.until <= past).count();
-        let taken = edge.start..edge.end.max(behind + 1).min(window.chunks.len());
+        // One batch takes it past all that is settled, so its mark alone says how to go on. An earlier
+        // copy of the mirror is then still behind the source, and joins its chunks while they fit.
+        let edge = window.chunks_of(settled.edge());
+        let [least, most] = [seam, self.until.max(seam)].map(|past| {
+            let behind =
+                window.chunks.iter().take_while(|chunk| chunk.outline.until <= past).count();
+            edge.end.max(behind + 1).min(window.chunks.len())
+        });
+        let bytes = |end: usize| {
+            window.chunks[edge.start..end].iter().map(|it| it.slices.len()).sum::<usize>()
+        };
+        let is_full = |end: &usize| bytes(end + 1) > held.map.shape.tuning.full_batch_bytes();
+        let taken = edge.start..(least..most).find(is_full).unwrap_or(most);
         let places =
             window.placed().take(taken.end).skip(taken.start).flat_map(|(places, _)| places);
         let settled = places.map(|place| settled.has(place)).collect();

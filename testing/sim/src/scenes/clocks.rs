@@ -24,7 +24,7 @@ impl Scene {
 
     fn times_of_frames(&self, tap: usize) -> Vec<Time> {
         let record = self.run.site.record.lock();
-        let frames = record.sources[tap].tap.batches.values().flat_map(|batch| &batch.frames);
+        let frames = record.sources[tap].tap.shipments().flat_map(|batch| &batch.frames);
         frames.map(|(time, _)| *time).collect()
     }
 
@@ -205,7 +205,7 @@ fn a_tap_that_is_cut_off_while_the_clocks_are_wrong_stays_in_step() {
             let [tries, answers] = [EAST, WEST].map(|tap| scene.times_of_frames(tap));
             let apart = tries.iter().step_by(60).zip(answers.iter().step_by(30));
             let furthest = apart.map(|(asked, answered)| asked.abs_diff(*answered)).max();
-            assert!(furthest < Some(SECOND / 10), "{furthest:?}");
+            assert!(furthest.unwrap() < SECOND / 10, "{furthest:?}");
             let lag = (scene.wall() as f64 - scene.run.status().horizon_ns as f64) / 1e9;
             assert!((lag - 0.2) * error < 0.0, "the correction goes on: {lag}");
         });

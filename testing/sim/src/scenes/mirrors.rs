@@ -197,3 +197,45 @@ fn the_frames_that_a_takeover_amid_equal_ones_gives_up_have_a_bound() {
         assert!(status.problems.iter().any(|it| it.contains("missed at most")));
     });
 }
+
+/// A writer and its standby, whose mirrors are so late.
+fn start_on_late_mirrors(scene: &mut Scene, seconds: [f64; 2]) -> [ProcessId; 2] {
+    let both = [(First, false), (Second, true)]
+        .map(|(mirror, is_standby)| scene.ingress(EAST, mirror, is_standby));
+    for (id, delay) in both.into_iter().zip(seconds) {
+        scene.ingresses.get_mut(&id).unwrap().1.delay = (delay * 1e9) as u64;
+        scene.start(&[id]);
+        scene.wait_for_source(EAST);
+    }
+    both
+}
+
+#[test]
+fn an_earlier_mirror_catches_up_in_batches_of_the_usual_size() {
+    let small = |it: &mut seine_cluster::Charter| it.shape.tuning.batch_bytes = 4_096;
+    stage(1, 1, [filler(0.01, 60, 0.0..6.0)]).with(small).play(|scene| {
+        let [writer, _] = start_on_late_mirrors(scene, [2.0, 0.0]);
+        scene.at(5.0);
+        scene.stop(writer);
+        scene.catch_up(10.0);
+        scene.assert_accepts_every_frame();
+        let record = scene.run.site.record.lock();
+        let most = record.sources[EAST].tap.shipments().map(|it| it.frames.len()).max();
+        drop(record);
+        assert!(most.unwrap() <= 2_400, "a batch has {most:?} frames");
+    });
+}
+
+#[test]
+fn a_late_mirror_fills_a_gap_though_its_capture_began_after_the_writers_last_batch() {
+    stage(1, 1, [scanners(1, 0.1, 0.0..8.0)]).play(|scene| {
+        let [writer, standby] = start_on_late_mirrors(scene, [0.0, 1.5]);
+        scene.at(3.0);
+        scene.restart(&[standby], 0.0);
+        scene.pass(0.1);
+        scene.restart(&[writer], 5.0);
+        scene.catch_up(10.0);
+        scene.assert_accepts_every_frame();
+        assert_eq!(scene.named().len(), 80);
+    });
+}

@@ -77,6 +77,11 @@ impl TapRecord {
         }
     }
 
+    #[cfg(test)]
+    pub fn shipments(&self) -> impl Iterator<Item = &Shipment> {
+        self.sent.values().flat_map(|(batches, ..)| batches)
+    }
+
     pub fn note_start(&mut self, ingress: &Address, is_gap_after_traffic: bool) {
         self.gaps_after_traffic += usize::from(is_gap_after_traffic);
         self.leaving.remove(ingress);
