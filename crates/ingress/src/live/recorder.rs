@@ -39,6 +39,8 @@ pub(super) const TAIL_FRAMES: std::ops::RangeInclusive<usize> = 16..=1_024;
 const STRETCHES: usize = 4;
 /// Beyond this many times its size, a chunk ends even among frames of one time.
 const OVERFULL: usize = 4;
+/// That moves the later ones by a nanosecond, which no receipt lists, so tiny batches get more room.
+const LEAST_OVERFULL_BYTES: usize = 40 << 10;
 
 pub(super) struct Recorder {
     frames: Box<dyn Frames>,
@@ -365,11 +367,15 @@ impl Builder {
 
     /// No two chunks share a time, so that each can be encoded again by itself.
     fn cut_before(&mut self, time: Time, full_bytes: usize) {
-        let fills = if time > self.floor { 1 } else { OVERFULL };
+        let most = if time > self.floor {
+            full_bytes
+        } else {
+            (OVERFULL * full_bytes).max(LEAST_OVERFULL_BYTES)
+        };
         let bytes = self.intake.bytes() + self.originals.as_ref().map_or(0, Vec::len);
         if time >= self.ends_at {
             self.cut(self.shape.tuning.on_grid(time));
-        } else if bytes >= fills * full_bytes {
+        } else if bytes >= most {
             self.cut(time.max(self.floor + 1));
         }
         let ends_pause =

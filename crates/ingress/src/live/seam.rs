@@ -248,7 +248,7 @@ impl Window {
         let last = self.chunks[..in_doubt].iter().rposition(Chunk::has_lost_frames)?;
         let (hole, tail) = (&self.chunks[last], BTreeSet::from_iter(&mark.tail));
         let mut since = self.chunks[last + 1..in_doubt].iter().flat_map(Chunk::hashes);
-        let is_in_it = mark.tied_to == Some(hole.tap.mark.capture)
+        let is_in_it = (mark.tied_to == Some(hole.tap.mark.capture) || self.lag(mark).is_some())
             && hole.tap.mark.link_down
             && (mark.until..later).contains(&hole.outline.until)
             && mark.tail.len() >= *TAIL_FRAMES.start()

@@ -72,6 +72,17 @@ fn flaps_that_overlap_in_an_outage_cost_only_the_frames_that_both_lack() {
 }
 
 #[test]
+fn a_standby_whose_link_falls_and_returns_first_fills_the_rest_of_the_writers_flap() {
+    play(12.0, |scene, _, _| {
+        scene.link_is_down(Second, 6.0..7.2);
+        scene.link_is_down(First, 6.6..7.8);
+        scene.catch_up(5.0);
+        let all = scene.run.site.scenario.sources[EAST].files[0].len() as u64;
+        assert_eq!(all - source(&scene.run.status(), EAST).unwrap().accepted, 6 * 26);
+    });
+}
+
+#[test]
 fn a_standby_whose_link_stays_down_is_heard_first_after_an_outage() {
     play(19.0, |scene, writer, _| {
         scene.pause(&scene.keepers(), 8.0);

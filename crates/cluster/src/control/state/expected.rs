@@ -31,7 +31,7 @@ impl Control {
     }
 
     /// Whether it is announced, and no ingress has taken it up.
-    pub(in crate::control) fn is_expected(&self, source: SourceId) -> bool {
+    pub(crate) fn is_expected(&self, source: SourceId) -> bool {
         self.expected.get(&source).zip(self.progress.get(&source)).is_some_and(|(it, progress)| {
             it.session == progress.session && progress.streams.open.is_empty()
         })
