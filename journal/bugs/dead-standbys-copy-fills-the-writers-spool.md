@@ -7,4 +7,4 @@
 
 **Cost.** By reckoning, the folder can hold one more spool's worth until the outage ends.
 
-**Test.** `the_copy_that_a_dead_fellow_leaves_fills_no_spool`
+**Test.** `the_copy_that_a_dead_fellow_leaves_fills_no_spool`, in which 532 frames were refused without the fix.

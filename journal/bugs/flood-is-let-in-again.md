@@ -7,4 +7,4 @@
 
 **Cost.** By reckoning, a flood for which there is time again can stay refused for up to 16 minutes. That rate was not run again.
 
-**Test.** `a_flood_that_is_tried_again_goes_at_the_first_sign_of_a_backlog`
+**Test.** `a_flood_that_is_tried_again_goes_at_the_first_sign_of_a_backlog`. Without the fix the flood got in nine times, for 5 s each.

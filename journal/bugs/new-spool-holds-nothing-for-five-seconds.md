@@ -7,4 +7,4 @@
 
 **Cost.** By reckoning, a first start that takes longer keeps whole frames for that time, and encodes them again.
 
-**Test.** `a_new_folder_has_the_first_frames_at_once`
+**Test.** `a_new_folder_has_the_first_frames_at_once`, which failed with "a crash would lose all".

@@ -36,3 +36,5 @@ so it also loses frames of one that would be saved over 12.5 s late. Frames that
 
 **Tests.** Every overloaded seed is now held to 14 s after the verdict. So are `alerts_are_on_time_at_the_onset_of_an_overload`, which was expected to fail with "an alert took", and `a_takeover_does_not_begin_an_overload_anew`.
 See also `so_does_a_spooled_one_that_the_workers_have_no_time_for`, `so_is_one_from_a_few_dozen_or_hundred_hosts` and `nor_while_all_worker_nodes_stutter_for_long`.
+Without their fixes, a takeover gave "an alert took 32.397s", a flood from 150 hosts was not found, and `nor_after_a_pause_of_keepers_with_slow_disks` refused 122,473 frames.
+`an_outage_costs_no_frame_of_a_flood_that_fits` and `an_overload_from_before_an_outage_…` are only guards: both also pass without theirs.

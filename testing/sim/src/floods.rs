@@ -352,17 +352,18 @@ fn so_does_a_spooled_one_that_the_workers_have_no_time_for() {
     assert_costs_only_itself(run, "spooled");
 }
 
-/// The workers can take it one and a half times.
+/// The workers can take it one and a quarter times, and each round of saves takes half a second.
 #[test]
 fn an_outage_costs_no_frame_of_a_flood_that_fits() {
     [(0, 8), (1, 12), (2, 12)].into_par_iter().for_each(|(seed, seconds)| {
         let mut run = flooded(SYNS, Feed::Live, seed, |scenario| {
             lack_time(scenario);
-            scenario.overload.as_mut().unwrap().packet_cost = Duration::from_micros(150);
+            scenario.overload.as_mut().unwrap().packet_cost = Duration::from_micros(200);
             scenario.fault_level = FaultLevel::Storm;
         });
         named_at(&mut run, 4);
         for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
+            run.site.hardware(id).state().sync_time = Duration::from_millis(40);
             run.site.world.processes[id].paused_until =
                 run.site.world.now + Duration::from_secs(seconds);
         }

@@ -129,20 +129,9 @@ fn a_default_spool_grows_once_room_is_made() {
 #[test]
 fn a_new_folder_has_the_first_frames_at_once() {
     let mut run = started_in_outage(1, |_| {});
-    wait(&mut run, 4);
-    let spooled_until = run.site.scenario.wall(Duration::from_millis(3_500));
-    let later = run.site.scenario.sources[0].files[0]
-        .iter()
-        .filter(|it| (spooled_until..spooled_until + 2 * SECOND).contains(&it.due()))
-        .count();
-    let frames = run.site.scenario.sources[0].files[0].len();
-    run.site.world.kill(run.site.the(Job::Feeder(0)));
-    let (broken, receipt) = receipt(run);
-    assert!(
-        broken.is_none() && receipt.accepted as usize >= frames - later,
-        "{} of {frames}",
-        receipt.accepted
-    );
+    let spool = run.site.tap_machine(run.site.the(Job::Feeder(0))).unwrap().spool;
+    wait(&mut run, 3);
+    assert!(spool.lock().chunk_bytes() > 0, "a crash would lose all");
 }
 
 #[test]

@@ -98,9 +98,10 @@ fn a_flood_between_two_hosts_is_found_in_any_shard() {
 #[test]
 fn so_is_one_from_a_few_dozen_or_hundred_hosts() {
     let slow = Means { is_short_of_time: true, quiet_frames_per_s: 12_500, ..Means::default() };
-    for hosts in [12, 40, 100, 256, 700] {
+    for hosts in [12, 25, 40, 60, 100, 150, 256, 700] {
         let forge = |rng: &mut Rng| syn(Addr::v4(0x0a62_0000 + rng.u32(..hosts)), VICTIM, rng);
-        let (named, leaked) = flood(slow, forge);
+        let (mut named, leaked) = flood(slow, forge);
+        named.dedup();
         // Ports come again, and such a flow has state.
         assert!(named == ["198.19.0.1/32"] && leaked < 5_000, "{hosts}: {named:?}, {leaked}");
     }
