@@ -11,3 +11,7 @@
 
 **On a busy machine** (J66) it still failed. An election takes four turns, and the next began after 0.8 to 1.6 s however slow those were. A keeper whose turns keep coming late now adds four of them to each wait for its peers, and four for each preferred member. With equal waits the votes split for 20 s.
 A sound keeper still stands at once. `keepers_that_are_all_starved_keep_and_elect_leaders` shows it. With turns of 700 ms alerts stay late, since each takes many turns in a row.
+
+The script failed even so, with a leader that answered nobody. Each tap probed all keepers and their relays five times a second, which came to 46,000 packets a second against 8,000 before the kill.
+In a long wait, probes now slow down once more for each 32 taps, up to five times. That left 8,500, and all groups had leaders after 1.3 s (measured, one run). Beside 128 taps a leader can so be found 0.8 s later.
+The test is `a_long_wait_has_fewer_probes_beside_many_taps`.

@@ -10,4 +10,4 @@ That round began after it heard the asker's run, so the answers are as fresh as 
 
 **Cost** (reckoned). A small frame each heartbeat to a member that has been away since this run began.
 
-**Tests.** `a_member_that_was_away_at_a_reboot_…` and `members_that_reach_only_one_of_them_…`. In `answers_may_be_passed_on_…`, random walks through the model find no loss, and find one if older answers are passed on. That model is not visited whole.
+**Tests.** `a_member_that_was_away_at_a_reboot_…` and `members_that_reach_only_one_of_them_…`. Without the fixes, both fail at `gets_a_leader`. In `answers_may_be_passed_on_…`, random walks through the model find no loss, and find one if older answers are passed on. That model is not visited whole.

@@ -10,4 +10,4 @@ That is a damaged disk, which the rejoin rule covers for a minority. A copy with
 
 **Cost** (reckoned). Slow disks write appends of up to 256 KiB twice, and keep two such copies for each replica. Larger appends take two syncs in a row, so a saturated disk does not get twice the work.
 
-**Tests.** `a_slow_disk_mends_any_tear_…` and `a_vote_that_fills_its_block_…`. No real disk was torn.
+**Tests.** `a_slow_disk_mends_any_tear_…` and `a_vote_that_fills_its_block_…`. Without the fixes the first waits at "new, block 0 of 12000 bytes", and the second keeps 20 bytes of 4,096. No real disk was torn.

@@ -13,3 +13,20 @@ B then has the same memory as if nothing had happened. But A and C with intact d
 A promise that lapses would make them wait for as long as a reboot may take.
 
 **Test.** `three_wait_for_a_dead_member_…` pins the wait.
+
+## A second reading
+**"It can refuse nothing" is wrong on one machine.** `seine upgrade` is the new build, and runs first. It starts a stopped keeper again, and now stops nothing if that keeper's folder takes no writes or its address is taken
+(`an_upgrade_stops_nothing_beside_a_keeper_that_cannot_start`). Across machines the service manager stops the old keepers, and no new code is asked.
+
+**Going on stays unsafe.** None of these refutes the argument.
+
+| Tried on paper | Why it fails |
+|---|---|
+| Trust files that were written just now, in inodes that are older | `cp -r old/. data` leaves the same times and inodes. |
+| Go on if both logs are equal | So are an old copy of A and a B that was paused. |
+| Ask the ingress that has stayed up | It knows only its own journal, and is of the old build. |
+| Leave the folders alone, and go back | 0.5.0 also waits for all after a restart. |
+| For a reboot, A hands its memo to B as it stops | A later run of A may have resumed from its own memo with C. So A must destroy that, and cannot then go on with C after a mere restart. It would help only a planned reboot that the process can recognise. |
+| For a reboot, A promises not to commit without B for a minute | It is safe only while clocks keep pace, and makes A and C wait for that minute, which breaks C14. |
+
+The last two would narrow X17 at a price, and were not built. A sudden reboot cannot be told from the loss above while A and C may go on.

@@ -60,11 +60,11 @@ impl Local {
 }
 
 /// A listener that takes no connections must not hold the command.
-fn is_listening(address: &str) -> bool {
+pub(crate) fn is_listening(address: &str) -> bool {
     address.parse().is_ok_and(|address| TcpStream::connect_timeout(&address, LOOK_EVERY).is_ok())
 }
 
 /// A keeper that was started by hand may not have entered the roster.
-fn is_data_in_use(keeper: &Node) -> bool {
+pub(crate) fn is_data_in_use(keeper: &Node) -> bool {
     File::open(keeper.data_dir.join("lock")).is_ok_and(|lock| lock.try_lock_shared().is_err())
 }

@@ -1,11 +1,13 @@
 //! The switch from one build to another. Builds refuse each other, so all nodes go at once.
 
 use std::path::Path;
+use std::{fs, io};
 
 use seine_cluster::status::Status;
 use seine_net::Role;
 use seine_node::{Access, Client, Error, check_keeper, check_layouts, program};
 
+use crate::addresses::{is_data_in_use, is_listening};
 use crate::{Local, Node, Signal};
 
 impl Local {
@@ -26,6 +28,26 @@ impl Local {
         })
     }
 
+    /// Keepers of 0.5.0 leave no memo, so after the switch the others would wait for one that cannot start.
+    fn check_stopped_keepers(&self) -> Result<(), Error> {
+        if !self.of_other_builds()?.iter().any(|node| node.role == Role::Keeper) {
+            return Ok(());
+        }
+        let is_down =
+            |it: &&Node| it.role == Role::Keeper && self.has_stopped(it) && !is_data_in_use(it);
+        for Node { name, address, data_dir, .. } in self.roster.nodes()?.iter().filter(is_down) {
+            let why = match try_a_write(data_dir) {
+                Err(error) => format!("{} takes no writes ({error})", data_dir.display()),
+                Ok(()) if is_listening(address) => format!("its address {address} is in use"),
+                Ok(()) => continue,
+            };
+            return Err(Error::Other(format!(
+                "{name} is down and cannot start, since {why}; mend that first. Nothing was stopped"
+            )));
+        }
+        Ok(())
+    }
+
     /// Replaces the nodes of other builds, and returns when the cluster is ready. They can simply
     /// be killed, since all that they have confirmed is on disk.
     pub fn upgrade(&self, client: &mut Client) -> Result<Status, Error> {
@@ -36,10 +58,18 @@ impl Local {
                 check_keeper(&Access::open(access.as_ref())?, &keeper.data_dir)?;
             }
         }
+        self.check_stopped_keepers()?;
         self.stop_supervisor()?;
         self.unsupervised(client, |client| {
             self.signal(&self.of_other_builds()?, Signal::KILL)?;
             self.start_all(client)
         })
     }
+}
+
+/// In that folder, or where it would be made.
+fn try_a_write(folder: &Path) -> io::Result<()> {
+    let trial = folder.ancestors().find(|it| it.exists()).unwrap_or(folder).join(".seine-trial");
+    let written = fs::write(&trial, [0; 4_096]);
+    written.and(fs::remove_file(trial))
 }

@@ -31,6 +31,9 @@ const HURRIED_PROBE_AFTER: Duration = ms(5);
 const RELAY_AFTER_PROBES: u32 = 3;
 /// Each probe then goes through the next so many of all keepers.
 const RELAYS_TRIED: usize = 2;
+/// In a long wait, each so many taps slow all probes down once more, or theirs would keep the keepers from recovering.
+const TAPS_PER_SLOWDOWN: usize = 32;
+const MOST_SLOWDOWN: u32 = 5;
 
 struct Call<T> {
     /// `None` for a recollection, which all other calls wait for.
@@ -51,6 +54,12 @@ struct Call<T> {
 }
 
 impl<T> Call<T> {
+    fn slowdown(&self, map: Option<&Map>) -> u32 {
+        let most = (self.probes / RELAY_AFTER_PROBES).clamp(1, MOST_SLOWDOWN) as usize;
+        let taps = map.iter().flat_map(|map| map.sources.values()).filter(|source| source.live);
+        1 + (taps.take((most - 1) * TAPS_PER_SLOWDOWN).count() / TAPS_PER_SLOWDOWN) as u32
+    }
+
     fn start_again(&mut self) {
         (self.attempt, self.probes) = (self.attempt + 1, 0);
         (self.sent_to, self.due) = (None, Duration::ZERO);
@@ -312,7 +321,7 @@ impl<T> Calls<T> {
                 let is_news = hint.clone().is_some_and(|hint| call.hints.insert(hint));
                 let soon = if is_news { PROBE_AGAIN_AFTER / 10 } else { PROBE_AGAIN_AFTER };
                 if hint.is_none() || hint.as_ref() != self.leaders.get(&call.group) {
-                    call.due = call.due.min(now.uptime + soon);
+                    call.due = call.due.min(now.uptime + soon * call.slowdown(self.map.as_deref()));
                 }
                 self.leaders.extend(hint.map(|hint| (call.group, hint)));
                 return;
@@ -366,12 +375,17 @@ impl<T> Calls<T> {
                         let probe = relayed(Verb::Probe, onward.clone(), Vec::new());
                         out.send(Peer::Keeper(via.clone()), probe);
                     }
+                    let slowdown = call.slowdown(self.map.as_deref());
                     // On a way that is only slow, each change of way would send all calls again.
-                    if is_doubted && (detour.is_some() || call.probes >= RELAY_AFTER_PROBES) {
+                    if is_doubted
+                        && call.probes.is_multiple_of(slowdown)
+                        && (detour.is_some() || call.probes >= RELAY_AFTER_PROBES)
+                    {
                         // The way to control is the likeliest to be open.
                         let known = detour.or(self.detours.get(&GroupId::Control));
                         let known = known.map(|it| &it.via).or(self.leaders.get(&GroupId::Control));
-                        let turn = (number.wrapping_mul(GOLDEN_RATIO) >> 48) as u32 + call.probes;
+                        let turn = (number.wrapping_mul(GOLDEN_RATIO) >> 48) as u32
+                            + call.probes / slowdown;
                         let others = keepers_in_turn(self.map.as_deref(), &self.seeds, turn);
                         for keeper in others.filter(may_ask).chain(known).collect::<BTreeSet<_>>() {
                             out.send(
@@ -381,7 +395,7 @@ impl<T> Calls<T> {
                         }
                     }
                     call.probes += 1;
-                    call.due = now.uptime + 2 * PROBE_AGAIN_AFTER;
+                    call.due = now.uptime + 2 * slowdown * PROBE_AGAIN_AFTER;
                 } else {
                     // Once the cut is over, this comes first, and its answer ends the detour.
                     if let Some(to) = detour.and_then(|it| it.onward.last()) {
@@ -451,4 +465,31 @@ fn keepers_that_guess_at_different_leaders_do_not_keep_a_call_in_a_hurry() {
         }
     }
     assert_eq!(rounds[..4], [0, 10, 110, 210]);
+}
+
+#[test]
+fn a_long_wait_has_fewer_probes_beside_many_taps() {
+    use crate::message::map::SourceInfo;
+    let [few, many] = [16, 160].map(|taps| {
+        let (name, journal, session, writer, start, abandoned, joined, first_session) =
+            Default::default();
+        let tap = SourceInfo {
+            name,
+            journal,
+            live: true,
+            session,
+            writer,
+            start,
+            abandoned,
+            joined,
+            first_session,
+        };
+        let (mut calls, mut sent) = (Calls::new(Port::Node, vec!["a".into()], 0), 0_usize);
+        let sources = (0..taps).map(|id| (id, tap.clone())).collect();
+        calls.set_map(Arc::new(Map { sources, ..Map::guessed() }));
+        calls.query(GroupId::Control, Bytes::new(), ());
+        (0..20_000).for_each(|at| _ = calls.drive(Now { uptime: ms(at), wall: 0 }, &mut sent));
+        sent
+    });
+    assert!(few >= 100 && (20..few / 3).contains(&many), "{few} and {many}");
 }

@@ -112,3 +112,12 @@ fn updates_come_out_once_and_in_order_and_no_stop_splits_an_instant() {
         assert_eq!((applied, pending.bytes.len()), (Vec::from_iter(0..90), 0));
     }
 }
+
+#[test]
+#[should_panic(expected = "in one turn")]
+fn known_issue_an_instant_is_applied_whole_however_many_updates_it_has() {
+    let (mut pending, order) = (Pending::default(), crate::message::store::start_of(1));
+    (0..100_000).for_each(|_| pending.push(0, order, &[0]));
+    let count = pending.drain(pending.stop(9, 1_000), |updates| updates.len());
+    assert!(count < 2_000, "{count} in one turn");
+}

@@ -83,6 +83,26 @@ fn an_upgrade_switches_the_nodes_and_the_readers_follow() {
 }
 
 #[test]
+fn an_upgrade_stops_nothing_beside_a_keeper_that_cannot_start() {
+    let lab = Lab::new(Dir::new());
+    let earlier = Earlier::install(&lab);
+    earlier.seine("up --shards 16").exits(0);
+    let dead = lab.nodes("keeper").remove(2);
+    let before = Vec::from_iter(pids(&lab).into_iter().filter(|pid| *pid != dead.pid));
+    assert!(
+        Command::new("kill").args(["-KILL", &dead.pid.to_string()]).status().unwrap().success()
+    );
+    let lock = fs::File::open(dead.data_dir.join("lock")).unwrap();
+    until("its end", || lock.try_lock_shared().is_ok());
+    let local = seine_local::Local::open(&lab.path("cluster")).unwrap().unwrap();
+    until("its leaving", || local.of_other_builds().unwrap().iter().all(|it| it.name != dead.name));
+    fs::remove_dir_all(&dead.data_dir).unwrap();
+    fs::write(&dead.data_dir, "no folder").unwrap();
+    lab.seine("upgrade").exits(1).says("Nothing was stopped");
+    assert!(before.iter().all(|pid| pids(&lab).contains(pid)));
+}
+
+#[test]
 fn an_upgrade_stops_nothing_while_a_keeper_lacks_its_storage_key() {
     let lab = Lab::new(Dir::new());
     let earlier = Earlier::install(&lab);
