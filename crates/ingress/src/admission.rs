@@ -332,9 +332,14 @@ impl Admission {
         if !sheds
             && pressure.state_outgrows_disks
             && !pressure.disks_are_full
-            && let on_disks @ Some(_) = pressure.disk_room_bytes_per_source
+            && let Some(on_disks) = pressure.disk_room_bytes_per_source
         {
-            means.room_bytes = means.room_bytes.into_iter().chain(on_disks).min();
+            let least = if pressure.disks_may_recover {
+                super::flood::room_for_all_but_the_dominant(&source.intake.census)
+            } else {
+                0
+            };
+            means.room_bytes = means.room_bytes.into_iter().chain([on_disks.max(least)]).min();
             means.spare_bytes = 0;
         }
         self.sieve.floodgate.review(&source.intake.census, means, passed);

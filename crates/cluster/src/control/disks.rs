@@ -72,6 +72,8 @@ pub(super) struct Disks {
     spent: Option<(Time, Duration)>,
     /// Trimming has failed to make room, and the state has crowded the disks ever since.
     needs_expiry: bool,
+    /// Only other programs make the room short, and they may yet give it back.
+    pub may_recover: bool,
 }
 
 /// What a limit is a share of.
@@ -125,6 +127,7 @@ impl Disks {
         self.crowded_since = is_crowded.then(|| self.crowded_since.unwrap_or(now));
         let others_stay = self.crowded_since.is_some_and(|it| now - it >= OTHERS_STAY_AFTER);
         let extent = if others_stay { Extent::LeftByOthers } else { Extent::WholeDisk };
+        self.may_recover = !others_stay && self.share(extent, self.worker_bytes, map) < 0.5;
         let (at, [before, since]) = &mut self.trimmed;
         if std::mem::replace(at, trim) != trim {
             *before = since.take();
@@ -368,8 +371,9 @@ mod tests {
         disks.stored_state_bytes = 70 << 20;
         (disks.worker_bytes, disks.next_checkpoint_bytes) = (60 << 20, 60 << 20);
         assert!(disks.are_outgrown(&map));
-        let refuses = |s| disks.judge_state(&map, (9, 9), Duration::from_secs(s)) > 1.0;
-        assert_eq!([0, 299, 300].map(refuses), [false, false, true]);
+        let judge =
+            |s| (disks.judge_state(&map, (9, 9), Duration::from_secs(s)) > 1.0, disks.may_recover);
+        assert_eq!([0, 299, 300].map(judge), [(false, true), (false, true), (true, false)]);
     }
 
     #[test]

@@ -202,7 +202,46 @@ impl<M: StateMachine> Actor for Group<M> {
 
 #[test]
 fn a_journals_cache_follows_the_number_of_journals_on_its_keeper() {
+    use bytes::Bytes;
+
+    use self::state_machine::{Caller, Context};
+    use crate::message::checkpoint::Deposit;
     use crate::message::map::{Charter, KeeperInfo, Map, Shape};
+
+    struct Idle;
+    impl StateMachine for Idle {
+        type Command = Deposit;
+        type Query = ();
+        type Leader = ();
+
+        fn permits_command(_: Role, _: &Deposit) -> bool {
+            false
+        }
+        fn permits_query(_: Role, (): &()) -> bool {
+            false
+        }
+        fn apply(&mut self, _: u64, _: Deposit, bulk: Bytes) -> Result<Bytes, Rejection> {
+            Ok(bulk)
+        }
+        fn query(
+            &mut self,
+            (): &mut (),
+            _: &mut Context,
+            _: Caller,
+            (): (),
+        ) -> Result<(), Rejection> {
+            Ok(())
+        }
+        fn lead(&mut self, (): &mut (), _: &mut Context) -> Duration {
+            Duration::MAX
+        }
+        fn snapshot(&self) -> Bytes {
+            Bytes::new()
+        }
+        fn restore(&mut self, _: Bytes) -> Result<(), Rejection> {
+            Ok(())
+        }
+    }
 
     let me = KeeperInfo { name: "a".into(), address: "a".into() };
     let view = |journals| {
@@ -222,7 +261,7 @@ fn a_journals_cache_follows_the_number_of_journals_on_its_keeper() {
             background: Box::new(|job| job()),
             seed: 1,
         };
-        let mut group = Group::new(env, |_| crate::journal::Journal::new(0));
+        let mut group = Group::new(env, |_| Idle);
         let mut open = group.reopen(Now { uptime: ms(0), wall: 0 }).unwrap();
         group.env.view = view(later);
         open.observe(&group.env);

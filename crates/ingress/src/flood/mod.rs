@@ -88,6 +88,11 @@ pub(super) enum FloodState {
     Ebbs,
 }
 
+/// With so much, only a flood that starts a flow with a large share of all frames is refused.
+pub(super) fn room_for_all_but_the_dominant(census: &Census) -> u64 {
+    (census.frames_per_s() / FRAMES_PER_BLAMED_FLOW * FLOW_BYTES * REFUSED_WITHIN_S) as u64
+}
+
 /// Which of a flood's packets are accepted. It gets stricter for as long as the flood gets through.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Spared {
