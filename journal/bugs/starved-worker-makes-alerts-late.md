@@ -25,7 +25,8 @@ An ingress that took a tap over began to measure from zero.
 - Culling any spooled flood from 9 s: a burst that the cluster makes up lost 3,200 frames.
 
 **Measured.** In 36 simulated overloads of 3, 5 and 8 times the top rate the slowest alert took 12.8 s. At 3 times it had taken 30 to 50 s.
-A real starved worker under the carrier mix took 12.2 s at 1.6 times its rate, and 13.3 s at 7 times, once each. The script held in three runs of three, at 6.6 to 14.8 s.
+A real starved worker under the carrier mix took 12.5 s at about 7 times its rate. A SYN flood of 500 kpps for 35 s in a paced pipe took 10.0 s, and cost none of 808 attacks. Those are single runs.
+**The script still fails:** it names every scanner, but took 17.1 s in two runs of two. Before the queue grew for idle workers, it held in three of three, at 6.6 to 14.8 s. A stopped worker may pass for an idle one, which is not traced.
 
 **Cost.** A lasting overload now loses the frames that used to be saved after 15 s: by reckoning, about 10 (k - 1) seconds of the cluster's top rate, once. A file with `--shed` cannot see that a burst has ended,
 so it also loses frames of one that would be saved over 12.5 s late. Frames that are kept back are on one machine for up to 13 s longer.
