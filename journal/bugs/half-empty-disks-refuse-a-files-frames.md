@@ -13,3 +13,6 @@ Steady traffic also passed for a flood, since ingress sees what starts state and
 **Cost** (reckoned). With too much state, a tap spools for a round of checkpoints and 2 s before anything but floods is refused.
 
 **Tests.** The script, `floods::so_does_one_that_would_fill_the_disks` with two of those seeds, `a_round_of_checkpoints_that_…` and `only_state_that_grows_fast_…`.
+
+**Still open.** The script refused frames in 1 of its last 11 runs, on busy cores, with all 929 alerts. That run was not traced. Its state is close to the limit, so ordinary traffic probably passed for a flood again.
+Left to try: [ask for an eighth of the frames](others-files-cost-a-plain-file-its-frames.md) on any disk.
