@@ -44,14 +44,17 @@ impl Interface {
         surroundings: Arc<Mutex<Surroundings>>,
     ) -> Self {
         let Surroundings { true_wall, wall_error_ns, .. } = *surroundings.lock();
-        let seen = wire.partition_point(|frame| frame.due() + delay < true_wall) as u64;
+        let link_down = surroundings.lock().link_down.clone();
+        let passed = wire.partition_point(|frame| frame.due() + delay < true_wall);
+        let was_seen = |frame: &&Captured| !link_down.contains(&(frame.due() + delay));
+        let seen = wire[..passed].iter().filter(was_seen).count() as u64;
         let named = Counters { series, port: series, ..Counters::default() };
         let counters = Counters { seen_before: seen as i64, seen, is_up: true, ..named };
         Self {
             wire: wire.clone(),
             ring: VecDeque::new(),
             ring_frames,
-            passed: seen as usize,
+            passed,
             delay,
             counters,
             wall_error_ns,
@@ -59,8 +62,8 @@ impl Interface {
         }
     }
 
-    pub fn seen_before(&self) -> u64 {
-        self.counters.seen_before as u64
+    pub fn passed(&self) -> u64 {
+        self.passed as u64
     }
 
     fn receive(&mut self) {

@@ -67,6 +67,17 @@ fn keepers_that_return_with_slow_clocks_go_on_from_a_rebooted_ingress() {
     }
 }
 
+#[test]
+#[should_panic = "RefusalsCounted"]
+fn known_issue_a_reboot_under_slow_clocks_lists_too_short_a_gap() {
+    for step in 0..20 {
+        let mut run = outage_that_sets_clocks(1, -8);
+        after(&mut run, 4.0 + f64::from(step) / 10.0);
+        run.site.world.cut_power(run.site.the(Job::Feeder(0)));
+        receipts(run);
+    }
+}
+
 /// How often a tap was blind, and how far their time has gained on the wire's.
 fn leap_forward(error_s: i64) -> (usize, u64) {
     let mut run = outage_that_sets_clocks(2, error_s);

@@ -154,7 +154,7 @@ impl TapFeeder {
         let interface = Interface::open(&source.files[0], device, self.surroundings.clone());
         env.record.lock().sources[number].tap.starts.push(env.true_wall(now));
         env.record.lock().sources[number].tap.captured_series.insert(machine.series);
-        let (seen_before, record) = (interface.seen_before(), env.record.clone());
+        let (seen_before, record) = (interface.passed(), env.record.clone());
         let surroundings = self.surroundings.clone();
         let observe = move |shipment: Shipment| {
             let ingested = &mut record.lock().sources[number];
