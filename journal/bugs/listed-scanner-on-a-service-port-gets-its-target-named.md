@@ -9,5 +9,6 @@ A bound on the delay would not tell them apart. A host beside the tap answers wi
 
 **Test.** `an_answer_to_a_services_port_is_no_try` and `a_services_port_may_be_answered_from_a_new_port`.
 
-**DNS** says in its bytes who asks, so a query now counts in either order: `a_query_shows_who_asks_in_whichever_order`, which failed with 0 tries. It costs nothing without a list.
+**Tried and undone.** DNS says in its bytes who asks, so each query was counted, in either order. That named a host which only echoed a probe: `the_echo_of_a_query_is_no_try`.
+To spare flows in which the listed address had asked did not pass that test either. Left to try: count a query only after its own response. `known_issue_a_query_whose_answer_…` shows the miss.
 For a protocol that Seine does not read, the two cases stay the same frames.

@@ -1,11 +1,12 @@
-# A guesser under TLS hid by never closing, or by skipping the greeting (J50)
+# A guesser under TLS hides by never closing, and hid by skipping the greeting (J50)
 **Found by** reading, after the fixes to SSH and to sessions.
 
-| Cause | Fix | Test |
-|---|---|---|
-| A session was judged only at its close. | One with retries is also judged after `flow.tcp_idle` of silence, and at every ten delayed refusals. | `retries_under_tls_are_judged_without_a_close`, which failed with `[]` |
-| On the ports for TLS only lengths were read, so a last flight with a login passed for one of TLS 1.2. | The flight's first byte is read there too. | `a_login_that_follows_the_handshake_at_once_…`, which failed at 126 bytes |
+**Fixed.** On the ports for TLS only lengths were read, so a last flight with a login passed for one of TLS 1.2. The flight's first byte is now read there too, at no cost.
+`a_login_that_follows_the_handshake_at_once_…` failed at 126 bytes.
 
-One try and silence are the frames of a client that is in and idle. Endless tries that are refused at once are those of one that repeats a command.
+**Open.** A session is judged only at its close: `known_issue_retries_under_tls_…`. Two cures were built, and undone after their check.
 
-**Cost.** A timer for each reply of a session with retries.
+| Tried | What its check found |
+|---|---|
+| Judge a session with retries after `flow.tcp_idle` of silence | That ended its reader, so one pause hid all later guesses. Left to try: read on afterwards. |
+| Judge it at every ten delayed refusals | A client that is in and files 12 mails, at 1 s each, was named. |

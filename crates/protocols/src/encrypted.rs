@@ -45,8 +45,6 @@ const SMTP_PROMPT_BYTES: u32 = 18;
 const MAX_PASSWORD_SPREAD_BYTES: u32 = 16;
 /// Servers delay a refusal by a second or more, and no round trip takes this long.
 const PAUSE: Time = SECOND * 9 / 10;
-/// A session is told of at each so many tries whose refusals are delayed, since it may never close.
-const MAX_UNTOLD_TRIES: u16 = 10;
 /// What one try takes of a request that holds several.
 const TRY_BYTES: u32 = 100;
 /// No reply is this long before a login.
@@ -275,20 +273,7 @@ impl Encrypted {
         let may_feign = self.progress.penalty.is_some() && self.reply < MIN_MAIL_BYTES;
         if self.is_long(limits) && !may_feign {
             self.tell(EventData::LongSession { service: service.into() }, emit);
-        } else if self.progress.penalty.is_some() && self.progress.retries.count >= MAX_UNTOLD_TRIES
-        {
-            // The count leaves out one try, which stands for the rest of the session.
-            emit(Finding {
-                data: self.short_session(service, self.progress.retries.count),
-                from_client: false,
-            });
-            (self.progress.retries.count, self.progress.steps.alike) = (0, 0);
         }
-    }
-
-    /// After one try, an idle client that has got in would pass for a refused one.
-    pub fn holds_back(&self) -> bool {
-        self.progress.retries.count > 0
     }
 
     fn short_session(&self, service: Service, refused_tries: u16) -> EventData<'static> {

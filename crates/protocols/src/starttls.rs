@@ -131,10 +131,6 @@ impl<C: Cleartext> Protocol for StartTls<C> {
         }
     }
 
-    fn holds_back(&self) -> bool {
-        matches!(self, Self::Encrypted(session) if session.holds_back())
-    }
-
     fn has_try(&self) -> bool {
         matches!(self, Self::Cleartext(reader) if reader.has_try())
     }

@@ -63,10 +63,6 @@ macro_rules! wrapped {
                 self.missed_greeting();
             }
 
-            fn holds_back(&self) -> bool {
-                self.0.holds_back()
-            }
-
             fn reads_sizes(&self) -> bool {
                 true
             }

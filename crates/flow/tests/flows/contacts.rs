@@ -239,6 +239,8 @@ fn a_reset_that_no_host_would_send_is_a_stray_try() {
 fn a_flow_that_ends_before_its_timer_is_still_reported() {
     let replaced = tcp(|t| t.flags(UP, SYN).flags(DOWN, RST).at(9).flags(UP, SYN | ACK));
     assert_eq!(replaced, ["missed refused@9"]);
+    let copied = tcp(|t| connect(t, 0).flags(UP, RST).at(9).flags(UP, SYN));
+    assert_eq!(copied, ["made answered@1000"]);
     let reused = tcp(|t| connect(t, 0).flags(UP, RST).at(250).flags(UP, SYN));
     assert_eq!(reused, ["made answered@250", "lost@1250"]);
     let limits = Limits { linger: SECOND / 2, ..Limits::default() };

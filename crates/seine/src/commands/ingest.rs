@@ -63,7 +63,7 @@ pub struct Args {
 
     /// How much of each live tap may wait on the disk through an outage
     ///
-    /// Frames take about 10 bytes each. Beyond this size they are refused as `overload`, also those
+    /// Frames take about 15 bytes each, but transfers in clear can take their full size. Beyond this size they are refused as `overload`, also those
     /// of a paced file with --shed. The default is half of the disk's room, and at most 64GiB.
     #[arg(long, value_name = "SIZE", value_parser = spool_bytes)]
     spool: Option<u64>,
