@@ -29,11 +29,11 @@ impl Row<'_> {
         self.fields.get(nth).map_or("", String::as_str)
     }
 
-    /// Its fields that are not empty. One that only lists hosts gives each, but a remark stays whole.
+    /// Its fields that are not empty. One that begins with a host gives its aliases too, but a remark stays whole.
     pub fn words(&self) -> impl Iterator<Item = &str> {
         let is_host = |word: &str| word == "localhost" || Entry::read(word).is_ok();
         let words = self.fields.iter().flat_map(move |field| {
-            let is_list = field.contains(' ') && field.split_whitespace().all(is_host);
+            let is_list = field.split_once(' ').is_some_and(|(first, _)| is_host(first));
             field.split(move |c| is_list && c == ' ')
         });
         words.filter(|word| !word.is_empty())
@@ -132,7 +132,8 @@ fn without_comment(line: &str) -> &str {
 
 fn only_restyles(line: &str) -> bool {
     let (sites, rest) = line.split_at(line.find(['#', ' ', '\t']).unwrap_or(0));
-    sites.ends_with(char::is_alphabetic) && STYLES.iter().any(|it| rest.starts_with(it))
+    sites.ends_with(|c: char| c.is_alphabetic() || c == '*')
+        && STYLES.iter().any(|it| rest.starts_with(it))
 }
 
 /// The fields of a line that no header describes.

@@ -34,6 +34,7 @@ fn any_spaces_and_tabs_part_a_line_that_no_header_describes() {
             "0.0.0.0 evil.example\tbad.example\n",
             "127.0.0.1\t\tlocalhost\n0.0.0.0 \t evil.example\t\tbad.example # two\n",
             "evil.example,ns.example,bot\nbad.example,ns.example,\n",
+            "::1\tlocalhost ip6-localhost\n0.0.0.0\tevil.example evil\n0.0.0.0\tbad.example bad\n",
             "good.example phishing,evil.example\ngood.example phishing,bad.example\n",
         ],
     );
@@ -66,6 +67,7 @@ fn a_name_that_a_feed_spares_or_only_restyles_is_not_listed() {
     for line in [
         "good.example##.ad",
         "good.example#@#.ad",
+        "good.example,other.*##.ad",
         "good.example#$?#.ad",
         "a.example,b.example##.ad",
         "good.example CNAME rpz-passthru.",
