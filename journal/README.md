@@ -2,7 +2,7 @@
 Each file is one decision: the problem, every option that was tried with its numbers, and the choice. Figures are those of the commit that the file
 names. [Performance](../docs/performance.md) has today's. A file whose design was replaced says so in its first line.
 
-[The bugs of 0.4.0](bugs/README.md) have a folder of their own, with a file for each fix.
+[The bugs of 0.4.0](bugs/README.md) have a folder of their own, with a file for each fix. [A table](known-bugs-of-6cdc6deb.md) has the later ones, and their limits were [read again](limits-read-again.md).
 
 ## Measuring
 - [The baseline](baseline.md)
@@ -12,6 +12,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Winning back speed after 0.1.0](winning-back-speed.md)
 - [Runs on real machines](real-machines.md)
 - [The worst day](worst-day.md)
+- [What the fixes since 6cdc6deb cost](cost-of-the-fixes.md)
 - [40M flows that open in a second](opening-flows.md)
 - [Making a trace cheaply, one tap at a time](trace-generator.md)
 - [What to share, and which hash](sharing.md)

@@ -1,6 +1,6 @@
 # What became of the known bugs of 6cdc6deb
 Outside checks of 6cdc6deb left scripts, rows that this journal had recorded (J), limits (X) and leads (L). "New" marks what later checks found.
-Each fix has its file in [bugs](bugs), named like its script.
+Each fix has its file in [bugs](bugs), named like its script. [Second readers](limits-read-again.md) have judged the arguments, and their verdicts outrank this table.
 
 | Group | Case | State | Test |
 |---|---|---|---|
@@ -23,52 +23,56 @@ Each fix has its file in [bugs](bugs), named like its script.
 | kept | rules/slow-actor-has-its-count-added-at-each-alert | fixed | the same |
 | kept | readers/former-nat-address-is-blocked | fixed | `an_address_that_was_ours_` |
 | kept | New: old-keeper-takes-over-a-restored-cluster | fixed | `a_restore_onto_the_same_keepers_` |
-| kept | New: removed-keeper-in-an-ingress-folder-* | open, not tried. The wait is named, and `presume-lost` ends it | its script |
-| kept | J1 | open, not tried. c8f49464 narrows it. The rest needs a founding command, which breaks the documented start | `known_issue_empty_founders_whose_clients_` |
-| kept | J2 | open, not tried, for disks whose syncs take over 25 ms. c8f49464 fixes faster ones. Left to try: copy the whole append there | `a_bad_sector_costs_the_last_append_` (the fixed part) |
-| kept | J3, J4, J7, J13 | open, not tried. By reading, impossible: no disk has the data, or none tells which is right. Nobody has checked that argument | none |
-| kept | J5, J6 | no bug, by reading: documented limits, and a fix is a feature | none |
-| kept | J14, J15, X18, L8, L11, L15, L31, L33 | open, not tried. (L33's GRE keys are documented in docs/input.md) | none |
-| kept | L24 | `saved_at` fixed. No problem names a keeper's wrong clock: open, not tried | checker `Kept` |
-| kept | L25 | The replayed `Register` or `Scale` is fixed (the test has `Scale`). The spool's rule numbers and `\xnn`: not tried | `a_late_copy_that_is_granted_and_` |
-| kept | New lead: `frames_missed` can lapse for one status as a cut ends (by reading: between the ingress's word and the journal's) | open, not tried | none; seen once in `a_crash_early_in_a_cut_` |
-| kept | New lead: `floods::so_does_one_that_would_fill_the_disks` (Paced) once refused 0.2 s of frames that were not the flood's | open, not traced. It passes now only by a reshuffle | that test |
+| kept | New: data of 6cdc6deb did not open | fixed | `releases::*_of_format_6_*` |
+| kept | New: a second restore founds an empty cluster | fixed | `an_earlier_restore_…` |
+| kept | Caused by earlier fixes: `file-ingested-after-a-restore-saves-*`, `one-slow-clock-beside-*`, `list-cannot-be-loaded-*`; L24 | fixed. Alerts that earlier formats dropped have no keys. | Their scripts |
+| kept | `sliding-count-*` | fixed; open, tried, for a count in another tier than its alert | `known_issue_a_count_that_slides_` |
+| kept | J1 | fixed for folders over an hour old. Open within that hour: no grace at all would end it, but break a start with no command. | `founders_that_are_rebuilt_from_old_`, `operator/second-cluster-*` |
+| kept | X18, J17, readers/api-reader-without-a-mark-* | fixed for `seine restore` and marked copies; impossible for unmarked ones; open for a console through a second marked restore | `a_bare_offset_does_not_`, `known_issue_later_keepers_` |
+| kept | J3, J4, J7, J13 | impossible, and read again. A short alert log is named. | `an_alert_log_that_comes_back_short_` |
+| kept | J5, J6, L8; by reading J60, L34, L33's layout | no bug. L33's GRE keys are impossible. | `a_power_loss_while_groups_are_founded_` |
+| kept | J14, L15; J15 for keepers; `removed-keeper-in-*` | fixed | `a_file_of_junk_is_read_`, `another_clusters_credential_`, the script |
+| kept | J94, J15 for other roles, L25's rule numbers | open, not tried. The rest of L25 is fixed. | `known_issue_totals_step_back_` for J94 |
+| kept | New: handled incidents and quiet times (2), forged and put-off first alerts, a second of drift, an unused spare, a stale mark, `renewal-by-*`, `restore-finished-*`, `status-denies-*` | fixed | In their files |
+| kept | J2, L11 | fixed | `a_slow_disk_mends_any_tear_` |
 | running | file-fills-the-keepers-disks-for-good (also `tiny`), L21 | fixed | `floods::so_does_one_that_would_fill_the_disks`, `disks_without_a_free_byte_…` |
 | running | reshape-of-journals-fills-every-disk (also `auto`) | fixed | `journals_are_not_copied_to_disks_…` |
 | running | briefly-full-disk-beside-a-dead-keeper-stops-all | fixed | `memos::a_majority_goes_on_once_…` |
 | running | twice-restarted-keeper-refuses-a-majority (also `cut`) | fixed | `rejoin/model/lines.rs`, `memos::a_member_that_missed_…` |
-| running | upgrade-beside-a-dead-keeper-stops-all-alerts | impossible by an argument (needs a second reader); script still fails, docs have the step | `three_wait_for_a_dead_member_…` |
-| running | X17 | open, tried on paper only: the review's design breaks C14 | the same |
 | running | reshape-to-many-journals-stops-the-cluster | fixed | `more_journals_than_the_keepers_can_hold_…` |
 | running | cut-between-two-keepers-holds-a-reshape | fixed | `cuts::a_reshape_does_without_a_link_…` |
 | running | auto-reshapes-while-a-keeper-is-down | fixed | `tiers_do_not_follow_a_keeper_…` |
 | running | two-restarts-at-once-hang, L9 | fixed | `nodes::restarts_at_once_all_end` |
-| running | idle-taps-keep-restarted-keepers-leaderless, J66 | open, narrowed: the script held once, and failed once on a busy machine | `only_an_idle_reader_on_a_crowded_machine_…` |
-| running | elections-keep-an-overload-from-being-refused, L20 | fixed (a standby's takeover still resets the shedder: not tried) | `shedding::elections_in_control_…` |
+| running | elections-keep-an-overload-from-being-refused, L20 | fixed | `shedding::elections_in_control_…` |
 | running | lists-take-nodes-past-their-memory | fixed | `small_nodes_refuse_large_lists_…` |
 | running | many-alerts-take-a-keeper-past-its-memory | fixed | `saved_alerts_are_not_held_…`, `a_leader_with_too_much_unsaved_output_…` |
-| running | the same with `incidents`, J68 | open, not tried: 500,000 incidents (A19) do not fit in 256 MiB, so they need a replicated cap or a place on disk | its script |
 | running | many-list-loads-spoil-a-receipt | fixed | `loads_share_the_rules_text_…` |
-| running | J92, J65 | open, tried in part: a receipt still repeats the text, up to 256 MiB; one huge rule set is not refusedmory |  |
 | running | new: failover-refuses-frames-for-memory-that-is-free | fixed | `neither_an_election_nor_one_failure_…` |
 | running | new: reshape-to-fewer-partitions-refuses-all-frames | fixed | `fewer_partitions_must_leave_room_…` |
 | running | new: reshape-builds-all-state-on-every-keeper | fixed (standbys of partitions over 384 MiB are not charged beforehand) | `only_its_leader_builds_a_new_partition` |
 | running | new: leaderless-keeper-builds-every-partition | fixed | `a_follower_that_is_cut_off_builds_…` |
 | running | new: first-worker-back-takes-every-shard | fixed for nodes up to 5 s apart | `nodes_that_return_one_by_one_…` |
-| running | new: small-worker-that-joins-blinds-the-pool | fixed (a small *keeper* that joins: not tried) | `a_small_node_gets_no_more_state_…` |
+| running | new: small-worker-that-joins-blinds-the-pool | fixed | `a_small_node_gets_no_more_state_…` |
 | running | new: keepers-wait-passes-beside-a-full-disk | fixed | `a_keeper_with_a_full_disk_is_not_ready_…` |
 | running | new: a stuttering worker makes scans a flood (may be J97) | fixed | `a_node_that_stutters_for_100_seconds_…` |
 | running | new: one-tight-disk-holds-every-reshape (a regression of the fixes) | fixed | `a_reshape_does_without_a_keeper_whose_disk_is_tight` |
-| running | new: half-empty-disks-refuse-a-files-frames (a regression of the fixes) | open, tried: refusals fell from 954k to 0 and 1,327 of 4.1M in two runs, with all 929 alerts. The script fails by chance, probably as the flood limit (70% with the workers' whole state) is just reached. A laxer one filled the simulator's disks. | `state_needs_its_logs_…` |
-| running | new: hot-scanner-stalls-a-file-on-shared-disks | verdict fixed (a regression of the fixes; script not rerun). The wait stays. | `a_file_that_waits_for_full_disks_…` |
 | running | J8 | no bug: there is no majority |  |
 | running | J9, X1 | impossible, by the design review |  |
-| running | J10, J12, J86, J88, J94, J95, L10, L23, L29, L34 | open, not tried (L23 did not show in the outside checks) |  |
-| running | J23, J24, J62-64, J67, J69-75, J78-82, J84, J85, L6, L7 | open, not tried. So is holding the simulator's overload check to 15 s. |  |
+| running | J11 | no bug: the plain script held in 30 of 30 runs | `operator/removed-founder-*` |
+| running | `upgrade-beside-*`, X17 | `seine upgrade` refuses. Across machines, and for a sudden reboot, impossible: a second reader failed to refute that. The script still fails. | `an_upgrade_stops_nothing_beside_` |
+| running | `idle-taps-*`, J66 | fixed for 160 taps; 256 were not tried | `a_long_wait_has_fewer_probes_` |
+| running | `many-alerts-* incidents`, J68 | the script holds; open, tried, for a million actors (265 of 256 MiB) | `the_most_incidents_fit_` |
+| running | `half-empty-disks-*` | open, tried: 1 of 11 runs refused frames | Its script |
+| running | `hot-scanner-stalls-*`, L10, J12, J73, J86, J92, J95, J65's memory. New: a small keeper, a shrinking disk, a missing witness, others' files, probes with no leader. | fixed. J12 is impossible with one replica. | In their files |
+| running | J62, J63, J79, J88 | fixed in c8f49464. One try did not show J63. | `core/reshapes-pass-*` |
+| running | One ledger of memory | in part: all limits come from one, with the measured size, but buffers reserve nothing | `memory_that_no_charge_explains_` |
+| running | J10 | argued impossible | `a_shard_that_spins_anywhere_` |
+| running | J74, J23; J24 where a flood is the load | fixed on busy workers. Open, tried: slow keepers, a missing tap, a worker that runs in fits. Not tried: unpaced pipes, and refusing the rest of encrypted flows first. | `alerts_are_on_time_at_the_onset_`, `known_issue_a_pipes_alerts_` |
+| running | J75, J78, J80-82, L6, J65's delay | need faster code | For J75, J78 and J81 |
+| running | J64, J69, J70, J85, J67, L7, L23, L29, L31 | open, not tried | For J64 and J70 |
 | delivery | deploy/retention-hides-another-clusters-log (plain, api, http) | fixed | `places::retention_hides_*` |
 | delivery | readers/from-past-the-end-*, L16 | fixed | `places::an_offset_past_the_end_*` |
 | delivery | readers/relay-that-sent-nothing-*, readers/api-refuses-a-reader-* | fixed | `places::a_restore_stops_exactly_*` |
-| delivery | readers/api-reader-without-a-mark-*, J17 | fixed for `seine restore`; impossible for folders copied back, and where another markless reader was given the same offset (argument not yet checked by another) | the same |
 | delivery | readers/syslog-that-hangs-up-early-* | fixed | `syslog::tests`, `receivers::a_proxy_confirms_*` (needs HAProxy) |
 | delivery | clients/slow-syslog-* | fixed | `syslog::tests::one_that_reads_for_longer_*` |
 | delivery | readers/slow-http-*, readers/http-413-* | fixed | `outbox::tests` |
@@ -87,25 +91,23 @@ Each fix has its file in [bugs](bugs), named like its script.
 | delivery | Lead: 2xx whose body reports errors | fixed | `http::an_answer_confirms_*` |
 | delivery | Lead: syslog peer that reads all and resets | fixed | `syslog::tests::one_that_answers_each_end_*` |
 | delivery | Lead: provisional cursor misses a restore | fixed | `places::a_restore_stops_*` |
-| delivery | Lead: syslog peer that never closes, or always hangs up first | impossible (not yet checked by another): it gets repeats |  |
 | delivery | Console: frozen list, double click | fixed | `web/test/{live,incidents}.test.mjs` |
-| delivery | Console: the three on provisional alerts | fixed, but no test in the suite | `provisional.test.mjs` of cf11d230 (real taps, one frozen) held 24 of 30; in 6 the page never showed the wait in 120 s. Not traced. The status showed the wait in 16 of 16 runs without a browser. |
-| delivery | Console: silence of a crowd | fixed where the crowd's subject has an address; open for a user or a domain (the form only warns) | `web/test/incidents.test.mjs` |
 | delivery | New finds: frozen-server-*, rate-limited-*, piped-tokens-*, feed-types-*, receiver-that-rejects-*, incident-forwarder-* | fixed | named in their journal files |
-| delivery | New find: proxys-short-timeout-* | fixed for timers of 3 s or more; shorter fin timers look like a late closer | `syslog::tests::a_proxy_that_buffers_*` |
 | delivery | New find: hung-request-* | narrowed: 15 s, growing to 120 s for a single alert | only its script |
-| delivery | X20, X21, X22 | no bug: A12 promises these repeats. From reading only; the review's designs were not built. Its hard link for X20 would call a write delivered that a racing compression lost, and makes logrotate skip the file. | existing |
 | delivery | Lead: an emptied tokens file refuses everybody | no bug: that is how the last token is revoked |  |
-| delivery | Leads: `--ca` refuses a self-signed CA:TRUE certificate; no expiry metric for an ingress or forwarder; `grant --out` on a doubled keeper's folder; `SeineKeeperDown` without a quorum; `events_withheld` under a scrape | open, not tried |  |
+| delivery | A proxy's short timer | fixed down to 250 ms, below which it passes for an answer | `nor_does_a_proxy_that_gives_up_` |
+| delivery | A syslog peer that never closes, closes late or always hangs up first | open, not tried. Repeats cannot be helped, but [its stall can](limits-read-again.md). | `known_issue_a_receiver_that_` |
+| delivery | Console: the three on provisional alerts, and a crowd's silence | fixed | `web/test/{provisional,incidents}.test.mjs` |
+| delivery | X20, X21, X22 | no bug, and read again | existing |
+| delivery | Leads: `SeineKeeperDown`, `events_withheld`. New: hosts files, a column's number, a feed's exceptions, a posted body, a restarted forwarder of incidents, an open incident. | fixed | In their files |
+| delivery | Leads: `--ca` refuses a self-signed CA:TRUE certificate; no expiry metric for an ingress or forwarder; `grant --out` on a doubled keeper's folder | open, not tried |  |
 | answers | handshake-inside-a-strangers-tunnel | fixed | flow `proofs::` |
 | answers | sibling: forged refusals borrow a proof | fixed | `forged_refusals_neither_*` |
 | answers | ssh-banner-in-a-syn | fixed | flow `early_data::` |
 | answers | sliced-honest-names | fixed | `names_that_a_snap_length_cuts_*` |
 | answers | upgrade-loses-a-success | fixed | `a_reply_that_format_5_*` |
-| answers | upgrade-loses-a-success `0.4` | **open, tried**: 30 of 300 are lost, not 60. The rest is not traced. | its script |
 | answers | one-unproved-refusal, junk-in-a-syn (regressions of the fixes) | fixed | `forged_refusals_neither_*`, `a_reply_that_is_stamped_first_*` |
 | answers | 6cdc6deb's checkpoints | fixed | `releases::` |
-| answers | Redis success across an upgrade from 0.5.0, behind a missed AUTH, at 2 s a step | open, not traced (2 of 13,658 connections in a one-off sweep; 0 from 6cdc6deb) | none |
 | answers | late-tap-doubles (3 forms), J47 | fixed | flow `copies::` |
 | answers | second-tap-doubles-a-tcp-conflict | fixed | flow `copies::` |
 | answers | nat-and-balancer | fixed, in the rules (the sights lie on different shards) | `a_verdict_counts_once_before_*` |
@@ -120,11 +122,16 @@ Each fix has its file in [bugs](bugs), named like its script.
 | answers | datagram-seen-whole; fragmented-tunnel-at-a-nat | fixed | `a_datagram_in_fragments_*`; the second only by its script |
 | answers | ds-lite-homes-with-low-ports | fixed, unless the server's port is 32768 or more | `a_homes_port_may_be_lower_*` |
 | answers | J38 | fixed by c8f49464 (`reply_mark`) | its tests |
-| answers | J44, X31 | open; narrowed by c8f49464 | `known_issue_a_forger_of_whole_*` |
-| answers | J43 lone miss | open, not tried | rules/slow-scan-* |
-| answers | J37, J39, J45, L4 (forged starts) | open, not tried | existing `known_issue_` tests |
-| answers | J40, J42, J46, J48-J61, X19, X23-X30, L17 (= J59), L30 | open, not tried | as before |
-| answers | L19 | not tried; the outside check could not show it |  |
+| answers | New: fragments at a mirror port, cut copies, guesses about split tunnels, names with wide spaces | fixed | In their files |
+| answers | New: a listed scanner on a service's port gets its target named | fixed, unless taps swap it with its answer | `an_answer_to_a_services_port_…` |
+| answers | J37, J43, J51, J56, X24 for FTP and SMTP, `upgrade-loses-* 0.4`; by reading, its Redis case | fixed, but for their twins | In their files |
+| answers | J39, J45, L4 | fixed for clients; open, tried, for one that passes for a server. The whole cure took 4 to 7 times the journal. | `nor_does_a_long_decoy_`, `known_issue_a_client_that_shows_` |
+| answers | Caused by that: `one-clear-transfer-*` | open, not tried. The fix stays, since the hole was worse. | Its script |
+| answers | New, with two taps: a close, a missed SYN, a copied SYN, a mirror's copy, a skewed conflict | fixed; open, tried, where the earlier tap misses a handshake and data | `either_tap_may_miss_any_frame`, `known_issue_a_tap_that_misses_` |
+| answers | J50; swapped UDP in `listed_contact` | a skipped greeting is fixed. The rest was built and undone, since it named honest hosts. | `known_issue_retries_under_tls_`, `known_issue_a_query_whose_` |
+| answers | J46, J49, J57, L19; by reading J53, J55, J58, J59, L17, J71, J72 | [no bug](bugs/hosts-that-look-alike.md) | Named there |
+| answers | J44, J48, J52, J54, J84, X23, X25, X27-31 | argued impossible, but for J52's missed USER, which is open. J84 breaks the delay. | existing |
+| answers | J40, J42, J61, X19's double count, X26, L30's SSH login, nested mirrors, a slow SMTP server | open, not tried | Not for J61, L30 and the mirrors |
 | frames | `a_spool_that_fills_or_takes_no_writes_is_named` | fixed (the test was wrong; 80 of 80 pass) | itself |
 | frames | waits/cut-tap-drifts-* (2) | fixed | `a_tap_that_is_cut_off_while_the_clocks_…` |
 | frames | waits/partly-corrected-* (2), J87 | fixed | `slow_clocks_are_partly_put_right_…` |
@@ -140,34 +147,33 @@ Each fix has its file in [bugs](bugs), named like its script.
 | frames | deploy/healthy-upgrade-advises-a-seal | fixed | `no_seal_is_advised_at_first_…` |
 | frames | history/seal-ends-the-standby-too | fixed | `a_standby_that_hears_late_…` |
 | frames | waits/seal-just-after-a-freeze-* | fixed | `a_seal_just_after_the_writer_froze_…` |
-| frames | waits/copied-spool-*, L22 | fixed on one machine; open, not tried across machines | `an_ingress_on_a_copy_…` |
+| frames | waits/copied-spool-*, L22 | fixed, unless the cluster does not hear the original on another machine | `an_ingress_on_a_copy_…` |
 | frames | manual/reload-with-a-link-down-*, L13 | fixed (L13's 0.4.0 half not tried) | `a_successor_replaces_an_ingress_…` |
 | frames | readers/buffered-pipe-*, J31 | fixed for frames held up to 13 s; longer ones are still late (an unbounded wait stopped all alerts) | `time_stays_further_behind_a_pipe_…` |
 | frames | readers/cut-xz-* (2) | fixed | `an_xz_file_that_is_cut_anywhere_…` |
 | frames | readers/one-frame-files-*, J33 | fixed | `…_next_run_brings_only_the_next_file` |
 | frames | Gap before a disowned chunk; seeds 7310002651, 868108653 | fixed | `a_chunk_that_is_disowned_…` |
 | frames | Three finds on a pipe's spool | fixed | `pipe_spool::tests`, two scripts in clients/ |
-| frames | X2, X12 | fixed for announced sources; an unannounced one stays a limit | `…_that_is_expected_…` (2) |
 | frames | Seeds 7310003253, 7310016472, 7310013011 (and 7310002651) | fixed: each passes on 6cdc6deb with the fix applied. Pinned by unit tests, not scenes | see journal |
 | frames | Seeds 868108550, 868108145, 6587502396, 868110917, 7310009077, 6587507564, 7310002281 | no bug by reading; checkers changed, [and judged](changed-checks.md) | none |
 | frames | Seed 7310005007 | by its log fixed in c8f49464; not rerun | existing scene |
 | frames | Seeds 7310015586, 868105881, 6587504243, and the journal's other open seeds | open, not traced | none |
 | frames | finds: unplugged-spare-tap, quiet-pipe-stops, expect-ends, pipes-spool-refuses, zeroed-file, empty-file; CI's killed-pipe | fixed (regressions of the fixes); every script form holds | unit tests, except expect-ends and unplugged `stop`, which have scripts |
-| frames | find: release-6cdc6deb-takes-the-new-spool | partly: the old program leaves the spool alone and counts its frames as missed. The script still fails, as it wants the scans named | none |
 | frames | find: shedding-cuts-the-pairs-of-a-fragmented-tunnel | open, tried (dropped on an estimate of keepers' memory, not run) | its script |
 | frames | J20, J21, J25 | narrowed in c8f49464; not touched. `releases::` opens 6cdc6deb's samples (25 of 25) | existing |
-| frames | J34 | narrowed (doubled frames); open amid a loop, or with no standby | `frames_that_a_mirror_gives_twice_…` |
-| frames | J35 | as X2 |  |
-| frames | X3, X4 | open, not tried. No exact count is known for either; the gap is listed | in open.txt |
-| frames | J16, J18, J19, J22, J26-30, J32, J36, J76, J77, J83, J93; X5-11, X13-16; L3, L14, L32 | open, not tried | as before |
-| answers | New: fragments at a mirror port, cut copies, guesses about split tunnels, names with wide spaces | fixed, but for whole copies after the reply | In their files |
-| kept | New: data of 6cdc6deb did not open | fixed | `releases::*_of_format_6_*` |
-| kept | New: a second restore founds an empty cluster | fixed | `an_earlier_restore_…` |
-| answers | New: a listed scanner on a service's port gets its target named | fixed, unless taps swap it with its answer | `an_answer_to_a_services_port_…` |
-| kept, answers | New, and caused by the fixes: `file-ingested-after-a-restore-saves-*`, `one-slow-clock-beside-*`, `sliding-count-*`, `list-cannot-be-loaded-*` | open, not tried. The fixes stay, since the bugs that they ended were worse. | In `open.txt` |
-| running | J11 | no bug: the plain script held in 30 of 30 runs | `operator/removed-founder-*` |
+| frames | X2, X12 | fixed for announced sources, and for a tap that was lately stopped; impossible for others. Both scripts still fail. | `a_stopped_tap_that_starts_again_` |
+| frames | X3 | the loss has an upper bound. The script still fails. | `the_frames_that_a_takeover_` |
+| frames | X7 | fixed for a crash, a stop or a dead link; open, not tried, for drops and refusals | `live/lost-answers-*` |
+| frames | J18, J22, J29, J32, J36, J93, J100, the lapse of `frames_missed`. New: four on `expect`, five on spools, a handover at a leap. By reading, L14. | fixed. J29 is impossible in the tunnel's own name. | In their files |
+| frames | Caused by one of those: `first-start-in-*` | open, not tried. The fix stays, since a crash lost frames in no count before. | Its script |
+| frames | X4-6, X9, X11, X13, X14, X16, J30, a pipe that is held or lost | [argued impossible](bugs/rows-on-frames-that-need-no-change.md) | existing |
+| frames | J28, J35, J83, `release-6cdc6deb-*` | no bug, by reading | existing |
+| frames | J26, J34, J77 | open, tried. J26 is narrowed, and J77 did not show. | For J26 and J34 |
+| frames | New: a reboot under slow clocks, taps that drift in a slew | open; the first is traced | `known_issue_a_reboot_under_`, `known_issue_taps_drift_` |
+| frames | J16, J19, J27, J76, X8, X10, X15, L3, L32 | open, not tried | Not for J16, L3 and L32 |
 | CI | The 21 failures of one run, J102 | [the rig waits for its ingress](bugs/scripts-race-their-ingress.md); about half are not traced | |
-| CI | J97-101, J103, L1, L2, L5, L12, L27, L28, `full-disk-leaves-*` | open, not traced | |
+| CI | J97-99, J101, J103, L1, L2, L5, L12, L27, L28, `full-disk-leaves-*` | open, not traced | |
+| CI | Seeds 9120000000 to 9120009999 on 5b6dfd8e | two failed, and both are fixed | `keepers_that_guess_at_`, `an_earlier_mirror_catches_up_` |
 
 ## Checks that had become easier
 | Check | Now |
