@@ -312,3 +312,71 @@ The documents promise less in these places:
 | `built-in-rules.md` | Where two taps swap a UDP request and its answer, `listed_contact` misses the try, and can name a host that answers. |
 | `README.md` | Keepers can also lose their leaders at a restart beside 160 idle taps on three busy cores. |
 | `backup.md`, `upgrading.md`, `capture.md` | Limits that were unstated: alerts that retention dropped can be saved again, an upgrade from 0.5.0 needs every keeper, and a copied spool passes for an ended ingress. |
+
+## Changed after 5b6dfd8e
+A model that wrote none of the changes judged those up to c2e871d5 by their diffs, and ran nothing. Laxer ones come first. "New" marks a check that was first written in this span.
+
+| Commit | Check | What changed | Verdict |
+|---|---|---|---|
+| 86a1cc61, 4fec9f9f, 7728f1ab | `frames_that_were_thinned_…` | Its spool grew from 256 to 272 KiB after it had failed. One commit forbade `overload` at 384 KiB, and the next undid that. | **Laxer**: more room, and the old excuse. Require that no range is refused as `overload`. |
+| 6f746234 | `known_issue_an_overload_costs_alerts` | It expects any breach of `SameAlerts`, not a missing alert. | **Laxer**: a false alert passes for the known issue. Require a missing one. |
+| c0c11202 | `a_new_folder_has_the_first_frames_…` (new) | It asks only for a chunk by second 3. The kill, the checkers and the count of frames are gone. | It now fails without its fix, but is **narrower**. Keep the old part too. |
+| c0c11202 | `so_is_one_from_a_few_dozen_…` (new) | Three more sizes. A prefix may now be named more than once. | **Slightly laxer.** Require one name for the five old sizes. |
+| 4eaff6c0, 8cf13dfe | `a_tap_that_is_cut_off_while_the_clocks_…` | It had compared an empty list. With frames it failed at its 0.1 s, and now allows 0.5 s. Pairs that are over 60 s apart are left out. | Stricter in effect, but **its limit was raised**. `known_issue_taps_drift_…` keeps 0.1 s. Leave out only the pairs at a leap. |
+| 6f746234 | `alerts_are_on_time_at_the_onset_…` | No longer expected to fail. It has 12 cases and every checker, but 30 s of overload, not 45. | Stricter in its verdict, on **a shorter workload**. Run the three old cases too. |
+| 86a1cc61 | `a_forged_source_takes_…` | The peak leaves out 12 bytes for each older source. 8 KiB may be left at 1,000 s, not 4, and none at 1,800 s. | Deliberate for the peak. **Slightly laxer** at 1,000 s, when every window is over. Require 4 KiB. |
+| 37bd7e82, 34b65291 | `dialogues::talk` | The client's numbers stopped wrapping. They wrap again, but avoid an ACK of 0, which the product takes for none. | **Slightly narrower.** Pin that ACK in a test of its own. |
+| 34b65291 | `retries_under_tls_…`, `a_query_shows_who_asks_…` (both new) | Now expected to fail. The first lost its case of 25 delayed refusals. | Deliberate: their fixes were undone, and both are known issues again. |
+| f65a0e95, 34b65291 | `of_ciphertext_only_…`, `a_fragment_changes_nothing_…` | Only downloads must ship no byte. Uploads have bounds, which two of them lacked at first. | Deliberate: clients' segments are shipped. |
+| 37bd7e82, 34b65291 | `an_answer_is_due_also_…`, `a_flow_that_ends_before_its_timer_…` | Each lost a case, and has it back with its new answer. | Deliberate, and as exact. |
+| 86a1cc61 | `whole_frames_cost_a_right_guess_no_room` | Its spool grew from 256 to 272 KiB after it had failed. | Deliberate, and an easier case: thinned frames are larger. |
+| 86a1cc61, 5f7858ac | `one_off_sources_…`, `a_slow_scan_counts_from_…` | A source may keep 10 bytes after its minute, not 1. `a_miss_that_stays_alone_…` replaces the second. | Deliberate. The new test pins the threshold from both sides. |
+| 6f746234 | The simulator's check of overload | Alerts are due in 14 s at an onset too. The patience counts up to the first status with a refusal, not to the refused frame's time. | Stricter on delay. Deliberate on patience, since frames are refused as they leave the spool. It is exact only to one poll. |
+| acc11512 | `what_a_snap_length_cuts_off_…` | The login comes at 250 ms, not 1. | Deliberate, and as exact. |
+| 37bd7e82, 86a1cc61 | The flows' model | A copied handshake opens the old flow again. | Deliberate, and as exact. |
+| fd593940 | The incidents' model | A quiet time goes by all attempts' times. | Deliberate: the model had the bug. |
+| a91c8e5d | The console's test of a crowd's silence | It silences a real crowd by its target. | Deliberate, and stricter. |
+| 6ec15770 | `a_proxy_that_buffers_…` | The case with a timer of 3.25 s is gone, with the limit of 3 s. | Deliberate, and stricter: shorter timers confirm nothing either. |
+| 8791c0c9, d8ad06ec, 7bb588af | Two tests of disks, and `replaced_rules_are_listed_…` | Their set-ups follow the new sums. | The same assertions. |
+| 613d2a85 | The model of rejoining | Answers that are passed on have only random walks. | As strict on the old ways. No exhaustive run covers the new one. |
+| e37d695c, 37bd7e82 | The rigs of the rules and the protocols | An event's updates reach the central tier together. A server sends a SYN-ACK, not a SYN. | As strict, and closer to a cluster. |
+| 4fec9f9f, acc11512 | `a_wrong_guess_…`, `a_whole_copy_after_the_reply_…` | No longer expected to fail. The spool follows a disk, and the copy has its original's ACK. | Stricter, with a spool of the same size. |
+| f65a0e95, 6f746234 | The known issues of a plain line, sprayed junk, a decoy and an ended huge flow | No longer expected to fail. Two more seeds. | Stricter. |
+| 4d7932bc, 66be8bad | `RefusalsCounted`, `flaps_that_overlap_…` | A gap is held to its `at_most`. 104 frames may be lost, not 260. | Stricter. |
+| 613d2a85, 7bb588af, acc11512, e8d4f5f9, 4fec9f9f | Tests of slow turns, full disks, FTP, TLS, silences and a pipe's spool | More cases, seeds and faults. | Stricter. |
+| b4c74ad5, d8ad06ec, 613d2a85, 66be8bad, 6f746234 | Tests that were renamed, or whose calls changed | They follow new interfaces. | The same assertions and workloads. |
+| 40b7655b | The simulator's card | A new capture's counter leaves out the frames of a dead link, as a running one's did. Changed after a test had failed. | As strict: the rig contradicted itself, and the checker gets the same numbers. |
+| 520e6a18 | `any_spaces_and_tabs_…` (new) | Two listed addresses stay two entries. | As exact. |
+| c0c11202, 2a154ae2, 011300b5 | New tests of a flood that fits, others' files and feeds | Less spare time, one more assertion and more samples. | Stricter. |
+
+The laxer checks of the section before:
+
+| Check | Its strictness |
+|---|---|
+| The console's `provisional.test.mjs` | Back in f1671bfb. |
+| `a_crash_early_in_a_cut_…` | Back in 4d7932bc, at 12 times of the crash. |
+| `problems::shows`, `Vigilant` | Back in 4d7932bc. |
+| `quiet-tap-sheds-on-time unrelieved` | Back in 4fec9f9f: it requires the quiet tap's scanners. |
+| `frames_that_were_thinned_…` | **Not back.** |
+| `the_pool_grows_for_a_repair` | **Not back.** One of its five runs gains nothing by second 27, which is not traced. |
+
+No case that was in `fixed.txt` at 5b6dfd8e has left it. `half-empty-disks-*` joined it, failed one run in 11, and is back in `open.txt`.
+Three cases were in neither list for a while, and are now in `fixed.txt`. Four joined `open.txt`, of which fixes caused three.
+
+The documents promise less in these places:
+
+| Page | What is weaker |
+|---|---|
+| `guarantees.md` | A large burst is now excepted from the delay, while fewer overloads are. A flood is excepted from the 10 s before any refusal. |
+| `operations.md` | A paced file is refused from a delay of 12.5 s. A flood can stay refused for 16 minutes. A forged SYN keeps 15 bytes for 15 minutes. Rule text over 1 MiB may take only a fortieth of the smallest node's memory. Other programs' files can cost frames after 5 minutes. |
+| `operations.md`, `deploying.md` | A founding from folders that are over an hour old needs an operator's command. |
+| `live-taps.md` | Time can stand for 10 s after an outage, not 2. |
+| `lost-frames.md` | A two-way tap's absence withholds misses on other taps. |
+| `alerts.md` | A syslog peer is never believed if it takes over 0.25 s to close, not 3 s. |
+| `flows.md` | A cut segment of a login waits 250 ms. |
+| `performance.md` | The journal takes 10.2 bytes a packet, not 7.9, and 26.7 for the carrier's mix, not 17.1. A tap takes 18% more CPU. |
+| `capture.md` | An upload in clear, and a download over NFS or from a high port, takes its full size in a spool. |
+| `README.md` | A first start in an outage can fill a small spool. A tap of headers ahead of a whole one makes a cluster differ in 1 to 3% of random dialogues, where it said "rarely". More known issues are listed. |
+| `lost-frames.md` | The sum of a source's frames leaves out gaps that have no count. |
+| `monitoring.md` | The shipped rules need Prometheus 2.42. |
+| `CHANGELOG.md`, `upgrading.md`, `alerts.md`, `flows.md` | Limits that were unstated: some NATs double a login, TCP's fragments of noise are not thinned, an incidents' forwarder of 6cdc6deb needs a restart, all its unconfirmed lines can repeat, and tunnels share their room for fragments. |

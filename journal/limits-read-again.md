@@ -32,3 +32,31 @@ Five are refuted: X19 and X24 in part, and the three on syslog.
 | A syslog peer never closes | One that reads all, and one that is frozen | One answer suits both: go on sending. Ran a reader that never closes. It got 201 alerts, but a later one had not come a minute after, and nothing was logged. By `Connection::patience`, the wait grows to 8,480 s, and nothing past `Room`'s 64 MiB is ever sent. | **Refuted.** Keep a place for sending apart from the saved position. After an unanswered end, keep the next connection open and write each new alert to it. Confirm nothing, and read the log again from the saved position if it breaks. The price is a longer repeat. |
 | A syslog peer always hangs up first | One that stores what it read, and a proxy with no server | Neither can confirm, but neither needs the same alerts each time. Ran one that hangs up after 20 alerts or 2 s. In 75 s and 27 connections it got 372 messages, and only 20 of the 202 alerts. | **Refuted.** With that second place, go on after a batch that was acknowledged whole and closed in good order. Go back to the saved position at the log's end, or once an end is answered, and confirm only from there. The price is that a proxy's returning server may see later alerts first. |
 | A proxy's timer is under 3 s | A proxy with a frozen server, and a receiver that closes as late | If they look alike, both should get a repeat, but both are believed. Ran HAProxy with `client-fin` and `server-fin` of 2 s before a server that never reads. The position passed all 202 alerts, with no warning. They also differ in volume: that proxy stalled after 7.5 MB, while a reader took all 64 MiB. | **Refuted.** Remove `lingers` from `Syslog::end`, and treat a peer that always closes late as one that never closes. A timer within `PROMPT`, 250 ms, still passes for an answer. |
+
+## The arguments up to c2e871d5
+A model that wrote none of these arguments read them, with the docs and parts of the code. It ran nothing, and built no design.
+Three are refuted, and three more claim too much. [The table of known bugs](known-bugs-of-6cdc6deb.md) now has five of them as open, and J84 as a breach of the delay.
+
+| Row | Tried | Verdict |
+|---|---|---|
+| [J16](bugs/rows-on-frames-that-need-no-change.md): a writer dies at an upgrade from before 0.5.0 | Looked for the limit "only from 0.5.0". [The manual](../docs/upgrading.md) promises that no frame is lost, excepts only 0.1.0, and has steps for a live upgrade from 0.4.0 and earlier. | **Refuted.** It is an open bug. |
+| [J84](bugs/hosts-that-look-alike.md): a success after a gap takes 21 to 41 s | [The delay](../docs/guarantees.md#the-delay) is 2 s, of which a verdict may take one. The argument shows why the wait is needed, not that it is promised. | **Refuted** as no bug. It stands as a limit, which the guarantees should list. |
+| [J1](bugs/second-cluster-spoils-the-first.md): a second cluster within the permit's hour | Within that hour too, the authority's folder knows the later keepers, and the documented start runs `seine status` there. | **Refuted** as a limit: it is a choice. With no permit, only an old copy of that folder is left. The price is that a start with no operator's command waits. |
+| [J24](bugs/starved-worker-makes-alerts-late.md): an overload that is no flood costs alerts | Some traffic must go, but whole groups of pairs need not. Where long encrypted flows are the load, refusing their rest first would keep scans and logins. [That was not built](refusing-at-the-head.md). | **Too wide.** It stands only if the frames that rules need are themselves too many. |
+| J52: an anonymous login behind a missed USER | The hole is the same, but the replies need not be. Many servers say "anonymous" or "guest" in their 331 or 230, and the client does not choose those words. | **Too wide.** It stands for a server whose replies are the same for all. |
+| [A swapped UDP request and answer](bugs/listed-scanner-on-a-service-port-gets-its-target-named.md) | The argument covers protocols that Seine does not read. It reads DNS, SIP and SNMP. An echo can pass for their request, but has no response of its own. | **Too wide.** Those three are open, and it stands for the rest. |
+| J55: junk with an old timestamp or MD5 | "In no packet" says too much: a handshake shows whether either option is in use. But the promise is an anomaly. | **No bug,** for that reason alone |
+| J52: 30 people who mistype | Successes among the refusals could tell, but none need come before the alert is due. | **Stands** for that order. Other orders are not argued. |
+| J48, the rest of J52, J50's one try, J51, J54, J56, J53's resolver, X25, X27, X31, J44 | Looked for a sign that the attacker cannot choose. A resolver's share of answers is none, since one whose uplink is down has no answers either. | **Stand** |
+| J58's SRv6, [L33's GRE keys](bugs/small-leads-on-kept-data.md) | Other flows of the tunnel can hint, but need not exist. Only a setting could tell. | **Stand** |
+| [X3, X4, J30](bugs/takeover-amid-equal-frames-loses.md): gaps with no count | The new counter is an upper bound only if its link was up all through the gap. The link's speed gives one too, but it is too large to be of use. | **Stand** |
+| [X2, X12](bugs/tap-that-joins-late-loses-its-spool.md): a source that was never heard | Taking its frames late would change saved alerts. | **Stand** |
+| [X7](bugs/lost-answers-name-honest-host.md): a silent mirror, or two two-way taps | To withhold misses whenever a tap is quiet or away suits one case, but hides the other's scans. | **Stands** |
+| X9: a busy card | A driver's own count of drops, which the argument names itself. | **Stands** only for cards without one |
+| X13, X14, X16, and pipes that hold frames or have died | A file's name and times are lost in a copy. A closed connection does not show that a spool is empty. | **Stand** |
+| [J29](bugs/j30-flood-pushes-out-tunnel-fragments.md): a flood that looks like the tunnel | Sparing senders that have completed datagrams. A forger can complete some too. | **Stands** |
+| [J3, J4, J7, J13](bugs/what-cannot-be-kept.md), X18 with no mark | Nothing beyond the table above. A restore and one old disk have the same files. | **Stand** |
+| [X17, and an upgrade across machines](bugs/upgrade-beside-a-dead-keeper-stops-all-alerts.md) | A reloaded ingress runs new code first and could warn, but cannot hold a service manager back. | **Stand** |
+| [J10](bugs/stalls-that-stay.md), and [J12](bugs/two-keepers-of-one-name.md) with one replica | To skip accepted packets breaks a promise too. A client that reached both copies could name them, but none need. | **Stand** |
+| J5, J6, J28, J35, J53's /24, J58's unknown tunnels, J59, J60, J71, J72, J83, J86, L17, L33's layout, L34, [an upgrade that is called off](bugs/release-6cdc6deb-takes-the-new-spool-and-loses-it.md) | Looked for a promise that each breaks. J83's delay is over 15 s, but falls under "too little spare CPU". | **No bug** |
+| J46, J49, J57, L8, L19, L30 | These rest on tests that pass, not on an argument. | Not judged |
