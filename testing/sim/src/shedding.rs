@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use seine_model::{SECOND, proto, tcp};
+use seine_model::{Alert, SECOND, proto, tcp};
 
 use crate::check::{self, LONGEST_DELAY};
 use crate::run::Run;
@@ -254,6 +254,15 @@ fn alerts_are_on_time_at_the_onset_of_an_overload() {
     });
 }
 
+#[test]
+fn alerts_are_on_time_at_the_onset_of_a_longer_overload() {
+    (0..3).into_par_iter().for_each(|seed| {
+        let run = overloaded_for(45, seed);
+        let slowest = check::slowest_alert(&run.site.scenario, &run.site.record.lock());
+        assert!(slowest <= LONGEST_DELAY, "seed {seed}: an alert took {slowest:?}");
+    });
+}
+
 /// The successor's spool has all the frames that the writer had kept back.
 #[test]
 fn a_takeover_does_not_begin_an_overload_anew() {
@@ -301,12 +310,34 @@ fn an_overload_from_before_an_outage_costs_none_of_its_frames() {
     });
 }
 
+/// What the wires call for in an overload, and what is saved.
+fn carried_and_saved<T: Ord>(view: fn(&Alert) -> T) -> [BTreeSet<T>; 2] {
+    let run = overloaded_for(45, 0);
+    let (scenario, record) = (&run.site.scenario, &run.site.record.lock());
+    check::check(scenario, record).unwrap();
+    let carried = check::alerts_of_the_wires(scenario, record).iter().map(view).collect();
+    [carried, record.alerts.values().map(|(it, _)| view(&it.alert)).collect()]
+}
+
 /// The receipt explains what is missing, but the wires carried those attacks all the same.
 #[test]
-#[should_panic(expected = "SameAlerts")]
+#[should_panic(expected = "never named")]
 fn known_issue_an_overload_costs_alerts() {
-    let run = overloaded_for(45, 0);
-    check::alerts_are_those_of_the_wires(&run.site.scenario, &run.site.record.lock()).unwrap();
+    let [carried, saved] =
+        carried_and_saved(|it| (it.rule.clone(), it.subject.split(' ').next().map(String::from)));
+    assert!(saved.is_subset(&carried), "falsely named: {:?}", &saved - &carried);
+    assert!(carried.is_subset(&saved), "never named: {:?}", &carried - &saved);
+}
+
+/// A random rule of this run ends its subjects with a number, and refused frames change that.
+#[test]
+#[should_panic(expected = "not on the wires")]
+fn known_issue_an_overload_changes_subjects_that_hold_a_number() {
+    let [carried, saved] =
+        carried_and_saved(|it| (it.rule.clone(), it.subject.clone(), it.window_start_s));
+    let extra = &saved - &carried;
+    assert!(extra.iter().all(|(rule, ..)| rule == "r1"), "of other rules: {extra:?}");
+    assert!(extra.is_empty(), "not on the wires: {extra:?}");
 }
 
 #[test]

@@ -132,23 +132,35 @@ fn a_new_folder_has_the_first_frames_at_once() {
     let spool = run.site.tap_machine(run.site.the(Job::Feeder(0))).unwrap().spool;
     wait(&mut run, 3);
     assert!(spool.lock().chunk_bytes() > 0, "a crash would lose all");
+
+    wait(&mut run, 4);
+    let spooled_until = run.site.scenario.wall(Duration::from_millis(3_500));
+    let (wire, at_risk) =
+        (&run.site.scenario.sources[0].files[0], spooled_until..spooled_until + 2 * SECOND);
+    let (frames, later) =
+        (wire.len(), wire.iter().filter(|it| at_risk.contains(&it.due())).count());
+    run.site.world.kill(run.site.the(Job::Feeder(0)));
+    let (broken, receipt) = receipt(run);
+    assert_eq!(broken, None);
+    assert!(receipt.accepted as usize >= frames - later, "{} of {frames}", receipt.accepted);
 }
 
-#[test]
-fn frames_that_were_thinned_without_a_pattern_are_refused_only_where_it_reads() {
+/// Gives how many frames were refused because a spool of this size was full.
+fn thin_without_a_pattern(spool_bytes: u64) -> u64 {
+    let mut overflow = 0;
     for handler in [r#"datagram "e" port 53"#, r#"stream "HTTP" port 80"#, r#"stream "e" port 443"#]
     {
         let run = started_in_outage(1, |scenario| {
             scenario.charter.rules.files.extend(needle(handler).files);
             let tap = &mut scenario.sources[0];
             tap.files[0] = tap.files[0].iter().map(|frame| frame.at(frame.due())).collect();
-            tap.spool_bytes = 272 << 10;
+            tap.spool_bytes = spool_bytes;
         });
         let (scenario, record) = (run.site.scenario.clone(), run.site.record.clone());
         let (broken, receipt) = receipt(run);
         assert!(broken.is_none() && receipt.refused > 0, "{handler}: {broken:?}");
         let wire = &scenario.sources[0].files[0];
-        // By the network's chances, this spool is full just before the cluster answers again.
+        // A small spool is full just before the cluster answers again.
         let (late, full): (Vec<_>, Vec<_>) =
             receipt.refusals.iter().partition(|it| it.reason == seine_capture::Refusal::Late);
         assert!(!late.is_empty() && full.len() <= 1, "{full:?}");
@@ -157,6 +169,7 @@ fn frames_that_were_thinned_without_a_pattern_are_refused_only_where_it_reads() 
             assert_eq!(range.reason, seine_capture::Refusal::Overload);
             let times = [range.first, range.last].map(|it| wire[it as usize - 1].due());
             assert!(times.iter().all(|it| return_of_cluster.contains(it)), "{range:?}");
+            overflow += range.count();
         }
         for number in late.iter().flat_map(|range| range.first..=range.last) {
             let frame = wire[number as usize - 1].frame();
@@ -165,6 +178,17 @@ fn frames_that_were_thinned_without_a_pattern_are_refused_only_where_it_reads() 
         }
         crate::check::receipts_replay_the_wires(&scenario, &record.lock()).unwrap();
     }
+    overflow
+}
+
+#[test]
+fn frames_that_were_thinned_without_a_pattern_are_refused_only_where_it_reads() {
+    assert_eq!(thin_without_a_pattern(384 << 10), 0);
+}
+
+#[test]
+fn frames_that_were_thinned_without_a_pattern_are_replayed_alike_after_a_full_spool() {
+    assert!(thin_without_a_pattern(256 << 10) > 0, "the spool was never full");
 }
 
 /// The first tap's machine spools by a clock that is this wrong, and reboots, all in the outage.

@@ -100,8 +100,7 @@ fn so_is_one_from_a_few_dozen_or_hundred_hosts() {
     let slow = Means { is_short_of_time: true, quiet_frames_per_s: 12_500, ..Means::default() };
     for hosts in [12, 25, 40, 60, 100, 150, 256, 700] {
         let forge = |rng: &mut Rng| syn(Addr::v4(0x0a62_0000 + rng.u32(..hosts)), VICTIM, rng);
-        let (mut named, leaked) = flood(slow, forge);
-        named.dedup();
+        let (named, leaked) = flood(slow, forge);
         // Ports come again, and such a flow has state.
         assert!(named == ["198.19.0.1/32"] && leaked < 5_000, "{hosts}: {named:?}, {leaked}");
     }

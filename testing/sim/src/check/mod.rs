@@ -107,15 +107,20 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
 
 /// The reference is given all that the wires of live taps carried, and no receipt.
 #[cfg(test)]
-pub fn alerts_are_those_of_the_wires(
-    scenario: &Scenario,
-    record: &Record,
-) -> Result<(), Violation> {
+pub fn alerts_of_the_wires(scenario: &Scenario, record: &Record) -> Vec<Alert> {
     let wires = scenario.sources.iter().map(|tap| (tap.name.clone(), tap.files[0].clone()));
     let schedule = record.rules.as_ref().expect("the run has been audited");
     let (alerts, _) = reference(wires.collect(), Receipt::default(), schedule);
     assert!(!alerts.is_empty());
-    alerts_equal_the_references(record, alerts)
+    alerts
+}
+
+#[cfg(test)]
+pub fn alerts_are_those_of_the_wires(
+    scenario: &Scenario,
+    record: &Record,
+) -> Result<(), Violation> {
+    alerts_equal_the_references(record, alerts_of_the_wires(scenario, record))
 }
 
 /// The same, as a user replays them: with their stamps and the taps' receipts.

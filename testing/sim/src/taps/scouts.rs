@@ -368,17 +368,14 @@ fn a_slow_repair_drops_the_scout_and_costs_no_frame() {
 
 #[test]
 fn the_pool_grows_for_a_repair() {
-    let mut gains = [0, 1, 2, 3, 4].map(|variant| {
+    for variant in 0..5 {
         let seen = tight_repair_with(8, 20.0, variant, |_| {});
         let workers = Vec::from_iter(seen.iter().map(|it| it.workers));
         assert!(workers[..15].iter().any(|it| *it > workers[0]), "{workers:?}");
         assert_eq!(seen[34].packets.refused, 0);
-        assert!(seen[34].delay_ms / 1_000 < seen[0].delay_ms / 1_000, "variant {variant}");
-        (seen[0].delay_ms / 1_000).saturating_sub(seen[27].delay_ms / 1_000)
-    });
-    // Which shards move, and so have to be replayed, is a matter of chance.
-    gains.sort();
-    assert!(gains[1] > 0, "{gains:?}");
+        let behind = Vec::from_iter(seen.iter().map(|it| it.delay_ms / 1_000));
+        assert!(behind[27].max(behind[34]) < behind[0], "variant {variant}: {behind:?}");
+    }
 }
 
 #[test]
