@@ -180,24 +180,24 @@ fn a_standby_that_was_paused_while_time_ran_slow_does_not_throw_it_ahead() {
 
 #[test]
 fn a_tap_that_is_cut_off_while_the_clocks_are_wrong_stays_in_step() {
-    cut_off_while_the_clocks_are_wrong(SECOND / 2);
-}
-
-#[test]
-#[should_panic(expected = "ns apart")]
-fn known_issue_taps_drift_over_a_tenth_of_a_second_apart_in_a_slew() {
-    cut_off_while_the_clocks_are_wrong(SECOND / 10);
-}
-
-fn cut_off_while_the_clocks_are_wrong(most_apart: Time) {
     // Each cuts off the tap whose answers would come late, or whose tries early.
-    for (error, set_at, cut) in [
+    cut_off_while_the_clocks_are_wrong([
         (-20.0, 1.0, WEST),
         (20.0, 1.0, EAST),
         (-20.0, 20.0, WEST),
         (20.0, 20.0, EAST),
         (120.0, 20.0, EAST),
-    ] {
+    ]);
+}
+
+#[test]
+#[should_panic(expected = "ns apart")]
+fn known_issue_taps_drift_over_a_tenth_of_a_second_apart_in_a_slew() {
+    cut_off_while_the_clocks_are_wrong((0..16).map(|step| (-20.0, f64::from(step) * 0.93, WEST)));
+}
+
+fn cut_off_while_the_clocks_are_wrong(cases: impl IntoIterator<Item = (f64, f64, usize)>) {
+    for (error, set_at, cut) in cases {
         println!("{error} s at {set_at}");
         stage(3, 1, honest_halves(0.5, 0.0..75.0)).play(|scene| {
             let taps = [EAST, WEST].map(|tap| scene.writer(tap));
@@ -219,7 +219,7 @@ fn cut_off_while_the_clocks_are_wrong(most_apart: Time) {
                 .map(|(asked, answered)| asked.abs_diff(*answered))
                 .filter(|it| *it < 60 * SECOND)
                 .max();
-            assert!(furthest.unwrap() < most_apart, "{furthest:?} ns apart");
+            assert!(furthest.unwrap() < SECOND / 10, "{furthest:?} ns apart");
             let lag = (scene.wall() as f64 - scene.run.status().horizon_ns as f64) / 1e9;
             assert!((lag - 0.2) * error < 0.0, "the correction goes on: {lag}");
         });
