@@ -1,10 +1,11 @@
 use std::ops::RangeInclusive;
 
 use seine_model::{
-    Addr, Endpoints, EventKind, EventSet, Limits, Needs, Packet, SECOND, Time, Tunnel, proto, tcp,
+    Addr, Endpoints, EventKind, EventSet, Limits, Needs, Packet, Time, Tunnel, proto, tcp,
 };
 use seine_protocols::{Error, Readers};
 
+use crate::sightings::LATEST_COPY;
 use crate::steps::Steps;
 use crate::tcp::is_telling;
 
@@ -101,6 +102,6 @@ impl Config {
     /// Within this time no timer that a packet sets falls due, and no flow that has had one falls idle.
     pub fn longest_burst(&self) -> Time {
         let Limits { attempt, hole, linger, tcp_idle, other_idle, .. } = self.limits;
-        [attempt, hole, linger, tcp_idle, other_idle].into_iter().fold(SECOND, Time::min)
+        [attempt, hole, linger, tcp_idle, other_idle].into_iter().fold(LATEST_COPY, Time::min)
     }
 }

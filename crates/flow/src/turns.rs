@@ -77,6 +77,7 @@ fn awaiting_answers(
             && config.wants(EventKind::AnswerDue)
         {
             let (sender, serial) = (Side::high_if(event.endpoints != *ends), event.flow_serial);
+            debug_assert!(delay >= config.longest_burst());
             // Another timer may have released the event, long after its packet.
             let cause = Stamp { time: event.moment.time, ..event.moment.cause };
             timers
@@ -261,6 +262,7 @@ impl<'a> Turns<'a> {
         purpose: Purpose,
         delay: Time,
     ) {
+        debug_assert!(delay >= self.config.longest_burst());
         let (sender, serial, cause) = (sender(arrival), flow.serial, arrival.stamp());
         self.timers.set(delay, Timer { ends, sender, serial, purpose, cause });
     }
@@ -315,6 +317,7 @@ impl<'a> Turns<'a> {
                     }
                 };
                 if let Some(Wait { purpose, delay }) = wait {
+                    debug_assert!(delay >= config.longest_burst());
                     let cause = Stamp { time: *time, ..cause };
                     self.timers.set(delay, Timer { purpose, cause, ..*timer });
                 }

@@ -118,7 +118,9 @@ impl Connection {
                     .iter()
                     .filter(|it| it.header.from_client != from_client)
                     .filter_map(|it| it.header.ack);
+                let expected = acks.clone().next().and(half.expected_at()).filter(|_| follows);
                 let behind = acks
+                    .chain(expected)
                     .map(|ack| distance(ack, seq))
                     .filter(|it| (0..=NEAR_BYTES).contains(it))
                     .max();

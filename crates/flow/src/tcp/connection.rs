@@ -327,6 +327,7 @@ impl Connection {
     #[inline]
     pub(super) fn hear(&mut self, from_client: bool, packet: &Packet, reading: &mut Reading) {
         let Some(ack) = known_ack(packet) else { return };
+        self.half_mut(!from_client).note_acknowledged(ack);
         let half = self.half_mut(from_client);
         half.ack = ack;
         half.window.unscaled = half.window.unscaled.max(packet.window().unscaled);

@@ -38,6 +38,7 @@ pub struct Half {
     pub stream: Stream,
     /// Its [origin](Self::origin), in less room than an option takes.
     pub has_syn: bool,
+    /// Until it starts, this holds where it [is expected](Self::expected_at).
     #[serde(with = "postcard::fixint::le")]
     pub first_seq: u32,
     /// The largest that its sender has advertised.
@@ -62,6 +63,20 @@ impl Half {
     #[inline]
     pub fn origin(&self) -> Option<u32> {
         self.has_syn.then_some(self.first_seq)
+    }
+
+    /// What its peer acknowledged first, while it has shown nothing and is worth waiting for.
+    #[inline]
+    pub fn expected_at(&self) -> Option<u32> {
+        (self.start == Start::Unknown && self.first_seq != 0 && !self.is_silent)
+            .then_some(self.first_seq)
+    }
+
+    #[inline]
+    pub fn note_acknowledged(&mut self, ack: u32) {
+        if self.start == Start::Unknown && self.first_seq == 0 {
+            self.first_seq = ack;
+        }
     }
 
     pub fn restart(&mut self, start: Start, seq: u32) {

@@ -70,6 +70,10 @@ impl Connection {
             None if self.half(!from_client).has_syn && !self.half(from_client).is_silent => {
                 Shown::Nothing
             }
+            // An acknowledgement that moves on tells of bytes that a slower tap may have.
+            None if self.is_followed(readers, from_client) => {
+                self.half(from_client).expected_at().map_or(Shown::All, Shown::To)
+            }
             _ => Shown::All,
         }
     }

@@ -270,3 +270,43 @@ fn or_part_of_the_handshake_and_the_first_data() {
     check_losses(needs_request, |_| vec![vec![0, 1, 2, 3], vec![0, 3], vec![1, 3]]);
     check_losses(|name| !asks_postgres_for_tls(name), |_| vec![vec![0, 1, 2, 3]]);
 }
+
+fn check_lost_start(port: u16) {
+    for delay_us in [3500, 100_000] {
+        let mut talk = Talk::tcp(0);
+        talk.trace = crate::order::pipelined(port, (1, 0), 1);
+        talk.trace.iter_mut().for_each(|sent| renumber(sent, 9000));
+        let mut both = seen_twice(&talk, delay_us, 0);
+        both.trace.retain(|Sent { header, .. }| {
+            header.stamp.source == 1 || ![0, 1, 4].contains(&header.stamp.tie)
+        });
+        let [once, twice] = [talk, both].map(|it| crate::order::logins(it.trace));
+        assert_eq!(twice, once, "they differ on port {port} after {delay_us} us");
+    }
+}
+
+#[test]
+fn or_the_handshake_and_the_second_turn() {
+    [21, 25, 80, 110].into_iter().for_each(check_lost_start);
+}
+
+#[test]
+#[should_panic(expected = "differ")]
+fn known_issue_a_lost_start_on_an_unusual_port_loses_logins() {
+    check_lost_start(4444);
+}
+
+#[test]
+fn the_wait_for_a_longer_copy_ends_alike_in_bursts_of_any_length() {
+    let (config, end) = (config(&[LoginFailed, LoginSucceeded]), 1_000_000 * MS);
+    for kept in [14, 74] {
+        for (name, mut talk) in dialogues::all() {
+            for sent in &mut talk.trace {
+                sent.payload.truncate(kept);
+                sent.header.stamp.time = u64::from(sent.header.stamp.tie) * 100 * MS;
+            }
+            let one_by_one = whole(&config, &talk.trace, end).0;
+            assert_eq!(in_longest_bursts(&config, &talk.trace, end), one_by_one, "{name}, {kept}");
+        }
+    }
+}

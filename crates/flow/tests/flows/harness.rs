@@ -7,8 +7,8 @@ use seine_flow::{Config, Counts, Flows};
 use seine_model::EventKind::{self, *};
 pub use seine_model::tcp::{ACK, FIN, RST, SYN};
 use seine_model::{
-    Addr, Body, Burst, Checksum, Direction, Endpoints, Event, Fragment, Moment, Needs, Packet,
-    Pattern, Stamp, TcpHeader, Time, Value, Window, mark, proto,
+    Addr, Arrival, Bodies, Body, Burst, Checksum, Direction, Endpoints, Event, Fragment, Moment,
+    Needs, Packet, Pattern, Stamp, TcpHeader, Time, Value, Window, mark, proto,
 };
 use seine_protocols::{FILLER, Shipment, Thinner};
 
@@ -132,6 +132,29 @@ pub fn whole(config: &Config, trace: &[Sent], end: Time) -> (Vec<Seen>, Counts) 
     }
     flows.advance(config, end, &mut emit);
     (events, *flows.counts())
+}
+
+/// The events of [`whole`], from bursts that are as long as they may be.
+pub fn in_longest_bursts(config: &Config, mut trace: &[Sent], end: Time) -> Vec<Seen> {
+    let (mut flows, mut events) = (Flows::default(), Vec::new());
+    let mut emit = |event: &Event| events.push(Seen::of(event));
+    while let Some(first) = trace.first().map(|sent| sent.header.stamp.time) {
+        let (mut burst, until) = (Burst::default(), first + config.longest_burst());
+        let taken;
+        (taken, trace) = trace.split_at(trace.partition_point(|it| it.header.stamp.time < until));
+        (0..).zip(taken).for_each(|(nth, sent)| burst.push(&sent.packet(), Some(nth), 0));
+        flows.burst(config, (&mut burst, &Numbered(taken)), first..until, &mut emit);
+    }
+    flows.advance(config, end, &mut emit);
+    events
+}
+
+struct Numbered<'a>(&'a [Sent]);
+
+impl Bodies for Numbered<'_> {
+    fn sketch(&self, arrival: &Arrival, ends: &Endpoints) -> Packet<'_> {
+        arrival.packet(ends, &Body::of(&self.0[arrival.detail as usize].packet()))
+    }
 }
 
 /// Runs a trace as a cluster would: in shards, without what ingress leaves out, and with an
