@@ -8,6 +8,8 @@
 **Fix.** A recollection names its moment in control's log. A founder notes in its access folder where in that log a later keeper last gave up its data, and tells a new cluster's control.
 What was recalled before that is ignored, since that founder has itself waited for the keepers that had the data afterwards. A list of removed names was rejected: a removed keeper can be restored.
 
+**A second cause.** The script then failed in 12 of 12 runs. `keepers wait` noted every keeper that answered as one with data, also a removed one that still ran. It now notes only those that hold some.
+
 **What is left.** Founders that have lost their folders too cannot know, and wait until `presume-lost`. That is the case which the recollection is for.
 
 **Cost** (reckoned). A client of a grown cluster writes its recollection once in each run.

@@ -52,6 +52,8 @@ pub struct SurveyedKeeper {
     /// It has heard the rest since the survey began, so no earlier cut has gone unnoticed.
     #[serde(skip)]
     has_fresh_links: bool,
+    #[serde(skip)]
+    pub holds_data: bool,
 }
 
 impl SurveyedKeeper {
@@ -261,6 +263,7 @@ impl Surveyor {
                     .map(|k| k.name.clone())
                     .collect(),
                 groups_not_ready: Vec::new(),
+                holds_data: map.is_holder(id),
                 has_fresh_links: self.links.get(&id).is_none_or(|(_, are_fresh)| *are_fresh),
                 unheard: unheard.filter_map(|id| Some(map.keepers.get(id)?.name.clone())).collect(),
             };

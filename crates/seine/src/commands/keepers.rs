@@ -103,9 +103,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 fn wait(cluster: &ClusterArgs) -> anyhow::Result<()> {
     let access = cluster.access()?;
     let survey = Client::connect(&access, patience(None))?.survey_until(&[], Survey::is_whole)?;
-    let seen =
-        survey.keepers.into_iter().map(|it| KeeperInfo { name: it.name, address: it.address });
-    access.note_holders(&Vec::from_iter(seen), None);
+    let holders = survey.keepers.into_iter().filter(|it| it.holds_data);
+    let holders = holders.map(|it| KeeperInfo { name: it.name, address: it.address });
+    access.note_holders(&Vec::from_iter(holders), None);
     eprintln!("Every replica has caught up.");
     Ok(())
 }
