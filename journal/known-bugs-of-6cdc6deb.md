@@ -63,7 +63,8 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | running | `idle-taps-*`, J66 | fixed for 160 taps; 256 were not tried | `a_long_wait_has_fewer_probes_` |
 | running | `many-alerts-* incidents`, J68 | the script holds; open, tried, for a million actors (265 of 256 MiB) | `the_most_incidents_fit_` |
 | running | `half-empty-disks-*` | open, tried: 1 of 11 runs refused frames | Its script |
-| running | `hot-scanner-stalls-*`, L10, J12, J73, J86, J92, J95, J65's memory. New: a small keeper, a shrinking disk, a missing witness, others' files, probes with no leader. | fixed. J12 is impossible with one replica. | In their files |
+| running | `hot-scanner-stalls-*`, and `others-files-*`, which its fix caused | open, tried: narrowed to 4 and 3 of 30 runs on a busy machine | Their scripts |
+| running | L10, J12, J73, J86, J92, J95, J65's memory. New: a small keeper, a shrinking disk, a missing witness, probes with no leader. | fixed. J12 is impossible with one replica. | In their files |
 | running | J62, J63, J79, J88 | fixed in c8f49464. One try did not show J63. | `core/reshapes-pass-*` |
 | running | One ledger of memory | in part: all limits come from one, with the measured size, but buffers reserve nothing | `memory_that_no_charge_explains_` |
 | running | J10 | argued impossible | `a_shard_that_spins_anywhere_` |

@@ -11,3 +11,5 @@ The wait is also named as `alerts_late`.
 **What stays.** Sources wait if others leave under 32 MiB beyond what trimming needs and the state is smaller still. No refusal would free anything there.
 
 **Tests.** The script, `what_other_programs_take_…`, `floods::full_disks_that_get_less_room_…` ("a disk has filled again") and `shedding::a_file_that_waits_for_full_disks_…`.
+
+**Both scripts are still open.** Beside itself on a busy machine, this one failed in 4 of 30 runs: the scanner was refused as a flood, and yet nothing moved for the last 25 s, with `disks_tight`. `others-files-*` failed in 3 of 30: some 40,000 frames of HTTPS were refused as a flood. Neither is traced further.
