@@ -87,7 +87,7 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | delivery | deploy/list-in-a-config-*, one-reshape-flag-*, provisional-true-*, restore-ignores-seine-dir | fixed | `config::tests` (every flag, and every pair) |
 | delivery | Leads on config: section against top, `rule = []`, `workers` with no line, `[forward] ca` | fixed | `config::tests` |
 | delivery | manual/node-reads-its-piped-tokens-twice; lead: zero-filled tokens | fixed | `gate::tests` |
-| delivery | deploy/bad-renewal-* | fixed | `http::a_bad_renewal_*` |
+| delivery | deploy/bad-renewal-* | The renewal is fixed, but since J1's fix the script and its control fail. Its folders are five years old, so the cluster is founded only at its last `keepers wait`, and the alert lapses then. Both forms hold if it is founded first. Open, not tried. | `http::a_bad_renewal_*` |
 | delivery | Leads: 16 long polls, `wait=61`, second `since` | fixed | `http::waiting_readers_*` |
 | delivery | Lead: 2xx whose body reports errors | fixed | `http::an_answer_confirms_*` |
 | delivery | Lead: syslog peer that reads all and resets | fixed | `syslog::tests::one_that_answers_each_end_*` |
@@ -174,6 +174,7 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | frames | J16, J19, J27, J76, X8, X10, X15, L3, L32 | open, not tried | Not for J16, L3 and L32 |
 | CI | The 21 failures of one run, J102 | [the rig waits for its ingress](bugs/scripts-race-their-ingress.md); about half are not traced | |
 | CI | J97-99, J101, J103, L1, L2, L5, L12, L27, L28, `full-disk-leaves-*` | open, not traced | |
+| CI | Seeds 9130001252 (`Bounded`) and 9130000954 (`Vigilant`) on 0980686a | open, not traced | none |
 | CI | Seeds 9120000000 to 9120009999 on 5b6dfd8e | two failed, and both are fixed | `keepers_that_guess_at_`, `an_earlier_mirror_catches_up_` |
 
 ## Checks that had become easier
