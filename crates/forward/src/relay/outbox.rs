@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use seine_node::Error;
 
 use super::room::Room;
-use super::{BATCH_BYTES, Message, RelayError, Sink};
+use super::{BATCH_BYTES, Message, RelayError, Sink, trust};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -61,7 +61,7 @@ impl<P> Outbox<P> {
         mut save: impl FnMut(P) -> Result<(), Error>,
     ) -> Result<(), RelayError> {
         loop {
-            self.step(is_last).or_else(|error| self.bear(error))?;
+            self.step(is_last).or_else(|error| self.bear(trust::explained(error)))?;
             let reached = self.places.partition_point(|(after, _)| *after <= self.confirmed);
             self.places.drain(..reached).next_back().map_or(Ok(()), |(_, place)| save(place))?;
             if self.messages.len() == if is_last { 0 } else { self.sent } {

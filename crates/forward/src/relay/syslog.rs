@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection};
 
-use self::connection::{Close, Connection, Waits, is_reset};
+use self::connection::{Close, Connection, Waits, is_reset, is_timeout};
 use super::{Message, STEP_WITHIN, Sink};
 
 const CONNECTION_LASTS: Duration = Duration::from_secs(10);
@@ -37,10 +37,15 @@ pub(super) struct Syslog {
     usual_life: Duration,
     prompt: Duration,
     connection: Option<Connection>,
+    /// An ended one whose close is too late to confirm it. The next one carries its repeats and the
+    /// later alerts meanwhile, and stays open until it is known how long that close took.
+    unanswered: Option<Connection>,
     /// The age at which a connection was closed late. A proxy's timer would end the next by then.
     doubted_age: Option<Duration>,
     /// Some receivers end every connection so.
     has_answered_by_reset: bool,
+    /// The last connection was dropped at once, by a peer that keeps an empty one.
+    was_too_much: bool,
     /// After a hang-up, which may have been for idleness, a copy of the last frame goes out a byte
     /// at a time. This is that frame, and how much of it has gone.
     filler: Option<(Vec<u8>, usize)>,
@@ -63,8 +68,10 @@ impl Syslog {
             usual_life: CONNECTION_LASTS,
             prompt: PROMPT,
             connection: None,
+            unanswered: None,
             doubted_age: None,
             has_answered_by_reset: false,
+            was_too_much: false,
             filler: None,
         }
     }
@@ -94,6 +101,20 @@ impl Syslog {
         self.doubted_age.map_or(self.usual_life, |age| age + age / 4)
     }
 
+    fn may_end(&self, connection: &Connection) -> bool {
+        self.unanswered.is_none() && connection.opened.elapsed() >= self.life()
+    }
+
+    fn watch_unanswered(&mut self) -> io::Result<()> {
+        let Some(mut ended) = self.unanswered.take() else { return Ok(()) };
+        match ended.close_within(Duration::ZERO)? {
+            None => self.unanswered = Some(ended),
+            Some(Close { reset: Some(reset), .. }) => return Err(reset),
+            Some(_) => self.doubted_age = Some(ended.opened.elapsed()),
+        }
+        Ok(())
+    }
+
     fn idle(&mut self, connection: &mut Connection) -> io::Result<()> {
         let Some((frame, sent)) = &mut self.filler else { return connection.write(&[]) };
         let byte = frame[*sent];
@@ -112,27 +133,32 @@ impl Syslog {
         connection.write(frames.concat().as_bytes())
     }
 
-    fn end(&mut self, mut connection: Connection) -> io::Result<()> {
-        while connection.opened.elapsed() < self.life() {
+    /// Returns false if the close is still out, and could confirm nothing any more.
+    fn end(&mut self, connection: &mut Connection) -> io::Result<bool> {
+        while !self.may_end(connection) {
             std::thread::sleep(PROMPT);
-            self.idle(&mut connection)?;
+            self.watch_unanswered()?;
+            self.idle(connection)?;
         }
-        self.write(&mut connection, &[])?;
-        let close = connection.end(QUIET)?;
-        let is_answer = is_answer(&close, &connection, self.prompt);
+        self.write(connection, &[])?;
+        connection.end(QUIET)?;
+        // A slow reader closes late, and so does a proxy that gives up.
+        let has_outlived = self.doubted_age.is_some();
+        let had_reader = has_outlived || connection.was_reading;
+        let wait = if had_reader { Duration::MAX } else { self.waits.step / 2 };
+        let Some(close) = connection.close_within(wait)? else {
+            return Ok(false);
+        };
+        let is_answer = is_answer(&close, connection, self.prompt);
         let was_usual =
             std::mem::replace(&mut self.has_answered_by_reset, is_answer && close.reset.is_some());
         if let Some(reset) = close.reset.filter(|_| !(is_answer && was_usual)) {
             return Err(reset);
         } else if is_answer {
             self.doubted_age = None;
-            return Ok(());
-        }
-        // A slow reader closes late, and so does a proxy that gives up.
-        let has_outlived = self.doubted_age.is_some();
-        let had_reader = has_outlived || close.was_reading;
-        if had_reader && self.is_served() {
-            return Ok(());
+            return Ok(true);
+        } else if had_reader && self.is_served() {
+            return Ok(true);
         }
         self.doubted_age = Some(connection.opened.elapsed());
         let kind = if has_outlived { ErrorKind::Other } else { ErrorKind::Interrupted };
@@ -142,16 +168,19 @@ impl Syslog {
     /// Whether the end of an empty connection is answered.
     fn is_served(&self) -> bool {
         let Ok(mut empty) = self.connect() else { return false };
-        empty.end(QUIET).is_ok_and(|close| is_answer(&close, &empty, self.prompt))
+        let close = empty.end(QUIET).and_then(|()| empty.close_within(self.prompt + 3 * PROMPT));
+        close.ok().flatten().is_some_and(|close| is_answer(&close, &empty, self.prompt))
     }
 
     /// Learns from a connection that has failed.
-    fn after_failure(&mut self, error: io::Error) -> io::Error {
-        if error.kind() == ErrorKind::UnexpectedEof
-            || is_reset(&error) && !self.has_answered_by_reset
-        {
+    fn after_failure(&mut self, error: io::Error, connection: Connection) -> io::Error {
+        let has_hung_up = error.kind() == ErrorKind::UnexpectedEof;
+        let was_at_once = connection.opened.elapsed() < 2 * QUIET;
+        drop(connection);
+        self.was_too_much = has_hung_up && was_at_once && self.is_served();
+        if has_hung_up || is_reset(&error) && !self.has_answered_by_reset {
             self.filler = Some(Default::default());
-        } else if matches!(error.kind(), ErrorKind::TimedOut | ErrorKind::WouldBlock) {
+        } else if is_timeout(&error) {
             self.waits.step = LONGEST_STEP.min(2 * self.waits.step);
             return io::Error::new(ErrorKind::TimedOut, "it neither reads on nor closes");
         }
@@ -169,27 +198,35 @@ impl Sink for Syslog {
             self.filler.iter_mut().for_each(|(_, sent)| *sent = 0);
         }
         let mut connection = self.connection.take().map_or_else(|| self.connect(), Ok)?;
-        let sent = match messages {
+        let sent = self.watch_unanswered().and_then(|()| match messages {
             [] => self.idle(&mut connection),
             _ => self.write(&mut connection, messages),
-        };
-        sent.map_err(|error| self.after_failure(error))?;
+        });
+        if let Err(error) = sent {
+            return Err(self.after_failure(error, connection));
+        }
         self.connection = Some(connection);
         Ok(())
     }
 
     fn confirm(&mut self) -> io::Result<()> {
-        let Some(connection) = self.connection.take() else { return Ok(()) };
-        self.end(connection).map_err(|error| self.after_failure(error))?;
-        self.filler = None;
+        let Some(mut connection) = self.connection.take() else { return Ok(()) };
+        match self.end(&mut connection) {
+            Ok(true) => self.filler = None,
+            Ok(false) => {
+                (self.unanswered, self.has_answered_by_reset) = (Some(connection), false);
+                return Err(io::Error::new(ErrorKind::Interrupted, "it has not closed in time"));
+            }
+            Err(error) => return Err(self.after_failure(error, connection)),
+        }
         Ok(())
     }
 
     fn is_due(&self) -> bool {
-        self.connection.as_ref().is_none_or(|it| it.opened.elapsed() >= self.life())
+        self.connection.as_ref().is_none_or(|it| self.may_end(it))
     }
 
     fn may_be_for_size(&self, error: &io::Error) -> bool {
-        is_reset(error)
+        is_reset(error) || self.was_too_much && error.kind() == ErrorKind::UnexpectedEof
     }
 }

@@ -1,5 +1,6 @@
 //! Whose certificates a receiver may show.
 
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -21,7 +22,7 @@ pub(super) fn roots(file: Option<&Path>) -> Result<Vec<CertificateDer<'static>>,
     let Some(file) = file else { return Ok(rustls_native_certs::load_native_certs().certs) };
     let text = seine_files::read_text(file).at(file)?;
     let roots = CertificateDer::pem_slice_iter(text.trim_start_matches('\u{feff}').as_bytes());
-    let roots: Vec<_> = roots.collect::<Result<_, _>>().map_err(std::io::Error::other).at(file)?;
+    let roots: Vec<_> = roots.collect::<Result<_, _>>().map_err(io::Error::other).at(file)?;
     if roots.is_empty() { Err(invalid(file, "it holds no certificate in PEM")) } else { Ok(roots) }
 }
 
@@ -33,4 +34,14 @@ pub(super) fn client_config(roots: Vec<CertificateDer<'static>>) -> ClientConfig
         .expect("ring has the default versions")
         .with_root_certificates(store)
         .with_no_client_auth()
+}
+
+/// `openssl req -x509` makes an authority's certificate by default, which no server may show.
+pub(super) fn explained(error: io::Error) -> io::Error {
+    let why = "it shows an authority's certificate as its own: give it one that the authority has \
+               signed, or a self-signed one with basicConstraints=CA:FALSE";
+    match error.to_string().contains("CaUsedAsEndEntity") {
+        true => io::Error::new(error.kind(), why),
+        false => error,
+    }
 }

@@ -144,9 +144,13 @@ fn an_incident_that_was_sent_but_not_confirmed_is_withdrawn_after_a_restart() {
 
 /// Writes `siem.pem` and `siem.key`.
 fn certify(lab: &Lab, host: &str) {
+    certify_as(lab, host, "CA:FALSE");
+}
+
+fn certify_as(lab: &Lab, host: &str, constraint: &str) {
     let line = format!(
         "req -x509 -newkey rsa:2048 -nodes -subj /CN=siem -keyout siem.key -out siem.pem \
-         -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:{host}"
+         -addext basicConstraints={constraint} -addext subjectAltName=IP:{host}"
     );
     Run::of(Command::new("openssl").args(line.split(' ')).current_dir(lab.dir.path())).exits(0);
 }
@@ -170,16 +174,29 @@ os.rename('port.new', 'port')
 server.serve_forever()
 ";
 
+/// Also returns the command that forwards to it.
+fn https_server(lab: &Lab) -> (Process, String) {
+    let mut python = Command::new("python3");
+    let server =
+        Process::start(python.args(["-c", HTTPS_SERVER]).current_dir(lab.dir.path())).unwrap();
+    until("the server listens", || lab.path("port").exists());
+    let port = fs::read_to_string(lab.path("port")).unwrap();
+    (server, format!("forward --to https://127.0.0.1:{port}/in --once"))
+}
+
+#[test]
+fn a_certificate_with_openssls_default_constraint_is_explained() {
+    let (lab, _) = lab_with_alerts();
+    certify_as(&lab, "127.0.0.1", "CA:TRUE");
+    let (_server, line) = https_server(&lab);
+    lab.seine(&format!("{line} --ca siem.pem")).exits(1).says("basicConstraints=CA:FALSE");
+}
+
 #[test]
 fn https_gets_every_alert_only_if_it_is_trusted() {
     let (lab, alerts) = lab_with_alerts();
     certify(&lab, "127.0.0.1");
-    let mut python = Command::new("python3");
-    let _server =
-        Process::start(python.args(["-c", HTTPS_SERVER]).current_dir(lab.dir.path())).unwrap();
-    until("the server listens", || lab.path("port").exists());
-    let port = fs::read_to_string(lab.path("port")).unwrap();
-    let line = format!("forward --to https://127.0.0.1:{port}/in --once");
+    let (_server, line) = https_server(&lab);
     lab.seine(&line).exits(1).says("invalid peer certificate");
     assert!(!lab.path("got").exists());
     lab.seine(&format!("{line} --ca siem.pem")).exits(0);

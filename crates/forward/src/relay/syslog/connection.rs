@@ -29,14 +29,15 @@ pub(super) struct Connection {
     pub opened: Instant,
     pub round_trip: Duration,
     bytes: usize,
+    ended: Option<Instant>,
+    /// It was seen to take the last bytes slowly. Mere buffers fill at once.
+    pub was_reading: bool,
 }
 
 /// The receiver's answer to the end of what was sent.
 pub(super) struct Close {
     pub after: Duration,
     pub reset: Option<io::Error>,
-    /// It was seen to take the last bytes slowly. Mere buffers fill at once.
-    pub was_reading: bool,
 }
 
 impl Connection {
@@ -52,7 +53,8 @@ impl Connection {
         sockopt::set_socket_keepalive(&socket, true)?;
         sockopt::set_tcp_keepidle(&socket, STEP_WITHIN)?;
         sockopt::set_tcp_keepintvl(&socket, Duration::from_secs(1))?;
-        Ok(Self { socket, tls, waits, opened: Instant::now(), round_trip, bytes: 0 })
+        let (opened, ended, was_reading) = (Instant::now(), None, false);
+        Ok(Self { socket, tls, waits, opened, round_trip, bytes: 0, ended, was_reading })
     }
 
     /// For how long the receiver may show no progress.
@@ -116,33 +118,39 @@ impl Connection {
     }
 
     /// Ends it once the receiver's machine has all, and the receiver has then stayed for `quiet`.
-    pub fn end(&mut self, quiet: Duration) -> io::Result<Close> {
+    pub fn end(&mut self, quiet: Duration) -> io::Result<()> {
         if let Some(tls) = self.tls.as_mut().filter(|tls| tls.is_handshaking()) {
             tls.complete_io(&mut self.socket)?;
         }
         let written = Instant::now();
         self.await_queue(0)?;
-        let was_reading = written.elapsed() > Duration::from_secs(1) + 10 * self.round_trip;
+        self.was_reading = written.elapsed() > Duration::from_secs(1) + 10 * self.round_trip;
         self.stay_open(quiet)?;
-        self.socket.set_read_timeout(Some(self.patience()?))?;
-        let ended = Instant::now();
-        let reset = match self.await_close() {
-            Ok(()) => None,
-            Err(error) if is_reset(&error) => Some(error),
-            Err(error) => return Err(error),
-        };
-        Ok(Close { after: ended.elapsed(), reset, was_reading })
-    }
-
-    fn await_close(&mut self) -> io::Result<()> {
+        self.ended = Some(Instant::now());
         if let Some(tls) = &mut self.tls {
             tls.send_close_notify();
             rustls::Stream::new(tls, &mut self.socket).flush()?;
         }
-        self.socket.shutdown(Shutdown::Write)?;
-        self.read_to_end()?;
-        self.socket.take_error()?.map_or(Ok(()), Err)
+        self.socket.shutdown(Shutdown::Write)
     }
+
+    /// `None` if the receiver has not closed within that time, and may yet do so.
+    pub fn close_within(&mut self, time: Duration) -> io::Result<Option<Close>> {
+        let ended = self.ended.expect("it was ended first");
+        let left = self.patience()?.saturating_sub(ended.elapsed());
+        self.socket.set_read_timeout(Some(time.min(left).max(LOOK_EVERY)))?;
+        let closed =
+            self.read_to_end().and_then(|()| self.socket.take_error()?.map_or(Ok(()), Err));
+        match closed {
+            Err(error) if is_timeout(&error) && time < left => Ok(None),
+            Err(error) if !is_reset(&error) => Err(error),
+            _ => Ok(Some(Close { after: ended.elapsed(), reset: closed.err() })),
+        }
+    }
+}
+
+pub(super) fn is_timeout(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::TimedOut | ErrorKind::WouldBlock)
 }
 
 pub(super) fn is_reset(error: &io::Error) -> bool {

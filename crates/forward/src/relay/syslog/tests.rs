@@ -4,6 +4,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::thread::sleep;
 
 use super::*;
+use crate::relay::outbox::Outbox;
 
 const FRAME: &str = "61 <171>1 1970-01-01T00:00:00.000000Z here seine - - - {\"é\":1}\n";
 
@@ -18,10 +19,12 @@ fn sink_to<T: Send + 'static>(serve: fn(TcpStream) -> T) -> (Syslog, Receiver<T>
     (Syslog { own_name: "here".into(), usual_life: Duration::ZERO, ..sink }, results)
 }
 
+fn message() -> Message {
+    Message { name: String::new(), line: "{\"é\":1}\n".into(), time: 0, severity: 1 }
+}
+
 fn send(sink: &mut Syslog, count: usize) -> io::Result<()> {
-    let message =
-        |_| Message { name: String::new(), line: "{\"é\":1}\n".into(), time: 0, severity: 1 };
-    sink.send(&Vec::from_iter((0..count).map(message)))
+    sink.send(&vec![message(); count])
 }
 
 /// A busy machine can cost a repeat.
@@ -123,11 +126,43 @@ fn a_proxy_that_buffers_for_a_frozen_server_and_times_out_confirms_nothing() {
 }
 
 #[test]
-#[should_panic = "later alerts wait"]
-fn known_issue_a_receiver_that_never_closes_holds_later_alerts_up() {
+fn one_that_never_closes_gets_later_alerts_on_a_connection_that_stays_open() {
+    let (mut sink, open) = sink_to(|peer| (io::read_to_string(&peer).unwrap(), peer));
+    sink.waits.step = 4 * PROMPT;
+    send(&mut sink, 5_000).unwrap();
+    let error = sink.confirm().unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Interrupted, "it must not wait for the slowest reader");
+    send(&mut sink, 5_000).and_then(|()| send(&mut sink, 1)).unwrap();
+    assert!(!sink.is_due(), "another end would only cost more repeats");
+    drop(sink);
+    let counts = open.iter().take(2).map(|(read, _)| read.len() / FRAME.len());
+    assert_eq!(Vec::from_iter(counts), [5_000, 5_001]);
+}
+
+#[test]
+fn one_that_hangs_up_after_a_few_messages_gets_all_in_smaller_batches() {
+    let (sink, _closed) = sink_to(|mut peer| {
+        let mut read = 0;
+        while read < 4 * FRAME.len()
+            && let Ok(bytes @ 1..) = peer.read(&mut [0; 1 << 16])
+        {
+            read += bytes;
+        }
+    });
+    let (mut outbox, mut saved) = (Outbox::new(Box::new(sink), Some(6 * STEP_WITHIN)), 0);
+    (1..=6).for_each(|place| outbox.push([message()], place));
+    let save = |place| {
+        saved = place;
+        Ok(())
+    };
+    outbox.deliver(true, save).unwrap();
+    assert_eq!(saved, 6);
+}
+
+#[test]
+#[should_panic = "is never believed"]
+fn known_issue_a_receiver_that_never_closes_confirms_nothing() {
     let (mut sink, _open) = sink_to(|peer| (io::read_to_string(&peer), peer));
-    sink.waits.step = PROMPT;
-    send(&mut sink, 1).unwrap();
-    let waited = sink.confirm().is_err_and(|error| error.kind() == ErrorKind::TimedOut);
-    assert!(!waited, "later alerts wait for as long as the slowest reader could take");
+    sink.waits = Waits { step: PROMPT, longest: PROMPT };
+    assert!(is_confirmed_in_the_end(&mut sink, 1), "it has read all, and is never believed");
 }
