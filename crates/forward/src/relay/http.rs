@@ -1,20 +1,21 @@
 //! Lines of JSON in POST requests. A status of 2xx confirms them, unless its body reports errors.
 
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::time::{Duration, Instant};
 
 use rustls::pki_types::CertificateDer;
 use serde_json::Value;
-use ureq::Agent;
-use ureq::http::header::AUTHORIZATION;
-use ureq::http::{HeaderValue, StatusCode, Uri};
+use ureq::http::header::{AUTHORIZATION, CONTENT_LENGTH, TRANSFER_ENCODING};
+use ureq::http::{HeaderValue, Response, StatusCode, Uri};
 use ureq::tls::{Certificate, TlsConfig};
+use ureq::{Agent, Body};
 
 use super::{Message, STEP_WITHIN, Sink, trust};
 
 const LONGEST_WAIT: Duration = Duration::from_secs(120);
 /// A receiver that says that it is busy is believed for longer than a minute's quota lasts.
 const BUSY_FOR: Duration = Duration::from_secs(90);
+const ANSWER_BYTES: u64 = 10 << 20;
 const SHOWN_CHARACTERS: usize = 300;
 
 pub(super) struct Http {
@@ -65,22 +66,22 @@ impl Sink for Http {
         }
         let (request, began) =
             (request.config().timeout_global(Some(self.patience)), Instant::now());
-        let mut response = request.build().send(body).map_err(|error| match error {
-            ureq::Error::Timeout(ureq::Timeout::Connect) | ureq::Error::HostNotFound => {
-                io::Error::new(ErrorKind::HostUnreachable, error)
-            }
-            ureq::Error::Timeout(_) => {
-                // A dead request holds alerts up for as long, so a smaller batch is tried first.
-                let more = if messages.len() == 1 { self.patience * 5 / 4 } else { self.patience };
-                self.patience = self.longest_wait.min(more.max(STEP_WITHIN * 3 / 2));
-                io::Error::new(ErrorKind::TimedOut, "it did not answer in time")
-            }
-            other => other.into_io(),
-        })?;
-        let (status, taken) = (response.status(), began.elapsed());
-        let said = response.body_mut().read_to_string().unwrap_or_default();
+        let (status, said) =
+            request.build().send(body).and_then(read_answer).map_err(|error| match error {
+                ureq::Error::Timeout(ureq::Timeout::Connect) | ureq::Error::HostNotFound => {
+                    io::Error::new(ErrorKind::HostUnreachable, error)
+                }
+                ureq::Error::Timeout(_) => {
+                    // A dead request holds alerts up for as long, so a smaller batch is tried first.
+                    let more =
+                        if messages.len() == 1 { self.patience * 5 / 4 } else { self.patience };
+                    self.patience = self.longest_wait.min(more.max(STEP_WITHIN * 3 / 2));
+                    io::Error::new(ErrorKind::TimedOut, "it did not answer in time")
+                }
+                other => other.into_io(),
+            })?;
         if status.is_success() && !reports_errors(&said) {
-            let wanted = (3 * taken).max(self.patience * 9 / 10).max(STEP_WITHIN);
+            let wanted = (3 * began.elapsed()).max(self.patience * 9 / 10).max(STEP_WITHIN);
             self.patience = wanted.min(self.longest_wait);
             self.refuses_since = None;
             return Ok(());
@@ -113,6 +114,17 @@ impl Sink for Http {
     }
 }
 
+/// The unread part of a body may report errors. One with no stated end ends however its connection does.
+fn read_answer(mut response: Response<Body>) -> Result<(StatusCode, String), ureq::Error> {
+    let has_end =
+        [CONTENT_LENGTH, TRANSFER_ENCODING].iter().any(|it| response.headers().contains_key(it));
+    let (status, mut said) = (response.status(), Vec::new());
+    match response.body_mut().as_reader().take(ANSWER_BYTES).read_to_end(&mut said) {
+        Err(error) if has_end && status.is_success() => Err(error.into()),
+        _ => Ok((status, String::from_utf8_lossy(&said).into())),
+    }
+}
+
 /// As Elasticsearch's bulk API and many hooks do, under a status of 200.
 fn reports_errors(body: &str) -> bool {
     let body: Value = serde_json::from_str(body).unwrap_or_default();
@@ -133,24 +145,35 @@ fn reports_errors(body: &str) -> bool {
 
 #[test]
 fn an_answer_confirms_only_with_a_2xx_and_no_errors() {
-    use std::io::{Read, Write};
-    for (status, body, failure) in [
+    use std::io::Write;
+    let whole = [
         (200, "thanks", None),
         (200, r#"{"errors":false,"error":null,"failed":0,"rejected":5,"items":[{}]}"#, None),
         (200, r#"{"took":3,"errors":true}"#, Some(ErrorKind::InvalidInput)),
         (202, r#"{"ok":false}"#, Some(ErrorKind::InvalidInput)),
         (429, "", Some(ErrorKind::ResourceBusy)),
         (413, "", Some(ErrorKind::FileTooLarge)),
-    ] {
+    ];
+    let whole = whole.map(|(status, body, failure)| (status, body.as_bytes(), 0, failure));
+    let spoiled: [(_, &[u8], _, _); 2] = [
+        (200, b"{\"error\":\"satur\xe9e\"}", 0, Some(ErrorKind::InvalidInput)),
+        (200, b"{\"err", 10, Some(ErrorKind::UnexpectedEof)),
+    ];
+    for (status, body, lacking, failure) in whole.into_iter().chain(spoiled) {
         let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let uri = format!("http://{}/", server.local_addr().unwrap()).parse().unwrap();
         std::thread::spawn(move || {
             let mut client = server.accept().unwrap().0;
             io::BufReader::new(&client).bytes().find(|byte| matches!(byte, Ok(b'}') | Err(_)));
-            write!(client, "HTTP/1.1 {status} X\r\ncontent-length: {}\r\n\r\n{body}", body.len())
+            write!(
+                client,
+                "HTTP/1.1 {status} X\r\ncontent-length: {}\r\n\r\n",
+                body.len() + lacking
+            )?;
+            client.write_all(body)
         });
         let message = Message { name: String::new(), line: "{}".into(), time: 0, severity: 1 };
         let sent = Http::new(uri, &[], None, None).send(&[message]);
-        assert_eq!(sent.err().map(|error| error.kind()), failure, "{body}");
+        assert_eq!(sent.err().map(|error| error.kind()), failure, "{}", body.escape_ascii());
     }
 }

@@ -24,6 +24,8 @@ const CONNECTION_LASTS: Duration = Duration::from_secs(10);
 const QUIET: Duration = Duration::from_millis(500);
 /// A close within this time, and a few round trips, is an answer.
 const PROMPT: Duration = Duration::from_millis(250);
+/// A proxy may take turns among so many, of which one is frozen.
+const BALANCED_SERVERS: usize = 4;
 const LONGEST_STEP: Duration = Duration::from_secs(160);
 /// Suricata's default too.
 const FACILITY_LOCAL5: u8 = 21;
@@ -42,6 +44,8 @@ pub(super) struct Syslog {
     unanswered: Option<Connection>,
     /// The age at which a connection was closed late. A proxy's timer would end the next by then.
     doubted_age: Option<Duration>,
+    /// The last close came late, from a peer that then answered. Once, a frozen server's restart does that.
+    was_served_late: bool,
     /// Some receivers end every connection so.
     has_answered_by_reset: bool,
     /// The last connection was dropped at once, by a peer that keeps an empty one.
@@ -70,6 +74,7 @@ impl Syslog {
             connection: None,
             unanswered: None,
             doubted_age: None,
+            was_served_late: false,
             has_answered_by_reset: false,
             was_too_much: false,
             filler: None,
@@ -142,10 +147,11 @@ impl Syslog {
         }
         self.write(connection, &[])?;
         connection.end(QUIET)?;
+        let was_served_late = std::mem::take(&mut self.was_served_late);
         // A slow reader closes late, and so does a proxy that gives up.
         let has_outlived = self.doubted_age.is_some();
-        let had_reader = has_outlived || connection.was_reading;
-        let wait = if had_reader { Duration::MAX } else { self.waits.step / 2 };
+        let had_reader = has_outlived && was_served_late || connection.was_reading;
+        let wait = if had_reader || has_outlived { Duration::MAX } else { self.waits.step / 2 };
         let Some(close) = connection.close_within(wait)? else {
             return Ok(false);
         };
@@ -157,11 +163,17 @@ impl Syslog {
         } else if is_answer {
             self.doubted_age = None;
             return Ok(true);
-        } else if had_reader && self.is_served() {
+        }
+        self.was_served_late = (0..BALANCED_SERVERS).all(|_| self.is_served());
+        if had_reader && self.was_served_late {
             return Ok(true);
         }
         self.doubted_age = Some(connection.opened.elapsed());
-        let kind = if has_outlived { ErrorKind::Other } else { ErrorKind::Interrupted };
+        let kind = if has_outlived && !self.was_served_late {
+            ErrorKind::Other
+        } else {
+            ErrorKind::Interrupted
+        };
         Err(io::Error::new(kind, "it closed late, as a proxy does that gives up on its server"))
     }
 

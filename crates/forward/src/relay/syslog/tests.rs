@@ -1,5 +1,7 @@
 use std::io::Read;
 use std::net::TcpListener;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, channel};
 use std::thread::sleep;
 
@@ -165,4 +167,35 @@ fn known_issue_a_receiver_that_never_closes_confirms_nothing() {
     let (mut sink, _open) = sink_to(|peer| (io::read_to_string(&peer), peer));
     sink.waits = Waits { step: PROMPT, longest: PROMPT };
     assert!(is_confirmed_in_the_end(&mut sink, 1), "it has read all, and is never believed");
+}
+
+#[test]
+fn a_frozen_server_that_is_replaced_behind_a_proxy_confirms_nothing() {
+    static SENT: AtomicUsize = AtomicUsize::new(0);
+    // The proxy's timer ends the first connection with alerts, and the server's death the second.
+    let (mut sink, _closed) = sink_to(|peer| {
+        let has_alerts = io::read_to_string(&peer).is_ok_and(|read| !read.is_empty());
+        if SENT.fetch_add(has_alerts.into(), Relaxed) < 2 {
+            sleep(8 * PROMPT);
+        }
+    });
+    for _ in 0..2 {
+        assert!(send(&mut sink, 1).and_then(|()| sink.confirm()).is_err());
+    }
+    assert!(is_confirmed_in_the_end(&mut sink, 1));
+}
+
+#[test]
+fn nor_does_one_that_gets_every_other_connection() {
+    static CONNECTIONS: AtomicUsize = AtomicUsize::new(0);
+    let (mut sink, stored) = sink_to(|peer| {
+        let read = io::read_to_string(&peer).unwrap_or_default();
+        let is_frozen = CONNECTIONS.fetch_add(1, Relaxed).is_multiple_of(2);
+        sleep(8 * PROMPT * is_frozen.into());
+        !is_frozen && !read.is_empty()
+    });
+    // As if it had been a slow one before it froze.
+    (sink.doubted_age, sink.was_served_late) = (Some(Duration::ZERO), true);
+    assert!(send(&mut sink, 1).and_then(|()| sink.confirm()).is_err());
+    assert!(!stored.recv().unwrap());
 }

@@ -1,0 +1,13 @@
+# The restart of a frozen syslog server behind a proxy confirmed lost alerts
+
+**Found by** the check of connectors, with rsyslog and HAProxy.
+
+**How it showed.** The server was killed while the forwarder awaited its second close. The position passed all alerts, and rsyslog had none.
+
+**Cause.** A late close was believed if the connection had outlived the proxy's timer, and an empty one was then answered. The new server answered it.
+
+**Fix.** That must happen twice in a row, which a slow reader does and a restart does not. Four empty connections must be answered, since a proxy may take turns among servers.
+
+**What no sender can tell.** A reader behind a proxy that always closes late, and is killed while it reads its last buffers, looks like one that has finished.
+
+**Tests.** `a_frozen_server_that_is_replaced_…` and `nor_does_one_that_gets_every_other_connection`.
