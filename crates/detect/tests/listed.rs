@@ -113,8 +113,7 @@ fn a_final_dot_hides_no_name() {
 }
 
 #[test]
-#[should_panic(expected = "true [40000, 53] 1")]
-fn known_issue_a_query_whose_answer_is_stamped_first_is_no_try() {
+fn a_query_is_a_try_and_its_answer_none_in_either_order() {
     let dns = |flags: &[u8]| [b"ab", flags, b"\0\x01\0\0\0\0\0\0\x01c\0\0\x01\0\x01"].concat();
     let (query, response) = (dns(b"\x01\0"), dns(b"\x81\x80"));
     for (asks, ports) in [(OUT, [40_000, 53]), (OUT, [53, 53]), (IN, [53, 53])] {
@@ -144,4 +143,23 @@ fn the_echo_of_a_query_is_no_try() {
         };
         assert_eq!(count(&[(0, IN), (10, OUT)].map(sent)), 0);
     }
+}
+
+#[test]
+fn nor_is_it_after_the_echo_of_a_response() {
+    let dns = |flags: &[u8]| [b"ab", flags, b"\0\x01\0\0\0\0\0\0\x01c\0\0\x01\0\x01"].concat();
+    let (query, response) = (dns(b"\x01\0"), dns(b"\x81\x80"));
+    let steps = [(0, IN, &response), (10, OUT, &response), (20, IN, &query), (30, OUT, &query)];
+    let packets = steps.map(|(ms, way, payload)| Packet {
+        len: payload.len() as u32,
+        payload,
+        ..packet(UDP, (ms, way, [7, 53], 0))
+    });
+    assert_eq!(count(&packets), 0);
+}
+
+#[test]
+#[should_panic(expected = "it passes for a scan")]
+fn known_issue_an_unread_datagram_whose_answer_is_stamped_first_is_no_try() {
+    assert_eq!(tries(UDP, &[(0, IN, WEB, 0), (1, OUT, WEB, 0)]), 1, "it passes for a scan");
 }

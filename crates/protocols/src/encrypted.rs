@@ -49,6 +49,13 @@ const PAUSE: Time = SECOND * 9 / 10;
 const TRY_BYTES: u32 = 100;
 /// No reply is this long before a login.
 const MIN_MAIL_BYTES: u32 = 4096;
+/// The headers of a mail take more, and a password less.
+const MIN_SENT_MAIL_BYTES: u32 = 200;
+/// A session that stays open is judged at every so many tries: if their refusals are delayed, and if not.
+const DELAYED_BATCH_TRIES: u16 = 10;
+const BATCH_TRIES: u16 = 100;
+/// It is judged by its silence once it has had this many.
+const IDLE_TRIES: u16 = 3;
 /// Certificates and tickets together are no longer than this.
 const MAX_HANDSHAKE_TURN_BYTES: u32 = 16_384;
 
@@ -73,6 +80,8 @@ pub(crate) struct Limits {
     server_closes: bool,
     /// Whether a refused client may try again in the same session.
     takes_retries: bool,
+    /// Whether a client that is in sends mail, whose steps can look like tries.
+    takes_mail: bool,
 }
 
 impl Limits {
@@ -87,10 +96,12 @@ impl Limits {
         bytes: 900,
         server_closes: false,
         takes_retries: true,
+        takes_mail: false,
     };
     /// The replies to a pipelined mail are as long as refusals.
     pub const SMTP: Self = Self {
         has_one_refusal: true,
+        takes_mail: true,
         login_bytes: 16,
         mechanism_bytes: &["AUTH LOGIN\r\n".len() as u32, "AUTH CRAM-MD5\r\n".len() as u32],
         ..Self::POP3
@@ -152,6 +163,8 @@ enum Stage {
     LoggedIn,
     /// It seemed to be in, and then got its delayed refusal again.
     Feigning,
+    /// The same, and its latest command was as short as DATA.
+    FeigningOrMailing,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -164,6 +177,16 @@ struct Progress {
     steps: Steps,
     /// The bytes of the latest refusal that the server delayed.
     penalty: Option<NonZeroU16>,
+    run: Run,
+}
+
+/// What lets a session be judged before its close.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Run {
+    /// Whether all its tries have had one reply, so that the first has not let it in.
+    is_uniform: bool,
+    /// Whether an event has counted its first try.
+    is_told: bool,
 }
 
 /// The bytes of each try's prompts, by which a client that goes through its mechanisms differs from one that
@@ -186,7 +209,8 @@ struct Retries {
     is_delayed: bool,
 }
 
-/// Up to version 3, the saved flows hold a bare [`Stage`], those of 0.4.0 no [`Steps`], and those of 0.5.0 no penalty.
+/// Up to version 3, the saved flows hold a bare [`Stage`], those of 0.4.0 no [`Steps`], those of 0.5.0 no penalty,
+/// and those before version 7 no [`Run`].
 #[derive(Serialize, Deserialize)]
 enum SavedProgress {
     Opening,
@@ -197,11 +221,12 @@ enum SavedProgress {
     Timed(Stage, Option<Time>, Retries),
     Stepped(Stage, Option<Time>, Retries, Steps),
     Punished(Stage, Option<Time>, Retries, Steps, Option<NonZeroU16>),
+    Running(Stage, Option<Time>, Retries, Steps, Option<NonZeroU16>, Run),
 }
 
 impl From<Progress> for SavedProgress {
-    fn from(Progress { stage, heard_at, retries, steps, penalty }: Progress) -> Self {
-        Self::Punished(stage, heard_at, retries, steps, penalty)
+    fn from(Progress { stage, heard_at, retries, steps, penalty, run }: Progress) -> Self {
+        Self::Running(stage, heard_at, retries, steps, penalty, run)
     }
 }
 
@@ -212,10 +237,13 @@ impl From<SavedProgress> for Progress {
                 return Self { stage, heard_at, retries, ..Self::default() };
             }
             SavedProgress::Stepped(stage, heard_at, retries, steps) => {
-                return Self { stage, heard_at, retries, steps, penalty: None };
+                return Self { stage, heard_at, retries, steps, ..Self::default() };
             }
             SavedProgress::Punished(stage, heard_at, retries, steps, penalty) => {
-                return Self { stage, heard_at, retries, steps, penalty };
+                return Self { stage, heard_at, retries, steps, penalty, ..Self::default() };
+            }
+            SavedProgress::Running(stage, heard_at, retries, steps, penalty, run) => {
+                return Self { stage, heard_at, retries, steps, penalty, run };
             }
             SavedProgress::Opening => Stage::Opening,
             SavedProgress::Done => Stage::Done,
@@ -274,16 +302,42 @@ impl Encrypted {
         if self.is_long(limits) && !may_feign {
             self.tell(EventData::LongSession { service: service.into() }, emit);
         }
+        let batch = if self.progress.penalty.is_some() { DELAYED_BATCH_TRIES } else { BATCH_TRIES };
+        if self.is_only_refused() && self.untold_tries() >= batch {
+            self.tell_tries(service, emit);
+        }
     }
 
-    fn short_session(&self, service: Service, refused_tries: u16) -> EventData<'static> {
-        EventData::ShortSession {
-            service: service.into(),
-            spoofable: false,
-            refused_tries,
-            sent_bytes: self.client_bytes,
-            alike_tries: self.progress.steps.alike,
+    fn is_only_refused(&self) -> bool {
+        self.progress.stage == Stage::Refused && self.progress.run.is_uniform
+    }
+
+    fn untold_tries(&self) -> u16 {
+        self.progress.retries.count.saturating_add((!self.progress.run.is_told).into())
+    }
+
+    /// Whether it must be [ended](Self::end) if it falls silent.
+    pub fn holds_back(&self, limits: &Limits) -> bool {
+        self.is_only_refused() && {
+            let mut whole = self.clone();
+            whole.end_exchange(limits);
+            let least = if self.progress.run.is_told { 1 } else { IDLE_TRIES };
+            whole.is_only_refused() && whole.untold_tries() >= least
         }
+    }
+
+    fn tell_tries(&mut self, service: Service, emit: Emit) {
+        if let refused_tries @ 1.. = self.untold_tries() {
+            let data = EventData::ShortSession {
+                service: service.into(),
+                spoofable: false,
+                refused_tries,
+                sent_bytes: self.client_bytes,
+                alike_tries: std::mem::take(&mut self.progress.steps.alike),
+            };
+            emit(Finding { data, from_client: false });
+        }
+        (self.progress.retries.count, self.progress.run.is_told) = (0, true);
     }
 
     /// A client may send several commands at once. What a server says after a pause is then a reply
@@ -318,14 +372,13 @@ impl Encrypted {
         let client_spoke_last =
             self.reply == 0 && self.handshake.text(self.request) != CLOSE_NOTIFY_BYTES;
         let is_refused =
-            matches!(whole.progress.stage, Stage::Refused | Stage::Leaving | Stage::Feigning);
+            !matches!(whole.progress.stage, Stage::Opening | Stage::Done | Stage::LoggedIn);
         if whole.is_long(limits) || (is_refused && limits.server_closes && client_spoke_last) {
             self.tell(EventData::LongSession { service: service.into() }, emit);
         } else if is_refused {
-            self.tell(
-                whole.short_session(service, whole.progress.retries.count.saturating_add(1)),
-                emit,
-            );
+            let may_go_on = self.progress.run.is_told || self.holds_back(limits);
+            whole.tell_tries(service, emit);
+            *self = if may_go_on { whole } else { Self::done() };
         }
     }
 
@@ -359,6 +412,9 @@ impl Encrypted {
             _ if self.handshake.text(request) == CLOSE_NOTIFY_BYTES => 0,
             _ => request,
         };
+        if self.is_mail(client_bytes, limits) {
+            (self.progress.stage, self.progress.penalty) = (Stage::LoggedIn, None);
+        }
         if client_bytes > 0 && reply > 0 {
             // The reply to the last flight holds tickets too.
             let has_tickets = self.turns == limits.turns_before_tls + 1;
@@ -381,6 +437,17 @@ impl Encrypted {
         self.client_bytes = self.client_bytes.saturating_add(client_bytes);
         self.turns = self.turns.saturating_add((reply > 0).into());
         client_bytes
+    }
+
+    /// A mail follows DATA, or else the three replies to a greeting, a login and a pipelined envelope.
+    fn is_mail(&self, request: u32, limits: &Limits) -> bool {
+        let is_no_prompt = |reply: &&u32| self.handshake.text(**reply) >= *limits.refusal_bytes.start();
+        limits.takes_mail
+            && self.handshake.text(request) >= MIN_SENT_MAIL_BYTES
+            && (matches!(self.progress.stage, Stage::Leaving | Stage::FeigningOrMailing)
+                || self.progress.retries.count == 0
+                    && !self.progress.run.is_uniform
+                    && self.replies.iter().filter(is_no_prompt).count() >= 3)
     }
 
     /// A prompt has its code, Base64 in groups of four, and a line end.
@@ -410,7 +477,7 @@ impl Encrypted {
     }
 
     fn count_retry(&mut self, request: u32, reply: u32, limits: &Limits) {
-        let Progress { stage, retries, steps, .. } = &mut self.progress;
+        let Progress { stage, retries, steps, run, .. } = &mut self.progress;
         let text = self.handshake.text(reply);
         if text < *limits.refusal_bytes.start() {
             steps.prompts = steps.prompts.saturating_add(text.max(1) as u8);
@@ -418,6 +485,8 @@ impl Encrypted {
             && (*stage == Stage::Refused || *stage == Stage::Feigning && retries.is_delayed)
             && limits.refusal_bytes.contains(&text)
         {
+            run.is_uniform =
+                retries.last_bytes == 0 || run.is_uniform && self.replies.contains(&reply);
             let change = std::mem::replace(&mut retries.last_bytes, request).abs_diff(request);
             let is_retry = self.replies.contains(&reply) && (change > 0 || retries.is_delayed);
             retries.count = retries.count.saturating_add(is_retry.into());
@@ -436,7 +505,9 @@ impl Encrypted {
             && text(request) >= if was_prompted { MIN_ARGUMENT_BYTES } else { limits.login_bytes };
         let is_new = !self.replies.contains(&reply);
         match self.progress.stage {
-            Stage::Done | Stage::LoggedIn | Stage::Feigning => self.progress.stage,
+            Stage::Done | Stage::LoggedIn => self.progress.stage,
+            Stage::Feigning if text(request) < MIN_ARGUMENT_BYTES => Stage::FeigningOrMailing,
+            Stage::Feigning | Stage::FeigningOrMailing => Stage::Feigning,
             Stage::Leaving => Stage::LoggedIn,
             // The steps of a further try.
             _ if is_prompt(&reply) && (is_try || !is_new) => self.progress.stage,
@@ -459,7 +530,7 @@ impl Encrypted {
         }
         match self.progress.stage {
             Stage::LoggedIn => true,
-            Stage::Feigning => false,
+            Stage::Feigning | Stage::FeigningOrMailing => false,
             _ => {
                 self.replies.len() > limits.replies
                     || self.bytes.saturating_add(open_bytes) > limits.bytes

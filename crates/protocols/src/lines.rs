@@ -2,6 +2,8 @@
 
 use std::borrow::Cow;
 
+use regex_automata::dfa::regex::Regex;
+use regex_automata::util::syntax;
 use serde::{Deserialize, Serialize};
 
 /// No reader looks further into a line than this.
@@ -143,4 +145,12 @@ pub(crate) fn is_one_of(word: &[u8], words: &str) -> bool {
 pub(crate) fn number(text: &[u8], radix: u32) -> Option<u64> {
     let digits = text.iter().map_while(|&byte| char::from(byte).to_digit(radix)).map(u64::from);
     digits.reduce(|value, digit| value.saturating_mul(radix.into()).saturating_add(digit))
+}
+
+/// Finds a line end before any of these, in either case. In them, `~` stands for the quotes that may lie anywhere
+/// in a word, and `_` for a blank.
+pub(crate) fn later_line(starts: &[&str]) -> Regex {
+    let syntax = syntax::Config::new().unicode(false).utf8(false).case_insensitive(true);
+    let starts = starts.join("|").replace('~', r#"["'\\]*"#).replace('_', r"[^\S\n]");
+    Regex::builder().syntax(syntax).build(&format!(r"\n({starts})")).expect("it is constant")
 }

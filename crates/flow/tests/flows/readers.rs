@@ -218,18 +218,59 @@ fn an_ssh_try_that_is_held_back_is_settled_once_the_server_stays_silent() {
     }
 }
 
+/// When a session of IMAP that never closes is judged. Each reply has its millisecond and its length.
+fn judged_at(replies: impl IntoIterator<Item = (u64, usize)>) -> Vec<u64> {
+    let mut talk = Talk::tcp(993);
+    talk.flags(UP, SYN).flags(DOWN, SYN | ACK);
+    talk.say(UP, [7; 517]).say(DOWN, [7; 1400]).say(UP, [7; 80]).say(DOWN, [7; 700]);
+    let mut last_ms = 0;
+    for (nth, (ms, len)) in replies.into_iter().enumerate() {
+        talk.say(UP, vec![7; 60 + nth % 3]).at(ms.midpoint(last_ms)).flags(UP, ACK);
+        talk.at(ms).say(DOWN, vec![7; len]);
+        last_ms = ms;
+    }
+    Vec::from_iter(talk.events(&[ShortSession]).into_iter().map(|(_, ms)| ms))
+}
+
 #[test]
-#[should_panic(expected = "it is never judged")]
-fn known_issue_retries_under_tls_are_not_judged_without_a_close() {
-    let sessions = |tries: u64, penalty_ms: u64| {
-        let mut talk = Talk::tcp(993);
-        talk.flags(UP, SYN).flags(DOWN, SYN | ACK);
-        talk.say(UP, [7; 517]).say(DOWN, [7; 1400]).say(UP, [7; 80]).say(DOWN, [7; 700]);
-        for nth in 1..=tries {
-            talk.say(UP, vec![7; 60 + nth as usize % 3]).at(nth * penalty_ms).say(DOWN, [7; 75]);
-        }
-        talk.events(&[ShortSession])
-    };
-    assert_eq!(sessions(1, 0), [], "it may be in, and idle");
-    assert_eq!(sessions(3, 0), [(ShortSession, 300_000)], "it is never judged");
+fn retries_under_tls_are_judged_without_a_close() {
+    assert_eq!(judged_at([(0, 75)]), [0_u64; 0], "it may be in, and idle");
+    assert_eq!(judged_at([(0, 75); 3]), [300_000]);
+    assert_eq!(judged_at((1..=25).map(|nth| (nth * 2000, 75))), [20_000, 40_000, 350_000]);
+    assert_eq!(judged_at((1..=150).map(|nth| (nth, 75))), [100, 300_150]);
+    let with_pause = [0, 0, 0, 400_000, 400_001].map(|ms| (ms, 75));
+    assert_eq!(judged_at(with_pause), [300_000, 700_001]);
+}
+
+#[test]
+fn slow_commands_after_a_login_are_not() {
+    let copies = (1..=25).map(|nth| (nth * 1000, 46));
+    assert_eq!(judged_at([(0, 47)].into_iter().chain(copies.clone())), [0_u64; 0]);
+    assert_eq!(judged_at([(0, 46), (0, 120)].into_iter().chain(copies)), [0_u64; 0]);
+}
+
+#[test]
+fn a_reply_names_the_guest_whose_user_was_missed() {
+    for (prompt, welcome, user) in [
+        ("331 Guest login ok", "230 in", "+anonymous"),
+        ("331 go on", "230 Anonymous access granted", "+anonymous"),
+        ("331 Password required for anonymous login", "230 in", "+"),
+    ] {
+        let mut talk = Talk::ftp();
+        talk.guess("ann").skip(UP, "USER anonymous\r\n".len()); talk.say(DOWN, format!("{prompt}\r\n"));
+        talk.say(UP, "PASS me@\r\n").say(DOWN, format!("{welcome}\r\n"));
+        assert_eq!(crate::order::logins(talk.trace), ["-ann", user]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a refusal may follow")]
+fn known_issue_a_success_behind_a_gap_is_late() {
+    let request = "GET / HTTP/1.1\r\nAuthorization: Basic YTpi\r\n\r\n";
+    let reply = |status| format!("HTTP/1.1 {status} x\r\nContent-Length: 0\r\n\r\n");
+    let mut talk = Talk::tcp(80);
+    talk.flags(UP, SYN).flags(DOWN, SYN | ACK).say(UP, request).say(DOWN, reply(401));
+    talk.skip(UP, request.len()); talk.say(DOWN, reply(401)).say(UP, request).say(DOWN, reply(200));
+    let [(_, ms)] = talk.events(&[LoginSucceeded])[..] else { panic!("it is lost") };
+    assert!(ms <= 1000, "a refusal may follow until {ms} ms");
 }

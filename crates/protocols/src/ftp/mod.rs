@@ -38,6 +38,9 @@ const MAX_SKIPPED: usize = 16;
 const REFUSALS: [&str; 3] =
     ["login incorrect", "login authentication failed", "authentication failed"];
 
+/// A 331 or a 230 that starts so is for the anonymous user.
+const TO_GUESTS: [&str; 4] = ["anonymous login", "anonymous access", "anonymous user", "guest login"];
+
 pub(crate) type Ftp = StartTls<Control>;
 
 impl Ftp {
@@ -139,6 +142,12 @@ impl Control {
         match code {
             227 => announce(ports::of_list(reply.text()), false, emit),
             229 => announce(ports::of_fields(reply.text()), false, emit),
+            230 | 331
+                if self.user.is_empty()
+                    && TO_GUESTS.iter().any(|it| after(reply.text(), it).is_some()) =>
+            {
+                self.user = (*b"anonymous").into();
+            }
             _ => {}
         }
         while code != 500 && matches!(self.waiting.front(), Some(Sent::Empty(_) | Sent::EmptyV2)) {

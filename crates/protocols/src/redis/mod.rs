@@ -8,14 +8,13 @@ mod turns;
 use std::sync::LazyLock;
 
 use regex_automata::dfa::regex::Regex;
-use regex_automata::util::syntax;
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use self::requests::Requests;
 use self::turns::Turns;
 use crate::Probe;
-use crate::lines::{contains, split_word};
+use crate::lines::{later_line, contains, split_word};
 use crate::probe::PROBE_BYTES;
 use crate::protocol::{Context, Emit, LOGINS, Protocol, Registration, Segment, Tcp};
 use crate::sasl::is_mechanism;
@@ -88,15 +87,11 @@ fn behind_other_request(bytes: &[u8], is_start: bool) -> Probe {
     }
 }
 
+pub(crate) const LOGIN_LINE: &str = r"\*\d\r\n\$(4\r\nAUTH|5\r\nHELLO)|_*~(A~U~T~H~_+\S|H~E~L~L~O~_+~\d)";
+
 /// Where the first login starts that follows a line in a client's segment. No probe sees that far.
 pub(crate) fn login_within(segment: &[u8]) -> Option<usize> {
-    /// `~` stands for the quotes that may lie anywhere in a word, and `_` for a blank.
-    const PATTERN: &str = r"\n(\*\d\r\n\$(4\r\nAUTH|5\r\nHELLO)|_*~(A~U~T~H~_+\S|H~E~L~L~O~_+~\d))";
-    static LOGIN: LazyLock<Regex> = LazyLock::new(|| {
-        let syntax = syntax::Config::new().unicode(false).utf8(false).case_insensitive(true);
-        let pattern = PATTERN.replace('~', r#"["'\\]*"#).replace('_', r"[^\S\n]");
-        Regex::builder().syntax(syntax).build(&pattern).expect("the pattern is constant")
-    });
+    static LOGIN: LazyLock<Regex> = LazyLock::new(|| later_line(&[LOGIN_LINE]));
     LOGIN.find_iter(segment).map(|it| it.start() + 1).find(|&at| !names_mechanism(&segment[at..]))
 }
 

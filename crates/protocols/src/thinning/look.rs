@@ -1,6 +1,11 @@
 //! What one segment shows by itself, whatever came before it.
 
+use std::sync::LazyLock;
+
+use regex_automata::dfa::regex::Regex;
+
 use super::is_control;
+use crate::lines::later_line;
 
 /// This many bytes in a row with no high bit are not ciphertext, but for one place in 65,536.
 const PLAIN_BYTES: usize = 16;
@@ -34,4 +39,11 @@ fn is_text(payload: &[u8]) -> bool {
         Some(start) => all_text(start),
         None => !payload.is_empty() && all_text(payload),
     }
+}
+
+/// Whether a line after its first starts as a user's name or a password does, in any protocol of text.
+pub(super) fn has_credentials(payload: &[u8]) -> bool {
+    const OTHERS: &str = r"_*((USER|PASS|APOP)_|(PROXY-)?AUTHORIZATION_*:)";
+    static LINE: LazyLock<Regex> = LazyLock::new(|| later_line(&[crate::redis::LOGIN_LINE, OTHERS]));
+    LINE.is_match(payload)
 }

@@ -68,6 +68,7 @@ mod flag {
     pub const PHASE: u64 = 7;
     pub const KEEPS_DOUBT: u64 = 1 << 3;
     pub const CLOSED: u64 = 1 << 4;
+    pub const CLIENTS: u64 = 1 << 5;
     /// The direction does not fit, and `seq` is its place among the details.
     pub const DETAILED: u64 = 1 << 6;
     pub const KNOWN: u64 = 1 << 7;
@@ -121,8 +122,6 @@ impl Slot {
                 u32::MAX
             }
             Phase::Awaited | Phase::AwaitedUnsummed => AWAITED_TICKS,
-            Phase::Doubted if self.plain().run_bytes == 0 => AWAITED_TICKS,
-            Phase::Doubted => IDLE_TICKS,
             phase if self.has(flag::CLOSED) && phase != Phase::Missed => CLOSED_TICKS,
             _ => IDLE_TICKS,
         };
@@ -278,7 +277,7 @@ impl Table {
             true => self.details.get(slot.seq),
             false => slot.plain(),
         };
-        direction.with_marks(slot.has(flag::KEEPS_DOUBT), slot.has(flag::CLOSED))
+        direction.with_marks(slot.has(flag::KEEPS_DOUBT), slot.has(flag::CLOSED), slot.has(flag::CLIENTS))
     }
 
     #[inline(always)]
@@ -288,7 +287,8 @@ impl Table {
         let mut head = old.head & !flag::ALL
             | direction.phase as u64
             | bit(direction.keeps_doubt, flag::KEEPS_DOUBT)
-            | bit(direction.is_closed, flag::CLOSED);
+            | bit(direction.is_closed, flag::CLOSED)
+            | bit(direction.may_be_clients, flag::CLIENTS);
         let mut seq = direction.next_seq;
         if !direction.is_plain() {
             seq = self.details.set(old.has(flag::DETAILED).then_some(old.seq), direction);
@@ -306,7 +306,7 @@ impl Table {
     pub fn pass(&mut self, key: Key, (seq, len): (u32, u32), now: Time) -> bool {
         let at = self.probe(key);
         let slot = self.slots()[at];
-        if slot.has(flag::DETAILED) {
+        if slot.has(flag::DETAILED | flag::CLIENTS) {
             return slot.age(now) < CLOSED_TICKS && self.pass_in_detail(Place(at), (seq, len), now);
         }
         let mut direction = slot.plain();

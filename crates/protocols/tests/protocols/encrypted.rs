@@ -243,3 +243,21 @@ fn known_issue_other_commands_between_tries_hide_them() {
     let found = Player::plain().play(&readers(&[]), 993, &script);
     assert!(names(&found) == ["short_session"], "it passes for a poll");
 }
+
+#[test]
+fn a_slow_server_makes_no_tries_of_the_steps_of_a_mail() {
+    let logins = [&[(21, 75, 0), (12, 18, 0), (26, 18, 0), (18, 37, 0)][..], &[(21, 75, 0), (45, 37, 1000)]];
+    for (login, bytes) in logins.into_iter().flat_map(|it| [(it, 300), (it, 9000)]) {
+        let to_many = [&[(30, 21, 0)][..], &[(34, 24, 1000); 12], &[(6, 46, 0), (bytes, 36, 0)]];
+        let pipelined = [(70, 91, 0), (bytes, 36, 1000)];
+        for mails in [to_many.concat(), to_many.concat().repeat(3), pipelined.repeat(12)] {
+            let mut script = session(&[]);
+            for (request, reply, milliseconds) in [login, &mails, &[(6, 48, 0)]].concat() {
+                let [request, reply] = [request, reply].map(|text| vec![7; text + 22]);
+                let steps = [up(request), Step::Wait { milliseconds }, down(reply)];
+                script.splice(script.len() - 1..script.len() - 1, steps);
+            }
+            check(465, &script, &["long_session"]);
+        }
+    }
+}
