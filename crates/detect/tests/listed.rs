@@ -163,3 +163,17 @@ fn nor_is_it_after_the_echo_of_a_response() {
 fn known_issue_an_unread_datagram_whose_answer_is_stamped_first_is_no_try() {
     assert_eq!(tries(UDP, &[(0, IN, WEB, 0), (1, OUT, WEB, 0)]), 1, "it passes for a scan");
 }
+
+#[test]
+fn answers_from_new_ports_are_no_tries_however_long_one_port_asks() {
+    let turn = |nth: u16| {
+        let ms = 20_000 * u64::from(nth);
+        [(ms, IN, [69, 4000], 0), (ms + 100, OUT, [35_000 + nth, 4000], 0)]
+    };
+    assert_eq!(tries(UDP, &Vec::from_iter((0..10).flat_map(turn))), 0);
+}
+
+#[test]
+fn a_probe_excuses_no_later_try() {
+    assert_eq!(tries(UDP, &[(0, IN, [53, 4444], 0), (30_000, OUT, [5555, 4444], 0)]), 1);
+}

@@ -441,7 +441,8 @@ impl Encrypted {
 
     /// A mail follows DATA, or else the three replies to a greeting, a login and a pipelined envelope.
     fn is_mail(&self, request: u32, limits: &Limits) -> bool {
-        let is_no_prompt = |reply: &&u32| self.handshake.text(**reply) >= *limits.refusal_bytes.start();
+        let is_no_prompt =
+            |reply: &&u32| self.handshake.text(**reply) >= *limits.refusal_bytes.start();
         limits.takes_mail
             && self.handshake.text(request) >= MIN_SENT_MAIL_BYTES
             && (matches!(self.progress.stage, Stage::Leaving | Stage::FeigningOrMailing)

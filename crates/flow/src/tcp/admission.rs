@@ -118,7 +118,7 @@ impl Connection {
                     .iter()
                     .filter(|it| it.header.from_client != from_client)
                     .filter_map(|it| it.header.ack);
-                let expected = acks.clone().next().and(half.expected_at()).filter(|_| follows);
+                let expected = acks.clone().next().and(half.expected_at());
                 let behind = acks
                     .chain(expected)
                     .map(|ack| distance(ack, seq))
@@ -127,6 +127,10 @@ impl Connection {
                 let seq = seq.wrapping_sub(behind.unwrap_or(0) as u32);
                 half.restart(Start::AtData, seq);
                 audience.conversation.miss_start(from_client, has_other_syn);
+                // Without readers, its next segment would end the wait for those bytes.
+                if behind > Some(0) {
+                    audience.conversation.expect(readers, from_client, packet.payload);
+                }
                 // If this is junk, the real bytes lie before it. Those further back are strays.
                 let gap = Gap { seq: seq.wrapping_sub(MAX_LAG_BYTES), len: MAX_LAG_BYTES };
                 let may_matter = audience.is_searched(readers)

@@ -29,7 +29,7 @@ use crate::{Config, Counts};
 pub struct Connection {
     /// The end that its readers take for the client, which its flow may not.
     pub(super) client: Side,
-    /// When it began, as a flow's serial counts time.
+    /// When it began or last repeated its handshake, as a flow's serial counts time.
     #[serde(with = "postcard::fixint::le")]
     pub(super) began: u32,
     /// The server's direction, then the client's, as in all such arrays.

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::connection::{Connection, Reading};
 use super::half::{Close, Half, Start};
+use super::queue::{Held, Reason};
 use super::routes::Routes;
-use super::segment::{NEAR_BYTES, distance, first_seq, known_ack};
+use super::segment::{Header, NEAR_BYTES, distance, first_seq, known_ack};
 use super::strays::Stray;
 use super::successor::{Opening, is_evident};
 use crate::flow::serial;
@@ -96,11 +97,13 @@ impl Connection {
             half.restart(Start::Announced, origin);
         } else if !has_started
             && half.start == Start::AtData
-            && !half.stream.has_hole()
             && (-NEAR_BYTES..0).contains(&half.stream.ahead(origin))
         {
             // A faster tap has brought later data, which is still held.
-            half.restart(Start::AtSyn, origin);
+            half.start = Start::AtSyn;
+            half.stream.start_earlier(origin);
+            self.audience.conversation.await_start(from_client);
+            self.held.end_wait_for_start(from_client);
         }
     }
 
@@ -117,6 +120,9 @@ impl Connection {
             !odd.offers.iter().chain([&self.own_offer()]).any(|known| known.agrees_with(&offer))
         }) {
             self.give_way_to_successor(None, reading);
+        }
+        if self.repeats_its_handshake(&offer) {
+            self.began = serial(reading.context.now, None);
         }
         let is_young = is_young(self.began, reading.context.now);
         if is_young && !offer.is_turned && self.is_better_read_again(from_client) {
@@ -212,6 +218,14 @@ impl Connection {
         }
     }
 
+    /// Whether an end sends its half again, for want of an answer. A slower tap's copies then come as much later.
+    fn repeats_its_handshake(&self, half: &Offer) -> bool {
+        let mut twins = self.oddities.iter().flat_map(|odd| &odd.offers).filter(|it| it.is_twin);
+        self.half(false).start == Start::Announced
+            && self.halves.iter().all(|half| half.close == Close::None)
+            && (self.own_offer().agrees_with(half) || twins.any(|twin| twin.agrees_with(half)))
+    }
+
     /// Whether it has been read without this half of its handshake, to no effect. The slower tap that brings
     /// that half may have more, and no event can double.
     fn is_better_read_again(&self, from_client: bool) -> bool {
@@ -227,6 +241,29 @@ impl Connection {
     /// Whether it has had data, and a slower tap may yet bring the handshake that a faster one has missed.
     pub(super) fn may_get_its_handshake(&self, now: Time) -> bool {
         is_young(self.began, now) && self.halves.iter().any(|half| half.ack != 0)
+    }
+
+    /// Whether a direction's first segment may have others before it, which a slower tap brings with its SYN.
+    /// A lone direction waits for nothing, since anybody can forge one.
+    #[inline]
+    pub(super) fn may_lack_start(&self, header: &Header, now: Time) -> bool {
+        let (own, other) = (header.from_client, !header.from_client);
+        let shows_loss = |(ack, shown)| self.half(other).has_syn || ack != shown;
+        self.has_no_start(own)
+            && header.ack.zip(self.shown_to(other)).is_some_and(shows_loss)
+            && is_young(self.began, now)
+    }
+
+    /// Whether such a segment is still held.
+    #[inline]
+    pub(super) fn awaits_its_syn(&self, from_client: bool) -> bool {
+        let is_first = |it: &Held| (it.reason, it.header.from_client) == (Reason::Cut, from_client);
+        self.has_no_start(from_client) && self.held.iter().any(is_first)
+    }
+
+    #[inline]
+    fn has_no_start(&self, from_client: bool) -> bool {
+        !self.half(from_client).has_syn && !self.audience.conversation.has_started(from_client)
     }
 
     /// Whether both ends have sent their half of a handshake.

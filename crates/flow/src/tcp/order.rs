@@ -63,6 +63,7 @@ impl Connection {
     #[inline]
     fn acknowledged_to(&self, readers: &Readers, from_client: bool) -> Shown {
         match self.next_seq(from_client) {
+            Some(_) if self.awaits_its_syn(from_client) => Shown::Nothing,
             Some(seq) if self.is_awaited(readers, from_client) => {
                 Shown::To(self.held.whole_from(from_client, seq))
             }
@@ -71,7 +72,9 @@ impl Connection {
                 Shown::Nothing
             }
             // An acknowledgement that moves on tells of bytes that a slower tap may have.
-            None if self.is_followed(readers, from_client) => {
+            None if self.is_followed(readers, from_client)
+                || self.audience.conversation.has_dialogue() =>
+            {
                 self.half(from_client).expected_at().map_or(Shown::All, Shown::To)
             }
             _ => Shown::All,

@@ -254,11 +254,6 @@ fn check_random_losses(spared: &[u32]) {
 fn a_tap_that_misses_frames_at_random_changes_no_login() {
     check_random_losses(&[0, 1]);
     check_random_losses(&[3, 4, 5]);
-}
-
-#[test]
-#[should_panic(expected = "differ")]
-fn known_issue_a_tap_that_misses_a_handshake_and_the_first_data_hides_logins() {
     check_random_losses(&[]);
 }
 
@@ -271,14 +266,14 @@ fn or_part_of_the_handshake_and_the_first_data() {
     check_losses(|name| !asks_postgres_for_tls(name), |_| vec![vec![0, 1, 2, 3]]);
 }
 
-fn check_lost_start(port: u16) {
+fn check_lost_start(port: u16, missed: &[u32]) {
     for delay_us in [3500, 100_000] {
         let mut talk = Talk::tcp(0);
         talk.trace = crate::order::pipelined(port, (1, 0), 1);
         talk.trace.iter_mut().for_each(|sent| renumber(sent, 9000));
         let mut both = seen_twice(&talk, delay_us, 0);
         both.trace.retain(|Sent { header, .. }| {
-            header.stamp.source == 1 || ![0, 1, 4].contains(&header.stamp.tie)
+            header.stamp.source == 1 || !missed.contains(&header.stamp.tie)
         });
         let [once, twice] = [talk, both].map(|it| crate::order::logins(it.trace));
         assert_eq!(twice, once, "they differ on port {port} after {delay_us} us");
@@ -287,13 +282,41 @@ fn check_lost_start(port: u16) {
 
 #[test]
 fn or_the_handshake_and_the_second_turn() {
-    [21, 25, 80, 110].into_iter().for_each(check_lost_start);
+    [21, 25, 80, 110, 4444].into_iter().for_each(|port| check_lost_start(port, &[0, 1, 4]));
+}
+
+#[test]
+fn or_half_of_it_and_that_ends_first_turn() {
+    for port in [21, 25, 80, 110, 4444] {
+        check_lost_start(port, &[0, 3, 4]);
+        check_lost_start(port, &[1, 4, 6]);
+    }
 }
 
 #[test]
 #[should_panic(expected = "differ")]
-fn known_issue_a_lost_start_on_an_unusual_port_loses_logins() {
-    check_lost_start(4444);
+fn known_issue_a_tap_that_misses_a_handshake_and_whole_turns_hides_those() {
+    check_lost_start(80, &[0, 1, 3, 4, 5, 6]);
+}
+
+#[test]
+fn a_repeated_handshake_doubles_no_login() {
+    for (shift, delay_us) in
+        [0, 1_000_000_000].into_iter().flat_map(|it| DELAYS_US.map(|us| (it, us)))
+    {
+        for repeated in [0..2, 1..2] {
+            let mut talk = Talk::tcp(0);
+            let whole = crate::order::pipelined(21, (1, 0), 1);
+            talk.trace = [&whole[..2], &whole[repeated], &whole[2..]].concat();
+            for (tie, sent) in (0..).zip(&mut talk.trace) {
+                renumber(sent, 9000);
+                sent.header.stamp.tie = tie;
+                sent.header.stamp.time += u64::from(tie >= 2) * 1010 * MS;
+            }
+            let twice = crate::order::logins(seen_twice(&talk, delay_us, shift).trace);
+            assert_eq!(twice, ["-a", "-b", "-c", "+d"], "by {shift} after {delay_us} us");
+        }
+    }
 }
 
 #[test]
@@ -307,6 +330,26 @@ fn the_wait_for_a_longer_copy_ends_alike_in_bursts_of_any_length() {
             }
             let one_by_one = whole(&config, &talk.trace, end).0;
             assert_eq!(in_longest_bursts(&config, &talk.trace, end), one_by_one, "{name}, {kept}");
+        }
+    }
+}
+
+#[test]
+fn behind_a_tap_of_headers_alone_a_worker_finds_what_the_reference_finds() {
+    let config = config(&[LoginFailed, LoginSucceeded, ShortSession, LongSession, TlsHello]);
+    for (name, talk) in dialogues::all() {
+        for (shift, delay_us) in [0, 9000].into_iter().flat_map(|it| DELAYS_US.map(|us| (it, us))) {
+            let mut both = seen_twice(&talk, delay_us, 0).trace;
+            for Sent { header, payload } in &mut both {
+                let is_up = header.src == CLIENT;
+                *(if is_up { &mut header.dst_port } else { &mut header.src_port }) += shift;
+                payload.truncate(payload.len() * header.stamp.source as usize);
+            }
+            let mut taps = [(); 2].map(|()| seine_protocols::Thinner::new(config.needs(), 7));
+            let ship = |sent: &Sent| sent.shipped(&mut taps[sent.header.stamp.source as usize]);
+            let shipped = Vec::from_iter(both.iter().map(ship));
+            let [found, expected] = [shipped, both].map(|it| whole(&config, &it, 1_000_000 * MS).0);
+            assert_eq!(found, expected, "{name}, {shift} ports up, {delay_us} us");
         }
     }
 }

@@ -257,7 +257,8 @@ fn a_reply_names_the_guest_whose_user_was_missed() {
         ("331 Password required for anonymous login", "230 in", "+"),
     ] {
         let mut talk = Talk::ftp();
-        talk.guess("ann").skip(UP, "USER anonymous\r\n".len()); talk.say(DOWN, format!("{prompt}\r\n"));
+        talk.guess("ann").skip(UP, "USER anonymous\r\n".len());
+        talk.say(DOWN, format!("{prompt}\r\n"));
         talk.say(UP, "PASS me@\r\n").say(DOWN, format!("{welcome}\r\n"));
         assert_eq!(crate::order::logins(talk.trace), ["-ann", user]);
     }
@@ -270,7 +271,8 @@ fn known_issue_a_success_behind_a_gap_is_late() {
     let reply = |status| format!("HTTP/1.1 {status} x\r\nContent-Length: 0\r\n\r\n");
     let mut talk = Talk::tcp(80);
     talk.flags(UP, SYN).flags(DOWN, SYN | ACK).say(UP, request).say(DOWN, reply(401));
-    talk.skip(UP, request.len()); talk.say(DOWN, reply(401)).say(UP, request).say(DOWN, reply(200));
+    talk.skip(UP, request.len());
+    talk.say(DOWN, reply(401)).say(UP, request).say(DOWN, reply(200));
     let [(_, ms)] = talk.events(&[LoginSucceeded])[..] else { panic!("it is lost") };
     assert!(ms <= 1000, "a refusal may follow until {ms} ms");
 }

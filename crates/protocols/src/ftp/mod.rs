@@ -39,7 +39,8 @@ const REFUSALS: [&str; 3] =
     ["login incorrect", "login authentication failed", "authentication failed"];
 
 /// A 331 or a 230 that starts so is for the anonymous user.
-const TO_GUESTS: [&str; 4] = ["anonymous login", "anonymous access", "anonymous user", "guest login"];
+const TO_GUESTS: [&str; 4] =
+    ["anonymous login", "anonymous access", "anonymous user", "guest login"];
 
 pub(crate) type Ftp = StartTls<Control>;
 

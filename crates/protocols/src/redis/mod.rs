@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use self::requests::Requests;
 use self::turns::Turns;
 use crate::Probe;
-use crate::lines::{later_line, contains, split_word};
+use crate::lines::{contains, later_line, split_word};
 use crate::probe::PROBE_BYTES;
 use crate::protocol::{Context, Emit, LOGINS, Protocol, Registration, Segment, Tcp};
 use crate::sasl::is_mechanism;
@@ -87,7 +87,8 @@ fn behind_other_request(bytes: &[u8], is_start: bool) -> Probe {
     }
 }
 
-pub(crate) const LOGIN_LINE: &str = r"\*\d\r\n\$(4\r\nAUTH|5\r\nHELLO)|_*~(A~U~T~H~_+\S|H~E~L~L~O~_+~\d)";
+pub(crate) const LOGIN_LINE: &str =
+    r"\*\d\r\n\$(4\r\nAUTH|5\r\nHELLO)|_*~(A~U~T~H~_+\S|H~E~L~L~O~_+~\d)";
 
 /// Where the first login starts that follows a line in a client's segment. No probe sees that far.
 pub(crate) fn login_within(segment: &[u8]) -> Option<usize> {

@@ -44,6 +44,7 @@ fn is_text(payload: &[u8]) -> bool {
 /// Whether a line after its first starts as a user's name or a password does, in any protocol of text.
 pub(super) fn has_credentials(payload: &[u8]) -> bool {
     const OTHERS: &str = r"_*((USER|PASS|APOP)_|(PROXY-)?AUTHORIZATION_*:)";
-    static LINE: LazyLock<Regex> = LazyLock::new(|| later_line(&[crate::redis::LOGIN_LINE, OTHERS]));
+    static LINE: LazyLock<Regex> =
+        LazyLock::new(|| later_line(&[crate::redis::LOGIN_LINE, OTHERS]));
     LINE.is_match(payload)
 }

@@ -68,7 +68,7 @@ mod flag {
     pub const PHASE: u64 = 7;
     pub const KEEPS_DOUBT: u64 = 1 << 3;
     pub const CLOSED: u64 = 1 << 4;
-    pub const CLIENTS: u64 = 1 << 5;
+    pub const DISTRUSTED: u64 = 1 << 5;
     /// The direction does not fit, and `seq` is its place among the details.
     pub const DETAILED: u64 = 1 << 6;
     pub const KNOWN: u64 = 1 << 7;
@@ -277,7 +277,11 @@ impl Table {
             true => self.details.get(slot.seq),
             false => slot.plain(),
         };
-        direction.with_marks(slot.has(flag::KEEPS_DOUBT), slot.has(flag::CLOSED), slot.has(flag::CLIENTS))
+        direction.with_marks(
+            slot.has(flag::KEEPS_DOUBT),
+            slot.has(flag::CLOSED),
+            slot.has(flag::DISTRUSTED),
+        )
     }
 
     #[inline(always)]
@@ -288,7 +292,7 @@ impl Table {
             | direction.phase as u64
             | bit(direction.keeps_doubt, flag::KEEPS_DOUBT)
             | bit(direction.is_closed, flag::CLOSED)
-            | bit(direction.may_be_clients, flag::CLIENTS);
+            | bit(direction.is_distrusted, flag::DISTRUSTED);
         let mut seq = direction.next_seq;
         if !direction.is_plain() {
             seq = self.details.set(old.has(flag::DETAILED).then_some(old.seq), direction);
@@ -306,7 +310,7 @@ impl Table {
     pub fn pass(&mut self, key: Key, (seq, len): (u32, u32), now: Time) -> bool {
         let at = self.probe(key);
         let slot = self.slots()[at];
-        if slot.has(flag::DETAILED | flag::CLIENTS) {
+        if slot.has(flag::DETAILED | flag::DISTRUSTED) {
             return slot.age(now) < CLOSED_TICKS && self.pass_in_detail(Place(at), (seq, len), now);
         }
         let mut direction = slot.plain();

@@ -246,7 +246,8 @@ fn known_issue_other_commands_between_tries_hide_them() {
 
 #[test]
 fn a_slow_server_makes_no_tries_of_the_steps_of_a_mail() {
-    let logins = [&[(21, 75, 0), (12, 18, 0), (26, 18, 0), (18, 37, 0)][..], &[(21, 75, 0), (45, 37, 1000)]];
+    let logins =
+        [&[(21, 75, 0), (12, 18, 0), (26, 18, 0), (18, 37, 0)][..], &[(21, 75, 0), (45, 37, 1000)]];
     for (login, bytes) in logins.into_iter().flat_map(|it| [(it, 300), (it, 9000)]) {
         let to_many = [&[(30, 21, 0)][..], &[(34, 24, 1000); 12], &[(6, 46, 0), (bytes, 36, 0)]];
         let pipelined = [(70, 91, 0), (bytes, 36, 1000)];
