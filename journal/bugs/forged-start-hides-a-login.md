@@ -23,6 +23,6 @@ That tap then sees the frames of an honest download: `known_issue_a_client_that_
 **Cost.** The second row. The journal, which is encrypted, now holds all that clients send in clear.
 
 That mean hides the worst case, which the check of this fix measured. An upload in clear takes its full size, and so does a download over NFS or from a port above 32,767: 12 s at 320 Mbit/s left 472 MB, against 7 MB.
-One such flow can fill a spool in an outage, which loses attacks. That is open: `live/one-clear-transfer-fills-the-spool.py`.
+One such flow can fill a spool in an outage, which loses attacks. So a client's start is now [believed by degrees](one-clear-transfer-fills-the-spool.md).
 
 **Tests.** `a_decoy_start_hides_no_real_one_…` and `junk_that_is_sprayed_…`, which were expected to fail, and `nor_does_a_long_decoy_whatever_its_handshake`.

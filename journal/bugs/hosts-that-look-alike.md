@@ -7,7 +7,7 @@ These rows were found by reading this journal. None has a fix. The arguments are
 | J48 | Five devices behind one address poll one IMAPS server with stale passwords of five lengths. A guesser sorts its list into those lengths, and keeps their pace. TLS shows only sizes and times. |
 | J52, forms of a name | A program tries one password under five names, and the last works. So does a spray that gets in, and an attacker chooses its names. |
 | J52, a stale password | A client under TLS sends one password three times every 18 s. A guesser sends three of that length. |
-| J52, a missed USER | The hole held `USER anonymous`, or another name of nine letters. Where a reply says "anonymous" they differ, and that case is open. |
+| J52, a missed USER | The hole held `USER anonymous`, or another name of nine letters. Where a reply says "anonymous" they differ, and [that case is fixed](guest-behind-a-missed-user.md). |
 | J52, 30 people who mistype | Until the first of them gets in, they are a guesser on 30 accounts, whose alert is due in 2 s. |
 | J53, a resolver sweep | It asks each silent host for a new name, as does a resolver whose replies pass no tap. |
 | J54 | A SIP client meets each challenge and gets 500 or 100. So does an exchange in an outage. |

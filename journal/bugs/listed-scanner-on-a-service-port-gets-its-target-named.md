@@ -10,5 +10,8 @@ A bound on the delay would not tell them apart. A host beside the tap answers wi
 **Test.** `an_answer_to_a_services_port_is_no_try` and `a_services_port_may_be_answered_from_a_new_port`.
 
 **Tried and undone.** DNS says in its bytes who asks, so each query was counted, in either order. That named a host which only echoed a probe: `the_echo_of_a_query_is_no_try`.
-To spare flows in which the listed address had asked did not pass that test either. Left to try: count a query only after its own response. `known_issue_a_query_whose_answer_…` shows the miss.
+To spare flows in which the listed address had asked did not pass that test either.
+
+**Fixed for DNS and SNMP.** A query counts if it is the host's first packet in a flow that began with a response, and its port is no other service's. A response to a listed address is no try.
+The tests are `a_query_is_a_try_and_its_answer_none_in_either_order` and `nor_is_it_after_the_echo_of_a_response`. SIP and DNS's errors other than NXDOMAIN raise no event that could tell.
 For a protocol that Seine does not read, the two cases stay the same frames.

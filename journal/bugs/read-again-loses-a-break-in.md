@@ -6,10 +6,21 @@ The slower tap's reply then passed for a copy. While [its SYN doubled all logins
 
 **Fix.** Such a direction is expected where its peer first acknowledged it. A segment that acknowledges more is held, and the direction then starts at that place. The saved form is unchanged.
 
-**Still open** on a port that is not always read: `known_issue_a_lost_start_on_an_unusual_port_loses_logins`. There a direction has no reader until a segment is read, so its next segment ends the wait.
+**It stayed open** on a port that is not always read, until [the next fix](#off-the-usual-ports). There a direction has no reader until a segment is read, so its next segment ends the wait.
 Holding there too mended 3 of 668 random dialogues with two taps and lost the success in 2, so it was dropped. Of those 668, 26 lack a success that 5b6dfd8e finds, and 22 the reverse.
 
 **Cost.** Measured on 12,000 random dialogues, most with no handshake at the first tap: of 3,996 with two taps, 122 got better and none worse. Of 1,999 with one lossy tap, 61 got better, and 10 lost refusals that the gap now drops.
 Where no tap has the bytes, a verdict waits up to 5 s, as it does after a handshake.
 
 **Test.** `or_the_handshake_and_the_second_turn`, which failed with `["-", "-b", "-c", "+d"]`, and `rules/read-again-loses-a-break-in.py`.
+
+## Off the usual ports
+**Fix.** A direction that starts behind a hole gets its readers at once, so its next segment no longer ends the wait. And a direction with no SYN waits 250 ms for it, if the other has had its own or their numbers show a loss.
+
+Of about 15,000 random dialogues with a lossy earlier tap, 244 were wrong and 164 are. 41 gained a success and none lost one. 29 that were right now differ, mostly in the users of SMTP that opens with NOOP off its port.
+With one lossy tap, 51 gained a success and 1 lost it.
+
+**Tried and undone.** To let every connection without a handshake wait mended the rest on the usual ports. But it delays each flow that is met in mid-stream, and holds 250 ms of all downloads as a cluster starts.
+So whole turns that go missing with the handshake are still lost: `known_issue_a_tap_that_misses_a_handshake_and_whole_turns_hides_those`.
+
+**Tests.** `or_the_handshake_and_the_second_turn`, `or_half_of_it_and_that_ends_first_turn` and `a_tap_that_misses_frames_at_random_changes_no_login`.

@@ -4,9 +4,14 @@
 **Fixed.** On the ports for TLS only lengths were read, so a last flight with a login passed for one of TLS 1.2. The flight's first byte is now read there too, at no cost.
 `a_login_that_follows_the_handshake_at_once_…` failed at 126 bytes.
 
-**Open.** A session is judged only at its close: `known_issue_retries_under_tls_…`. Two cures were built, and undone after their check.
+**Failed attempts.** A session was judged only at its close. Two cures were built, and undone after their check.
 
 | Tried | What its check found |
 |---|---|
 | Judge a session with retries after `flow.tcp_idle` of silence | That ended its reader, so one pause hid all later guesses. Left to try: read on afterwards. |
 | Judge it at every ten delayed refusals | A client that is in and files 12 mails, at 1 s each, was named. |
+
+**Fix.** Both are back, for a session whose tries have all had one reply. A client that is in has had another for its login or its folder. The reader goes on afterwards, and counts each try once.
+A guesser that draws two different replies, or sends other commands between its tries, is still judged only at its close.
+
+**Tests.** `retries_under_tls_are_judged_without_a_close` and `slow_commands_after_a_login_are_not`.

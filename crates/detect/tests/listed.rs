@@ -177,3 +177,11 @@ fn answers_from_new_ports_are_no_tries_however_long_one_port_asks() {
 fn a_probe_excuses_no_later_try() {
     assert_eq!(tries(UDP, &[(0, IN, [53, 4444], 0), (30_000, OUT, [5555, 4444], 0)]), 1);
 }
+
+#[test]
+#[should_panic(expected = "it passes for an answer")]
+fn known_issue_a_flow_that_begins_as_an_answer_is_never_a_try() {
+    let beacons = (1..100).map(|nth| (5000 * nth, OUT, [5555, 4444], 0));
+    let steps = Vec::from_iter([(0, IN, [53, 4444], 0)].into_iter().chain(beacons));
+    assert_eq!(tries(UDP, &steps), 1, "it passes for an answer");
+}

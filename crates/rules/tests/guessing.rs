@@ -670,3 +670,26 @@ fn a_verdict_counts_once_before_a_nat_behind_it_and_behind_a_balancer() {
         assert_eq!(run.raised(), NOTHING);
     }
 }
+
+#[test]
+#[should_panic(expected = "it passes for a guesser")]
+fn known_issue_a_stale_password_that_is_tried_thrice_every_18_s_under_tls_is_named() {
+    let mut run = Run::new("", &[]);
+    for _ in 0..20 {
+        run.now += 18 * SECOND;
+        let fields = [("refused_tries", Value::Number(3)), ("alike_tries", Value::Number(2))];
+        run.send(with_fields(event(ShortSession, NAT, SERVER, 993), &fields));
+    }
+    assert_eq!(run.raised(), NOTHING, "it passes for a guesser");
+}
+
+#[test]
+#[should_panic(expected = "it keeps under every threshold")]
+fn known_issue_guessing_from_a_subnet_over_hours_is_missed() {
+    let mut logins = Logins::new();
+    for nth in 1..1000 {
+        logins.run.now += 30 * SECOND;
+        logins.send(LoginFailed, (host(nth % 200), SERVER), "root", nth.into());
+    }
+    assert!(!logins.rules().is_empty(), "it keeps under every threshold");
+}

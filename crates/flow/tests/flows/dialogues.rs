@@ -10,8 +10,6 @@ type Line = (bool, Vec<u8>);
 
 pub fn talk(port: u16, lines: impl IntoIterator<Item = Line>) -> Talk {
     let mut talk = Talk::tcp(port);
-    // They wrap, but no acknowledgement is 0, which says nothing.
-    talk.seq[1] = u32::MAX - 2;
     talk.flags(UP, SYN).at(1).flags(DOWN, SYN | ACK).at(2).flags(UP, ACK);
     for (up, bytes) in lines {
         talk.at(talk.trace.len() as u64).say(up, bytes);

@@ -90,3 +90,11 @@ fn a_copy_in_a_one_way_tunnel_takes_no_proof_away() {
         assert_eq!(proofs(&talk), [true]);
     }
 }
+
+#[test]
+#[should_panic(expected = "a route has room for one mirror")]
+fn known_issue_a_mirror_inside_another_proves_no_address() {
+    let mut talk = Talk::ftp();
+    carry(talk.guess("ann"), [tunnel(MIRROR, OURS).through(MIRROR, OURS); 2]);
+    assert_eq!(proofs(&talk), [true], "a route has room for one mirror");
+}
