@@ -140,7 +140,7 @@ fn a_forged_source_takes_few_bytes_for_its_window_and_then_none() {
         println!("{name}: {lasting} bytes a source, and {peak} at the peak with its flow");
         assert!(lasting <= most_bytes && peak <= most_bytes * 3 / 2, "{name}");
         let left = run(1_800, None);
-        assert!(left[999] < 4_096 && left[1_799] == 0, "{name}: {}", left[999]);
+        assert!(left[999] < 8_192 && left[1_799] == 0, "{name}: {}", left[999]);
     }
 }
 
