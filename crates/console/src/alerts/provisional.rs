@@ -54,7 +54,7 @@ impl ReadProvisional {
         asked: StillAsked,
     ) -> Result<Records, SearchError> {
         if !filter.rules.is_empty() {
-            check_rules(access, &filter.rules)?;
+            check_rules(access, &filter.rules, Patience::silent(ANSWER_WITHIN))?;
         }
         let (began, wait) = (Instant::now(), wait_of(self.wait)?);
         let (mut stream, mut found) = (open(access, cursor)?, Vec::new());

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use seine_cluster::{Filter, Page, Search};
 use seine_node::{Access, Alerts, Client, Patience};
 use seine_rules::Program;
-
-use crate::cluster::ANSWER_WITHIN;
 
 #[derive(Debug, thiserror::Error)]
 pub enum SearchError {
@@ -49,7 +48,7 @@ pub(crate) type StillAsked<'a> = &'a dyn Fn() -> Result<(), SearchError>;
 pub struct Results {
     log: Alerts,
     /// Until the first page has shown whether the rules exist.
-    unchecked: Option<(Access, Filter)>,
+    unchecked: Option<(Access, Filter, Option<Duration>)>,
 }
 
 impl Results {
@@ -63,7 +62,7 @@ impl Results {
         {
             return Err(SearchError::EmptyTimeRange);
         }
-        let unchecked = Some((access.clone(), search.filter.clone()));
+        let unchecked = Some((access.clone(), search.filter.clone(), patience.limit));
         Ok(Self { log: Alerts::search(access, search, follow, patience)?, unchecked })
     }
 
@@ -74,27 +73,35 @@ impl Results {
 
     pub fn next_page(&mut self) -> Result<Option<Page>, SearchError> {
         let page = self.log.next_step();
-        if let Some((access, filter)) = self.unchecked.take().filter(|it| !it.1.rules.is_empty()) {
+        if let Some((access, filter, limit)) =
+            self.unchecked.take().filter(|it| !it.1.rules.is_empty())
+        {
+            let patience = || Patience::new(limit, |_| {});
             let unseen = match &page {
                 Ok(page) => page.as_ref().map(|page| page.unseen_rules.clone()),
                 // A misspelt rule is named before a wrong place.
                 Err(seine_node::Error::Denied(_)) => {
                     let search = Search { filter, offsets: 0..0, ..Search::all_from(0) };
-                    let mut log =
-                        Alerts::search(&access, search, true, Patience::silent(ANSWER_WITHIN))?;
+                    let mut log = Alerts::search(&access, search, true, patience())?;
                     log.next_step()?.map(|page| page.unseen_rules)
                 }
                 Err(_) => None,
             };
-            unseen.filter(|it| !it.is_empty()).map_or(Ok(()), |it| check_rules(&access, &it))?;
+            unseen
+                .filter(|it| !it.is_empty())
+                .map_or(Ok(()), |it| check_rules(&access, &it, patience()))?;
         }
         Ok(page?)
     }
 }
 
 /// A rule with no alerts must be one that the cluster runs, or is about to.
-pub(crate) fn check_rules(access: &Access, wanted: &[String]) -> Result<(), SearchError> {
-    let (_, rules) = Client::connect(access, Patience::silent(ANSWER_WITHIN))?.newest_rules()?;
+pub(crate) fn check_rules(
+    access: &Access,
+    wanted: &[String],
+    patience: Patience,
+) -> Result<(), SearchError> {
+    let (_, rules) = Client::connect(access, patience)?.newest_rules()?;
     let program =
         Program::shared(&rules).map_err(|errors| seine_node::Error::Other(errors.to_string()))?;
     let known: BTreeSet<_> = program.rule_names().map(String::from).collect();

@@ -113,7 +113,9 @@ impl Request {
             Self::Silences => {
                 json(&Vec::from_iter(desk.silences()?.into_iter().map(ShownSilence::from)))
             }
-            Self::AddSilence(new) => json(&json!({ "id": new.add(access, desk)?.to_string() })),
+            Self::AddSilence(new) => json(
+                &json!({ "id": new.add(access, desk, Patience::silent(ANSWER_WITHIN))?.to_string() }),
+            ),
             Self::Decide(decision) => desk.decide(decision)?.map(|()| json(&json!({})))?,
         })
     }

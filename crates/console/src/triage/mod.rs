@@ -7,7 +7,7 @@ mod shown;
 use jiff::{Span, SpanRelativeTo};
 use seine_incidents::{Decision, Id, Refusal, Scope, Silence};
 use seine_model::{Hosts, Time};
-use seine_node::{Access, Desk};
+use seine_node::{Access, Desk, Patience};
 
 pub(crate) use self::api::Request;
 pub use self::block_list::{BlockFormat, DEFAULT_BLOCK_FOR};
@@ -27,9 +27,14 @@ pub struct NewSilence {
 }
 
 impl NewSilence {
-    pub fn add(self, access: &Access, desk: &mut Desk) -> Result<Id, SearchError> {
+    pub fn add(
+        self,
+        access: &Access,
+        desk: &mut Desk,
+        patience: Patience,
+    ) -> Result<Id, SearchError> {
         let Self { rule, target, client, server, lasts, why } = self;
-        check_rules(access, rule.as_slice())?;
+        check_rules(access, rule.as_slice(), patience)?;
         let scope = match (rule, target) {
             (Some(rule), Some(target)) => Scope::Crowd { rule, target },
             (Some(rule), None) => Scope::Rule(rule),

@@ -6,7 +6,7 @@ use seine_console::{NewSilence, SearchError, ShownSilence, read_duration};
 use seine_incidents::{Decision, Id};
 use seine_model::{Hosts, Time};
 
-use crate::args::ClusterArgs;
+use crate::args::{ANSWER_WITHIN, ClusterArgs, patience};
 use crate::exit::usage;
 use crate::output::{print_json, print_table};
 
@@ -100,10 +100,12 @@ pub fn run(Args { action }: Args) -> anyhow::Result<ExitCode> {
 fn add(Add { cluster, rule, target, client, server, lasts, why }: Add) -> anyhow::Result<()> {
     let covers_all = rule.is_none() && client.or(server).is_none();
     let new = NewSilence { rule, target, client, server, lasts, why };
-    let id = new.add(&cluster.access()?, &mut cluster.desk()?).map_err(|error| match error {
-        SearchError::Cluster(error) => error.into(),
-        wrong => usage(wrong),
-    })?;
+    let id = new
+        .add(&cluster.access()?, &mut cluster.desk()?, patience(Some(ANSWER_WITHIN)))
+        .map_err(|error| match error {
+            SearchError::Cluster(error) => error.into(),
+            wrong => usage(wrong),
+        })?;
     if covers_all {
         eprintln!("warning: with no --rule, --client or --server, this hides every incident");
     }
