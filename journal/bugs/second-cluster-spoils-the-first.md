@@ -5,14 +5,14 @@
 
 **Cause.** Such a keeper has the files and hears the frames of its first start. [Earlier fixes](j7-torn-sectors-and-empty-founders.md#empty-founders) helped only if its folder, or a client's, had seen the cluster grow.
 
-**Fix.** A folder permits a founding only for an hour after it was granted. After that, an empty founder waits for an operator's list of later keepers, and then for those keepers.
-The folder with the authority has granted them all, so any command there that finds no cluster sends its list. The documented start has `seine status` there, and so works at any pace.
-Until that folder has seen the cluster run, its list leaves out keepers that were only granted. A check had found that a spare otherwise held up the first founding.
-Other operators need `seine keepers found`. To ask for that command at every founding was rejected, since a start that runs no operator's command would then hang.
+**Fix.** A founding is tentative until its first source, and a client that recalls later keepers holds it up. The authority's folder has granted every keeper, so once it has seen the cluster with a source, it recalls all of them
+that it has not seen removed. No clock has a say.
 
-**What is left.** A cluster that grows and loses all its founders within that hour, while no client recalls a later keeper (`known_issue_empty_founders_…`, and the script, which takes a minute). An old copy of the authority's folder is believed too.
+**A failed attempt.** A folder permitted a founding for an hour, and then needed an operator's command. That left the first hour open, and keepers that were started a day later, as by systemd, founded nothing. It is undone, with `seine keepers found`.
 
-**Cost** (reckoned). A founding from old folders takes an operator's command and a second more.
+**What is left.** Founders, and the client that brings the first source, all with folders from before the cluster grew, while the later keepers are away. Each process then has the files and hears the frames of a first start,
+which must work with no command (`known_issue_empty_founders_…`, and the script with `old`). The two clusters stay apart, and each keeps its data.
 
-**Tests.** `founders_that_are_rebuilt_from_old_folders_wait_…` is the known issue's run with lapsed permits. Without those it fails with `a second cluster took a source`.
-`a_founder_with_an_old_folder_founds_only_…` runs the commands.
+**Cost.** To start over takes `presume-lost` for a keeper that was granted and never started.
+
+**Tests.** `operator/second-cluster-spoils-the-first.py`, `the_authority_recalls_each_keeper_…`, and for the failed attempt `operator/late-first-start-founds-nothing.py`.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -47,11 +48,17 @@ pub(crate) struct Cluster {
     /// A client, and the `server_id` of what it has seen.
     client: Mutex<Option<(Client, String)>>,
     last: Mutex<Option<(Instant, Sampled)>>,
+    is_away: AtomicBool,
 }
 
 impl Cluster {
     pub fn new(access: Access) -> Self {
-        Self { access, client: Mutex::default(), last: Mutex::default() }
+        Self { access, client: Mutex::default(), last: Mutex::default(), is_away: false.into() }
+    }
+
+    /// Whether the last sample failed. It does not wait for the next.
+    pub fn is_away(&self) -> bool {
+        self.is_away.load(Ordering::Relaxed)
     }
 
     fn connect(&self) -> Result<(Client, String), Error> {
@@ -83,6 +90,7 @@ impl Cluster {
             let sampled_unix_ms = seine_detect::wall_clock() / 1_000_000;
             Arc::new(Sample { sampled_unix_ms, server_id, status })
         });
+        self.is_away.store(sampled.is_err(), Ordering::Relaxed);
         last.insert((Instant::now(), sampled)).1.clone()
     }
 

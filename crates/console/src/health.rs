@@ -24,11 +24,14 @@ pub(crate) fn why_unhealthy(readings: &[Reading]) -> Vec<String> {
     stuck.map(|reading| format!("{} is stuck", actor_name(&reading.vitals))).collect()
 }
 
+pub(crate) fn has_heard_control(readings: &[Reading]) -> bool {
+    readings.iter().filter_map(|it| it.heard_control_at).any(|at| at.elapsed() <= CUT_OFF_AFTER)
+}
+
 /// Why this node does not yet carry its share.
 pub(crate) fn why_unready(readings: &[Reading]) -> Vec<String> {
     let mut reasons = why_unhealthy(readings);
-    let heard = readings.iter().filter_map(|reading| reading.heard_control_at).max();
-    if heard.is_none_or(|at| at.elapsed() > CUT_OFF_AFTER) {
+    if !has_heard_control(readings) {
         reasons.push("control does not answer".into());
     }
     for Reading { vitals, .. } in readings {

@@ -1,21 +1,25 @@
 //! What each path answers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use hyper::{Method, StatusCode, Uri};
+use hyper::{HeaderMap, Method, StatusCode, Uri};
 use seine_cluster::Filter;
 use seine_node::{Access, vitals};
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
 use crate::alerts::{self, Asker, SearchError, StillAsked};
-use crate::cluster::Cluster;
+use crate::cluster::{ANSWER_WITHIN, Cluster, Sample};
 use crate::http::{Refusal, Reply, TEXT, json, reply};
 use crate::metrics::{self, Metrics};
 use crate::{advice, health, triage};
 
 /// Each has a thread and connections of its own while it lasts.
 const MAX_ALERT_READS: usize = 16;
+
+/// A scrape in an outage waits only for this long.
+const RETURN_SHOWS_WITHIN: Duration = Duration::from_millis(500);
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
@@ -98,6 +102,7 @@ impl Site {
         self: &Arc<Self>,
         method: &Method,
         uri: Uri,
+        headers: &HeaderMap,
     ) -> Result<Reply, Refusal> {
         let missing = |why: &str| Refusal(StatusCode::NOT_FOUND, why.into());
         let request = triage::Request::read(method, uri.path(), uri.query().unwrap_or_default());
@@ -122,11 +127,15 @@ impl Site {
                 self.blocking(|site| site.cluster.sample()).await.and_then(|_| verdict(Vec::new()))
             }
             ("/readyz", _) => verdict(health::why_unready(&vitals::readings())),
-            ("/metrics", Host::Worker) => Ok(self.metrics()),
+            ("/metrics", Host::Worker) => Ok(self.metrics(None)),
             (_, Host::Worker) => Err(missing(
                 "a worker node serves /metrics, /healthz and /readyz; keepers serve the console",
             )),
-            ("/metrics", _) => self.blocking(|site| Ok(site.metrics())).await,
+            ("/metrics", _) => {
+                let sample = self.blocking(|site| site.cluster.sample());
+                let sample = tokio::time::timeout(self.scrape_wait(headers), sample).await;
+                self.blocking(|site| Ok(site.metrics(sample.ok().and_then(Result::ok)))).await
+            }
             ("/api/status", _) => self.blocking(|site| Ok(json(&site.cluster.sample()?))).await,
             ("/api/rules", _) => self.blocking(|site| Ok(json(&site.cluster.rules()?))).await,
             ("/api/advice", _) => Ok(json(&advice::by_kind())),
@@ -180,14 +189,26 @@ impl Site {
         done.map_err(Refusal::unavailable)?.map_err(Refusal::unavailable)
     }
 
-    fn metrics(&self) -> Reply {
+    /// How long a scrape waits for control. One that timed out would lose this node's own series too.
+    fn scrape_wait(&self, headers: &HeaderMap) -> Duration {
+        let is_away = match self.host {
+            Host::Reader => self.cluster.is_away(),
+            _ => !health::has_heard_control(&vitals::readings()),
+        };
+        let timeout = headers.get("x-prometheus-scrape-timeout-seconds").and_then(|seconds| {
+            Duration::try_from_secs_f64(seconds.to_str().ok()?.parse().ok()?).ok()
+        });
+        let longest = if is_away { RETURN_SHOWS_WITHIN } else { ANSWER_WITHIN };
+        timeout.map_or(longest, |timeout| longest.min(timeout / 2))
+    }
+
+    fn metrics(&self, sample: Option<Arc<Sample>>) -> Reply {
         let mut metrics = Metrics::default();
         metrics::process(&mut metrics, &self.name, &self.access);
         if self.host != Host::Reader {
             metrics::node(&mut metrics, &vitals::readings());
         }
         if self.host != Host::Worker {
-            let sample = self.cluster.sample().ok();
             metrics::cluster(&mut metrics, sample.as_ref().map(|sample| &sample.status));
         }
         reply("text/plain; version=0.0.4; charset=utf-8", metrics.finish())

@@ -237,7 +237,6 @@ impl Access {
                 self.note_keepers(&[KeeperInfo { name: name.into(), address: "".into() }], None);
             } else if !dir.join(CHARTER).exists() {
                 later_keepers::save(dir, charter.id, later_keepers::load(&self.dir, charter.id))?;
-                later_keepers::permit(dir)?;
             }
             // It keeps its format, since the keeper may still run the program that wrote it.
             let original = self.dir.join(CHARTER);

@@ -120,17 +120,8 @@ impl Client {
     }
 
     fn start_survey(&mut self, lost: &[String]) {
-        if self.access().can_grant() {
-            self.permit_founding();
-        }
         self.driver.actor.start_survey(lost);
         self.driver.wake();
-    }
-
-    /// Lets empty keepers found a cluster, unless a keeper that this folder knows may have data.
-    pub fn permit_founding(&mut self) {
-        let later = self.access().later_keepers();
-        self.operator().permit_founding(later);
     }
 
     /// What the keepers say of themselves, with or without a quorum.
@@ -194,7 +185,9 @@ impl Client {
                 let keepers = status.keepers.iter().map(|keeper| keeper.address.clone());
                 self.driver.wire.access.learn(keepers.clone());
                 self.operator().learn(keepers);
-                self.access().note_running();
+                for gone in status.keepers.iter().filter(|it| it.retired && it.replicas == 0) {
+                    self.access().note_keepers(&[], Some(&gone.name));
+                }
                 Ok(*status)
             }
             _ => Err(unexpected()),

@@ -5,7 +5,6 @@
 //! operators and ingresses also recall those that they have seen with data.
 
 use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
 
 use seine_cluster::{Departure, KeeperInfo, LaterKeepers};
 use seine_net::Authority;
@@ -16,12 +15,8 @@ use crate::{Access, Error, files};
 const FILE: &str = "later-keepers.json";
 const RECALLED: &str = "recalled-keepers.json";
 const DEPARTURES: &str = "departures.json";
-/// The authority's folder has seen its cluster run.
-const HAS_RUN: &str = "has-run";
-/// It holds the second in which a founder's folder was granted.
-const PERMIT: &str = "founding-permit";
-/// A folder that is older may be a copy from before the cluster grew.
-const PERMIT_LASTS: Duration = Duration::from_secs(3_600);
+/// The authority's folder has seen its cluster with a source.
+const HAS_RUN: &str = "has-had-a-source";
 
 #[derive(Serialize, Deserialize)]
 struct Recalled {
@@ -70,55 +65,39 @@ pub(crate) fn save_departures(dir: &Path, departures: &[Departure]) -> Result<()
     files::write_versioned(&dir.join(DEPARTURES), &Departures { departures: departures.into() })
 }
 
-fn seconds_now() -> u64 {
-    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
-}
-
-pub(crate) fn permit(dir: &Path) -> Result<(), Error> {
-    files::write_json(&dir.join(PERMIT), &seconds_now())
-}
-
-pub(crate) fn has_permit(dir: &Path) -> bool {
-    let granted = files::read_json::<u64>(&dir.join(PERMIT));
-    granted.is_ok_and(|it| it.abs_diff(seconds_now()) < PERMIT_LASTS.as_secs())
-}
-
 impl Access {
     pub(crate) fn load_recollection(&self) -> LaterKeepers {
         let saved = files::read_versioned::<Recalled>(&self.dir.join(RECALLED)).ok();
-        saved.filter(|it| it.cluster == self.issuer()).map(|it| it.later).unwrap_or_default()
+        let saved = saved.filter(|it| it.cluster == self.issuer());
+        let mut later = saved.map(|it| it.later).unwrap_or_default();
+        let mut unseen = self.granted_keepers();
+        unseen.retain(|granted| later.keepers.iter().all(|seen| seen.name != granted.name));
+        later.keepers.extend(unseen);
+        later
+    }
+
+    /// Once there has been a source, they may have been given data while no command ran here.
+    fn granted_keepers(&self) -> Vec<KeeperInfo> {
+        let Some(Ok(charter)) = self.has_run().then(|| self.charter()) else { return Vec::new() };
+        load(&self.dir, charter.id)
     }
 
     pub(crate) fn save_recollection(&self, later: &LaterKeepers) {
         let recalled = Recalled { cluster: self.issuer(), later: later.clone() };
         // The folder may be one where nothing can be written.
         _ = files::write_versioned(&self.dir.join(RECALLED), &recalled);
+        if self.can_grant() && !self.is_local() && !self.has_run() {
+            _ = files::write_json(&self.dir.join(HAS_RUN), &self.issuer());
+        }
+    }
+
+    fn has_run(&self) -> bool {
+        files::read_json::<u64>(&self.dir.join(HAS_RUN)).is_ok_and(|it| it == self.issuer())
     }
 
     /// Every keeper has its credential from such a folder, so that knows them all.
-    pub(crate) fn can_grant(&self) -> bool {
+    fn can_grant(&self) -> bool {
         self.dir.join(Authority::FILE_NAME).exists()
-    }
-
-    /// All that this folder knows of, but for control's founders.
-    pub fn later_keepers(&self) -> Vec<KeeperInfo> {
-        let mut later = Vec::new();
-        if let Ok(charter) = self.charter() {
-            later.extend(charter.founders.iter().filter(|it| !charter.founds_control(it)).cloned());
-            later.extend(load(&self.dir, charter.id));
-        }
-        later.extend(self.load_recollection().keepers);
-        // Before the first founding, a keeper that was only granted has no data.
-        let has_run = self.is_local() || self.dir.join(HAS_RUN).exists();
-        later.retain(|keeper| has_run || !keeper.address.is_empty());
-        later
-    }
-
-    pub(crate) fn note_running(&self) {
-        if self.can_grant() && !self.is_local() && !self.dir.join(HAS_RUN).exists() {
-            // An authority may be kept where nothing can be written.
-            _ = files::replace(&self.dir.join(HAS_RUN), b"");
-        }
     }
 
     /// It stands for the cluster, since another one's files may be copied over this folder.
@@ -130,7 +109,6 @@ impl Access {
     /// here, since a rebuilt machine may get its own from there again.
     pub fn note_holders(&self, holders: &[KeeperInfo], removed: Option<&str>) {
         self.note_keepers(holders, removed);
-        self.note_running();
         let Some(charter) = self.charter().ok().filter(|_| !self.is_local()) else { return };
         let later =
             Vec::from_iter(holders.iter().filter(|it| !charter.founds_control(it)).cloned());

@@ -57,13 +57,6 @@ pub fn describe_keepers(survey: &Survey) -> String {
                 .into(),
         );
     }
-    if survey.needs_permit && !survey.is_running {
-        lines.push(
-            "Its first keepers are empty, and cannot tell whether later ones have the data. Start \
-             those, or make a new cluster with `seine keepers found`"
-                .into(),
-        );
-    }
     let blocking: Vec<_> = down.into_iter().filter(|name| awaited.contains(name)).collect();
     if !blocking.is_empty() && survey.groups_without_majority.is_empty() {
         let command = format!("seine keepers presume-lost {}", blocking.join(" "));

@@ -1,22 +1,40 @@
 #!/usr/bin/env python3
 """Founded on k1 to k3. k4 and k5 are added, and k2 and k3 removed, so all data is on k1, k4 and k5. After a power loss the founders come back with empty disks (one
-copy in three) and unused copies of the access folders that `seine init` made, take traffic and restart twice before k4 and k5 return. The operator's folder has forgotten those two as well. The manual says that they found a second cluster, and that "later keepers keep their data, and do not join it".
+copy in three) and unused copies of the access folders that `seine init` made. The operator's folder has forgotten that it saw k4 and k5, but it granted them, so the founders must wait.
+With `old` that folder is a copy from before then too. The founders then take traffic as a second cluster, and restart twice before k4 and k5 return.
 At the end the founders are emptied again, so that only what k4 and k5 hold is read. With `control` k4 and k5 start first."""
 
 import os
 import shutil
+import sys
 import time
 
 from lib.base import CONTROL, D, T, must, say
 from lib.local import key, parse
-from lib.operator import S, alerts, cli, end, init, keeper, main, ready, scans_file, sh, status, verdict, worker
+from lib.operator import S, alerts, cli, end, init, keeper, main, ready, scans_file, sh, status, until, verdict, worker
 
 FOUNDERS, LATER = ["k1", "k2", "k3"], ["k4", "k5"]
 
 
+def is_waiting():
+    r = until(lambda: (r := cli("status")) and (r.returncode == 0 or "k5" in r.stdout + r.stderr) and r, 40)
+    assert r, verdict()
+    return r.returncode != 0
+
+
+def take_traffic():
+    ready()
+    for i in range(8):  # Enough for a snapshot of the alert log.
+        must(cli("ingest", "-r", "b=" + scans_file(f"b{i}", 2 + i, 3000, 1.7e9 + 1000 * (i + 1)), "--wait"))
+    for _ in range(2):  # Each raises the terms.
+        end(*FOUNDERS)
+        [keeper(k) for k in FOUNDERS]
+        must(cli("keepers", "wait"))
+
+
 def body():
     init(3, "--journals", 1, "--partitions", 1)
-    shutil.copytree(D + "/access", T + "/unused")
+    shutil.copytree(D, T + "/unused")
     for k in LATER:
         must(sh(S, "grant", "--dir", D, "keeper", k, "--out", f"{D}/access/{k}"))
     [keeper(k) for k in FOUNDERS]
@@ -31,18 +49,15 @@ def body():
     say(len(before), "alerts;", {g["name"]: g["members"] for g in status()["groups"]})
     end(*FOUNDERS, *LATER, "w1")
     [shutil.rmtree(f"{D}/access/{k}") for k in FOUNDERS]
-    [shutil.copytree(f"{T}/unused/{k}", f"{D}/access/{k}") for k in FOUNDERS]
+    [shutil.copytree(f"{T}/unused/access/{k}", f"{D}/access/{k}") for k in FOUNDERS]
     [shutil.rmtree(f"{T}/data/{k}") for k in FOUNDERS]
     os.remove(D + "/recalled-keepers.json")
+    if "old" in sys.argv:
+        [os.remove(f"{D}/{name}") for name in set(os.listdir(D)) - set(os.listdir(T + "/unused"))]
     [keeper(k) for k in LATER * CONTROL + FOUNDERS]
     worker("w1")
-    ready()
-    for i in range(8):  # Enough for a snapshot of the alert log.
-        must(cli("ingest", "-r", "b=" + scans_file(f"b{i}", 2 + i, 3000, 1.7e9 + 1000 * (i + 1)), "--wait"))
-    for _ in range(2):  # Each raises the terms.
-        end(*FOUNDERS)
-        [keeper(k) for k in FOUNDERS]
-        must(cli("keepers", "wait"))
+    if CONTROL or not is_waiting():
+        take_traffic()
     CONTROL or [keeper(k) for k in LATER]
     time.sleep(8)
     shown = parse(cli("alerts", t=5).stdout)

@@ -26,7 +26,7 @@ impl Recollection {
 
     pub fn note(&mut self, later: LaterKeepers) {
         // While it was away, the same keepers may have left and returned.
-        let is_current = self.has_seen || later.keepers.is_empty();
+        let is_current = self.has_seen || later.keepers.is_empty() && self.later.seen.index > 0;
         self.is_saved &= self.later == later || is_current && self.later.keepers == later.keepers;
         (self.later, self.is_told, self.has_seen) = (later, false, true);
     }

@@ -11,7 +11,7 @@ use crate::actor::{Actor, Input, Now, Outbox};
 use crate::client::rule_change::{RuleChange, Step};
 use crate::client::survey::{Survey, Surveyor};
 use crate::message::control::{Command, Query, Reply, Request};
-use crate::message::map::{Address, GroupId, KeeperInfo};
+use crate::message::map::{Address, GroupId};
 use crate::message::once::Ticket;
 use crate::message::watch::Watcher;
 use crate::message::wire::{Port, pack};
@@ -22,7 +22,6 @@ pub struct Operator {
     /// Counts down from a number that no call has.
     next_survey: u64,
     surveyor: Option<Box<Surveyor>>,
-    permit: Option<Vec<KeeperInfo>>,
     /// Of a schedule that is still coming.
     first_rules: Vec<ScheduledRules>,
     change: Option<RuleChange>,
@@ -46,7 +45,6 @@ impl Operator {
             unsent,
             ticket,
             surveyor,
-            permit: None,
             first_rules,
             change,
             paused,
@@ -67,14 +65,7 @@ impl Operator {
     /// Keeps asking every keeper about itself, and tells each to stop waiting for those in `lost`.
     pub fn start_survey(&mut self, lost: &[String]) {
         self.next_survey -= 1;
-        let mut surveyor = Surveyor::new(self.seeds().to_vec(), self.next_survey, lost);
-        surveyor.permit = self.permit.clone();
-        self.surveyor = Some(surveyor.into());
-    }
-
-    /// Its surveys let empty keepers found a cluster, once they know that none of these has data.
-    pub fn permit_founding(&mut self, later_keepers: Vec<KeeperInfo>) {
-        self.permit = Some(later_keepers);
+        self.surveyor = Some(Surveyor::new(self.seeds().to_vec(), self.next_survey, lost).into());
     }
 
     /// For a long wait for something that a restore would undo. The next reply is then an error.

@@ -27,8 +27,6 @@ pub struct Survey {
     pub groups_without_majority: Vec<String>,
     /// Whether some keeper hears control.
     pub is_running: bool,
-    /// Whether an empty founder waits for an operator to allow a founding.
-    pub needs_permit: bool,
     /// Control has yet to account for the keepers that this client recalls.
     #[serde(skip)]
     pub(crate) is_recalling: bool,
@@ -90,8 +88,6 @@ pub(crate) struct Surveyor {
     /// Tells answers to this survey from late ones to an earlier.
     number: u64,
     lost: Vec<KeeperId>,
-    pub permit: Option<Vec<KeeperInfo>>,
-    unpermitted: BTreeSet<KeeperId>,
     /// The newest that any keeper of its history has.
     map: Option<Map>,
     /// Those whose last answer was that they hear control.
@@ -118,8 +114,6 @@ impl Surveyor {
             seeds,
             number,
             lost: lost.iter().map(|name| keeper_id(name)).collect(),
-            permit: None,
-            unpermitted: BTreeSet::new(),
             map: None,
             running: BTreeSet::new(),
             full: BTreeSet::new(),
@@ -156,7 +150,6 @@ impl Surveyor {
                     awaited,
                     unheard,
                     longest_silence,
-                    needs_permit,
                 },
                 _,
             )) => {
@@ -168,8 +161,6 @@ impl Surveyor {
                 let leads_to = |old: &Map, new: &Map| {
                     old.version <= new.version && new.history.holds(old.moment())
                 };
-                self.unpermitted.remove(&id);
-                self.unpermitted.extend(needs_permit.then_some(id));
                 self.full.remove(&id);
                 self.full.extend(is_disk_full.then_some(id));
                 self.running.remove(&id);
@@ -210,8 +201,8 @@ impl Surveyor {
         }
         let call = CallId::single(Port::Node, self.number);
         let mut inspect = |address: &Address, port| {
-            let body = [wire::pack(&self.lost), wire::pack(&self.permit)];
-            let frame = wire::frame(port, Kind::Request(Verb::Inspect, call), body);
+            let frame =
+                wire::frame(port, Kind::Request(Verb::Inspect, call), [wire::pack(&self.lost)]);
             out.send(Peer::Keeper(address.clone()), frame);
         };
         let listed = self.map.iter().flat_map(|map| map.keepers.values()).map(|k| &k.address);
@@ -306,7 +297,6 @@ impl Surveyor {
             keepers,
             groups_without_majority,
             is_running: self.running.iter().any(is_up),
-            needs_permit: self.unpermitted.iter().any(is_up),
             is_recalling: false,
         })
     }
@@ -362,7 +352,6 @@ mod tests {
             awaited,
             unheard,
             longest_silence,
-            needs_permit: false,
         };
         surveyor.hear(now, &wire::pack(&seen));
         for group in groups {
@@ -399,7 +388,6 @@ mod tests {
                 Map::founding(&Charter { id: 1, shape, founders, rules, workers: None }).into();
             let (id, awaited, unheard) = (keeper_id(name), Vec::new(), Vec::new());
             wire::pack(&Inspection::Keeper {
-                needs_permit: false,
                 id,
                 map,
                 hears_control: false,
@@ -428,7 +416,6 @@ mod tests {
             map.groups.values_mut().for_each(|placed| placed.wanted = vec![keeper_id("b")]);
             let (id, awaited) = (keeper_id(name), Vec::new());
             wire::pack(&Inspection::Keeper {
-                needs_permit: false,
                 id,
                 map,
                 hears_control,

@@ -6,7 +6,7 @@
 //!
 //! A founder with an empty disk cannot tell its first start from a lost disk. So it founds nothing
 //! while a later keeper may have the cluster's data. Its access folder lists those, but may be an old
-//! copy. Unless that is new, it therefore waits for the operator's list.
+//! copy. A founding is therefore tentative, until a client that recalls no others brings a source.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -29,7 +29,6 @@ pub(super) struct Doubt {
     /// When another keeper that holds data in its map last spoke with no later one.
     peer_heard_at: Duration,
     pub lost: BTreeSet<KeeperId>,
-    pub needs_permit: bool,
     /// The operator has said that its disk was restored, together with all the others.
     pub is_restored: bool,
 }
@@ -37,8 +36,8 @@ pub(super) struct Doubt {
 impl Doubt {
     pub fn new(me: KeeperId, later: Vec<KeeperInfo>) -> Self {
         let later = later.into_iter().map(|keeper| (keeper.id(), keeper)).collect();
-        let (since, peer_heard_at, lost, needs_permit, is_restored) = Default::default();
-        Self { me, later, since, peer_heard_at, lost, needs_permit, is_restored }
+        let (since, peer_heard_at, lost, is_restored) = Default::default();
+        Self { me, later, since, peer_heard_at, lost, is_restored }
     }
 
     /// Notes what the sender's introduction shows, with or without a map.
@@ -100,14 +99,7 @@ impl Doubt {
     }
 
     pub fn allows_founding(&self) -> bool {
-        self.later.is_empty() && !self.needs_permit
-    }
-
-    /// An operator knows of no keeper that may have data, but for these.
-    pub fn permit(&mut self, later: Vec<KeeperInfo>) {
-        if std::mem::take(&mut self.needs_permit) {
-            self.later.extend(later.into_iter().map(|keeper| (keeper.id(), keeper)));
-        }
+        self.later.is_empty()
     }
 
     /// The keepers whose word would end it.

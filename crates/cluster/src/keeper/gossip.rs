@@ -75,12 +75,6 @@ impl Gossip {
         }
     }
 
-    pub fn permit(&mut self, later: Vec<KeeperInfo>) {
-        let known = later.iter().map(|it| it.address.clone()).filter(|it| !it.is_empty());
-        self.seeds.extend(known.filter(|_| self.doubt.needs_permit));
-        self.doubt.permit(later);
-    }
-
     pub fn is_founder(&self, id: KeeperId) -> bool {
         self.founders.contains_key(&id)
     }

@@ -74,8 +74,6 @@ pub trait KeeperHost: Send {
     /// from its data, so that it does not found the cluster again when that is lost.
     fn load_later_keepers(&mut self) -> Vec<KeeperInfo>;
     fn save_later_keepers(&mut self, keepers: &[KeeperInfo]);
-    /// Whether that list is so new that it may found a cluster unasked.
-    fn has_founding_permit(&mut self) -> bool;
     /// They are stored beside it.
     fn load_departures(&mut self) -> Vec<Departure>;
     fn save_departures(&mut self, departures: &[Departure]);
@@ -161,12 +159,6 @@ impl Keeper {
         let control = Subscription::of_keeper(Map::clone(&map));
         let mut gossip = Gossip::new(me.clone(), &charter, seeds, later);
         gossip.doubt.is_restored = map.version > 0 && host.copy_mark() == Some(CopyMark::New);
-        if map.version == 0 && gossip.is_founder(me.id()) && !host.has_founding_permit() {
-            tracing::info!(
-                "its disk is empty: it joins the cluster, or awaits `seine keepers found`"
-            );
-            gossip.doubt.needs_permit = true;
-        }
         Self {
             departures: host.load_departures(),
             relayer: Relayer::new(me.address.clone(), nonce),
@@ -316,7 +308,6 @@ impl Keeper {
             unheard: self.fellows.unheard(now.uptime),
             longest_silence: self.fellows.longest_silence(now.uptime),
             awaited: awaited.unwrap_or_default(),
-            needs_permit: self.gossip.doubt.needs_permit && self.map.version == 0,
         };
         caller.respond(Response::Done, vec![wire::pack(&seen)], out);
     }
@@ -435,12 +426,9 @@ impl Actor for Keeper {
                 role,
                 message: Message { kind: Kind::Request(Verb::Inspect, call), body, .. },
             } => {
-                if let (Role::Operator, Ok((lost, rest))) = (role, wire::unpack(&body))
+                if let (Role::Operator, Ok((lost, _))) = (role, wire::unpack(&body))
                     && let Some(view) = &self.control.view
                 {
-                    if let Ok((Some(later), _)) = wire::unpack(&rest) {
-                        self.gossip.permit(later);
-                    }
                     self.gossip.doubt.presume_lost(now.uptime, view, lost);
                 }
                 self.describe(now, Caller { connection, call }, out);

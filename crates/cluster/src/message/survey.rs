@@ -17,8 +17,6 @@ pub(crate) enum Inspection {
         is_disk_full: bool,
         /// Without their word it takes no later map, or founds no cluster.
         awaited: Vec<KeeperInfo>,
-        /// Its disk is empty, and it founds no cluster until an operator allows that.
-        needs_permit: bool,
         /// Of the keepers that share a group with it.
         unheard: Vec<KeeperId>,
         /// Within this time it has heard all the rest.

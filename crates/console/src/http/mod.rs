@@ -127,7 +127,7 @@ async fn converse(
                 peer.vouch().await?;
             }
             has_asked.get_or_init(|| ());
-            let answer = site.answer(&head.method, head.uri.clone()).await;
+            let answer = site.answer(&head.method, head.uri.clone(), &head.headers).await;
             // A token may be revoked while its request waits for alerts.
             gate.keys().admit(&head).and(answer)
         };

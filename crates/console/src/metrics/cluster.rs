@@ -9,7 +9,7 @@ const REASONS: [&str; 5] = ["out_of_order", "future", "late", "overload", "no_me
 
 #[rustfmt::skip]
 pub(crate) fn cluster(metrics: &mut Metrics, status: Option<&Status>) {
-    metrics.one("cluster_reachable", "Whether control answered this scrape within 3 s. If not, the cluster's other metrics are absent.", status.is_some().into());
+    metrics.one("cluster_reachable", "Whether control answered this scrape within 3 s and half its timeout, or 0.5 s in an outage. If not, the cluster's other metrics are absent.", status.is_some().into());
     let Some(status) = status else { return };
     metrics.one("cluster_keeping_up", "Whether alerts are saved in time.", status.keeping_up.into());
     metrics.one("cluster_problems", "Problems that `seine status` lists.", status.problems.len() as f64);

@@ -54,14 +54,6 @@ enum Action {
         #[command(flatten)]
         cluster: ClusterArgs,
     },
-    /// Let first keepers with empty disks found a cluster, unless a known keeper may have its data
-    ///
-    /// They do so unasked within an hour of `seine init` or `seine grant`, and when `seine status`
-    /// runs in the folder that has the authority. Any other folder may not know all later keepers.
-    Found {
-        #[command(flatten)]
-        cluster: ClusterArgs,
-    },
     /// Note in data folders that they were put back from a copy, so that no keeper undoes that
     MarkRestored {
         /// The data folders of keepers on this machine that have not been started since
@@ -91,7 +83,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Action::Remove { cluster, keeper } => remove(&cluster, keeper)?,
         Action::Restore { cluster, keeper } => restore(&cluster, &keeper)?,
         Action::Wait { cluster } => wait(&cluster)?,
-        Action::Found { cluster } => found(&cluster)?,
         Action::MarkRestored { folders } => mark(&folders)?,
         Action::PresumeLost { cluster, keepers, disks_are_intact } => {
             presume_lost(&cluster, &keepers, disks_are_intact)?;
@@ -107,14 +98,6 @@ fn wait(cluster: &ClusterArgs) -> anyhow::Result<()> {
     let holders = holders.map(|it| KeeperInfo { name: it.name, address: it.address });
     access.note_holders(&Vec::from_iter(holders), None);
     eprintln!("Every replica has caught up.");
-    Ok(())
-}
-
-fn found(cluster: &ClusterArgs) -> anyhow::Result<()> {
-    let mut client = Client::connect(&cluster.access()?, patience(None))?;
-    client.permit_founding();
-    client.status()?;
-    eprintln!("The cluster runs.");
     Ok(())
 }
 

@@ -6,6 +6,7 @@ use seine_cluster::{GroupCount, Request, Retention, Tier};
 use seine_node::Desk;
 
 use crate::args::{ClusterArgs, patience, settings};
+use crate::config::{self, Scope};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -40,13 +41,25 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Args { cluster, journals, partitions, tune, retain_alerts } = args;
+    let Args { cluster, journals, partitions, tune, mut retain_alerts } = args;
     let counts = Tier::ALL.into_iter().zip([journals, partitions]);
     let counts = BTreeMap::from_iter(counts.filter_map(|(tier, count)| Some((tier, count?))));
     let settings = settings(&tune)?;
     let mut client = cluster.patient_client()?;
     let before = client.status()?;
     let mut after = before.clone();
+    let others = [
+        ("journals", journals.is_some()),
+        ("partitions", partitions.is_some()),
+        ("tune", !tune.is_empty()),
+    ];
+    let names_another = others.iter().any(|&(it, is_set)| is_set && config::scope_of(it).is_none());
+    if names_another && retain_alerts.take_if(|it| drops_unasked(*it, &before)).is_some() {
+        eprintln!(
+            "The retention stays, since the config's would drop saved alerts. To lower it, give \
+             --retain-alerts."
+        );
+    }
     // First, so that a refusal changes nothing.
     if !counts.is_empty() {
         let mut told = Vec::new();
@@ -75,6 +88,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         eprintln!("The cluster has those settings already.");
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// The file may be older than a flag that raised the retention, and dropped alerts never come back.
+fn drops_unasked(Retention(most): Retention, status: &Status) -> bool {
+    let (Some(most), Some(scope)) = (most, config::scope_of("retain-alerts")) else { return false };
+    let is_lower = status.retain_alerts.is_none_or(|present| most < present);
+    is_lower && (scope == Scope::EveryCommand || most < status.alerts)
 }
 
 /// The name and the value of all that this command changes.

@@ -70,8 +70,6 @@ pub fn run(Args { from, dir, founders, mut pool }: Args) -> anyhow::Result<ExitC
             pool.bring_up(local)?;
         }
         None => {
-            // This also permits the founding, however late the keepers are started.
-            client.survey_until(&[], |survey| survey.is_running)?;
             pool.apply_rules(&mut client)?;
             pool.workers.map(|size| client.request(Request::Scale(size))).transpose()?;
         }

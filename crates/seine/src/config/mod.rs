@@ -16,12 +16,30 @@ use self::file::{Setting, Use};
 
 pub const FLAG: &str = "config";
 
-/// The file and its values for this command, some of which only the command can check.
-static READ: OnceLock<(PathBuf, Vec<Use>)> = OnceLock::new();
+static READ: OnceLock<Read> = OnceLock::new();
+
+struct Read {
+    path: PathBuf,
+    /// Its values for this command, some of which only the command can check.
+    uses: Vec<Use>,
+    /// The keys that gave them.
+    keys: Vec<(String, Scope)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Scope {
+    EveryCommand,
+    ThisCommand,
+}
+
+/// Where the file gave that flag, unless the command line has it.
+pub fn scope_of(long: &str) -> Option<Scope> {
+    READ.get()?.keys.iter().rfind(|(key, _)| key == long).map(|(_, scope)| *scope)
+}
 
 /// The file and the line that gave a `NAME=VALUE`, unless the command line did.
 pub fn place_of(pair: &str) -> Option<(String, usize)> {
-    let (path, uses) = READ.get()?;
+    let Read { path, uses, .. } = READ.get()?;
     let used = uses.iter().find(|it| it.value.as_ref().is_some_and(|value| value == pair))?;
     Some((path.display().to_string(), used.line))
 }
@@ -53,7 +71,7 @@ pub fn expand(mut root: Command, mut words: Vec<OsString>) -> anyhow::Result<Vec
     let in_section = settings.iter().filter(|it| it.section.is_some());
     let is_on = |it: &Setting| it.uses.as_ref().is_ok_and(|uses| !uses.is_empty());
     let in_section = Vec::from_iter(in_section.map(|it| (arg_of(it), is_on(it))));
-    let (mut flags, mut all_uses) = (Vec::new(), Vec::new());
+    let (mut flags, mut all_uses, mut keys) = (Vec::new(), Vec::new(), Vec::new());
     for setting in settings {
         let arg = arg_of(&setting);
         // Where --dir is optional it changes what the command does, so it has to be asked for.
@@ -77,9 +95,11 @@ pub fn expand(mut root: Command, mut words: Vec<OsString>) -> anyhow::Result<Vec
             uses.retain(|used| !is_cancelled(&setting.long, used, given));
             flags.extend(uses.iter().map(|used| flag(&setting.long, used)));
             all_uses.extend(uses);
+            let scope = setting.section.map_or(Scope::EveryCommand, |_| Scope::ThisCommand);
+            keys.extend((!is_overridden).then_some((setting.long, scope)));
         }
     }
-    READ.get_or_init(|| (path.clone(), all_uses));
+    READ.get_or_init(|| Read { path: path.clone(), uses: all_uses, keys });
 
     // The file's flags come after the command's names and before its other words.
     let mut expanded = vec![words.remove(0)];

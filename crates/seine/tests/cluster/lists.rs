@@ -72,6 +72,7 @@ fn lists_are_replaced_at_the_receipts_times_and_outlive_a_restart() {
         finish(load).exits(0);
     }
     lab.seine("rules apply --set scan_outbreak.threshold=2").exits(0);
+    lab.seine("rules apply --reset").exits(0);
     lab.seine("down").exits(0);
     lab.seine("up").exits(0);
     assert!(new_contacts(2));

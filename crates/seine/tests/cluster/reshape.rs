@@ -59,6 +59,20 @@ fn retention_can_be_set_and_lifted() {
     assert_eq!(ingest(2) - kept(), dropped);
 }
 
+#[test]
+fn another_change_does_not_bring_back_the_configs_lower_retention() {
+    let dir = Dir::new().with("top.toml", "retain_alerts = 900");
+    let dir = dir.with("own.toml", "[reshape]\nretain_alerts = 1");
+    let lab = Lab::up(dir, "--workers 1 --keepers 1 --retain-alerts 1000");
+    lab.seine("ingest -r gen:rate=2k,seconds=3,alerts=10 --wait").exits(0);
+    lab.status_when("alerts", |status| status["alerts"].as_u64() > Some(1));
+    for words in ["top.toml --tune batch_ms=70", "own.toml --journals 2"] {
+        lab.seine(&format!("reshape --config {words}")).exits(0).says("The retention stays");
+        assert_eq!(lab.status()["retain_alerts"], 1_000);
+    }
+    lab.seine("reshape --config top.toml").exits(0).says("retain_alerts is now 900");
+}
+
 fn groups(status: &Value, prefix: &str) -> usize {
     let names = status["groups"].as_array().unwrap().iter().map(|it| it["name"].as_str().unwrap());
     names.filter(|name| name.starts_with(prefix)).count()

@@ -122,24 +122,19 @@ fn the_founders_folders_from_init_learn_of_later_keepers() {
 }
 
 #[test]
-fn a_founder_with_an_old_folder_founds_only_on_an_operators_word_and_by_its_list() {
+fn the_authority_recalls_each_keeper_that_it_granted_once_there_has_been_a_source() {
     let lab = Lab::new(Dir::new());
     lab.seine(&format!("init --keeper a={} --shards 8", seine_local::free_address())).exits(0);
-    lab.seine("grant operator deputy --out deputy").exits(0);
     let build_machine = || {
-        shell(&lab, "rm -rf a data-a; cp -a cluster/access/a a; echo 1 > a/founding-permit");
+        shell(&lab, "rm -rf a data-a; cp -a cluster/access/a a");
         lab.spawn("node --dir a --data data-a")
     };
     let founder = build_machine();
-    let wait = lab.spawn("keepers wait --dir deputy");
-    until("its advice", || wait.stderr().contains("seine keepers found"));
-    lab.seine("keepers found --dir deputy").exits(0);
-    finish(wait).exits(0);
-    lab.seine("grant keeper later --out later").exits(0);
-    drop(founder);
-    // To the authority's folder this is the first founding, so its spare holds nothing up.
-    let founder = build_machine();
     lab.status_when("the founding", |_| true);
+    lab.seine("grant keeper later --out later").exits(0);
+    lab.seine("keepers wait").exits(0);
+    lab.seine("expect east").exits(0);
+    lab.status_when("the source", |_| true);
     drop(founder);
     let _rebuilt = build_machine();
     let wait = lab.spawn("keepers wait");

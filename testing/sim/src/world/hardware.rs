@@ -64,7 +64,6 @@ pub struct State {
     /// It is in the access folder, which outlives the data disk.
     pub later_keepers: Vec<KeeperInfo>,
     pub departures: Vec<Departure>,
-    pub has_permit_lapsed: bool,
     pub requests: Vec<HostRequest>,
     /// The time for the actor that is running. Each sync moves it on.
     pub now: Duration,
@@ -172,10 +171,6 @@ impl KeeperHost for Hardware {
 
     fn save_later_keepers(&mut self, keepers: &[KeeperInfo]) {
         self.state().later_keepers = keepers.into();
-    }
-
-    fn has_founding_permit(&mut self) -> bool {
-        !self.state().has_permit_lapsed
     }
 
     fn load_departures(&mut self) -> Vec<Departure> {

@@ -18,7 +18,7 @@ pub struct Options {
     #[arg(long, value_name = "RULE.NAME")]
     unset: Vec<String>,
 
-    /// Start from the built-in rules, or from --rules, and drop all earlier --set flags. Networks stay
+    /// Start from the built-in rules, or from --rules, and drop all earlier --set flags. Networks and lists stay
     #[arg(long)]
     reset: bool,
 

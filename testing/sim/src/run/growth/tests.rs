@@ -220,25 +220,6 @@ fn rebuilt_founders_go_on_once_the_recalled_keepers_are_emptied_or_presumed_lost
     assert!(run.wait_until(run.site.world.now + seconds(5), answers).unwrap());
 }
 
-fn let_permits_lapse(run: &Run) {
-    for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
-        run.site.hardware(id).state().has_permit_lapsed = true;
-    }
-}
-
-#[test]
-fn founders_that_are_rebuilt_from_old_folders_wait_though_no_client_recalls_a_keeper() {
-    let (mut run, later) = rebuilt_without_later_keepers(|run, client| {
-        rebuild_client(run, client);
-        let_permits_lapse(run);
-    });
-    resume(&mut run, &later, 0);
-    wait(&mut run, 20);
-    let follower = run.site.the(Job::Follower);
-    resume(&mut run, &[follower], 0);
-    assert_nothing_lost(run);
-}
-
 #[test]
 fn a_cluster_that_starts_over_waits_for_no_recalled_keeper_that_its_founders_saw_leave() {
     let mut run = founded(3, 1);
@@ -259,7 +240,7 @@ fn a_cluster_that_starts_over_waits_for_no_recalled_keeper_that_its_founders_saw
     assert!(run.wait_until(run.site.world.now + seconds(15), answers).unwrap(), "it waits");
 }
 
-/// Within the hour of their permits, they have the files and hear the frames of their first start.
+/// They have the files and hear the frames of their first start.
 #[test]
 #[should_panic(expected = "a second cluster took a source")]
 fn known_issue_empty_founders_whose_clients_recall_nothing_run_a_second_cluster() {
