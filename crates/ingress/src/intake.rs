@@ -5,7 +5,7 @@ use seine_batch::Sharder;
 use seine_capture::{Clock, Frame, Refusal, Source, Zones};
 use seine_detect::Grouper;
 use seine_model::{Needs, Packet, SECOND, Time};
-use seine_rules::Program;
+use seine_rules::{Program, RuleSet};
 
 use super::flood::Census;
 use super::lanes::{Lanes, Route};
@@ -22,6 +22,7 @@ pub(super) struct Intake {
     pub lanes: Lanes,
     /// The versions of the rules whose needs are shipped, oldest first.
     rules: Vec<u32>,
+    digests: Vec<u32>,
     rules_reported: u32,
     promised: Time,
     /// The end of the source's last second, if time had passed that before this session began.
@@ -37,6 +38,21 @@ pub(super) struct Intake {
     undecoded: Undecoded,
 }
 
+/// Older spools name versions by their numbers, which are all below this.
+pub(crate) const LEAST_DIGEST: u32 = 1 << 31;
+
+/// Names rules in a spool, since a restore can give their number to others. It is stored, so it must
+/// never change.
+pub(crate) fn digest(rules: &RuleSet) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    for text in rules.files.iter().chain(&rules.settings).flat_map(|(name, it)| [name, it]) {
+        hasher.update(text.as_bytes());
+        hasher.update(&[0xff]);
+    }
+    hasher.update(&[rules.zoneless_keys.into(), rules.literal_settings.into()]);
+    hasher.finalize() | LEAST_DIGEST
+}
+
 impl Intake {
     pub fn new(shape: &Shape, ledger: &Ledger) -> Result<Self, IngressError> {
         let sharder = Sharder::new(shape.secret, shape.shards);
@@ -49,6 +65,7 @@ impl Intake {
             group_key,
             lanes: Lanes::new(sharder, Grouper::new(group_key), shape.zones),
             rules: Vec::new(),
+            digests: Vec::new(),
             rules_reported: 0,
             promised: ledger.progress.promised,
             ended_at: ledger
@@ -80,6 +97,7 @@ impl Intake {
                 }
             }
             self.lanes.set_needs(needs.unwrap_or_default());
+            self.digests = versions.clone().map(|version| digest(&version.rules)).collect();
             self.rules = versions.map(|version| version.number).collect();
         }
         Ok(())
@@ -89,8 +107,8 @@ impl Intake {
         self.rules.clear();
     }
 
-    pub fn rules(&self) -> &[u32] {
-        &self.rules
+    pub fn rule_digests(&self) -> &[u32] {
+        &self.digests
     }
 
     pub fn refuse_after(&mut self, time: Time) {

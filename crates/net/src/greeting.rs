@@ -14,7 +14,7 @@ const LISTED_FOR: Duration = Duration::from_secs(3);
 const WARN_EVERY: Duration = Duration::from_secs(60);
 const MAX_REMEMBERED: usize = 256;
 
-/// Every version must be able to read every other's, so it is two lines of text.
+/// Every version must be able to read every other's, so it is lines of text. The third names the cluster.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Greeting {
     pub build: String,
@@ -27,15 +27,15 @@ impl Greeting {
         Self { build: build.into(), name: String::new() }
     }
 
-    pub(crate) fn encode(&self) -> Vec<u8> {
-        format!("{}\n{}", self.build, self.name).into_bytes()
+    pub(crate) fn encode(&self, cluster: &str) -> Vec<u8> {
+        format!("{}\n{}\n{cluster}", self.build, self.name).into_bytes()
     }
 
-    pub(crate) fn decode(frame: &[u8]) -> Self {
+    pub(crate) fn decode(frame: &[u8]) -> (Self, String) {
         let text = String::from_utf8_lossy(frame);
         let mut lines = text.split('\n');
         let mut line = || lines.next().unwrap_or_default().to_owned();
-        Self { build: line(), name: line() }
+        (Self { build: line(), name: line() }, line())
     }
 }
 

@@ -3,7 +3,7 @@
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::mem;
 use std::net::Shutdown;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use mio::net::TcpStream;
@@ -41,6 +41,7 @@ pub struct Session {
     socket: TcpStream,
     tls: rustls::Connection,
     greeting: Arc<Greeting>,
+    cluster: Arc<OnceLock<String>>,
     /// Known once the handshake has proved it.
     identity: Option<Identity>,
     /// Known once the peer has also shown that it runs this build.
@@ -63,7 +64,7 @@ impl Session {
     ) -> io::Result<Self> {
         let name = KEEPER_NAME.try_into().map_err(io::Error::other)?;
         let tls = ClientConnection::new(configs.client.clone(), name).map_err(io::Error::other)?;
-        Self::new(socket, tls.into(), greeting)
+        Self::new(socket, tls.into(), configs, greeting)
     }
 
     pub fn server(
@@ -72,12 +73,13 @@ impl Session {
         greeting: Arc<Greeting>,
     ) -> io::Result<Self> {
         let tls = ServerConnection::new(configs.server.clone()).map_err(io::Error::other)?;
-        Self::new(socket, tls.into(), greeting)
+        Self::new(socket, tls.into(), configs, greeting)
     }
 
     fn new(
         socket: TcpStream,
         mut tls: rustls::Connection,
+        configs: &Configs,
         greeting: Arc<Greeting>,
     ) -> io::Result<Self> {
         socket::configure(&socket)?;
@@ -87,6 +89,7 @@ impl Session {
             socket,
             tls,
             greeting,
+            cluster: configs.cluster.clone(),
             identity: None,
             peer: None,
             assembler,
@@ -167,11 +170,14 @@ impl Session {
             left -= count;
         }
         if self.peer.is_none() && !arrivals.frames.is_empty() {
-            let theirs = Greeting::decode(&arrivals.frames.remove(0));
+            let (theirs, cluster) = Greeting::decode(&arrivals.frames.remove(0));
             if theirs.build != self.greeting.build {
                 let _ = self.tls.write_tls(&mut self.socket); // our greeting tells the peer why
                 let name = if theirs.name.is_empty() { name } else { &theirs.name };
                 return Err(io::Error::other(OtherBuild::new(*role, name, &theirs.build)));
+            }
+            if *role == Role::Keeper && !cluster.is_empty() {
+                _ = self.cluster.set(cluster);
             }
             self.peer = Some(*role);
         }
@@ -186,7 +192,7 @@ impl Session {
             let other = OtherBuild::new(peer.role, &peer.name, BUILD_WITHOUT_GREETING);
             return Err(io::Error::other(other));
         }
-        let greeting = self.greeting.encode();
+        let greeting = self.greeting.encode(self.cluster.get().map_or("", String::as_str));
         self.tls.writer().write_all(&(greeting.len() as u32).to_le_bytes())?;
         self.tls.writer().write_all(&greeting)?;
         Ok(peer)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
@@ -33,7 +33,8 @@ pub struct Configs {
     pub server: Arc<ServerConfig>,
     pub role: Role,
     expires: SystemTime,
-    cluster: Option<String>,
+    /// A credential from before 0.6.0 does not name it, but each keeper's greeting does.
+    pub cluster: Arc<OnceLock<String>>,
     authorities: Vec<CertificateDer<'static>>,
     /// Why its own authorities did not vouch for it when it was loaded.
     flaw: Option<rustls::Error>,
@@ -42,7 +43,7 @@ pub struct Configs {
 impl Configs {
     /// In a change of authority, a node may never see the files that trust both.
     fn is_foreign_to(&self, other: &Self) -> bool {
-        self.cluster.as_ref().zip(other.cluster.as_ref()).is_some_and(|(own, its)| own != its)
+        self.cluster.get().zip(other.cluster.get()).is_some_and(|(own, its)| own != its)
             && !self.authorities.iter().any(|authority| other.authorities.contains(authority))
     }
 
@@ -92,7 +93,9 @@ impl Configs {
             server: Arc::new(server),
             role: credential.role(),
             expires: credential.expires(),
-            cluster: credential.cluster().map(String::from),
+            cluster: credential
+                .cluster()
+                .map_or_else(Arc::default, |it| Arc::new(it.to_owned().into())),
             authorities: credential.authorities().into(),
             flaw,
         })
@@ -144,7 +147,8 @@ impl CredentialFile {
                 Err(Error::credential(&self.path, "it is another cluster's"))
             }
             None if new.role == role => {
-                Ok(Configs { cluster: new.cluster.or(self.configs.cluster.clone()), ..new })
+                let named = if new.cluster.get().is_some() { &new } else { &self.configs };
+                Ok(Configs { cluster: named.cluster.clone(), ..new })
             }
             None => Err(Error::credential(&self.path, format!("its role is not {role}"))),
         }
@@ -153,9 +157,7 @@ impl CredentialFile {
 
 /// Names the cluster of a credential from before 0.6.0, so that no other's passes for its renewal.
 pub fn assume_cluster(path: &Path, cluster: String) -> Result<(), Error> {
-    let mut configs = CredentialFile::open(path)?.configs;
-    configs.cluster.get_or_insert(cluster);
-    IN_USE.lock().insert(path.into(), configs);
+    _ = CredentialFile::open(path)?.configs.cluster.set(cluster);
     Ok(())
 }
 

@@ -17,16 +17,20 @@ const MAX_WAIT_S: u64 = 60;
 const TRUSTED: &str = "current";
 const REMEMBERED_PLACES: usize = 4_096;
 
-/// The last places that readers with no mark were given: each a cluster, and the next offset.
+/// The last marks that were given to readers who pass none on.
 #[derive(Default)]
-pub(crate) struct GivenPlaces(Mutex<VecDeque<(u64, u64)>>);
+pub(crate) struct GivenPlaces(Mutex<VecDeque<LogMark>>);
 
 impl GivenPlaces {
-    fn note(&self, place: (u64, u64)) {
+    fn note(&self, mark: LogMark) {
         let mut places = self.0.lock();
-        places.retain(|it| *it != place);
-        places.push_front(place);
+        places.retain(|it| it.offset != mark.offset);
+        places.push_front(mark);
         places.truncate(REMEMBERED_PLACES);
+    }
+
+    fn mark_for(&self, next: u64) -> Option<LogMark> {
+        self.0.lock().iter().find(|it| it.offset + 1 == next).copied()
     }
 }
 
@@ -92,13 +96,14 @@ impl Read {
         let marks: Vec<LogMark> =
             marks.collect::<Result<_, _>>().map_err(SearchError::WrongMark)?;
         let seen = marks.iter().find(|it| it.offset >= self.from.saturating_sub(1));
-        let seen = seen.or(marks.last()).copied();
+        let remembered = given.mark_for(self.from).filter(|_| self.mark.is_empty());
+        let seen = seen.or(marks.last()).copied().or(remembered);
         let search = Search { filter, seen, ..Search::all_from(self.from) };
         let mut results = Results::open(access, search, true, Patience::silent(ANSWER_WITHIN))?;
         let (began, mut lines, mut room) = (Instant::now(), Lines::default(), limit);
         while let Some(page) = results.next_page()? {
             asked()?;
-            self.check_place(seen, &page, given)?;
+            self.check_place(seen, &page)?;
             (lines.next, lines.oldest, lines.marks) =
                 (page.rest.start, page.kept.start, [page.reached, page.newest]);
             for saved in page.alerts.iter().take(room) {
@@ -110,8 +115,8 @@ impl Read {
                 }
             }
             if room == 0 || page.rest.is_empty() && (room < limit || began.elapsed() >= wait) {
-                if seen.is_none() {
-                    given.note((log_of(&page), lines.next));
+                if let Some(mark) = lines.marks[0].filter(|_| marks.is_empty()) {
+                    given.note(mark);
                 }
                 break;
             }
@@ -121,21 +126,13 @@ impl Read {
 
     /// An offset beyond a backup's end may be one of the log that was lost. Only the mark of the
     /// alert before it, or an answer that gave it, shows that it is not.
-    fn check_place(
-        &self,
-        seen: Option<LogMark>,
-        page: &Page,
-        given: &GivenPlaces,
-    ) -> Result<(), Error> {
+    fn check_place(&self, seen: Option<LogMark>, page: &Page) -> Result<(), Error> {
         let ends = page.restored_until.into_iter().chain(page.copied_until.map(|(end, _)| end));
         let Some(end) = ends.min().filter(|end| *end < self.from) else { return Ok(()) };
         let cluster = page.origin.cluster;
         let is_own =
             |it: LogMark| it.offset >= end || it.origin.is_some_and(|it| it.cluster == cluster);
-        if seen.is_some_and(is_own)
-            || self.mark == TRUSTED
-            || given.0.lock().contains(&(log_of(page), self.from))
-        {
+        if seen.is_some_and(is_own) || self.mark == TRUSTED {
             return Ok(());
         }
         Err(Error::Denied(format!(
@@ -145,9 +142,4 @@ impl Read {
             self.from
         )))
     }
-}
-
-/// It differs from that of the log which a restore has replaced.
-fn log_of(page: &Page) -> u64 {
-    page.origin.cluster ^ page.copied_until.map_or(0, |(_, restore)| restore)
 }

@@ -8,6 +8,7 @@ use seine_rules::{Program, RuleSet};
 
 use super::chunk::Chunk;
 use super::spool::Spool;
+use crate::intake::digest;
 use crate::message::map::{Map, in_force};
 use crate::message::tap::CaptureId;
 
@@ -21,6 +22,11 @@ pub(super) struct Holdings<'a> {
     pub map: &'a Map,
     /// Each version of the rules that a chunk may name.
     pub known_rules: &'a BTreeMap<u32, Arc<RuleSet>>,
+}
+
+/// The entries of `known_rules` for one version.
+pub(super) fn by_each_name((number, rules): (u32, Arc<RuleSet>)) -> [(u32, Arc<RuleSet>); 2] {
+    [(number, rules.clone()), (digest(&rules), rules)]
 }
 
 fn needs(rules: &RuleSet) -> Option<Needs> {
@@ -70,7 +76,8 @@ impl Holdings<'_> {
         let from = in_force(&map.rules, first).map_or(0, |(from, _)| from);
         let mut lacking = Vec::new();
         for (_, version) in map.rules.range(from..=last.max(floor).max(from)) {
-            if !chunk.encoding.rules.contains(&version.number) {
+            let names = [version.number, digest(&version.rules)];
+            if !names.iter().any(|name| chunk.encoding.rules.contains(name)) {
                 let wanted = needs(&version.rules)?;
                 let each = covered().filter_map(|had| had.lacking_patterns(&wanted));
                 lacking.extend(each.min_by_key(Vec::len)?);

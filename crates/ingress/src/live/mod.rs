@@ -58,7 +58,7 @@ use self::clock::TapClock;
 use self::cull::{Allowance, Culler};
 #[cfg(feature = "fuzzing")]
 pub use self::fuzzing::count_spooled_chunks;
-use self::holdings::Holdings;
+use self::holdings::{Holdings, by_each_name};
 use self::leaving::Leaving;
 use self::losses::SpooledLosses;
 pub use self::neighbours::Neighbours;
@@ -206,8 +206,8 @@ impl TapIngress {
         let spool = Spool::open(disk, keys, id, options.spool_size);
         let (mut spool, saved) = spool.map_err(|error| format!("cannot use the spool: {error}"))?;
         let (frames, now) = open().inspect_err(|_| _ = spool.unlock_if_empty(id))?;
-        let mut known_rules = BTreeMap::from([(0, Arc::new(RuleSet::builtin()))]);
-        known_rules.extend(saved.iter().flat_map(Map::all_rules));
+        let mut known_rules = BTreeMap::from(by_each_name((0, Arc::new(RuleSet::builtin()))));
+        known_rules.extend(saved.iter().flat_map(Map::all_rules).flat_map(by_each_name));
         let mut calls = Calls::new(Port::Node, options.seeds.clone(), options.nonce);
         // Time does not wait for a tap that control has yet to hear of.
         calls.is_in_a_hurry = true;

@@ -50,7 +50,8 @@ impl Reencoder {
         frames.chunks(BURST).for_each(|burst| intake.accept(burst, &[]));
         let (batch, slices) = intake.cut(0);
         (chunk.batch.slices, chunk.batch.checksum) = (batch.slices, batch.checksum);
-        (chunk.slices, chunk.encoding) = (slices, Encoding::of(&map.shape, intake.rules().into()));
+        (chunk.slices, chunk.encoding) =
+            (slices, Encoding::of(&map.shape, intake.rule_digests().into()));
         self.0 = Some((capture, intake));
         Some(())
     }

@@ -198,7 +198,7 @@ impl Recorder {
         builder.intake.follow_rules(map, FAR)?;
         if builder.first.is_none() {
             builder.rules.clear();
-            builder.rules.extend(builder.intake.rules());
+            builder.rules.extend(builder.intake.rule_digests());
         }
         Ok(())
     }
@@ -464,7 +464,7 @@ impl Builder {
             redated: None,
         };
 
-        let rules = std::mem::replace(&mut self.rules, self.intake.rules().to_vec());
+        let rules = std::mem::replace(&mut self.rules, self.intake.rule_digests().to_vec());
         if !self.refused.is_empty() {
             let (mut refused, mut places) = (self.refused.drain(..).peekable(), 0..);
             self.hashes.retain(|_| {

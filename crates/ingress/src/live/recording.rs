@@ -9,6 +9,7 @@ use super::TapIngress;
 use super::leaving::Leaving;
 use crate::actor::Now;
 use crate::admission::{Applicant, Manner, Permit};
+use crate::intake::LEAST_DIGEST;
 use crate::shedding::Spooled;
 use crate::timing;
 
@@ -29,7 +30,7 @@ impl TapIngress {
         let (in_touch, time_now) = (self.is_in_touch(now), self.clock.time_at(now.uptime));
         let (appends, sheds) = (in_touch && self.is_appender(), self.appends_own_frames());
         let is_old = |news| now.uptime - news >= NEWS_COMES_WITHIN || self.lost_at > Some(news);
-        let had_other_rules = self.known_rules.keys().any(|&number| number > 1);
+        let had_other_rules = self.known_rules.range(2..LEAST_DIGEST).next().is_some();
         // Wider rules start without its word only while another stream goes on, or by a restore.
         let may_miss_rules = self.heard_at.is_some_and(is_old)
             && self.short_at < self.heard_at

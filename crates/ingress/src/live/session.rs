@@ -144,7 +144,7 @@ impl TapIngress {
             recorder.follow(&view.map, shift)?;
         }
         if has_new_rules {
-            self.known_rules.extend(view.map.all_rules());
+            self.known_rules.extend(view.map.all_rules().flat_map(super::by_each_name));
             self.spool.save_map(&view.map);
         }
         match self.news.line.take() {

@@ -18,8 +18,11 @@ fn length(lab: &Lab) -> u64 {
 
 /// The status, and the next request's `from` and `mark`. It asks again at a 503, as the manual says.
 fn read(lab: &Lab, query: &str) -> (u16, String, String) {
-    let address = url(lab, &lab.nodes("keeper")[0], &format!("/api/alerts?{query}"));
-    let mut answers = std::iter::repeat_with(|| get(&address, &["-D", "-", "-o", "/dev/null"]));
+    read_at(&url(lab, &lab.nodes("keeper")[0], &format!("/api/alerts?{query}")))
+}
+
+fn read_at(address: &str) -> (u16, String, String) {
+    let mut answers = std::iter::repeat_with(|| get(address, &["-D", "-", "-o", "/dev/null"]));
     let answer = answers.by_ref().take(20).find(|it| it.code != 503).unwrap();
     let header = |name| answer.body.lines().find_map(|it| it.strip_prefix(name)).unwrap_or("");
     let [from, mark] = ["seine-next-offset: ", "seine-log-mark: "].map(header);
@@ -74,6 +77,27 @@ fn a_bare_offset_does_not_pass_beyond_a_copy_that_is_marked_as_restored() {
     assert_eq!(read(&lab, &lost).0, 409);
     let (_, given, mark) = read(&lab, &format!("from={copied}&limit=7"));
     assert_eq!([read(&lab, &given).0, read(&lab, &format!("{given}&{mark}")).0], [200; 2]);
+}
+
+#[test]
+fn a_console_stops_its_bare_readers_at_any_restore_of_a_copy() {
+    let (lab, address) = (up(""), seine_local::free_address());
+    let _console = lab.spawn(&format!("console --http {address}"));
+    crate::fixture::until("the console", || {
+        get(&format!("http://{address}/healthz"), &[]).code > 0
+    });
+    let read = |query: &str| read_at(&format!("http://{address}/api/alerts?{query}"));
+    let marking = "$SEINE keepers mark-restored cluster/data/*";
+    for (nth, mark) in [(1, "true"), (3, marking), (5, marking)] {
+        shell(&lab, "$SEINE down --dir cluster; cp -a cluster/data copy; $SEINE up --dir cluster");
+        let (_, behind, _) = read("limit=10000");
+        flood(&lab, nth, 1);
+        let (_, lost, _) = read("limit=10000");
+        shell(&lab, "$SEINE down --dir cluster; rm -r cluster/data; mv copy cluster/data");
+        shell(&lab, &format!("{mark}; $SEINE up --dir cluster"));
+        flood(&lab, nth + 1, 2);
+        assert_eq!([read(&lost).0, read(&behind).0], [409, 200], "round {nth}");
+    }
 }
 
 #[test]
