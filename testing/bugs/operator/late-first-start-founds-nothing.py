@@ -3,13 +3,21 @@
 With `scrape` only one starts, and its own metrics must come in a scrape of 2 s. With `control` all start at once."""
 
 import os
-import struct
 import sys
 
-from lib.base import CONTROL, LIB, D, T, must, sh, until
-from lib.operator import ADDRESS, S, keeper, main
+from lib.base import CONTROL, D, T, must, sh
+from lib.operator import ADDRESS, S, keeper, main, until
 
 FOUNDERS, HTTP = ["k1", "k2", "k3"], "127.0.0.1:7480"
+SLOW_CLOCK = """#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, clock, time);
+    time->tv_sec -= clock == CLOCK_REALTIME ? 86400 : 0;
+    return result;
+}
+"""
 
 
 def get(path):
@@ -17,9 +25,9 @@ def get(path):
 
 
 def body():
-    must(sh("gcc", "-O2", "-shared", "-fPIC", "-o", T + "/skew.so", LIB + "/skew.c", "-lpthread"))
-    open(T + "/skew", "wb").write(struct.pack("<q", 0 if CONTROL else -86400 * 10**9))
-    yesterday = {**os.environ, "LD_PRELOAD": T + "/skew.so", "SKEW_FILE": T + "/skew"}
+    open(T + "/clock.c", "w").write(SLOW_CLOCK)
+    must(sh("gcc", "-shared", "-fPIC", "-o", T + "/clock.so", T + "/clock.c"))
+    yesterday = {**os.environ, "LD_PRELOAD": "" if CONTROL else T + "/clock.so"}
     must(sh(S, "init", "--dir", D, "--shards", 16, *[f"--keeper={k}={ADDRESS[k]}" for k in FOUNDERS], env=yesterday))
     keeper("k1", "--http", HTTP)
     assert until(lambda: get("/healthz"))

@@ -17,9 +17,8 @@ FOUNDERS, LATER = ["k1", "k2", "k3"], ["k4", "k5"]
 
 
 def is_waiting():
-    r = until(lambda: (r := cli("status")) and (r.returncode == 0 or "k5" in r.stdout + r.stderr) and r, 40)
-    assert r, verdict()
-    return r.returncode != 0
+    assert until(lambda: (r := cli("status")).returncode == 0 or "k5" in r.stdout + r.stderr, 40), verdict()
+    return cli("status").returncode != 0
 
 
 def take_traffic():
