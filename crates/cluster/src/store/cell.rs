@@ -101,6 +101,11 @@ impl<T: Tier> Cell<T> {
         self.pending.count()
     }
 
+    /// How many of those [`Self::advance`] would apply.
+    pub fn next_step(&self, until: Time, most: usize) -> usize {
+        self.pending.count_before(self.pending.stop(until, most))
+    }
+
     pub fn memory_bytes(&self) -> usize {
         self.tier.as_ref().map_or(0, T::memory_bytes)
     }

@@ -57,9 +57,13 @@ impl Pending {
         last.map_or(until, |last| until.min(last.order.moment.time.saturating_add(1)))
     }
 
+    pub fn count_before(&self, until: Time) -> usize {
+        self.updates[self.done..].partition_point(|it| it.order.moment.time < until)
+    }
+
     /// Takes out the updates before `until`, in order.
     pub fn drain<R>(&mut self, until: Time, apply: impl FnOnce(&[(Order, &[u8])]) -> R) -> R {
-        let count = self.updates[self.done..].partition_point(|it| it.order.moment.time < until);
+        let count = self.count_before(until);
         let due = self.iter().take(count).map(|(_, order, update)| (order, update));
         let result = apply(&Vec::from_iter(due));
         self.done += count;
@@ -111,13 +115,4 @@ fn updates_come_out_once_and_in_order_and_no_stop_splits_an_instant() {
         }
         assert_eq!((applied, pending.bytes.len()), (Vec::from_iter(0..90), 0));
     }
-}
-
-#[test]
-#[should_panic(expected = "in one turn")]
-fn known_issue_an_instant_is_applied_whole_however_many_updates_it_has() {
-    let (mut pending, order) = (Pending::default(), crate::message::store::start_of(1));
-    (0..100_000).for_each(|_| pending.push(0, order, &[0]));
-    let count = pending.drain(pending.stop(9, 1_000), |updates| updates.len());
-    assert!(count < 2_000, "{count} in one turn");
 }

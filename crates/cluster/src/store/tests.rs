@@ -106,6 +106,31 @@ fn a_turn_applies_one_cells_part_of_many_updates_whether_or_not_other_threads_he
 }
 
 #[test]
+fn an_instant_of_very_many_updates_is_never_applied_in_the_replicas_turn() {
+    const UPDATES: usize = 300_000;
+    let (sender, jobs) = std::sync::mpsc::channel();
+    let background: Background = Box::new(move |job| sender.send(job).unwrap());
+    // The second has been sorted in with an earlier step.
+    for first_until in [9, 5] {
+        let (store, log) = (&mut Partition::new(FIRST, 0, &shape(1 << 20)), &mut Log::new());
+        append(store, log, report((0, 0, first_until), Some(RuleSet::default()), &[]));
+        append(store, log, report((1, 0, 4), None, &[]));
+        catch_up(store, log).unwrap();
+        append(store, log, report((1, 4, 9), None, &vec![5; UPDATES]));
+        if first_until < 9 {
+            catch_up(store, log).unwrap();
+            append(store, log, report((0, first_until, 9), None, &[]));
+        }
+        for _ in 0..100 {
+            store.run(true, &mut |index| Ok(log[&index].clone()), &background).unwrap();
+        }
+        assert!(store.engine.as_ref().unwrap().applied() <= 5, "it was applied in a turn");
+        jobs.try_iter().for_each(|job| job());
+        assert_eq!(catch_up(store, log).unwrap().unwrap().updates, UPDATES as u64);
+    }
+}
+
+#[test]
 fn a_skip_outlasts_a_shard_that_forgets_it_and_a_snapshot() {
     let new = || Partition::new(FIRST, 0, &shape(99));
     let (mut store, skipped) = (new(), Skipped { slice_ns: Some(7), update_ns: None });
