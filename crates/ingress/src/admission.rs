@@ -287,6 +287,7 @@ impl Admission {
         Means {
             room_bytes: pressure.room_bytes_per_source,
             spare_bytes: pressure.spare_bytes.unwrap_or(u64::MAX),
+            disk_room_bytes: None,
             unapplied: 0,
             can_wait: true,
             is_short_of_time: self.lacks_time_for_flood(view, None),
@@ -329,18 +330,10 @@ impl Admission {
             self.lacks_time_for_flood(view, Some(passed)) || sheds && pressure.state_outgrows_disks;
         let mut means = Means { can_wait: !sheds, unapplied, is_short_of_time, ..self.means(view) };
         // A file is never short of time, and loses nothing while it waits for full disks.
-        if !sheds
-            && pressure.state_outgrows_disks
-            && !pressure.disks_are_full
-            && let Some(on_disks) = pressure.disk_room_bytes_per_source
-        {
-            let least = if pressure.disks_may_recover {
-                super::flood::room_for_all_but_the_dominant(&source.intake.census)
-            } else {
-                0
-            };
-            means.room_bytes = means.room_bytes.into_iter().chain([on_disks.max(least)]).min();
-            means.spare_bytes = 0;
+        if !sheds && pressure.state_outgrows_disks && !pressure.disks_are_full {
+            let least = super::flood::room_for(pressure.least_flood_share, &source.intake.census);
+            let room = pressure.disk_room_bytes_per_source.unwrap_or(u64::MAX);
+            means.disk_room_bytes = Some(room.max(least));
         }
         self.sieve.floodgate.review(&source.intake.census, means, passed);
         if !sheds && affordable < 1.0 {

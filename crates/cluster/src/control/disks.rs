@@ -24,7 +24,12 @@ const OTHERS_STAY_AFTER: Duration = Duration::from_secs(300);
 /// With a smaller part of a disk to spare, sources would wait for one round of checkpoints after another.
 const SPENT_WITHIN: u64 = 32;
 const GROWTH_OVER_S: usize = 6;
-const FULL_WITHIN_S: f64 = 8.0;
+const FULL_WITHIN_S: f64 = 30.0;
+/// A file's flood starts a flow with this share of its frames: while other programs may give room back,
+/// and while trims still free some. As a capture begins, each way of its open flows nearly does.
+const FLOOD_SHARES: [f64; 2] = [1.0 / 3.0, 1.0 / 8.0];
+/// With less of a disk to spare after a trim, groups of address pairs would be next.
+const LAST_SHARE: f64 = 0.1;
 /// Its image or checkpoint, and the next.
 const DISK_PER_STATE_BYTE: u64 = 2;
 /// A round of checkpoints that takes longer lacks the room itself.
@@ -73,7 +78,7 @@ pub(super) struct Disks {
     /// Trimming has failed to make room, and the state has crowded the disks ever since.
     needs_expiry: bool,
     /// Only other programs make the room short, and they may yet give it back.
-    pub may_recover: bool,
+    may_recover: bool,
 }
 
 /// What a limit is a share of.
@@ -184,8 +189,10 @@ impl Disks {
             let seconds = saved.saturating_sub(*at) as f64 / SECOND as f64;
             (self.state_bytes.saturating_sub(*bytes) as f64) * FULL_WITHIN_S < left as f64 * seconds
         });
-        (!is_steady || self.share(extent, next, map) > 1.0 || self.gain_little_by_trims(map))
-            .then_some(left / DISK_PER_STATE_BYTE)
+        (!is_steady
+            || self.share(extent, next, map) > 1.0
+            || self.trims_spare_under(1.0 - STATE_UP_TO, map))
+        .then_some(left / DISK_PER_STATE_BYTE)
     }
 
     fn share(&self, extent: Extent, checkpoint_bytes: u64, map: &Map) -> f64 {
@@ -200,12 +207,21 @@ impl Disks {
     /// A flood's state is packed, so its checkpoints are as large.
     pub fn are_outgrown(&self, map: &Map) -> bool {
         self.is_crowded(Extent::LeftByOthers, self.worker_bytes, map)
-            || self.gain_little_by_trims(map)
+            || self.trims_spare_under(1.0 - STATE_UP_TO, map)
+    }
+
+    /// A file can wait for trims. So no estimate costs it frames that may as well be plain traffic.
+    pub fn least_flood_share(&self, map: &Map) -> f64 {
+        match self.may_recover {
+            true => FLOOD_SHARES[0],
+            false if self.trims_spare_under(LAST_SHARE, map) => 0.0,
+            false => FLOOD_SHARES[1],
+        }
     }
 
     /// Where groups are spread unevenly, some disks reach the limit well before the estimate does.
-    fn gain_little_by_trims(&self, map: &Map) -> bool {
-        let least = self.usable_bytes(Extent::LeftByOthers, map) as f64 * (1.0 - STATE_UP_TO);
+    fn trims_spare_under(&self, share: f64, map: &Map) -> bool {
+        let least = self.usable_bytes(Extent::LeftByOthers, map) as f64 * share;
         let [before, since] = self.trimmed.1;
         before.is_some()
             && before.max(since) < Some(least as u64)

@@ -146,7 +146,7 @@ impl PressureGauge {
                 .afford_layers(&control.map, sources.checkpoint_bytes()),
             state_outgrows_disks: self.disks.are_outgrown(&control.map),
             disk_room_bytes_per_source: disk_room_bytes.map(|room| room / open),
-            disks_may_recover: self.disks.may_recover,
+            least_flood_share: self.disks.least_flood_share(&control.map),
             checkpoint_room_bytes: self.disks.checkpoint_room_bytes(&control.map),
         };
         let [worker_bytes, store_bytes] = rooms.map(|room| room.unwrap_or(u64::MAX));
@@ -177,8 +177,10 @@ impl PressureGauge {
         });
         // Their sizes are told only once a second, and are long in following state that has expired.
         let logs = total(logs.map(|(_, it)| it.replica.disk_bytes)).max(store_bytes / 3 * 2);
-        self.disks.stored_state_bytes =
-            total([logs, stored]).min(self.disks.state_bytes.saturating_mul(LOG_PER_STATE_BYTE));
+        // State that is younger than the last round will be stored too.
+        let checkpoints = stored.max(self.disks.next_checkpoint_bytes);
+        self.disks.stored_state_bytes = total([logs, checkpoints])
+            .min(self.disks.state_bytes.saturating_mul(LOG_PER_STATE_BYTE));
         self.disks.own_bytes.clear();
         for (group, placement) in map.groups.iter().filter(|_| has_heard_all) {
             let bytes = placer.health.get(group).map_or(0, |it| it.replica.disk_bytes);

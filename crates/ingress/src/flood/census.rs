@@ -7,7 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use seine_batch::{Cursor, Record};
 use seine_detect::{FloodKind, Traits};
-use seine_model::{SECOND, Time};
+use seine_model::{Fragment, SECOND, Time};
 
 use super::sightings::{Sightings, may_start_flow};
 use super::suspects::{self, Sample, Suspect};
@@ -45,6 +45,21 @@ struct Round {
     samples: Vec<Sample>,
     /// What they stand for.
     state_bytes: f64,
+}
+
+/// A fragment, with the place of its sample and the bytes that it holds.
+struct Part {
+    flow: u64,
+    start: u32,
+    end: u32,
+    more: bool,
+    sample: usize,
+    kept: usize,
+}
+
+fn is_complete(sorted: &[Part]) -> bool {
+    let follows = |(end, more), it: &Part| (more && it.start == end).then_some((it.end, it.more));
+    matches!(sorted.iter().try_fold((0, true), follows), Some((_, false)))
 }
 
 impl Census {
@@ -107,6 +122,7 @@ impl Census {
         let (mut samples, mut scratch) = (Vec::new(), Vec::new());
         let (all_bytes, packets, pairs) = (cursor.unread_bytes(), 1.0, 1.0);
         let mut first_flows = BTreeMap::<_, usize>::new();
+        let mut fragments = Vec::new();
         for nth in 0..most_records {
             if cursor.is_empty() || cursor.read(&mut record).is_err() {
                 break;
@@ -116,7 +132,8 @@ impl Census {
                 continue;
             }
             let traits = Traits::of(packet);
-            let is_new = self.sightings.note(self.sightings.flow_of(packet), time, true);
+            let flow = self.sightings.flow_of(packet);
+            let is_new = self.sightings.note(flow, time, true);
             // A running stream's bytes are read and gone, but those of a datagram can stay as they are.
             let stays = is_new || matches!(traits.kind, FloodKind::Udp | FloodKind::Fragment);
             let kept = if stays { cursor.payload(&record, &mut scratch).len() } else { 0 };
@@ -124,7 +141,18 @@ impl Census {
             if bytes > 0.0 && nth < FIRST_RECORDS {
                 *first_flows.entry(traits.addresses).or_default() += 1;
             }
-            samples.extend((bytes > 0.0).then_some(Sample { traits, time, bytes, packets, pairs }));
+            if let Some(Fragment { offset_bytes, more, .. }) = packet.fragment {
+                let (start, sample) = (u32::from(offset_bytes), samples.len());
+                let end = start.saturating_add(packet.len);
+                fragments.push(Part { flow, start, end, more, sample, kept });
+            }
+            let sample = Sample { traits, time, bytes, lasting_bytes: bytes, packets, pairs };
+            samples.extend((bytes > 0.0).then_some(sample));
+        }
+        fragments.sort_unstable_by_key(|it| (it.flow, it.start, it.sample));
+        let datagrams = fragments.chunk_by(|a, b| a.flow == b.flow);
+        for part in datagrams.filter(|it| is_complete(it)).flatten().filter(|it| it.kept > 0) {
+            samples[part.sample].lasting_bytes -= part.kept as f64;
         }
         let packets = all_bytes as f64 / (all_bytes - cursor.unread_bytes()).max(1) as f64;
         samples

@@ -64,6 +64,8 @@ pub(super) struct Means {
     pub room_bytes: Option<u64>,
     /// What all sources together can add before room is short.
     pub spare_bytes: u64,
+    /// What a file may add to state that crowds the disks.
+    pub disk_room_bytes: Option<u64>,
     /// The packet time whose frames are accepted, and have yet to take their room.
     pub unapplied: Time,
     pub is_short_of_time: bool,
@@ -88,9 +90,9 @@ pub(super) enum FloodState {
     Ebbs,
 }
 
-/// With so much, only a flood that starts a flow with a large share of all frames is refused.
-pub(super) fn room_for_all_but_the_dominant(census: &Census) -> u64 {
-    (census.frames_per_s() / FRAMES_PER_BLAMED_FLOW * FLOW_BYTES * REFUSED_WITHIN_S) as u64
+/// With so much, only a flood that starts a flow with this share of all frames is refused.
+pub(super) fn room_for(share: f64, census: &Census) -> u64 {
+    (census.frames_per_s() * share * FLOW_BYTES * REFUSED_WITHIN_S) as u64
 }
 
 /// Which of a flood's packets are accepted. It gets stricter for as long as the flood gets through.
@@ -200,10 +202,13 @@ impl Floodgate {
         let filling = |bytes: f64, within_s: f64| bytes / (within_s + unapplied_s);
         let too_large =
             filling(room, REFUSED_WITHIN_S).max(filling(means.spare_bytes as f64, UNSEEN_FOR_S));
+        let on_disks = means.disk_room_bytes.map_or(f64::INFINITY, |bytes| bytes as f64);
+        let too_large = too_large.min(filling(on_disks, REFUSED_WITHIN_S));
         let [too_fast, costs_ground] = [means.is_short_of_time, means.is_losing_ground]
             .map(|is_so| if is_so { blamed_flows * FLOW_BYTES } else { f64::INFINITY });
         let costs_ground = costs_ground.max(LEAST_FLOWS_PER_S * FLOW_BYTES);
-        let refused_from = too_large.min(too_fast).max(LEAST_FLOWS_PER_S * FLOW_BYTES);
+        let refused_from =
+            |too_large: f64| too_large.min(too_fast).max(LEAST_FLOWS_PER_S * FLOW_BYTES);
         let journal = census.journal_bytes_per_s();
         let allowed = FREE_JOURNAL_BYTES_PER_S.max(JOURNAL_BYTES_PER_FRAME * census.frames_per_s());
         let too_bulky =
@@ -212,20 +217,21 @@ impl Floodgate {
             let mut refused = self.watches.iter().filter(|it| it.spared > Spared::All);
             refused.any(|it| time <= it.since && it.matches(traits))
         };
-        let least = refused_from
+        let least = refused_from(too_large)
             .min(too_bulky)
             .min(costs_ground)
-            .min(filling(room, WATCHED_WITHIN_S))
+            .min(filling(room.min(on_disks), WATCHED_WITHIN_S))
             .max(LEAST_FLOWS_PER_S * FLOW_BYTES);
         self.tolerates = false;
-        for Suspect { flood, bytes_per_s, packets_per_s, example } in
+        for Suspect { flood, bytes_per_s, lasting_share, packets_per_s, example } in
             census.suspects(least, is_answered)
         {
             let is_wide = flood.prefix().prefix_len() < NARROW_FROM_BITS;
             let weight = bytes_per_s / if is_wide { WIDE_DISCOUNT } else { 1.0 };
             // Honest first packets are small, and ever so many of them are not bulky.
             let is_bulky = bytes_per_s - 2.0 * FLOW_BYTES * packets_per_s >= too_bulky;
-            let refused_from = if is_bulky { 0.0 } else { refused_from };
+            let too_large = too_large / lasting_share;
+            let refused_from = if is_bulky { 0.0 } else { refused_from(too_large) };
             self.tolerates |= (costs_ground..refused_from).contains(&weight);
             let known = self.watches.iter().position(|it| it.matches(&example));
             let spared = match known.map(|at| self.watches[at].spared) {
@@ -345,7 +351,7 @@ impl Watch {
         if packets_per_s * 2.0 >= self.packets_per_s {
             self.strong_at = now;
         }
-        if means.spare_bytes == 0 || means.is_short_of_time {
+        if means.spare_bytes == 0 || means.disk_room_bytes.is_some() || means.is_short_of_time {
             self.needed_at = now;
         }
         let patience =

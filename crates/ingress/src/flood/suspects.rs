@@ -25,6 +25,8 @@ pub(super) struct Sample {
     pub time: Time,
     /// The state that it may start.
     pub bytes: f64,
+    /// Less what is freed at once, since its datagram is complete.
+    pub lasting_bytes: f64,
     /// It stands for so many packets of its pair, and that for so many pairs.
     pub packets: f64,
     pub pairs: f64,
@@ -40,6 +42,8 @@ impl Sample {
 pub(super) struct Suspect {
     pub flood: Flood,
     pub bytes_per_s: f64,
+    /// How much of that needs room. Above 0.
+    pub lasting_share: f64,
     pub packets_per_s: f64,
     pub example: Traits,
 }
@@ -70,8 +74,10 @@ impl Suspect {
             Vec::from_iter(samples.chunk_by_mut(|a, b| a.traits.addresses == b.traits.addresses));
         pairs.sort_by(|a, b| weight(b).total_cmp(&weight(a)));
         pairs.into_iter().take(LONE_PAIRS).flatten().for_each(|it| it.pairs = 1.0);
+        let lasting = samples.iter().map(|it| Sample { bytes: it.lasting_bytes, ..*it }.weight());
         Self {
             flood,
+            lasting_share: lasting.sum::<f64>().max(1.0) / weight(&samples),
             bytes_per_s: weight(&samples),
             packets_per_s: samples.iter().map(|it| it.packets * it.pairs).sum(),
             example: samples[samples.len() / 2].traits,

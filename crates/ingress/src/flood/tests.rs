@@ -9,6 +9,7 @@ const VICTIM: Addr = Addr::v4(0xc613_0001);
 const SHORT: Means = Means {
     room_bytes: Some(20 << 20),
     spare_bytes: 0,
+    disk_room_bytes: None,
     unapplied: 0,
     is_short_of_time: false,
     is_losing_ground: false,
@@ -70,6 +71,33 @@ fn nothing_is_refused_while_nothing_is_short() {
 fn a_flood_is_refused_if_what_waits_of_it_will_fill_the_room() {
     let waiting = Means { spare_bytes: 1 << 29, unapplied: 50 * SECOND, ..SHORT };
     assert_eq!(flood(waiting, |rng| syn(anyone(rng), VICTIM, rng)), stopped(&["198.19.0.1/32"]));
+}
+
+/// Reflected datagrams of three fragments each, of which the first may be lost.
+#[test]
+fn fragments_need_room_only_if_their_datagrams_stay_incomplete() {
+    let half_full =
+        Means { room_bytes: Some(100 << 20), spare_bytes: 60 << 20, can_wait: true, ..SHORT };
+    let named = [0, 1].map(|first| {
+        let mut parts = (0_u32..).flat_map(|id| (first..3).map(move |nth| (id, nth)));
+        let forge = |_: &mut Rng| {
+            let (id, nth) = parts.next().unwrap();
+            let fragment =
+                Some(Fragment { id: id & 0xffff, offset_bytes: 1_400 * nth, more: nth < 2 });
+            let (src, payload) = (Addr::v4(id.wrapping_mul(2_654_435_761)), &[7; 1_400]);
+            Packet {
+                src,
+                dst: VICTIM,
+                proto: proto::UDP,
+                fragment,
+                len: 1_400,
+                payload,
+                ..Packet::default()
+            }
+        };
+        flood(half_full, forge).0
+    });
+    assert_eq!(named, [&[][..], &["198.19.0.1/32"]]);
 }
 
 #[test]
