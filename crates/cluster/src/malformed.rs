@@ -188,7 +188,8 @@ fn a_reader_learns_no_secret_and_no_nonce() {
     let mut control = LoneReplica::new(GroupId::Control, |_| Control::new(&charter()));
     assert!(control.command(Role::Ingress, &register(), &[]));
     let mut watch = |role, who| {
-        let watch = pack(&control::Query::Watch(Watch { who, map_version: None, seen: 0 }));
+        let watch =
+            pack(&control::Query::Watch(Watch { who, map_version: None, seen: 0, prepared: None }));
         let news = control.call(role, Path::Direct, Verb::Query, watch).ok()?;
         let map = wire::unpack::<News>(&news).unwrap().0.map.unwrap();
         Some((map.shape.secret, map.shape.password_key, map.sources[&0].writer))
@@ -225,7 +226,9 @@ fn rules_are_refused_before_the_map_outgrows_a_frame() {
     };
     let set = |size| control::Command::Request(Request::SetRules(rules(size)));
     let waits = |control: &Control, size| {
-        control.answer_at_once(&Default::default(), std::time::Duration::ZERO, &set(size)).is_some()
+        control
+            .answer_at_once(&mut Default::default(), std::time::Duration::ZERO, &set(size))
+            .is_some()
     };
     let refusal = |control: &Control, size| control.screen(&set(size)).err().map(|it| it.0);
     assert!(refusal(&control, 128).unwrap().contains("at most 128 MiB"));

@@ -23,6 +23,8 @@ pub(super) struct Intake {
     /// The versions of the rules whose needs are shipped, oldest first.
     rules: Vec<u32>,
     digests: Vec<u32>,
+    /// What each of those needs. Large rules take long to compile again.
+    needs: Vec<Needs>,
     rules_reported: u32,
     promised: Time,
     /// The end of the source's last second, if time had passed that before this session began.
@@ -66,6 +68,7 @@ impl Intake {
             lanes: Lanes::new(sharder, Grouper::new(group_key), shape.zones),
             rules: Vec::new(),
             digests: Vec::new(),
+            needs: Vec::new(),
             rules_reported: 0,
             promised: ledger.progress.promised,
             ended_at: ledger
@@ -88,16 +91,18 @@ impl Intake {
             in_force(&map.rules, self.promised.saturating_sub(earlier)).map_or(0, |(from, _)| from);
         let versions = map.rules.range(from..).map(|(_, version)| version).chain(&map.next_rules);
         if !versions.clone().map(|version| &version.number).eq(&self.rules) {
-            let mut needs: Option<Needs> = None;
+            let mut each = Vec::new();
             for version in versions.clone() {
-                let program = Program::shared(&version.rules).map_err(other)?;
-                match &mut needs {
-                    Some(needs) => needs.extend(program.needs()),
-                    None => needs = Some(program.needs().clone()),
-                }
+                each.push(match self.rules.iter().position(|known| *known == version.number) {
+                    Some(at) => self.needs[at].clone(),
+                    None => Program::shared(&version.rules).map_err(other)?.needs().clone(),
+                });
             }
-            self.lanes.set_needs(needs.unwrap_or_default());
             self.digests = versions.clone().map(|version| digest(&version.rules)).collect();
+            let mut all = each.first().cloned().unwrap_or_default();
+            each.iter().skip(1).for_each(|needs| all.extend(needs));
+            self.lanes.set_needs(all);
+            self.needs = each;
             self.rules = versions.map(|version| version.number).collect();
         }
         Ok(())

@@ -65,6 +65,9 @@ struct Cli {
 
 fn main() -> ExitCode {
     heap::tune();
+    seine_cluster::build_rules_with(|job| {
+        _ = std::thread::Builder::new().name("rules".into()).spawn(job)
+    });
     config::expand(Cli::command(), std::env::args_os().collect())
         .and_then(|words| Cli::parse_from(words).command.run())
         .unwrap_or_else(|error| exit::report(&error))

@@ -1,5 +1,6 @@
 //! What every part of the cluster is: input and time go in, and frames come out.
 
+pub(crate) mod builder;
 pub mod calls;
 pub(crate) mod pulse;
 mod recollection;

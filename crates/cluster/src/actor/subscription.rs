@@ -2,6 +2,9 @@
 
 use std::sync::Arc;
 
+use seine_rules::Program;
+
+use crate::actor::builder::Builder;
 use crate::actor::calls::{Answer, Calls};
 use crate::message::control::Query;
 use crate::message::map::{Address, Clock, GroupId, Map, View};
@@ -31,6 +34,9 @@ pub struct Subscription {
     seen: u64,
     /// Its data binds it to one history.
     is_keeper: bool,
+    pub(crate) builder: Builder,
+    /// It starts the builder itself, since it needs the lists and the patterns too.
+    is_worker: bool,
 }
 
 impl Subscription {
@@ -39,9 +45,13 @@ impl Subscription {
         Self { view: Some(view), is_keeper: true, ..Self::default() }
     }
 
+    pub(crate) fn of_worker() -> Self {
+        Self { is_worker: true, ..Self::default() }
+    }
+
     pub fn watch<T>(&self, who: Watcher, calls: &mut Calls<T>, tag: T) {
         let map_version = self.view.as_ref().map(|view| view.map.moment());
-        let watch = Watch { who, map_version, seen: self.seen };
+        let watch = Watch { who, map_version, seen: self.seen, prepared: self.builder.prepared() };
         calls.query(GroupId::Control, pack(&Query::Watch(watch)), tag);
     }
 
@@ -77,6 +87,10 @@ impl Subscription {
         calls.set_map(view.map.clone());
         calls.heard = Some(view.moment());
         self.view = Some(view);
+        self.builder.hear(news.coming_rules);
+        if let Some(rules) = self.builder.unstarted().filter(|_| !self.is_worker) {
+            self.builder.start(move || Program::shared(&rules).ok().and(None));
+        }
         (self.tap, self.has_taps) = (news.tap, has_taps.unwrap_or(self.has_taps));
         if goes_on { Ok(Some(news.assignment)) } else { Err(NewsError::SteppedBack) }
     }

@@ -1,5 +1,5 @@
 //! A change of rules, with its lists. Control asks for those that it lacks, piece by piece. The
-//! change is made once the workers have them too, so that no alert waits for a list.
+//! change is made once the workers have them too, and all nodes have built the rules, so that no alert waits.
 
 use std::time::Duration;
 

@@ -18,6 +18,7 @@ mod keeper_memory;
 mod lag;
 mod placement;
 mod pool;
+mod preparation;
 mod pressure;
 mod problems;
 mod quarantine;
@@ -214,16 +215,27 @@ impl StateMachine for Control {
         }
     }
 
-    fn answer_at_once(&self, leader: &Leader, _: Duration, command: &Command) -> Option<Bytes> {
-        let put_off = |rules: &RuleSet| {
+    fn answer_at_once(
+        &self,
+        leader: &mut Leader,
+        now: Duration,
+        command: &Command,
+    ) -> Option<Bytes> {
+        let mut put_off = |rules: &RuleSet| {
             let is_full =
                 leader.gauge.rules.is_full(self) && *self.map.newest_rules().rules != *rules;
-            if is_full { Some(Reply::NoRoom) } else { self.put_off(rules) }
+            let lack = if is_full { Some(Reply::NoRoom) } else { self.put_off(rules) };
+            let preparation = &mut leader.watchers.preparation;
+            lack.or_else(|| {
+                preparation.holds(self, rules, now).then_some(Reply::WorkersHave(false))
+            })
         };
         let reply = match command {
             Command::Request(Request::SetRules(rules)) => put_off(rules),
-            Command::Request(Request::AmendRules { version, rules }) => {
-                put_off(rules).filter(|_| *version == self.map.newest_rules().number)
+            Command::Request(Request::AmendRules { version, rules })
+                if *version == self.map.newest_rules().number =>
+            {
+                put_off(rules)
             }
             _ => None,
         };
@@ -396,6 +408,7 @@ impl StateMachine for Control {
                 let have = nodes.all(|node| {
                     node.is_some_and(|it| lists.iter().all(|hash| it.beat.lists.contains(hash)))
                 });
+                let have = have && !leader.watchers.preparation.is_under_way();
                 context.answer(caller, &Reply::WorkersHave(have), Vec::new());
             }
             Query::NewestRules => {

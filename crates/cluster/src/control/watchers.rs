@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::Control;
 use super::clock::ClusterTime;
+use super::preparation::Preparation;
 use super::scheduler::Scheduler;
 use super::sources::SourceTracker;
 use crate::actor::EARLY;
@@ -14,7 +15,7 @@ use crate::message::history::Moment;
 use crate::message::map::{Clock, KeeperId, Pressure, SourceId, Unheard};
 use crate::message::scout::{Previews, Scout};
 use crate::message::tap::{CaptureId, TapNews, TapReport, TimeReading};
-use crate::message::watch::{Assignment, News, NodeId, POLL_FOR, Watch, Watcher};
+use crate::message::watch::{Assignment, News, NodeId, POLL_FOR, Prepared, Watch, Watcher};
 
 /// What the leader has worked out for its watchers.
 pub(super) struct Bulletin<'a> {
@@ -57,6 +58,7 @@ struct LongPoll {
     interest: Interest,
     map_version: Option<Moment>,
     seen: u64,
+    prepared: Option<Prepared>,
     since: Duration,
     /// Whether [`Watchers::answer`] has looked at it.
     is_weighed: bool,
@@ -76,6 +78,7 @@ pub(super) struct Watchers {
     last_answered: BTreeMap<KeeperId, Answered>,
     /// The taps' changes when the polls were last weighed.
     tap_changes: u64,
+    pub preparation: Preparation,
 }
 
 impl Watchers {
@@ -103,11 +106,15 @@ impl Watchers {
         };
         let (map_version, seen) = (watch.map_version, watch.seen);
         let trusted = !matches!(watch.who, Watcher::Reader);
+        if trusted {
+            self.preparation.hear(watch.prepared, now);
+        }
         self.polls.push(LongPoll {
             caller,
             interest,
             map_version,
             seen,
+            prepared: watch.prepared,
             since: now,
             is_weighed: false,
             trusted,
@@ -123,6 +130,7 @@ impl Watchers {
         context: &mut Context,
     ) -> Duration {
         let (now, version) = (context.now.uptime, control.map.moment());
+        self.preparation.review(control, now);
         let map_mark =
             mark((version, control.trim, unheard, time.is_some(), scout.map(|it| it.id)));
         let is_full =
@@ -214,7 +222,15 @@ impl Watchers {
             if let Some(map) = map.as_mut().filter(|_| !poll.trusted) {
                 std::sync::Arc::make_mut(map).redact();
             }
-            let news = News { mark: mark_of(&poll), map, clock, tap: tap_news(&poll), assignment };
+            let coming_rules = self.preparation.news(poll.prepared).filter(|_| poll.trusted);
+            let news = News {
+                mark: mark_of(&poll),
+                map,
+                clock,
+                tap: tap_news(&poll),
+                assignment,
+                coming_rules,
+            };
             context.answer(poll.caller, &news, Vec::new());
         }
         self.polls.first().map_or(Duration::MAX, |oldest| oldest.since + POLL_FOR)

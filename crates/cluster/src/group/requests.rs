@@ -154,7 +154,7 @@ impl<M: StateMachine> Open<M> {
                     self.machine.screen(&command)?;
                     self.machine.admit(&term.leader, &command)?;
                     if let Some(answer) =
-                        self.machine.answer_at_once(&term.leader, now.uptime, &command)
+                        self.machine.answer_at_once(&mut term.leader, now.uptime, &command)
                     {
                         if answer != PUT_OFF {
                             caller.respond(Response::Done, vec![answer], out);

@@ -65,7 +65,12 @@ pub(crate) trait StateMachine: Send + 'static {
     }
 
     /// The leader's packed answer to a command that must not be proposed now.
-    fn answer_at_once(&self, _: &Self::Leader, _now: Duration, _: &Self::Command) -> Option<Bytes> {
+    fn answer_at_once(
+        &self,
+        _: &mut Self::Leader,
+        _now: Duration,
+        _: &Self::Command,
+    ) -> Option<Bytes> {
         None
     }
 

@@ -199,7 +199,7 @@ pub(crate) enum Query {
         hash: ListHash,
         offset: usize,
     },
-    /// Whether every worker node has these lists.
+    /// Whether every worker node has these lists, and no node is building rules.
     WorkersHave(Vec<ListHash>),
     /// These keepers once held data. It is answered when none of them can have an earlier founding's.
     Recall(LaterKeepers),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use seine_detect::{Conversations, Handshakes};
 use seine_model::Time;
+use seine_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
 use crate::message::history::{Departure, Moment, Stranger};
@@ -27,6 +28,22 @@ pub(crate) struct Watch {
     pub map_version: Option<Moment>,
     /// The `mark` of the last news.
     pub seen: u64,
+    pub prepared: Option<Prepared>,
+}
+
+/// Rules that every node should build before they are applied.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ComingRules {
+    pub digest: u32,
+    /// Unless the node has them.
+    pub rules: Option<Arc<RuleSet>>,
+}
+
+/// How far a node is with those.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Prepared {
+    pub digest: u32,
+    pub is_built: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -170,4 +187,5 @@ pub(crate) struct News {
     pub clock: Clock,
     pub assignment: Assignment,
     pub tap: TapNews,
+    pub coming_rules: Option<ComingRules>,
 }

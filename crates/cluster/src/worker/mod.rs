@@ -96,7 +96,7 @@ impl WorkerNode {
         let told = Heartbeat { id: nonce, name, capacity, ..Heartbeat::default() };
         Self {
             calls: Calls::new(Port::Node, seeds, nonce),
-            control: Subscription::default(),
+            control: Subscription::of_worker(),
             assignment: Assignment::default(),
             told,
             exact: Run::default(),
@@ -234,6 +234,7 @@ impl WorkerNode {
     fn work(&mut self, now: Now, out: &mut dyn Outbox) -> Result<bool, Rejection> {
         let Some(view) = self.control.view.clone() else { return Ok(false) };
         self.crew.lists.fetch(&view, &mut self.calls);
+        self.crew.build_ahead(&mut self.control.builder);
         if !self.crew.lists.are_whole(&view) {
             return Ok(false);
         }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use seine_detect::{Detector, Loss, ShardError};
 use seine_model::{Order, Time};
+use seine_rules::RuleSet;
 
 use super::feed::Feed;
 use super::lists::Lists;
@@ -14,6 +15,7 @@ use super::meter::Meter;
 use super::reports::Reports;
 use super::slot::{Round, Slot};
 use super::{Slots, WorkerTag, executor};
+use crate::actor::builder::Builder;
 use crate::actor::calls::{Answer, Calls};
 use crate::actor::{Executor, Now, Outbox};
 use crate::group::state_machine::Rejection;
@@ -34,6 +36,8 @@ pub(super) struct Crew {
     pub workers: u32,
     pub meter: Meter,
     pub detectors: BTreeMap<u32, Arc<Detector>>,
+    /// The last that was built ahead of its change, until the next change.
+    built_ahead: Option<(Arc<RuleSet>, Arc<Detector>)>,
     pub lists: Lists,
     executor: Option<Box<dyn Executor>>,
 }
@@ -44,6 +48,7 @@ impl Crew {
             workers: 0,
             meter: Meter::new(),
             detectors: BTreeMap::new(),
+            built_ahead: None,
             lists: Lists::default(),
             executor,
         }
@@ -57,10 +62,23 @@ impl Crew {
         if !self.detectors.contains_key(&rules.number) {
             self.detectors
                 .retain(|number, _| view.map.rules.values().any(|kept| kept.number == *number));
-            let detector = Detector::compile(&self.lists.fill(&rules.rules))?;
-            self.detectors.insert(rules.number, Arc::new(detector));
+            let detector = match self.built_ahead.take() {
+                Some((built, detector)) if built == rules.rules => detector,
+                _ => Arc::new(Detector::compile(&self.lists.fill(&rules.rules))?),
+            };
+            self.detectors.insert(rules.number, detector);
         }
         Ok(self.detectors[&rules.number].clone())
+    }
+
+    pub fn build_ahead(&mut self, builder: &mut Builder) {
+        if let Some(rules) = builder.unstarted()
+            && rules.lists.values().all(|list| self.lists.whole.contains_key(&list.hash))
+        {
+            let rules = self.lists.fill(&rules);
+            builder.start(move || Detector::compile(&rules).ok().map(Arc::new));
+        }
+        self.built_ahead = builder.detector().or(self.built_ahead.take());
     }
 
     /// How many threads should share work that packets wait for.

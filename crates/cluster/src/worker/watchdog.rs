@@ -90,7 +90,12 @@ impl State {
         let beat = Heartbeat { slow_shard, released: Vec::new(), ..beat.clone() };
         let number = beat.id.wrapping_add(*beats);
         let call = CallId::single(Port::Node, number);
-        let watch = Watch { who: Watcher::Worker(beat), map_version: Some(map.moment()), seen: 0 };
+        let watch = Watch {
+            who: Watcher::Worker(beat),
+            map_version: Some(map.moment()),
+            seen: 0,
+            prepared: None,
+        };
         let (to, body) = (Port::Group(GroupId::Control), wire::pack(&Query::Watch(watch)));
         for keeper in map.holders(GroupId::Control) {
             let frame = wire::frame(to, Kind::Request(Verb::Query, call), [body.clone()]);
