@@ -14,5 +14,4 @@ Steady traffic also passed for a flood, since ingress sees what starts state and
 
 **Tests.** The script, `floods::so_does_one_that_would_fill_the_disks` with two of those seeds, `a_round_of_checkpoints_that_…` and `only_state_that_grows_fast_…`.
 
-**Still open.** The script refused frames in 1 of its last 11 runs, on busy cores, with all 929 alerts. That run was not traced. Its state is close to the limit, so ordinary traffic probably passed for a flood again.
-Left to try: [ask for an eighth of the frames](others-files-cost-a-plain-file-its-frames.md) on any disk.
+The script still refused frames in 1 of 11 runs, until [a later fix](hot-scanner-stalls-a-file-on-shared-disks.md#the-stall-that-was-left).

@@ -12,4 +12,13 @@ The wait is also named as `alerts_late`.
 
 **Tests.** The script, `what_other_programs_take_…`, `floods::full_disks_that_get_less_room_…` ("a disk has filled again") and `shedding::a_file_that_waits_for_full_disks_…`.
 
-**Both scripts are still open.** Beside itself on a busy machine, this one failed in 4 of 30 runs: the scanner was refused as a flood, and yet nothing moved for the last 25 s, with `disks_tight`. `others-files-*` failed in 3 of 30: some 40,000 frames of HTTPS were refused as a flood. Neither is traced further.
+## The stall that was left
+The script still failed in 4 of 30 runs, `others-files-*` in 3 of 30 and `half-empty-*` in 1 of 11.
+
+**Cause.** One threshold, the room that was left, decided both when a flood is refused and what counts as one. In a traced run the scanner was refused at 80% of the room, and the plain traffic's growth
+nearly took the rest. The estimate also left out the checkpoints of state that was younger than the last round. An earlier threshold would have refused more plain traffic.
+
+**Fix.** Those two questions are now apart. That state counts, and growth is foreseen for 30 s, so floods go sooner. But a file's flood must start a flow with an eighth of its frames,
+or a third while other programs may give room back. Smaller ones go only once two trims have left under a tenth of the room. The scanner's trims now leave 35 to 46 MiB, where they left 19.
+
+**Cost.** That file loses 2.5 million of its scanner's frames instead of 2.2.

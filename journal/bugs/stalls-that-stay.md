@@ -5,8 +5,8 @@ These come from the review of the known issues. The verdicts are by reading.
 |---|---|
 | J10: a shard that spins on its packets | No fix: every node runs the same code on the same packets, and to skip them changes answers. No input is known to spin. `a_shard_that_spins_anywhere_…` pins that it is named. |
 | J86: a starved node costs over 3 s | No bug: a fault may cost 15 s. |
-| J85: alerts wait while new patterns are built | Open. They could go to the workers before the change, as lists do. That was not built. |
-| J70: an instant is applied in one turn | Open: `known_issue_an_instant_is_applied_whole_…`. |
+| J85: alerts wait while new patterns are built | [Fixed since](building-rules-stalls-alerts.md). |
+| J70: an instant is applied in one turn | [Fixed since](accepted-work-passes-memory.md), but for its memory. |
 | J81: little spare CPU | Speed: `known_issue_keepers_that_are_all_starved_make_alerts_late`. |
 | J75, J78, J80, J82, L6 | Speed. |
 | L7: minutes that missed the delay beside loads of a list | That was the limit of 1 s, on two shared cores, and the slowest alert came 30 s after a load. It was not run again. |

@@ -344,7 +344,9 @@ impl Admission {
         } else if sheds {
             if let Manner::Sheds { can_wait, spool_bytes, .. } = manner {
                 let waited = source.spooled.waited;
-                if manner.can_hold_back() && self.holds_back(now, view, outgoing, waited, false) {
+                if manner.can_hold_back() && self.holds_back(now, view, outgoing, waited, false)
+                    || can_wait && lacks_memory(view, outgoing)
+                {
                     return None;
                 } else if !waited.is_zero() {
                     // It is behind its schedule, and would read seconds at once.
@@ -377,7 +379,7 @@ impl Admission {
                 permit.batch_bytes = permit.batch_bytes.min(credit as usize / 2);
             }
             if outgoing.unsaved_bytes() < credit
-                && (paced || outgoing.keeps_up())
+                && (if paced { !lacks_memory(view, outgoing) } else { outgoing.keeps_up() })
                 && !lacks_disk(view, outgoing)
             {
                 permit.taken = self.sieve.taken();
@@ -412,7 +414,23 @@ impl Admission {
 fn credit_bytes(view: &View, paced: bool) -> u64 {
     let credits = if paced { PACED_CREDITS } else { 1 };
     let most = view.map.shape.tuning.file_credit_bytes.saturating_mul(credits);
-    most.min(room_bytes(view)).min(disk_credit_bytes(view))
+    let weight = if paced { 1 } else { view.clock.pressure.state_weight.max(1) };
+    most.min((room_bytes(view) / weight).max(LEAST_CREDIT_BYTES)).min(disk_credit_bytes(view))
+}
+
+/// Whether a source with a pace of its own has a backlog whose state may fill the memory.
+fn lacks_memory(view: &View, outgoing: &Outgoing) -> bool {
+    let pressure = &view.clock.pressure;
+    let state = outgoing.unsaved_bytes().saturating_mul(STATE_PER_JOURNAL_BYTE);
+    let fills = |room| state.saturating_mul(pressure.state_weight) > room;
+    pressure.room_bytes_per_source.is_some_and(fills)
+        && outgoing.unsaved_bytes() >= LEAST_CREDIT_BYTES
+        && is_ahead(view, outgoing)
+        && !awaits_another(view, outgoing)
+}
+
+fn is_ahead(view: &View, outgoing: &Outgoing) -> bool {
+    outgoing.ledger().progress.promised > view.clock.saved.saturating_add(EXPIRY_STEP)
 }
 
 fn disk_credit_bytes(view: &View) -> u64 {
@@ -442,15 +460,14 @@ pub(super) fn has_spent_share(view: &View, outgoing: &Outgoing) -> bool {
 
 /// Whether a live tap's next chunk may leave its spool.
 pub(super) fn may_send(view: &View, outgoing: &Outgoing) -> bool {
-    let is_ahead =
-        outgoing.ledger().progress.promised > view.clock.saved.saturating_add(EXPIRY_STEP);
+    let is_ahead = is_ahead(view, outgoing);
     // A credit that is spent within a round of saved alerts would set the tap's pace.
     let most = if is_ahead { view.map.shape.tuning.live_credit_bytes } else { u64::MAX };
     let credit = credit_bytes(view, true).min(most);
     outgoing.keeps_up()
         && !(is_ahead && view.clock.pressure.is_memory_full())
         && outgoing.unsaved_bytes() < credit
-        && !(outgoing.is_closed() || lacks_disk(view, outgoing))
+        && !(outgoing.is_closed() || lacks_disk(view, outgoing) || lacks_memory(view, outgoing))
 }
 
 fn position<'a>(now: Now, view: &'a View, source: &Applicant, gate: &Floodgate) -> Position<'a> {

@@ -217,6 +217,31 @@ fn a_small_keeper_that_joins_is_left_with_no_partition_that_would_fill_it() {
     });
 }
 
+#[test]
+fn a_dead_keepers_replicas_are_rebuilt_only_where_they_fit() {
+    let mut run = flooded(SYNS, Feed::Live, 2, |scenario| {
+        (scenario.overload, scenario.memory, scenario.has_small_disks) = (None, None, true);
+        (scenario.charter.shape.tuning, scenario.fault_level) =
+            (Default::default(), FaultLevel::Storm);
+        scenario.charter.shape.tuning.replace_keeper_after_ms = 2_000;
+    });
+    named_at(&mut run, 4);
+    let dead = run.site.the(Job::Keeper(0));
+    run.site.world.kill(dead);
+    run.site.down_until[dead] = Duration::MAX;
+    let spare = run.site.add(Job::Keeper(3), "keeper3", Duration::MAX);
+    run.site.hardware(spare).state().room_bytes = Some(48 << 20);
+    run.site.start(spare);
+    let replicas =
+        |run: &Run| run.status().keepers.iter().find(|it| it.name == "keeper3").unwrap().replicas;
+    named_at(&mut run, 14);
+    assert_eq!(replicas(&run), 0);
+    assert!(run.status().problems.iter().any(|it| it.contains("the room to rebuild")));
+    run.site.hardware(spare).state().room_bytes = None;
+    named_at(&mut run, 30);
+    assert_eq!(replicas(&run), run.status().groups.len());
+}
+
 /// Gives whether any write has found its disk full so far.
 fn resize_disks(run: &Run, bytes: u64) -> bool {
     let keepers = run.site.all(|job| matches!(job, Job::Keeper(_)));

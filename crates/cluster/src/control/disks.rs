@@ -107,6 +107,11 @@ impl Disks {
         Some(needs.into_iter().fold(space.free_bytes, u64::saturating_sub))
     }
 
+    /// What the copies of groups that move there may take. The rest is for the traffic meanwhile.
+    pub fn room_for_copies(&self, map: &Map, keeper: KeeperId) -> u64 {
+        self.spare_bytes(map, keeper).map_or(u64::MAX, |spare| spare - RESERVE_BYTES.min(spare / 2))
+    }
+
     /// Goes by each group's best majority that is up, since one full disk is a fault like any other.
     fn least(&self, map: &Map, figure: impl Fn(KeeperId) -> Option<u64>) -> Option<u64> {
         let majorities = map.groups.values().filter_map(|placement| {

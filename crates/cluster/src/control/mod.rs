@@ -79,6 +79,7 @@ pub(crate) struct Leader {
     builds: builds::BuildReports,
     following: following::Following,
     founding: founding::Founding,
+    uploads: state::Uploads,
     /// What groups have said in a reshape.
     readiness: BTreeMap<GroupId, Readiness>,
     has_heard_of_restore: bool,
@@ -209,7 +210,8 @@ impl StateMachine for Control {
                 room.check(self, rules)
             }
             Command::Request(Request::OfferList(piece)) => {
-                room.check_lists(self, piece.total_bytes as u64)
+                room.check_lists(self, piece.total_bytes as u64)?;
+                room.check_disks(self.disk_bytes_for(piece).unwrap_or(0))
             }
             _ => Ok(()),
         }
@@ -231,6 +233,9 @@ impl StateMachine for Control {
             })
         };
         let reply = match command {
+            Command::Request(Request::OfferList(piece)) => {
+                (!leader.uploads.admit(self, piece, now)).then_some(Reply::WorkersHave(false))
+            }
             Command::Request(Request::SetRules(rules)) => put_off(rules),
             Command::Request(Request::AmendRules { version, rules })
                 if *version == self.map.newest_rules().number =>

@@ -6,9 +6,9 @@ use std::mem::discriminant;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::Control;
 use super::disks::Disks;
 use super::pressure::PressureGauge;
+use super::{Control, total};
 use crate::group::state_machine::{Context, Rejection};
 use crate::message::control::Command;
 use crate::message::history::Strangers;
@@ -67,6 +67,8 @@ pub(super) struct Placer {
     /// When a second keeper of each name was last turned away, and its address.
     doubled: BTreeMap<KeeperId, (Duration, Address)>,
     pub strangers: Strangers,
+    /// One that needs a new member, while no spare keeper has the room for its copy.
+    pub unplaced: Option<GroupId>,
     plan_at: Duration,
 }
 
@@ -251,7 +253,7 @@ impl Placer {
     }
 
     fn next_move(
-        &self,
+        &mut self,
         control: &Control,
         gauge: &PressureGauge,
         context: &Context,
@@ -279,18 +281,39 @@ impl Placer {
         };
         let rebuilding =
             map.groups.values().filter(|placement| !placement.outgoing.is_empty()).count();
-        map.groups.iter().find_map(|(&group, placement)| {
+        let mut coming = BTreeMap::<KeeperId, u64>::new();
+        for (group, Health { replica, .. }) in &self.health {
+            let wanted = map.groups.get(group).into_iter().flat_map(|it| &it.wanted);
+            for &keeper in wanted.filter(|it| !replica.voters.contains(it)) {
+                let bytes = coming.entry(keeper).or_default();
+                *bytes = bytes.saturating_add(replica.disk_bytes);
+            }
+        }
+        let mut unplaced = None;
+        let command = map.groups.iter().find_map(|(&group, placement)| {
             // Only a leader can copy the log, or change the members.
-            let voters = &self.fresh_health(group, now)?.replica.voters;
+            let seine_replica::Status { voters, disk_bytes, .. } =
+                &self.fresh_health(group, now)?.replica;
             let is_rebuilding = !placement.outgoing.is_empty();
             let spares = map.keepers.keys().filter(|keeper| {
                 !placement.wanted.contains(keeper) && !is_dead(keeper) && self.is_up(**keeper, now)
             });
             let spares = spares.filter(|keeper| can_join(keeper));
+            let has_room = |it: &&KeeperId| {
+                let copies = total([*disk_bytes, coming.get(*it).copied().unwrap_or(0)]);
+                voters.contains(it) || copies <= gauge.disks.room_for_copies(map, **it)
+            };
+            let mut heirs = spares.clone().filter(|it| !is_retired(it)).peekable();
+            if placement.wanted.iter().any(|it| is_dead(it) || is_retired(it))
+                && heirs.peek().is_some()
+                && !heirs.any(|it| has_room(&it))
+            {
+                unplaced = Some(group);
+            }
             let is_cramped =
                 |it: &KeeperId| gauge.keepers.is_cramped_by(*it, group, &placement.wanted);
             // A retired keeper that still runs is better than a dead one, and than no other.
-            let spare = spares.min_by_key(|keeper| {
+            let spare = spares.filter(has_room).min_by_key(|keeper| {
                 (is_retired(keeper), is_cramped(keeper), load(keeper, group))
             })?;
             let retired = placement.wanted.iter().find(|k| is_retired(k) && !is_retired(spare));
@@ -324,7 +347,9 @@ impl Placer {
             let others = || map.groups.iter().filter(|(other, _)| **other != group);
             wanted.sort_by_key(|keeper| others().filter(|(_, p)| p.wanted[0] == *keeper).count());
             Some(Command::Place { group, wanted })
-        })
+        });
+        self.unplaced = unplaced;
+        command
     }
 }
 

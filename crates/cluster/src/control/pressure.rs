@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seine_capture::Refusal;
+use seine_rules::Program;
 
 use super::disks::{Disks, Room};
 use super::keeper_memory::KeeperMemory;
@@ -56,6 +57,8 @@ pub(super) struct PressureGauge {
     pub spare: Spare,
     pub keepers: KeeperMemory,
     pub rules: RulesRoom,
+    /// The version whose [`Pressure::state_weight`] is known.
+    weighed_rules: u32,
     /// Refused frames, and when their count last grew.
     refused: BTreeMap<Refusal, (u64, Option<Duration>)>,
     first_read_at: Option<Duration>,
@@ -108,6 +111,7 @@ impl PressureGauge {
         let fills = fills.into_iter().map(|it| it.memory);
         self.fullest = fills.max_by(|a, b| a.share().total_cmp(&b.share()));
         self.read_disks(control, sources, placer, now);
+        self.rules.disk_bytes = self.disk_spare_bytes;
         let disk_room_bytes =
             self.disks.dwindling_room_bytes(&control.map, sources.latest_saved(control).until);
         let is_disk_short = self.disk_room == Room::Full;
@@ -130,6 +134,7 @@ impl PressureGauge {
                 || control.progress.keys().any(|&it| sources.schedule(it, now).is_some()),
             memory_share: self.fullest.as_ref().map_or(0.0, Memory::share).max(self.disk_share),
             room_bytes_per_source,
+            state_weight: self.state_weight(control),
             spare_bytes,
             blamed_from_bytes: if open > 1 { state_bytes / open } else { 0 },
             update_bytes_per_node: rooms[1].map(|room| room / WAITING_PER_UPDATE_BYTE / nodes),
@@ -152,6 +157,14 @@ impl PressureGauge {
         let [worker_bytes, store_bytes] = rooms.map(|room| room.unwrap_or(u64::MAX));
         let (has_disk, has_time) = (self.disk_room == Room::Plenty, !self.pressure.saturated);
         self.spare = Spare { worker_bytes, store_bytes, has_disk, has_time };
+    }
+
+    fn state_weight(&mut self, control: &Control) -> u64 {
+        let newest = control.map.newest_rules();
+        match std::mem::replace(&mut self.weighed_rules, newest.number) == newest.number {
+            true => self.pressure.state_weight,
+            false => Program::shared(&newest.rules).map_or(1, |it| it.state_weight()),
+        }
     }
 
     fn read_disks(
@@ -287,4 +300,9 @@ fn hot_shards(control: &Control, scheduler: &Scheduler) -> Vec<ShardId> {
     }
     hot.truncate(MAX_HOT_SHARDS);
     hot
+}
+
+#[test]
+fn the_built_in_rules_leave_a_source_its_whole_credit() {
+    assert_eq!(Program::shared(&seine_rules::RuleSet::builtin()).unwrap().state_weight(), 1);
 }

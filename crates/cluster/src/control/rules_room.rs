@@ -23,15 +23,21 @@ const LASTING_PER_TEXT_BYTE: u64 = 8;
 const CHANGE_PER_TEXT_BYTE: u64 = 40;
 /// The process's own allowance covers so much.
 const FREE_TEXT_BYTES: u64 = 1 << 20;
+/// It is in the logs and snapshots of control and of the store, and in the map's copy.
+const DISK_PER_TEXT_BYTE: u64 = 8;
+/// What the disks keep back covers so much.
+const FREE_DISK_BYTES: u64 = 8 << 20;
 
 pub(super) struct RulesRoom {
     /// What the smallest node can spend.
     node_bytes: u64,
+    /// What the keepers' disks can spare.
+    pub disk_bytes: u64,
 }
 
 impl Default for RulesRoom {
     fn default() -> Self {
-        Self { node_bytes: u64::MAX }
+        Self { node_bytes: u64::MAX, disk_bytes: u64::MAX }
     }
 }
 
@@ -57,7 +63,7 @@ impl RulesRoom {
         let keepers = keepers.ledgers.iter().filter(|(id, _)| control.map.is_holder(**id));
         let nodes =
             keepers.map(|(_, ledger)| *ledger).chain(workers).map(Ledger::spendable_per_process);
-        Self { node_bytes: nodes.min().unwrap_or(u64::MAX) }
+        Self { node_bytes: nodes.min().unwrap_or(u64::MAX), ..Self::default() }
     }
 
     /// What is in force stays allowed, whoever has joined since.
@@ -72,7 +78,20 @@ impl RulesRoom {
             text_bytes(&control.map.newest_rules().rules).next_multiple_of(FREE_TEXT_BYTES);
         let most = (self.node_bytes / CHANGE_PER_TEXT_BYTE).max(FREE_TEXT_BYTES).max(in_force);
         fit("the rules' text", text_bytes(rules), most)?;
+        if *control.map.newest_rules().rules != *rules {
+            self.check_disks(text_bytes(rules) * DISK_PER_TEXT_BYTE)?;
+        }
         self.check_lists(control, list_bytes(rules))
+    }
+
+    pub fn check_disks(&self, bytes: u64) -> Result<(), Rejection> {
+        let refusal = || {
+            let (asked, spare) = (bytes.div_ceil(1 << 20), self.disk_bytes >> 20);
+            Rejection(format!(
+                "the change would write {asked} MiB, and the keepers' disks can spare {spare} MiB; make room on them"
+            ))
+        };
+        (bytes <= self.disk_bytes.max(FREE_DISK_BYTES)).then_some(()).ok_or_else(refusal)
     }
 
     pub fn check_lists(&self, control: &Control, bytes: u64) -> Result<(), Rejection> {
@@ -104,7 +123,7 @@ fn small_nodes_refuse_large_lists_and_hold_few_versions() {
     use crate::message::map::{Charter, RulesVersion, Shape};
     let (shape, founders, rules) = (Shape::smallest(), Vec::new(), RuleSet::default());
     let mut control = Control::new(&Charter { id: 1, shape, founders, rules, workers: None });
-    let room = RulesRoom { node_bytes: 224 << 20 };
+    let room = RulesRoom { node_bytes: 224 << 20, ..RulesRoom::default() };
     assert_eq!([14, 60].map(|mib| room.check_lists(&control, mib << 20).is_ok()), [true, false]);
     let of_mib = |mib: usize| RuleSet {
         files: vec![(String::new(), " ".repeat(mib << 20))],

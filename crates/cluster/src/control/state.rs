@@ -13,6 +13,7 @@ use seine_replica::GroupState;
 use seine_rules::{Program, RuleSet};
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::lists::Uploads;
 use super::absences::RESTARTS_WITHIN;
 use super::activity::Activities;
 use super::pool::Pool;

@@ -360,6 +360,21 @@ fn a_tap_is_left_behind_before_another_source_loses_a_frame() {
     }
 }
 
+/// Up to its return, the cut tap is as silent as the one above.
+#[test]
+#[should_panic(expected = "safe in a spool")]
+fn known_issue_a_tap_that_is_left_behind_for_anothers_room_loses_its_spool() {
+    let mut run = taps(2, 100, |it| {
+        (it.charter.shape.tuning.live_credit_bytes, it.sources[1].spool_bytes) = (5_000, 600_000);
+    });
+    cut_off(&mut run, |job| job == Job::Feeder(0), 90);
+    for keeper in run.site.all(|job| matches!(job, Job::Keeper(_))) {
+        run.site.hardware(keeper).state().room_bytes = Some(1 << 30);
+    }
+    after(&mut run, 96.0);
+    assert_eq!(run.status().packets.refused, 0, "they were safe in a spool");
+}
+
 #[test]
 fn a_backlog_takes_no_more_memory_than_its_traffic_would_have() {
     let fullest = [0, 40].map(|seconds| {

@@ -87,6 +87,12 @@ pub(super) fn find(status: &Status, leader: &Leader, now: Duration, problems: &m
             problems.push(Kind::KeeperDown.of(name, text));
         }
     }
+    if let Some(name) = leader.placer.unplaced.map(|group| group.to_string()) {
+        let text = format!(
+            "no keeper's disk can spare the room to rebuild {name}: make room, or add a keeper"
+        );
+        problems.push(Kind::DisksTight.of(&name, text));
+    }
     if leader.gauge.disk_room != Room::Plenty {
         let text = match leader.gauge.disk_spare_bytes {
             0 => {

@@ -2,6 +2,7 @@
 //! stays for as long as a replay can need those rules.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use seine_lists::{List, ListHash, ListVersion, MAX_BYTES, MAX_LISTS};
 use seine_rules::{RuleSet, is_from_rules};
@@ -17,6 +18,7 @@ const MAX_NEEDED_BYTES: usize = 3 * MAX_BYTES;
 const MAX_OFFERED_BYTES: usize = 2 * MAX_BYTES;
 /// After so many entries of the log, whoever sent a list has given up.
 const OFFER_LASTS: u64 = 10_000;
+const UPLOAD_PAUSES_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Shelf {
@@ -47,6 +49,24 @@ impl Shelf {
             let oldest = self.offers.values().map(|offer| offer.index).min();
             self.offers.retain(|_, offer| Some(offer.index) != oldest);
         }
+    }
+}
+
+/// When the leader last took a piece of each list.
+#[derive(Default)]
+pub(crate) struct Uploads(BTreeMap<ListHash, (Duration, usize)>);
+
+impl Uploads {
+    /// A list waits if it would push out one that is still being sent. That would do the same to the next.
+    pub fn admit(&mut self, control: &Control, piece: &ListPiece, now: Duration) -> bool {
+        let is_in_force = |hash: &ListHash| control.needed_lists().any(|it| it.hash == *hash);
+        self.0.retain(|hash, (at, _)| now - *at < UPLOAD_PAUSES_FOR && !is_in_force(hash));
+        let all_bytes =
+            self.0.values().map(|it| it.1).fold(piece.total_bytes, usize::saturating_add);
+        let fits = all_bytes <= MAX_OFFERED_BYTES && self.0.len() < 2 * MAX_LISTS;
+        let is_admitted = fits || self.0.is_empty() || self.0.contains_key(&piece.hash);
+        self.0.extend(is_admitted.then(|| (piece.hash.clone(), (now, piece.total_bytes))));
+        is_admitted
     }
 }
 
@@ -94,6 +114,15 @@ impl Control {
         let lists = self.needed_lists().chain(next.into_iter().flat_map(|it| it.lists.values()));
         let sizes = BTreeMap::from_iter(lists.map(|list| (&list.hash, u64::from(list.bytes))));
         sizes.values().sum()
+    }
+
+    /// What a list that has yet to be begun would write: itself, and a snapshot of all lists.
+    pub fn disk_bytes_for(&self, piece: &ListPiece) -> Option<u64> {
+        let Shelf { whole, offers } = &self.shelf;
+        let offered: usize = offers.values().map(|offer| offer.total_bytes).sum();
+        let others = self.needed_list_bytes(None) + offered as u64;
+        (!whole.contains_key(&piece.hash) && !offers.contains_key(&piece.hash))
+            .then(|| (piece.total_bytes as u64).saturating_mul(2).saturating_add(others))
     }
 
     pub(super) fn has_room_for_lists(&self, rules: &RuleSet) -> bool {
@@ -181,6 +210,17 @@ mod tests {
         control.advance(Vec::new(), 185, None);
         let needed = BTreeSet::from([18, 19, 20].map(|number| list(number).0.hash().clone()));
         assert_eq!(BTreeSet::from_iter(control.shelf.whole.into_keys()), needed);
+    }
+
+    #[test]
+    fn a_third_large_list_waits_until_one_of_two_others_is_no_longer_sent() {
+        let (control, mut uploads) = (control(), Uploads::default());
+        let admitted = [(1, 0), (2, 0), (3, 0), (1, 4), (3, 4), (3, 5)].map(|(number, s)| {
+            let mut piece = ListPiece::of(&list(number).0, 0, 9);
+            piece.total_bytes = MAX_BYTES;
+            uploads.admit(&control, &piece, Duration::from_secs(s))
+        });
+        assert_eq!(admitted, [true, true, false, true, false, true]);
     }
 
     #[test]

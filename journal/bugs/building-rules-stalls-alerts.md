@@ -1,0 +1,16 @@
+# Alerts waited while rules were built (J85, J65, L7)
+**Found by** the review of the known issues.
+
+**How it showed.** With no fault, alerts took 5.3 s as 900 patterns were applied, and 4.2 s for a million names in mixed case.
+
+**Cause.** Control, each ingress, the workers and the store built the rules one after another, each in its working path.
+
+**Fix.** Control's leader holds back a change with over 512 KiB of text or four new patterns, and announces its rules in the long polls. Every node builds them on another thread.
+The change is made once all have, or after 8 s. Nothing of this is stored. An ingress also keeps what each version needs, since it compiled the former one again.
+The same changes then gave 1.3 to 1.6 s, against 1.2 s with none (single runs).
+
+**Cost.** Such a command takes about a second longer (reckoned), and sends its rules twice.
+
+**L7** was not shown: three loads of two million addresses gave 1.2 s before the fix too.
+
+**Tests.** `live/building-rules-*`, `many_new_patterns_wait_…` and `two_changes_take_turns`.
