@@ -373,8 +373,11 @@ impl Admission {
             {
                 self.held_at = Some(view.clock.horizon);
             }
-            let credit =
-                if self.is_held(view) { room_bytes(view) } else { credit_bytes(view, paced) };
+            let credit = if self.is_held(view) {
+                room_bytes(view)
+            } else {
+                file_credit_bytes(view, outgoing, paced)
+            };
             if credit < tuning.file_credit_bytes {
                 permit.batch_bytes = permit.batch_bytes.min(credit as usize / 2);
             }
@@ -416,6 +419,12 @@ fn credit_bytes(view: &View, paced: bool) -> u64 {
     let most = view.map.shape.tuning.file_credit_bytes.saturating_mul(credits);
     let weight = if paced { 1 } else { view.clock.pressure.state_weight.max(1) };
     most.min((room_bytes(view) / weight).max(LEAST_CREDIT_BYTES)).min(disk_credit_bytes(view))
+}
+
+fn file_credit_bytes(view: &View, outgoing: &Outgoing, paced: bool) -> u64 {
+    let on_disks =
+        view.clock.pressure.file_credit_bytes.filter(|_| !paced || is_ahead(view, outgoing));
+    credit_bytes(view, paced).min(on_disks.unwrap_or(u64::MAX).max(LEAST_CREDIT_BYTES))
 }
 
 /// Whether a source with a pace of its own has a backlog whose state may fill the memory.

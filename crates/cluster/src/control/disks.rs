@@ -60,6 +60,8 @@ pub(super) struct Disks {
     pub down: Vec<KeeperId>,
     /// What a checkpoint of every shard would take now.
     pub next_checkpoint_bytes: u64,
+    /// The largest snapshot and the central image. Each is written before the last one goes.
+    pub rewritten_bytes: u64,
     /// The stored checkpoints, and the store's logs.
     pub stored_state_bytes: u64,
     pub worker_bytes: u64,
@@ -103,7 +105,8 @@ impl Disks {
         // Frames that have come since then have left their updates too.
         let unheard = self.journal_bytes.saturating_sub(*journal_bytes).saturating_mul(2);
         let checkpoints = self.next_checkpoint_bytes / map.separate_vaults();
-        let needs = [kept_back_bytes(space), checkpoints, unheard];
+        let large_writes = self.rewritten_bytes.saturating_sub(kept_back_bytes(space) / 2);
+        let needs = [kept_back_bytes(space), large_writes, checkpoints, unheard];
         Some(needs.into_iter().fold(space.free_bytes, u64::saturating_sub))
     }
 

@@ -221,7 +221,9 @@ mod tests {
             for (&group, placement) in &control.map.groups {
                 let led_by = *placement.wanted.iter().find(|it| *it != dead).unwrap();
                 let (at, placed_since, replica) = Default::default();
-                placer.health.insert(group, Health { at, led_by, placed_since, replica });
+                placer
+                    .health
+                    .insert(group, Health { at, led_by, placed_since, replica, snapshot_bytes: 0 });
             }
             assert_eq!(fullest(&placer), Some(55));
         }

@@ -372,8 +372,20 @@ impl StateMachine for Control {
             }
             Query::Note(note) => {
                 match note {
-                    Note::Health { group, leader: led_by, placed_since, replica } => {
-                        let health = placement::Health { at: now, led_by, placed_since, replica };
+                    Note::Health {
+                        group,
+                        leader: led_by,
+                        placed_since,
+                        replica,
+                        snapshot_bytes,
+                    } => {
+                        let health = placement::Health {
+                            at: now,
+                            led_by,
+                            placed_since,
+                            replica,
+                            snapshot_bytes,
+                        };
                         leader.placer.health.insert(group, health);
                     }
                     Note::Journal(progress) => leader.sources.hear_journal(self, progress, now),

@@ -33,6 +33,7 @@ pub(super) struct Health {
     pub led_by: KeeperId,
     pub placed_since: u64,
     pub replica: seine_replica::Status,
+    pub snapshot_bytes: u64,
 }
 
 impl Health {

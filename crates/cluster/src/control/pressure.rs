@@ -35,6 +35,8 @@ const FLOODS_UP_TO: f64 = 0.8;
 const WAITING_PER_UPDATE_BYTE: u64 = 8;
 /// What a byte of journal can come to on a disk, with its updates, images and checkpoints.
 const DISK_PER_JOURNAL_BYTE: u64 = 16;
+/// The same if each frame raises an alert.
+const MOST_DISK_PER_JOURNAL_BYTE: u64 = 128;
 const LOG_PER_STATE_BYTE: u64 = 2;
 /// A hot shard has this many times the packets of the median one.
 const HOT: u32 = 16;
@@ -143,6 +145,7 @@ impl PressureGauge {
                 .map(|free| free / 2 / open),
             disk_credit_bytes: is_disk_short
                 .then_some(self.disk_spare_bytes / DISK_PER_JOURNAL_BYTE / open),
+            file_credit_bytes: Some(self.disk_spare_bytes / MOST_DISK_PER_JOURNAL_BYTE / open),
             disks_are_full: is_disk_short
                 && (self.disk_spare_bytes == 0 || control.trim < sources.checkpoint_from),
             trim_after_bytes: self.disks.trim_after_bytes(&control.map),
@@ -181,6 +184,9 @@ impl PressureGauge {
         self.disks.journal_bytes = journal_bytes(control);
         let Tally { worker_bytes, store_bytes, .. } = sources.latest_saved(control).tally;
         self.disks.worker_bytes = worker_bytes;
+        let keyed_bytes = total(sources.latest_saved(control).partition_bytes.iter().copied());
+        let snapshot = placer.health.values().map(|it| it.snapshot_bytes).max().unwrap_or(0);
+        self.disks.rewritten_bytes = total([snapshot, store_bytes.saturating_sub(keyed_bytes) / 2]);
         self.disks.state_bytes = total([worker_bytes, store_bytes]);
         // A checkpoint has up to half of its shard's bytes, or all if a flood's are packed.
         self.disks.next_checkpoint_bytes = stored.clamp(worker_bytes / 2, worker_bytes);

@@ -217,6 +217,7 @@ pub(crate) enum Note {
         leader: KeeperId,
         placed_since: u64,
         replica: seine_replica::Status,
+        snapshot_bytes: u64,
     },
     Journal(BTreeMap<SourceId, Progress>),
     Vault {
