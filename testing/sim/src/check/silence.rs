@@ -41,6 +41,8 @@ struct Wire {
     accepted: BTreeSet<Time>,
     /// From the last accepted frame before each loss to the first after it, and each time away.
     losses: Vec<Range<Time>>,
+    /// Their starts in order, each with the latest end so far. A flood makes very many.
+    reaches: Vec<(Time, Time)>,
     /// The accepted frames that go round in a loop.
     repeats: BTreeSet<Time>,
     /// When each TCP pair first acknowledged something, and whether only one side ever showed.
@@ -78,7 +80,11 @@ impl Wire {
         let looped: BTreeSet<_> = looped.map(|it| it.frame().data).collect();
         let repeats = account.frames.iter().filter(|it| looped.contains(it.frame().data));
         let end = source.files[0].last().map_or(0, Captured::due) + source.longest_delay();
+        let mut reaches = Vec::from_iter(losses.iter().map(|loss| (loss.start, loss.end)));
+        reaches.sort_unstable();
+        (1..reaches.len()).for_each(|at| reaches[at].1 = reaches[at].1.max(reaches[at - 1].1));
         Self {
+            reaches,
             leads: source.feed == Feed::Live && accepted.last() > Some(&(end + SLACK)),
             accepted: accepted.into_iter().collect(),
             repeats: repeats.map(Captured::due).collect(),
@@ -96,7 +102,8 @@ impl Wire {
 
     fn has_loss_in(&self, span: &Range<Time>) -> bool {
         let (from, until) = (span.start.saturating_sub(SLACK), span.end + SLACK);
-        self.losses.iter().any(|loss| loss.start <= until && loss.end >= from)
+        let begun = &self.reaches[..self.reaches.partition_point(|(start, _)| *start <= until)];
+        begun.last().is_some_and(|(_, end)| *end >= from)
     }
 }
 
