@@ -17,7 +17,7 @@ use crate::group::state_machine::Context;
 use crate::message::control::Command;
 use crate::message::ledger::Standing;
 use crate::message::map::KeeperId;
-use crate::message::tap::{FAR, LONGEST_ABSENCE, LONGEST_SLEWED, Lead, MOST_AHEAD, SLEW_AFTER};
+use crate::message::tap::{FAR, LONGEST_ABSENCE, LONGEST_SLEWED, Lead, MOST_AHEAD, NEAR, SLEW_AFTER};
 use crate::message::tuning::ms;
 use crate::timing;
 
@@ -77,6 +77,8 @@ pub(super) struct ClusterClock {
     readings: BTreeMap<KeeperId, VecDeque<Reading>>,
     /// An uptime of this leader's, and the packet time then, if that was ahead of the clocks.
     led_from: Option<(Duration, Time)>,
+    /// How far it has moved that since, to meet the taps. A tap that runs fast must not draw it on.
+    met_taps_by: Time,
     /// The lead that was stored when this leader began.
     inherited: Option<Lead>,
     /// When that was, and the packet time that had been reached.
@@ -119,7 +121,7 @@ impl ClusterClock {
     ) -> Option<ClusterTime> {
         let (clock, reached) =
             (self.median(control, taps, context.now, context.since)?, reached(control));
-        self.keep_pace(misses_a_tap(control, taps, reached, context), context.now.uptime);
+        self.keep_pace(steady_until(control, taps, reached, context), context.now.uptime);
         // A new ingress is no witness, and dates its frames by the answer. Clocks that are still
         // behind may have been put partly right, so no more has surely passed than its own age.
         let stored = control.lead.time_at(clock);
@@ -130,7 +132,7 @@ impl ClusterClock {
         // across it. The bound keeps one tap from throwing time far ahead, unless the clocks
         // themselves show that they have gone back.
         let found = *self.found.get_or_insert((context.now.uptime, reached));
-        let dated = witnessed(control, taps, found, context.now.uptime);
+        let dated = witnessed(control, taps, found, clock, context.now.uptime);
         let explained = self.inherited.unwrap_or(control.lead).time_at(clock);
         let were_set_back = explained.saturating_add(FAR) < found.1;
         let dated = dated.filter(|it| {
@@ -156,15 +158,14 @@ impl ClusterClock {
     }
 
     /// Takes the time in which a tap is missed out of both corrections.
-    fn keep_pace(&mut self, misses_a_tap: bool, now: Duration) {
+    fn keep_pace(&mut self, until: Option<Duration>, now: Duration) {
         let steady = self.steady.take();
         let passed = steady.as_ref().map_or(Duration::ZERO, |it| now - it.start);
         for (since, from) in self.led_from.iter_mut().chain(&mut self.slewed_from) {
             (*since, *from) = (*since + passed, carried(*from, passed));
         }
-        let until = misses_a_tap.then(|| now + SLEW_AFTER + READINGS_LAST);
         self.steady =
-            until.or(steady.map(|it| it.end)).map(|end| now..end).filter(|it| !it.is_empty());
+            until.max(steady.map(|it| it.end)).map(|end| now..end).filter(|it| !it.is_empty());
     }
 
     fn most_are_near(&self, time: Time, now: Duration) -> bool {
@@ -201,12 +202,20 @@ impl ClusterClock {
         let most = self.inherited.get_or_insert(stored).time_at(clock);
         let (since, from) = *self.led_from.get_or_insert((now, most.min(reached)));
         let time = clock.max(slowed(from, (now - since).as_nanos() as Time));
-        match taps_time.map(|counted| counted.min(most).max(reached)) {
-            Some(least) if least >= time.saturating_add(LEAST_LEAD) => {
-                self.led_from.insert((now, least)).1
-            }
-            _ => time,
+        let Some(counted) = taps_time else { return time };
+        let least = counted.min(most).max(reached);
+        if least >= time.saturating_add(LEAST_LEAD) {
+            self.met_taps_by = 0;
+            return self.led_from.insert((now, least)).1;
         }
+        // A lead is stored only roughly. Each tap would make up for the rest at a time of its own.
+        let rest = counted.min(most.saturating_add(LEAST_LEAD)).max(reached).saturating_sub(time);
+        let has_lead = time.max(most) > clock.saturating_add(2 * OWN_CLOCK_WITHIN);
+        if has_lead && rest > NEAR / 2 && self.met_taps_by < LEAST_LEAD {
+            self.met_taps_by += rest;
+            return self.led_from.insert((now, time + rest)).1;
+        }
+        time
     }
 
     fn median(
@@ -280,15 +289,33 @@ fn witnessed(
     control: &Control,
     taps: &Taps,
     (found_at, found): (Duration, Time),
+    clock: Time,
     now: Duration,
 ) -> impl Iterator<Item = Time> {
     let standing = control.progress.iter().filter(move |(_, it)| it.observed() <= found + FAR);
     standing.filter_map(move |(id, progress)| {
-        let counted = taps.of(&control.map.sources[id].name).counted_since(found, progress)?;
+        let counted = taps.of(&control.map.sources[id].name).counted_since(found, progress, clock.saturating_add(LEAST_LEAD))?;
         // While the cluster ran without it, it may have counted faster than the others.
         let apart = found.saturating_sub(progress.observed()) + (now - found_at).as_nanos() as Time;
         Some(counted.saturating_sub(apart / LEAD_SHRINKS))
     })
+}
+
+/// Until when time must keep its pace. A new leader cannot tell at first which taps it will hear.
+fn steady_until(
+    control: &Control,
+    taps: &Taps,
+    reached: Time,
+    context: &Context,
+) -> Option<Duration> {
+    if misses_a_tap(control, taps, reached, context) {
+        return Some(context.now.uptime + SLEW_AFTER + READINGS_LAST);
+    }
+    let mut live = control.map.sources.iter().filter(|(_, info)| info.live && !info.abandoned);
+    let overdue_at = context.since + OVERDUE_AFTER + Duration::from_nanos(1);
+    let awaits_one = context.now.uptime < overdue_at
+        && live.any(|(id, info)| !taps.of(&info.name).have_all_spoken(&control.progress[id]));
+    awaits_one.then_some(overdue_at)
 }
 
 /// Whether an ingress that is still expected back may be dating frames unheard.

@@ -8,7 +8,7 @@ use seine_model::{ConnectionId, Time};
 
 use crate::message::ledger::Progress;
 use crate::message::streams::{MAX_STREAMS, Stream};
-use crate::message::tap::{CaptureId, LONGEST_STALL, Stance, TapHealth, TapReport, Unlisted};
+use crate::message::tap::{CaptureId, LONGEST_ABSENCE, LONGEST_STALL, Stance, TapHealth, TapReport, Unlisted};
 use crate::message::tuning::ms;
 use crate::timing;
 
@@ -128,15 +128,20 @@ impl Ingresses {
     }
 
     /// The latest time to which an ingress has counted since it knew an earlier one, or since the
-    /// boot that gave the source its last frames was over.
-    pub fn counted_since(&self, time: Time, source: &Progress) -> Option<Time> {
+    /// boot that gave the source its last frames was over. If that is after the latest time that
+    /// the `keepers` allow, only its machine's clock can tell how long the reboot took.
+    pub fn counted_since(&self, time: Time, source: &Progress, keepers: Time) -> Option<Time> {
         let counted = |it: &TapReport| {
             let is_witness = it.stance.capturing_since.is_some_and(|at| at <= time);
             let rebooted = it.booted.zip(source.streams.home).and_then(|((home, age), last)| {
                 let is_later_boot = home.folder == last.folder && home.boot != last.boot;
                 is_later_boot.then(|| source.observed().saturating_add(age))
             });
-            is_witness.then_some(it.time).or(it.inherited_time.max(rebooted))
+            let least = it.inherited_time.max(rebooted);
+            let is_believed = rebooted.and(least).is_some_and(|least| {
+                keepers < least && (least..least.saturating_add(LONGEST_ABSENCE)).contains(&it.time)
+            });
+            (is_witness || is_believed).then_some(it.time).or(least)
         };
         self.by_capture.values().filter_map(|it| counted(&it.report)).max()
     }

@@ -13,7 +13,7 @@ use seine_model::{SECOND, Time};
 
 use super::dating::Calibration;
 use crate::actor::Now;
-use crate::message::tap::{Boot, LONGEST_SLEWED, LONGEST_STEP, SLEW_AFTER, TimeReading};
+use crate::message::tap::{Boot, LONGEST_SLEWED, LONGEST_STEP, NEAR, SLEW_AFTER, TimeReading};
 use crate::message::tuning::ms;
 use crate::timing;
 
@@ -79,6 +79,8 @@ pub(super) struct TapClock {
     is_estimated: bool,
     /// Since when readings have shown it to be wrong, and when the last of them came.
     wrong: Option<(Duration, Duration)>,
+    /// It has been far ahead, and has yet to creep all the way back.
+    creeps: bool,
     balks_since: Option<Duration>,
     /// The wall clock less the uptime at the last reading.
     heard_wall_offset: i64,
@@ -114,6 +116,7 @@ impl TapClock {
             machine,
             is_estimated: false,
             wrong: None,
+            creeps: false,
             balks_since: None,
             heard_wall_offset: offset,
         }
@@ -231,8 +234,11 @@ impl TapClock {
         let before = std::mem::replace(&mut self.heard_wall_offset, self.wall_offset);
         let has_slept = self.wall_offset.saturating_sub(before) > LONGEST_STEP;
         if self.is_calibrated() {
-            let longest = if reading.keeps_pace { i64::MAX } else { LONGEST_SLEWED as i64 };
-            let is_leap = (LONGEST_STEP..=longest).contains(&step) && !has_slept;
+            let leaps = match reading.keeps_pace {
+                true => NEAR as i64..=i64::MAX,
+                false => LONGEST_STEP..=LONGEST_SLEWED as i64,
+            };
+            let is_leap = leaps.contains(&step) && !has_slept;
             let since = self.balks_since.unwrap_or(now);
             self.balks_since = (is_leap && now - since < BALKS_FOR).then_some(since);
             let step = self.damp(step, reading.keeps_pace, now);
@@ -263,13 +269,14 @@ impl TapClock {
     fn damp(&mut self, step: i64, keeps_pace: bool, now: Duration) -> i64 {
         let earlier = self.wrong.take().filter(|_| step != 0);
         self.wrong = (step != 0).then(|| (earlier.map_or(now, |(since, _)| since), now));
+        // To take the last part at once would part it from the taps that are a little further ahead.
+        let slewed = earlier.map_or(0, |(_, last)| -nanos((now - last) / SLEW));
+        self.creeps = step < if self.creeps { slewed } else { -LONGEST_STANDSTILL };
         match earlier {
             // One reading alone may come from a clock that was read late.
             None if self.error() == 0 => 0,
-            _ if step >= -LONGEST_STANDSTILL => step,
-            Some((since, last)) if now - since >= SLEW_AFTER && !keeps_pace => {
-                step.max(-nanos((now - last) / SLEW))
-            }
+            _ if !self.creeps && step >= -LONGEST_STANDSTILL => step,
+            Some((since, _)) if now - since >= SLEW_AFTER && !keeps_pace => step.max(slewed),
             _ => 0,
         }
     }

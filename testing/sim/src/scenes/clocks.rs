@@ -1,5 +1,6 @@
 //! Keepers whose clocks are wrong, and are set while they are down.
 
+use rayon::prelude::*;
 use seine_model::{SECOND, Time};
 
 use super::wires::{QUIET, Wire, honest_clients, honest_halves, scan, scanners};
@@ -191,13 +192,17 @@ fn a_tap_that_is_cut_off_while_the_clocks_are_wrong_stays_in_step() {
 }
 
 #[test]
-#[should_panic(expected = "ns apart")]
-fn known_issue_taps_drift_over_a_tenth_of_a_second_apart_in_a_slew() {
+fn taps_stay_within_a_tenth_of_a_second_in_a_slew() {
     cut_off_while_the_clocks_are_wrong((0..16).map(|step| (-20.0, f64::from(step) * 0.93, WEST)));
 }
 
+#[test]
+fn a_new_leader_lets_no_tap_leap_before_it_has_heard_them_all() {
+    cut_off_while_the_clocks_are_wrong((0..4).map(|step| (120.0, 19.0 + f64::from(step), EAST)));
+}
+
 fn cut_off_while_the_clocks_are_wrong(cases: impl IntoIterator<Item = (f64, f64, usize)>) {
-    for (error, set_at, cut) in cases {
+    Vec::from_iter(cases).into_par_iter().for_each(|(error, set_at, cut)| {
         println!("{error} s at {set_at}");
         stage(3, 1, honest_halves(0.5, 0.0..75.0)).play(|scene| {
             let taps = [EAST, WEST].map(|tap| scene.writer(tap));
@@ -214,16 +219,15 @@ fn cut_off_while_the_clocks_are_wrong(cases: impl IntoIterator<Item = (f64, f64,
             assert_eq!(scene.run.status().alerts, 0);
             let [tries, answers] = [EAST, WEST].map(|tap| scene.times_of_frames(tap));
             let apart = tries.iter().step_by(60).zip(answers.iter().step_by(30));
-            // Two taps leap a moment apart, which is a blind spot.
             let furthest = apart
                 .map(|(asked, answered)| asked.abs_diff(*answered))
-                .filter(|it| *it < 60 * SECOND)
                 .max();
+            println!("MAX {error} {set_at} {}", furthest.unwrap()/1000000); //DBG
             assert!(furthest.unwrap() < SECOND / 10, "{furthest:?} ns apart");
             let lag = (scene.wall() as f64 - scene.run.status().horizon_ns as f64) / 1e9;
             assert!((lag - 0.2) * error < 0.0, "the correction goes on: {lag}");
         });
-    }
+    });
 }
 
 #[test]

@@ -68,8 +68,7 @@ fn keepers_that_return_with_slow_clocks_go_on_from_a_rebooted_ingress() {
 }
 
 #[test]
-#[should_panic = "RefusalsCounted"]
-fn known_issue_a_reboot_under_slow_clocks_lists_too_short_a_gap() {
+fn a_reboot_under_slow_clocks_lists_its_whole_gap() {
     for step in 0..20 {
         let mut run = outage_that_sets_clocks(1, -8);
         after(&mut run, 4.0 + f64::from(step) / 10.0);
