@@ -54,6 +54,7 @@ fn guess(rules: RuleSet, spool_bytes: usize, restarts: bool) -> (u64, usize) {
     });
     let tap = run.site.the(Job::Feeder(0));
     let spool = run.site.tap_machine(tap).unwrap().spool;
+    spool.lock().lacks_memory = true;
     wait(&mut run, 9);
     if restarts {
         run.site.world.kill(tap);
@@ -101,9 +102,23 @@ fn a_wrong_guess_loses_no_frame_until_whole_ones_fill_the_spool() {
     }
 }
 
+#[test]
+fn whole_frames_that_a_small_spool_has_no_room_for_wait_in_memory() {
+    let run = started_in_outage(1, |it| {
+        (it.charter.rules, it.sources[0].spool_bytes) =
+            (needle(r#"datagram r"needle" port 53"#), 512 << 10);
+    });
+    let spool = run.site.tap_machine(run.site.the(Job::Feeder(0))).unwrap().spool;
+    let (broken, receipt) = receipt(run);
+    assert_eq!((broken, receipt.refused), (None, 0));
+    assert!(spool.lock().peak_bytes < (512 << 10) * 11 / 10);
+}
+
 fn default_spool(run: &Run, disk_bytes: u64) {
     let tap = run.site.the(Job::Feeder(0));
-    run.site.tap_machine(tap).unwrap().spool.lock().size_bytes = Some(disk_bytes);
+    let spool = run.site.tap_machine(tap).unwrap().spool;
+    let mut spool = spool.lock();
+    (spool.size_bytes, spool.lacks_memory) = (Some(disk_bytes), true);
 }
 
 #[test]
@@ -156,6 +171,8 @@ fn thin_without_a_pattern(spool_bytes: u64) -> u64 {
             tap.files[0] = tap.files[0].iter().map(|frame| frame.at(frame.due())).collect();
             tap.spool_bytes = spool_bytes;
         });
+        let machine = run.site.tap_machine(run.site.the(Job::Feeder(0))).unwrap();
+        machine.spool.lock().lacks_memory = true;
         let (scenario, record) = (run.site.scenario.clone(), run.site.record.clone());
         let (broken, receipt) = receipt(run);
         assert!(broken.is_none() && receipt.refused > 0, "{handler}: {broken:?}");

@@ -17,7 +17,9 @@ use crate::group::state_machine::Context;
 use crate::message::control::Command;
 use crate::message::ledger::Standing;
 use crate::message::map::KeeperId;
-use crate::message::tap::{FAR, LONGEST_ABSENCE, LONGEST_SLEWED, Lead, MOST_AHEAD, NEAR, SLEW_AFTER};
+use crate::message::tap::{
+    FAR, LONGEST_ABSENCE, LONGEST_SLEWED, LONGEST_STEP, Lead, MOST_AHEAD, NEAR, SLEW_AFTER,
+};
 use crate::message::tuning::ms;
 use crate::timing;
 
@@ -42,6 +44,8 @@ pub(super) struct ClusterTime {
     pub keepers: Time,
     /// What taps follow. It is never before a time that they have reached.
     pub taps: Time,
+    /// The taps may yet balk at it, so one that starts must not go by it.
+    pub is_in_doubt: bool,
     /// The keepers' clocks alone, however far packet time has run ahead of them.
     pub wall: Time,
     /// See [`TimeReading::keeps_pace`](crate::message::tap::TimeReading::keeps_pace).
@@ -85,6 +89,7 @@ pub(super) struct ClusterClock {
     found: Option<(Duration, Time)>,
     /// When the taps last balked at a leap, and their time then, until they have caught up.
     slewed_from: Option<(Duration, Time)>,
+    doubted_since: Option<Duration>,
     /// While time keeps its pace: from the last reading, until a tap that has returned would follow.
     steady: Option<Range<Duration>>,
 }
@@ -153,8 +158,15 @@ impl ClusterClock {
         {
             context.propose(&Command::Clocks(verdict));
         }
+        let is_in_doubt = self
+            .doubts(slewed.is_none() && may_balk(control, taps, time, context), context.now.uptime);
         let (taps, keeps_pace) = (slewed.unwrap_or(time).max(reached), self.steady.is_some());
-        Some(ClusterTime { keepers: time, taps, wall: clock, keeps_pace, is_agreed })
+        Some(ClusterTime { keepers: time, taps, is_in_doubt, wall: clock, keeps_pace, is_agreed })
+    }
+
+    fn doubts(&mut self, has_reason: bool, now: Duration) -> bool {
+        self.doubted_since = has_reason.then(|| self.doubted_since.unwrap_or(now));
+        self.doubted_since.is_some_and(|since| now - since < ALL_HEARD_WITHIN)
     }
 
     /// Takes the time in which a tap is missed out of both corrections.
@@ -294,11 +306,28 @@ fn witnessed(
 ) -> impl Iterator<Item = Time> {
     let standing = control.progress.iter().filter(move |(_, it)| it.observed() <= found + FAR);
     standing.filter_map(move |(id, progress)| {
-        let counted = taps.of(&control.map.sources[id].name).counted_since(found, progress, clock.saturating_add(LEAST_LEAD))?;
+        let counted = taps.of(&control.map.sources[id].name).counted_since(
+            found,
+            progress,
+            clock.saturating_add(LEAST_LEAD),
+        )?;
         // While the cluster ran without it, it may have counted faster than the others.
         let apart = found.saturating_sub(progress.observed()) + (now - found_at).as_nanos() as Time;
         Some(counted.saturating_sub(apart / LEAD_SHRINKS))
     })
+}
+
+/// Whether this time would be a leap for the open taps, or may be since none has been heard.
+fn may_balk(control: &Control, taps: &Taps, time: Time, context: &Context) -> bool {
+    let now = context.now.uptime;
+    match taps.present_time(now) {
+        Some(counted) => time > counted.saturating_add_signed(LONGEST_STEP),
+        None => control.map.sources.iter().any(|(id, info)| {
+            info.live
+                && control.progress[id].standing == Standing::Open
+                && !taps.of(&info.name).is_recent(now)
+        }),
+    }
 }
 
 /// Until when time must keep its pace. A new leader cannot tell at first which taps it will hear.

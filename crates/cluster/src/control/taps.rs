@@ -8,7 +8,9 @@ use seine_model::{ConnectionId, Time};
 
 use crate::message::ledger::Progress;
 use crate::message::streams::{MAX_STREAMS, Stream};
-use crate::message::tap::{CaptureId, LONGEST_ABSENCE, LONGEST_STALL, Stance, TapHealth, TapReport, Unlisted};
+use crate::message::tap::{
+    CaptureId, LONGEST_ABSENCE, LONGEST_STALL, Stance, TapHealth, TapReport, Unlisted,
+};
 use crate::message::tuning::ms;
 use crate::timing;
 
@@ -90,7 +92,8 @@ impl Taps {
     }
 
     pub fn all_balk(&self, now: Duration) -> bool {
-        self.by_source.values().flat_map(|source| source.present(now)).all(|it| it.report.balks)
+        let heard = self.by_source.values().flat_map(|source| source.present(now));
+        heard.filter(|it| it.report.knows_time).all(|it| it.report.balks)
     }
 
     pub fn of(&self, source: &str) -> &Ingresses {
@@ -115,7 +118,7 @@ impl Ingresses {
         self.by_capture.insert(heard.report.capture, heard);
     }
 
-    fn is_recent(&self, now: Duration) -> bool {
+    pub fn is_recent(&self, now: Duration) -> bool {
         self.by_capture.values().any(|heard| now - heard.at < REMEMBERED_FOR)
     }
 

@@ -161,7 +161,7 @@ impl Watchers {
         };
         // A tap that is starting must not wait for the time, nor any for news of its peers.
         let is_urgent = |poll: &LongPoll| match &poll.interest {
-            Interest::Tap { knows_time: false, .. } => time.is_some(),
+            Interest::Tap { knows_time: false, .. } => time.is_some_and(|it| !it.is_in_doubt),
             Interest::Tap { source, seen_change, .. } => {
                 sources.taps.of(source).changed != *seen_change
             }
@@ -183,6 +183,7 @@ impl Watchers {
                 self.last_answered.insert(keeper, Answered { call, mark: mark_of(&poll), at: now });
             }
             let sent = time.and_then(|time| match poll.interest {
+                Interest::Tap { knows_time: false, .. } if time.is_in_doubt => None,
                 Interest::Saved(_) | Interest::Tap { .. } => Some(time.taps),
                 Interest::Map(_) => Some(time.keepers),
                 Interest::Work(_) => None,

@@ -43,6 +43,8 @@ const READINGS_KEPT: usize = 32;
 
 /// Packet time never goes back. Where it is a little ahead, it stands still.
 const LONGEST_STANDSTILL: i64 = 100 * MILLISECOND;
+/// A new leader's first answer can be too early, since the question was old.
+const STANDSTILL_AT_ONCE: i64 = 30 * MILLISECOND;
 /// Where it is far ahead it runs slower, by one part in this many.
 const SLEW: u32 = 20;
 /// It balks at a leap, so that control can spread it out. By then every other tap has been told too.
@@ -275,7 +277,7 @@ impl TapClock {
         match earlier {
             // One reading alone may come from a clock that was read late.
             None if self.error() == 0 => 0,
-            _ if !self.creeps && step >= -LONGEST_STANDSTILL => step,
+            _ if !self.creeps && step >= -LONGEST_STANDSTILL => step.max(-STANDSTILL_AT_ONCE),
             Some((since, _)) if now - since >= SLEW_AFTER && !keeps_pace => step.max(slewed),
             _ => 0,
         }

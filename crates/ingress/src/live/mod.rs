@@ -29,6 +29,7 @@ mod leap;
 mod leaving;
 mod losses;
 mod neighbours;
+mod onsets;
 mod originals;
 mod preview;
 mod recorder;
@@ -143,6 +144,7 @@ pub struct TapIngress {
     /// When it last had no room for frames, or for the originals of a guess.
     short_at: Option<Duration>,
     full_at: Option<Duration>,
+    load: originals::Load,
     unlisted: SpooledLosses,
     admission: Admission,
     /// Its next chunk stays in the spool, since the cluster has work enough.
@@ -248,6 +250,7 @@ impl TapIngress {
             followed: None,
             short_at: None,
             full_at: None,
+            load: originals::Load::default(),
             unlisted: SpooledLosses::default(),
             admission: Admission::default(),
             is_held_back: false,

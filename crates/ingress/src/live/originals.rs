@@ -1,6 +1,8 @@
 //! Whole frames, which a chunk keeps while its ingress can only guess the cluster's settings. If the
 //! guess has left out what the rules read, the writer encodes the chunk again.
 
+use std::time::Duration;
+
 use seine_capture::Frame;
 use seine_model::{BURST, Time};
 
@@ -9,6 +11,27 @@ use crate::intake::Intake;
 use crate::message::ledger::Ledger;
 use crate::message::map::Map;
 use crate::message::tap::CaptureId;
+
+/// To copy so many frames a second takes a few hundredths of a core.
+const LIGHT_FRAMES: u64 = 50_000;
+
+/// Tells whether a tap is so light that it can always keep whole frames.
+#[derive(Default)]
+pub(super) struct Load {
+    /// When the present second began, and the frames that had been read by then.
+    second: (Duration, u64),
+    was_heavy: bool,
+}
+
+impl Load {
+    pub fn is_light(&mut self, read_frames: u64, now: Duration) -> bool {
+        let is_heavy = read_frames - self.second.1 > LIGHT_FRAMES;
+        if now - self.second.0 >= Duration::from_secs(1) {
+            (self.second, self.was_heavy) = ((now, read_frames), is_heavy);
+        }
+        !(is_heavy || self.was_heavy)
+    }
+}
 
 /// Their times are left to the chunk, which may yet be dated anew.
 pub(super) fn keep(frames: &[Frame], originals: &mut Vec<u8>) {

@@ -10,6 +10,7 @@ use super::chunk::{Chunk, Encoding, Outline, hash_frames};
 use super::clock::TapClock;
 use super::landmarks::Landmarks;
 use super::losses::Losses;
+use super::onsets::Onsets;
 use super::originals;
 use crate::admission::Permit;
 use crate::intake::Intake;
@@ -72,6 +73,7 @@ struct Builder {
     /// `None` once the capture has stopped keeping them.
     originals: Option<Vec<u8>>,
     landmarks: Landmarks,
+    onsets: Onsets,
     /// The frames that were read before it.
     read_before: u64,
     /// Where the capture stood at its start, except for what concerns the tail.
@@ -105,6 +107,7 @@ impl Recorder {
             refused: Vec::new(),
             originals: Some(Vec::new()),
             landmarks: Landmarks::new(),
+            onsets: Onsets::new(since),
             read_before: 0,
             mark: TapMark { capture, since, boot: Some(clock.boot()), ..TapMark::default() },
             losses: Losses::new(since),
@@ -139,6 +142,10 @@ impl Recorder {
 
     pub fn batch_bytes(&self) -> usize {
         self.builder.shape.tuning.full_batch_bytes()
+    }
+
+    pub fn read_frames(&self) -> u64 {
+        self.builder.read_before + self.builder.hashes.len() as u64
     }
 
     /// The frames refused since the last chunk.
@@ -180,6 +187,7 @@ impl Recorder {
             let by = shift.unwrap_or(0);
             builder.mark.shift(by);
             builder.landmarks.shift(by);
+            builder.onsets.shift(by);
             builder.losses.shift(by);
             for time in [&mut builder.from, &mut builder.floor] {
                 *time = time.saturating_add_signed(by);
@@ -356,6 +364,7 @@ impl Builder {
             false => routes = lanes.survey(frames, hashes, hash_frames),
         }
         self.landmarks.note(frames, hashes, self.read_before + before as u64);
+        self.onsets.note(frames, hashes, self.read_before + before as u64);
         if !permit.takes_all() {
             self.refused.extend(permit.sift(&mut self.intake, (frames, &mut routes), before));
             frames = &mut frames[..routes.len()];
@@ -395,6 +404,7 @@ impl Builder {
             *time = time.saturating_add_signed(step);
         }
         self.landmarks.shift(step);
+        self.onsets.shift(step);
     }
 
     /// Ends the chunk, if it has frames.
@@ -447,7 +457,13 @@ impl Builder {
             boot: self.mark.boot,
         };
         let mark = &mut self.mark;
-        mark.landmarks = Some(self.landmarks.list(until, self.read_before));
+        // Lost frames can pass for a silence, and spoil the count since one.
+        if mark.link_down || !blind_spans.is_empty() || !self.losses.unseen.is_empty() {
+            self.onsets = Onsets::new(until);
+        }
+        let landmarks = mark.landmarks.insert(self.landmarks.list(until, self.read_before));
+        let newest = landmarks.first().map(|it| it.time);
+        landmarks.extend(self.onsets.list(self.read_before).filter(|it| Some(it.time) > newest));
         let wanted =
             (self.hashes.len() / TAIL_SHARE).clamp(*TAIL_FRAMES.start(), *TAIL_FRAMES.end());
         mark.tail.extend(&self.hashes[self.hashes.len().saturating_sub(wanted)..]);
@@ -473,6 +489,7 @@ impl Builder {
             });
         }
         let hashes: Vec<_> = self.hashes.drain(..).map(u32::to_le_bytes).collect();
+        let originals = self.originals.as_mut().map(std::mem::take).unwrap_or_default();
         self.done.push(Chunk {
             outline,
             encoding: Encoding::of(&self.shape, rules),
@@ -482,7 +499,7 @@ impl Builder {
             offered,
             slices,
             hashes: hashes.into_flattened().into(),
-            originals: self.originals.as_mut().map(std::mem::take).unwrap_or_default().into(),
+            originals: originals.into_boxed_slice().into(),
         });
         (self.from, self.floor) = (until, self.floor.max(until));
         self.ends_at = next_line(&self.shape, until);

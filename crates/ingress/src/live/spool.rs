@@ -129,6 +129,9 @@ pub(super) struct Spool {
     pub folder: Folder,
     file: Appender,
     reserve: Reserve,
+    pub defers_originals: bool,
+    /// The chunks whose originals were deferred, and are now to be written.
+    overdue_originals: Vec<Outline>,
     /// The write that is under way, and when it began. It has the open segments meanwhile.
     scribe: Option<(Receiver<Scribe>, Duration)>,
     /// When the disk is next probed, unless the tap has ended.
@@ -176,7 +179,9 @@ impl Spool {
             unlisted: Vec::new(),
             has_strays: files.iter().any(|name| segment::is_segment(name)),
             file: Appender::new(own, CHUNKS, size.bytes),
-            reserve: Reserve::new(own, size.bytes),
+            reserve: Reserve::new(own, size),
+            defers_originals: false,
+            overdue_originals: Vec::new(),
             scribe: None,
             probe_at: Some(Duration::ZERO),
             dating: None,
@@ -320,8 +325,19 @@ impl Spool {
         }
     }
 
+    /// Originals go to the disk only once it seems that they may be needed.
+    pub fn defer_originals(&mut self, defers: bool) {
+        if std::mem::replace(&mut self.defers_originals, defers) && !defers {
+            self.overdue_originals = self.reserve.push_deferred();
+        }
+    }
+
     pub fn push(&mut self, mut chunk: Chunk) {
-        self.reserve.push((self.own, chunk.outline.number), std::mem::take(&mut chunk.originals));
+        let originals = std::mem::take(&mut chunk.originals);
+        match self.defers_originals {
+            true => self.reserve.defer(self.own, chunk.outline, originals),
+            false => self.reserve.push((self.own, chunk.outline.number), originals),
+        }
         self.memory_bytes += chunk.bytes();
         self.add(self.own, chunk.outline, Place::Memory(chunk.into()));
         let room = self.size.bytes.saturating_sub(self.bytes).min(self.reserve_limit_bytes);
@@ -484,13 +500,24 @@ impl Spool {
             Place::Disk(..) => None,
         });
         let oldest = Vec::from_iter(unwritten).into_iter().rev().take(CHUNKS_AT_ONCE);
-        let originals = |chunk: &Chunk| self.reserve.unwritten((self.own, chunk.outline.number));
-        let chunks = Vec::from_iter(oldest.map(|chunk| (chunk.clone(), originals(chunk))));
-        if !chunks.is_empty() {
+        let chunks = Vec::from_iter(oldest.cloned());
+        if let Some(first) = chunks.first() {
+            let overdue =
+                self.overdue_originals.drain(..).filter(|it| it.number < first.outline.number);
+            let unwritten =
+                |it: Outline| Some((it, self.reserve.unwritten((self.own, it.number))?));
+            let originals =
+                overdue.chain(chunks.iter().map(|it| it.outline)).filter_map(unwritten).collect();
             let files = [self.file.lend(), self.reserve.file.lend()];
             let due = self.probe_at.as_mut().filter(|at| now >= **at);
             let probes = due.map(|at| *at = now + PROBE_EVERY).is_some();
-            let back = Scribe::start(&mut *self.disk, self.keys.clone(), files, chunks, probes);
+            let back = Scribe::start(
+                &mut *self.disk,
+                self.keys.clone(),
+                files,
+                (chunks, originals),
+                probes,
+            );
             self.scribe = Some((back, now));
         }
     }

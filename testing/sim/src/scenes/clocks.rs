@@ -219,10 +219,7 @@ fn cut_off_while_the_clocks_are_wrong(cases: impl IntoIterator<Item = (f64, f64,
             assert_eq!(scene.run.status().alerts, 0);
             let [tries, answers] = [EAST, WEST].map(|tap| scene.times_of_frames(tap));
             let apart = tries.iter().step_by(60).zip(answers.iter().step_by(30));
-            let furthest = apart
-                .map(|(asked, answered)| asked.abs_diff(*answered))
-                .max();
-            println!("MAX {error} {set_at} {}", furthest.unwrap()/1000000); //DBG
+            let furthest = apart.map(|(asked, answered)| asked.abs_diff(*answered)).max();
             assert!(furthest.unwrap() < SECOND / 10, "{furthest:?} ns apart");
             let lag = (scene.wall() as f64 - scene.run.status().horizon_ns as f64) / 1e9;
             assert!((lag - 0.2) * error < 0.0, "the correction goes on: {lag}");
@@ -312,6 +309,25 @@ fn a_handover_at_a_leap_counts_each_frame_once() {
             }
             scene.at(25.0);
             scene.assert_accepts_every_frame();
+        });
+    }
+}
+
+#[test]
+fn a_tap_that_starts_just_as_the_clocks_leap_makes_no_other_leap() {
+    for late_by in [0.0, 0.3, 0.6] {
+        stage(3, 1, [scanners(1, 0.1, 0.0..12.0), QUIET]).play(|scene| {
+            let (east, west) = (scene.writer(EAST), scene.ingress(WEST, Mirror::First, false));
+            scene.at(2.0);
+            scene.kill(&scene.keepers());
+            scene.start(&[west]);
+            scene.set_clocks(&scene.keepers(), 20.0);
+            scene.at(4.0);
+            scene.cut_off(east, 1.0 + late_by);
+            scene.start(&scene.keepers());
+            scene.at(15.0);
+            scene.assert_accepts_every_frame();
+            scene.assert_alerts_keep_their_times(1.0);
         });
     }
 }

@@ -370,6 +370,24 @@ fn a_copy_of_a_folder_on_another_machine_gives_up_none_of_the_originals_frames()
 }
 
 #[test]
+#[should_panic(expected = "its frames are given up")]
+fn known_issue_a_copy_of_a_folder_gives_up_an_original_that_is_never_heard() {
+    stage(3, 1, [scanners(1, 0.25, 0.0..14.0)]).play(|scene| {
+        let (first, second) =
+            (scene.writer(EAST), scene.ingress(EAST, super::Mirror::Second, false));
+        scene.ingresses.get_mut(&second).unwrap().1.host = 1;
+        scene.at(2.0);
+        *scene.ingresses[&second].1.spool.lock() = scene.ingresses[&first].1.spool.lock().copy();
+        scene.cut_off(first, 10.0);
+        scene.at(6.0);
+        scene.start(&[second]);
+        scene.catch_up(6.0);
+        let accepted = super::source(&scene.run.status(), EAST).unwrap().accepted;
+        assert_eq!(accepted, 56 * 26, "its frames are given up");
+    });
+}
+
+#[test]
 fn ingresses_follow_each_other_on_a_disk_that_is_read_only() {
     stage(1, 1, [scanners(1, 0.25, 0.0..14.0)]).play(|scene| {
         let writer = scene.writer(EAST);

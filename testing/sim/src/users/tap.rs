@@ -133,6 +133,7 @@ impl TapFeeder {
     fn open(&self, now: Now) -> TapIngress {
         let Self { env, machine, .. } = self;
         let (source, number) = (&env.scenario.sources[self.source], self.source);
+        let spare_bytes = if machine.spool.lock().lacks_memory { 0 } else { 2 << 20 };
         let options = TapOptions {
             source: source.name.clone(),
             seeds: env.seeds(),
@@ -142,6 +143,7 @@ impl TapFeeder {
             spool_size: seine_ingress::SpoolSize {
                 bytes: source.spool_bytes,
                 shared_by: machine.spool.lock().size_bytes.and(Some(1)),
+                spare_bytes,
             },
             threads: Threads { first_doublings: (env.nonce / 4 % 3) as u32, ..Threads::default() },
             neighbours: source.are_neighbours.then(|| self.neighbours()),

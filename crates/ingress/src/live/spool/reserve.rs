@@ -1,11 +1,13 @@
 //! The spool's whole frames. They lie in files of their own and take only room that
-//! no chunk needs, so they cost a right guess nothing.
+//! no chunk needs, so they cost a right guess nothing. Those that find no room there stay in memory.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::SpoolSize;
+use crate::live::chunk::Outline;
 use crate::live::segment::{Appender, Extent, ORIGINALS, Segment, SpoolDisk};
 use crate::message::tap::CaptureId;
 
@@ -19,6 +21,9 @@ enum Place {
 
 pub(super) struct Reserve {
     held: BTreeMap<Key, Place>,
+    /// Those that take no room of the spool's. One with an outline has yet to ask for any.
+    spare: BTreeMap<Key, (Bytes, Option<Outline>)>,
+    spare_room: u64,
     pub file: Appender,
     pub bytes: u64,
     pub memory_bytes: u64,
@@ -26,9 +31,45 @@ pub(super) struct Reserve {
 }
 
 impl Reserve {
-    pub fn new(own: CaptureId, limit_bytes: u64) -> Self {
-        let file = Appender::new(own, ORIGINALS, limit_bytes);
-        Self { held: BTreeMap::new(), file, bytes: 0, memory_bytes: 0, has_given_way: false }
+    pub fn new(own: CaptureId, size: SpoolSize) -> Self {
+        let (file, spare_room) = (Appender::new(own, ORIGINALS, size.bytes), size.spare_bytes);
+        let (held, spare) = Default::default();
+        Self { held, spare, spare_room, file, bytes: 0, memory_bytes: 0, has_given_way: false }
+    }
+
+    /// Says whether there was room.
+    fn keep_spare(&mut self, key: Key, originals: Bytes, outline: Option<Outline>) -> bool {
+        let Some(rest) = self.spare_room.checked_sub(originals.len() as u64) else { return false };
+        self.spare_room = rest;
+        self.spare.insert(key, (originals, outline));
+        true
+    }
+
+    /// Keeps them off the disk until [`Self::push_deferred`].
+    pub fn defer(&mut self, capture: CaptureId, outline: Outline, originals: Bytes) {
+        if !originals.is_empty() {
+            self.keep_spare((capture, outline.number), originals, Some(outline));
+        }
+    }
+
+    pub fn push_deferred(&mut self) -> Vec<Outline> {
+        let deferred = Vec::from_iter(self.spare.extract_if(.., |_, it| it.1.is_some()));
+        let push = |(key, (originals, outline)): (Key, (Bytes, _))| {
+            self.spare_room += originals.len() as u64;
+            self.push(key, originals);
+            outline
+        };
+        deferred.into_iter().filter_map(push).collect()
+    }
+
+    fn give_way(&mut self, disk: &mut dyn SpoolDisk, key: Key) {
+        let fits = match &self.held[&key] {
+            Place::Memory(_) => true,
+            Place::Disk(_, extent) => extent.len as u64 <= self.spare_room,
+        };
+        let originals = fits.then(|| self.load(disk, key)).flatten();
+        self.release(disk, key);
+        self.has_given_way |= !originals.is_some_and(|it| self.keep_spare(key, it, None));
     }
 
     pub fn push(&mut self, key: Key, originals: Bytes) {
@@ -66,6 +107,9 @@ impl Reserve {
     }
 
     pub fn load(&self, disk: &mut dyn SpoolDisk, key: Key) -> Option<Bytes> {
+        if let Some((originals, _)) = self.spare.get(&key) {
+            return Some(originals.clone());
+        }
         match self.held.get(&key)? {
             Place::Memory(originals) => Some(originals.clone()),
             Place::Disk(segment, extent) => (segment.read(disk, *extent))
@@ -82,8 +126,7 @@ impl Reserve {
         });
         let Some((last, file)) = written.next() else { return false };
         let rest = Vec::from_iter(written.take_while(|it| it.1 == file).map(|(key, _)| key));
-        rest.into_iter().chain([last]).for_each(|key| self.release(disk, key));
-        self.has_given_way = true;
+        rest.into_iter().rev().chain([last]).for_each(|key| self.give_way(disk, key));
         true
     }
 
@@ -91,9 +134,8 @@ impl Reserve {
         while self.bytes > bytes
             && let Some((&key, place)) = self.held.last_key_value()
         {
-            self.has_given_way = true;
             match place {
-                Place::Memory(_) => self.release(disk, key),
+                Place::Memory(_) => self.give_way(disk, key),
                 Place::Disk(..) => _ = self.free_a_file(disk),
             }
         }
@@ -109,7 +151,7 @@ impl Reserve {
                 self.bytes -= extent.len as u64;
                 self.file.release(disk, segment);
             }
-            None => {}
+            None => self.spare_room += self.spare.remove(&key).map_or(0, |it| it.0.len() as u64),
         }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::mpsc::{self, Receiver};
 use bytes::Bytes;
 use seine_encryption::Keyring;
 
-use crate::live::chunk::Chunk;
+use crate::live::chunk::{Chunk, Outline};
 use crate::live::segment::{Appender, Extent, Segment, SpoolDisk};
 
 /// Chunks to write, and the files that take them and their originals.
@@ -26,7 +26,7 @@ impl Scribe {
         disk: &mut dyn SpoolDisk,
         keys: Keyring,
         files: [Appender; 2],
-        chunks: Vec<(Chunk, Option<Bytes>)>,
+        (chunks, originals): (Vec<Chunk>, Vec<(Outline, Bytes)>),
         probes: bool,
     ) -> Receiver<Self> {
         let (done, back) = mpsc::sync_channel(1);
@@ -38,7 +38,13 @@ impl Scribe {
                 probed: Ok(()),
                 free_bytes: None,
             };
-            scribe.outcome = chunks.into_iter().try_for_each(|it| scribe.write(disk, &keys, it));
+            scribe.outcome =
+                chunks.iter().try_for_each(|it| scribe.write(disk, &keys, 0, &it.outline, it));
+            let last = scribe.written[0].last().map(|(number, ..)| *number);
+            for (outline, frames) in originals.iter().filter(|(it, _)| Some(it.number) <= last) {
+                // Those that the disk does not take stay in memory.
+                let _ = scribe.write(disk, &keys, 1, outline, frames);
+            }
             if probes && scribe.outcome.is_ok() {
                 scribe.probed = disk.probe();
             }
@@ -52,14 +58,12 @@ impl Scribe {
         &mut self,
         disk: &mut dyn SpoolDisk,
         keys: &Keyring,
-        (chunk, originals): (Chunk, Option<Bytes>),
+        file: usize,
+        outline: &Outline,
+        whole: &impl serde::Serialize,
     ) -> io::Result<()> {
-        let outline = &chunk.outline;
-        let numbered = |(segment, extent)| (outline.number, segment, extent);
-        self.written[0].push(numbered(self.files[0].append(disk, keys, outline, &chunk)?));
-        // Originals that the disk does not take stay in memory.
-        let kept = originals.and_then(|it| self.files[1].append(disk, keys, outline, &it).ok());
-        self.written[1].extend(kept.map(numbered));
+        let (segment, extent) = self.files[file].append(disk, keys, outline, whole)?;
+        self.written[file].push((outline.number, segment, extent));
         Ok(())
     }
 }

@@ -3,21 +3,25 @@
 /// Ten minutes of 2 million packets a second, at several times the usual bytes for each.
 const MOST_DEFAULT_BYTES: u64 = 64 << 30;
 const LEAST_DEFAULT_BYTES: u64 = 64 << 20;
+/// With the whole frames that wait for the disk, as much as a disk that fails can leave in memory.
+const SPARE_BYTES: u64 = 192 << 20;
 
 #[derive(Clone, Copy)]
 pub struct SpoolSize {
     pub bytes: u64,
     /// If no size was given: so many sources share half of the disk's room, which may yet grow.
     pub shared_by: Option<u64>,
+    /// The memory for whole frames that are not on the disk.
+    pub spare_bytes: u64,
 }
 
 impl SpoolSize {
     pub fn given(bytes: u64) -> Self {
-        Self { bytes, shared_by: None }
+        Self { bytes, shared_by: None, spare_bytes: SPARE_BYTES }
     }
 
     pub fn by_default(sources: usize, free_bytes: u64, held_bytes: u64) -> Self {
-        Self { bytes: LEAST_DEFAULT_BYTES, shared_by: Some(sources as u64) }
+        Self { shared_by: Some(sources as u64), ..Self::given(LEAST_DEFAULT_BYTES) }
             .grown(free_bytes, held_bytes)
     }
 
