@@ -9,4 +9,4 @@
 
 **Test.** `a_new_folder_has_the_first_frames_at_once`, which failed with "a crash would lose all".
 
-**It caused a bug, which is open.** Frames that used to wait in the ring are now kept whole in the spool, and give way at its limit. With `--zones vlan` and `--spool 8MiB`, a first start in a pause of 3 s lost 6,880 of 12,900 frames: `live/first-start-in-a-short-pause-loses-frames.py`. Left to try: leave frames in the ring once the spool is full.
+It caused [another bug](first-start-in-a-short-pause-loses-frames.md).

@@ -21,5 +21,4 @@
 | J76: a late mirror beside a sooner standby | Not built. Peers could compare landmarks through control. But a takeover by an earlier mirror gives up to 2 s of frames one time, which changes alerts with no fault. And the first frames, which the script times, come before any lag can be known. |
 | J27: a stall of over 0.2 s at a handover | Not built. More sums only move the edge, and each second of them takes about 60 MB to search at 2 Mpps (reckoned). Passing the ring to the successor would end it for reloads, but not for standbys. |
 | X15: a file is read again | Not built. A compressed file, as in the script, cannot be entered in the middle. Left to try: pass over a directory's finished files, and seek in a plain one, by inode, size and change time. |
-| Taps drift in a slew | The scene `a_tap_that_is_cut_off_while_…` compared an empty list. With the frames, two taps are up to 0.27 s apart after clocks are set back by 20 s, though no alert is wrong. Not traced. `known_issue_taps_drift_…` |
 | Frames of one nanosecond that overfill a chunk | The later ones are dated 1 ns later, and a replay by the receipt differs by that. With `batch_bytes` of 6,000, 193 frames did so in `frames_that_were_thinned_…`. Such a chunk may now have 40 KiB, which only moves the edge. By default it is 16 MiB. To end it, chunks must be able to share a time. |

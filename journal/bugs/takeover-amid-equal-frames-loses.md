@@ -16,3 +16,7 @@ At first that held for any frames, and cost 11 of 80 alerts in `a_late_mirror_fi
 - **A count or bound between two machines' captures** (`live/loss-between-*`). The new interface's counter has no times. It reads 26 if 26 frames passed in the gap, if they passed a day before it, and if a million passed
   before its link came up. So it bounds neither side.
 - **The same across a deleted interface.** Its counter goes with it, and no process ran that could have read it.
+
+## Built and taken out: counting from a silence
+If both captures saw the equal frames begin, that first frame served as a landmark, and the takeover was whole. But an ingress that restarts has not seen it, so the way back lost the same 2.25 s.
+A stop and a start that had counted every frame then left 562 in no count. The script's standby starts as its frames do, so it sees no silence either.

@@ -1,11 +1,13 @@
 #!/usr/bin/env python3
 """An ingress is killed, and the next captures another copy of the mirror, as on another machine. The frames in between are in
-no count. With `control`, it captures the same interface."""
+no count. With `control`, it captures the same interface.
+With `deleted`, the first one's interface is deleted after those frames, and made anew for the next."""
 
+import sys
 import time
 
-from lib.base import CONTROL, main
-from lib.live import await_sources, finish, ingest, scan, send, up
+from lib.base import CONTROL, main, sh
+from lib.live import await_sources, finish, gaps, ingest, scan, send, source, up
 from lib.taps import tap, wires
 
 
@@ -21,8 +23,14 @@ def body():
     first.wait()
     for wire in wires:
         send(wire, scan("10.1.0.2"))
-    ingest("second", "east" if CONTROL else "east=copy")
+    is_deleted = "deleted" in sys.argv and not CONTROL
+    if is_deleted:
+        assert sh("ip", "link", "del", "east").returncode == 0
+        tap("east", witness=False)
+    ingest("second", "east" if CONTROL or is_deleted else "east=copy")
     await_sources("east")
+    if is_deleted:
+        return source("east")["missed"] != 30 and f"30 frames are in no count: {gaps(source('east'))}"
     _, _, count = finish(1)
     return count["east"]["uncounted"] and f"the counts do not add up: {count['east']}"
 

@@ -1,6 +1,6 @@
 //! The formats in which captures are packed.
 
-use std::io::{self, BufRead, ErrorKind, Read};
+use std::io::{self, BufRead, Read};
 
 use liblzma::stream::{CONCATENATED, Stream};
 
@@ -30,6 +30,13 @@ impl Compression {
         }
     }
 
+    /// Whether a stream that was cut within its magic number has left these bytes.
+    pub fn is_stump(bytes: &[u8]) -> bool {
+        let magics: [&[u8]; 5] =
+            [b"\x1f\x8b\x08", b"\x28\xb5\x2f", b"BZh", b"\xfd7z", b"\x04\x22\x4d"];
+        !bytes.is_empty() && magics.iter().any(|magic| magic.starts_with(bytes))
+    }
+
     pub fn unpack(self, packed: impl BufRead + Send + 'static) -> io::Result<Box<dyn Read + Send>> {
         Ok(match self {
             Self::Gzip => Box::new(flate2::bufread::MultiGzDecoder::new(packed)),
@@ -39,41 +46,7 @@ impl Compression {
                 let stream = Stream::new_stream_decoder(MAX_XZ_BYTES, CONCATENATED)?;
                 Box::new(liblzma::bufread::XzDecoder::new_stream(packed, stream))
             }
-            Self::Lz4 => Box::new(Lz4Frames(lz4_flex::frame::FrameDecoder::new(Patient(packed)))),
+            Self::Lz4 => Box::new(super::lz4::Lz4::new(packed)),
         })
-    }
-}
-
-/// Waits for a quiet pipe, for a decoder that cannot go on after a read that gave nothing.
-struct Patient<R>(R);
-
-impl<R: BufRead> Patient<R> {
-    fn has_more(&mut self) -> io::Result<bool> {
-        loop {
-            match self.0.fill_buf() {
-                Err(it) if matches!(it.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
-                outcome => return outcome.map(|bytes| !bytes.is_empty()),
-            }
-        }
-    }
-}
-
-impl<R: BufRead> Read for Patient<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.has_more()? { self.0.read(buffer) } else { Ok(0) }
-    }
-}
-
-/// The decoder reports an end after each frame, and joined files have several.
-struct Lz4Frames<R: BufRead>(lz4_flex::frame::FrameDecoder<Patient<R>>);
-
-impl<R: BufRead> Read for Lz4Frames<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        loop {
-            let bytes = self.0.read(buffer)?;
-            if bytes > 0 || buffer.is_empty() || !self.0.get_mut().has_more()? {
-                return Ok(bytes);
-            }
-        }
     }
 }

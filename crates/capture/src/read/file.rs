@@ -3,6 +3,7 @@
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
+use super::compression::Compression;
 use super::input::Input;
 use super::listing::is_named_as_capture;
 use super::pcap::{self, Pcap};
@@ -12,12 +13,16 @@ use super::record::{Parsed, Record};
 use crate::{Digests, Fault, ReadError};
 
 const MAGIC_BYTES: usize = 4;
+/// A writer's buffer is a multiple of this.
+const BUFFER_UNIT: u64 = 1024;
 
 pub struct CaptureFile {
     path: PathBuf,
     input: Input,
     format: Format,
     is_cut: bool,
+    /// A pipe has once stopped after a frame where no full buffer ends, so its writer flushes.
+    is_flushed: bool,
     /// Where zeros first stood in the place of frames.
     blank_at: Option<u64>,
     /// How many captures with frames have ended, and whether the present one has any.
@@ -42,17 +47,19 @@ pub enum Step {
 impl CaptureFile {
     pub fn open(path: &Path) -> Result<Self, ReadError> {
         let raw = RawInput::open(path).map_err(|error| Fault::Io(error).of(path.display()))?;
-        let is_pipe = raw.is_pipe();
+        let (is_pipe, zeros_from) = (raw.is_pipe(), raw.packed_zeros_from());
         let mut file = Self {
             path: path.into(),
             input: Input::new(raw),
             format: Format::Unknown,
             is_cut: false,
+            is_flushed: false,
             blank_at: None,
             joined_after: 0,
             has_frames: false,
             peeked: None,
         };
+        file.input.zeros_from = zeros_from;
         while !is_pipe && matches!(file.format, Format::Unknown) {
             match file.refill() {
                 // A cut is no reason to refuse other sources, so the first step reports it.
@@ -174,8 +181,13 @@ impl CaptureFile {
         self.input.take(bytes + if is_capture { zeros } else { 0 })
     }
 
+    /// Whether a pipe's writer may have frames in its buffer.
+    pub fn is_held_back(&self) -> bool {
+        self.is_amid_record() || !self.is_flushed
+    }
+
     /// Whether what has come so far lacks the rest of a frame or of the file's header.
-    pub fn is_amid_record(&self) -> bool {
+    fn is_amid_record(&self) -> bool {
         matches!(self.format, Format::Unknown) || !self.input.unread().is_empty()
     }
 
@@ -191,14 +203,22 @@ impl CaptureFile {
             Ok(true) if is_unknown => self.recognise().map(|()| None),
             Ok(true) => Ok(None),
             Ok(false) if is_unknown && self.input.unread().len() < MAGIC_BYTES => {
-                Err(Fault::NotCapture)
+                Err(if Compression::is_stump(self.input.unread()) {
+                    cut
+                } else {
+                    Fault::NotCapture
+                })
             }
             Ok(false) if self.input.unread().is_empty() && self.blank_at.is_none() => {
                 Ok(Some(Step::End))
             }
             Ok(false) => Err(cut),
             Err(error) => match error.kind() {
-                ErrorKind::WouldBlock => Ok(Some(Step::Idle)),
+                ErrorKind::WouldBlock => {
+                    self.is_flushed |=
+                        !(self.is_amid_record() || self.input.offset().is_multiple_of(BUFFER_UNIT));
+                    Ok(Some(Step::Idle))
+                }
                 ErrorKind::Interrupted => Ok(None),
                 ErrorKind::UnexpectedEof => Err(cut),
                 _ => Err(error.into()),

@@ -12,6 +12,8 @@ const READ_BYTES: usize = 256 << 10;
 pub struct Input {
     stream: Box<dyn Read + Send>,
     is_decompressed: bool,
+    /// Where the zeros begin that a packed file ends in.
+    pub zeros_from: Option<u64>,
     buffer: Vec<u8>,
     /// The unread part of `buffer`.
     start: usize,
@@ -52,6 +54,7 @@ impl Input {
         Self {
             stream: Box::new(stream),
             is_decompressed: false,
+            zeros_from: None,
             buffer: Vec::new(),
             start: 0,
             end: 0,
@@ -118,7 +121,10 @@ impl Input {
         let rest = std::mem::replace(&mut self.stream, Box::new(io::empty()));
         let whole = Cursor::new(self.unread().to_vec()).chain(rest);
         let whole = BufReader::with_capacity(READ_BYTES / 4, whole);
-        *self = Self::new(compression.unpack(whole)?);
+        *self = Self::new(match self.zeros_from {
+            Some(from) => super::zeroed::unpack(compression, whole, from)?,
+            None => compression.unpack(whole)?,
+        });
         self.is_decompressed = true;
         Ok(true)
     }

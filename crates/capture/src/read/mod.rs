@@ -6,11 +6,13 @@ mod file;
 mod input;
 mod jumps;
 mod listing;
+mod lz4;
 mod pcap;
 mod pcapng;
 mod raw;
 mod record;
 mod stamps;
+mod zeroed;
 
 use std::path::Path;
 
@@ -87,7 +89,7 @@ impl Frames for FileFrames {
     }
 
     fn is_held_back(&self) -> bool {
-        self.file.as_ref().is_some_and(CaptureFile::is_amid_record)
+        self.file.as_ref().is_some_and(CaptureFile::is_held_back)
     }
 
     fn may_overlap_itself(&self) -> bool {

@@ -3,9 +3,10 @@
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
 use std::os::fd::{AsFd, AsRawFd};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
+use super::compression::Compression;
 use crate::wait::Waiter;
 
 /// The most that Linux lets anyone ask for by default.
@@ -38,6 +39,21 @@ impl RawInput {
             None => unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETPIPE_SZ, PIPE_BYTES) },
         };
         Ok(Self { file, len, waiter: Waiter::new(pipe_bytes.try_into().unwrap_or(0)) })
+    }
+
+    /// If it is a packed file that ends in zeros, where those begin.
+    pub fn packed_zeros_from(&self) -> Option<u64> {
+        let (mut page, len) = ([0; 4096], self.len?);
+        self.file.read_exact_at(&mut page[..4], 0).ok()?;
+        Compression::of(&page)?;
+        for start in (0..len.div_ceil(4096)).rev().map(|nth| nth * 4096) {
+            let bytes = &mut page[..(len - start).min(4096) as usize];
+            self.file.read_exact_at(bytes, start).ok()?;
+            if let Some(last) = bytes.iter().rposition(|byte| *byte != 0) {
+                return Some(start + last as u64 + 1).filter(|end| *end < len);
+            }
+        }
+        None
     }
 
     pub fn is_pipe(&self) -> bool {

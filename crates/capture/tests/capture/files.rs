@@ -343,3 +343,24 @@ fn zeros_after_a_loss_of_power_are_a_cut_and_no_frames() {
         }
     }
 }
+
+#[test]
+fn a_packed_file_that_ends_in_zeros_is_cut_and_its_folder_goes_on() {
+    let noise = |n: u64| (n.wrapping_mul(seine_model::GOLDEN_RATIO)).to_le_bytes().to_vec();
+    let all = Vec::from_iter((1..=60).map(|n| ((1_700_000_000 + n) * SECOND, noise(n))));
+    let (middle, last) = (pcap(&all[3..57]), &all[57..]);
+    let others = packed_otherwise(&middle).map(|(_, packed)| packed);
+    for packed in [gzip(&middle), zstd(&middle)].into_iter().chain(others) {
+        let zeroed = (4..packed.len()).step_by(23).chain([packed.len()]).map(|len| (len, 5_001));
+        for (len, zeros) in zeroed.chain([(1, 0), (2, 0), (3, 0)]) {
+            let harmed = [&packed[..len], &vec![0; zeros]].concat();
+            let files =
+                [("a.pcap", pcap(&all[..3])), ("b.pcap.gz", harmed), ("c.pcap", pcap(last))];
+            let (frames, error) = read_directory(&files);
+            let case = format!("{:x} at {len}: {error:?}", packed[0]);
+            assert!(error.is_some_and(|it| it.is_cut()), "{case}");
+            assert!(frames.strip_suffix(last).is_some_and(|it| all.starts_with(it)), "{case}");
+            assert!(len < packed.len() || frames == all, "{case}");
+        }
+    }
+}

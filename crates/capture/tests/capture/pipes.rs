@@ -112,3 +112,32 @@ fn a_steady_pipe_is_idle_each_time_the_reader_has_caught_up() {
     }
     assert!(idle_after_frame > 50, "{idle_after_frame}");
 }
+
+#[test]
+fn a_quiet_lz4_pipe_gives_its_frames_and_is_idle() {
+    let sent: Vec<_> = (1..=3).map(|second| (second * SECOND, vec![0; 10])).collect();
+    let mut encoder = lz4_flex::frame::FrameEncoder::new(Vec::new());
+    encoder.write_all(&pcap(&sent)).unwrap();
+    let (bytes, (done, outcome)) = (encoder.finish().unwrap(), std::sync::mpsc::channel());
+    std::thread::spawn(move || {
+        let (mut frames, mut writer) = pipe();
+        let send = |byte: &u8| {
+            writer.write_all(&[*byte]).unwrap();
+            until_idle(&mut *frames).len()
+        };
+        done.send(bytes.iter().map(send).sum::<usize>())
+    });
+    assert_eq!(outcome.recv_timeout(std::time::Duration::from_secs(120)), Ok(3));
+}
+
+#[test]
+fn a_buffer_that_ends_with_a_frame_is_no_sign_that_its_writer_flushes() {
+    let (mut frames, mut writer) = pipe();
+    writer.write_all(&pcap(&[])).unwrap();
+    let held_back = [4096 - 24, 4096, 96, 4000].map(|bytes| {
+        writer.write_all(&pcap(&[(SECOND, vec![1; bytes - 16])])[24..]).unwrap();
+        until_idle(&mut *frames);
+        frames.is_held_back()
+    });
+    assert_eq!(held_back, [true, true, false, false]);
+}

@@ -19,6 +19,7 @@ use crate::message::ledger::Standing;
 use crate::message::map::KeeperId;
 use crate::message::tap::{
     FAR, LONGEST_ABSENCE, LONGEST_SLEWED, LONGEST_STEP, Lead, MOST_AHEAD, NEAR, SLEW_AFTER,
+    TAPS_RETURN_WITHIN,
 };
 use crate::message::tuning::ms;
 use crate::timing;
@@ -166,7 +167,7 @@ impl ClusterClock {
 
     fn doubts(&mut self, has_reason: bool, now: Duration) -> bool {
         self.doubted_since = has_reason.then(|| self.doubted_since.unwrap_or(now));
-        self.doubted_since.is_some_and(|since| now - since < ALL_HEARD_WITHIN)
+        self.doubted_since.is_some_and(|since| now - since < TAPS_RETURN_WITHIN)
     }
 
     /// Takes the time in which a tap is missed out of both corrections.

@@ -29,7 +29,6 @@ mod leap;
 mod leaving;
 mod losses;
 mod neighbours;
-mod onsets;
 mod originals;
 mod preview;
 mod recorder;

@@ -10,7 +10,6 @@ use super::chunk::{Chunk, Encoding, Outline, hash_frames};
 use super::clock::TapClock;
 use super::landmarks::Landmarks;
 use super::losses::Losses;
-use super::onsets::Onsets;
 use super::originals;
 use crate::admission::Permit;
 use crate::intake::Intake;
@@ -73,7 +72,6 @@ struct Builder {
     /// `None` once the capture has stopped keeping them.
     originals: Option<Vec<u8>>,
     landmarks: Landmarks,
-    onsets: Onsets,
     /// The frames that were read before it.
     read_before: u64,
     /// Where the capture stood at its start, except for what concerns the tail.
@@ -107,7 +105,6 @@ impl Recorder {
             refused: Vec::new(),
             originals: Some(Vec::new()),
             landmarks: Landmarks::new(),
-            onsets: Onsets::new(since),
             read_before: 0,
             mark: TapMark { capture, since, boot: Some(clock.boot()), ..TapMark::default() },
             losses: Losses::new(since),
@@ -187,7 +184,6 @@ impl Recorder {
             let by = shift.unwrap_or(0);
             builder.mark.shift(by);
             builder.landmarks.shift(by);
-            builder.onsets.shift(by);
             builder.losses.shift(by);
             for time in [&mut builder.from, &mut builder.floor] {
                 *time = time.saturating_add_signed(by);
@@ -364,7 +360,6 @@ impl Builder {
             false => routes = lanes.survey(frames, hashes, hash_frames),
         }
         self.landmarks.note(frames, hashes, self.read_before + before as u64);
-        self.onsets.note(frames, hashes, self.read_before + before as u64);
         if !permit.takes_all() {
             self.refused.extend(permit.sift(&mut self.intake, (frames, &mut routes), before));
             frames = &mut frames[..routes.len()];
@@ -404,7 +399,6 @@ impl Builder {
             *time = time.saturating_add_signed(step);
         }
         self.landmarks.shift(step);
-        self.onsets.shift(step);
     }
 
     /// Ends the chunk, if it has frames.
@@ -457,13 +451,7 @@ impl Builder {
             boot: self.mark.boot,
         };
         let mark = &mut self.mark;
-        // Lost frames can pass for a silence, and spoil the count since one.
-        if mark.link_down || !blind_spans.is_empty() || !self.losses.unseen.is_empty() {
-            self.onsets = Onsets::new(until);
-        }
-        let landmarks = mark.landmarks.insert(self.landmarks.list(until, self.read_before));
-        let newest = landmarks.first().map(|it| it.time);
-        landmarks.extend(self.onsets.list(self.read_before).filter(|it| Some(it.time) > newest));
+        mark.landmarks = Some(self.landmarks.list(until, self.read_before));
         let wanted =
             (self.hashes.len() / TAIL_SHARE).clamp(*TAIL_FRAMES.start(), *TAIL_FRAMES.end());
         mark.tail.extend(&self.hashes[self.hashes.len().saturating_sub(wanted)..]);

@@ -107,7 +107,7 @@ impl Window {
     fn lag(&self, mark: &TapMark) -> Option<i64> {
         let lag_of = |(landmark, place): (Landmark, i64)| {
             let in_chunk = || self.time_at(usize::try_from(place).ok()?);
-            let time = self.listed(&landmark).map(|(_, own)| own.time).or_else(in_chunk)?;
+            let time = self.listed(&landmark).map(|own| own.time).or_else(in_chunk)?;
             time.checked_signed_diff(landmark.time)
         };
         let found =
@@ -353,17 +353,14 @@ impl Window {
                 chunk.reaches_into(around(FAR)) && (sightings.next().is_none() || is_first());
             return is_it.then_some(place as i64);
         }
-        let (end, own) = self.listed(landmark)?;
-        (end as i64 - 1).checked_sub_unsigned(own.frames_after)
+        let frames_after = self.listed(landmark)?.frames_after;
+        (self.chunks[0].hashes().len() as i64 - 1).checked_sub_unsigned(frames_after)
     }
 
-    /// The same frame among the landmarks of a chunk, and the place at which that ends.
-    fn listed(&self, landmark: &Landmark) -> Option<(usize, &Landmark)> {
-        let is_it =
-            |it: &&Landmark| it.hash == landmark.hash && it.time.abs_diff(landmark.time) < FAR;
-        self.placed().find_map(|(places, chunk)| {
-            Some((places.end, chunk.tap.mark.landmarks.iter().flatten().find(is_it)?))
-        })
+    /// The same frame among the landmarks of the window's first chunk.
+    fn listed(&self, landmark: &Landmark) -> Option<&Landmark> {
+        let mut own = self.chunks[0].tap.mark.landmarks.iter().flatten();
+        own.find(|it| it.hash == landmark.hash && it.time.abs_diff(landmark.time) < FAR)
     }
 
     /// The places of the tail's frames, ascending. Each is as near to those before `end` as it can be.

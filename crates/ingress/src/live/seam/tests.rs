@@ -378,30 +378,6 @@ fn a_mark_just_after_a_leap_is_found_in_a_capture_that_had_leapt_before() {
 }
 
 #[test]
-fn equal_frames_are_counted_from_the_silence_before_them() {
-    for (period, from) in [(1, 150 * MS), (1, 3 * SECOND), (3, SECOND)] {
-        let mut wire = wire(MS, |n| n % period);
-        wire.retain(|frame| frame.0 > from);
-        for delay in [0, 300 * MS, 2 * SECOND].into_iter().filter(|it| from + it <= 3 * SECOND) {
-            assert_whole(&wire, &delayed(&wire, delay), 1);
-            assert_whole(&delayed(&wire, delay), &wire, 1);
-        }
-    }
-}
-
-#[test]
-fn a_pause_amid_equal_frames_does_not_pass_for_the_silence_before_them() {
-    for pause in [60, 120, 300, 500, 900, 1_500].map(|it| it * MS) {
-        let mut wire = wire(MS, |_| 0);
-        let paused = 1_500 * MS..1_500 * MS + pause;
-        wire.retain(|frame| frame.0 > SECOND && !paused.contains(&frame.0));
-        let (seam, _) = seam(&wire, &wire, 1, paused.start..16 * SECOND);
-        let had = ((MARK_AT - paused.end) / MS) as usize;
-        assert!(!matches!(&seam, Seam::Whole(it) if it.end != had), "{pause}: {seam:?}");
-    }
-}
-
-#[test]
 #[should_panic(expected = "no gap is listed")]
 fn known_issue_the_next_round_of_many_frames_passes_for_a_late_copy() {
     let round = |at: Time| (0..20).map(move |n| (at + Time::from(n) * MS, n));
