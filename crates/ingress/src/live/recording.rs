@@ -45,16 +45,17 @@ impl TapIngress {
             }
         }
         let is_behind = recorder.keeps_originals()
-            && (may_miss_rules || !self.spool.defers_originals)
+            && (may_miss_rules || self.spool.deferred_from.is_none())
             && recorder.losses().counters.ring_percent >= BEHIND_FROM_PERCENT;
         let is_short = self.spool.is_short_of_originals() || is_behind;
         let is_guess = self.followed.is_none();
+        let has_news = self.heard_at.is_some_and(|news| !is_old(news));
         // An outage is noticed only after its first frames.
         let is_wary = self.load.is_light(recorder.read_frames(), now.uptime)
             && had_other_rules
-            && !self.heard_at.is_some_and(is_old)
+            && has_news
             && recorder.losses().counters.ring_percent < FILLING_FROM_PERCENT;
-        self.spool.defer_originals(is_wary && !is_guess);
+        self.spool.defer_originals(has_news, recorder.next_chunk());
         recorder.keep_originals(
             !is_short
                 && if is_guess { recorder.keeps_originals() } else { may_miss_rules || is_wary },

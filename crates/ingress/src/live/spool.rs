@@ -129,7 +129,8 @@ pub(super) struct Spool {
     pub folder: Folder,
     file: Appender,
     reserve: Reserve,
-    pub defers_originals: bool,
+    /// The first chunk whose originals stay off the disk.
+    pub deferred_from: Option<u64>,
     /// The chunks whose originals were deferred, and are now to be written.
     overdue_originals: Vec<Outline>,
     /// The write that is under way, and when it began. It has the open segments meanwhile.
@@ -180,7 +181,7 @@ impl Spool {
             has_strays: files.iter().any(|name| segment::is_segment(name)),
             file: Appender::new(own, CHUNKS, size.bytes),
             reserve: Reserve::new(own, size),
-            defers_originals: false,
+            deferred_from: None,
             overdue_originals: Vec::new(),
             scribe: None,
             probe_at: Some(Duration::ZERO),
@@ -325,16 +326,19 @@ impl Spool {
         }
     }
 
-    /// Originals go to the disk only once it seems that they may be needed.
-    pub fn defer_originals(&mut self, defers: bool) {
-        if std::mem::replace(&mut self.defers_originals, defers) && !defers {
-            self.overdue_originals = self.reserve.push_deferred();
+    /// Originals go to the disk only once it seems that they may be needed. Those of the `open` chunk still may.
+    pub fn defer_originals(&mut self, defers: bool, open: u64) {
+        if defers {
+            self.deferred_from.get_or_insert(open + 1);
+        } else if self.deferred_from.take().is_some() {
+            // More would make the tap wait for the disk.
+            self.overdue_originals.extend(self.reserve.push_deferred(AHEAD_OF_DISK_BYTES));
         }
     }
 
     pub fn push(&mut self, mut chunk: Chunk) {
         let originals = std::mem::take(&mut chunk.originals);
-        match self.defers_originals {
+        match self.deferred_from.is_some_and(|from| chunk.outline.number >= from) {
             true => self.reserve.defer(self.own, chunk.outline, originals),
             false => self.reserve.push((self.own, chunk.outline.number), originals),
         }

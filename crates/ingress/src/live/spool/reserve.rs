@@ -52,8 +52,14 @@ impl Reserve {
         }
     }
 
-    pub fn push_deferred(&mut self) -> Vec<Outline> {
-        let deferred = Vec::from_iter(self.spare.extract_if(.., |_, it| it.1.is_some()));
+    /// Only the newest, up to so many bytes.
+    pub fn push_deferred(&mut self, mut bytes: u64) -> Vec<Outline> {
+        let newest = self.spare.iter().rev().map_while(|(key, (originals, _))| {
+            bytes = bytes.checked_sub(originals.len() as u64)?;
+            Some(*key)
+        });
+        let Some(first) = newest.last() else { return Vec::new() };
+        let deferred = Vec::from_iter(self.spare.extract_if(first.., |_, it| it.1.is_some()));
         let push = |(key, (originals, outline)): (Key, (Bytes, _))| {
             self.spare_room += originals.len() as u64;
             self.push(key, originals);
