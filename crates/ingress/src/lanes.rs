@@ -22,7 +22,7 @@ pub(super) struct Route {
     pub shard: ShardId,
     pub group: Group,
     /// It may complete a tunnel's datagram, and so belong elsewhere.
-    is_fragment: bool,
+    pub is_fragment: bool,
 }
 
 pub(super) struct Lanes {
@@ -106,6 +106,17 @@ impl Lanes {
 
     pub fn route(&self, frame: &Frame) -> Route {
         self.router.route_any(frame)
+    }
+
+    /// That of the packet which a tunnel's first fragment begins.
+    pub fn inner_route(&self, frame: &Frame) -> Option<Route> {
+        let Router { sharder, grouper, zones } = &self.router;
+        let (a, b) = Source::peek_into_fragment(frame, *zones)?;
+        Some(Route {
+            shard: sharder.shard(a, b),
+            group: grouper.group(Some((a, b))),
+            is_fragment: true,
+        })
     }
 
     /// Finds each frame's route. Meanwhile `label` fills in `labels`, while the frames are in a cache.

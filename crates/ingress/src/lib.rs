@@ -25,6 +25,7 @@ mod session;
 mod shedding;
 mod staffing;
 mod symmetry;
+mod tunnel_routes;
 mod undecoded;
 
 use std::time::Duration;

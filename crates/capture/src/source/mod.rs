@@ -103,6 +103,19 @@ impl Source {
         decode::any(frame, zones, &mut 0, &mut 0).ok()
     }
 
+    /// The addresses inside a tunnel, if the frame is the first fragment of one of its datagrams.
+    pub fn peek_into_fragment(frame: &Frame, zones: Zones) -> Option<(Addr, Addr)> {
+        let (mut depth, mut alone) = (0, decode::Defragmenter::default());
+        let packet = decode::any(frame, zones, &mut 0, &mut depth).ok()?;
+        let first = packet
+            .fragment
+            .filter(|it| it.offset_bytes == 0 && decode::tunnel::is_possible(&packet))?;
+        alone.push(&packet);
+        let start = alone.get(&decode::Key::of(&packet, first)).filter(|it| it.is_tunnel(zones))?;
+        let inner = decode::tunnel::innermost(start.ip_packet().ok()?, zones, &mut depth).ok()?;
+        Some((inner.src, inner.dst))
+    }
+
     /// Takes the time of a frame that is decoded later, or elsewhere.
     #[inline]
     pub fn stamp(&mut self, time: Time) -> Stamp {

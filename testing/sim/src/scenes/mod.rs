@@ -49,10 +49,19 @@ struct Stage {
     wires: Vec<Wire>,
     spool_bytes: u64,
     adjust: fn(&mut Charter),
+    /// Has the last word on the sources and the workers' speed.
+    equip: fn(&mut Scenario),
 }
 
 fn stage(keepers: usize, worker_nodes: usize, wires: impl Into<Vec<Wire>>) -> Stage {
-    Stage { keepers, worker_nodes, wires: wires.into(), spool_bytes: 1 << 30, adjust: |_| {} }
+    Stage {
+        keepers,
+        worker_nodes,
+        wires: wires.into(),
+        spool_bytes: 1 << 30,
+        adjust: |_| {},
+        equip: |_| {},
+    }
 }
 
 impl Stage {
@@ -81,6 +90,7 @@ impl Stage {
         let zero = ZERO + up_to(Duration::from_secs(1), &mut rng);
         let tap = |(number, wire)| tap(number, wire, scenario.wall(zero), self.spool_bytes);
         scenario.sources = self.wires.iter().enumerate().map(tap).collect();
+        (self.equip)(&mut scenario);
 
         let mut site = Site::new(scenario, rng);
         let nodes = site.all(|job| matches!(job, Job::Keeper(_) | Job::Worker(_)));
