@@ -6,6 +6,7 @@ use seine_detect::{Absence, Reach};
 use seine_model::Time;
 
 use super::Control;
+use super::answers::is_doubt;
 use crate::message::ledger::{Progress, Standing};
 use crate::message::map::SourceId;
 use crate::message::tap::LONGEST_ABSENCE;
@@ -15,7 +16,7 @@ use crate::timing;
 pub(super) const RESTARTS_WITHIN: Duration = Duration::from_millis(timing::LONGEST_STALL);
 
 /// The end of an absence that only the tap's return cuts short. JSON readers can hold it.
-const OPEN_ENDED: Time = i64::MAX as Time;
+pub(super) const OPEN_ENDED: Time = i64::MAX as Time;
 
 impl Control {
     /// Takes news of a source, before time goes on without it.
@@ -72,10 +73,10 @@ impl Control {
 
     /// See [`super::answers`].
     pub(super) fn doubt_answers(&mut self, mut doubts: Vec<Absence>) {
-        self.cut_absences(0, |absence| absence.reach == Reach::OwnAnswers);
+        self.cut_absences(0, is_doubt);
         doubts.iter_mut().for_each(|it| it.from_ns = it.from_ns.max(self.horizon));
         let listed = &mut self.edit_map().absences;
-        listed.retain(|it| it.reach != Reach::OwnAnswers || it.from_ns < it.until_ns);
+        listed.retain(|it| !is_doubt(it) || it.from_ns < it.until_ns);
         // One that goes on stays one entry.
         doubts.retain(|new| {
             let goes_on = |old: &&mut Absence| {

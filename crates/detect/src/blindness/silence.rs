@@ -1,6 +1,6 @@
 //! Which events rest on something not having been seen, and on what.
 
-use seine_model::{Event, EventData, Limits, Time, proto};
+use seine_model::{Digest, Event, EventData, Limits, Time, proto};
 
 use super::{BlindSpot, Reach};
 
@@ -26,6 +26,8 @@ enum Missing {
     Answer,
     /// The same, where the client acts as if it had come.
     AcknowledgedAnswer,
+    /// The client's side of a login, which shows whether the credentials are new.
+    Credentials,
 }
 
 impl Silence {
@@ -51,6 +53,16 @@ impl Silence {
             | EventData::AttemptUnconfirmed {}
             | EventData::ProbeUnanswered {} => (Missing::Answer, as_probe),
             EventData::AnswerDue {} => (Missing::Answer, 0),
+            EventData::LoginFailed {
+                user: [], password, repeated: false, spoofable: true, ..
+            }
+            | EventData::LoginSucceeded {
+                user: [],
+                password,
+                repeated: false,
+                spoofable: true,
+                ..
+            } if password == Digest::UNKNOWN => (Missing::Credentials, limits.linger),
             _ => return None,
         };
         let since = tried_at.saturating_sub(before.saturating_add(TAP_SKEW));
@@ -58,15 +70,19 @@ impl Silence {
     }
 
     /// Whether a loss can explain it, on the source that carried the try or on another.
-    pub fn is_explained_by(self, spot: &BlindSpot, is_own: bool) -> bool {
+    pub fn is_explained_by(self, spot: &BlindSpot, is_own: bool, is_exposed: bool) -> bool {
         match spot.reach {
             _ if self.needs_flood && spot.flood.is_none() => false,
             _ if self.missing == Missing::Nothing => false,
             Reach::Everyone => is_own || self.missing != Missing::FollowUp,
-            Reach::Own => is_own,
+            Reach::Own => is_own || is_exposed && self.missing != Missing::FollowUp,
             Reach::Answers => self.missing != Missing::FollowUp,
             Reach::OwnAnswers => is_own && self.missing != Missing::FollowUp,
-            Reach::Handshakes => !is_own && self.missing == Missing::AcknowledgedAnswer,
+            Reach::Handshakes => {
+                !is_own
+                    && matches!(self.missing, Missing::AcknowledgedAnswer | Missing::Credentials)
+            }
+            Reach::Exposed => false,
         }
     }
 }

@@ -44,6 +44,8 @@ pub enum Reach {
     Answers,
     /// The same, of those that it carried.
     OwnAnswers,
+    /// No loss. Its tries may be answered on any tap, so the others' `Own` losses reach those that wait.
+    Exposed,
 }
 
 impl BlindSpot {

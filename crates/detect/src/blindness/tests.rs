@@ -60,6 +60,23 @@ fn a_loss_excuses_only_the_tries_that_it_can_explain() {
 }
 
 #[test]
+fn a_two_way_taps_loss_reaches_only_an_exposed_tap_and_in_proportion() {
+    let all = BlindSpot::of_all(0..9 * SECOND);
+    let exposed = Loss { source: Some(1), spot: all.reaching(Reach::Exposed) };
+    let counted = |losses: &[Loss]| {
+        let blind = &mut with(losses, &two_sources());
+        [SYN, PING].map(|data| {
+            (0..100).filter(|&to| passes(blind, &timeout(data, to, (SECOND, 1)))).count()
+        })
+    };
+    let loss =
+        |trust| Loss { source: Some(0), spot: BlindSpot { trust, ..all.reaching(Reach::Own) } };
+    assert_eq!([counted(&[exposed]), counted(&[loss(0)])], [[100; 2]; 2]);
+    assert_eq!(counted(&[exposed, loss(0)]), [100, 0]);
+    assert!((80..100).contains(&counted(&[exposed, loss(230)])[1]));
+}
+
+#[test]
 fn a_try_keeps_its_source_when_another_joins_ahead_of_it() {
     let ranking = Ranking::from_iter([(1, 5 * SECOND..Time::MAX), (0, 0..Time::MAX)]);
     let spot = BlindSpot::of_all(0..9 * SECOND).reaching(Reach::Own);

@@ -4,8 +4,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::Mirror::{self, First, Second};
-use super::wires::{busy, each, filler, honest_clients, honest_halves, scanners, udp_scan};
-use super::{EAST, Scene, WEST, source, stage};
+use super::wires::{
+    busy, each, filler, honest_clients, honest_halves, scanners, stale_password, udp_scan,
+};
+use super::{EAST, Scene, Stage, WEST, source, stage};
+use crate::scenario::Scenario;
 use crate::world::ProcessId;
 
 impl Scene {
@@ -15,6 +18,12 @@ impl Scene {
         });
         let tap = &mut self.run.site.record.lock().sources[EAST].tap;
         tap.links_down.insert(mirror.series(EAST), from..until);
+    }
+
+    fn clients_named(&self) -> Vec<String> {
+        let record = self.run.site.record.lock();
+        let named = record.alerts.values().map(|(it, _)| it.alert.endpoints.client.to_string());
+        Vec::from_iter(std::collections::BTreeSet::from_iter(named))
     }
 }
 
@@ -170,16 +179,60 @@ fn a_two_way_tap_that_loses_anothers_answers_accuses_nobody_and_hides_no_scan_on
                 _ => scene.link_is_down(First, 5.0..10.0),
             }
             scene.catch_up(5.0);
-            let record = scene.run.site.record.lock();
-            let named = record.alerts.values().map(|(it, _)| it.alert.endpoints.client.to_string());
-            let named = std::collections::BTreeSet::from_iter(named);
-            drop(record);
             assert_eq!(
-                Vec::from_iter(named),
+                scene.clients_named(),
                 ["10.8.0.1", "10.8.1.1"],
                 "{:?}",
                 scene.run.status().absences
             );
+        });
+    }
+}
+
+#[test]
+fn nor_does_one_that_drops_or_refuses_them() {
+    let small_ring: fn(&mut Scenario) = |it| it.sources[EAST].ring_frames = 200;
+    let small_spool: fn(&mut Scenario) = |it| it.sources[EAST].spool_bytes = 16 << 10;
+    for (drops, equip) in [(true, small_ring), (false, small_spool)] {
+        let [requests, answers] = honest_halves(0.25, 8.0..10.0);
+        let whole = honest_clients(0.5, 0.0..4.0);
+        let scan = |second, nth| vec![(second, udp_scan(nth))];
+        let wires = [
+            [whole.clone(), answers, filler(0.02, 40, 4.0..11.0)].concat(),
+            [requests, scan(25.0, 0)].concat(),
+            [whole, scan(9.0, 1)].concat(),
+        ];
+        Stage { equip, ..stage(3, 2, wires) }.play(|scene| {
+            let [writer, ..] = [0, 1, 2].map(|tap| scene.writer(tap));
+            scene.at(4.0);
+            if drops {
+                scene.pause(&[writer], 7.0)
+            } else {
+                scene.cut_off(writer, 7.0)
+            }
+            scene.catch_up(5.0);
+            let lost = scene.run.status().packets;
+            assert!(if drops { lost.kernel_drops } else { lost.refused } > 1_000, "{lost:?}");
+            assert_eq!(scene.clients_named(), ["10.8.0.1", "10.8.1.1"], "drops: {drops}");
+        });
+    }
+}
+
+#[test]
+fn a_stale_password_is_no_guess_once_the_tap_of_its_requests_is_gone() {
+    for fault in ["none", "stop", "link"] {
+        let ([requests, answers], [logins, verdicts]) =
+            (honest_halves(0.5, 0.0..4.0), stale_password(20.0));
+        stage(3, 2, [[requests, logins].concat(), [answers, verdicts].concat()]).play(|scene| {
+            let [writer, _] = [EAST, WEST].map(|tap| scene.writer(tap));
+            scene.at(5.0);
+            match fault {
+                "stop" => scene.stop(writer),
+                "link" => scene.link_is_down(First, 19.0..35.0),
+                _ => {}
+            }
+            scene.catch_up(10.0);
+            assert_eq!(scene.clients_named(), [""; 0], "{fault}");
         });
     }
 }

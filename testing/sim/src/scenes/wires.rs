@@ -63,6 +63,30 @@ pub fn honest_halves(apart: f64, span: Range<f64>) -> [Wire; 2] {
     [[step(0), step(2)].concat(), step(1)]
 }
 
+/// The two sides of a device that is refused 12 times with one password, and then gets the new one.
+pub fn stale_password(from: f64) -> [Wire; 2] {
+    let mut sides = [QUIET; 2];
+    for nth in 0..=12 {
+        let (password, verdict) = if nth < 12 {
+            ("PASS old\r\n", "-ERR authentication failed\r\n")
+        } else {
+            ("PASS new\r\n", "+OK logged in\r\n")
+        };
+        let turns =
+            ["", "", "", "+OK POP3 ready\r\n", "USER ann\r\n", "+OK\r\n", password, verdict, ""];
+        let (ends, mut next) = ([(host(51, 0), 41_000 + nth), (host(203, 0), 110)], [100, 500]);
+        for (turn, text) in turns.into_iter().enumerate() {
+            let (own, other) = (turn % 2, 1 - turn % 2);
+            let flags = [tcp::SYN, tcp::SYN | tcp::ACK, tcp::ACK][turn.min(2)];
+            let frame =
+                segment([ends[own], ends[other]], flags, [next[own], next[other]], text.as_bytes());
+            next[own] += text.len() as u32 + u32::from(turn < 2);
+            sides[own].push((from + f64::from(nth) + 0.01 * turn as f64, vec![frame]));
+        }
+    }
+    sides
+}
+
 /// It follows each of 100 probes with an ACK, as if it had been answered.
 pub fn scan_with_forged_acks(nth: u32) -> Vec<Vec<u8>> {
     let probe = |ends| [segment(ends, tcp::SYN, [1, 0], b""), segment(ends, tcp::ACK, [2, 6], b"")];
