@@ -148,6 +148,7 @@ declare_events! {
         spoofable: bool,
     }
     FlowJoined "flow_joined" "the first packet of a flow's second side, except in TCP. Its sender is the client." { flags: u8 }
+    ContactWithheld "contact_withheld" "a `contact_missed` that is no repeat is withheld because frames of its pair may be lost" {}
 }
 
 impl EventKind {

@@ -107,6 +107,27 @@ fn a_worker_node_that_stutters_gives_up_shards() {
     }
 }
 
+#[test]
+fn one_that_is_dropped_for_a_longer_pause_gets_no_shards_back_until_it_runs_freely() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let mut run = overloaded(20, seed, |it| it.overload = None);
+        run.wait_until(FAULT_AT, |_| None).unwrap();
+        let id = run.site.the(Job::Worker(0));
+        let has_shards = |run: &Run| {
+            let mut nodes = run.status().worker_nodes.into_iter();
+            nodes.any(|node| node.name == "worker0" && !node.shards.is_empty())
+        };
+        for (turn, still_ms) in [600, 600, 2_400].into_iter().chain([600; 8]).enumerate() {
+            let until = run.site.world.now + Duration::from_millis(still_ms);
+            run.site.world.processes[id].paused_until = until;
+            run.wait_until(until + Duration::from_millis(30), |_| None).unwrap();
+            assert!(turn < 3 || !has_shards(&run), "seed {seed}, turn {turn}");
+        }
+        let soon = run.site.world.now + Duration::from_secs(3);
+        assert!(run.wait_until(soon, |run| has_shards(run).then_some(())).unwrap());
+    });
+}
+
 /// Small pieces go one to a round trip, so a leader with slow turns would fall ever further behind.
 #[test]
 fn a_keeper_that_stays_starved_leads_nothing_and_alerts_stay_on_time() {
@@ -353,4 +374,27 @@ fn elections_in_control_neither_hide_the_lag_nor_keep_an_overload_from_being_ref
         run.site.down_until[leader] = run.site.world.now + Duration::from_secs(1);
     }
     assert!(most_lag_ms > 8_000 && run.status().packets.refused > 0, "{most_lag_ms}");
+}
+
+/// The workers are idle, so nothing is kept back.
+#[test]
+#[should_panic(expected = "ms behind")]
+fn known_issue_an_overload_of_the_store_makes_alerts_late() {
+    for seed in 0..4 {
+        let mut run = overloaded(50, seed, |scenario| {
+            (scenario.overload, scenario.fault_level) = (None, FaultLevel::Storm);
+            scenario.charter.rules = seine_rules::RuleSet::builtin();
+            let tuning = &mut scenario.charter.shape.tuning;
+            (tuning.transfer_piece_bytes, tuning.least_update_bytes) = (300, 300);
+        });
+        run.wait_until(FAULT_AT, |_| None).unwrap();
+        for id in run.site.all(|job| matches!(job, Job::Keeper(_))) {
+            run.site.world.processes[id].store_byte_cost = Duration::from_micros(300);
+        }
+        let is_late = |run: &Run| {
+            (Duration::from_millis(run.status().delay_ms) > LONGEST_DELAY).then_some(())
+        };
+        let was_late = run.wait_until(run.site.scenario.traffic_end(), is_late).unwrap();
+        assert!(!was_late, "seed {seed}: {} ms behind", run.status().delay_ms);
+    }
 }

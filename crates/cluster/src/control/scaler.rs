@@ -45,7 +45,8 @@ impl Scaler {
             let for_repair = room_for_repair(control, sources);
             let demand = Demand {
                 at: now,
-                workers: control.pool.workers(),
+                // Each move in a wait costs a replay of it, so a backlog is met for both runs in one step.
+                workers: control.pool.workers() * if is_waiting { 2 } else { 1 },
                 largest_node: control.pool.nodes.values().map(|n| n.capacity).max().unwrap_or(0),
                 packets_per_s: self.packets_per_s(control, sources) * for_repair,
                 cores: scheduler

@@ -333,10 +333,11 @@ impl Scheduler {
         // Balance goes by packets, so it would move a shard that is slow with few of them.
         let is_weighed = |shard| pressure.hot_shards.contains(&shard);
         let efforts = beats
-            .filter(|beat| is_steady && (beat.is_starved || beat.slow_shard.is_none_or(is_weighed)))
+            .filter(|beat| is_steady && (beat.stutters || beat.slow_shard.is_none_or(is_weighed)))
             .map(|beat| Effort {
                 node: beat.id,
-                busy: beat.busy,
+                // Its handover will be slow too, so the first sign counts.
+                busy: if beat.stutters { 1.0 } else { beat.busy },
                 has_hot_shard: !beat.is_starved
                     && hot().any(|owner| owner == beat.id)
                     && has_more_than_its_share(beat.id),
@@ -361,6 +362,14 @@ impl Scheduler {
             self.quarantine.lift();
         }
         nodes.retain(|id, _| !self.keeps_out(*id));
+        // One that was dropped for a long stutter would get its whole share back at its next turn.
+        let beat = |id: &NodeId| self.heard.get(id).map(|heard| &heard.beat);
+        let mut staying = nodes.keys().filter(|id| pool.nodes.contains_key(id)).filter_map(beat);
+        if staying.any(|it| !(it.stutters || it.draining) && it.busy < SATURATED) {
+            nodes.retain(|id, _| {
+                pool.nodes.contains_key(id) || beat(id).is_none_or(|it| !it.stutters)
+            });
+        }
         pool.allot(&mut nodes);
         nodes
     }

@@ -77,6 +77,14 @@ fn a_two_way_taps_loss_reaches_only_an_exposed_tap_and_in_proportion() {
 }
 
 #[test]
+fn rules_are_told_of_a_try_whose_miss_is_withheld() {
+    let spot = BlindSpot::of_all(0..9 * SECOND);
+    let (mut blind, mut told) = (with(&[Loss { source: Some(0), spot }], &two_sources()), None);
+    blind.pass(&Limits::default(), &timeout(SYN, 9, (SECOND, 0)), |it| told = Some(it.kind()));
+    assert_eq!(told, Some(EventKind::ContactWithheld));
+}
+
+#[test]
 fn a_try_keeps_its_source_when_another_joins_ahead_of_it() {
     let ranking = Ranking::from_iter([(1, 5 * SECOND..Time::MAX), (0, 0..Time::MAX)]);
     let spot = BlindSpot::of_all(0..9 * SECOND).reaching(Reach::Own);

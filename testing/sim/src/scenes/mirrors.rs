@@ -194,7 +194,8 @@ fn nor_does_one_that_drops_or_refuses_them() {
     let small_ring: fn(&mut Scenario) = |it| it.sources[EAST].ring_frames = 200;
     let small_spool: fn(&mut Scenario) = |it| it.sources[EAST].spool_bytes = 16 << 10;
     for (drops, equip) in [(true, small_ring), (false, small_spool)] {
-        let [requests, answers] = honest_halves(0.25, 8.0..10.0);
+        let [requests, answers] = honest_halves(0.25, 0.0..10.0)
+            .map(|wire| Vec::from_iter(wire.into_iter().filter(|(second, _)| *second >= 8.0)));
         let whole = honest_clients(0.5, 0.0..4.0);
         let scan = |second, nth| vec![(second, udp_scan(nth))];
         let wires = [

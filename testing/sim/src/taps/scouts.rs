@@ -385,3 +385,19 @@ fn the_pool_has_grown_when_the_tap_returns() {
     });
     assert_eq!((seen[0].workers, seen[34].packets.refused), (8, 0));
 }
+
+/// The other tap's frames are all accepted during the wait, however many they are.
+#[test]
+#[should_panic(expected = "ms behind")]
+fn known_issue_an_overload_beside_a_missing_tap_makes_alerts_late() {
+    for variant in 0..3 {
+        let seen = tight_repair_with(2, 20.0, variant, |it| {
+            it.overload.as_mut().unwrap().packet_cost *= 4
+        });
+        assert!(
+            seen[15].delay_ms <= 15_000,
+            "{} ms behind, 15 s after the return",
+            seen[15].delay_ms
+        );
+    }
+}

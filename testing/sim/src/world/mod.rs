@@ -55,6 +55,8 @@ pub struct Process {
     pub paused_until: Duration,
     /// What each turn takes on a starved machine, and until when.
     pub starved: (Duration, Duration),
+    /// What each byte that one of its keyed partitions sends adds to that turn.
+    pub store_byte_cost: Duration,
     pub wall_error_ns: i64,
     /// Without power, nothing says that its connections are gone.
     powered: bool,
@@ -131,6 +133,7 @@ impl World {
             booted_at: Duration::ZERO,
             paused_until: Duration::ZERO,
             starved: Default::default(),
+            store_byte_cost: Duration::ZERO,
             wall_error_ns: 0,
             powered: true,
             started: Duration::ZERO,

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use bytes::Bytes;
+use seine_cluster::GroupId;
 use seine_cluster::{Actor, Address, Input, LaterKeepers, Now, Outbox, Peer, Port};
 use seine_model::Role;
 
@@ -144,6 +145,10 @@ impl World {
         };
         let (slow_turn, starved_until) = process.starved;
         task.busy_until = done_at + if self.now < starved_until { slow_turn } else { TURN };
+        if let Port::Group(GroupId::Partition(_)) = port {
+            let bytes: usize = sent.frames.iter().flat_map(|it| &it.2).map(Bytes::len).sum();
+            task.busy_until += process.store_byte_cost * bytes as u32;
+        }
         for (at, to, parts, enveloped_bytes) in sent.frames {
             let sender = &self.processes[id];
             match self.limits.excess((sender.role, port), &parts) {
