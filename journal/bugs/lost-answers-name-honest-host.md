@@ -11,7 +11,8 @@
 
 **Cost.** Ping sweeps and UDP scans on one-way and unsampled taps are hidden during such a loss, and for 13 s after a stop. SYN scans are not.
 
-**What remains.** A two-way tap's drops and refusals, and its absence from provisional alerts, still concern only itself.
-Two cases are impossible. A mirror that stops with its link up shows the same as servers that stop answering (`silent`). And a route that first moves between two two-way taps during a loss leaves no frame that shows it.
+**Drops and refusals** have blind spots, with a share and groups of pairs. For 10 minutes after one, or while a two-way tap lags by 5 s, control lists the same taps as `exposed`, and those spots then reach them too. `nor_does_one_that_drops_or_refuses_them` shows it.
+
+**What remains.** Two cases are impossible. A mirror that stops with its link up shows the same as servers that stop answering (`silent`). And a route that first moves between two two-way taps during a loss leaves no frame that shows it.
 
 **Test.** `a_two_way_tap_that_loses_anothers_answers_…`, with a crash, a stop and a dead link. Before, it named `10.50.24.1` to `10.50.31.1` too.

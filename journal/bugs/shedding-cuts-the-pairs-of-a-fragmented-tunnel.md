@@ -1,14 +1,10 @@
-# Shedding cuts the pairs of a fragmented tunnel
-**Open.**
+# Shedding cut the pairs inside a tunnel that fragments
+**Found by** the check of rules, with a script whose load a fast machine did not shed. A scene has replaced it.
 
-**Found by** a check of the real cluster. In an overload, 153 to 453 of 12,000 pairs that were not shed lost their one full-sized packet. The frames are counted as refused.
+**Cause.** Fragments were shed by the tunnel's own pair, and other frames by the pair inside.
 
-**Cause.** An outer fragment is shed by the tunnel's ends, and not by the pair inside it.
+**Fix.** A first fragment is shed by the pair that it shows, and the later ones follow it. One that overtakes its first is accepted, within a budget.
 
-**Attempt.** A fix judged each fragment by the inner pair of its first. A receipt tells a shed frame by its outer addresses, so each such fragment then needs a run of its own.
-By estimate, a few minutes of overload on a busy tunnel would fill a source's 4 million runs, and take 500 MB on each keeper. It was dropped for that, without a run.
+**Cost.** Receipts list the refusals near such fragments by number, at up to 16 bytes each. The ledger's bound on listed refusals is unchanged.
 
-**To try.** Let a receipt's share name the inner pair, so that the reference finds it in the same way.
-
-**Two more designs, on paper.** Shedding the tunnel's own group last fails where its fragments are most of the load, as in the script. Judging only first fragments by the inner pair needs no state,
-but passes the orphans to one shard, where a reused ID can join them to another datagram.
+**Test.** `an_overload_sheds_whole_pairs_…`. Without the fix 262 pairs are cut, beside 439 whole ones. It allows 14, since a pair can begin just as the share changes.

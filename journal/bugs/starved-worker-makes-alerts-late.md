@@ -39,3 +39,7 @@ so it also loses frames of one that would be saved over 12.5 s late. Frames that
 See also `so_does_a_spooled_one_that_the_workers_have_no_time_for`, `so_is_one_from_a_few_dozen_or_hundred_hosts` and `nor_while_all_worker_nodes_stutter_for_long`.
 Without their fixes, a takeover gave "an alert took 32.397s", a flood from 150 hosts was not found, and `nor_after_a_pause_of_keepers_with_slow_disks` refused 122,473 frames.
 `an_outage_costs_no_frame_of_a_flood_that_fits` and `an_overload_from_before_an_outage_…` are only guards: both also pass without theirs.
+
+**A later attempt, undone.** Frames were kept back from 3 s of lost ground whatever was slow, with a queue of 4 to 9 s plus six commits in place of the doubling for idle workers.
+Simulated keepers with turns of 400 ms, which take all the traffic, then cost 53,581 frames where they had cost none, and alerts took 29 s for 20 s. A bound in seconds starves a cluster whose latency is longer.
+The next thing to try is that partitions report how busy they are, as workers do. `known_issue_an_overload_of_the_store_…` and `known_issue_an_overload_beside_a_missing_tap_…` show what is open.
