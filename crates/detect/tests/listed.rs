@@ -185,3 +185,22 @@ fn known_issue_a_flow_that_begins_as_an_answer_is_never_a_try() {
     let steps = Vec::from_iter([(0, IN, [53, 4444], 0)].into_iter().chain(beacons));
     assert_eq!(tries(UDP, &steps), 1, "it passes for an answer");
 }
+
+#[test]
+fn snmp_says_who_asks_too() {
+    let pdu = |kind| {
+        [
+            &b"\x30\x18\x02\x01\x01\x04\x06public"[..],
+            &[kind],
+            b"\x0b\x02\x01\x07\x02\x01\0\x02\x01\0\x30\0",
+        ]
+        .concat()
+    };
+    let (request, response) = (pdu(0xa0), pdu(0xa2));
+    let packets = [(0, IN, &response), (1, OUT, &request)].map(|(ms, way, payload)| Packet {
+        len: payload.len() as u32,
+        payload,
+        ..packet(UDP, (ms, way, [40_000, 161], 0))
+    });
+    assert_eq!(count(&packets), 1);
+}

@@ -283,3 +283,15 @@ fn a_flood_spares_the_fragments_of_another_kind_or_sender() {
         assert_eq!(inner.map(|packet| packet.src), Some(CLIENT), "{part} {senders} {early}");
     }
 }
+
+#[test]
+#[should_panic(expected = "it passes for the flood")]
+fn known_issue_a_flood_in_a_tunnels_own_name_pushes_out_its_fragments() {
+    let flood = vxlan(1, &ipv4(99, &[0; 9000]));
+    let honest = fragments(&vxlan(1, &ipv4(99, &data())), 0, 256);
+    let mut source = Source::default();
+    accept(&mut source, 0, &honest[0]);
+    (1..5000).for_each(|id| _ = accept(&mut source, id.into(), &fragments(&flood, id, 9000)[0]));
+    let opened = accept(&mut source, 5000, &honest[1]);
+    assert!(opened.is_some_and(|it| it.src == CLIENT), "it passes for the flood");
+}

@@ -276,3 +276,10 @@ fn known_issue_a_success_behind_a_gap_is_late() {
     let [(_, ms)] = talk.events(&[LoginSucceeded])[..] else { panic!("it is lost") };
     assert!(ms <= 1000, "a refusal may follow until {ms} ms");
 }
+
+#[test]
+#[should_panic(expected = "it passes for a client that is in")]
+fn known_issue_tries_with_two_replies_are_not_judged_without_a_close() {
+    let refusals = (1..=25).map(|nth| (nth * 2000, if nth == 1 { 60 } else { 75 }));
+    assert!(!judged_at(refusals).is_empty(), "it passes for a client that is in");
+}
