@@ -140,7 +140,9 @@ fn a_forged_source_takes_few_bytes_for_its_window_and_then_none() {
         println!("{name}: {lasting} bytes a source, and {peak} at the peak with its flow");
         assert!(lasting <= most_bytes && peak <= most_bytes * 3 / 2, "{name}");
         let left = run(1_800, None);
-        assert!(left[999] < 8_192 && left[1_799] == 0, "{name}: {}", left[999]);
+        // Only a /64 is one actor, of which something is kept for two windows.
+        let most_left = if name == "from a /64" { 8_191 } else { 0 };
+        assert!(left[999] <= most_left && left[1_799] == 0, "{name}: {}", left[999]);
     }
 }
 
