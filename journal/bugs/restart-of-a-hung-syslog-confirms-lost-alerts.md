@@ -8,6 +8,8 @@
 
 **Fix.** That must happen twice in a row, which a slow reader does and a restart does not. Four empty connections must be answered, since a proxy may take turns among servers.
 
+**Failed attempt.** A peer that was seen to read was still believed at once, and a slow rsyslog's restart lost 1,100 of 6,006 alerts (`nor_does_a_slow_one_…`). The price of mending that: a slow reader gets its first backlog twice.
+
 **What no sender can tell.** A reader behind a proxy that always closes late, and is killed while it reads its last buffers, looks like one that has finished.
 
 **Tests.** `a_frozen_server_that_is_replaced_…` and `nor_does_one_that_gets_every_other_connection`.

@@ -31,13 +31,17 @@ impl Sink for Appended {
             .mode(FILE_MODE)
             .open(&self.path)?;
         claim(&file)?;
-        let mut last = [b'\n'];
-        file.read_at(&mut last, file.metadata()?.len().saturating_sub(1))?;
-        // A line that a kill has torn must not spoil the next.
-        let mut text = String::from(if last == [b'\n'] { "" } else { "\n" });
+        let mut text = String::from(missing_line_end(&file)?);
         text.extend(messages.iter().map(|message| &*message.line));
         file.write_all(text.as_bytes())?;
         file.sync_data()?;
         seine_files::sync_name(&self.path)
     }
+}
+
+/// A line that a kill or a full disk has torn must not spoil the next.
+pub(super) fn missing_line_end(file: &File) -> io::Result<&'static str> {
+    let mut last = [b'\n'];
+    file.read_at(&mut last, file.metadata()?.len().saturating_sub(1))?;
+    Ok(if last == [b'\n'] { "" } else { "\n" })
 }

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use rustls::pki_types::CertificateDer;
 use serde_json::Value;
-use ureq::http::header::{AUTHORIZATION, CONTENT_LENGTH, TRANSFER_ENCODING};
-use ureq::http::{HeaderValue, Response, StatusCode, Uri};
+use ureq::http::header::{AUTHORIZATION, CONNECTION, CONTENT_LENGTH, TRANSFER_ENCODING};
+use ureq::http::{HeaderValue, Response, StatusCode, Uri, Version};
 use ureq::tls::{Certificate, TlsConfig};
 use ureq::{Agent, Body};
 
@@ -114,14 +114,24 @@ impl Sink for Http {
     }
 }
 
-/// The unread part of a body may report errors. One with no stated end ends however its connection does.
+/// The unread part of a body may report errors. But some servers state no length, send none, and stay.
 fn read_answer(mut response: Response<Body>) -> Result<(StatusCode, String), ureq::Error> {
     let has_end =
         [CONTENT_LENGTH, TRANSFER_ENCODING].iter().any(|it| response.headers().contains_key(it));
     let (status, mut said) = (response.status(), Vec::new());
-    match response.body_mut().as_reader().take(ANSWER_BYTES).read_to_end(&mut said) {
-        Err(error) if has_end && status.is_success() => Err(error.into()),
-        _ => Ok((status, String::from_utf8_lossy(&said).into())),
+    let read = response.body_mut().as_reader().take(ANSWER_BYTES).read_to_end(&mut said);
+    let said = String::from_utf8_lossy(&said).trim_start_matches('\u{feff}').to_owned();
+    let is_cut =
+        said.starts_with('{') && serde_json::from_str::<Value>(&said).is_err_and(|it| it.is_eof());
+    let must_close = response.version() == Version::HTTP_10
+        || response.headers().get(CONNECTION).is_some_and(|it| it == "close");
+    match read.map_err(ureq::Error::from).err().filter(|_| status.is_success()) {
+        Some(late @ ureq::Error::Timeout(_)) if must_close => Err(late),
+        Some(error) if has_end => Err(error),
+        _ if is_cut && !has_end && status.is_success() => {
+            Err(io::Error::new(ErrorKind::UnexpectedEof, "its answer broke off").into())
+        }
+        _ => Ok((status, said)),
     }
 }
 
@@ -155,7 +165,8 @@ fn an_answer_confirms_only_with_a_2xx_and_no_errors() {
         (413, "", Some(ErrorKind::FileTooLarge)),
     ];
     let whole = whole.map(|(status, body, failure)| (status, body.as_bytes(), 0, failure));
-    let spoiled: [(_, &[u8], _, _); 2] = [
+    let spoiled: [(_, &[u8], _, _); 3] = [
+        (200, b"\xef\xbb\xbf{\"ok\":false}", 0, Some(ErrorKind::InvalidInput)),
         (200, b"{\"error\":\"satur\xe9e\"}", 0, Some(ErrorKind::InvalidInput)),
         (200, b"{\"err", 10, Some(ErrorKind::UnexpectedEof)),
     ];

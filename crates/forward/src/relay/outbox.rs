@@ -110,6 +110,9 @@ impl<P> Outbox<P> {
                 );
                 error = io::Error::new(kind, why);
             }
+        } else if matches!(kind, ErrorKind::TimedOut | ErrorKind::Other) {
+            // It may take all and never confirm, and then gets only what fits the room.
+            self.room = Room::default();
         }
         if kind == ErrorKind::Interrupted || kind == ErrorKind::FileTooLarge && count > 1 {
             tracing::info!(why = %error, "sending again");

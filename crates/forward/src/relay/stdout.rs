@@ -1,5 +1,6 @@
 //! Lines on standard output. A pipe or a socket confirms them when its reader has taken them.
 
+use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
 
@@ -8,6 +9,7 @@ use rustix::fs::{FileType, fdatasync, fstat};
 use rustix::io::ioctl_fionread;
 use rustix::net::sockopt::socket_error;
 
+use super::appended::missing_line_end;
 use super::socket::{LOOK_EVERY, ends_within, queued_bytes};
 use super::{Message, Sink};
 
@@ -17,6 +19,12 @@ impl Sink for Stdout {
     fn send(&mut self, messages: &[Message]) -> io::Result<()> {
         // A pipe takes a short write whole, so a kill tears no line.
         let mut out = io::stdout().lock();
+        // The shell has opened it only for writing, and may have had more rights.
+        if FileType::from_raw_mode(fstat(&out)?.st_mode) == FileType::RegularFile
+            && let Ok(file) = File::open("/proc/self/fd/1")
+        {
+            out.write_all(missing_line_end(&file)?.as_bytes())?;
+        }
         messages.iter().try_for_each(|message| out.write_all(message.line.as_bytes()))
     }
 

@@ -48,7 +48,7 @@ pub(super) struct Syslog {
     was_served_late: bool,
     /// Some receivers end every connection so.
     has_answered_by_reset: bool,
-    /// The last connection was dropped at once, by a peer that keeps an empty one.
+    /// The last connection was reset, or dropped by a peer that keeps an empty one for as long.
     was_too_much: bool,
     /// After a hang-up, which may have been for idleness, a copy of the last frame goes out a byte
     /// at a time. This is that frame, and how much of it has gone.
@@ -150,8 +150,8 @@ impl Syslog {
         let was_served_late = std::mem::take(&mut self.was_served_late);
         // A slow reader closes late, and so does a proxy that gives up.
         let has_outlived = self.doubted_age.is_some();
-        let had_reader = has_outlived && was_served_late || connection.was_reading;
-        let wait = if had_reader || has_outlived { Duration::MAX } else { self.waits.step / 2 };
+        let had_reader = has_outlived || connection.was_reading;
+        let wait = if had_reader { Duration::MAX } else { self.waits.step / 2 };
         let Some(close) = connection.close_within(wait)? else {
             return Ok(false);
         };
@@ -164,8 +164,8 @@ impl Syslog {
             self.doubted_age = None;
             return Ok(true);
         }
-        self.was_served_late = (0..BALANCED_SERVERS).all(|_| self.is_served());
-        if had_reader && self.was_served_late {
+        self.was_served_late = (0..BALANCED_SERVERS).all(|_| self.is_served(QUIET));
+        if had_reader && was_served_late && self.was_served_late {
             return Ok(true);
         }
         self.doubted_age = Some(connection.opened.elapsed());
@@ -177,19 +177,22 @@ impl Syslog {
         Err(io::Error::new(kind, "it closed late, as a proxy does that gives up on its server"))
     }
 
-    /// Whether the end of an empty connection is answered.
-    fn is_served(&self) -> bool {
+    /// Whether the end of an empty connection is answered, after it has stayed open for that time.
+    fn is_served(&self, time: Duration) -> bool {
         let Ok(mut empty) = self.connect() else { return false };
-        let close = empty.end(QUIET).and_then(|()| empty.close_within(self.prompt + 3 * PROMPT));
+        let close = empty.end(time).and_then(|()| empty.close_within(self.prompt + 3 * PROMPT));
         close.ok().flatten().is_some_and(|close| is_answer(&close, &empty, self.prompt))
     }
 
     /// Learns from a connection that has failed.
     fn after_failure(&mut self, error: io::Error, connection: Connection) -> io::Error {
         let has_hung_up = error.kind() == ErrorKind::UnexpectedEof;
-        let was_at_once = connection.opened.elapsed() < 2 * QUIET;
+        let age = connection.opened.elapsed();
         drop(connection);
-        self.was_too_much = has_hung_up && was_at_once && self.is_served();
+        // A peer with one session drops the second, whatever its size.
+        self.was_too_much = self.unanswered.is_none()
+            && (is_reset(&error)
+                || has_hung_up && age < CONNECTION_LASTS && self.is_served(age + QUIET));
         if has_hung_up || is_reset(&error) && !self.has_answered_by_reset {
             self.filler = Some(Default::default());
         } else if is_timeout(&error) {
@@ -239,6 +242,6 @@ impl Sink for Syslog {
     }
 
     fn may_be_for_size(&self, error: &io::Error) -> bool {
-        is_reset(error) || self.was_too_much && error.kind() == ErrorKind::UnexpectedEof
+        self.was_too_much && (is_reset(error) || error.kind() == ErrorKind::UnexpectedEof)
     }
 }

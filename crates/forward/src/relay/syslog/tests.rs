@@ -199,3 +199,14 @@ fn nor_does_one_that_gets_every_other_connection() {
     assert!(send(&mut sink, 1).and_then(|()| sink.confirm()).is_err());
     assert!(!stored.recv().unwrap());
 }
+
+#[test]
+fn nor_does_a_slow_one_that_is_replaced_while_its_proxy_holds_the_rest() {
+    let (mut sink, _closed) = sink_to(|mut peer| {
+        for _ in 0..20 {
+            sleep(PROMPT * peer.read_exact(&mut [0; 30_000]).is_ok().into());
+        }
+        sleep(8 * PROMPT * io::copy(&mut peer, &mut io::sink()).is_ok_and(|lost| lost > 0).into());
+    });
+    assert!(send(&mut sink, 1_000_000 / FRAME.len()).and_then(|()| sink.confirm()).is_err());
+}
