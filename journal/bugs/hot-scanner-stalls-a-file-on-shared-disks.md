@@ -19,6 +19,8 @@ The script still failed in 4 of 30 runs, `others-files-*` in 3 of 30 and `half-e
 nearly took the rest. The estimate also left out the checkpoints of state that was younger than the last round. An earlier threshold would have refused more plain traffic.
 
 **Fix.** Those two questions are now apart. That state counts, and growth is foreseen for 30 s, so floods go sooner. But a file's flood must start a flow with an eighth of its frames,
-or a third while other programs may give room back. Smaller ones go only once two trims have left under a tenth of the room. The scanner's trims now leave 35 to 46 MiB, where they left 19.
+or a third while other programs may give room back. Smaller ones go only once a whole round of checkpoints has left under a tenth of the room. The scanner's trims now leave 35 to 46 MiB, where they left 19.
+
+**What failed.** Asking that only of the last two trims still refused plain frames in 1 of 12 runs of `half-empty-*`. A round trims in several steps, and frees its room at the last.
 
 **Cost.** That file loses 2.5 million of its scanner's frames instead of 2.2.

@@ -344,8 +344,9 @@ impl Admission {
         } else if sheds {
             if let Manner::Sheds { can_wait, spool_bytes, .. } = manner {
                 let waited = source.spooled.waited;
-                if manner.can_hold_back() && self.holds_back(now, view, outgoing, waited, false)
-                    || can_wait && lacks_memory(view, outgoing)
+                if manner.can_hold_back()
+                    && (self.holds_back(now, view, outgoing, waited, false)
+                        || lacks_memory(view, outgoing))
                 {
                     return None;
                 } else if !waited.is_zero() {

@@ -4,15 +4,19 @@
 `rules`: a file under twenty rules that each count every packet.
 `instant`: the same, with one stamp on all its frames.
 `shed`: both worker nodes pause for 35 s beside a paced file with `--shed` that opens millions of flows.
+`pipe`: they pause while a pipe with `--shed` and no schedule does.
+`incidents`: 700,000 hosts each reach a listed address.
 `lost`: two of three worker nodes stop while all are nearly full.
-`control` has one rule, or no pause.
+`control` has one rule, no pause or no list.
 """
 
 import sys
 import time
+from subprocess import PIPE
 
 from lib.base import CONTROL, D, S, T, main, say, spawn
 from lib.frames import frame, pcap
+from lib.load_rig import contacts, list_a_threat
 from lib.local import N, sig, up
 
 LIMIT_MIB = 256
@@ -31,8 +35,8 @@ def start(nodes, *flags):
     return [] if CONTROL else [name for name in N if "worker" in name]
 
 
-def ingest(*words):
-    return spawn("ingest", S, "ingest", "--dir", D, "--wait", "-r", *words)
+def ingest(*words, **streams):
+    return spawn("ingest", S, "ingest", "--dir", D, "--wait", "-r", *words, **streams)
 
 
 def count_packets(step):
@@ -52,6 +56,18 @@ def body():
         time.sleep(35)
         sig("CONT", *workers)
         file.wait(120)
+    elif "pipe" in sys.argv:
+        workers = start(2)
+        writer = spawn("gen", S, "gen", "cut,rate=250k,seconds=45,flows=8M,attacks=none", "--merged", "-", stdout=PIPE)
+        sig("STOP", *workers)
+        pipe = ingest("-", "--shed", stdin=writer.stdout)
+        writer.wait(120)
+        sig("CONT", *workers)
+        pipe.wait(120)
+    elif "incidents" in sys.argv:
+        start(1)
+        CONTROL or list_a_threat()
+        ingest(contacts(T + "/f.pcap", 700_000, time.time() - 900_000, 10)).wait(240)
     elif "lost" in sys.argv:
         workers = start(3)
         ingest("gen:taps=1,cut,rate=400k,seconds=14,flows=3500k,attacks=none").wait(120)

@@ -28,8 +28,8 @@ const FULL_WITHIN_S: f64 = 30.0;
 /// A file's flood starts a flow with this share of its frames: while other programs may give room back,
 /// and while trims still free some. As a capture begins, each way of its open flows nearly does.
 const FLOOD_SHARES: [f64; 2] = [1.0 / 3.0, 1.0 / 8.0];
-/// With less of a disk to spare after a trim, groups of address pairs would be next.
-const LAST_SHARE: f64 = 0.1;
+/// With a smaller part to spare after a round of checkpoints, groups of address pairs would be next.
+const LOW_WITHIN: u64 = 10;
 /// Its image or checkpoint, and the next.
 const DISK_PER_STATE_BYTE: u64 = 2;
 /// A round of checkpoints that takes longer lacks the room itself.
@@ -75,12 +75,32 @@ pub(super) struct Disks {
     trimmed: (Time, [Option<u64>; 2]),
     /// Since when the state has crowded what other programs leave.
     crowded_since: Option<Duration>,
-    /// The horizon at which nothing was left to spare, and until when checkpoints may yet make room.
-    spent: Option<(Time, Duration)>,
+    spent: Shortage,
+    low: Shortage,
+    stays_low: bool,
     /// Trimming has failed to make room, and the state has crowded the disks ever since.
     needs_expiry: bool,
     /// Only other programs make the room short, and they may yet give it back.
     may_recover: bool,
+}
+
+/// The horizon at which it began, and until when checkpoints may yet end it.
+#[derive(Default)]
+struct Shortage(Option<(Time, Duration)>);
+
+impl Shortage {
+    fn outlasts_a_round(
+        &mut self,
+        goes_on: bool,
+        (trim, horizon): (Time, Time),
+        now: Duration,
+    ) -> bool {
+        self.0 = goes_on.then(|| {
+            let (from, until) = self.0.unwrap_or((horizon, now + ROUND_WITHIN));
+            (from, if trim >= from { until.min(now + TRIMMED_WITHIN) } else { until })
+        });
+        self.0.is_some_and(|(_, until)| now >= until)
+    }
 }
 
 /// What a limit is a share of.
@@ -146,12 +166,11 @@ impl Disks {
             *before = since.take();
         }
         self.trimmed.1[1] = self.trimmed.1[1].max(Some(self.least_spare_bytes(map)));
-        let is_spent = self.least_spare_bytes(map) <= self.usable_bytes(extent, map) / SPENT_WITHIN;
-        self.spent = is_spent.then(|| {
-            let (from, until) = self.spent.unwrap_or((horizon, now + ROUND_WITHIN));
-            (from, if trim >= from { until.min(now + TRIMMED_WITHIN) } else { until })
-        });
-        let is_stuck = self.spent.is_some_and(|(_, until)| now >= until);
+        let (spare, times) = (self.least_spare_bytes(map), (trim, horizon));
+        let is_spent = spare <= self.usable_bytes(extent, map) / SPENT_WITHIN;
+        let is_stuck = self.spent.outlasts_a_round(is_spent, times, now);
+        let is_low = spare <= self.usable_bytes(Extent::LeftByOthers, map) / LOW_WITHIN;
+        self.stays_low = self.low.outlasts_a_round(is_low, times, now);
         // Only expiry makes room then, and only refusals let time go on. That takes writes too.
         self.needs_expiry = (self.needs_expiry || is_stuck)
             && self.allow_trimming(map)
@@ -222,7 +241,7 @@ impl Disks {
     pub fn least_flood_share(&self, map: &Map) -> f64 {
         match self.may_recover {
             true => FLOOD_SHARES[0],
-            false if self.trims_spare_under(LAST_SHARE, map) => 0.0,
+            false if self.stays_low => 0.0,
             false => FLOOD_SHARES[1],
         }
     }
@@ -364,6 +383,17 @@ mod tests {
             |trim, s| disks.judge_state(&map, (trim, 9), Duration::from_secs(s)) > 1.0;
         assert_eq!([refuses(0, 0), refuses(0, 20), refuses(9, 21)], [false; 3]);
         assert!(refuses(9, 23), "it has freed nothing");
+    }
+
+    #[test]
+    fn a_file_loses_small_floods_only_once_a_whole_round_has_left_little() {
+        let (mut disks, map) = cluster([9_000; 3]);
+        (disks.stored_state_bytes, disks.next_checkpoint_bytes) = (16 << 30, 8 << 30);
+        let shares = [(1, 0), (2, 1), (3, 2), (9, 3), (9, 5)].map(|(trim, s)| {
+            disks.judge_state(&map, (trim, 9), Duration::from_secs(s));
+            disks.least_flood_share(&map)
+        });
+        assert_eq!(shares, [0.125, 0.125, 0.125, 0.125, 0.0]);
     }
 
     #[test]
