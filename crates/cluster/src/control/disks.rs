@@ -216,10 +216,8 @@ impl Disks {
             let seconds = saved.saturating_sub(*at) as f64 / SECOND as f64;
             (self.state_bytes.saturating_sub(*bytes) as f64) * FULL_WITHIN_S < left as f64 * seconds
         });
-        (!is_steady
-            || self.share(extent, next, map) > 1.0
-            || self.trims_spare_under(1.0 - STATE_UP_TO, map))
-        .then_some(left / DISK_PER_STATE_BYTE)
+        (!is_steady || self.share(extent, next, map) > 1.0 || self.gain_little_by_trims(map))
+            .then_some(left / DISK_PER_STATE_BYTE)
     }
 
     fn share(&self, extent: Extent, checkpoint_bytes: u64, map: &Map) -> f64 {
@@ -234,11 +232,11 @@ impl Disks {
     /// A flood's state is packed, so its checkpoints are as large.
     pub fn are_outgrown(&self, map: &Map) -> bool {
         self.is_crowded(Extent::LeftByOthers, self.worker_bytes, map)
-            || self.trims_spare_under(1.0 - STATE_UP_TO, map)
+            || self.gain_little_by_trims(map)
     }
 
     /// A file can wait for trims. So no estimate costs it frames that may as well be plain traffic.
-    pub fn least_flood_share(&self, map: &Map) -> f64 {
+    pub fn least_flood_share(&self) -> f64 {
         match self.may_recover {
             true => FLOOD_SHARES[0],
             false if self.stays_low => 0.0,
@@ -247,8 +245,8 @@ impl Disks {
     }
 
     /// Where groups are spread unevenly, some disks reach the limit well before the estimate does.
-    fn trims_spare_under(&self, share: f64, map: &Map) -> bool {
-        let least = self.usable_bytes(Extent::LeftByOthers, map) as f64 * share;
+    fn gain_little_by_trims(&self, map: &Map) -> bool {
+        let least = self.usable_bytes(Extent::LeftByOthers, map) as f64 * (1.0 - STATE_UP_TO);
         let [before, since] = self.trimmed.1;
         before.is_some()
             && before.max(since) < Some(least as u64)
@@ -391,7 +389,7 @@ mod tests {
         (disks.stored_state_bytes, disks.next_checkpoint_bytes) = (16 << 30, 8 << 30);
         let shares = [(1, 0), (2, 1), (3, 2), (9, 3), (9, 5)].map(|(trim, s)| {
             disks.judge_state(&map, (trim, 9), Duration::from_secs(s));
-            disks.least_flood_share(&map)
+            disks.least_flood_share()
         });
         assert_eq!(shares, [0.125, 0.125, 0.125, 0.125, 0.0]);
     }

@@ -154,7 +154,7 @@ impl PressureGauge {
                 .afford_layers(&control.map, sources.checkpoint_bytes()),
             state_outgrows_disks: self.disks.are_outgrown(&control.map),
             disk_room_bytes_per_source: disk_room_bytes.map(|room| room / open),
-            least_flood_share: self.disks.least_flood_share(&control.map),
+            least_flood_share: self.disks.least_flood_share(),
             checkpoint_room_bytes: self.disks.checkpoint_room_bytes(&control.map),
         };
         let [worker_bytes, store_bytes] = rooms.map(|room| room.unwrap_or(u64::MAX));
