@@ -9,7 +9,7 @@
 The mark names the folder's last start, since a check found that it otherwise outlived a return to an earlier release.
 The alert log notes where the copy ended, and the API treats that like [a backup's end](api-reader-without-a-mark-misses-a-restore.md).
 
-That note has a random name, so that a console which runs through two restores of one copy trusts no offset from before. It still does if the copy was itself made after a marked restore.
+A console remembers the mark that it gave with each offset, and uses it for a reader that passes none. So one that runs through a restore stops such readers, whether or not the copy was marked (`a_console_stops_its_bare_readers_…`).
 
 To notice a copy by its files' inodes was rejected, unbuilt. One old disk and a moved cluster are copies too, and the manual promises that both need no command.
 

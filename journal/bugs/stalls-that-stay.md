@@ -1,5 +1,5 @@
 # Stalls and leads that stay
-These come from the review of the known issues. The verdicts are by reading.
+These come from the review of the known issues. Most verdicts are by reading.
 
 | Row | Verdict |
 |---|---|
@@ -10,5 +10,6 @@ These come from the review of the known issues. The verdicts are by reading.
 | J81: little spare CPU | Speed: `known_issue_keepers_that_are_all_starved_make_alerts_late`. |
 | J75, J78, J80, J82, L6 | Speed. |
 | L7: minutes that missed the delay beside loads of a list | That was the limit of 1 s, on two shared cores, and the slowest alert came 30 s after a load. It was not run again. |
-| L23: keepers refused connections after a pause | Not shown again. [A storm of probes](idle-taps-keep-restarted-keepers-leaderless.md) may have been the cause. |
-| L29, L31 | Single runs of builds before 0.5.0, which were not repeated. |
+| L23: keepers refused connections after a pause | Most likely the harness. It showed in two runs whose shell ended during a pause, and in none of three pauses of a run whose shell stayed. The kernel sends SIGHUP to an orphaned group with stopped members, which ends a keeper. |
+| L29: a keeper's power loss held alerts for 12 s | Not shown on one machine with little traffic. With one keeper frozen, six alerts took 1.3 to 5.3 s, beside a build on the same four cores. |
+| L31: a moved keeper never caught up | Not shown in eight moves, with a live tap. |

@@ -44,9 +44,9 @@ fn began(part: &Part, alert: &Alert) -> bool {
         && (lowest..=highest).contains(&alert.endpoints.server)
 }
 
-#[test]
-fn without_keys_only_an_actors_first_alert_shows_that_its_others_are_repeats() {
-    let scan = |time| Alert {
+#[cfg(test)]
+fn scan(time: seine_model::Time) -> Alert {
+    Alert {
         time,
         endpoints: Default::default(),
         rule: "scan".into(),
@@ -60,7 +60,23 @@ fn without_keys_only_an_actors_first_alert_shows_that_its_others_are_repeats() {
         technique: String::new(),
         evidence: Vec::new(),
         cause: None,
-    };
+    }
+}
+
+/// The files begin after the actor's first attempt.
+#[test]
+#[should_panic(expected = "saved a second time")]
+fn known_issue_a_restore_forgets_the_alerts_that_were_dropped_before_the_last_million() {
+    let (mut view, end) = (Incidents::default(), 1_100_000);
+    (1..end).for_each(|time| view.add_alert(&scan(time), 0));
+    view.follow_retention(1);
+    view.finish_restore(end, end - 1);
+    assert!(view.had_before_restore(&scan(end - 1_000_000)));
+    assert!(view.had_before_restore(&scan(2)), "it is saved a second time");
+}
+
+#[test]
+fn without_keys_only_an_actors_first_alert_shows_that_its_others_are_repeats() {
     let mut view = Incidents::default();
     [10, 20, 30, 40].into_iter().for_each(|time| view.add_alert(&scan(time), 0));
     (view.keys.blocks, view.keys.known_since) = (Default::default(), 41);

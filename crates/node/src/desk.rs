@@ -4,6 +4,7 @@ use bytes::Bytes;
 use seine_cluster::{Analyst, Answer, BackupPart, BackupQuery, Export, Question};
 use seine_incidents::{Blocked, Decision, Incident, Listing, Refusal, Selection, Silence};
 use seine_model::Time;
+use seine_rules::{Networks, RuleSet};
 
 use crate::client::unexpected;
 use crate::driver::{Driver, TURN, random};
@@ -41,8 +42,14 @@ impl Desk {
         }
     }
 
-    /// In the order of their addresses, and each once.
-    pub fn block_list(&mut self, lasts: Time, now: Time) -> Result<Vec<Blocked>, Error> {
+    /// In the order of their addresses, and each once. The `rules` name the networks to leave out, and
+    /// must come from control, since the log's leader may not know the newest yet.
+    pub fn block_list(
+        &mut self,
+        rules: &RuleSet,
+        lasts: Time,
+        now: Time,
+    ) -> Result<Vec<Blocked>, Error> {
         let mut all: Vec<Blocked> = Vec::new();
         loop {
             let after = all.last().map(|last| last.incident);
@@ -52,6 +59,8 @@ impl Desk {
                 _ => return Err(unexpected()),
             }
         }
+        let ours = Networks::of(rules);
+        all.retain(|it| ours.name_of(it.address).is_none());
         all.sort_by_key(|it| (it.address, !it.seconds_left));
         all.dedup_by_key(|it| it.address);
         Ok(all)

@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use seine_incidents::{BlockListing, Clocks, Decision, Lister};
 use seine_model::Time;
-use seine_rules::Networks;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -63,7 +62,7 @@ pub(super) struct Analysts {
 enum Search {
     /// With the offset of the next provisional alert, until it has them all.
     Incidents(Box<Lister>, Option<u64>),
-    BlockList(BlockListing, Networks),
+    BlockList(BlockListing),
 }
 
 impl AlertLog {
@@ -94,8 +93,7 @@ impl AlertLog {
                 }
                 Question::BlockList { lasts, after, now } => {
                     let listing = BlockListing::new(view, *lasts, clocks(now), *after);
-                    let ours = Networks::of(&context.view.map.newest_rules().rules);
-                    *searching = Some((*caller, Search::BlockList(listing, ours)));
+                    *searching = Some((*caller, Search::BlockList(listing)));
                     return false;
                 }
                 Question::Silences => {
@@ -138,7 +136,7 @@ impl AlertLog {
                 listing.incidents.truncate(first_bytes(&listing.incidents, most).count());
                 Answer::Incidents(listing)
             }
-            Search::BlockList(listing, _) => {
+            Search::BlockList(listing) => {
                 Answer::BlockList(first_bytes(&listing.found, most).copied().collect())
             }
         };
@@ -157,9 +155,8 @@ impl AlertLog {
                 *next = open.next().map(|(offset, _)| *offset);
                 true
             }
-            Search::BlockList(listing, ours) => {
+            Search::BlockList(listing) => {
                 let has_more = listing.step(&self.incidents);
-                listing.found.retain(|blocked| ours.name_of(blocked.address).is_none());
                 has_more && listing.found.len() < PAGE_ENTRIES
             }
         }

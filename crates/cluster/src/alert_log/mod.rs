@@ -388,9 +388,7 @@ impl StateMachine for AlertLog {
             Some(Annotation::Reread(all)) => {
                 all.into_iter().for_each(|it| self.incidents.note_rereading(it))
             }
-            Some(Annotation::Copied(name)) => {
-                _ = self.setbacks.copied_until.get_or_insert((self.len, name))
-            }
+            Some(Annotation::Copied) => _ = self.setbacks.copied_until.get_or_insert(self.len),
             Some(Annotation::Expected(len)) => self.setbacks.expect(self.len..len),
             None if bulk.is_empty() => {}
             None => self.provisional.apply(index, &bulk, &self.keys)?,

@@ -10,8 +10,8 @@ use crate::message::incidents::Annotation;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Setbacks {
-    /// The end of the first copy that the operator put back, and the name of that restore.
-    pub copied_until: Option<(u64, u64)>,
+    /// The end of the first copy that the operator put back.
+    pub copied_until: Option<u64>,
     /// The last offsets that it had confirmed, and then lacked.
     pub lost: Option<Range<u64>>,
 }
@@ -30,7 +30,7 @@ impl AlertLog {
         let (Setbacks { copied_until, lost }, confirmed) =
             (&self.setbacks, context.view.clock.confirmed_alerts);
         if self.is_copy && copied_until.is_none() {
-            return Some(Annotation::Copied(context.run));
+            return Some(Annotation::Copied);
         }
         let known = lost.as_ref().map_or(0, |lost| lost.end).max(self.len);
         (confirmed > known).then_some(Annotation::Expected(confirmed))

@@ -57,8 +57,8 @@ pub(crate) enum Annotation {
     Retain(Retention),
     /// The frames behind these actors' alerts of these rules are being read again, after a restore.
     Reread(Vec<(Id, String)>),
-    /// The log was put back from a copy, which ends here. The number names that restore.
-    Copied(u64),
+    /// The log was put back from a copy, which ends here.
+    Copied,
     /// Control knows that the log has been this long.
     Expected(u64),
 }

@@ -127,7 +127,7 @@ impl Read {
     /// An offset beyond a backup's end may be one of the log that was lost. Only the mark of the
     /// alert before it, or an answer that gave it, shows that it is not.
     fn check_place(&self, seen: Option<LogMark>, page: &Page) -> Result<(), Error> {
-        let ends = page.restored_until.into_iter().chain(page.copied_until.map(|(end, _)| end));
+        let ends = page.restored_until.into_iter().chain(page.copied_until);
         let Some(end) = ends.min().filter(|end| *end < self.from) else { return Ok(()) };
         let cluster = page.origin.cluster;
         let is_own =

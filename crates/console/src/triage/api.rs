@@ -7,7 +7,7 @@ use hyper::Method;
 use seine_cluster::read_hosts;
 use seine_incidents::{Decision, Listing, Selection};
 use seine_model::Time;
-use seine_node::{Access, Desk, Patience};
+use seine_node::{Access, Client, Desk, Patience};
 use serde_json::json;
 
 use super::{
@@ -108,7 +108,9 @@ impl Request {
                 )
             }
             Self::BlockList(format, lasts) => {
-                reply(TEXT, format.print(&desk.block_list(lasts, now)?))
+                let (_, rules) =
+                    Client::connect(access, Patience::silent(ANSWER_WITHIN))?.newest_rules()?;
+                reply(TEXT, format.print(&desk.block_list(&rules, lasts, now)?))
             }
             Self::Silences => {
                 json(&Vec::from_iter(desk.silences()?.into_iter().map(ShownSilence::from)))

@@ -31,4 +31,10 @@ impl Run {
     pub fn vouches_for(self, settled: Self) -> bool {
         self.line == settled.line && self.number <= settled.number
     }
+
+    /// The earliest run from which a member could resume, if the other voters have noted these.
+    pub fn earliest_vouched(noted: &[Self], voters: usize) -> Option<Self> {
+        let witnesses = |run: Self| noted.iter().filter(|it| it.vouches_for(run)).count();
+        noted.iter().copied().filter(|&run| witnesses(run) >= voters / 2).min_by_key(|it| it.number)
+    }
 }

@@ -15,7 +15,7 @@ mod model;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use blank::Blank;
-pub use introductions::Introductions;
+pub use introductions::{Introductions, Notes};
 pub use lineage::Run;
 pub use memo::Memo;
 use serde::{Deserialize, Serialize};

@@ -8,6 +8,7 @@ use super::Replica;
 use crate::{
     Error, MemberId,
     leader::Leader,
+    rejoin::Notes,
     rounds::Rounds,
     wire::{Body, Fitness, Message},
 };
@@ -189,13 +190,15 @@ impl Replica {
     fn introduce(&mut self, send: Outbox) {
         let (own, me) = (self.memo.run(), self.config.id);
         for to in std::mem::take(&mut self.introductions.owed_replies) {
-            self.sender(send)(to, Body::Introduction { own, is_reply: true });
+            let reply = Some(Notes::of(&self.memo, self.consensus.members()));
+            self.sender(send)(to, Body::Introduction { own, reply });
         }
+        self.introductions.inherit(me, self.consensus.members(), &mut self.memo);
         // Without a leader it may have been removed, and would call for ever.
         if self.leader().is_some() {
             let others = self.consensus.members().all().filter(|id| *id != me);
             for to in self.introductions.strangers(others, self.now, self.config.heartbeat) {
-                self.sender(send)(to, Body::Introduction { own, is_reply: false });
+                self.sender(send)(to, Body::Introduction { own, reply: None });
             }
         }
     }

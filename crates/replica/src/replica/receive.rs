@@ -56,11 +56,12 @@ impl Replica {
                 self.conclude_rejoin();
             }
             Body::RejoinRequest(_) | Body::RejoinResponse(_) | Body::Witness { .. } => {}
-            Body::Introduction { is_reply: false, .. } => {
+            Body::Introduction { reply: None, .. } => {
                 _ = self.introductions.owed_replies.insert(from)
             }
-            Body::Introduction { .. } if header.echo.nonce == round.nonce => {
-                _ = self.introductions.acquainted.insert(from)
+            Body::Introduction { reply: Some(notes), .. } if header.echo.nonce == round.nonce => {
+                self.introductions.acquainted.insert(from);
+                self.introductions.replies.insert(from, notes);
             }
             Body::Introduction { .. } => {}
             _ if !self.rejoin.is_settled() => {}
@@ -115,6 +116,8 @@ impl Replica {
         self.rejoin.conclude(self.rounds.current(), &self.lost);
         self.rejoin.resume(&self.memo);
         if self.rejoin.is_settled() && !was_settled {
+            let voters = &self.rejoin.group_state().members.voters;
+            self.introductions.is_newcomer = !voters.contains(&self.config.id);
             self.consensus.abstain(self.rejoin.group_state().term);
             self.consensus.learn_commit(self.rejoin.group_state().committed);
             self.expedite(None);

@@ -9,7 +9,7 @@ use crate::{
     log::SnapshotHead,
     membership::Membership,
     position::{Entry, Position},
-    rejoin::{RejoinResponse, Run},
+    rejoin::{Notes, RejoinResponse, Run},
     rounds::RoundHeader,
 };
 
@@ -79,7 +79,7 @@ pub enum Body {
     /// Lets two members that have settled apart be each other's witnesses.
     Introduction {
         own: Run,
-        is_reply: bool,
+        reply: Option<Notes>,
     },
 }
 

@@ -158,6 +158,42 @@ fn a_member_that_was_away_at_a_reboot_is_still_a_witness_later() {
     assert_recovers(group);
 }
 
+fn replace_the_first(group: &mut Group, size: u64) {
+    group.want(&Vec::from_iter(2..=size + 1));
+    assert!(group.run_until(ms(5_000), |group| group.finish_move().is_some()));
+    group.run(ms(500));
+    group.stop(1, ms(600_000));
+}
+
+#[test]
+fn a_newcomer_is_a_witness_for_a_member_that_was_down_when_it_joined() {
+    for size in [3, 5] {
+        let mut group = running(size);
+        group.stop(2, ms(6_000));
+        replace_the_first(&mut group, size);
+        (3..3 + size / 2).for_each(|id| group.stop(id, ms(20_000)));
+        group.run(ms(6_000));
+        assert!(gets_a_leader(&mut group), "{size} members");
+        commit(&mut group, 10);
+        assert_recovers(group);
+    }
+}
+
+#[test]
+fn a_newcomer_is_no_witness_for_a_memo_that_another_machine_has_outdone() {
+    let mut group = running(3);
+    group.stop(2, ms(0));
+    let first_machine = std::mem::replace(&mut group.member(2).disk, MemoryDisk::new());
+    assert!(group.converges(ms(5_000)));
+    group.stop(2, ms(6_000));
+    group.member(2).disk = first_machine;
+    replace_the_first(&mut group, 3);
+    group.stop(3, ms(20_000));
+    group.run(ms(6_000));
+    assert!(!gets_a_leader(&mut group));
+    assert_recovers(group);
+}
+
 #[test]
 fn members_that_reach_only_one_of_them_go_on_after_a_power_loss() {
     for (size, first_rebooted) in [(3, 1), (3, 2), (5, 1), (5, 2)] {

@@ -27,8 +27,9 @@ pub struct Args {
 
 pub fn run(Args { cluster, format, lasts }: Args) -> anyhow::Result<ExitCode> {
     let mut client = cluster.client()?;
-    let list = cluster.desk()?.block_list(lasts, client.status()?.saved_ns)?;
-    if !Networks::are_given(&client.newest_rules()?.1) {
+    let (_, rules) = client.newest_rules()?;
+    let list = cluster.desk()?.block_list(&rules, lasts, client.status()?.saved_ns)?;
+    if !Networks::are_given(&rules) {
         eprintln!(
             "warning: your own addresses may be listed; name them with `seine rules apply --network`"
         );

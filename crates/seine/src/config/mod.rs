@@ -109,14 +109,17 @@ pub fn expand(mut root: Command, mut words: Vec<OsString>) -> anyhow::Result<Vec
     Ok(expanded.into_iter().chain(flags).chain(words).collect())
 }
 
-/// `--unset` beats the file's `set`. Interfaces in place of its captures leave nothing to sort, and
+/// `--unset` beats the file's settings. Interfaces in place of its captures leave nothing to sort, and
 /// another kind of target has no use for the credentials of the file's.
 fn is_cancelled(long: &str, used: &Use, given: &ArgMatches) -> bool {
     let words = |id| given.try_get_raw(id).ok().flatten().into_iter().flatten();
     let name = used.value.as_ref().and_then(|pair| pair.to_str()?.split('=').next());
+    let (name, is_unset) =
+        (name.unwrap_or_default().trim(), |key: &str| words("unset").any(|it| it == key));
     let target = given.try_get_one::<Target>("to").ok().flatten();
     match long {
-        "set" => words("unset").any(|unset| unset == name.unwrap_or_default()),
+        "set" => is_unset(name),
+        "network" | "port-block" => is_unset(&format!("{long}:{name}")),
         "sort" => words("interfaces").next().is_some() && words("read").next().is_none(),
         "ca" => target.is_some_and(|target| !target.has_tls()),
         "authorization" => target.is_some_and(|target| !target.is_http()),

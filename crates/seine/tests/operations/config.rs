@@ -155,3 +155,13 @@ fn the_shipped_file_is_valid_with_every_example_turned_on() {
     let shown = dir.seine("rules show --config etc/seine.toml").exits(0).stdout;
     assert!(shown.contains("address_scan.threshold@100.64.0.0/10=500"));
 }
+
+#[test]
+fn unset_takes_out_the_files_networks_and_port_blocks() {
+    let text = "port_block = ['192.0.2.0/24=512']\n[network]\nold = ['10.77.0.0/16']";
+    let lab =
+        Lab::up(Dir::new().with("seine.toml", text), "--keepers 1 --workers 1 --config seine.toml");
+    let unset = "--unset network:old --unset port-block:192.0.2.0/24";
+    let changes = lab.seine(&format!("rules apply --config seine.toml {unset}")).exits(0).stdout;
+    assert_eq!(changes.matches("-> none").count(), 2, "{changes}");
+}

@@ -31,8 +31,13 @@ struct State {
 
 #[derive(Clone, Debug, PartialEq)]
 enum Action {
-    Start { machine: usize, has_rebooted: bool },
+    Start {
+        machine: usize,
+        has_rebooted: bool,
+    },
     Ask(usize),
+    /// A newcomer takes the place of the first of the others, on the word of the rest.
+    Replace,
 }
 
 impl Model for Lines {
@@ -53,7 +58,7 @@ impl Model for Lines {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        actions.extend((0..self.others).map(Action::Ask));
+        actions.extend((0..self.others).map(Action::Ask).chain([Action::Replace]));
         for machine in (0..2).filter(|_| state.starts < self.starts) {
             actions.extend([false, true].map(|it| Action::Start { machine, has_rebooted: it }));
         }
@@ -68,6 +73,10 @@ impl Model for Lines {
                 let fresh = (Run::first(state.starts.into()), None);
                 state.memos[machine] = Some(memo.map_or(fresh, |(run, it)| (run.next(), it)));
                 (state.machine, state.answered) = (machine, BTreeSet::new());
+            }
+            Action::Replace => {
+                state.noted[0] = Run::earliest_vouched(&state.noted[1..], self.others + 1)?;
+                state.answered.remove(&0);
             }
             Action::Ask(other) => {
                 let (run, settled) = state.memos[state.machine].as_mut()?;
