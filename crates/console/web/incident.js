@@ -122,6 +122,7 @@ async function load(id) {
     return fail("This incident is silenced or withdrawn, or this cluster has no such one.");
   }
   if (incident.provisional || JSON.stringify(incident) !== shown) {
+    if (!shown) fill("incident-error", []);
     show(incident);
     const alerts = await newestAlerts(incident);
     if (!isWanted()) return;
@@ -148,5 +149,8 @@ const dialog = /** @type {HTMLDialogElement} */ (byId("incident"));
 bindDialog(dialog, "incident", "incidents", (id) => {
   if (!dialog.open) dialog.showModal();
   clear();
-  load(id).catch(fail);
+  load(id).catch((/** @type {unknown} */ error) => {
+    fail(error);
+    mayChange = true;
+  });
 });

@@ -125,6 +125,19 @@ inPage("an open incident shows what it has become", async (page, shows) => {
   await shows("#incident-fields dd", "break_in");
 });
 
+inPage("an incident that was opened in an outage shows after it", async (page, shows) => {
+  const [incident] = list("incidents --top 1");
+  let isOut = true;
+  await page.route("**/api/incidents?id=*", (route) =>
+    isOut ? route.fulfill({ body: "cut" }) : route.continue(),
+  );
+  await page.click(rowOf(incident));
+  await shows("#incident-error:not(:empty)");
+  isOut = false;
+  await shows("#incident-alerts li");
+  assert.equal(await page.textContent("#incident-error"), "");
+});
+
 inPage("a double click removes one silence", async (page, shows) => {
   for (const host of [1, 2]) cluster.seine(`silence add --client 192.0.2.${host} --for 1h --why x`);
   await shows("#silenced", "2");
