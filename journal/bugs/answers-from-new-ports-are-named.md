@@ -3,8 +3,6 @@
 
 **Cause.** Answers were excused for a minute from a flow's start. That is too short for a flow that goes on, and too long for most services.
 
-**Fix.** In TFTP, SSDP and WS-Discovery each answer renews the minute. Elsewhere the excuse lasts 10 s.
+**Tried and undone.** In TFTP, SSDP and WS-Discovery each answer renewed the minute, and elsewhere the excuse lasted 10 s. Its check named an honest SIP device, and hid a beacon for good behind one probe of TFTP.
 
-**Left.** A flow that the host begins within the excuse is never judged again, since a UDP flow raises no later event: `known_issue_a_flow_that_begins_as_an_answer_…`.
-
-**Tests.** `answers_from_new_ports_are_no_tries_…` and `a_probe_excuses_no_later_try`.
+**Open.** A fix needs an event for a UDP flow's later requests. See `known_issue_answers_from_new_ports_…`, `known_issue_a_probe_excuses_…` and `known_issue_a_flow_that_begins_as_an_answer_…`.

@@ -15,12 +15,9 @@ Where no tap has the bytes, a verdict waits up to 5 s, as it does after a handsh
 **Test.** `or_the_handshake_and_the_second_turn`, which failed with `["-", "-b", "-c", "+d"]`, and `rules/read-again-loses-a-break-in.py`.
 
 ## Off the usual ports
-**Fix.** A direction that starts behind a hole gets its readers at once, so its next segment no longer ends the wait. And a direction with no SYN waits 250 ms for it, if the other has had its own or their numbers show a loss.
+**Fix.** A direction that starts behind a hole gets its readers at once, so its next segment no longer ends the wait.
 
-Of about 15,000 random dialogues with a lossy earlier tap, 244 were wrong and 164 are. 41 gained a success and none lost one. 29 that were right now differ, mostly in the users of SMTP that opens with NOOP off its port.
-With one lossy tap, 51 gained a success and 1 lost it.
+**Tried and undone.** A direction with no SYN waited 250 ms for it. Of about 15,000 random dialogues with a lossy earlier tap, 164 were then wrong, against 244 before both changes.
+But its check lost all SSH logins where two taps around a firewall both missed the SYN. So a turn that goes missing with the handshake is still lost: `known_issue_a_tap_that_misses_…`.
 
-**Tried and undone.** To let every connection without a handshake wait mended the rest on the usual ports. But it delays each flow that is met in mid-stream, and holds 250 ms of all downloads as a cluster starts.
-So whole turns that go missing with the handshake are still lost: `known_issue_a_tap_that_misses_a_handshake_and_whole_turns_hides_those`.
-
-**Tests.** `or_the_handshake_and_the_second_turn`, `or_half_of_it_and_that_ends_first_turn` and `a_tap_that_misses_frames_at_random_changes_no_login`.
+**Tests.** `or_the_handshake_and_the_second_turn` and `a_firewalls_copy_hides_no_ssh_login_…`.

@@ -15,3 +15,6 @@
 A guesser that draws two different replies, or sends other commands between its tries, is still judged only at its close.
 
 **Tests.** `retries_under_tls_are_judged_without_a_close` and `slow_commands_after_a_login_are_not`.
+
+**The check of this fix** named an FTP client whose later replies were as long as the prompt for its password. They must now match the first try's.
+A client whose login's reply is as long as those of its next 9 slow or 99 quick commands is still named, even if it then shows that it is in.

@@ -578,11 +578,6 @@ impl Conversation {
         }
     }
 
-    /// Says that the SYN of a direction has come after all, before any of it was read.
-    pub fn await_start(&mut self, from_client: bool) {
-        self.missed_start[usize::from(from_client)] = false;
-    }
-
     /// From now on, a direction is recognised only by one segment.
     pub fn stop_awaiting_start(&mut self, from_client: bool) {
         self.missed_start[usize::from(from_client)] = true;

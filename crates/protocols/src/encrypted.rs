@@ -51,6 +51,8 @@ const TRY_BYTES: u32 = 100;
 const MIN_MAIL_BYTES: u32 = 4096;
 /// The headers of a mail take more, and a password less.
 const MIN_SENT_MAIL_BYTES: u32 = 200;
+/// No mail excuses this many retries with other commands between them.
+const MIN_COVERED_RETRIES: u16 = 3;
 /// A session that stays open is judged at every so many tries: if their refusals are delayed, and if not.
 const DELAYED_BATCH_TRIES: u16 = 10;
 const BATCH_TRIES: u16 = 100;
@@ -187,6 +189,10 @@ struct Run {
     is_uniform: bool,
     /// Whether an event has counted its first try.
     is_told: bool,
+    first_refusal: u32,
+    last_reply: u32,
+    /// The retries that followed another reply. A mail's recipients come in a row.
+    covered_retries: u16,
 }
 
 /// The bytes of each try's prompts, by which a client that goes through its mechanisms differs from one that
@@ -444,6 +450,7 @@ impl Encrypted {
         let is_no_prompt =
             |reply: &&u32| self.handshake.text(**reply) >= *limits.refusal_bytes.start();
         limits.takes_mail
+            && self.progress.run.covered_retries < MIN_COVERED_RETRIES
             && self.handshake.text(request) >= MIN_SENT_MAIL_BYTES
             && (matches!(self.progress.stage, Stage::Leaving | Stage::FeigningOrMailing)
                 || self.progress.retries.count == 0
@@ -480,17 +487,22 @@ impl Encrypted {
     fn count_retry(&mut self, request: u32, reply: u32, limits: &Limits) {
         let Progress { stage, retries, steps, run, .. } = &mut self.progress;
         let text = self.handshake.text(reply);
+        let is_covered = std::mem::replace(&mut run.last_reply, reply) != reply;
         if text < *limits.refusal_bytes.start() {
             steps.prompts = steps.prompts.saturating_add(text.max(1) as u8);
         } else if limits.takes_retries
             && (*stage == Stage::Refused || *stage == Stage::Feigning && retries.is_delayed)
             && limits.refusal_bytes.contains(&text)
         {
-            run.is_uniform =
-                retries.last_bytes == 0 || run.is_uniform && self.replies.contains(&reply);
+            if retries.last_bytes == 0 {
+                (run.is_uniform, run.first_refusal) = (true, reply);
+            }
+            run.is_uniform &= reply == run.first_refusal;
             let change = std::mem::replace(&mut retries.last_bytes, request).abs_diff(request);
             let is_retry = self.replies.contains(&reply) && (change > 0 || retries.is_delayed);
             retries.count = retries.count.saturating_add(is_retry.into());
+            run.covered_retries =
+                run.covered_retries.saturating_add((is_retry && is_covered).into());
             let prompts = std::mem::take(&mut steps.prompts);
             let is_alike = std::mem::replace(&mut steps.last_prompts, prompts) == prompts
                 && change <= MAX_PASSWORD_SPREAD_BYTES;

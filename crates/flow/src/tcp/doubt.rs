@@ -194,9 +194,7 @@ impl Connection {
             };
             let is_outdone = ahead < 0 || self.held.iter().any(is_outdone_by);
             if is_outdone { Reason::Outdone } else { Reason::Doubtful }
-        } else if bytes.len() < header.len as usize && self.needs_whole(header)
-            || ahead == 0 && self.may_lack_start(header, reading.context.now)
-        {
+        } else if bytes.len() < header.len as usize && self.needs_whole(header) {
             Reason::Cut
         } else if is_early {
             Reason::Early

@@ -10,9 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::connection::{Connection, Reading};
 use super::half::{Close, Half, Start};
-use super::queue::{Held, Reason};
 use super::routes::Routes;
-use super::segment::{Header, NEAR_BYTES, distance, first_seq, known_ack};
+use super::segment::{NEAR_BYTES, distance, first_seq, known_ack};
 use super::strays::Stray;
 use super::successor::{Opening, is_evident};
 use crate::flow::serial;
@@ -97,13 +96,11 @@ impl Connection {
             half.restart(Start::Announced, origin);
         } else if !has_started
             && half.start == Start::AtData
+            && !half.stream.has_hole()
             && (-NEAR_BYTES..0).contains(&half.stream.ahead(origin))
         {
             // A faster tap has brought later data, which is still held.
-            half.start = Start::AtSyn;
-            half.stream.start_earlier(origin);
-            self.audience.conversation.await_start(from_client);
-            self.held.end_wait_for_start(from_client);
+            half.restart(Start::AtSyn, origin);
         }
     }
 
@@ -241,29 +238,6 @@ impl Connection {
     /// Whether it has had data, and a slower tap may yet bring the handshake that a faster one has missed.
     pub(super) fn may_get_its_handshake(&self, now: Time) -> bool {
         is_young(self.began, now) && self.halves.iter().any(|half| half.ack != 0)
-    }
-
-    /// Whether a direction's first segment may have others before it, which a slower tap brings with its SYN.
-    /// A lone direction waits for nothing, since anybody can forge one.
-    #[inline]
-    pub(super) fn may_lack_start(&self, header: &Header, now: Time) -> bool {
-        let (own, other) = (header.from_client, !header.from_client);
-        let shows_loss = |(ack, shown)| self.half(other).has_syn || ack != shown;
-        self.has_no_start(own)
-            && header.ack.zip(self.shown_to(other)).is_some_and(shows_loss)
-            && is_young(self.began, now)
-    }
-
-    /// Whether such a segment is still held.
-    #[inline]
-    pub(super) fn awaits_its_syn(&self, from_client: bool) -> bool {
-        let is_first = |it: &Held| (it.reason, it.header.from_client) == (Reason::Cut, from_client);
-        self.has_no_start(from_client) && self.held.iter().any(is_first)
-    }
-
-    #[inline]
-    fn has_no_start(&self, from_client: bool) -> bool {
-        !self.half(from_client).has_syn && !self.audience.conversation.has_started(from_client)
     }
 
     /// Whether both ends have sent their half of a handshake.

@@ -63,7 +63,6 @@ impl Connection {
     #[inline]
     fn acknowledged_to(&self, readers: &Readers, from_client: bool) -> Shown {
         match self.next_seq(from_client) {
-            Some(_) if self.awaits_its_syn(from_client) => Shown::Nothing,
             Some(seq) if self.is_awaited(readers, from_client) => {
                 Shown::To(self.held.whole_from(from_client, seq))
             }

@@ -19,8 +19,7 @@ pub enum Reason {
     Outdone,
     /// It is the server's, and the client may ask for it again.
     Damaged,
-    /// A snap length has cut it, and a slower tap may have it whole. Or that may have its direction's start.
-    /// Until then it is a hole to those that follow.
+    /// A snap length has cut it, and a slower tap may have it whole. Until then it is a hole to those that follow.
     Cut,
 }
 
@@ -83,15 +82,6 @@ impl Queue {
 
     pub fn set_reason(&mut self, nth: usize, reason: Reason) {
         self.0[nth].reason = reason;
-    }
-
-    pub fn end_wait_for_start(&mut self, from_client: bool) {
-        for Held { header, reason, captured } in &mut self.0 {
-            let is_whole = captured.len() >= header.len as usize;
-            if *reason == Reason::Cut && header.from_client == from_client && is_whole {
-                *reason = Reason::Early;
-            }
-        }
     }
 
     pub fn take(&mut self, nth: usize) -> Held {

@@ -157,15 +157,6 @@ impl Stream {
         Self { next_seq: seq, waiting: None }
     }
 
-    /// For one of which nothing has been read.
-    pub fn start_earlier(&mut self, seq: u32) {
-        let by = u64::from(std::mem::replace(&mut self.next_seq, seq).wrapping_sub(seq));
-        if let Some(waiting) = &mut self.waiting {
-            let pieces = std::mem::take(&mut waiting.pieces).into_iter();
-            waiting.pieces = pieces.map(|(at, piece)| (at + by, piece)).collect();
-        }
-    }
-
     #[inline]
     pub fn next_seq(&self) -> u32 {
         self.next_seq

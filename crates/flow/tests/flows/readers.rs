@@ -283,3 +283,16 @@ fn known_issue_tries_with_two_replies_are_not_judged_without_a_close() {
     let refusals = (1..=25).map(|nth| (nth * 2000, if nth == 1 { 60 } else { 75 }));
     assert!(!judged_at(refusals).is_empty(), "it passes for a client that is in");
 }
+
+#[test]
+fn nor_are_those_whose_replies_are_as_long_as_the_prompt_for_a_password() {
+    let mut talk = Talk::tcp(990);
+    talk.flags(UP, SYN).flags(DOWN, SYN | ACK);
+    let deletions = (0..150).map(|nth| (40 + nth % 2, 56));
+    for (request, reply) in
+        [(517, 1400), (80, 700), (35, 56), (41, 45)].into_iter().chain(deletions)
+    {
+        talk.say(UP, vec![7; request]).say(DOWN, vec![7; reply]);
+    }
+    assert_eq!(talk.events(&[ShortSession]), []);
+}

@@ -262,3 +262,15 @@ fn a_slow_server_makes_no_tries_of_the_steps_of_a_mail() {
         }
     }
 }
+
+#[test]
+fn a_mail_excuses_no_tries_with_other_commands_between_them() {
+    let (tries, mut script) = ([(33, 41, 2000), (6, 14, 0)].repeat(20), session(&[]));
+    let mail = [(37, 37, 0), (30, 14, 0), (30, 14, 0), (6, 37, 0), (400, 37, 0), (6, 15, 0)];
+    for (request, reply, milliseconds) in [&[(21, 75, 0)][..], &tries, &mail].concat() {
+        let [request, reply] = [request, reply].map(|text| vec![7; text + 22]);
+        let steps = [up(request), Step::Wait { milliseconds }, down(reply)];
+        script.splice(script.len() - 1..script.len() - 1, steps);
+    }
+    check(465, &script, &["short_session"]);
+}
