@@ -51,6 +51,11 @@ pub(crate) fn digest(rules: &RuleSet) -> u32 {
         hasher.update(text.as_bytes());
         hasher.update(&[0xff]);
     }
+    // Rules read nothing for the sake of an empty list.
+    for (name, list) in &rules.lists {
+        hasher.update(name.as_bytes());
+        hasher.update(&[0xff, (list.prefixes > 0).into(), (list.domains > 0).into()]);
+    }
     hasher.update(&[rules.zoneless_keys.into(), rules.literal_settings.into()]);
     hasher.finalize() | LEAST_DIGEST
 }
