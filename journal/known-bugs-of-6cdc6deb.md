@@ -27,12 +27,13 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | kept | New: a second restore founds an empty cluster | fixed | `an_earlier_restore_…` |
 | kept | Caused by earlier fixes: `file-ingested-after-a-restore-saves-*`, `one-slow-clock-beside-*`, `list-cannot-be-loaded-*`; L24 | fixed. Alerts that earlier formats dropped have no keys. | Their scripts |
 | kept | `sliding-count-*` | fixed; open, tried, for a count in another tier than its alert | `known_issue_a_count_that_slides_` |
-| kept | J1 | fixed for folders over an hour old. Open within that hour: no grace at all would end it, but break a start with no command. | `founders_that_are_rebuilt_from_old_`, `operator/second-cluster-*` |
-| kept | X18, J17, readers/api-reader-without-a-mark-* | fixed for `seine restore` and marked copies; impossible for unmarked ones; open for a console through a second marked restore | `a_bare_offset_does_not_`, `known_issue_later_keepers_` |
+| kept | J1 | fixed at any age if the authority or a client that recalls speaks first; argued impossible otherwise. A permit that lapsed was built and undone. | `the_authority_recalls_`, `operator/second-cluster-*` |
+| kept | X18, J17, readers/api-reader-without-a-mark-* | fixed for `seine restore`, marked copies and a running console; impossible for unmarked copies | `a_bare_offset_does_not_`, `known_issue_later_keepers_` |
 | kept | J3, J4, J7, J13 | impossible, and read again. A short alert log is named. | `an_alert_log_that_comes_back_short_` |
 | kept | J5, J6, L8; by reading J60, L34, L33's layout | no bug. L33's GRE keys are impossible. | `a_power_loss_while_groups_are_founded_` |
 | kept | J14, L15; J15 for keepers; `removed-keeper-in-*` | fixed | `a_file_of_junk_is_read_`, `another_clusters_credential_`, the script |
-| kept | J94, J15 for other roles, L25's rule numbers | open, not tried. The rest of L25 is fixed. | `known_issue_totals_step_back_` for J94 |
+| kept | J94 | open, not tried | `known_issue_totals_step_back_` |
+| kept | J15 for other roles, L25. New: `reshape --config`, `--unset`, a new network's block list, `silence add`, a keeper that slept through a replacement. | fixed | In their files |
 | kept | New: handled incidents and quiet times (2), forged and put-off first alerts, a second of drift, an unused spare, a stale mark, `renewal-by-*`, `restore-finished-*`, `status-denies-*` | fixed | In their files |
 | kept | J2, L11 | fixed | `a_slow_disk_mends_any_tear_` |
 | running | file-fills-the-keepers-disks-for-good (also `tiny`), L21 | fixed | `floods::so_does_one_that_would_fill_the_disks`, `disks_without_a_free_byte_…` |
@@ -62,15 +63,16 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | running | `upgrade-beside-*`, X17 | `seine upgrade` refuses. Across machines, and for a sudden reboot, impossible: a second reader failed to refute that. The script still fails. | `an_upgrade_stops_nothing_beside_` |
 | running | `idle-taps-*`, J66 | fixed for 160 taps; 256 were not tried | `a_long_wait_has_fewer_probes_` |
 | running | `many-alerts-* incidents`, J68 | the script holds; open, tried, for a million actors (265 of 256 MiB) | `the_most_incidents_fit_` |
-| running | `half-empty-disks-*` | open, tried: 1 of 11 runs refused frames | Its script |
-| running | `hot-scanner-stalls-*`, and `others-files-*`, which its fix caused | open, tried: narrowed to 4 and 3 of 30 runs on a busy machine | Their scripts |
+| running | `half-empty-disks-*`, `hot-scanner-stalls-*`, `others-files-*`. New: a rebuild, a list or alerts fill the disks; three loads at once. | fixed | In their files |
 | running | L10, J12, J73, J86, J92, J95, J65's memory. New: a small keeper, a shrinking disk, a missing witness, probes with no leader. | fixed. J12 is impossible with one replica. | In their files |
 | running | J62, J63, J79, J88 | fixed in c8f49464. One try did not show J63. | `core/reshapes-pass-*` |
-| running | One ledger of memory | in part: all limits come from one, with the measured size, but buffers reserve nothing | `memory_that_no_charge_explains_` |
+| running | One ledger of memory | in part: all limits come from one, with the measured size, but buffers reserve nothing | `memory_that_no_charge_explains_`, `core/accepted-work-*` |
 | running | J10 | argued impossible | `a_shard_that_spins_anywhere_` |
 | running | J74, J23; J24 where a flood is the load | fixed on busy workers. Open, tried: slow keepers, a missing tap, a worker that runs in fits. Not tried: unpaced pipes, and refusing the rest of encrypted flows first. | `alerts_are_on_time_at_the_onset_`, `known_issue_a_pipes_alerts_` |
-| running | J75, J78, J80-82, L6, J65's delay | need faster code | For J75, J78 and J81 |
-| running | J64, J69, J70, J85, J67, L7, L23, L29, L31 | open, not tried | For J64 and J70 |
+| running | J75, J78, J80-82, L6 | need faster code | For J75, J78 and J81 |
+| running | J85, J65's delay, J70's stall | fixed | `live/building-rules-*`, `an_instant_of_very_many_updates_` |
+| running | L7, L23, L29, L31's moved keeper | no bug: real attempts did not show them. L23 showed only when a harness's shell ended amid a pause. | `live/building-rules-* lists` for L7 |
+| running | J64, J69, J70's memory, the rest of L31 | open, not tried | For J64 and J70 |
 | delivery | deploy/retention-hides-another-clusters-log (plain, api, http) | fixed | `places::retention_hides_*` |
 | delivery | readers/from-past-the-end-*, L16 | fixed | `places::an_offset_past_the_end_*` |
 | delivery | readers/relay-that-sent-nothing-*, readers/api-refuses-a-reader-* | fixed | `places::a_restore_stops_exactly_*` |
@@ -87,7 +89,7 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | delivery | deploy/list-in-a-config-*, one-reshape-flag-*, provisional-true-*, restore-ignores-seine-dir | fixed | `config::tests` (every flag, and every pair) |
 | delivery | Leads on config: section against top, `rule = []`, `workers` with no line, `[forward] ca` | fixed | `config::tests` |
 | delivery | manual/node-reads-its-piped-tokens-twice; lead: zero-filled tokens | fixed | `gate::tests` |
-| delivery | deploy/bad-renewal-* | The renewal is fixed, but since J1's fix the script and its control fail. Its folders are five years old, so the cluster is founded only at its last `keepers wait`, and the alert lapses then. Both forms hold if it is founded first. Open, not tried. | `http::a_bad_renewal_*` |
+| delivery | deploy/bad-renewal-* | fixed | `http::a_bad_renewal_*`, `operator/late-first-start-*` |
 | delivery | Leads: 16 long polls, `wait=61`, second `since` | fixed | `http::waiting_readers_*` |
 | delivery | Lead: 2xx whose body reports errors | fixed | `http::an_answer_confirms_*` |
 | delivery | Lead: syslog peer that reads all and resets | fixed | `syslog::tests::one_that_answers_each_end_*` |
@@ -97,11 +99,13 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | delivery | New find: hung-request-* | narrowed: 15 s, growing to 120 s for a single alert | only its script |
 | delivery | Lead: an emptied tokens file refuses everybody | no bug: that is how the last token is revoked |  |
 | delivery | A proxy's short timer | fixed down to 250 ms, below which it passes for an answer | `nor_does_a_proxy_that_gives_up_` |
-| delivery | A syslog peer that never closes, closes late or always hangs up first | open, not tried. Repeats cannot be helped, but [its stall can](limits-read-again.md). | `known_issue_a_receiver_that_` |
+| delivery | A syslog peer that never closes, closes late or always hangs up first | the stall is fixed up to 64 MiB of repeats. Going further would break the log's order. | `known_issue_a_receiver_that_` |
+| delivery | New: unread bodies, a restarted syslog server, a torn line, an incident's dialog in an outage | fixed | In their files |
 | delivery | Console: the three on provisional alerts, and a crowd's silence | fixed | `web/test/{provisional,incidents}.test.mjs` |
 | delivery | X20, X21, X22 | no bug, and read again | existing |
 | delivery | Leads: `SeineKeeperDown`, `events_withheld`. New: hosts files, a column's number, a feed's exceptions, a posted body, a restarted forwarder of incidents, an open incident. | fixed | In their files |
-| delivery | Leads: `--ca` refuses a self-signed CA:TRUE certificate; no expiry metric for an ingress or forwarder; `grant --out` on a doubled keeper's folder | open, not tried |  |
+| delivery | Leads: `--ca` with a CA:TRUE certificate; `grant --out` on a doubled keeper | the message and the runbook now say what to do | `a_certificate_with_openssls_` |
+| delivery | Lead: no expiry metric for an ingress or forwarder | open, not tried |  |
 | answers | handshake-inside-a-strangers-tunnel | fixed | flow `proofs::` |
 | answers | sibling: forged refusals borrow a proof | fixed | `forged_refusals_neither_*` |
 | answers | ssh-banner-in-a-syn | fixed | flow `early_data::` |
@@ -126,13 +130,14 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | answers | New: fragments at a mirror port, cut copies, guesses about split tunnels, names with wide spaces | fixed | In their files |
 | answers | New: a listed scanner on a service's port gets its target named | fixed, unless taps swap it with its answer | `an_answer_to_a_services_port_…` |
 | answers | J37, J43, J51, J56, X24 for FTP and SMTP, `upgrade-loses-* 0.4`; by reading, its Redis case | fixed, but for their twins | In their files |
-| answers | J39, J45, L4 | fixed for clients; open, tried, for one that passes for a server. The whole cure took 4 to 7 times the journal. | `nor_does_a_long_decoy_`, `known_issue_a_client_that_shows_` |
-| answers | Caused by that: `one-clear-transfer-*` | open, not tried. The fix stays, since the hole was worse. | Its script |
+| answers | J39, J45, L4 | fixed for short decoys; open, tried, for those over 4 KiB and for a padded login of a client that passes for a server. The whole cure let one upload fill a spool. | `nor_does_a_long_decoy_`, `known_issue_a_long_decoy_`, `known_issue_a_client_that_shows_` |
+| answers | `one-clear-transfer-*`, a lost start, a tap of headers, a slow SMTP server, J52's missed USER, J61. New: a repeated handshake, a dead link beside `listed_contact`. | fixed. J61's own script was not run again. | In their files |
+| answers | New: answers from new ports in `listed_contact`, and a probe that excuses later tries, which 6cdc6deb got right | open, tried | `known_issue_answers_from_new_ports_`, `known_issue_a_probe_excuses_` |
 | answers | New, with two taps: a close, a missed SYN, a copied SYN, a mirror's copy, a skewed conflict | fixed; open, tried, where the earlier tap misses a handshake and data | `either_tap_may_miss_any_frame`, `known_issue_a_tap_that_misses_` |
-| answers | J50; swapped UDP in `listed_contact` | a skipped greeting is fixed. The rest was built and undone, since it named honest hosts. | `known_issue_retries_under_tls_`, `known_issue_a_query_whose_` |
+| answers | J50; swapped UDP in `listed_contact` | fixed for tries with one reply, and for DNS and SNMP | `known_issue_tries_with_two_replies_`, `known_issue_an_unread_datagram_` |
 | answers | J46, J49, J57, L19; by reading J53, J55, J58, J59, L17, J71, J72 | [no bug](bugs/hosts-that-look-alike.md) | Named there |
-| answers | J44, J48, J52, J54, J84, X23, X25, X27-31 | argued impossible, but for J52's missed USER, which is open. J84 breaks the delay. | existing |
-| answers | J40, J42, J61, X19's double count, X26, L30's SSH login, nested mirrors, a slow SMTP server | open, not tried | Not for J61, L30 and the mirrors |
+| answers | J44, J48, J52, J54, J84, X23, X25, X27-31 | argued impossible. J84 breaks the delay. | existing, and `known_issue_a_success_behind_` |
+| answers | J40, J42, J67, X19's double count, X26, L30's SSH login, nested mirrors, an ACK of 0 | open, not tried | Not for J67 and L30 |
 | frames | `a_spool_that_fills_or_takes_no_writes_is_named` | fixed (the test was wrong; 80 of 80 pass) | itself |
 | frames | waits/cut-tap-drifts-* (2) | fixed | `a_tap_that_is_cut_off_while_the_clocks_…` |
 | frames | waits/partly-corrected-* (2), J87 | fixed | `slow_clocks_are_partly_put_right_…` |
@@ -160,21 +165,23 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | frames | Seed 7310005007 | by its log fixed in c8f49464; not rerun | existing scene |
 | frames | Seeds 7310015586, 868105881, 6587504243, and the journal's other open seeds | open, not traced | none |
 | frames | finds: unplugged-spare-tap, quiet-pipe-stops, expect-ends, pipes-spool-refuses, zeroed-file, empty-file; CI's killed-pipe | fixed (regressions of the fixes); every script form holds | unit tests, except expect-ends and unplugged `stop`, which have scripts |
-| frames | find: shedding-cuts-the-pairs-of-a-fragmented-tunnel | open, tried (dropped on an estimate of keepers' memory, not run) | its script |
+| frames | find: shedding-cuts-the-pairs-of-a-fragmented-tunnel | fixed for fragments in order | `an_overload_sheds_whole_pairs_` |
 | frames | J20, J21, J25 | narrowed in c8f49464; not touched. `releases::` opens 6cdc6deb's samples (25 of 25) | existing |
 | frames | X2, X12 | fixed for announced sources, and for a tap that was lately stopped; impossible for others. Both scripts still fail. | `a_stopped_tap_that_starts_again_` |
-| frames | X3 | the loss has an upper bound. The script still fails. | `the_frames_that_a_takeover_` |
-| frames | X7 | fixed for a crash, a stop or a dead link; open, not tried, for drops and refusals | `live/lost-answers-*` |
+| frames | X3 | the loss has an upper bound. Counting from a silence was built and undone. The script still fails. | `the_frames_that_a_takeover_` |
+| frames | X7 | fixed, but for a tap that is only silent | `live/lost-answers-*`, `nor_does_one_that_drops_` |
 | frames | J18, J22, J29, J32, J36, J93, J100, the lapse of `frames_missed`. New: four on `expect`, five on spools, a handover at a leap. By reading, L14. | fixed. J29 is impossible in the tunnel's own name. | In their files |
-| frames | Caused by one of those: `first-start-in-*` | open, not tried. The fix stays, since a crash lost frames in no count before. | Its script |
+| frames | `first-start-in-*`; J19 on light taps. New: zeros in packed files, a quiet lz4 pipe, a buffer that ends between frames. | fixed | In their files |
 | frames | X4-6, X9, X11, X13, X14, X16, J30, a pipe that is held or lost | [argued impossible](bugs/rows-on-frames-that-need-no-change.md) | existing |
 | frames | J28, J35, J83, `release-6cdc6deb-*` | no bug, by reading | existing |
 | frames | J26, J34, J77 | open, tried. J26 is narrowed, and J77 did not show. | For J26 and J34 |
-| frames | New: a reboot under slow clocks, taps that drift in a slew | open; the first is traced | `known_issue_a_reboot_under_`, `known_issue_taps_drift_` |
-| frames | J16, J19, J27, J76, X8, X10, X15, L3, L32 | open, not tried | Not for J16, L3 and L32 |
+| frames | New: a reboot under slow clocks, taps that drift in a slew or leap at an election | fixed | `a_reboot_under_slow_clocks_`, `taps_stay_within_a_tenth_` |
+| frames | J16, J27, J76, X8, X10, X15, L3, L32 | open, not tried | Not for J16, L3 and L32 |
 | CI | The 21 failures of one run, J102 | [the rig waits for its ingress](bugs/scripts-race-their-ingress.md); about half are not traced | |
-| CI | J97-99, J101, J103, L1, L2, L5, L12, L27, L28, `full-disk-leaves-*` | open, not traced | |
-| CI | Seeds 9130001252 (`Bounded`) and 9130000954 (`Vigilant`) on 0980686a | open, not traced | none |
+| CI | J97 | shown in 2 of 30 runs, and fixed | `one_that_is_dropped_for_a_longer_pause_` |
+| CI | J98, J99, J101, `full-disk-leaves-*` | not shown beside builds, in 30 runs each of the first two and 2 to 8 of the others | |
+| CI | J103, L1, L2, L5, L12, L27, L28 | open, not traced. None of the 6,000 seeds from 9140000000 fails on ad885300. | |
+| CI | Seeds 9130001252 (`Bounded`) and 9130000954 (`Vigilant`) on 0980686a | [traced](bugs/failing-seeds-of-0.6.0.md#traced-on-ad885300), and open | none |
 | CI | Seeds 9120000000 to 9120009999 on 5b6dfd8e | two failed, and both are fixed | `keepers_that_guess_at_`, `an_earlier_mirror_catches_up_` |
 
 ## Checks that had become easier

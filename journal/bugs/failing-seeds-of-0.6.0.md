@@ -39,3 +39,9 @@ Unless its row says otherwise, each of these fails on 6cdc6deb, and passes there
 ## Traced on 3f8f21ec
 Seed 516 broke `Vigilant`. Its only keeper's clock leapt by 70 minutes, which hides a second of scans: the open bug of `known_issue_clocks_that_leap_…`.
 The checker takes such a leap for a loss, but saw it only between two frames, and this tap had sent its last. It now also sees one of over 10 minutes before a tap's end.
+
+## Traced on ad885300
+| Seed | Checker | Cause | State |
+|---|---|---|---|
+| 9130001252 | `Bounded` | A journal served a preview with one batch of 46 KB, at a `batch_bytes` of 2,000. By reading, a writer joins all chunks at a seam into one batch, whatever their size. | Open. No frame or alert is wrong. |
+| 9130000954 | `Vigilant` | A writer lost its spool, and a standby whose mirror is 0.3 s late could not measure that amid repeated frames. It listed a gap of 0.296 s, though no frame was lost. | Open, with the limit on late mirrors |

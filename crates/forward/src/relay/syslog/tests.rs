@@ -210,3 +210,13 @@ fn nor_does_a_slow_one_that_is_replaced_while_its_proxy_holds_the_rest() {
     });
     assert!(send(&mut sink, 1_000_000 / FRAME.len()).and_then(|()| sink.confirm()).is_err());
 }
+
+#[test]
+#[should_panic = "passes for its close"]
+fn known_issue_a_receiver_that_always_closes_late_may_die_unseen_behind_a_proxy() {
+    let (mut sink, _closed) = sink_to(|peer| {
+        sleep(8 * PROMPT * io::read_to_string(&peer).is_ok_and(|lost| !lost.is_empty()).into());
+    });
+    (sink.doubted_age, sink.was_served_late) = (Some(Duration::ZERO), true);
+    assert!(!is_confirmed_in_the_end(&mut sink, 1), "its death passes for its close");
+}
