@@ -41,6 +41,8 @@ const STRETCHES: usize = 4;
 const OVERFULL: usize = 4;
 /// That moves the later ones by a nanosecond, which no receipt lists, so tiny batches get more room.
 const LEAST_OVERFULL_BYTES: usize = 40 << 10;
+/// Originals that will hardly be needed end no chunk below this, or small batches would be far more.
+const DEFERRED_BYTES: usize = 2 << 20;
 
 pub(super) struct Recorder {
     frames: Box<dyn Frames>,
@@ -71,6 +73,7 @@ struct Builder {
     refused: Vec<usize>,
     /// `None` once the capture has stopped keeping them.
     originals: Option<Vec<u8>>,
+    defers_originals: bool,
     landmarks: Landmarks,
     /// The frames that were read before it.
     read_before: u64,
@@ -104,6 +107,7 @@ impl Recorder {
             hashes: Vec::new(),
             refused: Vec::new(),
             originals: Some(Vec::new()),
+            defers_originals: false,
             landmarks: Landmarks::new(),
             read_before: 0,
             mark: TapMark { capture, since, boot: Some(clock.boot()), ..TapMark::default() },
@@ -234,7 +238,8 @@ impl Recorder {
     }
 
     /// A chunk that has begun is ended at a change, so that it has all of its originals or none.
-    pub fn keep_originals(&mut self, keeps: bool) {
+    pub fn keep_originals(&mut self, keeps: bool, defers: bool) {
+        self.builder.defers_originals = defers;
         if self.keeps_originals() != keeps {
             self.builder.cut_now();
             self.builder.originals = keeps.then(Vec::new);
@@ -376,7 +381,9 @@ impl Builder {
         } else {
             (OVERFULL * full_bytes).max(LEAST_OVERFULL_BYTES)
         };
-        let bytes = self.intake.bytes() + self.originals.as_ref().map_or(0, Vec::len);
+        let kept = self.originals.as_ref().map(Vec::len);
+        let counted = kept.filter(|bytes| !self.defers_originals || *bytes >= DEFERRED_BYTES);
+        let bytes = self.intake.bytes() + counted.unwrap_or(0);
         if time >= self.ends_at {
             self.cut(self.shape.tuning.on_grid(time));
         } else if bytes >= most {

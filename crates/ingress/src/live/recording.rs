@@ -59,6 +59,7 @@ impl TapIngress {
         recorder.keep_originals(
             !is_short
                 && if is_guess { recorder.keeps_originals() } else { may_miss_rules || is_wary },
+            has_news,
         );
         // A ring can overflow while the start waits for the disk.
         let has_overflowed = !recorder.has_read && recorder.losses().counters.kernel_drops > 0;

@@ -393,3 +393,19 @@ fn known_issue_frames_of_one_nanosecond_that_overfill_a_chunk_are_dated_later() 
     let last = chunks.iter().filter_map(|chunk| chunk.batch.last).max();
     assert_eq!(last, Some(EPOCH + MS), "their times differ");
 }
+
+#[test]
+fn deferred_originals_make_no_more_chunks() {
+    let chunks = [false, true].map(|keeps| {
+        let ring =
+            Ring(wire(MS, |n| n).into(), [0; 8], Counters { is_up: true, ..Counters::default() });
+        let (start, map) = (Duration::ZERO, Map::guessed());
+        let mut clock = TapClock::new(Now { uptime: start, wall: EPOCH }, Machine::default());
+        let mut recorder =
+            Recorder::new(1, Box::new(ring), &map, &clock, start, Default::default()).unwrap();
+        recorder.keep_originals(keeps, true);
+        recorder.read(&mut clock, Duration::from_secs(15), Permit::all(500), 0);
+        recorder.take_chunks(0).len()
+    });
+    assert_eq!(chunks[0], chunks[1]);
+}
