@@ -54,7 +54,7 @@ fn guess(rules: RuleSet, spool_bytes: usize, restarts: bool) -> (u64, usize) {
     });
     let tap = run.site.the(Job::Feeder(0));
     let spool = run.site.tap_machine(tap).unwrap().spool;
-    spool.lock().lacks_memory = true;
+    spool.lock().lacks_memory = Some(true);
     wait(&mut run, 9);
     if restarts {
         run.site.world.kill(tap);
@@ -109,6 +109,7 @@ fn whole_frames_that_a_small_spool_has_no_room_for_wait_in_memory() {
             (needle(r#"datagram r"needle" port 53"#), 512 << 10);
     });
     let spool = run.site.tap_machine(run.site.the(Job::Feeder(0))).unwrap().spool;
+    spool.lock().lacks_memory = Some(false);
     let (broken, receipt) = receipt(run);
     assert_eq!((broken, receipt.refused), (None, 0));
     assert!(spool.lock().peak_bytes < (512 << 10) * 11 / 10);
@@ -118,7 +119,7 @@ fn default_spool(run: &Run, disk_bytes: u64) {
     let tap = run.site.the(Job::Feeder(0));
     let spool = run.site.tap_machine(tap).unwrap().spool;
     let mut spool = spool.lock();
-    (spool.size_bytes, spool.lacks_memory) = (Some(disk_bytes), true);
+    (spool.size_bytes, spool.lacks_memory) = (Some(disk_bytes), Some(true));
 }
 
 #[test]
@@ -172,7 +173,7 @@ fn thin_without_a_pattern(spool_bytes: u64) -> u64 {
             tap.spool_bytes = spool_bytes;
         });
         let machine = run.site.tap_machine(run.site.the(Job::Feeder(0))).unwrap();
-        machine.spool.lock().lacks_memory = true;
+        machine.spool.lock().lacks_memory = Some(true);
         let (scenario, record) = (run.site.scenario.clone(), run.site.record.clone());
         let (broken, receipt) = receipt(run);
         assert!(broken.is_none() && receipt.refused > 0, "{handler}: {broken:?}");

@@ -510,7 +510,7 @@ fn frames_that_were_thinned_for_older_rules_never_give_a_wrong_answer() {
             scenario.sources[0].spool_bytes = spool_bytes;
         });
         let tap = run.site.the(Job::Feeder(0));
-        run.site.tap_machine(tap).unwrap().spool.lock().lacks_memory = true;
+        run.site.tap_machine(tap).unwrap().spool.lock().lacks_memory = Some(true);
         run.site.down_until[tap] = FAULT_AT + Duration::from_secs(4);
         run.site.world.stop(tap);
         run.wait_until(FAULT_AT + Duration::from_secs(3), |_| None).unwrap();

@@ -14,20 +14,23 @@ use crate::message::tap::CaptureId;
 
 /// To copy so many frames a second takes a few hundredths of a core.
 const LIGHT_FRAMES: u64 = 50_000;
+/// More would end batches early.
+const LIGHT_BYTES: u64 = 10_000_000;
 
 /// Tells whether a tap is so light that it can always keep whole frames.
 #[derive(Default)]
 pub(super) struct Load {
-    /// When the present second began, and the frames that had been read by then.
-    second: (Duration, u64),
+    /// When the present second began, and the frames and bytes that had been read by then.
+    second: (Duration, (u64, u64)),
     was_heavy: bool,
 }
 
 impl Load {
-    pub fn is_light(&mut self, read_frames: u64, now: Duration) -> bool {
-        let is_heavy = read_frames - self.second.1 > LIGHT_FRAMES;
+    pub fn is_light(&mut self, read: (u64, u64), now: Duration) -> bool {
+        let (frames, bytes) = self.second.1;
+        let is_heavy = read.0 - frames > LIGHT_FRAMES || read.1 - bytes > LIGHT_BYTES;
         if now - self.second.0 >= Duration::from_secs(1) {
-            (self.second, self.was_heavy) = ((now, read_frames), is_heavy);
+            (self.second, self.was_heavy) = ((now, read), is_heavy);
         }
         !(is_heavy || self.was_heavy)
     }

@@ -77,6 +77,7 @@ struct Builder {
     landmarks: Landmarks,
     /// The frames that were read before it.
     read_before: u64,
+    read_bytes: u64,
     /// Where the capture stood at its start, except for what concerns the tail.
     mark: TapMark,
     losses: Losses,
@@ -110,6 +111,7 @@ impl Recorder {
             defers_originals: false,
             landmarks: Landmarks::new(),
             read_before: 0,
+            read_bytes: 0,
             mark: TapMark { capture, since, boot: Some(clock.boot()), ..TapMark::default() },
             losses: Losses::new(since),
             symmetry: Symmetry::new(),
@@ -145,8 +147,9 @@ impl Recorder {
         self.builder.shape.tuning.full_batch_bytes()
     }
 
-    pub fn read_frames(&self) -> u64 {
-        self.builder.read_before + self.builder.hashes.len() as u64
+    /// The frames that it has read, and about their bytes.
+    pub fn volume(&self) -> (u64, u64) {
+        (self.builder.read_before + self.builder.hashes.len() as u64, self.builder.read_bytes)
     }
 
     /// The frames refused since the last chunk.
@@ -348,6 +351,7 @@ impl Builder {
                 frame.time < self.ends_at && bytes <= SIZES_AT_ONCE * permit.batch_bytes
             };
             let within = frames.iter().take_while(is_within).count().max(1);
+            self.read_bytes += bytes as u64;
             self.add(frames.split_off_mut(..within).unwrap_or_default(), permit);
         }
     }

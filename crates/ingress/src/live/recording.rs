@@ -51,7 +51,7 @@ impl TapIngress {
         let is_guess = self.followed.is_none();
         let has_news = self.heard_at.is_some_and(|news| !is_old(news));
         // An outage is noticed only after its first frames.
-        let is_wary = self.load.is_light(recorder.read_frames(), now.uptime)
+        let is_wary = self.load.is_light(recorder.volume(), now.uptime)
             && had_other_rules
             && has_news
             && recorder.losses().counters.ring_percent < FILLING_FROM_PERCENT;

@@ -315,7 +315,7 @@ fn a_handover_at_a_leap_counts_each_frame_once() {
 
 #[test]
 fn a_tap_that_starts_just_as_the_clocks_leap_makes_no_other_leap() {
-    for late_by in [0.0, 0.5, 1.0] {
+    for late_by in [0.0, 0.5, 1.0, 1.3, 1.6] {
         stage(3, 1, [scanners(1, 0.1, 0.0..12.0), QUIET]).play(|scene| {
             let (east, west) = (scene.writer(EAST), scene.ingress(WEST, Mirror::First, false));
             scene.at(2.0);

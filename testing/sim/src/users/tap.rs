@@ -133,7 +133,8 @@ impl TapFeeder {
     fn open(&self, now: Now) -> TapIngress {
         let Self { env, machine, .. } = self;
         let (source, number) = (&env.scenario.sources[self.source], self.source);
-        let spare_bytes = if machine.spool.lock().lacks_memory { 0 } else { 2 << 20 };
+        let lacks_memory = machine.spool.lock().lacks_memory.unwrap_or(env.nonce & 64 == 0);
+        let spare_bytes = if lacks_memory { 0 } else { 2 << 20 };
         let options = TapOptions {
             source: source.name.clone(),
             seeds: env.seeds(),

@@ -29,8 +29,8 @@ pub struct SpoolState {
     pub is_read_only: bool,
     /// That of its disk, which a spool of the default size follows.
     pub size_bytes: Option<u64>,
-    /// Its ingresses have no memory for the whole frames that do not fit in it.
-    pub lacks_memory: bool,
+    /// Its ingresses have no memory for the whole frames that do not fit in it. Otherwise each draws that.
+    pub lacks_memory: Option<bool>,
     /// The most that it has held.
     pub peak_bytes: usize,
 }
