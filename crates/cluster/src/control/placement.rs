@@ -300,9 +300,19 @@ impl Placer {
                 !placement.wanted.contains(keeper) && !is_dead(keeper) && self.is_up(**keeper, now)
             });
             let spares = spares.filter(|keeper| can_join(keeper));
+            let (going, staying): (Vec<_>, Vec<_>) =
+                placement.wanted.iter().copied().partition(|it| is_dead(it) || is_retired(it));
+            let usual_free = staying.iter().filter_map(|it| gauge.disks.free_bytes(*it)).max();
             let has_room = |it: &&KeeperId| {
                 let copies = total([*disk_bytes, coming.get(*it).copied().unwrap_or(0)]);
-                voters.contains(it) || copies <= gauge.disks.room_for_copies(map, **it)
+                // A disk like those of the other members must do for a replacement, however full they are.
+                let left = gauge.disks.free_bytes(**it).and_then(|free| free.checked_sub(copies));
+                let is_alike = left
+                    .zip(usual_free)
+                    .is_some_and(|(left, usual)| left >= usual - usual.min(copies) / 4);
+                voters.contains(it)
+                    || !going.is_empty() && is_alike
+                    || copies <= gauge.disks.room_for_copies(map, **it)
             };
             let mut heirs = spares.clone().filter(|it| !is_retired(it)).peekable();
             if placement.wanted.iter().any(|it| is_dead(it) || is_retired(it))
