@@ -380,3 +380,37 @@ The documents promise less in these places:
 | `lost-frames.md` | The sum of a source's frames leaves out gaps that have no count. |
 | `monitoring.md` | The shipped rules need Prometheus 2.42. |
 | `CHANGELOG.md`, `upgrading.md`, `alerts.md`, `flows.md` | Limits that were unstated: some NATs double a login, TCP's fragments of noise are not thinned, an incidents' forwarder of 6cdc6deb needs a restart, all its unconfirmed lines can repeat, and tunnels share their room for fragments. |
+
+## Changed after c2e871d5
+A model that wrote none of the changes judged those up to 36905218 by their diffs, and ran nothing. Laxer ones come first. "New" marks a check that was first written in this span.
+
+| Commit | Check | What changed | Verdict |
+|---|---|---|---|
+| 206c09f4 | `founders_that_are_rebuilt_from_old_folders_…` | It passed, and was deleted with the founding permit. | **Laxer**, on purpose. A second cluster is now a known issue for folders of any age. |
+| e0cefd45 | `a_tap_that_starts_just_as_…` (new) | Its cuts last 0 to 1 s, not 1 to 1.6 s. | **An easier workload.** |
+| 3ab5e854 | The simulator's taps | Each has 2 MiB of memory for whole frames, as the product now has 192. | **Narrower**: no seed lacks that memory. The old tests of spools do. |
+| 002ac279 | `nor_does_a_long_decoy_…` | Its 13 cases gained 1,000 bytes of padding. | **Slightly narrower**: the old inputs no longer run. |
+| f20b3d4b | `rules/shedding-cuts-*` | It was open, and was deleted. `an_overload_sheds_whole_pairs_…` must pass instead. | **Narrower**: no real processes. Under 15 of 1,500 pairs may be cut, where it was 100 of 12,000. |
+| b48c37d7, e0cefd45 | Three new tests of listed contacts and lost starts, a random case of the latter, and two new tests of equal frames | The first four are expected to fail, and the last two are deleted. | Deliberate: their fixes were undone. |
+| 206c09f4, 94028eee | `second-cluster-*`, `a_founder_with_an_old_folder_…` | Founders that wait take no traffic. The authority recalls its grants. | Deliberate. A second cluster that runs is the open case `old`. |
+| e5528364, 002ac279, 19b23d05 | Known issues of syslog, TLS, swapped queries, a server's side, slews and a reboot | They must pass. | Stricter. The first four each leave a narrower known issue. |
+| 7f1cf556, 4a60553f, 19b23d05, 3372e345 | The laxer checks of the section before, and `the_pool_grows_…` | Their limits and cases are back. The ACK of 0 is a known issue. | Stricter. |
+| c160bec9, c26b7a3d | `a_forged_source_takes_…` | Four floods may leave nothing at 1,000 s. | Stricter, but a /64 keeps 8 KiB. Its 4 KiB is **not back**. |
+| 339266a3, 28321550 | Lost starts, the model of rejoining and the test of lists | One more port, action and command. | Stricter. |
+| fe86137b, 30b21087, 0aaae316, 18cdc46d, 592b6e12 | The check of silence, rigs, and tests whose calls changed | A faster look-up, and shared functions. | As strict. |
+| 94028eee, e0cefd45, 7dad12bd, 28321550, eba0aa83 | Five scripts | New variants, another slow clock, and an early end at a breach. | As strict. |
+
+Every case that was in `fixed.txt` is still there, though two were open from 0980686a to 96ddf082. Six open cases joined it.
+As before, six scripts are in neither list: the three `record/load*.py`, `clients/forgotten-files-*`, `clients/rule-history-*` and `live/large-central-table-*`.
+
+The documents promise less than at ad885300 in these places:
+
+| Page | What is weaker |
+|---|---|
+| `guarantees.md` | A worker can differ for any client that shows one tap a false start of over 4 KiB. |
+| `operations.md` | Founders with old folders no longer wait for an operator. A change of rules can wait 8 s. A large change or a rebuild needs spare disk, and a file's credit is at most a 128th of that. |
+| `lost-frames.md` | Any loss on a two-way tap can withhold other taps' misses. A login whose client's side may be lost is no guess, until a stopped or sealed one-way tap returns. |
+| `limits.md` | Three more limits: a tap that is left behind loses its spool, a gap across a deleted interface has no count, and an SMTP guesser can pass for a mail. The second was a known issue. |
+| `capture.md` | A tap that starts at a leap joins up to 2 s later. |
+| `metrics.md` | Control may get only half a scrape's timeout to answer, or 0.5 s in an outage. |
+| `upgrading.md`, `operations.md` | A forwarder whose `--authorization` is a pipe needs a restart. Earlier releases ignore a restore's mark, so their readers may miss it. |
