@@ -382,14 +382,14 @@ The documents promise less in these places:
 | `CHANGELOG.md`, `upgrading.md`, `alerts.md`, `flows.md` | Limits that were unstated: some NATs double a login, TCP's fragments of noise are not thinned, an incidents' forwarder of 6cdc6deb needs a restart, all its unconfirmed lines can repeat, and tunnels share their room for fragments. |
 
 ## Changed after c2e871d5
-A model that wrote none of the changes judged those up to 36905218 by their diffs, and ran nothing. Laxer ones come first. "New" marks a check that was first written in this span.
+A model that wrote none of the changes judged those up to 46754cc2 by their diffs, and ran nothing. Laxer ones come first. "New" marks a check that was first written in this span.
 
 | Commit | Check | What changed | Verdict |
 |---|---|---|---|
 | 206c09f4 | `founders_that_are_rebuilt_from_old_folders_…` | It passed, and was deleted with the founding permit. | **Laxer**, on purpose. A second cluster is now a known issue for folders of any age. |
-| e0cefd45 | `a_tap_that_starts_just_as_…` (new) | Its cuts last 0 to 1 s, not 1 to 1.6 s. | **An easier workload.** |
-| 3ab5e854 | The simulator's taps | Each has 2 MiB of memory for whole frames, as the product now has 192. | **Narrower**: no seed lacks that memory. The old tests of spools do. |
-| 002ac279 | `nor_does_a_long_decoy_…` | Its 13 cases gained 1,000 bytes of padding. | **Slightly narrower**: the old inputs no longer run. |
+| e0cefd45 | `a_tap_that_starts_just_as_…` (new) | Its cuts last 0 to 1 s, not 1 to 1.6 s. | Easier, until 684f154e gave the old cuts back. |
+| 3ab5e854 | The simulator's taps | Each has 2 MiB of memory for whole frames, as the product now has 192. | Narrower, until 684f154e let half of the ingresses lack it. |
+| 002ac279 | `nor_does_a_long_decoy_…` | Its 13 cases gained 1,000 bytes of padding. | Narrower, until 46754cc2 gave the old inputs back. |
 | f20b3d4b | `rules/shedding-cuts-*` | It was open, and was deleted. `an_overload_sheds_whole_pairs_…` must pass instead. | **Narrower**: no real processes. Under 15 of 1,500 pairs may be cut, where it was 100 of 12,000. |
 | b48c37d7, e0cefd45 | Three new tests of listed contacts and lost starts, a random case of the latter, and two new tests of equal frames | The first four are expected to fail, and the last two are deleted. | Deliberate: their fixes were undone. |
 | 206c09f4, 94028eee | `second-cluster-*`, `a_founder_with_an_old_folder_…` | Founders that wait take no traffic. The authority recalls its grants. | Deliberate. A second cluster that runs is the open case `old`. |
@@ -411,6 +411,6 @@ The documents promise less than at ad885300 in these places:
 | `operations.md` | Founders with old folders no longer wait for an operator. A change of rules can wait 8 s. A large change or a rebuild needs spare disk, and a file's credit is at most a 128th of that. |
 | `lost-frames.md` | Any loss on a two-way tap can withhold other taps' misses. A login whose client's side may be lost is no guess, until a stopped or sealed one-way tap returns. |
 | `limits.md` | Three more limits: a tap that is left behind loses its spool, a gap across a deleted interface has no count, and an SMTP guesser can pass for a mail. The second was a known issue. |
-| `capture.md` | A tap that starts at a leap joins up to 2 s later. |
+| `capture.md` | A tap that starts at a leap joins up to 2 s later. One over 80 Mbps no longer always has whole frames in memory, which was promised only within this span. |
 | `metrics.md` | Control may get only half a scrape's timeout to answer, or 0.5 s in an outage. |
 | `upgrading.md`, `operations.md` | A forwarder whose `--authorization` is a pipe needs a restart. Earlier releases ignore a restore's mark, so their readers may miss it. |
