@@ -70,7 +70,7 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | running | J10 | argued impossible | `a_shard_that_spins_anywhere_` |
 | running | J74, J23; J24 where a flood is the load | fixed on busy workers. Open, tried: slow keepers, a missing tap, a worker that runs in fits. Not tried: unpaced pipes, and refusing the rest of encrypted flows first. | `alerts_are_on_time_at_the_onset_`, `known_issue_a_pipes_alerts_` |
 | running | J75, J78, J80-82, L6 | need faster code | For J75, J78 and J81 |
-| running | J85, J65's delay, J70's stall | fixed | `live/building-rules-*`, `an_instant_of_very_many_updates_` |
+| running | J85, J65's delay, J70's stall | fixed, the first two only with spare CPU | `live/building-rules-*`, `an_instant_of_very_many_updates_` |
 | running | L7, L23, L29, L31's moved keeper | no bug: real attempts did not show them. L23 showed only when a harness's shell ended amid a pause. | `live/building-rules-* lists` for L7 |
 | running | J64, J69, J70's memory, the rest of L31 | open, not tried | For J64 and J70 |
 | delivery | deploy/retention-hides-another-clusters-log (plain, api, http) | fixed | `places::retention_hides_*` |
