@@ -23,3 +23,31 @@ Each cell has the three runs in their order. No frame was lost or refused, and t
 | | Slowest alert, s | 0.36, 0.34, 0.29 | 0.34, 0.28, 0.32 |
 
 The mixes have few uploads in clear, which now take their whole size: 12 s of one at 320 Mbit/s left 472 MB in a cluster's folder, where 5b6dfd8e left 7 MB.
+
+## Up to 46754cc2
+Uploads in clear are thin again in this commit. The commands and seed are the same, and 6cdc6deb was timed again in turns with it. No frame was lost or refused.
+On files the alerts were the reference's. The live runs print no such comparison.
+
+| | | 6cdc6deb | 46754cc2 |
+|---|---|---|---|
+| Files, default | ns a packet | 649, 564, 583 | 598, 568, 576 |
+| | Ingress | 309, 273, 286 | 306, 292, 296 |
+| | Keepers | 212, 171, 172 | 158, 152, 152 |
+| | Workers | 128, 120, 125 | 134, 124, 128 |
+| | Journal bytes a packet | 7.9, 7.9, 7.9 | 9.2, 9.2, 9.2 |
+| | Nodes' peak, MiB | 867, 746, 787 | 698, 775, 585 |
+| | Slowest alert, s | 0.69, 0.41, 0.40 | 0.42, 0.45, 0.38 |
+| Files, carrier | ns a packet | 1,017, 1,129, 1,071 | 1,122, 1,128, 1,154 |
+| | Ingress | 302, 340, 316 | 356, 361, 371 |
+| | Keepers | 359, 396, 377 | 348, 361, 362 |
+| | Workers | 356, 393, 377 | 417, 407, 422 |
+| | Journal bytes a packet | 17.1, 17.1, 17.1 | 26.6, 26.6, 26.6 |
+| | Nodes' peak, MiB | 833, 725, 719 | 890, 680, 724 |
+| | Slowest alert, s | 0.36, 0.43, 0.34 | 0.43, 0.36, 0.38 |
+| Live, carrier | ns a packet, without capture | 1,074, 966, 949 | 1,065, 975, 1,320 |
+| | Ingress | 318, 287, 283 | 375, 342, 464 |
+| | Keepers | 380, 346, 335 | 314, 289, 388 |
+| | Workers | 375, 333, 331 | 375, 344, 468 |
+| | Capture, which is noisy | 587, 571, 477 | 315, 227, 451 |
+| | Slowest alert, s | 0.38, 0.35, 0.32 | 0.33, 0.35, 0.35 |
+| | Alerts timed | 475, 475, 476 | 474, 474, 474 |
