@@ -64,6 +64,7 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | running | `idle-taps-*`, J66 | fixed for 160 taps; 256 were not tried | `a_long_wait_has_fewer_probes_` |
 | running | `many-alerts-* incidents`, J68 | the script holds; open, tried, for a million actors (265 of 256 MiB) | `the_most_incidents_fit_` |
 | running | `half-empty-disks-*`, `hot-scanner-stalls-*`, `others-files-*`. New: a rebuild, a list or alerts fill the disks; three loads at once. | fixed | In their files |
+| kept | Caused by L10's fix: an old disk can vote, which loses a committed entry | open, [tried](bugs/hearsay-lets-an-old-disk-vote.md) | `known_issue_hearsay_` |
 | running | L10, J12, J73, J86, J92, J95, J65's memory. New: a small keeper, a shrinking disk, a missing witness, probes with no leader. | fixed. J12 is impossible with one replica. | In their files |
 | running | J62, J63, J79, J88 | fixed in c8f49464. One try did not show J63. | `core/reshapes-pass-*` |
 | running | One ledger of memory | in part: all limits come from one, with the measured size, but buffers reserve nothing | `memory_that_no_charge_explains_`, `core/accepted-work-*` |
@@ -175,7 +176,7 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | frames | X4-6, X9, X11, X13, X14, X16, J30, a pipe that is held or lost | [argued impossible](bugs/rows-on-frames-that-need-no-change.md) | existing |
 | frames | J28, J35, J83, `release-6cdc6deb-*` | no bug, by reading | existing |
 | frames | J26, J34, J77 | open, tried. J26 is narrowed, and J77 did not show. | For J26 and J34 |
-| frames | New: a reboot under slow clocks, taps that drift in a slew or leap at an election | fixed | `a_reboot_under_slow_clocks_`, `taps_stay_within_a_tenth_` |
+| frames | New: a reboot under slow clocks, taps that drift in a slew or leap at an election | fixed, but the drift is only narrowed, to 0.19 s | `a_reboot_under_slow_clocks_`, `taps_stay_within_a_tenth_` |
 | frames | J16, J27, J76, X8, X10, X15, L3, L32 | open, not tried | Not for J16, L3 and L32 |
 | CI | The 21 failures of one run, J102 | [the rig waits for its ingress](bugs/scripts-race-their-ingress.md); about half are not traced | |
 | CI | J97 | shown in 2 of 30 runs, and fixed | `one_that_is_dropped_for_a_longer_pause_` |

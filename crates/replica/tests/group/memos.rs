@@ -209,3 +209,38 @@ fn members_that_reach_only_one_of_them_go_on_after_a_power_loss() {
         assert_recovers(group);
     }
 }
+
+/// Member 2 settles on a second machine by member 1's hearsay, so member 3 never hears that line.
+fn outdone_by_hearsay() -> (Group, MemoryDisk) {
+    let mut group = running(3);
+    group.network.cut_both_ways(2, &[3]);
+    [1, 2].into_iter().for_each(|id| group.stop(id, ms(0)));
+    let first_machine = std::mem::replace(&mut group.member(2).disk, MemoryDisk::new());
+    assert!(gets_a_leader(&mut group));
+    (group, first_machine)
+}
+
+#[test]
+#[should_panic = "old disks elected"]
+fn known_issue_hearsay_revives_a_memo() {
+    let (mut group, first_machine) = outdone_by_hearsay();
+    commit_without_the_third(&mut group);
+    group.member(2).disk = first_machine;
+    group.network.heal();
+    let leads = gets_a_leader(&mut group);
+    assert!(!leads, "old disks elected: {:?}", group.checker.violations);
+}
+
+#[test]
+#[should_panic = "old disk voted"]
+fn known_issue_hearsay_revives_a_memo_through_a_newcomer() {
+    let (mut group, first_machine) = outdone_by_hearsay();
+    commit(&mut group, 10);
+    group.stop(2, ms(6_000));
+    group.member(2).disk = first_machine;
+    replace_the_first(&mut group, 3);
+    group.stop(3, ms(20_000));
+    group.run(ms(6_000));
+    let leads = gets_a_leader(&mut group);
+    assert!(!leads, "old disk voted: {:?}", group.checker.violations);
+}
