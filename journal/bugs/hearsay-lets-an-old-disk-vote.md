@@ -1,13 +1,18 @@
-# A member that settles by hearsay lets its old disk vote (open)
+# A member that settled by hearsay let its old disk vote
 **Found by** a second reading of rejoining, and shown in the groups' rig. It was not tried on real processes.
 
 **How it showed.** Member 2 started empty on a second machine while it was cut off from member 3, and committed with member 1. Then it returned on its first machine, of the same boot. It and member 3 elected a leader that lacked the entry.
 
-**Cause.** Since 613d2a85, [a member may settle on answers that another passes on](restarted-keeper-lacks-a-witness.md). Member 3 thus never heard the second run, and vouched for the first. A newcomer can inherit that note.
+**Cause.** Since 613d2a85, [a member may settle on answers that another passes on](restarted-keeper-lacks-a-witness.md). Member 3 thus never heard the second run, and vouched for the first. A newcomer could inherit that note.
 
-**Failed attempt.** Taking `best_of_all` out again was built, and is not in. Its test was wrong, since members 1 and 3 may elect a leader anyway: it must ask whether member 2 votes.
-The change also redrew the simulator, where two tests then failed, untraced: `taps_stay_within_a_tenth_…` at 0.19 s, and `checkpoints_are_taken_though_…` with a trim that was 1.2 s off.
+**Fix.** An answer carries what its sender has noted of its peers' runs, and that is passed on too. Hearsay settles a run only if a majority of the voters, not counting itself, have noted no other line of it.
+That is what the other ways to settle leave behind. A newcomer also drops the notes that it was told before any member started.
 
-**Left to try.** Take it out with those two mended, or pass the asker's run on to the silent voters.
+A star still goes on. Those that rebooted have no notes. Those that did not are of the line that the others noted, and where they are enough to bar a rebooted one, they are a majority with the hub.
 
-**Tests.** `known_issue_hearsay_revives_a_memo` and `…_through_a_newcomer`.
+**Failed attempts.** Taking hearsay out stops the star. Passing the asker's run on to the silent voters was not built: a late copy of that word could bring back a note that a newer line had replaced.
+
+**Cost.** About 12 bytes for each peer in an answer. In a star, a member that has rebooted while the others have not waits until the cut heals, and the others go on without it.
+
+**Tests.** `hearsay_is_safe_only_if_…` visits every state of the model of lines, with two machines, reboots and newcomers, for 3 to 5 voters. It finds the loss if all hearsay is trusted.
+In the rig: `hearsay_settles_no_second_machine_…`, `a_memo_is_void_once_another_machine_has_settled_by_hearsay`, `a_newcomer_is_no_witness_for_a_memo_that_hearsay_…`, and `a_star_goes_on_whichever_of_it_reboot`.

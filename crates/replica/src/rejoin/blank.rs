@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::{GroupState, RejoinResponse};
 use crate::{
-    MemberId, Membership, Position,
+    MemberId, Membership,
     rounds::Rounds,
     wire::{Body, Message},
 };
@@ -24,13 +24,7 @@ impl Blank {
         // No receiver takes a membership of index 0.
         let group_state =
             GroupState { members: Membership::founding(&[from]), ..Default::default() };
-        let log = Position::default();
-        let body = Body::RejoinResponse(RejoinResponse {
-            group_state,
-            log,
-            floor: None,
-            best_of_all: None,
-        });
+        let body = Body::RejoinResponse(RejoinResponse { group_state, ..Default::default() });
         let (header, sender) = (self.0.header(from), Default::default());
         Some(Message { header, sender, may_rest: false, body }.encode())
     }

@@ -22,14 +22,18 @@ impl Run {
         Self { number: self.number.saturating_add(1), ..self }
     }
 
+    pub fn is_in_line_with(self, other: Self) -> bool {
+        self.line == other.line
+    }
+
     /// What a peer that had noted `noted` notes on hearing this run.
     pub fn noted_after(self, noted: Option<Self>) -> Self {
-        noted.filter(|noted| noted.line == self.line).unwrap_or(self)
+        noted.filter(|noted| noted.is_in_line_with(self)).unwrap_or(self)
     }
 
     /// Whether a peer that has noted this has heard no other line since that run began.
     pub fn vouches_for(self, settled: Self) -> bool {
-        self.line == settled.line && self.number <= settled.number
+        self.is_in_line_with(settled) && self.number <= settled.number
     }
 
     /// The earliest run from which a member could resume, if the other voters have noted these.

@@ -80,6 +80,10 @@ impl Memo {
         self.stored.peers.get(&member).copied()
     }
 
+    pub fn noted_runs(&self) -> &BTreeMap<MemberId, Run> {
+        &self.stored.peers
+    }
+
     pub fn hear_witness(&mut self, member: MemberId, noted: Run) {
         if self.stored.promises.is_some_and(|promises| noted.vouches_for(promises.run)) {
             self.witnesses.insert(member);

@@ -6,6 +6,7 @@
 
 mod blank;
 mod earlier;
+mod hearsay;
 mod introductions;
 mod lineage;
 mod memo;
@@ -15,6 +16,7 @@ mod model;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use blank::Blank;
+pub use hearsay::Hearsay;
 pub use introductions::{Introductions, Notes};
 pub use lineage::Run;
 pub use memo::Memo;
@@ -56,15 +58,16 @@ impl GroupState {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RejoinResponse {
     pub group_state: GroupState,
     /// The end of the log on its disk.
     pub log: Position,
     /// Its own floor, once it is settled.
     pub floor: Option<Position>,
-    /// The best log of all voters, if each has answered it since it saw the asker start.
-    pub best_of_all: Option<Position>,
+    /// The runs of its peers that it would vouch from.
+    pub noted: BTreeMap<MemberId, Run>,
+    pub hearsay: Option<Hearsay>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -72,13 +75,15 @@ struct PeerState {
     round: Round,
     log: Position,
     floor: Option<Position>,
-    /// With the index of the membership that it is of.
+    noted: BTreeMap<MemberId, Run>,
+    /// Its hearsay, if this run may rely on it, with the index of the membership that it is of.
     best_of_all: Option<(Position, u64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Rejoin {
     id: MemberId,
+    run: Run,
     group_state: GroupState,
     /// Those who may be voters, though no membership that is known says so.
     witnesses: BTreeSet<MemberId>,
@@ -87,8 +92,9 @@ pub struct Rejoin {
 }
 
 impl Rejoin {
-    pub fn new(id: MemberId, group_state: GroupState) -> Self {
-        Self { id, group_state, witnesses: BTreeSet::new(), floor: None, heard: BTreeMap::new() }
+    pub fn new(id: MemberId, run: Run, group_state: GroupState) -> Self {
+        let (witnesses, heard) = Default::default();
+        Self { id, run, group_state, witnesses, floor: None, heard }
     }
 
     pub fn group_state(&self) -> &GroupState {
@@ -135,25 +141,40 @@ impl Rejoin {
     }
 
     /// `round` is the present one, which began no sooner than the asker was first heard.
-    pub fn answer(&self, log: Position, round: Round) -> RejoinResponse {
-        let best = || self.heard.values().map(|heard| heard.log).fold(log, Position::max);
-        let best_of_all = self.silent(round).next().is_none().then(best);
+    pub fn answer(
+        &self,
+        asker: MemberId,
+        log: Position,
+        round: Round,
+        noted: BTreeMap<MemberId, Run>,
+    ) -> RejoinResponse {
+        let hearsay = self.silent(round).next().is_none().then(|| {
+            let notes = self.heard.iter().map(|(&id, heard)| (id, &heard.noted));
+            let notes = notes.chain([(self.id, &noted)]);
+            Hearsay {
+                best_log: self.heard.values().map(|heard| heard.log).fold(log, Position::max),
+                noted: notes.filter_map(|(id, noted)| Some((id, *noted.get(&asker)?))).collect(),
+            }
+        });
         RejoinResponse {
             group_state: self.group_state.clone(),
             log,
             floor: self.floor,
-            best_of_all,
+            noted,
+            hearsay,
         }
     }
 
     /// Takes an answer that was given in `round`, a round of this run.
     pub fn hear(&mut self, from: MemberId, round: Round, answer: RejoinResponse) {
-        let RejoinResponse { group_state, log, floor, best_of_all } = answer;
-        let best_of_all = best_of_all.map(|best| (best, group_state.members.index));
+        let RejoinResponse { group_state, log, floor, noted, hearsay } = answer;
+        let members = &group_state.members;
+        let hearsay = hearsay.filter(|it| it.outdoes_other_lines(self.id, self.run, members));
+        let best_of_all = hearsay.map(|it| (it.best_log, members.index));
         self.learn(group_state);
         let newest = self.heard.get(&from).is_none_or(|old| old.round.number <= round.number);
         if newest && self.answerers().any(|id| id == from) {
-            self.heard.insert(from, PeerState { round, log, floor, best_of_all });
+            self.heard.insert(from, PeerState { round, log, floor, noted, best_of_all });
         }
     }
 
@@ -207,7 +228,6 @@ impl Rejoin {
         self.floor = Some(self.floor.map_or(floor, |old| old.min(floor)));
     }
 
-    /// One that reaches all the voters can ask them for those that do not.
     fn best_of_all_by_hearsay(&self) -> Option<Position> {
         let members = &self.group_state.members;
         self.witnesses.is_subset(&members.voters).then_some(())?;

@@ -158,7 +158,8 @@ impl Replica {
             && self.leader().is_none()
             && self.rejoin.silent(round).next().is_some();
         for to in std::mem::take(&mut self.rejoin_requesters) {
-            let answer = self.rejoin.answer(self.consensus.store().durable(), round);
+            let log = self.consensus.store().durable();
+            let answer = self.rejoin.answer(to, log, round, self.memo.noted_runs().clone());
             self.sender(send)(to, Body::RejoinResponse(answer));
             if let Some(noted) = self.memo.noted_run_of(to) {
                 self.sender(send)(to, Body::Witness { own: self.memo.run(), noted });

@@ -105,7 +105,7 @@ impl Replica {
         let consensus = Consensus::new(config.id, store);
         let replica = Self {
             rounds: Rounds::new(config.seed),
-            rejoin: Rejoin::new(config.id, consensus.group_state()),
+            rejoin: Rejoin::new(config.id, memo.run(), consensus.group_state()),
             election: ElectionTimer::new(&config, now),
             config,
             consensus,

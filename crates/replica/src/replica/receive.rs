@@ -25,6 +25,8 @@ impl Replica {
         let change = self.rounds.observe(from, &header);
         if change != PeerChange::None {
             self.consensus.recount();
+            // They may name a line that the run which has just started outdoes.
+            self.introductions.replies.clear();
             if let Some(leader) = &mut self.leader {
                 leader.new_round(now, from, change);
             }
@@ -61,7 +63,7 @@ impl Replica {
             }
             Body::Introduction { reply: Some(notes), .. } if header.echo.nonce == round.nonce => {
                 self.introductions.acquainted.insert(from);
-                self.introductions.replies.insert(from, notes);
+                self.introductions.replies.extend((header.echo == round).then_some((from, notes)));
             }
             Body::Introduction { .. } => {}
             _ if !self.rejoin.is_settled() => {}

@@ -51,7 +51,7 @@ fn a_returning_member_votes_only_after_the_answers_in_a_later_term_and_at_its_fl
             group_state,
             log: Position { term: 4, index },
             floor: Some(committed),
-            best_of_all: None,
+            ..Default::default()
         };
         vote_after(replica, from, Body::RejoinResponse(answer));
     }

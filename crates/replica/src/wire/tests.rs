@@ -61,11 +61,14 @@ impl Forger {
             1 => {
                 let group_state =
                     GroupState { term, committed: self.position(), members: self.members() };
+                let noted =
+                    std::collections::BTreeMap::from([(1, crate::rejoin::Run::first(term))]);
                 Body::RejoinResponse(RejoinResponse {
                     group_state,
                     log: self.position(),
                     floor: Some(self.position()),
-                    best_of_all: Some(self.position()),
+                    noted: noted.clone(),
+                    hearsay: Some(crate::rejoin::Hearsay { best_log: self.position(), noted }),
                 })
             }
             2 => Body::TimeoutNow { term },

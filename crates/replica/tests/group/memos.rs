@@ -210,37 +210,77 @@ fn members_that_reach_only_one_of_them_go_on_after_a_power_loss() {
     }
 }
 
-/// Member 2 settles on a second machine by member 1's hearsay, so member 3 never hears that line.
-fn outdone_by_hearsay() -> (Group, MemoryDisk) {
+/// Those that have not rebooted still note the others' former lines.
+#[test]
+fn a_star_goes_on_whichever_of_it_reboot() {
+    for (size, rebooted) in [3, 5].into_iter().flat_map(|it| (0..1 << it).map(move |n| (it, n))) {
+        let mut group = running(size);
+        commit(&mut group, 10);
+        (3..=size).for_each(|id| group.network.cut_both_ways(id, &Vec::from_iter(2..id)));
+        for id in 1..=size {
+            group.stop(id, ms(100 * id));
+            if rebooted >> (id - 1) & 1 == 1 {
+                group.member(id).disk.power_loss(0);
+            }
+        }
+        assert!(gets_a_leader(&mut group), "{size} members, {rebooted:b}");
+        commit(&mut group, 10);
+        assert_recovers(group);
+    }
+}
+
+/// Member 2 starts on a second machine, and knows of member 3 only through member 1.
+fn move_beside_a_cut(does_the_third_reboot: bool) -> (Group, MemoryDisk) {
     let mut group = running(3);
     group.network.cut_both_ways(2, &[3]);
     [1, 2].into_iter().for_each(|id| group.stop(id, ms(0)));
+    if does_the_third_reboot {
+        group.stop(3, ms(0));
+        group.member(3).disk.power_loss(0);
+    }
     let first_machine = std::mem::replace(&mut group.member(2).disk, MemoryDisk::new());
     assert!(gets_a_leader(&mut group));
     (group, first_machine)
 }
 
 #[test]
-#[should_panic = "old disks elected"]
-fn known_issue_hearsay_revives_a_memo() {
-    let (mut group, first_machine) = outdone_by_hearsay();
-    commit_without_the_third(&mut group);
+fn hearsay_settles_no_second_machine_while_a_voter_vouches_for_the_first() {
+    let (mut group, first_machine) = move_beside_a_cut(false);
+    assert!(group.status(2).rejoining);
+    group.network.cut_both_ways(3, &[1]);
+    let index = group.propose(1, 10).expect("the first leads");
+    group.run(ms(500));
+    assert!(group.status(1).commit_index < index, "the second machine acknowledged");
+    group.stop(1, ms(12_000));
+    group.stop(2, ms(0));
     group.member(2).disk = first_machine;
     group.network.heal();
-    let leads = gets_a_leader(&mut group);
-    assert!(!leads, "old disks elected: {:?}", group.checker.violations);
+    assert!(gets_a_leader(&mut group), "nothing has outdone the first machine");
+    assert_recovers(group);
 }
 
 #[test]
-#[should_panic = "old disk voted"]
-fn known_issue_hearsay_revives_a_memo_through_a_newcomer() {
-    let (mut group, first_machine) = outdone_by_hearsay();
-    commit(&mut group, 10);
-    group.stop(2, ms(6_000));
+fn a_memo_is_void_once_another_machine_has_settled_by_hearsay() {
+    let (mut group, first_machine) = move_beside_a_cut(true);
+    assert!(!group.status(2).rejoining);
+    commit_without_the_third(&mut group);
     group.member(2).disk = first_machine;
-    replace_the_first(&mut group, 3);
-    group.stop(3, ms(20_000));
-    group.run(ms(6_000));
-    let leads = gets_a_leader(&mut group);
-    assert!(!leads, "old disk voted: {:?}", group.checker.violations);
+    group.network.heal();
+    assert_waits_for_the_first(group);
+}
+
+#[test]
+fn a_newcomer_is_no_witness_for_a_memo_that_hearsay_has_outdone() {
+    for does_the_third_reboot in [false, true] {
+        let (mut group, first_machine) = move_beside_a_cut(does_the_third_reboot);
+        commit(&mut group, 10);
+        let is_outdone = !group.status(2).rejoining;
+        group.stop(2, ms(6_000));
+        group.member(2).disk = first_machine;
+        replace_the_first(&mut group, 3);
+        group.stop(3, ms(20_000));
+        group.run(ms(6_000));
+        assert_eq!(gets_a_leader(&mut group), !is_outdone, "whether the old disk votes");
+        assert_recovers(group);
+    }
 }

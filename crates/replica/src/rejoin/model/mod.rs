@@ -13,7 +13,7 @@ mod tests;
 use state::{Body, Member, Message, State};
 use stateright::{Model, Property};
 
-use super::{GroupState, Rejoin};
+use super::{GroupState, Hearsay, Rejoin, Run};
 use crate::{
     MemberId,
     membership::Membership,
@@ -82,7 +82,7 @@ impl Rejoining {
         let members = Membership::founding(&Vec::from_iter(1..=self.size));
         let group_state =
             GroupState { term: promised.into(), committed: Position::default(), members };
-        let mut rejoin = Rejoin::new(id, group_state);
+        let mut rejoin = Rejoin::new(id, Run::first(nonce), group_state);
         if self.rule == Rule::None {
             rejoin.trust_disk();
         }
@@ -144,15 +144,16 @@ impl Rejoining {
         }
         match body {
             Body::RejoinRequest => {
-                let mut answer = member.rejoin.answer(member.log, round);
+                let mut answer = member.rejoin.answer(from, member.log, round, [].into());
                 if self.rule == Rule::AnyAnswerCounts {
                     answer.floor.get_or_insert_default();
                 } else if self.rule == Rule::StaleHearsay {
                     let heard = member.rejoin.heard.values().map(|heard| heard.log);
                     let has_all = heard.len() as u64 == self.size - 1;
-                    answer.best_of_all = has_all.then(|| heard.fold(member.log, Position::max));
+                    let best_log = heard.fold(member.log, Position::max);
+                    answer.hearsay = has_all.then_some(Hearsay { best_log, noted: [].into() });
                 }
-                answer.best_of_all.take_if(|_| !self.has_hearsay);
+                answer.hearsay.take_if(|_| !self.has_hearsay);
                 return Some(Body::RejoinResponse(answer));
             }
             Body::RejoinResponse(answer) if header.echo.nonce == round.nonce => {

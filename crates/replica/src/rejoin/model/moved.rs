@@ -11,7 +11,7 @@ use crate::{
     MemberId,
     membership::Membership,
     position::Position,
-    rejoin::{GroupState, Rejoin},
+    rejoin::{GroupState, Rejoin, Run},
     rounds::Round,
 };
 
@@ -46,7 +46,7 @@ impl Moved {
     }
 
     fn start(&self, id: MemberId, disk: GroupState) -> (Position, Rejoin) {
-        let (log, mut rejoin) = (disk.committed, Rejoin::new(id, disk));
+        let (log, mut rejoin) = (disk.committed, Rejoin::new(id, Run::first(0), disk));
         match self.told {
             Told::Nothing => {}
             Told::HowFarItCame => rejoin.learn(self.whole()),
@@ -90,7 +90,7 @@ impl Model for Moved {
         let (mut rejoin, logs) = state.clone();
         let disk = logs.get(from as usize - 2).map_or(self.whole(), |log| self.disk(log.index));
         let (log, answerer) = self.start(from, disk);
-        rejoin.hear(from, Round::default(), answerer.answer(log, Round::default()));
+        rejoin.hear(from, Round::default(), answerer.answer(1, log, Round::default(), [].into()));
         rejoin.conclude(Round::default(), &[]);
         Some((rejoin, logs))
     }
