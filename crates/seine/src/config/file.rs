@@ -21,6 +21,7 @@ pub struct Setting {
     pub long: String,
     /// As the command that runs reads it. A mistake counts only if nothing overrides the key.
     pub uses: anyhow::Result<Vec<Use>>,
+    pub is_false: bool,
 }
 
 /// One use of a flag.
@@ -77,15 +78,19 @@ impl ConfigParser<'_> {
             }
             // Commands may read one flag differently. The one that runs checks it again.
             let namesakes = flags.iter().filter(|arg| arg.get_long() == Some(&long));
-            let readings = namesakes.map(|arg| self.values(arg, value));
+            let is_false = value.get_ref().as_bool() == Some(false);
+            let is_empty = value.get_ref().as_array().is_some_and(|members| members.is_empty());
+            let takes_out = section.is_some() && (is_false || is_empty);
+            let read = |arg| if takes_out { Ok(Vec::new()) } else { self.values(arg, value) };
+            let readings = namesakes.map(|arg| read(arg));
             readings.reduce(Result::or).ok_or_else(|| {
                 Mistake(key.span(), self.unknown(key.get_ref(), value, &flags, section))
             })??;
             if let Some(arg) = self.running.get_arguments().find(|it| it.get_long() == Some(&long))
             {
                 let section = section.map(|command| command.get_name().to_owned());
-                let uses = self.values(arg, value).map_err(|mistake| self.report(mistake));
-                self.settings.push(Setting { section, long, uses });
+                let uses = read(arg).map_err(|mistake| self.report(mistake));
+                self.settings.push(Setting { section, long, uses, is_false });
             }
         }
         Ok(())

@@ -61,6 +61,10 @@ pub fn expand(mut root: Command, mut words: Vec<OsString>) -> anyhow::Result<Vec
     let mut settings = file::read(path, &root, command)?;
     let Some(&section) = names.first() else { return Ok(words) };
     settings.retain(|setting| setting.section.as_deref().is_none_or(|name| name == section));
+    // `false` takes out even the top's `set` and `tune`, which are otherwise merged.
+    let taken_out = settings.iter().filter(|it| it.section.is_some() && it.is_false);
+    let taken_out = Vec::from_iter(taken_out.map(|it| it.long.clone()));
+    settings.retain(|setting| !taken_out.contains(&setting.long));
     let arg_of = |setting: &Setting| {
         let arg = command.get_arguments().find(|arg| arg.get_long() == Some(&setting.long));
         arg.expect("only this command's keys are read")

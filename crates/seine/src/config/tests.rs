@@ -87,6 +87,13 @@ fn every_key_gives_its_flag_beside_any_flag_that_can_go_with_it() {
                 assert_eq!(added(folder, &at_top, &names).unwrap(), expected, "{names:?}");
                 assert!(long != "dir" || arg.get_env().is_some(), "{names:?} ignores SEINE_DIR");
             }
+            // TOML has no room for a key and a section of one name.
+            let nothings = [("false", false), ("[]", adds_up(arg))];
+            for (nothing, is_merged) in nothings.into_iter().filter(|_| long != names[0]) {
+                let both = format!("{at_top}\n[{}]\n{long} = {nothing}", names[0]);
+                let expected = if is_merged { &expected[..] } else { &[] };
+                assert_eq!(added(folder, &both, &names).unwrap(), expected, "{both}");
+            }
             for other in own.iter().filter(|other| *other != arg) {
                 let pair = [long, other.get_long().unwrap()];
                 let words = [&names[..], &[sample(other, folder).1]].concat();
