@@ -55,10 +55,11 @@ export async function refreshSilences() {
 export function offerSilence(values, onAdded = () => {}) {
   for (const input of inputs) input.value = values[input.name] ?? input.defaultValue;
   fill("silence-error", []);
+  // Users' names can differ in their outer blanks alone.
+  const textOf = (/** @type {HTMLInputElement} */ { name, value }) =>
+    name === "target" ? value : value.trim();
   const sayScope = () => {
-    const isNarrow = inputs.some(
-      ({ name, value }) => /target|client|server/.test(name) && value.trim(),
-    );
+    const isNarrow = inputs.some((it) => /target|client|server/.test(it.name) && textOf(it));
     byId("silence-scope").hidden = isNarrow;
   };
   form.oninput = sayScope;
@@ -67,11 +68,11 @@ export function offerSilence(values, onAdded = () => {}) {
     event.preventDefault();
     if (form.ariaBusy === "true") return;
     form.ariaBusy = "true";
-    const given = inputs.filter(({ value }) => value.trim());
+    const given = inputs.filter(textOf);
     try {
       await decide(
         "api/silences/add",
-        Object.fromEntries(given.map((it) => [it.name, it.value.trim()])),
+        Object.fromEntries(given.map((it) => [it.name, textOf(it)])),
       );
       dialog.close();
       onAdded();

@@ -55,7 +55,7 @@ impl Scope {
         match self {
             Self::AllRules => [None, None],
             Self::Rule(rule) => [Some(rule), None],
-            Self::Crowd { rule, target } => [Some(rule), Some(target.trim())],
+            Self::Crowd { rule, target } => [Some(rule), Some(target)],
         }
     }
 
@@ -63,7 +63,7 @@ impl Scope {
     fn around<'a>(actor: &'a Actor, part: &'a Part) -> impl Iterator<Item = [Option<&'a str>; 2]> {
         let rule = Some(part.rule.as_str());
         let crowd = match actor {
-            Actor::Crowd { subject, .. } => Some([rule, Some(subject.trim())]),
+            Actor::Crowd { subject, .. } => Some([rule, Some(subject.as_str())]),
             Actor::Hosts(_) => None,
         };
         [[None, None], [rule, None]].into_iter().chain(crowd)

@@ -154,16 +154,17 @@ fn a_silence_covers_just_what_it_names_until_it_expires_or_is_removed() {
 
 #[test]
 fn a_crowds_silence_hides_no_other_incident_of_its_rule() {
-    let subjects = ["admin", "root", "ssh ", "ssh root", "203.0.113.7 root"];
+    let subjects =
+        ["admin", "root", " root", "root ", "ssh ", "ssh  ", "ssh root", "203.0.113.7 root"];
     let mut alerts = Vec::from(subjects.map(|subject| alert("guess", subject, 0)));
     alerts.push(alert("spray", "root", 0));
-    for hidden in &alerts[..4] {
+    for hidden in &alerts[..7] {
         let Decision::Silence(mut silence) = silence(1, "", "", "") else { unreachable!() };
-        silence.scope = Scope::Crowd { rule: "guess".into(), target: hidden.subject.trim().into() };
+        silence.scope = Scope::Crowd { rule: "guess".into(), target: hidden.subject.clone() };
         let mut view = view_of(&alerts);
         view.decide(Decision::Silence(silence), 0);
         let left = all(&view, 0);
-        assert!(left.len() == 5 && left.iter().all(|it| it.id != id(hidden)), "{left:?}");
+        assert!(left.len() == 8 && left.iter().all(|it| it.id != id(hidden)), "{left:?}");
     }
 }
 

@@ -116,9 +116,14 @@ pub fn print_as_json(mut incidents: Vec<Incident>) -> io::Result<()> {
     print_json(&Vec::from_iter(incidents.into_iter().map(ShownIncident::from)))
 }
 
+/// A silence must name a target with its outer blanks.
+pub fn with_visible_ends(target: String) -> String {
+    if target.trim() == target { target } else { format!("'{target}'") }
+}
+
 fn row(it: ShownIncident) -> [String; 10] {
     let ports = it.client_ports.map(|ports| format!(":{ports}"));
-    let target = it.target.map(|target| format!(", on {target}"));
+    let target = it.target.map(|target| format!(", on {}", with_visible_ends(target)));
     let zone = it.zone.map(|zone| format!(" in zone {zone}"));
     let states = [
         (it.active, "active"),

@@ -115,6 +115,7 @@ fn add(Add { cluster, rule, target, client, server, lasts, why }: Add) -> anyhow
 fn row(silence: ShownSilence) -> [String; 6] {
     let ShownSilence { id, rule, target, client, server, expires, why, .. } = silence;
     let [rule, client, server] = [rule, client, server].map(|it| it.unwrap_or("any".into()));
+    let target = target.map(super::incidents::with_visible_ends);
     let rule = target.map(|target| format!("{rule} on {target}")).unwrap_or(rule);
     [id, expires[..19].replace('T', " "), rule, client, server, why]
 }
