@@ -133,7 +133,7 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | answers | J37, J43, J51, J56, X24 for FTP and SMTP, `upgrade-loses-* 0.4`; by reading, its Redis case | fixed, but for their twins | In their files |
 | answers | J39, J45, L4 | fixed for short decoys; open, tried, for those over 4 KiB and for a padded login of a client that passes for a server. The whole cure let one upload fill a spool. | `nor_does_a_long_decoy_`, `known_issue_a_long_decoy_`, `known_issue_a_client_that_shows_` |
 | answers | `one-clear-transfer-*`, a lost start, a tap of headers, a slow SMTP server, J52's missed USER, J61. New: a repeated handshake, a dead link beside `listed_contact`. | fixed. J61's own script was not run again. | In their files |
-| answers | New: answers from new ports in `listed_contact`, and a probe that excuses later tries, which 6cdc6deb got right | open, tried | `known_issue_answers_from_new_ports_`, `known_issue_a_probe_excuses_` |
+| answers | New: answers from new ports in `listed_contact`, a probe that excuses later tries, a port block, a feed's bad first line | fixed | In their files |
 | answers | New, with two taps: a close, a missed SYN, a copied SYN, a mirror's copy, a skewed conflict | fixed; open, tried, where the earlier tap misses a handshake and data | `either_tap_may_miss_any_frame`, `known_issue_a_tap_that_misses_` |
 | answers | J50; swapped UDP in `listed_contact` | fixed for tries with one reply, and for DNS and SNMP | `known_issue_tries_with_two_replies_`, `known_issue_an_unread_datagram_` |
 | answers | J46, J49, J57, L19; by reading J53, J55, J58, J59, L17, J71, J72 | [no bug](bugs/hosts-that-look-alike.md) | Named there |

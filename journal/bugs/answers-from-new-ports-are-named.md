@@ -5,4 +5,9 @@
 
 **Tried and undone.** In TFTP, SSDP and WS-Discovery each answer renewed the minute, and elsewhere the excuse lasted 10 s. Its check named an honest SIP device, and hid a beacon for good behind one probe of TFTP.
 
-**Open.** A fix needs an event for a UDP flow's later requests. See `known_issue_answers_from_new_ports_…`, `known_issue_a_probe_excuses_…` and `known_issue_a_flow_that_begins_as_an_answer_…`.
+**Fix.** The event `flow_repeated` shows that a one-sided UDP flow goes on. So each request renews the excuse, which lasts 15 s from its event, and a flow that began as an answer is judged again a minute later.
+A ping excuses nothing. A host that begins within that time and gets replies stays unnamed: its headers are those of a transfer by TFTP.
+
+**Cost.** With a list loaded, a worker tests each one-sided UDP flow against it every 4.3 s.
+
+**Tests.** `each_request_from_one_port_…`, `a_probe_excuses_no_later_try` and `a_flow_that_begins_as_an_answer_…`, which were known issues. The flows' model has the event.

@@ -7,7 +7,7 @@ use seine_lists::{Entries, List};
 use seine_model::proto::{ICMP, TCP, UDP};
 use seine_model::tcp::{ACK, RST, SYN};
 use seine_model::{Addr, Packet, SECOND, Stamp};
-use seine_rules::{Program, RuleSet, Whole};
+use seine_rules::{Networks, Program, RuleSet, Whole};
 
 const HOST: Addr = Addr::v4(0x0a00_0001);
 const LISTED: Addr = Addr::v4(0xcb00_711e);
@@ -25,11 +25,18 @@ fn packet(proto: u8, (ms, is_out, [own, other], flags): Step) -> Packet<'static>
     Packet { stamp, src, dst, src_port, dst_port, proto, flags, ..Packet::default() }
 }
 
-/// The highest threshold up to 3 that they reach.
+/// The highest threshold up to 3 that they reach, which a port block must not change.
 fn count(packets: &[Packet]) -> usize {
+    let counts = ["192.0.2.0/24=512", "10.0.0.0/24=60000"].map(|it| count_behind(it, packets));
+    assert_eq!(counts[0], counts[1]);
+    counts[0]
+}
+
+fn count_behind(port_block: &str, packets: &[Packet]) -> usize {
     let reaches = |threshold: &usize| {
         let mut rules =
             RuleSet::load(None, &[format!("listed_contact.threshold={threshold}")]).unwrap();
+        rules.settings.extend([Networks::port_block(port_block).unwrap()]);
         let (prefixes, domains) = (vec!["203.0.113.30/32".parse().unwrap()], vec!["a.b".into()]);
         rules.lists.insert("threats".into(), List::new(Entries { prefixes, domains }).into());
         let program = Arc::new(Program::compile(&rules).unwrap());
@@ -165,27 +172,46 @@ fn known_issue_an_unread_datagram_whose_answer_is_stamped_first_is_no_try() {
 }
 
 #[test]
-#[should_panic(expected = "left: 3")]
-fn known_issue_answers_from_new_ports_are_tries_after_a_minute() {
-    let turn = |nth: u16| {
-        let ms = 20_000 * u64::from(nth);
-        [(ms, IN, [69, 4000], 0), (ms + 100, OUT, [35_000 + nth, 4000], 0)]
-    };
-    assert_eq!(tries(UDP, &Vec::from_iter((0..10).flat_map(turn))), 0);
+fn each_request_from_one_port_may_be_answered_from_a_new_one() {
+    for (service, pause, delay) in
+        [(69, 20_000, 100), (5060, 3000, 100), (27_015, 400, 1), (1900, 50_000, 5000)]
+    {
+        let turn = |nth: u16| {
+            let ms = pause * u64::from(nth);
+            [(ms, IN, [service, 4000], 0), (ms + delay, OUT, [35_000 + nth, 4000], 0)]
+        };
+        let steps = Vec::from_iter((0..(300_000 / pause) as u16).flat_map(turn));
+        assert_eq!(tries(UDP, &steps), 0, "{service}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "left: 0")]
-fn known_issue_a_probe_excuses_a_try_of_the_next_minute() {
-    assert_eq!(tries(UDP, &[(0, IN, [53, 4444], 0), (30_000, OUT, [5555, 4444], 0)]), 1);
+fn an_answer_may_be_sent_again_and_a_transfer_may_last() {
+    let (request, transfer) = ((0, IN, [69, 4000], 0), [51_000, 4000]);
+    for seconds in [[0, 1, 3, 7, 15, 31], [0, 10, 20, 30, 40, 50]] {
+        let repeats = seconds.map(|second| (1 + 1000 * second, OUT, transfer, 0));
+        assert_eq!(tries(UDP, &[&[request], &repeats[..]].concat()), 0, "{seconds:?}");
+    }
+    let blocks = (1..600).map(|nth| (500 * nth, nth % 2 == 1, transfer, 0));
+    assert_eq!(tries(UDP, &Vec::from_iter([request].into_iter().chain(blocks))), 0);
 }
 
 #[test]
-#[should_panic(expected = "it passes for an answer")]
-fn known_issue_a_flow_that_begins_as_an_answer_is_never_a_try() {
-    let beacons = (1..100).map(|nth| (5000 * nth, OUT, [5555, 4444], 0));
-    let steps = Vec::from_iter([(0, IN, [53, 4444], 0)].into_iter().chain(beacons));
-    assert_eq!(tries(UDP, &steps), 1, "it passes for an answer");
+fn a_probe_excuses_no_later_try() {
+    for service in [53, 69] {
+        let steps = [(0, IN, [service, 4444], 0), (17_000, OUT, [5555, 4444], 0)];
+        assert_eq!(tries(UDP, &steps), 1);
+    }
+    assert_eq!(tries(ICMP, &[(0, IN, [0; 2], 8), (2000, OUT, [0; 2], 8)]), 1);
+}
+
+#[test]
+fn a_flow_that_begins_as_an_answer_and_goes_on_alone_is_one_try() {
+    for pause in [100, 5000, 59_000] {
+        let beacons = (0..600_000 / pause).map(|nth| (500 + pause * nth, OUT, [5555, 4444], 0));
+        let steps = Vec::from_iter([(0, IN, [53, 4444], 0)].into_iter().chain(beacons));
+        assert_eq!(tries(UDP, &steps), 1, "{pause}");
+    }
 }
 
 #[test]

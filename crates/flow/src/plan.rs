@@ -10,7 +10,7 @@ use seine_model::{Burst, EventKind, Narrow, Time, Wide, mark, proto};
 
 use crate::Config;
 use crate::family::{FlowReaper, Searches};
-use crate::flow::{Flow, bit, heed};
+use crate::flow::{Flow, REPEAT_BITS, bit, heed};
 use crate::flows::Flows;
 use crate::key::Ends;
 use crate::life::{CONTROL, UNSETTLED};
@@ -122,7 +122,7 @@ impl Plan {
             has_long_deadlines || config.wants(EventKind::Packet) || until >= Time::MAX / 2;
         self.apply_quiet(
             burst,
-            (idle, config.renewal_bits),
+            (idle, config.renewal_bits, config.wants(EventKind::FlowRepeated)),
             if is_plain { None } else { Some(until) },
         );
         self.list_active(burst);
@@ -180,7 +180,7 @@ impl Plan {
     fn apply_quiet(
         &mut self,
         burst: &Burst,
-        (idle, renewal_bits): ([Time; 2], u32),
+        (idle, renewal_bits, wants_repeats): ([Time; 2], u32, bool),
         until: Option<Time>,
     ) {
         let mut found = Found(&self.flows[..burst.series.len()]);
@@ -197,7 +197,12 @@ impl Plan {
             let flaws = (flow.state & (UNSETTLED | senders) ^ senders) | control | never;
             let idle = idle[usize::from(is_tcp)];
             let deadline = series.last.wrapping_add(idle);
+            let repeats = wants_repeats
+                && series.proto == proto::UDP
+                && flow.is_one_sided()
+                && flow.ages_by(deadline, idle, REPEAT_BITS);
             let is_quiet = (flaws == 0)
+                & !repeats
                 & (flow.deadline >= until)
                 & !flow.ages_by(deadline, idle, renewal_bits);
             flow.deadline = select_unpredictable(is_quiet, deadline, 0).max(flow.deadline);

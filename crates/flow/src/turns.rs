@@ -8,7 +8,7 @@ use seine_model::{
     Packet, Route, Stamp, Time, mark, proto, tcp,
 };
 
-use crate::flow::{Flow, bit, of, serial};
+use crate::flow::{Flow, REPEAT_BITS, bit, of, serial};
 use crate::fragments::REASSEMBLED;
 use crate::key::{Ends, Side};
 use crate::life::{Life, UNSETTLED, effect, take_back_close};
@@ -96,6 +96,7 @@ impl<'a> Turns<'a> {
         let (mut due, mut replies) = (&plan.due[..], 0);
         let time_of = |due: &[(Time, Timer)]| due.first().map_or(Time::MAX, |due| due.0);
         let mut next_timer = time_of(due);
+        let wants_repeats = config.wants(EventKind::FlowRepeated);
         for turn in &plan.turns {
             while next_timer <= turn.time
                 && let [timer, later @ ..] = due
@@ -132,6 +133,14 @@ impl<'a> Turns<'a> {
                 & (effects & effect::STARTS == 0)
             {
                 self.renew_service(flow, &burst.arrivals[turn.arrival as usize]);
+            }
+            if wants_repeats
+                && case.input().proto == proto::UDP
+                && effects & (effect::STARTS | effect::REPLIES) == 0
+                && flow.is_one_sided()
+                && flow.ages_by(deadline, limits.other_idle, REPEAT_BITS)
+            {
+                self.repeat(flow, &burst.arrivals[turn.arrival as usize]);
             }
             if has_body | (effects & effect::RARE != 0) {
                 let arrival = &burst.arrivals[turn.arrival as usize];
@@ -178,6 +187,16 @@ impl<'a> Turns<'a> {
             let is_answered = [Side::Low, Side::High].map(|side| flow.has(of(side, bit::SENT)));
             (self.keep_in_use)(&ends, arrival.time, is_answered == [true; 2]);
         }
+    }
+
+    #[cold]
+    fn repeat(&mut self, flow: &Flow, arrival: &Arrival) {
+        (self.emit)(&mut Event {
+            moment: Moment::of_packet(arrival.stamp()),
+            endpoints: Ends(&self.burst.ends(arrival.series)).endpoints(sender(arrival)),
+            flow_serial: flow.serial,
+            data: EventData::FlowRepeated {},
+        });
     }
 
     /// Takes a packet that does more than change a state and a deadline.

@@ -30,8 +30,24 @@ const COLUMNS: [&[&str]; 2] = [
     ],
 ];
 const TYPE_COLUMNS: [&str; 3] = ["indicatortype", "ioctype", "type"];
-const MASK_COLUMNS: [&str; 6] =
-    ["mask", "netmask", "subnetmask", "masklen", "prefixlen", "prefixlength"];
+/// These say how far an address's entry reaches: by a mask, a length, or a last address.
+const EXTENT_COLUMNS: [&str; 15] = [
+    "mask",
+    "netmask",
+    "subnetmask",
+    "masklen",
+    "masklength",
+    "maskbits",
+    "bits",
+    "prefixlen",
+    "prefixlength",
+    "prefixbits",
+    "end",
+    "endip",
+    "ipend",
+    "endaddress",
+    "rangeend",
+];
 /// Types whose values are no host even if they look like one.
 const LOOKALIKE_TYPES: [&str; 8] =
     ["url", "uri", "mail", "file", "filename", "filepath", "software", "username"];
@@ -60,6 +76,7 @@ const OWN_NAMES: [&str; 2] = ["localhost.localdomain", "0.0.0.0"];
 /// Above a header.
 const MAX_TITLE_ROWS: usize = 10;
 const SHOWN_CHARACTERS: usize = 80;
+const SPARES: &str = "it spares that entry, and a list has no exceptions; delete the line";
 
 pub struct Feed {
     pub list: List,
@@ -101,7 +118,7 @@ enum Layout {
     Table {
         column: usize,
         types: Option<usize>,
-        masks: Option<usize>,
+        extents: Option<usize>,
         header: Vec<String>,
     },
 }
@@ -220,6 +237,7 @@ impl Layout {
                 && !header.fields.iter().any(|name| {
                     name.starts_with(|c: char| c.is_ascii_digit()) || name.contains("://")
                 })
+                && !first.iter().flat_map(entry_columns).any(|nth| is_dotted(header.field(nth)))
         };
         if let Some(stray) = titles.first().filter(|_| !titles.last().is_some_and(fits)) {
             return Err(entry(stray, stray.text.trim()).err().unwrap_or(FeedError::Empty));
@@ -228,7 +246,7 @@ impl Layout {
         let Some(row) = first else { return Ok((Self::Plain, None)) };
         let named = header.map(|it| Self::of_header(&it, wanted)).transpose()?.flatten();
         let columns = entry_columns(&row);
-        let table = |column| Self::Table { column, types: None, masks: None, header: Vec::new() };
+        let table = |column| Self::Table { column, types: None, extents: None, header: Vec::new() };
         let layout = match (named, number, wanted, &columns[..]) {
             (.., None, _) if is_of_hosts_file(&row) => Self::Hosts,
             // A comment may be mere prose.
@@ -251,19 +269,19 @@ impl Layout {
             Vec::from_iter((0..names.len()).filter(|&nth| known.contains(&names[nth].as_str())))
         };
         let (types, header) = (among(&TYPE_COLUMNS).first().copied(), row.fields.clone());
-        let masks = among(&MASK_COLUMNS).first().copied();
+        let extents = among(&EXTENT_COLUMNS).first().copied();
         let has_delimiter = delimiter_of(row.text).is_some();
         let found = match (column_number(wanted), wanted) {
-            (Some(column), _) if has_delimiter && types.or(masks).is_some() => vec![column],
+            (Some(column), _) if has_delimiter && types.or(extents).is_some() => vec![column],
             (_, Some(name)) => among(&[&simplified(name)]),
             _ => COLUMNS.into_iter().map(among).find(|it| !it.is_empty()).unwrap_or_default(),
         };
         let is_prose = names.len() > 1 && !has_delimiter && wanted.is_none();
         match found[..] {
             _ if is_prose && COLUMNS[1].contains(&names.concat().as_str()) => {
-                Ok(Some(Self::Table { column: 0, types, masks: None, header }))
+                Ok(Some(Self::Table { column: 0, types, extents: None, header }))
             }
-            [column] if !is_prose => Ok(Some(Self::Table { column, types, masks, header })),
+            [column] if !is_prose => Ok(Some(Self::Table { column, types, extents, header })),
             [_, _, ..] if !is_prose => Err(unclear(row, &found)),
             _ => Ok(None),
         }
@@ -286,13 +304,18 @@ impl Layout {
             }
             Self::Plain => entries.add(plain_entry(row)?),
             Self::Table { header, .. } if *header == row.fields => {}
-            &Self::Table { column, types, masks, .. } => {
-                let [kind, mask] = [types, masks].map(|it| it.map_or("", |it| row.field(it)));
-                let value = masked_entry(row, row.field(column), mask);
+            &Self::Table { column, types, extents, ref header } => {
+                let [kind, extent] = [types, extents].map(|it| it.map_or("", |it| row.field(it)));
+                let name = extents.map(|it| simplified(&header[it])).unwrap_or_default();
+                let value = extended_entry(row, row.field(column), &name, extent);
                 if LOOKALIKE_TYPES.contains(&simplified(kind).trim_start_matches("intel"))
                     || value.is_err() && names_other_type(kind)
                 {
                     return Ok(false);
+                }
+                if header.iter().zip(&row.fields).any(|it| it.0 == "meta.whitelist" && it.1 == "T")
+                {
+                    return Err(row.error(SPARES));
                 }
                 entries.add(value?);
             }
@@ -309,9 +332,9 @@ fn plain_entry(row: &Row) -> Result<Entry, FeedError> {
     let Some(second) = (1..row.fields.len()).find(is_address) else {
         let remarks = || row.fields[1..].iter().flat_map(|field| field.split_whitespace());
         if remarks().any(|word| word.eq_ignore_ascii_case("rpz-passthru.")) {
-            return Err(
-                row.error("it spares that name, and a list has no exceptions; delete the line")
-            );
+            return Err(row.error(SPARES));
+        } else if row.field(1).strip_prefix('/').is_some_and(|it| it.parse::<u8>().is_ok()) {
+            return extended_entry(row, row.field(0), "mask", row.field(1));
         }
         // Several tabs only align, but commas around nothing show a column of remarks.
         let has_blank = !row.text.contains('\t') && row.fields.iter().any(String::is_empty);
@@ -328,6 +351,11 @@ fn plain_entry(row: &Row) -> Result<Entry, FeedError> {
         }
         _ => Err(unclear(row, &[0, second])),
     }
+}
+
+/// As a bad entry is, but no column's name.
+fn is_dotted(field: &str) -> bool {
+    field.split_whitespace().any(|word| word.trim_end_matches('.').contains('.'))
 }
 
 /// One that a hosts file has beside a bare name, such as `broadcasthost`.
@@ -370,13 +398,18 @@ fn entry(row: &Row, value: &str) -> Result<Entry, FeedError> {
     Err(row.error(format!("{} {why}", shown(value))))
 }
 
-/// `mask` is empty, a length, or a mask such as `255.255.255.0`.
-fn masked_entry(row: &Row, value: &str, mask: &str) -> Result<Entry, FeedError> {
-    if mask.is_empty() || value.parse::<std::net::IpAddr>().is_err() {
+/// `extent` is the field in one of the [`EXTENT_COLUMNS`], which the header calls `name`.
+fn extended_entry(row: &Row, value: &str, name: &str, extent: &str) -> Result<Entry, FeedError> {
+    let is_address = |text: &str| text.parse::<std::net::IpAddr>().is_ok();
+    if extent.is_empty() || !is_address(value) {
         return entry(row, value);
+    } else if name.contains("end") {
+        // An end may also be a date.
+        let range = format!("{value}-{extent}");
+        return entry(row, if is_address(extent) { &range } else { value });
     }
-    let bits = mask.parse().ok().and_then(|mask| ipnet::ip_mask_to_prefix(mask).ok());
-    let bits = bits.map_or(mask.trim_start_matches('/').into(), |bits| bits.to_string());
+    let bits = extent.parse().ok().and_then(|mask| ipnet::ip_mask_to_prefix(mask).ok());
+    let bits = bits.map_or(extent.trim_start_matches('/').into(), |bits| bits.to_string());
     let masked = format!("{value}/{bits}");
     // An inventory gives each host the mask of its network.
     let is_host = masked.parse::<IpNet>().is_ok_and(|it| it != it.trunc());

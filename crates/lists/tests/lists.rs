@@ -93,6 +93,10 @@ fn every_form_of_a_feed_gives_the_same_list() {
             "::ffff:192.0.2.7/128\n::ffff:198.51.100.0/120\nevil.example",
             "192.0.2.7\n::ffff:198.51.100.0-::ffff:198.51.100.255\nevil.example",
             "network,mask\n192.0.2.7,32\n198.51.100.0,255.255.255.0\nevil.example,",
+            "ip,bits\n192.0.2.7,32\n198.51.100.0,24\nevil.example,",
+            "ip,end\n192.0.2.7,2027-01-09\n198.51.100.0,198.51.100.255\nevil.example,",
+            "192.0.2.7 /32\n198.51.100.0 /24\nevil.example",
+            "Ziel-Adr.,Zeit\n192.0.2.7,1\n198.51.100.0/24,2\nevil.example,3",
             "today 192.0.2.7 bot\ntoday 198.51.100.0/24 spam\ntoday evil.example bot",
             "ip,netmask\n192.0.2.7,255.255.255.0\n198.51.100.0,24\nevil.example,",
             "ioc,type\n192.0.2.7,email\nabab,StixFile\na@b.example,SenderEmail\nabab,FileSha256\n\
@@ -152,6 +156,10 @@ fn a_bad_or_unclear_line_is_named() {
         ("ip,note\n192.0.2.1,\"odd\n192.0.2.2,a\n192.0.2.3,\"b\"\n", "line 2: a quote is not"),
         ("0.0.0.0 evil.example\n192.0.2.1 bot\n", "line 2: in a hosts file"),
         ("http://evil.example/a,bot\n192.0.2.1,bot\n", "line 1: "),
+        ("bücher.example,bot\na.example,bot\n", "line 1: "),
+        ("evil.example/login bot\na.example bot\n", "line 1: "),
+        ("evil..example,bot\na.example,bot\n", "line 1: "),
+        ("#fields\tindicator\tmeta.whitelist\na.example\tF\nb.example\tT\n", "line 3: it spares"),
         ("seen,ip,kind\n1,192.0.2.7,bot\n2,192.0.2.1", "breaks off"),
         ("1\x009\x002\x00", "UTF-8"),
     ] {

@@ -45,6 +45,8 @@ struct Flow {
     pending: Option<(Moment, bool)>,
     acked: bool,
     heard_client: bool,
+    heard_server: bool,
+    latest: Time,
     finished: [bool; 2],
     closed: bool,
     end: Moment,
@@ -214,11 +216,20 @@ impl<'a> Model<'a> {
                 self.emit(index, StraySegment, now, forward, flags);
             }
         }
-        self.emit(index, EventKind::Packet, now, true, flags);
-
         let flow = &mut self.flows[index];
         let up = flow.ends == sent;
         flow.heard_client |= up;
+        flow.heard_server |= !up;
+        let before = std::mem::replace(&mut flow.latest, stamp.time);
+        if proto == proto::UDP && found.is_some() && flow.heard_client != flow.heard_server {
+            let start = self.starts.iter().find(|it| it.2 == flow.number).unwrap().1 * MS as i64;
+            if (before as i64 - start) >> 32 != (stamp.time as i64 - start) >> 32 {
+                self.emit(index, FlowRepeated, now, up, 0);
+            }
+        }
+        self.emit(index, EventKind::Packet, now, true, flags);
+
+        let flow = &mut self.flows[index];
         let idle = if control.is_some() { self.limits.tcp_idle } else { self.limits.other_idle };
         if !flow.closed {
             flow.end = after(stamp, idle);

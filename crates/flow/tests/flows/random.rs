@@ -10,7 +10,7 @@ use seine_model::{Addr, Direction, Limits, Needs, Pattern, SECOND, Stamp, Time, 
 use crate::harness::*;
 use crate::model::Model;
 
-pub const KINDS: [EventKind; 10] = [
+pub const KINDS: [EventKind; 11] = [
     Packet,
     FlowStarted,
     AttemptAnswered,
@@ -21,6 +21,7 @@ pub const KINDS: [EventKind; 10] = [
     StraySegment,
     LoginFailed,
     LoginSucceeded,
+    FlowRepeated,
 ];
 
 fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
@@ -142,7 +143,10 @@ fn flows_agree_with_the_model_whole_and_sharded() {
         kinds_seen.extend(events.iter().map(|seen| seen.kind));
     }
     assert!(
-        KINDS[..8].iter().chain([&StreamMatch]).all(|kind| kinds_seen.contains(kind)),
+        KINDS[..8]
+            .iter()
+            .chain([&StreamMatch, &FlowRepeated])
+            .all(|kind| kinds_seen.contains(kind)),
         "{kinds_seen:?}"
     );
 }
