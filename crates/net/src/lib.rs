@@ -32,4 +32,4 @@ pub use framing::Frame;
 pub use greeting::{Greeting, OtherBuild};
 pub use limits::{max_frame_bytes, max_queue_bytes};
 pub use seine_model::{ConnectionId, Role};
-pub use tls::{assume_cluster, credential_in_use};
+pub use tls::{RESTORE_MARK, assume_cluster, credential_in_use};

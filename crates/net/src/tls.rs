@@ -23,6 +23,8 @@ pub const KEEPER_NAME: &str = "keeper.seine.invalid";
 pub const PROTOCOL: &[u8] = b"seine/2";
 /// A peer of 0.1.0 may finish its handshake, which tells who it is. It is refused after that.
 const OFFERED_PROTOCOLS: [&[u8]; 2] = [PROTOCOL, b"seine/1"];
+/// In a cluster's name, it parts its machines from which restore onto them it is.
+pub const RESTORE_MARK: char = '+';
 
 /// The last usable credential of each file, for the endpoints that a process starts later.
 static IN_USE: Mutex<BTreeMap<PathBuf, Configs>> = Mutex::new(BTreeMap::new());
@@ -43,7 +45,13 @@ pub struct Configs {
 impl Configs {
     /// In a change of authority, a node may never see the files that trust both.
     fn is_foreign_to(&self, other: &Self) -> bool {
-        self.cluster.get().zip(other.cluster.get()).is_some_and(|(own, its)| own != its)
+        // Clients hold none of a cluster's state, and go on with its restore on the same machines.
+        let is_client = matches!(self.role, Role::Reader | Role::Operator);
+        let differ = |(own, its): (&String, &String)| match is_client {
+            true => own.split(RESTORE_MARK).next() != its.split(RESTORE_MARK).next(),
+            false => own != its,
+        };
+        self.cluster.get().zip(other.cluster.get()).is_some_and(differ)
             && !self.authorities.iter().any(|authority| other.authorities.contains(authority))
     }
 
@@ -185,4 +193,18 @@ fn another_clusters_credential_does_not_renew_one_whose_cluster_is_only_assumed(
         CredentialFile::open(&path).unwrap().renewal().is_ok()
     };
     assert_eq!(["own", "other"].map(renews), [true, false]);
+}
+
+#[test]
+fn only_clients_take_the_credential_of_a_restore_onto_the_same_machines() {
+    let folder = tempfile::tempdir().unwrap();
+    for (role, follows) in [(Role::Reader, true), (Role::Keeper, false), (Role::Worker, false)] {
+        let path = folder.path().join(role.as_str());
+        let renews = |cluster| {
+            let credential = crate::Authority::create().unwrap().issue(role, "it").unwrap();
+            credential.for_cluster(cluster).save(&path).unwrap();
+            CredentialFile::open(&path).unwrap().renewal().is_ok()
+        };
+        assert_eq!(["own", "own+1", "other+1"].map(renews), [true, follows, false]);
+    }
 }

@@ -25,6 +25,8 @@ const PARTS: [&str; 3] = [Authority::FILE_NAME, CREDENTIAL, CHARTER];
 const UNFINISHED: &str = "unfinished-cluster";
 /// It lies beside a charter whose backup has been restored, and so outlasts the data. It holds the cluster's id.
 const RESTORED: &str = "restore-finished";
+/// The format of charters from which a restore leaves that file, and has a name of its own.
+const RESTORES_ARE_NOTED_SINCE: u32 = 7;
 
 #[derive(Serialize, Deserialize)]
 struct Addresses {
@@ -42,15 +44,6 @@ pub struct Access {
 
 fn is_restored(folder: &Path, charter: &Charter) -> bool {
     fs::read_to_string(folder.join(RESTORED)).is_ok_and(|id| id.trim() == charter.id.to_string())
-}
-
-pub(crate) fn name_in_credentials(Charter { id, shape, founders, .. }: &Charter) -> String {
-    // Not its id: a new authority may come from another `seine init` for the same keepers.
-    let mut words = Vec::from_iter(founders.iter().map(|it| format!("{}={}", it.name, it.address)));
-    words.sort();
-    // A restore is a new cluster, also on the old one's machines.
-    words.extend(shape.backup.map(|_| id.to_string()));
-    format!("{:08x}", crc32fast::hash(words.join(" ").as_bytes()))
 }
 
 /// Makes a cluster's identity in `dir`, with an operator's access to it, and lets `finish` add the
@@ -173,6 +166,20 @@ impl Access {
         Ok(charter.of_format(format))
     }
 
+    pub(crate) fn name_in_credentials(&self) -> Result<String, Error> {
+        let (Charter { id, shape, founders, .. }, format) =
+            files::read_with_format(&self.dir.join(CHARTER))?;
+        // Not its id: a new authority may come from another `seine init` for the same keepers.
+        let mut words =
+            Vec::from_iter(founders.iter().map(|it| format!("{}={}", it.name, it.address)));
+        words.sort();
+        let machines = format!("{:08x}", crc32fast::hash(words.join(" ").as_bytes()));
+        // A restore is a new cluster, also on the old one's machines. One that an earlier release
+        // made keeps the name that its credentials have.
+        let is_named = shape.backup.is_some() && format >= RESTORES_ARE_NOTED_SINCE;
+        Ok(if is_named { format!("{machines}{}{id:x}", seine_net::RESTORE_MARK) } else { machines })
+    }
+
     /// The charter for a founding, which waits for a backup only the first time.
     pub fn founding_charter(&self) -> Result<Charter, Error> {
         let mut charter = self.charter()?;
@@ -219,8 +226,8 @@ impl Access {
         }
         let authority = Authority::load(&self.dir)?;
         let mut credential = authority.issue(role, name)?;
-        if let Ok(charter) = self.charter() {
-            credential = credential.for_cluster(&name_in_credentials(&charter));
+        if let Ok(cluster) = self.name_in_credentials() {
+            credential = credential.for_cluster(&cluster);
         }
         make_private(dir)?;
         // Keepers store payload, and so does whoever runs an ingress. The key is derived, so that a
@@ -232,7 +239,7 @@ impl Access {
         let granted = Self::new(dir, self.seeds.clone());
         credential.save(&granted.credential_path())?;
         if role == Role::Keeper {
-            let charter = self.charter()?;
+            let (charter, format): (Charter, _) = files::read_with_format(&self.dir.join(CHARTER))?;
             if charter.founders.iter().all(|founder| founder.name != name) {
                 self.note_keepers(&[KeeperInfo { name: name.into(), address: "".into() }], None);
             } else if !dir.join(CHARTER).exists() {
@@ -241,7 +248,8 @@ impl Access {
             // It keeps its format, since the keeper may still run the program that wrote it.
             let original = self.dir.join(CHARTER);
             files::replace(&dir.join(CHARTER), &fs::read(&original).at(&original)?)?;
-            if is_restored(&self.dir, &charter) {
+            let is_earlier = charter.shape.backup.is_some() && format < RESTORES_ARE_NOTED_SINCE;
+            if is_earlier || is_restored(&self.dir, &charter) {
                 granted.note_restored()?;
             }
         }
