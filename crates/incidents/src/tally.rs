@@ -27,8 +27,8 @@ struct Restored {
     new_alerts: Vec<Time>,
     /// The part of `in_window` that is counted again.
     repeated: u64,
-    /// Whether its first alert has come again.
-    is_reread: bool,
+    /// The backup's attempts that no earlier window has counted again.
+    unrepeated: u64,
 }
 
 impl Tally {
@@ -46,6 +46,9 @@ impl Tally {
             return;
         } else if since > self.window_since {
             self.before_window = self.sum();
+            self.restored
+                .iter_mut()
+                .for_each(|it| it.unrepeated = it.unrepeated.saturating_sub(it.repeated));
         }
         (self.window_since, self.in_window) = (since, count);
         let Some(restored) = &mut self.restored else { return };
@@ -55,18 +58,19 @@ impl Tally {
         if latest == last {
             restored.in_last_window = count;
         }
-        restored.repeated = match is_new {
+        let repeated = match is_new {
             true => 0,
             false if latest <= last => count,
             false => count.min(restored.in_last_window),
         };
+        restored.repeated = repeated.min(restored.unrepeated);
     }
 
     pub fn restore(&mut self, span: RangeInclusive<Time>) {
         let earlier = self.restored.as_ref().filter(|it| it.span.end() == span.end());
         let in_last_window = earlier.map_or(0, |it| it.in_last_window).max(self.in_window);
-        let (new_alerts, repeated, is_reread) = Default::default();
-        let restored = Restored { span, in_last_window, new_alerts, repeated, is_reread };
+        let (new_alerts, repeated, unrepeated) = (Vec::new(), 0, self.sum());
+        let restored = Restored { span, in_last_window, new_alerts, repeated, unrepeated };
         *self = Self { restored: Some(restored.into()), ..Self::of(0, 0, self.sum()) };
     }
 
@@ -78,19 +82,21 @@ impl Tally {
         self.restored.as_ref().is_some_and(|it| *it.span.start() == time)
     }
 
-    pub fn is_reread(&self) -> bool {
-        self.restored.as_ref().is_some_and(|it| it.is_reread)
-    }
-
-    pub fn note_rereading(&mut self) {
-        self.restored.iter_mut().for_each(|it| it.is_reread = true);
-    }
-
     pub fn note_new_alert(&mut self, time: Time) {
         if let Some(restored) = self.restored.as_mut().filter(|it| it.span.contains(&time))
             && restored.new_alerts.len() < MAX_NEW_ALERTS
         {
             restored.new_alerts.push(time);
         }
+    }
+}
+
+#[test]
+fn no_more_attempts_pass_for_repeats_than_the_backup_had() {
+    let mut tally = Tally::of(70, 100, 100);
+    tally.restore(20..=80);
+    for (since, count, latest, sum) in [(5, 150, 30, 200), (70, 250, 80, 400)] {
+        tally.add(&Attempts { actor: crate::Id(1), rule: String::new(), since, count, latest });
+        assert_eq!(tally.sum(), sum);
     }
 }

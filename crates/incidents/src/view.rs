@@ -44,9 +44,6 @@ impl Incidents {
 
     pub fn add_alert(&mut self, alert: &Alert, saved_at: Time) {
         self.keys.add(alert);
-        if self.keyless_part(alert).is_some_and(|part| part.alerts > 1) {
-            return;
-        }
         if self.records.len() >= MAX_INCIDENTS {
             self.drop_least();
         }

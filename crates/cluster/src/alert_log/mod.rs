@@ -147,12 +147,6 @@ impl AlertLog {
 
     fn take_offers(&self, offers: &mut VecDeque<(Caller, Offer)>, context: &mut Context) {
         while let Some((caller, offer)) = offers.front_mut().filter(|_| context.settled) {
-            let reread = offer.alerts.iter().filter_map(|it| self.incidents.starts_rereading(it));
-            let reread = Vec::from_iter(reread);
-            if !reread.is_empty() {
-                incidents::propose(&Annotation::Reread(reread), 0, context);
-                return;
-            }
             let alerts = self.new_among(&offer.alerts);
             if !alerts.is_empty() || !offer.attempts.is_empty() {
                 if !alerts.is_empty() {
@@ -385,9 +379,6 @@ impl StateMachine for AlertLog {
             }
             Some(Annotation::Retain(Retention(retain))) => self.retain = retain,
             Some(Annotation::Restored(part)) => self.apply_part(part)?,
-            Some(Annotation::Reread(all)) => {
-                all.into_iter().for_each(|it| self.incidents.note_rereading(it))
-            }
             Some(Annotation::Copied) => _ = self.setbacks.copied_until.get_or_insert(self.len),
             Some(Annotation::Expected(len)) => self.setbacks.expect(self.len..len),
             None if bulk.is_empty() => {}

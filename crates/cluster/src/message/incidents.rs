@@ -55,8 +55,6 @@ pub(crate) enum Annotation {
     Restored(BackupPart),
     Confirmed(Ticket, Decision),
     Retain(Retention),
-    /// The frames behind these actors' alerts of these rules are being read again, after a restore.
-    Reread(Vec<(Id, String)>),
     /// The log was put back from a copy, which ends here.
     Copied,
     /// Control knows that the log has been this long.
