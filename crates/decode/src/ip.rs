@@ -1,6 +1,6 @@
 //! IPv4, and IPv6 with its extension headers.
 
-use seine_model::{Addr, Birthmark, Fingerprint, Fragment, Packet};
+use seine_model::{Addr, Birthmark, Fingerprint, Fragment, Packet, Tunnel};
 
 use super::tunnel::{ANY_IP_IN_IP, IPV4_IN_IP};
 use super::{Rest, be16, be32};
@@ -102,7 +102,11 @@ pub fn skip_extensions(mut packet: Packet) -> Result<Packet, Undecoded> {
                 8
             }
             ROUTING => {
-                packet.dst = final_destination(rest.captured).unwrap_or(packet.dst);
+                let last = final_destination(rest.captured).unwrap_or(packet.dst);
+                if Tunnel::site(last) != Tunnel::site(packet.dst) {
+                    packet.route = packet.route.redirected();
+                }
+                packet.dst = last;
                 (units + 1) * 8
             }
             AUTHENTICATION => (units + 2) * 4,

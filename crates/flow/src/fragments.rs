@@ -36,7 +36,8 @@ pub fn reassemble(
         burst.arrivals[at as usize] = burst.arrival_for(&whole, Some(datagrams.len() as u32), 0);
         burst.arrivals[at as usize].marks |= REASSEMBLED;
         // No source ships the route of an empty fragment.
-        datagrams.push((datagram, if packet.len > 0 { packet.route } else { Route::UNKNOWN }));
+        datagrams
+            .push((datagram, if packet.len > 0 { packet.route.ended() } else { Route::UNKNOWN }));
     }
     datagrams
 }

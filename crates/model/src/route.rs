@@ -24,9 +24,29 @@ impl Route {
     /// That of a packet inside one that came this way.
     #[inline(always)]
     pub fn through(self, sender: Addr, receiver: Addr) -> Self {
+        self.with_next(|next| match next {
+            Tunnel::REDIRECTED => Tunnel(Tunnel::site(sender), EQUAL),
+            _ => Tunnel::between(sender, receiver),
+        })
+    }
+
+    /// That of a packet whose routing header names a receiver at another site than it is bound for.
+    /// Its sender chose that name, so if it is a tunnel, it is opposite to none.
+    pub fn redirected(self) -> Self {
+        self.with_next(|_| Tunnel::REDIRECTED)
+    }
+
+    /// That of a packet which has proved to be no tunnel.
+    #[inline(always)]
+    pub fn ended(self) -> Self {
+        self.with_next(|_| Tunnel::NONE)
+    }
+
+    #[inline(always)]
+    fn with_next(self, next: impl FnOnce(Tunnel) -> Tunnel) -> Self {
         match self.0 {
-            [Tunnel::NONE, _] => Self([Tunnel::between(sender, receiver), Tunnel::NONE]),
-            [outer, Tunnel::NONE] => Self([outer, Tunnel::between(sender, receiver)]),
+            [free @ (Tunnel::NONE | Tunnel::REDIRECTED), _] => Self([next(free), Tunnel::NONE]),
+            [outer, free @ (Tunnel::NONE | Tunnel::REDIRECTED)] => Self([outer, next(free)]),
             _ => self,
         }
     }
@@ -36,6 +56,8 @@ impl Tunnel {
     pub const NONE: Self = Self(0, 0);
     /// It is opposite to none.
     pub const UNKNOWN: Self = Self(0, EQUAL);
+    /// See [`Route::redirected`].
+    const REDIRECTED: Self = Self(0, HIGHER);
 
     /// An IPv4 address, or an IPv6 address's /64. It is no hash, for which a forger could find a twin.
     pub fn site(addr: Addr) -> u64 {

@@ -1,7 +1,7 @@
 //! Link layers, IP and tunnels.
 
 use seine_capture::{Frame, Headers, Source, Zones, link};
-use seine_model::{Addr, Packet, SECOND, Stamp, Time, proto, tcp::ACK};
+use seine_model::{Addr, Packet, Route, SECOND, Stamp, Time, Tunnel, proto, tcp::ACK};
 
 use crate::build::*;
 
@@ -268,6 +268,27 @@ fn ipv6_extension_headers_are_skipped() {
     let packet = accept(&mut source, 1, &ip).unwrap();
     assert_eq!((packet.src, packet.dst_port, packet.payload), (CLIENT_V6, 53, &b"x"[..]));
     assert_eq!(packet.fragment, None);
+}
+
+#[test]
+fn a_routing_header_names_no_tunnels_receiver() {
+    let routed =
+        |next, left, body: &[u8]| ipv6(43, &join![[next, 2, 4, left, 0, 0, 0, 0], [9; 16], body]);
+    let route = |ip: &[u8]| accept(&mut Source::default(), 1, ip).unwrap().route;
+    let last = Addr::v6([9; 16]);
+    let back = |from| Route::DIRECT.through(from, CLIENT_V6).0[0];
+    assert!(route(&routed(4, 0, &inner())).0[0].is_opposite_to(back(SERVER_V6)));
+    let redirected = route(&routed(4, 1, &inner())).0;
+    assert!([last, SERVER_V6].iter().all(|it| !redirected[0].is_opposite_to(back(*it))));
+    assert_eq!((redirected[0].0, redirected[1]), (Tunnel::site(CLIENT_V6), Tunnel::NONE));
+    assert_eq!(route(&outer_ipv4(41, &routed(4, 1, &inner()))).0[1], redirected[0]);
+    assert_eq!(route(&routed(6, 1, &tcp(80, 7, b"hello"))), Route::DIRECT);
+
+    let (whole, mut source) = (udp(50_000, 4789, &vxlan(1, &inner())[28..]), Source::default());
+    let [first, second] = [([0, 1], &whole[..72]), ([0, 72], &whole[72..])]
+        .map(|(offset, part)| routed(44, 1, &join![[17, 0], offset, [0, 0, 0, 7], part]));
+    accept(&mut source, 1, &first);
+    assert_eq!(accept(&mut source, 2, &second).unwrap().route.0, redirected);
 }
 
 #[test]

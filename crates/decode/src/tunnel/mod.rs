@@ -8,7 +8,7 @@ mod udp;
 
 use std::net::{IpAddr, Ipv4Addr};
 
-use seine_model::{Addr, Packet, TcpHeader, proto};
+use seine_model::{Addr, Packet, Route, TcpHeader, proto};
 
 use super::link_layer::{self, ether};
 use super::{Rest, guess, ip, transport};
@@ -153,14 +153,19 @@ pub fn innermost<'a>(
     let mut softwire = None;
     while packet.fragment.is_none() {
         packet = transport::parse(packet)?;
-        let Some(inner) = open(&packet, zones) else { break };
+        let Some(inner) = open(&packet, zones) else {
+            packet.route = packet.route.ended();
+            break;
+        };
         let is_softwire = packet.proto == IPV4_IN_IP && !packet.src.is_v4();
         softwire = is_softwire.then_some([packet.src, packet.dst]);
         *depth += 1;
         if *depth > MAX_DEPTH {
             return Err(Undecoded::TunnelsTooDeep);
         }
-        packet = Packet { route: packet.route.through(packet.src, packet.dst), ..inner? };
+        let (route, inner) = (packet.route.through(packet.src, packet.dst), inner?);
+        let route = if inner.route == Route::DIRECT { route } else { route.redirected() };
+        packet = Packet { route, ..inner };
     }
     Ok(softwire.map_or(packet, |ends| name_home(packet, ends)))
 }

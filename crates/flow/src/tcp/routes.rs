@@ -51,9 +51,10 @@ impl Connection {
         }
     }
 
+    /// Only its data shows which way a client has come.
     #[inline]
     pub(super) fn is_two_way(&self) -> bool {
-        self.routes().is_none_or(Routes::are_two_way)
+        self.routes().map_or(self.has_had_data(true), Routes::are_two_way)
     }
 
     fn has_had_data(&self, from_client: bool) -> bool {

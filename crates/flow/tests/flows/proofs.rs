@@ -64,6 +64,14 @@ fn only_a_two_way_tunnel_or_a_named_mirror_proves() {
 }
 
 #[test]
+fn refusals_prove_no_client_that_has_sent_no_data() {
+    let mut talk = Talk::ftp();
+    talk.flags(UP, ACK).say(DOWN, "331 go on\r\n530 Login incorrect\r\n");
+    carry(&mut talk, [tunnel(STRANGER, OURS), Route::DIRECT]);
+    assert_eq!(proofs(&talk), [false]);
+}
+
+#[test]
 fn forged_replies_take_no_proof_away_and_get_none_without_the_numbers() {
     for (skipped, is_proof) in [(0, true), (5000, false)] {
         let mut talk = Talk::ftp();
