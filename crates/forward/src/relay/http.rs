@@ -1,11 +1,14 @@
 //! Lines of JSON in POST requests. A status of 2xx confirms them, unless its body reports errors.
 
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read};
 use std::time::{Duration, Instant};
 
+use flate2::bufread::GzDecoder;
 use rustls::pki_types::CertificateDer;
 use serde_json::Value;
-use ureq::http::header::{AUTHORIZATION, CONNECTION, CONTENT_LENGTH, TRANSFER_ENCODING};
+use ureq::http::header::{
+    AUTHORIZATION, CONNECTION, CONTENT_ENCODING, CONTENT_LENGTH, TRANSFER_ENCODING,
+};
 use ureq::http::{HeaderValue, Response, StatusCode, Uri, Version};
 use ureq::tls::{Certificate, TlsConfig};
 use ureq::{Agent, Body};
@@ -119,25 +122,50 @@ fn read_answer(mut response: Response<Body>) -> Result<(StatusCode, String), ure
     let has_end =
         [CONTENT_LENGTH, TRANSFER_ENCODING].iter().any(|it| response.headers().contains_key(it));
     let (status, mut said) = (response.status(), Vec::new());
-    let read = response.body_mut().as_reader().take(ANSWER_BYTES).read_to_end(&mut said);
+    let is_packed = response.headers().get(CONTENT_ENCODING).is_some_and(|it| it == "gzip");
+    let mut body = BufReader::new(response.body_mut().as_reader());
+    let read = match is_packed && body.fill_buf().is_ok_and(|it| !it.is_empty()) {
+        true => GzDecoder::new(body).take(ANSWER_BYTES).read_to_end(&mut said),
+        false => body.take(ANSWER_BYTES).read_to_end(&mut said),
+    };
+    let is_whole = has_end && (said.len() as u64) < ANSWER_BYTES;
     let said = String::from_utf8_lossy(&said).trim_start_matches('\u{feff}').to_owned();
-    let is_cut =
-        said.starts_with('{') && serde_json::from_str::<Value>(&said).is_err_and(|it| it.is_eof());
+    let is_cut = said.starts_with(['{', '[']) && values_in(&said).1.is_some_and(|it| it.is_eof());
     let must_close = response.version() == Version::HTTP_10
         || response.headers().get(CONNECTION).is_some_and(|it| it == "close");
     match read.map_err(ureq::Error::from).err().filter(|_| status.is_success()) {
         Some(late @ ureq::Error::Timeout(_)) if must_close => Err(late),
         Some(error) if has_end => Err(error),
-        _ if is_cut && !has_end && status.is_success() => {
+        _ if is_cut && !is_whole && status.is_success() => {
             Err(io::Error::new(ErrorKind::UnexpectedEof, "its answer broke off").into())
         }
         _ => Ok((status, said)),
     }
 }
 
-/// As Elasticsearch's bulk API and many hooks do, under a status of 200.
+/// The JSON values that a body begins with, and why there are no more.
+fn values_in(body: &str) -> (Vec<Value>, Option<serde_json::Error>) {
+    // A server that shortens a quote may leave half a surrogate pair. No such text matters here.
+    let (body, mut error) = (body.replace("\\ud", "\\u0").replace("\\uD", "\\u0"), None);
+    let values = serde_json::Deserializer::from_str(&body).into_iter();
+    (values.map_while(|it| it.map_err(|it| error = Some(it)).ok()).collect(), error)
+}
+
+/// As Elasticsearch's bulk API and many hooks do, under a status of 200. Some report on each line
+/// or stream, one level down. Below that may lie an echo of the alerts.
 fn reports_errors(body: &str) -> bool {
-    let body: Value = serde_json::from_str(body).unwrap_or_default();
+    fn items(value: &Value) -> &[Value] {
+        value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice)
+    }
+    values_in(body).0.iter().flat_map(items).any(|top| {
+        // Elasticsearch's `_shards` counts the replicas that lack what it has stored.
+        let parts = top.as_object().into_iter().flatten().filter(|it| !it.0.starts_with('_'));
+        let is_sure = top["ok"] == true || top["success"] == true || top["errors"] == false;
+        is_failure(top) || !is_sure && parts.flat_map(|it| items(it.1)).any(is_failure)
+    })
+}
+
+fn is_failure(body: &Value) -> bool {
     let is_set = |name| match &body[name] {
         Value::Null => false,
         Value::Bool(is_set) => *is_set,
@@ -150,7 +178,9 @@ fn reports_errors(body: &str) -> bool {
     };
     ["error", "errors", "failed"].into_iter().any(is_set)
         || ["ok", "success"].into_iter().any(|name| body[name] == false)
-        || body["status"] == "error"
+        || body["status"].as_str().is_some_and(|status| {
+            ["error", "fail", "failed", "failure"].contains(&&*status.to_lowercase())
+        })
 }
 
 #[test]
@@ -161,11 +191,22 @@ fn an_answer_confirms_only_with_a_2xx_and_no_errors() {
         (200, r#"{"errors":false,"error":null,"failed":0,"rejected":5,"items":[{}]}"#, None),
         (200, r#"{"took":3,"errors":true}"#, Some(ErrorKind::InvalidInput)),
         (202, r#"{"ok":false}"#, Some(ErrorKind::InvalidInput)),
+        (200, r#"{"_shards":{"failed":1},"got":[{"alert":{"failed":["9"]}}]}"#, None),
+        (200, r#"{"status":[{"successful":0,"failed":5}]}"#, Some(ErrorKind::InvalidInput)),
+        (200, "{\"ok\":true}\n{\"ok\":false}\n", Some(ErrorKind::InvalidInput)),
+        (200, r#"[{"status":"Failed"}]"#, Some(ErrorKind::InvalidInput)),
+        (200, r#"{"errors":true,"why":"cut \ud83d"}"#, Some(ErrorKind::InvalidInput)),
+        (200, r#"{"ok":true,"totals":{"failed":3}}"#, None),
         (429, "", Some(ErrorKind::ResourceBusy)),
         (413, "", Some(ErrorKind::FileTooLarge)),
     ];
     let whole = whole.map(|(status, body, failure)| (status, body.as_bytes(), 0, failure));
-    let spoiled: [(_, &[u8], _, _); 3] = [
+    let (long, mut packed) = (format!("[{}0]", "0,".repeat(6 << 20)), Vec::new());
+    let failure = &br#"{"errors":true}"#[..];
+    flate2::read::GzEncoder::new(failure, Default::default()).read_to_end(&mut packed).unwrap();
+    let spoiled: [(_, &[u8], _, _); 5] = [
+        (200, &packed, 0, Some(ErrorKind::InvalidInput)),
+        (200, long.as_bytes(), 0, Some(ErrorKind::UnexpectedEof)),
         (200, b"\xef\xbb\xbf{\"ok\":false}", 0, Some(ErrorKind::InvalidInput)),
         (200, b"{\"error\":\"satur\xe9e\"}", 0, Some(ErrorKind::InvalidInput)),
         (200, b"{\"err", 10, Some(ErrorKind::UnexpectedEof)),
@@ -173,18 +214,25 @@ fn an_answer_confirms_only_with_a_2xx_and_no_errors() {
     for (status, body, lacking, failure) in whole.into_iter().chain(spoiled) {
         let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let uri = format!("http://{}/", server.local_addr().unwrap()).parse().unwrap();
+        let coding = if body == packed { "gzip" } else { "identity" };
+        let sent = body.to_vec();
         std::thread::spawn(move || {
             let mut client = server.accept().unwrap().0;
             io::BufReader::new(&client).bytes().find(|byte| matches!(byte, Ok(b'}') | Err(_)));
             write!(
                 client,
-                "HTTP/1.1 {status} X\r\ncontent-length: {}\r\n\r\n",
-                body.len() + lacking
+                "HTTP/1.1 {status} X\r\ncontent-encoding: {coding}\r\ncontent-length: {}\r\n\r\n",
+                sent.len() + lacking
             )?;
-            client.write_all(body)
+            client.write_all(&sent)
         });
         let message = Message { name: String::new(), line: "{}".into(), time: 0, severity: 1 };
         let sent = Http::new(uri, &[], None, None).send(&[message]);
-        assert_eq!(sent.err().map(|error| error.kind()), failure, "{}", body.escape_ascii());
+        assert_eq!(
+            sent.err().map(|error| error.kind()),
+            failure,
+            "{:.80}",
+            body.escape_ascii().to_string()
+        );
     }
 }
