@@ -14,12 +14,14 @@ use crate::{
 const SAFE: &str = "no run resumes from promises that another machine has outdone";
 const GOES_ON: &str = "a member that stays on its machine has all the others as witnesses";
 
+type Trust = fn(&Hearsay, u64, Run, &Membership) -> bool;
+
 struct Lines {
     others: usize,
     starts: u8,
     vouches: fn(Run, Run) -> bool,
     /// None if nothing is passed on.
-    trusts: Option<fn(&Hearsay, u64, Run, &Membership) -> bool>,
+    trusts: Option<Trust>,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]

@@ -154,10 +154,10 @@ impl Rejoining {
                     answer.hearsay = has_all.then_some(Hearsay { best_log, noted: [].into() });
                 }
                 answer.hearsay.take_if(|_| !self.has_hearsay);
-                return Some(Body::RejoinResponse(answer));
+                return Some(Body::RejoinResponse(answer.into()));
             }
             Body::RejoinResponse(answer) if header.echo.nonce == round.nonce => {
-                member.rejoin.hear(from, header.echo, answer);
+                member.rejoin.hear(from, header.echo, *answer);
                 member.rejoin.conclude(round, &[]);
             }
             Body::Request if member.rejoin.is_settled() => {

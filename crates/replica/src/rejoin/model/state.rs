@@ -46,7 +46,7 @@ pub struct Message {
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub enum Body {
     RejoinRequest,
-    RejoinResponse(RejoinResponse),
+    RejoinResponse(Box<RejoinResponse>),
     Request,
     Grant,
 }
