@@ -36,6 +36,8 @@ const ALL_HEARD_WITHIN: Duration = ms(timing::LEADER_INFORMED);
 const OWN_CLOCK_WITHIN: Time = SECOND / 8;
 /// A lead over the clocks, or theirs over the taps, shrinks by one part in this many. Taps can slow down by more.
 const LEAD_SHRINKS: Time = 25;
+/// Taps that are ahead of that time lose one part in this many.
+const TAPS_CREEP: u32 = 20;
 /// A lead under this passes by itself. So no live source can start one.
 const LEAST_LEAD: Time = MOST_AHEAD + SECOND / 10;
 
@@ -90,6 +92,8 @@ pub(super) struct ClusterClock {
     found: Option<(Duration, Time)>,
     /// When the taps last balked at a leap, and their time then, until they have caught up.
     slewed_from: Option<(Duration, Time)>,
+    /// When all taps were found to be ahead, and their time then, until they have crept back.
+    crept_from: Option<(Duration, Time)>,
     doubted_since: Option<Duration>,
     /// While time keeps its pace: from the last reading, until a tap that has returned would follow.
     steady: Option<Range<Duration>>,
@@ -161,7 +165,8 @@ impl ClusterClock {
         }
         let is_in_doubt = self
             .doubts(slewed.is_none() && may_balk(control, taps, time, context), context.now.uptime);
-        let (taps, keeps_pace) = (slewed.unwrap_or(time).max(reached), self.steady.is_some());
+        let taps = self.creep(slewed.unwrap_or(time), taps, context.now.uptime).max(reached);
+        let keeps_pace = self.steady.is_some();
         Some(ClusterTime { keepers: time, taps, is_in_doubt, wall: clock, keeps_pace, is_agreed })
     }
 
@@ -174,7 +179,8 @@ impl ClusterClock {
     fn keep_pace(&mut self, until: Option<Duration>, now: Duration) {
         let steady = self.steady.take();
         let passed = steady.as_ref().map_or(Duration::ZERO, |it| now - it.start);
-        for (since, from) in self.led_from.iter_mut().chain(&mut self.slewed_from) {
+        let corrections = [&mut self.led_from, &mut self.slewed_from, &mut self.crept_from];
+        for (since, from) in corrections.into_iter().flatten() {
             (*since, *from) = (*since + passed, carried(*from, passed));
         }
         self.steady =
@@ -199,6 +205,21 @@ impl ClusterClock {
         let goes_on = may_last && time < span.end && furthest < time.saturating_add(LEAST_LEAD);
         self.slewed_from = goes_on.then_some((since, from));
         goes_on.then_some(time)
+    }
+
+    /// Taps that are all ahead are led back together. Left to itself, one would step back while
+    /// another, a little further ahead, still waited to see whether the jump lasts.
+    fn creep(&mut self, time: Time, taps: &Taps, now: Duration) -> Time {
+        let are_ahead = taps.present_times(now).min() > Some(time.saturating_add(NEAR));
+        let start = are_ahead.then_some((now, time));
+        let Some((since, from)) = self.crept_from.or(start) else { return time };
+        let crept = (now - since).saturating_sub(SLEW_AFTER) / TAPS_CREEP;
+        let counted = carried(from, now - since - crept);
+        // A report can be old, so the first does not settle where they are.
+        let furthest = taps.present_time(now).filter(|_| crept.is_zero());
+        let led = counted.max(furthest.unwrap_or(0)).min(time.saturating_add(MOST_AHEAD));
+        self.crept_from = (led > time).then(|| (since, (from + led).saturating_sub(counted)));
+        led.max(time)
     }
 
     /// A clock that is put right must not carry the lead with it, so a leader goes by its uptime.

@@ -84,11 +84,16 @@ impl Taps {
         heard.map(|it| it.report.booted.map_or(it.report.time, |(_, age)| untold(age))).max()
     }
 
-    /// What the taps that are heard take the time to be now.
+    /// What each tap that is heard takes the time to be now.
+    pub fn present_times(&self, now: Duration) -> impl Iterator<Item = Time> {
+        let heard = self.by_source.values().flat_map(move |source| source.present(now));
+        let counted =
+            move |it: &Heard| it.report.time.saturating_add((now - it.at).as_nanos() as Time);
+        heard.filter(|it| it.report.knows_time).map(counted)
+    }
+
     pub fn present_time(&self, now: Duration) -> Option<Time> {
-        let heard = self.by_source.values().flat_map(|source| source.present(now));
-        let counted = |it: &Heard| it.report.time.saturating_add((now - it.at).as_nanos() as Time);
-        heard.filter(|it| it.report.knows_time).map(counted).max()
+        self.present_times(now).max()
     }
 
     pub fn all_balk(&self, now: Duration) -> bool {

@@ -30,6 +30,14 @@ impl Scene {
     }
 
     #[track_caller]
+    fn assert_halves_are_in_step(&self) {
+        let [tries, answers] = [EAST, WEST].map(|tap| self.times_of_frames(tap));
+        let apart = tries.iter().step_by(60).zip(answers.iter().step_by(30));
+        let furthest = apart.map(|(asked, answered)| asked.abs_diff(*answered)).max();
+        assert!(furthest.unwrap() < SECOND / 10, "{furthest:?} ns apart");
+    }
+
+    #[track_caller]
     fn assert_alerts_keep_their_times(&self, within: f64) {
         for named in self.named() {
             // A probe has failed once it has had no answer for a second.
@@ -196,6 +204,27 @@ fn taps_stay_within_a_tenth_of_a_second_in_a_slew() {
     cut_off_while_the_clocks_are_wrong((0..16).map(|step| (-20.0, f64::from(step) * 0.93, WEST)));
 }
 
+/// Each tap hears of the correction at a moment of its own, and so is ahead by another amount.
+#[test]
+fn taps_begin_a_slew_together_whenever_they_hear_of_it() {
+    let cases = [21, 40].into_iter().flat_map(|step| (12..400_u16).step_by(step));
+    Vec::from_iter(cases).into_par_iter().for_each(|case| {
+        println!("case {case}");
+        let error = [-20.0, -0.2, -0.4, -20.0][usize::from(case % 4)];
+        stage(3, 1, honest_halves(0.5, 0.0..16.0)).play(|scene| {
+            let taps = [EAST, WEST].map(|tap| scene.writer(tap));
+            scene.at(f64::from(case) * 0.0071);
+            scene.keepers().into_iter().for_each(|it| scene.reboot(&[it], 0.0, error));
+            if let Some(cut) = (case % 3).checked_sub(1) {
+                scene.pass(f64::from(case % 7) * 0.5);
+                scene.cut_off(taps[usize::from(cut)], 3.0);
+            }
+            scene.at(18.0);
+            scene.assert_halves_are_in_step();
+        });
+    });
+}
+
 #[test]
 fn a_new_leader_lets_no_tap_leap_before_it_has_heard_them_all() {
     cut_off_while_the_clocks_are_wrong((0..4).map(|step| (120.0, 19.0 + f64::from(step), EAST)));
@@ -217,10 +246,7 @@ fn cut_off_while_the_clocks_are_wrong(cases: impl IntoIterator<Item = (f64, f64,
             scene.at(80.0);
             scene.assert_accepts_every_frame();
             assert_eq!(scene.run.status().alerts, 0);
-            let [tries, answers] = [EAST, WEST].map(|tap| scene.times_of_frames(tap));
-            let apart = tries.iter().step_by(60).zip(answers.iter().step_by(30));
-            let furthest = apart.map(|(asked, answered)| asked.abs_diff(*answered)).max();
-            assert!(furthest.unwrap() < SECOND / 10, "{furthest:?} ns apart");
+            scene.assert_halves_are_in_step();
             let lag = (scene.wall() as f64 - scene.run.status().horizon_ns as f64) / 1e9;
             assert!((lag - 0.2) * error < 0.0, "the correction goes on: {lag}");
         });
