@@ -226,6 +226,7 @@ impl Ingress {
         if has_taps {
             let Some(time_now) = time_now else { return Ok(Duration::MAX) };
             intake.refuse_after(time_now.saturating_add(AHEAD_OF_PRESENT));
+            self.reading.set_present(time_now);
         }
         intake.doubt_after(now.wall.saturating_add(AHEAD_OF_PRESENT));
         intake.follow_rules(&view.map, 0)?;

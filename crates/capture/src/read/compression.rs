@@ -9,6 +9,7 @@ pub const SUFFIXES: [&str; 5] = ["gz", "zst", "bz2", "xz", "lz4"];
 /// `xz -9` needs a quarter of this.
 const MAX_XZ_BYTES: u64 = 256 << 20;
 
+#[derive(Clone, Copy)]
 pub enum Compression {
     Gzip,
     Zstd,

@@ -15,6 +15,8 @@ use crate::{Digests, Fault, ReadError};
 const MAGIC_BYTES: usize = 4;
 /// A writer's buffer is a multiple of this.
 const BUFFER_UNIT: u64 = 1024;
+/// A disk loses whole sectors.
+const SECTOR_BYTES: u64 = 512;
 
 pub struct CaptureFile {
     path: PathBuf,
@@ -25,6 +27,8 @@ pub struct CaptureFile {
     is_flushed: bool,
     /// Where zeros first stood in the place of frames.
     blank_at: Option<u64>,
+    /// Where the present capture's file header is.
+    began_at: u64,
     /// How many captures with frames have ended, and whether the present one has any.
     joined_after: u32,
     has_frames: bool,
@@ -55,6 +59,7 @@ impl CaptureFile {
             is_cut: false,
             is_flushed: false,
             blank_at: None,
+            began_at: 0,
             joined_after: 0,
             has_frames: false,
             peeked: None,
@@ -77,8 +82,10 @@ impl CaptureFile {
         Ok(file)
     }
 
-    /// A loss of power can leave a new file with its length, and only zeros in it.
+    /// A loss of power can leave a new file with its length, and only zeros in it or after a part of
+    /// its magic number.
     fn is_blank(&mut self) -> bool {
+        self.input.take(self.input.unread().len().min(MAGIC_BYTES - 1));
         while self.input.unread().iter().all(|byte| *byte == 0) {
             self.input.take(self.input.unread().len());
             if !self.input.refill().unwrap_or(false) {
@@ -97,6 +104,7 @@ impl CaptureFile {
             while records.len() < most
                 && let Parsed::Frame { record, bytes } =
                     pcap.assume_usual().parse(in_memory.unread())
+                && !Pcap::is_blank(&in_memory.unread()[bytes..])
             {
                 let data_at = in_memory.take(bytes) + record.data_at;
                 records.push(Record { data_at, joined_after: self.joined_after, ..record });
@@ -146,6 +154,10 @@ impl CaptureFile {
                 Format::Unknown => Parsed::Incomplete,
             };
             match parsed {
+                Parsed::Frame { record, bytes } if self.is_torn(record, bytes) => {
+                    self.blank_at.get_or_insert(self.input.offset());
+                    self.input.take(bytes)
+                }
                 Parsed::Frame { record, bytes } => {
                     let data_at = self.input.take(bytes) + record.data_at;
                     self.has_frames = true;
@@ -167,6 +179,18 @@ impl CaptureFile {
                 }
                 Parsed::Damaged(what) => return Err(what),
             };
+        }
+    }
+
+    /// Whether the zeros after the next record may have begun within it. Many a whole frame ends in
+    /// a few, so they must fill the start of a sector. pcapng shows a torn block by itself.
+    fn is_torn(&self, record: Record, bytes: usize) -> bool {
+        let (own, after) = self.input.unread().split_at(bytes);
+        matches!(self.format, Format::Pcap(_)) && Pcap::is_blank(after) && {
+            let end = self.input.offset() - self.began_at + bytes as u64;
+            let in_last_sector = ((end - 1) % SECTOR_BYTES + 1) as usize;
+            let zeros = own.iter().rev().take_while(|byte| **byte == 0).count();
+            zeros >= in_last_sector || record.wire_len == 0
         }
     }
 
@@ -250,6 +274,7 @@ impl CaptureFile {
         }
         let (pcap, is_whole) = (Pcap::recognise(start)?, start.len() >= pcap::FILE_HEADER_BYTES);
         if is_whole {
+            self.began_at = self.input.offset();
             self.input.take(pcap::FILE_HEADER_BYTES);
             self.format = Format::Pcap(pcap);
         }

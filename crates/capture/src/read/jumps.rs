@@ -13,7 +13,8 @@ pub const AHEAD_FRAMES: usize = 4_096;
 const AHEAD_BYTES: usize = 2 * MAX_RECORD_BYTES as usize;
 
 /// Gives a first or jumping frame an earlier `next_time` if the input comes back from there.
-/// On a pipe such a frame waits for the next one, and is then judged by what is at hand.
+/// On a pipe such a frame waits for the next one, and is then judged by what is at hand. One from
+/// the present does not, since the taps' time would pass it meanwhile.
 pub struct Jumps<F> {
     input: F,
     /// Follows the source's clock, to know which frames are in doubt.
@@ -22,6 +23,7 @@ pub struct Jumps<F> {
     sure_time: Option<Time>,
     /// The stamp of the last frame that was given.
     last_time: Option<Time>,
+    present: Option<Time>,
     ahead: VecDeque<Copied>,
     ahead_bytes: usize,
     /// The bytes of the last frame that was given from `ahead`.
@@ -54,6 +56,7 @@ impl<F: Frames> Jumps<F> {
             clock,
             sure_time,
             last_time,
+            present: None,
             ahead,
             ahead_bytes,
             given,
@@ -91,7 +94,10 @@ impl<F: Frames> Jumps<F> {
         let next_time = match (first.next_time, self.ahead.get(1)) {
             (Some(next_time), _) => next_time,
             (None, Some(next)) => witness(&first, &next.frame()),
-            (None, None) => self.has_ended.then(|| at_end(self.last_time, first.time))?,
+            (None, None) if self.has_ended => at_end(self.last_time, first.time),
+            (None, None) => {
+                Some(at_end(self.present, first.time)).filter(|it| *it != Frame::NO_NEXT)?
+            }
         };
         let is_borne_out = next_time != Frame::NO_NEXT && !is_jump(next_time, first.time);
         // Before a leap stale frames have a say, since it may be one that an earlier run has refused.
@@ -182,6 +188,10 @@ impl<F: Frames> Frames for Jumps<F> {
 
     fn go_on_from(&mut self, latest: Time) {
         self.sure_time.get_or_insert(latest);
+    }
+
+    fn set_present(&mut self, present: Time) {
+        self.present = Some(present);
     }
 
     fn is_held_back(&self) -> bool {

@@ -45,6 +45,12 @@ impl Pcap {
         Self { order: ByteOrder::default(), header_bytes: RECORD_HEADER_BYTES, ..*self }
     }
 
+    /// Whether zeros stand in the place of the next record.
+    #[inline(always)]
+    pub fn is_blank(unread: &[u8]) -> bool {
+        unread.first_chunk() == Some(&[0; RECORD_HEADER_BYTES])
+    }
+
     #[inline(always)]
     pub fn parse(&self, unread: &[u8]) -> Parsed {
         let Some(header) = unread.first_chunk::<16>() else { return Parsed::Incomplete };
@@ -59,7 +65,7 @@ impl Pcap {
         // A magic number is also a valid second, but a file header has 0 where a frame has its length.
         if word(12) == 0 && Self::recognise(header).is_some() {
             return Parsed::NextCapture;
-        } else if word(12) == 0 && *header == [0; 16] {
+        } else if word(12) == 0 && Self::is_blank(header) {
             return Parsed::Blank(header.len());
         }
         let bytes = self.header_bytes + data_len as usize;

@@ -1,5 +1,6 @@
 //! Unpacks a file that ends in zeros. A loss of power may have left them, and a decoder would make
-//! false frames of those. So what it makes of them counts only if the stream then ends well.
+//! false frames of those. So what it makes of them counts only if the stream then ends well,
+//! or as far as they end a block that proves itself.
 
 use std::io::{self, BufRead, Cursor, ErrorKind, Read};
 use std::sync::Arc;
@@ -17,7 +18,7 @@ pub fn unpack(
 ) -> io::Result<Box<dyn Read + Send>> {
     let allowed = Arc::new(AtomicU64::new(zeros_from));
     let decoder = compression.unpack(Gate { packed, allowed: allowed.clone() })?;
-    Ok(Box::new(Unpacked { decoder, allowed }))
+    Ok(Box::new(Unpacked { compression, decoder, allowed }))
 }
 
 /// Stalls like a pipe once it has given the bytes that are allowed.
@@ -47,8 +48,33 @@ impl<R: BufRead> Read for Gate<R> {
 }
 
 struct Unpacked {
+    compression: Compression,
     decoder: Box<dyn Read + Send>,
     allowed: Arc<AtomicU64>,
+}
+
+impl Unpacked {
+    /// Lets the zeros in one by one. Returns what they give, and whether the stream ends well.
+    fn read_last(&mut self) -> io::Result<(Vec<u8>, bool)> {
+        let (mut last, mut sound) = (Vec::new(), 0);
+        // These give nothing of a block until they have it all.
+        let has_blocks = matches!(self.compression, Compression::Bzip2 | Compression::Lz4);
+        loop {
+            self.allowed.store(if has_blocks { 1 } else { u64::MAX }, Relaxed);
+            let room = MOST_LAST_BYTES - last.len() as u64;
+            match self.decoder.by_ref().take(room).read_to_end(&mut last) {
+                Ok(bytes) if (bytes as u64) < room => return Ok((last, true)),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => sound = last.len(),
+                Err(error) if error.raw_os_error().is_some() => return Err(error),
+                _ => break,
+            }
+        }
+        last.truncate(sound);
+        // lz4 need have no sum, but false zeros that it takes can only be its block's last bytes.
+        while matches!(self.compression, Compression::Lz4) && last.pop_if(|it| *it == 0).is_some() {
+        }
+        Ok((last, false))
+    }
 }
 
 impl Read for Unpacked {
@@ -57,14 +83,18 @@ impl Read for Unpacked {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
             outcome => return outcome,
         }
-        self.allowed.store(u64::MAX, Relaxed);
-        let mut last = Vec::new();
-        match self.decoder.by_ref().take(MOST_LAST_BYTES).read_to_end(&mut last) {
-            Ok(bytes) if (bytes as u64) < MOST_LAST_BYTES => {}
-            Err(error) if error.raw_os_error().is_some() => return Err(error),
-            _ => return Err(ErrorKind::UnexpectedEof.into()),
-        }
-        self.decoder = Box::new(Cursor::new(last));
+        self.decoder = match self.read_last()? {
+            (last, true) => Box::new(Cursor::new(last)),
+            (last, false) => Box::new(Cursor::new(last).chain(Cut)),
+        };
         self.decoder.read(buffer)
+    }
+}
+
+struct Cut;
+
+impl Read for Cut {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        Err(ErrorKind::UnexpectedEof.into())
     }
 }

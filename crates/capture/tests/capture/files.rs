@@ -352,7 +352,8 @@ fn a_packed_file_that_ends_in_zeros_is_cut_and_its_folder_goes_on() {
     let others = packed_otherwise(&middle).map(|(_, packed)| packed);
     for packed in [gzip(&middle), zstd(&middle)].into_iter().chain(others) {
         let zeroed = (4..packed.len()).step_by(23).chain([packed.len()]).map(|len| (len, 5_001));
-        for (len, zeros) in zeroed.chain([(1, 0), (2, 0), (3, 0)]) {
+        for (len, zeros) in zeroed.chain((1..4).flat_map(|len| [(len, 0), (len, 1), (len, 5_001)]))
+        {
             let harmed = [&packed[..len], &vec![0; zeros]].concat();
             let files =
                 [("a.pcap", pcap(&all[..3])), ("b.pcap.gz", harmed), ("c.pcap", pcap(last))];
@@ -361,6 +362,42 @@ fn a_packed_file_that_ends_in_zeros_is_cut_and_its_folder_goes_on() {
             assert!(error.is_some_and(|it| it.is_cut()), "{case}");
             assert!(frames.strip_suffix(last).is_some_and(|it| all.starts_with(it)), "{case}");
             assert!(len < packed.len() || frames == all, "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_frame_that_zeros_have_torn_is_left_out_and_one_that_ends_in_its_own_is_not() {
+    let frame = |n: u64| ((1_700_000_000 + n) * SECOND, join![[7; 53], [0; 2]]);
+    let all = Vec::from_iter((0..700).map(frame));
+    let (whole, first) = (pcap(&all), pcap(&all[..1]));
+    let record_bytes = first.len() - 24;
+    let sectors = (512..whole.len() - 100).step_by(512);
+    for len in sectors.chain((1..6).map(|frames| 24 + frames * record_bytes)) {
+        let mut harmed = whole.clone();
+        harmed[len..].fill(0);
+        let wanted = &all[..(len - 24) / record_bytes];
+        for (before, bytes) in [(0, harmed.clone()), (0, gzip(&harmed)), (1, join![first, harmed])]
+        {
+            let (frames, error) = read_bytes(&bytes);
+            assert!(frames[before..] == *wanted && error.is_some_and(|it| it.is_cut()), "{len}");
+        }
+    }
+}
+
+#[test]
+fn a_packed_block_that_ends_in_zeros_of_its_own_gives_its_frames() {
+    for frames in 20..=60u8 {
+        let frame = |n: u8| (u64::from(n) * SECOND, vec![n, n.wrapping_mul(frames), 9, 0]);
+        let all = Vec::from_iter((1..=frames).map(frame));
+        let [(_, bzip2), _, (_, lz4)] = packed_otherwise(&pcap(&all));
+        for (packed, end_mark, in_doubt) in [(bzip2, 10, 0), (lz4, 4, 1)] {
+            let block_end = packed.len() - end_mark;
+            for (len, zeros) in (block_end - 40..=block_end).flat_map(|it| [(it, 0), (it, 600)]) {
+                let (read, error) = read_bytes(&join![packed[..len], vec![0; zeros]]);
+                assert!(all.starts_with(&read) && error.is_some_and(|it| it.is_cut()), "{len}");
+                assert!(len < block_end || read.len() + in_doubt >= all.len(), "{frames} {zeros}");
+            }
         }
     }
 }

@@ -59,6 +59,19 @@ fn only_a_first_or_jumping_frame_waits_for_the_next() {
 }
 
 #[test]
+fn a_frame_from_the_present_does_not_wait_for_the_next() {
+    let (mut frames, mut writer) = pipe();
+    writer.write_all(&pcap(&[])).unwrap();
+    let given = [(1000, 1001), (2000, 1999), (9000, 3000), (4000, 4000)].map(|(second, now)| {
+        frames.set_present(now * SECOND);
+        writer.write_all(&pcap(&[(second * SECOND, vec![0; 60])])[24..]).unwrap();
+        until_idle(&mut *frames)
+    });
+    let after_wild = vec![(9000, Some(4000)), (4000, Some(4000))];
+    assert_eq!(given, [vec![(1000, Some(1000))], vec![(2000, Some(2000))], vec![], after_wild]);
+}
+
+#[test]
 fn a_jump_still_waits_after_a_leap_that_a_cluster_may_have_refused() {
     const LEAP: u64 = 1 << 30;
     let (mut frames, mut writer) = pipe();

@@ -279,6 +279,10 @@ impl Reading {
         self.cut.clone().or((self.strays > 0).then_some(Cut { message, mid_frame: true }))
     }
 
+    pub(super) fn set_present(&mut self, present: Time) {
+        self.frames.set_present(present);
+    }
+
     /// How far an idle pipe's time stays behind the taps'. A writer's buffer may never fill, so that
     /// wait has a bound too.
     pub(super) fn holds_back(&self, tuning: &Tuning) -> Time {
