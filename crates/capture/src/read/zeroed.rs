@@ -17,19 +17,23 @@ pub fn unpack(
     zeros_from: u64,
 ) -> io::Result<Box<dyn Read + Send>> {
     let allowed = Arc::new(AtomicU64::new(zeros_from));
-    let decoder = compression.unpack(Gate { packed, allowed: allowed.clone() })?;
+    let decoder =
+        compression.unpack(Gate { packed, allowed: allowed.clone(), has_stalled: false })?;
     Ok(Box::new(Unpacked { compression, decoder, allowed }))
 }
 
-/// Stalls like a pipe once it has given the bytes that are allowed.
+/// Stalls like a pipe once it has given the bytes that are allowed. From then on it seems to end
+/// there, since only that makes a decoder give all that it holds.
 struct Gate<R> {
     packed: R,
+    has_stalled: bool,
     allowed: Arc<AtomicU64>,
 }
 
 impl<R: BufRead> BufRead for Gate<R> {
     fn fill_buf(&mut self) -> io::Result<&[u8]> {
         match usize::try_from(self.allowed.load(Relaxed)).unwrap_or(usize::MAX) {
+            0 if std::mem::replace(&mut self.has_stalled, true) => Ok(&[]),
             0 => Err(ErrorKind::WouldBlock.into()),
             allowed => self.packed.fill_buf().map(|bytes| &bytes[..bytes.len().min(allowed)]),
         }
@@ -59,14 +63,20 @@ impl Unpacked {
         let (mut last, mut sound) = (Vec::new(), 0);
         // These give nothing of a block until they have it all.
         let has_blocks = matches!(self.compression, Compression::Bzip2 | Compression::Lz4);
-        loop {
-            self.allowed.store(if has_blocks { 1 } else { u64::MAX }, Relaxed);
+        for step in std::iter::once(0).chain(std::iter::repeat(1)) {
+            self.allowed.store(if has_blocks { step } else { u64::MAX }, Relaxed);
             let room = MOST_LAST_BYTES - last.len() as u64;
-            match self.decoder.by_ref().take(room).read_to_end(&mut last) {
-                Ok(bytes) if (bytes as u64) < room => return Ok((last, true)),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => sound = last.len(),
+            let outcome = self.decoder.by_ref().take(room).read_to_end(&mut last);
+            let wants_more = self.allowed.load(Relaxed) == 0;
+            match outcome {
+                Ok(bytes) if bytes as u64 == room => break,
+                Ok(_) if !wants_more => return Ok((last, true)),
+                Ok(_) => sound = last.len(),
                 Err(error) if error.raw_os_error().is_some() => return Err(error),
-                _ => break,
+                Err(error) if wants_more && error.kind() == ErrorKind::UnexpectedEof => {
+                    sound = last.len();
+                }
+                Err(_) => break,
             }
         }
         last.truncate(sound);
