@@ -17,7 +17,6 @@
 | Row | What was weighed |
 |---|---|
 | J34: a misdated boot, and a standby that ended before its last frame | Built and taken out: the search also accepted two of the mark's landmarks at their right distance. The same 8 of 32 times of the standby's end failed, since a mark has only one landmark that old. One alone is a hash of 32 bits, or a periodic frame, and a false match would give up sound frames. Left to try: more old landmarks while a clock is not calibrated. `known_issue_misdated_frames_…` |
-| J16: a writer dies at an upgrade from 0.4.0 | Not built. If the ingresses were not reloaded first, about 2 s of frames are lost: `operator/writer-dies-* 0.4`. With that reload, one run lost none. |
 | J76: a late mirror beside a sooner standby | Not built. Peers could compare landmarks through control. But a takeover by an earlier mirror gives up to 2 s of frames one time, which changes alerts with no fault. And the first frames, which the script times, come before any lag can be known. |
 | J27: a stall of over 0.2 s at a handover | Not built. More sums only move the edge, and each second of them takes about 60 MB to search at 2 Mpps (reckoned). Passing the ring to the successor would end it for reloads, but not for standbys. |
 | X15: a file is read again | Not built. A compressed file, as in the script, cannot be entered in the middle. Left to try: pass over a directory's finished files, and seek in a plain one, by inode, size and change time. |

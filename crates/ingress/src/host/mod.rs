@@ -7,6 +7,7 @@ mod machine;
 mod neighbours;
 mod pending;
 mod post;
+mod rescue;
 pub(crate) mod spool;
 mod spool_place;
 mod spool_thread;
@@ -71,6 +72,8 @@ pub struct IngestOptions {
     pub omits_settings: bool,
     /// Taps that are taken over only to be ended.
     pub dropped_taps: Vec<String>,
+    /// It is the successor of a process of 0.4.0 or earlier.
+    pub follows_early_release: bool,
 }
 
 #[derive(Clone, Default)]
@@ -122,6 +125,7 @@ pub fn ingest(
     for (tap, (ingress, watch)) in taps.iter().zip(tap::open_all(&taps, access)?) {
         threads.spawn(ingress, Some((tap, watch)))?;
     }
+    std::thread::sleep(rescue::overlap(options));
     on_event(IngestEvent::Capturing);
     let (mut ingested, mut sessions) = (Ingested::default(), Vec::new());
     let names = Vec::from_iter(files.iter().map(|file| file.name.clone()));

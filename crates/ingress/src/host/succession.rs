@@ -52,8 +52,9 @@ impl Watch {
         is_standby: bool,
         is_dropped: bool,
         builds: Pending<CapturingBuilds>,
+        least_overlap: Duration,
     ) -> Self {
-        let show_at = Some(Instant::now() + SHOW_BUILD_AFTER);
+        let show_at = Some(Instant::now() + SHOW_BUILD_AFTER.max(least_overlap));
         Self {
             source,
             is_standby,

@@ -15,6 +15,7 @@ use super::machine::{machine, tap_threads};
 use super::neighbours::neighbours;
 use super::pending::Pending;
 use super::post::Post;
+use super::rescue;
 use super::spool::SpoolFolder;
 use super::spool_place::{MovedSpool, default_root, former_root};
 use super::spool_thread::SpoolThread;
@@ -86,11 +87,14 @@ impl LiveTap {
             }
         };
         let spool = Box::new(SpoolThread::new(disk(), disk()));
-        let standby = self.options.standby;
+        let (standby, nonce) = (self.options.standby, random());
+        if rescue::is_needed(&self.options) {
+            rescue::start(folder(), nonce);
+        }
         let options = TapOptions {
             source: self.source().into(),
             seeds: access.seeds.clone(),
-            nonce: random(),
+            nonce,
             standby,
             patient: self.options.wait,
             spool_size,
@@ -108,7 +112,8 @@ impl LiveTap {
         self.post.wait().map_err(advise)?;
         let tap = tap.map_err(Error::Other)?;
         let is_dropped = self.options.dropped_taps.contains(&self.interface.source);
-        Ok((Box::new(tap), Watch::new(self.source().into(), standby, is_dropped, builds)))
+        let overlap = rescue::overlap(&self.options);
+        Ok((Box::new(tap), Watch::new(self.source().into(), standby, is_dropped, builds, overlap)))
     }
 
     fn join_builds(&self, former: Option<PathBuf>) -> Pending<CapturingBuilds> {

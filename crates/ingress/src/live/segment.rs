@@ -164,11 +164,11 @@ pub(crate) fn lock_name(capture: CaptureId) -> String {
 }
 
 /// The capture that a segment or a lock belongs to.
-pub(super) fn capture_of(name: &str) -> Option<CaptureId> {
+pub(crate) fn capture_of(name: &str) -> Option<CaptureId> {
     CaptureId::from_str_radix(name.get(..16)?, 16).ok()
 }
 
-pub(super) fn is_segment(name: &str) -> bool {
+pub(crate) fn is_segment(name: &str) -> bool {
     name.ends_with(CHUNKS) || name.ends_with(ORIGINALS)
 }
 

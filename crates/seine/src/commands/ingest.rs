@@ -200,6 +200,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         spool_dir: args.spool_dir,
         omits_settings: args.receipt.is_none(),
         dropped_taps: Vec::new(),
+        follows_early_release: succession::follows_early_release(),
     };
     let mut client = Client::connect(&access, patience(None))?;
 

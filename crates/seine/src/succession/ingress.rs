@@ -74,6 +74,11 @@ pub fn roster(inputs: &[Input], is_standby: bool) -> Roster {
     Roster { build: program::build().into(), is_standby, taps }
 }
 
+/// Whether it is the successor of a build up to 0.4.0.
+pub fn follows_early_release() -> bool {
+    env::var_os(IS_SUCCESSOR).is_some() && env::var_os(PREDECESSOR).is_none()
+}
+
 /// Keeps of the inputs what this process may take over, if it is a successor. Returns the taps that
 /// it must also take over and end, since builds up to 0.4.0 do not end what their successor lacks.
 pub fn inherit(inputs: &mut Vec<Input>) -> anyhow::Result<Dropped> {
