@@ -49,7 +49,7 @@ pub(super) fn moves(
         }
     }
     room.retain(|id, _| weights[id] > 0.0);
-    let mut moves = Vec::new();
+    let mut next = owners.to_vec();
     let mut taker = None;
     for shard in loose.into_iter().rev() {
         let cost = costs[shard];
@@ -57,11 +57,39 @@ pub(super) fn moves(
         taker = taker.filter(|taker| room[taker] >= cost).or_else(roomiest);
         let Some(node) = taker else { break };
         room.entry(node).and_modify(|room| *room -= cost);
-        if owners[shard] != Some(node) {
-            moves.push((shard as ShardId, node));
+        next[shard] = Some(node);
+    }
+    if even_out {
+        employ_idle_nodes(&mut next, costs, weights);
+    }
+    let changed = (0..).zip(next).zip(owners).filter(|((_, next), owner)| next != *owner);
+    changed.filter_map(|((shard, node), _)| Some((shard, node?))).collect()
+}
+
+/// With about as many nodes as shards, one burst in the measured costs would leave some nodes with
+/// two and others with none.
+fn employ_idle_nodes(
+    owners: &mut [Option<NodeId>],
+    costs: &[f64],
+    weights: &BTreeMap<NodeId, f64>,
+) {
+    let mut held = BTreeMap::<_, Vec<_>>::new();
+    for (shard, owner) in owners.iter().enumerate() {
+        owner.iter().for_each(|&owner| held.entry(owner).or_default().push(shard));
+    }
+    let idle = Vec::from_iter(weights.iter().filter(|(id, _)| !held.contains_key(id)));
+    for (&node, &weight) in idle {
+        let givers = held.iter_mut().filter(|(_, shards)| shards.len() > 1);
+        let loads = givers.filter_map(|(id, shards)| {
+            let cost: f64 = shards.iter().map(|&shard| costs[shard]).sum();
+            Some((cost / weights.get(id)?, shards))
+        });
+        let Some((load, shards)) = loads.max_by(|a, b| a.0.total_cmp(&b.0)) else { return };
+        shards.sort_by(|&a, &b| costs[b].total_cmp(&costs[a]));
+        if let Some(lightest) = shards.pop_if(|shard| costs[*shard] < load * weight) {
+            owners[lightest] = Some(node);
         }
     }
-    moves
 }
 
 /// Lowers the weights of nodes that would get more of the state than they have `rooms` for, as shares of
@@ -129,6 +157,17 @@ mod tests {
         settle(&mut owners, &costs, &[1.0; 4], false);
         assert_eq!(settle(&mut owners, &costs, &[1.0, 1.0, 1.0, 0.02], true), 9);
         assert_eq!(settle(&mut owners, &costs, &[1.0, 1.0, 1.0, 0.02], true), 0);
+    }
+
+    #[test]
+    fn no_node_is_left_idle_beside_one_with_two_shards_unless_it_is_slow() {
+        let costs = [1.0, 1.0, 1.0, 9.0];
+        for (last_weight, shards) in [(1.0, 1), (0.02, 0), (0.0, 0)] {
+            let (mut owners, weights) = ([Some(0); 4], [1.0, 1.0, 1.0, last_weight]);
+            settle(&mut owners, &costs, &weights, true);
+            assert_eq!([0, 1, 2, 3].map(|node| held(&owners, node).min(1)), [1, 1, 1, shards]);
+            assert_eq!(settle(&mut owners, &costs, &weights, true), 0);
+        }
     }
 
     #[test]

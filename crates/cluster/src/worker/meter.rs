@@ -48,7 +48,7 @@ pub(super) struct Meter {
     /// The recent share of the time that went to packets. A starved node has none to spare.
     pub busy: f32,
     /// The most packet time that the next round should cover.
-    pub stride: Time,
+    stride: Time,
     pub total_busy: Duration,
     pub total_packets: u64,
     /// The packet time that the round in progress covers, and its packets.
@@ -87,6 +87,11 @@ impl Meter {
             late_turn: None,
             measured: Default::default(),
         }
+    }
+
+    /// A node's first round may meet a long backlog. Only a new shard has nothing but empty time before it.
+    pub fn stride_from(&self, time: Time) -> Time {
+        if self.stride == Time::MAX && time > 0 { USUAL_STRIDE } else { self.stride }
     }
 
     /// Starts a round or a batch of checkpoints, and gives the test of whether one more shard may begin.
@@ -209,6 +214,11 @@ mod tests {
             meter.tick(ms(500 * round));
         }
         assert!(meter.stride < SECOND / 10);
+    }
+
+    #[test]
+    fn a_new_node_takes_a_backlog_in_short_rounds() {
+        assert_eq!([0, SECOND].map(|it| Meter::new().stride_from(it)), [Time::MAX, USUAL_STRIDE]);
     }
 
     #[test]

@@ -238,7 +238,7 @@ impl Run {
         let reshapes = self.fed(map).into_iter().flat_map(|(_, times)| [times.start, times.end]);
         let changes = changes.chain(reshapes.filter(|at| *at > from));
         let to = changes.fold(self.feed.covered(&view.clock), Time::min);
-        let to = to.min(from.saturating_add(crew.meter.stride));
+        let to = to.min(from.saturating_add(crew.meter.stride_from(from)));
         if to <= from {
             return Ok(false);
         }
