@@ -15,13 +15,15 @@ fn checkpoints_are_taken_though_no_leader_lasts_from_one_to_the_next() {
     assert!(replay < Duration::from_secs(10), "a lost worker would replay {replay:?}");
 
     // Shards take their turns evenly over a period, whose bytes are thrice those of all checkpoints
-    // at its start. So the trim has passed the same share of the first period as has the second.
+    // at its start. So the trim stands where the shard whose turn is next had its first.
     let first_bytes = by_time.journal_bytes / 3;
     let (last, seen) = through_elections(u64::MAX / 1_000_000, first_bytes);
     let at = |bytes| seen.iter().find(|status| status.journal_bytes >= bytes).unwrap();
     let second_bytes = first_bytes.max(3 * at(first_bytes).checkpoint_bytes);
     let share = (last.journal_bytes - first_bytes) as f64 / second_bytes as f64;
-    let due = at((share.min(1.0) * first_bytes as f64) as u64).horizon_ns;
+    let turns = (0..last.shards).map(|shard| (f64::from(shard) * GOLDEN_RATIO).fract());
+    let next_turn = turns.filter(|turn| *turn > share).fold(1.0, f64::min);
+    let due = at((next_turn * first_bytes as f64) as u64).horizon_ns;
     let off = Duration::from_nanos(last.trimmed_ns.abs_diff(due));
     assert!(share > 0.5 && off <= ELECTION, "at {share} of the period, the trim is {off:?} off");
     let replay = Duration::from_nanos(last.horizon_ns - last.trimmed_ns);
@@ -30,6 +32,8 @@ fn checkpoints_are_taken_though_no_leader_lasts_from_one_to_the_next() {
 
 /// So long may a call for checkpoints go unheard.
 const ELECTION: Duration = Duration::from_secs(1);
+/// Its multiples are the shards' turns in a period.
+const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
 
 /// A live tap may be silent, and then no bytes call for a checkpoint.
 fn is_steady(scenario: &Scenario) -> bool {

@@ -52,6 +52,12 @@ pub struct Site {
     pub slow_shard: Arc<Mutex<SlowShard>>,
 }
 
+/// `SIM_DRAW` gives every run other delays and timers, as any change of a message would.
+fn redrawn(mut rng: fastrand::Rng) -> fastrand::Rng {
+    let Ok(draw) = std::env::var("SIM_DRAW") else { return rng };
+    fastrand::Rng::with_seed(rng.u64(..) ^ draw.parse::<u64>().expect("SIM_DRAW is a number"))
+}
+
 impl Site {
     pub fn new(scenario: Scenario, rng: fastrand::Rng) -> Self {
         let claim = |source: &scenario::Source| Claim {
@@ -73,7 +79,7 @@ impl Site {
         let scenario = Arc::new(scenario);
         let limits = Limits::new(&scenario.charter.shape.tuning);
         let mut site = Self {
-            world: World::new(rng, scenario.epoch(), Links::new(scenario.latency), limits),
+            world: World::new(redrawn(rng), scenario.epoch(), Links::new(scenario.latency), limits),
             scenario: scenario.clone(),
             record: Arc::new(Mutex::new(record)),
             jobs: Vec::new(),
