@@ -91,7 +91,8 @@ impl Meter {
 
     /// A node's first round may meet a long backlog. Only a new shard has nothing but empty time before it.
     pub fn stride_from(&self, time: Time) -> Time {
-        if self.stride == Time::MAX && time > 0 { USUAL_STRIDE } else { self.stride }
+        let is_first = self.last_round == Default::default();
+        if is_first && time > 0 { USUAL_STRIDE } else { self.stride }
     }
 
     /// Starts a round or a batch of checkpoints, and gives the test of whether one more shard may begin.
