@@ -254,7 +254,10 @@ impl Writer {
                 // If it has ended, it has no frame that is surely new.
                 let run = (window.chunks[0].tap.mark.capture, window.span.end);
                 self.useless.extend((!window.grows).then_some(run));
-                let gap = is_gap.then(|| gap_until(passed));
+                // A late mirror's run may end before the mark, and leave the rest to the next one.
+                let reach = |lag| mark.until.saturating_add_signed(lag).saturating_sub(NEAR);
+                let is_behind = lag.is_some_and(|lag| passed <= reach(lag));
+                let gap = (is_gap && !is_behind).then(|| gap_until(passed));
                 let chunk = self.pass(window, passed.saturating_sub(delay), gap);
                 self.gap = unproved.filter(|_| chunk.is_some()).map(|gap| (gap, false));
                 return Ok(chunk);
@@ -282,6 +285,9 @@ impl Writer {
                 window.chunks.iter().take_while(|chunk| chunk.outline.until <= past).count();
             edge.end.max(behind + 1).min(window.chunks.len())
         });
+        // Where no frame measures how early it is, seconds of new ones can lie before the seam.
+        let with_news = (edge.end..least).find(|&nth| window.chunks[nth].first.is_some());
+        let least = with_news.map_or(least, |nth| nth + 1);
         let bytes = |end: usize| {
             window.chunks[edge.start..end].iter().map(|it| it.slices.len()).sum::<usize>()
         };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::Mirror::{self, First, Second};
 use super::wires::{
-    busy, each, filler, honest_clients, honest_halves, scanners, stale_password, udp_scan,
+    busy, each, filler, honest_clients, honest_halves, scan, scanners, stale_password, udp_scan,
 };
 use super::{EAST, Scene, Stage, WEST, source, stage};
 use crate::scenario::Scenario;
@@ -275,19 +275,61 @@ fn start_on_late_mirrors(scene: &mut Scene, seconds: [f64; 2]) -> [ProcessId; 2]
     both
 }
 
-#[test]
-fn an_earlier_mirror_catches_up_in_batches_of_the_usual_size() {
+/// The writer's mirror is 2 s late, and the writer ends at second 5.
+fn assert_catches_up_in_usual_batches(traffic: Range<f64>, end: fn(&mut Scene, ProcessId)) {
     let small = |it: &mut seine_cluster::Charter| it.shape.tuning.batch_bytes = 4_096;
-    stage(1, 1, [filler(0.01, 60, 0.0..6.0)]).with(small).play(|scene| {
+    stage(1, 1, [filler(0.01, 60, traffic)]).with(small).play(|scene| {
         let [writer, _] = start_on_late_mirrors(scene, [2.0, 0.0]);
         scene.at(5.0);
-        scene.stop(writer);
+        end(scene, writer);
         scene.catch_up(10.0);
         scene.assert_accepts_every_frame();
         let record = scene.run.site.record.lock();
         let most = record.sources[EAST].tap.shipments().map(|it| it.frames.len()).max();
         drop(record);
         assert!(most.unwrap() <= 2_400, "a batch has {most:?} frames");
+    });
+}
+
+#[test]
+fn an_earlier_mirror_catches_up_in_batches_of_the_usual_size() {
+    assert_catches_up_in_usual_batches(0.0..6.0, Scene::stop);
+}
+
+#[test]
+fn so_does_one_whose_lead_no_shared_frame_shows() {
+    assert_catches_up_in_usual_batches(3.1..6.0, |scene, writer| scene.kill(&[writer]));
+}
+
+#[test]
+fn a_late_mirrors_capture_that_ended_before_the_mark_hides_no_scan() {
+    for delay in [1.1, 2.0] {
+        stage(1, 1, [scanners(1, 0.5, 0.3..9.0)]).play(|scene| {
+            let [writer, standby] = start_on_late_mirrors(scene, [0.0, delay]);
+            scene.at(5.0);
+            scene.kill(&[writer]);
+            scene.pass(0.2);
+            scene.restart(&[standby], 0.0);
+            scene.catch_up(10.0);
+            scene.assert_accepts_every_frame();
+            assert_eq!(scene.named().len(), 18);
+        });
+    }
+}
+
+/// No frame is unique, so nothing measures the standby's lag.
+#[test]
+#[should_panic(expected = "no alert for")]
+fn known_issue_a_takeover_after_repeated_frames_hides_a_scan_though_none_is_lost() {
+    stage(1, 1, [each(0.1, 4.3..4.45, |_| scan(1, 0))]).play(|scene| {
+        let [writer, _] = start_on_late_mirrors(scene, [0.0, 0.3]);
+        scene.at(5.0);
+        scene.run.site.world.cut_power(writer);
+        scene.pass(3.0);
+        scene.start(&[writer]);
+        scene.catch_up(10.0);
+        scene.assert_accepts_every_frame();
+        scene.named();
     });
 }
 
