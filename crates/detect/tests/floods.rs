@@ -92,6 +92,7 @@ const SLOW_SCAN_BYTES: u64 = 12;
 type Forger = fn(&mut Rng) -> Packet<'static>;
 
 const AT_ONE_VICTIM: Forger = |rng| syn(Addr::v4(rng.u32(1 << 28..)), Addr::v4(VICTIM), 443);
+const FROM_A_64: Forger = |rng| syn(Addr(1 << 125 | rng.u128(..1 << 64)), Addr(3 << 124), 443);
 
 fn a_second_of(forger: Forger, rng: &mut Rng) -> Vec<Packet<'static>> {
     (0..PACKETS_PER_S).map(|_| at(rng.u64(..SECOND), forger(rng))).collect()
@@ -115,7 +116,7 @@ fn a_forged_source_takes_few_bytes_for_its_window_and_then_none() {
         ),
         ("a /16", |rng| syn(Addr::v4(rng.u32(..)), Addr::v4(VICTIM ^ rng.u32(..1 << 16)), 443), 32),
         ("any port", |rng| syn(Addr::v4(rng.u32(..)), Addr::v4(VICTIM), rng.u16(..)), 48),
-        ("from a /64", |rng| syn(Addr(1 << 125 | rng.u128(..1 << 64)), Addr(3 << 124), 443), 48),
+        ("from a /64", FROM_A_64, 48),
     ];
     for (name, forger, most_bytes) in floods {
         let (rng, mut pipeline) = (&mut Rng::with_seed(1), Pipeline::new());
@@ -144,6 +145,20 @@ fn a_forged_source_takes_few_bytes_for_its_window_and_then_none() {
         let most_left = if name == "from a /64" { 8_191 } else { 0 };
         assert!(left[999] <= most_left && left[1_799] == 0, "{name}: {}", left[999]);
     }
+}
+
+/// A key that is still in use when its chunk is swept moves to a new one, which lasts a whole window.
+#[test]
+#[should_panic(expected = "bytes outlast every window")]
+fn known_issue_a_key_keeps_its_memory_for_up_to_two_windows() {
+    let (rng, mut pipeline) = (&mut Rng::with_seed(1), Pipeline::new());
+    for (seconds, is_flooded) in [(50, true), (9, false), (150, true), (1_000, false)] {
+        for _ in 0..seconds {
+            pipeline.run_a_second(if is_flooded { a_second_of(FROM_A_64, rng) } else { vec![] });
+        }
+    }
+    let left = pipeline.memory_bytes();
+    assert!(left < 4_096, "{left} bytes outlast every window");
 }
 
 /// A cell's share of a carrier's flood, in which each /24 has about 40 or 140 sources a minute.

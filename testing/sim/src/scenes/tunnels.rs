@@ -103,6 +103,9 @@ fn an_overload_sheds_whole_pairs_of_a_tunnel_that_fragments() {
             BTreeSet::from_iter(alerts.filter(|it| it.rule == rule).map(|it| it.subject.clone()))
         });
         let (whole, cut) = ((&small & &full).len(), (&small ^ &full).len());
-        assert!((400..1_200).contains(&whole) && cut < 15, "{whole} pairs are whole, {cut} cut");
+        assert!(
+            (400..1_200).contains(&whole) && cut <= 1_500 / 120,
+            "{whole} pairs are whole, {cut} cut"
+        );
     });
 }
