@@ -53,11 +53,6 @@ const MIN_MAIL_BYTES: u32 = 4096;
 const MIN_SENT_MAIL_BYTES: u32 = 200;
 /// No mail excuses this many retries with other commands between them.
 const MIN_COVERED_RETRIES: u16 = 3;
-/// A session that stays open is judged at every so many tries: if their refusals are delayed, and if not.
-const DELAYED_BATCH_TRIES: u16 = 10;
-const BATCH_TRIES: u16 = 100;
-/// It is judged by its silence once it has had this many.
-const IDLE_TRIES: u16 = 3;
 /// Certificates and tickets together are no longer than this.
 const MAX_HANDSHAKE_TURN_BYTES: u32 = 16_384;
 
@@ -182,13 +177,11 @@ struct Progress {
     run: Run,
 }
 
-/// What lets a session be judged before its close.
+/// What tells a run of tries from the steps of a mail.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Run {
     /// Whether all its tries have had one reply, so that the first has not let it in.
     is_uniform: bool,
-    /// Whether an event has counted its first try.
-    is_told: bool,
     first_refusal: u32,
     last_reply: u32,
     /// The retries that followed another reply. A mail's recipients come in a row.
@@ -308,42 +301,6 @@ impl Encrypted {
         if self.is_long(limits) && !may_feign {
             self.tell(EventData::LongSession { service: service.into() }, emit);
         }
-        let batch = if self.progress.penalty.is_some() { DELAYED_BATCH_TRIES } else { BATCH_TRIES };
-        if self.is_only_refused() && self.untold_tries() >= batch {
-            self.tell_tries(service, emit);
-        }
-    }
-
-    fn is_only_refused(&self) -> bool {
-        self.progress.stage == Stage::Refused && self.progress.run.is_uniform
-    }
-
-    fn untold_tries(&self) -> u16 {
-        self.progress.retries.count.saturating_add((!self.progress.run.is_told).into())
-    }
-
-    /// Whether it must be [ended](Self::end) if it falls silent.
-    pub fn holds_back(&self, limits: &Limits) -> bool {
-        self.is_only_refused() && {
-            let mut whole = self.clone();
-            whole.end_exchange(limits);
-            let least = if self.progress.run.is_told { 1 } else { IDLE_TRIES };
-            whole.is_only_refused() && whole.untold_tries() >= least
-        }
-    }
-
-    fn tell_tries(&mut self, service: Service, emit: Emit) {
-        if let refused_tries @ 1.. = self.untold_tries() {
-            let data = EventData::ShortSession {
-                service: service.into(),
-                spoofable: false,
-                refused_tries,
-                sent_bytes: self.client_bytes,
-                alike_tries: std::mem::take(&mut self.progress.steps.alike),
-            };
-            emit(Finding { data, from_client: false });
-        }
-        (self.progress.retries.count, self.progress.run.is_told) = (0, true);
     }
 
     /// A client may send several commands at once. What a server says after a pause is then a reply
@@ -371,6 +328,7 @@ impl Encrypted {
         }
     }
 
+    /// Refusals count only here. Until its close, a client may yet show that it is in.
     pub fn end(&mut self, service: Service, limits: &Limits, emit: Emit) {
         // The close may be forged, so without an event the session is still followed.
         let mut whole = self.clone();
@@ -382,9 +340,14 @@ impl Encrypted {
         if whole.is_long(limits) || (is_refused && limits.server_closes && client_spoke_last) {
             self.tell(EventData::LongSession { service: service.into() }, emit);
         } else if is_refused {
-            let may_go_on = self.progress.run.is_told || self.holds_back(limits);
-            whole.tell_tries(service, emit);
-            *self = if may_go_on { whole } else { Self::done() };
+            let session = EventData::ShortSession {
+                service: service.into(),
+                spoofable: false,
+                refused_tries: whole.progress.retries.count.saturating_add(1),
+                sent_bytes: whole.client_bytes,
+                alike_tries: whole.progress.steps.alike,
+            };
+            self.tell(session, emit);
         }
     }
 

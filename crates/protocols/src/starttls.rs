@@ -135,10 +135,6 @@ impl<C: Cleartext> Protocol for StartTls<C> {
         matches!(self, Self::Cleartext(reader) if reader.has_try())
     }
 
-    fn holds_back(&self) -> bool {
-        matches!(self, Self::Encrypted(session) if session.holds_back(&C::LIMITS))
-    }
-
     fn is_done(&self) -> bool {
         matches!(self, Self::Encrypted(session) if session.is_done())
     }

@@ -71,10 +71,6 @@ macro_rules! wrapped {
                 self.0.end(Service::$reader, &$limits, emit);
             }
 
-            fn holds_back(&self) -> bool {
-                self.0.holds_back(&$limits)
-            }
-
             fn is_done(&self) -> bool {
                 self.0.is_done()
             }

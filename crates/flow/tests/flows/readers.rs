@@ -233,13 +233,13 @@ fn judged_at(replies: impl IntoIterator<Item = (u64, usize)>) -> Vec<u64> {
 }
 
 #[test]
-fn retries_under_tls_are_judged_without_a_close() {
-    assert_eq!(judged_at([(0, 75)]), [0_u64; 0], "it may be in, and idle");
-    assert_eq!(judged_at([(0, 75); 3]), [300_000]);
-    assert_eq!(judged_at((1..=25).map(|nth| (nth * 2000, 75))), [20_000, 40_000, 350_000]);
-    assert_eq!(judged_at((1..=150).map(|nth| (nth, 75))), [100, 300_150]);
-    let with_pause = [0, 0, 0, 400_000, 400_001].map(|ms| (ms, 75));
-    assert_eq!(judged_at(with_pause), [300_000, 700_001]);
+fn commands_whose_replies_are_as_long_as_the_logins_are_no_tries_under_tls() {
+    let paces: [&dyn Fn(u64) -> u64; 3] =
+        [&|nth| nth, &|nth| nth * 2000, &|nth| nth * 2000 + nth / 20 * 250_000];
+    for (pace, last) in paces.into_iter().flat_map(|it| [(it, 75), (it, 5000)]) {
+        let replies = (1..=150).map(|nth| (pace(nth), if nth < 150 { 75 } else { last }));
+        assert_eq!(judged_at(replies), [0_u64; 0]);
+    }
 }
 
 #[test]
@@ -279,13 +279,13 @@ fn known_issue_a_success_behind_a_gap_is_late() {
 
 #[test]
 #[should_panic(expected = "it passes for a client that is in")]
-fn known_issue_tries_with_two_replies_are_not_judged_without_a_close() {
-    let refusals = (1..=25).map(|nth| (nth * 2000, if nth == 1 { 60 } else { 75 }));
+fn known_issue_tries_under_tls_are_not_judged_without_a_close() {
+    let refusals = (1..=25).map(|nth| (nth * 2000, 75));
     assert!(!judged_at(refusals).is_empty(), "it passes for a client that is in");
 }
 
 #[test]
-fn nor_are_those_whose_replies_are_as_long_as_the_prompt_for_a_password() {
+fn commands_whose_replies_are_as_long_as_the_prompt_for_a_password_are_no_tries() {
     let mut talk = Talk::tcp(990);
     talk.flags(UP, SYN).flags(DOWN, SYN | ACK);
     let deletions = (0..150).map(|nth| (40 + nth % 2, 56));
