@@ -1,7 +1,7 @@
 //! Tells a second sight of a packet, as from another tap, from a packet that was sent again.
 //!
 //! A stream's bytes count once by their numbers. This is for the packets that count by themselves: UDP
-//! datagrams, and TCP segments that have neither data nor a handshake. It goes by what they say, and
+//! datagrams, and TCP segments that have no handshake or answer. It goes by what they say, and
 //! by where and when. One source is no proof of a repeat, since a capture may hold several taps' frames.
 
 use seine_model::{Endpoints, Fingerprint, Time};
@@ -14,6 +14,9 @@ const EARLIEST_REPEAT: Time = 5 * MS;
 
 /// In the place of a protocol, in the name of a packet. No event has it.
 const PACKET: u8 = u8::MAX - 1;
+
+/// Stands for any segment with data. A source need not ship its numbers, so only another source shows a copy.
+pub const ANY_DATA: (Fingerprint, u64) = (Fingerprint::NONE, 1);
 
 /// Notes a packet from the client of `ends`. `digest` is that of the bytes which are read of it, so
 /// that no sender can make one datagram hide another.
@@ -32,7 +35,7 @@ pub fn is_copy(
     }
     // Only the place of the first sight shows repeats.
     let place = name.with(u64::from(source()) + 1, fingerprint.hop().into());
-    let is_repeat = |age: Time| age >= EARLIEST_REPEAT;
+    let is_repeat = |age: Time| age >= EARLIEST_REPEAT || (fingerprint, digest) == ANY_DATA;
     if !sightings.look_up(place, now, |age| age.map_or(!is_known, is_repeat)).is_some_and(is_repeat)
     {
         return is_known;

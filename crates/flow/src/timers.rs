@@ -29,11 +29,16 @@ pub enum Purpose {
     Rest(u32),
     /// Drops a connection that was kept only to know the copies of its segments.
     Copies,
+    /// Stops waiting for a handshake that its segments may have overtaken.
+    Handshake,
 }
 
 impl Purpose {
     pub fn is_of_stream(self) -> bool {
-        matches!(self, Self::Hole(_) | Self::Silence(_) | Self::Rest(_) | Self::Copies)
+        matches!(
+            self,
+            Self::Hole(_) | Self::Silence(_) | Self::Rest(_) | Self::Copies | Self::Handshake
+        )
     }
 }
 

@@ -14,6 +14,8 @@ use crate::key::{Ends, Side};
 use crate::life::{Life, UNSETTLED, effect, take_back_close};
 use crate::output::{Output, Proof};
 use crate::plan::Plan;
+use crate::seen_twice::ANY_DATA;
+use crate::sightings::LATEST_COPY;
 use crate::steps::Case;
 use crate::tcp::Connections;
 use crate::tcp::Wait;
@@ -160,8 +162,9 @@ impl<'a> Turns<'a> {
     fn is_copy(&mut self, arrival: &Arrival, is_counted: bool) -> bool {
         let ends = &Ends(&self.burst.ends(arrival.series)).endpoints(sender(arrival));
         if ends.proto == proto::TCP {
-            let is_bare = !arrival.has(mark::DATA | u16::from(tcp::SYN | tcp::RST));
-            return is_bare && (self.is_copy)(ends, (arrival.fingerprint, 0), arrival.stamp());
+            let said = if arrival.has(mark::DATA) { ANY_DATA } else { (arrival.fingerprint, 0) };
+            return !arrival.has(u16::from(tcp::SYN | tcp::RST))
+                && (self.is_copy)(ends, said, arrival.stamp());
         } else if arrival.fingerprint == Fingerprint::NONE {
             return false;
         }
@@ -244,6 +247,9 @@ impl<'a> Turns<'a> {
                     self.set_timer(flow, (ends, arrival), purpose, delay);
                 }
             }
+            if !self.connections.later_waits.is_empty() {
+                self.set_later_timers(flow, ends, (arrival.stamp(), 0));
+            }
         }
         if step.effects & effect::LIFE == effect::LINGERS
             && flow.has(bit::CLOSED)
@@ -284,6 +290,19 @@ impl<'a> Turns<'a> {
         debug_assert!(delay >= self.config.longest_burst());
         let (sender, serial, cause) = (sender(arrival), flow.serial, arrival.stamp());
         self.timers.set(delay, Timer { ends, sender, serial, purpose, cause });
+    }
+
+    /// For segments that were put off. The time that they have `waited` counts against their holes.
+    #[cold]
+    fn set_later_timers(&mut self, flow: &Flow, &ends: &Endpoints, (cause, waited): (Stamp, Time)) {
+        for (sender, Wait { purpose, mut delay }) in
+            std::mem::take(&mut self.connections.later_waits)
+        {
+            if let Purpose::Hole(_) = purpose {
+                delay = delay.saturating_sub(waited).max(self.config.longest_burst());
+            }
+            self.timers.set(delay, Timer { ends, sender, serial: flow.serial, purpose, cause });
+        }
     }
 
     /// Takes a step again the long way, for its events. `serials` are those before it and after it.
@@ -347,6 +366,15 @@ impl<'a> Turns<'a> {
                 let output = &mut Output { config, key, moment, emit };
                 return self.connections.end_if_silent(flow, seq, self.counts, output);
             }
+            Purpose::Handshake => {
+                {
+                    let emit = &mut awaiting_answers(config, ends, self.timers, self.emit);
+                    let output = &mut Output { config, key, moment, emit };
+                    self.connections.read_overtakers(flow, self.counts, output);
+                }
+                let cause = Stamp { time: *time, ..cause };
+                return self.set_later_timers(flow, ends, (cause, LATEST_COPY));
+            }
             Purpose::Copies => {
                 let output = &mut Output { config, key, moment, emit: self.emit };
                 return self.connections.await_no_copies(flow, self.counts, output);
@@ -406,7 +434,7 @@ impl<'a> Turns<'a> {
         let seq = if fingerprint.is_numbered() { fingerprint.content().into() } else { packet.seq };
         let mut emit = awaiting_answers(config, ends, self.timers, self.emit);
         let emit = &mut |event: &mut Event| {
-            if let Some((reply_seq, _)) = event.data.reply_numbers() {
+            if let Some((reply_seq @ 0, _)) = event.data.reply_numbers() {
                 *reply_seq = seq;
             }
             emit(event);

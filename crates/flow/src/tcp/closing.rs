@@ -8,7 +8,7 @@ use super::anomaly::Anomaly;
 use super::connection::{Connection, Reading, Wait};
 use super::doubt::Credit;
 use super::half::Close;
-use super::segment::{NEAR_BYTES, distance, first_seq, known_ack};
+use super::segment::{NEAR_BYTES, distance, first_seq};
 
 /// Bytes of which only the numbers of a close have told. A slower tap may have them.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -75,11 +75,12 @@ impl Connection {
         close: &Packet,
         reading: &Reading,
     ) -> Option<Wait> {
+        let ack = self.ack_of(from_client, close);
         (!close.is_header_only
-            && (self.is_established() || known_ack(close).is_some())
+            && (self.is_established() || ack.is_some())
             && self.audience.conversation.has_dialogue())
         .then_some(())?;
-        let mut ends = [known_ack(close); 2];
+        let mut ends = [ack; 2];
         ends[usize::from(from_client)] = Some(first_seq(close).wrapping_add(close.len));
         self.falls_short_of(ends, reading.config.readers()).then_some(())?;
         let timer = self.unseen().map(|earlier| earlier.timer);

@@ -13,6 +13,7 @@ use super::half::{Half, Start};
 use super::handshake::Offer;
 use super::identity::Identity;
 use super::overlaps::Charge;
+use super::overtakers::Overtakers;
 use super::queue::{Held, Queue, Reason};
 use super::reassembly::{Read, Stream};
 use super::recent::Recent;
@@ -70,8 +71,14 @@ pub struct Connection {
 
 /// The fields that version 7 of the saved flows has after a connection's others.
 type Additions = (Identity, bool, Option<RareAdditions>);
-type RareAdditions =
-    (Option<Routes>, Option<Conversation>, [Option<u32>; 2], Option<Unseen>, Vec<Charge>);
+type RareAdditions = (
+    Option<Routes>,
+    Option<Conversation>,
+    [Option<u32>; 2],
+    Option<Unseen>,
+    Vec<Charge>,
+    Option<Overtakers>,
+);
 
 /// What few connections have.
 #[derive(Default, Serialize, Deserialize)]
@@ -94,6 +101,8 @@ pub(super) struct Oddities {
     pub unseen: Option<Unseen>,
     #[serde(skip)]
     pub charges: Vec<Charge>,
+    #[serde(skip)]
+    pub overtakers: Option<Overtakers>,
 }
 
 /// What reading needs beside the connection.
@@ -160,21 +169,22 @@ impl Connection {
                 self.accused_to(),
                 self.unseen(),
                 odd.map_or(&[][..], |odd| &odd.charges),
+                self.overtakers(),
             )
         });
         (self.identity, self.awaits_copies, rare)
     }
 
     pub fn with(mut self, (identity, awaits_copies, rare): Additions) -> Self {
-        let (routes, spare, accused_to, unseen, charges) = rare.unwrap_or_default();
+        let (routes, spare, accused_to, unseen, charges, overtakers) = rare.unwrap_or_default();
         self.audience.set_spare(spare);
         self.set_routes(routes);
         if accused_to != [None; 2] {
             self.oddities().accused_to = accused_to;
         }
-        if unseen.is_some() || !charges.is_empty() {
+        if unseen.is_some() || !charges.is_empty() || overtakers.is_some() {
             let odd = self.oddities();
-            (odd.unseen, odd.charges) = (unseen, charges);
+            (odd.unseen, odd.charges, odd.overtakers) = (unseen, charges, overtakers);
         }
         Self { identity, awaits_copies, ..self }
     }
@@ -353,6 +363,7 @@ impl Connection {
             && self.audience.is_done()
             && !self.has_unread_start(false)
             && !self.has_unread_start(true)
+            && self.overtakers().is_none()
     }
 
     /// The memory that it holds, beside its audience's.
@@ -366,6 +377,7 @@ impl Connection {
         self.halves.iter().map(|half| half.stream.memory_bytes()).sum::<usize>()
             + self.held.memory_bytes()
             + self.recent.memory_bytes()
+            + self.overtakers().map_or(0, Overtakers::memory_bytes)
             + self.routes().map_or(0, Routes::heap_bytes)
             + self.oddities.as_deref().map_or(0, of_oddities)
     }

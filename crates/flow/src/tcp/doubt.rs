@@ -90,8 +90,9 @@ impl Connection {
         packet: &Packet,
         readers: &Readers,
     ) -> (Header, Appraisal) {
-        let (header, (checksum, sum)) =
-            (Header::of(from_client, packet), packet.checksum_and_sum());
+        let header =
+            Header { ack: self.ack_of(from_client, packet), ..Header::of(from_client, packet) };
+        let (checksum, sum) = packet.checksum_and_sum();
         if !from_client {
             let appraisal = Appraisal { sum, is_proven: self.is_answered };
             return (Header { credit: Credit::of_reply(checksum), ..header }, appraisal);

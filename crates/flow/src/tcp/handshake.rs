@@ -238,6 +238,17 @@ impl Connection {
     /// Whether it has had data, and a slower tap may yet bring the handshake that a faster one has missed.
     pub(super) fn may_get_its_handshake(&self, now: Time) -> bool {
         is_young(self.began, now) && self.halves.iter().any(|half| half.ack != 0)
+            || self.overtakers().is_some()
+    }
+
+    #[inline]
+    pub(super) fn has_offers(&self) -> bool {
+        self.oddities.as_ref().is_some_and(|odd| !odd.offers.is_empty())
+    }
+
+    /// Whether a SYN or SYN-ACK fits what it has had of its handshake.
+    pub(super) fn agrees_with(&self, from_client: bool, half: &Packet) -> bool {
+        self.own_offer().agrees_with(&Offer::of(from_client, half))
     }
 
     /// Whether both ends have sent their half of a handshake.

@@ -1,6 +1,6 @@
 //! Joins a flow to its connection, which it has only while something may read it.
 
-use seine_model::{Packet, Time, Tunnel, tcp};
+use seine_model::{Event, Packet, Time, Tunnel, tcp};
 use seine_protocols::{Finding, Readers, ReversedSearch};
 
 use super::audience::Audience;
@@ -12,6 +12,7 @@ use crate::Counts;
 use crate::flow::{Flow, bit, of};
 use crate::key::{Ends, Side};
 use crate::output::{Output, Proof};
+use crate::sightings::LATEST_COPY;
 use crate::timers::Purpose;
 
 impl Connections {
@@ -39,7 +40,80 @@ impl Connections {
         if !flow.is_read() && !is_telling(readers, output.key.ports(), is_syn, sketch.payload) {
             return None;
         }
-        self.read_segment(flow, sketch, sender, counts, output)
+        if self.get(flow).is_some_and(|connection| connection.overtakers().is_some()) {
+            return self.segment_behind_overtakers(flow, sketch, sender, counts, output);
+        }
+        self.read_segment(flow, (sketch, true), sender, counts, output)
+    }
+
+    #[cold]
+    fn segment_behind_overtakers(
+        &mut self,
+        flow: &mut Flow,
+        packet: &mut Packet,
+        sender: Side,
+        counts: &mut Counts,
+        output: &mut Output,
+    ) -> Option<Wait> {
+        if packet.flags & tcp::SYN == 0 {
+            (!self.puts_off(flow, (packet, false), sender, counts, output)).then_some(())?;
+        } else if !self.get(flow).is_some_and(|it| it.is_overtaken(sender == it.client, packet)) {
+            self.read_overtakers(flow, counts, output);
+        }
+        self.read_segment(flow, (packet, false), sender, counts, output)
+    }
+
+    /// Whether a segment, or else its close, must wait behind others that wait for their handshake.
+    #[inline]
+    fn puts_off(
+        &mut self,
+        flow: &mut Flow,
+        (packet, is_close): (&Packet, bool),
+        sender: Side,
+        counts: &mut Counts,
+        output: &mut Output,
+    ) -> bool {
+        if self.get(flow).is_none_or(|connection| connection.overtakers().is_none()) {
+            return false;
+        }
+        let is_put_off =
+            self.read(flow, sender, counts, output, |connection, from_client, reading| {
+                connection.queue_up(reading.config, from_client, packet, is_close)
+            });
+        if is_put_off == Some(false) {
+            self.read_overtakers(flow, counts, output);
+        }
+        is_put_off == Some(true)
+    }
+
+    /// Takes the segments that wait for their handshake, as if they came now. Leaves their [`Self::later_waits`].
+    #[cold]
+    pub fn read_overtakers(&mut self, flow: &mut Flow, counts: &mut Counts, output: &mut Output) {
+        let Some(connection) = self.get_mut(flow) else { return };
+        let (client, readers, ports) =
+            (connection.client, output.config.readers(), output.key.ports());
+        for each in connection.take_overtakers() {
+            let sender = if each.is_from_client() { client } else { !client };
+            let mut packet = each.packet();
+            let seq = packet.seq;
+            let emit = &mut |event: &mut Event| {
+                event.data.reply_numbers().into_iter().for_each(|(reply_seq, _)| *reply_seq = seq);
+                (output.emit)(event);
+            };
+            let output = &mut Output { emit, ..*output };
+            let wait = if each.is_close {
+                self.close(flow, &packet, sender, counts, output).1
+            } else if packet.len == 0 {
+                self.acknowledgement(flow, &mut packet, sender, counts, output);
+                None
+            } else if !flow.is_read() && !is_telling(readers, ports, false, packet.payload) {
+                None
+            } else {
+                self.read_segment(flow, (&mut packet, false), sender, counts, output)
+            };
+            self.later_waits.extend(wait.map(|wait| (sender, wait)));
+        }
+        self.has_both_starts = false;
     }
 
     #[inline(never)]
@@ -51,6 +125,9 @@ impl Connections {
         counts: &mut Counts,
         output: &mut Output,
     ) {
+        if self.puts_off(flow, (packet, false), sender, counts, output) {
+            return;
+        }
         self.read(flow, sender, counts, output, |connection, from_client, reading| {
             if let Belonging::Renumbered(seq, header) =
                 connection.attribute(from_client, packet, reading)
@@ -65,7 +142,7 @@ impl Connections {
     fn read_segment(
         &mut self,
         flow: &mut Flow,
-        packet: &mut Packet,
+        (packet, may_wait): (&mut Packet, bool),
         sender: Side,
         counts: &mut Counts,
         output: &mut Output,
@@ -73,7 +150,7 @@ impl Connections {
         let mut earlier = Vec::new();
         if packet.flags & tcp::SYN != 0 {
             self.synchronise(flow, packet, sender, counts, output).filter(|&has_data| has_data)?;
-        } else if self.get(flow).is_some_and(|connection| connection.oddities.is_some()) {
+        } else if self.get(flow).is_some_and(Connection::has_offers) {
             match self.read(flow, sender, counts, output, |it, up, reading| {
                 it.attribute(up, packet, reading)
             })? {
@@ -91,6 +168,14 @@ impl Connections {
         }
         let connection = self.get_mut(flow)?;
         let from_client = sender == connection.client;
+        if may_wait
+            && earlier.is_empty()
+            && connection.await_handshake((output.config, output.moment.time), from_client, packet)
+        {
+            // Its memory is counted.
+            self.read(flow, sender, counts, output, |_, _, _| {});
+            return Some(Wait { purpose: Purpose::Handshake, delay: LATEST_COPY });
+        }
         if !from_client {
             connection.identify(packet);
         }
@@ -273,6 +358,9 @@ impl Connections {
         counts: &mut Counts,
         output: &mut Output,
     ) -> (bool, Option<Wait>) {
+        if self.puts_off(flow, (packet, true), sender, counts, output) {
+            return (true, None);
+        }
         let close = |it: &mut Connection, up, reading: &mut Reading| it.close(up, packet, reading);
         self.read(flow, sender, counts, output, close).unwrap_or((true, None))
     }
@@ -318,7 +406,10 @@ impl Connections {
 
     /// See [`Flows::change_config`](crate::Flows::change_config).
     pub fn change_readers(&mut self, flow: &mut Flow, ends: Ends, readers: &Readers) {
-        if self.get_mut(flow).is_some_and(|connection| connection.audience.drop_unwanted(readers)) {
+        let has_dropped = |it: &mut Connection| {
+            it.audience.drop_unwanted(readers) | it.drop_overtakers(readers, ends.ports())
+        };
+        if self.get_mut(flow).is_some_and(has_dropped) {
             self.change(flow, |flow| has_port(flow, ends, readers), |_, _| {});
         }
     }

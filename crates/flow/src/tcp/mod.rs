@@ -11,6 +11,7 @@
 //! | A segment passes | which decides |
 //! |---|---|
 //! | [`link`] | whether its flow has or needs a connection |
+//! | [`overtakers`] | whether it waits for its handshake |
 //! | [`handshake`], [`successor`], [`closing`] | which connection it belongs to, and whether that ends |
 //! | [`routes`] | whether it may prove an address |
 //! | [`strays`] | what becomes of it outside the window |
@@ -36,6 +37,7 @@ mod identity;
 mod link;
 mod order;
 mod overlaps;
+mod overtakers;
 mod pool;
 mod queue;
 mod reassembly;

@@ -22,6 +22,21 @@ impl Connection {
         Some(next_seq.wrapping_add(ahead as u32))
     }
 
+    /// What a segment acknowledges. A 0 is believed where other acknowledgements are, and the numbers wrap round to it.
+    #[inline]
+    pub(super) fn ack_of(&self, from_client: bool, packet: &Packet) -> Option<u32> {
+        let other = self.half(!from_client);
+        let leads_there = |from: u32| distance(from, 0) >= 0;
+        let wraps = |place| {
+            (self.is_answered || self.halves.iter().any(|half| half.ack != 0))
+                && distance(place, 0).abs() <= NEAR_BYTES
+                && (leads_there(place) || other.origin().is_some_and(leads_there))
+        };
+        let is_real =
+            |&ack: &u32| ack != 0 || other.next_seq().or(other.expected_at()).is_some_and(wraps);
+        packet.ack().filter(is_real)
+    }
+
     pub(super) fn has_hole(&self, from_client: bool) -> bool {
         let whole_to = self.next_seq(from_client).map(|seq| self.held.whole_from(from_client, seq));
         whole_to != self.shown_to(from_client)

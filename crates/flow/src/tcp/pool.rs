@@ -6,8 +6,9 @@ use std::ops::{Deref, DerefMut};
 use seine_model::{prefetch, prefetch_whole};
 use seine_protocols::{Context, PasswordKey};
 
-use super::Connection;
+use super::{Connection, Wait};
 use crate::flow::{Flow, bit};
+use crate::key::Side;
 use crate::output::{Output, has_only_replies};
 
 /// Counting what readers hold takes time in proportion to it, so from this size on it is done once
@@ -72,6 +73,8 @@ pub struct Connections {
     pub omissions: u64,
     /// Whether the last segment was the second of a connection's two starts.
     pub has_both_starts: bool,
+    /// The timers that segments need which the last packet or timer has let go, each with its sender.
+    pub later_waits: Vec<(Side, Wait)>,
 }
 
 impl Connections {
@@ -84,6 +87,7 @@ impl Connections {
             held_bytes: 0,
             omissions: 0,
             has_both_starts: false,
+            later_waits: Vec::new(),
         }
     }
 

@@ -30,7 +30,7 @@ pub fn first_seq(packet: &Packet) -> u32 {
     packet.seq.wrapping_add((packet.flags & tcp::SYN != 0).into())
 }
 
-/// Earlier journals give 0 where they kept no acknowledgement.
+/// Earlier journals give 0 where they kept no acknowledgement, and so do tools that forge segments.
 #[inline]
 pub fn known_ack(packet: &Packet) -> Option<u32> {
     packet.ack().filter(|&ack| ack != 0)

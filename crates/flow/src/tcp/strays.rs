@@ -13,7 +13,7 @@ use super::segment::{MAX_LAG_BYTES, NEAR_BYTES, distance, first_seq, known_ack};
 /// All that a connection reads of a packet.
 #[derive(Serialize, Deserialize)]
 pub struct Stray {
-    from_client: bool,
+    pub from_client: bool,
     time: Time,
     ports: [u16; 2],
     flags: u8,
@@ -25,7 +25,7 @@ pub struct Stray {
     urgent: u16,
     checksum: (Checksum, u16),
     #[serde(with = "serde_bytes")]
-    captured: Box<[u8]>,
+    pub captured: Box<[u8]>,
 }
 
 impl Stray {
@@ -47,7 +47,7 @@ impl Stray {
         }
     }
 
-    fn packet(&self) -> Packet<'_> {
+    pub fn packet(&self) -> Packet<'_> {
         let &Self { time, ports: [src_port, dst_port], flags, ttl, seq, len, .. } = self;
         let &Self { ack, window, urgent, checksum: (checksum, sum), .. } = self;
         Packet {

@@ -28,7 +28,7 @@ fn scenes() -> Vec<(&'static str, Talk)> {
     dialogues::all().into_iter().chain(more).collect()
 }
 
-fn renumber(sent: &mut Sent, shift: u32) {
+pub fn renumber(sent: &mut Sent, shift: u32) {
     let number = if sent.header.src == CLIENT { &mut sent.header.seq } else { sent.tcp_fields().0 };
     *number = number.wrapping_add(shift);
 }
@@ -80,6 +80,29 @@ fn nor_does_one_behind_a_firewall() {
     check(123_456_789);
 }
 
+/// What becomes of so many segments with data and no handshake, whose copies come in that source.
+fn contacts_of_stray_data(segments: usize, delay_us: u64, source: u16) -> Vec<EventKind> {
+    let mut talk = Talk::tcp(9000);
+    (0..segments).for_each(|_| _ = talk.say(UP, "abcdefgh"));
+    let mut both = seen_twice(&talk, delay_us, 0);
+    both.trace.iter_mut().for_each(|sent| sent.header.stamp.source *= source);
+    Vec::from_iter(both.events(&[ContactMade, ContactMissed]).into_iter().map(|it| it.0))
+}
+
+#[test]
+fn a_second_taps_copy_of_a_stray_probe_is_not_more_data() {
+    for delay_us in DELAYS_US {
+        assert_eq!(contacts_of_stray_data(1, delay_us, 1), [ContactMissed], "{delay_us}");
+        assert_eq!(contacts_of_stray_data(2, delay_us, 1), [], "{delay_us}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it passes for more data")]
+fn known_issue_a_copy_of_a_stray_probe_in_the_same_source_makes_a_contact() {
+    assert!(contacts_of_stray_data(1, 300, 0) == [ContactMissed], "it passes for more data");
+}
+
 #[test]
 fn a_datagram_in_fragments_is_known_by_its_id() {
     let mut talk = Talk::new(seine_model::proto::UDP, 53);
@@ -115,16 +138,10 @@ fn findings(talk: &Talk) -> Vec<String> {
     found
 }
 
-/// Their numbers still wrap. An acknowledgement of 0 passes for none, so it cannot show what a tap has missed.
-fn with_no_ack_of_0(mut scenes: Vec<(&str, Talk)>) -> Vec<(&str, Talk)> {
-    scenes.iter_mut().flat_map(|(_, talk)| &mut talk.trace).for_each(|sent| renumber(sent, 3));
-    scenes
-}
-
 /// `losses` gives the sets of frames that one tap misses, of so many.
 fn check_losses(is_meant: impl Fn(&str) -> bool, losses: impl Fn(u32) -> Vec<Vec<u32>>) {
     let mut wrong = Vec::new();
-    for (name, talk) in with_no_ack_of_0(scenes())
+    for (name, talk) in with_no_first_ack_of_0(scenes())
         .into_iter()
         .filter(|(name, _)| *name != "conflicts" && is_meant(name))
     {
@@ -147,15 +164,9 @@ fn check_losses(is_meant: impl Fn(&str) -> bool, losses: impl Fn(u32) -> Vec<Vec
     assert!(wrong.is_empty(), "{} differ:\n{}", wrong.len(), wrong.join("\n"));
 }
 
-/// Its server's side is known only by its first two segments together.
-fn asks_postgres_for_tls(name: &str) -> bool {
-    name.starts_with("postgres-tls") || name == "hydra-postgres"
-}
-
 #[test]
 fn either_tap_may_miss_any_frame() {
-    check_losses(|_| true, |frames| Vec::from_iter((2..frames).chain([0]).map(|nth| vec![nth])));
-    check_losses(|name| !asks_postgres_for_tls(name), |_| vec![vec![1]]);
+    check_losses(|_| true, |frames| Vec::from_iter((0..frames).map(|nth| vec![nth])));
 }
 
 #[test]
@@ -165,16 +176,7 @@ fn or_all_from_some_frame_on() {
 
 #[test]
 fn or_the_whole_handshake() {
-    check_losses(
-        |name| !asks_postgres_for_tls(name) && name != "tls",
-        |_| vec![vec![0, 1], vec![0, 1, 2]],
-    );
-}
-
-#[test]
-#[should_panic(expected = "differ")]
-fn known_issue_a_late_handshake_doubles_a_hello_and_hides_a_session_of_postgres() {
-    check_losses(|name| asks_postgres_for_tls(name) || name == "tls", |_| vec![vec![0, 1]]);
+    check_losses(|_| true, |_| vec![vec![0, 1], vec![0, 1, 2]]);
 }
 
 #[test]
@@ -190,7 +192,7 @@ fn a_copy_does_not_hasten_a_contact() {
 #[test]
 fn either_tap_may_cut_frames() {
     let mut wrong = Vec::new();
-    for (name, talk) in with_no_ack_of_0(dialogues::all()) {
+    for (name, talk) in dialogues::all() {
         let once = findings(&talk);
         for (source, delay_us, kept) in
             [(0, 100, 74), (0, 3500, 74), (0, 200_000, 74), (0, 200_000, 14), (1, 3500, 14)]
@@ -211,13 +213,45 @@ fn either_tap_may_cut_frames() {
 
 #[test]
 fn each_direction_may_have_a_tap_with_its_own_delay() {
-    check_skews(with_no_ack_of_0(scenes()));
+    check_skews(with_no_first_ack_of_0(scenes()));
+}
+
+/// Before any other acknowledgement, a 0 passes for none.
+pub fn with_no_first_ack_of_0(mut scenes: Vec<(&str, Talk)>) -> Vec<(&str, Talk)> {
+    let unordered = scenes.iter_mut().filter(|(_, talk)| begins_with_an_ack_of_0(talk));
+    unordered.flat_map(|(_, talk)| &mut talk.trace).for_each(|sent| renumber(sent, 3));
+    scenes
+}
+
+fn begins_with_an_ack_of_0(talk: &Talk) -> bool {
+    [CLIENT, SERVER].into_iter().any(|side| {
+        let first = talk.trace.iter().find(|it| it.header.src == side && it.header.len > 0);
+        first.is_some_and(|sent| sent.header.ack() == Some(0))
+    })
 }
 
 #[test]
 #[should_panic(expected = "differ")]
-fn known_issue_an_acknowledgement_of_0_cannot_order_two_taps() {
+fn known_issue_a_first_acknowledgement_of_0_cannot_order_two_taps() {
     check_skews(scenes());
+}
+
+#[test]
+fn any_later_segment_may_acknowledge_0() {
+    for (nth, side) in (0..9).flat_map(|nth| [(nth, CLIENT), (nth, SERVER)]) {
+        let mut scenes = scenes();
+        for (_, Talk { trace, .. }) in &mut scenes {
+            let mut own = trace.iter().filter(|sent| sent.header.src == side).cycle();
+            let shift = own.nth(1 + nth).map_or(0, |sent| sent.header.seq.wrapping_neg());
+            for sent in trace {
+                let is_own = sent.header.src == side;
+                let number = if is_own { &mut sent.header.seq } else { sent.tcp_fields().0 };
+                *number = number.wrapping_add(shift);
+            }
+        }
+        scenes.retain(|(_, talk)| !begins_with_an_ack_of_0(talk));
+        check_skews(scenes);
+    }
 }
 
 fn check_skews(scenes: Vec<(&str, Talk)>) {
@@ -248,7 +282,7 @@ fn check_random_losses(spared: &[u32]) {
         let mut talk = Talk::tcp(0);
         let (port, ahead) = ([21, 25, 80, 110, 4444][rng.usize(..5)], rng.usize(..2));
         talk.trace = crate::order::pipelined(port, (1, ahead), 1);
-        // An acknowledgement of 0 says nothing.
+        // Any reply may be the first that is seen, and its acknowledgement of 0 would say nothing.
         talk.trace.iter_mut().for_each(|sent| renumber(sent, 9000));
         let mut both = seen_twice(&talk, rng.choice(DELAYS_US).unwrap(), 0);
         both.trace.retain(|sent| {
@@ -274,8 +308,7 @@ fn a_tap_that_misses_frames_at_random_changes_no_login() {
 }
 
 #[test]
-#[should_panic(expected = "differ")]
-fn known_issue_a_tap_that_misses_a_handshake_and_the_first_data_hides_logins() {
+fn nor_if_it_misses_the_handshake_too() {
     check_random_losses(&[]);
 }
 
@@ -285,7 +318,7 @@ fn or_part_of_the_handshake_and_the_first_data() {
     let needs_request =
         |name: &str| name == "http" || name.contains("ldap") && name.ends_with("right");
     check_losses(needs_request, |_| vec![vec![0, 1, 2, 3], vec![0, 3], vec![1, 3]]);
-    check_losses(|name| !asks_postgres_for_tls(name), |_| vec![vec![0, 1, 2, 3]]);
+    check_losses(|_| true, |_| vec![vec![0, 1, 2, 3]]);
 }
 
 fn check_lost_start(port: u16, missed: &[u32]) {
@@ -308,8 +341,7 @@ fn or_the_handshake_and_the_second_turn() {
 }
 
 #[test]
-#[should_panic(expected = "differ")]
-fn known_issue_a_tap_that_misses_half_a_handshake_and_a_turn_hides_that() {
+fn or_half_the_handshake_and_a_turn() {
     for port in [21, 25, 80, 110, 4444] {
         check_lost_start(port, &[0, 3, 4]);
         check_lost_start(port, &[1, 4, 6]);
@@ -317,8 +349,7 @@ fn known_issue_a_tap_that_misses_half_a_handshake_and_a_turn_hides_that() {
 }
 
 #[test]
-#[should_panic(expected = "differ")]
-fn known_issue_a_tap_that_misses_a_handshake_and_whole_turns_hides_those() {
+fn or_the_handshake_and_whole_turns() {
     check_lost_start(80, &[0, 1, 3, 4, 5, 6]);
 }
 

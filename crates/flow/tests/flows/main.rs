@@ -20,6 +20,7 @@ mod readers;
 mod sampling;
 mod saved;
 mod sip;
+mod starts;
 mod streams;
 mod thinned_fragments;
 mod thinning;

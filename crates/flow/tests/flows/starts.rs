@@ -1,0 +1,102 @@
+//! A connection is read alike though its start comes late, through a slower tap.
+
+use seine_model::EventKind::*;
+
+use crate::dialogues;
+use crate::harness::*;
+use crate::order::pipelined;
+
+const LAGS_US: [u64; 5] = [100, 1500, 3500, 30_000, 240_000];
+
+fn scenes() -> Vec<(String, Vec<Sent>)> {
+    let mut all = Vec::from_iter(
+        crate::copies::with_no_first_ack_of_0(dialogues::all())
+            .into_iter()
+            .map(|it| (it.0.into(), it.1.trace)),
+    );
+    for (port, ahead) in [21, 25, 80, 110, 4444].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        all.push((format!("{ahead} ahead on {port}"), pipelined(port, (1, ahead), 1)));
+    }
+    all
+}
+
+/// Each frame passes the taps that `taps` names. The second stamps it later, and adds `shift` to the client's numbers.
+fn findings(
+    trace: &[Sent],
+    (lag_us, shift): (u64, u32),
+    mut taps: impl FnMut(usize) -> [bool; 2],
+) -> Vec<String> {
+    let mut seen = Vec::new();
+    for (nth, sent) in trace.iter().enumerate() {
+        let [is_at_first, is_at_second] = taps(nth);
+        let mut copy = sent.clone();
+        (copy.header.stamp.time, copy.header.stamp.source) =
+            (copy.header.stamp.time + 1000 * lag_us, 1);
+        crate::copies::renumber(&mut copy, shift);
+        seen.extend([is_at_first.then(|| sent.clone()), is_at_second.then_some(copy)]);
+    }
+    let mut seen = Vec::from_iter(seen.into_iter().flatten());
+    seen.sort_by_key(|sent| sent.header.stamp);
+    let kinds = [LoginFailed, LoginSucceeded, ShortSession, LongSession, TlsHello, StreamAnomaly];
+    let (config, end) = (config(&kinds), 1_000_000 * MS);
+    let mut taps = [(); 2].map(|()| seine_protocols::Thinner::new(config.needs(), 7));
+    let ship = |sent: &Sent| sent.shipped(&mut taps[sent.header.stamp.source as usize]);
+    let shipped = Vec::from_iter(seen.iter().map(ship));
+    let events = whole(&config, &seen, end).0;
+    assert_eq!(whole(&config, &shipped, end).0, events);
+    let mut found =
+        Vec::from_iter(events.iter().map(|it| format!("{:?} {}", it.kind, it.text.escape_ascii())));
+    found.sort();
+    found
+}
+
+/// `is_meant` is told how many frames follow the change. `taps` is told each frame's number, and that of the frame at which something changes.
+fn check(is_meant: impl Fn(&str, usize) -> bool, taps: impl Fn(usize, usize) -> [bool; 2]) {
+    let mut wrong = Vec::new();
+    for (name, trace) in scenes() {
+        let once = findings(&trace, (0, 0), |_| [true, false]);
+        let places = (1..trace.len()).filter(|at| is_meant(&name, trace.len() - at));
+        for (at, lag_us) in places.flat_map(|at| LAGS_US.map(|lag| (at, lag))) {
+            let found = findings(&trace, (lag_us, 0), |nth| taps(nth, at));
+            if found != once {
+                wrong.push(format!("{name}, at {at}, {lag_us} us: {found:?}, not {once:?}"));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{} differ:\n{}", wrong.len(), wrong.join("\n"));
+}
+
+/// Its later segments do not show their protocol, and its port is not always read.
+fn is_known_only_by_its_start(name: &str) -> bool {
+    ["mariadb", "mysql", "freerdp", "tigervnc"].into_iter().any(|it| name.starts_with(it))
+}
+
+#[test]
+fn a_route_may_move_to_a_tap_with_earlier_stamps() {
+    check(
+        |name, left| !is_known_only_by_its_start(name) && left > 2,
+        |nth, at| [nth >= at, nth < at],
+    );
+}
+
+#[test]
+#[should_panic(expected = "differ")]
+fn known_issue_a_handshake_is_not_awaited_for_segments_that_show_no_protocol() {
+    check(|name, _| is_known_only_by_its_start(name), |nth, at| [nth >= at, nth < at]);
+}
+
+#[test]
+#[should_panic(expected = "differ")]
+fn known_issue_a_handshake_is_not_awaited_for_a_lone_close() {
+    check(|name, left| name == "hydra-imaps" && left == 2, |nth, at| [nth >= at, nth < at]);
+}
+
+#[test]
+fn or_to_one_with_later_stamps() {
+    check(|_, _| true, |nth, at| [nth < at, nth >= at]);
+}
+
+#[test]
+fn the_earlier_tap_may_start_at_any_frame() {
+    check(|name, _| !is_known_only_by_its_start(name), |nth, at| [nth >= at, true]);
+}
