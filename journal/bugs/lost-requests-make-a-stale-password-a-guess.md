@@ -9,6 +9,7 @@
 
 **Cost.** A guesser whose requests all passed the missing tap goes unnamed until that returns.
 
-**What remains.** A loss that begins after a connection's handshake is not covered.
+**A loss after the handshake** was not covered at first. Now a refusal with no user and no password is excused there too, outside SSH and VNC, which never show either.
+`a_refusal_whose_request_was_lost_after_the_handshake_…` tests it. A loss that leaves no blind spot is not excused, since a guesser can disguise its requests.
 
 **Test.** `a_stale_password_is_no_guess_…`. Without the fix it names `10.51.0.1`.

@@ -21,3 +21,5 @@ Where no tap has the bytes, a verdict waits up to 5 s, as it does after a handsh
 But its check lost all SSH logins where two taps around a firewall both missed the SYN. So a turn that goes missing with the handshake is still lost: `known_issue_a_tap_that_misses_…`.
 
 **Tests.** `or_the_handshake_and_the_second_turn` and `a_firewalls_copy_hides_no_ssh_login_…`.
+
+What was open here is [fixed by a wait](segments-that-overtake-their-handshake.md).

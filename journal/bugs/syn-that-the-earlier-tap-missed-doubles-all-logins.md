@@ -20,3 +20,5 @@ See `known_issue_a_late_handshake_…`.
 **The check of this fix** lost a success where the earlier tap had missed the request too, since the reply was read for good. A connection that has found nothing is now read again from its late handshake: `or_part_of_the_handshake_and_the_first_data`.
 
 **The next check** found [a loss](read-again-loses-a-break-in.md) that the doubling had covered. Of its 6,000 random dialogues, 19 were right only before them, and 863 only after.
+
+What was open here is [fixed by a wait](segments-that-overtake-their-handshake.md).

@@ -18,3 +18,7 @@ A guesser that draws two different replies, or sends other commands between its 
 
 **The check of this fix** named an FTP client whose later replies were as long as the prompt for its password. They must now match the first try's.
 A client whose login's reply is as long as those of its next 9 slow or 99 quick commands is still named, even if it then shows that it is in.
+
+**Undone.** That client and a guesser show the same frames, up to the client's first other reply. 6cdc6deb spared it, and no count of tries or length of silence tells the two apart.
+The old bug is the milder one: a server closes a session that does not log in, and its close judges the session too. So a session is again judged only at a close.
+`commands_whose_replies_are_as_long_as_the_logins_…` failed before that, and `known_issue_tries_under_tls_…` pins the miss.

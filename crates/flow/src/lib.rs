@@ -38,4 +38,4 @@ pub use counts::{Counts, Handshakes};
 pub use flows::Flows;
 pub use ranking::Ranking;
 pub use saved::LoadError;
-pub use seine_protocols::Error;
+pub use seine_protocols::{Error, Service};

@@ -1,6 +1,7 @@
 //! Which events rest on something not having been seen, and on what.
 
-use seine_model::{Digest, Event, EventData, Limits, Time, proto};
+use seine_flow::Service;
+use seine_model::{Digest, Event, EventData, Limits, ServiceId, Time, proto};
 
 use super::{BlindSpot, Reach};
 
@@ -30,6 +31,11 @@ enum Missing {
     Credentials,
 }
 
+/// Whether a refusal with no user has lost its request, though the handshake was seen.
+fn shows_users(service: ServiceId) -> bool {
+    service != Service::Ssh.into() && service != Service::Vnc.into()
+}
+
 impl Silence {
     #[inline]
     pub fn behind(event: &Event, limits: &Limits) -> Option<Self> {
@@ -54,15 +60,20 @@ impl Silence {
             | EventData::ProbeUnanswered {} => (Missing::Answer, as_probe),
             EventData::AnswerDue {} => (Missing::Answer, 0),
             EventData::LoginFailed {
-                user: [], password, repeated: false, spoofable: true, ..
-            }
-            | EventData::LoginSucceeded {
+                service,
                 user: [],
-                password,
+                password: Digest::UNKNOWN,
+                repeated: false,
+                spoofable,
+                ..
+            } if spoofable || shows_users(service) => (Missing::Credentials, limits.linger),
+            EventData::LoginSucceeded {
+                user: [],
+                password: Digest::UNKNOWN,
                 repeated: false,
                 spoofable: true,
                 ..
-            } if password == Digest::UNKNOWN => (Missing::Credentials, limits.linger),
+            } => (Missing::Credentials, limits.linger),
             _ => return None,
         };
         let since = tried_at.saturating_sub(before.saturating_add(TAP_SKEW));

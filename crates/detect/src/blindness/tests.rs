@@ -60,6 +60,27 @@ fn a_loss_excuses_only_the_tries_that_it_can_explain() {
 }
 
 #[test]
+fn a_refusal_whose_request_was_lost_after_the_handshake_is_no_new_guess() {
+    use seine_flow::Service::{Ftp, Ssh, Vnc};
+    let counts = |service: seine_flow::Service, user, seconds: Time| {
+        let loss = Loss { source: Some(0), spot: BlindSpot::of_all(0..9 * SECOND) };
+        let refusal = EventData::LoginFailed {
+            service: service.into(),
+            user,
+            password: seine_model::Digest::UNKNOWN,
+            repeated: false,
+            spoofable: false,
+            reply_seq: 1,
+            reply_mark: 0,
+        };
+        passes(&mut with(&[loss], &two_sources()), &timeout(refusal, 9, (seconds * SECOND, 1)))
+    };
+    assert!(!counts(Ftp, b"", 1));
+    assert!(counts(Ftp, b"ann", 1) && counts(Ftp, b"", 20));
+    assert!(counts(Ssh, b"", 1) && counts(Vnc, b"", 1));
+}
+
+#[test]
 fn a_two_way_taps_loss_reaches_only_an_exposed_tap_and_in_proportion() {
     let all = BlindSpot::of_all(0..9 * SECOND);
     let exposed = Loss { source: Some(1), spot: all.reaching(Reach::Exposed) };

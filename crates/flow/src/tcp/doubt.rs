@@ -184,17 +184,12 @@ impl Connection {
         let reason = if ahead + i64::from(header.len) <= 0 {
             self.audience.gap(true).filter(|gap| from_client && gap.holds(header.seq))?;
             Reason::InGap
-        } else if !from_client && self.is_damaged(readers, credit) {
-            Reason::Damaged
-        } else if from_client
-            && credit.falls_short_of(self.trusted)
-            && self.is_awaited(readers, false)
-        {
+        } else if let Some(doubt) = self.doubt_about(readers, from_client, credit) {
             let is_outdone_by = |Held { header: other, .. }: &Held| {
                 other.overlaps(header) && other.credit.outranks(header.credit)
             };
             let is_outdone = ahead < 0 || self.held.iter().any(is_outdone_by);
-            if is_outdone { Reason::Outdone } else { Reason::Doubtful }
+            if is_outdone && from_client { Reason::Outdone } else { doubt }
         } else if bytes.len() < header.len as usize && self.needs_whole(header) {
             Reason::Cut
         } else if is_early {
@@ -216,7 +211,10 @@ impl Connection {
             self.stop_waiting(from_client, |_| true, reading);
             return None;
         }
-        is_held.then_some(reason)
+        // In a dialogue it waits for its turn first, and then for its receiver.
+        let awaits_turn =
+            is_early && is_dialogue && matches!(reason, Reason::Doubtful | Reason::Damaged);
+        is_held.then_some(if awaits_turn { Reason::Early } else { reason })
     }
 
     /// Whether a dialogue, if it is one, could use what was cut off a segment. Only acknowledgements keep
@@ -231,9 +229,20 @@ impl Connection {
             && (header.from_client || may_be_verdict())
     }
 
-    /// Of a server's segment. Where the client's are flawed too, the mirror is at fault.
-    fn is_damaged(&self, readers: &Readers, credit: Credit) -> bool {
-        credit.falls_short_of(self.trusted) && !self.was_flawed && self.is_awaited(readers, true)
+    /// Why a segment should wait for its receiver, if it should.
+    pub(super) fn doubt_about(
+        &self,
+        readers: &Readers,
+        from_client: bool,
+        credit: Credit,
+    ) -> Option<Reason> {
+        (credit.falls_short_of(self.trusted) && self.is_awaited(readers, !from_client))
+            .then_some(())?;
+        match from_client {
+            true => Some(Reason::Doubtful),
+            // Where the client's are flawed too, the mirror is at fault.
+            false => (!self.was_flawed).then_some(Reason::Damaged),
+        }
     }
 
     /// Of a segment that is held. Verdicts come from the server, so in a dialogue only its wait is worth
@@ -251,7 +260,9 @@ impl Connection {
             return true;
         } else if header.from_client {
             return false;
-        } else if why == Reason::Early {
+        } else if why == Reason::Early
+            && self.doubt_about(reading.config.readers(), false, header.credit).is_none()
+        {
             return self.shown_to(false).is_some_and(|end| distance(end, header.seq) <= 0)
                 || self.follows_early(header);
         }

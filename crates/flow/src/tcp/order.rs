@@ -254,7 +254,11 @@ impl Connection {
             held.header.from_client != from_client
                 && (is_acknowledged(held.header.seq) || is_decided(held))
         };
-        for segment in self.held.take_all(comes_first) {
+        let (mut segments, next_seq) =
+            (self.held.take_all(comes_first), self.stream(!from_client).next_seq());
+        // A slower tap may have filled a hole among them.
+        segments.sort_by_key(|each| distance(next_seq, each.header.seq));
+        for segment in segments {
             let is_taken = ack.is_none() || is_acknowledged(segment.header.end().wrapping_sub(1));
             if is_taken {
                 self.trust(&segment.header);
@@ -307,6 +311,13 @@ impl Connection {
         while !self.held.is_empty()
             && let Some(nth) = self.first_due(readers)
         {
+            let doubt_about = |Held { header, .. }: &Held| {
+                self.doubt_about(readers, header.from_client, header.credit.with_sound_ack())
+            };
+            if let Some(doubt) = self.held.iter().nth(nth).and_then(doubt_about) {
+                self.held.set_reason(nth, doubt);
+                continue;
+            }
             let segment = self.held.take(nth);
             self.release(segment, false, reading);
         }

@@ -1,6 +1,7 @@
 //! A second sight of every packet changes no event but `packet`, and a miss that is marked as `repeated`.
 
 use seine_flow::Config;
+use seine_model::Checksum;
 use seine_model::EventKind::{self, *};
 
 use crate::dialogues;
@@ -140,11 +141,14 @@ fn findings(talk: &Talk) -> Vec<String> {
 
 /// `losses` gives the sets of frames that one tap misses, of so many.
 fn check_losses(is_meant: impl Fn(&str) -> bool, losses: impl Fn(u32) -> Vec<Vec<u32>>) {
+    let mut scenes = with_no_first_ack_of_0(scenes());
+    scenes.retain(|(name, _)| *name != "conflicts" && is_meant(name));
+    check_losses_in(scenes, losses);
+}
+
+fn check_losses_in(scenes: Vec<(&str, Talk)>, losses: impl Fn(u32) -> Vec<Vec<u32>>) {
     let mut wrong = Vec::new();
-    for (name, talk) in with_no_first_ack_of_0(scenes())
-        .into_iter()
-        .filter(|(name, _)| *name != "conflicts" && is_meant(name))
-    {
+    for (name, talk) in scenes {
         let once = findings(&talk);
         for missed in losses(talk.trace.len() as u32) {
             for (source, delay_us) in [(0, 100), (0, 3500), (0, 200_000), (1, 200_000)] {
@@ -167,6 +171,23 @@ fn check_losses(is_meant: impl Fn(&str) -> bool, losses: impl Fn(u32) -> Vec<Vec
 #[test]
 fn either_tap_may_miss_any_frame() {
     check_losses(|_| true, |frames| Vec::from_iter((0..frames).map(|nth| vec![nth])));
+}
+
+#[test]
+fn also_if_checksums_are_offloaded_or_broken() {
+    for (checksum, senders) in [
+        (Checksum::Unknown, &[CLIENT][..]),
+        (Checksum::Wrong, &[CLIENT]),
+        (Checksum::Wrong, &[SERVER]),
+        (Checksum::Wrong, &[CLIENT, SERVER]),
+    ] {
+        let mut scenes = with_no_first_ack_of_0(dialogues::all());
+        let all = scenes.iter_mut().flat_map(|(_, talk)| &mut talk.trace);
+        let flawed = all.filter(|sent| senders.contains(&sent.header.src));
+        flawed.for_each(|sent| *sent.tcp_fields().2 = checksum);
+        // After the first turns, such segments are trusted.
+        check_losses_in(scenes, |_| Vec::from_iter((0..9).map(|nth| vec![nth])));
+    }
 }
 
 #[test]
