@@ -211,9 +211,12 @@ impl Connection {
             self.stop_waiting(from_client, |_| true, reading);
             return None;
         }
-        // In a dialogue it waits for its turn first, and then for its receiver.
-        let awaits_turn =
-            is_early && is_dialogue && matches!(reason, Reason::Doubtful | Reason::Damaged);
+        // In a dialogue it waits for its turn first, and then for its receiver. Behind a cut that would
+        // only make a verdict late, on a tap that cuts all frames.
+        let awaits_turn = is_early
+            && is_dialogue
+            && matches!(reason, Reason::Doubtful | Reason::Damaged)
+            && self.held.iter().all(|it| it.reason != Reason::Cut);
         is_held.then_some(if awaits_turn { Reason::Early } else { reason })
     }
 

@@ -183,8 +183,12 @@ impl Connections {
         self.has_both_starts = connection.is_second_start(from_client, packet);
         let is_kept = |it: &Connection| it.awaits_copies && it.is_read_out();
         let was_kept = self.get(flow).is_some_and(is_kept);
-        let wait =
-            self.read(flow, sender, counts, output, |connection, from_client, reading| {
+        let wait = self.read_bringing(
+            flow,
+            (sender, true),
+            counts,
+            output,
+            |connection, from_client, reading| {
                 let replied_to = connection.next_seq(false);
                 if !earlier.is_empty() {
                     connection.replay(earlier, reading);
@@ -203,7 +207,8 @@ impl Connections {
                     .or(silence
                         .map(|seq| Wait { purpose: Purpose::Silence(seq), delay: limits.tcp_idle }))
                     .or_else(|| connection.await_rest())
-            })?;
+            },
+        )?;
         let is_kept_from_now = !was_kept && self.get(flow).is_some_and(is_kept);
         wait.or(is_kept_from_now.then_some(Wait { purpose: Purpose::Copies, delay: LATEST_TWIN }))
     }
@@ -424,13 +429,26 @@ impl Connections {
         output: &mut Output,
         read: impl FnOnce(&mut Connection, bool, &mut Reading) -> T,
     ) -> Option<T> {
+        self.read_bringing(flow, (sender, false), counts, output, read)
+    }
+
+    /// The same, of a segment that `has_data`.
+    #[inline]
+    fn read_bringing<T>(
+        &mut self,
+        flow: &mut Flow,
+        (sender, has_data): (Side, bool),
+        counts: &mut Counts,
+        output: &mut Output,
+        read: impl FnOnce(&mut Connection, bool, &mut Reading) -> T,
+    ) -> Option<T> {
         let (config, key, mut context) = (output.config, output.key, self.context(flow, output));
         let has_port = |flow: &Flow| has_port(flow, key, config.readers());
         self.change(flow, has_port, |flow, connection| {
             let client = connection.client;
             let is_proven =
                 connection.is_inherited && connection.is_mutual && connection.is_synchronised();
-            let proof = match connection.is_two_way() {
+            let proof = match connection.is_two_way(has_data && sender == client) {
                 false => Proof::Void,
                 true if is_proven => Proof::Inherited,
                 true => Proof::OfFlow,

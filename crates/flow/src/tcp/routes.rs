@@ -51,10 +51,10 @@ impl Connection {
         }
     }
 
-    /// Only its data shows which way a client has come.
+    /// Only its data shows which way a client has come. Its first may let go a reply that was held for it.
     #[inline]
-    pub(super) fn is_two_way(&self) -> bool {
-        self.routes().map_or(self.has_had_data(true), Routes::are_two_way)
+    pub(super) fn is_two_way(&self, takes_clients_data: bool) -> bool {
+        self.routes().map_or(takes_clients_data || self.has_had_data(true), Routes::are_two_way)
     }
 
     fn has_had_data(&self, from_client: bool) -> bool {

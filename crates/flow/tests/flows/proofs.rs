@@ -82,6 +82,16 @@ fn forged_replies_take_no_proof_away_and_get_none_without_the_numbers() {
 }
 
 #[test]
+fn a_reply_that_overtakes_the_clients_only_data_is_proved() {
+    let mut talk = Talk::tcp(80);
+    talk.flags(UP, SYN).flags(DOWN, SYN | ACK).flags(UP, ACK);
+    talk.say(UP, "GET / HTTP/1.1\r\nAuthorization: Basic YTpi\r\n\r\n");
+    talk.last().header.stamp.time += MS;
+    talk.say(DOWN, "HTTP/1.1 401 No\r\n\r\n").trace.swap(3, 4);
+    assert_eq!(proofs(&talk), [true]);
+}
+
+#[test]
 fn a_copy_in_a_one_way_tunnel_takes_no_proof_away() {
     for routes in [[tunnel(STRANGER, OURS), Route::DIRECT], [Route::DIRECT, tunnel(STRANGER, OURS)]]
     {
