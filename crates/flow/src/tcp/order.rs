@@ -22,6 +22,21 @@ impl Connection {
         Some(next_seq.wrapping_add(ahead as u32))
     }
 
+    /// What a segment acknowledges. A 0 is believed where other acknowledgements are, and the numbers wrap round to it.
+    #[inline]
+    pub(super) fn ack_of(&self, from_client: bool, packet: &Packet) -> Option<u32> {
+        let other = self.half(!from_client);
+        let leads_there = |from: u32| distance(from, 0) >= 0;
+        let wraps = |place| {
+            (self.is_answered || self.halves.iter().any(|half| half.ack != 0))
+                && distance(place, 0).abs() <= NEAR_BYTES
+                && (leads_there(place) || other.origin().is_some_and(leads_there))
+        };
+        let is_real =
+            |&ack: &u32| ack != 0 || other.next_seq().or(other.expected_at()).is_some_and(wraps);
+        packet.ack().filter(is_real)
+    }
+
     pub(super) fn has_hole(&self, from_client: bool) -> bool {
         let whole_to = self.next_seq(from_client).map(|seq| self.held.whole_from(from_client, seq));
         whole_to != self.shown_to(from_client)
@@ -239,7 +254,11 @@ impl Connection {
             held.header.from_client != from_client
                 && (is_acknowledged(held.header.seq) || is_decided(held))
         };
-        for segment in self.held.take_all(comes_first) {
+        let (mut segments, next_seq) =
+            (self.held.take_all(comes_first), self.stream(!from_client).next_seq());
+        // A slower tap may have filled a hole among them.
+        segments.sort_by_key(|each| distance(next_seq, each.header.seq));
+        for segment in segments {
             let is_taken = ack.is_none() || is_acknowledged(segment.header.end().wrapping_sub(1));
             if is_taken {
                 self.trust(&segment.header);
@@ -292,6 +311,13 @@ impl Connection {
         while !self.held.is_empty()
             && let Some(nth) = self.first_due(readers)
         {
+            let doubt_about = |Held { header, .. }: &Held| {
+                self.doubt_about(readers, header.from_client, header.credit.with_sound_ack())
+            };
+            if let Some(doubt) = self.held.iter().nth(nth).and_then(doubt_about) {
+                self.held.set_reason(nth, doubt);
+                continue;
+            }
             let segment = self.held.take(nth);
             self.release(segment, false, reading);
         }
