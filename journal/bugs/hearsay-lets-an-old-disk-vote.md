@@ -10,6 +10,9 @@ That is what the other ways to settle leave behind. A newcomer also drops the no
 
 A star still goes on. Those that rebooted have no notes. Those that did not are of the line that the others noted, and where they are enough to bar a rebooted one, they are a majority with the hub.
 
+**What is left.** A second reading found that the barred one may have the longest log. If the hub has rebooted too, that log is its floor, and the star waits until the cut heals, as on 6cdc6deb (`known_issue_a_star_waits_…`).
+Not built: the hub tells the others to drop their notes of an asker of another line, and asks them again. To drop a note is safe however late the word comes.
+
 **Failed attempts.** Taking hearsay out stops the star. Passing the asker's run on to the silent voters was not built: a late copy of that word could bring back a note that a newer line had replaced.
 
 **Cost.** About 12 bytes for each peer in an answer. In a star, a member that has rebooted while the others have not waits until the cut heals, and the others go on without it.

@@ -1,18 +1,23 @@
 //! Where a keeper's replicas leave their memos: in memory that outlives the process but not the boot.
 
-use std::fs;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use std::{fs, io};
+
+use crate::start_mark;
 
 const SHARED_MEMORY: &str = "/dev/shm";
 /// A link to the data folder.
 const DATA: &str = "data";
+/// The marks that the data folder can have, unless it has run elsewhere since. It is a link, which
+/// takes no room.
+const STARTS: &str = "starts";
 /// A data folder may also be out of sight, in another mount namespace.
 const ORPHANS_KEPT_FOR: Duration = Duration::from_secs(600);
 
-/// `None` if the machine has no such memory that is this user's alone.
-pub(crate) fn folder(cluster: u64, data: &Path) -> Option<PathBuf> {
+/// `None` if the machine has no such memory that is this user's alone. It must come before `start` is marked.
+pub(crate) fn folder(cluster: u64, data: &Path, start: &str) -> Option<PathBuf> {
     let user = rustix::process::geteuid().as_raw();
     let all = Path::new(SHARED_MEMORY).join(format!("seine-memos-{user}"));
     _ = fs::DirBuilder::new().mode(0o700).create(&all);
@@ -21,10 +26,26 @@ pub(crate) fn folder(cluster: u64, data: &Path) -> Option<PathBuf> {
     remove_orphans(&all);
     let place = fs::metadata(data).ok()?;
     let folder = all.join(format!("{cluster:016x}-{}-{}", place.dev(), place.ino()));
-    fs::create_dir_all(&folder).ok()?;
+    take_up(&folder, data, start).ok()?;
     _ = fs::remove_file(folder.join(DATA));
     symlink(fs::canonicalize(data).ok()?, folder.join(DATA)).ok()?;
     Some(folder)
+}
+
+/// A run on another machine has heard peers that these memos have not, so they must vouch for nobody.
+fn take_up(folder: &Path, data: &Path, start: &str) -> io::Result<()> {
+    let mut marks = start_mark::marks(data);
+    let is_outdone = |known: PathBuf| marks.iter().any(|mark| known.iter().all(|it| it != &**mark));
+    if fs::read_link(folder.join(STARTS)).is_ok_and(is_outdone) {
+        fs::remove_dir_all(folder)?;
+    }
+    fs::create_dir_all(folder)?;
+    // A full disk may keep its former mark.
+    marks.push(start.into());
+    let next = folder.join("next-starts");
+    _ = fs::remove_file(&next);
+    symlink(marks.join("/"), &next)?;
+    fs::rename(next, folder.join(STARTS))
 }
 
 fn remove_orphans(all: &Path) {
@@ -36,4 +57,24 @@ fn remove_orphans(all: &Path) {
             _ = fs::remove_dir_all(entry.path());
         }
     }
+}
+
+#[test]
+fn memos_outlast_any_start_but_one_on_another_machine() {
+    let [here, there, data] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let finds_memo = |machine: &Path, is_marked| {
+        let (folder, start) = (machine.join("memos"), start_mark::new());
+        take_up(&folder, data.path(), &start).unwrap();
+        if is_marked {
+            start_mark::renew(data.path(), &start).unwrap();
+        }
+        fs::File::create_new(folder.join("memo")).is_err()
+    };
+    let (here, there) = (here.path(), there.path());
+    let found = [true, true, false, false, true, true].map(|is_marked| finds_memo(here, is_marked));
+    assert_eq!(found, [false, true, true, true, true, true]);
+    // An earlier release leaves memos, and no such file.
+    fs::remove_file(here.join("memos").join(STARTS)).unwrap();
+    start_mark::renew(data.path(), &start_mark::new()).unwrap();
+    assert_eq!([here, there, here].map(|it| finds_memo(it, true)), [true, false, false]);
 }

@@ -284,3 +284,24 @@ fn a_newcomer_is_no_witness_for_a_memo_that_hearsay_has_outdone() {
         assert_recovers(group);
     }
 }
+
+/// The third bars the second, whose last entry then keeps the first from backing anybody else.
+#[test]
+#[should_panic = "the star waits"]
+fn known_issue_a_star_waits_if_the_longest_log_is_of_a_member_that_hearsay_cannot_settle() {
+    let mut group = running(3);
+    group.want(&[2, 1, 3]);
+    assert!(group.run_until(ms(5_000), |group| group.leader() == Some(2)));
+    group.network.cut_both_ways(2, &[1, 3]);
+    group.propose(2, 10);
+    group.run(ms(50));
+    for id in [1, 2, 3] {
+        group.stop(id, ms(100));
+    }
+    [1, 2].into_iter().for_each(|id| group.member(id).disk.power_loss(0));
+    group.network.heal();
+    group.network.cut_both_ways(2, &[3]);
+    let leads = gets_a_leader(&mut group);
+    assert_recovers(group);
+    assert!(leads, "the star waits");
+}
