@@ -207,7 +207,6 @@ impl AlertLog {
             origin: self.origin(),
             unseen_rules,
             restored_until: self.restore.end,
-            copied_until: self.setbacks.copied_until,
             ..Page::default()
         }
     }
@@ -228,7 +227,8 @@ impl AlertLog {
             tracing::error!(error, "saved alerts are unreadable here until they are repaired");
             (self.blank_page(search), 0)
         });
-        let page = Page { reached: self.mark_before(page.rest.start), ..page };
+        let first_setback = self.first_setback(&context.view.map.shape);
+        let page = Page { reached: self.mark_before(page.rest.start), first_setback, ..page };
         context.answer(caller, &page, Vec::new());
         work
     }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::AlertLog;
 use crate::group::state_machine::Context;
 use crate::message::incidents::Annotation;
+use crate::message::map::Shape;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Setbacks {
@@ -25,6 +26,11 @@ impl Setbacks {
 }
 
 impl AlertLog {
+    pub(super) fn first_setback(&self, shape: &Shape) -> Option<u64> {
+        let earlier = shape.forebears.iter().map(|(_, end)| *end);
+        earlier.chain(self.restore.end).chain(self.setbacks.copied_until).min()
+    }
+
     /// A leader that lacks what control has heard of may only be deposed. Its entry then never commits.
     pub(super) fn unnoted_setback(&self, context: &Context) -> Option<Annotation> {
         let (Setbacks { copied_until, lost }, confirmed) =

@@ -50,8 +50,8 @@ pub struct Page {
     pub unseen_rules: Vec<String>,
     /// The first offset after the backup that this cluster was made from.
     pub restored_until: Option<u64>,
-    /// The same for the first restore from copied folders.
-    pub copied_until: Option<u64>,
+    /// The lowest such offset of all restores that led to it, from copied folders too.
+    pub first_setback: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

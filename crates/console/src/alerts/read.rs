@@ -127,8 +127,7 @@ impl Read {
     /// An offset beyond a backup's end may be one of the log that was lost. Only the mark of the
     /// alert before it, or an answer that gave it, shows that it is not.
     fn check_place(&self, seen: Option<LogMark>, page: &Page) -> Result<(), Error> {
-        let ends = page.restored_until.into_iter().chain(page.copied_until);
-        let Some(end) = ends.min().filter(|end| *end < self.from) else { return Ok(()) };
+        let Some(end) = page.first_setback.filter(|end| *end < self.from) else { return Ok(()) };
         let cluster = page.origin.cluster;
         let is_own =
             |it: LogMark| it.offset >= end || it.origin.is_some_and(|it| it.cluster == cluster);
