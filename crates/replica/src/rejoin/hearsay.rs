@@ -1,7 +1,8 @@
 //! A member that reaches all the voters can ask them for one that does not.
 //!
 //! The others then never hear the asker's run, and go on vouching for whichever [line](super::lineage)
-//! they have noted. So their answers count only as far as that is no other line.
+//! they have noted. So their answers count only as far as that is no other line, and they are asked to
+//! forget any other. To tell them of the run instead would let a late message bring an old note back.
 
 use std::collections::BTreeMap;
 
@@ -21,7 +22,12 @@ pub struct Hearsay {
 impl Hearsay {
     /// Whether a memo on another machine will lack witnesses, as if a majority had heard `run`.
     pub fn outdoes_other_lines(&self, asker: MemberId, run: Run, members: &Membership) -> bool {
-        let has_rival = |id| self.noted.get(&id).is_some_and(|noted| !noted.is_in_line_with(run));
-        members.has_majority(|id| id != asker && !has_rival(id))
+        members.has_majority(|id| id != asker && self.rivals(run).all(|(voter, _)| voter != id))
+    }
+
+    /// The voters that have noted another line, with their notes.
+    pub fn rivals(&self, run: Run) -> impl Iterator<Item = (MemberId, Run)> {
+        let notes = self.noted.iter().map(|(&voter, &noted)| (voter, noted));
+        notes.filter(move |(_, noted)| !noted.is_in_line_with(run))
     }
 }

@@ -76,6 +76,13 @@ impl Memo {
         self.is_saved &= peers.insert(member, noted) == Some(noted);
     }
 
+    pub fn forget(&mut self, member: MemberId, noted: Run) {
+        if self.noted_run_of(member) == Some(noted) {
+            self.stored.peers.remove(&member);
+            self.is_saved = false;
+        }
+    }
+
     pub fn noted_run_of(&self, member: MemberId) -> Option<Run> {
         self.stored.peers.get(&member).copied()
     }

@@ -160,6 +160,14 @@ impl Replica {
         for to in std::mem::take(&mut self.rejoin_requesters) {
             let log = self.consensus.store().durable();
             let answer = self.rejoin.answer(to, log, round, self.memo.noted_runs().clone());
+            if let Some((hearsay, run)) = answer.hearsay.as_ref().zip(self.memo.noted_run_of(to))
+                && self.leader().is_none()
+                && !hearsay.outdoes_other_lines(to, run, &answer.group_state.members)
+            {
+                for (voter, noted) in hearsay.rivals(run) {
+                    self.sender(send)(voter, Body::Forget { member: to, noted });
+                }
+            }
             self.sender(send)(to, Body::RejoinResponse(answer));
             if let Some(noted) = self.memo.noted_run_of(to) {
                 self.sender(send)(to, Body::Witness { own: self.memo.run(), noted });

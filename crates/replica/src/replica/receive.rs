@@ -37,12 +37,15 @@ impl Replica {
         {
             self.memo.hear_run(from, run);
         }
+        if let Body::Forget { member, noted } = body {
+            self.memo.forget(member, noted);
+        }
         if change == PeerChange::Started {
             self.introductions.acquainted.remove(&from);
         }
         let round = self.rounds.current();
         match body {
-            Body::RejoinRequest(_)
+            Body::RejoinRequest(_) | Body::Forget { .. }
                 if self.rejoin_requesters.len() < MAX_PEERS && !self.is_unreadable() =>
             {
                 _ = self.rejoin_requesters.insert(from)
@@ -65,7 +68,7 @@ impl Replica {
                 self.introductions.acquainted.insert(from);
                 self.introductions.replies.extend((header.echo == round).then_some((from, notes)));
             }
-            Body::Introduction { .. } => {}
+            Body::Introduction { .. } | Body::Forget { .. } => {}
             _ if !self.rejoin.is_settled() => {}
             Body::RollCall { term, number } => self.roll_call = Some((from, term, number)),
             Body::Present { term, number } => {

@@ -5,6 +5,7 @@ use seine_encryption::Envelope;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    MemberId,
     encoding::{BytesList, serialize},
     log::SnapshotHead,
     membership::Membership,
@@ -80,6 +81,11 @@ pub enum Body {
     Introduction {
         own: Run,
         reply: Option<Notes>,
+    },
+    /// The sender has heard another line of that member. It is answered as a `RejoinRequest` is.
+    Forget {
+        member: MemberId,
+        noted: Run,
     },
 }
 
@@ -174,7 +180,7 @@ impl Body {
     fn is_valid(&self) -> bool {
         match self {
             Self::RejoinRequest(_) | Self::TimeoutNow { .. } | Self::SnapshotAck { .. } => true,
-            Self::Introduction { .. } => true,
+            Self::Introduction { .. } | Self::Forget { .. } => true,
             Self::Witness { .. } | Self::RollCall { .. } | Self::Present { .. } => true,
             Self::RejoinResponse(RejoinResponse { group_state, .. }) => group_state.is_valid(),
             Self::Raft { term, step } => (1..MAX_NUMBER).contains(term) && step.is_valid(*term),

@@ -239,34 +239,19 @@ fn move_beside_a_cut(does_the_third_reboot: bool) -> (Group, MemoryDisk) {
         group.member(3).disk.power_loss(0);
     }
     let first_machine = std::mem::replace(&mut group.member(2).disk, MemoryDisk::new());
-    assert!(gets_a_leader(&mut group));
+    assert!(gets_a_leader(&mut group) && !group.status(2).rejoining);
     (group, first_machine)
 }
 
 #[test]
-fn hearsay_settles_no_second_machine_while_a_voter_vouches_for_the_first() {
-    let (mut group, first_machine) = move_beside_a_cut(false);
-    assert!(group.status(2).rejoining);
-    group.network.cut_both_ways(3, &[1]);
-    let index = group.propose(1, 10).expect("the first leads");
-    group.run(ms(500));
-    assert!(group.status(1).commit_index < index, "the second machine acknowledged");
-    group.stop(1, ms(12_000));
-    group.stop(2, ms(0));
-    group.member(2).disk = first_machine;
-    group.network.heal();
-    assert!(gets_a_leader(&mut group), "nothing has outdone the first machine");
-    assert_recovers(group);
-}
-
-#[test]
 fn a_memo_is_void_once_another_machine_has_settled_by_hearsay() {
-    let (mut group, first_machine) = move_beside_a_cut(true);
-    assert!(!group.status(2).rejoining);
-    commit_without_the_third(&mut group);
-    group.member(2).disk = first_machine;
-    group.network.heal();
-    assert_waits_for_the_first(group);
+    for does_the_third_reboot in [false, true] {
+        let (mut group, first_machine) = move_beside_a_cut(does_the_third_reboot);
+        commit_without_the_third(&mut group);
+        group.member(2).disk = first_machine;
+        group.network.heal();
+        assert_waits_for_the_first(group);
+    }
 }
 
 #[test]
@@ -274,21 +259,19 @@ fn a_newcomer_is_no_witness_for_a_memo_that_hearsay_has_outdone() {
     for does_the_third_reboot in [false, true] {
         let (mut group, first_machine) = move_beside_a_cut(does_the_third_reboot);
         commit(&mut group, 10);
-        let is_outdone = !group.status(2).rejoining;
         group.stop(2, ms(6_000));
         group.member(2).disk = first_machine;
         replace_the_first(&mut group, 3);
         group.stop(3, ms(20_000));
         group.run(ms(6_000));
-        assert_eq!(gets_a_leader(&mut group), !is_outdone, "whether the old disk votes");
+        assert!(!gets_a_leader(&mut group), "the old disk voted");
         assert_recovers(group);
     }
 }
 
-/// The third bars the second, whose last entry then keeps the first from backing anybody else.
+/// The first backs only the second, whose former line the third has noted.
 #[test]
-#[should_panic = "the star waits"]
-fn known_issue_a_star_waits_if_the_longest_log_is_of_a_member_that_hearsay_cannot_settle() {
+fn a_star_goes_on_though_a_rebooted_spoke_has_the_longest_log() {
     let mut group = running(3);
     group.want(&[2, 1, 3]);
     assert!(group.run_until(ms(5_000), |group| group.leader() == Some(2)));
@@ -301,7 +284,6 @@ fn known_issue_a_star_waits_if_the_longest_log_is_of_a_member_that_hearsay_canno
     [1, 2].into_iter().for_each(|id| group.member(id).disk.power_loss(0));
     group.network.heal();
     group.network.cut_both_ways(2, &[3]);
-    let leads = gets_a_leader(&mut group);
+    assert!(gets_a_leader(&mut group));
     assert_recovers(group);
-    assert!(leads, "the star waits");
 }

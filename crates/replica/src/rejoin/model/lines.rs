@@ -50,7 +50,7 @@ enum Action {
     Replace,
     /// One of the others answers the last of them, which passes that on once it has heard all.
     Tell(usize),
-    /// One of the others reboots.
+    /// One of the others reboots, or is told to forget, however late.
     Forget(usize),
 }
 
