@@ -161,13 +161,16 @@ impl Site {
             ("/api/provisional", _) => {
                 let (filter, read): (_, alerts::ReadProvisional) =
                     query(&uri, &alerts::ReadProvisional::NAMES)?;
-                let (records, cursor) =
+                let (records, cursor, has_skipped) =
                     self.search(move |access, asked| read.run(access, &filter, asked)).await?;
                 let lines = String::from_iter(records.iter().map(|record| record.eve_line()));
                 let mut reply = reply("application/x-ndjson", lines);
                 reply
                     .headers_mut()
                     .insert("seine-cursor", cursor.to_string().parse().expect("it is ASCII"));
+                if has_skipped {
+                    reply.headers_mut().insert("seine-skipped", 1.into());
+                }
                 Ok(reply)
             }
             (path, _) => {

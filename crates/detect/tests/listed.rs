@@ -172,6 +172,14 @@ fn known_issue_an_unread_datagram_whose_answer_is_stamped_first_is_no_try() {
 }
 
 #[test]
+#[should_panic(expected = "its bytes are not read")]
+fn known_issue_a_lone_answer_between_two_services_ports_is_a_try() {
+    let payload = &[&b"\x24\x02"[..], &[0; 46]].concat();
+    let answer = Packet { len: 48, payload, ..packet(UDP, (0, OUT, [123; 2], 0)) };
+    assert_eq!(count(&[answer]), 0, "its bytes are not read");
+}
+
+#[test]
 fn each_request_from_one_port_may_be_answered_from_a_new_one() {
     for (service, pause, delay) in
         [(69, 20_000, 100), (5060, 3000, 100), (27_015, 400, 1), (1900, 50_000, 5000)]
@@ -194,6 +202,15 @@ fn an_answer_may_be_sent_again_and_a_transfer_may_last() {
     }
     let blocks = (1..600).map(|nth| (500 * nth, nth % 2 == 1, transfer, 0));
     assert_eq!(tries(UDP, &Vec::from_iter([request].into_iter().chain(blocks))), 0);
+}
+
+#[test]
+fn a_request_excuses_no_neighbour_behind_a_port_block() {
+    let count = |own| {
+        let steps = [(0, IN, [2000, 4444], 0), (10, OUT, [own, 4444], 0)];
+        count_behind("10.0.0.0/24=512", &steps.map(|step| packet(UDP, step)))
+    };
+    assert_eq!([2001, 3000].map(count), [0, 1]);
 }
 
 #[test]

@@ -30,24 +30,20 @@ const COLUMNS: [&[&str]; 2] = [
     ],
 ];
 const TYPE_COLUMNS: [&str; 3] = ["indicatortype", "ioctype", "type"];
-/// These say how far an address's entry reaches: by a mask, a length, or a last address.
-const EXTENT_COLUMNS: [&str; 15] = [
+const MASK_COLUMNS: [&str; 9] = [
     "mask",
     "netmask",
     "subnetmask",
     "masklen",
     "masklength",
     "maskbits",
-    "bits",
     "prefixlen",
     "prefixlength",
     "prefixbits",
-    "end",
-    "endip",
-    "ipend",
-    "endaddress",
-    "rangeend",
 ];
+const END_COLUMNS: [&str; 4] = ["endip", "ipend", "endaddress", "rangeend"];
+/// These may also be a date or an amount, so they count only straight behind the entries.
+const VAGUE_COLUMNS: [&str; 2] = ["end", "bits"];
 /// Types whose values are no host even if they look like one.
 const LOOKALIKE_TYPES: [&str; 8] =
     ["url", "uri", "mail", "file", "filename", "filepath", "software", "username"];
@@ -237,7 +233,11 @@ impl Layout {
                 && !header.fields.iter().any(|name| {
                     name.starts_with(|c: char| c.is_ascii_digit()) || name.contains("://")
                 })
-                && !first.iter().flat_map(entry_columns).any(|nth| is_dotted(header.field(nth)))
+                && (header.is_comment
+                    || !first
+                        .iter()
+                        .flat_map(entry_columns)
+                        .any(|nth| is_dotted(header.field(nth))))
         };
         if let Some(stray) = titles.first().filter(|_| !titles.last().is_some_and(fits)) {
             return Err(entry(stray, stray.text.trim()).err().unwrap_or(FeedError::Empty));
@@ -269,7 +269,7 @@ impl Layout {
             Vec::from_iter((0..names.len()).filter(|&nth| known.contains(&names[nth].as_str())))
         };
         let (types, header) = (among(&TYPE_COLUMNS).first().copied(), row.fields.clone());
-        let extents = among(&EXTENT_COLUMNS).first().copied();
+        let extents = among(&MASK_COLUMNS).into_iter().chain(among(&END_COLUMNS)).next();
         let has_delimiter = delimiter_of(row.text).is_some();
         let found = match (column_number(wanted), wanted) {
             (Some(column), _) if has_delimiter && types.or(extents).is_some() => vec![column],
@@ -281,7 +281,10 @@ impl Layout {
             _ if is_prose && COLUMNS[1].contains(&names.concat().as_str()) => {
                 Ok(Some(Self::Table { column: 0, types, extents: None, header }))
             }
-            [column] if !is_prose => Ok(Some(Self::Table { column, types, extents, header })),
+            [column] if !is_prose => {
+                let vague = among(&VAGUE_COLUMNS).into_iter().find(|nth| *nth == column + 1);
+                Ok(Some(Self::Table { column, types, extents: extents.or(vague), header }))
+            }
             [_, _, ..] if !is_prose => Err(unclear(row, &found)),
             _ => Ok(None),
         }
@@ -398,10 +401,11 @@ fn entry(row: &Row, value: &str) -> Result<Entry, FeedError> {
     Err(row.error(format!("{} {why}", shown(value))))
 }
 
-/// `extent` is the field in one of the [`EXTENT_COLUMNS`], which the header calls `name`.
+/// `extent` is a mask, a length or a last address, in the column that the header calls `name`.
 fn extended_entry(row: &Row, value: &str, name: &str, extent: &str) -> Result<Entry, FeedError> {
     let is_address = |text: &str| text.parse::<std::net::IpAddr>().is_ok();
-    if extent.is_empty() || !is_address(value) {
+    let is_amount = name == "bits" && !extent.parse().is_ok_and(|bits: u8| bits <= 128);
+    if extent.is_empty() || is_amount || !is_address(value) {
         return entry(row, value);
     } else if name.contains("end") {
         // An end may also be a date.

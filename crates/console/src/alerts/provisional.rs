@@ -25,7 +25,8 @@ pub(crate) struct ReadProvisional {
     newest: Option<usize>,
 }
 
-type Records = (Vec<Provisional>, ProvisionalCursor);
+/// With the next cursor, and whether retention has dropped some before them.
+type Records = (Vec<Provisional>, ProvisionalCursor, bool);
 
 impl ReadProvisional {
     pub const NAMES: [&str; 3] = ["cursor", "wait", "newest"];
@@ -58,6 +59,7 @@ impl ReadProvisional {
         }
         let (began, wait) = (Instant::now(), wait_of(self.wait)?);
         let (mut stream, mut found) = (open(access, cursor)?, Vec::new());
+        let mut has_skipped = false;
         loop {
             let page = stream.next_page()?;
             asked()?;
@@ -65,9 +67,10 @@ impl ReadProvisional {
                 return Err(Error::Denied("this cluster has not given that cursor".into()).into());
             }
             found.extend(page.records.into_iter().filter(|it| filter.passes(&it.alert)));
-            let may_end = !found.is_empty() || began.elapsed() >= wait;
+            has_skipped |= page.has_skipped;
+            let may_end = has_skipped || !found.is_empty() || began.elapsed() >= wait;
             if found.len() >= ANSWER_RECORDS || page.cursor.next == page.end && may_end {
-                return Ok((found, page.cursor));
+                return Ok((found, page.cursor, has_skipped));
             }
         }
     }
@@ -102,5 +105,5 @@ fn newest(
             }
         }
     }
-    Ok((found.into_iter().rev().take(count).collect(), cursor))
+    Ok((found.into_iter().rev().take(count).collect(), cursor, false))
 }

@@ -46,6 +46,9 @@ pub(super) struct Syslog {
     doubted_age: Option<Duration>,
     /// The last close came late, from a peer that then answered. Once, a frozen server's restart does that.
     was_served_late: bool,
+    /// It has answered the end of alerts in time before.
+    can_be_prompt: bool,
+    last_frame: String,
     /// Some receivers end every connection so.
     has_answered_by_reset: bool,
     /// The last connection was reset, or dropped by a peer that keeps an empty one for as long.
@@ -75,6 +78,8 @@ impl Syslog {
             unanswered: None,
             doubted_age: None,
             was_served_late: false,
+            can_be_prompt: false,
+            last_frame: String::new(),
             has_answered_by_reset: false,
             was_too_much: false,
             filler: None,
@@ -129,6 +134,7 @@ impl Syslog {
 
     fn write(&mut self, connection: &mut Connection, messages: &[Message]) -> io::Result<()> {
         let frames = Vec::from_iter(messages.iter().map(|message| self.frame(message)));
+        frames.last().into_iter().for_each(|last| self.last_frame.clone_from(last));
         if let Some((frame, sent)) = &mut self.filler {
             if *sent > 0 {
                 connection.write(&frame[std::mem::take(sent)..])?;
@@ -161,11 +167,11 @@ impl Syslog {
         if let Some(reset) = close.reset.filter(|_| !(is_answer && was_usual)) {
             return Err(reset);
         } else if is_answer {
-            self.doubted_age = None;
+            (self.doubted_age, self.can_be_prompt) = (None, true);
             return Ok(true);
         }
         self.was_served_late = (0..BALANCED_SERVERS).all(|_| self.is_served(QUIET));
-        if had_reader && was_served_late && self.was_served_late {
+        if had_reader && was_served_late && self.was_served_late && self.was_busy(close.after) {
             return Ok(true);
         }
         self.doubted_age = Some(connection.opened.elapsed());
@@ -182,6 +188,18 @@ impl Syslog {
         let Ok(mut empty) = self.connect() else { return false };
         let close = empty.end(time).and_then(|()| empty.close_within(self.prompt + 3 * PROMPT));
         close.ok().flatten().is_some_and(|close| is_answer(&close, &empty, self.prompt))
+    }
+
+    /// Whether a late close came from reading. A proxy whose server's machine is off answers an
+    /// empty connection, but takes its timer's whole time for a single alert too.
+    fn was_busy(&self, lateness: Duration) -> bool {
+        let is_sooner = || {
+            let mut short = self.connect()?;
+            short.write(self.last_frame.as_bytes())?;
+            short.end(Duration::ZERO)?;
+            short.close_within(lateness / 2)
+        };
+        !self.can_be_prompt || (0..BALANCED_SERVERS).all(|_| matches!(is_sooner(), Ok(Some(_))))
     }
 
     /// Learns from a connection that has failed.

@@ -10,10 +10,19 @@ use crate::wire::Repr;
 impl Body<'_> {
     /// Behind a port block, it is the subscriber.
     pub fn client(&mut self) -> Value {
-        let Some(allotments) = &self.networks.allotments else { return field::CLIENT };
-        let allotment = self.graph.look_up(allotments, field::CLIENT);
-        let block = self.graph.binary(Binary::PortBlock, allotment, field::CLIENT_PORT);
+        if self.networks.allotments.is_none() {
+            return field::CLIENT;
+        }
+        let block = self.port_block(field::CLIENT, field::CLIENT_PORT);
         self.graph.add(Node::Binary(Binary::Subscriber, field::CLIENT, block), Repr::Addr)
+    }
+
+    /// A number for the block that has a port of an address, or 0.
+    pub fn port_block(&mut self, addr: Value, port: Value) -> Value {
+        let host = self.host(addr);
+        let Some(allotments) = &self.networks.allotments else { return self.int(0) };
+        let allotment = self.graph.look_up(allotments, host);
+        self.graph.binary(Binary::PortBlock, allotment, port)
     }
 
     /// Takes the ports off what may be a subscriber.

@@ -1,7 +1,7 @@
 use std::io::Read;
 use std::net::TcpListener;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::mpsc::{Receiver, channel};
 use std::thread::sleep;
 
@@ -82,6 +82,23 @@ fn one_that_is_slow_to_close_only_after_alerts_confirms_after_a_repeat() {
     // The next connection outlasts that, which no timer of a proxy would let it.
     assert!(sink.life() > 8 * PROMPT);
     assert!(is_confirmed_in_the_end(&mut sink, 1));
+}
+
+#[test]
+fn one_that_was_prompt_is_believed_late_only_if_it_reads_one_alert_sooner() {
+    static IS_OFF: AtomicBool = AtomicBool::new(false);
+    let (mut sink, _closed) = sink_to(|peer| {
+        let alerts = io::read_to_string(&peer).unwrap_or_default().len() / FRAME.len();
+        let is_late = alerts > 1 || alerts == 1 && IS_OFF.load(Relaxed);
+        sleep(8 * PROMPT * is_late.into());
+    });
+    assert!(is_confirmed_in_the_end(&mut sink, 1));
+    assert!(is_confirmed_in_the_end(&mut sink, 2));
+    // Its proxy's timer now ends each connection that has bytes.
+    IS_OFF.store(true, Relaxed);
+    for _ in 0..3 {
+        assert!(send(&mut sink, 2).and_then(|()| sink.confirm()).is_err());
+    }
 }
 
 #[test]
