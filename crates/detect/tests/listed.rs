@@ -205,6 +205,30 @@ fn an_answer_may_be_sent_again_and_a_transfer_may_last() {
 }
 
 #[test]
+fn a_later_request_may_be_answered_so_too() {
+    for at in [25_000, 55_000] {
+        let first = [(0, IN, [3478, 4000], 0), (10, OUT, [3478, 4000], 0)];
+        let later = [(at, IN, [3478, 4000], 0), (at + 10, OUT, [3479, 4000], 0)];
+        assert_eq!(tries(UDP, &[first, later].concat()), 0);
+        assert_eq!(tries(UDP, &[&first[..], &later[1..]].concat()), 1);
+    }
+    let turn = |nth: u16| {
+        let at = 65_000 * u64::from(nth);
+        let answers =
+            (0..5).map(move |again| (at + 2 + 6000 * again, OUT, [35_000 + nth, 4000], 0));
+        [(at, IN, [69, 4000], 0)].into_iter().chain(answers)
+    };
+    assert_eq!(tries(UDP, &Vec::from_iter((0..3).flat_map(turn))), 0);
+}
+
+#[test]
+fn a_listed_servers_replies_excuse_no_try() {
+    let session = (0..40).map(|nth| (2500 * nth, nth % 2 == 1, WEB, 0)).skip(1);
+    let later = (100_000, OUT, [40_001, 443], 0);
+    assert_eq!(tries(UDP, &Vec::from_iter(session.chain([later]))), 2);
+}
+
+#[test]
 fn a_request_excuses_no_neighbour_behind_a_port_block() {
     let count = |own| {
         let steps = [(0, IN, [2000, 4444], 0), (10, OUT, [own, 4444], 0)];

@@ -35,7 +35,7 @@ pub mod bit {
     pub const DUE: u16 = 1 << 15;
 }
 
-/// A one-sided UDP flow is reported whenever its age passes a multiple of 2 to this power, 4.3 s.
+/// A UDP flow is reported whenever its age passes a multiple of 2 to this power, 4.3 s.
 pub const REPEAT_BITS: u32 = 32;
 
 /// The bits of [`Flow::heeded`].
@@ -97,12 +97,6 @@ impl Flow {
     pub fn is_read(&self) -> bool {
         self.has(bit::HAS_CONNECTION)
             | (self.state & (bit::HAS_SEQ | bit::READ_OUT) == bit::HAS_SEQ)
-    }
-
-    /// Whether exactly one side has sent.
-    #[inline(always)]
-    pub fn is_one_sided(&self) -> bool {
-        self.has(of(Side::Low, bit::SENT)) != self.has(of(Side::High, bit::SENT))
     }
 
     /// Whether moving its deadline there takes its age past a multiple of 2 to the power of `bits`.

@@ -199,7 +199,6 @@ impl Plan {
             let deadline = series.last.wrapping_add(idle);
             let repeats = wants_repeats
                 && series.proto == proto::UDP
-                && flow.is_one_sided()
                 && flow.ages_by(deadline, idle, REPEAT_BITS);
             let is_quiet = (flaws == 0)
                 & !repeats

@@ -138,8 +138,7 @@ impl<'a> Turns<'a> {
             }
             if wants_repeats
                 && case.input().proto == proto::UDP
-                && effects & (effect::STARTS | effect::REPLIES) == 0
-                && flow.is_one_sided()
+                && effects & effect::STARTS == 0
                 && flow.ages_by(deadline, limits.other_idle, REPEAT_BITS)
             {
                 self.repeat(flow, &burst.arrivals[turn.arrival as usize]);
@@ -198,7 +197,7 @@ impl<'a> Turns<'a> {
             moment: Moment::of_packet(arrival.stamp()),
             endpoints: Ends(&self.burst.ends(arrival.series)).endpoints(sender(arrival)),
             flow_serial: flow.serial,
-            data: EventData::FlowRepeated {},
+            data: EventData::FlowRepeated { answered: flow.has(of(!sender(arrival), bit::SENT)) },
         });
     }
 

@@ -221,10 +221,12 @@ impl<'a> Model<'a> {
         flow.heard_client |= up;
         flow.heard_server |= !up;
         let before = std::mem::replace(&mut flow.latest, stamp.time);
-        if proto == proto::UDP && found.is_some() && flow.heard_client != flow.heard_server {
+        if proto == proto::UDP && found.is_some() {
+            let answered = flow.heard_client && flow.heard_server;
             let start = self.starts.iter().find(|it| it.2 == flow.number).unwrap().1 * MS as i64;
             if (before as i64 - start) >> 32 != (stamp.time as i64 - start) >> 32 {
                 self.emit(index, FlowRepeated, now, up, 0);
+                self.events.last_mut().unwrap().marks.extend(answered.then_some("answered"));
             }
         }
         self.emit(index, EventKind::Packet, now, true, flags);

@@ -3,7 +3,7 @@
 use std::io::{self, BufRead, BufReader, ErrorKind, Read};
 use std::time::{Duration, Instant};
 
-use flate2::bufread::GzDecoder;
+use flate2::bufread::MultiGzDecoder;
 use rustls::pki_types::CertificateDer;
 use serde_json::Value;
 use ureq::http::header::{
@@ -122,10 +122,13 @@ fn read_answer(mut response: Response<Body>) -> Result<(StatusCode, String), ure
     let has_end =
         [CONTENT_LENGTH, TRANSFER_ENCODING].iter().any(|it| response.headers().contains_key(it));
     let (status, mut said) = (response.status(), Vec::new());
-    let is_packed = response.headers().get(CONTENT_ENCODING).is_some_and(|it| it == "gzip");
+    let is_packed = response
+        .headers()
+        .get(CONTENT_ENCODING)
+        .is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"gzip"));
     let mut body = BufReader::new(response.body_mut().as_reader());
-    let read = match is_packed && body.fill_buf().is_ok_and(|it| !it.is_empty()) {
-        true => GzDecoder::new(body).take(ANSWER_BYTES).read_to_end(&mut said),
+    let read = match is_packed && body.fill_buf().is_ok_and(|it| it.starts_with(b"\x1f")) {
+        true => MultiGzDecoder::new(body).take(ANSWER_BYTES).read_to_end(&mut said),
         false => body.take(ANSWER_BYTES).read_to_end(&mut said),
     };
     let is_whole = has_end && (said.len() as u64) < ANSWER_BYTES;
@@ -160,7 +163,9 @@ fn reports_errors(body: &str) -> bool {
     values_in(body).0.iter().flat_map(items).any(|top| {
         // Elasticsearch's `_shards` counts the replicas that lack what it has stored.
         let parts = top.as_object().into_iter().flatten().filter(|it| !it.0.starts_with('_'));
-        let is_sure = top["ok"] == true || top["success"] == true || top["errors"] == false;
+        let is_sure = ["ok", "success"].iter().any(|it| top[it] == true || top["status"] == *it)
+            || top["errors"] == false
+            || top["failed"] == 0;
         is_failure(top) || !is_sure && parts.flat_map(|it| items(it.1)).any(is_failure)
     })
 }
@@ -197,6 +202,7 @@ fn an_answer_confirms_only_with_a_2xx_and_no_errors() {
         (200, r#"[{"status":"Failed"}]"#, Some(ErrorKind::InvalidInput)),
         (200, r#"{"errors":true,"why":"cut \ud83d"}"#, Some(ErrorKind::InvalidInput)),
         (200, r#"{"ok":true,"totals":{"failed":3}}"#, None),
+        (200, r#"{"status":"ok","totals":{"failed":3}}"#, None),
         (429, "", Some(ErrorKind::ResourceBusy)),
         (413, "", Some(ErrorKind::FileTooLarge)),
     ];

@@ -53,6 +53,14 @@ fn a_refusal_by_itself_counts_only_after_a_handshake() {
 }
 
 #[test]
+fn a_typed_login_in_telnet_is_proved() {
+    let turns: [&[u8]; 5] =
+        [b"login: ", b"ann\r\n", b"Password: ", b"x\r\n", b"Login incorrect\r\n"];
+    let turns = turns.into_iter().enumerate().map(|(nth, said)| (nth % 2 == 1, ACK, said));
+    assert_eq!(failures(23, &Vec::from_iter(HANDSHAKE.into_iter().chain(turns))), [false]);
+}
+
+#[test]
 fn without_one_each_request_gets_one_verdict_that_is_marked() {
     let tries: [Sent; 2] =
         [(true, ACK, b"AUTH secret\r\n"), (false, ACK, b"-WRONGPASS\r\n-WRONGPASS\r\n")];
