@@ -224,8 +224,8 @@ fn a_later_request_may_be_answered_so_too() {
 #[test]
 fn a_listed_servers_replies_excuse_no_try() {
     let session = (0..40).map(|nth| (2500 * nth, nth % 2 == 1, WEB, 0)).skip(1);
-    let later = (100_000, OUT, [40_001, 443], 0);
-    assert_eq!(tries(UDP, &Vec::from_iter(session.chain([later]))), 2);
+    let later = [(100_000, OUT, [40_001, 443], 0), (100_010, IN, [40_001, 443], 0)];
+    assert_eq!(tries(UDP, &Vec::from_iter(session.chain(later))), 2);
 }
 
 #[test]
