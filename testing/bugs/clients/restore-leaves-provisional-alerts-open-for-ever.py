@@ -4,7 +4,6 @@ The forwarder goes on, as backup.md says. Its provisional alerts are never confi
 
 import os
 import signal
-import time
 
 from lib.base import CONTROL, D, P, S, T, log, main, must, spawn, stop, until
 from lib.live import await_sources, ingest, traffic, up
@@ -53,7 +52,10 @@ def body():
     until(lambda: not still_open(), 70, 0.5)
     print(log("forward")[-500:])
     assert forward.poll() is None
-    return still_open() and f"{len(still_open())} provisional alerts are neither confirmed nor withdrawn 70 s after the restore"
+    return (
+        still_open()
+        and f"{len(still_open())} provisional alerts are neither confirmed nor withdrawn 70 s after the restore"
+    )
 
 
 main(body)

@@ -19,7 +19,10 @@ def connect(client, first, rest):
     """The SYNs pass one tap, and the rest of the handshakes that or another."""
     send(first, [frame(client, s, 41000, 22, 2) for s in SERVERS])
     time.sleep(0.02)
-    send(rest, [f for s in SERVERS for f in (frame(s, client, 22, 41000, 18, 5, 2), frame(client, s, 41000, 22, 16, 2, 6))])
+    send(
+        rest,
+        [f for s in SERVERS for f in (frame(s, client, 22, 41000, 18, 5, 2), frame(client, s, 41000, 22, 16, 2, 6))],
+    )
 
 
 def body():
