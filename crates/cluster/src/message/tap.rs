@@ -256,6 +256,23 @@ pub struct Stance {
     pub is_held: bool,
     /// It sends nothing, so that this one can take over.
     pub makes_way_for: Option<CaptureId>,
+    pub traffic: Option<Traffic>,
+}
+
+/// What a capture has seen of late, by which another can tell that its own mirror has stopped.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Traffic {
+    pub newest: Volume,
+    pub last_hash: u32,
+    /// Even a late copy has had these by now.
+    pub older: Volume,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Volume {
+    pub from: Time,
+    pub until: Time,
+    pub frames: u64,
 }
 
 impl Stance {

@@ -21,6 +21,7 @@ mod chunk;
 mod clock;
 mod cull;
 mod dating;
+mod deafness;
 #[cfg(feature = "fuzzing")]
 mod fuzzing;
 mod holdings;
@@ -119,6 +120,8 @@ pub struct TapIngress {
     input_at: Duration,
     /// When control last answered after a silence.
     returned_at: Option<Duration>,
+    /// By then the source's other ingresses have reached control too, if they can.
+    others_heard_by: Duration,
     news: TapNews,
     /// What control was last told.
     told: Stance,
@@ -238,6 +241,7 @@ impl TapIngress {
             input_at: now.uptime,
             lost_at: None,
             returned_at: None,
+            others_heard_by: Duration::MAX,
             news: TapNews::default(),
             has_told_inherited_time: false,
             told: Stance::default(),
@@ -304,7 +308,7 @@ impl TapIngress {
         }
         self.tend_spool(now);
         if let Some(view) = self.control.view.clone() {
-            self.tend_session(&view)?;
+            self.tend_session(now, &view)?;
             self.tend_stream(now, &view)?;
             self.tend_turn(now);
             self.ship(now, &view)?;
@@ -383,6 +387,7 @@ impl TapIngress {
         if now.uptime < self.hold_until {
             return Ok(());
         }
+        let doubted_from = self.recorder.as_ref().and_then(|it| it.doubts_its_mirror_from());
         let (sent_until, time_now) = (writer.until(), self.clock.time_at(now.uptime));
         // Late alerts are better than a full spool, or a stop that takes long.
         let may_hold = !matches!(self.leaving, Some(Leaving::Stopped { .. }))
@@ -406,6 +411,7 @@ impl TapIngress {
             Others { lack: &|gap| have_joined && streams.may_pass(self.id, gap, mark), stay };
         while held.spool.is_listed()
             && self.turns.makes_way.is_none()
+            && doubted_from.is_none_or(|from| writer.until() < from)
             // Memory that was full at control's last word may not be by now.
  && (is_in_touch || !view.clock.pressure.is_memory_full())
             && admission::may_send(view, &writer.outgoing)

@@ -121,8 +121,8 @@ impl TapIngress {
         let Some(view) = self.control.view.clone().filter(|_| is_fresh) else { return Ok(()) };
         if !self.is_in_touch(now) {
             self.returned_at = self.heard_at.map(|_| now.uptime);
-            (self.gaps_from, self.turns.stands_since) =
-                (now.uptime + OTHERS_JOIN_WITHIN, now.uptime);
+            self.others_heard_by = now.uptime + OTHERS_JOIN_WITHIN;
+            (self.gaps_from, self.turns.stands_since) = (self.others_heard_by, now.uptime);
         }
         self.heard_at = Some(now.uptime);
         self.had_fellow_at.take_if(|at| *at < self.asked_at);
@@ -147,13 +147,8 @@ impl TapIngress {
             self.known_rules.extend(view.map.all_rules().flat_map(super::by_each_name));
             self.spool.save_map(&view.map);
         }
-        match self.news.line.take() {
-            Some(line) => self.hear_line(now, line),
-            // A standby of a source that nobody has opened yet has nothing to go on from.
-            None if self.options.standby && self.clock.is_calibrated() => {
-                self.settled.0 = self.clock.time_at(now.uptime).saturating_sub(FAR);
-            }
-            None => {}
+        if let Some(line) = self.news.line.take() {
+            self.hear_line(now, line);
         }
         Ok(())
     }
@@ -172,7 +167,7 @@ impl TapIngress {
         (info.session == session.number).then_some((GroupId::Journal(info.journal), session))
     }
 
-    pub(super) fn tend_session(&mut self, view: &View) -> Result<(), IngressError> {
+    pub(super) fn tend_session(&mut self, now: Now, view: &View) -> Result<(), IngressError> {
         if let Some((_, info)) = self.source_in(view) {
             self.calls.redirect_to_journal(GroupId::Journal(info.journal));
         }
@@ -190,7 +185,7 @@ impl TapIngress {
             }
             (Some(_), _) => {}
             _ if !self.knows_its_frames() || self.calls.any(|it| *it == IngressTag::Register) => {}
-            (None, None) if self.options.standby => {}
+            (None, None) if self.leaves_the_start_to_another(now) => {}
             (None, known) if std::mem::take(&mut self.news.may_open) => {
                 self.claim(known.map_or(0, |(_, info)| info.session));
             }
@@ -201,6 +196,12 @@ impl TapIngress {
             (None, _) => {}
         }
         Ok(())
+    }
+
+    /// A standby begins a source only if no other kind of ingress is there to do so.
+    pub(super) fn leaves_the_start_to_another(&self, now: Now) -> bool {
+        let has_writer = self.news.peers.values().any(|stance| !stance.is_standby);
+        self.options.standby && (has_writer || now.uptime < self.others_heard_by)
     }
 
     fn claim(&mut self, after_session: u64) {

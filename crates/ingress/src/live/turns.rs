@@ -54,7 +54,8 @@ impl TapIngress {
         let silent_since = self.turns.journal_silent_since;
         let is_cut = silent_since.is_some_and(|at| now.uptime - at >= JOURNAL_ANSWERS_WITHIN);
         let had_room = self.short_at.map_or(0, |at| self.clock.time_at(at) + SECOND);
-        let whole = recorder.map(|it| it.losses().link_up_since().max(it.since() + NEAR));
+        let sound = recorder.filter(|it| it.doubts_its_mirror_from().is_none());
+        let whole = sound.map(|it| it.losses().link_up_since().max(it.since() + NEAR));
         let idle = self.writer.as_ref().filter(|writer| writer.outgoing.is_settled());
         let lacks_credit = |(it, view): (&Writer, _)| !admission::may_send(view, &it.outgoing);
         Stance {
@@ -68,6 +69,7 @@ impl TapIngress {
                 || idle.is_some() && self.is_held_back
                 || idle.zip(self.control.view.as_ref()).is_some_and(lacks_credit),
             makes_way_for: idle.and(self.turns.makes_way).map(|(other, _)| other),
+            traffic: recorder.and_then(|recorder| recorder.traffic()),
         }
     }
 
@@ -128,7 +130,7 @@ impl TapIngress {
                     && is_as_good(stream)
                     && stance.is_none_or(|it| it.makes_way_for != Some(self.id))
             }
-            None if mark == 0 => self.options.standby,
+            None if mark == 0 => self.leaves_the_start_to_another(now),
             // What an ended stream has left needs no seam, so whoever holds that goes first.
             None if streams.turn.is_some_and(|it| self.spool.holds(it.stream, mark)) => false,
             None => self.peers().any(|(id, stream, _)| {

@@ -301,6 +301,25 @@ fn a_standby_whose_frames_are_all_in_the_journal_gets_no_tap_given_up() {
 }
 
 #[test]
+fn a_standby_begins_a_tap_whose_first_ingress_comes_late_or_never() {
+    for writer_at in [0.3, 1.0, 1.5, 2.5, 6.0, 30.0] {
+        println!("{writer_at}");
+        stage(3, 1, [1, 2].map(|net| scanners(net, 0.1, 2.0..14.0))).play(|scene| {
+            scene.writer(WEST);
+            let [standby, writer] =
+                [(Second, true), (First, false)].map(|it| scene.ingress(EAST, it.0, it.1));
+            scene.at(0.0);
+            scene.start(&[standby]);
+            if writer_at < 14.0 {
+                scene.at(writer_at);
+                scene.start(&[writer]);
+            }
+            scene.assert_is_whole();
+        });
+    }
+}
+
+#[test]
 fn a_seal_just_after_the_writer_froze_costs_none_of_the_standbys_frames() {
     for frozen_for in [0.0, 0.3, 1.0, 1.6] {
         stage(3, 1, [1, 2].map(|net| scanners(net, 0.1, 0.0..9.0))).play(|scene| {

@@ -14,6 +14,7 @@ use crate::message::problem::{Problem, ProblemKind as Kind};
 use crate::message::status::{Source, Standing, Status};
 use crate::message::tap::{TapHealth, Unlisted};
 
+const SEES_NOTHING: &str = "sees nothing, because its interface is down or its mirror has stopped";
 /// A smaller error is within what a busy network adds to the measurement.
 const CLOCK_OFF_FROM: Time = SECOND / 2;
 /// An ingest has this long to find its sources' first frames.
@@ -205,7 +206,7 @@ fn losses(
     }
     let is_captured = source.live && source.attended && source.standing == Standing::Open;
     if is_captured && source.link_down {
-        found.push((Kind::InterfaceDown, "sees nothing, because its interface is down".into()));
+        found.push((Kind::InterfaceDown, SEES_NOTHING.into()));
     } else if let Some(silence) =
         activity.pauses.unusual(source.promised_ns).filter(|_| is_captured)
     {
@@ -231,8 +232,7 @@ fn ingress_faults((health, worst): (TapHealth, i64), is_standby: bool) -> Vec<(K
         found.push((Kind::ClockOffset, what));
     }
     if is_standby && health.link_down {
-        let what = "sees nothing, because its interface is down";
-        found.push((Kind::InterfaceDown, what.into()));
+        found.push((Kind::InterfaceDown, SEES_NOTHING.into()));
     }
     if health.spool_fails {
         found.push((
