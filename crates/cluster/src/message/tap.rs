@@ -266,6 +266,8 @@ pub struct Traffic {
     pub last_hash: u32,
     /// Even a late copy has had these by now.
     pub older: Volume,
+    /// The hash of a recent frame that any copy would remember.
+    pub sample: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -286,6 +288,8 @@ impl Stance {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct TapHealth {
     pub link_down: bool,
+    /// It waits for its turn, but has none of the appender's frames.
+    pub has_another_link: bool,
     /// The machine's clock less the cluster's.
     pub clock_offset_ns: i64,
     pub spool_bytes: u64,

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use seine_model::{SECOND, Time};
 
-use crate::message::tap::{FAR, NEAR, Traffic, Volume};
+use crate::message::tap::{FAR, Traffic, Volume};
 
 const SAMPLE_EVERY: Time = SECOND / 10;
 const SAMPLES_KEPT: usize = 128;
@@ -21,15 +21,16 @@ pub(super) struct Deafness {
     /// The frames that had come by each time, since its link has been up.
     samples: VecDeque<(Time, u64)>,
     frames: u64,
-    /// Frames of another copy that it has not had, unless it is the later one.
-    doubt: Option<Volume>,
+    /// What another copy has had while this one was silent, until the last of that comes here too.
+    doubt: Option<Traffic>,
     /// Until a frame comes, or another copy says otherwise.
     is_deaf: bool,
 }
 
 impl Deafness {
-    pub fn is_in_doubt(&self) -> bool {
-        self.doubt.is_some() && !self.is_deaf
+    /// The time from which it may lack frames.
+    pub fn doubt(&self) -> Option<Time> {
+        self.doubt.filter(|_| !self.is_deaf).map(|it| it.newest.from)
     }
 
     pub fn is_deaf(&self) -> bool {
@@ -50,11 +51,11 @@ impl Deafness {
         let is_still = std::mem::replace(&mut self.frames, frames) == frames;
         let verdicts = copies.clone().filter_map(|it| self.lacks(it.older, FAR, time));
         self.is_deaf = verdicts.max().unwrap_or(self.is_deaf && is_still);
-        let is_open = |theirs: &Volume| {
-            self.lacks(*theirs, NEAR, time) == Some(true) && time - theirs.until < DOUBT_LASTS
+        let news = copies.filter(|it| self.lacks(it.newest, 0, time) == Some(true));
+        let is_open = |it: &Traffic| {
+            time < it.newest.until.saturating_add(DOUBT_LASTS) && !has_seen(it.last_hash)
         };
-        let news = copies.filter(|it| is_open(&it.newest) && !has_seen(it.last_hash));
-        self.doubt = news.map(|it| it.newest).chain(self.doubt.filter(is_open)).next();
+        self.doubt = self.doubt.into_iter().chain(news).find(is_open);
     }
 
     /// Whether it has had next to none of these frames, give or take `margin`, if that can be told.
@@ -68,7 +69,7 @@ impl Deafness {
         let time = self.samples.back()?.0;
         let newest = self.volume(time, SECOND / 2)?;
         let older = self.volume(time.saturating_sub(FAR), SECOND).unwrap_or_default();
-        Some(Traffic { newest, last_hash, older })
+        Some(Traffic { newest, last_hash, older, sample: None })
     }
 
     fn volume(&self, until: Time, span: Time) -> Option<Volume> {
@@ -96,7 +97,8 @@ fn only_a_mirror_that_lacks_most_frames_of_another_is_deaf() {
             let (frames, theirs) = (wires[it](tenth), wires[1 - it](tenth));
             let copy = both[1 - it].traffic(theirs as u32).into_iter();
             both[it].note((tenth * SECOND / 10, frames), |nth| u64::from(nth) <= frames, copy);
-            for (first, is) in found[it].iter_mut().zip([both[it].is_in_doubt(), both[it].is_deaf])
+            for (first, is) in
+                found[it].iter_mut().zip([both[it].doubt().is_some(), both[it].is_deaf])
             {
                 *first = first.or(is.then_some(tenth / 10));
             }

@@ -28,6 +28,7 @@ mod holdings;
 mod landmarks;
 mod leap;
 mod leaving;
+mod likeness;
 mod losses;
 mod neighbours;
 mod originals;

@@ -11,6 +11,7 @@ use super::chunk::{Chunk, Encoding, Outline, hash_frames};
 use super::clock::TapClock;
 use super::deafness::Deafness;
 use super::landmarks::Landmarks;
+use super::likeness::Likeness;
 use super::losses::Losses;
 use super::originals;
 use crate::admission::Permit;
@@ -59,6 +60,7 @@ pub(super) struct Recorder {
     pub failure: Option<Cut>,
     staffing: Staffing,
     deafness: Deafness,
+    pub likeness: Likeness,
 }
 
 /// The chunk so far.
@@ -82,6 +84,8 @@ struct Builder {
     originals: Option<Vec<u8>>,
     defers_originals: bool,
     landmarks: Landmarks,
+    /// One of those from the second before it.
+    sample: Option<u32>,
     /// The frames that were read before it.
     read_before: u64,
     read_bytes: u64,
@@ -118,6 +122,7 @@ impl Recorder {
             originals: Some(Vec::new()),
             defers_originals: false,
             landmarks: Landmarks::new(),
+            sample: None,
             read_before: 0,
             read_bytes: 0,
             mark: TapMark { capture, since, boot: Some(clock.boot()), ..TapMark::default() },
@@ -127,9 +132,18 @@ impl Recorder {
             done: Vec::new(),
         };
         let staffing = threads.staff(&mut builder.intake.lanes);
-        let (early, has_read, is_idle, failure, deafness) = Default::default();
-        let mut recorder =
-            Self { frames, early, builder, has_read, is_idle, failure, staffing, deafness };
+        let (early, has_read, is_idle, failure, deafness, likeness) = Default::default();
+        let mut recorder = Self {
+            frames,
+            early,
+            builder,
+            has_read,
+            is_idle,
+            failure,
+            staffing,
+            deafness,
+            likeness,
+        };
         recorder.count(clock, since);
         recorder.follow(map, None)?;
         Ok(recorder)
@@ -259,13 +273,14 @@ impl Recorder {
     }
 
     pub fn traffic(&self) -> Option<Traffic> {
-        let Builder { hashes, recent_hashes, .. } = &self.builder;
-        self.deafness.traffic(*hashes.last().or(recent_hashes.back())?)
+        let Builder { hashes, recent_hashes, sample, .. } = &self.builder;
+        let traffic = self.deafness.traffic(*hashes.last().or(recent_hashes.back())?)?;
+        Some(Traffic { sample: *sample, ..traffic })
     }
 
-    /// The time of its last frame, if its mirror may have stopped then.
+    /// The time by which its mirror may have stopped.
     pub fn doubts_its_mirror_from(&self) -> Option<Time> {
-        self.deafness.is_in_doubt().then_some(self.builder.mark.tail_time)
+        self.deafness.doubt()
     }
 
     /// A mirror that lacks the frames of its other copies counts as one whose link is down.
@@ -276,6 +291,13 @@ impl Recorder {
         if *is_calibrated {
             self.deafness.note((self.passed(), frames), has_seen, copies);
         }
+    }
+
+    pub fn compare_with_appender(&mut self, theirs: Option<Traffic>) {
+        let Builder { landmarks, losses: Losses { counters, .. }, floor, .. } = &self.builder;
+        let (drops, has_seen) =
+            (counters.kernel_drops + counters.card_drops, |it| landmarks.has(it));
+        self.likeness.note((*floor, drops), has_seen, theirs.filter(|_| counters.is_up));
     }
 
     pub fn count_if_due(&mut self, clock: &TapClock, now: Duration) {
@@ -498,6 +520,7 @@ impl Builder {
         self.recent_hashes
             .drain(..self.recent_hashes.len().saturating_sub(RECENT_FRAMES - recent.len()));
         self.recent_hashes.extend(recent);
+        self.sample = self.landmarks.sample(until.saturating_sub(SECOND));
         let mark = &mut self.mark;
         mark.landmarks = Some(self.landmarks.list(until, self.read_before));
         let wanted =

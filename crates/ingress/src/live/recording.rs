@@ -102,6 +102,9 @@ impl TapIngress {
         let able =
             elsewhere.filter_map(|(id, _)| peers.get(id)).filter(|it| it.whole_since.is_some());
         recorder.compare_with(able.filter_map(|it| it.traffic));
+        let appender =
+            self.line.streams.appender().filter(|(_, it)| in_touch && it.seat.port != port);
+        recorder.compare_with_appender(appender.and_then(|(id, _)| peers.get(&id)?.traffic));
         // In an outage, only the spool can keep frames through a crash.
         if self.heard_at.is_some() && self.lost_at > self.heard_at {
             recorder.cut_after_silence();

@@ -204,7 +204,9 @@ impl TapIngress {
             self.ledger = Some(ledger);
         } else if is_its_session && self.should_try(now) {
             let oldest = self.spool.oldest_after(self.line.mark).unwrap_or(Time::MAX);
-            let has_backlog = oldest.saturating_add(SECOND) < self.clock.time_at(now.uptime);
+            // A standby has let a writer go first for about a second.
+            let least = SECOND * (1 + Time::from(self.options.standby));
+            let has_backlog = oldest.saturating_add(least) < self.clock.time_at(now.uptime);
             if std::mem::take(&mut self.has_opened) && has_backlog {
                 self.hold_until = now.uptime + TAPS_RETURN_WITHIN;
             }

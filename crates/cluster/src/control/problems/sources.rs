@@ -234,6 +234,11 @@ fn ingress_faults((health, worst): (TapHealth, i64), is_standby: bool) -> Vec<(K
     if is_standby && health.link_down {
         found.push((Kind::InterfaceDown, SEES_NOTHING.into()));
     }
+    if health.has_another_link {
+        let what = "captures another link than the ingress that sends its frames, and so is not \
+                    inspected: give each link a name of its own";
+        found.push((Kind::FramesMissed, what.into()));
+    }
     if health.spool_fails {
         found.push((
             Kind::SpoolFailing,
