@@ -377,6 +377,7 @@ impl TapIngress {
 
     fn ship(&mut self, now: Now, view: &View) -> Result<(), IngressError> {
         let (stay, is_in_touch) = (self.has_others(), self.is_in_touch(now));
+        let awaits_predecessor = self.awaits_predecessor(now);
         let (Some((journal, _)), Some(writer)) = (self.journal(), &mut self.writer) else {
             return Ok(());
         };
@@ -407,7 +408,7 @@ impl TapIngress {
         let (spool, known_rules) = (&mut self.spool, &self.known_rules);
         let mut held = Holdings { spool, running, map: &view.map, known_rules };
         let Line { mark, ref streams, .. } = self.line;
-        let have_joined = now.uptime >= self.gaps_from || mark == 0;
+        let have_joined = now.uptime >= self.gaps_from && !awaits_predecessor || mark == 0;
         let others =
             Others { lack: &|gap| have_joined && streams.may_pass(self.id, gap, mark), stay };
         while held.spool.is_listed()

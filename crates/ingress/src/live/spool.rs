@@ -147,6 +147,8 @@ pub(super) struct Spool {
     pub has_sibling: bool,
     /// All that have done so, unless they were adopted since.
     siblings: BTreeSet<CaptureId>,
+    /// Those that did so before this one, and still run.
+    pub elders: BTreeSet<CaptureId>,
 }
 
 fn unless_faulty<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
@@ -191,8 +193,10 @@ impl Spool {
             write_error: None,
             has_sibling: false,
             siblings: BTreeSet::new(),
+            elders: BTreeSet::new(),
         };
         unless_faulty(spool.adopt(&[], |_| false))?;
+        spool.elders = spool.siblings.clone();
         let map = has_map.then(|| spool.saved_map()).flatten();
         Ok((spool, map))
     }
@@ -241,6 +245,8 @@ impl Spool {
             self.adopted.insert(capture);
             self.dead_locks.insert(capture);
         }
+        let is_listed = |id| files.iter().any(|name| segment::capture_of(name) == Some(id));
+        self.elders.retain(|id| self.siblings.contains(id) && is_listed(*id));
         self.has_strays = false;
         Ok(())
     }

@@ -20,6 +20,9 @@ use crate::{IngressError, IngressTag, timing};
 const ENDED_IS_SILENT_AFTER: Duration =
     Duration::from_millis(timing::INGRESS_SILENT + timing::POLL_ANSWERED);
 
+/// An ingress that the cluster has come to refuse leaves its spool within this time.
+const PREDECESSOR_LEAVES_IN: Duration = Duration::from_secs(7);
+
 impl TapIngress {
     pub(super) fn hear_line(&mut self, now: Now, line: Line) {
         if line.mark > self.settled.0 {
@@ -115,7 +118,7 @@ impl TapIngress {
                 // The journal may have yet to hear of the session.
                 self.join_at = now.uptime + super::LOOK_AGAIN_AFTER;
                 let (seat, closed) = (self.seat, streams.closed);
-                self.find_lack(view);
+                self.find_lack(now, view);
                 self.say(self.id, Word::Join { seat, lacks_until: self.lacks_until, closed });
             }
             return Ok(());
@@ -123,7 +126,7 @@ impl TapIngress {
         self.had_fellow_at = self.has_fellow().then_some(now.uptime).or(self.had_fellow_at);
         self.ends_at_seal = self.is_alone() || self.appends_own_frames();
         if streams.open.len() > 1 {
-            self.find_lack(view);
+            self.find_lack(now, view);
             let open = self.line.streams.open.iter();
             let words = open.filter_map(|(&id, stream)| Some((id, self.word_for(id, stream)?)));
             Vec::from_iter(words).into_iter().for_each(|(id, word)| _ = self.say(id, word));
@@ -153,7 +156,19 @@ impl TapIngress {
         ((is_adopted || id == self.id) && is_news).then_some(Word::Lack { until: self.lacks_until })
     }
 
-    fn find_lack(&mut self, view: &View) {
+    /// A standby of a release without streams has no say, so this one answers for its frames too.
+    pub(super) fn awaits_predecessor(&self, now: Now) -> bool {
+        let is_unknown =
+            |id| !(self.line.streams.open.contains_key(id) || self.news.peers.contains_key(id));
+        self.options.standby
+            && self.spool.elders.iter().any(is_unknown)
+            && now.uptime < self.others_heard_by.saturating_add(PREDECESSOR_LEAVES_IN)
+    }
+
+    fn find_lack(&mut self, now: Now, view: &View) {
+        if self.awaits_predecessor(now) {
+            return;
+        }
         // A gap counts only from the mark, so all before it must be in the journal.
         let writer = self.writer.as_ref().filter(|writer| writer.outgoing.is_settled());
         let gap = writer.and_then(|writer| writer.waits_at()).map_or(0, |gap| gap.until);

@@ -1,0 +1,8 @@
+# A standby's successor gave up its predecessor's frames
+**Found by** a check of the upgrade from 0.5.0. The writer died at the switch and was back after 1 s. About 1.4 s of frames were missed, though the standby had them.
+
+**Cause.** A standby of that release is no stream, and keeps its spool for 4 s more. Meanwhile its successor told the journal that it lacked those frames, so the writer passed the gap.
+
+**Fix.** While an older process that the cluster does not know runs in its folder, a standby claims no lack and passes no gap, for at most 8 s.
+
+**Test.** `operator/writer-dies-at-the-upgrade-* soon`
