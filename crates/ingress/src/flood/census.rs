@@ -62,6 +62,25 @@ fn is_complete(sorted: &[Part]) -> bool {
     matches!(sorted.iter().try_fold((0, true), follows), Some((_, false)))
 }
 
+/// Takes the flow of each of these samples, its place, and whether it is the flow's first. Each stands for
+/// so many `packets`, but the more flows repeat among them, the fewer others there are (Chao's estimate).
+fn share_flows(
+    samples: &mut [Sample],
+    mut read: Vec<(u64, usize, bool)>,
+    packets: f64,
+    seconds: f64,
+) {
+    read.sort_unstable();
+    let flows = || read.chunk_by(|a, b| a.0 == b.0);
+    let [once, twice] = [1, 2].map(|len| flows().filter(|own| own.len() == len).count() as f64);
+    let like_a_lone_one = (1.0 + (once - 1.0) / (2.0 * twice + 2.0)).min(packets);
+    for own in flows() {
+        let like_it = if own.len() == 1 { like_a_lone_one } else { 1.0 };
+        let counted = if own[0].2 { like_it } else { like_it * seconds };
+        own.iter().for_each(|it| samples[it.1].flows = counted / packets / own.len() as f64);
+    }
+}
+
 impl Census {
     pub fn new(key: u64, shards: u16) -> Self {
         Self {
@@ -82,16 +101,17 @@ impl Census {
     ) {
         let (followed, mut start) = (self.shards.div_ceil(SHARDS_PER_FOLLOWED), 0);
         let (mut samples, stride) = (Vec::new(), data.len() / SEARCHED_SLICES + 1);
+        let seconds = times.end.saturating_sub(times.start).min(SECOND) as f64 / SECOND as f64;
         for &(shard, len) in slices {
             let place = start..start + len as usize;
             start = place.end;
             if shard < followed {
                 let (busy, rest) =
-                    self.read(data.slice(place), MOST_RECORDS / usize::from(followed));
+                    self.read(data.slice(place), MOST_RECORDS / usize::from(followed), seconds);
                 let pairs = f64::from(self.shards) / f64::from(followed);
                 samples.extend(rest.into_iter().map(|it| Sample { pairs, ..it }).chain(busy));
             } else if place.start / stride < place.end / stride {
-                let (busy, _) = self.read(data.slice(place), FIRST_RECORDS);
+                let (busy, _) = self.read(data.slice(place), FIRST_RECORDS, seconds);
                 let pairs = (stride as f64 / f64::from(len)).max(1.0);
                 samples.extend(busy.into_iter().map(|it| Sample { pairs, ..it }));
             }
@@ -116,13 +136,18 @@ impl Census {
         self.rounds.drain(..oldest.unwrap_or(0));
     }
 
-    /// The first records stand for all of the slice. Gives the samples of busy pairs, and the rest.
-    fn read(&mut self, slice: Bytes, most_records: usize) -> (Vec<Sample>, Vec<Sample>) {
+    /// The first records stand for all of a slice of so many seconds. Gives the samples of busy pairs, and the rest.
+    fn read(
+        &mut self,
+        slice: Bytes,
+        most_records: usize,
+        seconds: f64,
+    ) -> (Vec<Sample>, Vec<Sample>) {
         let (mut cursor, mut record) = (Cursor::new(slice), Record::default());
         let (mut samples, mut scratch) = (Vec::new(), Vec::new());
         let (all_bytes, packets, pairs) = (cursor.unread_bytes(), 1.0, 1.0);
         let mut first_flows = BTreeMap::<_, usize>::new();
-        let mut fragments = Vec::new();
+        let (mut fragments, mut datagrams_read) = (Vec::new(), Vec::new());
         for nth in 0..most_records {
             if cursor.is_empty() || cursor.read(&mut record).is_err() {
                 break;
@@ -135,7 +160,8 @@ impl Census {
             let flow = self.sightings.flow_of(packet);
             let is_new = self.sightings.note(flow, time, true);
             // A running stream's bytes are read and gone, but those of a datagram can stay as they are.
-            let stays = is_new || matches!(traits.kind, FloodKind::Udp | FloodKind::Fragment);
+            let is_stream = !matches!(traits.kind, FloodKind::Udp | FloodKind::Fragment);
+            let stays = is_new || !is_stream;
             let kept = if stays { cursor.payload(&record, &mut scratch).len() } else { 0 };
             let bytes = kept as f64 + if is_new { FLOW_BYTES } else { 0.0 };
             if bytes > 0.0 && nth < FIRST_RECORDS {
@@ -146,7 +172,13 @@ impl Census {
                 let end = start.saturating_add(packet.len);
                 fragments.push(Part { flow, start, end, more, sample, kept });
             }
-            let sample = Sample { traits, time, bytes, lasting_bytes: bytes, packets, pairs };
+            datagrams_read.extend((kept > 0 && !is_stream).then_some((
+                flow,
+                samples.len(),
+                is_new,
+            )));
+            let sample =
+                Sample { traits, time, bytes, lasting_bytes: bytes, flows: 1.0, packets, pairs };
             samples.extend((bytes > 0.0).then_some(sample));
         }
         fragments.sort_unstable_by_key(|it| (it.flow, it.start, it.sample));
@@ -155,6 +187,7 @@ impl Census {
             samples[part.sample].lasting_bytes -= part.kept as f64;
         }
         let packets = all_bytes as f64 / (all_bytes - cursor.unread_bytes()).max(1) as f64;
+        share_flows(&mut samples, datagrams_read, packets, seconds);
         samples
             .into_iter()
             .map(|it| Sample { packets, ..it })

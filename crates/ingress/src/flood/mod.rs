@@ -223,7 +223,7 @@ impl Floodgate {
             .min(filling(room.min(on_disks), WATCHED_WITHIN_S))
             .max(LEAST_FLOWS_PER_S * FLOW_BYTES);
         self.tolerates = false;
-        for Suspect { flood, bytes_per_s, lasting_share, packets_per_s, example } in
+        for Suspect { flood, bytes_per_s, lasting_share, packets_per_s, example, .. } in
             census.suspects(least, is_answered)
         {
             let is_wide = flood.prefix().prefix_len() < NARROW_FROM_BITS;

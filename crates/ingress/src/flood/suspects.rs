@@ -10,6 +10,8 @@ use ipnet::IpNet;
 use seine_detect::{Flood, Traits};
 use seine_model::{Addr, Time};
 
+use super::LEAST_FLOWS_PER_S;
+
 /// Fewer say nothing of a rate or a prefix.
 const LEAST_SAMPLES: usize = 16;
 /// A suspect waits while another is this many times as heavy, since refusing that may be enough.
@@ -27,6 +29,8 @@ pub(super) struct Sample {
     pub bytes: f64,
     /// Less what is freed at once, since its datagram is complete.
     pub lasting_bytes: f64,
+    /// Its part of a flow. A flow that is under way adds up to about one in each second.
+    pub flows: f64,
     /// It stands for so many packets of its pair, and that for so many pairs.
     pub packets: f64,
     pub pairs: f64,
@@ -45,6 +49,7 @@ pub(super) struct Suspect {
     /// How much of that needs room. Above 0.
     pub lasting_share: f64,
     pub packets_per_s: f64,
+    flows_per_s: f64,
     pub example: Traits,
 }
 
@@ -61,6 +66,7 @@ pub(super) fn among(mut samples: Vec<Sample>, least_bytes_per_s: f64) -> Vec<Sus
             suspects.push(Suspect::of(flood, own.collect()));
         }
     }
+    suspects.retain(|it| it.flows_per_s >= LEAST_FLOWS_PER_S);
     suspects.sort_by(|a, b| b.bytes_per_s.total_cmp(&a.bytes_per_s));
     let heaviest = suspects.first().map_or(0.0, |it| it.bytes_per_s);
     suspects.retain(|it| it.bytes_per_s >= least_bytes_per_s.max(heaviest / OVERSHADOWED_FROM));
@@ -80,6 +86,7 @@ impl Suspect {
             lasting_share: lasting.sum::<f64>().max(1.0) / weight(&samples),
             bytes_per_s: weight(&samples),
             packets_per_s: samples.iter().map(|it| it.packets * it.pairs).sum(),
+            flows_per_s: samples.iter().map(|it| it.flows * it.packets * it.pairs).sum(),
             example: samples[samples.len() / 2].traits,
         }
     }

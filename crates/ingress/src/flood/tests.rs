@@ -219,3 +219,26 @@ fn so_is_one_of_text_in_tcp_fragments_or_at_other_ports_that_are_read() {
         assert_eq!(flood(Means::default(), forge), stopped(&["198.19.0.1/32"]), "{dst_port}");
     }
 }
+
+#[test]
+fn datagrams_that_are_read_are_a_flood_only_if_they_are_of_many_flows() {
+    let query =
+        &*[&[0, 1, 1, 0, 0, 1, 0, 0, 0, 0, 0, 0][..], &[[9; 10]; 25].concat(), &[0, 0, 1, 0, 1]]
+            .concat()
+            .leak();
+    let slow = Means { is_short_of_time: true, quiet_frames_per_s: 12_500, ..Means::default() };
+    for (hosts, ports) in [(1, 1), (1, 50), (9, 1), (50, 1), (1, 30_000), (30_000, 1)] {
+        let forge = |rng: &mut Rng| Packet {
+            src: Addr::v4(0x0a62_0000 + rng.u32(..hosts)),
+            dst: VICTIM,
+            src_port: 1_024 + rng.u16(..ports),
+            dst_port: 53,
+            proto: proto::UDP,
+            len: query.len() as u32,
+            payload: query,
+            ..Packet::default()
+        };
+        let is_refused = !flood(slow, forge).0.is_empty();
+        assert_eq!(is_refused, hosts * u32::from(ports) > 500, "{hosts} hosts, {ports} ports");
+    }
+}
