@@ -13,6 +13,9 @@ const MAX_JUMP: Time = 60 * SECOND;
 /// A longer silence is more likely a wild stamp than a quiet link, and would end all detection.
 const MAX_LEAP: Time = 30 * 86_400 * SECOND;
 
+/// No stage can stop within an instant, so each holds all that so many frames cause.
+const MOST_TIES: u32 = 8_192;
+
 /// Why a frame was not accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -40,6 +43,11 @@ impl fmt::Display for Refusal {
 #[inline]
 fn follows(latest: Time, time: Time) -> bool {
     time >= latest && time - latest <= MAX_JUMP
+}
+
+/// The coarse stamp that [`Clock::admit_spread`] may have given this time.
+pub fn unspread(time: Time) -> Time {
+    time - time % 1_000
 }
 
 #[inline]
@@ -95,6 +103,13 @@ impl Clock {
         if time < promised { Err(Refusal::Late) } else { Ok(time) }
     }
 
+    /// The same for a file or a pipe, whose time moves on by a nanosecond once an instant is full.
+    #[inline]
+    pub fn admit_spread(&self, promised: Time, frame: &Frame) -> Result<Time, Refusal> {
+        let latest = self.latest.saturating_add((self.ties >= MOST_TIES).into());
+        Self { latest, ..*self }.admit_from(promised, frame)
+    }
+
     #[inline]
     fn admit_unusual(
         &self,
@@ -102,7 +117,9 @@ impl Clock {
         time: Time,
         next_time: Option<Time>,
     ) -> Result<Time, Refusal> {
-        if self.latest.saturating_sub(time) > MAX_STEP_BACK {
+        // Stamps of whole seconds may step back by one, though their instants were spread.
+        let latest = if time.is_multiple_of(SECOND) { unspread(self.latest) } else { self.latest };
+        if latest.saturating_sub(time) > MAX_STEP_BACK {
             return Err(Refusal::OutOfOrder);
         }
         let witness = match next_time {
@@ -131,4 +148,19 @@ impl Clock {
         *self = Self { latest: time, ties: tie.saturating_add(1) };
         Stamp { time, source: 0, tie }
     }
+}
+
+#[test]
+fn a_file_never_has_more_frames_in_an_instant_than_every_stage_can_hold() {
+    let mut clock = Clock::default();
+    let mut take = |time| {
+        let frame = Frame { time, link: 1, data: &[], wire_len: 0, next_time: None };
+        clock.admit_spread(0, &frame).map(|time| clock.stamp(time))
+    };
+    for nth in 0..3 * MOST_TIES {
+        let Stamp { time, tie, .. } = take(9 * SECOND).unwrap();
+        assert_eq!((time, tie), (9 * SECOND + Time::from(nth / MOST_TIES), nth % MOST_TIES));
+    }
+    let times = [8, 7, 10].map(|s| take(s * SECOND).map(|it| it.time));
+    assert_eq!(times, [Ok(9 * SECOND + 3), Err(Refusal::OutOfOrder), Ok(10 * SECOND)]);
 }

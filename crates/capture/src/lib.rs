@@ -13,7 +13,7 @@ mod sorted;
 mod source;
 mod wait;
 
-pub use clock::{Clock, MAX_STEP_BACK, Refusal};
+pub use clock::{Clock, MAX_STEP_BACK, Refusal, unspread};
 pub use counts::{Counts, mostly_undecoded};
 pub use error::{Fault, ReadError, ResumeError};
 pub use frames::{Borrower, Frames, Next, Offered, Part, failed, lend, offer, offer_bursts};

@@ -145,7 +145,7 @@ impl Intake {
         if frame.time > self.not_after || is_doubted {
             return Err(Refusal::Future);
         }
-        clock.admit_from(self.promised, frame).map_err(|reason| match reason {
+        clock.admit_spread(self.promised, frame).map_err(|reason| match reason {
             Refusal::OutOfOrder if clock.latest() < self.ended_at => Refusal::Late,
             reason => reason,
         })

@@ -25,6 +25,8 @@ pub(super) struct Tap {
     frames: Option<Box<dyn Frames>>,
     source: Source,
     live: bool,
+    /// Its frames were captured live, here or by a cluster, and keep their stamps however many share one.
+    is_of_tap: bool,
     /// Frames before this are late.
     clock_time: Time,
     /// From the receipt: how far ingress moved this source's time.
@@ -66,6 +68,8 @@ impl Tap {
     ) -> Self {
         let mut receipts = options.receipt.iter().flat_map(|receipt| &receipt.sources);
         let receipt = receipts.find(|source| source.name == name).cloned().unwrap_or_default();
+        let live = options.live.contains(&name);
+        let is_of_tap = live || receipt.offered > 0 && receipt.files.is_empty();
         let runs = &receipt.overlapped_runs;
         let is_in_runs = !runs.is_empty() && frames.sort_in_runs(runs);
         let (numbering, mut listed) =
@@ -76,7 +80,8 @@ impl Tap {
             overlaps: frames.may_overlap_itself().then(|| (frames.part(), LastSecond::default())),
             frames: Some(frames),
             source: Source::new(options.zones),
-            live: options.live.contains(&name),
+            live,
+            is_of_tap,
             clock_time: 0,
             promised: receipt.promised_ns,
             listed,
@@ -212,7 +217,11 @@ impl Tap {
                 (frame.time, frame.next_time) = (redated.at_ns, None);
             }
             let listed = number.and_then(|number| self.listed_refusal(frame, number));
-            match (listed, clock.admit_from(self.clock_time, frame)) {
+            let admitted = match self.is_of_tap {
+                true => clock.admit_from(self.clock_time, frame),
+                false => clock.admit_spread(self.clock_time, frame),
+            };
+            match (listed, admitted) {
                 (Some(reason), _) => self.refuse(*frame, reason, true),
                 (_, Err(reason)) => self.refuse(*frame, reason, false),
                 (_, Ok(time)) => {

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use seine_capture::{Digests, Frame, MAX_STEP_BACK, Tail};
+use seine_capture::{Digests, Frame, MAX_STEP_BACK, Tail, unspread};
 use seine_model::Time;
 
 use super::earlier;
@@ -144,7 +144,7 @@ impl Comparison {
         let digests = self.read.add(frame);
         if self.last_time.checked_sub(frame.time).is_some_and(|age| age <= MAX_STEP_BACK) {
             self.tail.add(digests);
-            self.has_latest |= frame.time == self.last_time;
+            self.has_latest |= [self.last_time, unspread(self.last_time)].contains(&frame.time);
         }
         self.v1_digest = self.v1_digest.map(|digest| earlier::fold(digest, frame));
         self.times = [self.times[1], frame.time];
