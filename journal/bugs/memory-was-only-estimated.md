@@ -12,4 +12,4 @@ The measure refuses only floods, since a full allocator must not cost honest fra
 | A small keeper that joined set the cluster's limit | Placement counted only replicas, and a keeper with no partition was charged a share of new state. | It gets no group that takes it past 40% of its room, and gives them up from 60%. | `floods::a_small_keeper_that_joins_…` |
 | J62, J63: a pause or starvation under a flood | [Mended before](../refusing-floods.md). Keepers that were stopped 80% of the time under 500 kpps of SYNs peaked at 132 MiB of 330. | The measure is a second guard. | `core/reshapes-pass-*`, `memory_that_no_charge_explains_…` |
 
-**Open: J70.** A round is cut by time and by credit, but never within an instant. Millions of updates with one stamp are therefore held whole, and applied in one turn. That needs shards and cells that stop within an instant, and was not tried.
+**J70** has [a page of its own](accepted-work-passes-memory.md).

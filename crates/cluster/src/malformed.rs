@@ -88,6 +88,7 @@ impl<M: StateMachine> LoneReplica<M> {
             group,
             keeper: charter().founders[0].id(),
             memory: None,
+            resident_bytes: Default::default(),
             view,
             disk,
             background: Box::new(|job| job()),

@@ -30,8 +30,8 @@ impl Ours {
 
     pub fn raise(&mut self, (address, worth): (Addr, Worth)) {
         if self.0.len() >= MAX_INCIDENTS {
-            let ranked = self.after(None).map(|(id, (_, worth))| (worth, id)).collect();
-            least_tenth(ranked).for_each(|id| self.0.remove(id));
+            let ranked = self.after(None).map(|(id, (_, worth))| (worth, id));
+            least_tenth(ranked).into_iter().for_each(|id| self.0.remove(id));
         }
         if self.worth_of(address) < Some(worth) {
             self.0.put(id_of(address), &(address, worth));

@@ -1,6 +1,6 @@
 //! All incidents, kept up to date as alerts, tallies and decisions come.
 
-use std::collections::VecDeque;
+use std::collections::{BinaryHeap, VecDeque};
 
 use seine_model::{Alert, SECOND, Time, Way};
 use serde::{Deserialize, Serialize};
@@ -78,12 +78,9 @@ impl Incidents {
             let day = parts.iter().map(|part| part.last_seen / DAY).max().unwrap_or(0) as u32;
             ((proved_at, day, parts.iter().map(|part| !part.severity).max(), attempts(&parts)), id)
         };
-        let mut ranked = Vec::with_capacity(self.records.len());
-        ranked.extend(self.records.after(None).map(rank));
-        for ((proved_at, ..), _) in ranked.select_nth_unstable(MAX_INCIDENTS - MAX_PROVED).0 {
-            *proved_at = 0;
-        }
-        least_tenth(ranked).for_each(|id| self.records.remove(id));
+        let mut ranked = least(MAX_INCIDENTS - MAX_PROVED, self.records.after(None).map(rank));
+        ranked.iter_mut().for_each(|((proved_at, ..), _)| *proved_at = 0);
+        least_tenth(ranked).into_iter().for_each(|id| self.records.remove(id));
     }
 
     /// A decision that was taken passes again. `wall` is the wall-clock time.
@@ -128,7 +125,19 @@ impl Incidents {
     }
 }
 
-pub(crate) fn least_tenth<W: Ord, K: Ord>(mut ranked: Vec<(W, K)>) -> impl Iterator<Item = K> {
-    ranked.select_nth_unstable(MAX_INCIDENTS / 10);
-    ranked.into_iter().take(MAX_INCIDENTS / 10).map(|(_, key)| key)
+pub(crate) fn least_tenth<W: Ord, K: Ord>(ranked: impl IntoIterator<Item = (W, K)>) -> Vec<K> {
+    least(MAX_INCIDENTS / 10, ranked).into_iter().map(|(_, key)| key).collect()
+}
+
+/// It never holds more than so many.
+fn least<T: Ord>(count: usize, all: impl IntoIterator<Item = T>) -> Vec<T> {
+    let mut least = BinaryHeap::with_capacity(count);
+    for item in all {
+        if least.len() < count {
+            least.push(item);
+        } else if let Some(mut greatest) = least.peek_mut().filter(|it| item < **it) {
+            *greatest = item;
+        }
+    }
+    least.into_vec()
 }

@@ -344,8 +344,13 @@ impl Admission {
         let affordable = pressure.affordable(self.is_blamed);
         self.sieve.ration(passed / (tuning.batch_ms * 1_000_000), budget, affordable);
         // Any other source's credit shrinks with the room.
-        let is_unbounded = matches!(manner, Manner::Sheds { .. }) && outgoing.saved_frames() > 0;
-        let unapplied = if is_unbounded { passed.saturating_sub(view.clock.saved) } else { 0 };
+        let applied = match manner {
+            Manner::Sheds { .. } if outgoing.saved_frames() > 0 => view.clock.saved,
+            _ if manner.can_hold_back() => passed,
+            // Saved time may be long before its first frame.
+            _ => outgoing.first_unsaved_end().unwrap_or(passed),
+        };
+        let unapplied = passed.saturating_sub(applied);
         let is_short_of_time =
             self.lacks_time_for_flood(view, Some(passed)) || sheds && pressure.state_outgrows_disks;
         let mut means = Means { can_wait: !sheds, unapplied, is_short_of_time, ..self.means(view) };

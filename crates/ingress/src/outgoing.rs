@@ -134,6 +134,10 @@ impl Outgoing {
         self.unsaved_frames
     }
 
+    pub fn first_unsaved_end(&self) -> Option<Time> {
+        self.unsaved.front().map(|(times, ..)| times.end)
+    }
+
     pub fn saved_frames(&self) -> u64 {
         self.saved_frames
     }

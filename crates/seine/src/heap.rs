@@ -63,6 +63,7 @@ pub fn fit_node(limit_bytes: u64) {
     // SAFETY: the call takes no pointer. Without it, the purge that is due in a minute would hold up all others.
     unsafe { libmimalloc_sys::mi_collect(true) };
     forgo_huge_pages();
+    give_back_near(limit_bytes);
 }
 
 /// Freed memory is kept for a minute, but not once the process comes near its limit.
@@ -72,6 +73,7 @@ fn give_back_near(limit_bytes: u64) {
             forgo_huge_pages();
             // SAFETY: the call takes no pointer, and any thread may make it.
             unsafe { libmimalloc_sys::mi_collect(true) };
+            allocator::trim_shared_blocks();
         }
     });
 }

@@ -193,6 +193,46 @@ fn so_does_one_in_a_file_at_full_speed() {
     assert_costs_only_itself(flooded(ACKS, Feed::File, 0, lack_room), "a file");
 }
 
+/// All five are lost amid a flood. A small one takes their place, and a large one joins much later.
+#[test]
+fn a_worker_node_that_is_left_with_more_than_it_can_hold_saves_all_alerts_within_its_limit() {
+    const LIMIT_BYTES: u64 = 12 << 20;
+    let cases = [(Feed::Live, 0), (Feed::Paced, 1), (Feed::Shedding, 2)];
+    cases.into_par_iter().for_each(|(feed, seed)| {
+        let mut run = flooded(ACKS, feed, seed, |scenario| {
+            scenario.memory = Some(MemoryLimit { bytes: LIMIT_BYTES, shared: false });
+            (scenario.overload, scenario.fault_level) = (None, FaultLevel::Storm);
+            (scenario.worker_nodes, scenario.charter.workers) = (vec![1; 5], None);
+            (scenario.charter.shape.shards, scenario.flood) = (60, None);
+            let tuning = &mut scenario.charter.shape.tuning;
+            (tuning.transfer_piece_bytes, tuning.pull_bytes) = (16 << 10, 16 << 10);
+        });
+        for id in run.site.all(|job| matches!(job, Job::Keeper(_) | Job::Worker(_))) {
+            run.site.other_memory.insert(id, MemoryLimit { bytes: 1 << 30, shared: false });
+        }
+        named_at(&mut run, 7);
+        assert!(run.status().worker_state_bytes > LIMIT_BYTES / 3, "{:?}", run.status().memory);
+        for id in run.site.all(|job| matches!(job, Job::Worker(_))) {
+            run.site.world.kill(id);
+            run.site.down_until[id] = Duration::MAX;
+        }
+        let heir = run.site.the(Job::Worker(0));
+        run.site.other_memory.remove(&heir);
+        (run.site.down_until[heir], *run.site.peak_state_bytes.lock()) = (Duration::ZERO, 0);
+        named_at(&mut run, 35);
+        let (status, peak) = (run.status(), *run.site.peak_state_bytes.lock());
+        assert!(status.problems.iter().any(|it| it.contains("in shifts")), "{:?}", status.problems);
+        let saved_s = (status.saved_ns - run.site.scenario.trace.start_time()) / SECOND;
+        assert!(saved_s >= 15, "{feed:?}: {saved_s} s are saved");
+        // A node as small as this has a quarter of its limit beside the process.
+        assert!(peak < LIMIT_BYTES / 4, "{feed:?}: it has held {peak} bytes");
+        run.site.down_until[heir + 1] = Duration::ZERO;
+        run.heal_now();
+        run.converge().and_then(|()| run.audit()).unwrap();
+        check::check(&run.site.scenario, &run.site.record.lock()).unwrap();
+    });
+}
+
 #[test]
 fn a_small_keeper_that_joins_is_left_with_no_partition_that_would_fill_it() {
     [0, 10].into_par_iter().for_each(|joins_at| {

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
+use seine_cluster::PoolSize;
+use seine_cluster::status::Status;
 use seine_model::{Alert, SECOND, proto, tcp};
 
 use crate::check::{self, LONGEST_DELAY};
@@ -105,6 +107,30 @@ fn a_worker_node_that_stutters_gives_up_shards() {
         stutter(&mut run, id, 600);
         assert!(own(&run) <= before / 2, "{} of {before}", own(&run));
     }
+}
+
+/// It has all shards beside idle nodes, or its share beside working ones.
+#[test]
+fn one_that_runs_only_in_fits_keeps_none() {
+    [(0, 1), (1, 1), (0, 3), (1, 3)].into_par_iter().for_each(|(seed, workers)| {
+        let mut run = overloaded(20, seed, |it| {
+            (it.overload, it.worker_nodes) = (None, vec![1; 3]);
+            it.charter.workers = Some(PoolSize { min: workers, max: workers });
+        });
+        run.wait_until(FAULT_AT, |_| None).unwrap();
+        let mut nodes = run.status().worker_nodes.into_iter();
+        let name = nodes.find(|node| !node.shards.is_empty()).unwrap().name;
+        let id = run.site.world.processes.iter().position(|it| *it.name == *name).unwrap();
+        for turn in 0..20 {
+            let until = run.site.world.now + Duration::from_secs(1);
+            run.site.world.processes[id].paused_until = until;
+            run.wait_until(until + Duration::from_micros(100), |_| None).unwrap();
+            let Status { worker_nodes, delay_ms, .. } = run.status();
+            let has_shards = worker_nodes.iter().any(|it| it.name == name && !it.shards.is_empty());
+            assert!(turn < 10 || !has_shards && delay_ms < 2_000, "seed {seed}, {workers}: {turn}");
+        }
+        assert_eq!(outcome(run).0, None);
+    });
 }
 
 #[test]

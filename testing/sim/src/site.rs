@@ -50,6 +50,8 @@ pub struct Site {
     pub other_charters: BTreeMap<ProcessId, Charter>,
     pub other_memory: BTreeMap<ProcessId, seine_cluster::MemoryLimit>,
     pub slow_shard: Arc<Mutex<SlowShard>>,
+    /// The most state that any worker node has held.
+    pub peak_state_bytes: Arc<Mutex<u64>>,
 }
 
 /// `SIM_DRAW` gives every run other delays and timers, as any change of a message would.
@@ -87,6 +89,7 @@ impl Site {
             other_charters: BTreeMap::new(),
             other_memory: BTreeMap::new(),
             slow_shard: Arc::default(),
+            peak_state_bytes: Arc::default(),
         };
         let (at_once, never) = (Duration::ZERO, Duration::MAX);
         let founders = scenario.charter.founders.len();
@@ -278,6 +281,7 @@ impl Site {
                 Box::new(WatchedWorker::new(
                     node,
                     self.slow_shard.clone(),
+                    self.peak_state_bytes.clone(),
                     overload,
                     self.world.now,
                 ))

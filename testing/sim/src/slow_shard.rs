@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use seine_cluster::{Actor, Input, Now, Outbox, Watchdog, WorkerNode};
+use seine_cluster::{Actor, Input, Now, Outbox, Vitals, Watchdog, WorkerNode};
 
 use crate::world::Program;
 
@@ -53,6 +53,7 @@ pub struct WatchedWorker {
     node: WorkerNode,
     watchdog: Watchdog,
     fault: Arc<Mutex<SlowShard>>,
+    peak_state_bytes: Arc<Mutex<u64>>,
     overload: Overload,
     started: Duration,
     /// The shard that holds it up, and until what uptime.
@@ -65,6 +66,7 @@ impl WatchedWorker {
     pub fn new(
         node: WorkerNode,
         fault: Arc<Mutex<SlowShard>>,
+        peak_state_bytes: Arc<Mutex<u64>>,
         overload: Overload,
         started: Duration,
     ) -> Self {
@@ -72,6 +74,7 @@ impl WatchedWorker {
             watchdog: node.watchdog(),
             node,
             fault,
+            peak_state_bytes,
             overload,
             started,
             stall: None,
@@ -95,6 +98,10 @@ impl Actor for WatchedWorker {
             let time = self.started + now.uptime;
             PACKET_COST.set(self.overload.packet_cost * self.overload.span.contains(&time).into());
             let due = self.node.drive(now, out);
+            if let Some(Vitals::Worker(vitals)) = self.node.vitals() {
+                let mut peak = self.peak_state_bytes.lock();
+                *peak = vitals.state_bytes.max(*peak);
+            }
             let (_, busiest) = BUSIEST.take();
             let (shard, turn, until) = match (BILL.take(), *self.fault.lock()) {
                 (Duration::ZERO, SlowShard { shard, turn, until }) => (shard, turn, until),

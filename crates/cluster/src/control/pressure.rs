@@ -37,6 +37,8 @@ const WAITING_PER_UPDATE_BYTE: u64 = 8;
 const DISK_PER_JOURNAL_BYTE: u64 = 16;
 /// The same if each frame raises an alert.
 const MOST_DISK_PER_JOURNAL_BYTE: u64 = 128;
+/// What its updates and tallies then take in a keeper's memory, until the alerts are saved.
+const MOST_WAITING_PER_JOURNAL_BYTE: u64 = 32;
 const LOG_PER_STATE_BYTE: u64 = 2;
 /// A hot shard has this many times the packets of the median one.
 const HOT: u32 = 16;
@@ -103,8 +105,11 @@ impl PressureGauge {
 
         let keepers = self.keepers.read(control, sources.latest_saved(control), placer);
         self.rules = RulesRoom::of(control, &self.keepers, scheduler);
-        let fills = [worker_fills(control, scheduler), keepers];
+        let worker_lasting_bytes = control.needed_list_bytes(None) + rules_bytes(&control.map);
+        let fills = [worker_fills(control, scheduler, worker_lasting_bytes), keepers];
         let rooms = fills.each_ref().map(|fills| least_room(fills, |it| it.unused_below(1.0)));
+        let unused_bytes =
+            fills[1].iter().map(|it| it.ledger.unused_bytes()).min().unwrap_or(u64::MAX);
         let fills = fills.concat();
         let open = latest().filter(|source| !source.standing.is_sealed()).count().max(1) as u64;
         let room_bytes_per_source =
@@ -123,6 +128,8 @@ impl PressureGauge {
         let state_bytes = tally.worker_bytes.saturating_add(tally.store_bytes);
         let has_open_tap = (control.map.sources.values().zip(latest()))
             .any(|(info, progress)| info.live && !progress.standing.is_sealed());
+        let file_credit_bytes = (self.disk_spare_bytes / MOST_DISK_PER_JOURNAL_BYTE)
+            .min(unused_bytes / MOST_WAITING_PER_JOURNAL_BYTE);
         self.pressure = Pressure {
             lag: self.pressure.lag,
             saturated: scheduler.heard.values().any(|heard| heard.beat.busy >= SATURATED),
@@ -136,6 +143,7 @@ impl PressureGauge {
                 || control.progress.keys().any(|&it| sources.schedule(it, now).is_some()),
             memory_share: self.fullest.as_ref().map_or(0.0, Memory::share).max(self.disk_share),
             room_bytes_per_source,
+            worker_lasting_bytes,
             state_weight: self.state_weight(control),
             spare_bytes,
             blamed_from_bytes: if open > 1 { state_bytes / open } else { 0 },
@@ -145,7 +153,7 @@ impl PressureGauge {
                 .map(|free| free / 2 / open),
             disk_credit_bytes: is_disk_short
                 .then_some(self.disk_spare_bytes / DISK_PER_JOURNAL_BYTE / open),
-            file_credit_bytes: Some(self.disk_spare_bytes / MOST_DISK_PER_JOURNAL_BYTE / open),
+            file_credit_bytes: Some(file_credit_bytes / open),
             disks_are_full: is_disk_short
                 && (self.disk_spare_bytes == 0 || control.trim < sources.checkpoint_from),
             trim_after_bytes: self.disks.trim_after_bytes(&control.map),
@@ -250,9 +258,8 @@ fn least_room(fills: &[Fill], left: impl Fn(&Fill) -> u64) -> Option<u64> {
     fills.iter().map(|it| (left(it) as f64 / it.of_new_state) as u64).min()
 }
 
-fn worker_fills(control: &Control, scheduler: &Scheduler) -> Vec<Fill> {
+fn worker_fills(control: &Control, scheduler: &Scheduler, lasting: u64) -> Vec<Fill> {
     let workers = f64::from(control.pool.workers().max(1));
-    let lasting = control.needed_list_bytes(None) + rules_bytes(&control.map);
     let fill = |node: &str, limit: MemoryLimit, beats: &[&Heartbeat], of_new_state| {
         let resident = total(beats.iter().map(|it| it.resident_bytes));
         let mut ledger = limit.ledger(beats.len() as u64).measured(resident);

@@ -29,6 +29,9 @@ const FILLED_UP_TO: f64 = 0.6;
 const RELIEVED_FROM: f64 = 0.75;
 /// How long moved shards are given to catch up.
 const REPLAYS_FOR: Duration = ms(timing::REPLAY);
+/// A node whose turns come this late, and that has less than this of a core, runs only in fits.
+const FITS_APART: Duration = ms(500);
+const CORES_IN_FITS: f32 = 0.1;
 /// The flows that may be on their way from or to one node, which bounds the pause of a move.
 const MOVING_FLOWS: u64 = 200_000;
 /// The same for all nodes together, for each vault: every move is written to one and read back.
@@ -45,6 +48,12 @@ pub(super) struct HeardNode {
     connection: ConnectionId,
     /// When it was last owed a heartbeat; `None` while its watch is held.
     silent_since: Option<Duration>,
+}
+
+impl HeardNode {
+    fn runs_in_fits(&self) -> bool {
+        self.beat.lateness >= FITS_APART && self.cores < CORES_IN_FITS
+    }
 }
 
 #[derive(Default)]
@@ -207,7 +216,7 @@ impl Scheduler {
         }
         self.plan_at = now + PLAN_EVERY;
         let is_strained = self.review(control, pressure, all_groups_led, now);
-        let nodes = self.members(control, context);
+        let nodes = self.members(control, tally, pressure, context);
         let weight = |id, node: &Node| f64::from(node.workers) * self.stragglers.speed(id);
         let mut weights: BTreeMap<_, _> =
             nodes.iter().map(|(&id, node)| (id, weight(id, node))).collect();
@@ -311,7 +320,9 @@ impl Scheduler {
         let working: BTreeSet<_> = owners.iter().flatten().collect();
         let beats = working.iter().filter_map(|id| Some(&self.heard.get(id)?.beat));
         // A slow shard would hold up any other node as well, and a node that spins is seen to above.
-        let answerable = beats.clone().filter(|beat| all_groups_led && beat.slow_shard.is_none());
+        // The shards of one that works in shifts would only crowd the others.
+        let answerable = (beats.clone())
+            .filter(|it| all_groups_led && it.slow_shard.is_none() && !it.works_in_shifts);
         let mut times = Vec::from_iter(answerable.map(|beat| (beat.id, beat.committed)));
         // With no other at work to measure it by, one is held against an idle node that could take over.
         if let ([(_, Some(_))], 1) = (&times[..], working.len()) {
@@ -346,7 +357,13 @@ impl Scheduler {
     }
 
     /// Suspicion is harmless: a node that was only slow joins again.
-    fn members(&mut self, control: &Control, context: &Context) -> BTreeMap<NodeId, Node> {
+    fn members(
+        &mut self,
+        control: &Control,
+        tally: &Tally,
+        pressure: &Pressure,
+        context: &Context,
+    ) -> BTreeMap<NodeId, Node> {
         let (pool, now) = (&control.pool, context.now.uptime);
         let patience = ms(control.map.shape.tuning.suspect_worker_after_ms);
         self.heard.retain(|_, heard| heard.silent_since.is_none_or(|since| now - since < patience));
@@ -368,6 +385,16 @@ impl Scheduler {
         if staying.any(|it| !(it.stutters || it.draining) && it.busy < SATURATED) {
             nodes.retain(|id, _| {
                 pool.nodes.contains_key(id) || beat(id).is_none_or(|it| !it.stutters)
+            });
+        }
+        // With even one shard, a node that runs in fits sets the pace of all.
+        let is_sound = |id: &&NodeId| beat(id).is_some_and(|it| !(it.stutters || it.draining));
+        let rooms = nodes.keys().filter(is_sound).map(|&id| self.room_bytes(id));
+        if super::total(rooms) > tally.worker_bytes {
+            let is_late = pressure.lag >= ms(timing::HEALTHY_DELAY);
+            nodes.retain(|id, _| {
+                pool.nodes.get(id).is_some_and(|node| node.workers == 0 || !is_late)
+                    || !self.heard.get(id).is_some_and(HeardNode::runs_in_fits)
             });
         }
         pool.allot(&mut nodes);

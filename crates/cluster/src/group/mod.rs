@@ -13,6 +13,8 @@ mod term;
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use seine_model::{GOLDEN_RATIO, Role};
@@ -49,6 +51,8 @@ pub(crate) struct ReplicaEnv {
     pub group: GroupId,
     pub keeper: KeeperId,
     pub memory: Option<MemoryLimit>,
+    /// The keeper's, as it last measured them.
+    pub resident_bytes: Arc<AtomicU64>,
     pub view: View,
     /// The last [`Input::Time`].
     pub time: Option<Now>,
@@ -77,7 +81,8 @@ impl ReplicaEnv {
         let here = self.view.map.groups.iter().filter(|(group, placement)| {
             matches!(group, GroupId::Journal(_)) && placement.holders().any(|k| k == self.keeper)
         });
-        let all = self.memory.map_or(u64::MAX, |limit| limit.ledger(1).keeper_cache_bytes());
+        let ledger = self.memory.map(|it| it.ledger(1).measured(self.resident_bytes.load(Relaxed)));
+        let all = ledger.map_or(u64::MAX, |ledger| ledger.keeper_cache_bytes());
         let share = all / here.count().max(1) as u64;
         let bytes = share.min(self.view.map.shape.tuning.journal_cache_bytes) as usize;
         if matches!(self.group, GroupId::Journal(_)) {
@@ -254,6 +259,7 @@ fn a_journals_cache_follows_the_number_of_journals_on_its_keeper() {
             group: GroupId::Journal(0),
             keeper: me.id(),
             memory: Some(MemoryLimit { bytes: 80 << 20, shared: false }),
+            resident_bytes: Default::default(),
             view: view(at_first),
             time: None,
             placed_before_upgrade: None,

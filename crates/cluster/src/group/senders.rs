@@ -75,6 +75,7 @@ mod tests {
             group: GroupId::Control,
             keeper: 1,
             memory: None,
+            resident_bytes: Default::default(),
             view: View { map: Arc::new(Map::guessed()), clock: Default::default() },
             disk: Box::new(|| unreachable!()),
             background: Box::new(|job| job()),

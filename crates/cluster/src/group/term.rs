@@ -147,6 +147,7 @@ mod tests {
             group: GroupId::Central,
             keeper: 1,
             memory: None,
+            resident_bytes: Default::default(),
             view: View { map: map.into(), clock: Default::default() },
             disk: Box::new(|| unreachable!()),
             background: Box::new(|_| {}),

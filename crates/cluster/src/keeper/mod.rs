@@ -9,6 +9,7 @@ mod relay;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -99,6 +100,7 @@ pub struct Keeper {
     host: Box<dyn KeeperHost>,
     charter: Charter,
     memory: Option<MemoryLimit>,
+    resident_bytes: Arc<AtomicU64>,
     run: u64,
     nonce: u64,
     calls: Calls<()>,
@@ -166,6 +168,7 @@ impl Keeper {
             host,
             charter,
             memory: None,
+            resident_bytes: Arc::default(),
             run: nonce,
             nonce,
             calls,
@@ -321,6 +324,7 @@ impl Keeper {
             group,
             keeper,
             memory,
+            resident_bytes: self.resident_bytes.clone(),
             view,
             time: self.agreed.reading.filter(|_| group == GroupId::AlertLog),
             placed_before_upgrade,
@@ -554,6 +558,8 @@ impl Actor for Keeper {
         }
         if !self.calls.any(|()| true) {
             let (me, memory) = (self.me.clone(), self.memory);
+            let resident_bytes = self.host.resident_bytes();
+            self.resident_bytes.store(resident_bytes, Relaxed);
             let who = Watcher::Keeper {
                 me,
                 run: self.run,
@@ -564,7 +570,7 @@ impl Actor for Keeper {
                     self.departures.iter().filter(|_| view.map.sources.is_empty()).cloned(),
                 ),
                 memory,
-                resident_bytes: self.host.resident_bytes(),
+                resident_bytes,
                 disk: self.host.disk_space(),
                 builds: self.host.builds(),
                 time,

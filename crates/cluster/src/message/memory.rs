@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 const PROCESS_BYTES: u64 = 32 << 20;
 /// What a keeper has on its way while it rebuilds another, whatever its size.
 const RECOVERY_BYTES: u64 = 144 << 20;
+/// What a worker node has on its way to and from the vaults, whatever its size.
+const CHECKPOINT_BYTES: u64 = 32 << 20;
 /// An idle one, with its buffers and its queue.
 const REPLICA_BYTES: u64 = 1 << 20;
 
@@ -66,6 +68,11 @@ impl Ledger {
         self.state_bytes(0, 1, 2)
     }
 
+    /// The most that a worker node holds at once, whatever it is given. All frames are refused well before.
+    pub fn shift_bytes(self) -> u64 {
+        self.state_bytes(CHECKPOINT_BYTES, 7, 10).max(self.worker_state_bytes() / 5 * 6)
+    }
+
     /// The rest is for caches, the image of a cell, and reports on their way.
     pub fn keeper_state_bytes(self) -> u64 {
         self.state_bytes(RECOVERY_BYTES, 2, 3)
@@ -86,7 +93,8 @@ impl Ledger {
         (self.spendable() / 2 / REPLICA_BYTES).max(32) as usize
     }
 
+    /// Caches give way as the keeper fills. A replica has two of this size, for new entries and old.
     pub fn keeper_cache_bytes(self) -> u64 {
-        self.spendable() / 6
+        (self.unused_bytes() / 4).clamp(self.spendable() / 256, self.spendable() / 6)
     }
 }

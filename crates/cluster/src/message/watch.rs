@@ -135,7 +135,12 @@ pub struct Heartbeat {
     /// Its machine gives it too few turns, so no shard is to blame.
     pub is_starved: bool,
     pub stutters: bool,
+    /// How late its turns then come.
+    pub lateness: Duration,
+    /// With that of the shards that rest.
     pub state_bytes: u64,
+    /// It has no room for all its shards at once.
+    pub works_in_shifts: bool,
     pub memory: Option<MemoryLimit>,
     pub resident_bytes: u64,
     /// The error that makes it start again from the checkpoints, time after time.

@@ -23,7 +23,8 @@ use crate::message::wire::pack;
 const OFFER_ALERTS: usize = 2_048;
 
 pub(crate) enum Output {
-    Alert(Alert),
+    /// Boxed, since many more tallies than alerts can be held.
+    Alert(Box<Alert>),
     Attempts(Attempts),
 }
 
@@ -58,7 +59,7 @@ impl Tier for seine_rules::Central {
     }
 
     fn convert((_first_number, alerts): Self::EarlierOutput) -> (Time, Vec<Output>) {
-        (0, alerts.into_iter().map(Output::Alert).collect())
+        (0, alerts.into_iter().map(Box::new).map(Output::Alert).collect())
     }
 
     fn apply(
@@ -68,7 +69,7 @@ impl Tier for seine_rules::Central {
     ) -> Result<(), StateError> {
         let (first, mut alerts) = (out.len(), Vec::new());
         let applied = self.apply(updates, &mut alerts);
-        out.extend(alerts.into_iter().map(Output::Alert));
+        out.extend(alerts.into_iter().map(Box::new).map(Output::Alert));
         out.extend(self.take_attempts().map(Output::Attempts));
         out[first..].sort_by_key(Output::time);
         applied
@@ -125,7 +126,7 @@ impl Progress {
                 // Only below the horizon is it sure which sources there are.
                 Output::Alert(it) if it.cause.is_some_and(|it| it.time >= clock.horizon) => break,
                 Output::Alert(alert) => {
-                    let mut alert = alert.clone();
+                    let mut alert = Alert::clone(alert);
                     alert.name_tap(|cause| map.source_of(cause));
                     bytes += packed_bytes(&alert);
                     alerts.push(alert);
@@ -226,7 +227,7 @@ fn saved_alerts_are_not_held_behind_a_tally_that_waits() {
     let tally = Attempts { actor, rule, since: 0, count: 5, latest: 0 };
     let (mut held, mut progress) = (vec![Output::Attempts(tally.clone())], Progress::default());
     let alert = |subject| {
-        Output::Alert(crate::message::alert_log::sample_alert("scan", "::1", subject, &[]))
+        Output::Alert(crate::message::alert_log::sample_alert("scan", "::1", subject, &[]).into())
     };
     held.extend(["a", "b", "c"].map(alert));
     progress.attempts.add(tally);

@@ -13,6 +13,7 @@ mod meter;
 mod reports;
 mod run;
 mod scout;
+mod shifts;
 mod slot;
 mod stagger;
 mod unloadable;
@@ -29,6 +30,7 @@ use self::loader::{Checkpoint, Loader};
 pub use self::meter::Clocks;
 use self::run::{Crew, Run, RunCall};
 use self::scout::Scout;
+use self::shifts::Shifts;
 use self::slot::Slot;
 pub use self::watchdog::Watchdog;
 use crate::actor::calls::{Answer, Calls};
@@ -83,6 +85,7 @@ pub struct WorkerNode {
     scout: Scout,
     crew: Crew,
     loader: Loader,
+    shifts: Shifts,
     checkpointer: Checkpointer,
     draining: bool,
     fault: Fault,
@@ -103,6 +106,7 @@ impl WorkerNode {
             scout: Scout::default(),
             crew: Crew::new(executor),
             loader: Loader::default(),
+            shifts: Shifts::default(),
             checkpointer: Checkpointer::default(),
             draining: false,
             fault: Fault::default(),
@@ -197,10 +201,11 @@ impl WorkerNode {
         let mut whole = self.loader.take_whole();
         // A checkpoint can be ahead of this node's view, whose rules may then be out of date.
         let usable = view.clock.trim..=view.clock.horizon;
-        whole.retain(|&shard, it| self.lacks(shard) && usable.contains(&it.last.time));
-        let given = if self.is_loaded() { &[][..] } else { &self.assignment.shards };
-        let is_missing = |shard: &ShardId| !self.has_loaded(*shard) && !whole.contains_key(shard);
-        let missing = Vec::from_iter(given.iter().copied().filter(is_missing));
+        let mut missing = self.plan_shift(view);
+        whole.retain(|shard, it| {
+            missing.binary_search(shard).is_ok() && usable.contains(&it.last.time)
+        });
+        missing.retain(|shard| !whole.contains_key(shard));
         self.loader.fetch(&missing, &view.map.shape, &mut self.calls);
         if whole.is_empty() {
             return Ok(());
@@ -222,8 +227,18 @@ impl WorkerNode {
         Ok(())
     }
 
-    fn lacks(&self, shard: ShardId) -> bool {
-        self.assignment.shards.binary_search(&shard).is_ok() && !self.has_loaded(shard)
+    /// Gives the shards that it lacks and has room for.
+    fn plan_shift(&mut self, view: &View) -> Vec<ShardId> {
+        let given = if self.is_loaded() { &[][..] } else { &self.assignment.shards };
+        let missing = Vec::from_iter(given.iter().copied().filter(|&it| !self.has_loaded(it)));
+        let Some(mut ledger) = self.told.memory.map(|limit| limit.ledger(1)) else {
+            return missing;
+        };
+        ledger.charge(view.clock.pressure.worker_lasting_bytes);
+        let is_held = !missing.is_empty()
+            && self.exact.time().is_some_and(|from| self.exact.lacks_credit(from, view));
+        let (slots, horizon) = (&mut self.exact.slots, view.clock.horizon);
+        self.shifts.plan(slots, missing, ledger.shift_bytes(), (horizon, is_held))
     }
 
     fn is_loaded(&self) -> bool {
@@ -245,7 +260,7 @@ impl WorkerNode {
         // A turn has one round. When both runs have work, they take turns.
         let mut ran = !scout.ran_last && scout.work(now, &view, (exact, crew), calls, out);
         let was_passed_over = std::mem::replace(&mut scout.ran_last, ran);
-        ran = ran || exact.run_round(&view, crew, calls)?;
+        ran = ran || !shifts::is_changing(&exact.slots) && exact.run_round(&view, crew, calls)?;
         self.checkpointer.tend(now, &view, &mut exact.slots, crew, &exact.reports, calls);
         Ok(ran || was_passed_over)
     }
@@ -258,10 +273,14 @@ impl WorkerNode {
             .slots
             .iter()
             .filter(|(_, slot)| slot.leaves_at.is_some_and(|at| slot.checkpointed >= at));
-        let released: Vec<_> = released.map(|(shard, _)| *shard).collect();
+        let rests = |shard: &&ShardId| self.shifts.resting.binary_search(shard).is_ok();
+        let resting = self.assignment.leaving.iter().filter(rests);
+        let released: Vec<_> = released.map(|(shard, _)| shard).chain(resting).copied().collect();
+        let works_in_shifts = !self.shifts.resting.is_empty();
         let told = &self.told;
         let loaded = self.is_loaded();
-        let settled_at = if loaded { self.assignment.given_at } else { told.settled_at };
+        let settled_at =
+            if loaded || works_in_shifts { self.assignment.given_at } else { told.settled_at };
         if watching
             && (&released, settled_at, self.draining)
                 == (&told.released, told.settled_at, told.draining)
@@ -280,11 +299,13 @@ impl WorkerNode {
             busy: self.crew.meter.busy,
             is_starved: self.crew.meter.pulse.is_starved,
             stutters: self.crew.meter.pulse.stutters(),
+            lateness: self.crew.meter.pulse.lateness(),
             fault: self
                 .fault
                 .lasting()
                 .or_else(|| self.checkpointer.unloadable.lasting(&self.exact.slots)),
-            state_bytes: self.exact.slots.values().map(|slot| slot.tally.worker_bytes).sum(),
+            state_bytes: shifts::state_bytes(&self.exact.slots) + self.shifts.resting_bytes,
+            works_in_shifts,
             resident_bytes: (self.resident_bytes)(),
             slow_shard: self.crew.meter.slow_shard,
             lists: self.crew.lists.whole.keys().cloned().collect(),
@@ -314,7 +335,7 @@ impl WorkerNode {
     fn start_over(&mut self, now: Now, Rejection(error): Rejection) {
         self.fault.record(error, self.exact.time().filter(|_| self.is_loaded()));
         self.calls.cancel(|_| true);
-        (self.loader, self.exact, self.scout, self.checkpointer) = Default::default();
+        (self.loader, self.shifts, self.exact, self.scout, self.checkpointer) = Default::default();
         self.resting_until = now.uptime + RETRY_AFTER;
     }
 }

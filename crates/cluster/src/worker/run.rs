@@ -214,6 +214,14 @@ impl Run {
         })
     }
 
+    /// For a round from this time.
+    pub fn lacks_credit(&mut self, from: Time, view: &View) -> bool {
+        let scouted = view.clock.scout.filter(|_| self.scout.is_some()).map_or(0, |it| it.passed);
+        let credit = view.clock.pressure.update_bytes_per_node.unwrap_or(u64::MAX);
+        let credit = credit.max(view.map.shape.tuning.transfer_piece_bytes);
+        self.reports.lacks_credit(from, view.clock.saved.max(scouted), credit)
+    }
+
     /// Runs every shard as far as the slices at hand allow, under one ranking and one rule set.
     /// Returns whether there was anything to do.
     pub fn run_round(
@@ -226,10 +234,7 @@ impl Run {
         let Some(from) = self.time().filter(|_| !self.reports.is_full(&map.shape.tuning)) else {
             return Ok(false);
         };
-        let scouted = view.clock.scout.filter(|_| self.scout.is_some()).map_or(0, |it| it.passed);
-        let credit = view.clock.pressure.update_bytes_per_node.unwrap_or(u64::MAX);
-        let credit = credit.max(map.shape.tuning.transfer_piece_bytes);
-        if self.reports.lacks_credit(from, view.clock.saved.max(scouted), credit) {
+        if self.lacks_credit(from, view) {
             return Ok(false);
         }
         let after = from.saturating_add(1);

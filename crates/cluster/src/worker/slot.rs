@@ -107,6 +107,8 @@ pub(super) struct Slot {
     pub layers: Layers,
     /// Once it has a checkpoint from this time on, it can move.
     pub leaves_at: Option<Time>,
+    /// It is dropped to make room, once it has a checkpoint of its present time.
+    pub goes_to_rest: bool,
 }
 
 impl Slot {
@@ -149,6 +151,7 @@ impl Slot {
             turn: None,
             layers: Layers::default(),
             leaves_at: None,
+            goes_to_rest: false,
         })
     }
 
@@ -194,6 +197,11 @@ impl Slot {
     /// Whether a move waits for its checkpoint.
     pub fn must_hand_over(&self) -> bool {
         self.leaves_at.is_some_and(|at| self.checkpointed < at)
+    }
+
+    /// Whether the next shift does.
+    pub fn holds_up_shift(&self) -> bool {
+        self.goes_to_rest && self.checkpointed < self.time
     }
 
     /// The packets applied since the last call.

@@ -246,6 +246,7 @@ impl LogStore {
         let through = through.min(self.written);
         self.newest.shrink(0, through.min(wanted.saturating_sub(1)));
         self.newest.shrink(self.cache_bytes, through);
+        self.read_cache.shrink(self.cache_bytes);
     }
 
     /// Entry `first`, which the log holds, and some after it that fit in `max_bytes`.

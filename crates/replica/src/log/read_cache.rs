@@ -23,6 +23,10 @@ impl ReadCache {
         self.bytes += entry.weight_bytes();
         self.entries.insert(index, entry);
         self.order.push_back(index);
+        self.shrink(max_bytes);
+    }
+
+    pub fn shrink(&mut self, max_bytes: usize) {
         while let Some(first) = self.order.pop_front_if(|_| self.bytes > max_bytes) {
             self.bytes -= self.entries.remove(&first).map_or(0, |entry| entry.weight_bytes());
         }

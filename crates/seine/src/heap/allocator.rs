@@ -27,6 +27,15 @@ pub fn share_large_blocks() {
     SHARES_LARGE_BLOCKS.store(true, Relaxed);
 }
 
+/// By itself, that heap gives back only its end.
+pub fn trim_shared_blocks() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: the call takes no pointer, and any thread may make it.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
 struct Allocator;
 
 #[inline(always)]

@@ -35,6 +35,14 @@ pub(super) fn find(
         let text = format!("the worker node {name} did not advance, and gets no shards for now");
         problems.push(Kind::WorkerNodeStuck.of(name, text));
     }
+    for beat in scheduler.heard.values().map(|heard| &heard.beat).filter(|it| it.works_in_shifts) {
+        let name = &beat.name;
+        let text = format!(
+            "the worker node {name} has no room for all its shards at once, so they work in shifts \
+             and alerts are late: start more worker nodes, or raise --memory"
+        );
+        problems.push(Kind::ShortOfWorkers.of(name, text));
+    }
     let is_behind = u128::from(status.lag_ms) > BEHIND_AFTER.as_millis() || misses_pace(leader);
     let working = scheduler.heard.values().filter(|heard| !scheduler.keeps_out(heard.beat.id));
     let lasting = working.filter(|heard| now - heard.slow_since >= BEHIND_AFTER);
