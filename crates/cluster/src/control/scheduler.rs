@@ -51,8 +51,11 @@ pub(super) struct HeardNode {
 }
 
 impl HeardNode {
+    /// A slow shard would hold up any other node as well.
     fn runs_in_fits(&self) -> bool {
-        self.beat.lateness >= FITS_APART && self.cores < CORES_IN_FITS
+        self.beat.lateness >= FITS_APART
+            && self.cores < CORES_IN_FITS
+            && self.beat.slow_shard.is_none()
     }
 }
 

@@ -1,6 +1,7 @@
 //! Tunnels that fragment: split over two taps, or in an overload.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use seine_model::{proto, tcp};
@@ -78,19 +79,19 @@ const SIZES: &str = "
 rule small { on flow_started { if server_port == 1 { alert client } } }
 rule full { on flow_started { if server_port == 2 { alert client } } }";
 
-#[test]
-fn an_overload_sheds_whole_pairs_of_a_tunnel_that_fragments() {
+/// In one of so many datagrams the fragments are reversed. A packet takes a worker so long.
+fn assert_sheds_whole_pairs<const COST_MS: u64>(reversed_in: u32, kept: Range<usize>) {
     let pair = |nth: u32| {
         let ends = |port| [(0x0a07_0000 + nth, 40_000), (0x0b00_0001 + (nth << 16), port)];
         let small = |seq| tunnelled(&segment(ends(1), tcp::ACK, [seq, 1], b""));
         let mut full = fragments(ends(2), nth);
-        full.rotate_left(nth.is_multiple_of(4).into());
+        full.rotate_left(nth.is_multiple_of(reversed_in).into());
         (0..30).map(small).chain(full).collect()
     };
     let equip = |scenario: &mut Scenario| {
         let (span, packet_cost) =
-            (Duration::ZERO..Duration::from_secs(45), Duration::from_millis(3));
-        scenario.overload = Some(Overload { span, packet_cost, factor: 2.4 });
+            (Duration::ZERO..Duration::from_secs(45), Duration::from_millis(COST_MS));
+        scenario.overload = Some(Overload { span, packet_cost, factor: 0.8 * COST_MS as f64 });
         (scenario.worker_nodes, scenario.worker_clock) = (vec![1; 2], billed);
         scenario.charter.rules = RuleSet::from_files(vec![("sizes.seine".into(), SIZES.into())]);
     };
@@ -103,9 +104,19 @@ fn an_overload_sheds_whole_pairs_of_a_tunnel_that_fragments() {
             BTreeSet::from_iter(alerts.filter(|it| it.rule == rule).map(|it| it.subject.clone()))
         });
         let (whole, cut) = ((&small & &full).len(), (&small ^ &full).len());
-        assert!(
-            (400..1_200).contains(&whole) && cut <= 1_500 / 120,
-            "{whole} pairs are whole, {cut} cut"
-        );
+        assert!(kept.contains(&whole) && cut <= 1_500 / 120, "{whole} pairs are whole, {cut} cut");
     });
+}
+
+#[test]
+fn an_overload_sheds_whole_pairs_of_a_tunnel_that_fragments() {
+    assert_sheds_whole_pairs::<3>(4, 400..1_200);
+}
+
+/// A fragment that overtakes its first is spared only while a quarter of the first ones are accepted.
+#[test]
+#[should_panic(expected = "pairs are whole")]
+fn known_issue_a_heavy_overload_cuts_pairs_of_a_tunnel_whose_fragments_are_reversed() {
+    assert_sheds_whole_pairs::<12>(1, 0..1_200);
+    assert_sheds_whole_pairs::<16>(1, 0..1_200);
 }
