@@ -67,6 +67,25 @@ fn a_standby_whose_mirror_stops_with_its_link_up_is_named_and_keeps_no_tap() {
     });
 }
 
+/// Its folder may as well have moved to a machine whose mirror is late.
+#[test]
+#[should_panic(expected = "no alert for 6.")]
+fn known_issue_a_very_quick_reboot_gives_up_its_first_frames() {
+    stage(3, 1, [scanners(1, 0.5, 0.05..12.0)]).play(|scene| {
+        let old = scene.writer(EAST);
+        let new = scene.ingress_beside(old, false);
+        scene.at(5.0);
+        scene.kill(&[old]);
+        let machine = &mut scene.ingresses.get_mut(&new).unwrap().1;
+        (machine.series, machine.booted_at) = (machine.series + 1, scene.run.site.world.now);
+        scene.at(5.7);
+        scene.start(&[new]);
+        let from = scene.wall();
+        scene.catch_up(5.0);
+        scene.named_from(from);
+    });
+}
+
 #[test]
 fn the_writers_link_flaps_while_the_standby_is_cut_off() {
     play(16.0, |scene, _, standby| {
