@@ -13,6 +13,6 @@ that it has not seen removed. No clock has a say.
 **What is left.** Founders, and the client that brings the first source, all with folders from before the cluster grew, while the later keepers are away. Each process then has the files and hears the frames of a first start,
 which must work with no command (`known_issue_empty_founders_…`, and the script with `old`). The two clusters stay apart, and each keeps its data.
 
-**Cost.** To start over takes `presume-lost` for a keeper that was granted and never started.
+**Cost.** To start over takes `presume-lost` for a keeper that was granted and never started. The authority's folder is the same if that keeper joined after its last command and has the data (`the_authority_recalls_…` pins the wait).
 
 **Tests.** `operator/second-cluster-spoils-the-first.py`, `the_authority_recalls_each_keeper_…`, and for the failed attempt `operator/late-first-start-founds-nothing.py`.

@@ -24,6 +24,7 @@ A promise that lapses would make them wait for as long as a reboot may take.
 |---|---|
 | Trust files that were written just now, in inodes that are older | `cp -r old/. data` leaves the same times and inodes. |
 | Go on if both logs are equal | So are an old copy of A and a B that was paused. |
+| Trust files whose change times match the times in their last entries | A snapshot of the disk keeps both, and so does a copy that is refreshed in place beside a running keeper. |
 | Ask the ingress that has stayed up | It knows only its own journal, and is of the old build. |
 | Leave the folders alone, and go back | 0.5.0 also waits for all after a restart. |
 | For a reboot, A hands its memo to B as it stops | A later run of A may have resumed from its own memo with C. So A must destroy that, and cannot then go on with C after a mere restart. It would help only a planned reboot that the process can recognise. |
