@@ -6,4 +6,6 @@ released were also read as they had come, so one that filled a hole came last.
 
 **Fix.** In a dialogue, a segment waits for its turn first and is doubted then. Those that are released together are read by their numbers.
 
+**Failed attempt.** Waiting behind a cut segment too made a planted alert 225 ms late on a tap that cuts all frames, so a doubted segment does not.
+
 **Test.** `also_if_checksums_are_offloaded_or_broken`. Before the fix, up to 143 cases differed for one kind of checksum.

@@ -370,7 +370,8 @@ fn shards_never_change() {
 #[test]
 fn a_body_keeps_its_route() {
     let once = seine_model::Route::DIRECT.through(Addr::v4(1), Addr::v4(u32::MAX));
-    for route in [once, once.through(Addr(u128::MAX), Addr(u128::MAX - 1))] {
+    let twice = once.through(Addr(u128::MAX), Addr(u128::MAX - 1));
+    for route in [once, twice, twice.through(Addr::v4(2), Addr::v4(3))] {
         let syn = Packet { proto: proto::TCP, flags: tcp::SYN, route, ..Packet::default() };
         let frame = Frame { stamp: Stamp::default(), packet: Some((syn, Vec::new())) };
         let batch = encode(&mut Encoder::new(Sharder::new(0, 1), &needs(false)), &[frame]);

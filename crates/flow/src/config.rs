@@ -63,11 +63,20 @@ impl Config {
     /// The outermost one in which a packet travelled, before any mirror copied it.
     #[inline]
     pub(crate) fn tunnel_of(&self, packet: &Packet) -> Tunnel {
-        let [outer @ Tunnel(sender, _), inner] = packet.route.0;
-        let has_sender = |mirror: &RangeInclusive<Addr>| {
-            (Tunnel::site(*mirror.start())..=Tunnel::site(*mirror.end())).contains(&sender)
+        let is_mirror = |tunnel @ Tunnel(sender, _)| {
+            let has_sender = |mirror: &RangeInclusive<Addr>| {
+                (Tunnel::site(*mirror.start())..=Tunnel::site(*mirror.end())).contains(&sender)
+            };
+            tunnel != Tunnel::NONE && self.mirrors.iter().any(has_sender)
         };
-        if outer != Tunnel::NONE && self.mirrors.iter().any(has_sender) { inner } else { outer }
+        match packet.route.0 {
+            [outer, ..] if !is_mirror(outer) => outer,
+            // A mirror's address may also be an end of a two-way tunnel, which leads elsewhere.
+            [outer, inner, third] if is_mirror(inner) && inner.receiver() == outer.receiver() => {
+                third
+            }
+            [_, inner, _] => inner,
+        }
     }
 
     pub fn needs(&self) -> &Needs {

@@ -2,9 +2,9 @@
 
 use crate::Addr;
 
-/// The outermost two, since the first may be a mirror's.
+/// The outermost three, since the first two may be mirrors'.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Route(pub [Tunnel; 2]);
+pub struct Route(pub [Tunnel; 3]);
 
 /// One direction of a tunnel: the [sites](Tunnel::site) of its sender and its receiver.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -18,8 +18,8 @@ const EQUAL: u64 = 3;
 const RESERVED: u64 = 4;
 
 impl Route {
-    pub const DIRECT: Self = Self([Tunnel::NONE; 2]);
-    pub const UNKNOWN: Self = Self([Tunnel::UNKNOWN; 2]);
+    pub const DIRECT: Self = Self([Tunnel::NONE; 3]);
+    pub const UNKNOWN: Self = Self([Tunnel::UNKNOWN; 3]);
 
     /// That of a packet inside one that came this way.
     #[inline(always)]
@@ -44,9 +44,11 @@ impl Route {
 
     #[inline(always)]
     fn with_next(self, next: impl FnOnce(Tunnel) -> Tunnel) -> Self {
+        use Tunnel as T;
         match self.0 {
-            [free @ (Tunnel::NONE | Tunnel::REDIRECTED), _] => Self([next(free), Tunnel::NONE]),
-            [outer, free @ (Tunnel::NONE | Tunnel::REDIRECTED)] => Self([outer, next(free)]),
+            [free @ (T::NONE | T::REDIRECTED), ..] => Self([next(free), T::NONE, T::NONE]),
+            [outer, free @ (T::NONE | T::REDIRECTED), _] => Self([outer, next(free), T::NONE]),
+            [outer, inner, free @ (T::NONE | T::REDIRECTED)] => Self([outer, inner, next(free)]),
             _ => self,
         }
     }
@@ -66,6 +68,11 @@ impl Tunnel {
             [high, _] if high >> 48 == 0 => RESERVED,
             [high, _] => high,
         }
+    }
+
+    /// The site of its receiver.
+    pub fn receiver(self) -> u64 {
+        if self.1 > EQUAL { self.1 } else { self.0 }
     }
 
     fn between(sender: Addr, receiver: Addr) -> Self {

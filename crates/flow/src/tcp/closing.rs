@@ -29,9 +29,7 @@ impl Connection {
         packet: &Packet,
         reading: &mut Reading,
     ) -> (bool, Option<Wait>) {
-        if self.stream(true).waits_at_cut() {
-            self.pass_cuts(reading);
-        }
+        self.pass_cuts_at_close(packet, reading);
         let close = match self.may_be_taken(reading.config.readers(), from_client, packet) {
             false => Close::Ignored,
             true if packet.flags & tcp::RST != 0 => Close::Reset,

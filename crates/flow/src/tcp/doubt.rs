@@ -190,7 +190,7 @@ impl Connection {
             };
             let is_outdone = ahead < 0 || self.held.iter().any(is_outdone_by);
             if is_outdone && from_client { Reason::Outdone } else { doubt }
-        } else if bytes.len() < header.len as usize && self.needs_whole(header) {
+        } else if bytes.len() < header.len as usize && self.needs_whole(readers, header) {
             Reason::Cut
         } else if is_early {
             Reason::Early
@@ -222,14 +222,20 @@ impl Connection {
 
     /// Whether a dialogue, if it is one, could use what was cut off a segment. Only acknowledgements keep
     /// the order meanwhile.
-    fn needs_whole(&self, header: &Header) -> bool {
+    fn needs_whole(&self, readers: &Readers, header: &Header) -> bool {
         let conversation = &self.audience.conversation;
-        let may_be_verdict =
-            || conversation.has_try() || !self.held.is_empty() || !conversation.reads_requests();
+        // Off its ports, no reader hears the server before its start.
+        let may_be_verdict = || {
+            conversation.has_try()
+                || conversation.awaits_start(false)
+                || !self.held.is_empty()
+                || !conversation.reads_requests()
+        };
         header.ack.is_some()
-            && conversation.skips(header.from_client) < header.len.into()
-            && conversation.needs_bytes(header.from_client)
-            && (header.from_client || may_be_verdict())
+            && (self.audience.is_searched(readers)
+                || conversation.skips(header.from_client) < header.len.into()
+                    && conversation.needs_bytes(header.from_client)
+                    && (header.from_client || may_be_verdict()))
     }
 
     /// Why a segment should wait for its receiver, if it should.

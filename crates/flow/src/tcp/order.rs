@@ -129,7 +129,8 @@ impl Connection {
         };
         // No reply waits for a cut.
         let may_wait =
-            header.from_client && !was_held && self.held.iter().all(|it| it.header.from_client);
+            header.from_client && !was_held && self.held.iter().all(|it| it.header.from_client)
+                || header.ack.is_some() && self.is_only_searched(readers, header.from_client);
         let cuts = if may_wait { Cuts::Wait } else { Cuts::AreGaps };
         let waiting = {
             let (stream, mut reader) = self.reassembly(header.from_client, reading);
@@ -150,7 +151,33 @@ impl Connection {
         known_ack(reply).is_none_or(|ack| self.stream(true).ahead(ack) > 0)
             && (self.has_unread_start(true)
                 || self.audience.conversation.is_dialogue(true)
-                || self.audience.is_searched(readers))
+                || self.audience.is_searched(readers) && known_ack(reply).is_none())
+    }
+
+    /// Then no reader needs a direction in step with the other.
+    fn is_only_searched(&self, readers: &Readers, from_client: bool) -> bool {
+        self.audience.is_searched(readers) && !self.audience.conversation.is_dialogue(from_client)
+    }
+
+    /// A search or a hello gains nothing by a gap with no bytes behind it, and a longer copy may yet come.
+    pub(super) fn pass_cuts_at_close(&mut self, close: &Packet, reading: &mut Reading) {
+        let readers = reading.config.readers();
+        for from_client in [true, false] {
+            let stream = self.stream(from_client);
+            let is_hello = || {
+                !self.audience.conversation.has_dialogue()
+                    && self.audience.depth(readers, from_client) < u32::MAX
+            };
+            let may_wait = || {
+                known_ack(close).is_some()
+                    && !stream.has_bytes_behind_cut()
+                    && (self.is_only_searched(readers, from_client) || is_hello())
+            };
+            if stream.waits_at_cut() && !may_wait() {
+                let (stream, mut reader) = self.reassembly(from_client, reading);
+                stream.pass_cuts(&mut reader);
+            }
+        }
     }
 
     /// Lets a segment that was held for a longer copy take its turn, and says whether there was one.

@@ -238,6 +238,10 @@ impl Stream {
         self.waiting.as_ref().is_some_and(|waiting| waiting.pieces.contains_key(&waiting.passed))
     }
 
+    pub fn has_bytes_behind_cut(&self) -> bool {
+        self.waiting.as_ref().is_some_and(|waiting| waiting.pieces.len() > 1)
+    }
+
     /// Reads up to the first hole, and turns the cuts before it into gaps.
     pub fn pass_cuts(&mut self, reader: &mut impl FnMut(Read)) {
         self.read_while(|_| false, Cuts::AreGaps, reader);

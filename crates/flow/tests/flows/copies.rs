@@ -213,7 +213,23 @@ fn a_copy_does_not_hasten_a_contact() {
 #[test]
 fn either_tap_may_cut_frames() {
     let mut wrong = Vec::new();
-    for (name, talk) in dialogues::all() {
+    let padded = |text: &str| Vec::from("x y ".repeat(25) + text);
+    let request = format!(
+        "POST / HTTP/1.1\r\nA: {:100}\r\nAuthorization: Basic YTpi\r\nContent-Length: 104\r\n\r\n",
+        "a"
+    );
+    let refusal = format!("HTTP/1.1 401 No\r\nA: {:100}\r\nContent-Length: 0\r\n\r\n", "a");
+    let post = [(UP, request.into()), (UP, padded("evil")), (DOWN, refusal.into())];
+    let more = [
+        ("searched", dialogues::talk(9999, [(UP, padded("evil")), (DOWN, padded("evil"))])),
+        (
+            "searched noise",
+            dialogues::talk(9999, [UP, DOWN].map(|up| (up, [&[1; 100][..], b"evil"].concat()))),
+        ),
+        ("searched body", dialogues::talk(9999, post.clone())),
+        ("http off its ports", dialogues::talk(8123, post)),
+    ];
+    for (name, talk) in dialogues::all().into_iter().chain(more) {
         let once = findings(&talk);
         for (source, delay_us, kept) in
             [(0, 100, 74), (0, 3500, 74), (0, 200_000, 74), (0, 200_000, 14), (1, 3500, 14)]
@@ -230,6 +246,17 @@ fn either_tap_may_cut_frames() {
         }
     }
     assert!(wrong.is_empty(), "{} differ:\n{}", wrong.len(), wrong.join("\n"));
+}
+
+#[test]
+#[should_panic(expected = "the reply ends the wait")]
+fn known_issue_a_cut_start_that_passes_for_a_padded_command_hides_a_pattern() {
+    let talk =
+        dialogues::talk(9999, [(UP, format!("{:100}evil", "x").into()), (DOWN, "no".into())]);
+    let mut both = seen_twice(&talk, 3500, 0);
+    let cut = both.trace.iter_mut().filter(|sent| sent.header.stamp.source == 0);
+    cut.for_each(|sent| sent.payload.truncate(74));
+    assert!(findings(&both) == findings(&talk), "the reply ends the wait");
 }
 
 #[test]

@@ -110,9 +110,22 @@ fn a_copy_in_a_one_way_tunnel_takes_no_proof_away() {
 }
 
 #[test]
-#[should_panic(expected = "a route has room for one mirror")]
-fn known_issue_a_mirror_inside_another_proves_no_address() {
+fn a_mirror_inside_another_proves_what_it_would_alone() {
+    let twice = tunnel(MIRROR, OURS).through(MIRROR, OURS);
+    let both_ways = |outer: Route, a, b| [outer.through(a, b), outer.through(b, a)];
+    for (routes, is_proof) in [
+        (both_ways(twice, STRANGER, OURS), true),
+        (both_ways(tunnel(MIRROR, OURS), MIRROR, STRANGER), true),
+        ([twice.through(STRANGER, OURS); 2], false),
+        (both_ways(twice.through(STRANGER, OURS), STRANGER, OURS), false),
+        ([twice.through(MIRROR, OURS).through(STRANGER, OURS); 2], false),
+        ([tunnel(STRANGER, OURS).through(MIRROR, OURS); 2], false),
+    ] {
+        let mut talk = Talk::ftp();
+        carry(talk.guess("ann"), routes);
+        assert_eq!(proofs(&talk), [is_proof], "{routes:?}");
+    }
     let mut talk = Talk::ftp();
-    carry(talk.guess("ann"), [tunnel(MIRROR, OURS).through(MIRROR, OURS); 2]);
-    assert_eq!(proofs(&talk), [true], "a route has room for one mirror");
+    carry(talk.guess("ann"), [twice; 2]);
+    assert_eq!(proofs(&talk), [true]);
 }
