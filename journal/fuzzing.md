@@ -54,3 +54,6 @@ panicked, and a real checkpoint is authenticated. The count now wraps, and a tes
 
 Each change sends the search another way: the last two appeared once the two before were mended. None of those four searched a queue. A long run-up only switched on more readers, which counts as rework too.
 Seeds 1 to 3 now pass whole, and so does rework for FTP, SMTP and HTTP with seeds 4 to 9, at up to 72 of 80. So another seed may still pass the limit.
+
+With the wait for a late handshake, seeds 1 to 3 find at most 362 of 400 in work and 76 of 80 in rework, so the short lines of J67 stay mended. Seed 3 now finds memory of 35.1 for FTP's port, with
+pipelined `AUTH` lines of 15 bytes. That was not traced.

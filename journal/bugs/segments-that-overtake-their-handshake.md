@@ -26,4 +26,7 @@ where that tap had all bytes, and no event had come.
 **Still open.** Nothing waits for a lone close, or for segments that show no protocol on a port that is not always read. So a route that moves amid MySQL, VNC or RDP can lose that login:
 `known_issue_a_handshake_is_not_awaited_…`. To wait there would hold every transfer that is met in mid-stream.
 
+**Also found** by those dialogues, and not tried. Around a firewall that shifts numbers, a copy that comes after the close is known only by the sum of the client's first bytes. If the earlier tap missed
+some, or they show no protocol off its ports, the copy is read as the next connection and its logins count again: `known_issue_a_firewalls_copy_counts_again_…`. The wait changed none of those results.
+
 **Tests.** `starts::*`, `nor_if_it_misses_the_handshake_too`, `or_half_the_handshake_and_a_turn`, `or_the_handshake_and_whole_turns` and `or_the_whole_handshake`. All failed before, but for a move to later stamps.

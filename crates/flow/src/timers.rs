@@ -132,6 +132,8 @@ impl Timers {
         due: &mut Vec<(Time, Timer)>,
     ) {
         self.take_due(now.saturating_add(1), usize::MAX, due);
+        // One cause may have set several, and the order of the queues differs from table to table.
+        self.queues.sort_by_key(|queue| queue.delay);
         for Queue { timers, .. } in &mut self.queues {
             timers.retain(|timer| {
                 let is_taken = timer.purpose.is_of_stream() && test(timer.cause);

@@ -100,3 +100,13 @@ fn or_to_one_with_later_stamps() {
 fn the_earlier_tap_may_start_at_any_frame() {
     check(|name, _| !is_known_only_by_its_start(name), |nth, at| [nth >= at, true]);
 }
+
+#[test]
+#[should_panic(expected = "it passes for the next connection")]
+fn known_issue_a_firewalls_copy_counts_again_if_the_earlier_tap_misses_the_clients_start() {
+    let (trace, shift) = (pipelined(21, (1, 0), 1), (240_000, 1_234_567_890));
+    let once = findings(&trace, (0, 0), |_| [true, false]);
+    assert_eq!(findings(&trace, shift, |_| [true; 2]), once);
+    let twice = findings(&trace, shift, |nth| [nth != 4, true]);
+    assert!(twice.len() <= once.len(), "it passes for the next connection");
+}
