@@ -22,4 +22,4 @@ But its check lost all SSH logins where two taps around a firewall both missed t
 
 **Tests.** `or_the_handshake_and_the_second_turn` and `a_firewalls_copy_hides_no_ssh_login_…`.
 
-What was open here is [fixed by a wait](segments-that-overtake-their-handshake.md).
+Much of what was open here is [fixed by a wait](segments-that-overtake-their-handshake.md).

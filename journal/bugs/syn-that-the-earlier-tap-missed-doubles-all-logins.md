@@ -21,4 +21,4 @@ See `known_issue_a_late_handshake_…`.
 
 **The next check** found [a loss](read-again-loses-a-break-in.md) that the doubling had covered. Of its 6,000 random dialogues, 19 were right only before them, and 863 only after.
 
-What was open here is [fixed by a wait](segments-that-overtake-their-handshake.md).
+Much of what was open here is [fixed by a wait](segments-that-overtake-their-handshake.md).

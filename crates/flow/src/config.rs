@@ -5,8 +5,8 @@ use seine_model::{
 };
 use seine_protocols::{Error, Readers};
 
-use crate::sightings::LATEST_COPY;
 use crate::steps::Steps;
+use crate::tcp::LATEST_HANDSHAKE;
 use crate::tcp::is_telling;
 
 /// Tells apart the clients that share a NAT address.
@@ -111,6 +111,6 @@ impl Config {
     /// Within this time no timer that a packet sets falls due, and no flow that has had one falls idle.
     pub fn longest_burst(&self) -> Time {
         let Limits { attempt, hole, linger, tcp_idle, other_idle, .. } = self.limits;
-        [attempt, hole, linger, tcp_idle, other_idle].into_iter().fold(LATEST_COPY, Time::min)
+        [attempt, hole, linger, tcp_idle, other_idle].into_iter().fold(LATEST_HANDSHAKE, Time::min)
     }
 }

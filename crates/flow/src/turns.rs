@@ -15,10 +15,9 @@ use crate::life::{Life, UNSETTLED, effect, take_back_close};
 use crate::output::{Output, Proof};
 use crate::plan::Plan;
 use crate::seen_twice::ANY_DATA;
-use crate::sightings::LATEST_COPY;
 use crate::steps::Case;
 use crate::tcp::Connections;
-use crate::tcp::Wait;
+use crate::tcp::{LATEST_HANDSHAKE, Wait};
 use crate::timers::{Purpose, Timer, Timers};
 use crate::{Config, Counts, Handshakes, contact, datagrams};
 
@@ -372,7 +371,7 @@ impl<'a> Turns<'a> {
                     self.connections.read_overtakers(flow, self.counts, output);
                 }
                 let cause = Stamp { time: *time, ..cause };
-                return self.set_later_timers(flow, ends, (cause, LATEST_COPY));
+                return self.set_later_timers(flow, ends, (cause, LATEST_HANDSHAKE));
             }
             Purpose::Copies => {
                 let output = &mut Output { config, key, moment, emit: self.emit };

@@ -225,6 +225,19 @@ impl Readers {
         }
     }
 
+    /// Whether a segment may be of a protocol whose connections last, and take logins at any time.
+    pub fn may_be_pooled(&self, from_client: bool, segment: &Packet) -> bool {
+        use Service::{Http, Ldap, Redis, Sip, Smb};
+        let (port, bytes) =
+            (if from_client { segment.dst_port } else { segment.src_port }, segment.payload);
+        let known = self.probe(port, Segment { bytes, from_client, is_start: true });
+        let known = known.filter(|&(_, answer)| answer > Probe::More).map(|(service, _)| service);
+        known
+            .chain(self.on_port(port).services())
+            .any(|it| matches!(it, Http | Ldap | Redis | Sip | Smb))
+            || self.finds_login_within(from_client, bytes)
+    }
+
     /// A number that differs between any two that could use other bytes of a TCP flow with these ports.
     pub fn appetite(&self, ports: [u16; 2]) -> u64 {
         let is_searched = ports.into_iter().any(|port| self.has_patterns(port));

@@ -6,13 +6,13 @@ use seine_protocols::{Finding, Readers, ReversedSearch};
 use super::audience::Audience;
 use super::connection::Reading;
 use super::handshake::{Belonging, LATEST_TWIN};
+use super::overtakers::LATEST_HANDSHAKE;
 use super::segment::{first_seq, is_copy, known_ack};
 use super::{Connection, Connections, Wait};
 use crate::Counts;
 use crate::flow::{Flow, bit, of};
 use crate::key::{Ends, Side};
 use crate::output::{Output, Proof};
-use crate::sightings::LATEST_COPY;
 use crate::timers::Purpose;
 
 impl Connections {
@@ -174,7 +174,7 @@ impl Connections {
         {
             // Its memory is counted.
             self.read(flow, sender, counts, output, |_, _, _| {});
-            return Some(Wait { purpose: Purpose::Handshake, delay: LATEST_COPY });
+            return Some(Wait { purpose: Purpose::Handshake, delay: LATEST_HANDSHAKE });
         }
         if !from_client {
             connection.identify(packet);

@@ -1,10 +1,10 @@
 //! Segments that a faster tap has brought ahead of their handshake.
 //!
 //! Where a stream starts decides how all of it is read, and what has been read cannot be taken back. So while
-//! a slower tap may still bring the handshake, a young connection's segments wait unread. If none comes they
-//! are only late.
+//! a slower tap may still bring the handshake, a young connection's segments wait unread. That dates their
+//! events after those of other flows, so the wait is short, and needs a reason to think that a start was missed.
 
-use seine_model::{Birthmark, Packet, Route, Time, Tunnel};
+use seine_model::{Birthmark, Packet, Route, SECOND, Time, Tunnel};
 use seine_protocols::Readers;
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,9 @@ use super::strays::Stray;
 use super::successor::is_evident;
 use crate::Config;
 use crate::flow::serial;
-use crate::sightings::LATEST_COPY;
+
+/// Taps' clocks differ by no more. A verdict that is this late is still known for the copy of one beyond a NAT.
+pub const LATEST_HANDSHAKE: Time = SECOND / 10;
 
 #[derive(Serialize, Deserialize)]
 pub struct Overtaker {
@@ -106,15 +108,17 @@ impl Connection {
         let (readers, limits) = (config.readers(), &config.limits);
         let is_due = self.half(from_client).start == Start::Unknown
             && self.halves.iter().all(|half| half.has_syn || half.start == Start::Unknown)
-            && distance(self.began, serial(now.saturating_sub(LATEST_COPY), None)) <= 0
+            && distance(self.began, serial(now.saturating_sub(LATEST_HANDSHAKE), None)) <= 0
             // Its flow must outlast the wait.
-            && limits.linger.min(limits.tcp_idle) > LATEST_COPY
+            && limits.linger.min(limits.tcp_idle) > LATEST_HANDSHAKE
             && self.ack_of(from_client, packet).is_some()
             && packet.len < limits.hole_bytes
             && !self.has_offers()
             && !self.audience.conversation.has_started(from_client)
             && (self.audience.conversation.is_dialogue(from_client)
-                || readers.depth_from(from_client, packet.payload) > 0);
+                || readers.depth_from(from_client, packet.payload) > 0)
+            // A pool's old connection has no handshake either, and its refusal must precede the retry on another.
+            && (self.half(!from_client).has_syn || !readers.may_be_pooled(from_client, packet));
         if is_due {
             let appetite = readers.appetite([packet.src_port, packet.dst_port]);
             let (segments, loads, stretches) = (Vec::with_capacity(1), [(0, 0); 2], [None; 2]);

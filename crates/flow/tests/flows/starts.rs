@@ -6,7 +6,7 @@ use crate::dialogues;
 use crate::harness::*;
 use crate::order::pipelined;
 
-const LAGS_US: [u64; 5] = [100, 1500, 3500, 30_000, 240_000];
+const LAGS_US: [u64; 5] = [100, 1500, 3500, 30_000, 99_000];
 
 fn scenes() -> Vec<(String, Vec<Sent>)> {
     let mut all = Vec::from_iter(
@@ -17,6 +17,9 @@ fn scenes() -> Vec<(String, Vec<Sent>)> {
     for (port, ahead) in [21, 25, 80, 110, 4444].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
         all.push((format!("{ahead} ahead on {port}"), pipelined(port, (1, ahead), 1)));
     }
+    // For a connection that may be a pool's, only half a handshake begins a wait.
+    let is_pooled = |port| [80, 139, 389, 445, 4444, 5060, 6379].contains(&port);
+    all.retain(|(_, trace): &(String, Vec<Sent>)| !is_pooled(trace[0].header.dst_port));
     all
 }
 
@@ -109,4 +112,20 @@ fn known_issue_a_firewalls_copy_counts_again_if_the_earlier_tap_misses_the_clien
     assert_eq!(findings(&trace, shift, |_| [true; 2]), once);
     let twice = findings(&trace, shift, |nth| [nth != 4, true]);
     assert!(twice.len() <= once.len(), "it passes for the next connection");
+}
+
+#[test]
+fn a_refusal_on_a_pools_old_connection_is_not_put_off() {
+    for port in [80, 8123] {
+        let mut talk = Talk::tcp(port);
+        talk.say(UP, "GET / HTTP/1.1\r\nAuthorization: Basic YTpi\r\n\r\n");
+        assert_eq!(talk.at(1).say(DOWN, "HTTP/1.1 401 No\r\n\r\n").guesses(), ["a@1"]);
+    }
+}
+
+/// Rules know a verdict's copy from beyond a NAT for 250 ms.
+#[test]
+fn a_verdict_with_no_handshake_is_at_most_100_ms_late() {
+    let mut talk = Talk::tcp(21);
+    assert_eq!(talk.say(DOWN, "220 ready\r\n").guess("ann").guesses(), ["ann@100"]);
 }

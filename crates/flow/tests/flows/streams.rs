@@ -164,7 +164,7 @@ fn events_as_rules_change<T>(talk: &Talk, configs: &[Config], show: fn(&Event) -
         flows.packet(config, &packet, &mut |event| events.push(show(event)));
     }
     // No SYN was read, so a slower tap may yet bring it.
-    flows.advance(&configs[configs.len() - 1], 252 * MS, &mut |event| events.push(show(event)));
+    flows.advance(&configs[configs.len() - 1], 102 * MS, &mut |event| events.push(show(event)));
     events
 }
 
