@@ -346,19 +346,15 @@ fn check_skews(scenes: Vec<(&str, Talk)>) {
 
 /// The earlier tap misses one frame in seven, but none of those that are `spared`.
 fn check_random_losses(spared: &[u32]) {
-    check_random_losses_on(&[21, 25, 80, 110, 4444], &DELAYS_US, spared);
-}
-
-fn check_random_losses_on(ports: &[u16], delays_us: &[u64], spared: &[u32]) {
     let mut wrong = Vec::new();
     for seed in 0..1500 {
         let rng = &mut fastrand::Rng::with_seed(seed);
         let mut talk = Talk::tcp(0);
-        let (port, ahead) = (ports[rng.usize(..ports.len())], rng.usize(..2));
+        let (port, ahead) = ([21, 25, 80, 110, 4444][rng.usize(..5)], rng.usize(..2));
         talk.trace = crate::order::pipelined(port, (1, ahead), 1);
         // Any reply may be the first that is seen, and its acknowledgement of 0 would say nothing.
         talk.trace.iter_mut().for_each(|sent| renumber(sent, 9000));
-        let mut both = seen_twice(&talk, *rng.choice(delays_us).unwrap(), 0);
+        let mut both = seen_twice(&talk, rng.choice(DELAYS_US).unwrap(), 0);
         both.trace.retain(|sent| {
             sent.header.stamp.source == 1
                 || rng.u8(..7) > 0
@@ -383,12 +379,6 @@ fn a_tap_that_misses_frames_at_random_changes_no_login() {
 
 #[test]
 fn nor_if_it_misses_the_handshake_too() {
-    check_random_losses_on(&[21, 25, 110], &DELAYS_US[..8], &[]);
-}
-
-#[test]
-#[should_panic(expected = "differ")]
-fn known_issue_a_tap_that_misses_a_handshake_and_the_first_data_hides_logins() {
     check_random_losses(&[]);
 }
 
