@@ -249,6 +249,7 @@ impl Flows {
         let datagrams = &datagrams;
         Turns {
             config,
+            ranking,
             burst,
             bodies,
             datagrams,

@@ -19,13 +19,14 @@ use crate::steps::Case;
 use crate::tcp::Connections;
 use crate::tcp::{LATEST_HANDSHAKE, Wait};
 use crate::timers::{Purpose, Timer, Timers};
-use crate::{Config, Counts, Handshakes, contact, datagrams};
+use crate::{Config, Counts, Handshakes, Ranking, contact, datagrams};
 
 /// As [`History::note`](crate::history::History::note).
 type Notes<'a> = dyn FnMut(&Endpoints, Time, u64, Option<(u8, Time)>) -> Option<u8> + 'a;
 
 pub struct Turns<'a> {
     pub config: &'a Config,
+    pub ranking: &'a Ranking,
     pub burst: &'a Burst,
     pub bodies: &'a dyn Bodies,
     pub datagrams: &'a [(Datagram, Route)],
@@ -354,7 +355,7 @@ impl<'a> Turns<'a> {
                 };
                 if let Some(Wait { purpose, delay }) = wait {
                     debug_assert!(delay >= config.longest_burst());
-                    let cause = Stamp { time: *time, ..cause };
+                    let cause = self.ranking.restamp(cause, *time);
                     self.timers.set(delay, Timer { purpose, cause, ..*timer });
                 }
                 return;
@@ -370,7 +371,7 @@ impl<'a> Turns<'a> {
                     let output = &mut Output { config, key, moment, emit };
                     self.connections.read_overtakers(flow, self.counts, output);
                 }
-                let cause = Stamp { time: *time, ..cause };
+                let cause = self.ranking.restamp(cause, *time);
                 return self.set_later_timers(flow, ends, (cause, LATEST_HANDSHAKE));
             }
             Purpose::Copies => {
