@@ -251,6 +251,21 @@ fn known_issue_misdated_frames_are_taken_again_from_a_standby_that_ended_before_
     assert_eq!(receipt(run).0, None);
 }
 
+/// A spool does not say in which order its boots came.
+#[test]
+#[should_panic(expected = "AppliedOnce")]
+fn known_issue_a_boot_whose_clock_is_far_behind_goes_in_before_an_earlier_one() {
+    let mut run = started_in_outage(1, |_| {});
+    let tap = run.site.the(Job::Feeder(0));
+    run.site.record.lock().clocks_were_set = true;
+    for (second, error_s) in [(5, -31_536_000), (9, 0)] {
+        wait(&mut run, second);
+        run.site.world.cut_power(tap);
+        run.site.world.processes[tap].wall_error_ns = error_s * SECOND as i64;
+    }
+    assert_eq!(receipt(run).0, None);
+}
+
 #[test]
 fn late_frames_that_a_slow_clock_has_misdated_are_counted_once() {
     let run = reboot_in_outage(2, true, -31_536_000);
