@@ -239,7 +239,8 @@ impl Leader {
     ) {
         let late =
             now.saturating_sub(self.reconfigured_at + config.heartbeat).min(config.slow_sync * 2);
-        (self.reconfigured_at, self.lateness) = (now, (self.lateness * 3 + late) / 4);
+        // It counts as slow after four late turns at the soonest, when late followers have said so too.
+        (self.reconfigured_at, self.lateness) = (now, (self.lateness * 5 + late) / 6);
         if self.followers.len() < 2 || !self.followers.values().all(|it| it.has_queue(config, now))
         {
             self.clear_at = now;

@@ -110,7 +110,12 @@ impl Replica {
     }
 
     fn fitness(&self) -> Fitness {
-        Fitness { sync_ms: self.sync_time().as_millis() as u32, backlog_bytes: self.backlog_bytes }
+        // A starved leader must hear in time that this member would do no better.
+        let late = self.lateness.min(self.config.slow_sync * 2) * u32::from(self.leader.is_none());
+        Fitness {
+            sync_ms: self.sync_time().max(late).as_millis() as u32,
+            backlog_bytes: self.backlog_bytes,
+        }
     }
 
     /// An unfit member holds up its group as a slow disk does. A congested one is still its better.

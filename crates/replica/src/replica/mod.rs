@@ -55,6 +55,7 @@ pub struct Replica {
     leader: Option<Leader>,
     opened_at: Duration,
     disk_tried_at: Duration,
+    lateness: Duration,
     now: Duration,
     has_input: bool,
     /// Of the message that is being taken.
@@ -113,6 +114,7 @@ impl Replica {
             leader: None,
             opened_at: now,
             disk_tried_at: now,
+            lateness: Duration::ZERO,
             now,
             has_input: true,
             senders_sync_time: Duration::ZERO,
@@ -327,6 +329,7 @@ impl Replica {
     /// since it would do no better, and their word may only be waiting for its turn.
     pub fn set_lateness(&mut self, lateness: Duration) {
         let ahead = self.wanted.iter().take_while(|id| **id != self.config.id).count();
+        self.lateness = lateness;
         self.has_input |= self.election.set_lateness(lateness, ahead);
     }
 

@@ -212,7 +212,11 @@ fn starve_all_keepers(judge: impl Fn(&mut Scene, u64)) {
 fn keepers_that_are_all_starved_keep_and_elect_leaders() {
     starve_all_keepers(|scene, turn_ms| {
         let is_led = |status: &Status| status.groups.iter().all(|it| it.leader.is_some());
-        assert!(!scene.shows(10.0, |it| !is_led(it)), "leaderless with turns of {turn_ms} ms");
+        let leaders = |it: &Status| Vec::from_iter(it.groups.iter().map(|it| it.leader.clone()));
+        let before = leaders(&scene.run.status());
+        assert!(is_led(&scene.run.status()));
+        let has_changed = scene.shows(10.0, |it| leaders(it) != before);
+        assert!(!has_changed, "a leader went with turns of {turn_ms} ms");
         scene.restart(&scene.keepers(), 1.0);
         assert!(scene.shows(20.0, is_led), "no leaders with turns of {turn_ms} ms");
     });
