@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use seine_incidents::Incidents;
 
 use super::placement::Placer;
-use super::pressure::Fill;
+use super::pressure::{Fill, least_room};
 use super::rules_room::rules_bytes;
 use super::{Control, total};
 use crate::message::control::Saved;
@@ -23,6 +23,9 @@ pub(super) struct KeeperMemory {
     fills: BTreeMap<KeeperId, [Fill; 3]>,
     /// What each group's state takes on a keeper that leads it.
     group_bytes: BTreeMap<GroupId, u64>,
+    /// What the cluster has left for floods, while it refuses frames for memory. A flood is refused
+    /// before it fills a small keeper, so that one's state does not show that it is the limit.
+    pub shortage: Option<u64>,
 }
 
 /// One group's rule state.
@@ -69,13 +72,21 @@ impl KeeperMemory {
     /// Whether that group would make a keeper that is smaller than these others the cluster's limit.
     pub fn is_cramped_by(&self, keeper: KeeperId, group: GroupId, others: &[KeeperId]) -> bool {
         let share = |bytes: &u64| self.share_if_small(keeper, *bytes, others);
-        self.group_bytes.get(&group).and_then(share) > Some(CRAMPED_FROM)
+        let is_short = self.shortage_in(group).is_some();
+        self.group_bytes.get(&group).and_then(share).is_some_and(|it| is_short || it > CRAMPED_FROM)
     }
 
     /// Whether a member of that group is about to become so.
     pub fn needs_relief(&self, member: KeeperId, group: GroupId, others: &[KeeperId]) -> bool {
+        let own = self.fills.get(&member).and_then(|it| least_room(it, Fill::left_for_floods));
+        let is_limit = own.zip(self.shortage_in(group)).is_some_and(|(own, least)| own <= least);
+        let share = self.share_if_small(member, 0, others);
         self.group_bytes.get(&group) > Some(&0)
-            && self.share_if_small(member, 0, others) > Some(RELIEVED_FROM)
+            && share.is_some_and(|it| is_limit || it > RELIEVED_FROM)
+    }
+
+    fn shortage_in(&self, group: GroupId) -> Option<u64> {
+        self.shortage.filter(|_| matches!(group, GroupId::Partition(_) | GroupId::Central))
     }
 
     /// Of its room after one failure, with so much more.

@@ -87,13 +87,17 @@ impl Pool {
     }
 
     /// Brings the nodes' workers to the target with the least change. It fills the first nodes
-    /// and empties the last, so that a shrinking pool frees whole machines.
-    pub fn allot(&self, nodes: &mut BTreeMap<NodeId, Node>) {
-        let mut in_order: Vec<_> = nodes.values_mut().collect();
-        in_order.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
+    /// and empties the last, so that a shrinking pool frees whole machines. Those with at most half of
+    /// another's `room` for state come after it. A node with no limit of its own has the most.
+    pub fn allot(&self, nodes: &mut BTreeMap<NodeId, Node>, room: impl Fn(NodeId) -> u64) {
+        let largest = nodes.keys().map(|&id| room(id)).filter(|it| *it < u64::MAX).max();
+        let halvings = |id| (largest.unwrap_or(0) / room(id).max(1)).checked_ilog2().unwrap_or(0);
+        let mut in_order = Vec::from_iter(nodes.iter_mut().map(|(&id, node)| (halvings(id), node)));
+        in_order
+            .sort_by(|(a, x), (b, y)| (a, x.name.len(), &x.name).cmp(&(b, y.name.len(), &y.name)));
         let mut left = self.target.unwrap_or(u32::MAX);
         for keep_only in [true, false] {
-            for node in &mut in_order {
+            for (_, node) in &mut in_order {
                 let limit = if node.draining { 0 } else { node.capacity };
                 let taken = if keep_only {
                     std::mem::take(&mut node.workers).min(limit)

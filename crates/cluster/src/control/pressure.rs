@@ -115,6 +115,8 @@ impl PressureGauge {
         let room_bytes_per_source =
             least_room(&fills, |it| it.left_below(1.0)).map(|room| room / open);
         let spare_bytes = least_room(&fills, Fill::left_for_floods);
+        self.keepers.shortage =
+            spare_bytes.filter(|_| self.refusing(now) == Some(Refusal::NoMemory));
         let fills = fills.into_iter().map(|it| it.memory);
         self.fullest = fills.max_by(|a, b| a.share().total_cmp(&b.share()));
         self.read_disks(control, sources, placer, now);
@@ -254,7 +256,7 @@ impl Fill {
 }
 
 /// How much new state uses up what the first of these nodes has left.
-fn least_room(fills: &[Fill], left: impl Fn(&Fill) -> u64) -> Option<u64> {
+pub(super) fn least_room(fills: &[Fill], left: impl Fn(&Fill) -> u64) -> Option<u64> {
     fills.iter().map(|it| (left(it) as f64 / it.of_new_state) as u64).min()
 }
 

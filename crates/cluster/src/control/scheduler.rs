@@ -27,6 +27,8 @@ const NEXT_JOINS_WITHIN: Duration = ms(5_000);
 /// gives shards up to them. Floods are refused only later.
 const FILLED_UP_TO: f64 = 0.6;
 const RELIEVED_FROM: f64 = 0.75;
+/// On nodes that are less busy, the shards' few packets say nothing of the load that may come.
+const MEASURED_FROM: f32 = 0.25;
 /// How long moved shards are given to catch up.
 const REPLAYS_FOR: Duration = ms(timing::REPLAY);
 /// A node whose turns come this late, and that has less than this of a core, runs only in fits.
@@ -184,7 +186,7 @@ impl Scheduler {
     pub fn is_settled(&self, control: &Control) -> bool {
         let pool = &control.pool;
         let mut allotted = pool.nodes.clone();
-        pool.allot(&mut allotted);
+        pool.allot(&mut allotted, |id| self.room_bytes(id));
         let at_work =
             |id| self.heard.get(id).is_some_and(|heard| heard.beat.settled_at >= pool.changed_at);
         self.moving_shards() == 0
@@ -400,7 +402,7 @@ impl Scheduler {
                     || !self.heard.get(id).is_some_and(HeardNode::runs_in_fits)
             });
         }
-        pool.allot(&mut nodes);
+        pool.allot(&mut nodes, |id| self.room_bytes(id));
         nodes
     }
 
@@ -410,6 +412,9 @@ impl Scheduler {
 
     /// Measured load, on top of a base that stands for state and for traffic yet to come.
     fn costs(&self, pool: &Pool) -> Vec<f64> {
+        if self.heard.values().all(|it| it.busy.max(it.beat.busy) < MEASURED_FROM) {
+            return vec![1.0; pool.owners.len()];
+        }
         let median = median(&self.traffic);
         let rate = |shard| self.traffic.get(&(shard as ShardId)).copied().unwrap_or(median);
         let base = 1.0 + f64::from(median);
@@ -449,8 +454,12 @@ fn a_node_that_stands_still_gets_only_its_share_of_lost_shards() {
     let mut scheduler = Scheduler::default();
     for (id, applied_per_s) in [(0, 0), (1, 1_000), (2, 1_000), (3, 1_000)] {
         let rates = |rate| (0..30).map(|nth| (30 * id as ShardId + nth, rate)).collect();
-        let load =
-            Load { packets_per_s: rates(applied_per_s), traffic: rates(1_000), ..Load::default() };
+        let load = Load {
+            packets_per_s: rates(applied_per_s),
+            traffic: rates(1_000),
+            busy: 0.5,
+            ..Load::default()
+        };
         let beat = Heartbeat { id, load: Some(load.into()), ..Heartbeat::default() };
         scheduler.hear(beat, id, Duration::ZERO);
     }
@@ -475,4 +484,18 @@ fn nodes_that_return_one_by_one_get_the_shards_once_they_have_the_room_or_none_f
         scheduler.awaits_more_nodes(&nodes, &tally, Duration::ZERO)
     });
     assert_eq!(waits, [true, true, false]);
+}
+
+#[test]
+fn a_trickle_on_a_few_shards_does_not_decide_the_balance() {
+    let moved = [0.05, 0.5].map(|busy| {
+        let traffic = (0..32).map(|shard| (shard, if shard < 4 { 20 } else { 0 })).collect();
+        let (mut scheduler, mut pool) =
+            (Scheduler { traffic, ..Scheduler::default() }, Pool::default());
+        scheduler.hear(Heartbeat { busy, ..Heartbeat::default() }, 0, Duration::ZERO);
+        pool.owners.extend((0..32).map(|shard| Some(shard / 16)));
+        let weights = (0..2).map(|id| (id, 1.0)).collect();
+        !balance::moves(&pool.owners, &scheduler.costs(&pool), &weights, true).is_empty()
+    });
+    assert_eq!(moved, [false, true]);
 }

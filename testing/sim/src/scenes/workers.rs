@@ -1,8 +1,9 @@
 //! Worker nodes that stutter, come and go.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seine_cluster::PoolSize;
+use seine_cluster::{MemoryLimit, PoolSize, Request};
 
 use super::wires::{filler, honest_clients, scanners};
 use super::{EAST, stage};
@@ -52,5 +53,27 @@ fn the_pool_does_not_shrink_while_the_only_tap_is_cut_off() {
         assert!(before >= 8, "{before}");
         scene.cut_off(writer, 25.0);
         scene.never(29.0, |status| 5 * status.workers_wanted < 4 * before);
+    });
+}
+
+#[test]
+fn a_pool_shrinks_onto_its_larger_nodes_whatever_their_names() {
+    stage(1, 4, [scanners(1, 0.25, 0.0..6.0)]).play(|scene| {
+        let nodes = scene.worker_nodes();
+        for (&id, mib) in nodes.iter().zip([256, 2_048, 31_000, 32_000]) {
+            let limit = MemoryLimit { bytes: mib << 20, shared: false };
+            scene.run.site.other_memory.insert(id, limit);
+        }
+        scene.restart(&nodes, 0.0);
+        scene.writer(EAST);
+        scene.at(0.0);
+        for (workers, each) in [(6, [0, 2, 2, 2]), (2, [0, 0, 2, 0]), (5, [0, 1, 2, 2])] {
+            scene.request(Request::Scale(PoolSize { min: workers, max: workers }));
+            scene.until(3.0, |status| {
+                let nodes = status.worker_nodes.iter().map(|it| (&it.name, it.workers));
+                status.settled && BTreeMap::from_iter(nodes).into_values().eq(each)
+            });
+        }
+        scene.assert_is_whole();
     });
 }
