@@ -1,6 +1,6 @@
 # The failing seeds of 0.6.0
 [The final check](../final-check-0.6.0.md#fresh-seeds) has the tally. A seed replays only on its commit, since most changes redraw its run: check that out, and run `cargo run --profile sim -p seine-sim -- SEED`.
-A cause is from reading the log, unless the row says otherwise. **The open ones have no test.**
+A cause is from reading the log, unless the row says otherwise. [The last section](#what-became-of-the-open-ones) says what became of the open ones.
 
 | Commit | Seed | Checker | What happened | State |
 |---|---|---|---|---|
@@ -45,3 +45,24 @@ The checker takes such a leap for a loss, but saw it only between two frames, an
 |---|---|---|---|
 | 9130001252 | `Bounded` | A journal served a preview with one batch of 46 KB, at a `batch_bytes` of 2,000. By reading, a writer joins all chunks at a seam into one batch, whatever their size. | Open. No frame or alert is wrong. |
 | 9130000954 | `Vigilant` | A writer lost its spool, and a standby whose mirror is 0.3 s late could not measure that amid repeated frames. It listed a gap of 0.296 s, though no frame was lost. | Open, with the limit on late mirrors |
+
+## What became of the open ones
+No old seed was run again. Each cause was sought with a scene, and with fresh seeds that were picked for it.
+
+| Seeds | Cause | State |
+|---|---|---|
+| 868011050, 868021302, and perhaps 6587422340 | [A late mirror's run before the mark](late-mirrors-run-before-the-mark-hides-scans.md) | Fixed |
+| 9130001252, and perhaps 868023231 | [One large batch at a seam](seam-without-a-lag-makes-one-large-batch.md) | Fixed |
+| 9130000954 | Amid repeated frames nothing measures a mirror's lag, so a takeover lists a gap. | Open: `known_issue_a_takeover_after_repeated_…` |
+| 6587500051 | A spool does not say in which order its boots came, so a clock that is a year behind is believed. To give such a boot up would lose frames where it really came first. | Open: `known_issue_a_boot_whose_clock_…` |
+| 6587408706 | Frames that first repeat as both machines restart | Open: `known_issue_the_next_round_…` |
+| 6587413233 | Packet time ahead after quick restarts | Not reproduced in 27 scenes of six restarts each |
+| 868030324, 868105881, 7310015586 | An alert a second late with no fault | Not reproduced in 40 scenes of handovers, or in 861 calm seeds |
+| 6587504243, 6587501006 | An unconfirmed try beside an unpaced file, and a withheld one under wrong clocks | Not traced. Neither showed in 438 seeds with such a file, or 570 with a late mirror. |
+
+About 4,500 fresh seeds, with those, gave two new failures:
+
+| Commit | Seed | Checker | Cause | State |
+|---|---|---|---|---|
+| 0e7236a5 | 9150007553 | `Innocent` | A SYN's answer was lost on another tap, and the client did not follow up. The checker took the time in which the SYN's tap was cut off for a loss, though all its frames were accepted. | The checker now asks for lost frames there. |
+| 3c2a97ba | 9153005316 | `RefusalsCounted` | An unpaced file drew time 19 s ahead. After power losses, seals and a lost spool, a new capture was dated before the mark. Its gap was listed with `at_most` 1, and 30 frames were lost. | Open. Three scenes of reboots under slow clocks did not show it. To try: give no bound across two boots of one machine. |
