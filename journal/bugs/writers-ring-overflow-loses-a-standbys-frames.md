@@ -1,0 +1,8 @@
+# A writer whose ring overflows loses frames that its standby has (open)
+**Found by** a check of the live taps. A writer was paused for 20 s in an outage, and 1,435 frames counted as `kernel_drops` though its standby had them. Release 6cdc6deb has it too.
+
+**Cause.** A chunk with drops passes for whole, so the writer never says that it lacks those frames, and keeps its turn.
+
+**Not tried.** Drops could be a gap, as a link that is down is. But a drop is listed chunks after its time, and amid drops a seam often finds no place. Two rings that overflow together must not wait for each other either.
+
+**Test.** `live/writers-ring-overflow-*`, also with `stutter`
