@@ -11,6 +11,7 @@ where that tap had all bytes, and no event had come.
 | Holding only the direction that has no SYN | The other one ran ahead. Behind a firewall that [lost SSH logins](read-again-loses-a-break-in.md#off-the-usual-ports). |
 | Reading as soon as the handshake is whole, in the order of arrival | Off the usual ports, segments behind a hole were read before any probe had seen a start. 21 of 2,799 dialogues got worse. |
 | A wait of 250 ms, for every protocol | Its check named two honest hosts. A refusal on a pool's old connection came after the success that excuses it, and a verdict came too late to be known for a copy from beyond a NAT. |
+| Believing any SYN below the waiting bytes, and sorting with no handshake | A forged SYN or junk started the stream with a gap, which hid a success: `a_syn_that_is_forged_in_the_wait_…`. |
 | No wait for a request without credentials | It lost logins where the route moved at such a request. |
 
 **Measured** with that first wait, and lags of up to 240 ms, on 60,000 random dialogues, of which a quarter had other ports. The figures count those that differ from one whole tap.

@@ -9,7 +9,7 @@ use seine_protocols::Readers;
 use serde::{Deserialize, Serialize};
 
 use super::connection::Connection;
-use super::half::Start;
+use super::half::{Half, Start};
 use super::queue::MAX_SEGMENTS;
 use super::segment::{NEAR_BYTES, distance, first_seq, known_ack};
 use super::strays::Stray;
@@ -74,10 +74,15 @@ impl Connection {
         self.oddities.as_ref()?.overtakers.as_ref()
     }
 
-    /// Gives them in the order in which their ends sent them.
+    /// Gives them in the order in which their ends sent them, if some of the handshake has come.
     pub(super) fn take_overtakers(&mut self) -> Vec<Overtaker> {
         let waiting = self.oddities.as_mut().and_then(|odd| odd.overtakers.take());
         let mut segments = waiting.map_or_else(Vec::new, |it| it.segments);
+        self.forget_lone_syn(&segments);
+        if self.halves.iter().all(|half| !half.has_syn) {
+            // The first would start its stream, and junk can have any number.
+            return segments;
+        }
         // Each segment adds to the bytes that its sender has sent and heard.
         let progress = |each: &Overtaker| {
             let packet = each.packet();
@@ -95,6 +100,32 @@ impl Connection {
             segments.extend(placed.into_iter().map(|(_, each)| each));
         }
         segments
+    }
+
+    /// A client can send a SYN that its server ignores, to start its stream with a gap. So one that came in the wait
+    /// stands only if it was answered, or leads to the waiting bytes without a hole.
+    fn forget_lone_syn(&mut self, segments: &[Overtaker]) {
+        let (Some(first), Some(origin)) = (segments.first(), self.half(true).origin()) else {
+            return;
+        };
+        if !self.is_inherited
+            || self.half(false).has_syn
+            || self.half(true).start != Start::Announced
+        {
+            return;
+        }
+        let own = segments.iter().filter(|each| each.is_from_client()).map(Overtaker::packet);
+        let mut spans = Vec::from_iter(own.map(|it| (distance(origin, it.seq), i64::from(it.len))));
+        spans.sort_unstable();
+        let join = |end: i64, (start, len): (i64, i64)| {
+            if start <= end { end.max(start + len) } else { end }
+        };
+        let whole_to = spans.into_iter().fold(0, join);
+        let place =
+            if first.is_from_client() { Some(first.segment.seq) } else { first.packet().ack() };
+        if place.is_some_and(|place| distance(origin, place) > whole_to) {
+            *self.half_mut(true) = Half::default();
+        }
     }
 
     /// Begins the wait at a segment with data, if that would start a stream without its SYN. Says whether it waits.

@@ -129,3 +129,21 @@ fn a_verdict_with_no_handshake_is_at_most_100_ms_late() {
     let mut talk = Talk::tcp(21);
     assert_eq!(talk.say(DOWN, "220 ready\r\n").guess("ann").guesses(), ["ann@100"]);
 }
+
+#[test]
+fn a_syn_that_is_forged_in_the_wait_hides_no_success() {
+    for (behind, has_junk) in [(1, false), (5000, false), (5000, true)] {
+        let mut talk = Talk::tcp(21);
+        let origin = talk.seq[1].wrapping_sub(behind);
+        talk.say(UP, "NOOP  \r\n").send(UP, SYN, origin.wrapping_sub(1), &[]);
+        if has_junk {
+            talk.send(UP, ACK, origin, b"NOOP\r\n");
+        }
+        talk.say(DOWN, "200 ok\r\n")
+            .guess("bob")
+            .say(UP, "USER bob\r\n")
+            .say(DOWN, "331 go on\r\n");
+        talk.say(UP, "PASS x\r\n").say(DOWN, "230 in\r\n");
+        assert_eq!(crate::order::logins(talk.trace), ["-bob", "+bob"], "{behind} {has_junk}");
+    }
+}
