@@ -4,7 +4,7 @@ use seine_model::{SECOND, Time, prefetch};
 
 use crate::flow::Flow;
 use crate::key::{Key, Seed};
-use crate::table::{Home, Place, Reaper, Table};
+use crate::table::{Home, LONGEST_PROBE, Place, Reaper, Table};
 use crate::tcp::Connections;
 
 /// It starts with its flow, so the address of one is that of the other.
@@ -104,8 +104,12 @@ impl<K: Key> Searches<K> {
         tuples: &[(K, u32)],
         flows: &mut [*mut Flow],
     ) {
-        while let Err(hash) = self.settle(family, reaper.seed, tuples, flows) {
-            family.make_room(hash, tuples.len() - self.likely, reaper);
+        let mut patience = LONGEST_PROBE;
+        while let Err(hash) = self.settle(family, (reaper.seed, patience), tuples, flows) {
+            // Hashes that lie close together do so at every size, and can share their tags too.
+            let known = if patience == LONGEST_PROBE { self.likely } else { 0 };
+            family.make_room(hash, tuples.len() - known, reaper);
+            patience = usize::MAX;
             self.begin(family, reaper, tuples);
             self.guess(tuples, flows);
         }
@@ -116,7 +120,7 @@ impl<K: Key> Searches<K> {
     fn settle(
         &mut self,
         family: &mut Family<K>,
-        seed: &Seed,
+        (seed, patience): (&Seed, usize),
         tuples: &[(K, u32)],
         flows: &mut [*mut Flow],
     ) -> Result<(), u64> {
@@ -127,7 +131,8 @@ impl<K: Key> Searches<K> {
         self.hashes.iter().for_each(|&hash| family.prefetch_record(hash));
         let mut search = |key: K, hash| {
             let place = family.find(hash, |held| held.key == key).or_else(|| {
-                let place = family.try_add(hash, Record { flow: Flow::default(), key })?;
+                let place =
+                    family.add_within(patience, hash, Record { flow: Flow::default(), key })?;
                 self.blank.push((place, hash));
                 Some(place)
             });
@@ -156,4 +161,21 @@ impl<K: Key> Searches<K> {
             }
         }
     }
+}
+
+#[test]
+fn a_burst_whose_keys_have_one_hash_finds_room() {
+    use seine_model::{Narrow, split_mix};
+    let (seed, [addresses, ..]) = (Seed::new(1), split_mix::<6>(1));
+    let key = |ports| (Narrow { addresses, ports, proto: 6 }, ports);
+    let tuples = Vec::from_iter((0..1_000).map(key));
+    assert!(tuples.iter().all(|(key, _)| key.hash(&seed) == 0));
+    let connections = &mut Connections::new(seed.password_key());
+    let reaper = &mut FlowReaper { seed: &seed, now: SECOND, connections };
+    let (mut family, mut searches) = (Family::default(), Searches::default());
+    let mut flows = vec![std::ptr::null_mut(); tuples.len()];
+    searches.begin(&mut family, reaper, &tuples);
+    searches.guess(&tuples, &mut flows);
+    searches.finish(&mut family, reaper, &tuples, &mut flows);
+    assert_eq!(family.len(), tuples.len());
 }

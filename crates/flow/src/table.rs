@@ -15,7 +15,7 @@ const FRESH: usize = 70;
 const HURRIED: usize = 50;
 const CROWDED: usize = 88;
 /// So is one with this many full groups in a row, as ahead of a sweep that has freed much.
-const LONGEST_PROBE: usize = 16;
+pub const LONGEST_PROBE: usize = 16;
 
 /// A sweep of the whole table takes as much packet time as lets one record in this many expire.
 const RECORDS_PER_REAPED: u64 = 6;
@@ -162,12 +162,7 @@ impl<R: Copy + Default> Table<R> {
 
     /// Adds a record whose key it lacks, unless that needs [`Self::make_room`].
     #[inline(always)]
-    pub fn try_add(&mut self, hash: u64, record: R) -> Option<Place> {
-        self.add_within(LONGEST_PROBE, hash, record)
-    }
-
-    #[inline(always)]
-    fn add_within(&mut self, patience: usize, hash: u64, record: R) -> Option<Place> {
+    pub fn add_within(&mut self, patience: usize, hash: u64, record: R) -> Option<Place> {
         let index = self.part_of(hash);
         let part = self.parts.get_mut(index).filter(|part| part.has_room(1))?;
         let slot = part.add(hash, record, patience)?;
