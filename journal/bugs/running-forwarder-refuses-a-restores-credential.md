@@ -5,6 +5,6 @@
 
 **Cause.** 3de0668c gave a restore a name of its own, so that the old cluster's keepers do not join it. Clients compared that name too.
 
-**Fix.** The name has two parts, for the machines and for the restore. Readers and operators compare only the first.
+**Fix.** The name has two parts, for the machines and for the restore. Readers, analysts and operators compare only the first. The check of this fix found that analysts had been left out.
 
 **Tests.** `only_clients_take_the_credential_of_a_restore_…` and `operator/running-forwarder-refuses-a-restores-credential.py`.
