@@ -21,3 +21,6 @@
 **What is left.** They are still not bounded by the limit, so the most incidents do not fit in much under 256 MiB. With a million actors and a retention of 100,000, a whole snapshot waits beside them: the keepers peaked at 180 MiB, and the partitions' leader at 265.
 
 **Test.** `the_most_incidents_fit_in_what_is_set_aside_for_them`.
+
+A later heap profile of 500,000 incidents showed 42 MiB of records and a waiting snapshot of 25. With own addresses, keys and buffers a follower takes about 145 MiB.
+[Smaller peaks](accepted-work-passes-memory.md) made them fit in 256 MiB beside a file at full speed. For 128 MiB they would have to be on disk.

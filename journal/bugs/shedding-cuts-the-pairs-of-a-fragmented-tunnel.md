@@ -11,3 +11,5 @@
 
 **Open.** If all fragments come in reverse and under a quarter of the pairs are kept, that budget runs out. The script's case `reversed` cut 505 pairs beside 1,118 whole ones.
 Its plain case held three times on busy cores, and is in no list, since an idle machine sheds nothing.
+
+**What is left.** Where all datagrams are reversed and under a quarter of the pairs are kept, that budget runs out. `known_issue_a_heavy_overload_cuts_pairs_…` shows it.

@@ -43,3 +43,6 @@ Without their fixes, a takeover gave "an alert took 32.397s", a flood from 150 h
 **A later attempt, undone.** Frames were kept back from 3 s of lost ground whatever was slow, with a queue of 4 to 9 s plus six commits in place of the doubling for idle workers.
 Simulated keepers with turns of 400 ms, which take all the traffic, then cost 53,581 frames where they had cost none, and alerts took 29 s for 20 s. A bound in seconds starves a cluster whose latency is longer.
 The next thing to try is that partitions report how busy they are, as workers do. `known_issue_an_overload_of_the_store_…` and `known_issue_an_overload_beside_a_missing_tap_…` show what is open.
+
+**That was tried, and undone too.** A partition counted as saturated once it had a backlog for half a second, or got one full report after another. Sources then kept frames back, but no alert came sooner.
+In that test an overloaded partition soon saves nothing at all, which passes for an outage, so nothing is refused and the held frames go in after all. It does the same at an eighth of the test's cost. Why it stalls was not traced.
