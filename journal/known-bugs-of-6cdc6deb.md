@@ -73,7 +73,8 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | running | J75, J78, J80-82, L6 | need faster code | For J75, J78 and J81 |
 | running | J85, J65's delay, J70's stall | fixed, the first two only with spare CPU | `live/building-rules-*`, `an_instant_of_very_many_updates_` |
 | running | L7, L23, L29, L31's moved keeper | no bug: real attempts did not show them. L23 showed only when a harness's shell ended amid a pause. | `live/building-rules-* lists` for L7 |
-| running | J64, J69, J70's memory, the rest of L31 | open, not tried | For J64 and J70 |
+| running | J70's memory | fixed for files and pipes | `core/accepted-work-* instant` |
+| running | J64, J69, the rest of L31 | open, not tried | For J64 |
 | delivery | deploy/retention-hides-another-clusters-log (plain, api, http) | fixed | `places::retention_hides_*` |
 | delivery | readers/from-past-the-end-*, L16 | fixed | `places::an_offset_past_the_end_*` |
 | delivery | readers/relay-that-sent-nothing-*, readers/api-refuses-a-reader-* | fixed | `places::a_restore_stops_exactly_*` |

@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+"""k1 has a disk of 200 MiB to itself, and k2 and k3 have 3 GiB. With no fault, a file fills k1's disk with journal. The next checkpoints trim
+k2 and k3 down to under 150 MiB, but k1 keeps its dead journal for good, also through a restart.
+`control` gives k1 3 GiB too."""
+
+import shutil
+
+from lib.base import CONTROL, T, main, say
+from lib.record import cli, must, sh, sig, start, until, up
+
+SIZES = dict(k1=3072 if CONTROL else 200, k2=3072, k3=3072)
+
+
+def used():
+    return {k: shutil.disk_usage("data-" + k).used >> 20 for k in SIZES}
+
+
+def is_whole():
+    return cli("keepers", "wait", t=15).returncode == 0
+
+
+def body():
+    sh("mount -t tmpfs tmpfs /dev/shm")
+    for k, size in SIZES.items():
+        sh(f"mkdir data-{k}; mount -t tmpfs -o size={size}m tmpfs {T}/data-{k}")
+    up(3, 2, rules="")
+    must("ingest", "-r", "a=gen:seed=4,rate=30k,seconds=400,taps=1,cut,read=50%", "--wait", t=200)
+    say("used after the file:", used())
+    until(lambda: used()["k2"] < 150, 120, "k2 to trim")
+    if not is_whole():
+        sig("KILL", "k1")
+        start("k1")
+    return not is_whole() and f"k1 never catches up; MiB used: {used()}; " + cli("status").stdout.split("\n\n")[0]
+
+
+main(body)
