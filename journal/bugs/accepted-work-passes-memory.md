@@ -24,3 +24,7 @@ Small nodes also trim the C library's heap from three quarters of their limit.
 **J70's stall is fixed.** A step of over eight pieces of updates runs on another thread, so its replica keeps its lead. Test: `an_instant_of_very_many_updates_…`.
 
 **Forged Redis errors** took `seine detect` 38 MiB for 20,000 packets. The idle process takes 24 of those. The rest is about 750 bytes for each flow with a reader, whether its packet has one error or twenty.
+
+**Two faults of these fixes.** While time stood, a resting shard never told a reshape's new partitions where it begins, so the reshape waited (seed 1000000010). Each now gets one more shift.
+And a file that was read again rebuilt its last second from the spread time, so an overlap of whole-second stamps counted twice (`clients/spread-instant-*`).
+A receipt of an earlier build is replayed with spread stamps too, so on two such taps a few alerts can differ from those that it saved.

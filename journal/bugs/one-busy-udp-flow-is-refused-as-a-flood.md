@@ -5,6 +5,8 @@
 
 **Cause.** The floor of 500 flows a second was reckoned in bytes, and every datagram's payload counts as state. A bulky set had no floor at all.
 
-**Fix.** The census counts flows too, and a set of fewer is no suspect. A flow that is under way counts about once in each second, so forged flows that repeat are still found.
+**Fix.** The census counts flows too, and a set of fewer is refused only for lack of room. A flow that is under way counts about once in each second, so forged flows that repeat are still found.
 
-**Test.** `datagrams_that_are_read_are_a_flood_only_if_they_are_of_many_flows`.
+**What failed.** At first such a set was never refused. Random DNS names in a few flows then filled the memory, and all pairs paid.
+
+**Test.** `datagrams_that_are_read_are_a_flood_only_in_many_flows_or_with_no_room`.

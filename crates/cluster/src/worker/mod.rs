@@ -201,6 +201,9 @@ impl WorkerNode {
         let mut whole = self.loader.take_whole();
         // A checkpoint can be ahead of this node's view, whose rules may then be out of date.
         let usable = view.clock.trim..=view.clock.horizon;
+        if self.shifts.follow_reshape(view.map.partitions().step) {
+            self.exact.introduce_shards(&view.map);
+        }
         let mut missing = self.plan_shift(view);
         whole.retain(|shard, it| {
             missing.binary_search(shard).is_ok() && usable.contains(&it.last.time)

@@ -163,7 +163,7 @@ impl Run {
     }
 
     /// In a reshape, tells the new partitions of each shard that has come to their start.
-    fn introduce_shards(&mut self, map: &Map) {
+    pub fn introduce_shards(&mut self, map: &Map) {
         let (Step::Copying(next), None) = (map.partitions().step, self.scout) else { return };
         let due = self.slots.values_mut().filter(|slot| slot.time == next.fed_from);
         let new =

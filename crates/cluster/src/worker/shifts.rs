@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use seine_model::Time;
 
 use super::Slots;
+use crate::message::layout::{Generation, Step};
 use crate::message::map::ShardId;
 
 /// The eighths of the room that a shift begins with. The rest is for its growth.
@@ -25,9 +26,20 @@ pub(super) struct Shifts {
     dropped: BTreeMap<ShardId, Standing>,
     /// The horizon when the present shift had been loaded.
     ends_at: Option<Time>,
+    /// The new partitions of the last reshape.
+    copying_to: Option<Generation>,
 }
 
 impl Shifts {
+    /// Each shard must tell new partitions where it begins, even if time stands. So all that rest get one more
+    /// shift. Returns whether the reshape is new: then none may go to rest before it has told them.
+    pub fn follow_reshape(&mut self, step: Step) -> bool {
+        let Step::Copying(next) = step else { return false };
+        let is_new = self.copying_to.replace(next) != Some(next);
+        self.dropped.values_mut().filter(|_| is_new).for_each(|(time, _)| *time = 0);
+        is_new
+    }
+
     /// Drops the shards whose shift has ended, and gives those of the `missing` that are to be loaded.
     /// `is_held` says whether those at work may not get any further ahead of the saved alerts.
     pub fn plan(

@@ -223,7 +223,7 @@ impl Floodgate {
             .min(filling(room.min(on_disks), WATCHED_WITHIN_S))
             .max(LEAST_FLOWS_PER_S * FLOW_BYTES);
         self.tolerates = false;
-        for Suspect { flood, bytes_per_s, lasting_share, packets_per_s, example, .. } in
+        for Suspect { flood, bytes_per_s, lasting_share, packets_per_s, flows_per_s, example } in
             census.suspects(least, is_answered)
         {
             let is_wide = flood.prefix().prefix_len() < NARROW_FROM_BITS;
@@ -231,6 +231,10 @@ impl Floodgate {
             // Honest first packets are small, and ever so many of them are not bulky.
             let is_bulky = bytes_per_s - 2.0 * FLOW_BYTES * packets_per_s >= too_bulky;
             let too_large = too_large / lasting_share;
+            // Even one flow's names can fill the memory, and all other pairs would pay for that.
+            if flows_per_s < LEAST_FLOWS_PER_S && weight < too_large {
+                continue;
+            }
             let refused_from = if is_bulky { 0.0 } else { refused_from(too_large) };
             self.tolerates |= (costs_ground..refused_from).contains(&weight);
             let known = self.watches.iter().position(|it| it.matches(&example));

@@ -10,8 +10,6 @@ use ipnet::IpNet;
 use seine_detect::{Flood, Traits};
 use seine_model::{Addr, Time};
 
-use super::LEAST_FLOWS_PER_S;
-
 /// Fewer say nothing of a rate or a prefix.
 const LEAST_SAMPLES: usize = 16;
 /// A suspect waits while another is this many times as heavy, since refusing that may be enough.
@@ -49,7 +47,7 @@ pub(super) struct Suspect {
     /// How much of that needs room. Above 0.
     pub lasting_share: f64,
     pub packets_per_s: f64,
-    flows_per_s: f64,
+    pub flows_per_s: f64,
     pub example: Traits,
 }
 
@@ -66,7 +64,6 @@ pub(super) fn among(mut samples: Vec<Sample>, least_bytes_per_s: f64) -> Vec<Sus
             suspects.push(Suspect::of(flood, own.collect()));
         }
     }
-    suspects.retain(|it| it.flows_per_s >= LEAST_FLOWS_PER_S);
     suspects.sort_by(|a, b| b.bytes_per_s.total_cmp(&a.bytes_per_s));
     let heaviest = suspects.first().map_or(0.0, |it| it.bytes_per_s);
     suspects.retain(|it| it.bytes_per_s >= least_bytes_per_s.max(heaviest / OVERSHADOWED_FROM));

@@ -221,7 +221,7 @@ fn so_is_one_of_text_in_tcp_fragments_or_at_other_ports_that_are_read() {
 }
 
 #[test]
-fn datagrams_that_are_read_are_a_flood_only_if_they_are_of_many_flows() {
+fn datagrams_that_are_read_are_a_flood_only_in_many_flows_or_with_no_room() {
     let query =
         &*[&[0, 1, 1, 0, 0, 1, 0, 0, 0, 0, 0, 0][..], &[[9; 10]; 25].concat(), &[0, 0, 1, 0, 1]]
             .concat()
@@ -240,5 +240,6 @@ fn datagrams_that_are_read_are_a_flood_only_if_they_are_of_many_flows() {
         };
         let is_refused = !flood(slow, forge).0.is_empty();
         assert_eq!(is_refused, hosts * u32::from(ports) > 500, "{hosts} hosts, {ports} ports");
+        assert!(!flood(SHORT, forge).0.is_empty(), "with no room: {hosts} hosts, {ports} ports");
     }
 }

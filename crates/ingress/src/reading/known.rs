@@ -117,6 +117,11 @@ impl KnownFiles {
     }
 }
 
+/// The stamps that a source with this time still admits, though they are no later.
+pub(super) fn last_second_of(time: Time) -> std::ops::RangeInclusive<Time> {
+    unspread(time).saturating_sub(MAX_STEP_BACK)..=time
+}
+
 /// Frames that begin as some known files do.
 pub(super) struct Comparison {
     /// The shortest is last.
@@ -142,7 +147,7 @@ impl Comparison {
     #[inline]
     pub fn add(&mut self, frame: &Frame) -> Option<Likeness> {
         let digests = self.read.add(frame);
-        if self.last_time.checked_sub(frame.time).is_some_and(|age| age <= MAX_STEP_BACK) {
+        if last_second_of(self.last_time).contains(&frame.time) {
             self.tail.add(digests);
             self.has_latest |= [self.last_time, unspread(self.last_time)].contains(&frame.time);
         }

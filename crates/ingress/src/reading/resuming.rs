@@ -5,7 +5,7 @@
 //! followed, byte for byte. If it does not, the input is opened again and those frames are read
 //! as a new file's, which the source's last second may still refuse.
 
-use seine_capture::{Digests, Frame, MAX_STEP_BACK, Tail};
+use seine_capture::{Digests, Frame, Tail};
 use seine_model::Time;
 
 use super::known::{Comparison, KnownFiles, Likeness};
@@ -99,7 +99,7 @@ impl Reading {
         // A wild stamp hides that, so the source's last second judges what follows within it.
         let next = self.held.as_ref().map(ReadAhead::frame);
         let is_wild = |it: &Frame| {
-            let last_second = passed.saturating_sub(MAX_STEP_BACK)..=*passed;
+            let last_second = super::known::last_second_of(*passed);
             it.time > *passed && it.next_time.is_some_and(|next| last_second.contains(&next))
         };
         let is_recut =
