@@ -16,7 +16,8 @@ const EARLIEST_REPEAT: Time = 5 * MS;
 const PACKET: u8 = u8::MAX - 1;
 
 /// Stands for any segment with data. A source need not ship its numbers, so only another source shows a copy.
-pub const ANY_DATA: (Fingerprint, u64) = (Fingerprint::NONE, 1);
+/// It shares no bit with a source's number, or its names would be those of a FIN's places.
+pub const ANY_DATA: (Fingerprint, u64) = (Fingerprint::NONE, 1 << 63);
 
 /// Notes a packet from the client of `ends`. `digest` is that of the bytes which are read of it, so
 /// that no sender can make one datagram hide another.
@@ -42,4 +43,16 @@ pub fn is_copy(
     }
     sightings.look_up(name, now, |_| true);
     false
+}
+
+#[test]
+fn a_fin_is_no_copy_of_the_data_before_it_on_any_source() {
+    let seed = crate::key::Seed::new(1);
+    for source in 0..4 {
+        let (mut sightings, names) = (Sightings::new(seed), Memories::new(seed));
+        let copies = [(ANY_DATA, MS), ((Fingerprint::NONE, 0), 2 * MS)].map(|(said, now)| {
+            is_copy((&mut sightings, &names), &Endpoints::default(), said, (now, || source))
+        });
+        assert_eq!(copies, [false; 2], "source {source}");
+    }
 }
