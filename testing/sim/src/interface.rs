@@ -20,8 +20,6 @@ pub struct Surroundings {
     pub is_idle: bool,
     /// When the link is down, so that frames pass unseen.
     pub link_down: Range<Time>,
-    /// Only the mirror has stopped then, and the link seems up.
-    pub seems_up: bool,
 }
 
 pub struct Interface {
@@ -69,7 +67,7 @@ impl Interface {
     }
 
     fn receive(&mut self) {
-        let Surroundings { true_wall, wall_error_ns, ref link_down, seems_up, .. } =
+        let Surroundings { true_wall, wall_error_ns, ref link_down, .. } =
             *self.surroundings.lock();
         let error_ns = std::mem::replace(&mut self.wall_error_ns, wall_error_ns);
         while let Some(next) = self.wire.get(self.passed)
@@ -85,7 +83,7 @@ impl Interface {
             self.counters.seen += u64::from(is_seen);
             self.passed += 1;
         }
-        self.counters.is_up = seems_up || !link_down.contains(&true_wall);
+        self.counters.is_up = !link_down.contains(&true_wall);
         self.counters.ring_percent = (100 * self.ring.len() / self.ring_frames) as u8;
     }
 }

@@ -256,25 +256,6 @@ pub struct Stance {
     pub is_held: bool,
     /// It sends nothing, so that this one can take over.
     pub makes_way_for: Option<CaptureId>,
-    pub traffic: Option<Traffic>,
-}
-
-/// What a capture has seen of late, by which another can tell that its own mirror has stopped.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Traffic {
-    pub newest: Volume,
-    pub last_hash: u32,
-    /// Even a late copy has had these by now.
-    pub older: Volume,
-    /// The hash of a recent frame that any copy would remember.
-    pub sample: Option<u32>,
-}
-
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Volume {
-    pub from: Time,
-    pub until: Time,
-    pub frames: u64,
 }
 
 impl Stance {
@@ -288,8 +269,6 @@ impl Stance {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct TapHealth {
     pub link_down: bool,
-    /// It waits for its turn, but has none of the appender's frames.
-    pub has_another_link: bool,
     /// The machine's clock less the cluster's.
     pub clock_offset_ns: i64,
     pub spool_bytes: u64,

@@ -51,17 +51,6 @@ impl Landmarks {
         }
     }
 
-    pub fn has(&self, hash: u32) -> bool {
-        self.sightings.contains_key(&hash)
-    }
-
-    /// The least hash since this time, which any copy of the mirror follows too. Among only a few
-    /// frames it may be that of the port's own.
-    pub fn sample(&self, since: Time) -> Option<u32> {
-        let recent = self.sightings.iter().filter(|(_, it)| it.is_unique && it.time >= since);
-        recent.clone().nth(NEWEST_LISTED).and(recent.map(|(hash, _)| *hash).min())
-    }
-
     pub fn shift(&mut self, shift: i64) {
         self.sightings.values_mut().for_each(|it| it.time = it.time.saturating_add_signed(shift));
     }

@@ -21,14 +21,12 @@ mod chunk;
 mod clock;
 mod cull;
 mod dating;
-mod deafness;
 #[cfg(feature = "fuzzing")]
 mod fuzzing;
 mod holdings;
 mod landmarks;
 mod leap;
 mod leaving;
-mod likeness;
 mod losses;
 mod neighbours;
 mod originals;
@@ -389,7 +387,6 @@ impl TapIngress {
         if now.uptime < self.hold_until {
             return Ok(());
         }
-        let doubted_from = self.recorder.as_ref().and_then(|it| it.doubts_its_mirror_from());
         let (sent_until, time_now) = (writer.until(), self.clock.time_at(now.uptime));
         // Late alerts are better than a full spool, or a stop that takes long.
         let may_hold = !matches!(self.leaving, Some(Leaving::Stopped { .. }))
@@ -413,7 +410,6 @@ impl TapIngress {
             Others { lack: &|gap| have_joined && streams.may_pass(self.id, gap, mark), stay };
         while held.spool.is_listed()
             && self.turns.makes_way.is_none()
-            && doubted_from.is_none_or(|from| writer.until() < from)
             // Memory that was full at control's last word may not be by now.
  && (is_in_touch || !view.clock.pressure.is_memory_full())
             && admission::may_send(view, &writer.outgoing)

@@ -1,6 +1,5 @@
 //! Reads an interface into chunks. It goes on whatever the cluster does.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use seine_capture::{Counters, Frame, Frames, HANDOVER_DELAY, Offered, offer_bursts};
@@ -9,16 +8,14 @@ use seine_model::{SECOND, Time};
 
 use super::chunk::{Chunk, Encoding, Outline, hash_frames};
 use super::clock::TapClock;
-use super::deafness::Deafness;
 use super::landmarks::Landmarks;
-use super::likeness::Likeness;
 use super::losses::Losses;
 use super::originals;
 use crate::admission::Permit;
 use crate::intake::Intake;
 use crate::message::ledger::Ledger;
 use crate::message::map::{Map, Shape};
-use crate::message::tap::{Boot, CaptureId, FAR, NEAR, Stretch, TapBatch, TapMark, Traffic};
+use crate::message::tap::{Boot, CaptureId, FAR, NEAR, Stretch, TapBatch, TapMark};
 use crate::reading::ReadAhead;
 use crate::staffing::{Staffing, Threads};
 use crate::symmetry::Symmetry;
@@ -38,8 +35,6 @@ const WAIT_IN_RING: Time = 60 * SECOND;
 /// A mark's tail holds about 2 ms of frames, which is how far two captures' orders can differ.
 const TAIL_SHARE: usize = 100;
 pub(super) const TAIL_FRAMES: std::ops::RangeInclusive<usize> = 16..=1_024;
-/// A tap that is quiet now and then has no more frames in the time by which a copy can be late.
-const RECENT_FRAMES: usize = 1 << 17;
 /// A mark sums up about two chunks, each in so many stretches.
 const STRETCHES: usize = 4;
 /// Beyond this many times its size, a chunk ends even among frames of one time.
@@ -59,8 +54,6 @@ pub(super) struct Recorder {
     pub is_idle: bool,
     pub failure: Option<Cut>,
     staffing: Staffing,
-    deafness: Deafness,
-    pub likeness: Likeness,
 }
 
 /// The chunk so far.
@@ -78,14 +71,10 @@ struct Builder {
     /// One for each frame, and the places of those that were refused.
     hashes: Vec<u32>,
     refused: Vec<usize>,
-    /// Those of the last frames before it.
-    recent_hashes: VecDeque<u32>,
     /// `None` once the capture has stopped keeping them.
     originals: Option<Vec<u8>>,
     defers_originals: bool,
     landmarks: Landmarks,
-    /// One of those from the second before it.
-    sample: Option<u32>,
     /// The frames that were read before it.
     read_before: u64,
     read_bytes: u64,
@@ -118,11 +107,9 @@ impl Recorder {
             first: None,
             hashes: Vec::new(),
             refused: Vec::new(),
-            recent_hashes: VecDeque::new(),
             originals: Some(Vec::new()),
             defers_originals: false,
             landmarks: Landmarks::new(),
-            sample: None,
             read_before: 0,
             read_bytes: 0,
             mark: TapMark { capture, since, boot: Some(clock.boot()), ..TapMark::default() },
@@ -132,18 +119,8 @@ impl Recorder {
             done: Vec::new(),
         };
         let staffing = threads.staff(&mut builder.intake.lanes);
-        let (early, has_read, is_idle, failure, deafness, likeness) = Default::default();
-        let mut recorder = Self {
-            frames,
-            early,
-            builder,
-            has_read,
-            is_idle,
-            failure,
-            staffing,
-            deafness,
-            likeness,
-        };
+        let (early, has_read, is_idle, failure) = Default::default();
+        let mut recorder = Self { frames, early, builder, has_read, is_idle, failure, staffing };
         recorder.count(clock, since);
         recorder.follow(map, None)?;
         Ok(recorder)
@@ -272,34 +249,6 @@ impl Recorder {
         }
     }
 
-    pub fn traffic(&self) -> Option<Traffic> {
-        let Builder { hashes, recent_hashes, sample, .. } = &self.builder;
-        let traffic = self.deafness.traffic(*hashes.last().or(recent_hashes.back())?)?;
-        Some(Traffic { sample: *sample, ..traffic })
-    }
-
-    /// The time by which its mirror may have stopped.
-    pub fn doubts_its_mirror_from(&self) -> Option<Time> {
-        self.deafness.doubt()
-    }
-
-    /// A mirror that lacks the frames of its other copies counts as one whose link is down.
-    pub fn compare_with(&mut self, copies: impl Iterator<Item = Traffic> + Clone) {
-        let Builder { hashes, recent_hashes, losses, is_calibrated, .. } = &self.builder;
-        let frames = self.volume().0 + losses.counters.kernel_drops + losses.counters.card_drops;
-        let has_seen = |hash| hashes.contains(&hash) || recent_hashes.contains(&hash);
-        if *is_calibrated {
-            self.deafness.note((self.passed(), frames), has_seen, copies);
-        }
-    }
-
-    pub fn compare_with_appender(&mut self, theirs: Option<Traffic>) {
-        let Builder { landmarks, losses: Losses { counters, .. }, floor, .. } = &self.builder;
-        let (drops, has_seen) =
-            (counters.kernel_drops + counters.card_drops, |it| landmarks.has(it));
-        self.likeness.note((*floor, drops), has_seen, theirs.filter(|_| counters.is_up));
-    }
-
     pub fn count_if_due(&mut self, clock: &TapClock, now: Duration) {
         let (losses, time_now) = (&mut self.builder.losses, clock.time_at(now));
         // A jump of the clock can have dated them later than they can be.
@@ -311,11 +260,7 @@ impl Recorder {
 
     fn count(&mut self, clock: &TapClock, time_now: Time) {
         let Builder { losses, symmetry, .. } = &mut self.builder;
-        let mut counters: Counters = self.frames.counters().unwrap_or(losses.counters);
-        if !counters.is_up {
-            self.deafness = Deafness::default();
-        }
-        counters.is_up &= !self.deafness.is_deaf();
+        let counters: Counters = self.frames.counters().unwrap_or(losses.counters);
         let done_at = clock.time_of(counters.read_at).max(time_now);
         losses.read(counters, [time_now, done_at], symmetry.is_one_way());
     }
@@ -516,11 +461,6 @@ impl Builder {
             is_calibrated: self.is_calibrated,
             boot: self.mark.boot,
         };
-        let recent = &self.hashes[self.hashes.len().saturating_sub(RECENT_FRAMES)..];
-        self.recent_hashes
-            .drain(..self.recent_hashes.len().saturating_sub(RECENT_FRAMES - recent.len()));
-        self.recent_hashes.extend(recent);
-        self.sample = self.landmarks.sample(until.saturating_sub(SECOND));
         let mark = &mut self.mark;
         mark.landmarks = Some(self.landmarks.list(until, self.read_before));
         let wanted =

@@ -97,14 +97,6 @@ impl TapIngress {
         let sent_until = self.writer.as_ref().map_or(Time::MAX, |writer| writer.until());
         self.culler.follow(recorder, permit.sifts(), sent_until);
         recorder.read(&mut self.clock, now.uptime, permit, if in_touch { 0 } else { QUIET_CHUNK });
-        let (peers, port) = (&self.news.peers, self.seat.port);
-        let elsewhere = self.line.streams.open.iter().filter(|(_, it)| it.seat.port != port);
-        let able =
-            elsewhere.filter_map(|(id, _)| peers.get(id)).filter(|it| it.whole_since.is_some());
-        recorder.compare_with(able.filter_map(|it| it.traffic));
-        let appender =
-            self.line.streams.appender().filter(|(_, it)| in_touch && it.seat.port != port);
-        recorder.compare_with_appender(appender.and_then(|(id, _)| peers.get(&id)?.traffic));
         // In an outage, only the spool can keep frames through a crash.
         if self.heard_at.is_some() && self.lost_at > self.heard_at {
             recorder.cut_after_silence();

@@ -55,7 +55,6 @@ impl TapIngress {
                 .filter(|_| self.writer.is_some() && recorder.is_some()),
             health: TapHealth {
                 link_down: recorder.is_some_and(|recorder| !recorder.losses().counters.is_up),
-                has_another_link: recorder.is_some_and(|it| it.likeness.is_another_link()),
                 clock_offset_ns: self.clock.error(),
                 spool_bytes: self.spool.bytes_after(self.settled.0),
                 spool_limit_bytes: self.spool.size.bytes,

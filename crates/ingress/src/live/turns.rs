@@ -54,8 +54,7 @@ impl TapIngress {
         let silent_since = self.turns.journal_silent_since;
         let is_cut = silent_since.is_some_and(|at| now.uptime - at >= JOURNAL_ANSWERS_WITHIN);
         let had_room = self.short_at.map_or(0, |at| self.clock.time_at(at) + SECOND);
-        let sound = recorder.filter(|it| it.doubts_its_mirror_from().is_none());
-        let whole = sound.map(|it| it.losses().link_up_since().max(it.since() + NEAR));
+        let whole = recorder.map(|it| it.losses().link_up_since().max(it.since() + NEAR));
         let idle = self.writer.as_ref().filter(|writer| writer.outgoing.is_settled());
         let lacks_credit = |(it, view): (&Writer, _)| !admission::may_send(view, &it.outgoing);
         Stance {
@@ -69,7 +68,6 @@ impl TapIngress {
                 || idle.is_some() && self.is_held_back
                 || idle.zip(self.control.view.as_ref()).is_some_and(lacks_credit),
             makes_way_for: idle.and(self.turns.makes_way).map(|(other, _)| other),
-            traffic: recorder.and_then(|recorder| recorder.traffic()),
         }
     }
 

@@ -3,13 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use seine_cluster::status::ProblemKind;
-
 use super::Mirror::{self, First, Second};
 use super::wires::{
     busy, each, filler, honest_clients, honest_halves, scan, scanners, stale_password, udp_scan,
 };
-use super::{EAST, Scene, Stage, WEST, has_problem, source, stage};
+use super::{EAST, Scene, Stage, WEST, source, stage};
 use crate::scenario::Scenario;
 use crate::world::ProcessId;
 
@@ -36,34 +34,6 @@ fn play(seconds: f64, steps: impl Fn(&mut Scene, ProcessId, ProcessId)) {
         let (writer, standby) = (scene.writer(EAST), scene.standby(EAST, Second));
         scene.at(5.0);
         steps(scene, writer, standby);
-    });
-}
-
-#[test]
-fn a_mirror_that_stops_with_its_link_up_costs_no_frame() {
-    for (from, until) in [(6.0, 8.5), (6.3, 11.0), (6.6, 15.0), (6.9, 100.0)] {
-        println!("{from} {until}");
-        play(22.0, |scene, _, _| {
-            scene.run.site.record.lock().sources[EAST].tap.links_seem_up = true;
-            scene.link_is_down(First, from..until);
-            scene.catch_up(3.0);
-            scene.assert_accepts_every_frame();
-            assert_eq!(scene.named().len(), 220);
-        });
-    }
-}
-
-#[test]
-fn a_standby_whose_mirror_stops_with_its_link_up_is_named_and_keeps_no_tap() {
-    play(28.0, |scene, writer, _| {
-        scene.run.site.record.lock().sources[EAST].tap.links_seem_up = true;
-        scene.link_is_down(Second, 6.0..100.0);
-        scene.until(9.0, |it| has_problem(it, ProblemKind::InterfaceDown));
-        scene.stop_and_start(writer);
-        let from = scene.wall() + seine_model::SECOND;
-        scene.catch_up(3.0);
-        assert_eq!(source(&scene.run.status(), EAST).unwrap().refused, 0);
-        assert!(!scene.named_from(from).is_empty());
     });
 }
 

@@ -60,7 +60,6 @@ pub struct TapRecord {
     pub stopped_at: Option<Time>,
     /// When the link of each interface is down, by its series.
     pub links_down: BTreeMap<u64, Range<Time>>,
-    pub links_seem_up: bool,
 }
 
 /// The batches of one turn, with its interface's series and the frames before its capture.
@@ -253,9 +252,8 @@ impl Actor for TapFeeder {
         let wall_error_ns = now.wall.wrapping_sub(true_wall) as i64;
         let links_down = self.env.record.lock().sources[self.source].tap.links_down.clone();
         let link_down = links_down.get(&self.machine.series).cloned().unwrap_or_default();
-        let seems_up = self.env.record.lock().sources[self.source].tap.links_seem_up;
         *self.surroundings.lock() =
-            Surroundings { true_wall, wall_error_ns, is_idle: false, link_down, seems_up };
+            Surroundings { true_wall, wall_error_ns, is_idle: false, link_down };
         self.machine.spool.lock().now = self.env.time(now);
         let mut ingress = self.ingress.take().unwrap_or_else(|| self.open(now));
         if self.is_over(now) {

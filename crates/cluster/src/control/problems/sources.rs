@@ -14,7 +14,6 @@ use crate::message::problem::{Problem, ProblemKind as Kind};
 use crate::message::status::{Source, Standing, Status};
 use crate::message::tap::{TapHealth, Unlisted};
 
-const SEES_NOTHING: &str = "sees nothing, because its interface is down or its mirror has stopped";
 /// A smaller error is within what a busy network adds to the measurement.
 const CLOCK_OFF_FROM: Time = SECOND / 2;
 /// An ingest has this long to find its sources' first frames.
@@ -206,7 +205,7 @@ fn losses(
     }
     let is_captured = source.live && source.attended && source.standing == Standing::Open;
     if is_captured && source.link_down {
-        found.push((Kind::InterfaceDown, SEES_NOTHING.into()));
+        found.push((Kind::InterfaceDown, "sees nothing, because its interface is down".into()));
     } else if let Some(silence) =
         activity.pauses.unusual(source.promised_ns).filter(|_| is_captured)
     {
@@ -232,12 +231,8 @@ fn ingress_faults((health, worst): (TapHealth, i64), is_standby: bool) -> Vec<(K
         found.push((Kind::ClockOffset, what));
     }
     if is_standby && health.link_down {
-        found.push((Kind::InterfaceDown, SEES_NOTHING.into()));
-    }
-    if health.has_another_link {
-        let what = "captures another link than the ingress that sends its frames, and so is not \
-                    inspected: give each link a name of its own";
-        found.push((Kind::FramesMissed, what.into()));
+        let what = "sees nothing, because its interface is down";
+        found.push((Kind::InterfaceDown, what.into()));
     }
     if health.spool_fails {
         found.push((
