@@ -64,7 +64,9 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | running | `idle-taps-*`, J66 | fixed for 160 taps; 256 were not tried | `a_long_wait_has_fewer_probes_` |
 | running | `many-alerts-* incidents`, J68 | the script holds; open, tried, for a million actors (265 of 256 MiB) | `the_most_incidents_fit_` |
 | running | `half-empty-disks-*`, `hot-scanner-stalls-*`, `others-files-*`. New: a rebuild, a list or alerts fill the disks; three loads at once. | fixed | In their files |
-| kept | Caused by L10's fix: an old disk can vote, which loses a committed entry | open, [tried](bugs/hearsay-lets-an-old-disk-vote.md) | `known_issue_hearsay_` |
+| kept | Caused by L10's fix: an old disk could vote. New: keepers that moved and came back vouched for one. | [fixed](bugs/hearsay-lets-an-old-disk-vote.md); the second not where a disk was full | `hearsay_is_safe_only_if_`, `operator/keeper-that-moved-back-*` |
+| kept | New: credentials after a restore (4), new alerts dropped after a restore of format 6, two restores, a config's `false`, a crowd's blanks | fixed | In their files |
+| kept | New: attempts and `first_seen` of captures that are read again after a restore | fixed in part; the rest is open, not tried | `operator/restore-counts-reread-*`, `operator/restore-leaves-other-days-*` |
 | running | L10, J12, J73, J86, J92, J95, J65's memory. New: a small keeper, a shrinking disk, a missing witness, probes with no leader. | fixed. J12 is impossible with one replica. | In their files |
 | running | J62, J63, J79, J88 | fixed in c8f49464. One try did not show J63. | `core/reshapes-pass-*` |
 | running | One ledger of memory | in part: all limits come from one, with the measured size, but buffers reserve nothing | `memory_that_no_charge_explains_`, `core/accepted-work-*` |
@@ -74,7 +76,9 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | running | J85, J65's delay, J70's stall | fixed, the first two only with spare CPU | `live/building-rules-*`, `an_instant_of_very_many_updates_` |
 | running | L7, L23, L29, L31's moved keeper | no bug: real attempts did not show them. L23 showed only when a harness's shell ended amid a pause. | `live/building-rules-* lists` for L7 |
 | running | J70's memory | fixed for files and pipes | `core/accepted-work-* instant` |
-| running | J64, J69, the rest of L31 | open, not tried | For J64 |
+| running | New: a node that is left with most shards, one that runs in fits, a busy flow taken for a flood, placement by name, starved leaders, a burst that spins. | fixed | In their files |
+| running | J64, J69. New: a small disk that fills with journal. | open, not tried | For J64, and `core/keeper-never-frees-*` |
+| running | The rest of L31 | no bug, by one run and by reading | |
 | delivery | deploy/retention-hides-another-clusters-log (plain, api, http) | fixed | `places::retention_hides_*` |
 | delivery | readers/from-past-the-end-*, L16 | fixed | `places::an_offset_past_the_end_*` |
 | delivery | readers/relay-that-sent-nothing-*, readers/api-refuses-a-reader-* | fixed | `places::a_restore_stops_exactly_*` |
@@ -108,6 +112,8 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | delivery | Leads: `SeineKeeperDown`, `events_withheld`. New: hosts files, a column's number, a feed's exceptions, a posted body, a restarted forwarder of incidents, an open incident. | fixed | In their files |
 | delivery | Leads: `--ca` with a CA:TRUE certificate; `grant --out` on a doubled keeper | the message and the runbook now say what to do | `a_certificate_with_openssls_` |
 | delivery | Lead: no expiry metric for an ingress or forwarder | open, not tried |  |
+| delivery | New: failures in other JSON, a syslog machine that is off, dropped withdrawals | fixed; the second not for a forwarder that starts in the outage | In their files |
+| delivery | New: provisional alerts stay open after a restore | open, not tried | `clients/restore-leaves-provisional-*` |
 | answers | handshake-inside-a-strangers-tunnel | fixed | flow `proofs::` |
 | answers | sibling: forged refusals borrow a proof | fixed | `forged_refusals_neither_*` |
 | answers | ssh-banner-in-a-syn | fixed | flow `early_data::` |
@@ -135,11 +141,15 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | answers | J39, J45, L4 | fixed for short decoys; open, tried, for those over 4 KiB and for a padded login of a client that passes for a server. The whole cure let one upload fill a spool. | `nor_does_a_long_decoy_`, `known_issue_a_long_decoy_`, `known_issue_a_client_that_shows_` |
 | answers | `one-clear-transfer-*`, a lost start, a tap of headers, a slow SMTP server, J52's missed USER, J61. New: a repeated handshake, a dead link beside `listed_contact`. | fixed. J61's own script was not run again. | In their files |
 | answers | New: answers from new ports in `listed_contact`, a probe that excuses later tries, a port block, a feed's bad first line | fixed | In their files |
-| answers | New, with two taps: a close, a missed SYN, a copied SYN, a mirror's copy, a skewed conflict | fixed; open, tried, where the earlier tap misses a handshake and data | `either_tap_may_miss_any_frame`, `known_issue_a_tap_that_misses_` |
-| answers | J50; swapped UDP in `listed_contact` | fixed for tries with one reply, and for DNS and SNMP | `known_issue_tries_with_two_replies_`, `known_issue_an_unread_datagram_` |
+| answers | New, with two taps: a close, a missed SYN, a copied SYN, a mirror's copy, a skewed conflict, a missed start, a route that moves, offloaded checksums, cut frames, stray probes | fixed; open, tried, for the cases that the README lists | `either_tap_may_miss_any_frame`, `starts::`, `known_issue_a_tap_that_misses_` |
+| answers | New: two ways to forge a proof in a tunnel. A FIN that passed for a copy. | fixed | In their files |
+| answers | New: verdicts that an upgrade loses, and L30's SSH login. A pattern that is added while a reply is held. A firewall's copy. Lone answers in `listed_contact`. | open, not tried. The wait for a late handshake has widened the first two. | In the README |
+| answers | J50; swapped UDP in `listed_contact` | J50's fix named an honest client, and is undone. The second is fixed for DNS and SNMP. | `known_issue_tries_under_tls_`, `known_issue_an_unread_datagram_` |
 | answers | J46, J49, J57, L19; by reading J53, J55, J58, J59, L17, J71, J72 | [no bug](bugs/hosts-that-look-alike.md) | Named there |
 | answers | J44, J48, J52, J54, J84, X23, X25, X27-31 | argued impossible. J84 breaks the delay. | existing, and `known_issue_a_success_behind_` |
-| answers | J40, J42, J67, X19's double count, X26, L30's SSH login, nested mirrors, an ACK of 0 | open, not tried | Not for J67 and L30 |
+| answers | Nested mirrors, an ACK of 0 | fixed, but for a first acknowledgement of 0 | `a_mirror_inside_another_`, `any_later_segment_may_acknowledge_0` |
+| answers | J67 | mended by c8f49464. [Another seed](fuzzing.md) passes the limit on memory, 35.1 to 32, which is open. | None for that seed |
+| answers | J40, J42, X19's double count, X26 | open, not tried | existing |
 | frames | `a_spool_that_fills_or_takes_no_writes_is_named` | fixed (the test was wrong; 80 of 80 pass) | itself |
 | frames | waits/cut-tap-drifts-* (2) | fixed | `a_tap_that_is_cut_off_while_the_clocks_…` |
 | frames | waits/partly-corrected-* (2), J87 | fixed | `slow_clocks_are_partly_put_right_…` |
@@ -177,13 +187,16 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | frames | X4-6, X9, X11, X13, X14, X16, J30, a pipe that is held or lost | [argued impossible](bugs/rows-on-frames-that-need-no-change.md) | existing |
 | frames | J28, J35, J83, `release-6cdc6deb-*` | no bug, by reading | existing |
 | frames | J26, J34, J77 | open, tried. J26 is narrowed, and J77 did not show. | For J26 and J34 |
-| frames | New: a reboot under slow clocks, taps that drift in a slew or leap at an election | fixed, but the drift is only narrowed, to 0.19 s | `a_reboot_under_slow_clocks_`, `taps_stay_within_a_tenth_` |
-| frames | J16, J27, J76, X8, X10, X15, L3, L32 | open, not tried | Not for J16, L3 and L32 |
+| frames | New: a reboot under slow clocks, taps that drift in a slew or leap at an election | fixed | `a_reboot_under_slow_clocks_`, `taps_begin_a_slew_together_` |
+| frames | J16. New: frames torn by zeros, an lz4 block that ends in one, a pipe's lone frame, a standby of a new tap, a writer that is soon back in an upgrade. | fixed | In their files |
+| frames | New: a mirror that stops beside a standby, and a second link under one name | open. A fix lost frames on sound taps, and is undone. | In the README |
+| frames | New: a writer's full ring beside a standby, a very quick reboot | open, not tried | In the README |
+| frames | J27, J76, X8, X10, X15, L3, L32 | open, not tried | Not for L3 and L32 |
 | CI | The 21 failures of one run, J102 | [the rig waits for its ingress](bugs/scripts-race-their-ingress.md); about half are not traced | |
 | CI | J97 | shown in 2 of 30 runs, and fixed | `one_that_is_dropped_for_a_longer_pause_` |
 | CI | J98, J99, J101, `full-disk-leaves-*` | not shown beside builds, in 30 runs each of the first two and 2 to 8 of the others | |
 | CI | J103, L1, L2, L5, L12, L27, L28 | open, not traced. None of the 6,000 seeds from 9140000000 fails on ad885300. | |
-| CI | Seeds 9130001252 (`Bounded`) and 9130000954 (`Vigilant`) on 0980686a | [traced](bugs/failing-seeds-of-0.6.0.md#traced-on-ad885300), and open | none |
+| CI | Seeds 9130001252 (`Bounded`) and 9130000954 (`Vigilant`) on 0980686a | [traced](bugs/failing-seeds-of-0.6.0.md). The first's cause is fixed, and the second is open. | `so_does_one_whose_lead_`, `known_issue_a_takeover_after_repeated_` |
 | CI | Seeds 9120000000 to 9120009999 on 5b6dfd8e | two failed, and both are fixed | `keepers_that_guess_at_`, `an_earlier_mirror_catches_up_` |
 
 ## Checks that had become easier
