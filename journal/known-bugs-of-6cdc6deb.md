@@ -188,7 +188,7 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | frames | J28, J35, J83, `release-6cdc6deb-*` | no bug, by reading | existing |
 | frames | J26, J34, J77 | open, tried. J26 is narrowed, and J77 did not show. | For J26 and J34 |
 | frames | New: a reboot under slow clocks, taps that drift in a slew or leap at an election | fixed | `a_reboot_under_slow_clocks_`, `taps_begin_a_slew_together_` |
-| frames | J16. New: frames torn by zeros, an lz4 block that ends in one, a pipe's lone frame, a standby of a new tap, a writer that is soon back in an upgrade. | fixed | In their files |
+| frames | J16. New: frames torn by zeros, an lz4 block that ends in one, a pipe's lone frame, a standby of a new tap, a writer that is soon back in an upgrade. | fixed, but the last is only narrowed | In their files |
 | frames | New: a mirror that stops beside a standby, and a second link under one name | open. A fix lost frames on sound taps, and is undone. | In the README |
 | frames | New: a writer's full ring beside a standby, a very quick reboot | open, not tried | In the README |
 | frames | J27, J76, X8, X10, X15, L3, L32 | open, not tried | Not for L3 and L32 |

@@ -5,4 +5,6 @@
 
 **Fix.** While an older process that the cluster does not know runs in its folder, a standby claims no lack and passes no gap, for at most 8 s.
 
+**Still open.** The script then held 30 of 30 times, but lost 286 frames in a full run on a busy machine. That run was not traced further. The writer may have returned before the successor had joined, so that nobody answered for the standby.
+
 **Test.** `operator/writer-dies-at-the-upgrade-* soon`
