@@ -414,3 +414,45 @@ The documents promise less than at ad885300 in these places:
 | `capture.md` | A tap that starts at a leap joins up to 2 s later. One over 80 Mbps no longer always has whole frames in memory, which was promised only within this span. |
 | `metrics.md` | Control may get only half a scrape's timeout to answer, or 0.5 s in an outage. |
 | `upgrading.md`, `operations.md` | A forwarder whose `--authorization` is a pipe needs a restart. Earlier releases ignore a restore's mark, so their readers may miss it. |
+
+## Changed after 0e7236a5
+A model that wrote none of the changes judged those up to 38b8541a by their diffs, and ran nothing. Laxer ones come first. "New" marks a check that was first written in this span.
+
+| Commit | Check | What changed | Verdict |
+|---|---|---|---|
+| 4309db11 | `Innocent`, the simulator's check of silence | A SYN that was answered but not followed up may count as a miss while its tap was away, unless frames were lost or redated. Changed after a seed had failed. | **Laxer**, with no change of the product. It also covers a tap that was stopped or sealed, not only one that was cut off. |
+| d02a405d | `retries_under_tls_are_judged_…` | It passed, and was deleted with its mechanism, which named honest clients. | **Laxer**, on purpose. A new test spares those clients. Any guesser that never closes is a known issue. |
+| d0bb9efb | `without_keys_only_an_actors_first_alert_…` | Its later alerts no longer pass for repeats. | **Laxer** on repeats, on purpose: the guess lost new alerts. It now requires that one is counted. |
+| 4a07f2d4, 5624d46c | `a_password_key_outlives_…`, `a_fin_or_a_reset_settles_…`, and two tests of `events_as_rules_change` | A login, a close or the end comes 100 ms later. | **Laxer** in time, on purpose: a flow with no SYN waits. They no longer cover a close or a second login within that wait. |
+| 5624d46c | The tests of `starts.rs`, and of a late handshake (new) | Their longest lag is 99 ms, not 240 or 200. | Narrower, on purpose: the wait was cut to 100 ms. Longer lags remain known issues. |
+| 55987fcd | `a_node_that_stands_still_gets_…` | Its nodes are 50% busy, not idle. | Deliberate: shards count alike below 25%. The same assertion. |
+| cd28b376 | `a_refusal_by_itself_counts_…` | A bare handshake proves no client. One with data does. | Deliberate, and held from both sides. |
+| bbb4bd9d | `hearsay_settles_no_second_machine_…` (new) | It was deleted, since voters now forget the first machine. | Deliberate. The two tests of outdone memos require that the old disk does not vote. |
+| d9e322f1 | `a_listed_servers_replies_…` (new) | Its later try gets an answer. | Another case. The unanswered one is gone. |
+| 4309db11 | `checkpoints_are_taken_…` | The trim is compared with a shard's turn, not with a straight line. Changed after other draws had failed. | As strict: the same workload, and 1 s on both sides. It now copies the product's order of turns. |
+| 63d4911b | The reference | It spreads a file's frames of one stamp, with ingress's code. | Deliberate. A comparison of the two cannot find a fault in that code. |
+| 4a07f2d4 | `no_copy_is_kept_…` | It allowed a copy for 250 ms. | Back in 5624d46c. |
+| 8c62b0fd, 46b7f0ac, 4a07f2d4, 6fa08dcc, 63b0509e | Known issues of hearsay, listed contacts, lost starts and a mirror in a mirror | They must pass, most with more cases. | Stricter. |
+| 4a07f2d4 | The tests of two taps | Only scenes whose first data acknowledges 0 are renumbered. | Stricter. |
+| 0795c344, 39469c07 | `an_overload_sheds_whole_pairs_…`, `keepers_that_are_all_starved_…` | At most 12 pairs are cut, not 14. The leaders must stay the same. | Stricter. |
+| 46b7f0ac, 98c43d48, a3645bfa, 994e4db3, d506cc32, c859d059, 6fa08dcc | The model of flows, and tests of feeds, port blocks, receivers, zeros, configs, crowds, routes and cuts | More events and cases. A crowd's target is no longer trimmed. | Stricter. |
+| 8c62b0fd, 7f56639b, 8eac7776, da7dcf45, 6c72ed9b | The models of rejoining, rigs, and tests whose calls changed | New interfaces and shared functions. | As strict. |
+
+Of the laxer checks of the section before, the 4 KiB of a /64 is back only as a known issue. `rules/shedding-cuts-*` is back only as the open case `reversed`, so its plain case is **not back**.
+Every case that was in `fixed.txt` is still there, and `writer-dies-* 0.4` joined it from `open.txt`. No earlier script was edited, nor was `needs.toml`.
+
+The documents promise less than at 0e7236a5 in these places:
+
+| Page | What is weaker |
+|---|---|
+| `protocols.md`, `CHANGELOG.md` | A session under TLS is judged only at its close. |
+| `backup.md`, `CHANGELOG.md` | A dropped alert with no key is known only if it tells of its incident's first attempt. Only whole files count their attempts once. |
+| `flows.md` | A client that has sent no data is not proved, nor one behind an unfinished routing header. A file's frames move by 1 ns after 8,192 of one stamp. |
+| The flow crate's `README.md`, `CHANGELOG.md` | A flow with no SYN can give its first events 100 ms later, and a change of rules can turn what waits into a gap. |
+| `built-in-rules.md` | A listed address's request excuses answers for 10 to 15 s, not a minute. |
+| `input.md` | A cut file can lose a last whole frame that ends in zeros. |
+| `operations.md` | Shards are spread by their packets only once a node is 25% busy. Those that run in shifts make alerts late. |
+| `alerts.md`, `commands.md` | A reader with no mark gets 409 beyond the first restore, not the last. A syslog peer can get an alert four more times. `[]` does not take out `set` or `tune`. |
+| `README.md` | More known issues are listed, among them a saved alert that one old disk can lose. |
+
+`guarantees.md` drops its exceptions for forged starts, a young ingress and totals that step back. All three are still known issues, so only the promise is stronger.
