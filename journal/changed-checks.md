@@ -416,7 +416,7 @@ The documents promise less than at ad885300 in these places:
 | `upgrading.md`, `operations.md` | A forwarder whose `--authorization` is a pipe needs a restart. Earlier releases ignore a restore's mark, so their readers may miss it. |
 
 ## Changed after 0e7236a5
-A model that wrote none of the changes judged those up to 38b8541a by their diffs, and ran nothing. Laxer ones come first. "New" marks a check that was first written in this span.
+A model that wrote none of the changes judged those up to 9ba59f5b by their diffs, and ran nothing. Laxer ones come first. "New" marks a check that was first written in this span.
 
 | Commit | Check | What changed | Verdict |
 |---|---|---|---|
@@ -425,6 +425,8 @@ A model that wrote none of the changes judged those up to 38b8541a by their diff
 | d0bb9efb | `without_keys_only_an_actors_first_alert_…` | Its later alerts no longer pass for repeats. | **Laxer** on repeats, on purpose: the guess lost new alerts. It now requires that one is counted. |
 | 4a07f2d4, 5624d46c | `a_password_key_outlives_…`, `a_fin_or_a_reset_settles_…`, and two tests of `events_as_rules_change` | A login, a close or the end comes 100 ms later. | **Laxer** in time, on purpose: a flow with no SYN waits. They no longer cover a close or a second login within that wait. |
 | 5624d46c | The tests of `starts.rs`, and of a late handshake (new) | Their longest lag is 99 ms, not 240 or 200. | Narrower, on purpose: the wait was cut to 100 ms. Longer lags remain known issues. |
+| eaaec99f | Two scenes of a mirror that stops, and `live/second-link-*` (new) | The scenes are deleted, and the script moved to `open.txt`. | Deliberate: their fix was undone. `live/silent-mirror-*` is open in the scenes' place. |
+| 9ba59f5b | `writer-dies-* soon` (new in the lists) | It moved from `fixed.txt` to `open.txt`. | It need no longer pass: the fix does not always hold. |
 | 55987fcd | `a_node_that_stands_still_gets_…` | Its nodes are 50% busy, not idle. | Deliberate: shards count alike below 25%. The same assertion. |
 | cd28b376 | `a_refusal_by_itself_counts_…` | A bare handshake proves no client. One with data does. | Deliberate, and held from both sides. |
 | bbb4bd9d | `hearsay_settles_no_second_machine_…` (new) | It was deleted, since voters now forget the first machine. | Deliberate. The two tests of outdone memos require that the old disk does not vote. |
@@ -436,10 +438,12 @@ A model that wrote none of the changes judged those up to 38b8541a by their diff
 | 4a07f2d4 | The tests of two taps | Only scenes whose first data acknowledges 0 are renumbered. | Stricter. |
 | 0795c344, 39469c07 | `an_overload_sheds_whole_pairs_…`, `keepers_that_are_all_starved_…` | At most 12 pairs are cut, not 14. The leaders must stay the same. | Stricter. |
 | 46b7f0ac, 98c43d48, a3645bfa, 994e4db3, d506cc32, c859d059, 6fa08dcc | The model of flows, and tests of feeds, port blocks, receivers, zeros, configs, crowds, routes and cuts | More events and cases. A crowd's target is no longer trimmed. | Stricter. |
-| 8c62b0fd, 7f56639b, 8eac7776, da7dcf45, 6c72ed9b | The models of rejoining, rigs, and tests whose calls changed | New interfaces and shared functions. | As strict. |
+| 1679f92a | `datagrams_that_are_read_…` (new) | With no room, even a few flows must be refused. | Deliberate, and the old assertion stays. |
+| 8c62b0fd, 7f56639b, 8eac7776, 6c72ed9b | The models of rejoining, rigs, and tests whose calls changed | New interfaces and shared functions. | As strict. |
 
 Of the laxer checks of the section before, the 4 KiB of a /64 is back only as a known issue. `rules/shedding-cuts-*` is back only as the open case `reversed`, so its plain case is **not back**.
-Every case that was in `fixed.txt` is still there, and `writer-dies-* 0.4` joined it from `open.txt`. No earlier script was edited, nor was `needs.toml`.
+Every case that was in `fixed.txt` is still there, and four open cases joined it: `writer-dies-* 0.4`, and `accepted-work-*` with `instant`, `lost` and `shed`.
+Its `pipe` and `incidents` are still in `open.txt`, though the README no longer names them. No earlier script was edited, nor was `needs.toml`.
 
 The documents promise less than at 0e7236a5 in these places:
 
@@ -451,8 +455,9 @@ The documents promise less than at 0e7236a5 in these places:
 | The flow crate's `README.md`, `CHANGELOG.md` | A flow with no SYN can give its first events 100 ms later, and a change of rules can turn what waits into a gap. |
 | `built-in-rules.md` | A listed address's request excuses answers for 10 to 15 s, not a minute. |
 | `input.md` | A cut file can lose a last whole frame that ends in zeros. |
-| `operations.md` | Shards are spread by their packets only once a node is 25% busy. Those that run in shifts make alerts late. |
+| `operations.md` | Shards are spread by their packets only once a node is 25% busy. Those that run in shifts make alerts late. For `no_memory`, even a few flows of datagrams can be a flood. |
 | `alerts.md`, `commands.md` | A reader with no mark gets 409 beyond the first restore, not the last. A syslog peer can get an alert four more times. `[]` does not take out `set` or `tune`. |
-| `README.md` | More known issues are listed, among them a saved alert that one old disk can lose. |
+| `CHANGELOG.md` | An earlier release's receipt needs that release if over 8,192 frames share a stamp. A standby with a wrong name opens that source. |
+| `README.md` | More known issues are listed, among them a saved alert that one old disk can lose, and a stopped mirror's frames that are in no count. |
 
 `guarantees.md` drops its exceptions for forged starts, a young ingress and totals that step back. All three are still known issues, so only the promise is stronger.
