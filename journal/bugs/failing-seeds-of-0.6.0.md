@@ -64,5 +64,5 @@ About 4,500 fresh seeds, with those, gave two new failures:
 
 | Commit | Seed | Checker | Cause | State |
 |---|---|---|---|---|
-| 0e7236a5 | 9150007553 | `Innocent` | A SYN's answer was lost on another tap, and the client did not follow up. The checker took the time in which the SYN's tap was cut off for a loss, though all its frames were accepted. | The checker now asks for lost frames there. |
+| 0e7236a5 | 9150007553 | `Innocent` | A SYN's answer was lost on another tap, and the client did not follow up. The checker took the time in which the SYN's tap was cut off for a loss, though all its frames were accepted. | Open. An excuse in the checker was judged laxer, and is out again. |
 | 3c2a97ba | 9153005316 | `RefusalsCounted` | An unpaced file drew time 19 s ahead. After power losses, seals and a lost spool, a new capture was dated before the mark. Its gap was listed with `at_most` 1, and 30 frames were lost. | Open. Three scenes of reboots under slow clocks did not show it. To try: give no bound across two boots of one machine. |

@@ -107,10 +107,14 @@ fn a_standby_takes_over_a_tap_with_no_frame_lost_or_doubled() {
         lab.status_when("the end", |status| standing(status, "idle") == "ended");
         assert_eq!(lab.status()["packets"]["offered"], 200);
 
-        let mut never = lab.spawn("ingest -i dead --standby");
-        until("it to stand by", || never.stderr().contains("standing by"));
-        never.signal(Signal::TERM).unwrap();
-        finish(never).exits(1).says("before any frame");
+        let lone = lab.spawn("ingest -i dead --standby");
+        lab.status_when("a lone standby's tap", |status| standing(status, "dead") == "open");
+        let mut second = lab.spawn("ingest -i dead --standby");
+        until("the second to stand by", || second.stderr().contains("standing by"));
+        for mut ingress in [second, lone] {
+            ingress.signal(Signal::TERM).unwrap();
+            finish(ingress).exits(0);
+        }
     });
 }
 

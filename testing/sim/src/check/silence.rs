@@ -43,8 +43,6 @@ struct Wire {
     losses: Vec<Range<Time>>,
     /// Their starts in order, each with the latest end so far. A flood makes very many.
     reaches: Vec<(Time, Time)>,
-    /// How many of the first losses are of frames. A tap that was away may have lost none.
-    losses_of_frames: usize,
     /// The accepted frames that go round in a loop.
     repeats: BTreeSet<Time>,
     /// When each TCP pair first acknowledged something, and whether only one side ever showed.
@@ -71,7 +69,6 @@ impl Wire {
         // Frames that time had passed are parted from their answers, whether refused or dated later.
         let redated = account.counted.redated.iter().filter(|it| accepted.contains(&it.at_ns));
         losses.extend(redated.map(|it| it.from_ns..it.at_ns));
-        let losses_of_frames = losses.len();
         // A tap that was away cannot know that nothing passed, unless its frames of that time came.
         for span in away {
             let inside = accepted.iter().copied().filter(|time| span.contains(time));
@@ -88,7 +85,6 @@ impl Wire {
         (1..reaches.len()).for_each(|at| reaches[at].1 = reaches[at].1.max(reaches[at - 1].1));
         Self {
             reaches,
-            losses_of_frames,
             leads: source.feed == Feed::Live && accepted.last() > Some(&(end + SLACK)),
             accepted: accepted.into_iter().collect(),
             repeats: repeats.map(Captured::due).collect(),
@@ -108,11 +104,6 @@ impl Wire {
         let (from, until) = (span.start.saturating_sub(SLACK), span.end + SLACK);
         let begun = &self.reaches[..self.reaches.partition_point(|(start, _)| *start <= until)];
         begun.last().is_some_and(|(_, end)| *end >= from)
-    }
-
-    fn has_lost_frames_in(&self, span: &Range<Time>) -> bool {
-        let (from, until) = (span.start.saturating_sub(SLACK), span.end + SLACK);
-        self.losses[..self.losses_of_frames].iter().any(|it| it.start <= until && it.end >= from)
     }
 }
 
@@ -417,8 +408,7 @@ fn no_loss_accuses(
         "unconfirmed" if alert.time >= until => false,
         // A SYN that its client does not follow up in time is a miss, whether or not it was answered.
         "failed" => {
-            let has_own_loss =
-                || carriers(wires, alert).any(|it| it.has_lost_frames_in(&wait_of(alert)));
+            let has_own_loss = || carriers(wires, alert).any(|it| it.has_loss_in(&wait_of(alert)));
             !is_true(&["failed", "missed", "refused"], alert)
                 && (has_own_loss() || is_followed_up(scenario, alert))
         }
