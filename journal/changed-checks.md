@@ -421,6 +421,7 @@ A model that wrote none of the changes judged those up to 9ba59f5b by their diff
 | Commit | Check | What changed | Verdict |
 |---|---|---|---|
 | 4309db11 | `Innocent`, the simulator's check of silence | A SYN that was answered but not followed up may count as a miss while its tap was away, unless frames were lost or redated. Changed after a seed had failed. | **Laxer**, with no change of the product. It also covers a tap that was stopped or sealed, not only one that was cut off. It was then taken out again. |
+| 07b0cc70 | `a_standby_takes_over_a_tap_with_no_…` | Its last step expected a lone standby never to begin, and failed once that was fixed. It now expects the tap to open, and a second standby to wait. | Deliberate, by another model's reading, but **not quite as strict**: no test asserts the exit with 1 of a standby that is stopped before it begins. |
 | d02a405d | `retries_under_tls_are_judged_…` | It passed, and was deleted with its mechanism, which named honest clients. | **Laxer**, on purpose. A new test spares those clients. Any guesser that never closes is a known issue. |
 | d0bb9efb | `without_keys_only_an_actors_first_alert_…` | Its later alerts no longer pass for repeats. | **Laxer** on repeats, on purpose: the guess lost new alerts. It now requires that one is counted. |
 | 4a07f2d4, 5624d46c | `a_password_key_outlives_…`, `a_fin_or_a_reset_settles_…`, and two tests of `events_as_rules_change` | A login, a close or the end comes 100 ms later. | **Laxer** in time, on purpose: a flow with no SYN waits. They no longer cover a close or a second login within that wait. |
