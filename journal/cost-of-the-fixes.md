@@ -51,3 +51,31 @@ On files the alerts were the reference's. The live runs print no such comparison
 | | Capture, which is noisy | 587, 571, 477 | 315, 227, 451 |
 | | Slowest alert, s | 0.38, 0.35, 0.32 | 0.33, 0.35, 0.35 |
 | | Alerts timed | 475, 475, 476 | 474, 474, 474 |
+
+## Up to 9ba59f5b
+The commands and seed are the same, and 6cdc6deb was timed again in turns with it. No frame was lost or refused.
+On files the alerts were the reference's. The live runs print no such comparison. In the third run of 9ba59f5b the machine's CPUs waited 3.3 s for their host, against 0.1 s in each other run.
+
+| | | 6cdc6deb | 9ba59f5b |
+|---|---|---|---|
+| Files, default | ns a packet | 613, 606, 575 | 584, 607, 564 |
+| | Ingress | 292, 299, 288 | 295, 309, 291 |
+| | Keepers | 197, 176, 163 | 155, 160, 147 |
+| | Workers | 125, 131, 123 | 134, 138, 126 |
+| | Journal bytes a packet | 7.9, 7.9, 7.9 | 9.2, 9.2, 9.2 |
+| | Nodes' peak, MiB | 814, 757, 553 | 781, 803, 711 |
+| | Slowest alert, s | 0.59, 0.43, 0.39 | 0.41, 0.41, 0.40 |
+| Files, carrier | ns a packet | 1,163, 1,087, 1,083 | 1,232, 1,179, 1,169 |
+| | Ingress | 338, 323, 323 | 387, 373, 370 |
+| | Keepers | 411, 375, 372 | 382, 363, 365 |
+| | Workers | 414, 389, 388 | 464, 443, 434 |
+| | Journal bytes a packet | 17.2, 17.1, 17.1 | 26.6, 26.6, 26.6 |
+| | Nodes' peak, MiB | 891, 730, 855 | 797, 893, 713 |
+| | Slowest alert, s | 0.38, 0.36, 0.38 | 0.39, 0.37, 0.37 |
+| Live, carrier | ns a packet, without capture | 959, 924, 926 | 1,126, 911, 1,314 |
+| | Ingress | 285, 274, 274 | 390, 321, 453 |
+| | Keepers | 350, 318, 329 | 333, 270, 384 |
+| | Workers | 325, 331, 323 | 403, 321, 477 |
+| | Capture, which is noisy | 500, 380, 596 | 248, 164, 435 |
+| | Slowest alert, s | 0.31, 0.34, 0.31 | 0.34, 0.29, 0.32 |
+| | Alerts timed | 474, 474, 474 | 475, 476, 476 |
