@@ -9,7 +9,7 @@ The missing logins on usual ports that it reported fit [K30](k30-upgrade-from-0.
   flows anew at each load, and [so split flows in its own replays](../flow-identity.md). Counting on would be right only where no such flow exists, and would keep the
   old numbering alive beside the new. It was not built.
 - **An SSH login is lost** (L30). `rules/upgrade-from-0.1.0-amid-ssh-logins.py` meets 25 connections at each of their frames, and loses 2 refusals. 0.1.0 held a refusal back until the next
-  exchange, and today's reader dates it at once. If the upgrade falls between the two, the replay puts it in a span that 0.1.0 has reported, so it is dropped. With a checkpoint in between, none
+  exchange, and the present reader dates it at once. If the upgrade falls between the two, the replay puts it in a span that 0.1.0 has reported, so it is dropped. With a checkpoint in between, none
   was lost. A fix needs 0.1.0's reader for the replay, and was not built.
 
 The keeper that crashes before it records a layout was not tried.

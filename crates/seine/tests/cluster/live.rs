@@ -109,7 +109,7 @@ fn a_standby_takes_over_a_tap_with_no_frame_lost_or_doubled() {
 
         let lone = lab.spawn("ingest -i dead --standby");
         lab.status_when("a lone standby's tap", |status| standing(status, "dead") == "open");
-        let mut second = lab.spawn("ingest -i dead --standby");
+        let second = lab.spawn("ingest -i dead --standby");
         until("the second to stand by", || second.stderr().contains("standing by"));
         for mut ingress in [second, lone] {
             ingress.signal(Signal::TERM).unwrap();
