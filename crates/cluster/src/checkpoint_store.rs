@@ -12,7 +12,7 @@ use crate::group::state_machine::{Caller, Context, Notifier, Rejection, StateMac
 use crate::message::checkpoint::{Deposit, Piece, Pieces, Refused, Wanted};
 use crate::message::control::Note;
 use crate::message::map::{Shape, ShardId};
-use crate::message::stored::{self, v4, v5, v6};
+use crate::message::stored::{self, v4, v5, v6, v7};
 use crate::message::wire::{FORMAT, WireError, pack};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -162,7 +162,8 @@ impl StateMachine for CheckpointStore {
     fn restore(&mut self, snapshot: Bytes) -> Result<(), Rejection> {
         self.note = None;
         (self.stored, self.arriving) =
-            match stored::load_since_v4::<v4::Vault, v5::Vault, v6::Vault, _>(&snapshot) {
+            match stored::load_since_v4::<v4::Vault, v5::Vault, v6::Vault, v7::Vault, _>(&snapshot)
+            {
                 // In formats 1 to 3 no checkpoint built on another.
                 Err(WireError::Format(..FORMAT)) => Default::default(),
                 present => present?.0,
@@ -190,6 +191,7 @@ mod tests {
             v4::Vault,
             v5::Vault,
             v6::Vault,
+            v7::Vault,
             (Held<ShardId>, Held<(ShardId, Time, u32)>),
         >();
     }

@@ -24,7 +24,8 @@ use crate::SpoolSize;
 use crate::live::segment::{self, SpoolDisk};
 use crate::message::ledger::{Batch, FileMark, Ledger, RefusedRun};
 use crate::message::map::{Map, in_force};
-use crate::message::wire::{pack, unpack};
+use crate::message::stored::{load_since_v7, v7};
+use crate::message::wire::pack;
 
 const LOCK: &str = "lock";
 const RULES: &str = "rules-";
@@ -149,8 +150,9 @@ impl PipeSpool {
         for name in &self.inherited {
             let file = segment::read_small(&mut *self.disk, &self.keys, name).unwrap_or_default();
             if let Some(version) = rules_version(name) {
-                rules.extend(unpack::<RuleSet>(&file).ok().map(|(set, _)| (version, set)));
-            } else if let Ok(batch) = unpack(&file) {
+                let stored = load_since_v7::<v7::RuleSet, RuleSet>(&file);
+                rules.extend(stored.ok().map(|(set, _)| (version, set)));
+            } else if let Ok(batch) = load_since_v7::<v7::PipeHead, _>(&file) {
                 left.push(batch);
             } else {
                 unread += 1;

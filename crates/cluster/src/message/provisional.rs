@@ -8,7 +8,7 @@ use seine_model::{Alert, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::message::history::Era;
-use crate::message::stored::{self, v6};
+use crate::message::stored::{self, v6, v7};
 use crate::message::wire::WireError;
 
 /// An alert that was raised without some taps, or the news that it is withdrawn.
@@ -102,6 +102,6 @@ pub(crate) struct Records {
 
 impl Records {
     pub fn load(stored: &Bytes) -> Result<Self, WireError> {
-        Ok(stored::load_since_v6::<v6::Records, _>(stored)?.0)
+        Ok(stored::load_since_v6::<v6::Records, v7::Records, _>(stored)?.0)
     }
 }

@@ -11,7 +11,7 @@ use crate::message::map::{Address, ClusterId, GroupId, KeeperId, KeeperInfo};
 
 /// The version of everything that this crate packs, on the wire and on disk.
 /// [`stored`](super::stored) also reads the earlier ones.
-pub(crate) const FORMAT: u8 = 7;
+pub(crate) const FORMAT: u8 = 8;
 
 /// Most headers and small bodies fit, so that their buffers never grow.
 const USUAL_PACKED_BYTES: usize = 96;

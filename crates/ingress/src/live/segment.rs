@@ -16,11 +16,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::chunk::{Chunk, Outline};
-use crate::message::stored::{self, v2, v3, v4, v5};
+use crate::message::stored::{self, v2, v3, v4, v5, v7};
 use crate::message::tap::CaptureId;
 
 /// The first byte of each record.
-const FORMAT: u8 = 6;
+const FORMAT: u8 = 7;
 const LENGTH_BYTES: usize = size_of::<u32>();
 const MAX_RECORD_BYTES: usize = 1 << 30;
 /// An outline is a few numbers, so its length tells it from other bytes.
@@ -113,12 +113,13 @@ pub fn hung() -> io::Error {
     io::Error::new(io::ErrorKind::TimedOut, "its disk does not answer")
 }
 
-/// A record, with its shapes in formats 1 to 4. It is converted as [`stored`] says.
+/// A record, with its shapes in formats 1 to 5, which 6 shares. It is converted as [`stored`] says.
 pub(super) trait Spooled: DeserializeOwned {
     type V1: Serialize + DeserializeOwned;
     type V2: Serialize + DeserializeOwned;
     type V3: Serialize + DeserializeOwned;
     type V4: Serialize + DeserializeOwned;
+    type V5: Serialize + DeserializeOwned;
 }
 
 impl Spooled for Outline {
@@ -126,6 +127,7 @@ impl Spooled for Outline {
     type V2 = v3::Outline;
     type V3 = v3::Outline;
     type V4 = v3::Outline;
+    type V5 = v3::Outline;
 }
 
 impl Spooled for Chunk {
@@ -133,14 +135,16 @@ impl Spooled for Chunk {
     type V2 = v3::Chunk;
     type V3 = v4::Chunk;
     type V4 = v5::Chunk;
+    type V5 = v7::Chunk;
 }
 
-/// No earlier format has originals.
+/// The originals.
 impl Spooled for Bytes {
     type V1 = Self;
     type V2 = Self;
     type V3 = Self;
     type V4 = Self;
+    type V5 = Self;
 }
 
 pub(super) struct Segment {
@@ -292,11 +296,12 @@ impl Segment {
     fn decode<T: Spooled>(&self, at: Extent, mut record: Vec<u8>) -> io::Result<T> {
         match &*self.cipher.decrypt(at.offset, &mut record).ok_or_else(damaged)? {
             // Format 5 differs only in the version of its slices.
-            [FORMAT | 5, packed @ ..] => postcard::from_bytes(packed).map_err(|_| damaged()),
+            [FORMAT, packed @ ..] => postcard::from_bytes(packed).map_err(|_| damaged()),
             [1, packed @ ..] => convert::<T::V1, T>(packed),
             [2, packed @ ..] => convert::<T::V2, T>(packed),
             [3, packed @ ..] => convert::<T::V3, T>(packed),
             [4, packed @ ..] => convert::<T::V4, T>(packed),
+            [5 | 6, packed @ ..] => convert::<T::V5, T>(packed),
             _ => {
                 Err(io::Error::other("it is in a format that this version of Seine does not read"))
             }

@@ -28,6 +28,7 @@ pub mod v3;
 pub mod v4;
 pub mod v5;
 pub mod v6;
+pub mod v7;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -41,13 +42,14 @@ impl<T: Serialize + DeserializeOwned> Frozen for T {}
 
 /// A value that outlives the build that wrote it.
 pub trait Stored: DeserializeOwned {
-    /// Its shapes in formats 1 to 6.
+    /// Its shapes in formats 1 to 7.
     type V1: Frozen;
     type V2: Frozen;
     type V3: Frozen;
     type V4: Frozen;
     type V5: Frozen;
     type V6: Frozen;
+    type V7: Frozen;
     /// From this format on, its bytes are those of the present one, and need no conversion.
     const UNCHANGED_SINCE: u8 = wire::FORMAT;
 }
@@ -61,36 +63,46 @@ pub fn load<T: Stored>(bytes: &Bytes) -> Result<(T, Bytes), WireError> {
         Some(&v1::FORMAT) => convert::<T::V1, T>(v1::FORMAT, bytes),
         Some(&v2::FORMAT) => convert::<T::V2, T>(v2::FORMAT, bytes),
         Some(&v3::FORMAT) => convert::<T::V3, T>(v3::FORMAT, bytes),
-        _ => load_since_v4::<T::V4, T::V5, T::V6, T>(bytes),
+        _ => load_since_v4::<T::V4, T::V5, T::V6, T::V7, T>(bytes),
     }
 }
 
 /// For a value that no format before 4 has. Those give [`WireError::Format`].
-pub(crate) fn load_since_v4<V4: Frozen, V5: Frozen, V6: Frozen, T: DeserializeOwned>(
+pub(crate) fn load_since_v4<V4: Frozen, V5: Frozen, V6: Frozen, V7: Frozen, T: DeserializeOwned>(
     bytes: &Bytes,
 ) -> Result<(T, Bytes), WireError> {
     match bytes.first() {
         Some(&v4::FORMAT) => convert::<V4, T>(v4::FORMAT, bytes),
-        _ => load_since_v5::<V5, V6, T>(bytes),
+        _ => load_since_v5::<V5, V6, V7, T>(bytes),
     }
 }
 
 /// Likewise, for one that came with format 5.
-pub(crate) fn load_since_v5<V5: Frozen, V6: Frozen, T: DeserializeOwned>(
+pub(crate) fn load_since_v5<V5: Frozen, V6: Frozen, V7: Frozen, T: DeserializeOwned>(
     bytes: &Bytes,
 ) -> Result<(T, Bytes), WireError> {
     match bytes.first() {
         Some(&v5::FORMAT) => convert::<V5, T>(v5::FORMAT, bytes),
-        _ => load_since_v6::<V6, T>(bytes),
+        _ => load_since_v6::<V6, V7, T>(bytes),
     }
 }
 
 /// Likewise, for one that came with format 6.
-pub(crate) fn load_since_v6<V6: Frozen, T: DeserializeOwned>(
+pub(crate) fn load_since_v6<V6: Frozen, V7: Frozen, T: DeserializeOwned>(
     bytes: &Bytes,
 ) -> Result<(T, Bytes), WireError> {
     match bytes.first() {
         Some(&v6::FORMAT) => convert::<V6, T>(v6::FORMAT, bytes),
+        _ => load_since_v7::<V7, T>(bytes),
+    }
+}
+
+/// Likewise, for one that came with format 7.
+pub fn load_since_v7<V7: Frozen, T: DeserializeOwned>(
+    bytes: &Bytes,
+) -> Result<(T, Bytes), WireError> {
+    match bytes.first() {
+        Some(&v7::FORMAT) => convert::<V7, T>(v7::FORMAT, bytes),
         _ => wire::unpack(bytes),
     }
 }
@@ -131,6 +143,7 @@ macro_rules! stored {
             type V4 = $crate::message::stored::v4::$shape;
             type V5 = $crate::message::stored::v5::$shape;
             type V6 = $crate::message::stored::v6::$shape;
+            type V7 = $crate::message::stored::v7::$shape;
         }
     )*};
 }
@@ -153,6 +166,7 @@ impl Stored for alert_log::Append {
     type V4 = v4::Append;
     type V5 = v5::Append;
     type V6 = v6::Append;
+    type V7 = v7::Append;
     const UNCHANGED_SINCE: u8 = v4::FORMAT;
 }
 
@@ -164,6 +178,7 @@ impl Stored for checkpoint::Deposit {
     type V4 = v4::Deposit;
     type V5 = v5::Deposit;
     type V6 = v6::Deposit;
+    type V7 = v7::Deposit;
 }
 
 impl Stored for u64 {
@@ -173,6 +188,7 @@ impl Stored for u64 {
     type V4 = u64;
     type V5 = u64;
     type V6 = u64;
+    type V7 = u64;
 }
 
 impl<T: Stored> Stored for Vec<T> {
@@ -182,6 +198,7 @@ impl<T: Stored> Stored for Vec<T> {
     type V4 = Vec<T::V4>;
     type V5 = Vec<T::V5>;
     type V6 = Vec<T::V6>;
+    type V7 = Vec<T::V7>;
 }
 
 impl<A: Stored, B: Stored> Stored for (A, B) {
@@ -191,6 +208,7 @@ impl<A: Stored, B: Stored> Stored for (A, B) {
     type V4 = (A::V4, B::V4);
     type V5 = (A::V5, B::V5);
     type V6 = (A::V6, B::V6);
+    type V7 = (A::V7, B::V7);
 }
 
 /// Panics unless whatever can be read in a frozen shape can also be read as the present type.
@@ -200,9 +218,15 @@ pub(crate) fn assert_converts<T: Stored>() {
 }
 
 #[cfg(test)]
-pub(crate) fn assert_converts_since_v4<V4: Frozen, V5: Frozen, V6: Frozen, T: DeserializeOwned>() {
+pub(crate) fn assert_converts_since_v4<
+    V4: Frozen,
+    V5: Frozen,
+    V6: Frozen,
+    V7: Frozen,
+    T: DeserializeOwned,
+>() {
     (v4::FORMAT..wire::FORMAT)
-        .for_each(|format| assert_loads(format, load_since_v4::<V4, V5, V6, T>));
+        .for_each(|format| assert_loads(format, load_since_v4::<V4, V5, V6, V7, T>));
 }
 
 #[cfg(test)]
@@ -240,7 +264,7 @@ mod tests {
         assert_converts::<store::Command>();
         assert_loads(
             v6::FORMAT,
-            load_since_v6::<v6::Records, crate::message::provisional::Records>,
+            load_since_v6::<v6::Records, v7::Records, crate::message::provisional::Records>,
         );
     }
 
@@ -315,6 +339,6 @@ mod tests {
     #[test]
     fn a_message_of_format_1_and_data_of_a_later_format_are_refused() {
         assert!(matches!(wire::unpack::<u64>(&vec![1, 7].into()), Err(WireError::Format(1))));
-        assert!(matches!(load::<u64>(&vec![8, 7].into()), Err(WireError::Format(8))));
+        assert!(matches!(load::<u64>(&vec![9, 7].into()), Err(WireError::Format(9))));
     }
 }
