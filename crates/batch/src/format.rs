@@ -18,7 +18,7 @@ use seine_model::{
     Fingerprint, GOLDEN_RATIO, Packet, Stamp, Time, folded_multiply, proto, take_varint, tcp,
 };
 
-pub(crate) const VERSION: u8 = 5;
+pub(crate) const VERSION: u8 = 6;
 
 pub(crate) const FULL_STAMP: u8 = 3;
 /// In a short stamp: the tie follows as a varint.
@@ -33,6 +33,7 @@ pub(crate) mod kind {
     /// An index into [`CLASSES`](super::CLASSES), or one of the last two values below.
     pub const CLASS: u8 = 0b111;
     pub const BARE_ACK: u8 = 0;
+    pub const DATA: u8 = 4;
     pub const UDP: u8 = 5;
     pub const SPELLED_OUT: u8 = 6;
     pub const WITH_EXTRAS: u8 = 7;
@@ -57,6 +58,7 @@ pub(crate) mod extra {
     pub const LENGTH: u8 = 1 << 4;
     /// A TCP segment without a body or a length has data.
     pub const DATA: u8 = 1 << 5;
+    // No version has set the last two.
 }
 
 /// All that most packets need beside their tuple.
@@ -104,9 +106,8 @@ pub enum SliceError {
 /// Whether a record ends in a fingerprint.
 #[inline(always)]
 pub(crate) fn has_fingerprint(version: u8, packet: &Packet) -> bool {
-    (version >= 4)
-        & Fingerprint::is_of(packet.proto, packet.flags, packet.len)
-        & packet.fragment.is_none()
+    let since = if (packet.proto == proto::TCP) & (packet.len > 0) { 6 } else { 4 };
+    (version >= since) & Fingerprint::is_of(packet.proto, packet.flags) & packet.fragment.is_none()
 }
 
 /// The tick that follows a full stamp.

@@ -208,7 +208,7 @@ impl Unpacked {
                 | mark::TELLING;
             detail = self.bodies.add(body, payload);
         }
-        let has_one = Fingerprint::is_of(proto, marks as u8, (marks & mark::DATA).into());
+        let has_one = Fingerprint::is_of(proto, marks as u8);
         let fingerprint =
             Fingerprint(if has_one { u16::from_le_bytes(fields.array()?) } else { 0 });
         let series = self.series(Id::new(base.wrapping_add(place.tuple_at as u64), kind, proto));

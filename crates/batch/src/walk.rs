@@ -107,7 +107,8 @@ fn head_bytes(kind: u8) -> u8 {
 
 #[inline(always)]
 fn has_fingerprint(kind: u8) -> bool {
-    (kind & kind::CLASS == kind::UDP) | (kind & (kind::CLASS | kind::BODY) == kind::BARE_ACK)
+    let class = kind & kind::CLASS;
+    (class == kind::UDP) | (class == kind::BARE_ACK) | (class == kind::DATA)
 }
 
 /// Chooses for a tuple that is at a distance or the same, and for one that is narrow or wide.

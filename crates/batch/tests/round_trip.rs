@@ -114,9 +114,7 @@ fn shipped(frame: &Frame, thinner: &mut Thinner, whole_headers: bool) -> Frame {
     let kept = thinner.thin(&packet);
     let has_body = kept.is_some();
     header.birthmark = kept.map(|kept| kept.birthmark).unwrap_or_default();
-    if !seine_model::Fingerprint::is_of(packet.proto, packet.flags, packet.len)
-        || packet.fragment.is_some()
-    {
+    if !seine_model::Fingerprint::is_of(packet.proto, packet.flags) || packet.fragment.is_some() {
         header.fingerprint = Default::default();
     }
     let may_be_tcp = is_tcp || packet.fragment.is_some() && packet.proto != proto::UDP;
@@ -285,7 +283,9 @@ fn opens_a_saved_slice() {
     frames[1].packet.as_mut().unwrap().0.tcp_header =
         TcpHeader::Decoded { ack: 0, window, urgent: 0, checksum, sum: 0 };
     // A spool's records are copied into slices of the present version.
-    for slice in [VERSION_1, VERSION_3, &[&[4], &VERSION_3[1..]].concat()] {
+    for slice in
+        [VERSION_1, VERSION_3, &[&[4], &VERSION_3[1..]].concat(), &[&[5], &VERSION_3[1..]].concat()]
+    {
         assert_eq!(decode(slice, &mut 0).as_ref(), Ok(&frames));
     }
 }
@@ -303,15 +303,17 @@ fn the_class_that_was_a_reset_in_version_1_still_is() {
 }
 
 #[test]
-fn a_datagram_of_version_3_has_no_fingerprint_and_can_be_encoded_again() {
-    let datagram = [&[3, 3][..], &[0; 9], &[5, 1, 0, 0, 10, 2, 0, 0, 10, 7, 0, 8, 0]].concat();
-    let old = Bytes::from([&datagram[..], &[0x10, 0, 0x65].repeat(99)].concat());
-    let frames = decode(&old, &mut 0).unwrap();
-    assert_eq!((frames.len(), frames[99].packet.as_ref().unwrap().0.proto), (100, proto::UDP));
-    let mut unsharded = seine_batch::Unsharded::new(Sharder::new(7, 1));
-    unsharded.add(&[(0, old.len() as u32)], &old).unwrap();
-    let new = unsharded.encode(frames.iter().map(|frame| Some(frame.stamp.time)));
-    assert_eq!(decode(&new.data, &mut 0).unwrap(), frames);
+fn a_packet_that_was_stored_without_a_fingerprint_can_be_encoded_again() {
+    for (version, class, proto) in [(3, 5, proto::UDP), (3, 0, proto::TCP), (5, 4, proto::TCP)] {
+        let first = [&[version, 3][..], &[0; 9], &[class, 1, 0, 0, 10, 2, 0, 0, 10, 7, 0, 8, 0]];
+        let old = Bytes::from([first.concat(), [0x10, 0, 0x60 | class].repeat(99)].concat());
+        let frames = decode(&old, &mut 0).unwrap();
+        assert_eq!((frames.len(), frames[99].packet.as_ref().unwrap().0.proto), (100, proto));
+        let mut unsharded = seine_batch::Unsharded::new(Sharder::new(7, 1));
+        unsharded.add(&[(0, old.len() as u32)], &old).unwrap();
+        let new = unsharded.encode(frames.iter().map(|frame| Some(frame.stamp.time)));
+        assert_eq!(decode(&new.data, &mut 0).unwrap(), frames);
+    }
 }
 
 #[test]

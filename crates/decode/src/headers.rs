@@ -299,7 +299,7 @@ impl Headers {
                 let Fingerprint(whole) =
                     select(is_tcp, of_ip.with_segment(end), of_ip.with_datagram(end, len));
                 self.fingerprint[place] =
-                    select(Fingerprint::is_of(proto, end as u8, len), whole.into(), 0);
+                    select(Fingerprint::is_of(proto, end as u8), whole.into(), 0);
                 self.small[place] = Small::packed(Small {
                     len: len as u16,
                     proto,

@@ -50,7 +50,7 @@ pub fn parse(mut packet: Packet) -> Result<Packet, Undecoded> {
         }))
     };
     packet.fingerprint = match packet.proto {
-        other if !Fingerprint::is_of(other, packet.flags, packet.len) => Fingerprint::NONE,
+        other if !Fingerprint::is_of(other, packet.flags) => Fingerprint::NONE,
         proto::TCP => packet.fingerprint.with_segment(word()),
         _ => packet.fingerprint.with_datagram(word(), packet.len),
     };

@@ -15,9 +15,9 @@ const EARLIEST_REPEAT: Time = 5 * MS;
 /// In the place of a protocol, in the name of a packet. No event has it.
 const PACKET: u8 = u8::MAX - 1;
 
-/// Stands for any segment with data. A source need not ship its numbers, so only another source shows a copy.
-/// It shares no bit with a source's number, or its names would be those of a FIN's places.
-pub const ANY_DATA: (Fingerprint, u64) = (Fingerprint::NONE, 1 << 63);
+/// The digest of any segment with data. It shares no bit with a source's number, or its names would be those of a
+/// FIN's places.
+pub const HAS_DATA: u64 = 1 << 63;
 
 /// Notes a packet from the client of `ends`. `digest` is that of the bytes which are read of it, so
 /// that no sender can make one datagram hide another.
@@ -36,7 +36,7 @@ pub fn is_copy(
     }
     // Only the place of the first sight shows repeats.
     let place = name.with(u64::from(source()) + 1, fingerprint.hop().into());
-    let is_repeat = |age: Time| age >= EARLIEST_REPEAT || (fingerprint, digest) == ANY_DATA;
+    let is_repeat = |age: Time| age >= EARLIEST_REPEAT;
     if !sightings.look_up(place, now, |age| age.map_or(!is_known, is_repeat)).is_some_and(is_repeat)
     {
         return is_known;
@@ -50,7 +50,8 @@ fn a_fin_is_no_copy_of_the_data_before_it_on_any_source() {
     let seed = crate::key::Seed::new(1);
     for source in 0..4 {
         let (mut sightings, names) = (Sightings::new(seed), Memories::new(seed));
-        let copies = [(ANY_DATA, MS), ((Fingerprint::NONE, 0), 2 * MS)].map(|(said, now)| {
+        let copies = [(HAS_DATA, MS), (0, 2 * MS)].map(|(digest, now)| {
+            let said = (Fingerprint::NONE, digest);
             is_copy((&mut sightings, &names), &Endpoints::default(), said, (now, || source))
         });
         assert_eq!(copies, [false; 2], "source {source}");

@@ -14,7 +14,7 @@ use crate::key::{Ends, Side};
 use crate::life::{Life, UNSETTLED, effect, take_back_close};
 use crate::output::{Output, Proof};
 use crate::plan::Plan;
-use crate::seen_twice::ANY_DATA;
+use crate::seen_twice::HAS_DATA;
 use crate::steps::Case;
 use crate::tcp::Connections;
 use crate::tcp::{LATEST_HANDSHAKE, Wait};
@@ -161,7 +161,7 @@ impl<'a> Turns<'a> {
     fn is_copy(&mut self, arrival: &Arrival, is_counted: bool) -> bool {
         let ends = &Ends(&self.burst.ends(arrival.series)).endpoints(sender(arrival));
         if ends.proto == proto::TCP {
-            let said = if arrival.has(mark::DATA) { ANY_DATA } else { (arrival.fingerprint, 0) };
+            let said = (arrival.fingerprint, u64::from(arrival.has(mark::DATA)) * HAS_DATA);
             return !arrival.has(u16::from(tcp::SYN | tcp::RST))
                 && (self.is_copy)(ends, said, arrival.stamp());
         } else if arrival.fingerprint == Fingerprint::NONE {

@@ -1,4 +1,4 @@
-//! What tells a second sight of a UDP datagram, or of a bare ACK, from its sender's next one.
+//! What tells a second sight of a UDP datagram, or of an ordinary TCP segment, from its sender's next one.
 
 use std::hint::select_unpredictable as select;
 
@@ -36,18 +36,17 @@ impl Fingerprint {
         Self(hash << Self::HASH_AT | self.0 & (Self::NUMBERED | Self::HOP))
     }
 
-    /// Finishes that of a bare ACK. `word` has TCP's eight bytes up to its flags. Some hosts give all one ID.
+    /// Finishes that of a segment. `word` has TCP's eight bytes up to its flags. Some hosts give all one ID.
     #[inline(always)]
     pub fn with_segment(self, word: u64) -> Self {
         Self(self.0 & !Self::NUMBERED).with_datagram(word >> 16, 6)
     }
 
-    /// Whether a whole packet has one.
+    /// Whether a whole packet has one. A segment that opens or closes has none.
     #[inline(always)]
-    pub fn is_of(protocol: u8, flags: u8, len: u32) -> bool {
-        let is_bare_ack =
-            (flags & (tcp::SYN | tcp::FIN | tcp::RST | tcp::ACK) == tcp::ACK) & (len == 0);
-        (protocol == proto::UDP) | (protocol == proto::TCP) & is_bare_ack
+    pub fn is_of(protocol: u8, flags: u8) -> bool {
+        let is_ordinary = flags & (tcp::SYN | tcp::FIN | tcp::RST | tcp::ACK) == tcp::ACK;
+        (protocol == proto::UDP) | (protocol == proto::TCP) & is_ordinary
     }
 
     /// Whether its sender gives each packet another ID, even if it says the same again.

@@ -99,9 +99,23 @@ fn a_second_taps_copy_of_a_stray_probe_is_not_more_data() {
 }
 
 #[test]
-#[should_panic(expected = "it passes for more data")]
-fn known_issue_a_copy_of_a_stray_probe_in_the_same_source_makes_a_contact() {
-    assert!(contacts_of_stray_data(1, 300, 0) == [ContactMissed], "it passes for more data");
+fn nor_is_one_in_the_same_source() {
+    for delay_us in [0, 300, 4000] {
+        assert_eq!(contacts_of_stray_data(1, delay_us, 0), [ContactMissed], "{delay_us}");
+        assert_eq!(contacts_of_stray_data(2, delay_us, 0), [], "{delay_us}");
+    }
+}
+
+#[test]
+fn a_copy_of_a_probe_with_data_changes_nothing_whatever_its_flags() {
+    for flags in [ACK, FIN, FIN | ACK, 0] {
+        let mut talk = Talk::tcp(9000);
+        talk.send(UP, flags, 1, b"abcdefgh");
+        let mut both = seen_twice(&talk, 300, 0);
+        both.trace.iter_mut().for_each(|sent| sent.header.stamp.source = 0);
+        let kinds = [ContactMade, ContactMissed];
+        assert_eq!(both.events(&kinds), talk.events(&kinds), "{flags}");
+    }
 }
 
 #[test]

@@ -7,8 +7,8 @@ use seine_flow::{Config, Counts, Flows};
 use seine_model::EventKind::{self, *};
 pub use seine_model::tcp::{ACK, FIN, RST, SYN};
 use seine_model::{
-    Addr, Arrival, Bodies, Body, Burst, Checksum, Direction, Endpoints, Event, Fragment, Moment,
-    Needs, Packet, Pattern, Stamp, TcpHeader, Time, Value, Window, mark, proto,
+    Addr, Arrival, Bodies, Body, Burst, Checksum, Direction, Endpoints, Event, Fingerprint,
+    Fragment, Moment, Needs, Packet, Pattern, Stamp, TcpHeader, Time, Value, Window, mark, proto,
 };
 use seine_protocols::{FILLER, Shipment, Thinner};
 
@@ -269,6 +269,11 @@ impl Talk {
         let header =
             Packet { flags, seq, len: payload.len() as u32, tcp_header, birthmark, ..header };
         self.trace.push(Sent { header, payload: payload.into() });
+        if proto == proto::TCP && Fingerprint::is_of(proto, flags) && !payload.is_empty() {
+            let numbers = u64::from(seq) << 48 | u64::from(ack) << 16;
+            self.last().header.fingerprint =
+                Fingerprint::of_ip(birthmark.ip_id, 0).with_segment(numbers);
+        }
         self
     }
 
