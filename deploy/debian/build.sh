@@ -20,7 +20,7 @@ install -Dm644 -t "$root/usr/share/doc/seine" README.md CHANGELOG.md docs/*
 ln -s . "$root/usr/share/doc/seine/docs"
 install -Dm644 -t "$root/usr/share/doc/seine/examples" examples/rules/*.seine deploy/{prometheus,logrotate}/*
 install -Dm644 LICENSE "$root/usr/share/doc/seine/copyright"
-install -Dm755 -t "$root/DEBIAN" deploy/debian/{postinst,prerm,postrm}
+install -Dm755 -t "$root/DEBIAN" deploy/debian/{preinst,postinst,prerm,postrm}
 echo /etc/seine/seine.toml >"$root/DEBIAN/conffiles"
 completions() { "$binary" completions "$1" | install -Dm644 /dev/stdin "$root/usr/share/$2"; }
 completions bash bash-completion/completions/seine

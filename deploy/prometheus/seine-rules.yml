@@ -294,6 +294,19 @@ groups:
         annotations:
           summary: The keeper {{ $labels.subject }} cannot go on with a replica. `seine status` gives the error.
 
+      - alert: SeineDraining
+        expr: max by (job, kind, subject) (seine_cluster_problem{kind="draining"}) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Time is held for an upgrade that has not come, so all alerts wait.
+
+      - alert: SeineUpgradeUndrained
+        expr: max by (job, kind, subject) (seine_cluster_problem{kind="upgrade_undrained"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: The build was changed without a drain, which may have cost verdicts.
+
       - alert: SeineRulesOutdated
         expr: max by (job, kind, subject) (seine_cluster_problem{kind="rules_outdated"}) == 1
         for: 5m

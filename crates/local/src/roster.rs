@@ -34,6 +34,11 @@ pub struct Node {
 }
 
 impl Node {
+    /// After an install, only the kernel still has it.
+    pub fn running_program(&self) -> PathBuf {
+        format!("/proc/{}/exe", self.pid).into()
+    }
+
     pub(crate) fn flag(&self, name: &str) -> Option<&String> {
         self.command.iter().skip_while(|word| *word != name).nth(1)
     }

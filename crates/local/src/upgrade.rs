@@ -13,9 +13,22 @@ use crate::{Local, Node, Signal};
 impl Local {
     /// The nodes that are running a build other than this program's.
     pub fn of_other_builds(&self) -> Result<Vec<Node>, Error> {
-        let mut nodes = self.roster.nodes()?;
-        nodes.retain(|node| node.build != program::build() && !self.has_stopped(node));
+        let mut nodes = self.running()?;
+        nodes.retain(|node| node.build != program::build());
         Ok(nodes)
+    }
+
+    pub fn running(&self) -> Result<Vec<Node>, Error> {
+        let mut nodes = self.roster.nodes()?;
+        nodes.retain(|node| !self.has_stopped(node));
+        Ok(nodes)
+    }
+
+    /// Whether these are nodes enough to be worth asking for a drain.
+    pub fn may_be_at_work(&self, nodes: &[Node]) -> Result<bool, Error> {
+        let count = |role| nodes.iter().filter(|node| node.role == role).count();
+        let quorum = usize::from(self.access.charter()?.shape.replicas) / 2 + 1;
+        Ok(count(Role::Keeper) >= quorum && count(Role::Worker) > 0)
     }
 
     /// Fails, with nothing changed, if this build would misread a keeper's data.
@@ -48,9 +61,8 @@ impl Local {
         Ok(())
     }
 
-    /// Replaces the nodes of other builds, and returns when the cluster is ready. They can simply
-    /// be killed, since all that they have confirmed is on disk.
-    pub fn upgrade(&self, client: &mut Client) -> Result<Status, Error> {
+    /// Fails, with nothing changed, if this build's nodes could not start.
+    pub fn check_upgrade(&self) -> Result<(), Error> {
         self.check_addresses()?;
         self.check_data()?;
         for keeper in self.roster.nodes()?.iter().filter(|node| node.role == Role::Keeper) {
@@ -58,7 +70,12 @@ impl Local {
                 check_keeper(&Access::open(access.as_ref())?, &keeper.data_dir)?;
             }
         }
-        self.check_stopped_keepers()?;
+        self.check_stopped_keepers()
+    }
+
+    /// Replaces the nodes of other builds, and returns when the cluster is ready. They can simply
+    /// be killed, since all that they have confirmed is on disk.
+    pub fn upgrade(&self, client: &mut Client) -> Result<Status, Error> {
         self.stop_supervisor()?;
         self.unsupervised(client, |client| {
             self.signal(&self.of_other_builds()?, Signal::KILL)?;

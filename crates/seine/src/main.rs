@@ -20,6 +20,7 @@ macro_rules! println {
 mod args;
 mod commands;
 mod config;
+mod drain;
 mod exit;
 #[cfg(test)]
 mod flags_page;

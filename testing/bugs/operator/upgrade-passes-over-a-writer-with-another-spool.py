@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """docs/live-taps.md: a new ingress with another spool folder "captures and waits" for a tap that is away. docs/upgrading.md: no frame is lost.
 
-Under 0.4.0 a tap's writer and its standby capture one interface, each with its own spool folder. The standby is stopped, the keepers are upgraded,
+Under the last release a tap's writer and its standby capture one interface, each with its own spool folder. The standby is stopped, the keepers are upgraded,
 and a scan goes into the writer's spool. The standby starts on this release, and then the writer's successor does. The scan must be named.
 With `control` the standby starts with a new folder."""
 
@@ -25,7 +25,7 @@ def start(name, program, folder, *flags):
 
 
 def body():
-    old = os.environ["SEINE_0_4"]
+    old = os.environ["SEINE_FORMAT_7"]
     up("--shards", 16)
     tap("east", witness=False)
     start("writer", old, "a")
@@ -45,4 +45,4 @@ def body():
     return not is_whole and "the scan in the writer's spool was passed over"
 
 
-main(body, os.environ["SEINE_0_4"])
+main(body, os.environ["SEINE_FORMAT_7"])

@@ -29,9 +29,8 @@ expected, of_old = (set(named(detect("--rules", rules, "-r", path, program=it)))
 assert expected == of_old and len(expected) == 2 * (len(lines) + 5), (expected, of_old)
 cluster = Cluster("--rules", rules, program=SEINE if CONTROL else old)
 ingested(cluster, "-r", f"tap={before.close()}", "--more")
-assert cluster.run("down").returncode == 0
 cluster.program = SEINE
-assert cluster.run("up").returncode == 0
+assert cluster.run("upgrade").returncode == 0
 got = set(ingested(cluster, "-r", f"tap={after.close()}"))
 print(f"lost: {sorted(expected - got)}; false: {sorted(got - expected)}")
 verdict(got != expected)

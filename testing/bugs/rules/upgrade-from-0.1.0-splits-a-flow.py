@@ -26,9 +26,8 @@ whole.talk(0, CLIENT, SERVER, 40000, 2121, ftp_refusal(b"bob", b"wrong"), step=0
 before.frames, after.frames = whole.frames[:6], whole.frames[6:]
 cluster = Cluster("--rules", rules, program=SEINE if CONTROL else os.environ["SEINE_0_1"])
 ingested(cluster, "-r", f"tap={before.close()}", "--more")
-assert cluster.run("down").returncode == 0
 cluster.program = SEINE
-assert cluster.run("up").returncode == 0
+assert cluster.run("upgrade").returncode == 0
 got, expected = ingested(cluster, "-r", f"tap={after.close()}"), named(detect("--rules", rules, "-r", whole.close()))
 print(f"the reference raises {expected}, and the cluster {got}")
 verdict(got != expected)

@@ -27,7 +27,7 @@ impl Control {
         restart: Duration,
     ) {
         let info = self.map.sources.get(&source).filter(|_| progress.standing.is_sealed());
-        let Some(info) = info else { return };
+        let Some(info) = info.filter(|_| self.stand_in() != Some(source)) else { return };
         let is_unsampled = info.live && progress.next_batch > 0 && progress.is_one_way.is_none();
         let may_answer = is_unsampled || progress.is_one_way == Some(true);
         let mut other_taps = self.map.sources.iter().filter(|(id, tap)| **id != source && tap.live);

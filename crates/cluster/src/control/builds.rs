@@ -15,13 +15,17 @@ impl BuildReports {
         self.0.insert(keeper, (builds, now));
     }
 
+    /// The keepers' build, once one has been heard.
+    pub fn own(&self) -> Option<&str> {
+        self.0.values().next().map(|(builds, _)| &*builds.cluster)
+    }
+
     /// Lists each refused peer once, in the order of their names.
     pub fn summary(&self, now: Duration) -> Builds {
         let recent = self.0.values().filter(|(_, at)| now - *at < DOWN_AFTER);
         let refused: BTreeSet<_> = recent.flat_map(|(builds, _)| &builds.refused).collect();
-        let cluster = self.0.values().next().map(|(builds, _)| builds.cluster.clone());
         Builds {
-            cluster: cluster.unwrap_or_default(),
+            cluster: self.own().unwrap_or_default().into(),
             refused: refused.into_iter().cloned().collect(),
         }
     }

@@ -10,6 +10,7 @@ mod clock;
 mod clock_trust;
 mod delay;
 mod disks;
+mod drain;
 mod file_ends;
 mod following;
 mod founding;
@@ -77,6 +78,7 @@ pub(crate) struct Leader {
     clock: clock::ClusterClock,
     unheard: unheard::UnheardSources,
     builds: builds::BuildReports,
+    drainer: drain::Drainer,
     following: following::Following,
     founding: founding::Founding,
     uploads: state::Uploads,
@@ -275,6 +277,7 @@ impl StateMachine for Control {
             Command::Rosters(_) => {}
             Command::Clocks(verdict) => self.clocks = verdict,
             Command::LostAlerts(lost) => self.activities.lost_alerts = Some((lost, false)),
+            Command::Resume { build } => self.resume(build),
             Command::Lead(lead) => self.lead = lead,
             Command::Wait(wait) => self.wait = wait,
             Command::Reshape(tier, transition) => self.reshape(tier, transition)?,
@@ -400,6 +403,7 @@ impl StateMachine for Control {
                         }
                     }
                     Note::Restoring => leader.has_heard_of_restore = true,
+                    Note::Imaged(group, time) => _ = leader.drainer.imaged.insert(group, time),
                     Note::Scouted(scouted) => leader.lookout.hear(scouted),
                     Note::Ready(group, readiness) => _ = leader.readiness.insert(group, readiness),
                     Note::Stopped { group, keeper, error } => {
@@ -485,6 +489,9 @@ impl StateMachine for Control {
             return told_at.min(status_at);
         }
         leader.founding.plan(self, placer, context);
+        if let Some(build) = leader.builds.own() {
+            drain::plan(self, build, sources, context);
+        }
         leader.warner.plan(self, &leader.replies, context);
         let has_disk =
             gauge.spare.has_disk && waiting::disk_bytes_left(self, placer, &gauge.disks) > 0;

@@ -80,6 +80,8 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
         absences: map.absences.clone(),
         file_ends: map.file_ends.clone(),
         upgraded_at_ns: map.upgraded_at,
+        drain: leader.drainer.progress(control),
+        undrained_ns: control.switches.undrained.clone(),
         worker_nodes: worker_nodes(control, leader),
         keepers: keepers(control, leader, now),
         later_keepers: map.later_keepers(),
@@ -88,6 +90,7 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
     problems::find(&status, control, leader, now)
         .into_iter()
         .for_each(|problem| status.add_problem(problem));
+    status.sources.retain(|source| !control.is_stand_in(&source.name));
     status
 }
 

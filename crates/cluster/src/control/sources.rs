@@ -220,6 +220,7 @@ impl SourceTracker {
             journal_bytes: journal_bytes(control),
             checkpoint_after_bytes: self.checkpoint_after_bytes(control),
             checkpoint_from: self.checkpoint_from,
+            is_draining: control.is_draining(),
             pressure,
             ..Clock::default()
         }
@@ -249,6 +250,7 @@ impl SourceTracker {
         let mut hold = std::mem::take(&mut self.hold);
         let limit = hold.limit(control, self, present, context);
         self.hold = hold;
+        let limit = if control.is_draining() { control.horizon } else { limit };
         let merged =
             merged_time(control.progress.keys().map(|&source| self.latest(control, source)));
         let merged = control.past_ends(merged);

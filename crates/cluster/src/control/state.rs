@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 pub(super) use self::lists::Uploads;
 use super::absences::RESTARTS_WITHIN;
 use super::activity::Activities;
+use super::drain::Switches;
 use super::pool::Pool;
 use crate::group::state_machine::Rejection;
 use crate::message::control::{Claim, ClockVerdict, Reply, Request, Warnings};
@@ -80,6 +81,8 @@ pub(crate) struct Control {
     pub(super) clocks: ClockVerdict,
     #[serde(default)]
     expected: BTreeMap<SourceId, expected::Expectation>,
+    #[serde(default)]
+    pub(super) switches: Switches,
 }
 
 /// The last word on a request.
@@ -114,6 +117,7 @@ impl Control {
             outcomes: Outcomes::default(),
             clocks: ClockVerdict::default(),
             expected: BTreeMap::new(),
+            switches: Switches::default(),
         }
     }
 
@@ -219,10 +223,12 @@ impl Control {
                 shape.retain_alerts = retain_alerts.map_or(shape.retain_alerts, |it| it.0);
                 self.edit_map().shape = shape;
             }
+            Request::Drain(until) => self.set_drain(until),
             Request::Reshape(counts) => self.ask_for(counts)?,
             Request::Acknowledge(skipped) => {
                 self.acknowledged = self.acknowledged.latest(skipped);
                 self.pool.dead.clear();
+                self.switches.undrained = None;
                 self.activities.lost_alerts.iter_mut().for_each(|(_, is_seen)| *is_seen = true);
             }
         }
@@ -406,7 +412,9 @@ impl Control {
         }
         self.renew_expectations();
         let merged = self.past_ends(merged_time(self.progress.values()));
-        self.horizon = self.horizon.max(merged.min(limit.unwrap_or(Time::MAX)));
+        if !self.is_draining() {
+            self.horizon = self.horizon.max(merged.min(limit.unwrap_or(Time::MAX)));
+        }
         self.schedule_rules();
         if trim > self.trim {
             self.trim = trim;

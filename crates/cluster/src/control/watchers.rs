@@ -131,8 +131,9 @@ impl Watchers {
     ) -> Duration {
         let (now, version) = (context.now.uptime, control.map.moment());
         self.preparation.review(control, now);
+        let (is_draining, scout_id) = (control.is_draining(), scout.map(|it| it.id));
         let map_mark =
-            mark((version, control.trim, unheard, time.is_some(), scout.map(|it| it.id)));
+            mark((version, control.trim, unheard, time.is_some(), scout_id, is_draining));
         let is_full =
             [pressure.spare_bytes == Some(0), pressure.is_memory_full(), pressure.disks_are_full];
         let passed = scout.map_or(0, |it| it.passed);
@@ -143,6 +144,7 @@ impl Watchers {
             control.horizon,
             ahead,
             sources.checkpoint_from,
+            is_draining,
             scheduler.revision(control),
         ));
         let mark_of = |poll: &LongPoll| match poll.interest {

@@ -73,7 +73,21 @@ pub enum Request {
         /// Its frames so far.
         accepted: u64,
     },
+    /// Holds the horizon, and has every shard and cell saved there. `None` lets time go on.
+    Drain(Option<DrainUntil>),
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DrainUntil {
+    /// The keepers start again, with any build.
+    Restart,
+    /// They run another build.
+    Upgrade,
+}
+
+/// Format 7's release has no drain, so it is told to expect a source of this name, which holds its
+/// time. That never comes, and the next build ends it. The name sorts last, so no other rank moves.
+pub const UPGRADE_SOURCE: &str = "~upgrade";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Claim {
@@ -166,6 +180,10 @@ pub enum Command {
     DoubtAnswers(Vec<seine_detect::Absence>),
     Clocks(ClockVerdict),
     LostAlerts(Range<u64>),
+    /// Ends a drain, and names the build that goes on.
+    Resume {
+        build: String,
+    },
 }
 
 /// When the keepers' clocks could last be judged, and how far ahead the wrong ones were then.
@@ -236,6 +254,8 @@ pub(crate) enum Note {
     Ready(GroupId, Readiness),
     /// The alert log waits for its backup.
     Restoring,
+    /// In a drain, the time of a store's oldest image.
+    Imaged(GroupId, Time),
     /// The alert log had confirmed these offsets, and has come back without them.
     LostAlerts(Range<u64>),
 }

@@ -86,6 +86,10 @@ impl History {
         self.0.iter().any(|start| start.era == era)
     }
 
+    pub fn era_at(&self, index: u64) -> u64 {
+        self.at(index).era
+    }
+
     pub fn at(&self, index: u64) -> Moment {
         let start = self.0.iter().rfind(|start| start.index <= index);
         Moment { era: start.map_or(0, |start| start.era), index }

@@ -75,6 +75,8 @@ kinds! {
     SpoolFailing = "spool_failing", AtRisk;
 
     BuildMismatch = "build_mismatch", Failing;
+    Draining = "draining", Failing;
+    UpgradeUndrained = "upgrade_undrained", AtRisk;
     RulesOutdated = "rules_outdated", AtRisk;
 
     NoLeader = "no_leader", Failing;

@@ -95,6 +95,12 @@ pub struct Status {
     /// The packet time up to which 0.4.0 or an earlier release ran this cluster, or 0.
     #[serde(default)]
     pub upgraded_at_ns: Time,
+    /// While time is held for an upgrade or a stop.
+    #[serde(default)]
+    pub drain: Option<Drain>,
+    /// The packet time that this build has replayed of another's work, until it is acknowledged.
+    #[serde(default)]
+    pub undrained_ns: Option<std::ops::Range<Time>>,
     pub worker_nodes: Vec<WorkerNode>,
     pub keepers: Vec<Keeper>,
     /// Those that hold data and did not found control, once the cluster has had a source.
@@ -117,6 +123,14 @@ impl Status {
         self.problems.insert(place, problem.text.clone());
         self.named_problems.insert(place, problem);
     }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Drain {
+    /// Every shard and cell is saved at the horizon.
+    pub is_done: bool,
+    /// The partitions that have cells left to save.
+    pub stores_left: usize,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -181,7 +181,8 @@ impl Stage for ToAlertLog {
             progress.attempts.confirm();
         }
         // With files alone, whoever waits for the alerts gets their tallies too.
-        let may_rest = context.view.map.sources.values().any(|source| source.live);
+        let may_rest = context.view.map.sources.values().any(|source| source.live)
+            && !context.view.clock.is_draining;
         let due = match context.is_running(LeaderTag::Forward) {
             true => Duration::MAX,
             false => progress.offer(&engine.held, may_rest, context),

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::catalog::Catalog;
 use super::cell::Tier;
 use super::engine::Engine;
-use crate::message::map::Pressure;
+use crate::message::map::Clock;
 use crate::message::store::{Command, ImageHead, ImagePiece};
 use crate::message::wire::pack_to_vec;
 
@@ -33,9 +33,11 @@ pub(super) fn next_piece<T: Tier>(
     upload: &mut Option<Upload>,
     catalog: &Catalog,
     engine: &mut Engine<T>,
-    pressure: &Pressure,
+    clock: &Clock,
 ) -> Option<Bytes> {
-    if !catalog.may_log_an_image(pressure) {
+    let is_called_for = clock.is_draining
+        && (catalog.stalest().1.saturating_add(1)..=engine.applied()).contains(&clock.horizon);
+    if !is_called_for && !catalog.may_log_an_image(&clock.pressure) {
         return None;
     }
     if upload.is_none() {

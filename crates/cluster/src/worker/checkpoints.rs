@@ -129,11 +129,11 @@ impl Checkpointer {
         }
         if reports.committed() >= self.rounds {
             // A journal's write may have to wait for a whole message, so pieces go one by one and
-            // evenly, unless a move, a shift or a full disk waits for them.
+            // evenly, unless a move, a shift, a drain or a full disk waits for them.
             let is_awaited = |slot: &Slot| {
                 slot.must_hand_over()
                     || slot.holds_up_shift()
-                    || slot.checkpointed < view.clock.checkpoint_from
+                    || slot.checkpointed < view.clock.calls_for_checkpoints_from()
             };
             let (share, most) = match &self.sent_over {
                 Some(Range { start, end }) if !slots.values().any(is_awaited) => (
@@ -167,7 +167,7 @@ impl Checkpointer {
             let turn = *slot.turn.get_or_insert_with(first);
             let is_called = slot.holds_up_shift()
                 || (slot.checkpointed.saturating_add(1)..=slot.time)
-                    .contains(&clock.checkpoint_from);
+                    .contains(&clock.calls_for_checkpoints_from());
             let overdue = self.stagger.overdue(turn, slot.time).filter(|_| has_gathered);
             let overdue = overdue.or(is_called.then_some(1.0));
             if slot.must_hand_over() || self.next_at <= now.uptime && overdue.is_some() {

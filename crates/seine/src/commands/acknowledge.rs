@@ -1,14 +1,17 @@
 use std::process::ExitCode;
 
 use seine_cluster::Request;
-use seine_cluster::status::ProblemKind::{AlertsLost, SkippedMalformed, WorkerNodeDown};
+use seine_cluster::status::ProblemKind::{
+    AlertsLost, SkippedMalformed, UpgradeUndrained, WorkerNodeDown,
+};
 
 use crate::args::ClusterArgs;
 
 /// Stop listing the problems that only an operator can close
 ///
-/// These are worker nodes that are gone for good, malformed data that was skipped, and lost alerts.
-/// Each is listed again if it happens again. Every other problem goes when its cause does.
+/// These are worker nodes that are gone for good, malformed data that was skipped, lost alerts, and
+/// an upgrade with no drain. Each is listed again if it happens again. Every other problem goes
+/// when its cause does.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  seine acknowledge --dir cluster")]
 pub struct Args {
@@ -20,9 +23,9 @@ pub fn run(Args { cluster }: Args) -> anyhow::Result<ExitCode> {
     let mut client = cluster.client()?;
     let mut status = client.status()?;
     client.change(Request::Acknowledge(status.skipped), |_| true)?;
-    status
-        .named_problems
-        .retain(|problem| matches!(problem.kind, AlertsLost | SkippedMalformed | WorkerNodeDown));
+    status.named_problems.retain(|problem| {
+        matches!(problem.kind, AlertsLost | SkippedMalformed | UpgradeUndrained | WorkerNodeDown)
+    });
     for problem in &status.named_problems {
         eprintln!("Acknowledged {} of {:?}.", problem.kind.name(), problem.subject);
     }

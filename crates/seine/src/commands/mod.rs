@@ -11,6 +11,7 @@ mod console;
 mod demo;
 mod detect;
 mod down;
+mod drain;
 mod drill;
 mod expect;
 mod forward;
@@ -60,6 +61,7 @@ pub enum Command {
     Restore(restore::Args),
     Restart(restart::Args),
     Upgrade(upgrade::Args),
+    Drain(drain::Args),
     Expect(expect::Args),
     Seal(seal::Args),
     Keepers(keepers::Args),
@@ -98,6 +100,7 @@ impl Command {
             Self::Restore(args) => restore::run(args),
             Self::Restart(args) => restart::run(args),
             Self::Upgrade(args) => upgrade::run(args),
+            Self::Drain(args) => drain::run(args),
             Self::Supervise(args) => supervise::run(args),
             Self::Expect(args) => expect::run(args),
             Self::Seal(args) => seal::run(args),

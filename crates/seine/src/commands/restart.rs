@@ -41,7 +41,7 @@ pub fn run(Args { cluster, names }: Args) -> anyhow::Result<ExitCode> {
         let (name, build) = (&other.name, &other.build);
         return Err(usage(format!("{name} runs another build, {build}; use `seine upgrade`")));
     } else if !others.is_empty() {
-        return super::upgrade::switch(&local);
+        return super::upgrade::switch(&local, None);
     }
     nodes.retain(|node| names.is_empty() || names.contains(&node.name));
     let is_running = |node: &Node| local.roster.is_running(&node.name).unwrap_or(true);

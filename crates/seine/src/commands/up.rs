@@ -82,6 +82,7 @@ pub fn run(Args { cluster: ClusterArgs { dir }, pool }: Args) -> anyhow::Result<
 }
 
 pub fn announce(local: &Local, status: &Status) -> anyhow::Result<()> {
+    crate::drain::warn_if_undrained(status);
     let (workers, nodes) = (status.workers, status.worker_nodes.len());
     let keepers = status.keepers.iter().filter(|keeper| !keeper.retired).count();
     eprintln!("Ready. Workers: {workers}. Worker nodes: {nodes}. Keepers: {keepers}.");

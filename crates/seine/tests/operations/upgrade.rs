@@ -83,6 +83,45 @@ fn an_upgrade_switches_the_nodes_and_the_readers_follow() {
 }
 
 #[test]
+fn a_switch_after_a_drain_replays_nothing_and_one_without_is_named() {
+    let ways: [(&[&str], bool); 4] = [
+        (&["down"], true),
+        (&["drain", "down --no-drain"], true),
+        (
+            &["drain", "drain --cancel", "ingest -r tap=second --more --wait", "down --no-drain"],
+            false,
+        ),
+        (&["down --no-drain"], false),
+    ];
+    for (steps, is_drained) in ways {
+        let lab = Lab::new(scan_in_two_files());
+        let earlier = Earlier::install(&lab);
+        earlier.seine("up --shards 16 --tune checkpoint_after_ms=1000000000").exits(0);
+        earlier.seine("ingest -r tap=first --more --wait").exits(0);
+        steps.iter().for_each(|step| _ = earlier.seine(step).exits(0));
+        let said = lab.seine("up").exits(0).stderr;
+        let status = lab.status_when("time to go on", |status| status["drain"].is_null());
+        assert_eq!(said.contains("without a drain"), !is_drained, "{steps:?}: {said}");
+        assert_eq!(status["undrained_ns"].is_null(), is_drained, "{steps:?}");
+        assert!(!is_drained || status["trimmed_ns"] == status["horizon_ns"], "{steps:?}");
+        lab.seine("ingest -r tap=second --wait").exits(0);
+        assert!(lab.equals_reference("-r tap=all") >= 2);
+    }
+}
+
+#[test]
+fn an_upgrade_stops_nothing_while_the_cluster_cannot_be_drained() {
+    let lab = Lab::new(scan_in_two_files());
+    let earlier = Earlier::install(&lab);
+    earlier.seine("up --shards 16").exits(0);
+    earlier.seine("ingest -r tap=first --more --wait").exits(0);
+    let before = pids(&lab);
+    lab.seine("upgrade --with no-such-program").exits(1).says("nothing was stopped");
+    assert_eq!(pids(&lab), before);
+    lab.seine("upgrade --no-drain").exits(0).says("Nodes replaced: 5");
+}
+
+#[test]
 fn an_upgrade_stops_nothing_beside_a_keeper_that_cannot_start() {
     let lab = Lab::new(Dir::new());
     let earlier = Earlier::install(&lab);

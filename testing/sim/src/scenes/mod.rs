@@ -4,6 +4,7 @@
 mod clocks;
 mod cuts;
 mod decisions;
+mod drains;
 mod health;
 mod keepers;
 mod mirrors;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
+use seine_cluster::status::Builds;
 use seine_cluster::{
     Actor, Background, CopyMark, Departure, DiskOpener, DiskSpace, GroupId, Input, KeeperHost,
     KeeperInfo,
@@ -65,6 +66,8 @@ pub struct State {
     pub later_keepers: Vec<KeeperInfo>,
     pub departures: Vec<Departure>,
     pub requests: Vec<HostRequest>,
+    /// Only its name differs from one to another.
+    pub build: String,
     /// The time for the actor that is running. Each sync moves it on.
     pub now: Duration,
     pub sync_time: Duration,
@@ -129,6 +132,10 @@ impl KeeperHost for Hardware {
             let files = hardware.state().storage.disks.entry(group).or_default().clone();
             Ok(Box::new(Folder { hardware: hardware.clone(), group, files }))
         })
+    }
+
+    fn builds(&mut self) -> Builds {
+        Builds { cluster: self.state().build.clone(), ..Builds::default() }
     }
 
     fn has_data(&mut self, group: GroupId) -> bool {

@@ -31,6 +31,8 @@ pub(super) fn find(
     keepers::find(status, leader, now, &mut problems);
     workers::find(status, control, leader, now, &mut problems);
     sources::find(status, control, leader, now, &mut problems);
+    problems.retain(|problem| !control.is_stand_in(&problem.subject));
+    problems.extend(super::drain::problems(status));
     pipeline::find(status, control, leader, &mut problems);
     problems
 }
