@@ -44,13 +44,15 @@ impl Output<'_> {
         client: Side,
         mut data: EventData,
     ) -> bool {
+        let mut is_unasked = false;
         if let Some(spoofable) = data.spoofable() {
             // A verdict needs its request, or a handshake.
             let has_handshake = proof == Proof::Inherited || has_shaken_hands(flow);
-            let is_unasked = std::mem::replace(spoofable, !has_handshake || proof == Proof::Void);
+            is_unasked = std::mem::replace(spoofable, !has_handshake || proof == Proof::Void);
             if is_unasked && !has_handshake && !has_only_replies(flow) {
                 return false;
             }
+            is_unasked |= !flow.has(of(client, bit::SENT));
         } else if let EventData::OverlapConflict { spoofable }
         | EventData::StreamAnomaly { spoofable, .. } = &mut data
         {
@@ -58,7 +60,13 @@ impl Output<'_> {
         }
         if self.config.wants(data.kind()) {
             let (moment, endpoints) = (self.moment, self.key.endpoints(client));
-            (self.emit)(&mut Event { moment, endpoints, flow_serial: flow.serial, data });
+            (self.emit)(&mut Event {
+                moment,
+                endpoints,
+                flow_serial: flow.serial,
+                is_unasked,
+                data,
+            });
         }
         true
     }

@@ -197,6 +197,7 @@ impl<'a> Turns<'a> {
             moment: Moment::of_packet(arrival.stamp()),
             endpoints: Ends(&self.burst.ends(arrival.series)).endpoints(sender(arrival)),
             flow_serial: flow.serial,
+            is_unasked: false,
             data: EventData::FlowRepeated { answered: flow.has(of(!sender(arrival), bit::SENT)) },
         });
     }
@@ -323,6 +324,7 @@ impl<'a> Turns<'a> {
                 moment,
                 endpoints,
                 flow_serial: serials[usize::from(is_new)],
+                is_unasked: false,
                 data,
             });
         };
@@ -341,7 +343,13 @@ impl<'a> Turns<'a> {
             // A client does not escape its verdict by ending the flow.
             Purpose::Answer => {
                 let (endpoints, data) = (key.endpoints(sender), EventData::AnswerDue {});
-                return (self.emit)(&mut Event { moment, endpoints, flow_serial, data });
+                return (self.emit)(&mut Event {
+                    moment,
+                    endpoints,
+                    flow_serial,
+                    is_unasked: false,
+                    data,
+                });
             }
             _ if is_stale => return,
             Purpose::Hole(seq) | Purpose::Rest(seq) => {
@@ -383,7 +391,13 @@ impl<'a> Turns<'a> {
             Purpose::Attempt | Purpose::Probe => {}
         }
         let say = |client, data, _| {
-            (self.emit)(&mut Event { moment, endpoints: key.endpoints(client), flow_serial, data });
+            (self.emit)(&mut Event {
+                moment,
+                endpoints: key.endpoints(client),
+                flow_serial,
+                is_unasked: false,
+                data,
+            });
         };
         let mut life = Life::new(config, flow.state, ends.proto, say);
         life.timer(purpose, sender);

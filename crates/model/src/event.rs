@@ -21,6 +21,8 @@ pub struct Event<'a> {
     /// Tells apart successive flows with equal endpoints. It depends only on the packets between
     /// them, so it is the same on every worker and after every checkpoint.
     pub flow_serial: u32,
+    /// It is a server's verdict, and what the client had sent for it was not seen.
+    pub is_unasked: bool,
     pub data: EventData<'a>,
 }
 

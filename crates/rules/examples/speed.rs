@@ -135,6 +135,7 @@ fn failed_attempt(time: u64, traffic: Traffic, rng: &mut Rng) -> Event<'static> 
             zone: 0,
         },
         flow_serial: 0,
+        is_unasked: false,
         data: EventData::with_fields(seine_model::EventKind::ContactMissed, &[]),
     }
 }

@@ -59,7 +59,7 @@ fn events(rng: &mut Rng, count: u32, moment: &mut Moment) -> Vec<Event<'static>>
         let service = Value::Number(if rng.bool() { Service::Ftp } else { Service::Ssh } as u64);
         let user = Value::Text(users[rng.usize(..users.len())]);
         let data = EventData::with_fields(kind, &[("service", service), ("user", user)]);
-        Event { moment: *moment, endpoints, flow_serial, data }
+        Event { moment: *moment, endpoints, flow_serial, is_unasked: false, data }
     });
     events.collect()
 }

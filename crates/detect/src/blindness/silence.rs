@@ -66,14 +66,16 @@ impl Silence {
                 repeated: false,
                 spoofable,
                 ..
-            } if spoofable || shows_users(service) => (Missing::Credentials, limits.linger),
+            } if event.is_unasked && (spoofable || shows_users(service)) => {
+                (Missing::Credentials, limits.linger)
+            }
             EventData::LoginSucceeded {
                 user: [],
                 password: Digest::UNKNOWN,
                 repeated: false,
                 spoofable: true,
                 ..
-            } => (Missing::Credentials, limits.linger),
+            } if event.is_unasked => (Missing::Credentials, limits.linger),
             _ => return None,
         };
         let since = tried_at.saturating_sub(before.saturating_add(TAP_SKEW));

@@ -19,6 +19,7 @@ fn timeout(data: EventData<'static>, server: u128, (time, source): (Time, u16)) 
         moment: Moment { time: time + SECOND, cause: Stamp { time, source, tie: 0 } },
         endpoints: Endpoints { client, server, client_port: 2, server_port: 3, proto, zone: 0 },
         flow_serial: 0,
+        is_unasked: false,
         data,
     }
 }
@@ -73,11 +74,33 @@ fn a_refusal_whose_request_was_lost_after_the_handshake_is_no_new_guess() {
             reply_seq: 1,
             reply_mark: 0,
         };
-        passes(&mut with(&[loss], &two_sources()), &timeout(refusal, 9, (seconds * SECOND, 1)))
+        let event = Event { is_unasked: true, ..timeout(refusal, 9, (seconds * SECOND, 1)) };
+        passes(&mut with(&[loss], &two_sources()), &event)
     };
     assert!(!counts(Ftp, b"", 1));
     assert!(counts(Ftp, b"ann", 1) && counts(Ftp, b"", 20));
     assert!(counts(Ssh, b"", 1) && counts(Vnc, b"", 1));
+}
+
+#[test]
+fn no_loss_excuses_a_login_whose_two_sides_were_seen() {
+    use seine_flow::Service::{Ftp, Ssh, Vnc};
+    for (service, spoofable) in [(Ssh, true), (Vnc, true), (Ftp, true), (Ftp, false)] {
+        let refusal = EventData::LoginFailed {
+            service: service.into(),
+            user: b"",
+            password: seine_model::Digest::UNKNOWN,
+            repeated: false,
+            spoofable,
+            reply_seq: 1,
+            reply_mark: 0,
+        };
+        for reach in [Reach::Everyone, Reach::Handshakes] {
+            let loss =
+                Loss { source: Some(0), spot: BlindSpot::of_all(0..9 * SECOND).reaching(reach) };
+            assert!(passes(&mut with(&[loss], &two_sources()), &timeout(refusal, 9, (SECOND, 1))));
+        }
+    }
 }
 
 #[test]

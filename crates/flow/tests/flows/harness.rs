@@ -48,7 +48,7 @@ pub struct Seen {
 
 impl Seen {
     pub fn of(event: &Event) -> Self {
-        let &Event { moment, endpoints: ends, flow_serial, data } = event;
+        let &Event { moment, endpoints: ends, flow_serial, data, .. } = event;
         let field = |names: &[&str]| names.iter().find_map(|name| data.field(name));
         let text = field(&["user", "domain", "name", "kind"]).map_or(&[][..], Value::text).into();
         let number = field(&["flags", "pattern"]).map_or(0, Value::number) as u32;

@@ -390,6 +390,7 @@ impl<'a> Model<'a> {
                             moment,
                             endpoints: *ends,
                             flow_serial: 0,
+                            is_unasked: false,
                             data: found.data,
                         };
                         self.events.push(Seen { flow: *flow, ..Seen::of(&event) });

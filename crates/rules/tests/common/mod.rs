@@ -37,6 +37,7 @@ pub fn event(kind: EventKind, client: Addr, server: Addr, server_port: u16) -> E
             zone: 0,
         },
         flow_serial: 0,
+        is_unasked: false,
         data: data(kind, &[]),
     }
 }
@@ -124,7 +125,13 @@ impl Run {
         if let Some(patience) = event.kind().patience() {
             self.sent += 1;
             let Event { moment, endpoints, flow_serial, .. } = event;
-            let due = Event { moment, endpoints, flow_serial, data: EventData::AnswerDue {} };
+            let due = Event {
+                moment,
+                endpoints,
+                flow_serial,
+                is_unasked: false,
+                data: EventData::AnswerDue {},
+            };
             self.due.insert((self.now + patience, self.sent), due);
         }
         self.handle(event, self.now);
