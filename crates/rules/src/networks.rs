@@ -77,7 +77,7 @@ impl Networks {
         Addr(join(addr.0, self.block_of(addr, port).map_or(0, word_of)))
     }
 
-    fn block_of(&self, addr: Addr, port: u16) -> Option<PortBlock> {
+    pub fn block_of(&self, addr: Addr, port: u16) -> Option<PortBlock> {
         let allotment = self.allotments.as_ref()?.find(addr.0, &mut Texts::default());
         Allotment::of_word(allotment).block_of(port)
     }

@@ -67,6 +67,10 @@ pub struct RuleSet {
     /// rules stored up to format 6, whose state lies there.
     #[serde(default = "stored_without_this_field")]
     pub layout_follows_data: bool,
+    /// Whether a set may keep fewer members than its samples show, and a count may live apart from
+    /// its alert. That is so only for rules stored up to format 7, whose state is laid out so.
+    #[serde(default = "stored_without_this_field")]
+    pub skimps_evidence: bool,
     /// By name. One that rules name, and that is not here, is empty.
     #[serde(default)]
     pub lists: BTreeMap<String, ListVersion>,
@@ -150,6 +154,10 @@ impl RuleSet {
         &self.files[builtin.unwrap_or(0)..]
     }
 
+    pub fn has_builtin(&self) -> bool {
+        self.own_files().len() < self.files.len()
+    }
+
     /// Whether it holds the built-in rules of another release.
     pub fn has_earlier_builtin(&self) -> bool {
         let builtin = &self.files[..self.files.len() - self.own_files().len()];
@@ -159,9 +167,8 @@ impl RuleSet {
 
     /// Its files, with this release's built-in ones in place of any others.
     pub fn renewed_files(&self) -> Vec<(String, String)> {
-        let own = self.own_files();
-        let builtin = if own.len() < self.files.len() { Self::builtin().files } else { Vec::new() };
-        [&builtin, own].concat()
+        let builtin = if self.has_builtin() { Self::builtin().files } else { Vec::new() };
+        [&builtin, self.own_files()].concat()
     }
 
     /// `path` is a file or a directory of `*.seine` files, and `None` means the built-in rules.

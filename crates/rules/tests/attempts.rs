@@ -75,20 +75,9 @@ fn counted_by_pair() -> String {
 fn a_count_that_slides_adds_what_came_since_its_last_alert() {
     let on_shard = counted_by_pair().replace(" and ever[client].count >= 2", "");
     let central = rule("1h", "").replace("tries[addr]", "tries").replace("tries[client]", "tries");
-    for rule in [rule("1h", ""), on_shard, central] {
+    for rule in [rule("1h", ""), on_shard, central, counted_by_pair()] {
         miss_in_bursts(&rule, |weights, counted| assert_eq!(weights, [counted; 2], "{rule}"));
     }
-    miss_in_bursts(&counted_by_pair(), |[reference, cluster], counted| {
-        assert!(reference == cluster && cluster <= counted)
-    });
-}
-
-#[test]
-#[should_panic(expected = "too few attempts")]
-fn known_issue_a_count_that_slides_in_an_earlier_tier_than_its_alert_adds_too_little() {
-    miss_in_bursts(&counted_by_pair(), |[it, _], counted| {
-        assert!(it == counted, "too few attempts")
-    });
 }
 
 /// `judge` gets the weights, and the misses that were in the count at some firing.

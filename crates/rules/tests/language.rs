@@ -463,3 +463,19 @@ fn tables_that_trade_places_are_reported_as_emptied() {
     assert!(with("a", "b").keeps_counts(&with("a", "b"), "r"));
     assert!(!with("b", "a").keeps_counts(&with("a", "b"), "r"));
 }
+
+#[test]
+fn samples_show_the_ten_newest_members_however_few_a_comparison_needs() {
+    let rule = "rule r {
+        table tried[addr]: set<int> within 1h
+        on attempt_failed { tried[client].add(server_port) }
+        on login_failed {
+            if tried[client].count >= 1 { alert client with { ports: tried[client].samples } }
+        }
+    }";
+    let mut run = Run::new(rule, &[]);
+    (1..=12).for_each(|port| run.fail(host(1), host(2), port));
+    run.login(false, host(1), host(2), "ann");
+    let newest = Vec::from_iter((3..=12).map(|port: u16| port.to_string()));
+    assert_eq!(run.alerts[0].evidence[0], ("ports".into(), newest));
+}

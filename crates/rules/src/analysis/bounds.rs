@@ -29,7 +29,7 @@ pub fn keeps(rule: &Rule) -> Vec<Option<u64>> {
         if let Some(declared) = rule.tables[table].keep {
             return Some(limits.fold(declared, u64::max));
         }
-        let (mut most, mut only_samples) = (None, true);
+        let (mut most, mut only_samples, mut shown) = (None, true, 1);
         for used in uses(rule, table) {
             let facts = &facts[used.at];
             let result = used.effect.results.first().map(|&result| usize::from(result));
@@ -41,6 +41,9 @@ pub fn keeps(rule: &Rule) -> Vec<Option<u64>> {
                 }
                 (_, Some(result)) if facts.decides[result] => return None,
                 (Access::Contains, Some(result)) if facts.live[result] => return None,
+                (Access::Samples, Some(result)) if facts.live[result] && !rule.skimps_evidence => {
+                    shown = MAX_SAMPLES as u64;
+                }
                 (how, Some(result)) => {
                     only_samples &= how == Access::Samples || !facts.live[result]
                 }
@@ -48,7 +51,7 @@ pub fn keeps(rule: &Rule) -> Vec<Option<u64>> {
             }
         }
         most.or(only_samples.then_some(MAX_SAMPLES as u64))
-            .map(|most| limits.fold(most.max(1), u64::max))
+            .map(|most| limits.fold(most.max(shown), u64::max))
     };
     (0..rule.tables.len()).map(keep).collect()
 }

@@ -3,6 +3,7 @@
 mod bounds;
 mod chains;
 mod classes;
+mod counts;
 mod placement;
 mod ports;
 mod report;
@@ -11,6 +12,7 @@ mod scope;
 pub use self::bounds::{check_bounds, keeps};
 pub use self::chains::{chained, check_cycles};
 pub use self::classes::{Classes, PROTOCOLS};
+pub use self::counts::{counted_entries, effects_behind};
 pub use self::placement::{Layout, ROUTE_V4_BITS, ROUTE_V6_BITS};
 pub use self::ports::server_ports;
 pub use self::report::explain;

@@ -5,6 +5,7 @@
 //! choose a partition for the whole of each handler that uses it. The result depends on this rule
 //! alone, so state stays where it is while other rules come and go.
 
+use super::counts::lasting_counts;
 use super::scope::{is_constant, pair_columns};
 use super::{Use, uses};
 use crate::Tier;
@@ -64,7 +65,10 @@ impl Layout {
             Placed { tier, reason }
         });
         let mut layout = Self { tables: tables.collect(), routes: Vec::new() };
-        while layout.follow_dependencies(rule) || !layout.choose_routes(rule) {}
+        while layout.follow_dependencies(rule)
+            || layout.join_counts(rule)
+            || !layout.choose_routes(rule)
+        {}
         layout
     }
 
@@ -130,6 +134,28 @@ impl Layout {
                 if tier > self.tables[entry.table].tier {
                     let source = origin(handler, &tiers, latest);
                     let reason = Reason::Depends { used: effect.span, source };
+                    self.tables[entry.table] = Placed { tier, reason };
+                    moved = true;
+                }
+            }
+        }
+        moved
+    }
+
+    /// Moves a count that outlasts its window, and the record of its alert's firings, to the later
+    /// of their tiers. Returns whether any moved.
+    fn join_counts(&mut self, rule: &Rule) -> bool {
+        let mut moved = false;
+        for handler in rule.handlers.iter().filter(|_| !rule.skimps_evidence) {
+            for pair in lasting_counts(rule, handler) {
+                let mut pair = pair.map(|effect| &handler.effects[effect]);
+                pair.sort_by_key(|effect| self.effect_tier(handler, effect));
+                let [earlier, later] = pair;
+                let tier = self.effect_tier(handler, later);
+                if let Some((entry, _)) = earlier.access()
+                    && self.tables[entry.table].tier < tier
+                {
+                    let reason = Reason::Depends { used: earlier.span, source: later.span };
                     self.tables[entry.table] = Placed { tier, reason };
                     moved = true;
                 }

@@ -22,6 +22,8 @@ pub struct Rule {
     pub enabled: bool,
     /// Whether every key ends with the event's zone.
     pub zoned: bool,
+    /// As in [`crate::RuleSet`].
+    pub skimps_evidence: bool,
     pub settings: Vec<InForce>,
     pub changed: Vec<String>,
     /// Those declared, then one of kind `Fired` for each `alert`.
@@ -128,6 +130,7 @@ impl Rule {
                 .map(|fact| fact.1.span),
             enabled: settings.enabled,
             zoned: addressing.zoned,
+            skimps_evidence: false,
             settings: settings.in_force(),
             changed: settings.changed(),
             tables,

@@ -12,12 +12,12 @@ mod recount;
 use seine_incidents::{Actor, Attempts, Id, first_seen};
 use seine_model::{Alert, EventKind, Order, Time, put_varint, take_varint};
 
-use self::recount::counted_entries;
 pub use self::recount::{Recount, recounted_entries};
 use super::Updates;
 use super::outbox::Outbox;
 use super::registers::Registers;
 use super::state::State;
+use crate::analysis::counted_entries;
 use crate::check::Facts;
 use crate::graph::{Access, Typed, field};
 use crate::slice::Sliced;
@@ -107,7 +107,7 @@ fn count_lifetime(program: &Program, rule: usize) -> Time {
     let mut longest = 0;
     for handler in handlers {
         let effects = 0..handler.source.effects.len();
-        for (_, entry, _) in effects.flat_map(|effect| counted_entries(handler, effect)) {
+        for (_, entry, _) in effects.flat_map(|effect| counted_entries(&handler.source, effect)) {
             if !is_cleared(entry.table) {
                 let table = &program.tables[handler.context.first_table + entry.table];
                 longest = table.lifetime_ns.max(longest);

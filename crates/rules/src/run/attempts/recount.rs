@@ -4,53 +4,29 @@
 //! it adds the least that can be new. The tier that keeps the count then tells it which share has come
 //! since the last firing, and it adds the rest.
 
-use std::collections::BTreeSet;
-
 use seine_incidents::Id;
 use seine_model::{Order, Time, put_varint};
 
 use super::{Firings, Key, Row, put_key, recount_marker};
-use crate::graph::{Access, Action, Entry, Node, Value};
+use crate::analysis::{counted_entries, effects_behind};
+use crate::graph::{Access, Entry};
 use crate::run::registers::Registers;
 use crate::run::state::State;
 use crate::slice::Sliced;
 use crate::wire::{Buffer, Decoder};
 use crate::{StateError, Tier};
 
-/// The accesses that give an alert its `count`, each with the index of its effect.
-pub fn counted_entries(handler: &Sliced, alert: usize) -> Vec<(usize, &Entry, Access)> {
-    let effects = &handler.source.effects;
-    let Action::Raise { evidence, .. } = &effects[alert].action else { return Vec::new() };
-    let counts = evidence.iter().filter(|(name, _)| name == "count");
-    let behind = effects_behind(handler, counts.flat_map(|(_, it)| &it.words));
-    behind.filter_map(|it| effects[it].access().map(|(entry, how)| (it, entry, how))).collect()
-}
-
 /// Those that it counts, if all are at hand where it claims its key. That goes by the slices even in
 /// the reference, which must tally as a cluster does.
 pub fn recounted_entries(handler: &Sliced, claim: usize, alert: usize) -> Option<Vec<&Entry>> {
-    let mut entries = counted_entries(handler, alert);
+    let mut entries = counted_entries(&handler.source, alert);
     entries.retain(|(.., how)| matches!(how, Access::Count | Access::Add));
     let tier_of = |effect| [Tier::Shard, Tier::Keyed].map(|it| handler.runs_in(Some(it), effect));
     let are_at_hand = entries.iter().all(|(effect, entry, _)| {
         tier_of(*effect) == tier_of(claim)
-            && effects_behind(handler, &entry.key).all(|it| it < claim)
+            && effects_behind(&handler.source, &entry.key).all(|it| it < claim)
     });
     (are_at_hand && !entries.is_empty()).then(|| entries.iter().map(|it| it.1).collect())
-}
-
-fn effects_behind<'a>(
-    handler: &Sliced,
-    values: impl IntoIterator<Item = &'a Value>,
-) -> impl Iterator<Item = usize> {
-    let mut unvisited = BTreeSet::from_iter(values.into_iter().copied());
-    // A value's operands come before it.
-    let nodes = std::iter::from_fn(move || {
-        let node = handler.source.graph.node(unvisited.pop_last()?);
-        unvisited.extend(node.operands());
-        Some(node)
-    });
-    nodes.filter_map(|node| if let Node::Result(effect) = node { Some(*effect) } else { None })
 }
 
 /// A firing of an alert whose count outlasts its window.
