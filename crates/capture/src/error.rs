@@ -24,7 +24,9 @@ impl ReadError {
 pub enum Fault {
     #[error("{0}")]
     Io(io::Error),
-    #[error("not a capture: expected pcap or pcapng, plain or compressed with gzip or zstd")]
+    #[error(
+        "not a capture: expected pcap or pcapng, plain or compressed with gzip, zstd, bzip2, xz or lz4 (but not `lz4 -l`)"
+    )]
     NotCapture,
     #[error("the directory holds no captures")]
     EmptyDirectory,

@@ -3,7 +3,6 @@
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use super::compression::Compression;
 use super::input::Input;
 use super::listing::is_named_as_capture;
 use super::pcap::{self, Pcap};
@@ -226,12 +225,9 @@ impl CaptureFile {
         match self.input.refill() {
             Ok(true) if is_unknown => self.recognise().map(|()| None),
             Ok(true) => Ok(None),
+            Ok(false) if is_unknown && self.input.is_stump() => Err(cut),
             Ok(false) if is_unknown && self.input.unread().len() < MAGIC_BYTES => {
-                Err(if Compression::is_stump(self.input.unread()) {
-                    cut
-                } else {
-                    Fault::NotCapture
-                })
+                Err(Fault::NotCapture)
             }
             Ok(false) if self.input.unread().is_empty() && self.blank_at.is_none() => {
                 Ok(Some(Step::End))
@@ -252,7 +248,10 @@ impl CaptureFile {
 
     /// Settles the format, once enough of the stream has come.
     fn recognise(&mut self) -> Result<(), Fault> {
-        if self.input.unread().len() < MAGIC_BYTES || self.input.decompress()? {
+        if !self.input.pass_skippable_frames()
+            || self.input.unread().len() < MAGIC_BYTES
+            || self.input.decompress()?
+        {
             return Ok(());
         }
         self.begin_capture().map(drop).ok_or(Fault::NotCapture)

@@ -3,7 +3,7 @@
 
 use std::io::{self, BufReader, Cursor, Read};
 
-use super::compression::Compression;
+use super::compression::{Compression, is_skippable, skippable_bytes};
 
 const PAGE_BYTES: usize = 4096;
 /// Small enough to stay in a core's cache between the kernel's copy and the decoder's reads.
@@ -12,6 +12,8 @@ const READ_BYTES: usize = 256 << 10;
 pub struct Input {
     stream: Box<dyn Read + Send>,
     is_decompressed: bool,
+    /// Where the skippable frames end that it has begun with.
+    skipped_until: u64,
     /// Where the zeros begin that a packed file ends in.
     pub zeros_from: Option<u64>,
     buffer: Vec<u8>,
@@ -54,6 +56,7 @@ impl Input {
         Self {
             stream: Box::new(stream),
             is_decompressed: false,
+            skipped_until: 0,
             zeros_from: None,
             buffer: Vec::new(),
             start: 0,
@@ -113,15 +116,36 @@ impl Input {
         Compression::of(self.unread())
     }
 
+    /// Only what follows such frames tells the format. Returns false while one has yet to end.
+    pub fn pass_skippable_frames(&mut self) -> bool {
+        loop {
+            let left = self.skipped_until.saturating_sub(self.offset());
+            self.take(left.min(self.unread().len() as u64) as usize);
+            if self.is_decompressed || !is_skippable(self.unread()) {
+                return self.offset() >= self.skipped_until;
+            }
+            let Some(bytes) = skippable_bytes(self.unread()) else { return false };
+            self.skipped_until = self.offset() + bytes;
+        }
+    }
+
+    /// Whether it has ended before a compressed stream could show its format.
+    pub fn is_stump(&self) -> bool {
+        self.skipped_until > 0
+            || is_skippable(self.unread())
+            || Compression::is_stump(self.unread())
+    }
+
     /// If the unread bytes begin a compressed stream, starts again on what that holds.
     pub fn decompress(&mut self) -> io::Result<bool> {
         let Some(compression) = self.compression().filter(|_| !self.is_decompressed) else {
             return Ok(false);
         };
         let rest = std::mem::replace(&mut self.stream, Box::new(io::empty()));
+        let zeros_from = self.zeros_from.map(|from| from.saturating_sub(self.offset()));
         let whole = Cursor::new(self.unread().to_vec()).chain(rest);
         let whole = BufReader::with_capacity(READ_BYTES / 4, whole);
-        *self = Self::new(match self.zeros_from {
+        *self = Self::new(match zeros_from {
             Some(from) => super::zeroed::unpack(compression, whole, from)?,
             None => compression.unpack(whole)?,
         });

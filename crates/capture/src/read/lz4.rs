@@ -4,6 +4,8 @@ use std::io::{self, Cursor, ErrorKind, Read};
 
 use lz4_flex::frame::FrameDecoder;
 
+use super::compression::{SKIPPABLE_HEAD_BYTES, is_skippable, skippable_bytes};
+
 const MAGIC: u32 = 0x184d_2204;
 const MOST_BLOCK_BYTES: u32 = 4 << 20;
 const IS_STORED: u32 = 1 << 31;
@@ -18,6 +20,8 @@ pub struct Lz4<R> {
     part: Vec<u8>,
     /// `None` between two frames.
     flags: Option<u8>,
+    /// What is left of a skippable frame.
+    skipping: u64,
     decoder: FrameDecoder<Cursor<Vec<u8>>>,
 }
 
@@ -27,6 +31,7 @@ impl<R: Read> Lz4<R> {
             packed,
             part: Vec::new(),
             flags: None,
+            skipping: 0,
             decoder: FrameDecoder::new(Cursor::default()),
         }
     }
@@ -38,6 +43,7 @@ impl<R: Read> Lz4<R> {
         let with = |flag, bytes| if flags & flag != 0 { bytes } else { 0 };
         match (self.flags, u32::from_le_bytes(*word)) {
             (None, MAGIC) => Ok((7 + with(HAS_SIZE, 8) + with(HAS_DICTIONARY, 4), Some(flags))),
+            (None, _) if is_skippable(word) => Ok((SKIPPABLE_HEAD_BYTES, None)),
             (Some(_), 0) => Ok((4 + with(HAS_CONTENT_SUM, 4), None)),
             (Some(_), word) if word & !IS_STORED <= MOST_BLOCK_BYTES => {
                 Ok((4 + (word & !IS_STORED) as usize + with(HAS_BLOCK_SUMS, 4), self.flags))
@@ -46,12 +52,24 @@ impl<R: Read> Lz4<R> {
         }
     }
 
+    fn skip(&mut self) -> io::Result<()> {
+        let mut rest = self.packed.by_ref().take(self.skipping);
+        let skipped = io::copy(&mut rest, &mut io::sink());
+        self.skipping = rest.limit();
+        skipped?;
+        if self.skipping > 0 { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
+    }
+
     /// False at the stream's end.
     fn feed(&mut self) -> io::Result<bool> {
         loop {
+            self.skip()?;
             let (len, flags) = self.measure()?;
             let lacking = (len - self.part.len()) as u64;
-            if lacking == 0 {
+            if lacking == 0 && self.flags.is_none() && is_skippable(&self.part) {
+                self.skipping = skippable_bytes(&self.part).unwrap_or_default() - len as u64;
+                self.part.clear();
+            } else if lacking == 0 {
                 let fed = self.decoder.get_mut();
                 std::mem::swap(fed.get_mut(), &mut self.part);
                 fed.set_position(0);

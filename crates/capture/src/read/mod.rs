@@ -7,6 +7,7 @@ mod input;
 mod jumps;
 mod listing;
 mod lz4;
+mod members;
 mod pcap;
 mod pcapng;
 mod raw;

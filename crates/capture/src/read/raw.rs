@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use super::compression::Compression;
+use super::compression::{Compression, is_skippable};
 use crate::wait::Waiter;
 
 /// The most that Linux lets anyone ask for by default.
@@ -45,7 +45,7 @@ impl RawInput {
     pub fn packed_zeros_from(&self) -> Option<u64> {
         let (mut page, len) = ([0; 4096], self.len?);
         self.file.read_exact_at(&mut page[..4], 0).ok()?;
-        Compression::of(&page)?;
+        (is_skippable(&page) || Compression::of(&page).is_some()).then_some(())?;
         for start in (0..len.div_ceil(4096)).rev().map(|nth| nth * 4096) {
             let bytes = &mut page[..(len - start).min(4096) as usize];
             self.file.read_exact_at(bytes, start).ok()?;

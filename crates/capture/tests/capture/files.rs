@@ -60,6 +60,32 @@ fn a_ring_is_read_whole_whatever_packed_it_and_a_cut_is_told() {
 }
 
 #[test]
+fn skippable_frames_and_padding_are_passed_over() {
+    let file = pcap(&many());
+    let (head, tail) = file.split_at(100_001);
+    let [[(_, bzip2), _, (_, lz4)], [(_, more_bzip2), _, (_, more_lz4)]] =
+        [head, tail].map(packed_otherwise);
+    for length in [0, 1, 300_000] {
+        let skipped =
+            join![[0x5a, 0x2a, 0x4d, 0x18], u32::to_le_bytes(length), vec![7; length as usize]];
+        let zeros = vec![0; length as usize];
+        for bytes in [
+            join![skipped, skipped, lz4, skipped, more_lz4, skipped],
+            join![skipped, zstd(head), skipped, zstd(tail), skipped],
+            join![gzip(head), gzip(tail), zeros],
+            join![bzip2, more_bzip2, zeros],
+        ] {
+            let (frames, error) = read_bytes(&bytes);
+            assert!(error.is_none() && frames == many(), "{length} {:x?}: {error:?}", &bytes[..4]);
+        }
+        let cut = &skipped[..skipped.len() - 1];
+        for bytes in [cut.into(), join![lz4, more_lz4, cut], join![gzip(head), [0], gzip(tail)]] {
+            assert!(read_bytes(&bytes).1.is_some(), "{length} {:x?}", &bytes[..4]);
+        }
+    }
+}
+
+#[test]
 fn pcap_comes_in_both_byte_orders_and_three_variants() {
     for encode in [u32::to_le_bytes, u32::to_be_bytes] {
         for (magic, tick_ns, extra) in
@@ -359,7 +385,8 @@ fn a_packed_file_that_ends_in_zeros_is_cut_and_its_folder_goes_on() {
                 [("a.pcap", pcap(&all[..3])), ("b.pcap.gz", harmed), ("c.pcap", pcap(last))];
             let (frames, error) = read_directory(&files);
             let case = format!("{:x} at {len}: {error:?}", packed[0]);
-            assert!(error.is_some_and(|it| it.is_cut()), "{case}");
+            let is_padded = len == packed.len() && matches!(packed[0], 0x1f | b'B');
+            assert_eq!(error.map(|it| it.is_cut()), (!is_padded).then_some(true), "{case}");
             assert!(frames.strip_suffix(last).is_some_and(|it| all.starts_with(it)), "{case}");
             assert!(len < packed.len() || frames == all, "{case}");
         }

@@ -17,8 +17,8 @@ use crate::exit::usage;
 pub struct InputArgs {
     /// A source: a capture, a directory of rotated captures, - for standard input, or gen:SPEC
     ///
-    /// Captures are pcap or pcapng, plain or compressed with gzip or zstd. A source is named after
-    /// its file unless NAME= comes first. Repeat the flag to merge several taps by time.
+    /// Captures are pcap or pcapng, plain or compressed with gzip, zstd, bzip2, xz or lz4.
+    /// A source is named after its file unless NAME= comes first. Repeat the flag to merge several taps by time.
     /// gen:SPEC is the trace that `seine gen SPEC` would write, with one source for each tap.
     #[arg(short = 'r', long = "read", value_name = "[NAME=]FILE")]
     pub read: Vec<PathBuf>,
