@@ -1,3 +1,5 @@
+Replaced by [a close that must be prompt](../syslog-confirms-only-by-a-prompt-close.md).
+
 # A syslog machine that was off behind a proxy confirmed alerts
 **Found by** the check of taps and receivers, with rsyslog and HAProxy's `timeout server-fin 1s`: 13 of 31 alerts were lost.
 

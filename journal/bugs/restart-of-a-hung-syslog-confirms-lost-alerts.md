@@ -1,3 +1,5 @@
+Replaced by [a close that must be prompt](../syslog-confirms-only-by-a-prompt-close.md).
+
 # The restart of a frozen syslog server behind a proxy confirmed lost alerts
 
 **Found by** the check of connectors, with rsyslog and HAProxy.

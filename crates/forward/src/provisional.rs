@@ -13,6 +13,7 @@ use crate::claim::{Content, claim, reserve};
 use crate::record::FileId;
 use crate::recovery::FILE_MODE;
 use crate::rotated::state_folder;
+use crate::unsettled::{Settled, Unsettled};
 
 #[derive(Default, Serialize, Deserialize)]
 struct State {
@@ -59,8 +60,9 @@ impl ProvisionalFile {
         follow: bool,
         patience: impl Fn() -> Patience,
     ) -> Result<(), Error> {
-        read_on(access, self.state.cursor, follow, patience, |page, cursor| {
-            self.append(page, cursor)
+        let place = (&*state_folder(&self.path), self.state.cursor);
+        read_on(access, place, follow, patience, |page, cursor, settled| {
+            self.append(page, cursor).and_then(|()| settled.forget())
         })
     }
 
@@ -87,20 +89,24 @@ impl ProvisionalFile {
 /// Hands over each page with the cursor after it. Unless it follows, it returns at the stream's end.
 pub(crate) fn read_on<E: From<Error>>(
     access: &Access,
-    cursor: Option<ProvisionalCursor>,
+    (state, cursor): (&Path, Option<ProvisionalCursor>),
     follow: bool,
     patience: impl Fn() -> Patience,
-    mut take: impl FnMut(&[Provisional], ProvisionalCursor) -> Result<(), E>,
+    mut take: impl FnMut(&[Provisional], ProvisionalCursor, Settled) -> Result<(), E>,
 ) -> Result<(), E> {
     let mut stream = ProvisionalAlerts::open(access, cursor, patience())?;
+    let mut unsettled = Unsettled::open(state)?;
     loop {
-        let page = stream.next_page()?;
+        let mut page = stream.next_page()?;
         if page.has_restarted {
-            tracing::warn!("the cluster was restored; writing its open provisional alerts again");
+            tracing::warn!(
+                "the cluster was restored; withdrawing the provisional alerts that it lacks"
+            );
         } else if page.has_skipped {
             tracing::warn!("retention dropped provisional alerts before they were forwarded");
         }
-        take(&page.records, page.cursor)?;
+        let settled = unsettled.take(&mut page, access, patience())?;
+        take(&page.records, page.cursor, settled)?;
         if !follow && page.cursor.next >= page.end {
             return Ok(());
         }

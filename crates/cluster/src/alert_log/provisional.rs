@@ -215,6 +215,7 @@ impl Stream {
             records.extend(news.map(|(_, record)| record));
         }
         let (cursor, open) = (ProvisionalCursor::at(next, began), self.open.len() as u64);
-        ProvisionalPage { records, cursor, end: self.len, open, has_skipped, has_restarted: false }
+        let (end, settled) = (self.len, self.open.keys().next().map_or(self.len, |first| *first));
+        ProvisionalPage { records, cursor, end, open, settled, has_skipped, has_restarted: false }
     }
 }

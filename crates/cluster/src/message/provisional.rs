@@ -79,6 +79,8 @@ pub struct ProvisionalPage {
     pub end: u64,
     /// How many alerts are neither confirmed nor withdrawn.
     pub open: u64,
+    /// All alerts before this offset are confirmed or withdrawn.
+    pub settled: u64,
     /// Whether retention has dropped records that the reader had yet to get.
     pub has_skipped: bool,
     /// The reader's place was in another stream, so it has begun again with the open alerts.

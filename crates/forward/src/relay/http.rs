@@ -182,10 +182,34 @@ fn is_failure(body: &Value) -> bool {
         Value::Object(all) => !all.is_empty(),
     };
     ["error", "errors", "failed"].into_iter().any(is_set)
+        || body.as_object().into_iter().flatten().any(|(name, it)| counts_losses(name, it))
         || ["ok", "success"].into_iter().any(|name| body[name] == false)
         || body["status"].as_str().is_some_and(|status| {
             ["error", "fail", "failed", "failure"].contains(&&*status.to_lowercase())
         })
+}
+
+/// Such as `"num_rejected_docs":9`, or `"rejectedLogRecords":"9"`.
+fn counts_losses(name: &str, value: &Value) -> bool {
+    const LOSSES: [&str; 9] = [
+        "reject",
+        "refused",
+        "fail",
+        "errors",
+        "invalid",
+        "malformed",
+        "dropped",
+        "discarded",
+        "quarantined",
+    ];
+    let count = match value {
+        Value::Number(count) => count.as_u64(),
+        Value::String(count) => count.parse().ok(),
+        Value::Array(each) => Some(each.len() as u64),
+        _ => None,
+    };
+    let name = name.to_lowercase();
+    count.is_some_and(|it| it > 0) && LOSSES.iter().any(|loss| name.contains(loss))
 }
 
 #[test]
@@ -193,7 +217,11 @@ fn an_answer_confirms_only_with_a_2xx_and_no_errors() {
     use std::io::Write;
     let whole = [
         (200, "thanks", None),
-        (200, r#"{"errors":false,"error":null,"failed":0,"rejected":5,"items":[{}]}"#, None),
+        (200, r#"{"errors":false,"error":null,"failed":0,"took":5,"items":[{}]}"#, None),
+        (200, r#"{"num_ingested_docs":9,"num_rejected_docs":0,"failures":[]}"#, None),
+        (200, r#"{"num_ingested_docs":0,"num_rejected_docs":9}"#, Some(ErrorKind::InvalidInput)),
+        (200, r#"{"partialSuccess":{"rejectedLogRecords":"3"}}"#, Some(ErrorKind::InvalidInput)),
+        (202, r#"{"successful_rows":2,"quarantined_rows":1}"#, Some(ErrorKind::InvalidInput)),
         (200, r#"{"took":3,"errors":true}"#, Some(ErrorKind::InvalidInput)),
         (202, r#"{"ok":false}"#, Some(ErrorKind::InvalidInput)),
         (200, r#"{"_shards":{"failed":1},"got":[{"alert":{"failed":["9"]}}]}"#, None),

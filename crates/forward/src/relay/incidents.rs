@@ -13,7 +13,7 @@ use seine_node::{Access, At, Client, Desk, Error, Patience, files};
 use serde::{Deserialize, Serialize};
 
 use super::appended::Appended;
-use super::outbox::Outbox;
+use super::outbox::{Outbox, without_gaps};
 use super::position::lock_folder;
 use super::{Credentials, Message, RelayError, Sink, Target};
 use crate::{invalid, place};
@@ -77,6 +77,14 @@ impl IncidentRelay {
     }
 
     pub fn run(
+        &mut self,
+        access: &Access,
+        patience: impl Fn() -> Patience,
+    ) -> Result<(), RelayError> {
+        without_gaps(|| self.run_from_state(access, &patience))
+    }
+
+    fn run_from_state(
         &mut self,
         access: &Access,
         patience: impl Fn() -> Patience,

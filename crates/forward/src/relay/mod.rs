@@ -25,7 +25,7 @@ use seine_model::Time;
 use seine_node::{Access, Alerts, Error, Patience};
 
 pub use self::incidents::IncidentRelay;
-use self::outbox::Outbox;
+use self::outbox::{Outbox, without_gaps};
 use self::position::Position;
 pub use self::target::{Credentials, Receiver, Target};
 
@@ -97,6 +97,8 @@ pub enum RelayError {
     Log(#[from] Error),
     #[error("cannot send to the receiver")]
     Receiver(#[from] io::Error),
+    #[error("the receiver confirms again, so it is sent all that it had not confirmed")]
+    Gap,
 }
 
 impl Relay {
@@ -123,7 +125,15 @@ impl Relay {
         self.position.check(access, patience)
     }
 
-    pub fn run(&mut self, access: &Access, patience: Patience) -> Result<(), RelayError> {
+    pub fn run(
+        &mut self,
+        access: &Access,
+        patience: impl Fn() -> Patience,
+    ) -> Result<(), RelayError> {
+        without_gaps(|| self.run_from_position(access, patience()))
+    }
+
+    fn run_from_position(&mut self, access: &Access, patience: Patience) -> Result<(), RelayError> {
         let Self { outbox, position, .. } = self;
         let mut next = position.next();
         tracing::info!(to = %self.receiver, offset = next, "forwarding");

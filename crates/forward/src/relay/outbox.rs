@@ -24,6 +24,8 @@ pub(super) struct Outbox<P> {
     /// Of `messages`, since the last confirmation or failure.
     sent: usize,
     sent_bytes: usize,
+    /// Some messages that were sent are neither confirmed nor held, so no place may be saved.
+    has_gap: bool,
     waits_since: Instant,
     last_said: String,
 }
@@ -41,6 +43,7 @@ impl<P> Outbox<P> {
             confirmed,
             sent,
             sent_bytes,
+            has_gap: false,
             waits_since,
             last_said,
         }
@@ -61,7 +64,17 @@ impl<P> Outbox<P> {
         mut save: impl FnMut(P) -> Result<(), Error>,
     ) -> Result<(), RelayError> {
         loop {
-            self.step(is_last).or_else(|error| self.bear(trust::explained(error)))?;
+            let unconfirmed = self.messages.len();
+            match self.step(is_last) {
+                Ok(()) if self.has_gap && self.messages.len() < unconfirmed => {
+                    (self.messages, self.places, self.confirmed, self.has_gap) = Default::default();
+                    return Err(RelayError::Gap);
+                }
+                outcome => outcome.or_else(|error| self.bear(trust::explained(error)))?,
+            }
+            if self.has_gap {
+                self.places.clear();
+            }
             let reached = self.places.partition_point(|(after, _)| *after <= self.confirmed);
             self.places.drain(..reached).next_back().map_or(Ok(()), |(_, place)| save(place))?;
             if self.messages.len() == if is_last { 0 } else { self.sent } {
@@ -86,13 +99,28 @@ impl<P> Outbox<P> {
         let can_send_more =
             if self.sent < self.messages.len() { self.sent > first } else { !is_last };
         if self.sink.is_due() || !can_send_more {
-            self.sink.confirm()?;
+            let is_full = self.sent < self.messages.len() && !can_send_more && self.room.is_whole();
+            self.sink.confirm().inspect_err(|_| {
+                if is_full {
+                    self.let_go()
+                }
+            })?;
             self.room.took();
             self.confirmed += self.messages.drain(..self.sent).len();
             (self.sent, self.sent_bytes) = (0, 0);
             (self.waits_since, self.last_said) = (Instant::now(), String::new());
         }
         Ok(())
+    }
+
+    /// Makes room for later messages, which a receiver that confirms nothing may still be reading.
+    fn let_go(&mut self) {
+        tracing::warn!(
+            first = self.messages[0].name,
+            "the receiver confirms nothing; sending on, and again from the saved place once it does"
+        );
+        self.messages.drain(..std::mem::take(&mut self.sent));
+        (self.sent_bytes, self.has_gap) = (0, true);
     }
 
     /// Prepares another try, or gives up.
@@ -125,6 +153,18 @@ impl<P> Outbox<P> {
         }
         std::thread::sleep(RETRY_AFTER);
         Ok(())
+    }
+}
+
+/// Runs a relay, and after each gap again from its saved place.
+pub(super) fn without_gaps(
+    mut relay: impl FnMut() -> Result<(), RelayError>,
+) -> Result<(), RelayError> {
+    loop {
+        match relay() {
+            Err(gap @ RelayError::Gap) => tracing::warn!("{gap}"),
+            outcome => return outcome,
+        }
     }
 }
 
@@ -175,6 +215,47 @@ mod tests {
             let all = Vec::from_iter((0..35).map(|nth| format!("alert {nth}")));
             assert_eq!(deliver(kind, &[100; 35], 60), (all, 35, "Ok(())".into()));
         }
+    }
+
+    /// Takes everything, and confirms only once it has got the last message.
+    struct Unbelieved(Sender<String>, bool);
+
+    impl Sink for Unbelieved {
+        fn send(&mut self, messages: &[Message]) -> io::Result<()> {
+            self.1 |= messages.iter().any(|it| it.name == "9");
+            messages.iter().for_each(|it| self.0.send(it.name.clone()).unwrap());
+            Ok(())
+        }
+
+        fn confirm(&mut self) -> io::Result<()> {
+            self.1.then_some(()).ok_or(ErrorKind::Interrupted.into())
+        }
+
+        fn is_due(&self) -> bool {
+            false
+        }
+    }
+
+    #[test]
+    fn a_receiver_that_confirms_nothing_gets_all_and_gets_it_again_before_a_place_is_saved() {
+        let ((got, all), mut saved) = (channel(), Vec::new());
+        let mut outbox = Outbox::new(Box::new(Unbelieved(got, false)), None);
+        without_gaps(|| {
+            assert!(saved.is_empty());
+            for nth in 0..10 {
+                let (name, line) = (nth.to_string(), "x".repeat(15 << 20));
+                outbox.push([Message { name, line, time: 0, severity: 1 }], nth);
+            }
+            outbox.deliver(true, |place| {
+                saved.push(place);
+                Ok(())
+            })
+        })
+        .unwrap();
+        assert_eq!(
+            (String::from_iter(all.try_iter()), saved),
+            ("0123456789".repeat(2), vec![3, 7, 9])
+        );
     }
 
     #[test]

@@ -1,25 +1,27 @@
 //! Sends provisional alerts and their withdrawals to a receiver, each at least once.
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use seine_cluster::{Provisional, ProvisionalCursor};
-use seine_node::{Access, Error, Patience, files};
+use seine_node::{Access, Patience, files};
 
-use super::outbox::Outbox;
+use super::outbox::{Outbox, without_gaps};
 use super::{Credentials, Message, Receiver, Relay, RelayError};
 use crate::provisional::read_on;
+use crate::unsettled::Settled;
 
 pub struct ProvisionalRelay {
     receiver: Receiver,
-    cursor_path: PathBuf,
+    folder: PathBuf,
 }
 
 impl Relay {
     /// It shares this one's folder and its lock.
     pub fn provisional(&self) -> ProvisionalRelay {
-        let cursor_path = self.folder.join("provisional.json");
-        ProvisionalRelay { receiver: self.receiver.clone(), cursor_path }
+        ProvisionalRelay { receiver: self.receiver.clone(), folder: self.folder.clone() }
     }
 }
 
@@ -33,19 +35,28 @@ impl ProvisionalRelay {
         patience: impl Fn() -> Patience,
     ) -> Result<(), RelayError> {
         let mut outbox = Outbox::new(self.receiver.sink(credentials, limit)?, limit);
-        let save = |cursor| files::write_versioned(&self.cursor_path, &cursor);
-        let mut last = self.cursor()?;
-        read_on(access, last, limit.is_none(), patience, |records, cursor| {
-            if last.replace(cursor) != Some(cursor) {
-                outbox.push(records.iter().map(message), cursor);
-            }
-            outbox.deliver(false, save)
-        })?;
-        outbox.deliver(true, save)
-    }
-
-    fn cursor(&self) -> Result<Option<ProvisionalCursor>, Error> {
-        self.cursor_path.exists().then(|| files::read_versioned(&self.cursor_path)).transpose()
+        let path = self.folder.join("provisional.json");
+        without_gaps(|| {
+            let mut last = path.exists().then(|| files::read_versioned(&path)).transpose()?;
+            // The outbox gives back only the last place that is reached, so each has a number.
+            let (waiting, mut places) = (RefCell::new(VecDeque::<(u64, Settled)>::new()), 0);
+            let save = |(cursor, place): (ProvisionalCursor, u64)| {
+                files::write_versioned(&path, &cursor)?;
+                let mut waiting = waiting.borrow_mut();
+                let reached = waiting.partition_point(|(at, _)| *at <= place);
+                waiting.drain(..reached).try_for_each(|(_, settled)| settled.forget())
+            };
+            let place = (&*self.folder, last);
+            read_on(access, place, limit.is_none(), &patience, |records, cursor, settled| {
+                if last.replace(cursor) != Some(cursor) || !settled.0.is_empty() {
+                    places += 1;
+                    waiting.borrow_mut().push_back((places, settled));
+                    outbox.push(records.iter().map(message), (cursor, places));
+                }
+                outbox.deliver(false, save)
+            })?;
+            outbox.deliver(true, save)
+        })
     }
 }
 

@@ -27,10 +27,14 @@ impl Room {
         self.bytes
     }
 
+    pub fn is_whole(&self) -> bool {
+        self.bytes == MOST_BYTES
+    }
+
     pub fn took(&mut self) {
         self.failures = 0;
         self.held_for = self.held_for.saturating_sub(1);
-        if self.bytes == MOST_BYTES {
+        if self.is_whole() {
             *self = Self::default();
         } else if self.held_for == 0 {
             self.proven = Some(std::mem::replace(&mut self.bytes, MOST_BYTES));

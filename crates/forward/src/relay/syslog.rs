@@ -2,7 +2,8 @@
 //!
 //! Syslog has no acknowledgement. But a receiver sees the end of a connection only after all of its
 //! bytes, so a close that *answers* that end confirms them. One of the peer's own accord does not:
-//! a proxy that reaches no server also reads, and closes in good order.
+//! a proxy that reaches no server also reads, and closes in good order. Nor does a late one: a
+//! proxy that gives up on its server closes so too.
 
 mod connection;
 #[cfg(test)]
@@ -24,8 +25,6 @@ const CONNECTION_LASTS: Duration = Duration::from_secs(10);
 const QUIET: Duration = Duration::from_millis(500);
 /// A close within this time, and a few round trips, is an answer.
 const PROMPT: Duration = Duration::from_millis(250);
-/// A proxy may take turns among so many, of which one is frozen.
-const BALANCED_SERVERS: usize = 4;
 const LONGEST_STEP: Duration = Duration::from_secs(160);
 /// Suricata's default too.
 const FACILITY_LOCAL5: u8 = 21;
@@ -44,11 +43,8 @@ pub(super) struct Syslog {
     unanswered: Option<Connection>,
     /// The age at which a connection was closed late. A proxy's timer would end the next by then.
     doubted_age: Option<Duration>,
-    /// The last close came late, from a peer that then answered. Once, a frozen server's restart does that.
-    was_served_late: bool,
-    /// It has answered the end of alerts in time before.
-    can_be_prompt: bool,
-    last_frame: String,
+    /// How long a slow reader is given to empty its buffers, so that it can close promptly.
+    drain: Duration,
     /// Some receivers end every connection so.
     has_answered_by_reset: bool,
     /// The last connection was reset, or dropped by a peer that keeps an empty one for as long.
@@ -77,9 +73,7 @@ impl Syslog {
             connection: None,
             unanswered: None,
             doubted_age: None,
-            was_served_late: false,
-            can_be_prompt: false,
-            last_frame: String::new(),
+            drain: Duration::ZERO,
             has_answered_by_reset: false,
             was_too_much: false,
             filler: None,
@@ -134,7 +128,6 @@ impl Syslog {
 
     fn write(&mut self, connection: &mut Connection, messages: &[Message]) -> io::Result<()> {
         let frames = Vec::from_iter(messages.iter().map(|message| self.frame(message)));
-        frames.last().into_iter().for_each(|last| self.last_frame.clone_from(last));
         if let Some((frame, sent)) = &mut self.filler {
             if *sent > 0 {
                 connection.write(&frame[std::mem::take(sent)..])?;
@@ -152,8 +145,7 @@ impl Syslog {
             self.idle(connection)?;
         }
         self.write(connection, &[])?;
-        connection.end(QUIET)?;
-        let was_served_late = std::mem::take(&mut self.was_served_late);
+        connection.end(QUIET, self.drain)?;
         // A slow reader closes late, and so does a proxy that gives up.
         let has_outlived = self.doubted_age.is_some();
         let had_reader = has_outlived || connection.was_reading;
@@ -167,39 +159,27 @@ impl Syslog {
         if let Some(reset) = close.reset.filter(|_| !(is_answer && was_usual)) {
             return Err(reset);
         } else if is_answer {
-            (self.doubted_age, self.can_be_prompt) = (None, true);
+            self.doubted_age = None;
             return Ok(true);
         }
-        self.was_served_late = (0..BALANCED_SERVERS).all(|_| self.is_served(QUIET));
-        if had_reader && was_served_late && self.was_served_late && self.was_busy(close.after) {
-            return Ok(true);
+        if connection.was_reading {
+            self.drain = (self.drain + close.after) * 5 / 4;
         }
         self.doubted_age = Some(connection.opened.elapsed());
-        let kind = if has_outlived && !self.was_served_late {
-            ErrorKind::Other
-        } else {
-            ErrorKind::Interrupted
-        };
-        Err(io::Error::new(kind, "it closed late, as a proxy does that gives up on its server"))
+        let kind = if has_outlived { ErrorKind::Other } else { ErrorKind::Interrupted };
+        Err(io::Error::new(
+            kind,
+            "it closed late, as a proxy does that gives up on its server, so nothing is confirmed",
+        ))
     }
 
     /// Whether the end of an empty connection is answered, after it has stayed open for that time.
     fn is_served(&self, time: Duration) -> bool {
         let Ok(mut empty) = self.connect() else { return false };
-        let close = empty.end(time).and_then(|()| empty.close_within(self.prompt + 3 * PROMPT));
+        let close = empty
+            .end(time, Duration::ZERO)
+            .and_then(|()| empty.close_within(self.prompt + 3 * PROMPT));
         close.ok().flatten().is_some_and(|close| is_answer(&close, &empty, self.prompt))
-    }
-
-    /// Whether a late close came from reading. A proxy whose server's machine is off answers an
-    /// empty connection, but takes its timer's whole time for a single alert too.
-    fn was_busy(&self, lateness: Duration) -> bool {
-        let is_sooner = || {
-            let mut short = self.connect()?;
-            short.write(self.last_frame.as_bytes())?;
-            short.end(Duration::ZERO)?;
-            short.close_within(lateness / 2)
-        };
-        !self.can_be_prompt || (0..BALANCED_SERVERS).all(|_| matches!(is_sooner(), Ok(Some(_))))
     }
 
     /// Learns from a connection that has failed.

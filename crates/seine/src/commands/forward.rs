@@ -113,7 +113,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             if let Some(relay) = args.provisional.map(|_| relay.provisional()) {
                 start(Box::new(move |access| relay.run(&credentials, access, limit, patience)));
             }
-            start(Box::new(move |access| relay.run(access, patience())));
+            start(Box::new(move |access| relay.run(access, patience)));
         }
     }
     drop(done);

@@ -118,14 +118,15 @@ impl Connection {
     }
 
     /// Ends it once the receiver's machine has all, and the receiver has then stayed for `quiet`.
-    pub fn end(&mut self, quiet: Duration) -> io::Result<()> {
+    /// One that is still reading gets `drain` more.
+    pub fn end(&mut self, quiet: Duration, drain: Duration) -> io::Result<()> {
         if let Some(tls) = self.tls.as_mut().filter(|tls| tls.is_handshaking()) {
             tls.complete_io(&mut self.socket)?;
         }
         let written = Instant::now();
         self.await_queue(0)?;
         self.was_reading = written.elapsed() > Duration::from_secs(1) + 10 * self.round_trip;
-        self.stay_open(quiet)?;
+        self.stay_open(if self.was_reading { quiet + drain } else { quiet })?;
         self.ended = Some(Instant::now());
         if let Some(tls) = &mut self.tls {
             tls.send_close_notify();

@@ -71,33 +71,20 @@ fn nor_does_a_proxy_that_gives_up_after_the_end() {
 }
 
 #[test]
-fn one_that_is_slow_to_close_only_after_alerts_confirms_after_a_repeat() {
+fn a_late_close_never_confirms_whatever_the_receiver_did_before() {
+    static IS_LATE: AtomicBool = AtomicBool::new(false);
+    // An empty connection is always answered, as by a proxy whose server's machine is off.
     let (mut sink, _closed) = sink_to(|peer| {
-        if io::read_to_string(&peer).is_ok_and(|read| !read.is_empty()) {
-            sleep(8 * PROMPT);
+        let has_alerts = io::read_to_string(&peer).is_ok_and(|read| !read.is_empty());
+        sleep(8 * PROMPT * (has_alerts && IS_LATE.load(Relaxed)).into());
+    });
+    for _ in 0..2 {
+        IS_LATE.store(true, Relaxed);
+        for _ in 0..3 {
+            assert!(send(&mut sink, 2).and_then(|()| sink.confirm()).is_err());
         }
-    });
-    send(&mut sink, 1).unwrap();
-    assert!(sink.confirm().is_err());
-    // The next connection outlasts that, which no timer of a proxy would let it.
-    assert!(sink.life() > 8 * PROMPT);
-    assert!(is_confirmed_in_the_end(&mut sink, 1));
-}
-
-#[test]
-fn one_that_was_prompt_is_believed_late_only_if_it_reads_one_alert_sooner() {
-    static IS_OFF: AtomicBool = AtomicBool::new(false);
-    let (mut sink, _closed) = sink_to(|peer| {
-        let alerts = io::read_to_string(&peer).unwrap_or_default().len() / FRAME.len();
-        let is_late = alerts > 1 || alerts == 1 && IS_OFF.load(Relaxed);
-        sleep(8 * PROMPT * is_late.into());
-    });
-    assert!(is_confirmed_in_the_end(&mut sink, 1));
-    assert!(is_confirmed_in_the_end(&mut sink, 2));
-    // Its proxy's timer now ends each connection that has bytes.
-    IS_OFF.store(true, Relaxed);
-    for _ in 0..3 {
-        assert!(send(&mut sink, 2).and_then(|()| sink.confirm()).is_err());
+        IS_LATE.store(false, Relaxed);
+        assert!(is_confirmed_in_the_end(&mut sink, 1));
     }
 }
 
@@ -179,11 +166,10 @@ fn one_that_hangs_up_after_a_few_messages_gets_all_in_smaller_batches() {
 }
 
 #[test]
-#[should_panic = "is never believed"]
-fn known_issue_a_receiver_that_never_closes_confirms_nothing() {
+fn a_receiver_that_never_closes_confirms_nothing() {
     let (mut sink, _open) = sink_to(|peer| (io::read_to_string(&peer), peer));
     sink.waits = Waits { step: PROMPT, longest: PROMPT };
-    assert!(is_confirmed_in_the_end(&mut sink, 1), "it has read all, and is never believed");
+    assert!(!is_confirmed_in_the_end(&mut sink, 1));
 }
 
 #[test]
@@ -212,7 +198,7 @@ fn nor_does_one_that_gets_every_other_connection() {
         !is_frozen && !read.is_empty()
     });
     // As if it had been a slow one before it froze.
-    (sink.doubted_age, sink.was_served_late) = (Some(Duration::ZERO), true);
+    sink.doubted_age = Some(Duration::ZERO);
     assert!(send(&mut sink, 1).and_then(|()| sink.confirm()).is_err());
     assert!(!stored.recv().unwrap());
 }
@@ -229,11 +215,10 @@ fn nor_does_a_slow_one_that_is_replaced_while_its_proxy_holds_the_rest() {
 }
 
 #[test]
-#[should_panic = "passes for its close"]
-fn known_issue_a_receiver_that_always_closes_late_may_die_unseen_behind_a_proxy() {
+fn nor_does_one_that_always_closes_late_and_may_have_died_behind_a_proxy() {
     let (mut sink, _closed) = sink_to(|peer| {
         sleep(8 * PROMPT * io::read_to_string(&peer).is_ok_and(|lost| !lost.is_empty()).into());
     });
-    (sink.doubted_age, sink.was_served_late) = (Some(Duration::ZERO), true);
+    sink.doubted_age = Some(Duration::ZERO);
     assert!(!is_confirmed_in_the_end(&mut sink, 1), "its death passes for its close");
 }
