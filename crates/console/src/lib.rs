@@ -10,10 +10,11 @@ mod metrics;
 mod site;
 mod triage;
 
-pub use alerts::{Results, SearchError, When, read_severity, time_range};
+pub use alerts::{Period, Results, SearchError, When, read_severity};
 pub use error::Error;
 pub use http::{DEFAULT_ADDRESS, KeyFiles, Server};
 pub use site::Site;
 pub use triage::{
-    BlockFormat, DEFAULT_BLOCK_FOR, NewSilence, ShownIncident, ShownSilence, read_duration,
+    BlockFormat, DEFAULT_BLOCK_FOR, NewSilence, ShownIncident, ShownSilence, as_actor, decide,
+    read_duration,
 };

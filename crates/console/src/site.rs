@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hyper::{HeaderMap, Method, StatusCode, Uri};
 use seine_cluster::Filter;
+use seine_model::Time;
 use seine_node::{Access, vitals};
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
@@ -108,7 +109,7 @@ impl Site {
         let request = triage::Request::read(method, uri.path(), uri.query().unwrap_or_default());
         let request = request.map_err(|why| Refusal(StatusCode::BAD_REQUEST, why))?;
         if let Some(request) = request.filter(|_| self.host != Host::Worker) {
-            let now = self.blocking(|site| Ok(site.cluster.sample()?.status.saved_ns)).await?;
+            let now = self.present().await?;
             let answer = self
                 .among(|site| &site.questions, move |access, _| request.answer(access, now))
                 .await;
@@ -140,13 +141,15 @@ impl Site {
             ("/api/rules", _) => self.blocking(|site| Ok(json(&site.cluster.rules()?))).await,
             ("/api/advice", _) => Ok(json(&advice::by_kind())),
             ("/api/search", _) => {
-                let (filter, browse): (_, alerts::Browse) = query(&uri, &alerts::Browse::NAMES)?;
+                let (filter, browse): (_, alerts::Browse) =
+                    self.query(&uri, &alerts::Browse::NAMES).await?;
                 Ok(json(
                     &self.search(move |access, asked| browse.run(access, filter, asked)).await?,
                 ))
             }
             ("/api/alerts", _) => {
-                let (filter, read): (_, alerts::Read) = query(&uri, &alerts::Read::NAMES)?;
+                let (filter, read): (_, alerts::Read) =
+                    self.query(&uri, &alerts::Read::NAMES).await?;
                 let given = self.given.clone();
                 let lines = self
                     .search(move |access, asked| read.run(access, filter, &given, asked))
@@ -160,7 +163,7 @@ impl Site {
             }
             ("/api/provisional", _) => {
                 let (filter, read): (_, alerts::ReadProvisional) =
-                    query(&uri, &alerts::ReadProvisional::NAMES)?;
+                    self.query(&uri, &alerts::ReadProvisional::NAMES).await?;
                 let (records, cursor, has_skipped) =
                     self.search(move |access, asked| read.run(access, &filter, asked)).await?;
                 let lines = String::from_iter(records.iter().map(|record| record.eve_line()));
@@ -180,6 +183,27 @@ impl Site {
                 Ok(reply(content_type, *text))
             }
         }
+    }
+
+    /// A filter, and the parameters with these names. A misspelt name must not widen an answer.
+    async fn query<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        uri: &Uri,
+        names: &[&str],
+    ) -> Result<(Filter, T), Refusal> {
+        let wrong = |why: String| Refusal(StatusCode::BAD_REQUEST, why);
+        let text = uri.query().unwrap_or_default();
+        let pairs: Vec<(String, String)> = serde_urlencoded::from_str(text).unwrap_or_default();
+        let others = pairs.iter().filter(|(name, _)| !names.contains(&name.as_str()));
+        let (mut filter, period) = alerts::read_filter(others).map_err(wrong)?;
+        let present = if period.needs_present() { self.present().await? } else { 0 };
+        (filter.since, filter.until) = period.ends(present);
+        Ok((filter, serde_urlencoded::from_str(text).map_err(|error| wrong(error.to_string()))?))
+    }
+
+    /// The packet time that the detector has reached.
+    async fn present(self: &Arc<Self>) -> Result<Time, Refusal> {
+        self.blocking(|site| Ok(site.cluster.sample()?.status.saved_ns)).await
     }
 
     /// For whatever waits on the cluster.
@@ -252,14 +276,4 @@ fn verdict(reasons: Vec<String>) -> Result<Reply, Refusal> {
         true => Ok(reply(TEXT, "ok\n")),
         false => Err(Refusal::unavailable(reasons.join("\n"))),
     }
-}
-
-/// A filter, and the parameters with these names. A misspelt name must not widen an answer.
-fn query<T: DeserializeOwned>(uri: &Uri, names: &[&str]) -> Result<(Filter, T), Refusal> {
-    let wrong = |why: String| Refusal(StatusCode::BAD_REQUEST, why);
-    let text = uri.query().unwrap_or_default();
-    let pairs: Vec<(String, String)> = serde_urlencoded::from_str(text).unwrap_or_default();
-    let others = pairs.iter().filter(|(name, _)| !names.contains(&name.as_str()));
-    let filter = alerts::read_filter(others).map_err(wrong)?;
-    Ok((filter, serde_urlencoded::from_str(text).map_err(|error| wrong(error.to_string()))?))
 }

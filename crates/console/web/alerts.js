@@ -16,6 +16,7 @@ import {
   severityBadge,
   titled,
   toggle,
+  watchAim,
 } from "./dom.js";
 import { openAlert } from "./evidence.js";
 import { short, whole } from "./format.js";
@@ -31,6 +32,7 @@ const OUTDATED_AFTER_MS = 3000;
 
 const filterNames = bindForm("filters", "alerts", { before: [] });
 const list = byId("alert-list");
+const isAimedAt = watchAim(list);
 
 /** The search that the list stands for. */
 let query = "";
@@ -69,7 +71,7 @@ const queryAt = (place) => filterQuery({ limit: String(PAGE_ALERTS + 1), ...plac
 const wantedQuery = () => queryAt(before() ? { before: before() } : {});
 
 /** Such as `15m`. A time with a date stays where it is. */
-const movesWithTheClock = () =>
+const movesWithTime = () =>
   ["since", "until"].some((name) => !/^(\d{4}-|$)/.test(view().get(name) ?? ""));
 
 async function search() {
@@ -96,7 +98,7 @@ async function search() {
 
 /** Somebody may be about to choose a row. A finger gives no warning of that. */
 const isInUse = () =>
-  list.matches(":hover") ||
+  isAimedAt() ||
   byId("alert-rows").matches(":focus-within") ||
   view().has("alert") ||
   matchMedia("(hover: none)").matches;
@@ -227,7 +229,7 @@ export function row(alert) {
  */
 export async function refreshAlerts(saved) {
   if (found) offer(found);
-  const [now, isDue] = [performance.now(), !found || found.kept.end < saved || movesWithTheClock()];
+  const [now, isDue] = [performance.now(), !found || found.kept.end < saved || movesWithTime()];
   if (!isDue) upToDateAt = now;
   if (found) list.classList.toggle("outdated", now - upToDateAt > OUTDATED_AFTER_MS);
   if (isDue && now >= restUntil) await search();

@@ -159,3 +159,26 @@ export function watchAim(list) {
   list.onpointermove = list.onpointerdown = () => (until = performance.now() + AIM_LASTS_MS);
   return () => performance.now() < until && list.matches(":has([tabindex])");
 }
+
+const DOUBLE_CLICK_MS = 500;
+const DOUBLE_CLICK_PIXELS = 8;
+
+/** The first click of a double one may open or close a dialog. The second must not press what that brings. */
+export function guardDialogs() {
+  /** @type {{ click: MouseEvent, dialog: Element | null } | undefined} */
+  let last;
+  const guard = (/** @type {MouseEvent} */ click) => {
+    // A key's click has no detail.
+    if (!click.detail || !(click.target instanceof Element)) return;
+    const dialog = click.target.closest("dialog");
+    const isSecond =
+      last !== undefined &&
+      (click.detail > 1 || click.timeStamp - last.click.timeStamp < DOUBLE_CLICK_MS) &&
+      Math.hypot(click.x - last.click.x, click.y - last.click.y) < DOUBLE_CLICK_PIXELS;
+    if (isSecond && dialog !== last?.dialog) {
+      click.preventDefault();
+      click.stopPropagation();
+    } else last = { click, dialog };
+  };
+  addEventListener("click", guard, { capture: true });
+}

@@ -15,6 +15,8 @@ const OTHER_FILTERS = ["server", "port", "direction", "severity", "since", "unti
 /** One is shown, and is not being asked for. */
 let mayChange = false;
 let shown = "";
+/** The error on the screen is no refusal, so it ends once the cluster answers. */
+let isErrorPassing = false;
 
 /** @param {Incident} incident */
 const clientOf = ({ source, client_ports, target }) =>
@@ -84,6 +86,8 @@ function show(incident) {
     fields.flatMap(([name, value]) => [el("dt", "", name), el("dd", "", ...value)]),
   );
   byId("incident-actions").hidden = false;
+  byId("incident-mark").hidden = !incident.alerts;
+  byId("incident-unsaved").hidden = Boolean(incident.alerts);
   byId("incident-mark").textContent = incident.handled ? "Reopen" : "Mark as handled";
   byId("incident-mark").onclick = () =>
     decide(`api/incidents/${incident.handled ? "reopen" : "handle"}`, { id: incident.id }).then(
@@ -109,6 +113,7 @@ function show(incident) {
 /** @param {unknown} error */
 function fail(error) {
   byId("incident-error").textContent = reason(error);
+  isErrorPassing = !(error instanceof Error && Number(error.cause) < 500);
 }
 
 /** @param {string} id */
@@ -117,6 +122,8 @@ async function load(id) {
   const listing = /** @type {Listing} */ (await ask(`api/incidents?id=${encodeURIComponent(id)}`));
   const [incident] = listing.incidents;
   if (!isWanted()) return;
+  byId("incident-details").classList.remove("outdated");
+  if (isErrorPassing) fill("incident-error", []);
   if (!incident) {
     clear();
     return fail("This incident is silenced or withdrawn, or this cluster has no such one.");
@@ -134,7 +141,7 @@ async function load(id) {
 function clear() {
   shown = "";
   byId("incident-title").textContent = "Incident";
-  byId("incident-actions").hidden = true;
+  byId("incident-actions").hidden = byId("incident-unsaved").hidden = true;
   for (const part of ["fields", "alerts", "error"]) fill(`incident-${part}`, []);
 }
 
@@ -142,7 +149,10 @@ export function refreshIncident() {
   const id = view().get("incident");
   if (!mayChange || id === null) return;
   mayChange = false;
-  load(id).catch(() => (mayChange = true));
+  load(id).catch(() => {
+    byId("incident-details").classList.add("outdated");
+    mayChange = true;
+  });
 }
 
 const dialog = /** @type {HTMLDialogElement} */ (byId("incident"));

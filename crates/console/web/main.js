@@ -4,7 +4,7 @@
 /** @import { Status } from "./types" */
 
 import { refreshAlerts } from "./alerts.js";
-import { ask, byId, el, fill, reason } from "./dom.js";
+import { ask, byId, el, fill, guardDialogs, reason } from "./dom.js";
 import { refreshEvidence } from "./evidence.js";
 import { bytes, short, utc, whole } from "./format.js";
 import { showHealth } from "./health.js";
@@ -107,6 +107,8 @@ async function refresh() {
 
 // The browser is about to stop this script, so nothing could take the verdict back.
 document.addEventListener("freeze", () => (document.title = "Seine"));
+
+guardDialogs();
 
 for (;;) {
   const pause = new Promise((resume) => setTimeout(resume, REFRESH_MS));

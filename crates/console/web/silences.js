@@ -60,7 +60,8 @@ export function offerSilence(values, onAdded = () => {}) {
     name === "target" ? value : value.trim();
   const sayScope = () => {
     const isNarrow = inputs.some((it) => /target|client|server/.test(it.name) && textOf(it));
-    byId("silence-scope").hidden = isNarrow;
+    const hasRule = inputs.some((it) => it.name === "rule" && textOf(it));
+    byId("silence-scope").hidden = isNarrow || !hasRule;
   };
   form.oninput = sayScope;
   sayScope();

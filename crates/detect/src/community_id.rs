@@ -7,7 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use seine_model::{Endpoints, proto};
 
 /// `None` where the hash covers what flows are not keyed by: ICMP's type.
-pub(crate) fn community_id(flow: &Endpoints) -> Option<String> {
+pub fn community_id(flow: &Endpoints) -> Option<String> {
     let mut ends = [(flow.client, flow.client_port), (flow.server, flow.server_port)];
     ends.sort();
     let mut hash = sha1_smol::Sha1::from(0u16.to_be_bytes());

@@ -15,6 +15,7 @@ pub use blindness::{
     BlindSpot, Conversations, Flood, FloodKind, GROUPS, Group, Grouper, Groups, Loss, Ranking,
     Reach, Traits,
 };
+pub use community_id::community_id;
 pub use detector::{CompileError, Detector};
 pub use eve::{eve_json, eve_timestamp, provisional_eve_json};
 pub use receipt::{

@@ -9,7 +9,7 @@ mod results;
 
 pub(crate) use self::browse::Browse;
 pub(crate) use self::parameters::read_filter;
-pub use self::parameters::{When, read_severity, time_range};
+pub use self::parameters::{Period, When, read_severity};
 pub(crate) use self::provisional::ReadProvisional;
 pub(crate) use self::read::{GivenPlaces, Read};
 pub(crate) use self::results::{Asker, StillAsked, check_rules};

@@ -12,7 +12,7 @@ const DAY: Time = 24 * 3600 * SECOND;
 
 pub(crate) fn read_filter<'a>(
     pairs: impl Iterator<Item = &'a (String, String)>,
-) -> Result<Filter, String> {
+) -> Result<(Filter, Period), String> {
     let (mut filter, mut since, mut until) = (Filter::default(), None, None);
     for (name, value) in pairs {
         let mut set = || {
@@ -33,8 +33,7 @@ pub(crate) fn read_filter<'a>(
         };
         set().map_err(|why: String| format!("{name}: {why}"))?;
     }
-    (filter.since, filter.until) = time_range(since, until);
-    Ok(filter)
+    Ok((filter, Period { since, until }))
 }
 
 fn once<T>(place: &mut Option<T>, value: T) -> Result<(), &'static str> {
@@ -45,12 +44,14 @@ pub fn read_severity(text: &str) -> Result<u8, &'static str> {
     text.parse().ok().filter(|it| (1..=4).contains(it)).ok_or("give 1 (the worst), 2, 3 or 4")
 }
 
-/// RFC 3339, a date or a time in UTC, Unix seconds, or a time ago such as `15m`.
+/// RFC 3339, a date or a time in UTC, Unix seconds, or a span such as `15m`.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct When {
-    time: Time,
+pub enum When {
+    At(Time),
     /// A time of day, which is still to come today.
-    is_later_today: bool,
+    LaterToday(Time),
+    /// So long before the packet time that the detector has reached.
+    Ago(Time),
 }
 
 impl FromStr for When {
@@ -61,14 +62,29 @@ impl FromStr for When {
     }
 }
 
-/// A start that is still to come today is yesterday's, and so is an end that follows it today.
-pub fn time_range(since: Option<When>, until: Option<When>) -> (Option<Time>, Option<Time>) {
-    let yesterdays_start = since.filter(|since| since.is_later_today);
-    let on_its_day = |when: When| match yesterdays_start {
-        Some(start) if when.is_later_today && when.time >= start.time => when.time - DAY,
-        _ => when.time,
-    };
-    (since.map(on_its_day), until.map(on_its_day))
+#[derive(Clone, Copy, Default)]
+pub struct Period {
+    pub since: Option<When>,
+    pub until: Option<When>,
+}
+
+impl Period {
+    pub fn needs_present(self) -> bool {
+        [self.since, self.until].iter().any(|when| matches!(when, Some(When::Ago(_))))
+    }
+
+    /// `present` is the packet time that the detector has reached. A start that is still to come
+    /// today is yesterday's, and so is an end that follows it today.
+    pub fn ends(self, present: Time) -> (Option<Time>, Option<Time>) {
+        // Before the first packet, the wall clock is the best guess at it.
+        let present = if present == 0 { seine_detect::wall_clock() } else { present };
+        let dated = |when| match (when, self.since) {
+            (When::LaterToday(time), Some(When::LaterToday(start))) if time >= start => time - DAY,
+            (When::At(time) | When::LaterToday(time), _) => time,
+            (When::Ago(span), _) => present.saturating_sub(span),
+        };
+        (self.since.map(dated), self.until.map(dated))
+    }
 }
 
 fn parse_at(text: &str, now: Timestamp) -> Result<When, String> {
@@ -86,17 +102,21 @@ fn parse_at(text: &str, now: Timestamp) -> Result<When, String> {
         let span = text.parse::<Span>().ok().filter(|_| !text.contains(':'))?;
         Some(today.checked_sub(span.abs()).ok()?.timestamp())
     };
+    let in_ns = |time: Timestamp| time.as_nanosecond().clamp(0, Time::MAX.into()) as Time;
     let time = match (text.parse::<i64>(), text.len()) {
         // A year, or a time of day.
         (Ok(0..), 4) => None,
         (Ok(0..), 8) => civil(text),
         (Ok(0..), 12 | 14) => civil(&format!("{}T{}", &text[..8], &text[8..])),
         (Ok(seconds), _) => Timestamp::from_second(seconds).ok(),
-        _ => text.parse().ok().or_else(|| civil(local)).or_else(of_day).or_else(ago),
+        _ => text.parse().ok().or_else(|| civil(local)).or_else(of_day),
     };
-    let time = time.ok_or("give a time such as 2027-01-04T12:00:00Z, 2027-01-04, 12:00 or 15m")?;
-    let is_later_today = time > now && of_day().is_some();
-    Ok(When { time: time.as_nanosecond().clamp(0, Time::MAX.into()) as Time, is_later_today })
+    let when = match time {
+        Some(time) if time > now && of_day().is_some() => Some(When::LaterToday(in_ns(time))),
+        Some(time) => Some(When::At(in_ns(time))),
+        None => ago().map(|then| When::Ago(in_ns(now) - in_ns(then))),
+    };
+    Ok(when.ok_or("give a time such as 2027-01-04T12:00:00Z, 2027-01-04, 12:00 or 15m")?)
 }
 
 #[cfg(test)]
@@ -107,7 +127,17 @@ mod tests {
     use super::*;
 
     fn parse_time(text: &str) -> Result<Time, String> {
-        text.parse().map(|when: When| when.time)
+        text.parse().map(|when| time_range(None, Some(when)).1.unwrap())
+    }
+
+    fn time_range(since: Option<When>, until: Option<When>) -> (Option<Time>, Option<Time>) {
+        Period { since, until }.ends(10 * DAY)
+    }
+
+    #[test]
+    fn a_span_counts_back_from_the_packet_time_that_was_reached() {
+        let spans = ["2d", "15m", "11d"].map(|text| parse_time(text).unwrap());
+        assert_eq!(spans, [8 * DAY, 10 * DAY - 900 * SECOND, 0]);
     }
 
     #[test]
@@ -127,7 +157,6 @@ mod tests {
             assert_eq!(parse_time(text), noon, "{text}");
         }
         assert_eq!(parse_time("2027-01-04"), Ok((1_799_064_000 - 12 * 3600) * SECOND));
-        assert!(parse_time("2d").unwrap() < parse_time("15m").unwrap());
         assert!(parse_time("soon").is_err());
     }
 

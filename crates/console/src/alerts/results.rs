@@ -24,6 +24,14 @@ pub enum SearchError {
     WrongMark(&'static str),
     #[error("cursor: {0}")]
     WrongCursor(&'static str),
+    #[error("give a rule, a client or a server; with none, a silence would hide every incident")]
+    SilencesAll,
+    #[error("only behind a --port-block do ports name a client; silence {0} as a whole")]
+    NoSubscriber(seine_model::Hosts),
+    #[error(
+        "the incident {0} has only provisional alerts; mark it once one is saved, or silence it"
+    )]
+    OnlyProvisional(seine_incidents::Id),
     #[error(transparent)]
     Refused(#[from] seine_incidents::Refusal),
     #[error(transparent)]

@@ -11,16 +11,17 @@ use seine_node::{Access, Client, Desk, Patience};
 use serde_json::json;
 
 use super::{
-    BlockFormat, DEFAULT_BLOCK_FOR, NewSilence, ShownIncident, ShownSilence, read_duration,
+    BlockFormat, DEFAULT_BLOCK_FOR, NewSilence, ShownIncident, ShownSilence, as_actor, decide,
+    read_duration,
 };
 use crate::cluster::ANSWER_WITHIN;
 use crate::http::{Reply, TEXT, json, reply};
-use crate::{SearchError, read_severity, time_range};
+use crate::{Period, SearchError, read_severity};
 
 const DEFAULT_TOP: usize = 1_000;
 
 pub(crate) enum Request {
-    Incidents(Selection),
+    Incidents(Selection, Period),
     BlockList(BlockFormat, Time),
     Silences,
     AddSilence(NewSilence),
@@ -68,7 +69,10 @@ impl Request {
     pub fn read(method: &Method, path: &str, query: &str) -> Result<Option<Self>, String> {
         let method = if method == Method::HEAD { "GET" } else { method.as_str() };
         let read: fn(&mut Parameters) -> Result<Self, String> = match (method, path) {
-            ("GET", "/api/incidents") => |given| selection(given).map(Self::Incidents),
+            ("GET", "/api/incidents") => |given| {
+                let period = Period { since: given.take("since", str::parse)?, until: None };
+                Ok(Self::Incidents(selection(given)?, period))
+            },
             ("GET", "/api/silences") => |_| Ok(Self::Silences),
             ("GET", "/api/blocklist") => |given| {
                 let lasts =
@@ -100,7 +104,10 @@ impl Request {
     pub fn answer(self, access: &Access, now: Time) -> Result<Reply, SearchError> {
         let desk = &mut Desk::connect(access, Patience::silent(ANSWER_WITHIN))?;
         Ok(match self {
-            Self::Incidents(selection) => {
+            Self::Incidents(mut selection, period) => {
+                selection.since = period.ends(now).0;
+                selection.source =
+                    as_actor(selection.source, access, Patience::silent(ANSWER_WITHIN))?;
                 let Listing { incidents, total, severe, plot } = desk.incidents(selection, now)?;
                 let incidents = Vec::from_iter(incidents.into_iter().map(ShownIncident::from));
                 json(
@@ -116,9 +123,9 @@ impl Request {
                 json(&Vec::from_iter(desk.silences()?.into_iter().map(ShownSilence::from)))
             }
             Self::AddSilence(new) => json(
-                &json!({ "id": new.add(access, desk, Patience::silent(ANSWER_WITHIN))?.to_string() }),
+                &json!({ "id": new.add(access, desk, || Patience::silent(ANSWER_WITHIN))?.to_string() }),
             ),
-            Self::Decide(decision) => desk.decide(decision)?.map(|()| json(&json!({})))?,
+            Self::Decide(decision) => decide(desk, decision).map(|()| json(&json!({})))?,
         })
     }
 }
@@ -127,7 +134,6 @@ fn selection(given: &mut Parameters) -> Result<Selection, String> {
     Ok(Selection {
         id: given.take("id", str::parse)?,
         source: given.take("source", read_hosts)?,
-        since: time_range(given.take("since", str::parse)?, None).0,
         direction: given.take("direction", str::parse)?,
         severity: given.take("severity", read_severity)?,
         handled: given.take("handled", str::parse)?,

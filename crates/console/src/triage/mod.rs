@@ -5,9 +5,10 @@ mod block_list;
 mod shown;
 
 use jiff::{Span, SpanRelativeTo};
-use seine_incidents::{Decision, Id, Refusal, Scope, Silence};
+use seine_incidents::{Decision, Id, Refusal, Scope, Selection, Silence};
 use seine_model::{Hosts, Time};
-use seine_node::{Access, Desk, Patience};
+use seine_node::{Access, Client, Desk, Patience};
+use seine_rules::Networks;
 
 pub(crate) use self::api::Request;
 pub use self::block_list::{BlockFormat, DEFAULT_BLOCK_FOR};
@@ -31,13 +32,18 @@ impl NewSilence {
         self,
         access: &Access,
         desk: &mut Desk,
-        patience: Patience,
+        patience: impl Fn() -> Patience,
     ) -> Result<Id, SearchError> {
         let Self { rule, target, client, server, lasts, why } = self;
-        check_rules(access, rule.as_slice(), patience)?;
+        check_rules(access, rule.as_slice(), patience())?;
+        if let Some(actor) = as_actor(client, access, patience())?.filter(|it| Some(*it) != client)
+        {
+            return Err(SearchError::NoSubscriber(actor));
+        }
         let scope = match (rule, target) {
             (Some(rule), Some(target)) => Scope::Crowd { rule, target },
             (Some(rule), None) => Scope::Rule(rule),
+            (None, None) if client.or(server).is_none() => return Err(SearchError::SilencesAll),
             (None, None) => Scope::AllRules,
             (None, Some(_)) => return Err(Refusal::WrongTarget.into()),
         };
@@ -46,6 +52,29 @@ impl NewSilence {
         desk.decide(Decision::Silence(silence.into()))??;
         Ok(id)
     }
+}
+
+/// Drops ports that tell no subscriber from another, such as those of an alert's flow.
+pub fn as_actor(
+    hosts: Option<Hosts>,
+    access: &Access,
+    patience: Patience,
+) -> Result<Option<Hosts>, seine_node::Error> {
+    let Some(given @ Hosts { first, ports: Some(ports), .. }) = hosts else { return Ok(hosts) };
+    let networks = Networks::of(&Client::connect(access, patience)?.newest_rules()?.1);
+    let is_in_block = (ports.first..=ports.last).any(|it| networks.block_of(first, it).is_some());
+    Ok(Some(Hosts { ports: given.ports.filter(|_| is_in_block), ..given }))
+}
+
+pub fn decide(desk: &mut Desk, decision: Decision) -> Result<(), SearchError> {
+    let outcome = desk.decide(decision)?;
+    if let Err(Refusal::NoIncident(id)) = outcome {
+        let listing = desk.incidents(Selection { id: Some(id), ..Selection::default() }, 0)?;
+        if !listing.incidents.is_empty() {
+            return Err(SearchError::OnlyProvisional(id));
+        }
+    }
+    Ok(outcome?)
 }
 
 /// Such as `90s`, `8h`, `1h30m` or `7d`. A bare number is seconds.

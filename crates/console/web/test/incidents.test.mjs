@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { after, before } from "node:test";
 
-import { offsetOf, offsets, testsAt } from "./browser.mjs";
+import { offsetOf, offsets, opacities, testsAt } from "./browser.mjs";
 import { Cluster, MARKUP } from "./cluster.mjs";
 
 const PHONE = { width: 390, height: 800 };
@@ -111,7 +111,69 @@ inPage("a crowd's silence is for its rule and target alone", async (page, shows)
   assert.ok(list("incidents").every((it) => it.id !== incident.id));
   cluster.seine(`silence remove ${id}`);
   await page.click("#add-silence");
+  await page.fill("#silence [name=rule]", "odd_name");
   await shows("#silence-scope", "hides every incident");
+});
+
+inPage("a silence of everything, or of a flow's port, is refused", async (page, shows) => {
+  await page.click("#add-silence");
+  await page.fill("[name=why]", "audit");
+  await page.keyboard.press("Enter");
+  await shows("#silence-error", "give a rule, a client or a server");
+  await page.fill("#silence [name=client]", "192.0.2.1:40112");
+  await page.keyboard.press("Enter");
+  await shows("#silence-error", "silence 192.0.2.1 as a whole");
+  assert.throws(() => cluster.seine("silence add --for 1h --why x"), { status: 2 });
+  assert.deepEqual(list("silence list"), []);
+});
+
+inPage("an alert's address and port find its incident", async (page) => {
+  const incident = list("incidents").find(({ source }) => /^[\d.]+$/.test(source));
+  const own = list(`incidents --client ${incident.source}`);
+  assert.deepEqual(list(`incidents --client ${incident.source}:40112`), own);
+  await page.fill("[name=actor]", `${incident.source}:40112`);
+  await comesToList(page, own);
+});
+
+inPage("a double click on a row presses nothing in the dialog that opens", async (page, shows) => {
+  const [incident] = list("incidents --top 1");
+  await page.click(rowOf(incident));
+  await shows("#incident-alerts li");
+  const { x, y } = await page.locator("#incident-mark").boundingBox();
+  await page.keyboard.press("Escape");
+  const changes = [];
+  page.on("request", (request) => request.method() === "POST" && changes.push(request.url()));
+  const at = { clientX: x + 9, clientY: y + 9 };
+  await page.dispatchEvent(rowOf(incident), "click", { ...at, detail: 1 });
+  await shows("#incident-alerts li");
+  await page.dispatchEvent("#incident-mark", "click", { ...at, detail: 2 });
+  await page.waitForResponse("**/api/status");
+  assert.deepEqual(changes, []);
+});
+
+inPage("an open incident is dimmed in an outage, whose error ends with it", async (page, shows) => {
+  const [incident] = list("incidents --top 1");
+  await page.click(rowOf(incident));
+  await shows("#incident-alerts li");
+  await page.route("**/api/**", (route) => route.fulfill({ status: 503, body: "no quorum" }));
+  await shows("#verdict", "No answer");
+  assert.ok((await opacities(page, "#incident-fields"))[0] < 0.5);
+  await page.click("#incident-mark");
+  await shows("#incident-error", "no quorum");
+  await page.unrouteAll();
+  await page.waitForFunction(() => !document.querySelector("#incident-error").textContent);
+  assert.deepEqual(await opacities(page, "#incident-fields"), [1]);
+});
+
+inPage("an incident with no saved alert offers no mark, and says why", async (page, shows) => {
+  const [incident] = list("incidents --top 1");
+  const early = { ...incident, alerts: 0, provisional: true };
+  await page.route("**/api/incidents?id=*", (route) =>
+    route.fulfill({ json: { incidents: [early] } }),
+  );
+  await page.click(rowOf(incident));
+  await shows("#incident-unsaved", "once one is saved");
+  assert.equal(await page.isVisible("#incident-mark"), false);
 });
 
 inPage("an open incident shows what it has become", async (page, shows) => {

@@ -26,9 +26,20 @@ async function changeOf(page, selector) {
   await page.waitForFunction(hasChanged, [selector, text]);
 }
 
+inPage("the list moves on under a pointer that rests", async (page, shows) => {
+  await shows("#alert-rows tr:nth-child(15)");
+  await page.hover("#alert-rows tr:nth-child(4)");
+  await changeOf(page, "#alert-rows");
+  await changeOf(page, "#alert-rows");
+});
+
 inPage("the list stands still under the pointer, and moves on without it", async (page, shows) => {
   await shows("#alert-rows tr:nth-child(15)");
   await page.hover("#alert-rows tr:nth-child(4)");
+  const aiming = await page.evaluate(() => {
+    const list = document.querySelector("#alert-list");
+    return setInterval(() => list.dispatchEvent(new window.PointerEvent("pointermove")), 100);
+  });
   const [aimedAt] = (await offsets(page)).slice(3);
   await shows("#show-new.due");
   await changeOf(page, "#alerts-note");
@@ -40,6 +51,7 @@ inPage("the list stands still under the pointer, and moves on without it", async
     `${aimedAt}`,
   );
   await page.keyboard.press("Escape");
+  await page.evaluate((timer) => clearInterval(timer), aiming);
   await page.click("#alerts h2");
   await changeOf(page, "#alert-rows");
 });

@@ -110,10 +110,12 @@ describe("when the input has ended", () => {
     assert.match(await tally(page, { since: timeIn(2), until: timeIn(6) }), /^(0 of|refused)/);
   });
 
-  inPage("alerts leave the list as they grow older than a relative time", async (page) => {
-    const since = `${Math.ceil((Date.now() - Date.parse(cluster.alerts()[0].timestamp)) / 1e3) + 3}s`;
-    await tally(page, { since });
-    while (cluster.alerts(`--since ${since}`).length) await page.waitForTimeout(500);
+  inPage("alerts leave the list as packet time passes a span", async (page) => {
+    const { length } = cluster.alerts();
+    assert.equal(cluster.alerts("--since 1m").length, length);
+    assert.match(await tally(page, { since: "1m" }), new RegExp(`^${length} saved`));
+    cluster.seine(`ingest -r gen:rate=100,seconds=1,start=${start + 600},attacks=none --wait`);
+    assert.deepEqual(cluster.alerts("--since 1m"), []);
     await comesToSay(page, "#alerts-note", /^0 of/);
   });
 

@@ -5,15 +5,15 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use jiff::Timestamp;
 use seine_cluster::{Filter, LogMark, ProvisionalCursor, Search, Subject, read_hosts};
-use seine_console::{Results, SearchError, When, read_severity, time_range};
+use seine_console::{Period, Results, SearchError, When, read_severity};
 use seine_detect::eve_timestamp;
 use seine_drill::unix_now;
 use seine_model::{Alert, Hosts, PortBlock, Way};
-use seine_node::{Access, Alerts, Patience, ProvisionalAlerts};
+use seine_node::{Access, Alerts, Client, Patience, ProvisionalAlerts};
 
 use crate::args::{ANSWER_WITHIN, ClusterArgs, patience};
 use crate::exit::usage;
-use crate::succession::follow_upgrade_with;
+use crate::succession::{follow_upgrade, follow_upgrade_with};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -24,7 +24,8 @@ Examples:
   seine alerts --dir cluster --direction outbound --client 192.0.2.50:20555
   seine alerts --dir cluster --subject 'CORP\\alice'
 
-A TIME is packet time: 2027-01-04T12:00:00Z, 2027-01-04 (UTC), Unix seconds, or 15m for so long ago.";
+A TIME is packet time: 2027-01-04T12:00:00Z, 2027-01-04 (UTC), Unix seconds, or 15m for so long
+before the packet time that the cluster has reached.";
 
 /// Print the saved alerts in log order, as EVE JSON lines
 #[derive(clap::Args)]
@@ -100,10 +101,14 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let Args { rules, subject, client, server, port, severity, direction, since, until, .. } = args;
-    let (since, until) = time_range(since, until);
+    let (access, period) = (args.cluster.access()?, Period { since, until });
+    let patience = || patience((!args.follow).then_some(ANSWER_WITHIN));
+    let present = || Client::connect(&access, patience())?.status().map(|it| it.saved_ns);
+    let present = period.needs_present().then(present).transpose().map_err(follow_upgrade)?;
+    let (since, until) = period.ends(present.unwrap_or_default());
     let subject = subject.unwrap_or_default();
     let filter = Filter { rules, subject, client, server, port, direction, severity, since, until };
-    let (access, style) = (args.cluster.access()?, Style { table: args.table, stamp: args.stamp });
+    let style = Style { table: args.table, stamp: args.stamp };
     let cursor = Arc::new(Mutex::new(args.cursor));
     let mut provisional = args.provisional.then(|| {
         let (access, filter, cursor) = (access.clone(), filter.clone(), cursor.clone());
@@ -124,7 +129,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         wrong => usage(wrong),
     };
-    let patience = || patience((!args.follow).then_some(ANSWER_WITHIN));
     let mut start = args.from;
     if start > 0 && args.mark.is_none() {
         let end =

@@ -2,11 +2,11 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use seine_cluster::read_hosts;
-use seine_console::{ShownIncident, When, read_severity, time_range};
+use seine_console::{Period, SearchError, ShownIncident, When, as_actor, decide, read_severity};
 use seine_incidents::{Decision, Id, Incident, Selection};
 use seine_model::{Hosts, Way};
 
-use crate::args::ClusterArgs;
+use crate::args::{ANSWER_WITHIN, ClusterArgs, patience};
 use crate::exit::usage;
 use crate::output::{print_json, print_table};
 
@@ -78,17 +78,27 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Some(Action::Handle(Chosen { cluster, id })) => (cluster, Decision::Handle(id)),
         Some(Action::Reopen(Chosen { cluster, id })) => (cluster, Decision::Reopen(id)),
     };
-    cluster.desk()?.decide(decision)?.map_err(usage)?;
+    decide(&mut cluster.desk()?, decision).map_err(refusal)?;
     Ok(ExitCode::SUCCESS)
 }
 
+pub fn refusal(error: SearchError) -> anyhow::Error {
+    match error {
+        SearchError::Cluster(error) => error.into(),
+        wrong => usage(wrong),
+    }
+}
+
 fn list(args: Args) -> anyhow::Result<ExitCode> {
-    let Args { client: source, direction, severity, top, .. } = args;
+    let Args { client, direction, severity, top, .. } = args;
     let cluster = args.cluster.ok_or_else(|| usage("give the cluster's folder with --dir"))?;
-    let (since, handled) = (time_range(args.since, None).0, args.unhandled.then_some(false));
+    let present = cluster.client()?.status()?.saved_ns;
+    let source = as_actor(client, &cluster.access()?, patience(Some(ANSWER_WITHIN)))?;
+    let (since, _) = Period { since: args.since, until: None }.ends(present);
+    let handled = args.unhandled.then_some(false);
     let selection =
         Selection { source, since, direction, severity, handled, top, ..Selection::default() };
-    let listing = cluster.desk()?.incidents(selection, cluster.client()?.status()?.saved_ns)?;
+    let listing = cluster.desk()?.incidents(selection, present)?;
     if args.json {
         print_as_json(listing.incidents)?;
         return Ok(ExitCode::SUCCESS);

@@ -2,10 +2,11 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use seine_cluster::read_hosts;
-use seine_console::{NewSilence, SearchError, ShownSilence, read_duration};
+use seine_console::{NewSilence, ShownSilence, read_duration};
 use seine_incidents::{Decision, Id};
 use seine_model::{Hosts, Time};
 
+use super::incidents::refusal;
 use crate::args::{ANSWER_WITHIN, ClusterArgs, patience};
 use crate::exit::usage;
 use crate::output::{print_json, print_table};
@@ -98,17 +99,9 @@ pub fn run(Args { action }: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn add(Add { cluster, rule, target, client, server, lasts, why }: Add) -> anyhow::Result<()> {
-    let covers_all = rule.is_none() && client.or(server).is_none();
     let new = NewSilence { rule, target, client, server, lasts, why };
-    let id = new
-        .add(&cluster.access()?, &mut cluster.desk()?, patience(Some(ANSWER_WITHIN)))
-        .map_err(|error| match error {
-            SearchError::Cluster(error) => error.into(),
-            wrong => usage(wrong),
-        })?;
-    if covers_all {
-        eprintln!("warning: with no --rule, --client or --server, this hides every incident");
-    }
+    let patience = || patience(Some(ANSWER_WITHIN));
+    let id = new.add(&cluster.access()?, &mut cluster.desk()?, patience).map_err(refusal)?;
     Ok(writeln!(io::stdout(), "{id}")?)
 }
 

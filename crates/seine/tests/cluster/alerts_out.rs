@@ -70,6 +70,22 @@ fn the_command_the_api_and_the_search_filter_alike() {
         record["timestamp"].as_str().unwrap().starts_with("2027-01-15T08:00:02.")
     });
 
+    // The trace lies years ahead of the wall clock, and a span counts back from its end.
+    check("since=1h", &|_| true);
+    assert_eq!(lab.seine("alerts --until 1h").exits(0).stdout, "");
+
+    let flow = &records[5_000]["community_id"];
+    let of_flow = lab.seine(&format!("alerts --subject community_id:{flow}")).exits(0).records();
+    assert!(
+        of_flow.contains(&records[5_000]) && of_flow.iter().all(|it| it["community_id"] == *flow)
+    );
+    let incident = lab.seine(&format!("incidents --json --client {client}")).exits(0).stdout;
+    let incident = &serde_json::from_str::<Value>(&incident).unwrap()[0];
+    let of_incident = lab.seine(&format!("alerts --subject {}", incident["id"])).exits(0).records();
+    assert_eq!(incident["alerts"], of_incident.len());
+    let technique = metadata(&records[5_000], "mitre_technique_id");
+    check(&format!("subject={technique}"), &|it| it.to_string().contains(technique));
+
     let table = lab.seine(&format!("alerts --table --subject {client}")).exits(0).stdout;
     assert!(table.lines().any(|row| row.trim().starts_with("5000  2027-01-15 08:00:0")), "{table}");
     lab.seine("alerts --since soon").exits(2).says("give a time");

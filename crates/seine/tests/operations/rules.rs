@@ -143,6 +143,11 @@ fn settings_build_on_those_in_force_until_they_are_dropped() {
 
     fs::write(lab.path("empty.seine"), "").unwrap();
     lab.seine("rules apply --rules empty.seine --reset").exits(2).says("define no rule");
+    fs::write(lab.path("own.seine"), "rule own { on attempt_failed { alert client } }").unwrap();
+    lab.seine("rules apply --rules own.seine --reset").exits(2).says("--drop-builtin");
+    assert!(has("address_scan"));
+    let dropped = lab.seine("rules apply --rules own.seine --reset --drop-builtin --dry-run");
+    assert!(dropped.exits(0).stdout.contains("removed  address_scan"));
     fs::write(lab.path("plain.seine"), "use builtin").unwrap();
     lab.seine("rules apply --rules plain.seine").exits(2).says("--unset");
     assert!(lab.seine("rules apply --reset").exits(0).stdout.contains("removed  tls_names"));

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::net::Ipv4Addr;
 use std::str::FromStr;
 
+use seine_incidents::Actor;
 use seine_model::{Alert, Hosts, PortBlock};
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +78,12 @@ impl Word {
         let range = |text: &str| {
             Hosts::read(text).or_else(|| Hosts::read(text.trim_end_matches(['.', ':'])))
         };
+        if let Some(id) = community_id_in(word) {
+            return Ok(Self {
+                addresses: None,
+                spellings: Some([(); 3].map(|()| id.to_lowercase())),
+            });
+        }
         if let addresses @ Some(_) = range(word) {
             return Ok(Self { addresses, spellings: None });
         }
@@ -114,6 +121,16 @@ impl Word {
             Term::Name(name) => self.spellings.iter().flatten().any(|it| it == name),
         }
     }
+}
+
+/// Also amid whatever was pasted with it.
+fn community_id_in(word: &str) -> Option<&str> {
+    const BASE64_BYTES: usize = 27;
+    word.match_indices("1:").find_map(|(at, version)| {
+        let id = word.get(at..at + version.len() + BASE64_BYTES + 1)?;
+        let hash = id[version.len()..].strip_suffix('=')?;
+        hash.bytes().all(|it| it.is_ascii_alphanumeric() || b"+/".contains(&it)).then_some(id)
+    })
 }
 
 /// A word without what reports and tickets put round and into it: quotes, brackets, the rest of a
@@ -165,9 +182,19 @@ pub(crate) fn ends(alert: &Alert) -> [Hosts; 2] {
         .map(|(addr, ports)| Hosts::at(addr, Some(ports)))
 }
 
-/// The flow's addresses, the rule's name, and each word of the subject and the evidence.
+/// The flow's addresses and Community ID, the incident's id, the rule's name and technique, and each
+/// word of the subject and the evidence.
 pub(crate) fn for_each_term(alert: &Alert, mut take: impl FnMut(Term)) {
     ends(alert).into_iter().map(Term::Addresses).for_each(&mut take);
+    let incident = Actor::of(alert).id(alert.endpoints.zone).to_string();
+    for id in seine_detect::community_id(&alert.endpoints).into_iter().chain([incident]) {
+        take(Term::Name(&id.to_ascii_lowercase()));
+    }
+    if !alert.technique.is_empty() {
+        let technique = alert.technique.to_ascii_lowercase();
+        let parent = technique.split_once('.').map(|(parent, _)| parent);
+        parent.into_iter().chain([&*technique]).map(Term::Name).for_each(&mut take);
+    }
     let evidence = alert.evidence.iter().filter(|(name, _)| !UNSEARCHED.contains(&name.as_str()));
     let evidence = evidence.flat_map(|(_, values)| values).filter(|value| !is_time(value));
     for text in [&alert.rule, &alert.subject].into_iter().chain(evidence) {

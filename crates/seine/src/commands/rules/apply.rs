@@ -22,6 +22,10 @@ pub struct Options {
     #[arg(long)]
     reset: bool,
 
+    /// Remove the built-in rules, if the files of --rules do not say `use builtin`
+    #[arg(long, requires = "rules")]
+    drop_builtin: bool,
+
     /// Check the rules and print what would change, but change nothing
     #[arg(long)]
     dry_run: bool,
@@ -59,6 +63,12 @@ fn apply_to(
 ) -> anyhow::Result<Option<u32>> {
     let Proposal { new, kept } = propose(old, loaded, given, options)?;
     let after = args::program(&new)?;
+    if old.has_builtin() && !new.has_builtin() && !options.drop_builtin {
+        return Err(usage(
+            "these files would replace all built-in rules. Write `use builtin` in one to keep \
+             those, or remove them with `seine rules apply --drop-builtin`",
+        ));
+    }
     let mut lines = changes(&*args::program(old)?, &after);
     lines.extend(edited_parts(old, &new));
     lines.extend(changed_networks(old, &new));
@@ -70,6 +80,7 @@ fn apply_to(
             rules.literal_settings,
             rules.routes_by_network,
             rules.layout_follows_data,
+            rules.skimps_evidence,
         )
     };
     let same_meaning = meaning(&new) == meaning(old);
