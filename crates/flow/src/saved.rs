@@ -21,7 +21,7 @@ use crate::tcp::Connections;
 use crate::timers::{Purpose, Timer};
 use crate::{Counts, Flows, earlier};
 
-const VERSION: u8 = 7;
+const VERSION: u8 = 8;
 
 /// The time that a flow has left takes five bytes. This value says that eight more follow.
 const LONG_TIME: Time = (1 << 40) - 1;
@@ -207,7 +207,7 @@ fn save_flow(flow: &Flow, connections: &Connections, now: Time, out: &mut Vec<u8
     }
     out.extend_from_slice(&flow.serial.to_le_bytes());
     if let Some(connection) = connections.get(flow) {
-        put(out, &(connection, connection.additions()));
+        put(out, connection);
     } else {
         // A store and a truncation cost less than a branch on a coin toss.
         out.extend_from_slice(&flow.reading.to_le_bytes());
@@ -288,8 +288,8 @@ impl<'a> Input<'a> {
         }
         if flow.has(bit::HAS_CONNECTION) {
             let connection = match self.version {
-                VERSION => self.value::<Connection>()?.with(self.value()?),
-                6 => self.value()?,
+                VERSION => self.value()?,
+                6 | 7 => crate::tcp::earlier_v6::load(self)?,
                 _ => crate::tcp::earlier::load(&flow, self)?,
             };
             let connection =

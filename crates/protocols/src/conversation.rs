@@ -503,6 +503,44 @@ impl Conversation {
         })
     }
 
+    /// Whether the server could have made sense of `len` zeros of the client's in the place of the first of
+    /// these bytes, so that to read the bytes may hide something. They may not be the readers' next.
+    pub fn could_take_zeros(
+        &self,
+        readers: &Readers,
+        len: usize,
+        bytes: &[u8],
+        are_next: bool,
+    ) -> bool {
+        let (replaced, rest) = bytes.split_at(len.min(bytes.len()));
+        let zeroed = [&vec![0; len], rest].concat();
+        let own = || {
+            let reading = self.readers.iter().filter(|each| each.left[1] > 0);
+            reading.map(|each| &each.reader).filter(|it| !it.get().reads_sizes())
+        };
+        let (is_start, is_unclaimed) = (self.awaits_start(true), own().count() == 0);
+        let is_claimed = |(service, answer)| match answer {
+            Probe::More => is_start && is_unclaimed,
+            _ => is_start || own().any(|it| it.service() == service),
+        };
+        let start = Segment { bytes: &zeroed, from_client: true, is_start: true };
+        let starts_message =
+            len < size_of::<u32>() && readers.probe(self.server_port, start).any(is_claimed);
+        let is_inside =
+            own().filter_map(|it| it.get().could_take_zeros(len)).any(|it| it || !are_next)
+                || self.undecided[1].is_some() && is_unclaimed
+                || is_start && !are_next;
+        // The server would answer one line where its reader has several. Redis counts those of an array.
+        let is_array = bytes.starts_with(b"*") && own().any(|it| it.service() == Service::Redis);
+        let adds_line = !is_array
+            && own().any(|it| it.service().answers_lines())
+            && replaced[..replaced.len().min(bytes.len().saturating_sub(1))].contains(&b'\n');
+        starts_message
+            || is_inside
+            || adds_line
+            || self.holds_try(&zeroed) && !self.holds_try(bytes)
+    }
+
     /// Whether the server's next bytes would refuse a login. It says no if they are dear to try out.
     pub fn would_refuse(&self, readers: &Readers, bytes: &[u8], context: Context) -> bool {
         let mut refuses = false;

@@ -247,6 +247,10 @@ impl Protocol for Ldap {
         }
     }
 
+    fn could_take_zeros(&self, _: usize) -> Option<bool> {
+        Some(self.messages[1].field != Field::Envelope || !self.messages[1].header.is_empty())
+    }
+
     fn content_bytes(&self, from_client: bool) -> u64 {
         match &self.messages[usize::from(from_client)] {
             // It seeks the next message.

@@ -165,6 +165,11 @@ impl Cleartext for Handshake {
         }
     }
 
+    fn could_take_zeros(&self, _: usize) -> Option<bool> {
+        matches!(self.stage, Stage::BeforeUser | Stage::BeforeScramble)
+            .then_some(!self.response.is_empty())
+    }
+
     fn content_bytes(&self, from_client: bool) -> u64 {
         match self.stage {
             _ if !from_client => self.left * u64::from(self.packet.len() >= HEADER_BYTES),

@@ -192,6 +192,10 @@ impl Cleartext for Startup {
         }
     }
 
+    fn could_take_zeros(&self, _: usize) -> Option<bool> {
+        Some(!self.messages[1].held.is_empty())
+    }
+
     fn content_bytes(&self, from_client: bool) -> u64 {
         self.messages[usize::from(from_client)].left
     }

@@ -152,6 +152,12 @@ pub(crate) trait Protocol {
         len > 0
     }
 
+    /// Whether its server could make sense of so many zeros as the client's next bytes, in a protocol where a
+    /// zero can steer it.
+    fn could_take_zeros(&self, _len: usize) -> Option<bool> {
+        None
+    }
+
     /// Whether it goes only by the size and the first byte of each segment.
     fn reads_sizes(&self) -> bool {
         false

@@ -104,6 +104,11 @@ impl Service {
         !matches!(self, Self::Dns | Self::Tls)
     }
 
+    /// Whether its servers answer each line.
+    pub(crate) fn answers_lines(self) -> bool {
+        matches!(self, Self::Ftp | Self::Smtp | Self::Pop3 | Self::Imap | Self::Redis)
+    }
+
     /// Whether its servers read an urgent byte as part of the stream.
     pub(crate) fn has_urgent_bytes_in_line(self) -> bool {
         matches!(self, Self::Ftp | Self::Telnet)

@@ -227,6 +227,10 @@ impl Protocol for Smb {
         }
     }
 
+    fn could_take_zeros(&self, len: usize) -> Option<bool> {
+        Some(self.streams[1].at > 0 || len < size_of::<u32>())
+    }
+
     fn content_bytes(&self, from_client: bool) -> u64 {
         match self.streams[usize::from(from_client)] {
             // It seeks the next message.

@@ -22,6 +22,10 @@ pub(crate) trait Cleartext {
         u64::MAX
     }
 
+    fn could_take_zeros(&self, _len: usize) -> Option<bool> {
+        None
+    }
+
     fn missed_greeting(&mut self) {}
 
     fn drop_commands(&mut self) {}
@@ -98,6 +102,10 @@ impl<C: Cleartext> Protocol for StartTls<C> {
         } else {
             u64::MAX
         }
+    }
+
+    fn could_take_zeros(&self, len: usize) -> Option<bool> {
+        if let Self::Cleartext(reader) = self { reader.could_take_zeros(len) } else { None }
     }
 
     fn reads_sizes(&self) -> bool {

@@ -193,6 +193,10 @@ impl Protocol for Tls {
         }
     }
 
+    fn could_take_zeros(&self, _: usize) -> Option<bool> {
+        Some(self.record_left > 0 || !self.record_header.is_empty())
+    }
+
     fn omitted(&mut self, _: bool, len: u32, _: Context, emit: Emit) -> bool {
         let len = u64::from(len);
         if len <= self.skip.min(self.record_left) {

@@ -21,7 +21,6 @@ struct Seldom {
     unheard: Option<bool>,
     gaps: [Option<Gap>; 2],
     /// The conversation without the data of the client's SYN, until it shows whether the server took that.
-    #[serde(skip)]
     spare: Option<Conversation>,
 }
 

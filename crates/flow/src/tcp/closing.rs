@@ -29,6 +29,9 @@ impl Connection {
         packet: &Packet,
         reading: &mut Reading,
     ) -> (bool, Option<Wait>) {
+        if self.has_padding() {
+            self.read_padding_shown_by(from_client, packet, reading);
+        }
         self.pass_cuts_at_close(packet, reading);
         let close = match self.may_be_taken(reading.config.readers(), from_client, packet) {
             false => Close::Ignored,

@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use seine_model::{Limits, Packet, Time};
-use seine_protocols::{Context, Conversation, Finding};
+use seine_protocols::{Context, Finding};
 use serde::{Deserialize, Serialize};
 
 use super::audience::Audience;
@@ -14,6 +14,7 @@ use super::handshake::Offer;
 use super::identity::Identity;
 use super::overlaps::Charge;
 use super::overtakers::Overtakers;
+use super::padding::Padding;
 use super::queue::{Held, Queue, Reason};
 use super::reassembly::{Read, Stream};
 use super::recent::Recent;
@@ -55,7 +56,6 @@ pub struct Connection {
     /// Whether the client's latest segment was flawed.
     pub(super) was_flawed: bool,
     /// Whether it has raised an event, which a slower tap's copies must not raise again.
-    #[serde(skip)]
     pub(super) awaits_copies: bool,
     /// The least with which segments are known to arrive.
     pub(super) trusted: Credit,
@@ -64,21 +64,9 @@ pub struct Connection {
     /// What the latest reply in the server's stream acknowledges.
     pub(super) answered_to: Option<NonZeroU32>,
     pub(super) opening: Opening,
-    #[serde(skip)]
     pub(super) identity: Identity,
     pub(super) oddities: Option<Box<Oddities>>,
 }
-
-/// The fields that version 7 of the saved flows has after a connection's others.
-type Additions = (Identity, bool, Option<RareAdditions>);
-type RareAdditions = (
-    Option<Routes>,
-    Option<Conversation>,
-    [Option<u32>; 2],
-    Option<Unseen>,
-    Vec<Charge>,
-    Option<Overtakers>,
-);
 
 /// What few connections have.
 #[derive(Default, Serialize, Deserialize)]
@@ -92,17 +80,13 @@ pub(super) struct Oddities {
     pub early_end: Option<u32>,
     /// Where a direction stood when it was reset.
     pub reset_at: [Option<u32>; 2],
-    #[serde(skip)]
     pub routes: Option<Routes>,
     /// Where the last segment of a direction ends that was part of an anomaly.
-    #[serde(skip)]
     pub accused_to: [Option<u32>; 2],
-    #[serde(skip)]
     pub unseen: Option<Unseen>,
-    #[serde(skip)]
     pub charges: Vec<Charge>,
-    #[serde(skip)]
     pub overtakers: Option<Overtakers>,
+    pub padding: Padding,
 }
 
 /// What reading needs beside the connection.
@@ -160,35 +144,6 @@ impl Connection {
         }
     }
 
-    pub fn additions(&self) -> impl Serialize {
-        let (odd, spare) = (self.oddities.as_ref(), self.audience.spare());
-        let rare = (odd.is_some() || spare.is_some()).then(|| {
-            (
-                self.routes(),
-                spare,
-                self.accused_to(),
-                self.unseen(),
-                odd.map_or(&[][..], |odd| &odd.charges),
-                self.overtakers(),
-            )
-        });
-        (self.identity, self.awaits_copies, rare)
-    }
-
-    pub fn with(mut self, (identity, awaits_copies, rare): Additions) -> Self {
-        let (routes, spare, accused_to, unseen, charges, overtakers) = rare.unwrap_or_default();
-        self.audience.set_spare(spare);
-        self.set_routes(routes);
-        if accused_to != [None; 2] {
-            self.oddities().accused_to = accused_to;
-        }
-        if unseen.is_some() || !charges.is_empty() || overtakers.is_some() {
-            let odd = self.oddities();
-            (odd.unseen, odd.charges, odd.overtakers) = (unseen, charges, overtakers);
-        }
-        Self { identity, awaits_copies, ..self }
-    }
-
     #[inline]
     pub(super) fn half(&self, from_client: bool) -> &Half {
         &self.halves[usize::from(from_client)]
@@ -232,7 +187,10 @@ impl Connection {
         let Half { start, stream, .. } = &mut self.halves[usize::from(from_client)];
         self.audience.conversation.skips(from_client) >= packet.len.into()
             && self.held.is_empty()
-            && self.oddities.as_ref().is_none_or(|odd| odd.urgent_seq.is_none())
+            && self
+                .oddities
+                .as_ref()
+                .is_none_or(|odd| odd.urgent_seq.is_none() && odd.padding.is_settled())
             && packet.urgent() == 0
             && matches!(start, Start::AtSyn | Start::AtData)
             && packet.payload.len() >= packet.len as usize
@@ -372,7 +330,10 @@ impl Connection {
         let of_oddities = |odd: &Oddities| {
             let kept = odd.successor.iter().flat_map(|it| &it.segments);
             let strays = odd.strays.iter().chain(kept).map(Stray::memory_bytes);
-            size_of::<Oddities>() + size_of_val(&odd.offers[..]) + strays.sum::<usize>()
+            size_of::<Oddities>()
+                + size_of_val(&odd.offers[..])
+                + strays.sum::<usize>()
+                + odd.padding.heap_bytes()
         };
         self.halves.iter().map(|half| half.stream.memory_bytes()).sum::<usize>()
             + self.held.memory_bytes()
@@ -387,5 +348,6 @@ impl Connection {
         self.halves.iter().all(|half| half.stream.is_sound())
             && self.held.is_sound()
             && self.recent.is_sound()
+            && self.oddities.as_ref().is_none_or(|odd| odd.padding.is_sound())
     }
 }

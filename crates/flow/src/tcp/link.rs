@@ -176,6 +176,19 @@ impl Connections {
             self.read(flow, sender, counts, output, |_, _, _| {});
             return Some(Wait { purpose: Purpose::Handshake, delay: LATEST_HANDSHAKE });
         }
+        if packet.padding_len() > 0 || connection.has_padding() {
+            self.read(flow, sender, counts, output, |it, up, reading| {
+                it.unpad(up, packet, reading)
+            });
+            if packet.len == 0 {
+                if packet.flags & tcp::SYN == 0 && output.config.readers().may_read_segment(packet)
+                {
+                    self.acknowledgement(flow, packet, sender, counts, output);
+                }
+                return None;
+            }
+        }
+        let connection = self.get_mut(flow)?;
         if !from_client {
             connection.identify(packet);
         }

@@ -13,6 +13,7 @@
 //! | [`link`] | whether its flow has or needs a connection |
 //! | [`overtakers`] | whether it waits for its handshake |
 //! | [`handshake`], [`successor`], [`closing`] | which connection it belongs to, and whether that ends |
+//! | [`padding`] | whether its zeros are data |
 //! | [`routes`] | whether it may prove an address |
 //! | [`strays`] | what becomes of it outside the window |
 //! | [`admission`] | whether a stream takes it |
@@ -31,6 +32,8 @@ mod connection;
 mod doubt;
 #[path = "../earlier/tcp.rs"]
 pub mod earlier;
+#[path = "../earlier/tcp_v6.rs"]
+pub mod earlier_v6;
 mod half;
 mod handshake;
 mod identity;
@@ -38,6 +41,7 @@ mod link;
 mod order;
 mod overlaps;
 mod overtakers;
+mod padding;
 mod pool;
 mod queue;
 mod reassembly;

@@ -311,6 +311,9 @@ impl Connection {
         if self.next_seq(from_client).is_some_and(is_elsewhere) {
             return;
         }
+        if self.has_padding() {
+            self.read_padding_shown_by(from_client, packet, reading);
+        }
         self.hear(from_client, packet, reading);
         let is_taken = |held: &Held| {
             held.header.from_client != from_client

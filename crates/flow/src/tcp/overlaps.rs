@@ -225,7 +225,7 @@ impl Connection {
         }
     }
 
-    pub(super) fn accused_to(&self) -> [Option<u32>; 2] {
+    fn accused_to(&self) -> [Option<u32>; 2] {
         self.oddities.as_ref().map_or([None; 2], |odd| odd.accused_to)
     }
 
@@ -239,7 +239,7 @@ impl Connection {
     /// Whether every tap ships the client's segments. One that junk alone has made a dialogue looks
     /// like a mere transfer to the others.
     #[inline]
-    fn has_all_copies(&self, readers: &Readers) -> bool {
+    pub(super) fn has_all_copies(&self, readers: &Readers) -> bool {
         let conversation = &self.audience.conversation;
         self.audience.is_searched(readers)
             || conversation.is_dialogue(true)

@@ -35,7 +35,8 @@ impl Overtaker {
         let route = Vec::from_iter(packet.route.0.into_iter().filter(|it| *it != Tunnel::NONE));
         let mut segment = Stray::of(from_client, packet);
         if is_close {
-            segment.captured = Box::default();
+            let len = packet.len - packet.padding_len();
+            segment = Stray::of(from_client, &Packet { len, payload: &[], ..*packet });
         }
         Self { segment, route, birthmark: [ip_id, clocks], is_close }
     }

@@ -183,6 +183,16 @@ impl Stream {
         self.waiting.as_deref().and_then(end).unwrap_or(0)
     }
 
+    /// Whether the byte at `seq` is past, or waits.
+    pub fn has_had(&self, seq: u32) -> bool {
+        let Ok(ahead) = u64::try_from(self.ahead(seq)) else { return true };
+        self.waiting.as_ref().is_some_and(|waiting| {
+            let at = waiting.passed + ahead;
+            let last = waiting.pieces.range(..=at).next_back();
+            last.is_some_and(|(start, piece)| at < start + u64::from(piece.len))
+        })
+    }
+
     /// Moves past a segment that comes next, if its reader `passes_over` it.
     #[inline]
     pub fn pass_over(&mut self, seq: u32, len: u32, passes_over: impl FnOnce() -> bool) -> bool {

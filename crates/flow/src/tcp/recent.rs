@@ -164,6 +164,13 @@ impl Recent {
         self.0.shrink_to(2 * self.0.len());
     }
 
+    /// What the oldest that has the byte at `seq` holds from there on.
+    pub fn first_copy_from(&self, from_client: bool, seq: u32) -> &[u8] {
+        let rests =
+            self.of(from_client).map(|old| old.bytes.get(seq.wrapping_sub(old.seq) as usize..));
+        rests.flatten().find(|rest| !rest.is_empty()).unwrap_or_default()
+    }
+
     /// Marks those that a new one overlaps.
     pub fn name(&mut self, new: &Sent) {
         self.0.iter_mut().for_each(|old| old.is_named |= old.overlaps(new));

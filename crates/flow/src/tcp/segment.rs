@@ -74,6 +74,11 @@ impl Header {
     }
 
     #[inline]
+    pub fn holds(&self, from_client: bool, seq: u32) -> bool {
+        (self.from_client == from_client) & (seq.wrapping_sub(self.seq) < self.len)
+    }
+
+    #[inline]
     pub fn overlaps(&self, other: &Self) -> bool {
         (self.from_client == other.from_client)
             & overlap((self.seq, self.len), (other.seq, other.len))

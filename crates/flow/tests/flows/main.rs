@@ -13,6 +13,7 @@ mod memory;
 mod model;
 mod numbers;
 mod order;
+mod padding;
 mod pairing;
 mod proofs;
 mod random;

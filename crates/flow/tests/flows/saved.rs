@@ -93,3 +93,22 @@ fn a_sample_of_version_2_opens() {
     feed(&mut flows, &talk.trace[saved_packets..], &mut events);
     assert_eq!(Vec::from_iter(events.iter().map(|seen| &seen.text[..])), [b"ann", b"bob"]);
 }
+
+/// The sample holds a conflict that was named, a guess that waits for its handshake, and a SYN whose
+/// data the server has not taken.
+#[test]
+fn a_sample_of_version_7_opens() {
+    let [mut named, mut waiting, mut early] = [Talk::ftp(), Talk::tcp(21), Talk::tcp(21)];
+    (waiting.ends.zone, early.ends.zone) = (1, 2);
+    let seq = named.seq[1];
+    named.say(UP, "NOOP  \r\n").send(UP, ACK, seq, b"USER a\r\n");
+    waiting.say(DOWN, "220 ready\r\n").guess("ann");
+    early.send(UP, SYN, seq.wrapping_sub(1), b"USER eve\r\n").flags(DOWN, SYN | ACK);
+    early.at(500).say(DOWN, "220 ready\r\n").guess("bob");
+
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/flows/sample-v7.bin");
+    let (mut flows, mut events) = (load(&std::fs::read(path).unwrap()).unwrap(), Vec::new());
+    feed(&mut flows, &early.trace[early.trace.len() - 5..], &mut events);
+    events.retain(|seen| seen.kind == LoginFailed);
+    assert_eq!(Vec::from_iter(events.iter().map(|seen| &seen.text[..])), [b"ann", b"bob"]);
+}

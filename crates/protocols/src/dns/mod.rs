@@ -82,7 +82,7 @@ fn probe(Datagram { payload, from_port, to_port, wanted }: Datagram) -> bool {
 fn probe_stream(Segment { bytes, from_client, is_start }: Segment) -> Probe {
     const USUAL: [u8; 15] = [0, 32, 0, 0, 1, 0, 0, 1, 0, 0, 0, 0, 0, 0, 1];
     let start: [u8; 15] = std::array::from_fn(|at| *bytes.get(at).unwrap_or(&USUAL[at]));
-    let fits = matches!(start, [0 | 1, .., 0, 0, 0, 0, 0, 0 | 1, 1..64]);
+    let fits = start[..2] != [0; 2] && matches!(start, [0 | 1, .., 0, 0, 0, 0, 0, 0 | 1, 1..64]);
     match is_start && from_client && fits && has_usual_query_header(&start[2..]) {
         false => Probe::No,
         true if bytes.len() < start.len() => Probe::More,
@@ -201,6 +201,11 @@ impl Protocol for Dns {
                 }
             }
         }
+    }
+
+    fn could_take_zeros(&self, len: usize) -> Option<bool> {
+        // The high byte of a short message's length.
+        Some(!self.0[1].held.is_empty() || len == 1)
     }
 
     fn content_bytes(&self, from_client: bool) -> u64 {

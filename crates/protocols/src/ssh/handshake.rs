@@ -126,6 +126,14 @@ impl Handshake {
         }
     }
 
+    /// Only its records can hold any, and none has a length of 0.
+    pub fn could_take_zeros(&self, len: usize) -> Option<bool> {
+        match self {
+            Self::Banner { .. } | Self::Encrypted | Self::NotSsh => None,
+            _ => Some(self.is_midway() || len < size_of::<u32>()),
+        }
+    }
+
     /// Whether the bytes so far end inside a line or a record.
     pub fn is_midway(&self) -> bool {
         matches!(self, Self::Record { .. } | Self::Lists { .. }) || self.heap_bytes() > 0

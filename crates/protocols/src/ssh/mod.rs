@@ -156,6 +156,10 @@ impl Protocol for Ssh {
         }
     }
 
+    fn could_take_zeros(&self, len: usize) -> Option<bool> {
+        self.sides[1].handshake.could_take_zeros(len)
+    }
+
     fn holds_back(&self) -> bool {
         self.sides[0].unfinished > 0 || self.tries.holds_back()
     }

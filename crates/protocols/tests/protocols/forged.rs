@@ -43,7 +43,7 @@ fn a_refusal_by_itself_counts_only_after_a_handshake() {
         // Only data shows that the client's side came in no stranger's tunnel.
         assert_eq!(after(&HANDSHAKE), [true], "port {port}");
         // A Telnet client that is heard must have typed its login.
-        let after_data = after(&[&HANDSHAKE[..], &[(true, ACK, b"\0")]].concat());
+        let after_data = after(&[&HANDSHAKE[..], &[(true, ACK, b"\x01")]].concat());
         assert_eq!(after_data, Vec::from_iter((port != 23).then_some(false)), "port {port}");
         assert_eq!(after(&HANDSHAKE[1..2]), [true], "port {port}");
         for before in [&[], &HANDSHAKE[..1], &HANDSHAKE[..2], &HANDSHAKE[2..]] {

@@ -1,0 +1,209 @@
+//! Padding that is counted into a frame's IP length changes no event, and zeros hide nothing.
+
+use seine_model::EventKind::*;
+
+use crate::dialogues;
+use crate::harness::*;
+
+fn findings(trace: Vec<Sent>) -> Vec<String> {
+    let kinds = [
+        LoginFailed,
+        LoginSucceeded,
+        ShortSession,
+        LongSession,
+        KeyRefused,
+        TlsHello,
+        Nxdomain,
+        DnsQuery,
+        StreamMatch,
+        StreamAnomaly,
+    ];
+    let mut talk = Talk::tcp(0);
+    talk.trace = trace;
+    let events = talk.run(&searching(r"evil|\x00\x00bad|sly\x00\x00", 9999, &kinds)).0.into_iter();
+    let mut found =
+        Vec::from_iter(events.map(|it| format!("{:?} {}", it.kind, it.text.escape_ascii())));
+    found.sort();
+    found
+}
+
+fn scenes() -> Vec<(&'static str, Vec<Sent>)> {
+    let mut all = Vec::from_iter(dialogues::all().into_iter().map(|(name, it)| (name, it.trace)));
+    let searched = dialogues::talk(9999, [UP, DOWN].map(|up| (up, "is it evil".into())));
+    let mut short = Talk::ftp();
+    short.say(UP, "FEAT\r\n").say(DOWN, "211 no\r\n").say(UP, "PWD\r\n").say(DOWN, "550 no\r\n");
+    short.guess("ann");
+    all.extend([("searched", searched.trace), ("short", short.trace)]);
+    all.extend([21, 25, 80, 110, 4444].map(|it| ("turns", crate::order::pipelined(it, (1, 0), 1))));
+    all
+}
+
+/// Each end acknowledges all data at once, and a device fills every segment up to `least` bytes.
+fn padded(trace: &[Sent], least: usize) -> Vec<Sent> {
+    let mut all = Vec::new();
+    for sent in trace {
+        all.push(sent.clone());
+        if sent.header.len > 0 {
+            let (mut ack, header) = (sent.clone(), sent.header);
+            (ack.header.src, ack.header.src_port) = (header.dst, header.dst_port);
+            (ack.header.dst, ack.header.dst_port) = (header.src, header.src_port);
+            (ack.header.seq, ack.header.len) = (header.ack().unwrap(), 0);
+            (*ack.tcp_fields().0, ack.payload) = (header.seq.wrapping_add(header.len), Vec::new());
+            if let seine_model::TcpHeader::Decoded { sum, .. } = &mut ack.header.tcp_header {
+                *sum = 0;
+            }
+            all.push(ack);
+        }
+    }
+    for (tie, sent) in (0..).zip(&mut all) {
+        if sent.payload.len() < least && (least <= 6 || sent.payload.is_empty()) {
+            sent.payload.resize(least, 0);
+        }
+        (sent.header.len, sent.header.stamp.tie) = (sent.payload.len() as u32, tie);
+    }
+    all
+}
+
+/// `taps` is given the trace without padding and with it.
+fn check(sizes: &[usize], taps: impl Fn(Vec<Sent>, Vec<Sent>) -> Vec<Sent>) {
+    let mut wrong = Vec::new();
+    for (name, trace) in scenes() {
+        let plain = findings(padded(&trace, 0));
+        for &least in sizes {
+            let found = findings(taps(padded(&trace, 0), padded(&trace, least)));
+            wrong
+                .extend((found != plain).then(|| format!("{name}, {least}: {found:?}, {plain:?}")));
+        }
+    }
+    assert!(wrong.is_empty(), "{} differ:\n{}", wrong.len(), wrong.join("\n"));
+}
+
+fn merged(mut first: Vec<Sent>, second: Vec<Sent>, lag_ms: u64) -> Vec<Sent> {
+    first.extend(second.into_iter().map(|mut copy| {
+        copy.header.stamp.source = 1;
+        copy.header.stamp.time += lag_ms * MS + 1;
+        copy
+    }));
+    first.sort_by_key(|sent| sent.header.stamp);
+    first
+}
+
+#[test]
+fn padding_changes_no_event_of_any_protocol() {
+    check(&[2, 4, 6, 10, 18], |_, padded| padded);
+}
+
+#[test]
+fn nor_if_two_taps_show_it() {
+    for lag_ms in [0, 1, 50] {
+        check(&[2, 6], |_, padded| merged(padded.clone(), padded, lag_ms));
+    }
+}
+
+#[test]
+fn nor_if_the_device_lies_between_two_taps() {
+    for lag_ms in [0, 50] {
+        check(&[2, 6], |plain, padded| merged(plain, padded, lag_ms));
+        check(&[2, 6], |plain, padded| merged(padded, plain, lag_ms));
+    }
+}
+
+/// Gives each trace in which up to `most` zeros of the client's are a segment of their own, with its place.
+fn with_zeros_apart(trace: &[Sent], most: usize) -> Vec<(usize, Vec<Sent>)> {
+    let mut all = Vec::new();
+    for (nth, sent) in trace.iter().enumerate().filter(|it| it.1.header.src == CLIENT) {
+        let bytes = &sent.payload;
+        let starts =
+            (0..bytes.len()).filter(|&at| bytes[at] == 0 && (at == 0 || bytes[at - 1] != 0));
+        for from in starts.take(8) {
+            let to = from + bytes[from..].iter().take(most).take_while(|&&it| it == 0).count();
+            let mut talk = Talk::tcp(sent.header.dst_port);
+            talk.seq = [sent.header.ack().unwrap(), sent.header.seq];
+            for part in [&bytes[..from], &bytes[from..to], &bytes[to..]] {
+                talk.say(UP, part).last().header.stamp = sent.header.stamp;
+            }
+            talk.trace.retain(|part| part.header.len > 0);
+            let place = nth + usize::from(from > 0);
+            all.push((place, [&trace[..nth], &talk.trace, &trace[nth + 1..]].concat()));
+        }
+    }
+    all
+}
+
+fn binary_scenes() -> Vec<(&'static str, Vec<Sent>)> {
+    let names = ["tls", "dns", "ssh", "smb", "mysql", "mariadb", "postgres", "psql", "ldap"];
+    let is_meant = |name: &str| names.iter().any(|it| name.contains(it));
+    Vec::from_iter(scenes().into_iter().filter(|(name, _)| is_meant(name)))
+}
+
+/// With a PSH or without, zeros that are data look just like padding.
+#[test]
+fn zeros_that_the_stream_goes_on_from_are_read_in_either_order() {
+    let mut count = 0;
+    for (name, whole) in binary_scenes().into_iter().filter(|it| ["tls", "dns"].contains(&it.0)) {
+        for (place, mut trace) in with_zeros_apart(&whole, 6) {
+            assert_eq!(findings(trace.clone()), findings(whole.clone()), "{name} at {place}");
+            trace.swap(place, place + 1);
+            assert_eq!(findings(trace), findings(whole.clone()), "{name}, swapped at {place}");
+            count += 1;
+        }
+    }
+    assert!(count > 10);
+}
+
+/// The server takes the zeros, and drops the junk that the next segment has in their place.
+#[test]
+fn junk_over_real_zeros_hides_nothing_or_is_a_conflict() {
+    let (mut wrong, mut count) = (Vec::new(), 0);
+    for (name, whole) in binary_scenes() {
+        for (place, mut trace) in [2, 6].into_iter().flat_map(|it| with_zeros_apart(&whole, it)) {
+            let honest = findings(trace.clone());
+            let (zeros, next) = (trace[place].header, &mut trace[place + 1]);
+            if next.header.src != CLIENT || next.header.len == 0 {
+                continue;
+            }
+            next.payload.splice(..0, vec![0x7f; zeros.len as usize]);
+            (next.header.seq, next.header.len) = (zeros.seq, next.payload.len() as u32);
+            let found = findings(trace);
+            let is_named = found.contains(&"StreamAnomaly conflict".into());
+            wrong.extend(
+                (found != honest && !is_named).then(|| format!("{name} {place}: {found:?}")),
+            );
+            count += 1;
+        }
+    }
+    assert!(wrong.is_empty() && count > 100, "of {count}:\n{}", wrong.join("\n"));
+}
+
+#[test]
+fn lines_over_zeros_that_the_server_would_not_answer_are_a_conflict() {
+    for segments in [&["A\r\nB\r\nNOOP\r\n"][..], &["NOOP\r\n", "x\r\n"]] {
+        let mut talk = Talk::ftp();
+        let seq = talk.seq[1];
+        talk.send(UP, ACK, seq, &[0; 6]);
+        segments.iter().for_each(|segment| _ = talk.say(UP, segment));
+        talk.say(DOWN, "500 what\r\n");
+        assert_eq!(findings(talk.trace), ["StreamAnomaly conflict"], "{segments:?}");
+    }
+}
+
+#[test]
+fn patterns_are_sought_with_the_zeros_and_without() {
+    for (before, over) in [("", "xxbad"), ("", "evil"), ("sly", "xx"), ("sly", "")] {
+        let mut talk = dialogues::talk(9999, [(UP, format!("a {before}").into())]);
+        talk.trace.truncate(4);
+        let seq = talk.trace[3].header.seq.wrapping_add(talk.trace[3].header.len);
+        talk.send(UP, ACK, seq, &[0; 2]).send(UP, ACK, seq, over.as_bytes());
+        assert_eq!(findings(talk.trace), ["StreamMatch "], "{before} {over}");
+    }
+}
+
+#[test]
+fn zeros_that_the_server_has_acknowledged_are_a_first_copy() {
+    let mut talk = Talk::ftp();
+    let seq = talk.seq[1];
+    talk.say(UP, [0; 2]).say(DOWN, "500 what\r\n").say(UP, "\r\n").guess("ann");
+    talk.send(UP, ACK, seq, b"xx");
+    let (events, counts) = talk.run(&config(&[LoginFailed]));
+    assert_eq!((events.len(), counts.holes), (1, 0));
+}

@@ -1,0 +1,34 @@
+# Padding within the IP length
+**Problem.** Some devices count Ethernet's padding into the IP length, so a bare ACK carries two or six zeros with a right checksum ([nDPI 1946](https://github.com/ntop/nDPI/issues/1946)).
+They were read as the stream's sound first bytes. The real bytes then disagreed: 30 pages of browsing put a client on the block list as a proved `tcp_overlap`, and a listed TLS name was missed.
+The same happens to a SYN with one option, a FIN, and a keystroke, in either direction.
+
+**What makes it hard.** Real data can be the same frame: PostgreSQL, SMB and SSH begin with zeros, and VNC lets a client in with four. And when a later segment covers the zeros, the receiver's
+acknowledgement is the same whichever it took. So any excuse is one that an attacker can claim, by sending real zeros and then junk over them.
+
+| Option | Verdict |
+|---|---|
+| Strip the zeros in the decoder, as nDPI's heuristic does | On paper: real zeros become a hole, and then a gap that hides the login. |
+| Hold them as a segment in doubt | On paper: doubt covers only dialogues, so not a TLS hello, and its timer would read the zeros of a client that idles. |
+| Run both readings | On paper: each turn forks again, and to keep one spare lets an attacker spend it early. |
+| Excuse only at the start of a turn, by acknowledgements | On paper: a client that withholds an acknowledgement puts a turn anywhere, and Telnet's password has no turns. |
+| **Keep them aside until numbers bear them out, and ask the readers whether a server could use them** | Built. |
+
+Text protocols have no use for zeros. Seven binary readers say in one line whether they are inside a message, and the probes say whether one to three zeros begin one.
+There the zeros stay a first copy, and the conflict is raised as before.
+
+## What the tests found
+`padding::` pads every recorded dialogue to five sizes, at one tap and two. It also sends the client's first runs of zeros apart and covers them with junk, in 1,702 cases.
+
+| Wrong guess | What it showed |
+|---|---|
+| SMB is between messages if it has seen nothing since the last | NetBIOS's request leaves bytes there: 3 to 8 false conflicts on port 139. |
+| A stream that some probe still doubts is inside a message | VNC's version passes for the tag of an IMAP command. |
+| Only the port's own readers can claim a start | Port 5432 has the reader of direct TLS, so junk over a startup's zeros hid the user, in 20 cases. |
+| The probe of DNS turns down a length of 0 | It did not, so two zeros won over a query. |
+| The conflict will be raised by the comparison of copies | None are compared before a protocol shows, so such junk is named at once. |
+
+**Left.** A line of at most 26 bytes over zeros is a conflict only if its sender goes on without acknowledging anything new. A client that pipelines can time that, and so give a reader one command more than its server has.
+Where a first message has under about 16 bytes, is on no usual port, and two zeros before it could begin a length, the zeros win as before.
+
+**Cost.** One comparison of the length for each segment that is read. VNC's success is dated by the next segment, which acknowledges it.
