@@ -1,3 +1,5 @@
+Replaced in part: a quiet pipe no longer follows the clock. See [A pipe is a file](a-pipe-is-a-file.md).
+
 # Files and pipes beside live taps
 
 ## The problem

@@ -52,14 +52,6 @@ pub trait Frames: Send {
     /// Tells it the time that its source had reached before this input.
     fn go_on_from(&mut self, _latest: Time) {}
 
-    /// Tells it the time that live taps have reached, which bears out a pipe's stamps near it.
-    fn set_present(&mut self, _present: Time) {}
-
-    /// Whether an idle pipe's writer has stopped amid a record, and so keeps frames in a buffer.
-    fn is_held_back(&self) -> bool {
-        false
-    }
-
     /// Whether one part may repeat frames of another.
     fn may_overlap_itself(&self) -> bool {
         false

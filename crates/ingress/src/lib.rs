@@ -10,7 +10,6 @@ mod closing;
 mod flood;
 #[cfg(feature = "host")]
 pub mod host;
-mod idleness;
 mod intake;
 mod lanes;
 mod live;
@@ -36,7 +35,6 @@ use seine_cluster::{actor, message, timing};
 use seine_model::{SECOND, Time};
 
 use self::admission::{Admission, Applicant, Manner};
-use self::idleness::Idleness;
 use self::intake::Intake;
 #[cfg(feature = "fuzzing")]
 pub use self::live::count_spooled_chunks;
@@ -139,9 +137,8 @@ pub struct Ingress {
     has_told_undecoded: bool,
     /// Whether the journal knows this file, so that batches go on with it.
     file_begun: bool,
-    /// The batch that tells the journal of this file. Any before it only move time on.
+    /// The batch that tells the journal of this file.
     first_batch: Option<u64>,
-    idleness: Idleness,
     recognition: Option<Recognition>,
     /// The cluster's time, and when it was heard.
     cluster_time: Option<(Time, Duration)>,
@@ -176,7 +173,6 @@ impl Ingress {
             has_told_undecoded: false,
             file_begun: false,
             first_batch: None,
-            idleness: Idleness::default(),
             pace: None,
             stopping: false,
             cut_at: Duration::ZERO,
@@ -220,13 +216,10 @@ impl Ingress {
             self.spool.iter_mut().for_each(PipeSpool::remove_inherited);
         }
         let has_taps = self.control.has_taps;
-        let time_now = (self.cluster_time).map(|(time, heard_at)| {
-            time.saturating_add((now.uptime - heard_at).as_nanos() as Time)
-        });
         if has_taps {
-            let Some(time_now) = time_now else { return Ok(Duration::MAX) };
-            intake.refuse_after(time_now.saturating_add(AHEAD_OF_PRESENT));
-            self.reading.set_present(time_now);
+            let Some((time, heard_at)) = self.cluster_time else { return Ok(Duration::MAX) };
+            let present = time.saturating_add((now.uptime - heard_at).as_nanos() as Time);
+            intake.refuse_after(present.saturating_add(AHEAD_OF_PRESENT));
         }
         intake.doubt_after(now.wall.saturating_add(AHEAD_OF_PRESENT));
         intake.follow_rules(&view.map, 0)?;
@@ -257,12 +250,6 @@ impl Ingress {
             (Some(_), Some(_)) if outgoing.is_closed() => Duration::MAX,
             (Some(_), Some(pace)) => self.read(now, view, pace),
         };
-        if self.is_idle_pipe(now)
-            && let Some(time_now) = time_now.filter(|_| view.clock.pressure.has_open_tap)
-        {
-            let passed = time_now.saturating_sub(self.reading.holds_back(&view.map.shape.tuning));
-            self.keep_up_with_taps(now, view.map.shape.tuning.on_grid(passed));
-        }
         if self.stopping && self.has_spent_its_disk() && self.can_leave_the_rest() {
             return Err(IngressError::Held);
         }
@@ -277,27 +264,6 @@ impl Ingress {
         {
             outgoing.send(journal, &mut self.calls);
         }
-    }
-
-    fn is_idle_pipe(&mut self, now: Now) -> bool {
-        let Some((_, outgoing)) = &self.writing else { return false };
-        let totals = &outgoing.ledger().progress.totals;
-        self.idleness.judge(self.reading.is_dry, self.reading.taken, totals, now.uptime)
-    }
-
-    /// Promises `time` with no frame to show for it, so any earlier one that still comes is late.
-    fn keep_up_with_taps(&mut self, now: Now, time: Time) {
-        let Some((intake, outgoing)) = &mut self.writing else { return };
-        if time <= intake.promised() || !outgoing.keeps_up() || outgoing.is_closed() {
-            return;
-        }
-        intake.pass(time);
-        if self.recognition.is_some() {
-            return self.cut_batch(now, time, false);
-        }
-        let (batch, slices) = intake.cut(time);
-        let file = outgoing.ledger().file.mark;
-        outgoing.push(now, Batch { file, ..batch }, slices, false);
     }
 
     fn read(&mut self, now: Now, view: &View, pace: Pace) -> Duration {

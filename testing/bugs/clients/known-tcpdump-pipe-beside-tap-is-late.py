@@ -10,7 +10,7 @@ import time
 
 from lib.base import CONTROL, D, S, log, main, spawn
 from lib.clients import saved, scan, up
-from lib.local import wait_for_taps
+from lib.local import expect, wait_for_taps
 from lib.taps import veth
 
 
@@ -20,6 +20,7 @@ def body():
     if not CONTROL:
         spawn("tap", S, "ingest", "--dir", D, "-i", "east", "--ring", "96MiB")
         wait_for_taps("east")
+        expect("west")
     dump = spawn("dump", "tcpdump", "-Z", "root", "-i", "west", "-U", "-w", "-", stdout=sp.PIPE)
     pipe = spawn("pipe", S, "ingest", "--dir", D, "-r", "west=-", stdin=dump.stdout)
     time.sleep(3)

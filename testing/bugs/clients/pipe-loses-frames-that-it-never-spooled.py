@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A busy pipe's ingest is killed, and the next one reads on from a new pipe. The frames of the open batch are in no count and
-no listed gap. With `held`, a pipe beside a tap stops amid a frame for 16 s instead, and the frames after that are refused as `late`.
+no listed gap. With `held`, a pipe beside a tap stops amid a frame for 16 s instead, and the frames after that must not be `late`.
 With `control`, the pipe is quiet for 2 s before the kill, or holds its frames for 2 s."""
 
 import subprocess as sp
@@ -10,7 +10,7 @@ import time
 from lib import live
 from lib.base import CONTROL, D, S, main, spawn, until
 from lib.frames import HEADER, records, scan
-from lib.local import source, up, wait_for_taps
+from lib.local import expect, source, up, wait_for_taps
 from lib.taps import tap
 
 
@@ -50,6 +50,7 @@ def body():
         tap("east", witness=False)
         live.ingest("tap", "east")
         live.await_sources("east")
+        expect("west")
     pipe = start("pipe")
     pipe.stdin.write(burst(1))
     assert until(lambda: source("west")["accepted"] == 30, 30, 0.1)

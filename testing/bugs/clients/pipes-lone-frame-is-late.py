@@ -7,7 +7,7 @@ import time
 from lib import live
 from lib.base import CONTROL, D, S, main, spawn, until
 from lib.frames import HEADER, records, scan
-from lib.local import source, up, wait_for_taps
+from lib.local import expect, source, up, wait_for_taps
 from lib.taps import tap
 
 
@@ -16,6 +16,7 @@ def body():
     tap("east", witness=False)
     live.ingest("tap", "east")
     live.await_sources("east")
+    expect("west")
     pipe = spawn("pipe", S, "ingest", "--dir", D, "-r", "west=-", stdin=sp.PIPE, bufsize=0)
     pipe.stdin.write(HEADER)
     wait_for_taps("west")

@@ -12,7 +12,7 @@ import time
 from lib.base import CONTROL, LIB, D, S, T, main, say, sh, spawn, until
 from lib.core import cli, data, scan, sig, tmpfs, up, verdict
 from lib.frames import HEADER, records, udp
-from lib.local import start, wait_for_taps
+from lib.local import expect, start, wait_for_taps
 from lib.taps import send, tap
 
 KEEPERS = [f"keeper-{i}" for i in (1, 2, 3)]
@@ -32,6 +32,7 @@ def body():
     tap("west", witness=False)
     west = spawn("west", S, "ingest", "-i", "west", "--dir", D, "--ring", "16MiB")
     wait_for_taps("west")
+    expect("east")
     pipe = spawn("east", S, "ingest", "--dir", D, "-r", "east=-", "--shed", stdin=sp.PIPE).stdin
     pipe.write(HEADER)
     burst = [udp("10.1.0.1", f"10.2.0.{i % 9}", 5000, 7, bytes(8000)) for i in range(78)]

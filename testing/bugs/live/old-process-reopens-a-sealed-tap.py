@@ -9,13 +9,14 @@ import time
 
 from lib.base import CONTROL, D, S, log, main, spawn
 from lib.live import await_sources, source, up
-from lib.local import cli
+from lib.local import cli, expect
 from lib.taps import tap
 
 
 def body():
     up()
     tap("east", witness=False)
+    expect("pipe")
     old = spawn("ingest", S, "ingest", "--dir", D, "--ring", "96MiB", "-i", "east", "-r", "pipe=-", stdin=sp.PIPE)
     old.stdin.write(struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1))
     old.stdin.flush()

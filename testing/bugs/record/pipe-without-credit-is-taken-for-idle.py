@@ -20,6 +20,7 @@ def body():
     line = "tcpdump -Z root -U --immediate-mode -s 200 -B 65536 -i west -w -"
     everything.append(dump := sp.Popen(line.split(), stdout=sp.PIPE, stderr=sp.PIPE))
     assert any(b"listening" in row for row in dump.stderr)
+    assert run("expect", "expect --dir c west").wait(20) == 0
     run("pipe", "ingest --dir c/access/ingress -r west=-", stdin=dump.stdout)
     time.sleep(2)
     stop = threading.Event()
@@ -31,6 +32,8 @@ def body():
     sig("CONT", "e")
     time.sleep(2)
     stop.set()
+    time.sleep(1)
+    dump.terminate()  # Time passes a quiet pipe only once it has ended.
     catch_up()
     missing, _ = compare()
     return missing and f"{len(missing)} scans are not named, and {source('west')['refused']} frames were refused"

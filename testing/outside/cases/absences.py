@@ -150,8 +150,7 @@ def files_beside(r: Rig) -> None:
     r.up(real=False)
     os.mkfifo("pipe")
     r.commands["pipe"] = "ingest --dir c/access/ingress -r pipe".split()
-    r.start("pipe")
-    with r.fault("a quiet pipe and an old file", rest=0), open("pipe", "wb", buffering=0) as pipe:
+    with r.fault("a quiet pipe and an old file", rest=0), open("pipe", "r+b", buffering=0) as pipe:
         head = struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1)
         frame = tcp("127.8.0.1", "127.8.0.2", 1, 2, 16, 1)
 
@@ -159,7 +158,8 @@ def files_beside(r: Rig) -> None:
             return struct.pack("<IIII", int(t), int(t % 1 * 1e6), len(frame), len(frame)) + frame
 
         pipe.write(head + record(time.time()) * 2)
-        sleep(3)
+        r.start("pipe")
+        assert r.procs["pipe"].wait(20) == 1, "a pipe is not refused beside taps"
         for name, t, flags in (("old", time.time() - 86400, ""), ("more", time.time() + 1, "--more")):
             with open(name + ".pcap", "wb") as file:
                 file.write(head + record(t) * 2)

@@ -2,6 +2,11 @@
 
 use std::time::Duration;
 
+use seine_cluster::status::Problem;
+use seine_cluster::status::ProblemKind::SourceBehind;
+use seine_model::SECOND;
+
+use crate::check::Promise;
 use crate::run::Run;
 use crate::scenario::{FaultLevel, Feed, Scenario, Source, WARM_UP};
 use crate::site::{Job, Site};
@@ -46,13 +51,45 @@ fn a_source_that_waits_for_its_next_file_holds_no_tap_back() {
 }
 
 #[test]
-fn a_pipe_that_is_quiet_at_first_holds_no_tap_back_and_loses_no_frame() {
+fn a_pipe_that_is_quiet_at_first_is_waited_for_and_named_and_loses_no_frame() {
     for mut run in beside_a_tap(Feed::Pipe, |all| vec![&all[all.len() * 3 / 4..]]) {
-        // Time waits 1.25 s for what tcpdump may hold back, which leaves 0.75 s for all the rest.
-        let behind = Vec::from_iter((5..12).map(|second| behind_ms_at(&mut run, second)));
-        assert!(behind.iter().all(|ms| (1_250..1_250 + 750).contains(ms)), "{behind:?}");
+        let name = run.site.scenario.sources[1].name.clone();
+        for second in 5..12 {
+            run.wait_until(Duration::from_secs(second), |_| None).unwrap();
+            let problems = run.status().named_problems;
+            let is_named = |it: &Problem| it.kind == SourceBehind && it.text.contains(&name);
+            assert!(problems.iter().any(is_named), "{problems:?}");
+        }
+        // Its alerts are the reference's, and only late.
         let record = run.site.record.clone();
-        assert_eq!(outcome(run).0, None);
+        assert!(matches!(outcome(run).0, None | Some(Promise::OnTime)));
         assert_eq!(record.lock().sources[1].files[0].refused, 0);
+    }
+}
+
+/// Its next ingress would have to date its frames late.
+#[test]
+fn a_file_from_the_future_does_not_draw_time_ahead_while_a_tap_is_stopped() {
+    for mut run in beside_a_tap(Feed::File, |all| vec![&all[..1], &all[all.len() * 3 / 4..]]) {
+        let [tap, file] = [0, 1].map(|source| run.site.the(Job::Feeder(source)));
+        run.wait_until(WARM_UP, |_| None).unwrap();
+        run.site.down_until[file] = Duration::from_secs(7);
+        run.wait_until(Duration::from_secs(3), |_| None).unwrap();
+        for id in run.site.all(|job| job == Job::Feeder(0)) {
+            run.site.down_until[id] = Duration::MAX;
+        }
+        run.site
+            .running(|job| job == Job::Feeder(0))
+            .into_iter()
+            .for_each(|id| run.site.world.stop(id));
+        run.wait_until(Duration::from_secs(13), |_| None).unwrap();
+        let (status, wall) = (run.status(), run.site.world.wall());
+        assert!(status.sources.iter().all(|it| it.standing.is_sealed()), "{status:?}");
+        assert!(status.sources.iter().any(|it| it.end_ns > wall + 5 * SECOND));
+        assert!(status.horizon_ns <= wall, "{} ns ahead", status.horizon_ns - wall);
+        run.site.down_until[tap] = Duration::ZERO;
+        run.wait_until(Duration::from_secs(16), |_| None).unwrap();
+        let tap = run.status().sources.into_iter().find(|it| it.live).unwrap();
+        assert!(tap.is_open_tap() && tap.clock_offset_ns == 0 && tap.refused == 0, "{tap:?}");
     }
 }

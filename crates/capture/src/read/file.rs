@@ -12,8 +12,6 @@ use super::record::{Parsed, Record};
 use crate::{Digests, Fault, ReadError};
 
 const MAGIC_BYTES: usize = 4;
-/// A writer's buffer is a multiple of this.
-const BUFFER_UNIT: u64 = 1024;
 /// A disk loses whole sectors.
 const SECTOR_BYTES: u64 = 512;
 
@@ -22,8 +20,6 @@ pub struct CaptureFile {
     input: Input,
     format: Format,
     is_cut: bool,
-    /// A pipe has once stopped after a frame where no full buffer ends, so its writer flushes.
-    is_flushed: bool,
     /// Where zeros first stood in the place of frames.
     blank_at: Option<u64>,
     /// Where the present capture's file header is.
@@ -56,7 +52,6 @@ impl CaptureFile {
             input: Input::new(raw),
             format: Format::Unknown,
             is_cut: false,
-            is_flushed: false,
             blank_at: None,
             began_at: 0,
             joined_after: 0,
@@ -204,16 +199,6 @@ impl CaptureFile {
         self.input.take(bytes + if is_capture { zeros } else { 0 })
     }
 
-    /// Whether a pipe's writer may have frames in its buffer.
-    pub fn is_held_back(&self) -> bool {
-        self.is_amid_record() || !self.is_flushed
-    }
-
-    /// Whether what has come so far lacks the rest of a frame or of the file's header.
-    fn is_amid_record(&self) -> bool {
-        matches!(self.format, Format::Unknown) || !self.input.unread().is_empty()
-    }
-
     /// Returns `None` if there is more to parse.
     fn refill(&mut self) -> Result<Option<Step>, Fault> {
         let cut = Fault::Cut { offset: self.blank_at.unwrap_or(self.input.offset()) };
@@ -234,11 +219,7 @@ impl CaptureFile {
             }
             Ok(false) => Err(cut),
             Err(error) => match error.kind() {
-                ErrorKind::WouldBlock => {
-                    self.is_flushed |=
-                        !(self.is_amid_record() || self.input.offset().is_multiple_of(BUFFER_UNIT));
-                    Ok(Some(Step::Idle))
-                }
+                ErrorKind::WouldBlock => Ok(Some(Step::Idle)),
                 ErrorKind::Interrupted => Ok(None),
                 ErrorKind::UnexpectedEof => Err(cut),
                 _ => Err(error.into()),

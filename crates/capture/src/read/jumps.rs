@@ -13,8 +13,7 @@ pub const AHEAD_FRAMES: usize = 4_096;
 const AHEAD_BYTES: usize = 2 * MAX_RECORD_BYTES as usize;
 
 /// Gives a first or jumping frame an earlier `next_time` if the input comes back from there.
-/// On a pipe such a frame waits for the next one, and is then judged by what is at hand. One from
-/// the present does not, since the taps' time would pass it meanwhile.
+/// On a pipe such a frame waits for the next one, and is then judged by what is at hand.
 pub struct Jumps<F> {
     input: F,
     /// Follows the source's clock, to know which frames are in doubt.
@@ -23,7 +22,6 @@ pub struct Jumps<F> {
     sure_time: Option<Time>,
     /// The stamp of the last frame that was given.
     last_time: Option<Time>,
-    present: Option<Time>,
     ahead: VecDeque<Copied>,
     ahead_bytes: usize,
     /// The bytes of the last frame that was given from `ahead`.
@@ -56,7 +54,6 @@ impl<F: Frames> Jumps<F> {
             clock,
             sure_time,
             last_time,
-            present: None,
             ahead,
             ahead_bytes,
             given,
@@ -95,9 +92,7 @@ impl<F: Frames> Jumps<F> {
             (Some(next_time), _) => next_time,
             (None, Some(next)) => witness(&first, &next.frame()),
             (None, None) if self.has_ended => at_end(self.last_time, first.time),
-            (None, None) => {
-                Some(at_end(self.present, first.time)).filter(|it| *it != Frame::NO_NEXT)?
-            }
+            (None, None) => return None,
         };
         let is_borne_out = next_time != Frame::NO_NEXT && !is_jump(next_time, first.time);
         // Before a leap stale frames have a say, since it may be one that an earlier run has refused.
@@ -188,14 +183,6 @@ impl<F: Frames> Frames for Jumps<F> {
 
     fn go_on_from(&mut self, latest: Time) {
         self.sure_time.get_or_insert(latest);
-    }
-
-    fn set_present(&mut self, present: Time) {
-        self.present = Some(present);
-    }
-
-    fn is_held_back(&self) -> bool {
-        self.input.is_held_back()
     }
 
     fn may_overlap_itself(&self) -> bool {

@@ -89,10 +89,6 @@ impl Frames for FileFrames {
         self.file.as_ref().map_or(&[], CaptureFile::buffer)
     }
 
-    fn is_held_back(&self) -> bool {
-        self.file.as_ref().is_some_and(CaptureFile::is_held_back)
-    }
-
     fn may_overlap_itself(&self) -> bool {
         true
     }

@@ -59,19 +59,6 @@ fn only_a_first_or_jumping_frame_waits_for_the_next() {
 }
 
 #[test]
-fn a_frame_from_the_present_does_not_wait_for_the_next() {
-    let (mut frames, mut writer) = pipe();
-    writer.write_all(&pcap(&[])).unwrap();
-    let given = [(1000, 1001), (2000, 1999), (9000, 3000), (4000, 4000)].map(|(second, now)| {
-        frames.set_present(now * SECOND);
-        writer.write_all(&pcap(&[(second * SECOND, vec![0; 60])])[24..]).unwrap();
-        until_idle(&mut *frames)
-    });
-    let after_wild = vec![(9000, Some(4000)), (4000, Some(4000))];
-    assert_eq!(given, [vec![(1000, Some(1000))], vec![(2000, Some(2000))], vec![], after_wild]);
-}
-
-#[test]
 fn a_jump_still_waits_after_a_leap_that_a_cluster_may_have_refused() {
     const LEAP: u64 = 1 << 30;
     let (mut frames, mut writer) = pipe();
@@ -141,16 +128,4 @@ fn a_quiet_lz4_pipe_gives_its_frames_and_is_idle() {
         done.send(bytes.iter().map(send).sum::<usize>())
     });
     assert_eq!(outcome.recv_timeout(std::time::Duration::from_secs(120)), Ok(3));
-}
-
-#[test]
-fn a_buffer_that_ends_with_a_frame_is_no_sign_that_its_writer_flushes() {
-    let (mut frames, mut writer) = pipe();
-    writer.write_all(&pcap(&[])).unwrap();
-    let held_back = [4096 - 24, 4096, 96, 4000].map(|bytes| {
-        writer.write_all(&pcap(&[(SECOND, vec![1; bytes - 16])])[24..]).unwrap();
-        until_idle(&mut *frames);
-        frames.is_held_back()
-    });
-    assert_eq!(held_back, [true, true, false, false]);
 }

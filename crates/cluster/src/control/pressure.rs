@@ -140,7 +140,6 @@ impl PressureGauge {
             has_straggler: scheduler.has_straggler(control),
             quiet_frames_per_s: applied_per_s / (open * QUIET),
             hot_shards: hot_shards(control, scheduler),
-            has_open_tap,
             is_paced: has_open_tap
                 || control.progress.keys().any(|&it| sources.schedule(it, now).is_some()),
             memory_share: self.fullest.as_ref().map_or(0.0, Memory::share).max(self.disk_share),

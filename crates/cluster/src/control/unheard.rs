@@ -31,12 +31,15 @@ const LEAST_TIMED_WAIT: Duration = ms(1_000);
 pub(super) struct UnheardSources {
     pub due: Vec<Unheard>,
     /// Where each source that keeps others waiting stands, and since when it has.
-    awaited: BTreeMap<SourceId, (Unheard, Duration)>,
+    awaited: BTreeMap<SourceId, (Stand, Duration)>,
     /// Where each stood when this leader began, and how far it was then behind the furthest tap.
-    inherited: Option<BTreeMap<SourceId, (Unheard, Duration)>>,
+    inherited: Option<BTreeMap<SourceId, (Stand, Duration)>>,
     advances: BTreeMap<SourceId, Advance>,
     review_at: Duration,
 }
+
+/// A source, and the time that it has promised.
+type Stand = (Unheard, Time);
 
 /// The last step that a file or pipe was seen to take, and what it has refused since.
 struct Advance {
@@ -44,8 +47,6 @@ struct Advance {
     to: (u64, u64),
     mistimed: u64,
     refusing: Option<Range<Duration>>,
-    /// Its promise when that began.
-    promised: Time,
 }
 
 impl UnheardSources {
@@ -80,7 +81,7 @@ impl UnheardSources {
             self.due.extend(streams_to_give_up(control, sources, !pressed.is_empty(), context));
         }
         // Sources are a batch apart all the time, which is worth no wake-up.
-        let is_long = |(stands, since): &(Unheard, Duration)| {
+        let is_long = |((stands, _), since): &(Stand, Duration)| {
             stands.next_batch.is_none() || now - *since >= LEAST_TIMED_WAIT
         };
         if self.awaited.values().any(is_long) { self.review_at } else { Duration::MAX }
@@ -89,8 +90,7 @@ impl UnheardSources {
     fn note_advances(&mut self, control: &Control, sources: &SourceTracker, now: Duration) {
         let earlier = std::mem::take(&mut self.advances);
         for (&source, _) in control.map.sources.iter().filter(|(_, info)| !info.live) {
-            let Progress { session, promised, totals, standing, .. } =
-                sources.latest(control, source);
+            let Progress { session, totals, standing, .. } = sources.latest(control, source);
             if *standing != Standing::Open {
                 continue;
             }
@@ -100,9 +100,7 @@ impl UnheardSources {
                 true => Some(it.refusing.as_ref().map_or(now, |span| span.start)..now),
                 false => it.refusing.clone(),
             });
-            let promised =
-                before.filter(|it| it.refusing.is_some()).map_or(*promised, |it| it.promised);
-            self.advances.insert(source, Advance { to, mistimed, refusing, promised });
+            self.advances.insert(source, Advance { to, mistimed, refusing });
         }
     }
 
@@ -129,22 +127,13 @@ impl UnheardSources {
                 // It may only be waiting for a journal, or for credit unless all before it is saved.
                 true if is_heard && (!is_idle || progress.promised > sources.saved.until) => false,
                 true => progress.standing == Standing::Open && progress.promised < furthest,
-                false => {
-                    let has_no_frames = progress.standing == Standing::Waiting
-                        || !sources.is_attended(control, source, context)
-                        || self.advances.get(&source).is_some_and(|it| {
-                            it.refusing.is_some() && it.promised == progress.promised
-                        });
-                    has_no_frames
-                        && !progress.standing.is_sealed()
-                        && Some(progress.promised) < furthest_tap
-                }
+                false => !progress.standing.is_sealed() && Some(progress.promised) < furthest_tap,
             };
             if !is_awaited {
                 continue;
             }
             let stands = standing(control, source, progress);
-            let recall = |waits: &BTreeMap<SourceId, (Unheard, Duration)>| {
+            let recall = |waits: &BTreeMap<SourceId, (Stand, Duration)>| {
                 waits.get(&source).filter(|(stood, _)| *stood == stands).map(|(_, span)| *span)
             };
             let since = recall(&earlier).unwrap_or(now);
@@ -162,14 +151,14 @@ impl UnheardSources {
                         && waited >= tuning.patience() * (1 + u32::from(is_heard))
                 }
             };
-            self.due.extend((is_due && is_idle).then_some(stands));
+            self.due.extend((is_due && is_idle).then_some(stands.0));
         }
     }
 }
 
-fn standing(control: &Control, source: SourceId, progress: &Progress) -> Unheard {
+fn standing(control: &Control, source: SourceId, progress: &Progress) -> Stand {
     let next_batch = control.map.sources[&source].live.then_some(progress.next_batch);
-    Unheard { source, session: progress.session, next_batch, stream: None }
+    (Unheard { source, session: progress.session, next_batch, stream: None }, progress.promised)
 }
 
 /// Those that an operator has named, and the silent ones of taps that could go on without them.
@@ -199,7 +188,7 @@ fn streams_to_give_up(
     due
 }
 
-fn committed_waits(control: &Control) -> BTreeMap<SourceId, (Unheard, Duration)> {
+fn committed_waits(control: &Control) -> BTreeMap<SourceId, (Stand, Duration)> {
     let taps = control.progress.iter().filter(|(id, _)| control.map.sources[id].live);
     let furthest = taps.map(|(_, tap)| tap.promised).max().unwrap_or(0);
     let wait = |(&source, progress): (&SourceId, &Progress)| {

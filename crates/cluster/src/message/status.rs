@@ -318,6 +318,12 @@ pub struct Source {
     pub file: Option<(u64, u64)>,
 }
 
+impl Source {
+    pub fn is_open_tap(&self) -> bool {
+        self.live && !self.standing.is_sealed()
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WorkerNode {
     pub name: String,

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Instant;
 
-use seine_cluster::status::{Standing, Status};
+use seine_cluster::status::{Source, Standing, Status};
 use seine_cluster::{Claim, Reply, Request, Session};
 use seine_node::client::unexpected;
 use seine_node::driver::{Driver, TURN, random};
@@ -20,6 +20,7 @@ pub(super) fn open(
     access: &Access,
     client: &mut Client,
     files: Vec<Tap>,
+    has_interfaces: bool,
     options: &IngestOptions,
     stop: &AtomicBool,
 ) -> Result<Vec<Ingress>, Error> {
@@ -40,7 +41,7 @@ pub(super) fn open(
     };
     let mut spools = Vec::from_iter(files.iter().map(spool));
     let (sessions, before) =
-        register(client, claims, (&mut files, &mut spools), options.standby, stop)?;
+        register(client, claims, (&mut files, &mut spools), has_interfaces, options.standby, stop)?;
     let IngestOptions { shed, more, wait: waits, spool_bytes, .. } = *options;
     let ingress = |(((file, name), session), spool)| {
         let was_open = before.sources.iter().any(|it| it.name == name && !it.standing.is_sealed());
@@ -72,6 +73,7 @@ fn register(
     client: &mut Client,
     mut claims: Vec<Claim>,
     (taps, spools): (&mut [Reading], &mut [Option<PipeSpool>]),
+    has_interfaces: bool,
     is_standby: bool,
     stop: &AtomicBool,
 ) -> Result<(Vec<Session>, Status), Error> {
@@ -83,6 +85,9 @@ fn register(
     loop {
         let is_time = |status: &Status| !is_standby || stand_by(status, &mut claims, taps);
         let status = client.wait_explaining(is_time, &why, &goes_on)?;
+        if has_interfaces || status.sources.iter().any(Source::is_open_tap) {
+            taps.iter().try_for_each(|input| check_beside_taps(input, &status))?;
+        }
         if !is_standby {
             let named = claims.iter().map(|claim| claim.name.clone()).zip(&mut *taps);
             // What a dead run has spooled is sent even if this one's input is refused.
@@ -99,6 +104,21 @@ fn register(
             Err(Error::Denied(why)) if is_standby && why.contains("taken over") => {}
             Err(error) => return Err(error),
         }
+    }
+}
+
+/// Time passes a pipe only with its frames, so a quiet one would hold the taps' alerts. That takes
+/// an operator's word, unless time waits for this source already.
+fn check_beside_taps(input: &Reading, status: &Status) -> Result<(), Error> {
+    let name = &input.name;
+    let holds_time = |it: &Source| it.name == *name && it.standing == Standing::Open;
+    match !input.is_pipe() || status.sources.iter().any(holds_time) {
+        true => Ok(()),
+        false => Err(Error::Other(format!(
+            "the pipe {name:?} would hold the live taps' alerts back whenever it is quiet; run \
+             `seine ingest -i` on its sensor, or mirror its traffic to a tap by ERSPAN. To have \
+             all alerts wait for this pipe, run `seine expect` with its name first"
+        ))),
     }
 }
 

@@ -129,7 +129,7 @@ pub fn ingest(
     on_event(IngestEvent::Capturing);
     let (mut ingested, mut sessions) = (Ingested::default(), Vec::new());
     let names = Vec::from_iter(files.iter().map(|file| file.name.clone()));
-    match files::open(access, client, files, options, &signals.stop) {
+    match files::open(access, client, files, count > 0, options, &signals.stop) {
         Ok(files) => files.into_iter().try_for_each(|file| threads.spawn(Box::new(file), None))?,
         Err(error) if taps.is_empty() => return Err(error),
         Err(error) => {

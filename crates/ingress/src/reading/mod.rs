@@ -18,12 +18,9 @@ pub(super) use self::resuming::Recognition;
 use super::admission::Permit;
 use super::intake::Intake;
 use crate::message::file_mark::FileMark;
-use crate::message::tuning::Tuning;
 
 /// Frames read between two looks at the clock and the network.
 const FRAMES_AT_ONCE: usize = 16_384;
-/// tcpdump holds frames back for a second, even with `-U`.
-const PIPE_HOLDS_BACK: Time = 5 * seine_model::SECOND / 4;
 
 pub type Opener = Box<dyn FnMut() -> Result<Box<dyn Frames>, String> + Send>;
 
@@ -279,17 +276,6 @@ impl Reading {
         self.cut.clone().or((self.strays > 0).then_some(Cut { message, mid_frame: true }))
     }
 
-    pub(super) fn set_present(&mut self, present: Time) {
-        self.frames.set_present(present);
-    }
-
-    /// How far an idle pipe's time stays behind the taps'. A writer's buffer may never fill, so that
-    /// wait has a bound too.
-    pub(super) fn holds_back(&self, tuning: &Tuning) -> Time {
-        let patience = tuning.patience().as_nanos().try_into().unwrap_or(Time::MAX);
-        PIPE_HOLDS_BACK.max(if self.frames.is_held_back() { patience } else { 0 })
-    }
-
     /// Whether its first frame is at hand, and is that file's.
     pub(super) fn begins_like(&mut self, file: &FileMark) -> bool {
         self.peek();
@@ -343,21 +329,4 @@ fn refuse(
     intake.refuse(mark.frames + 1, 1, reason);
     (reason == Refusal::Future && frame.next_time == Some(Frame::NO_NEXT))
         .then(|| (*mark, Doubted::of(frame)))
-}
-
-#[test]
-fn time_stays_further_behind_a_pipe_whose_writer_holds_frames_back() {
-    struct Quiet(bool);
-    impl Frames for Quiet {
-        fn next(&mut self) -> Result<seine_capture::Next<'_>, ReadError> {
-            Ok(seine_capture::Next::Idle)
-        }
-
-        fn is_held_back(&self) -> bool {
-            self.0
-        }
-    }
-    let pipe = |it| Tap { name: String::new(), frames: Box::new(Quiet(it)), reopen: None };
-    let behind = [false, true].map(|it| Reading::from(pipe(it)).holds_back(&Tuning::default()));
-    assert_eq!(behind, [PIPE_HOLDS_BACK, 13 * seine_model::SECOND]);
 }

@@ -134,6 +134,15 @@ fn absence(
         {
             (Kind::SourceBehind, "holds time back while it sends what it has spooled")
         }
+        Standing::Open
+            if others_wait && !source.live && status.sources.iter().any(Source::is_open_tap) =>
+        {
+            (
+                Kind::SourceBehind,
+                "is behind the live taps, and their saved alerts wait for its next frames: capture it \
+             with `seine ingest -i` instead, or `seine seal` it",
+            )
+        }
         Standing::Open if others_wait => {
             (Kind::SourceBehind, "is behind the others and holds time back")
         }

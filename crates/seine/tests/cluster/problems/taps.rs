@@ -192,24 +192,31 @@ fn a_spool_that_fills_or_takes_no_writes_is_named() {
     });
 }
 
-/// A cluster with a live tap, and a file `old` whose frames are of 1970.
-fn tap_and_old_file(tuning: &str) -> (Lab, Process) {
+/// A cluster, and a file `old` whose frames are of 1970.
+fn lab_with_old_file(tuning: &str) -> Lab {
     let mut old = Capture::scan(10).0;
     let record_bytes = (old.len() - 24) / 10;
     for record in old[24..].chunks_mut(record_bytes) {
         record[..4].copy_from_slice(&1_000_u32.to_le_bytes());
     }
-    let lab = Lab::up(Dir::new().with("old", old), &format!("--workers 1 --tune {tuning}"));
+    Lab::up(Dir::new().with("old", old), &format!("--workers 1 --tune {tuning}"))
+}
+
+fn tap_and_old_file(tuning: &str) -> (Lab, Process) {
+    let lab = lab_with_old_file(tuning);
     let tap = capture(&lab, lab.command("ingest -i idle"));
     lab.status_when("saved time", |status| status["saved_ns"].as_u64() > Some(0));
     (lab, tap)
 }
 
 fn alerts_go_on_without_the_file(lab: &Lab) {
-    shows(lab, "source_late", "old");
-    let status = lab.status_when("its end", |status| status["sources"][1]["standing"] == "ended");
+    let source = |status: &Value, is_live: bool| {
+        let mut sources = status["sources"].as_array().unwrap().iter();
+        sources.find(|it| it["live"] == is_live).cloned().unwrap_or_default()
+    };
+    let status = lab.status_when("its end", |status| source(status, false)["standing"] == "ended");
     lab.status_when("time to go on", |later| {
-        later["saved_ns"].as_u64() > status["sources"][0]["promised_ns"].as_u64()
+        later["saved_ns"].as_u64() > source(&status, true)["promised_ns"].as_u64()
     });
 }
 
@@ -219,25 +226,27 @@ fn an_old_file_does_not_keep_a_tap_waiting_for_its_next_one() {
     in_own_network(|| {
         let (lab, _tap) = tap_and_old_file("leave_source_after_ms=600000");
         lab.seine("ingest -r old --more").exits(3);
+        shows(&lab, "source_late", "old");
         alerts_go_on_without_the_file(&lab);
     });
 }
 
-/// Starts an ingest of a pipe, and writes the old file into that.
-fn pipe_of_old_frames(lab: &Lab) -> (Process, fs::File) {
+/// Starts an ingest of a pipe, writes the old file into that, and then starts a tap.
+fn pipe_and_later_tap(lab: &Lab) -> (Process, fs::File, Process) {
     assert!(Command::new("mkfifo").arg(lab.path("pipe")).status().unwrap().success());
     let ingest = lab.spawn("ingest -r old=pipe");
     let mut pipe = fs::File::options().write(true).open(lab.path("pipe")).unwrap();
     pipe.write_all(&fs::read(lab.path("old")).unwrap()).unwrap();
-    (ingest, pipe)
+    lab.status_when("its frames", |status| status["packets"]["accepted"] == 10);
+    (ingest, pipe, capture(lab, lab.command("ingest -i idle")))
 }
 
 #[test]
 #[ignore = "needs root"]
 fn a_pipe_that_keeps_giving_old_frames_is_ended_for_a_tap() {
     in_own_network(|| {
-        let (lab, _tap) = tap_and_old_file("leave_source_after_ms=1000");
-        let (ingest, mut pipe) = pipe_of_old_frames(&lab);
+        let lab = lab_with_old_file("leave_source_after_ms=1000");
+        let (ingest, mut pipe, _tap) = pipe_and_later_tap(&lab);
         let records = fs::read(lab.path("old")).unwrap().split_off(24);
         std::thread::spawn(move || {
             while pipe.write_all(&records).is_ok() {
@@ -251,15 +260,27 @@ fn a_pipe_that_keeps_giving_old_frames_is_ended_for_a_tap() {
 
 #[test]
 #[ignore = "needs root"]
-fn a_quiet_pipe_stays_open_and_keeps_no_tap_waiting() {
+fn a_quiet_pipe_is_ended_for_a_tap_at_the_deadline() {
+    in_own_network(|| {
+        let lab = lab_with_old_file("leave_source_after_ms=1000");
+        let _running = pipe_and_later_tap(&lab);
+        alerts_go_on_without_the_file(&lab);
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_pipe_is_refused_beside_a_tap_and_keeps_it_from_nothing() {
     in_own_network(|| {
         let (lab, _tap) = tap_and_old_file("leave_source_after_ms=600000");
-        let (ingest, pipe) = pipe_of_old_frames(&lab);
-        let held = shows(&lab, "source_late", "old")["sources"][0]["promised_ns"].as_u64().unwrap();
+        let mut ingest = lab.command("ingest -r old=-");
+        ingest.stdin(std::process::Stdio::piped());
+        let refused = finish(Process::start(&mut ingest).unwrap());
+        refused.exits(1).says("seine ingest -i").says("seine expect");
+        let held = lab.status()["saved_ns"].as_u64().unwrap();
         let goes_on = |status: &Value| status["saved_ns"].as_u64() > Some(held + 3_000_000_000);
-        assert_eq!(lab.status_when("time to go on", goes_on)["sources"][1]["standing"], "open");
-        drop(pipe);
-        finish(ingest).exits(3);
+        let status = lab.status_when("time to go on", goes_on);
+        assert_eq!(status["sources"].as_array().unwrap().len(), 1);
     });
 }
 
