@@ -2,6 +2,7 @@
 //!
 //! A session starts at the horizon, and its earlier frames are late. So time does not leap at the
 //! end of an outage, in which a tap may have started, nor ahead of the clock when the last one ends.
+//! Once the cluster has had a tap, no file draws it ahead of the clock either.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -77,7 +78,23 @@ impl Hold {
         };
         let after_start = self.after_start(control, sources, present, now);
         let after_seal = self.after_seal(control, sources, now);
-        after_outage.min(after_start).min(after_seal).min(self.after_end(control, sources, now))
+        let for_files = self.for_files(control, sources, present, now);
+        let after_end = self.after_end(control, sources, now);
+        after_outage.min(after_start).min(after_seal).min(for_files).min(after_end)
+    }
+
+    /// Frames from the future wait in their journal until the present has reached them.
+    fn for_files(
+        &self,
+        control: &Control,
+        sources: &SourceTracker,
+        present: Time,
+        now: Duration,
+    ) -> Time {
+        let taps = control.map.sources.iter().filter(|(_, info)| info.live);
+        let furthest = taps.map(|(&id, _)| sources.latest(control, id).promised).max();
+        let present = if self.untold_at < now { present } else { 0 };
+        furthest.map_or(Time::MAX, |furthest| furthest.max(present))
     }
 
     /// A seal ends only the appender. Any other ingress opens the source again, and goes on from there.
