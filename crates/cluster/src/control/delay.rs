@@ -24,7 +24,7 @@ pub(super) struct Delay {
     pub is_paced: bool,
     /// Unsaved times that the furthest source has promised, and when it did.
     promises: VecDeque<(Time, Duration)>,
-    /// The clock's time since which some live source has been open.
+    /// The earliest time that a frame of the open live sources can have. None came in a pause before.
     live_since: Option<Time>,
     saved: Time,
     /// Whether `saved` has been read. An earlier leader has seen to all before that.
@@ -34,11 +34,14 @@ pub(super) struct Delay {
 }
 
 /// Where the sources stand.
+#[derive(Default)]
 struct Position {
     saved: Time,
     furthest: Time,
     /// The earliest start among the sessions of open live sources.
     live_start: Option<Time>,
+    /// The age of the oldest frames in their spools.
+    spooled_for: Duration,
     /// Those of the open files that have one.
     schedules: Vec<Schedule>,
 }
@@ -51,13 +54,14 @@ impl Delay {
     /// `clock` is the packet time of a frame that a live tap sees now.
     pub fn read(&mut self, control: &Control, sources: &SourceTracker, now: Duration, clock: Time) {
         let saved = sources.latest_saved(control).until;
-        let mut position =
-            Position { saved, furthest: control.horizon, live_start: None, schedules: Vec::new() };
+        let mut position = Position { saved, furthest: control.horizon, ..Position::default() };
         for (&source, info) in &control.map.sources {
             let progress = sources.latest(control, source);
             position.furthest = position.furthest.max(progress.promised);
             if info.live && !progress.standing.is_sealed() {
                 position.live_start = position.live_start.into_iter().chain([info.start]).min();
+                let health = sources.health(control, source, now).unwrap_or_default();
+                position.spooled_for = position.spooled_for.max(health.spooled_for);
             }
             let is_open = progress.standing == Standing::Open;
             position.schedules.extend(sources.schedule(source, now).filter(|_| is_open));
@@ -68,9 +72,12 @@ impl Delay {
     fn follow(&mut self, position: &Position, now: Duration, clock: Time) {
         if !std::mem::replace(&mut self.has_begun, true) {
             self.saved = position.saved;
+            self.live_since = position.live_start.filter(|start| *start < position.saved);
         }
         self.is_paced = position.live_start.is_some() || !position.schedules.is_empty();
-        self.live_since = position.live_start.and(self.live_since.or(Some(clock)));
+        let spooled_from = clock.saturating_sub(position.spooled_for.as_nanos() as Time);
+        self.live_since =
+            position.live_start.map(|_| self.live_since.unwrap_or(clock).min(spooled_from));
         let timed = self.promises.back().map_or(self.saved, |(time, _)| *time);
         if timed < position.furthest && self.promises.len() < TIMED_PROMISES {
             self.promises.push_back((position.furthest, now));
@@ -87,12 +94,7 @@ impl Delay {
     /// A file's packet time says nothing about the clock, unless it is paced. A live tap's does.
     fn wait(&self, position: &Position, now: Duration, clock: Time) -> Duration {
         let since_promise = self.promises.front().map_or(Duration::ZERO, |(_, at)| now - *at);
-        let oldest_live = match position.live_start {
-            Some(start) if start < self.saved => Some(self.saved),
-            // What was saved before the taps began can be of any age.
-            _ => self.live_since,
-        };
-        let live = oldest_live.map_or(0, |oldest| clock.saturating_sub(oldest));
+        let live = self.live_since.map_or(0, |since| clock.saturating_sub(since.max(self.saved)));
         let overdue = |it: &Schedule| it.due.saturating_sub(it.start.max(self.saved));
         let paced = position.schedules.iter().map(overdue).fold(live, Time::max);
         since_promise.max(Duration::from_nanos(paced))
@@ -113,7 +115,7 @@ mod tests {
             let clock = CLOCK + step * 100 * MS;
             let (saved, furthest) = times(clock);
             delay.follow(
-                &Position { saved, furthest, live_start: live.then_some(5), schedules: Vec::new() },
+                &Position { saved, furthest, live_start: live.then_some(5), ..Position::default() },
                 ms(step * 100),
                 clock,
             );
@@ -139,11 +141,27 @@ mod tests {
         for (saved, waited) in [(5, 1_500), (CLOCK + 200 * MS, 1_300)] {
             let schedules = vec![Schedule { start: CLOCK, due: CLOCK + 1_500 * MS }];
             delay.follow(
-                &Position { saved, furthest: saved, live_start: None, schedules },
+                &Position { saved, furthest: saved, schedules, ..Position::default() },
                 ms(0),
                 0,
             );
             assert_eq!((delay.present, delay.is_paced), (ms(waited), true));
+        }
+    }
+
+    #[test]
+    fn a_pause_of_all_taps_is_no_delay_but_their_spools_are() {
+        for spooled_s in [0, 30] {
+            let (mut delay, stopped_at) = (Delay::default(), CLOCK - 85_000 * MS);
+            let mut position = Position { saved: stopped_at, ..Position::default() };
+            delay.follow(&position, ms(0), CLOCK);
+            (position.live_start, position.spooled_for) = (Some(stopped_at), ms(spooled_s * 1_000));
+            // The timers of the pause are worked off in steps.
+            for (step, saved) in (0..).zip([stopped_at, stopped_at + MS, CLOCK]) {
+                position.saved = saved;
+                delay.follow(&position, ms(step * 100), CLOCK + step * 100 * MS);
+            }
+            assert_eq!(delay.longest(), ms(spooled_s * 1_000 + 200));
         }
     }
 
