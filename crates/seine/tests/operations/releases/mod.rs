@@ -51,6 +51,7 @@ const V4: Release = Release {
 };
 const V5: Release = Release { format: 5, ..V2 };
 const V6: Release = Release { format: 6, ..V2 };
+const V7: Release = Release { format: 7, ..V2 };
 
 struct Sample {
     release: &'static Release,
@@ -247,6 +248,11 @@ fn a_killed_cluster_of_format_6_finishes_the_attack() {
 }
 
 #[test]
+fn a_killed_cluster_of_0_6_0_finishes_the_attack() {
+    finish_the_attack_after_a_kill(&V7, "--set guess_succeeded.threshold=2", 1);
+}
+
+#[test]
 fn a_stopped_cluster_of_0_1_0_finishes_the_attack_and_keeps_its_rules() {
     finish_the_attack_after_a_stop_and_keep_the_rules(&V1);
 }
@@ -272,9 +278,23 @@ fn a_reshaped_cluster_of_format_6_finishes_the_attack_and_keeps_its_rules() {
 }
 
 #[test]
+fn a_reshaped_cluster_of_0_6_0_finishes_the_attack_and_keeps_its_rules() {
+    finish_the_attack_after_a_stop_and_keep_the_rules(&V7);
+}
+
+#[test]
 fn the_backup_of_format_6_is_restored_whole() {
+    restore_the_backup(&V6);
+}
+
+#[test]
+fn the_backup_of_0_6_0_is_restored_whole() {
+    restore_the_backup(&V7);
+}
+
+fn restore_the_backup(release: &Release) {
     let lab = Lab::new(Dir::new());
-    extract("v6/backup", lab.dir.path());
+    extract(&format!("v{}/backup", release.format), lab.dir.path());
     lab.seine("restore --from backup").exits(0);
     let alerts = lab.seine("alerts").exits(0).records();
     let saved = fs::read_to_string(lab.path("saved.jsonl")).unwrap();
@@ -294,7 +314,7 @@ fn assert_all_held(now: &[Value], then: &[Value]) {
 
 #[test]
 fn a_cluster_of_each_release_finishes_the_attack_in_another_shape() {
-    for release in [&V1, &V2, &V3, &V4, &V5, &V6] {
+    for release in [&V1, &V2, &V3, &V4, &V5, &V6, &V7] {
         let sample = Sample::unpack(release, "killed");
         sample.lab.seine("up").exits(0);
         sample.lab.seine("reshape --journals 4 --partitions 5").exits(0);
@@ -342,4 +362,10 @@ fn the_spool_of_0_5_0_is_sent_whole() {
 #[ignore = "needs root"]
 fn the_spool_of_format_6_is_sent_whole() {
     in_own_network(|| send_the_spool(&V6, 12_773, 0));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn the_spool_of_0_6_0_is_sent_whole() {
+    in_own_network(|| send_the_spool(&V7, 12_773, 0));
 }
