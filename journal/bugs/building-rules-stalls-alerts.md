@@ -17,3 +17,7 @@ The same changes then gave 1.3 to 1.6 s, against 1.2 s with none (single runs).
 
 **Still open without spare CPU.** With five such clusters on four cores, 900 patterns made alerts 3 to 24 s late in 27 of 28 runs, and `lists` passed 2 s in 2 of 23. The builder has the same priority as the node's work,
 and after 8 s the change is made whether or not it has ended. Those are the likely causes, which were not traced. The scripts stay in `open.txt`.
+
+**Since then, the change is refused** if a node has not built it within 8 s, so no node builds rules in its working path. The refusal names the node. Rules that take longer on every node
+would then never pass, so nodes go on building for 5 minutes, and the same command succeeds once they are done. A builder at the lowest priority was considered and not built: any busy
+neighbour would then bar each change. What is left is the CPU that the builder takes from a starved node. Test: `rules_that_are_not_built_in_time_…`.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Alerts wait while the nodes build new rules. There is no fault, so every scanner must be named within 2 s.
+"""Alerts wait while the nodes build new rules. There is no fault, so every scanner must be named within 2 s. The change may be refused.
 
 `rules apply` adds 900 patterns. With `text` it adds a million names in mixed case, which cannot be held as a list. With `lists`,
 a list of two million addresses is loaded three times. `control` does the same with a thousandth of each.
@@ -54,7 +54,8 @@ def body():
     traffic("east", every=0.2)
     at(3)
     for command in commands:
-        must(cli(*command))
+        done = cli(*command)
+        "has not built the new ones" in done.stderr or must(done)
     time.sleep(3)
     stop.set()
     assert until(lambda: len(delays()) >= len(scans), 30, 0.5)

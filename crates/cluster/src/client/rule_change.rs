@@ -60,6 +60,11 @@ impl RuleChange {
                 Step::Ask(ASK_EVERY, self.sent.clone())
             }
             Reply::WorkersHave(_) => Step::Request(self.request.clone()),
+            Reply::NotBuiltBy(node) => Step::Done(Err(format!(
+                "the rules stay as they were, since {node} has not built the new ones in time and \
+                 alerts would wait for it. It goes on building them, so run the command again in a \
+                 moment, or give that machine more CPU"
+            ))),
             reply => Step::Done(Ok(reply)),
         }
     }

@@ -230,9 +230,7 @@ impl StateMachine for Control {
                 leader.gauge.rules.is_full(self) && *self.map.newest_rules().rules != *rules;
             let lack = if is_full { Some(Reply::NoRoom) } else { self.put_off(rules) };
             let preparation = &mut leader.watchers.preparation;
-            lack.or_else(|| {
-                preparation.holds(self, rules, now).then_some(Reply::WorkersHave(false))
-            })
+            lack.or_else(|| preparation.holds(self, rules, now))
         };
         let reply = match command {
             Command::Request(Request::OfferList(piece)) => {

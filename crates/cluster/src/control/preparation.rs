@@ -1,5 +1,6 @@
 //! Holds a change of rules back until every node has built them, if that takes long. Otherwise
 //! control, ingress, the workers and the store would each build them in turn, and alerts would wait.
+//! For the same reason it is refused if they take too long.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,20 +8,22 @@ use std::time::Duration;
 use seine_rules::{Program, RuleSet};
 
 use super::Control;
+use crate::message::control::Reply;
 use crate::message::tuning::ms;
-use crate::message::watch::{ComingRules, Prepared};
+use crate::message::watch::{ComingRules, Prepared, Watcher};
 use crate::message::wire::pack;
 use crate::timing;
 
 /// Less is built in a few tens of milliseconds.
 const SLOW_TEXT_BYTES: usize = 512 << 10;
 const SLOW_PATTERNS: usize = 4;
-/// A node that takes longer must not hold the change up. The command gives up after 15 s.
+/// The command gives up after 15 s, and must get its answer before.
 const LONGEST_WAIT: Duration = ms(8_000);
 const ALL_HEARD_WITHIN: Duration = ms(timing::POLL_ANSWERED);
-/// Once they are built, their command has so long before another's take their place.
+/// Once there is a verdict, their command has so long before another's take their place.
 const TURN: Duration = ms(1_000);
-const ABANDONED_AFTER: Duration = ms(15_000);
+/// Nodes go on building after a refusal, so that the same command passes later.
+const ABANDONED_AFTER: Duration = ms(300_000);
 
 #[derive(Default)]
 pub(super) struct Preparation(Option<Offer>);
@@ -28,46 +31,75 @@ pub(super) struct Preparation(Option<Offer>);
 struct Offer {
     digest: u32,
     rules: Arc<RuleSet>,
+    /// When the present wait for them began.
     since: Duration,
-    /// When a node last said that it has not built them.
-    lacked_at: Duration,
-    built_at: Option<Duration>,
+    /// The last node to say that it has not built them, and when it did.
+    lacked: (String, Duration),
+    /// The end of that wait.
+    decided_at: Option<Duration>,
+}
+
+impl Offer {
+    fn is_built(&self, now: Duration) -> bool {
+        now - self.lacked.1 > ALL_HEARD_WITHIN
+    }
+
+    fn has_had_its_turn(&self, now: Duration) -> bool {
+        self.decided_at.is_some_and(|at| now - at >= TURN)
+    }
 }
 
 impl Preparation {
-    /// Whether a change to these rules must wait.
-    pub fn holds(&mut self, control: &Control, rules: &RuleSet, now: Duration) -> bool {
+    /// The answer to a change to these rules, unless it may be made.
+    pub fn holds(&mut self, control: &Control, rules: &RuleSet, now: Duration) -> Option<Reply> {
         let in_force = &*control.map.newest_rules().rules;
-        match &self.0 {
-            Some(offer) if *offer.rules == *rules => return self.is_under_way(),
-            _ if in_force == rules || !is_slow(rules, in_force) => return false,
-            Some(other) if other.built_at.is_none_or(|at| now - at < TURN) => return true,
-            _ => {}
+        match &mut self.0 {
+            Some(offer) if *offer.rules == *rules => match offer.decided_at {
+                // A node that has only just started must not undo the verdict.
+                Some(at) if at < offer.since + LONGEST_WAIT && now - at < TURN => return None,
+                Some(_) if offer.is_built(now) => return None,
+                Some(_) if offer.has_had_its_turn(now) => {
+                    (offer.since, offer.decided_at) = (now, None)
+                }
+                Some(_) => return Some(Reply::NotBuiltBy(offer.lacked.0.clone())),
+                None => {}
+            },
+            _ if in_force == rules || !is_slow(rules, in_force) => return None,
+            Some(other) if !other.has_had_its_turn(now) => {}
+            _ => {
+                let (digest, rules) = (crc32fast::hash(&pack(rules)), Arc::new(rules.clone()));
+                let lacked = (String::new(), now);
+                self.0 = Some(Offer { digest, rules, since: now, lacked, decided_at: None });
+            }
         }
-        let (digest, rules) = (crc32fast::hash(&pack(rules)), Arc::new(rules.clone()));
-        self.0 = Some(Offer { digest, rules, since: now, lacked_at: now, built_at: None });
-        true
+        Some(Reply::WorkersHave(false))
     }
 
     pub fn is_under_way(&self) -> bool {
-        self.0.as_ref().is_some_and(|offer| offer.built_at.is_none())
+        self.0.as_ref().is_some_and(|offer| offer.decided_at.is_none())
     }
 
-    pub fn hear(&mut self, prepared: Option<Prepared>, now: Duration) {
+    pub fn hear(&mut self, who: &Watcher, prepared: Option<Prepared>, now: Duration) {
         if let Some(offer) = &mut self.0
             && prepared != Some(Prepared { digest: offer.digest, is_built: true })
         {
-            offer.lacked_at = now;
+            let name = match who {
+                Watcher::Keeper { me, .. } => format!("the keeper {}", me.name),
+                Watcher::Worker(beat) => format!("the worker node {}", beat.name),
+                Watcher::Tap(report) => format!("an ingress of {:?}", report.source),
+                _ => "an ingress".into(),
+            };
+            offer.lacked = (name, now);
         }
     }
 
     pub fn review(&mut self, control: &Control, now: Duration) {
         let Some(offer) = &mut self.0 else { return };
-        if now - offer.lacked_at > ALL_HEARD_WITHIN || now - offer.since >= LONGEST_WAIT {
-            offer.built_at.get_or_insert(now);
+        if offer.is_built(now) || now - offer.since >= LONGEST_WAIT {
+            offer.decided_at.get_or_insert(now);
         }
         let is_granted =
-            offer.built_at.is_some() && offer.rules == control.map.newest_rules().rules;
+            offer.decided_at.is_some() && offer.rules == control.map.newest_rules().rules;
         self.0.take_if(|offer| is_granted || now - offer.since >= ABANDONED_AFTER);
     }
 
@@ -111,24 +143,38 @@ mod tests {
         RuleSet { files: vec![("site".into(), numbers.map(rule).collect())], ..RuleSet::default() }
     }
 
-    /// When the change may be made, if the slowest node has built the rules at that time.
-    fn released_at(built_at_ms: u64) -> Option<u64> {
+    /// When the change is answered and whether it is made, for a command that begins at each of these times.
+    fn outcomes<const N: usize>(built_at_ms: u64, starts: [u64; N]) -> [(u64, bool); N] {
         let (control, rules, mut preparation) =
             (control(), patterns(0..20), Preparation::default());
-        (0..20_000).step_by(100).find(|&at| {
-            let is_built = at >= built_at_ms;
-            let prepared =
-                preparation.news(None).map(|it| Prepared { digest: it.digest, is_built });
-            preparation.hear(prepared, ms(at));
-            preparation.review(&control, ms(at));
-            !preparation.holds(&control, &rules, ms(at))
+        let mut times = (0..60_000).step_by(100);
+        starts.map(|start| {
+            let outcome = times.find_map(|at| {
+                let is_built = at >= built_at_ms;
+                let prepared =
+                    preparation.news(None).map(|it| Prepared { digest: it.digest, is_built });
+                preparation.hear(&Watcher::Reader, prepared, ms(at));
+                preparation.review(&control, ms(at));
+                match (at >= start).then(|| preparation.holds(&control, &rules, ms(at)))? {
+                    Some(Reply::WorkersHave(_)) => None,
+                    reply => Some((at, reply.is_none())),
+                }
+            });
+            outcome.unwrap()
         })
     }
 
     #[test]
-    fn many_new_patterns_wait_for_the_slowest_node_but_not_for_ever() {
-        assert_eq!([2_000, u64::MAX].map(released_at), [Some(2_400), Some(8_000)]);
-        assert!(!Preparation::default().holds(&control(), &patterns(1..11), ms(0)));
+    fn many_new_patterns_wait_for_the_slowest_node() {
+        assert_eq!(outcomes(2_000, [0]), [(2_400, true)]);
+        assert!(Preparation::default().holds(&control(), &patterns(1..11), ms(0)).is_none());
+    }
+
+    #[test]
+    fn rules_that_a_node_does_not_build_in_time_are_refused_until_it_has() {
+        let expected = [(8_000, false), (18_000, false), (25_400, true)];
+        assert_eq!(outcomes(25_000, [0, 10_000, 20_000]), expected);
+        assert_eq!(outcomes(12_000, [0, 40_000]), [(8_000, false), (40_000, true)]);
     }
 
     #[test]
@@ -145,7 +191,7 @@ mod tests {
         ];
         let held = asks.map(|(at, rules)| {
             preparation.review(&control, ms(at));
-            preparation.holds(&control, rules, ms(at))
+            preparation.holds(&control, rules, ms(at)).is_some()
         });
         assert_eq!(held, [true, true, true, false, true, false]);
     }

@@ -107,7 +107,7 @@ impl Watchers {
         let (map_version, seen) = (watch.map_version, watch.seen);
         let trusted = !matches!(watch.who, Watcher::Reader);
         if trusted {
-            self.preparation.hear(watch.prepared, now);
+            self.preparation.hear(&watch.who, watch.prepared, now);
         }
         self.polls.push(LongPoll {
             caller,

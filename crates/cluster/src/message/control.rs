@@ -120,6 +120,8 @@ pub enum Reply {
     /// `None` if control does not have that list.
     ListPiece(Option<ListPiece>),
     WorkersHave(bool),
+    /// To a change of rules that this node has not built in time. An `Operator` makes it a refusal.
+    NotBuiltBy(String),
     NewestRules {
         version: u32,
         rules: RuleSet,

@@ -1,6 +1,7 @@
 //! Fixed bugs, each as the steps that showed it, on a cluster with the default shape and tuning.
 //! Nothing is started again unless the scene does it.
 
+mod building;
 mod clocks;
 mod cuts;
 mod decisions;
