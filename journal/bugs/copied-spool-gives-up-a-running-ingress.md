@@ -1,3 +1,5 @@
+> Replaced: [a folder's name now holds on one machine](../spool-folders-and-their-machines.md).
+
 # A copied spool gives up a running ingress
 **Found by** the script `waits/copied-spool-gives-up-a-running-ingress.py`. 1,870 frames counted as missed, though the first ingress had them.
 

@@ -1,3 +1,5 @@
+> Replaced: [a folder's name now holds on one machine](../spool-folders-and-their-machines.md).
+
 # A copied spool folder gave up the other machine's frames
 **Found by** the check of live taps. A tap moved to another machine with a copy of its folder, and the first returned as its standby. While that was paused, the second passed a gap at once: 213 of 2,080 frames were missed.
 

@@ -82,7 +82,7 @@ def main() -> None:
         action="append",
         default=[],
         metavar=("VERSION", "BINARY"),
-        help="an earlier release to upgrade from, such as 0.3.0",
+        help="an earlier release to upgrade from, such as 0.6.0",
     )
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3), help="cases at a time")
     parser.add_argument("--seed", type=int, help="default: a new one for each case")

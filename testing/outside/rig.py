@@ -281,6 +281,7 @@ class Rig:
             self.install(self.binary)
             self.signal("HUP", *reloaded)
             time.sleep(2)
+            self.must("drain", "--with", self.setup.release)
             self.crash(0, *self.keepers)
             self.must("keepers", "wait")
 

@@ -44,7 +44,7 @@ def names_in(program: str, *flags: str) -> list[str]:
 def scripts() -> Iterator[Job]:
     folder, built = ROOT / "testing/bugs", ROOT / "target/bugs"
     programs = {"SEINE": "seine", "SEINE_FORMAT_6": "seine-6cdc6deb", "SEINE_FORMAT_7": "seine-fa3be70e"}
-    programs |= {f"SEINE_0_{minor}": f"seine-0.{minor}.0" for minor in (1, 3, 4, 5)}
+    programs |= {f"SEINE_0_{minor}": f"seine-0.{minor}.0" for minor in (1, 4)}
     env = {name: os.environ.get(name, str(built / program)) for name, program in programs.items()}
     for listing in ("fixed", "open"):
         for line in (folder / f"{listing}.txt").read_text().splitlines():
@@ -53,7 +53,7 @@ def scripts() -> Iterator[Job]:
                 yield Job(
                     f"bugs/{line}",
                     [str(folder / script), *words],
-                    env=env | {"OLD": env["SEINE_0_1" if "0.1.0" in script else "SEINE_0_3"]},
+                    env=env,
                     is_known_issue=listing == "open",
                     seconds=SCRIPT_SECONDS,
                 )

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A cluster of 0.1.0 ($OLD) is killed amid 100 failed logins on ports 21, 80, 8000 and 8080, whose small segments overlap and come out of
+"""A cluster of 0.1.0 ($SEINE_0_1) is killed amid 100 failed logins on ports 21, 80, 8000 and 8080, whose small segments overlap and come out of
 order. After the upgrade, logins are missing that both builds' `detect` find. With `control`, the build does not change."""
 
 import os
@@ -17,7 +17,7 @@ HERE = os.path.dirname(os.path.abspath(__file__))
 def body():
     open(f"{T}/r.seine", "w").write("rule every { on login_failed { alert client, client_port } }")
     taps = [w for i in range(4) for w in ("-r", f"tap{i}={HERE}/split-logins/tap{i}.pcap.gz")]
-    old = S if "control" in sys.argv else os.environ["OLD"]
+    old = S if "control" in sys.argv else os.environ["SEINE_0_1"]
     want = [set(map(key, parse(sh(p, "detect", *taps, "--rules", f"{T}/r.seine").stdout))) for p in (old, S)]
     assert want[0] == want[1] and len(want[0]) == 100, want
     base.S = old

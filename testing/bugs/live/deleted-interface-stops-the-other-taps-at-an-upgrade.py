@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One ingress reads two taps. West's interface is deleted, which it survives. Then the cluster is upgraded from 0.4.0. No successor can
+"""One ingress reads two taps. West's interface is deleted, which it survives. Then the cluster is upgraded from the last release. No successor can
 start while one interface is missing, so the healthy tap east is never admitted, and no alert comes.
 With `crash` there is no upgrade: the ingress is killed, and started again each second as its unit does.
 With `control` the interface stays."""
@@ -24,7 +24,7 @@ def install(program):
 
 def body():
     crashes = "crash" in sys.argv
-    install(S if crashes else os.environ["SEINE_0_4"])
+    install(S if crashes else os.environ["SEINE_FORMAT_7"])
     base.S = T + "/seine"
     up()
     tap("east", "west", witness=False)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The cluster is switched from $OLD to $SEINE, and is away for 5 s in between. The live ingress was not reloaded, so it starts its
+"""The cluster is switched from the last release to $SEINE, and is away for 5 s in between. The live ingress was not reloaded, so it starts its
 successor by itself, which the manual allows. No frame may be lost. But the old process stops capturing as soon as the successor's
 lock file shows, which is before the successor captures. With `control` the ingress is reloaded before the cluster goes down."""
 
@@ -23,7 +23,7 @@ def install(program):
 
 def body():
     names = [f"tap{k}" for k in range(next((int(a) for a in sys.argv[1:] if a.isdigit()), 6))]
-    install(os.environ["OLD"])
+    install(os.environ["SEINE_FORMAT_7"])
     base.S = T + "/seine"
     up()
     tap(*names)

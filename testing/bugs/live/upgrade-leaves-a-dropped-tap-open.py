@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""The documented upgrade from 0.4.0 under traffic, with a config that has lost a tap. "A tap that is no longer there is ended; in an upgrade from 0.4.0
-or earlier, that happens at the switch." It stays open and holds all alerts if its source's name has a dot (the default here), or in any upgrade from 0.3.0 (`from3`).
-With `control` the name is plain; with `from3 keep` the config keeps the tap. `setcap` runs the ingress as a user, and holds."""
+"""The documented upgrade from the last release under traffic, with a config that has lost a tap. "A tap that is no longer there is ended."
+It stays open and holds all alerts if its source's name has a dot (the default here).
+With `control` the name is plain; with `keep` the config keeps the tap. `setcap` runs the ingress as a user, and holds."""
 
 import json
 import os
@@ -11,7 +11,7 @@ import sys
 import time
 
 from lib import base
-from lib.base import D, S, T, log, main, sh, spawn, stop
+from lib.base import D, S, T, log, main, must, sh, spawn, stop
 from lib.live import at, await_sources, gaps, now, problems, scans, traffic, up
 from lib.local import cli, parse, status
 from lib.taps import sent, tap
@@ -32,7 +32,7 @@ def configure(*names):
 
 
 def body():
-    install(os.environ["SEINE_0_3" if "from3" in A else "SEINE_0_4"])
+    install(os.environ["SEINE_FORMAT_7"])
     base.S = T + "/seine"
     up()
     tap("east", "west", witness=False)
@@ -60,9 +60,7 @@ def body():
     "keep" in A or configure(NAME + "=east")
     "noreload" in A or old.send_signal(signal.SIGHUP)
     at(5)
-    r = cli("upgrade")
-    if r.returncode:
-        assert cli("down").returncode == 0 and cli("up").returncode == 0
+    r = must(cli("upgrade"))
     at(now() + 15)
     stop.set()
     time.sleep(4)

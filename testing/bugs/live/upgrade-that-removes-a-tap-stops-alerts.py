@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An upgrade from 0.4.0 in the documented order: install, reload the ingress, switch the cluster. The config no longer has west.
+"""An upgrade from the last release in the documented order: install, reload the ingress, switch the cluster. The config no longer has west.
 "A tap that is no longer there is ended." But west stays open with no ingress, so all alerts wait without end.
 With `control` west stays in the config. With `added` the config gains north instead, and with `down` west's link is down."""
 
@@ -26,7 +26,7 @@ def body():
     def configure(*names):
         open(T + "/seine.toml", "w").write(f'[ingest]\nring = "96MiB"\ninterface = {json.dumps(names)}\n')
 
-    install(os.environ["SEINE_0_4"])
+    install(os.environ["SEINE_FORMAT_7"])
     base.S = T + "/seine"
     up()
     tap("east", "west", "north", witness=False)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`seine up --dir COPY` starts the nodes on the ORIGINAL folder's data, since nodes.json holds absolute paths.
 
-A stopped cluster of $OLD is copied, and the new program is tried on the copy. The original must stay as it was, so that $OLD still runs it,
+A stopped cluster of $SEINE_FORMAT_7 is copied, and the new program is tried on the copy. The original must stay as it was, so that $SEINE_FORMAT_7 still runs it,
 and `up` and `down` on the copy must work on the copy, or refuse it. With `moved` the folder is renamed instead, and only $SEINE is used.
 With `control` the new program is tried on a cluster of its own."""
 

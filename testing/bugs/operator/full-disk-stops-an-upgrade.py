@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One keeper's disk is full when the cluster is upgraded from $SEINE_0_3. That keeper exits, the other two wait for it, and all stops.
+"""One keeper's disk is full when the cluster is upgraded from $SEINE_0_4. That keeper exits, the other two wait for it, and all stops.
 
 With `control` the disk is just as full, but the keepers restart on the same build ($SEINE)."""
 
@@ -32,4 +32,4 @@ def body():
         return "one full disk has stopped the cluster"
 
 
-main(body, None if CONTROL else os.environ["SEINE_0_3"])
+main(body, None if CONTROL else os.environ["SEINE_0_4"])

@@ -2,8 +2,8 @@
 """The documented way back from an upgrade fails: `local.json` and the forwarder's state are raised to the new format too.
 
 docs/upgrading.md: "to keep the way back open across such a change, stop the cluster and copy the keepers' folders first". This copies each
-keeper's data and access folders under $OLD, upgrades, and puts them back. $OLD must then start, and its forwarder must go on.
-With `control` the cluster restarts under $OLD instead of the upgrade."""
+keeper's data and access folders under $SEINE_FORMAT_7, upgrades, and puts them back. $SEINE_FORMAT_7 must then start, and its forwarder must go on.
+With `control` the cluster restarts under $SEINE_FORMAT_7 instead of the upgrade."""
 
 import shutil
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Between a reload and the switch of builds, any stall of 4 s makes the old ingress exit with 0, though its successor is still refused.
 
-The cluster runs $SEINE. Another build ($SEINE_0_3) is installed and one of two taps is reloaded, which is step 2 of docs/upgrading.md. The
+The cluster runs $SEINE. Another build ($SEINE_FORMAT_7) is installed and one of two taps is reloaded, which is step 2 of docs/upgrading.md. The
 keepers stand still for 6 s. The switch is then put off, and $SEINE is installed again. With `control` there is no stall."""
 
 import os
@@ -20,7 +20,7 @@ def body():
     KS = ("k1", "k2", "k3")
     [keeper(k) for k in KS]
     worker("w1")
-    ready()  # The folders are of 0.3.0, so both builds read them.
+    ready()  # The folders are of the last release, so both builds read them.
     tap("east", "west")
     old = ingest("east")
     ingest("west", "west")
@@ -28,7 +28,7 @@ def body():
     wait_for_taps("east", "west")
     traffic(slow=False)
     time.sleep(1)
-    install(os.environ["SEINE_0_3"])
+    install(os.environ["SEINE_FORMAT_7"])
     old.send_signal(signal.SIGHUP)
     assert until(lambda: "is capturing" in log("east"), 10)
     time.sleep(1)
@@ -45,4 +45,4 @@ def body():
         return f"{len(missing)} alerts missing; {count['east']}"
 
 
-main(body, os.environ["SEINE_0_3"])
+main(body, os.environ["SEINE_FORMAT_7"])

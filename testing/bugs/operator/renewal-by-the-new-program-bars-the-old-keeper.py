@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The cluster still runs the last release ($SEINE_FORMAT_6), and the operator's machine has the new program. A renewal of
+"""The cluster still runs the last release ($SEINE_FORMAT_7), and the operator's machine has the new program. A renewal of
 k1's credential also rewrites its charter in the new format, so k1 cannot start again. With `control` the old program renews."""
 
 import os
@@ -23,4 +23,4 @@ def body():
     return P["k1"].poll() is not None and tail("k1", 1)
 
 
-main(body, os.environ["SEINE_FORMAT_6"])
+main(body, os.environ["SEINE_FORMAT_7"])

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """docs/upgrading.md: an upgrade loses no frame, even one that follows a going back.
 
-The keepers of 0.4.0 are copied, this release is tried with a tap, and the copy is restored. The tap runs under 0.4.0 again, with the same spool folder.
+The keepers of the last release are copied, this release is tried with a tap, and the copy is restored. The tap runs under the last one again, with the same spool folder.
 Then the cluster is upgraded once more. The successor must wait for the old ingress's spool, or the scans of the switch are never named.
 With `control` the trial's ingress has another spool folder."""
 
@@ -30,7 +30,7 @@ from lib.operator import (
 )
 from lib.taps import tap
 
-OLD, KEEPERS = os.environ["SEINE_0_4"], ["k1", "k2", "k3"]
+OLD, KEEPERS = os.environ["SEINE_FORMAT_7"], ["k1", "k2", "k3"]
 
 
 def start(program):

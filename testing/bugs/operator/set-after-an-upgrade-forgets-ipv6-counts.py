@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A cluster is upgraded from 0.5.0. Later, 40 IPv6 and 40 IPv4 scanners are halfway through their sweeps when
+"""A cluster is upgraded from 0.4.0. Later, 40 IPv6 and 40 IPv4 scanners are halfway through their sweeps when
 `rules apply --set` changes another rule's threshold. It prints no `emptied`, yet the IPv6 scanners are never named.
 With `control` the cluster is made by the new build."""
 
@@ -45,4 +45,4 @@ def body():
     return lost and "emptied  address_scan" not in said and f"{len(lost)} of 80 scanners are never named"
 
 
-main(body, NEW if CONTROL else os.environ["SEINE_0_5"])
+main(body, NEW if CONTROL else os.environ["SEINE_0_4"])

@@ -59,4 +59,4 @@ def body():
     return lost and f"{lost} frames and {len(missing)} alerts are lost"
 
 
-main(body, os.environ["SEINE_0_4"])
+main(body, os.environ["SEINE_FORMAT_7"])

@@ -2,7 +2,7 @@
 """docs/live-taps.md: the wait for a tap ends when "a new ingress starts with the same spool folder". No restore is involved.
 
 A machine with 0.4.0 loses its power. The ingress starts again while the keepers are still down, and deletes the lock of the one before. The
-operator then upgrades as docs/upgrading.md says. The successor cannot show that the last writer is dead, so all alerts wait until `seine seal`.
+operator then upgrades as docs/upgrading.md says. The new ingress cannot show that the last writer is dead, so all alerts wait until `seine seal`.
 With `control` the ingress does not crash. With `old` there is no upgrade, and with `new` all runs on this release."""
 
 import os
@@ -10,7 +10,7 @@ import signal
 import sys
 import time
 
-from lib.base import CONTROL, P, log, must, say
+from lib.base import CONTROL, must, say
 from lib.local import key
 from lib.operator import NEW, alerts, cli, end, ingest, install, main, scan, until, up, verdict
 from lib.taps import send, tap
@@ -36,9 +36,9 @@ def body():
         end("ingress")
         start()
     if "old" not in sys.argv:
+        end("ingress", sig=signal.SIGTERM)
         install(NEW)
-        P["ingress"].send_signal(signal.SIGHUP)
-        assert until(lambda: "is capturing" in log("ingress"), 10)
+        start()
     must(cli("upgrade"))
     if not is_named("10.1.1.2"):
         say(verdict())

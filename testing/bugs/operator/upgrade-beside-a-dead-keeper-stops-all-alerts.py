@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One keeper of three is dead, and the cluster works. After the documented upgrade from 0.5.0, the other two never form a quorum.
+"""One keeper of three is dead, and the cluster works. After the documented upgrade from the last release, the other two never form a quorum.
 
 With `control` $SEINE runs from the start, and the same steps are taken."""
 
@@ -59,4 +59,4 @@ def body():
         return "no alert for 30 s after the switch"
 
 
-main(body, NEW if CONTROL else os.environ["SEINE_0_5"])
+main(body, NEW if CONTROL else os.environ["SEINE_FORMAT_7"])

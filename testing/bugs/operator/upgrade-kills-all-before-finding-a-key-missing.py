@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`seine upgrade` "first checks that this build can read the cluster's data, and changes nothing otherwise", but does not check the keys.
 
-A cluster of $SEINE_0_3 runs, and one keeper's key file has gone. The upgrade must work, or leave the cluster running. With `control` the key stays."""
+A cluster of $SEINE_FORMAT_7 runs, and one keeper's key file has gone. The upgrade must work, or leave the cluster running. With `control` the key stays."""
 
 import glob
 import os
@@ -12,7 +12,7 @@ from lib.operator import NEW, cli, install, main, sh, show, up
 
 def body():
     up()
-    old = os.environ["SEINE_0_3"]
+    old = os.environ["SEINE_FORMAT_7"]
     if not CONTROL:
         [os.remove(f) for f in glob.glob(D + "/access/keeper-1/storage-*.key")]
     install(NEW)
@@ -24,4 +24,4 @@ def body():
         return "the upgrade failed, and left the cluster without a quorum and with no way back"
 
 
-main(body, os.environ["SEINE_0_3"])
+main(body, os.environ["SEINE_FORMAT_7"])

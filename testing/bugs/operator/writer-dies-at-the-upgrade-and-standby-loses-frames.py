@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-"""A tap has a writer and, on another copy of its mirror, a standby that has captured for long. The cluster is upgraded from 0.5.0, and the
+"""A tap has a writer and, on another copy of its mirror, a standby that has captured for long. The cluster is upgraded from the last release, and the
 ingresses follow by themselves. The writer dies just as the keepers switch, and is back 8 s later with its spool. The standby's machine
 has no fault, and both captures share many frames that do not recur. No frame may be lost.
 With `control` the ingresses are reloaded before the switch. With `same-build` all of it runs on $SEINE,
-and the standby is reloaded instead. With `soon` the writer is back after 1 s, and with `gone` never.
-With `0.4` the upgrade is from 0.4.0."""
+and the standby is reloaded instead. With `soon` the writer is back after 1 s, and with `gone` never."""
 
 import os
 import shutil
@@ -16,7 +15,7 @@ from lib.base import CONTROL, T, main, say
 from lib.record import alerts, gid, keepers, procs, run, sh, sig, start, status, tap, until, up
 from lib.small import count, scanners, source
 
-NEW, OLD = base.S, os.environ["SEINE_0_4" if "0.4" in sys.argv else "SEINE_0_5"]
+NEW, OLD = base.S, os.environ["SEINE_FORMAT_7"]
 SAME = "same-build" in sys.argv
 
 

@@ -105,7 +105,7 @@ def back_up(r: Rig, rand: random.Random) -> None:
         r.notes.append(f"backup: its {len(alerts)} alerts are not the log's first {read_before} or more")
 
 
-@case(PLAIN, "0.5.0")
+@case(PLAIN, "0.6.0")
 def operations(r: Rig) -> None:
     """From a release, the first of them is the upgrade."""
     r.up(ONE_WAY, rate=2000, real=False)

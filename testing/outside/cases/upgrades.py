@@ -26,7 +26,7 @@ def kill_and_reinstall(r: Rig, quiet: float) -> None:
     r.wires.start(False)
 
 
-@case("0.2.0", "0.3.0", "0.5.0")
+@case("0.6.0")
 def upgrade_in_place(r: Rig) -> None:
     r.up(ONE_WAY, real=False)
     r.ingest("spare", "out", "--standby")
@@ -37,7 +37,7 @@ def upgrade_in_place(r: Rig) -> None:
         r.crash(1, "w1")
 
 
-@case("0.1.0", "0.2.0", "0.3.0", "0.5.0")
+@case("0.1.0", "0.2.0", "0.3.0", "0.5.0", "0.6.0")
 def upgrade_after_kill(r: Rig) -> None:
     r.up(real=False)
     sleep(30)
@@ -45,7 +45,7 @@ def upgrade_after_kill(r: Rig) -> None:
         kill_and_reinstall(r, quiet=3)
 
 
-@case("0.2.0", "0.3.0", "0.5.0")
+@case("0.6.0")
 def upgrade_with_spool(r: Rig) -> None:
     r.up(ONE_WAY, real=False)
     sleep(5)
@@ -64,7 +64,7 @@ def upgrade_with_spool(r: Rig) -> None:
         r.must("keepers", "wait")
 
 
-@case("0.1.0", "0.2.0", "0.3.0", "0.5.0")
+@case("0.1.0", "0.2.0", "0.3.0", "0.5.0", "0.6.0")
 def logins_across_upgrade(r: Rig) -> None:
     """Fifteen clients have sent USER to the release, and send PASS to this build."""
     r.up("east:east", real=False, period=0, rate=20)

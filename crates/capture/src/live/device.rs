@@ -32,12 +32,6 @@ pub fn share_frames(one: &str, other: &str) -> bool {
     one == other || one == ANY || other == ANY
 }
 
-/// Each interface's name by its index, and `any` at 0.
-pub fn interface_names() -> io::Result<BTreeMap<u32, String>> {
-    let links = Netlink::open()?.links()?.into_iter();
-    Ok(links.map(|link| (link.index, link.name)).chain([(0, ANY.into())]).collect())
-}
-
 fn warn_of_loss(name: &str, warn: Warn) {
     warn(&format!("{name}: the interface is gone; capture goes on when it is back"));
 }

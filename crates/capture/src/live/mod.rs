@@ -25,7 +25,7 @@ use std::time::Duration;
 
 pub use self::counters::Counters;
 use self::device::Device;
-pub use self::device::{interface_names, share_frames};
+pub use self::device::share_frames;
 pub use self::memory::{RING_BYTES, default_ring_bytes};
 use self::reader::Reader;
 use self::watcher::Watcher;

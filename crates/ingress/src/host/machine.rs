@@ -1,4 +1,4 @@
-//! What a tap needs to know of its machine: which boot this is, and how many threads it may use.
+//! What a tap needs to know of its machine: which one and which boot this is, and how many threads it may use.
 
 use std::time::Duration;
 
@@ -29,6 +29,12 @@ pub(super) fn machine() -> Machine {
         boot_id,
         uptime_before: (0..MOST_CLOCK_READS).map(uptime_before).max().unwrap_or_default(),
     }
+}
+
+/// The same after a reboot. Copies of one image share its id, so the host's name counts too.
+pub(super) fn machine_id() -> u32 {
+    let read = |name| std::fs::read(name).unwrap_or_default();
+    crc32fast::hash(&["/etc/machine-id", "/proc/sys/kernel/hostname"].map(read).concat())
 }
 
 /// A tap takes at most half of the cores, since the kernel needs as many to capture its frames.

@@ -7,7 +7,6 @@ mod machine;
 mod neighbours;
 mod pending;
 mod post;
-mod rescue;
 pub(crate) mod spool;
 mod spool_place;
 mod spool_thread;
@@ -29,7 +28,7 @@ use seine_model::Time;
 use seine_node::{Access, Client, Error};
 use seine_rules::RuleSet;
 
-pub use self::post::taps_of;
+pub use self::builds::check_predecessor;
 pub use self::succession::Roster;
 pub use self::tap::Interface;
 use self::tap::LiveTap;
@@ -70,10 +69,6 @@ pub struct IngestOptions {
     pub spool_dir: Option<PathBuf>,
     /// Leave the rules, zones and absences out of the receipt. All versions of the rules can be large.
     pub omits_settings: bool,
-    /// Taps that are taken over only to be ended.
-    pub dropped_taps: Vec<String>,
-    /// It is the successor of a process of 0.4.0 or earlier.
-    pub follows_early_release: bool,
 }
 
 #[derive(Clone, Default)]
@@ -125,7 +120,6 @@ pub fn ingest(
     for (tap, (ingress, watch)) in taps.iter().zip(tap::open_all(&taps, access)?) {
         threads.spawn(ingress, Some((tap, watch)))?;
     }
-    std::thread::sleep(rescue::overlap(options));
     on_event(IngestEvent::Capturing);
     let (mut ingested, mut sessions) = (Ingested::default(), Vec::new());
     let names = Vec::from_iter(files.iter().map(|file| file.name.clone()));

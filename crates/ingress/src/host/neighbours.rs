@@ -7,7 +7,6 @@ use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use seine_cluster::Process;
 
-use super::post::open_files;
 use crate::Neighbours;
 use crate::live::segment::lock_name;
 
@@ -21,7 +20,9 @@ pub(super) fn neighbours() -> Option<Neighbours> {
 }
 
 fn holds_lock(id: u32, capture: u64) -> bool {
-    open_files(id).iter().any(|path| path.contains(&lock_name(capture)))
+    let files = std::fs::read_dir(format!("/proc/{id}/fd")).into_iter().flatten().flatten();
+    let mut paths = files.filter_map(|file| file.path().read_link().ok());
+    paths.any(|path| path.to_string_lossy().contains(&lock_name(capture)))
 }
 
 /// Also if its parent has yet to wait for it.

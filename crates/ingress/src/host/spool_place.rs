@@ -1,13 +1,13 @@
 //! Where spools lie by default, and the way there from where 0.2.0 kept them.
 
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
-use std::{env, fs, io};
+use std::path::PathBuf;
+use std::{env, fs};
 
+use seine_node::access::make_private_unsynced;
 use seine_node::{Access, At, Error};
 
 use super::spool::{SpoolFolder, folder_name};
-use crate::SpoolDisk;
 
 /// Apart from the storage key, so that no copy of the access folder holds what the key protects.
 /// A local cluster has all of its data in one folder, which goes when the cluster does.
@@ -30,83 +30,25 @@ pub(super) fn former_root(access: &Access, source: &str) -> Option<PathBuf> {
     Some(access.dir.join("spool")).filter(|root| root.join(folder_name(source)).is_dir())
 }
 
-/// A spool whose former folder may still hold frames, or have an ingress of 0.2.0 at work in it.
-/// Both folders are read as one, and only locks are added to the former.
-pub(super) struct MovedSpool {
-    present: SpoolFolder,
-    former: SpoolFolder,
-}
-
-impl MovedSpool {
-    pub fn new(present: SpoolFolder, former_root: &Path, source: &str) -> Self {
-        Self { present, former: SpoolFolder::new(former_root, source) }
-    }
-}
-
-fn is_absent<T>(outcome: &io::Result<T>) -> bool {
-    outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
-}
-
-impl SpoolDisk for MovedSpool {
-    fn list(&mut self) -> io::Result<Vec<String>> {
-        // An operator may delete the former folder at any time.
-        let mut names = [self.present.list()?, self.former.list().unwrap_or_default()].concat();
-        names.sort();
-        names.dedup();
-        Ok(names)
-    }
-
-    fn read(&mut self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        let read = self.present.read(name, offset, len);
-        if is_absent(&read) { self.former.read(name, offset, len) } else { read }
-    }
-
-    fn append(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.present.append(name, bytes)
-    }
-
-    fn replace(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.present.replace(name, bytes)?;
-        let _ = self.former.remove(name);
-        Ok(())
-    }
-
-    fn remove(&mut self, name: &str) -> io::Result<()> {
-        let (present, former) = (self.present.remove(name), self.former.remove(name));
-        if is_absent(&present) { former } else { present }
-    }
-
-    fn free_bytes(&mut self) -> Option<u64> {
-        self.present.free_bytes()
-    }
-
-    fn probe_syncs(&mut self) -> io::Result<()> {
-        self.present.probe_syncs()
-    }
-
-    fn try_lock(&mut self, name: &str) -> io::Result<bool> {
-        let in_former = self.former.try_lock(name);
-        if !is_absent(&in_former) && !in_former? {
-            return Ok(false);
+/// They may be on different disks. A file stays in the former until the present one has it safely.
+pub(super) fn move_spool(former: &SpoolFolder, present: &SpoolFolder) -> Result<(), Error> {
+    let (former, present) = (former.path(), present.path());
+    make_private_unsynced(present)?;
+    for entry in fs::read_dir(former).at(former)? {
+        let from = entry.at(former)?.path();
+        let to = present.join(from.file_name().unwrap_or_default());
+        if !to.exists() {
+            seine_files::replace(&to, &fs::read(&from).at(&from)?).at(&to)?;
         }
-        let is_locked = self.present.try_lock(name)?;
-        if !is_locked {
-            let _ = self.former.remove(name);
-        }
-        Ok(is_locked)
+        fs::remove_file(&from).at(&from)?;
     }
-}
-
-impl Drop for MovedSpool {
-    /// This fails for as long as the folder holds anything.
-    fn drop(&mut self) {
-        let _ = fs::remove_dir(self.former.path());
-    }
+    fs::remove_dir(former).at(former)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::SpoolDisk;
 
     #[test]
     fn each_access_folder_has_a_spool_of_its_own_away_from_its_key() {
@@ -123,26 +65,16 @@ mod tests {
     }
 
     #[test]
-    fn what_the_former_folder_holds_is_taken_over_once_its_process_has_ended() {
+    fn what_the_former_folder_holds_is_moved_and_replaces_nothing() {
         let dir = tempfile::tempdir().unwrap();
-        let folder = |root: &str| SpoolFolder::new(&dir.path().join(root), "eth1");
-        let mut old = folder("former");
-        assert!(old.try_lock("old.lock").unwrap());
-        old.append("old.spool", b"old").unwrap();
-
-        let mut new = MovedSpool { present: folder("present"), former: folder("former") };
-        assert!(new.try_lock("new.lock").unwrap());
-        new.append("new.spool", b"new").unwrap();
-        assert!(!new.try_lock("old.lock").unwrap() && !old.try_lock("new.lock").unwrap());
-        assert!(!old.list().unwrap().contains(&"new.spool".into()));
-
-        drop(old);
-        assert!(new.try_lock("old.lock").unwrap());
-        assert_eq!(new.read("old.spool", 0, 9).unwrap(), b"old");
-        let names = new.list().unwrap();
-        assert_eq!(names, ["new.lock", "new.spool", "old.lock", "old.spool"]);
-        names.iter().for_each(|name| new.remove(name).unwrap());
-        drop(new);
-        assert!(!dir.path().join("former/eth1").exists());
+        let [mut former, mut present] =
+            ["former", "present"].map(|root| SpoolFolder::new(&dir.path().join(root), "eth1"));
+        former.append("old.spool", b"chunks").unwrap();
+        former.append("map", b"old").unwrap();
+        present.append("map", b"new").unwrap();
+        move_spool(&former, &present).unwrap();
+        assert_eq!(present.read("old.spool", 0, 9).unwrap(), b"chunks");
+        assert_eq!(present.read("map", 0, 9).unwrap(), b"new");
+        assert!(!former.path().exists());
     }
 }

@@ -27,18 +27,9 @@ pub struct Roster {
     pub taps: BTreeMap<String, String>,
 }
 
-impl Roster {
-    /// What a source's folders are called. That gives its name back only if the name is plain.
-    pub fn folder_of(source: &str) -> String {
-        super::spool::folder_name(source)
-    }
-}
-
 pub(super) struct Watch {
     source: String,
     is_standby: bool,
-    /// It is captured only until the cluster has switched to this build.
-    is_dropped: bool,
     builds: Pending<CapturingBuilds>,
     show_at: Option<Instant>,
     has_switched: bool,
@@ -47,23 +38,9 @@ pub(super) struct Watch {
 
 impl Watch {
     /// The tap must be capturing.
-    pub fn new(
-        source: String,
-        is_standby: bool,
-        is_dropped: bool,
-        builds: Pending<CapturingBuilds>,
-        least_overlap: Duration,
-    ) -> Self {
-        let show_at = Some(Instant::now() + SHOW_BUILD_AFTER.max(least_overlap));
-        Self {
-            source,
-            is_standby,
-            is_dropped,
-            builds,
-            show_at,
-            has_switched: false,
-            is_retired: false,
-        }
+    pub fn new(source: String, is_standby: bool, builds: Pending<CapturingBuilds>) -> Self {
+        let show_at = Some(Instant::now() + SHOW_BUILD_AFTER);
+        Self { source, is_standby, builds, show_at, has_switched: false, is_retired: false }
     }
 
     /// Says whether a successor captures the source.
@@ -85,9 +62,6 @@ impl Watch {
             driver.actor.hand_over();
         } else if driver.check_build().is_err() {
             signals.superseded.store(true, Ordering::Relaxed);
-        }
-        if self.is_dropped && driver.was_admitted {
-            self.retire(driver);
         }
         let successor = signals.successor.lock().clone();
         driver.actor.expect_successor(successor.is_some());

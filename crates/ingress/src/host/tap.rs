@@ -10,17 +10,16 @@ use seine_node::driver::{now, random};
 use seine_node::{Access, Error};
 
 use super::IngestOptions;
-use super::builds::CapturingBuilds;
-use super::machine::{machine, tap_threads};
+use super::builds::{CapturingBuilds, check_fellows};
+use super::machine::{machine, machine_id, tap_threads};
 use super::neighbours::neighbours;
 use super::pending::Pending;
 use super::post::Post;
-use super::rescue;
 use super::spool::SpoolFolder;
-use super::spool_place::{MovedSpool, default_root, former_root};
+use super::spool_place::{default_root, former_root, move_spool};
 use super::spool_thread::SpoolThread;
 use super::succession::Watch;
-use crate::{SourceIngress, SpoolDisk, TapIngress, TapOptions};
+use crate::{SourceIngress, TapIngress, TapOptions};
 
 /// A live tap, not yet opened.
 pub struct Interface {
@@ -72,38 +71,33 @@ impl LiveTap {
     /// Starts to capture. The cluster hears of it only once it is driven.
     pub fn open(&self, access: &Access) -> Result<Opened, Error> {
         let keys = keys(access)?;
-        let former =
-            former_root(access, self.source()).filter(|_| self.options.spool_dir.is_none());
-        let builds = self.join_builds(former.clone());
         let folder = || SpoolFolder::new(&self.root, self.source());
+        let former = former_root(access, self.source());
+        if let Some(former) = former.filter(|_| self.options.spool_dir.is_none()) {
+            check_fellows(&former, self.source())?;
+            move_spool(&SpoolFolder::new(&former, self.source()), &folder()).map_err(advise)?;
+        }
+        let builds = self.join_builds();
         let spool_size = self
             .options
             .spool_bytes
             .map_or_else(|| folder().default_size(self.taps), crate::SpoolSize::given);
-        let disk = || -> Box<dyn SpoolDisk> {
-            match &former {
-                Some(former) => Box::new(MovedSpool::new(folder(), former, self.source())),
-                None => Box::new(folder()),
-            }
-        };
-        let spool = Box::new(SpoolThread::new(disk(), disk()));
-        let (standby, nonce) = (self.options.standby, random());
-        if rescue::is_needed(&self.options) {
-            rescue::start(folder(), nonce);
-        }
+        let spool = Box::new(SpoolThread::new(Box::new(folder()), Box::new(folder())));
+        let standby = self.options.standby;
         let options = TapOptions {
             source: self.source().into(),
             seeds: access.seeds.clone(),
-            nonce,
+            nonce: random(),
             standby,
             patient: self.options.wait,
             spool_size,
             machine: machine(),
+            machine_id: machine_id(),
             neighbours: neighbours(),
             threads: tap_threads(),
         };
         let open = || {
-            self.post.wait().and(builds.wait()).map_err(|error| advise(error).to_string())?;
+            self.post.wait().map_err(advise).and(builds.wait()).map_err(|it| it.to_string())?;
             let is_known = self.post.with(|post| post.has_captured()) == Some(true);
             Ok(((self.interface.open)(is_known)?, now()))
         };
@@ -111,20 +105,15 @@ impl LiveTap {
         // If the folder is at fault, this says more.
         self.post.wait().map_err(advise)?;
         let tap = tap.map_err(Error::Other)?;
-        let is_dropped = self.options.dropped_taps.contains(&self.interface.source);
-        let overlap = rescue::overlap(&self.options);
-        Ok((Box::new(tap), Watch::new(self.source().into(), standby, is_dropped, builds, overlap)))
+        Ok((Box::new(tap), Watch::new(self.source().into(), standby, builds)))
     }
 
-    fn join_builds(&self, former: Option<PathBuf>) -> Pending<CapturingBuilds> {
+    fn join_builds(&self) -> Pending<CapturingBuilds> {
         let (root, source, standby) =
             (self.root.clone(), self.source().to_owned(), self.options.standby);
         Pending::start(move || {
-            let mut builds = CapturingBuilds::join(&root, &source, standby)?;
-            if let Some(former) = former {
-                builds.also_show_in(CapturingBuilds::join(&former, &source, standby)?);
-            }
-            Ok(builds)
+            check_fellows(&root, &source)?;
+            CapturingBuilds::join(&root, &source, standby).map_err(advise)
         })
     }
 }

@@ -102,6 +102,8 @@ pub struct TapOptions {
     pub patient: bool,
     pub spool_size: SpoolSize,
     pub machine: Machine,
+    /// Tells this machine from any other that its spool folder is copied to.
+    pub machine_id: u32,
     pub neighbours: Option<Neighbours>,
     pub threads: Threads,
 }
@@ -165,8 +167,6 @@ pub struct TapIngress {
     /// When it last had a fellow, until control has answered a later watch.
     had_fellow_at: Option<Duration>,
     join_at: Duration,
-    /// Since when each stream has been heard that may run on a copy of its folder.
-    namesakes: BTreeMap<CaptureId, Duration>,
     /// It has nothing to add before this time.
     lacks_until: Time,
     /// Whether it has a whole chunk there.
@@ -206,7 +206,7 @@ impl TapIngress {
         open: impl FnOnce() -> Result<(Box<dyn Frames>, Now), String>,
     ) -> Result<Self, String> {
         let id = options.nonce;
-        let spool = Spool::open(disk, keys, id, options.spool_size);
+        let spool = Spool::open(disk, keys, (id, options.machine_id), options.spool_size);
         let (mut spool, saved) = spool.map_err(|error| format!("cannot use the spool: {error}"))?;
         let (frames, now) = open().inspect_err(|_| _ = spool.unlock_if_empty(id))?;
         let mut known_rules = BTreeMap::from(by_each_name((0, Arc::new(RuleSet::builtin()))));
@@ -266,7 +266,6 @@ impl TapIngress {
             ends_at_seal: false,
             had_fellow_at: None,
             join_at: Duration::ZERO,
-            namesakes: BTreeMap::new(),
             lacks_until: 0,
             has_found_frames: false,
             turns: Turns::default(),
@@ -343,7 +342,7 @@ impl TapIngress {
                 tracing::warn!(%error, "cannot look through the spool");
             }
         }
-        self.look_for_copies();
+        self.note_copies();
         if !self.spool.is_listed() {
             (self.lacks_until, self.has_found_frames) = (0, false);
             self.writer.iter_mut().for_each(Writer::look_again);
@@ -375,7 +374,6 @@ impl TapIngress {
 
     fn ship(&mut self, now: Now, view: &View) -> Result<(), IngressError> {
         let (stay, is_in_touch) = (self.has_others(), self.is_in_touch(now));
-        let awaits_predecessor = self.awaits_predecessor(now);
         let (Some((journal, _)), Some(writer)) = (self.journal(), &mut self.writer) else {
             return Ok(());
         };
@@ -405,7 +403,7 @@ impl TapIngress {
         let (spool, known_rules) = (&mut self.spool, &self.known_rules);
         let mut held = Holdings { spool, running, map: &view.map, known_rules };
         let Line { mark, ref streams, .. } = self.line;
-        let have_joined = now.uptime >= self.gaps_from && !awaits_predecessor || mark == 0;
+        let have_joined = now.uptime >= self.gaps_from || mark == 0;
         let others =
             Others { lack: &|gap| have_joined && streams.may_pass(self.id, gap, mark), stay };
         while held.spool.is_listed()

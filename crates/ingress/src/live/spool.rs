@@ -147,8 +147,6 @@ pub(super) struct Spool {
     pub has_sibling: bool,
     /// All that have done so, unless they were adopted since.
     siblings: BTreeSet<CaptureId>,
-    /// Those that did so before this one, and still run.
-    pub elders: BTreeSet<CaptureId>,
 }
 
 fn unless_faulty<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
@@ -160,7 +158,7 @@ impl Spool {
     pub fn open(
         mut disk: Box<dyn SpoolDisk>,
         keys: Keyring,
-        own: CaptureId,
+        (own, machine_id): (CaptureId, u32),
         size: SpoolSize,
     ) -> io::Result<(Self, Option<Map>)> {
         // A disk that fails or hangs takes the lock once it is back.
@@ -169,7 +167,7 @@ impl Spool {
         unless_faulty(disk.try_lock(&segment::lock_name(own)))?;
         let has_map = files.iter().any(|name| name == MAP_FILE);
         let mut spool = Self {
-            folder: Folder::open(&mut *disk, &keys, &files, own),
+            folder: Folder::open(&mut *disk, &keys, &files, own, machine_id),
             disk,
             keys,
             own,
@@ -193,10 +191,8 @@ impl Spool {
             write_error: None,
             has_sibling: false,
             siblings: BTreeSet::new(),
-            elders: BTreeSet::new(),
         };
         unless_faulty(spool.adopt(&[], |_| false))?;
-        spool.elders = spool.siblings.clone();
         let map = has_map.then(|| spool.saved_map()).flatten();
         Ok((spool, map))
     }
@@ -245,8 +241,6 @@ impl Spool {
             self.adopted.insert(capture);
             self.dead_locks.insert(capture);
         }
-        let is_listed = |id| files.iter().any(|name| segment::capture_of(name) == Some(id));
-        self.elders.retain(|id| self.siblings.contains(id) && is_listed(*id));
         self.has_strays = false;
         Ok(())
     }
@@ -266,10 +260,6 @@ impl Spool {
 
     pub fn has_adopted(&self, capture: CaptureId) -> bool {
         self.adopted.contains(&capture) && !self.copied.contains(&capture)
-    }
-
-    pub fn runs_beside(&self, capture: CaptureId) -> bool {
-        self.siblings.contains(&capture)
     }
 
     /// Whether it has ever tried that capture's lock.

@@ -1,12 +1,10 @@
 //! What a live ingress tells its journal of the frames that it holds, and of those that ended
 //! processes have left to it. See [`crate::message::streams`].
 
-use std::time::Duration;
-
 use seine_model::Time;
 
-use super::TapIngress;
 use super::holdings::Holdings;
+use super::{Neighbours, TapIngress};
 use crate::actor::Now;
 use crate::message::journal::Command;
 use crate::message::ledger::Line;
@@ -14,14 +12,7 @@ use crate::message::map::View;
 use crate::message::streams::{MAX_STREAMS, Stream, Word};
 use crate::message::tap::CaptureId;
 use crate::message::wire::pack;
-use crate::{IngressError, IngressTag, timing};
-
-/// Control no longer names a process that ended so long ago.
-const ENDED_IS_SILENT_AFTER: Duration =
-    Duration::from_millis(timing::INGRESS_SILENT + timing::POLL_ANSWERED);
-
-/// An ingress that the cluster has come to refuse leaves its spool within this time.
-const PREDECESSOR_LEAVES_IN: Duration = Duration::from_secs(7);
+use crate::{IngressError, IngressTag};
 
 impl TapIngress {
     pub(super) fn hear_line(&mut self, now: Now, line: Line) {
@@ -57,38 +48,17 @@ impl TapIngress {
     }
 
     /// A copy of a running ingress's folder has its lock file, but not its lock.
-    pub(super) fn look_for_copies(&mut self) {
-        let (earlier, heard_at) =
-            (std::mem::take(&mut self.namesakes), self.heard_at.unwrap_or_default());
+    pub(super) fn note_copies(&mut self) {
         for (&id, stream) in &self.line.streams.open {
-            if self.may_run_on_a_copy(id, stream) {
-                let since =
-                    *self.namesakes.entry(id).or_insert(*earlier.get(&id).unwrap_or(&heard_at));
-                if heard_at - since >= ENDED_IS_SILENT_AFTER {
-                    self.spool.note_copy(id);
-                    stream
-                        .seat
-                        .folder
-                        .into_iter()
-                        .for_each(|name| self.spool.folder.note_copy(name));
-                }
-            }
-        }
-        let Some(neighbours) = &mut self.options.neighbours else { return };
-        for (&id, stream) in &self.line.streams.open {
-            if self.spool.has_adopted(id) && neighbours.still_runs(id, stream) {
+            let is_elsewhere =
+                stream.seat.folder.is_some_and(|it| self.spool.folder.is_foreign(it));
+            let still_runs = |neighbours: &mut Neighbours| neighbours.still_runs(id, stream);
+            if self.spool.has_adopted(id)
+                && (is_elsewhere || self.options.neighbours.as_mut().is_some_and(still_runs))
+            {
                 self.spool.note_copy(id);
             }
         }
-    }
-
-    /// Whether it is heard from another machine under this folder's name, and holds no lock here.
-    fn may_run_on_a_copy(&self, id: CaptureId, Stream { seat, .. }: &Stream) -> bool {
-        self.news.peers.contains_key(&id)
-            && seat.folder.is_some_and(|name| self.spool.folder.is_named(name))
-            && seat.process.zip(self.seat.process).is_some_and(|(its, own)| its.host != own.host)
-            && !self.spool.runs_beside(id)
-            && self.spool.write_error.is_none()
     }
 
     /// The silent streams that have ended unless their locks in this spool's folder are held.
@@ -118,7 +88,7 @@ impl TapIngress {
                 // The journal may have yet to hear of the session.
                 self.join_at = now.uptime + super::LOOK_AGAIN_AFTER;
                 let (seat, closed) = (self.seat, streams.closed);
-                self.find_lack(now, view);
+                self.find_lack(view);
                 self.say(self.id, Word::Join { seat, lacks_until: self.lacks_until, closed });
             }
             return Ok(());
@@ -126,7 +96,7 @@ impl TapIngress {
         self.had_fellow_at = self.has_fellow().then_some(now.uptime).or(self.had_fellow_at);
         self.ends_at_seal = self.is_alone() || self.appends_own_frames();
         if streams.open.len() > 1 {
-            self.find_lack(now, view);
+            self.find_lack(view);
             let open = self.line.streams.open.iter();
             let words = open.filter_map(|(&id, stream)| Some((id, self.word_for(id, stream)?)));
             Vec::from_iter(words).into_iter().for_each(|(id, word)| _ = self.say(id, word));
@@ -145,9 +115,7 @@ impl TapIngress {
     /// What the journal has yet to hear of a stream from this process.
     fn word_for(&self, id: CaptureId, stream: &Stream) -> Option<Word> {
         let is_adopted = self.spool.has_adopted(id);
-        if self.may_run_on_a_copy(id, stream) {
-            return None;
-        } else if let Some(holds_until) = self.end_of(id)
+        if let Some(holds_until) = self.end_of(id)
             && stream.ends_at.is_none_or(|end| end > holds_until)
         {
             return Some(Word::Leave { holds_until });
@@ -156,19 +124,7 @@ impl TapIngress {
         ((is_adopted || id == self.id) && is_news).then_some(Word::Lack { until: self.lacks_until })
     }
 
-    /// A standby of a release without streams has no say, so this one answers for its frames too.
-    pub(super) fn awaits_predecessor(&self, now: Now) -> bool {
-        let is_unknown =
-            |id| !(self.line.streams.open.contains_key(id) || self.news.peers.contains_key(id));
-        self.options.standby
-            && self.spool.elders.iter().any(is_unknown)
-            && now.uptime < self.others_heard_by.saturating_add(PREDECESSOR_LEAVES_IN)
-    }
-
-    fn find_lack(&mut self, now: Now, view: &View) {
-        if self.awaits_predecessor(now) {
-            return;
-        }
+    fn find_lack(&mut self, view: &View) {
         // A gap counts only from the mark, so all before it must be in the journal.
         let writer = self.writer.as_ref().filter(|writer| writer.outgoing.is_settled());
         let gap = writer.and_then(|writer| writer.waits_at()).map_or(0, |gap| gap.until);

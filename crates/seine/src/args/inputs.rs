@@ -159,15 +159,6 @@ impl Input {
             .collect())
     }
 
-    /// Another tap with this one's ring.
-    pub fn on_interface(&self, source: &str, interface: &str) -> Self {
-        let mut other = Self { name: source.into(), ..self.clone() };
-        if let Origin::Interface { name, .. } = &mut other.origin {
-            *name = interface.into();
-        }
-        other
-    }
-
     pub fn open(&self) -> anyhow::Result<Box<dyn Frames>> {
         Ok(match &self.origin {
             Origin::Path(path) => match seine_capture::open(path)? {

@@ -1,8 +1,7 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use indicatif::HumanCount;
@@ -12,11 +11,11 @@ use seine_ingress::host::{
     IngestEvent, IngestOptions, Ingested, Interface, Schedule, Signals, Sources,
 };
 use seine_ingress::{Opener, Tap};
-use seine_node::{Access, Client, Patience};
+use seine_node::Client;
 
 use crate::args::{ClusterArgs, Input, InputArgs, RingArgs, patience};
 use crate::progress::{self, Progress};
-use crate::succession::{self, Dropped, Succession, announce_capture};
+use crate::succession::{self, Succession, announce_capture};
 use crate::{exit, receipt};
 
 /// The sources' directions may take a sixteenth of the machine: about 30 million in each GiB.
@@ -136,33 +135,6 @@ fn tap(input: &Input) -> anyhow::Result<Tap> {
     Ok(Tap { name, frames: input.open()?, reopen })
 }
 
-/// Takes over the taps that only the predecessor has, to end them.
-fn end_dropped(
-    dropped: &Dropped,
-    like: &Input,
-    (access, options, signals): (&Access, &IngestOptions, &Signals),
-    is_over: &AtomicBool,
-) -> anyhow::Result<()> {
-    if dropped.is_empty() {
-        return Ok(());
-    }
-    let client = &mut Client::connect(access, Patience::new(None, |_| {}))?;
-    let taps = succession::name_dropped(dropped, like, client, || is_over.load(Ordering::Relaxed))?;
-    if !taps.is_empty() {
-        let dropped_taps = taps.iter().map(|tap| tap.name.clone()).collect();
-        let options = IngestOptions { dropped_taps, wait: false, ..options.clone() };
-        seine_ingress::host::ingest(
-            access,
-            client,
-            sources(&taps)?,
-            &options,
-            signals,
-            &mut |_| {},
-        )?;
-    }
-    Ok(())
-}
-
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     // Before the run, so that a wrong path costs no frames, and stands for no file of its own.
     let destination = args.receipt.as_deref().map(receipt::Destination::check).transpose()?;
@@ -171,7 +143,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let sources = Client::connect(&access, patience(None))?.status()?.sources;
         Ok(sources.into_iter().map(|source| source.name).collect())
     })?;
-    let dropped = succession::inherit(&mut inputs)?;
+    succession::inherit(&mut inputs)?;
     let thinning_bytes = seine_node::memory::usable_bytes() / MEMORY_PER_THINNING_BYTE;
     seine_protocols::limit_thinning_memory(thinning_bytes as usize);
     crate::heap::expect_threads(inputs.len());
@@ -199,44 +171,30 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         spool_bytes: args.spool,
         spool_dir: args.spool_dir,
         omits_settings: args.receipt.is_none(),
-        dropped_taps: Vec::new(),
-        follows_early_release: succession::follows_early_release(),
     };
     let mut client = Client::connect(&access, patience(None))?;
 
     let (began, progress) = (Instant::now(), Progress::new(&inputs));
-    let ingest = || {
-        seine_ingress::host::ingest(
-            &access,
-            &mut client,
-            sources,
-            &options,
-            &signals,
-            &mut |event| {
-                match event {
-                    IngestEvent::Progress { frames, bytes } => progress.update(frames, bytes),
-                    IngestEvent::Capturing => announce_capture(&roster),
-                    IngestEvent::Started(_) => {}
-                    IngestEvent::Settled(receipt) => {
-                        progress.finish();
-                        // The wait that follows may be cut short. A failure shows at the last write.
-                        let file = destination.iter().filter(|it| !it.is_stream());
-                        file.for_each(|file| _ = file.write(receipt));
-                    }
+    let ingested = seine_ingress::host::ingest(
+        &access,
+        &mut client,
+        sources,
+        &options,
+        &signals,
+        &mut |event| {
+            match event {
+                IngestEvent::Progress { frames, bytes } => progress.update(frames, bytes),
+                IngestEvent::Capturing => announce_capture(&roster),
+                IngestEvent::Started(_) => {}
+                IngestEvent::Settled(receipt) => {
+                    progress.finish();
+                    // The wait that follows may be cut short. A failure shows at the last write.
+                    let file = destination.iter().filter(|it| !it.is_stream());
+                    file.for_each(|file| _ = file.write(receipt));
                 }
-            },
-        )
-    };
-    let is_over = AtomicBool::new(false);
-    let ingested = thread::scope(|scope| {
-        scope.spawn(|| {
-            let ended = end_dropped(&dropped, &inputs[0], (&access, &options, &signals), &is_over);
-            ended.unwrap_or_else(|error| eprintln!("warning: a dropped tap stays open: {error:#}"));
-        });
-        let ingested = ingest();
-        is_over.store(true, Ordering::Relaxed);
-        ingested
-    })?;
+            }
+        },
+    )?;
     progress.finish();
     let has_taps = inputs.iter().any(|input| input.live);
     let interrupted =
@@ -304,7 +262,8 @@ fn report(
         }
     }
     for (name, frames) in spooled {
-        let advice = "the next ingress of this source with the same spool sends them";
+        let advice = "the next ingress of this source with the same spool sends them, but one of an \
+                      earlier build cannot: finish an upgrade rather than call it off";
         eprintln!("warning: {name}: {} frames wait in the spool; {advice}", HumanCount(*frames));
     }
     for (_, cut) in cuts {

@@ -48,7 +48,7 @@ pub fn switch(local: &Local, with: Option<&Path>) -> anyhow::Result<ExitCode> {
         }
         let program = with.map_or_else(|| nodes[0].running_program(), Path::to_owned);
         OtherBuild { program: &program, dir: &local.access.dir }.drain().context(
-            "nothing was stopped, since the cluster cannot be drained (--no-drain switches anyway)",
+            "nothing was stopped, since the cluster cannot be drained (see --with and --no-drain)",
         )
     })
 }

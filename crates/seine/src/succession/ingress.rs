@@ -1,13 +1,11 @@
 //! A live ingress cannot pause to change its build. On SIGHUP it starts a successor from the
 //! installed program, and both capture until the successor has taken over.
 
-use std::collections::BTreeMap;
 use std::io::{self, IsTerminal, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram, UnixStream};
-use std::os::unix::process::parent_id;
 use std::process::{Child, Command};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -18,9 +16,8 @@ use std::{env, fs};
 use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
 use seine_capture::share_frames;
-use seine_cluster::status::Standing;
-use seine_ingress::host::{Roster, Signals, taps_of};
-use seine_node::{Client, program};
+use seine_ingress::host::{Roster, Signals, check_predecessor};
+use seine_node::program;
 use signal_hook::consts::SIGHUP;
 
 use crate::args::Input;
@@ -28,17 +25,14 @@ use crate::args::Input;
 /// Set for a successor, whose standard input then leads to its predecessor. Every build must
 /// keep to this, since the two are of different builds.
 const IS_SUCCESSOR: &str = "SEINE_SUCCESSOR";
-/// The predecessor's [`Roster`] as JSON. Builds up to 0.4.0 set none.
+/// The predecessor's [`Roster`] as JSON.
 const PREDECESSOR: &str = "SEINE_PREDECESSOR";
-/// The successor's [`Roster`] follows in the same write, except from builds up to 0.4.0.
+/// The successor's [`Roster`] follows in the same write.
 const CAPTURING: &[u8; 10] = b"capturing\n";
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 const START_WITHIN: Duration = Duration::from_secs(30);
 const RETRY_AFTER: Duration = Duration::from_secs(5);
-
-/// The taps that only a predecessor has, as [`taps_of`] gives them.
-pub type Dropped = BTreeMap<String, Option<String>>;
 
 pub struct Succession {
     is_over: Arc<AtomicBool>,
@@ -74,30 +68,19 @@ pub fn roster(inputs: &[Input], is_standby: bool) -> Roster {
     Roster { build: program::build().into(), is_standby, taps }
 }
 
-/// Whether it is the successor of a build up to 0.4.0.
-pub fn follows_early_release() -> bool {
-    env::var_os(IS_SUCCESSOR).is_some() && env::var_os(PREDECESSOR).is_none()
-}
-
-/// Keeps of the inputs what this process may take over, if it is a successor. Returns the taps that
-/// it must also take over and end, since builds up to 0.4.0 do not end what their successor lacks.
-pub fn inherit(inputs: &mut Vec<Input>) -> anyhow::Result<Dropped> {
+/// Keeps of the inputs what this process may take over, if it is a successor.
+pub fn inherit(inputs: &mut Vec<Input>) -> anyhow::Result<()> {
     if env::var_os(IS_SUCCESSOR).is_none() {
-        return Ok(Dropped::new());
+        return Ok(());
     }
+    let told = env::var(PREDECESSOR).ok().map(|it| serde_json::from_str::<Roster>(&it));
+    let told = told.transpose()?;
+    check_predecessor(told.as_ref().map(|it| &*it.build))?;
     for file in inputs.extract_if(.., |input| !input.live) {
         eprintln!("warning: {}: a successor takes only the taps, and reads no file", file.name);
     }
     anyhow::ensure!(!inputs.is_empty(), "a successor needs an interface");
-    let told = env::var(PREDECESSOR).ok().map(|it| serde_json::from_str::<Roster>(&it));
-    let (ours, mut dropped) = (roster(inputs, false).taps, Dropped::new());
-    let theirs = told.transpose()?.map(|told| told.taps).unwrap_or_else(|| {
-        dropped = taps_of(parent_id(), &ours);
-        let kept = |name: &String| Some((name.clone(), dropped.remove(&Roster::folder_of(name))?));
-        let kept = Vec::from_iter(ours.keys().filter_map(kept));
-        let all = kept.into_iter().chain(dropped.clone());
-        all.filter_map(|(name, interface)| Some((name, interface?))).collect()
-    });
+    let (ours, theirs) = (roster(inputs, false).taps, told.unwrap_or_default().taps);
     for (was, interface) in theirs.iter().filter(|(name, its)| ours.get(*name) != Some(its)) {
         let is_renamed = |(name, its): &(&String, &String)| {
             *name != was && share_frames(its, interface) && theirs.get(*name) != Some(its)
@@ -109,33 +92,7 @@ pub fn inherit(inputs: &mut Vec<Input>) -> anyhow::Result<Dropped> {
             );
         }
     }
-    Ok(dropped)
-}
-
-/// Waits for the cluster's switch to this build, since only the cluster knows what these taps are
-/// called. Returns those that are still open, each with the settings of `like`.
-pub fn name_dropped(
-    dropped: &Dropped,
-    like: &Input,
-    client: &mut Client,
-    is_over: impl Fn() -> bool,
-) -> anyhow::Result<Vec<Input>> {
-    let status = client.status_unless(&|| match is_over() {
-        true => Err(seine_node::Error::Other("the ingress ends before the switch".into())),
-        false => Ok(()),
-    })?;
-    let open = status.sources.iter().filter(|source| source.standing == Standing::Open);
-    let input = |name: &String| {
-        let interface = dropped.get(&Roster::folder_of(name))?.as_ref();
-        if interface.is_none() {
-            eprintln!(
-                "warning: {name}: the new settings have no such tap, but its interface cannot be \
-                 told; end it with `seine seal {name}`, and stop the old process"
-            );
-        }
-        Some(like.on_interface(name, interface?))
-    };
-    Ok(open.filter_map(|source| input(&source.name)).collect())
+    Ok(())
 }
 
 /// Tells the predecessor, if there is one, that this process captures every interface.

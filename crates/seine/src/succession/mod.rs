@@ -6,9 +6,7 @@ use std::ffi::OsString;
 
 use seine_node::{Error, program};
 
-pub use self::ingress::{
-    Dropped, Succession, announce_capture, follows_early_release, inherit, name_dropped, roster,
-};
+pub use self::ingress::{Succession, announce_capture, inherit, roster};
 
 /// Starts the command again, in this process, if the cluster has switched to the installed build.
 /// Returns any other error.

@@ -389,8 +389,7 @@ fn a_copy_of_a_folder_on_another_machine_gives_up_none_of_the_originals_frames()
 }
 
 #[test]
-#[should_panic(expected = "its frames are given up")]
-fn known_issue_a_copy_of_a_folder_gives_up_an_original_that_is_never_heard() {
+fn a_copy_of_a_folder_waits_for_an_original_that_is_never_heard() {
     stage(3, 1, [scanners(1, 0.25, 0.0..14.0)]).play(|scene| {
         let (first, second) =
             (scene.writer(EAST), scene.ingress(EAST, super::Mirror::Second, false));
@@ -404,6 +403,37 @@ fn known_issue_a_copy_of_a_folder_gives_up_an_original_that_is_never_heard() {
         let accepted = super::source(&scene.run.status(), EAST).unwrap().accepted;
         assert_eq!(accepted, 56 * 26, "its frames are given up");
     });
+}
+
+#[test]
+fn a_folder_that_is_moved_to_another_machine_is_sent_and_its_ingress_named_until_it_is_given_up() {
+    stage(3, 1, [[scanners(1, 0.25, 0.0..4.0), scanners(2, 0.25, 8.0..14.0)].concat()]).play(
+        |scene| {
+            let (first, second) =
+                (scene.writer(EAST), scene.ingress(EAST, super::Mirror::Second, false));
+            scene.ingresses.get_mut(&second).unwrap().1.host = 1;
+            scene.at(2.0);
+            scene.cut_off(first, 10.0);
+            scene.at(6.0);
+            scene.kill(&[first]);
+            *scene.ingresses[&second].1.spool.lock() =
+                scene.ingresses[&first].1.spool.lock().copy();
+            scene.start(&[second]);
+            scene.at(15.0);
+            let status = scene.run.status();
+            let east = super::source(&status, EAST).unwrap();
+            assert_eq!((east.accepted, east.silent_streams.len()), (16 * 26, 1));
+            assert!(
+                status.problems.iter().any(|it| it.contains("--silent")),
+                "{:?}",
+                status.problems
+            );
+            let streams = east.silent_streams.clone();
+            scene.request(seine_cluster::Request::GiveUp { source: east.name.clone(), streams });
+            scene.catch_up(6.0);
+            assert_eq!(scene.named().len(), 40);
+        },
+    );
 }
 
 #[test]

@@ -148,6 +148,7 @@ impl TapFeeder {
             },
             threads: Threads { first_doublings: (env.nonce / 4 % 3) as u32, ..Threads::default() },
             neighbours: source.are_neighbours.then(|| self.neighbours()),
+            machine_id: machine.host as u32,
             machine: Machine {
                 boot_id: machine.series,
                 uptime_before: env.started - machine.booted_at,

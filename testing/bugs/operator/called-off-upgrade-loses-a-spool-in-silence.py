@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""This program is installed beside a cluster of 6cdc6deb ($SEINE_FORMAT_6), and the ingress restarts, is refused and spools.
-The upgrade is called off, and the old ingress started again. It must send that spool or stop before it changes it.
+"""This program is installed beside a cluster of the last release ($SEINE_FORMAT_7), and the ingress restarts, is refused and spools.
+The upgrade is called off, and the old ingress started again. It cannot read that spool. So the new one must say so as it stops,
+and the old one must leave the files alone, count every frame as missed, and name that.
 With `control` the old program wrote the spool, in an outage."""
 
 import glob
@@ -8,8 +9,8 @@ import os
 import signal
 import time
 
-from lib.base import CONTROL, P, T, say
-from lib.live import flood
+from lib.base import CONTROL, P, T, log, say
+from lib.live import flood, problems
 from lib.operator import (
     NEW,
     end,
@@ -29,7 +30,7 @@ from lib.operator import (
 )
 from lib.taps import tap
 
-OLD, KEEPERS = os.environ["SEINE_FORMAT_6"], ["k1", "k2", "k3"]
+OLD, KEEPERS = os.environ["SEINE_FORMAT_7"], ["k1", "k2", "k3"]
 
 
 def capture(name):
@@ -61,10 +62,16 @@ def body():
     capture("third")
     time.sleep(12)
     say(P["third"].poll(), tail("third", 8), verdict())
-    if P["third"].poll() and all(map(os.path.exists, spool)):
-        return None
+    is_named = "frames_missed" in problems()
     missing, _, count = finish(4)
-    return missing and f"{len(missing)} scans were not named: {count}"
+    if CONTROL:
+        return missing and f"{len(missing)} scans were not named: {count}"
+    broken = [
+        "earlier build cannot" not in log("second") and "the new ingress gives no warning",
+        not all(map(os.path.exists, spool)) and "the spool is changed",
+        (count["east"]["uncounted"] or not is_named) and f"the loss is not named: {count}",
+    ]
+    return [it for it in broken if it]
 
 
 main(body, OLD)
