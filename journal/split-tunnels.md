@@ -1,3 +1,5 @@
+Its guess was replaced by [opening every first fragment](tunnels-fragments-with-no-guess.md).
+
 # A tunnel whose fragments pass different taps
 **Problem.** A balancer hashes a first fragment by its ports, and the others by their addresses. No source then has the whole datagram, and only the first fragment shows the inner pair, which picks the shard.
 Every full packet of such a tunnel was lost.

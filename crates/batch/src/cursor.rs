@@ -275,5 +275,8 @@ fn read_extras(fields: &mut Fields, packet: &mut Packet) -> Option<()> {
     if extras & extra::LENGTH != 0 {
         packet.len = fields.varint()?;
     }
+    if extras & extra::SEEN != 0 {
+        packet.seen_bytes = Some(u16::from_le_bytes(fields.array()?));
+    }
     Some(())
 }

@@ -6,7 +6,7 @@
 //! stamp  = 2 to 4 bytes: ticks << 4 | tie << 2 | (width - 2), then [varint tie]
 //!        | FULL_STAMP time:u64 varint tie
 //! tuple  = low address, high address, their ports: 12 bytes, or 36 with WIDE
-//! extras = bits [varint zone] [id:u32 offset:u16] [varint len]
+//! extras = bits [varint zone] [id:u32 offset:u16] [varint len] [seen:u16]
 //! ```
 //!
 //! Ticks count from the record before. They are microseconds if the last full stamp was a whole
@@ -58,7 +58,8 @@ pub(crate) mod extra {
     pub const LENGTH: u8 = 1 << 4;
     /// A TCP segment without a body or a length has data.
     pub const DATA: u8 = 1 << 5;
-    // No version has set the last two.
+    /// See `Packet::seen_bytes`.
+    pub const SEEN: u8 = 1 << 6;
 }
 
 /// All that most packets need beside their tuple.

@@ -213,7 +213,16 @@ impl Unpacked {
             Fingerprint(if has_one { u16::from_le_bytes(fields.array()?) } else { 0 });
         let series = self.series(Id::new(base.wrapping_add(place.tuple_at as u64), kind, proto));
         let (time, tie) = (place.clock.time, place.clock.tie);
-        self.burst.arrivals.push(Arrival { time, tie, series, detail, marks, source, fingerprint });
+        self.burst.arrivals.push(Arrival {
+            time,
+            tie,
+            series,
+            detail,
+            marks,
+            source,
+            fingerprint,
+            seen_bytes: None,
+        });
         place.head = Ok(place.clock.advance(&mut fields)?);
         place.at = fields.at;
         Some(())

@@ -246,6 +246,7 @@ impl Walker {
                 let (series, is_new) = self.series(id, next + count as u32);
                 *ids.get_unchecked_mut(count) = id;
                 arrivals.get_unchecked_mut(written).write(Arrival {
+                    seen_bytes: None,
                     time,
                     tie,
                     series,

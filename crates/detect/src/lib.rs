@@ -19,8 +19,8 @@ pub use community_id::community_id;
 pub use detector::{CompileError, Detector};
 pub use eve::{eve_json, eve_timestamp, provisional_eve_json};
 pub use receipt::{
-    Absence, BlindSpan, Blindness, FileEnd, ListedFile, Pace, Receipt, Redated, RefusedRange,
-    ScheduledRules, Share, SourceReceipt,
+    Absence, BlindSpan, Blindness, FileEnd, ListedFile, Pace, Reassembly, Receipt, Redated,
+    RefusedRange, ScheduledRules, Share, SourceReceipt,
 };
 pub use reference::{Mismatch, Options, Progress, Reference, Refused, SourceSummary, Summary};
 pub use seine_flow::Handshakes;

@@ -1,7 +1,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use seine_capture::{Refusal, Zones};
+use seine_capture::{Frame, Refusal, Source, Zones};
 use seine_model::{Packet, Time};
 use seine_rules::RuleSet;
 use serde::{Deserialize, Serialize};
@@ -284,6 +284,21 @@ pub struct Share {
     /// The frames that match a flood and were accepted, ascending. The range's first frame is 0.
     #[serde(default)]
     pub spared: Vec<u64>,
+    #[serde(default)]
+    pub reassembly: Reassembly,
+}
+
+/// Which of a share's refusals came after tunnels' fragments were put together. Those go by the
+/// packet that a frame gave, and a fragment that they refuse still counts toward its datagram.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reassembly {
+    /// As in the receipts of earlier releases.
+    #[default]
+    AfterAll,
+    BeforeGroups,
+    /// As when frames are refused from a spool.
+    BeforeAll,
 }
 
 impl RefusedRange {
@@ -292,16 +307,30 @@ impl RefusedRange {
         self.share.as_ref().map_or(all, |share| share.count)
     }
 
-    /// Whether it lists the frame of this number, in which a peek finds this packet.
-    pub fn has(&self, number: u64, packet: Option<Packet>, grouper: &Grouper) -> bool {
-        let is_in = |share: &Share| {
-            let is_flood =
-                |it: Packet| share.floods.iter().any(|flood| flood.matches(&Traits::of(&it)));
-            share.groups.has(grouper.group(packet.map(|it| (it.src, it.dst))))
-                || packet.is_some_and(is_flood)
-                    && share.spared.binary_search(&(number - self.first)).is_err()
+    /// Whether it lists the frame of this number, which has its admitted time. A frame that it does
+    /// not list may have been [sifted](Source::sift).
+    pub fn has(&self, number: u64, frame: &Frame, source: &mut Source, grouper: &Grouper) -> bool {
+        let is_within = (self.first..=self.last).contains(&number);
+        let Some(share) = self.share.as_ref().filter(|_| is_within) else { return is_within };
+        let is_flood = |packet: Option<&Packet>| {
+            packet.is_some_and(|it| share.floods.iter().any(|flood| flood.matches(&Traits::of(it))))
+                && share.spared.binary_search(&(number - self.first)).is_err()
         };
-        (self.first..=self.last).contains(&number) && self.share.as_ref().is_none_or(is_in)
+        let is_shed = |packet: Option<&Packet>| {
+            share.groups.has(grouper.group(packet.map(|it| (it.src, it.dst))))
+        };
+        let shown = Source::peek(frame, source.zones());
+        match share.reassembly {
+            Reassembly::AfterAll => is_flood(shown.as_ref()) || is_shed(shown.as_ref()),
+            Reassembly::BeforeGroups => {
+                is_flood(shown.as_ref()) || !source.sift(frame, |it| !is_shed(it))
+            }
+            Reassembly::BeforeAll => !source.sift(frame, |it| !is_flood(it) && !is_shed(it)),
+        }
+    }
+
+    pub fn sifts(&self) -> bool {
+        self.share.as_ref().is_some_and(|share| share.reassembly != Reassembly::AfterAll)
     }
 }
 
@@ -321,6 +350,8 @@ enum ListedRange {
         floods: Arc<[Flood]>,
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         spared: Vec<u64>,
+        #[serde(default)]
+        reassembly: Reassembly,
         count: u64,
         reason: Refusal,
     },
@@ -335,11 +366,17 @@ impl From<ListedRange> for RefusedRange {
                 groups,
                 floods,
                 mut spared,
+                reassembly,
                 count,
                 reason,
             } => {
                 spared.sort_unstable();
-                Self { first, last, reason, share: Some(Share { groups, count, floods, spared }) }
+                Self {
+                    first,
+                    last,
+                    reason,
+                    share: Some(Share { groups, count, floods, spared, reassembly }),
+                }
             }
         }
     }
@@ -349,9 +386,15 @@ impl From<RefusedRange> for ListedRange {
     fn from(RefusedRange { first, last, reason, share }: RefusedRange) -> Self {
         match share {
             None => Self::Whole { first, last, reason },
-            Some(Share { groups, count, floods, spared }) => {
-                Self::Share { among: [first, last], groups, floods, spared, count, reason }
-            }
+            Some(Share { groups, count, floods, spared, reassembly }) => Self::Share {
+                among: [first, last],
+                groups,
+                floods,
+                spared,
+                reassembly,
+                count,
+                reason,
+            },
         }
     }
 }

@@ -316,6 +316,9 @@ impl<'a> Turns<'a> {
         };
         let say = |client, mut data: EventData<'static>, is_new| {
             if let EventData::Packet { length, .. } = &mut data {
+                if arrival.seen_bytes.is_some() {
+                    return;
+                }
                 *length = len;
             }
             let (moment, endpoints) =

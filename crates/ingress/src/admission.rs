@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use seine_capture::{Frame, Refusal};
-use seine_detect::Groups;
+use seine_detect::{Groups, Reassembly};
 use seine_model::{SECOND, Time};
 
 use super::backlog::Sample;
@@ -14,7 +14,6 @@ use super::outgoing::Outgoing;
 use super::ration::{Budget, Quota, Ration};
 use super::refusals::{Terms, Verdict};
 use super::shedding::{Head, Position, Shedder, Spooled};
-use super::tunnel_routes::{Piece, TunnelRoutes};
 use crate::actor::Now;
 use crate::message::map::View;
 use crate::message::tap::{FAR, TAPS_RETURN_WITHIN};
@@ -38,8 +37,6 @@ const AWAY_FROM: Duration = ms(1_000);
 const AT_WORK_WITHIN: Duration = TAPS_RETURN_WITHIN.saturating_add(ms(5_000));
 /// A cluster that has had no work for this long waits for another source.
 pub(super) const HELD_AFTER: Duration = ms(1_000);
-/// So many frames after a tunnel's fragment are listed one by one too, which takes less room than short shares.
-const LISTED_AFTER_FRAGMENT: u8 = 16;
 
 /// What a source does when the cluster is behind.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -155,9 +152,6 @@ impl Permit<'_> {
 struct Sieve {
     floodgate: Floodgate,
     ration: Option<(Box<Ration>, Quota)>,
-    tunnels: TunnelRoutes,
-    /// A receipt's share goes by the addresses that each frame shows, so it cannot span a tunnel's fragment.
-    to_list_alone: u8,
 }
 
 impl Sieve {
@@ -195,29 +189,24 @@ impl Sieve {
             reason: self.floodgate.reason(),
             groups: &Groups::NONE,
             floods: &self.floodgate.refused,
+            reassembly: Reassembly::BeforeGroups,
         };
-        self.to_list_alone = self.to_list_alone.saturating_sub(1);
         if let Some((ration, quota)) = &mut self.ration {
-            let outer = route.unwrap_or_else(|| intake.route(frame));
-            let piece = outer.is_fragment.then(|| self.tunnels.piece(intake, frame)).flatten();
-            if !verdict.is_refusal()
-                && let Some(Route { group, shard, .. }) = piece.map_or(Some(outer), Piece::route)
-                && ration.shed_at(group, shard).has(group)
-            {
-                verdict = Verdict::OfGroup(group);
-            }
-            if let Some(piece) = piece.filter(|_| !verdict.is_refusal()) {
-                self.tunnels.note_accepted(piece);
-            }
-            if piece.is_some() || outer.is_fragment && intake.has_fragmented_tunnels() {
-                self.to_list_alone = LISTED_AFTER_FRAGMENT;
+            let is_of_flood = verdict.is_refusal();
+            let mut keeps = |Route { group, shard, .. }| {
+                if ration.shed_at(group, shard).has(group) {
+                    verdict = Verdict::OfGroup(group);
+                }
+                !verdict.is_refusal()
+            };
+            match route.unwrap_or_else(|| intake.route(frame)) {
+                _ if is_of_flood => {}
+                Route { is_fragment: true, .. } => intake.sift(frame, keeps),
+                shown => _ = keeps(shown),
             }
             (terms.reason, terms.groups) = (quota.reason(), &ration.shed);
         }
-        match self.to_list_alone {
-            0 => intake.refusals.note(number, frame.time, &terms, verdict),
-            _ => intake.refusals.note_alone(number, frame.time, terms.reason, verdict),
-        }
+        intake.refusals.note(number, frame.time, &terms, verdict);
         verdict
     }
 }

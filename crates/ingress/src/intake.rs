@@ -178,9 +178,9 @@ impl Intake {
         self.pass(time);
     }
 
-    /// If so, a peek may not find the packet that is then encoded.
-    pub fn has_fragmented_tunnels(&self) -> bool {
-        self.source.has_fragmented_tunnels()
+    /// As [`Source::sift`], by the route of the frame's packet.
+    pub fn sift(&mut self, frame: &Frame, keeps: impl FnOnce(Route) -> bool) {
+        self.source.sift(frame, |packet| keeps(self.lanes.route_of(packet)));
     }
 
     pub fn peek<'a>(&self, frame: &Frame<'a>) -> Option<Packet<'a>> {

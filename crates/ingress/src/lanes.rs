@@ -108,15 +108,8 @@ impl Lanes {
         self.router.route_any(frame)
     }
 
-    /// That of the packet which a tunnel's first fragment begins.
-    pub fn inner_route(&self, frame: &Frame) -> Option<Route> {
-        let Router { sharder, grouper, zones } = &self.router;
-        let (a, b) = Source::peek_into_fragment(frame, *zones)?;
-        Some(Route {
-            shard: sharder.shard(a, b),
-            group: grouper.group(Some((a, b))),
-            is_fragment: true,
-        })
+    pub fn route_of(&self, packet: Option<&Packet>) -> Route {
+        self.router.route_of(packet)
     }
 
     /// Finds each frame's route. Meanwhile `label` fills in `labels`, while the frames are in a cache.
@@ -258,9 +251,12 @@ impl Router {
         }
     }
 
-    /// A frame without a packet goes to the first shard.
     fn route_any(&self, frame: &Frame) -> Route {
-        let packet = Source::peek(frame, self.zones);
+        self.route_of(Source::peek(frame, self.zones).as_ref())
+    }
+
+    /// A frame without a packet goes to the first shard.
+    fn route_of(&self, packet: Option<&Packet>) -> Route {
         let pair = packet.map(|packet| (packet.src, packet.dst));
         Route {
             shard: pair.map_or(0, |(a, b)| self.sharder.shard(a, b)),

@@ -24,7 +24,6 @@ mod session;
 mod shedding;
 mod staffing;
 mod symmetry;
-mod tunnel_routes;
 mod undecoded;
 
 use std::time::Duration;

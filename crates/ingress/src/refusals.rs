@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use seine_capture::Refusal;
-use seine_detect::{BlindSpot, Flood, Group, Groups, Share};
+use seine_detect::{BlindSpot, Flood, Group, Groups, Reassembly, Share};
 use seine_model::{SECOND, Time};
 
 use crate::message::ledger::RefusedRun;
@@ -30,6 +30,7 @@ pub(super) struct Terms<'a> {
     pub reason: Refusal,
     pub groups: &'a Groups,
     pub floods: &'a Arc<[Flood]>,
+    pub reassembly: Reassembly,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -65,7 +66,8 @@ impl Refusals {
         match self.runs.back_mut() {
             Some(RefusedRun { first, frames, reason, share: Some(share) })
                 if *first + *frames == number
-                    && (*reason, &share.groups) == (terms.reason, terms.groups)
+                    && (*reason, &share.groups, share.reassembly)
+                        == (terms.reason, terms.groups, terms.reassembly)
                     && Arc::ptr_eq(&share.floods, terms.floods) =>
             {
                 if verdict == Verdict::Spared {
@@ -77,19 +79,17 @@ impl Refusals {
             }
             _ if verdict.is_refusal() => {
                 let (groups, floods) = (*terms.groups, terms.floods.clone());
-                let share = Some(Box::new(Share { groups, count: 1, floods, spared: Vec::new() }));
+                let share = Some(Box::new(Share {
+                    groups,
+                    count: 1,
+                    floods,
+                    spared: Vec::new(),
+                    reassembly: terms.reassembly,
+                }));
                 self.runs
                     .push_back(RefusedRun { share, ..RefusedRun::whole(number, 1, terms.reason) });
             }
             _ => {}
-        }
-        self.note_spot(time, verdict);
-    }
-
-    /// The same for a frame that the receipt must list by its number.
-    pub fn note_alone(&mut self, number: u64, time: Time, reason: Refusal, verdict: Verdict) {
-        if verdict.is_refusal() {
-            RefusedRun::whole(number, 1, reason).join(&mut self.runs);
         }
         self.note_spot(time, verdict);
     }

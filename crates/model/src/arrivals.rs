@@ -47,6 +47,8 @@ pub struct Arrival {
     pub marks: u16,
     pub source: u16,
     pub fingerprint: Fingerprint,
+    /// As in a packet.
+    pub seen_bytes: Option<u16>,
 }
 
 /// The bits of [`Arrival::marks`].
@@ -118,6 +120,7 @@ impl Arrival {
             marks,
             source,
             fingerprint: packet.fingerprint,
+            seen_bytes: packet.seen_bytes,
         }
     }
 
@@ -164,6 +167,7 @@ impl Arrival {
             payload,
             fragment: None,
             fingerprint: self.fingerprint,
+            seen_bytes: self.seen_bytes,
         }
     }
 }

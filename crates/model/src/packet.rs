@@ -59,6 +59,8 @@ pub struct Packet<'a> {
     pub payload: &'a [u8],
     pub fragment: Option<Fragment>,
     pub fingerprint: Fingerprint,
+    /// For one that a tunnel has fragmented: so much of its payload came before, as a cut packet.
+    pub seen_bytes: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

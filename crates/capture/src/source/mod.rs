@@ -2,15 +2,16 @@
 
 mod leftovers;
 mod saved;
-mod split_tunnels;
 mod tunnel_fragments;
 mod unopened;
+
+use std::collections::VecDeque;
 
 use seine_decode::{self as decode, Headers};
 use seine_model::{Addr, Packet, Stamp, Time};
 
 use crate::clock::Clock;
-use crate::{Counts, Frame, Refusal, Zones};
+use crate::{Counts, Frame, Refusal, Undecoded, Zones};
 pub use saved::DOUBTED_FRAME_KEY;
 use tunnel_fragments::TunnelFragments;
 use unopened::Unopened;
@@ -18,19 +19,26 @@ use unopened::Unopened;
 /// Turns one tap's frames into stamped packets: it keeps time from going back, and opens
 /// tunnels, also where they are fragmented.
 ///
-/// All of it is a function of the accepted frames.
+/// All of it is a function of the accepted frames, and of the fragments that were [sifted](Self::sift).
 #[derive(Debug, Default)]
 pub struct Source {
     zones: Zones,
     clock: Clock,
     counts: Counts,
     fragments: TunnelFragments,
+    /// What the fragments gave that were sifted and kept, until they are decoded.
+    sifted: VecDeque<Result<Option<Sifted>, Undecoded>>,
+    /// What the last of those to be decoded borrows.
+    payload: Vec<u8>,
     unopened: Unopened,
     /// The clock as of the last [`Self::take_changes`]. `None` unless resumed.
     saved_clock: Option<Clock>,
     /// Saved entries that only an earlier version had a use for.
     obsolete_keys: Vec<Vec<u8>>,
 }
+
+/// A packet, and its payload.
+type Sifted = (Packet<'static>, Vec<u8>);
 
 impl Source {
     pub fn new(zones: Zones) -> Self {
@@ -47,8 +55,8 @@ impl Source {
         self.clock
     }
 
-    pub fn has_fragmented_tunnels(&self) -> bool {
-        self.fragments.has_met_tunnel
+    pub fn zones(&self) -> Zones {
+        self.zones
     }
 
     pub fn counts(&self) -> &Counts {
@@ -103,17 +111,26 @@ impl Source {
         decode::any(frame, zones, &mut 0, &mut 0).ok()
     }
 
-    /// The addresses inside a tunnel, if the frame is the first fragment of one of its datagrams.
-    pub fn peek_into_fragment(frame: &Frame, zones: Zones) -> Option<(Addr, Addr)> {
-        let (mut depth, mut alone) = (0, decode::Defragmenter::default());
-        let packet = decode::any(frame, zones, &mut 0, &mut depth).ok()?;
-        let first = packet
-            .fragment
-            .filter(|it| it.offset_bytes == 0 && decode::tunnel::is_possible(&packet))?;
-        alone.push(&packet);
-        let start = alone.get(&decode::Key::of(&packet, first)).filter(|it| it.is_tunnel(zones))?;
-        let inner = decode::tunnel::innermost(start.ip_packet().ok()?, zones, &mut depth).ok()?;
-        Some((inner.src, inner.dst))
+    /// Lets `keeps` judge a frame by the packet that it gives, since a tunnel's fragments do not show
+    /// that. A fragment is held for its datagram even if it is not kept. One that is kept must be
+    /// accepted next, and no accepted fragment may be waiting that was not sifted.
+    pub fn sift(&mut self, frame: &Frame, keeps: impl FnOnce(Option<&Packet>) -> bool) -> bool {
+        let mut depth = 0;
+        let fragment = match decode::any(frame, self.zones, &mut 0, &mut depth) {
+            Ok(fragment @ Packet { fragment: Some(_), .. }) => fragment,
+            other => return keeps(other.ok().as_ref()),
+        };
+        let fragment = Packet { stamp: Stamp { time: frame.time, ..fragment.stamp }, ..fragment };
+        let taken = self.fragments.take(fragment, depth, self.zones, &mut self.counts);
+        let is_kept = keeps(taken.ok().flatten().as_ref());
+        if is_kept {
+            let own = |it: Packet| {
+                let (tcp_header, payload) = (it.decoded_tcp_header(), it.payload.to_vec());
+                (Packet { payload: &[], tcp_header, ..it }, payload)
+            };
+            self.sifted.push_back(taken.map(|packet| packet.map(own)));
+        }
+        is_kept
     }
 
     /// Takes the time of a frame that is decoded later, or elsewhere.
@@ -138,8 +155,15 @@ impl Source {
 
     #[inline(never)]
     fn accept_fragment<'a>(&'a mut self, fragment: Packet<'a>, depth: u8) -> Option<Packet<'a>> {
-        let Self { zones, counts, fragments, .. } = self;
-        let taken = fragments.take(fragment, depth, *zones, counts);
+        let Self { zones, counts, fragments, sifted, payload, .. } = self;
+        let taken = match sifted.pop_front() {
+            None => fragments.take(fragment, depth, *zones, counts),
+            Some(Ok(Some((packet, bytes)))) => {
+                *payload = bytes;
+                Ok(Some(Packet { stamp: fragment.stamp, payload, ..packet }))
+            }
+            Some(nothing) => nothing.map(|_| None),
+        };
         taken.map_err(|reason| counts.add(reason)).ok()?
     }
 }

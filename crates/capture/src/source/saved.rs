@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use seine_decode::Datagram;
 use serde::Serialize;
 
 use super::Source;
 use super::leftovers::Leftovers;
-use super::split_tunnels::SplitTunnels;
+use super::tunnel_fragments::TunnelFragments;
 use crate::{ResumeError, Zones};
 
 const VERSION: u8 = 3;
@@ -16,9 +17,9 @@ const HEAD: u8 = 0;
 const DATAGRAM: u8 = 1;
 /// Only version 1 had these.
 const SSH_MARK: u8 = 2;
-/// Since version 3.
+/// Only earlier releases' version 3 had these.
 const SPLIT_TUNNEL: u8 = 3;
-/// Also since then. The source's ingress keeps this entry.
+/// Since version 3. The source's ingress keeps this entry.
 pub const DOUBTED_FRAME_KEY: u8 = 4;
 const ROUND: u8 = 5;
 
@@ -38,6 +39,10 @@ impl<K> Default for Changed<K> {
 impl<K: Ord + Serialize> Changed<K> {
     fn tracking() -> Self {
         Self(Some(BTreeMap::new()))
+    }
+
+    fn is_empty(&self) -> bool {
+        self.0.as_ref().is_none_or(BTreeMap::is_empty)
     }
 
     pub fn note(&mut self, key: K, existed: bool) {
@@ -66,17 +71,18 @@ impl Source {
     /// The entries to put (or, with `None`, to delete) since the last call, so that
     /// [`Self::resume`] goes on from here. Only a resumed source has any.
     pub fn take_changes(&mut self) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
-        // Every accepted frame moves the clock, and nothing else changes a source.
-        if self.saved_clock.is_none_or(|saved| saved == self.clock) {
+        // Every accepted frame moves the clock, and of the refused only fragments change a source.
+        if self
+            .saved_clock
+            .is_none_or(|saved| saved == self.clock && self.fragments.changed.is_empty())
+        {
             return Vec::new();
         }
         self.saved_clock = Some(self.clock);
         let head = encode(&(VERSION, self.clock, &self.counts));
         let mut changes = vec![(vec![HEAD], Some(head))];
-        changes
-            .extend(self.fragments.changed.take(DATAGRAM, |key| self.fragments.datagrams.get(key)));
-        let SplitTunnels { waits, changed } = &mut self.fragments.split;
-        changes.extend(changed.take(SPLIT_TUNNEL, |direction| waits.get(direction)));
+        let TunnelFragments { datagrams, opened, changed, .. } = &mut self.fragments;
+        changes.extend(changed.take(DATAGRAM, |key| Some((datagrams.get(key)?, opened.get(key)))));
         let Leftovers { rounds, changed } = &mut self.fragments.leftovers;
         changes.extend(changed.take(ROUND, |direction| rounds.get(direction)));
         changes.extend(self.obsolete_keys.drain(..).map(|key| (key, None)));
@@ -96,24 +102,26 @@ impl Source {
                     (version, _) => return Err(ResumeError::Version(version)),
                 },
                 Some((&DATAGRAM, _)) => {
-                    source.fragments.datagrams.insert(postcard::from_bytes(value)?)
-                }
-                Some((&SPLIT_TUNNEL, direction)) => {
-                    let waits = &mut source.fragments.split.waits;
-                    waits.insert(postcard::from_bytes(direction)?, postcard::from_bytes(value)?);
+                    // Earlier releases end with the datagram.
+                    let (datagram, rest): (Datagram, _) = postcard::take_from_bytes(value)?;
+                    let opened = if rest.is_empty() { None } else { postcard::from_bytes(rest)? };
+                    source
+                        .fragments
+                        .opened
+                        .extend(opened.map(|bytes: u16| (datagram.key(), bytes)));
+                    source.fragments.datagrams.insert(datagram)
                 }
                 Some((&DOUBTED_FRAME_KEY, _)) => {}
                 Some((&ROUND, direction)) => {
                     let rounds = &mut source.fragments.leftovers.rounds;
                     rounds.insert(postcard::from_bytes(direction)?, postcard::from_bytes(value)?);
                 }
-                Some((&SSH_MARK, _)) => source.obsolete_keys.push(key.clone()),
+                Some((&(SSH_MARK | SPLIT_TUNNEL), _)) => source.obsolete_keys.push(key.clone()),
                 _ => return Err(ResumeError::Damaged),
             }
         }
         source.saved_clock = Some(source.clock);
         source.fragments.changed = Changed::tracking();
-        source.fragments.split.changed = Changed::tracking();
         source.fragments.leftovers.changed = Changed::tracking();
         Ok(source)
     }

@@ -2,19 +2,20 @@
 //!
 //! Only a datagram's start shows whether it is a tunnel, and a plain datagram's fragments may
 //! come over different taps. So a fragment is both held and passed on, until a tunnel shows.
-//! Where the rest passes another tap, a first fragment is opened alone, as if a snap length had cut it.
-//! That is a guess, so it is still held, and the whole packet follows if the rest does come.
+//! The rest may pass another tap, so a tunnel's first fragment is opened at once, as if a snap length
+//! had cut it. It is still held, and the whole packet follows if the rest does come.
 
 use std::collections::BTreeMap;
 
 use seine_decode::{Datagram, Defragmenter, Key, tunnel};
-use seine_model::{Packet, Time};
+use seine_model::{Packet, SECOND, Time};
 
 use super::leftovers::Leftovers;
 use super::saved::Changed;
-use super::split_tunnels::{PATIENCE, SplitTunnels};
 use crate::{Counts, Undecoded, Zones};
 
+/// Longer than one of a card's queues runs ahead of another.
+const PATIENCE: Time = SECOND / 10;
 /// Beyond this, datagrams are given up early.
 const MAX_HELD_BYTES: usize = 32 << 20;
 /// So much at once, which pays for the search through all of them.
@@ -23,9 +24,9 @@ const FREED_BYTES: usize = MAX_HELD_BYTES / 8;
 #[derive(Debug, Default)]
 pub struct TunnelFragments {
     pub datagrams: Defragmenter,
+    /// How much payload the start of each has shown, once that was opened.
+    pub opened: BTreeMap<Key, u16>,
     pub changed: Changed<Key>,
-    pub has_met_tunnel: bool,
-    pub split: SplitTunnels,
     pub leftovers: Leftovers,
     /// What the last packet from a reassembled tunnel borrows.
     payload: Vec<u8>,
@@ -33,7 +34,7 @@ pub struct TunnelFragments {
 
 impl TunnelFragments {
     /// Takes a fragment that was found `depth` tunnels deep. Returns it, or what the tunnel that
-    /// it completes carries, or `None` if it belongs to an incomplete tunnel.
+    /// it begins or completes carries, or `None` if it is another of a tunnel's.
     pub fn take<'a>(
         &'a mut self,
         mut packet: Packet<'a>,
@@ -54,43 +55,39 @@ impl TunnelFragments {
                 self.free_next_ids(key, before, zones, counts);
             }
             let payload = if is_reassembled { &self.payload } else { packet.payload };
-            let is_first = fragment.offset_bytes == 0;
-            if !is_first {
-                self.split.take_later(&packet);
-            } else if self.split.is_split(&packet)
-                && self.datagrams.get(&key).is_some_and(|it| it.is_tunnel(zones))
-            {
-                // Its ID has come round.
-                self.datagrams.remove(&key);
-                counts.incomplete_tunnel_datagrams += 1;
-            }
-            let whole = self.datagrams.push(&Packet { payload, ..packet });
+            let piece = Packet { payload, ..packet };
+            let shown = |start: &Datagram| shown_bytes(start, depth, zones);
+            let whole = self.datagrams.push(&piece);
+            let seen = if whole.is_some() {
+                self.opened.remove(&key)
+            } else {
+                self.opened.get(&key).copied()
+            };
             self.leftovers.release(key, &self.datagrams);
-            let datagram = match whole {
-                Some(whole) if whole.is_tunnel(zones) => Some(whole),
-                None if self.datagrams.get(&key).is_some_and(|it| it.is_tunnel(zones)) => {
-                    let is_alone = is_first && self.split.take_first(&packet);
-                    is_alone.then(|| self.start_of(&key, depth, zones)).flatten()
+            let mut alone = Defragmenter::default();
+            let (datagram, seen_bytes) = match (&whole, self.datagrams.get(&key)) {
+                (Some(whole), _) if whole.is_tunnel(zones) => (Some(whole), seen),
+                (None, Some(held)) if held.is_tunnel(zones) => {
+                    // A further first fragment is a copy, or its ID has come round.
+                    if seen.is_some() && fragment.offset_bytes == 0 {
+                        alone.push(&piece);
+                    }
+                    let start = if seen.is_some() { alone.get(&key) } else { Some(held) };
+                    let bytes = start.and_then(shown);
+                    self.opened.extend(seen.or(bytes).map(|bytes| (key, bytes)));
+                    (start.filter(|_| bytes.is_some()), None)
                 }
                 _ => break,
             };
-            self.has_met_tunnel = true;
             let Some(datagram) = datagram else { return Ok(None) };
             let outer = Packet { route: packet.route, ..datagram.ip_packet()? };
             let inner = tunnel::innermost(outer, zones, &mut depth)?;
             inner.payload.clone_into(&mut self.payload);
             let (tcp_header, birthmark) = (inner.decoded_tcp_header(), inner.whole_birthmark());
             (packet, is_reassembled) =
-                (Packet { stamp, payload: &[], tcp_header, birthmark, ..inner }, true);
+                (Packet { stamp, payload: &[], tcp_header, birthmark, seen_bytes, ..inner }, true);
         }
         Ok(Some(if is_reassembled { Packet { payload: &self.payload, ..packet } } else { packet }))
-    }
-
-    /// What has come of a datagram, if that shows the inner headers.
-    fn start_of(&self, key: &Key, mut depth: u8, zones: Zones) -> Option<Datagram> {
-        let start = self.datagrams.get(key)?;
-        tunnel::innermost(start.ip_packet().ok()?, zones, &mut depth).ok()?;
-        Some(start.clone())
     }
 
     /// A busy tunnel goes through all IDs in seconds, and a leftover would join the wrong datagram.
@@ -120,13 +117,19 @@ impl TunnelFragments {
     }
 
     fn give_up(&mut self, datagram: &Datagram, zones: Zones, counts: &mut Counts) {
-        if let Some(start) = datagram.ip_packet().ok().filter(|_| datagram.is_tunnel(zones)) {
-            counts.incomplete_tunnel_datagrams += 1;
-            self.split.forget_if_single(&start);
-        }
+        counts.incomplete_tunnel_datagrams += u64::from(datagram.is_tunnel(zones));
+        self.opened.remove(&datagram.key());
         self.changed.note(datagram.key(), true);
         self.leftovers.release(datagram.key(), &self.datagrams);
     }
+}
+
+/// How much payload the start of a tunnel's datagram shows, if it shows the inner headers. An inner
+/// fragment counts as none, since its cut copy would keep the whole one out of its own datagram.
+fn shown_bytes(start: &Datagram, mut depth: u8, zones: Zones) -> Option<u16> {
+    let outside = depth;
+    let inner = tunnel::innermost(start.ip_packet().ok()?, zones, &mut depth).ok()?;
+    (depth > outside && inner.fragment.is_none()).then_some(inner.payload.len() as u16)
 }
 
 /// The datagrams that take the room, oldest first, so that a flood pushes out its own. They are of

@@ -57,13 +57,15 @@ proptest! {
     #![proptest_config(seeded(1000))]
 
     #[test]
-    fn fragments_in_any_order_give_one_packet(
+    fn fragments_in_any_order_give_one_whole_packet_after_at_most_one_start(
         parts in prop::sample::select(datagrams()).prop_flat_map(|parts| Just(parts).prop_shuffle()),
     ) {
         let mut taps = Taps::default();
         let mut outcomes: Vec<_> = (1..).zip(&parts).map(|(time, ip)| taps.send(0, time, ip)).collect();
         prop_assert_eq!(outcomes.pop(), Some(Some(Ok((53, data())))));
-        prop_assert!(outcomes.iter().all(Option::is_none));
+        let starts = Vec::from_iter(outcomes.into_iter().flatten());
+        prop_assert!(starts.len() <= 1);
+        prop_assert!(starts.iter().all(|it| matches!(it, Ok((53, start)) if data().starts_with(start))));
     }
 
     /// Checks against a map of single bytes, in which a snapped byte is `Some(None)`.
@@ -114,8 +116,13 @@ fn fragments_are_kept_for_30_seconds_from_the_first() {
 fn a_known_tunnels_fragments_are_not_passed_on() {
     let parts = fragments(&vxlan(1, &ipv4(99, &data())), 1, 128);
     let mut source = Source::default();
-    assert!(parts[..2].iter().all(|ip| accept(&mut source, 1, ip).is_none()));
-    assert_eq!(accept(&mut source, 1, &parts[2]).unwrap().src, CLIENT);
+    let read = parts
+        .iter()
+        .map(|ip| accept(&mut source, 1, ip).map(|it| (it.src, it.payload.len(), it.seen_bytes)));
+    assert_eq!(
+        Vec::from_iter(read),
+        [Some((CLIENT, 78, None)), None, Some((CLIENT, 256, Some(78)))]
+    );
 }
 
 #[test]
@@ -133,20 +140,31 @@ fn halves(id: u16) -> Vec<Vec<u8>> {
     fragments(&vxlan(1, &ipv4(17, &udp(999, 53, &data()))), id, 200)
 }
 
+fn start() -> Option<Whole> {
+    Some(Ok((53, data()[..142].to_vec())))
+}
+
 #[test]
-fn a_tap_that_gets_only_first_fragments_opens_them_until_it_gets_another() {
+fn each_first_fragment_is_opened_at_once_whichever_tap_gets_the_rest() {
     let mut taps = Taps::default();
-    // The tap of each second fragment, and how many bytes are then read.
-    let sent = [(0, 256), (1, 0), (0, 256), (1, 0), (1, 0), (1, 142), (1, 142), (0, 142), (0, 256)];
-    for (id, (tap, bytes)) in (0..).zip(sent) {
-        let time = Time::from(id) * 20 * SECOND;
-        let parts = [0, tap].into_iter().zip(halves(id));
-        let read = Vec::from_iter(parts.filter_map(|(tap, ip)| taps.send(tap, time, &ip)));
-        // A rest that comes after all gives the whole packet too.
-        let whole = (tap == 0 && bytes < 256).then_some(256);
-        let lengths = (bytes > 0).then_some(bytes).into_iter().chain(whole);
-        assert_eq!(read, Vec::from_iter(lengths.map(|len| Ok((53, data()[..len].to_vec())))));
+    for (id, tap) in (0..).zip([1, 0, 1, 1, 1, 0, 0]) {
+        let (time, parts) = (Time::from(id) * 20 * SECOND, halves(id));
+        assert_eq!(taps.send(0, time, &parts[0]), start());
+        assert_eq!(taps.send(tap, time, &parts[1]), (tap == 0).then(|| Ok((53, data()))));
     }
+}
+
+#[test]
+fn a_fragment_that_a_sieve_refuses_still_completes_its_datagram() {
+    let (mut source, parts) = (Source::default(), halves(1));
+    let [first, rest] = [0, 1].map(|nth| frame(seine_capture::link::RAW, &parts[nth]));
+    assert!(!source.sift(&rest, |packet| packet.unwrap().fragment.is_none()));
+    assert!(source.sift(&first, |packet| packet.unwrap().src == CLIENT));
+    let (stamp, packet) = source.accept(&first, 5);
+    assert_eq!(
+        packet.map(|it| (it.stamp, it.payload, it.seen_bytes)),
+        Some((stamp, &data()[..], None))
+    );
 }
 
 #[test]
@@ -163,10 +181,10 @@ fn a_first_fragment_that_was_opened_alone_does_not_stand_for_the_next_with_its_i
 #[test]
 fn a_lower_id_does_not_end_a_datagram_that_its_receiver_still_awaits() {
     let mut taps = Taps::default();
-    assert_eq!(taps.send(0, 0, &halves(100)[0]), None);
+    assert_eq!(taps.send(0, 0, &halves(100)[0]), start());
     for id in 70..100 {
         let read = halves(id).into_iter().filter_map(|ip| taps.send(0, SECOND, &ip));
-        assert_eq!(Vec::from_iter(read), [Ok((53, data()))]);
+        assert_eq!(Vec::from_iter(read), [start().unwrap(), Ok((53, data()))]);
     }
     assert_eq!(taps.send(0, 2 * SECOND, &halves(100)[1]), Some(Ok((53, data()))));
 }
@@ -177,7 +195,7 @@ fn fragments_to_a_given_mirror_port_are_opened() {
     let mut source = Source::resume(zones, &Default::default()).unwrap();
     let mirrored = join![[0, 0, 1, 1, 0, 0, 0, 7], ipv4(17, &udp(999, 53, &data()))];
     let parts = fragments(&ipv4(17, &udp(5, 9999, &mirrored)), 1, 200);
-    assert_eq!(accept(&mut source, 0, &parts[0]), None);
+    assert_eq!(accept(&mut source, 0, &parts[0]).unwrap().dst_port, 53);
     let packet = accept(&mut source, 0, &parts[1]).unwrap();
     assert_eq!((packet.dst_port, packet.payload), (53, &data()[..]));
 }
@@ -185,10 +203,10 @@ fn fragments_to_a_given_mirror_port_are_opened() {
 #[test]
 fn first_fragments_that_run_ahead_on_one_tap_wait_for_the_rest() {
     let mut taps = Taps::default();
-    for start in [0, 100 * SECOND] {
-        for (part, expected) in [(0, None), (1, Some(Ok((53, data()))))] {
+    for first in [0, 100 * SECOND] {
+        for (part, expected) in [(0, start()), (1, Some(Ok((53, data()))))] {
             for id in 0..90 {
-                let time = start + (90 * part as Time + Time::from(id)) * SECOND / 1000;
+                let time = first + (90 * part as Time + Time::from(id)) * SECOND / 1000;
                 assert_eq!(taps.send(0, time, &halves(id)[part]), expected);
             }
         }
@@ -206,7 +224,8 @@ fn a_fragment_whose_other_half_was_missed_joins_no_later_datagram_with_its_id() 
                 accept(&mut source, time, &parts[1 - missed]);
                 continue;
             }
-            assert_eq!(accept(&mut source, time, &parts[0]), None, "{missed} {lap} {nth}");
+            let start = accept(&mut source, time, &parts[0]).unwrap().payload;
+            assert_eq!(start, &data[..150], "{missed} {lap} {nth}");
             assert_eq!(accept(&mut source, time, &parts[1]).unwrap().payload, data);
         }
     }

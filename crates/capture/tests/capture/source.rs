@@ -111,8 +111,8 @@ fn expired_state_leaves_the_saved_entries() {
         accept(&mut source, 0, ip);
     }
     save(&mut source, &mut entries);
-    // The head, the datagram, and the wait of its direction.
-    assert_eq!((entries.len(), source.take_changes()), (3, vec![]));
+    // The head and the datagram.
+    assert_eq!((entries.len(), source.take_changes()), (2, vec![]));
     // A whole datagram, which clears out the old and leaves nothing itself.
     for index in [3, 4] {
         accept(&mut source, 300 * SECOND, &packets[index]);

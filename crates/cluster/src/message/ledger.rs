@@ -145,8 +145,9 @@ impl RefusedRun {
     }
 
     pub fn join(self, runs: &mut VecDeque<Self>) {
-        let kind =
-            |run: &Self| (run.reason, run.share.as_ref().map(|it| (it.groups, it.floods.clone())));
+        let kind = |run: &Self| {
+            (run.reason, run.share.as_ref().map(|it| (it.groups, it.floods.clone(), it.reassembly)))
+        };
         match runs.back_mut() {
             Some(last)
                 if last.first.checked_add(last.frames) == Some(self.first)

@@ -2,7 +2,7 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use seine_capture::{
-    Digests, Frame, Frames, LastSecond, Offered, Part, Refusal, Source, Zones, offer_bursts,
+    Digests, Frame, Frames, LastSecond, Offered, Part, Refusal, Source, offer_bursts,
 };
 use seine_model::{Arrival, Bodies, Burst, Endpoints, Packet, SECOND, Time};
 
@@ -42,7 +42,6 @@ pub(super) struct Tap {
     /// The part that is being read, and what those before it brought, if they can overlap.
     overlaps: Option<(Part, LastSecond)>,
     grouper: Grouper,
-    zones: Zones,
     ahead: Ahead,
     summary: SourceSummary,
 }
@@ -90,7 +89,6 @@ impl Tap {
             numbering,
             part_began_at: 0,
             grouper: Grouper::new(receipt.group_key.unwrap_or(0)),
-            zones: options.zones,
             ahead: Ahead::new(rank, &options.schedule),
             summary: SourceSummary { name, ..SourceSummary::default() },
         }
@@ -193,6 +191,8 @@ impl Tap {
         progress: &mut Progress,
     ) {
         let (mut clock, mut accepted) = (self.source.clock(), 0);
+        // How many of those are decoded, and whether the others were all sifted.
+        let (mut decoded, mut are_sifted) = (0, true);
         progress.frames += frames.len() as u64;
         for at in 0..frames.len() {
             let frame = &mut frames[at];
@@ -216,11 +216,20 @@ impl Tap {
             if let Some(redated) = self.redated.last().filter(|it| it.from_ns <= frame.time) {
                 (frame.time, frame.next_time) = (redated.at_ns, None);
             }
-            let listed = number.and_then(|number| self.listed_refusal(frame, number));
             let admitted = match self.is_of_tap {
                 true => clock.admit_from(self.clock_time, frame),
                 false => clock.admit_spread(self.clock_time, frame),
             };
+            let listed =
+                number.and_then(|number| self.range_of(number).map(|it| (number, it.sifts())));
+            let is_sifted = listed.is_some_and(|(_, sifts)| sifts);
+            if is_sifted && !are_sifted {
+                self.ahead.accept(&mut self.source, &frames[decoded..accepted], buffer);
+                (decoded, are_sifted) = (accepted, true);
+            }
+            let frame = &mut frames[at];
+            let listed =
+                listed.and_then(|(number, _)| self.listed_refusal(frame, admitted.ok(), number));
             match (listed, admitted) {
                 (Some(reason), _) => self.refuse(*frame, reason, true),
                 (_, Err(reason)) => self.refuse(*frame, reason, false),
@@ -237,6 +246,7 @@ impl Tap {
                         frames.swap(accepted, at);
                     }
                     accepted += 1;
+                    are_sifted &= is_sifted;
                 }
             }
         }
@@ -245,21 +255,30 @@ impl Tap {
         self.summary.last_ns =
             self.summary.last_ns.max(frames[..accepted].last().map(|it| it.time));
         self.source.sample(&frames[..accepted]);
-        self.ahead.accept(&mut self.source, &frames[..accepted], buffer);
+        self.ahead.accept(&mut self.source, &frames[decoded..accepted], buffer);
     }
 
     #[inline]
-    fn listed_refusal(&mut self, frame: &Frame, number: u64) -> Option<Refusal> {
+    fn range_of(&mut self, number: u64) -> Option<&RefusedRange> {
         while self.listed.pop_if(|range| range.last < number).is_some() {}
-        self.listed
-            .last()
-            .filter(|range| range.first <= number)
-            .and_then(|range| self.is_among(range, *frame, number).then_some(range.reason))
+        self.listed.last().filter(|range| range.first <= number)
     }
 
     #[inline(never)]
-    fn is_among(&self, range: &RefusedRange, frame: Frame, number: u64) -> bool {
-        range.has(number, Source::peek(&frame, self.zones), &self.grouper)
+    fn listed_refusal(
+        &mut self,
+        frame: &Frame,
+        time: Option<Time>,
+        number: u64,
+    ) -> Option<Refusal> {
+        let range = self.listed.last()?;
+        // A frame that is refused in any case must leave the source as it is.
+        let mut unused = time.is_none().then(|| Source::new(self.source.zones()));
+        let (frame, source) = (
+            Frame { time: time.unwrap_or(frame.time), ..*frame },
+            unused.as_mut().unwrap_or(&mut self.source),
+        );
+        range.has(number, &frame, source, &self.grouper).then_some(range.reason)
     }
 
     #[cold]

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use seine_batch::{Cursor, Record, Sharder, SliceError};
 use seine_capture::Refusal;
-use seine_detect::{Group, Grouper, Groups};
+use seine_detect::{Group, Grouper, Groups, Reassembly};
 use seine_model::{Packet, SECOND, Stamp, Time};
 
 use super::chunk::{Chunk, Fate, Outline};
@@ -36,9 +36,6 @@ pub(super) struct Culler {
     open: Option<(u64, Time)>,
     floods: Option<CulledFloods>,
     groups: Option<CulledGroups>,
-    /// If so, a receipt must list each frame, since one that completes a tunnel's datagram does not
-    /// show its packet's addresses.
-    has_fragmented_tunnels: bool,
 }
 
 /// What the cluster has left as a chunk leaves the spool.
@@ -72,14 +69,12 @@ struct Spooled {
     stamp: Stamp,
     /// Without its payload.
     packet: Option<Packet<'static>>,
-    /// `None` for one that is never culled.
-    route: Option<(Group, ShardId)>,
+    route: (Group, ShardId),
 }
 
 impl Culler {
     /// Comes before each spell of reading.
     pub fn follow(&mut self, recorder: &mut Recorder, will_sift: bool, sent_until: Time) {
-        self.has_fragmented_tunnels |= recorder.intake().has_fragmented_tunnels();
         let refusing = self.floods.as_ref().filter(|it| !it.floodgate.refused.is_empty());
         let stretch_ends = self.open.is_some_and(|(first, since)| {
             let has_backlog =
@@ -118,7 +113,7 @@ impl Culler {
         let quota = quota.filter(|_| (CULLED_FROM..=GROUPS_CULLED_UP_TO).contains(&age));
         let is_watched = self.floods.as_ref().is_some_and(|it| !it.floodgate.is_open());
         if quota.is_some() || self.groups.is_some() || is_watched {
-            let frames = frames_of(&chunk, shape, self.has_fragmented_tunnels)?;
+            let frames = frames_of(&chunk, shape)?;
             quota.into_iter().for_each(|quota| self.widen(&chunk, &frames, quota, shape));
             let ended = self.groups.as_mut().filter(|_| backlog.is_none());
             ended.into_iter().for_each(|it| it.until = Some(u64::MAX));
@@ -155,7 +150,7 @@ impl Culler {
         let span = chunk.outline.until.saturating_sub(chunk.outline.from);
         let budget =
             quota.for_all(span as f64 / (shape.tuning.batch_ms * 1_000_000) as f64, chunk.offered);
-        let routes = frames.iter().filter_map(|frame| frame.route);
+        let routes = frames.iter().map(|frame| frame.route);
         let shed = || Ration::shed_of(routes.clone(), &budget);
         let Some(CulledGroups { groups, excess, .. }) = &mut self.groups else {
             let (capture, groups, reason) = (chunk.tap.mark.capture, shed(), quota.reason());
@@ -177,14 +172,19 @@ impl Culler {
             .groups
             .as_ref()
             .map_or((Groups::NONE, floodgate.reason()), |it| (it.groups, it.reason));
-        let terms = Terms { reason, groups: &groups, floods: &floodgate.refused.clone() };
+        let terms = Terms {
+            reason,
+            groups: &groups,
+            floods: &floodgate.refused.clone(),
+            reassembly: Reassembly::BeforeAll,
+        };
         for Spooled { stamp, packet, .. } in frames.iter().filter(|_| !terms.floods.is_empty()) {
             packet.iter().for_each(|packet| floodgate.foresee(packet, stamp.time));
         }
         let mut verdicts = frames.iter().map(|Spooled { stamp, packet, route }| {
             let verdict = match (*route, packet) {
-                (Some((group, _)), _) if groups.has(group) => Verdict::OfGroup(group),
-                (Some(_), Some(packet)) => floodgate.judge(packet, stamp.time),
+                ((group, _), _) if groups.has(group) => Verdict::OfGroup(group),
+                (_, Some(packet)) => floodgate.judge(packet, stamp.time),
                 _ => Verdict::Accepted,
             };
             are_refused.push(verdict.is_refusal());
@@ -194,10 +194,7 @@ impl Culler {
         for earlier in chunk.batch.refusals.iter().cloned().map(Some).chain([None]) {
             let before = next..earlier.as_ref().map_or(u64::MAX, |run| run.first);
             for (number, (time, verdict)) in before.zip(verdicts.by_ref()) {
-                match self.has_fragmented_tunnels {
-                    true => refusals.note_alone(number, time, reason, verdict),
-                    false => refusals.note(number, time, &terms, verdict),
-                }
+                refusals.note(number, time, &terms, verdict);
             }
             if let Some(run) = earlier {
                 next = run.first + run.frames;
@@ -221,11 +218,7 @@ impl Culler {
 }
 
 /// In the order of their numbers.
-fn frames_of(
-    chunk: &Chunk,
-    shape: &Shape,
-    spares_fragments: bool,
-) -> Result<Vec<Spooled>, SliceError> {
+fn frames_of(chunk: &Chunk, shape: &Shape) -> Result<Vec<Spooled>, SliceError> {
     let grouper = Grouper::new(Grouper::key_of(shape.secret));
     let (mut frames, mut rest, mut record) = (Vec::new(), chunk.slices.clone(), Record::default());
     for &(shard, len) in &chunk.batch.slices {
@@ -234,13 +227,8 @@ fn frames_of(
         while !cursor.is_empty() {
             cursor.read(&mut record)?;
             let packet = record.has_packet.then_some(record.packet);
-            let is_spared = spares_fragments && packet.is_none_or(|it| it.fragment.is_some());
             let route = (grouper.group(packet.map(|it| (it.src, it.dst))), shard);
-            frames.push(Spooled {
-                stamp: record.packet.stamp,
-                packet,
-                route: (!is_spared).then_some(route),
-            });
+            frames.push(Spooled { stamp: record.packet.stamp, packet, route });
         }
     }
     frames.sort_by_key(|frame| frame.stamp);

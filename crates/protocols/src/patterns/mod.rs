@@ -86,7 +86,11 @@ impl Patterns {
             };
             for &(index, _) in own.iter().filter(is_sought) {
                 let coverages = coverages.get_or_insert_with(|| openings.coverages(packet.payload));
-                if self.automata[index].finds(packet, coverages[index]) {
+                let finds = |packet: &Packet| self.automata[index].finds(packet, coverages[index]);
+                let start = packet.seen_bytes.and_then(|seen| packet.payload.get(..seen.into()));
+                if finds(packet)
+                    && !start.is_some_and(|payload| finds(&Packet { payload, ..*packet }))
+                {
                     let pattern = PatternIndex(index as u32);
                     let data = EventData::DatagramMatch { from_client, pattern };
                     emit(Finding { data, from_client });

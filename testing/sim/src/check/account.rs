@@ -124,8 +124,12 @@ impl Account {
         for (number, captured) in (1..).zip(self.frames.iter()) {
             while ranges.next_if(|range| range.last < number).is_some() {}
             let frame = captured.frame();
-            let packet = seine_capture::Source::peek(&frame, Zones::default());
-            let is_listed = |range: &&&RefusedRange| range.has(number, packet, &grouper);
+            let admitted = seine_capture::Frame {
+                time: source.admit(&frame, 0).unwrap_or(frame.time),
+                ..frame
+            };
+            let is_listed =
+                |range: &&&RefusedRange| range.has(number, &admitted, &mut source, &grouper);
             let listed = ranges.peek().filter(is_listed).map(|range| range.reason);
             if file_starts.binary_search(&number).is_ok() {
                 earlier.extend(own.drain(..));

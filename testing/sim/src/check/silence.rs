@@ -192,8 +192,9 @@ pub(super) fn losses_in_file(account: &Account) -> (Vec<Time>, Vec<Range<Time>>)
     let fate = |(number, frame): (u64, seine_capture::Frame)| {
         while ranges.next_if(|range| range.last < number).is_some() {}
         let time = source.admit(&frame, 0).ok()?;
-        let packet = seine_capture::Source::peek(&frame, Zones::default());
-        let is_refused = ranges.peek().is_some_and(|range| range.has(number, packet, &grouper));
+        let admitted = seine_capture::Frame { time, ..frame };
+        let is_refused =
+            ranges.peek().is_some_and(|it| it.has(number, &admitted, &mut source, &grouper));
         Some((!is_refused).then(|| source.accept(&frame, time).0.time))
     };
     let fates: Vec<_> =

@@ -39,10 +39,9 @@ fn fragments_of_scans(are_first: bool) -> Wire {
     each(1.0, 0.0..12.0, |scanner| (0..26).map(|to| fragment(scanner, to)).collect())
 }
 
-/// The first scan shows that the tunnel is split.
-fn assert_names_later_scanners(scene: &Scene) {
+fn assert_names_all_scanners(scene: &Scene) {
     let record = scene.run.site.record.lock();
-    for subject in (1..12).map(|scanner| format!("10.7.0.{scanner} 23")) {
+    for subject in (0..12).map(|scanner| format!("10.7.0.{scanner} 23")) {
         let is_named = record.alerts.values().any(|(it, _)| it.alert.subject == subject);
         assert!(is_named, "{subject} is not named");
     }
@@ -57,13 +56,12 @@ fn a_split_tunnel_is_read_through_a_takeover_and_a_lost_worker_node() {
         scene.at(3.5);
         scene.kill(&[writer, scene.worker_nodes()[0]]);
         scene.assert_is_whole();
-        assert_names_later_scanners(scene);
+        assert_names_all_scanners(scene);
     });
 }
 
 #[test]
-#[should_panic(expected = "10.7.0.4 23 is not named")]
-fn known_issue_a_young_ingress_must_learn_again_that_a_tunnel_is_split() {
+fn a_young_ingress_reads_a_split_tunnel_from_its_first_frame() {
     stage(3, 2, [true, false].map(fragments_of_scans)).play(|scene| {
         let writer = scene.writer(EAST);
         scene.writer(WEST);
@@ -71,7 +69,7 @@ fn known_issue_a_young_ingress_must_learn_again_that_a_tunnel_is_split() {
         scene.restart(&[writer], 0.0);
         scene.catch_up(5.0);
         scene.assert_accepts_every_frame();
-        assert_names_later_scanners(scene);
+        assert_names_all_scanners(scene);
     });
 }
 
@@ -113,10 +111,8 @@ fn an_overload_sheds_whole_pairs_of_a_tunnel_that_fragments() {
     assert_sheds_whole_pairs::<3>(4, 400..1_200);
 }
 
-/// A fragment that overtakes its first is spared only while a quarter of the first ones are accepted.
 #[test]
-#[should_panic(expected = "pairs are whole")]
-fn known_issue_a_heavy_overload_cuts_pairs_of_a_tunnel_whose_fragments_are_reversed() {
+fn so_does_a_heavy_one_if_all_fragments_are_reversed() {
     assert_sheds_whole_pairs::<12>(1, 0..1_200);
     assert_sheds_whole_pairs::<16>(1, 0..1_200);
 }
