@@ -195,12 +195,14 @@ fn every_wrapping_gives_the_same_packet() {
         payload: b"hello",
         ..Packet::default()
     };
+    let mut first = None;
     for (name, link, data) in wrappings() {
         let (mut source, frame) = (Source::default(), frame(link, &data));
         assert_eq!(source.peek_pair(&frame), Some((CLIENT, SERVER)), "{name}");
         let packet = source.accept(&frame, SECOND).1.unwrap();
         assert_eq!((packet.ttl, packet.ack()), (64, Some(0)), "{name}");
         let (tcp_header, route) = Default::default();
+        let expected = Packet { fingerprint: *first.get_or_insert(packet.fingerprint), ..expected };
         assert_eq!(Packet { ttl: 0, tcp_header, route, ..packet }, expected, "{name}");
         assert_eq!((source.counts().ip_frames, frame.has_ip()), (1, true), "{name}");
     }
