@@ -129,7 +129,7 @@ fn version_1_still_resumes() {
     let mut entries: Entries = postcard::from_bytes(SAVED_VERSION_1).unwrap();
     let mut source = Source::resume(Zones::None, &entries).unwrap();
     let packets = stateful_packets();
-    assert_eq!(accept(&mut source, SECOND, &packets[1]), None);
+    assert_eq!(accept(&mut source, SECOND, &packets[1]).map(|it| it.payload.len()), Some(58));
     assert_eq!(accept(&mut source, SECOND, &packets[2]).unwrap().stamp.tie, 3);
     save(&mut source, &mut entries);
     assert_eq!(entries.len(), 1, "the mark of the banner is gone");
