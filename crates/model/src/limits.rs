@@ -5,6 +5,9 @@ use crate::{SECOND, Time};
 const MAX_TIMEOUT: Time = 24 * 3600 * SECOND;
 const MAX_HOLE_BYTES: u32 = 1 << 24;
 
+/// The most by which two taps' stamps of one moment differ. Every wait for a slower tap follows from it.
+pub const SKEW: Time = SECOND / 4;
+
 /// The timeouts and limits of flows. Each is per flow, so none depends on the pool's size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {

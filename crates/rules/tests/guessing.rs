@@ -9,7 +9,7 @@ use seine_model::EventKind::{
     self, ChallengeMet, LoginFailed, LoginPutOff, LoginRedirected, LoginSucceeded, LongSession,
     ShortSession,
 };
-use seine_model::{Addr, Event, SECOND, Time, Value};
+use seine_model::{Addr, Event, SECOND, SKEW, Time, Value};
 use seine_protocols::Service;
 use seine_rules::Keyed;
 
@@ -572,6 +572,54 @@ fn a_typo_may_be_mended_over_another_connection_of_a_pool() {
         }
         assert_eq!(run.raised(), NOTHING, "{pool} {typos}");
     }
+}
+
+/// The refusal came over an old connection, which waited for a handshake, or through a slower tap.
+#[test]
+fn its_refusal_may_show_up_to_one_skew_after_the_login() {
+    let rules = |lag: Time, refusals: u64, has_forms: bool| {
+        let mut logins = Logins::new();
+        for person in 0..200 {
+            let password = 10 * person + 1;
+            logins.send(LoginSucceeded, (NAT, SERVER), &format!("{person}@0"), password);
+            logins.run.now += lag;
+            for nth in 1..=refusals {
+                let (form, typo) = if has_forms { (nth, 0) } else { (0, nth) };
+                logins.send(
+                    LoginFailed,
+                    (NAT, SERVER),
+                    &format!("{person}@{form}"),
+                    password + typo,
+                );
+            }
+            logins.run.now += SECOND;
+        }
+        logins.rules()
+    };
+    for has_forms in [false, true] {
+        assert_eq!(rules(SKEW - 1, 3, has_forms), NOTHING, "{has_forms}");
+        for (lag, refusals) in [(SKEW, 1), (0, 4)] {
+            assert!(rules(lag, refusals, has_forms).contains(&"password_guessing".into()));
+        }
+    }
+}
+
+#[test]
+fn a_verdicts_copy_from_beyond_a_nat_may_be_two_skews_late() {
+    let is_named = |lag: Time| {
+        let mut run = Run::new("", &[]);
+        for (nth, server) in (1..=10).flat_map(|nth| [(nth, SERVER), (nth, host(7))]) {
+            let fields = [
+                ("user", Value::Text(b"ann")),
+                ("password", Value::Number(nth)),
+                ("reply_seq", Value::Number(nth)),
+            ];
+            run.send(with_fields(event(LoginFailed, NAT, server, 21), &fields));
+            run.now += lag;
+        }
+        run.alerts.iter().any(|alert| alert.rule == "password_guessing")
+    };
+    assert_eq!([2 * SKEW - 1, 2 * SKEW].map(is_named), [false, true]);
 }
 
 #[test]
