@@ -87,6 +87,14 @@ mod tests {
         }
     }
 
+    /// This seed climbs to lines that take a place in the queues of four readers at once.
+    #[test]
+    fn pipelined_commands_keep_the_bound_on_memory() {
+        let ftp = origins::all().into_iter().find(|origin| origin.name == "ftp").unwrap();
+        let (price, traffic) = dearest(&ftp, Resource::Memory, 1000, 3);
+        assert!(price <= Resource::Memory.limit(), "{price}:\n{traffic}");
+    }
+
     #[test]
     fn the_search_finds_traffic_that_is_held_in_more_bytes_than_it_has() {
         let (price, _) = dearest(&origins::all()[0], Resource::Memory, 400, 1);

@@ -17,9 +17,10 @@ use crate::protocol::Emit;
 
 /// A notable command beyond this many overflows.
 const MAX_NOTABLE: usize = 4096;
-/// So does one beyond this many, unless the commands were as long as logins. A place takes more memory than a line.
-const FREE_PLACES: usize = 256;
-const PLACE_BYTES: usize = "PASS x\r\n".len();
+/// So does one for whose place these bytes have no room, with those that each byte of the commands has earned.
+/// The shortest login, `PASS x`, earns its own.
+const FREE_BYTES: usize = 10_240;
+const EARNED_BYTES: usize = 5;
 /// A command with a tag beyond this many makes the oldest overflow.
 const MAX_TAGGED: usize = 2048;
 /// A reply's tag is sought among this many of the oldest commands, and of the newest. Servers answer
@@ -140,10 +141,14 @@ impl<K: Tag + Clone, T: Alike> Waiting<(K, T)> {
 impl<T: Alike> Waiting<T> {
     pub fn push(&mut self, command: Option<T>) {
         self.pairing.command(!self.is_empty());
-        let room =
-            MAX_NOTABLE.min(FREE_PLACES + usize::from(self.pairing.sent_bytes) / PLACE_BYTES);
+        let bytes = FREE_BYTES + EARNED_BYTES * usize::from(self.pairing.sent_bytes);
+        let room = MAX_NOTABLE.min(bytes / size_of::<(u32, T)>());
         match command {
             Some(command) if self.notable.len() < room && self.overflow.is_none() => {
+                // To double would take twice what was earned.
+                if self.notable.len() == self.notable.capacity() {
+                    self.notable.reserve_exact(1 + self.notable.len() / 4);
+                }
                 return self.notable.push_back((std::mem::take(&mut self.plain), command));
             }
             Some(command) if !self.overflow.as_ref().is_some_and(|it| it.is_full()) => {
