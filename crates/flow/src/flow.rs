@@ -1,10 +1,9 @@
 //! What is remembered of every flow.
 
-use seine_model::{SECOND, Time};
+use seine_model::{SECOND, SKEW, Time};
 
 use crate::key::Side;
 use crate::memories::MS;
-use crate::sightings::LATEST_COPY;
 
 /// The bits of [`Flow::state`].
 pub mod bit {
@@ -81,15 +80,18 @@ impl Flow {
 
     /// Whether a flow that takes its place with this state may be a slower tap's sight of it.
     #[inline(always)]
-    pub fn may_be_copied_by(&self, state: u16, now: Time) -> bool {
+    pub fn may_be_copied_by(&self, state: u16, now: Time, linger: Time) -> bool {
         let age_ms = serial(now, None).wrapping_sub(self.serial) as i32;
         let began_alike = self.has(bit::BEGAN_WITH_SYN | bit::BEGAN_WITH_SYN_ACK)
             || self.has_failed() && state & bit::BEGAN_WITH_SYN != 0;
+        // An answer's copy comes a round trip after the SYN's, which has renewed the linger.
+        let is_answer = self.has(bit::BEGAN_WITH_SYN) && state & bit::BEGAN_WITH_SYN_ACK != 0;
         began_alike
             && self.has(bit::CLOSED)
             && self.deadline > now
             && (self.state ^ state) & bit::CLIENT_IS_HIGH == 0
-            && Time::from(age_ms.unsigned_abs()) < LATEST_COPY / MS
+            && (Time::from(age_ms.unsigned_abs()) < SKEW / MS
+                || is_answer && linger.saturating_sub(self.deadline - now) < SKEW)
     }
 
     /// Whether any body may matter to it, and not only a telling one.

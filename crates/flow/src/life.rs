@@ -49,7 +49,6 @@ pub mod effect {
     /// Its readers get the packet's body, and are told of a FIN or a RST.
     pub const READS: u16 = 1 << 6;
     pub const ENDS: u16 = 1 << 7;
-    pub const WAS_CLOSED: u16 = 1 << 8;
     /// It has raised an event.
     pub const SPEAKS: u16 = 1 << 9;
     /// It ends a flow that has a connection.
@@ -129,7 +128,7 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
         }
         let was_closed = self.flow.has(bit::CLOSED);
         let idles = if segment.is_some() { effect::IDLES_AS_TCP } else { effect::IDLES };
-        self.effects |= if was_closed { effect::WAS_CLOSED } else { idles };
+        self.effects |= if was_closed { 0 } else { idles };
 
         if let Some(segment) = segment {
             if self.flow.has(bit::PENDING) {

@@ -206,7 +206,9 @@ impl<'a> Turns<'a> {
     #[inline(never)]
     fn take(&mut self, flow: &mut Flow, arrival: &Arrival, mut step: Step) {
         let (ends, old) = (&self.burst.ends(arrival.series), *flow);
-        if step.has(effect::STARTS) && old.may_be_copied_by(step.state, arrival.time) {
+        let may_be_copy = step.has(effect::STARTS)
+            && old.may_be_copied_by(step.state, arrival.time, self.config.limits.linger);
+        if may_be_copy {
             step = self.rejoin(&old, step, arrival.time);
         }
         if step.has(effect::STARTS) {
@@ -239,13 +241,7 @@ impl<'a> Turns<'a> {
             for Wait { purpose, delay } in
                 self.read(flow, (ends, arrival), step).into_iter().flatten()
             {
-                // If the flow ends at the same time, the timer that was set first wins.
-                if !step.has(effect::WAS_CLOSED)
-                    || flow.deadline > arrival.time.saturating_add(delay)
-                    || self.connections.outlasts(flow, self.config.readers())
-                {
-                    self.set_timer(flow, (ends, arrival), purpose, delay);
-                }
+                self.set_timer(flow, (ends, arrival), purpose, delay);
             }
             if !self.connections.later_waits.is_empty() {
                 self.set_later_timers(flow, ends, (arrival.stamp(), 0));
@@ -253,19 +249,20 @@ impl<'a> Turns<'a> {
         }
         if step.effects & effect::LIFE == effect::LINGERS
             && flow.has(bit::CLOSED)
-            && self.connections.get(flow).is_some_and(|connection| !connection.is_over())
+            && (may_be_copy || self.connections.get(flow).is_some_and(|it| !it.is_over()))
         {
             self.set_timer(flow, (ends, arrival), Purpose::Linger, self.config.limits.linger);
         }
     }
 
     /// The step by which half a handshake joins the flow that it would replace. That flow's try stands
-    /// as it is. Only its connection can tell a copy from the next one, so it is open again.
+    /// as it is. It stays closed, since no copy of its close need follow. If this is the next connection, that outlasts it.
     #[cold]
     fn rejoin(&mut self, old: &Flow, start: Step, now: Time) -> Step {
         let both = |bit| of(Side::Low, bit) | of(Side::High, bit);
         let read_out = if old.has(bit::READ_OUT) { bit::READ_OUT | bit::HAS_SEQ } else { 0 };
-        let open = old.state & !(bit::CLOSED | both(bit::FINISHED) | read_out);
+        let closing = old.state & (bit::CLOSED | both(bit::FINISHED));
+        let open = old.state & !(closing | read_out);
         if old.has_failed() {
             let case = start.case.with_other(open | bit::BEGAN_WITH_SYN | both(bit::SENT));
             let effects = self.config.step(case).1 & effect::SPEAKS;
@@ -276,7 +273,12 @@ impl<'a> Turns<'a> {
         let case = start.case.with_other(open & !(u16::from(is_try) * of(old.client(), bit::SENT)));
         let (state, effects) = self.config.step(case);
         self.connections.hand_on(old, now);
-        Step { case, state, effects, ..start }
+        if is_try {
+            return Step { case, state, effects, ..start };
+        }
+        let effects = effects & !effect::LIFE | effect::LINGERS;
+        let deadline = now.saturating_add(self.config.limits.linger);
+        Step { case, state: state | closing, effects, deadline }
     }
 
     #[inline(always)]
@@ -338,7 +340,7 @@ impl<'a> Turns<'a> {
     fn fire(&mut self, flow: &mut Flow, (time, timer): &(Time, Timer)) {
         let &Timer { ref ends, sender, serial: flow_serial, purpose, cause } = timer;
         let (config, key, moment) = (self.config, Ends(ends), Moment { time: *time, cause });
-        // A flow that is forgotten at this very time is so by a timer set no earlier than this.
+        // A flow that is forgotten at this very time still gets its timers.
         let is_stale = flow.deadline < *time
             || flow.serial != flow_serial
                 && !(purpose.is_of_stream() && self.connections.is_inherited(flow));

@@ -81,6 +81,35 @@ fn nor_does_one_behind_a_firewall() {
     check(123_456_789);
 }
 
+/// The slower tap sees one direction, so it has no copy of the whole close.
+#[test]
+fn a_copy_of_half_a_handshake_hides_no_later_syn() {
+    let closes: [&[(bool, u8)]; 3] =
+        [&[(UP, RST)], &[(UP, ACK), (DOWN, RST)], &[(UP, FIN | ACK), (DOWN, FIN | ACK)]];
+    for (close, side) in closes.into_iter().flat_map(|it| [(it, CLIENT), (it, SERVER)]) {
+        for later_ms in [1500, 60_000] {
+            let mut talk = Talk::tcp(21);
+            talk.flags(UP, SYN).flags(DOWN, SYN | ACK);
+            close.iter().for_each(|&(up, flags)| _ = talk.flags(up, flags));
+            let mut both = seen_twice(&talk, 100_000, 0);
+            both.trace.retain(|it| it.header.stamp.source == 0 || it.header.src == side);
+            both.ends = talk.ends;
+            both.at(later_ms).send(UP, SYN, 99_000_000, &[]);
+            assert_eq!(both.attempts(), [(AttemptAnswered, 0), (AttemptFailed, later_ms + 1000)]);
+        }
+    }
+}
+
+#[test]
+fn a_real_connection_in_the_place_of_such_a_copy_is_read_for_as_long_as_it_lasts() {
+    let mut talk = Talk::ftp();
+    talk.guess("ann").flags(UP, FIN | ACK).flags(DOWN, FIN | ACK).at(100).seq = [5 << 20, 9 << 20];
+    talk.flags(UP, SYN).flags(DOWN, SYN | ACK).say(DOWN, "220 ready\r\n").guess("bob");
+    talk.at(4000).say(UP, "USER eve\r\n").say(DOWN, "331 go on\r\n");
+    talk.at(60_000).say(UP, "PASS guess\r\n").say(DOWN, "530 no\r\n");
+    assert_eq!(crate::order::logins(talk.trace), ["-ann", "-bob", "-eve"]);
+}
+
 /// What becomes of so many segments with data and no handshake, whose copies come in that source.
 fn contacts_of_stray_data(segments: usize, delay_us: u64, source: u16) -> Vec<EventKind> {
     let mut talk = Talk::tcp(9000);

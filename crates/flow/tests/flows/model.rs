@@ -124,7 +124,8 @@ impl<'a> Model<'a> {
     fn next_timer(&self) -> Option<(Moment, Timer, usize)> {
         let mut timers = Vec::new();
         for (index, flow) in self.flows.iter().enumerate() {
-            timers.push((flow.end, Timer::Forget, index));
+            let cause = Stamp { time: Time::MAX, ..flow.end.cause };
+            timers.push((Moment { cause, ..flow.end }, Timer::Forget, index));
             timers.extend(flow.pending.map(|(moment, _)| (moment, Timer::Decide, index)));
             for (up, stream) in [false, true].into_iter().zip(&flow.streams) {
                 timers.extend(stream.deadlines.values().map(|&at| (at, Timer::Hole(up), index)));
@@ -167,7 +168,16 @@ impl<'a> Model<'a> {
 
         let has_key = |ends: &Endpoints| [sent, reversed(sent)].contains(ends);
         let (ms, opened) = ((stamp.time / MS) as i64, if syn { sent } else { reversed(sent) });
-        let is_copied = |it: &&(_, i64, _)| (syn || syn_ack) && it.0 == opened && ms - it.1 < 250;
+        let has_just_closed = |number| {
+            let flow =
+                self.flows.iter().find(|it| (it.number, it.first_flags) == (number, Some(SYN)));
+            flow.is_some_and(|it| stamp.time + self.limits.linger < it.end.time + 250 * MS)
+        };
+        let is_copied = |it: &&(_, i64, _)| {
+            it.0 == opened
+                && ((syn || syn_ack) && ms - it.1 < 250 || syn_ack && has_just_closed(it.2))
+        };
+        let mut is_copy = false;
         if let Some(&(ends, _, number)) = self.starts.iter().find(is_copied) {
             match self.flows.iter_mut().find(|flow| flow.number == number) {
                 // Its attempt has failed.
@@ -179,7 +189,11 @@ impl<'a> Model<'a> {
                 Some(flow)
                     if flow.closed && [Some(SYN), Some(SYN | ACK)].contains(&flow.first_flags) =>
                 {
-                    (flow.closed, flow.finished) = Default::default();
+                    (is_copy, flow.end) = (true, after(stamp, self.limits.linger));
+                    // The rest of its try is still to come.
+                    if syn && flow.first_flags != Some(SYN) {
+                        (flow.closed, flow.finished) = Default::default();
+                    }
                 }
                 _ => {}
             }
@@ -187,7 +201,7 @@ impl<'a> Model<'a> {
         self.flows.retain(|flow| {
             let belongs = flow.first_flags == Some(SYN)
                 || (flow.first_flags == Some(SYN | ACK) && flow.ends == sent);
-            let replaced = if flow.closed { syn || syn_ack } else { syn && !belongs };
+            let replaced = if flow.closed { (syn || syn_ack) && !is_copy } else { syn && !belongs };
             !(replaced && [sent, reversed(sent)].contains(&flow.ends))
         });
         let found = self.flows.iter().position(|flow| [sent, reversed(sent)].contains(&flow.ends));

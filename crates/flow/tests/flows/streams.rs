@@ -111,7 +111,7 @@ fn waiting_bytes_are_read_only_if_their_timer_comes_before_the_flows_end() {
         let mut talk = Talk::ftp();
         talk.skip(UP, 6);
         if reset_first {
-            talk.flags(DOWN, RST).flags(UP, RST);
+            talk.flags(DOWN, RST).flags(UP, RST).at(1);
         }
         talk.say(UP, "NOOP\r\n").flags(DOWN, RST);
         assert_eq!(talk.run(&config(&[LoginFailed])).1.holes, holes);
