@@ -5,6 +5,14 @@
 
 **Cause** (by reading). Room is judged by each group's best majority, so nothing is kept back on the worst disk. A replica drops old segments only once it has written a snapshot and a new segment.
 
-**Open, not tried.** Each replica could hold a reserve file, and give it up for those two writes.
+**Fix.** A keeper holds 4 MiB back. The first write that finds the disk full gives that up, and no replica takes an entry until it is back, so the room goes to votes and snapshots.
+
+| Option | Verdict |
+|---|---|
+| A reserve for each replica, given up for its snapshot | Any other replica's entries could take the freed room first, and a keeper can have hundreds. Not built. |
+| No file, but no entries below some free space | Another program takes that space. Not built. |
+| **One file for all, and no entries without it** | Chosen. Its blocks lie beyond its end, so copies of the folder do not grow. |
+
+A snapshot that fails is removed at once, so that a large one of the alert log does not keep the room from the journal's.
 
 **Test.** `core/keeper-never-frees-*`.

@@ -7,6 +7,10 @@
 
 **Fix.** A keeper's memos note its data folder's start mark. If the folder comes back with another, it has run elsewhere, and the memos are dropped. Memos of 6cdc6deb have no such note, and are kept.
 
-**What cannot be told.** A disk too full to take a new mark on the other machine shows no such run. Nor does an old copy, but two old disks of three are not survived anyway.
+**A full disk** took no new mark on the other machine, since the mark waits for the identity file to list it. The keeper ran all the same, and the alert was lost again.
+To wait for that mark, with a reserve to make its room, would have stopped every upgrade beside a full disk, since earlier releases hold no reserve. So each run has a second mark, which no file lists.
+It is a rename, and needs no block. The keeper says nothing until that is synced.
 
-**Tests.** `memos_outlast_any_start_but_one_on_another_machine` and `core/keeper-that-moved-back-vouches-for-an-old-disk.py`.
+**What cannot be told.** An old copy shows no such run, but two old disks of three are not survived anyway.
+
+**Tests.** `memos_outlast_any_start_but_one_on_another_machine` and `core/keeper-that-moved-back-vouches-for-an-old-disk.py`, also with `full`.

@@ -1,12 +1,16 @@
 //! Where a keeper's replicas leave their memos: in memory that outlives the process but not the boot.
+//!
+//! They hold only while the data folder has run nowhere else. So each run leaves its name there, as
+//! that of an empty file, before it says anything.
 
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use crate::start_mark;
+use crate::{Error, start_mark};
 
+const RUN_PREFIX: &str = "run-";
 const SHARED_MEMORY: &str = "/dev/shm";
 /// A link to the data folder.
 const DATA: &str = "data";
@@ -32,16 +36,25 @@ pub(crate) fn folder(cluster: u64, data: &Path, start: &str) -> Option<PathBuf> 
     Some(folder)
 }
 
+/// Unlike a start's mark it waits for no other file to be written, so even a full disk takes it.
+pub(crate) fn mark_run(data: &Path, start: &str) -> Result<(), Error> {
+    start_mark::replace(data, RUN_PREFIX, &run_mark(start))
+}
+
+fn run_mark(start: &str) -> String {
+    format!("{RUN_PREFIX}{start}")
+}
+
 /// A run on another machine has heard peers that these memos have not, so they must vouch for nobody.
 fn take_up(folder: &Path, data: &Path, start: &str) -> io::Result<()> {
-    let mut marks = start_mark::marks(data);
+    let mut marks = [start_mark::marks(data), start_mark::named(data, RUN_PREFIX)].concat();
     let is_outdone = |known: PathBuf| marks.iter().any(|mark| known.iter().all(|it| it != &**mark));
     if fs::read_link(folder.join(STARTS)).is_ok_and(is_outdone) {
         fs::remove_dir_all(folder)?;
     }
     fs::create_dir_all(folder)?;
-    // A full disk may keep its former mark.
-    marks.push(start.into());
+    // This run may end before it has replaced the former marks.
+    marks.extend([start.into(), run_mark(start)]);
     let next = folder.join("next-starts");
     _ = fs::remove_file(&next);
     symlink(marks.join("/"), &next)?;
@@ -65,6 +78,7 @@ fn memos_outlast_any_start_but_one_on_another_machine() {
     let finds_memo = |machine: &Path, is_marked| {
         let (folder, start) = (machine.join("memos"), start_mark::new());
         take_up(&folder, data.path(), &start).unwrap();
+        mark_run(data.path(), &start).unwrap();
         if is_marked {
             start_mark::renew(data.path(), &start).unwrap();
         }
@@ -77,4 +91,6 @@ fn memos_outlast_any_start_but_one_on_another_machine() {
     fs::remove_file(here.join("memos").join(STARTS)).unwrap();
     start_mark::renew(data.path(), &start_mark::new()).unwrap();
     assert_eq!([here, there, here].map(|it| finds_memo(it, true)), [true, false, false]);
+    // The disk is too full for the identity, and so keeps its start's mark.
+    assert_eq!([here, there, here].map(|it| finds_memo(it, false)), [true, false, false]);
 }

@@ -16,9 +16,13 @@ const PREFIX: &str = "start-";
 const REMEMBERED: usize = 1_000;
 
 pub(crate) fn marks(data: &Path) -> Vec<String> {
+    named(data, PREFIX)
+}
+
+pub(crate) fn named(data: &Path, prefix: &str) -> Vec<String> {
     let files = fs::read_dir(data).into_iter().flatten().flatten();
     let names = files.filter_map(|file| file.file_name().into_string().ok());
-    names.filter(|name| name.starts_with(PREFIX)).collect()
+    names.filter(|name| name.starts_with(prefix)).collect()
 }
 
 /// `starts` is what the folder's identity lists, unless that is damaged.
@@ -49,7 +53,12 @@ pub(crate) fn add(starts: &mut Vec<String>, mark: &str) {
 
 /// Only once the identity lists it.
 pub(crate) fn renew(data: &Path, mark: &str) -> Result<(), Error> {
-    let (path, earlier) = (data.join(mark), marks(data));
+    replace(data, PREFIX, mark)
+}
+
+/// Leaves `mark` as the only file with that prefix, and syncs that. It takes no block of the disk.
+pub(crate) fn replace(data: &Path, prefix: &str, mark: &str) -> Result<(), Error> {
+    let (path, earlier) = (data.join(mark), named(data, prefix));
     match earlier[..] {
         [] => File::create(&path).map(drop),
         _ => earlier.iter().try_for_each(|earlier| fs::rename(data.join(earlier), &path)),

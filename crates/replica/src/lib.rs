@@ -22,7 +22,7 @@ mod transfer;
 mod wire;
 
 pub use config::{Config, MemberId};
-pub use disk::{Disk, FileDisk, MemoryDisk, Part};
+pub use disk::{Disk, FileDisk, MemoryDisk, Part, Reserve};
 pub use error::Error;
 pub use membership::Membership;
 pub use position::Position;

@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
 """Two keepers move to new machines, and the move is taken back. k3's disk travels with it both ways, and is never old. k2 gets a copy of its
 disk, and returns to the original. Meanwhile k1 and k2 have saved an alert while k3 was stopped. So one disk is old and k1 is down:
-the others must wait for k1, and keep the alert. With `control`, k3 stays on its machine."""
+the others must wait for k1, and keep the alert. With `control`, k3 stays on its machine.
+With `full`, k3's disk is full for as long as it is on the other machine."""
 
 import json
 import os
+import sys
 import time
 
 from lib import base
@@ -32,16 +34,20 @@ def scanners(t=60):
 
 def body():
     r.sh("mount -t tmpfs tmpfs /dev/shm; mkdir shm; mount -t tmpfs tmpfs shm")
+    is_full = "full" in sys.argv
+    is_full and r.sh("mkdir data-k3; mount -t tmpfs -o size=256m tmpfs data-k3")
     r.up(workers=1, rules=None)
     ingest(1)
     r.must("keepers", "wait")
     r.sig("KILL", "k2", "k3")
     r.sh("mv data-k2 first-k2; cp -a first-k2 data-k2")
+    is_full and r.sh("! cat /dev/zero > data-k3/junk")
     start_on("new2", "k2")
     r.start("k3") if CONTROL else start_on("new3", "k3")
     ingest(2)
-    r.must("keepers", "wait")
+    is_full or r.must("keepers", "wait")
     r.sig("KILL", "k3")
+    is_full and os.remove("data-k3/junk")
     ingest(3)
     before = scanners()
     say("saved:", before)

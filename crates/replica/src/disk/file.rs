@@ -6,6 +6,7 @@ use std::{
     io::{self, Read, Seek, SeekFrom},
     panic::resume_unwind,
     path::{Path, PathBuf},
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
@@ -15,7 +16,7 @@ use rustix::fs::{Advice, fadvise};
 use seine_encryption::Keyring;
 
 use super::{
-    Disk, Part,
+    Disk, Part, Reserve,
     direct::{Appender, Buffer},
     last_block::LastBlock,
     note::Note,
@@ -38,6 +39,7 @@ pub struct FileDisk {
     buffer: Buffer,
     last_block: LastBlock,
     memo: Option<Note>,
+    reserve: Option<Arc<Reserve>>,
     /// The file that has had an append since its last sync.
     unsynced: Option<String>,
     /// Spent since the last sync.
@@ -70,6 +72,7 @@ impl FileDisk {
             directory: File::open(&path)?,
             last_block: LastBlock::recover(&path)?,
             memo: None,
+            reserve: None,
             unsynced: None,
             path,
             keys,
@@ -97,6 +100,19 @@ impl FileDisk {
         Self { memo: file.map(Note::new), ..self }
     }
 
+    /// All replicas on one file system must have the same.
+    pub fn with_reserve(self, reserve: Arc<Reserve>) -> Self {
+        Self { reserve: Some(reserve), ..self }
+    }
+
+    fn writing<T>(&mut self, write: impl FnOnce(&mut Self) -> io::Result<T>) -> io::Result<T> {
+        let outcome = write(self);
+        match &self.reserve {
+            Some(reserve) => reserve.yield_to(outcome),
+            None => outcome,
+        }
+    }
+
     fn find(&self, name: &str) -> Option<usize> {
         self.appenders.iter().position(|(open, _)| open == name)
     }
@@ -119,6 +135,43 @@ impl FileDisk {
             fs::rename(spare.path, path)?;
         }
         self.start_appending(name, 0)
+    }
+
+    fn append_to_file(&mut self, name: &str, parts: &[&dyn Part]) -> io::Result<()> {
+        let start = Instant::now();
+        self.drop_old_spare()?;
+        let slot = self.find(name).map_or_else(|| self.create(name), Ok)?;
+        let appender = &mut self.appenders[slot].1;
+        if self.unsynced.replace(name.to_owned()).as_deref() != Some(name) {
+            if !matches!(appender.tail(), (0, [])) {
+                self.last_block.save(name, appender.tail())?;
+            }
+            if self.last_block.is_beside() {
+                appender.keep_writes();
+            }
+        }
+        appender.append(&mut self.buffer, parts)?;
+        self.append_time += start.elapsed();
+        Ok(())
+    }
+
+    fn sync_file(&mut self, name: &str) -> io::Result<Duration> {
+        let start = Instant::now();
+        let has_grown = self.unsynced.as_deref() == Some(name);
+        match self.find(name) {
+            Some(slot) if has_grown => self.sync_with_copy(slot)?,
+            // The last run may have ended between an append and its note.
+            Some(slot) => {
+                self.appenders[slot].1.file().sync_data()?;
+                self.last_block.catch_up(name)?;
+            }
+            None => File::open(self.path.join(name))?.sync_data()?,
+        }
+        self.unsynced.take_if(|unsynced| unsynced == name);
+        if std::mem::take(&mut self.directory_changed) {
+            self.directory.sync_all()?;
+        }
+        Ok(start.elapsed() + std::mem::take(&mut self.append_time))
     }
 
     /// A copy that follows the sync shows that a torn append was never confirmed. A slow disk cannot
@@ -178,21 +231,11 @@ impl Disk for FileDisk {
     }
 
     fn append(&mut self, name: &str, parts: &[&dyn Part]) -> io::Result<()> {
-        let start = Instant::now();
-        self.drop_old_spare()?;
-        let slot = self.find(name).map_or_else(|| self.create(name), Ok)?;
-        let appender = &mut self.appenders[slot].1;
-        if self.unsynced.replace(name.to_owned()).as_deref() != Some(name) {
-            if !matches!(appender.tail(), (0, [])) {
-                self.last_block.save(name, appender.tail())?;
-            }
-            if self.last_block.is_beside() {
-                appender.keep_writes();
-            }
-        }
-        appender.append(&mut self.buffer, parts)?;
-        self.append_time += start.elapsed();
-        Ok(())
+        self.writing(|disk| disk.append_to_file(name, parts))
+    }
+
+    fn has_room_for_entries(&mut self) -> bool {
+        self.reserve.as_ref().is_none_or(|reserve| reserve.take())
     }
 
     fn truncate(&mut self, name: &str, len: u64) -> io::Result<()> {
@@ -251,21 +294,6 @@ impl Disk for FileDisk {
     }
 
     fn sync(&mut self, name: &str) -> io::Result<Duration> {
-        let start = Instant::now();
-        let has_grown = self.unsynced.as_deref() == Some(name);
-        match self.find(name) {
-            Some(slot) if has_grown => self.sync_with_copy(slot)?,
-            // The last run may have ended between an append and its note.
-            Some(slot) => {
-                self.appenders[slot].1.file().sync_data()?;
-                self.last_block.catch_up(name)?;
-            }
-            None => File::open(self.path.join(name))?.sync_data()?,
-        }
-        self.unsynced.take_if(|unsynced| unsynced == name);
-        if std::mem::take(&mut self.directory_changed) {
-            self.directory.sync_all()?;
-        }
-        Ok(start.elapsed() + std::mem::take(&mut self.append_time))
+        self.writing(|disk| disk.sync_file(name))
     }
 }

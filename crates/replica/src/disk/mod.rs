@@ -5,12 +5,14 @@ mod file;
 mod last_block;
 mod memory;
 mod note;
+mod reserve;
 
 use std::{io, time::Duration};
 
 use bytes::Bytes;
 pub use file::FileDisk;
 pub use memory::MemoryDisk;
+pub use reserve::Reserve;
 use seine_encryption::Keyring;
 
 use crate::Position;
@@ -56,6 +58,11 @@ pub trait Disk: Send {
     /// Adds the parts to the end of a file, which is created if need be. Of the files with one
     /// extension, only the one that was last created or truncated takes appends.
     fn append(&mut self, name: &str, parts: &[&dyn Part]) -> io::Result<()>;
+
+    /// False while its last room is kept for the writes that let a log shrink.
+    fn has_room_for_entries(&mut self) -> bool {
+        true
+    }
 
     fn truncate(&mut self, name: &str, len: u64) -> io::Result<()>;
 

@@ -234,6 +234,9 @@ impl LogStore {
 
     fn write(&mut self, state: HardState) -> Result<(), Error> {
         self.check_room()?;
+        if !self.is_written() && !self.disk.has_room_for_entries() {
+            return Err(io::Error::from(io::ErrorKind::StorageFull).into());
+        }
         let previous = self.position(self.written);
         let entries = self.newest.from(self.written + 1).cloned();
         self.wal.write(&mut *self.disk, previous, entries, state)?;
@@ -313,7 +316,11 @@ impl LogStore {
     pub fn save_some(&mut self, step_bytes: usize) -> Result<Option<Bytes>, Error> {
         let Some(mut saving) = self.saving.take() else { return Ok(None) };
         self.check_room()?;
-        if !saving.step(&mut *self.disk, step_bytes)? {
+        let is_whole = saving.step(&mut *self.disk, step_bytes).inspect_err(|_| {
+            // Another group's snapshot may fit where this one does not.
+            _ = self.disk.remove(&saving.snapshot.file.name.text);
+        })?;
+        if !is_whole {
             self.saving = Some(saving);
             return Ok(None);
         }
