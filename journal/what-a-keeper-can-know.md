@@ -1,3 +1,5 @@
+Its two sections on founding are replaced by [a command](founding-by-command.md).
+
 # What a keeper can know at its start
 
 ## The problem

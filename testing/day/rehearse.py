@@ -54,6 +54,7 @@ class Stage:
         subprocess.run(self.operator.command("init", *keepers, "--workers", workers), check=True, stdout=sys.stderr)
         for nth in range(KEEPERS):
             self.start_keeper(f"k{nth}")
+        subprocess.run(self.operator.command("keepers", "found"), check=True, stdout=sys.stderr)
         # The doubled pool fits with one node lost.
         each = -(-2 * workers // (WORKER_NODES - 1))
         for name in (f"w{nth}" for nth in range(WORKER_NODES)):

@@ -159,6 +159,8 @@ class Rig:
         self.start(*self.keepers)
         for w in range(workers):
             self.worker(f"w{w + 1}")
+        if "keepers found" in self.cli("keepers", "--help").stdout:  # Those of an earlier release do it by themselves.
+            self.must("keepers", "found")
         self.watch(paths, copies, flags, real, **traffic)
 
     def watch(

@@ -39,6 +39,8 @@ struct Settings {
 pub struct Local {
     pub access: Access,
     pub roster: Roster,
+    /// A founding then waits for the backup, even if the cluster has had it before.
+    pub is_restoring: bool,
 }
 
 /// The first keepers of a local cluster.
@@ -54,7 +56,7 @@ impl Local {
         let access = Access::open(dir)?;
         let access = Access { dir: fs::canonicalize(dir).at(dir)?, ..access };
         let roster = Roster::new(&access.dir);
-        Ok(dir.join(SETTINGS).exists().then_some(Self { access, roster }))
+        Ok(dir.join(SETTINGS).exists().then_some(Self { access, roster, is_restoring: false }))
     }
 
     /// Makes the cluster's files, with worker nodes of these sizes. Nothing runs yet.
@@ -76,7 +78,7 @@ impl Local {
         workers_per_node: u32,
     ) -> Result<Self, Error> {
         let access = Access { dir: fs::canonicalize(&access.dir).at(&access.dir)?, ..access };
-        let local = Self { roster: Roster::new(&access.dir), access };
+        let local = Self { roster: Roster::new(&access.dir), access, is_restoring: false };
         files::write_in_first_format(
             &local.path(SETTINGS),
             &Settings { workers_per_node, worker_nodes_named: 0, memory_bytes: None },
@@ -231,6 +233,12 @@ impl Local {
         saved_holder(&self.path("access").join(name), &self.path("data").join(name), name)
     }
 
+    /// Whether no keeper has data, not even a removed one. All their folders are on this machine.
+    pub fn is_empty(&self) -> Result<bool, Error> {
+        let listed = self.roster.nodes()?.into_iter().map(|node| node.name);
+        Ok(listed.chain(self.removed_keepers()?).all(|name| self.holder(&name).is_none()))
+    }
+
     fn start_until_ready(&self, client: &mut Client) -> Result<Status, Error> {
         let mut started = Vec::new();
         self.start_restored_keepers()?;
@@ -252,6 +260,9 @@ impl Local {
             self.start(&stopped)?;
             drop(starts);
             self.start_needed_keepers(client, &nodes)?;
+            if self.is_empty()? {
+                client.found(self.is_restoring, || nodes.iter().any(|it| self.has_stopped(it)))?;
+            }
             match self.wait_for(client, &nodes, is_ready) {
                 // One that was killed just before `up` can take a moment to go.
                 Err(_) if nodes.iter().any(|node| self.has_stopped(node)) => {}
@@ -288,14 +299,19 @@ impl Local {
         if removed.is_empty() {
             return Ok(());
         }
+        let is_empty = self.is_empty()?;
         let has_failed = || nodes.iter().any(|node| self.has_stopped(node));
         loop {
             let needed = |survey: &Survey| {
                 let mut down = survey.keepers.iter().filter(|keeper| !keeper.up);
                 down.find(|keeper| removed.contains(&keeper.name)).cloned()
             };
-            let is_clear =
-                |survey: &Survey| survey.is_running || needed(survey).is_some() || has_failed();
+            let is_clear = |survey: &Survey| {
+                survey.is_running
+                    || is_empty && survey.is_ready_for_founding()
+                    || needed(survey).is_some()
+                    || has_failed()
+            };
             client.survey_until(&[], is_clear)?;
             // The first keeper to answer may have missed a removal.
             let survey = client.survey()?;

@@ -8,13 +8,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use seine_cluster::{Address, Charter, KeeperInfo};
+use seine_cluster::{Address, Charter};
 use seine_encryption::Key;
 use seine_net::{Authority, Credential, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{At, Error};
-use crate::{files, later_keepers};
+use crate::files;
 
 const ADDRESSES: &str = "cluster.json";
 const CREDENTIAL: &str = "credential.pem";
@@ -23,10 +23,8 @@ const CHARTER: &str = "charter.json";
 const PARTS: [&str; 3] = [Authority::FILE_NAME, CREDENTIAL, CHARTER];
 /// It is there until a new cluster's folder is whole, and nothing uses the folder before that.
 const UNFINISHED: &str = "unfinished-cluster";
-/// It lies beside a charter whose backup has been restored, and so outlasts the data. It holds the cluster's id.
-const RESTORED: &str = "restore-finished";
-/// The format of charters from which a restore leaves that file, and has a name of its own.
-const RESTORES_ARE_NOTED_SINCE: u32 = 7;
+/// The format of charters from which a restore has a name of its own.
+const RESTORES_ARE_NAMED_SINCE: u32 = 7;
 
 #[derive(Serialize, Deserialize)]
 struct Addresses {
@@ -40,10 +38,6 @@ pub struct Access {
     pub seeds: Vec<Address>,
     /// The keepers that its clients have been told of, which all its clones share.
     pub learnt: Arc<Mutex<BTreeSet<Address>>>,
-}
-
-fn is_restored(folder: &Path, charter: &Charter) -> bool {
-    fs::read_to_string(folder.join(RESTORED)).is_ok_and(|id| id.trim() == charter.id.to_string())
 }
 
 /// Makes a cluster's identity in `dir`, with an operator's access to it, and lets `finish` add the
@@ -162,13 +156,15 @@ impl Access {
 
     /// Only the founder's folder and those of keepers have it.
     pub fn charter(&self) -> Result<Charter, Error> {
-        let (charter, format): (Charter, _) = files::read_with_format(&self.dir.join(CHARTER))?;
-        Ok(charter.of_format(format))
+        self.charter_with_format().map(|(charter, format)| charter.of_format(format))
+    }
+
+    pub(crate) fn charter_with_format(&self) -> Result<(Charter, u32), Error> {
+        files::read_with_format(&self.dir.join(CHARTER))
     }
 
     pub(crate) fn name_in_credentials(&self) -> Result<String, Error> {
-        let (Charter { id, shape, founders, .. }, format) =
-            files::read_with_format(&self.dir.join(CHARTER))?;
+        let (Charter { id, shape, founders, .. }, format) = self.charter_with_format()?;
         // Not its id: a new authority may come from another `seine init` for the same keepers.
         let mut words =
             Vec::from_iter(founders.iter().map(|it| format!("{}={}", it.name, it.address)));
@@ -176,37 +172,8 @@ impl Access {
         let machines = format!("{:08x}", crc32fast::hash(words.join(" ").as_bytes()));
         // A restore is a new cluster, also on the old one's machines. One that an earlier release
         // made keeps the name that its credentials have.
-        let is_named = shape.backup.is_some() && format >= RESTORES_ARE_NOTED_SINCE;
+        let is_named = shape.backup.is_some() && format >= RESTORES_ARE_NAMED_SINCE;
         Ok(if is_named { format!("{machines}{}{id:x}", seine_net::RESTORE_MARK) } else { machines })
-    }
-
-    /// The charter for a founding, which waits for a backup only the first time.
-    pub fn founding_charter(&self) -> Result<Charter, Error> {
-        let mut charter = self.charter()?;
-        if is_restored(&self.dir, &charter) {
-            charter.shape = charter.shape.without_backup();
-        }
-        Ok(charter)
-    }
-
-    pub fn note_restored(&self) -> Result<(), Error> {
-        let charter = self.charter()?;
-        let id = charter.id.to_string();
-        let mut unnoted = self.charter_folders().filter(|it| !is_restored(it, &charter));
-        unnoted.try_for_each(|folder| files::replace(&folder.join(RESTORED), id.as_bytes()))
-    }
-
-    /// Makes keepers whose data is gone wait for the backup again.
-    pub fn forget_restored(&self) -> Result<(), Error> {
-        let mut notes = self.charter_folders().map(|it| it.join(RESTORED)).filter(|it| it.exists());
-        notes.try_for_each(|note| fs::remove_file(&note).at(&note))
-    }
-
-    /// Its own, and the keepers' that were made with it.
-    fn charter_folders(&self) -> impl Iterator<Item = PathBuf> {
-        let granted = fs::read_dir(self.dir.join("access")).into_iter().flatten().flatten();
-        let folders = granted.map(|folder| folder.path()).chain([self.dir.clone()]);
-        folders.filter(|it| it.join(CHARTER).exists())
     }
 
     /// Writes a folder for another node or client. Over an earlier one, it renews the credential,
@@ -239,19 +206,9 @@ impl Access {
         let granted = Self::new(dir, self.seeds.clone());
         credential.save(&granted.credential_path())?;
         if role == Role::Keeper {
-            let (charter, format): (Charter, _) = files::read_with_format(&self.dir.join(CHARTER))?;
-            if charter.founders.iter().all(|founder| founder.name != name) {
-                self.note_keepers(&[KeeperInfo { name: name.into(), address: "".into() }], None);
-            } else if !dir.join(CHARTER).exists() {
-                later_keepers::save(dir, charter.id, later_keepers::load(&self.dir, charter.id))?;
-            }
             // It keeps its format, since the keeper may still run the program that wrote it.
             let original = self.dir.join(CHARTER);
             files::replace(&dir.join(CHARTER), &fs::read(&original).at(&original)?)?;
-            let is_earlier = charter.shape.backup.is_some() && format < RESTORES_ARE_NOTED_SINCE;
-            if is_earlier || is_restored(&self.dir, &charter) {
-                granted.note_restored()?;
-            }
         }
         granted.save_seeds()?;
         Ok(granted)

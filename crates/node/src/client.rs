@@ -138,6 +138,14 @@ impl Client {
         done: impl Fn(&Survey) -> bool,
     ) -> Result<Survey, Error> {
         self.start_survey(lost);
+        self.follow_survey(done)
+    }
+
+    pub(crate) fn follow_survey(
+        &mut self,
+        done: impl Fn(&Survey) -> bool,
+    ) -> Result<Survey, Error> {
+        self.driver.wake();
         let mut watch = Stopwatch::start();
         loop {
             self.driver.turn(TURN);
@@ -185,9 +193,6 @@ impl Client {
                 let keepers = status.keepers.iter().map(|keeper| keeper.address.clone());
                 self.driver.wire.access.learn(keepers.clone());
                 self.operator().learn(keepers);
-                for gone in status.keepers.iter().filter(|it| it.retired && it.replicas == 0) {
-                    self.access().note_keepers(&[], Some(&gone.name));
-                }
                 Ok(*status)
             }
             _ => Err(unexpected()),

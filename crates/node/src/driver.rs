@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use seine_cluster::status::RefusedPeer;
 use seine_cluster::timing;
-use seine_cluster::{Actor, Address, EARLY, Input, LaterKeepers, Message, Now, Outbox, Peer};
+use seine_cluster::{Actor, Address, EARLY, Input, Message, Now, Outbox, Peer};
 use seine_net::{
     ConnectionId, Endpoint, Frame, Greeting, Incoming, OtherBuild, Role, Task, max_frame_bytes,
 };
@@ -177,15 +177,6 @@ impl Outbox for Wire {
 
     fn max_frame_bytes(&self) -> usize {
         self.max_frame_bytes
-    }
-
-    fn load_recollection(&mut self) -> Option<LaterKeepers> {
-        matches!(self.endpoint.role(), Role::Ingress | Role::Operator)
-            .then(|| self.access.load_recollection())
-    }
-
-    fn save_recollection(&mut self, keepers: &LaterKeepers) {
-        self.access.save_recollection(keepers);
     }
 }
 

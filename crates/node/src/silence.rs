@@ -36,6 +36,7 @@ pub(crate) fn explain(survey: &Survey, wire: &Wire) -> String {
     }
     let in_quorum = |keeper: &SurveyedKeeper| keeper.up && keeper.groups_not_ready.is_empty();
     let state = match survey.keepers.iter().any(in_quorum) {
+        _ if !survey.has_data() => "its keepers are empty",
         true => "not all of its keepers are ready",
         false => "its keepers have no quorum",
     };
@@ -47,7 +48,14 @@ pub fn describe_keepers(survey: &Survey) -> String {
     let mut lines: Vec<_> = survey.keepers.iter().map(describe).collect();
     let down = survey.keepers.iter().filter(|keeper| !keeper.up).map(|keeper| &*keeper.name);
     let (down, awaited) = (down.collect::<Vec<_>>(), survey.awaited());
-    if !down.is_empty() {
+    if !survey.has_data() {
+        lines.extend((!down.is_empty()).then(|| format!("Start {}", down.join(", "))));
+        lines.push(
+            "If this is a new cluster, `seine keepers found` founds it. If it has run before, start \
+             the keepers that have its data"
+                .into(),
+        );
+    } else if !down.is_empty() {
         lines.push(format!("Start {}, and all resumes by itself", down.join(", ")));
     }
     if survey.keepers.iter().any(|keeper| keeper.in_doubt) {
@@ -71,6 +79,7 @@ fn describe(keeper: &SurveyedKeeper) -> String {
         address,
         up,
         foreign,
+        empty,
         in_doubt,
         waiting_for,
         groups_not_ready,
@@ -87,6 +96,8 @@ fn describe(keeper: &SurveyedKeeper) -> String {
     } else if !waiting_for.is_empty() {
         let awaited: Vec<_> = waiting_for.iter().map(String::as_str).collect();
         format!("is {up_as}, and waits for {}", awaited.join(", "))
+    } else if *empty && !*in_doubt {
+        "is up, and empty".into()
     } else if *in_doubt || !groups_not_ready.is_empty() {
         format!("is {up_as}; replicas without a leader or catching up: {}", groups_not_ready.len())
     } else if !unheard.is_empty() {

@@ -30,6 +30,7 @@ def is_faulty(folder):
             role, flags = ("keeper", ["--data", f"{folder}/{name}"]) if name in keepers else ("worker", [])
             argv = [SEINE, "node", "--dir", f"{folder}/c/access/{name}", "--memory", "512MiB", *flags]
             nodes[name] = subprocess.Popen(argv, stderr=subprocess.DEVNULL, preexec_fn=confine[role])
+        run(SEINE, "keepers", "found", "--dir", folder + "/c")
         run(SEINE, "ingest", "--dir", folder + "/c", "-r", "gen:seed=1,rate=5k,seconds=5", "--wait")
         print(
             f"after {time.time() - began:.0f} s the cluster has {len(run(SEINE, 'alerts', '--dir', folder + '/c').stdout.splitlines())} alerts"

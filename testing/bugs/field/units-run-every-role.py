@@ -48,6 +48,7 @@ def is_faulty(folder):
         for role, line in roles.items():
             argv = [*as_its_user(role), program, *line.split()]
             running[role] = subprocess.Popen(argv, preexec_fn=confinement(role), process_group=0, cwd=folder)
+        run(program, "keepers", "found", "--dir", folder + "/c")
         time.sleep(5)
         running["ingest"].send_signal(signal.SIGHUP)
         reloaded = running["ingest"].wait(30)

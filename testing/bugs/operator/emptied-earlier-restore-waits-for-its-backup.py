@@ -15,6 +15,7 @@ from lib.operator import (
     alerts,
     cli,
     end,
+    found,
     install,
     keeper,
     main,
@@ -57,6 +58,7 @@ def body():
     for k in KEEPERS:
         shutil.rmtree(f"{D}/access/{k}")
         must(cli("grant", "keeper", k, "--out", f"{D}/access/{k}"))
+    found("--again")
     start_keepers()
     ingested = show(cli("ingest", "-r", scans_file("scans", 1, 10, 1_700_000_000), "--wait", t=20))
     return (ingested.returncode or len(alerts()) != 10) and "no alert is saved: " + verdict()

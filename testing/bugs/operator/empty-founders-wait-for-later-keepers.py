@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """k4 and k5 have replaced k2 and k3. After a power loss the founders come back with empty disks while those two are away. They must not found a second cluster,
-the status must name whom they wait for, and all alerts must be back once k4 and k5 are.
-With `emptied` the founders have heard k4, and then k4 and k5 are emptied too: a new cluster must be founded. With `lost` that takes `presume-lost`.
+the status must say to start the keepers that have the data, and all alerts must be back once k4 and k5 are.
+With `emptied` the founders have heard k4, and then k4 and k5 are emptied too: `seine keepers found --again` must found a new cluster. With `lost` k4 and k5 stay away, and it must too.
 With `regranted` their access folders are new too, and with `unused` they are copies of those that `seine init` made. With `tap`, an ingress calls them before the operator does.
 With `control` the founders keep their disks."""
 
@@ -54,17 +54,21 @@ def body():
     r = show(cli("status"))
     if r.returncode == 0:
         return "the founders have founded a second cluster"
-    if "k5" not in r.stdout + r.stderr:
-        return "the status does not name the keepers that have the data"
+    if not {"emptied", "control"} & {*sys.argv} and "start the keepers that have its data" not in r.stdout + r.stderr:
+        return "the status does not say what to do"
     if "emptied" in sys.argv:
         end("k4")
         empty(LATER)
         before = []
     if "lost" in sys.argv:
-        must(show(cli("keepers", "presume-lost", *LATER, "--disks-are-intact", t=20)))
+        if "--again" not in show(cli("keepers", "found")).stderr:
+            return "a second founding is not refused"
         before = []
     else:
         [keeper(k) for k in LATER]
+    if not before:
+        time.sleep(2)
+        must(show(cli("keepers", "found", "--again", t=20)))
     if show(cli("keepers", "wait", t=30)).returncode:
         return "the cluster does not run"
     return alerts() != before and "the log has other alerts"

@@ -10,13 +10,14 @@ import time
 
 from lib.base import CONTROL, P, log, say
 from lib.local import wait_for_taps
-from lib.operator import NEW, finish, ingest, init, install, keeper, main, ready, traffic, until, worker
+from lib.operator import NEW, finish, found, ingest, init, install, keeper, main, ready, traffic, until, worker
 from lib.taps import tap
 
 
 def body():
     init(3)
     install(NEW)
+    found("--again")
     KS = ("k1", "k2", "k3")
     [keeper(k) for k in KS]
     worker("w1")

@@ -6,7 +6,7 @@ all keepers wait for k4. With `control` the ingress has also run once after the 
 import shutil
 
 from lib.base import CONTROL, D, T, must
-from lib.operator import cli, end, init, keeper, main, ready, scans_file, status, until, verdict, worker
+from lib.operator import cli, end, found, init, keeper, main, ready, scans_file, status, until, verdict, worker
 
 FIRST = ("k1", "k2", "k3")
 
@@ -36,6 +36,7 @@ def body():
     shutil.rmtree(T + "/data")
     for k in FIRST:
         keeper(k)
+    found("--again")
     ready()
     return feed(3).returncode and verdict()
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Founded on k1 to k3. k4 and k5 are added, and k2 and k3 removed, so all data is on k1, k4 and k5. After a power loss the founders come back with empty disks (one
-copy in three) and unused copies of the access folders that `seine init` made. The operator's folder has forgotten that it saw k4 and k5, but it granted them, so the founders must wait.
-With `old` that folder is a copy from before then too. The founders then take traffic as a second cluster, and restart twice before k4 and k5 return.
+copy in three) and unused copies of the access folders that `seine init` made. The founders must wait, and `seine keepers found` must refuse.
+With `old` the operator's folder is a copy from before the founding too, and the founders must still wait. A second cluster is then founded by that command, takes traffic, and restarts twice before k4 and k5 return.
 At the end the founders are emptied again, so that only what k4 and k5 hold is read. With `control` k4 and k5 start first."""
 
 import os
@@ -17,7 +17,7 @@ FOUNDERS, LATER = ["k1", "k2", "k3"], ["k4", "k5"]
 
 
 def is_waiting():
-    assert until(lambda: (r := cli("status")).returncode == 0 or "k5" in r.stdout + r.stderr, 40), verdict()
+    assert until(lambda: (r := cli("status")).returncode == 0 or "keepers found" in r.stdout + r.stderr, 40), verdict()
     return cli("status").returncode != 0
 
 
@@ -50,18 +50,25 @@ def body():
     [shutil.rmtree(f"{D}/access/{k}") for k in FOUNDERS]
     [shutil.copytree(f"{T}/unused/access/{k}", f"{D}/access/{k}") for k in FOUNDERS]
     [shutil.rmtree(f"{T}/data/{k}") for k in FOUNDERS]
-    os.remove(D + "/recalled-keepers.json")
     if "old" in sys.argv:
         [os.remove(f"{D}/{name}") for name in set(os.listdir(D)) - set(os.listdir(T + "/unused"))]
     [keeper(k) for k in LATER * CONTROL + FOUNDERS]
     worker("w1")
-    if CONTROL or not is_waiting():
+    if CONTROL:
         take_traffic()
+    elif not is_waiting():
+        return "the founders have founded a second cluster by themselves"
+    elif "old" in sys.argv:
+        must(cli("keepers", "found"))
+        take_traffic()
+    elif "--again" not in cli("keepers", "found").stderr or not is_waiting():
+        return "a second founding is not refused"
     CONTROL or [keeper(k) for k in LATER]
     time.sleep(8)
     shown = parse(cli("alerts", t=5).stdout)
     say("all five run:", len(shown), "alerts;", verdict())
-    is_spoiled = set(map(key, before)) - set(map(key, shown)) or "replica_stopped" in verdict()
+    is_hidden = set(map(key, before)) - set(map(key, shown))
+    is_spoiled = is_hidden and not ("old" in sys.argv and "kept apart" in verdict()) or "replica_stopped" in verdict()
     end(*FOUNDERS, *LATER)
     [shutil.rmtree(f"{T}/data/{k}") for k in FOUNDERS]
     [keeper(k) for k in LATER]

@@ -6,7 +6,7 @@ import shutil
 import time
 
 from lib.base import CONTROL, D, T, must, spawn
-from lib.operator import ADDRESS, S, cli, end, keeper, log, main, ready, until, up, verdict, worker
+from lib.operator import ADDRESS, S, cli, end, found, keeper, log, main, ready, until, up, verdict, worker
 
 KEEPERS = ("k1", "k2", "k3")
 
@@ -19,7 +19,9 @@ def body():
     founders = [w for k in KEEPERS for w in ("--keeper", f"{k}={ADDRESS[k]}")]
     restore = spawn("restore", S, "restore", "--from", T + "/backup", "--dir", D, *founders)
     assert until(lambda: "Waiting" in log("restore"))
-    CONTROL or end("restore")
+    if not CONTROL:
+        end("restore")
+        found()
     for k in KEEPERS:
         keeper(k)
     worker("w1")

@@ -9,10 +9,7 @@ use seine_encryption::Envelope;
 use seine_model::{GOLDEN_RATIO, Role};
 use serde::de::DeserializeOwned;
 
-use crate::actor::recollection::Recollection;
 use crate::actor::{Input, Now, Outbox, Peer};
-use crate::message::control::Query;
-use crate::message::history::LaterKeepers;
 use crate::message::history::Moment;
 use crate::message::map::{Address, GroupId, KeeperId, Map, View};
 use crate::message::tuning::ms;
@@ -36,8 +33,7 @@ const TAPS_PER_SLOWDOWN: usize = 32;
 const MOST_SLOWDOWN: u32 = 5;
 
 struct Call<T> {
-    /// `None` for a recollection, which all other calls wait for.
-    tag: Option<T>,
+    tag: T,
     group: GroupId,
     verb: Verb,
     body: Vec<Bytes>,
@@ -109,8 +105,6 @@ pub struct Calls<T> {
     next_number: u64,
     open: BTreeMap<u64, Call<T>>,
     answers: VecDeque<(T, Answer)>,
-    /// It is loaded at the first turn.
-    recollection: Option<Option<Recollection>>,
 }
 
 impl<T> Calls<T> {
@@ -129,7 +123,6 @@ impl<T> Calls<T> {
             next_number: nonce.wrapping_mul(GOLDEN_RATIO) >> 8,
             open: BTreeMap::new(),
             answers: VecDeque::new(),
-            recollection: None,
         }
     }
 
@@ -171,30 +164,12 @@ impl<T> Calls<T> {
             group,
             Verb::Command,
             (body, envelope.map_or(0, |envelope| envelope.bytes())),
-            Some(tag),
+            tag,
         );
     }
 
     pub fn query(&mut self, group: GroupId, body: Bytes, tag: T) {
-        self.call(group, Verb::Query, (vec![body], 0), Some(tag));
-    }
-
-    /// Takes the later keepers of a cluster that has had a source, or `None` for any other. That one
-    /// is not to be believed if it must first be told of those that are recalled.
-    pub fn believes(&mut self, later_keepers: Option<LaterKeepers>) -> bool {
-        let Some(Some(recollection)) = &mut self.recollection else { return true };
-        if let Some(keepers) = later_keepers {
-            recollection.note(keepers);
-        } else if let Some(keepers) = recollection.take_untold() {
-            let query = wire::pack(&Query::Recall(keepers));
-            self.call(GroupId::Control, Verb::Query, (vec![query], 0), None);
-            return false;
-        }
-        true
-    }
-
-    pub fn is_recalling(&self) -> bool {
-        self.open.values().any(|call| call.tag.is_none())
+        self.call(group, Verb::Query, (vec![body], 0), tag);
     }
 
     fn call(
@@ -202,7 +177,7 @@ impl<T> Calls<T> {
         group: GroupId,
         verb: Verb,
         (body, enveloped_bytes): (Vec<Bytes>, usize),
-        tag: Option<T>,
+        tag: T,
     ) {
         self.next_number += 1;
         let call = Call {
@@ -228,7 +203,7 @@ impl<T> Calls<T> {
     /// Of the calls that are open, or whose answers have yet to be taken.
     pub fn tags(&self) -> impl Iterator<Item = &T> {
         let answered = self.answers.iter().map(|(tag, _)| tag);
-        self.open.values().flat_map(|call| &call.tag).chain(answered)
+        self.open.values().map(|call| &call.tag).chain(answered)
     }
 
     pub fn awaits(&self, message: &Message) -> bool {
@@ -236,7 +211,7 @@ impl<T> Calls<T> {
     }
 
     pub fn cancel(&mut self, is_it: impl Fn(&T) -> bool) {
-        self.open.retain(|_, call| !call.tag.as_ref().is_some_and(&is_it));
+        self.open.retain(|_, call| !is_it(&call.tag));
         self.answers.retain(|(tag, _)| !is_it(tag));
     }
 
@@ -328,24 +303,13 @@ impl<T> Calls<T> {
             }
         };
         let call = self.open.remove(&id.number).expect("it was just found");
-        self.answers.extend(call.tag.map(|tag| (tag, Answer(answer))));
+        self.answers.push_back((call.tag, Answer(answer)));
     }
 
     /// Sends what is due, and returns when more will be.
     pub fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
         let (mut next, mut refused) = (Duration::MAX, Vec::new());
-        match &mut self.recollection {
-            Some(Some(recollection)) => recollection.save(out),
-            Some(None) => {}
-            None => {
-                self.recollection = Some(Recollection::load(out));
-                self.believes(None);
-            }
-        }
-        let is_recalling = self.is_recalling();
-        for (&number, call) in
-            self.open.iter_mut().filter(|(_, it)| it.tag.is_none() == is_recalling)
-        {
+        for (&number, call) in &mut self.open {
             if call.due <= now.uptime {
                 let holders = self.map.iter().flat_map(|map| map.holders(call.group));
                 let may_ask = |address: &&Address| {

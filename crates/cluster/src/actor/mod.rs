@@ -3,7 +3,6 @@
 pub(crate) mod builder;
 pub mod calls;
 pub(crate) mod pulse;
-mod recollection;
 pub mod subscription;
 pub(crate) mod vitals;
 
@@ -13,7 +12,6 @@ use bytes::Bytes;
 use seine_model::{ConnectionId, Role, Time};
 
 use crate::actor::vitals::Vitals;
-use crate::message::history::LaterKeepers;
 use crate::message::map::{Address, KeeperId, View};
 use crate::message::wire::Message;
 
@@ -107,13 +105,6 @@ pub trait Outbox {
     fn max_frame_bytes(&self) -> usize {
         usize::MAX
     }
-
-    /// The later keepers that this process's folder has noted. `None` if its role notes nothing.
-    fn load_recollection(&mut self) -> Option<LaterKeepers> {
-        None
-    }
-
-    fn save_recollection(&mut self, _: &LaterKeepers) {}
 }
 
 impl dyn Outbox + '_ {

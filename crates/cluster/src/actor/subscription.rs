@@ -71,8 +71,7 @@ impl Subscription {
         let is_stale = |known: &View| {
             view.clock.index < known.moment().index && known.map.history.holds(view.moment())
         };
-        let has_new_map = has_taps.is_some();
-        if known.is_some_and(is_stale) || has_new_map && !calls.believes(view.map.later_keepers()) {
+        if known.is_some_and(is_stale) {
             return Ok(None);
         }
         let goes_on = known.is_none_or(|known| view.map.history.holds(known.moment()));

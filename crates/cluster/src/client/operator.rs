@@ -13,6 +13,7 @@ use crate::client::survey::{Survey, Surveyor};
 use crate::message::control::{Command, Query, Reply, Request};
 use crate::message::map::{Address, GroupId};
 use crate::message::once::Ticket;
+use crate::message::survey::Founding;
 use crate::message::watch::Watcher;
 use crate::message::wire::{Port, pack};
 
@@ -68,6 +69,12 @@ impl Operator {
         self.surveyor = Some(Surveyor::new(self.seeds().to_vec(), self.next_survey, lost).into());
     }
 
+    /// Starts a survey that orders the first keepers to found the cluster, while all are up and empty.
+    pub fn start_founding(&mut self, awaits_backup: bool) {
+        self.start_survey(&[]);
+        self.surveyor.iter_mut().for_each(|it| it.founding = Some(Founding { awaits_backup }));
+    }
+
     /// For a long wait for something that a restore would undo. The next reply is then an error.
     pub fn watch_for_restore(&mut self, nonce: u64) {
         let calls = Calls::new(self.calls.port, self.seeds().to_vec(), nonce);
@@ -94,8 +101,7 @@ impl Operator {
 
     /// What the survey has found, or why a keeper refused. `None` if none runs.
     pub fn survey(&self, now: Now) -> Option<Result<Survey, String>> {
-        let is_recalling = self.calls.is_recalling();
-        self.surveyor.as_ref().map(|surveyor| Ok(Survey { is_recalling, ..surveyor.survey(now)? }))
+        self.surveyor.as_ref().map(|surveyor| surveyor.survey(now))
     }
 
     pub fn request(&mut self, mut request: Request) {
@@ -147,9 +153,6 @@ impl Operator {
             Ok(Reply::FirstRules(rules, from)) => {
                 self.first_rules.extend(rules);
                 self.ask(&Query::Rules { from });
-            }
-            Ok(Reply::Status(status)) if !self.calls.believes(status.later_keepers.clone()) => {
-                self.ask_status()
             }
             Ok(Reply::Rules(last)) => {
                 self.reply =

@@ -11,7 +11,7 @@ use serde::Serialize;
 use crate::actor::{Input, Now, Outbox, Peer};
 use crate::message::history::Moment;
 use crate::message::map::{Address, GroupId, KeeperId, KeeperInfo, Map, keeper_id};
-use crate::message::survey::Inspection;
+use crate::message::survey::{Founding, Inspection};
 use crate::message::tuning::ms;
 use crate::message::wire::{self, CallId, Kind, Message, Port, Response, Verb};
 
@@ -27,9 +27,6 @@ pub struct Survey {
     pub groups_without_majority: Vec<String>,
     /// Whether some keeper hears control.
     pub is_running: bool,
-    /// Control has yet to account for the keepers that this client recalls.
-    #[serde(skip)]
-    pub(crate) is_recalling: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -39,6 +36,8 @@ pub struct SurveyedKeeper {
     pub up: bool,
     /// It answers with the data of another founding or restore, and so is not up.
     pub foreign: bool,
+    /// It is up, and has no cluster's data.
+    pub empty: bool,
     /// Others have, or may have, later data than it has, and it cannot tell whether that counts.
     pub in_doubt: bool,
     /// The keepers whose silence keeps it in doubt, or its replicas from rejoining.
@@ -50,8 +49,6 @@ pub struct SurveyedKeeper {
     /// It has heard the rest since the survey began, so no earlier cut has gone unnoticed.
     #[serde(skip)]
     has_fresh_links: bool,
-    #[serde(skip)]
-    pub holds_data: bool,
 }
 
 impl SurveyedKeeper {
@@ -66,9 +63,7 @@ impl SurveyedKeeper {
 impl Survey {
     /// Whether any one keeper could stop now, and every group would go on.
     pub fn is_whole(&self) -> bool {
-        !self.keepers.is_empty()
-            && !self.is_recalling
-            && self.keepers.iter().all(SurveyedKeeper::is_ready)
+        !self.keepers.is_empty() && self.keepers.iter().all(SurveyedKeeper::is_ready)
     }
 
     /// Whether that keeper is silent, and all the others are ready without it.
@@ -76,6 +71,20 @@ impl Survey {
         let is_as_needed =
             |it: &SurveyedKeeper| if it.name == name { !it.up } else { it.is_ready() };
         self.is_running && self.keepers.iter().all(is_as_needed)
+    }
+
+    /// Whether any keeper that answers has a cluster's data, or has heard one that has.
+    pub fn has_data(&self) -> bool {
+        self.keepers.iter().any(|it| it.up && !it.empty || it.in_doubt || it.foreign)
+    }
+
+    pub fn is_ready_for_founding(&self) -> bool {
+        !self.keepers.is_empty() && !self.has_data() && self.keepers.iter().all(|it| it.up)
+    }
+
+    /// Until then, the loss of one disk could leave a founding without its order.
+    pub fn is_founded(&self) -> bool {
+        self.is_running && self.keepers.iter().all(|it| !it.empty)
     }
 
     pub fn awaited(&self) -> BTreeSet<&str> {
@@ -88,6 +97,8 @@ pub(crate) struct Surveyor {
     /// Tells answers to this survey from late ones to an earlier.
     number: u64,
     lost: Vec<KeeperId>,
+    pub founding: Option<Founding>,
+    runs: BTreeMap<KeeperId, u64>,
     /// The newest that any keeper of its history has.
     map: Option<Map>,
     /// Those whose last answer was that they hear control.
@@ -114,6 +125,8 @@ impl Surveyor {
             seeds,
             number,
             lost: lost.iter().map(|name| keeper_id(name)).collect(),
+            founding: None,
+            runs: BTreeMap::new(),
             map: None,
             running: BTreeSet::new(),
             full: BTreeSet::new(),
@@ -144,6 +157,7 @@ impl Surveyor {
             Ok((
                 Inspection::Keeper {
                     id,
+                    run,
                     map,
                     hears_control,
                     is_disk_full,
@@ -155,6 +169,9 @@ impl Surveyor {
             )) => {
                 let (since, are_fresh) = self.links.entry(id).or_insert((now.uptime, false));
                 *are_fresh |= longest_silence <= now.uptime - *since;
+                if self.runs.insert(id, run) != Some(run) && self.founding.is_some() {
+                    self.due = Duration::ZERO;
+                }
                 self.unheard.insert(id, unheard);
                 self.doubts.insert(id, awaited);
                 self.keepers.insert(id, (now.uptime, map.moment()));
@@ -199,6 +216,7 @@ impl Surveyor {
         if now.uptime < self.due {
             return self.due;
         }
+        self.order_founding(now, out);
         let call = CallId::single(Port::Node, self.number);
         let mut inspect = |address: &Address, port| {
             let frame =
@@ -216,6 +234,19 @@ impl Surveyor {
         }
         self.due = now.uptime + INSPECT_EVERY;
         self.due
+    }
+
+    fn order_founding(&self, now: Now, out: &mut dyn Outbox) {
+        if let (Some(order), Some(map)) = (self.founding, &self.map)
+            && self.survey(now).is_ok_and(|it| it.is_ready_for_founding())
+        {
+            for (keeper, &run) in
+                map.keepers.values().flat_map(|it| Some((it, self.runs.get(&it.id())?)))
+            {
+                let frame = wire::frame(Port::Node, Kind::Found { run, order }, []);
+                out.send(Peer::Keeper(keeper.address.clone()), frame);
+            }
+        }
     }
 
     pub fn survey(&self, now: Now) -> Result<Survey, String> {
@@ -254,7 +285,7 @@ impl Surveyor {
                     .map(|k| k.name.clone())
                     .collect(),
                 groups_not_ready: Vec::new(),
-                holds_data: map.is_holder(id),
+                empty: is_up(&id) && self.keepers[&id].1.index == 0,
                 has_fresh_links: self.links.get(&id).is_none_or(|(_, are_fresh)| *are_fresh),
                 unheard: unheard.filter_map(|id| Some(map.keepers.get(id)?.name.clone())).collect(),
             };
@@ -293,12 +324,7 @@ impl Surveyor {
             !newest.unwrap_or(&founding).has_majority(is_there)
         });
         let groups_without_majority = short.map(|(group, _)| group.to_string()).collect();
-        Ok(Survey {
-            keepers,
-            groups_without_majority,
-            is_running: self.running.iter().any(is_up),
-            is_recalling: false,
-        })
+        Ok(Survey { keepers, groups_without_majority, is_running: self.running.iter().any(is_up) })
     }
 }
 
@@ -346,6 +372,7 @@ mod tests {
             (map.into(), Vec::new(), Vec::new(), ms(silence_ms));
         let seen = Inspection::Keeper {
             id,
+            run: 1,
             map,
             hears_control: true,
             is_disk_full,
@@ -389,6 +416,7 @@ mod tests {
             let (id, awaited, unheard) = (keeper_id(name), Vec::new(), Vec::new());
             wire::pack(&Inspection::Keeper {
                 id,
+                run: 1,
                 map,
                 hears_control: false,
                 is_disk_full: false,
@@ -417,6 +445,7 @@ mod tests {
             let (id, awaited) = (keeper_id(name), Vec::new());
             wire::pack(&Inspection::Keeper {
                 id,
+                run: 1,
                 map,
                 hears_control,
                 is_disk_full: false,

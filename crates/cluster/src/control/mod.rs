@@ -13,7 +13,6 @@ mod disks;
 mod drain;
 mod file_ends;
 mod following;
-mod founding;
 mod hold;
 mod keeper_memory;
 mod lag;
@@ -49,7 +48,7 @@ use seine_rules::RuleSet;
 
 pub(crate) use self::state::Control;
 use self::watchers::Bulletin;
-use crate::group::state_machine::{Caller, Context, PUT_OFF, Rejection, StateMachine};
+use crate::group::state_machine::{Caller, Context, Rejection, StateMachine};
 use crate::message::control::{Command, Note, Query, Reply, Request};
 use crate::message::layout::Readiness;
 use crate::message::ledger::Progress;
@@ -80,7 +79,6 @@ pub(crate) struct Leader {
     builds: builds::BuildReports,
     drainer: drain::Drainer,
     following: following::Following,
-    founding: founding::Founding,
     uploads: state::Uploads,
     /// What groups have said in a reshape.
     readiness: BTreeMap<GroupId, Readiness>,
@@ -160,8 +158,7 @@ impl StateMachine for Control {
                 role == Role::Keeper
             }
             Query::Watch(Watch { who: Watcher::Worker(_), .. }) => role == Role::Worker,
-            Query::Watch(Watch { who: Watcher::Ingress { .. } | Watcher::Tap(_), .. })
-            | Query::Recall(_) => {
+            Query::Watch(Watch { who: Watcher::Ingress { .. } | Watcher::Tap(_), .. }) => {
                 matches!(role, Role::Ingress | Role::Operator)
             }
             Query::Watch(Watch { who: Watcher::Reader, .. })
@@ -251,7 +248,6 @@ impl StateMachine for Control {
         let last_index = std::mem::replace(&mut self.index, index);
         match command {
             Command::Era { name, snapshot } => self.begin_era(name, snapshot, last_index)?,
-            Command::Request(_) if self.map.is_in_doubt() => return Ok(PUT_OFF.into()),
             Command::Request(request) => {
                 return Ok(pack(&match Ticket::read(&bulk)? {
                     #[cfg(feature = "planted-bugs")]
@@ -272,7 +268,7 @@ impl StateMachine for Control {
                 self.advance(progress, trim, limit)
             }
             Command::Pool(change) => self.pool.apply(change, index)?,
-            Command::Rosters(_) => {}
+            Command::Rosters(_) | Command::Recall(_) => {}
             Command::Clocks(verdict) => self.clocks = verdict,
             Command::LostAlerts(lost) => self.activities.lost_alerts = Some((lost, false)),
             Command::Resume { build } => self.resume(build),
@@ -280,7 +276,6 @@ impl StateMachine for Control {
             Command::Wait(wait) => self.wait = wait,
             Command::Reshape(tier, transition) => self.reshape(tier, transition)?,
             Command::Warn(warnings) => self.warnings = warnings,
-            Command::Recall(recalled) => self.recall(recalled),
             Command::Doubled(doubled) => self.doubled = doubled,
             Command::DoubtAnswers(doubts) => self.doubt_answers(doubts),
             Command::Target(workers) => self.pool.aim_at(workers),
@@ -314,8 +309,6 @@ impl StateMachine for Control {
                         run,
                         strangers,
                         unheard,
-                        lost,
-                        departures,
                         memory,
                         resident_bytes,
                         disk,
@@ -326,8 +319,6 @@ impl StateMachine for Control {
                         for stranger in strangers {
                             leader.placer.strangers.hear(stranger, now);
                         }
-                        leader.founding.presumed_lost.extend(lost);
-                        leader.founding.departures.insert(keeper.id(), departures);
                         leader.placer.hear_run(&keeper, run, now);
                         leader.placer.hear_cuts(keeper.id(), unheard, now);
                         let earliest = leader.watchers.prompted_at(keeper.id(), caller, watch.seen);
@@ -410,7 +401,6 @@ impl StateMachine for Control {
                 }
                 context.answer(caller, &(), Vec::new());
             }
-            Query::Recall(keepers) => leader.founding.hear(self, keepers, caller, context),
             Query::Ticket => {
                 context.answer(caller, &Reply::Ticket(self.outcomes.count()), Vec::new())
             }
@@ -486,7 +476,6 @@ impl StateMachine for Control {
         if !context.settled {
             return told_at.min(status_at);
         }
-        leader.founding.plan(self, placer, context);
         if let Some(build) = leader.builds.own() {
             drain::plan(self, build, sources, context);
         }

@@ -84,7 +84,6 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
         undrained_ns: control.switches.undrained.clone(),
         worker_nodes: worker_nodes(control, leader),
         keepers: keepers(control, leader, now),
-        later_keepers: map.later_keepers(),
         groups: groups(control, leader, now),
     };
     problems::find(&status, control, leader, now)

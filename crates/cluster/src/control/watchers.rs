@@ -196,7 +196,6 @@ impl Watchers {
                 wall: time
                     .map(|it| (it.wall, it.is_agreed))
                     .filter(|_| matches!(poll.interest, Interest::Map(Some(_)))),
-                is_restored: control.map.shape.backup.is_some() && sources.has_heard_saved,
                 confirmed_alerts: control.activities.most_alerts.max(sources.saved.alerts),
                 unheard: unheard.to_vec(),
                 unreached: unreached.to_vec(),

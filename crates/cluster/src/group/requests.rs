@@ -117,10 +117,6 @@ impl<M: StateMachine> Open<M> {
         {
             return caller.respond(Response::NotLeader { hint: None }, Vec::new(), out);
         }
-        // A keeper's console is a client too, and has heard nothing.
-        if env.view.map.is_in_doubt() && (role != Role::Keeper || caller.call.heard.is_none()) {
-            return caller.respond(Response::NotLeader { hint: None }, Vec::new(), out);
-        }
         let leading = self.replica.leading();
         let Some(term) = self.term.as_mut().filter(|term| Some(term.number) == leading) else {
             let hint = self.leader_address(env);

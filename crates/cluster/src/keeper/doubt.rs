@@ -4,9 +4,8 @@
 //! that held data beside it can: a restore takes all of them back, so one that has a later map
 //! shows that there was none. Any other keeper may be left over from the history that was given up.
 //!
-//! A founder with an empty disk cannot tell its first start from a lost disk. So it founds nothing
-//! while a later keeper may have the cluster's data. Its access folder lists those, but may be an old
-//! copy. A founding is therefore tentative, until a client that recalls no others brings a source.
+//! A keeper with an empty disk cannot tell its first start from a lost disk, so it founds nothing
+//! unless an operator orders that. It takes no such order once it has heard a keeper with data.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -28,15 +27,14 @@ pub(super) struct Doubt {
     since: Option<Duration>,
     /// When another keeper that holds data in its map last spoke with no later one.
     peer_heard_at: Duration,
-    pub lost: BTreeSet<KeeperId>,
+    lost: BTreeSet<KeeperId>,
     /// The operator has said that its disk was restored, together with all the others.
     pub is_restored: bool,
 }
 
 impl Doubt {
-    pub fn new(me: KeeperId, later: Vec<KeeperInfo>) -> Self {
-        let later = later.into_iter().map(|keeper| (keeper.id(), keeper)).collect();
-        let (since, peer_heard_at, lost, is_restored) = Default::default();
+    pub fn new(me: KeeperId) -> Self {
+        let (later, since, peer_heard_at, lost, is_restored) = Default::default();
         Self { me, later, since, peer_heard_at, lost, is_restored }
     }
 
@@ -112,7 +110,7 @@ impl Doubt {
             let fellows = self.fellows(mine).filter(|id| !self.lost.contains(id));
             fellows.filter_map(|id| mine.keepers.get(&id)).cloned().collect()
         } else {
-            mine.awaited().cloned().collect()
+            Vec::new()
         }
     }
 

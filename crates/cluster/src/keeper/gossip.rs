@@ -3,12 +3,10 @@
 //! Control's own replicas find each other by the map. A keeper that returns with an old map may not
 //! know a member, or that it is one, and control may be unable to elect a leader until it does.
 //!
-//! Founders with empty disks know only each other, and would found the cluster again. So the
-//! keepers that came later keep calling them.
+//! Founders with empty disks know only each other, so the keepers that came later keep calling them.
 //!
 //! A keeper never leaves the history of its map, since its replicas' logs belong to that one. Those
-//! of another are strangers, and are only named. But a cluster that has never had a source has
-//! nothing to lose, and gives way to one that has, if that runs or a client recalls it.
+//! of another are strangers, and are only named.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,7 +16,7 @@ use bytes::Bytes;
 
 use super::doubt::Doubt;
 use crate::actor::{Now, Outbox, Peer};
-use crate::message::history::{Moment, Stranger, Strangers};
+use crate::message::history::{Stranger, Strangers};
 use crate::message::map::{Address, Charter, GroupId, KeeperId, KeeperInfo, Map, View};
 use crate::message::tuning::ms;
 use crate::message::wire::{self, Introduction, Kind, Port};
@@ -27,8 +25,6 @@ use crate::timing;
 /// Longer than control holds a watch.
 const ASK_AFTER: Duration = ms(timing::SECOND_POLL_ANSWERED);
 const CALL_FOUNDERS_EVERY: Duration = ms(300);
-/// How long a keeper with no map listens for such a call, with time for the caller to connect.
-pub(super) const FOUND_AFTER: Duration = ms(800);
 
 pub(crate) struct Gossip {
     me: KeeperInfo,
@@ -47,15 +43,8 @@ pub(crate) struct Gossip {
 }
 
 impl Gossip {
-    pub fn new(
-        me: KeeperInfo,
-        charter: &Charter,
-        seeds: Vec<Address>,
-        later: Vec<KeeperInfo>,
-    ) -> Self {
-        let known = later.iter().map(|it| it.address.clone()).filter(|it| !it.is_empty());
-        let seeds = seeds.into_iter().chain(known).collect();
-        let doubt = Doubt::new(me.id(), later);
+    pub fn new(me: KeeperInfo, charter: &Charter, seeds: Vec<Address>) -> Self {
+        let (seeds, doubt) = (seeds.into_iter().collect(), Doubt::new(me.id()));
         let ids = Map::founding(charter).groups[&GroupId::Control].founders.clone();
         let founders = charter.founders.iter().filter(|founder| ids.contains(&founder.id()));
         let founders = founders.map(|founder| (founder.id(), founder.address.clone())).collect();
@@ -75,7 +64,7 @@ impl Gossip {
         }
     }
 
-    pub fn is_founder(&self, id: KeeperId) -> bool {
+    fn is_founder(&self, id: KeeperId) -> bool {
         self.founders.contains_key(&id)
     }
 
@@ -130,18 +119,7 @@ impl Gossip {
     ) -> Option<Arc<Map>> {
         let (mine, version) = (&*view.map, sender.version);
         self.doubt.hear(now.uptime, mine, &sender);
-        let is_awaited = mine.awaited().any(|it| it.name == sender.keeper.name);
-        let gives_way =
-            mine.sources.is_empty() && sender.has_sources && (sender.hears_control || is_awaited);
-        if gives_way && sender.cluster == mine.cluster() {
-            if body.is_empty() {
-                let blank = Introduction { version: Moment::default(), ..self.introduction(mine) };
-                out.send(from, wire::frame(Port::Node, Kind::Gossip(blank), None));
-            }
-            let (theirs, _): (Arc<Map>, _) = wire::unpack(&body).ok()?;
-            let is_alike = theirs.shape.without_backup().is_like(&mine.shape.without_backup());
-            return (theirs.is_sound() && is_alike).then_some(theirs);
-        } else if version.index <= mine.version && !mine.history.holds(version) {
+        if version.index <= mine.version && !mine.history.holds(version) {
             out.send(from, self.frame(Kind::Stranger, mine, None));
             self.note_stranger(now, sender);
             return None;
@@ -184,7 +162,6 @@ impl Gossip {
             cluster: map.cluster(),
             version: map.moment(),
             hears_control: self.hears_control(),
-            has_sources: !map.sources.is_empty(),
             awaited: Vec::new(),
         }
     }

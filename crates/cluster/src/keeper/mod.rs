@@ -19,7 +19,7 @@ use seine_rules::RuleSet;
 use self::addresses::Addresses;
 use self::clock::{AgreedClock, SteadyClock};
 use self::fellows::Fellows;
-use self::gossip::{FOUND_AFTER, Gossip};
+use self::gossip::Gossip;
 use self::relay::Relayer;
 use crate::actor::calls::Calls;
 use crate::actor::pulse::Pulse;
@@ -33,12 +33,12 @@ use crate::group::bystander::Bystander;
 use crate::group::state_machine::Caller;
 use crate::group::{Background, DiskOpener, Group, ReplicaEnv};
 use crate::journal::Journal;
-use crate::message::history::{Departure, Moment};
+use crate::message::history::Moment;
 use crate::message::map::{Address, Charter, GroupId, KeeperInfo, Map, View};
 use crate::message::memory::MemoryLimit;
 use crate::message::status::Builds;
 use crate::message::stored;
-use crate::message::survey::Inspection;
+use crate::message::survey::{Founding, Inspection};
 use crate::message::watch::{DiskSpace, Watcher};
 use crate::message::wire::{self, Introduction, Kind, Message, Path, Port, Response, Verb};
 use crate::store::{Central, Partition};
@@ -46,7 +46,6 @@ use crate::store::{Central, Partition};
 /// Longer than a caller waits between two probes.
 const EACH_HINT_FOR: Duration = Duration::from_millis(250);
 const LEAST_FREE_BYTES: u64 = 4 << 20;
-const REMEMBERED_DEPARTURES: usize = 8;
 
 /// The operator's word that all data folders were put back from a copy.
 #[derive(Clone, Copy, PartialEq)]
@@ -71,17 +70,8 @@ pub trait KeeperHost: Send {
     /// A lost or damaged map may be `None`. The keeper then joins the first cluster that it finds.
     fn load_map(&mut self) -> Option<Bytes>;
     fn save_map(&mut self, map: &[u8]);
-    /// The keepers that a founder last knew to hold data, but for founders. They are stored apart
-    /// from its data, so that it does not found the cluster again when that is lost.
-    fn load_later_keepers(&mut self) -> Vec<KeeperInfo>;
-    fn save_later_keepers(&mut self, keepers: &[KeeperInfo]);
-    /// They are stored beside it.
-    fn load_departures(&mut self) -> Vec<Departure>;
-    fn save_departures(&mut self, departures: &[Departure]);
     fn copy_mark(&mut self) -> Option<CopyMark>;
     fn settle_copy_mark(&mut self);
-    /// Told again and again once the cluster has its backup, which no later founding must wait for.
-    fn note_restored(&mut self) {}
     fn disk_space(&mut self) -> Option<DiskSpace>;
     /// Of its process. Zero if that is unknown.
     fn resident_bytes(&mut self) -> u64 {
@@ -117,7 +107,6 @@ pub struct Keeper {
     /// The groups that reshapes have ended, and that it has deleted since it started.
     ended: BTreeSet<GroupId>,
     gossip: Gossip,
-    departures: Vec<Departure>,
     /// For the groups that it does not host.
     bystanders: BTreeMap<GroupId, Bystander>,
     fellows: Fellows,
@@ -127,8 +116,8 @@ pub struct Keeper {
     /// Taken here, since a replica's turns are also late when it is merely busy.
     pulse: Pulse,
     has_handicaps: bool,
-    /// When it stops listening for a cluster that exists already.
-    found_at: Option<Duration>,
+    /// An operator has ordered this run, or an earlier one on this disk, to found the cluster.
+    is_ordered: bool,
     /// The version of the map that `hosted` follows, and where that came from.
     arranged: Option<(Moment, Word)>,
 }
@@ -138,8 +127,8 @@ pub struct Keeper {
 enum Word {
     /// The charter alone, which is also all that a keeper with a lost disk has.
     Charter,
-    /// The same, and nobody has come to say otherwise. Control may be founded.
-    Unopposed,
+    /// The same, and an operator's order. Control may be founded.
+    Order,
     /// Control once made it, but it can be an old copy.
     Earlier,
     Control,
@@ -156,13 +145,18 @@ impl Keeper {
         let saved = host.load_map().and_then(read_saved);
         let (map, placed_before_upgrade) =
             saved.unwrap_or_else(|| (Map::founding(&charter), BTreeMap::new()));
-        let later = if map.version == 0 { host.load_later_keepers() } else { Vec::new() };
+        let is_ordered = map.version == 0 && host.has_data(GroupId::Control);
+        if map.version == 0 && !is_ordered {
+            tracing::warn!(
+                "this keeper is empty, and waits to hear its cluster; to found a new one, run \
+                 `seine keepers found` once"
+            );
+        }
         let (calls, map) = (Calls::new(Port::Node, seeds.clone(), nonce), Arc::new(map));
         let control = Subscription::of_keeper(Map::clone(&map));
-        let mut gossip = Gossip::new(me.clone(), &charter, seeds, later);
+        let mut gossip = Gossip::new(me.clone(), &charter, seeds);
         gossip.doubt.is_restored = map.version > 0 && host.copy_mark() == Some(CopyMark::New);
         Self {
-            departures: host.load_departures(),
             relayer: Relayer::new(me.address.clone(), nonce),
             me,
             host,
@@ -187,7 +181,7 @@ impl Keeper {
             agreed: AgreedClock::default(),
             pulse: Pulse::default(),
             has_handicaps: false,
-            found_at: None,
+            is_ordered,
             arranged: None,
         }
     }
@@ -229,13 +223,15 @@ impl Keeper {
         }
     }
 
-    fn start_over(&mut self, map: &Map) {
-        tracing::warn!("leaving a second cluster that holds nothing, for the one that runs");
-        let groups = BTreeSet::from_iter(map.groups.keys().chain(&self.hosted));
-        groups.into_iter().for_each(|&group| self.host.remove(group));
-        (self.hosted, self.ended) = Default::default();
-        self.calls.cancel(|()| true);
-        (self.control, self.was_listed) = (Subscription::of_keeper(map.clone()), false);
+    fn take_order(&mut self, Founding { awaits_backup }: Founding) {
+        if self.map.version > 0 || !self.gossip.doubt.allows_founding() || self.is_ordered {
+            return;
+        }
+        tracing::info!("founding the cluster");
+        let shape = &self.charter.shape;
+        let shape = if awaits_backup { shape.clone() } else { shape.without_backup() };
+        let map = Map::founding(&Charter { shape, ..self.charter.clone() });
+        (self.control, self.is_ordered) = (Subscription::of_keeper(map), true);
     }
 
     fn save(&mut self, map: &Map) {
@@ -243,23 +239,6 @@ impl Keeper {
         saved.extend(wire::pack_to_vec(&self.placed_before_upgrade));
         saved.extend(crc32fast::hash(&saved).to_le_bytes());
         self.host.save_map(&saved);
-        let is_founder = |id| self.gossip.is_founder(id);
-        if map.version > 0 && is_founder(self.me.id()) {
-            let later =
-                map.keepers.iter().filter(|(id, _)| map.is_holder(**id) && !is_founder(**id));
-            self.host.save_later_keepers(&Vec::from_iter(later.map(|(_, keeper)| keeper.clone())));
-        }
-    }
-
-    fn note_departure(&mut self, before: &Map, map: &Map) {
-        let held = before.later_keepers().unwrap_or_default().keepers;
-        if self.gossip.is_founder(self.me.id()) && held.iter().any(|it| !map.is_holder(it.id())) {
-            self.departures.retain(|it| !map.history.holds(it.history.at(it.version)));
-            self.departures
-                .insert(0, Departure { history: map.history.clone(), version: map.version });
-            self.departures.truncate(REMEMBERED_DEPARTURES);
-            self.host.save_departures(&self.departures);
-        }
     }
 
     fn arrange(&mut self, view: &View, word: Word) {
@@ -272,8 +251,7 @@ impl Keeper {
         }
         for (&group, placement) in &view.map.groups {
             if placement.holders().any(|holder| holder == self.me.id()) {
-                let needed =
-                    if group == GroupId::Control { Word::Unopposed } else { Word::Earlier };
+                let needed = if group == GroupId::Control { Word::Order } else { Word::Earlier };
                 if word >= needed && self.hosted.insert(group) {
                     let replica = self.replica(group, view.clone());
                     self.host.start(group, replica);
@@ -292,9 +270,6 @@ impl Keeper {
             let time = if crate::planted::Bug::SaveByOwnClock.is_planted() { now } else { time };
             self.host.tell(GroupId::AlertLog, Input::Time(time));
         }
-        if clock.is_restored {
-            self.host.note_restored();
-        }
     }
 
     fn describe(&mut self, now: Now, caller: Caller, out: &mut dyn Outbox) {
@@ -305,6 +280,7 @@ impl Keeper {
             self.control.view.as_ref().map(|it| self.gossip.doubt.awaited(now.uptime, it));
         let seen = Inspection::Keeper {
             id: self.me.id(),
+            run: self.run,
             map,
             hears_control: self.gossip.hears_control(),
             is_disk_full: self.host.disk_space().is_some_and(|it| it.free_bytes < LEAST_FREE_BYTES),
@@ -338,7 +314,7 @@ impl Keeper {
                 Box::new(Group::new(env, move |view| {
                     // The log's first era replaces all that the charter gives, but no snapshot of
                     // another shape would be taken.
-                    let is_settled = !view.map.history.is_empty();
+                    let is_settled = !view.map.history.is_empty() || view.map.version == 0;
                     let shape = if is_settled { &view.map.shape } else { &charter.shape }.clone();
                     Control::new(&Charter { shape, ..charter.clone() })
                 }))
@@ -418,11 +394,7 @@ impl Actor for Keeper {
                 if let Some(view) = &mut self.control.view
                     && let Some(newer) = self.gossip.hear(now, view, heard, out)
                 {
-                    if newer.history.holds(view.map.moment()) {
-                        view.map = newer;
-                    } else {
-                        self.start_over(&newer);
-                    }
+                    view.map = newer;
                 }
             }
             Input::Message {
@@ -437,6 +409,11 @@ impl Actor for Keeper {
                 }
                 self.describe(now, Caller { connection, call }, out);
             }
+            Input::Message {
+                role: Role::Operator,
+                message: Message { kind: Kind::Found { run, order }, .. },
+                ..
+            } if run == self.run => self.take_order(order),
             Input::Seeds(seeds) => {
                 self.gossip.seeds.extend(seeds.iter().cloned());
                 self.calls.add_seeds(seeds);
@@ -504,11 +481,10 @@ impl Actor for Keeper {
         let before = std::mem::replace(&mut self.map, view.map.clone());
         let has_moves = !Arc::ptr_eq(&before, &view.map) && before.keepers != view.map.keepers;
         self.calls.speak_for(self.me.id(), &view);
-        let found_at = *self.found_at.get_or_insert(now.uptime + FOUND_AFTER);
         let word = match () {
             _ if view.clock.index > 0 => Word::Control,
             _ if view.map.version > 0 || self.control.answers > 0 => Word::Earlier,
-            _ if now.uptime >= found_at && self.gossip.doubt.allows_founding() => Word::Unopposed,
+            _ if self.is_ordered && self.gossip.doubt.allows_founding() => Word::Order,
             _ => Word::Charter,
         };
         let arranged = Some((view.map.moment(), word));
@@ -516,7 +492,6 @@ impl Actor for Keeper {
         if is_new {
             // First, so that no restart finds a map from before a deletion.
             self.save(&heard);
-            self.note_departure(&before, &heard);
             if word == Word::Control && std::mem::take(&mut self.gossip.doubt.is_restored) {
                 self.host.settle_copy_mark();
             }
@@ -565,10 +540,6 @@ impl Actor for Keeper {
                 run: self.run,
                 strangers: self.gossip.strangers.recent(now.uptime).cloned().collect(),
                 unheard: self.fellows.unheard(now.uptime),
-                lost: self.gossip.doubt.lost.iter().copied().collect(),
-                departures: Vec::from_iter(
-                    self.departures.iter().filter(|_| view.map.sources.is_empty()).cloned(),
-                ),
                 memory,
                 resident_bytes,
                 disk: self.host.disk_space(),
@@ -580,8 +551,7 @@ impl Actor for Keeper {
             self.agreed.asked_at = now.uptime;
         }
         let due = self.calls.drive(now, out).min(self.gossip.drive(now, &view.map, out));
-        let due = due.min(self.pulse.due);
-        if now.uptime < found_at { due.min(found_at) } else { due }
+        due.min(self.pulse.due)
     }
 }
 

@@ -9,13 +9,11 @@ use seine_model::Time;
 use seine_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
-use crate::message::history::LaterKeepers;
 use crate::message::layout::{GroupCount, Readiness, Tier, Transition};
 use crate::message::ledger::Progress;
 use crate::message::lists::ListPiece;
 use crate::message::map::{
-    Address, GroupId, KeeperId, KeeperInfo, PoolSize, Recalled, Retention, Session, ShardId,
-    SourceId,
+    Address, GroupId, KeeperId, KeeperInfo, PoolSize, Retention, Session, ShardId, SourceId,
 };
 use crate::message::scout::{Scouted, Wait};
 use crate::message::status::Status;
@@ -176,7 +174,8 @@ pub enum Command {
     Wait(Wait),
     Reshape(Tier, Transition),
     Warn(Warnings),
-    Recall(Recalled),
+    /// Only in format 7, and without effect.
+    Recall(BTreeMap<KeeperId, Option<KeeperInfo>>),
     Doubled(BTreeMap<KeeperId, Address>),
     /// Replaces all such absences from the horizon on.
     DoubtAnswers(Vec<seine_detect::Absence>),
@@ -221,8 +220,6 @@ pub(crate) enum Query {
     },
     /// Whether every worker node has these lists, and no node is building rules.
     WorkersHave(Vec<ListHash>),
-    /// These keepers once held data. It is answered when none of them can have an earlier founding's.
-    Recall(LaterKeepers),
     /// Answered with [`Reply::Ticket`].
     Ticket,
     /// Answered with the [`Retention`] alone.

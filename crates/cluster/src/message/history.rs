@@ -111,27 +111,6 @@ impl History {
     }
 }
 
-/// The keepers that held data at some moment, but for control's founders.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LaterKeepers {
-    pub keepers: Vec<KeeperInfo>,
-    #[serde(default)]
-    pub(crate) seen: Moment,
-}
-
-/// A log up to where a later keeper gave up its data. What was recalled from before is out of date.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Departure {
-    pub(crate) history: History,
-    pub(crate) version: u64,
-}
-
-impl Departure {
-    pub(crate) fn outdates(&self, recalled: &LaterKeepers) -> bool {
-        (1..self.version).contains(&recalled.seen.index) && self.history.holds(recalled.seen)
-    }
-}
-
 /// A keeper that does not take this log's map.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stranger {

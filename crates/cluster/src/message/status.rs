@@ -8,7 +8,6 @@ pub use seine_detect::{Absence, BlindSpan, Blindness, Flood};
 use seine_model::{Role, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::message::history::LaterKeepers;
 use crate::message::layout::{GroupCount, Tier};
 pub use crate::message::ledger::Standing;
 use crate::message::map::{Address, PoolSize};
@@ -103,9 +102,6 @@ pub struct Status {
     pub undrained_ns: Option<std::ops::Range<Time>>,
     pub worker_nodes: Vec<WorkerNode>,
     pub keepers: Vec<Keeper>,
-    /// Those that hold data and did not found control, once the cluster has had a source.
-    #[serde(default)]
-    pub later_keepers: Option<LaterKeepers>,
     pub groups: Vec<Group>,
 }
 

@@ -6,11 +6,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::map::{GroupId, KeeperId, KeeperInfo, Map};
 
+/// An operator's order to an empty keeper.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Founding {
+    /// Whether the cluster starts with the backup that its charter names, if that names one.
+    pub awaits_backup: bool,
+}
+
 /// The answer to an inspection.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Inspection {
     Keeper {
         id: KeeperId,
+        /// New at each start of its process.
+        run: u64,
         map: Box<Map>,
         hears_control: bool,
         /// Its replicas would stop at their next write.

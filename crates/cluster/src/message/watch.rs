@@ -8,7 +8,7 @@ use seine_model::Time;
 use seine_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
-use crate::message::history::{Departure, Moment, Stranger};
+use crate::message::history::{Moment, Stranger};
 use crate::message::map::{Clock, KeeperId, KeeperInfo, Map, Session, ShardId};
 use crate::message::memory::MemoryLimit;
 use crate::message::status::Builds;
@@ -62,10 +62,6 @@ pub enum Watcher {
         strangers: Vec<Stranger>,
         /// Of the keepers that share a group with it.
         unheard: Vec<KeeperId>,
-        /// Those that it waited for, until an operator presumed them lost.
-        lost: Vec<KeeperId>,
-        /// Those that a founder has seen, until the cluster has had a source.
-        departures: Vec<Departure>,
         memory: Option<MemoryLimit>,
         resident_bytes: u64,
         disk: Option<DiskSpace>,

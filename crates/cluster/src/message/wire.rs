@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::history::{Descent, Moment};
 use crate::message::map::{Address, ClusterId, GroupId, KeeperId, KeeperInfo};
+use crate::message::survey::Founding;
 
 /// The version of everything that this crate packs, on the wire and on disk.
 /// [`stored`](super::stored) also reads the earlier ones.
@@ -140,6 +141,11 @@ pub(crate) enum Kind {
     Gossip(Introduction),
     /// The answer to gossip from another history.
     Stranger(Introduction),
+    /// For that run of a keeper alone, so that no late copy can found a second cluster.
+    Found {
+        run: u64,
+        order: Founding,
+    },
 }
 
 /// A keeper, and the version of its map.
@@ -149,7 +155,6 @@ pub(crate) struct Introduction {
     pub cluster: ClusterId,
     pub version: Moment,
     pub hears_control: bool,
-    pub has_sources: bool,
     /// Whose word it waits for, if it refuses a map only because it is in doubt.
     pub awaited: Vec<String>,
 }

@@ -17,7 +17,7 @@ Examples:
 ///
 /// D is then the operator's folder, and holds the key that signs credentials. D/access gets a
 /// folder for each keeper, and one each for worker nodes, ingress and readers: copy it to the
-/// machine, and pass it there as --dir.
+/// machine, and pass it there as --dir. Then run `seine keepers found`.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -56,7 +56,9 @@ pub fn keeper(text: &str) -> Result<KeeperInfo, &'static str> {
 }
 
 pub fn run(Args { dir, keepers, workers, rules, shape }: Args) -> anyhow::Result<ExitCode> {
-    create(&dir, &keepers, shape, rules.for_charter()?, workers).map(|()| ExitCode::SUCCESS)
+    create(&dir, &keepers, shape, rules.for_charter()?, workers)?;
+    eprintln!("Then found the cluster, once:\n  seine keepers found --dir {}", dir.display());
+    Ok(ExitCode::SUCCESS)
 }
 
 pub fn create(

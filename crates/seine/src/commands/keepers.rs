@@ -7,6 +7,7 @@ use anyhow::{bail, ensure};
 use seine_cluster::status::Status;
 use seine_cluster::{KeeperInfo, Request, Survey};
 use seine_local::Local;
+use seine_net::Role;
 use seine_node::{Client, describe_keepers, mark_restored};
 
 use crate::args::{ClusterArgs, patience};
@@ -17,12 +18,13 @@ const HEARD_WITHIN: Duration = Duration::from_secs(3);
 
 const EXAMPLES: &str = "\
 Examples:
+  seine keepers found --dir harbor
   seine keepers add --dir cluster
   seine keepers remove --dir cluster keeper-1
   seine keepers wait --dir harbor && ssh k2 systemctl restart seine-keeper
   seine keepers presume-lost --dir harbor k3";
 
-/// Add, remove and wait for keepers while traffic runs
+/// Found a cluster, or add, remove and wait for keepers while traffic runs
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -32,6 +34,17 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    /// Found a new cluster across machines, once its first keepers have started
+    ///
+    /// An empty keeper founds nothing by itself, since its disk may only have been lost. If any
+    /// keeper has data, this command changes nothing.
+    Found {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+        /// Give up the data of an earlier founding, and start over on keepers that are all empty
+        #[arg(long)]
+        again: bool,
+    },
     /// Start one more keeper in a cluster on this machine; elsewhere, `seine node` joins by itself
     Add {
         #[command(flatten)]
@@ -79,6 +92,7 @@ enum Action {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     match args.action {
+        Action::Found { cluster, again } => found(&cluster, again)?,
         Action::Add { cluster } => add(&cluster)?,
         Action::Remove { cluster, keeper } => remove(&cluster, keeper)?,
         Action::Restore { cluster, keeper } => restore(&cluster, &keeper)?,
@@ -91,12 +105,36 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn wait(cluster: &ClusterArgs) -> anyhow::Result<()> {
+fn found(cluster: &ClusterArgs, again: bool) -> anyhow::Result<()> {
     let access = cluster.access()?;
-    let survey = Client::connect(&access, patience(None))?.survey_until(&[], Survey::is_whole)?;
-    let holders = survey.keepers.into_iter().filter(|it| it.holds_data);
-    let holders = holders.map(|it| KeeperInfo { name: it.name, address: it.address });
-    access.note_holders(&Vec::from_iter(holders), None);
+    ensure!(access.credential()?.role() == Role::Operator, "only an operator may found a cluster");
+    let mut client = Client::connect(&access, patience(None))?;
+    let mut survey = client.survey_founders()?;
+    let is_second = access.may_have_been_founded();
+    if is_second && !survey.has_data() {
+        // Keepers that joined later call the first ones, which then say so.
+        survey = client.survey()?;
+    }
+    if survey.has_data() {
+        let keepers = describe_keepers(&survey);
+        ensure!(!again, "to start over, stop all keepers and empty their data folders\n{keepers}");
+        access.note_founded()?;
+        eprintln!("The cluster has been founded already. Nothing changed.");
+        return Ok(());
+    }
+    ensure!(
+        again || !is_second,
+        "the first keepers are empty, but the cluster may have been founded before. Start the \
+         keepers that have its data, and it goes on. If there are none, or to give that data up, \
+         add --again"
+    );
+    client.found(false, || false)?;
+    eprintln!("The cluster is founded.");
+    Ok(())
+}
+
+fn wait(cluster: &ClusterArgs) -> anyhow::Result<()> {
+    Client::connect(&cluster.access()?, patience(None))?.survey_until(&[], Survey::is_whole)?;
     eprintln!("Every replica has caught up.");
     Ok(())
 }
@@ -180,9 +218,6 @@ fn remove(cluster: &ClusterArgs, name: String) -> anyhow::Result<()> {
     if let Some(local) = Local::open(&cluster.dir)? {
         local.remove(|node| node.name == name)?;
     }
-    let holders = status.keepers.into_iter().filter(|it| it.replicas > 0);
-    let holders = holders.map(|it| KeeperInfo { name: it.name, address: it.address });
-    cluster.access()?.note_holders(&Vec::from_iter(holders), Some(&name));
     eprintln!("{name} holds nothing now.");
     Ok(())
 }

@@ -1,11 +1,11 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use seine_backup::Backup;
 use seine_cluster::{Charter, KeeperInfo, Request, Shape};
 use seine_local::Local;
-use seine_node::{Access, Client, Desk, Error};
+use seine_node::{Access, Client, Desk};
 
 use super::up::{self, Pool, READY_WITHIN};
 use super::{init, rules};
@@ -62,25 +62,28 @@ pub fn run(Args { from, dir, founders, mut pool }: Args) -> anyhow::Result<ExitC
         }
     }
     let (access, local) = (Access::open(&dir)?, Local::open(&dir)?);
+    let local = local.map(|local| Local { is_restoring: true, ..local });
     let patience = || patience(local.as_ref().map(|_| READY_WITHIN));
     let mut client = Client::connect(&access, patience())?;
     match &local {
         Some(local) => {
-            access.forget_restored()?;
             pool.bring_up(local)?;
         }
         None => {
+            if !client.survey_founders()?.has_data() {
+                ensure!(
+                    !access.may_have_been_founded(),
+                    "this restore has been founded before, and keepers that are away may have its \
+                     data; start those, or restore to a new --dir"
+                );
+                client.found(true, || false)?;
+            }
+            access.note_founded()?;
             pool.apply_rules(&mut client)?;
             pool.workers.map(|size| client.request(Request::Scale(size))).transpose()?;
         }
     }
-    let mut desk = Desk::connect(&access, patience())?;
-    let restored = backup.restore(&mut desk);
-    // A cluster that refuses the backup and yet answers readers has been founded anew since.
-    if restored.is_ok() || matches!(restored, Err(Error::Denied(_))) && desk.silences().is_ok() {
-        access.note_restored()?;
-    }
-    restored?;
+    backup.restore(&mut Desk::connect(&access, patience())?)?;
     let (count, end) = (saved.alerts.clone().count(), saved.alerts.end);
     let status = client.wait_until(|status| status.alerts >= end)?;
     eprintln!("Restored. Alerts: {count}. New ones start at offset {end}.");

@@ -72,11 +72,15 @@ pub fn run(Args { cluster: ClusterArgs { dir }, pool }: Args) -> anyhow::Result<
     } else {
         pool.create(&dir)?
     };
+    if local.access.may_have_been_founded() && local.is_empty()? {
+        eprintln!(
+            "note: the data folders of all keepers are empty, so the cluster is founded anew"
+        );
+    }
     let status = pool.bring_up(&local)?;
-    if local.access.founding_charter()?.shape.backup.is_some() {
+    if local.access.charter()?.shape.backup.is_some() {
         // It is denied until the restore has finished.
         Desk::connect(&local.access, patience(Some(READY_WITHIN)))?.silences()?;
-        local.access.note_restored()?;
     }
     announce(&local, &status).map(|()| ExitCode::SUCCESS)
 }

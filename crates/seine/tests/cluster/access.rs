@@ -28,6 +28,7 @@ fn nodes_join_by_themselves_and_each_credential_does_only_its_job() {
     let [mut first, _second] = ["first", "second"].map(|name| worker(&lab, name));
     let _keepers = ["a", "b", "c"]
         .map(|name| lab.spawn(&format!("node --dir cluster/access/{name} --data data-{name}")));
+    lab.seine("keepers found").exits(0);
     lab.status_when("both nodes", |status| status["workers"] == 4 && status["settled"] == true);
 
     let (reader, ingress) = ("--dir cluster/access/reader", "--dir cluster/access/ingress");

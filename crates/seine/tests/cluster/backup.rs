@@ -98,7 +98,7 @@ fn a_restore_across_machines_shows_nothing_until_it_has_been_finished() {
     until("the folders", || interrupted.stderr().contains("seine node --dir worker"));
     drop(interrupted);
     let _keeper = new.spawn("node --dir cluster/access/a --data data");
-    new.status_when("the founding", |_| true);
+    new.seine("keepers found").exits(0);
     new.seine("alerts").exits(1).says("restore has not finished");
     new.status_when("the problem", |status| status.to_string().contains("restore_unfinished"));
     new.seine(&format!("{command} --retain-alerts 7")).exits(2).says("--retain-alerts");
@@ -160,11 +160,11 @@ fn an_earlier_restore_does_not_stand_for_a_later_one() {
     first.seine(&restore).exits(0);
     assert_eq!(alerts(&first), alerts(&old));
 
-    second.seine(&restore).exits(0);
-    let [from, to] = [&first, &second].map(|lab| lab.cluster.dir.join("restore-finished"));
+    let interrupted = second.spawn(&format!("{restore} --keeper a=localhost:1"));
+    until("the folders", || interrupted.stderr().contains("seine node --dir worker"));
+    let [from, to] = [&first, &second].map(|lab| lab.cluster.dir.join("founded"));
     fs::copy(from, to).unwrap();
-    let access = seine_node::Access::open(&second.cluster.dir).unwrap();
-    assert!(access.founding_charter().unwrap().shape.backup.is_some());
+    assert!(!seine_node::Access::open(&second.cluster.dir).unwrap().may_have_been_founded());
 }
 
 #[test]

@@ -88,6 +88,7 @@ fn a_keeper_without_its_key_changes_nothing_and_a_new_grant_gives_it_back() {
     let keeper = |dir: &str| format!("node --http 127.0.0.1:0 --dir {dir} --data data");
     let _worker = lab.spawn("node --http 127.0.0.1:0 --dir cluster/access/worker --workers 1");
     let first_run = lab.spawn(&keeper("cluster/access/k"));
+    lab.seine("keepers found").exits(0);
     lab.seine("ingest -r scan --wait").exits(0);
     drop(first_run);
     // As a kill in the middle of a write leaves it.

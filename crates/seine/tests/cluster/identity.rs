@@ -19,6 +19,7 @@ fn found(lab: &Lab, address: &str, flags: &str) -> [Process; 2] {
     lab.seine(&format!("init --keeper a={address} --shards 8 {flags}")).exits(0);
     let worker = lab.spawn("node --dir cluster/access/worker --workers 1");
     let nodes = [keeper(lab, "cluster/access/a", "a", address), worker];
+    lab.seine("keepers found").exits(0);
     lab.status_when("the worker", |status| status["workers"] == 1 && status["settled"] == true);
     nodes
 }

@@ -64,12 +64,14 @@ fn an_ingest_that_waits_for_alerts_which_a_restore_has_undone_says_so() {
     lab.seine(&format!("init --keeper a={} --shards 8", seine_local::free_address())).exits(0);
     let keeper = || lab.spawn("node --dir cluster/access/a --data data");
     let first = keeper();
+    lab.seine("keepers found").exits(0);
     let ingest = lab.spawn("ingest -r gen:rate=100,seconds=1 --wait");
     lab.status_when("its end", |status| status["sources"][0]["standing"] == "ended");
     until("its wait for a worker node", || ingest.stderr().contains("no worker"));
     drop(first);
     shell(&lab, "rm -r data");
     let _second = keeper();
+    lab.seine("keepers found --again").exits(0);
     finish(ingest).exits(1).says("founded anew");
 }
 
@@ -98,47 +100,59 @@ fn a_keeper_that_was_removed_since_is_started_for_a_restore_or_a_fresh_start() {
 }
 
 #[test]
-fn the_founders_folders_from_init_learn_of_later_keepers() {
+fn a_founding_waits_for_its_keepers_and_a_rebuilt_founder_for_the_one_with_the_data() {
     let lab = Lab::new(Dir::new());
     let [first, second] = [(); 2].map(|()| seine_local::free_address());
-    lab.seine(&format!("init --keeper a={first} --shards 8")).exits(0);
+    lab.seine(&format!("init --keeper a={first} --shards 8")).exits(0).says("seine keepers found");
     let build_machine = || {
         shell(&lab, "rm -rf a data-a; cp -a cluster/access/a a");
         lab.spawn("node --dir a --data data-a")
     };
+    let found = lab.spawn("keepers found");
+    until("its wait", || found.stderr().contains("Waiting"));
     let founder = build_machine();
+    finish(found).exits(0).says("is founded");
+    lab.seine("keepers found").exits(0).says("Nothing changed");
+    lab.seine("keepers found --again").exits(1).says("empty their data folders");
+    lab.seine("keepers found --dir cluster/access/reader").exits(1).says("only an operator");
+
     lab.seine("grant keeper later --out later").exits(0);
-    lab.status_when("the founding", |_| true);
-    let later = lab.spawn(&format!("node --dir later --data data-later --address {second}"));
+    let start_later =
+        || lab.spawn(&format!("node --dir later --data data-later --address {second}"));
+    let later = start_later();
     let is_up = |it: &serde_json::Value| it["name"] == "later" && it["up"] == true;
     lab.status_when("the later one", |status| {
         status["keepers"].as_array().unwrap().iter().any(is_up)
     });
+    lab.seine("expect east").exits(0);
     lab.seine("keepers remove a").exits(0);
     drop((later, founder));
     let _rebuilt = build_machine();
+    lab.seine("grant operator other --out other").exits(0);
+    for folder in ["cluster", "other"] {
+        lab.seine(&format!("keepers found --dir {folder}")).exits(1).says("add --again");
+    }
     let wait = lab.spawn("keepers wait");
-    until("its wait", || wait.stderr().contains("waits for later"));
+    until("its wait", || wait.stderr().contains("start the keepers that have its data"));
+    let _later = start_later();
+    finish(wait).exits(0);
+    assert_eq!(lab.status()["sources"][0]["name"], "east");
 }
 
 #[test]
-fn the_authority_recalls_each_keeper_that_it_granted_once_there_has_been_a_source() {
+fn to_start_over_waits_for_no_keeper_that_was_granted_and_never_started() {
     let lab = Lab::new(Dir::new());
     lab.seine(&format!("init --keeper a={} --shards 8", seine_local::free_address())).exits(0);
-    let build_machine = || {
-        shell(&lab, "rm -rf a data-a; cp -a cluster/access/a a");
-        lab.spawn("node --dir a --data data-a")
-    };
-    let founder = build_machine();
-    lab.status_when("the founding", |_| true);
-    lab.seine("grant keeper later --out later").exits(0);
-    lab.seine("keepers wait").exits(0);
-    lab.seine("expect east").exits(0);
-    lab.status_when("the source", |_| true);
-    drop(founder);
-    let _rebuilt = build_machine();
-    let wait = lab.spawn("keepers wait");
-    until("its wait", || wait.stderr().contains("waits for later"));
-    lab.seine("keepers presume-lost later --disks-are-intact").exits(0);
-    finish(wait).exits(0);
+    let keeper = || lab.spawn("node --dir cluster/access/a --data data");
+    let first = keeper();
+    for command in
+        ["keepers found", "grant keeper later --out later", "expect east", "keepers wait"]
+    {
+        lab.seine(command).exits(0);
+    }
+    drop(first);
+    shell(&lab, "rm -r data");
+    let _second = keeper();
+    lab.seine("keepers found --again").exits(0);
+    assert_eq!(lab.status()["sources"], serde_json::json!([]));
 }

@@ -36,6 +36,8 @@ pub struct Record {
     pub status: Option<(Duration, Status)>,
     /// A keeper that the administrator will presume lost, and when.
     pub lost: Option<(Duration, String)>,
+    /// Until then, the administrator orders the founding.
+    pub is_founded: bool,
     pub wants_rules: bool,
     pub clocks_were_set: bool,
     /// The packet time in which the workers could not keep up.

@@ -9,6 +9,8 @@ use crate::check::Promise;
 use crate::world::Program;
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
+/// Storms so also find keepers that wait for their order.
+const FOUNDS_AT: Duration = Duration::from_millis(800);
 
 /// Makes the record's requests one by one, and between them asks for the status.
 pub struct Administrator {
@@ -17,6 +19,7 @@ pub struct Administrator {
     /// When the open question was asked, and whether it is a request.
     asked: Option<(Duration, bool)>,
     next_at: Duration,
+    is_founding: bool,
     /// The last that control has confirmed.
     pool_size: Option<PoolSize>,
 }
@@ -24,7 +27,27 @@ pub struct Administrator {
 impl Administrator {
     pub fn new(env: ClientEnv) -> Self {
         let control = Operator::new(env.seeds(), env.nonce);
-        Self { env, control, asked: None, next_at: Duration::ZERO, pool_size: None }
+        Self {
+            env,
+            control,
+            asked: None,
+            next_at: Duration::ZERO,
+            is_founding: false,
+            pool_size: None,
+        }
+    }
+
+    fn found(&mut self, now: Now) {
+        let mut record = self.env.record.lock();
+        if record.is_founded || self.env.time(now) < FOUNDS_AT {
+            return;
+        }
+        if !std::mem::replace(&mut self.is_founding, true) {
+            self.control.start_founding(true);
+        } else if self.control.survey(now).is_some_and(|it| it.is_ok_and(|it| it.is_founded())) {
+            self.control.stop_survey();
+            (record.is_founded, self.is_founding) = (true, false);
+        }
     }
 
     fn ask(&mut self, now: Now) {
@@ -104,7 +127,9 @@ impl Actor for Administrator {
         if let Some(reply) = self.control.poll() {
             self.hear(now, reply);
         }
-        let lost = self.env.record.lock().lost.take_if(|(at, _)| *at <= self.env.time(now));
+        self.found(now);
+        let is_due = |(at, _): &mut _| *at <= self.env.time(now) && !self.is_founding;
+        let lost = self.env.record.lock().lost.take_if(is_due);
         if let Some((_, keeper)) = lost {
             self.env.tell(now, format!("presumes {keeper} lost"));
             self.control.start_survey(&[keeper]);
@@ -113,6 +138,8 @@ impl Actor for Administrator {
             self.ask(now);
         }
         let due = self.control.drive(now, out);
+        let founds_in = FOUNDS_AT.checked_sub(self.env.time(now)).filter(|it| !it.is_zero());
+        let due = founds_in.map_or(due, |wait| due.min(now.uptime + wait));
         if self.asked.is_some() { due } else { due.min(self.next_at) }
     }
 }

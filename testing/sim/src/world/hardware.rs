@@ -10,8 +10,7 @@ use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
 use seine_cluster::status::Builds;
 use seine_cluster::{
-    Actor, Background, CopyMark, Departure, DiskOpener, DiskSpace, GroupId, Input, KeeperHost,
-    KeeperInfo,
+    Actor, Background, CopyMark, DiskOpener, DiskSpace, GroupId, Input, KeeperHost,
 };
 use seine_encryption::Keyring;
 use seine_replica::{Disk, MemoryDisk, Part, Position};
@@ -62,9 +61,6 @@ pub enum HostRequest {
 #[derive(Default)]
 pub struct State {
     pub storage: Storage,
-    /// It is in the access folder, which outlives the data disk.
-    pub later_keepers: Vec<KeeperInfo>,
-    pub departures: Vec<Departure>,
     pub requests: Vec<HostRequest>,
     /// Only its name differs from one to another.
     pub build: String,
@@ -170,22 +166,6 @@ impl KeeperHost for Hardware {
         let state = self.state();
         let free_bytes = state.free_bytes().or(state.room_bytes).unwrap_or(u64::MAX);
         Some(DiskSpace { free_bytes, size_bytes: state.size_bytes.unwrap_or(u64::MAX) })
-    }
-
-    fn load_later_keepers(&mut self) -> Vec<KeeperInfo> {
-        self.state().later_keepers.clone()
-    }
-
-    fn save_later_keepers(&mut self, keepers: &[KeeperInfo]) {
-        self.state().later_keepers = keepers.into();
-    }
-
-    fn load_departures(&mut self) -> Vec<Departure> {
-        self.state().departures.clone()
-    }
-
-    fn save_departures(&mut self, departures: &[Departure]) {
-        self.state().departures = departures.into();
     }
 
     fn copy_mark(&mut self) -> Option<CopyMark> {

@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use parking_lot::Mutex;
-use seine_cluster::{Actor, Address, Input, LaterKeepers, Port};
+use seine_cluster::{Actor, Address, Input, Port};
 use seine_model::{ConnectionId, Role, Time};
 
 pub use self::hardware::{Hardware, Storage};
@@ -48,8 +48,6 @@ pub struct Process {
     pub hardware: Option<Hardware>,
     /// The disk on which it spools a live tap.
     pub spool: Option<Arc<Mutex<SpoolState>>>,
-    /// The later keepers that its access folder notes.
-    pub recollection: LaterKeepers,
     pub boots: u64,
     pub booted_at: Duration,
     pub paused_until: Duration,
@@ -128,7 +126,6 @@ impl World {
             role,
             hardware: (role == Role::Keeper).then(Hardware::default),
             spool: None,
-            recollection: LaterKeepers::default(),
             boots: 0,
             booted_at: Duration::ZERO,
             paused_until: Duration::ZERO,

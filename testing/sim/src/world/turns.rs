@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seine_cluster::GroupId;
-use seine_cluster::{Actor, Address, Input, LaterKeepers, Now, Outbox, Peer, Port};
-use seine_model::Role;
+use seine_cluster::{Actor, Address, Input, Now, Outbox, Peer, Port};
 
 use super::hardware::{Hardware, HostRequest};
 use super::{Event, ProcessId, Program, World};
@@ -50,21 +49,12 @@ pub(super) struct Task {
 struct Sent<'a> {
     hardware: Option<&'a Hardware>,
     now: Duration,
-    recollection: Option<&'a mut LaterKeepers>,
     frames: Vec<(Duration, Peer, Vec<Bytes>, usize)>,
 }
 
 impl Outbox for Sent<'_> {
     fn send(&mut self, to: Peer, parts: Vec<Bytes>) {
         self.send_enveloped(to, parts, 0);
-    }
-
-    fn load_recollection(&mut self) -> Option<LaterKeepers> {
-        self.recollection.as_deref().cloned()
-    }
-
-    fn save_recollection(&mut self, keepers: &LaterKeepers) {
-        self.recollection.iter_mut().for_each(|saved| **saved = keepers.clone());
     }
 
     fn send_enveloped(&mut self, to: Peer, parts: Vec<Bytes>, enveloped_bytes: usize) {
@@ -128,9 +118,7 @@ impl World {
         let hardware = process.hardware.as_ref();
         hardware.inspect(|hardware| hardware.begin_turn(self.now));
 
-        let recollection = matches!(process.role, Role::Ingress | Role::Operator)
-            .then_some(&mut process.recollection);
-        let mut sent = Sent { hardware, now: self.now, recollection, frames: Vec::new() };
+        let mut sent = Sent { hardware, now: self.now, frames: Vec::new() };
         let actor: &mut dyn Actor = match &mut task.body {
             Body::Main(program) => program.as_mut(),
             Body::Replica(replica) => replica.as_mut(),

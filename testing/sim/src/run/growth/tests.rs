@@ -133,15 +133,17 @@ fn empty_founders_that_hear_from_no_later_keeper_wait_for_them() {
     }
 }
 
-/// Their access folders are as `seine init` made them.
-fn rebuild_machines(run: &Run, keepers: &[ProcessId]) {
-    keepers.iter().for_each(|&id| run.site.hardware(id).state().later_keepers.clear());
-    keepers.iter().for_each(|&id| run.site.hardware(id).state().departures.clear());
+/// The operator orders a founding, as `--again` does.
+fn found_again(run: &mut Run) {
+    run.site.world.kill(run.site.the(Job::Administrator));
+    let mut record = run.site.record.lock();
+    // Its status would say that the totals have stepped back.
+    (record.is_founded, record.status) = (false, None);
 }
 
 #[test]
-fn empty_founders_start_over_once_the_later_keeper_is_emptied_too_or_presumed_lost() {
-    for (are_rebuilt, returns) in [(true, true), (true, false), (false, true), (false, false)] {
+fn empty_founders_start_over_only_when_ordered_and_not_while_a_later_keeper_shows_data() {
+    for is_ordered_first in [false, true] {
         let mut run = founded(3, 1);
         let (founders, later) = (run.members("control"), [run.site.the(Job::Keeper(3))]);
         run.grow().unwrap();
@@ -151,114 +153,47 @@ fn empty_founders_start_over_once_the_later_keeper_is_emptied_too_or_presumed_lo
         wait(&mut run, 2);
         run.site.record.lock().status = None;
         wipe(&mut run, &founders);
-        rebuild_machines(&run, if are_rebuilt { &founders } else { &[] });
         resume(&mut run, &founders, 0);
         wait(&mut run, 3);
         stop(&mut run, &later);
         let founds = |run: &Run| (copies(run, founders[0]).len() > 1).then_some(());
+        if is_ordered_first {
+            found_again(&mut run);
+        }
         assert!(!run.wait_until(run.site.world.now + seconds(20), founds).unwrap());
-        if returns {
-            wipe(&mut run, &later);
-            resume(&mut run, &later, 0);
-        } else {
-            let name = run.site.world.processes[later[0]].name.to_string();
-            run.site.record.lock().lost = Some((run.site.world.now, name));
+        wipe(&mut run, &later);
+        resume(&mut run, &later, 0);
+        if !is_ordered_first {
+            assert!(!run.wait_until(run.site.world.now + seconds(20), founds).unwrap());
+            found_again(&mut run);
         }
         assert!(run.wait_until(run.site.world.now + seconds(5), founds).unwrap());
     }
 }
 
-/// Two later keepers need one founder for their quorum. While they are down, the founders are rebuilt,
-/// and a source asks to join. Returns the later keepers.
-fn rebuilt_without_later_keepers(forget: fn(&mut Run, ProcessId)) -> (Run, Vec<ProcessId>) {
+/// Two later keepers need one founder for their quorum. While they are down, the founders and the
+/// operator's machine are rebuilt, and a source asks to join.
+#[test]
+fn rebuilt_founders_take_no_source_and_join_the_later_keepers_once_those_return() {
     let mut run = founded(3, 2);
     let (founders, later) =
         (run.members("control"), run.site.all(|job| matches!(job, Job::Keeper(3..))));
     run.grow().unwrap();
     run.retire(&founders[1..]);
     run.wait_for_moves().unwrap();
-    // They would say that the log has stepped back.
-    let users =
-        run.site.all(|job| !matches!(job, Job::Keeper(_) | Job::Worker(_) | Job::Administrator));
     later.iter().for_each(|&id| run.site.world.cut_power(id));
-    stop(&mut run, &[&later[..], &users].concat());
+    stop(&mut run, &later);
     wipe(&mut run, &founders);
-    rebuild_machines(&run, &founders);
     let operator = run.site.the(Job::Administrator);
-    forget(&mut run, operator);
+    run.site.world.kill(operator);
     wait(&mut run, 5);
     let sources = vec![Claim { name: "second".into(), live: false, after_session: None }];
     run.site.record.lock().requests.push_back(Request::Register { sources, writer: 2 });
     wait(&mut run, 20);
     assert!(run.site.record.lock().requests.pop_back().is_some(), "a second cluster took a source");
+    assert!(founders.iter().all(|&id| copies(&run, id).is_empty()));
     run.site.world.kill(operator);
-    (run, later)
-}
-
-#[test]
-fn rebuilt_founders_wait_for_the_keepers_that_a_client_recalls_and_give_way_to_them() {
-    for restart in [|_: &mut Run, _| {}, |run: &mut Run, client| run.site.world.kill(client)] {
-        let (mut run, later) = rebuilt_without_later_keepers(restart);
-        resume(&mut run, &later, 0);
-        wait(&mut run, 10);
-        let follower = run.site.the(Job::Follower);
-        resume(&mut run, &[follower], 0);
-        assert_nothing_lost(run);
-    }
-}
-
-#[test]
-fn rebuilt_founders_go_on_once_the_recalled_keepers_are_emptied_or_presumed_lost() {
-    let (mut run, later) = rebuilt_without_later_keepers(|_, _| {});
-    run.site.record.lock().status = None;
-    let answers = |run: &Run| run.site.record.lock().status.as_ref().map(drop);
-    wipe(&mut run, &later[..1]);
-    resume(&mut run, &later[..1], 0);
-    assert!(!run.wait_until(run.site.world.now + seconds(10), answers).unwrap());
-    let name = run.site.world.processes[later[1]].name.to_string();
-    run.site.record.lock().lost = Some((run.site.world.now, name));
-    assert!(run.wait_until(run.site.world.now + seconds(5), answers).unwrap());
-}
-
-#[test]
-fn a_cluster_that_starts_over_waits_for_no_recalled_keeper_that_its_founders_saw_leave() {
-    let mut run = founded(3, 1);
-    let (founders, later) = (run.members("control"), run.site.the(Job::Keeper(3)));
-    run.grow().unwrap();
-    let operator = run.site.the(Job::Administrator);
-    let recalled = run.site.world.processes[operator].recollection.clone();
-    assert_eq!(recalled.keepers.len(), 1);
-    run.retire(&[later]);
-    run.wait_for_moves().unwrap();
-    wait(&mut run, 2);
-    let others = run.site.all(|job| !matches!(job, Job::Keeper(..3) | Job::Administrator));
-    stop(&mut run, &others);
-    wipe(&mut run, &founders);
-    rebuild_client(&mut run, operator);
-    run.site.world.processes[operator].recollection = recalled;
-    let answers = |run: &Run| run.site.record.lock().status.as_ref().map(drop);
-    assert!(run.wait_until(run.site.world.now + seconds(15), answers).unwrap(), "it waits");
-}
-
-/// They have the files and hear the frames of their first start.
-#[test]
-#[should_panic(expected = "a second cluster took a source")]
-fn known_issue_empty_founders_whose_clients_recall_nothing_run_a_second_cluster() {
-    rebuilt_without_later_keepers(rebuild_client);
-}
-
-fn rebuild_client(run: &mut Run, client: ProcessId) {
-    run.site.world.kill(client);
-    run.site.world.processes[client].recollection = Default::default();
-    // It would say that the totals have stepped back.
-    run.site.record.lock().status = None;
-}
-
-#[test]
-fn such_a_second_cluster_costs_the_first_nothing() {
-    let (mut run, founders) = moved(3);
-    rebuild_machines(&run, &founders);
-    assert!(return_empty_and_cut_off(&mut run, &founders));
+    resume(&mut run, &later, 0);
     wait(&mut run, 10);
     assert_nothing_lost(run);
 }
@@ -321,10 +256,8 @@ fn a_second_cluster_on_keepers_that_the_first_still_needs_is_kept_apart_from_it(
     stop(&mut run, &[&later[..], &follower].concat());
     // Their machines reboot, or the two would go on by themselves.
     put_back(&run, &later, copy_disks(&run, &later));
-    let operator = run.site.the(Job::Administrator);
-    rebuild_client(&mut run, operator);
     wipe(&mut run, &founders);
-    rebuild_machines(&run, &founders);
+    found_again(&mut run);
     wait(&mut run, 10);
     assert_kept_apart(&mut run, &later, 0);
 

@@ -1,10 +1,7 @@
 #!/usr/bin/env python3
-"""docs/backup.md says to make `restore-finished` yourself where a keeper cannot. One that `echo` or an editor has written
-is ignored, so a cluster whose data is given up waits for the backup. With `refused`, the files are instead deleted by a
-`seine restore` that the cluster refuses. With `control` the files are left as they are."""
+"""A restored cluster whose data is given up must start empty, and not wait for its backup. With `refused`, that also holds after a
+`seine restore` that the cluster has refused. With `control` the restore is not tried again."""
 
-import glob
-import json
 import shutil
 import sys
 
@@ -32,11 +29,6 @@ def body():
     if "refused" in sys.argv:
         must(give_up_data())
         CONTROL or show(restore())
-    elif not CONTROL:
-        must(cli("down", d=RESTORED))
-        for path in glob.glob(RESTORED + "/access/*/restore-finished"):
-            with open(path, "w") as file:
-                print(json.load(open(RESTORED + "/charter.json"))["id"], file=file)
     give_up_data()
     last = cli("alerts", d=RESTORED)
     return last.returncode and last.stderr.splitlines()[-1]
