@@ -28,5 +28,7 @@ A debug build on three cores of a busy machine saved 198,180 alerts in 5.5 s, as
 - A second request for an export waited until the first had lapsed. In the simulator a lost answer then made its own caller wait 10 s, again and again. A request now has a nonce.
 - The first draft started again if retention dropped an alert before it was read. A busy log always drops its oldest, so the backup now begins later instead.
 
+Packet time started afresh in the new cluster, [until that was given up](restore-keeps-the-time.md).
+
 ## What it does not replace
 Copied folders still restore, since 0.5.0's manual describes that and the way back from an upgrade needs it. So the keepers' doubt stays, with [its limit](../docs/limits.md#keepers-and-the-forwarder).

@@ -113,6 +113,8 @@ impl Copied {
 
 pub struct Backup {
     pub contents: Contents,
+    /// It has counted no frame from this packet time on. The cluster went on while it was taken.
+    pub ends_at: Time,
     files: Reader,
 }
 
@@ -121,9 +123,12 @@ impl Backup {
     pub fn open(folder: &Path) -> Result<Self, Error> {
         let files = Reader::open(folder)?;
         files.read(CONTENTS)?;
-        let backup = Self { contents: files::read_versioned(&folder.join(CONTENTS))?, files };
-        backup.parts().try_for_each(|part| part.map(drop))?;
-        Ok(backup)
+        let contents: Contents = files::read_versioned(&folder.join(CONTENTS))?;
+        let backup = Self { ends_at: contents.saved_ns, contents, files };
+        let ends_at = backup.parts().try_fold(backup.ends_at, |end, part| {
+            part.map(|it| it.last_seen().map_or(end, |last| end.max(last.saturating_add(1))))
+        })?;
+        Ok(Self { ends_at, ..backup })
     }
 
     /// What the new cluster's [`Shape::backup`] must be.
@@ -139,14 +144,14 @@ impl Backup {
     }
 
     fn parts(&self) -> impl Iterator<Item = Result<BackupPart, Error>> {
-        let Self { contents, files } = self;
+        let Self { contents, ends_at, files } = self;
         let alerts = (0..contents.alert_files).map(alerts_file).map(|name| {
             serde_json::from_slice(&files.read(&name)?).map(BackupPart::Alerts).at(name.as_ref())
         });
         let incidents = (0..contents.incident_files)
             .map(|number| Ok(BackupPart::Incidents(files.read(&incidents_file(number))?.into())));
         let start = BackupPart::Start { offset: contents.alerts.start };
-        let end = BackupPart::End { time: contents.saved_ns };
+        let end = BackupPart::End { time: *ends_at };
         [Ok(start)].into_iter().chain(alerts).chain(incidents).chain([Ok(end)])
     }
 }

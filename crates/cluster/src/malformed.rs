@@ -34,6 +34,7 @@ fn charter() -> Charter {
         secret: 7,
         password_key: Some([5, 6]),
         backup: None,
+        starts_at: 0,
         forebears: Vec::new(),
         shards: 2,
         journals: 1,

@@ -12,7 +12,6 @@ mod ours;
 mod pieces;
 mod record;
 mod records;
-mod repeats;
 mod saved_keys;
 mod shelves;
 mod tally;

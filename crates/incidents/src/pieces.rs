@@ -5,7 +5,7 @@ use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::Incidents;
-use crate::saved_keys::Block;
+use crate::saved_keys::Key;
 
 #[derive(Serialize, Deserialize)]
 pub struct Piece(pub(crate) Content);
@@ -16,9 +16,15 @@ pub(crate) enum Content {
     Head(Incidents),
     /// Records, and addresses of ours.
     More(Incidents),
-    Keys(Block),
-    /// Of format 6.
-    KeylessHead(Incidents),
+    Keys(Vec<Key>),
+}
+
+impl Piece {
+    /// The time of the last attempt that it has counted.
+    pub fn last_seen(&self) -> Option<Time> {
+        let (Content::Head(view) | Content::More(view)) = &self.0 else { return None };
+        view.records.after(None).flat_map(|(_, it)| it.parts).map(|part| part.last_seen).max()
+    }
 }
 
 impl Incidents {
@@ -27,9 +33,7 @@ impl Incidents {
     pub fn pieces(&self, most_bytes: usize) -> impl Iterator<Item = Piece> + use<> {
         let mut head = self.clone();
         let (records, ours) = (std::mem::take(&mut head.records), std::mem::take(&mut head.ours));
-        let keys = std::mem::take(&mut head.keys);
-        head.keys.known_since = keys.known_since;
-        let keys = keys.blocks.into_iter().flat_map(move |it| it.pieces(most_bytes));
+        let keys = std::mem::take(&mut head.keys).pieces(most_bytes);
         let (mut last_id, mut last_address) = (None, None);
         let more = move || {
             let (mut piece, mut bytes) = (Self::default(), 0);
@@ -55,29 +59,22 @@ impl Incidents {
 
     pub fn take_piece(&mut self, piece: Piece) {
         match piece.0 {
-            Content::Head(head) => *self = head,
             // It keeps the keys of the backup's alerts, which have come before.
-            Content::KeylessHead(head) => {
-                *self = Self { keys: std::mem::take(&mut self.keys), ..head }
-            }
+            Content::Head(head) => *self = Self { keys: std::mem::take(&mut self.keys), ..head },
             Content::More(some) => {
                 self.records.extend(some.records.after(None));
                 some.ours.after(None).for_each(|(_, address)| self.ours.raise(address));
-                self.keys.known_since = self.keys.known_since.max(some.keys.known_since);
             }
-            Content::Keys(block) => self.keys.extend(&block),
+            Content::Keys(keys) => self.keys.inherit(keys),
         }
     }
 
-    /// Ends a restore, of a backup at this packet time whose log had dropped the alerts before
-    /// `kept_since`. What comes next may be of any time.
-    pub fn finish_restore(&mut self, time: Time, kept_since: Time) {
-        self.keys.finish_restore();
-        self.restored_keys_since = kept_since.min(self.keys.known_since);
-        self.records.edit_all(|record| {
-            record.age_to(time);
-            record.parts.iter_mut().for_each(|it| it.tally.restore(it.first_seen..=it.last_seen));
-        });
+    /// Ends the restore of a backup of this packet time.
+    pub fn finish_restore(&mut self, time: Time) {
+        let keys = std::mem::take(&mut self.keys);
+        keys.pieces(usize::MAX / 2).for_each(|some| self.keys.inherit(some));
+        self.keys.sort_inherited();
+        self.age_to(time);
     }
 
     /// From now on, nothing that it has is younger than it was at this packet time.

@@ -96,7 +96,7 @@ impl Record {
         let (heard, unheard): (Vec<_>, Vec<_>) =
             self.parts.iter().filter(|_| self.was_handled).partition(is_heard);
         let unheard = Vec::from_iter(unheard.into_iter().map(|part| part.rule.clone()));
-        // After a restore, it may be of an older capture.
+        // After a restore of format 7 or earlier, it may be of an older capture.
         let is_earlier = |part: &&Part| part.first_seen.saturating_sub(alert.time) > QUIET;
         let is_worse = self.was_handled
             && (known.is_none_or(|at| alert.severity < self.parts[at].severity)
@@ -249,7 +249,7 @@ impl Part {
     fn add(&mut self, alert: &Alert, saved_at: Time) {
         let ([lowest, highest], server) = (self.servers, alert.endpoints.server);
         self.alerts += 1;
-        self.tally.note_new_alert(alert.time);
+        self.tally.reread.iter_mut().for_each(|it| it.note_new_alert(alert.time));
         self.severity = self.severity.min(alert.severity);
         self.first_seen = self.first_seen.min(alert.time);
         self.last_seen = self.last_seen.max(alert.time);
@@ -257,7 +257,7 @@ impl Part {
         if let Some(way) = alert.way() {
             self.ways[way as usize] = self.ways[way as usize].saturating_add(1);
         }
-        // After a restore, an older capture must not shorten what the backup has proved.
+        // An older capture, after a restore of format 7 or earlier, must not shorten a proof.
         if is_proof(alert) {
             let time = self.proof.as_ref().map_or(0, |it| it.time).max(alert.time);
             self.proof = Some(Proof { time, saved_at, restored_at: 0 });

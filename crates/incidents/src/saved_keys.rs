@@ -1,44 +1,24 @@
-//! Digests of the saved alerts' keys. They outlast retention and go into backups, so that a restored
-//! cluster saves no alert again when it reads the same frames.
+//! Digests of the keys that were saved in each rule's latest window.
+//!
+//! A restored cluster counts afresh in the windows that were open at its backup. It could so raise
+//! an alert again that retention has dropped, and that the log's own keys no longer show.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use seine_model::{Alert, Time};
-use serde::{Deserialize, Serialize, Serializer};
+use seine_model::Alert;
+use serde::{Deserialize, Serialize};
 
 use crate::actor::digest;
 
-const BLOCK_KEYS: usize = 4_096;
-/// So many blocks outlast their alerts, which makes a million keys.
-const OUTLASTING: usize = 245;
-
-type Key = [u8; 8];
+pub(crate) type Key = [u8; 8];
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Block {
-    keys: Vec<Key>,
-    /// All its alerts are earlier.
-    end: Time,
-}
-
-#[derive(Clone, Default, Deserialize)]
 pub(crate) struct SavedKeys {
-    /// Oldest first.
-    pub blocks: VecDeque<Arc<Block>>,
-    /// Alerts before this time may have been saved, though their keys are not known.
-    pub known_since: Time,
-    /// Those of the backup that the view came from, sorted.
-    restored: Arc<[Key]>,
-}
-
-/// A snapshot is used only once retention has dropped its alerts, so it needs just the keys that outlast them.
-impl Serialize for SavedKeys {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut rest = self.clone();
-        rest.follow_retention(0);
-        (rest.blocks, rest.known_since, rest.restored).serialize(serializer)
-    }
+    /// By rule, with the window's start.
+    open: BTreeMap<String, (u64, Arc<Vec<Key>>)>,
+    /// From a backup or an earlier format, neither of which says of what window they are.
+    inherited: Arc<Vec<Key>>,
 }
 
 fn key_of(alert: &Alert) -> Key {
@@ -47,44 +27,36 @@ fn key_of(alert: &Alert) -> Key {
 
 impl SavedKeys {
     pub fn add(&mut self, alert: &Alert) {
-        self.push(key_of(alert), alert.time.saturating_add(1));
-    }
-
-    pub fn extend(&mut self, block: &Block) {
-        block.keys.iter().for_each(|key| self.push(*key, block.end));
-    }
-
-    fn push(&mut self, key: Key, end: Time) {
-        if self.blocks.back().is_none_or(|last| last.keys.len() >= BLOCK_KEYS) {
-            self.blocks.push_back(Arc::default());
+        let (start_s, keys) = self.open.entry(alert.rule.clone()).or_default();
+        // A window that has been made longer can start before the last one.
+        if std::mem::replace(start_s, alert.window_start_s) < alert.window_start_s {
+            *keys = Arc::default();
         }
-        let last = Arc::make_mut(self.blocks.back_mut().expect("one is being filled"));
-        last.keys.push(key);
-        last.end = last.end.max(end);
+        Arc::make_mut(keys).push(key_of(alert));
     }
 
-    pub fn follow_retention(&mut self, kept_alerts: u64) {
-        let needed = OUTLASTING + 1 + (kept_alerts as usize).div_ceil(BLOCK_KEYS);
-        let old = self.blocks.drain(..self.blocks.len().saturating_sub(needed));
-        self.known_since = old.fold(self.known_since, |since, block| since.max(block.end));
+    pub fn pieces(self, most_bytes: usize) -> impl Iterator<Item = Vec<Key>> {
+        let most = most_bytes.div_ceil(size_of::<Key>());
+        let all = self.open.into_values().map(|(_, keys)| keys).chain([self.inherited]);
+        all.flat_map(move |keys| {
+            let starts = (0..keys.len()).step_by(most);
+            starts.map(move |start| keys[start..keys.len().min(start + most)].to_vec())
+        })
     }
 
-    /// Takes those that retention has dropped, and as many that it will drop next.
-    pub fn finish_restore(&mut self) {
-        let oldest = self.blocks.iter().take(2 * (OUTLASTING + 1));
-        let mut keys = Vec::from_iter(oldest.flat_map(|block| block.keys.iter().copied()));
+    /// They count once they are sorted.
+    pub fn inherit(&mut self, keys: Vec<Key>) {
+        Arc::make_mut(&mut self.inherited).extend(keys);
+    }
+
+    pub fn sort_inherited(&mut self) {
+        let keys = Arc::make_mut(&mut self.inherited);
         keys.sort_unstable();
-        self.restored = keys.into();
+        keys.dedup();
+        keys.shrink_to_fit();
     }
 
-    pub fn was_restored(&self, alert: &Alert) -> bool {
-        self.restored.binary_search(&key_of(alert)).is_ok()
-    }
-}
-
-impl Block {
-    pub fn pieces(self: Arc<Self>, most_bytes: usize) -> Vec<Self> {
-        let pieces = self.keys.chunks(most_bytes.div_ceil(size_of::<Key>()));
-        pieces.map(|keys| Self { keys: keys.into(), end: self.end }).collect()
+    pub fn has_inherited(&self, alert: &Alert) -> bool {
+        self.inherited.binary_search(&key_of(alert)).is_ok()
     }
 }

@@ -27,8 +27,6 @@ pub struct Incidents {
     pub(crate) records: Records,
     pub(crate) ours: Ours,
     pub(crate) keys: SavedKeys,
-    /// The backup that it came from had neither the alerts before this, nor all of their keys.
-    pub(crate) restored_keys_since: Time,
     pub(crate) timeline: Timeline,
     /// Oldest first.
     pub(crate) silences: Vec<Silence>,
@@ -60,9 +58,9 @@ impl Incidents {
         }
     }
 
-    /// Retention has left so many alerts.
-    pub fn follow_retention(&mut self, kept_alerts: u64) {
-        self.keys.follow_retention(kept_alerts);
+    /// Whether a backup that it came from had that alert's key, in a window that was still open.
+    pub fn had_before_restore(&self, alert: &Alert) -> bool {
+        self.keys.has_inherited(alert)
     }
 
     /// It must follow the alert that named its actor.

@@ -264,7 +264,7 @@ fn an_address_that_was_ours_as_any_actor_is_never_blocked() {
 fn restored(view: &Incidents, time: Time) -> Incidents {
     let mut restored = Incidents::default();
     view.pieces(1).for_each(|piece| restored.take_piece(piece));
-    restored.finish_restore(time, 0);
+    restored.finish_restore(time);
     restored
 }
 
@@ -279,7 +279,7 @@ fn a_backup_has_the_view_of_its_start() {
 }
 
 #[test]
-fn after_a_restore_only_new_attempts_count_whatever_their_time() {
+fn the_log_of_an_earlier_restore_counts_only_new_attempts_whatever_their_time() {
     let scan = |second| alert("scan", "203.0.113.7", second * SECOND);
     let counted = |(since, latest, count)| Attempts {
         latest: latest * SECOND,
@@ -294,8 +294,10 @@ fn after_a_restore_only_new_attempts_count_whatever_their_time() {
         (None, &[(931, 940, 50)], 50),
         (Some(60), &[(60, 70, 30)], 30),
         (Some(720), &[(720, 730, 30), (910, 930, 800)], 30),
+        (None, &[(5, 700, 1_500), (910, 930, 800)], 1_200),
     ] {
         let mut view = restored(&old, HOUR);
+        view.reopen_the_past();
         new_alert.into_iter().for_each(|second| view.add_alert(&scan(second), 0));
         [tallies, tallies].concat().into_iter().for_each(|it| view.add_attempts(&counted(it)));
         assert_eq!(all(&view, 0)[0].attempts, 1_100 + more, "{tallies:?}");
@@ -374,5 +376,25 @@ fn attempts_and_marks_are_those_of_a_model_that_sees_only_what_is_not_silenced()
             let found = all(&view, 0).pop().map(|it| (it.attempts, it.handled, it.returned));
             assert_eq!(found, expected, "seed {seed}, step {step}");
         }
+    }
+}
+
+#[test]
+fn a_backup_has_all_keys_of_each_rules_open_window_however_many() {
+    let nth = |nth: u64, window_start_s| Alert {
+        subject: format!("203.0.113.7 {nth}"),
+        window_start_s,
+        ..alert("scan", "203.0.113.7", 0)
+    };
+    let other = Alert { window_start_s: 0, ..alert("guess", "203.0.113.7", 0) };
+    let mut view = view_of(&[other.clone(), nth(0, 0)]);
+    (0..1_100_000).for_each(|it| view.add_alert(&nth(it, 60), 0));
+    for _ in 0..2 {
+        let mut next = Incidents::default();
+        view.pieces(100_000).for_each(|piece| next.take_piece(piece));
+        next.finish_restore(0);
+        view = next;
+        let asked = [other.clone(), nth(0, 60), nth(1_099_999, 60), nth(1_100_000, 60), nth(0, 0)];
+        assert_eq!(asked.map(|it| view.had_before_restore(&it)), [true, true, true, false, false]);
     }
 }

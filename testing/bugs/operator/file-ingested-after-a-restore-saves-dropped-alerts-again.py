@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """One scanner raises an alert a minute for two hours, and the log retains 20. After a backup and a restore, the same files
-are ingested again. Alerts that were saved before are saved again, at new offsets. With `control` the log retains all.
+are ingested again. They must be refused as late, and no alert saved again. With `control` the log retains all.
 With `old`, there are 120 scanners with one alert each, and the backup is of the release 6cdc6deb ($SEINE_FORMAT_6)."""
 
 import os
@@ -8,7 +8,7 @@ import sys
 
 from lib.base import CONTROL, T, must
 from lib.frames import pcap, scan
-from lib.operator import NEW, cli, install, main, status, up
+from lib.operator import NEW, cli, install, main, refused_as_late, status, up
 
 OLD, RESTORED = "old" in sys.argv, T + "/restored"
 
@@ -29,7 +29,8 @@ def body():
     install(NEW)
     must(cli("restore", "--from", T + "/backup", "--memory", "512MiB", "--workers", 2, d=RESTORED))
     for file in files:
-        must(cli("ingest", "-r", file, "--wait", d=RESTORED))
+        if not refused_as_late(cli("ingest", "-r", file, "--wait", d=RESTORED)):
+            return "a file from before the backup is not refused"
     again = status(RESTORED)["alerts"] - before
     return again and f"{again} of {before} alerts were saved a second time"
 

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""docs/backup.md: when files are ingested again after a restore, "incidents count neither alerts nor attempts twice" (A17, O5).
+"""When files are ingested again after a restore, their frames from before the backup are refused as late, and nothing counts twice.
 
 By default a sweep spans three rotated files. The backup has two. After the restore the second and the third are ingested.
 With `taps`, a scanner probes one server behind each of two taps. The backup has only east. After the restore both are ingested.
+The attempts must be the backup's, and those that the reference counts in the frames which the restored cluster took.
 With `control` the sweep's files are all ingested again, and the scanner's server behind west comes in a later window."""
 
 import json
@@ -11,7 +12,7 @@ import sys
 
 from lib.base import CONTROL, T, must, say
 from lib.frames import frame, pcap, scan
-from lib.operator import S, cli, main, sh, up
+from lib.operator import S, cli, main, refused_as_late, sh, up
 
 MINUTE, R, WHO = 1_700_000_040, T + "/restored", "10.1.0.1"
 
@@ -22,12 +23,12 @@ def tick(at):
 
 def sweep():
     probes = [(MINUTE + 30.25 + i / 2, it) for i, it in enumerate(scan(WHO, 130))]
-    os.mkdir(T + "/all"), os.mkdir(T + "/backed"), os.mkdir(T + "/again")
+    os.mkdir(T + "/backed"), os.mkdir(T + "/again")
     for nth, (start, end) in enumerate([(0, 50), (50, 85), (85, 120)]):
         frames = [it for it in probes if start <= it[0] - MINUTE < end] + [tick(MINUTE + 119)] * (nth == 2)
-        for folder in ["all"] + ["backed"] * (nth < 2) + ["again"] * (nth > 0 or CONTROL):
+        for folder in ["backed"] * (nth < 2) + ["again"] * (nth > 0 or CONTROL):
             pcap(f"{T}/{folder}/{nth}.pcap", frames)
-    return [["-r", f"east={T}/{it}"] for it in ("all", "backed", "again")]
+    return [["-r", f"east={T}/{it}"] for it in ("backed", "again")]
 
 
 def taps():
@@ -39,26 +40,28 @@ def taps():
         ]
 
     east, west = ports("east", "10.200.0.1", MINUTE + 20), ports("west", "10.200.0.2", MINUTE + (130 if CONTROL else 5))
-    return east + west, east, east + west
+    return east, east + west
 
 
 def incident(text):
-    return next(it for it in json.loads(text) if it["source"] == WHO)
+    return next((it for it in json.loads(text) if it["source"] == WHO), dict(attempts=0))
 
 
 def body():
-    whole, backed, again = taps() if "taps" in sys.argv else sweep()
+    backed, again = taps() if "taps" in sys.argv else sweep()
     up("--shards", 8)
     must(cli("ingest", *backed, "--wait"))
     before = incident(must(cli("incidents", "--json")).stdout)
     must(cli("backup", "--to", T + "/backup"))
     must(cli("down"))
     must(cli("restore", "--from", T + "/backup", "--workers", 2, "--memory", "512MiB", d=R))
-    must(cli("ingest", *again, "--wait", d=R))
+    if not refused_as_late(cli("ingest", *again, "--wait", "--receipt", T + "/receipt", d=R)):
+        return "frames from before the backup are not refused"
     got = incident(must(cli("incidents", "--json", d=R)).stdout)
-    want = incident(must(sh(S, "detect", *whole, "--incidents")).stdout)
-    say("backup", before, "\nrestored", got, "\nreference", want)
-    return got["attempts"] != want["attempts"] and f"{got['attempts']} attempts, not {want['attempts']}"
+    later = incident(sh(S, "detect", *again, "--receipt", T + "/receipt", "--incidents").stdout)
+    want = before["attempts"] + later["attempts"]
+    say("backup", before, "\nrestored", got, "\nreference", later)
+    return got["attempts"] != want and f"{got['attempts']} attempts, not {want}"
 
 
 main(body)

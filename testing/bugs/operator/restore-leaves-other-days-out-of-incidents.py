@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""A17, O5; docs/backup.md: "Captures that are older than the backup: they are taken like any other".
+"""A capture that is older than a restored backup is refused as late, and leaves the alerts and incidents as they were. A later one counts in full.
 
 The same 20 scanners are at work on three days. 6cdc6deb, with retention, has read the first and the third, and its backup is restored.
-The second day alone is then saved, but counts in no incident. With `all`, the three days are ingested, and the second's alerts are not saved.
-With `earlier`, this build has read the last two days, with no retention, and the first is ingested: `first_seen` is wrong.
+The second day alone is then ingested, or with `all` the three days.
+With `earlier`, this build has read the last two days, with no retention, and the first is ingested.
 With `control` this build makes the backup, and the second day is the missing one."""
 
 import json
@@ -11,7 +11,7 @@ import os
 import sys
 
 from lib.base import CONTROL, T, must, say
-from lib.operator import NEW, S, cli, install, main, scans_file, sh, status, up
+from lib.operator import NEW, S, cli, install, main, refused_as_late, scans_file, sh, status, up
 
 R, ALL, EARLIER = T + "/restored", "all" in sys.argv, "earlier" in sys.argv
 
@@ -33,8 +33,11 @@ def body():
     install(NEW)
     must(cli("restore", "--from", T + "/backup", "--workers", 2, "--memory", "512MiB", d=R))
     for day in days if ALL else [missing]:
-        must(cli("ingest", *day, "--wait", d=R))
-    want = figures(sh(S, "detect", *sum(days, []), "-r", later, "--incidents"))
+        if not refused_as_late(cli("ingest", *day, "--wait", d=R)):
+            return "a capture from before the backup is not refused"
+    must(cli("ingest", "-r", last := scans_file("last", 1, 20, 1_700_400_000), "--wait", d=R))
+    days.remove(missing)
+    want = figures(sh(S, "detect", *sum(days, []), "-r", later, "-r", last, "--incidents"))
     got, saved = figures(cli("incidents", "--json", "--top", 99, d=R)), status(R)["alerts"]
     wrong = [(got.get(it), want[it]) for it in want if got.get(it) != want[it]]
     say(len(want), "incidents;", saved, "alerts")

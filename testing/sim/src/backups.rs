@@ -4,8 +4,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use fastrand::Rng;
 use parking_lot::Mutex;
-use seine_cluster::{Actor, Analyst, Answer, BackupPart, BackupQuery, Input, Now, Outbox};
+use seine_cluster::status::Status;
+use seine_cluster::{
+    Actor, Analyst, Answer, BackupPart, BackupQuery, Input, Now, Outbox, SavedAlert,
+};
+
+use seine_model::Time;
 
 use crate::check::check;
 use crate::run::Run;
@@ -68,7 +74,7 @@ fn ask(
     exchange.lock().1.take().unwrap()
 }
 
-fn back_up(run: &mut Run) -> Vec<BackupPart> {
+fn back_up(run: &mut Run, time: Time) -> Vec<BackupPart> {
     let exchange = start_archivist(run);
     let mut most_pieces = 1;
     let pieces = 'export: loop {
@@ -90,52 +96,78 @@ fn back_up(run: &mut Run) -> Vec<BackupPart> {
     };
     let alerts = Vec::from_iter(run.site.record.lock().alerts.values().map(|(it, _)| it.clone()));
     let alerts = alerts.chunks(7).map(|some| BackupPart::Alerts(some.into()));
-    let (start, end) = (BackupPart::Start { offset: 0 }, BackupPart::End { time: 0 });
+    let (start, end) = (BackupPart::Start { offset: 0 }, BackupPart::End { time });
     [start].into_iter().chain(alerts).chain(pieces).chain([end]).collect()
 }
 
-/// The new cluster gets the same traffic from its start, so it offers alerts all through the restore.
+fn suits(scenario: &Scenario) -> bool {
+    scenario.sources.iter().all(|source| source.feed != Feed::Live)
+        && scenario.charter.shape.retain_alerts.is_none()
+        && scenario.trace.rate < 150
+}
+
+fn stormy((scenario, rng): (Scenario, Rng)) -> Run {
+    Run::new(Site::new(Scenario { fault_level: FaultLevel::Storm, ..scenario }, rng))
+}
+
+fn finished(draw: (Scenario, Rng)) -> Run {
+    let mut run = stormy(draw);
+    run.converge().and_then(|()| run.audit()).unwrap();
+    check(&run.site.scenario, &run.site.record.lock()).unwrap();
+    run
+}
+
+/// The new cluster gets its traffic before the backup, so it offers any alerts all through the restore.
+fn restored(old: &mut Run, starts_at: Time, (mut scenario, rng): (Scenario, Rng)) -> Run {
+    let parts = back_up(old, starts_at);
+    (scenario.charter.shape.backup, scenario.charter.shape.starts_at) = (Some(BACKUP), starts_at);
+    let mut new = stormy((scenario, rng));
+    let follower = new.site.the(Job::Follower);
+    new.site.down_until[follower] = Duration::MAX;
+    new.wait_until(new.site.scenario.traffic_end(), |_| None).unwrap();
+    let exchange = start_archivist(&mut new);
+    let calm = parts.len().div_ceil(2);
+    for (number, part) in (0..).zip(parts) {
+        let mut restore = |backup, number| {
+            let query = BackupQuery::Restore { backup, number, part: part.clone() };
+            ask(&mut new, &exchange, calm, query)
+        };
+        restore(BACKUP + 1, number).unwrap_err();
+        restore(BACKUP, number).unwrap();
+        restore(BACKUP, number).unwrap();
+    }
+    new.site.down_until[follower] = Duration::ZERO;
+    new.heal_now();
+    new.converge().and_then(|()| new.audit()).unwrap();
+    new
+}
+
+fn log(run: &Run) -> Vec<SavedAlert> {
+    run.site.record.lock().alerts.values().map(|(it, _)| it.clone()).collect()
+}
+
 #[test]
-fn a_restore_through_faults_gives_the_same_log_and_incidents() {
-    let suits = |scenario: &Scenario| {
-        scenario.sources.iter().all(|source| source.feed != Feed::Live)
-            && scenario.charter.shape.retain_alerts.is_none()
-            && scenario.trace.rate < 150
-    };
+fn a_restore_through_faults_refuses_the_same_traffic_and_has_the_same_log_and_incidents() {
     let twins = Scenario::all_long_and_calm(suits).zip(Scenario::all_long_and_calm(suits));
     for (old, new) in twins.take(2) {
-        let [mut old, mut new] =
-            [(old, None), (new, Some(BACKUP))].map(|((mut it, rng), backup)| {
-                (it.fault_level, it.charter.shape.backup) = (FaultLevel::Storm, backup);
-                Run::new(Site::new(it, rng))
-            });
-        old.converge().and_then(|()| old.audit()).unwrap();
-        let parts = back_up(&mut old);
+        let mut old = finished(old);
+        let Status { saved_ns, packets, .. } = old.status();
+        let new = restored(&mut old, saved_ns, new);
+        assert!(log(&old).len() > 7 && log(&new) == log(&old));
+        assert_eq!(new.site.record.lock().incidents, old.site.record.lock().incidents);
+        let now = new.status().packets;
+        assert_eq!((now.accepted, now.refused), (0, packets.offered));
+    }
+}
 
-        let follower = new.site.the(Job::Follower);
-        new.site.down_until[follower] = Duration::MAX;
-        new.wait_until(new.site.scenario.traffic_end(), |_| None).unwrap();
-        let exchange = start_archivist(&mut new);
-        let calm = parts.len().div_ceil(2);
-        for (number, part) in (0..).zip(parts) {
-            let mut restore = |backup, number| {
-                ask(
-                    &mut new,
-                    &exchange,
-                    calm,
-                    BackupQuery::Restore { backup, number, part: part.clone() },
-                )
-            };
-            restore(BACKUP + 1, number).unwrap_err();
-            restore(BACKUP, number).unwrap();
-            restore(BACKUP, number).unwrap();
-        }
-        new.site.down_until[follower] = Duration::ZERO;
-        new.heal_now();
-        new.converge().and_then(|()| new.audit()).unwrap();
-        let [old, restored] = [&old, &new].map(|run| run.site.record.lock());
-        assert!(old.alerts.len() > 7);
-        assert!(old.alerts.iter().all(|(offset, (it, _))| restored.alerts[offset].0 == *it));
-        check(&new.site.scenario, &restored).unwrap();
+/// The backup is taken at the end, but says that it is of the start. So each alert is raised again.
+#[test]
+fn a_restore_through_faults_saves_no_alert_of_its_backup_again() {
+    let twins = Scenario::all_long_and_calm(suits).zip(Scenario::all_long_and_calm(suits));
+    for (old, new) in twins.take(2) {
+        let (mut old, start) = (finished(old), new.0.epoch());
+        let new = restored(&mut old, start, new);
+        assert!(log(&old).len() > 7 && log(&new) == log(&old));
+        check(&new.site.scenario, &new.site.record.lock()).unwrap();
     }
 }

@@ -124,6 +124,7 @@ impl Scenario {
             secret,
             password_key: secret.is_multiple_of(2).then_some([secret, !secret]),
             backup: None,
+            starts_at: 0,
             forebears: Vec::new(),
             shards: pick(rng, &[8, 8, 13, 32]),
             journals: rng.u16(1..=2),

@@ -143,6 +143,7 @@ impl AlertLog {
         }
         let stored = match part {
             BackupPart::Start { .. } if number > 0 => return out_of_order(),
+            BackupPart::ReopeningEnd { .. } => return Err(WireError::Malformed.into()),
             BackupPart::Alerts(all) => {
                 // An earlier leader may have saved the first ones.
                 let new = &all[all.partition_point(|it| it.offset < self.len)..];
@@ -169,9 +170,11 @@ impl AlertLog {
             BackupPart::Start { offset } => self.len = offset,
             BackupPart::Alerts(_) => {}
             BackupPart::Incidents(piece) => self.incidents.take_piece(unpack_piece(&piece)?),
-            BackupPart::End { time } => {
-                let first = self.runs.front().filter(|run| run.offset > 0);
-                self.incidents.finish_restore(time, first.map_or(0, |run| *run.times.start()));
+            BackupPart::End { time } | BackupPart::ReopeningEnd { time } => {
+                self.incidents.finish_restore(time);
+                if matches!(part, BackupPart::ReopeningEnd { .. }) {
+                    self.incidents.reopen_the_past();
+                }
                 self.restore = Restore { awaited: None, end: Some(self.len), time, ..self.restore }
             }
         }
@@ -180,6 +183,18 @@ impl AlertLog {
     }
 }
 
+impl BackupPart {
+    /// The time of its last alert or attempt.
+    pub fn last_seen(&self) -> Option<Time> {
+        match self {
+            Self::Alerts(all) => all.iter().map(|it| it.alert.time).max(),
+            Self::Incidents(piece) => unpack_piece(piece).ok()?.last_seen(),
+            _ => None,
+        }
+    }
+}
+
 fn unpack_piece(bytes: &[u8]) -> Result<Piece, WireError> {
-    take_marked(bytes, earlier::Piece::into)?.ok_or(WireError::Malformed)
+    take_marked(bytes, earlier::first::Piece::into, earlier::second::Piece::into)?
+        .ok_or(WireError::Malformed)
 }

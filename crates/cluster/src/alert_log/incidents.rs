@@ -18,7 +18,9 @@ use crate::message::wire::{WireError, pack_to_vec};
 
 /// Begins an annotation after an empty [`Append`], and the view in a snapshot. It is also the
 /// version of their format.
-const MARK: u8 = 0x81;
+const MARK: u8 = 0x82;
+/// That of format 7.
+const SECOND_MARK: u8 = 0x81;
 /// That of format 6.
 const FIRST_MARK: u8 = 0x80;
 const PAGE_ENTRIES: usize = 10_000;
@@ -31,14 +33,20 @@ pub(super) fn put_marked(value: &impl Serialize, mut out: Vec<u8>) -> Bytes {
     postcard::to_extend(value, out).expect("a Vec grows").into()
 }
 
-/// `None` if they are no bytes of [`put_marked`]. `convert` takes what format 6 has stored.
-pub(super) fn take_marked<Old: DeserializeOwned, T: DeserializeOwned>(
+/// `None` if they are no bytes of [`put_marked`]. The functions take what formats 6 and 7 have stored.
+pub(super) fn take_marked<
+    First: DeserializeOwned,
+    Second: DeserializeOwned,
+    T: DeserializeOwned,
+>(
     bytes: &[u8],
-    convert: impl FnOnce(Old) -> T,
+    from_first: impl FnOnce(First) -> T,
+    from_second: impl FnOnce(Second) -> T,
 ) -> Result<Option<T>, WireError> {
     match bytes {
         [MARK, rest @ ..] => postcard::from_bytes(rest),
-        [FIRST_MARK, rest @ ..] => postcard::from_bytes(rest).map(convert),
+        [SECOND_MARK, rest @ ..] => postcard::from_bytes(rest).map(from_second),
+        [FIRST_MARK, rest @ ..] => postcard::from_bytes(rest).map(from_first),
         _ => return Ok(None),
     }
     .map(Some)

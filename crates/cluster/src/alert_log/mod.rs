@@ -128,7 +128,7 @@ impl AlertLog {
 
     /// The first of each key that the log lacks. What is older than all that retention has left was
     /// saved and dropped, since alerts are raised in order of time. A backup's alerts say nothing of
-    /// that, since time starts afresh after them.
+    /// that, since time started afresh after them up to format 7.
     fn new_among(&self, alerts: &[Alert]) -> Vec<Alert> {
         let first = self.runs.front().filter(|run| run.offset > self.first_own());
         // A snapshot can have cut the oldest instant in two, but only once a later one had begun.
@@ -186,7 +186,6 @@ impl AlertLog {
         };
         let Some(first) = (1..spare).rfind(is_cut) else { return };
         self.runs.drain(..first);
-        self.incidents.follow_retention(self.len - self.runs[0].offset);
         self.provisional.forget_before(self.runs[0].index);
         if self.index.forget_before(self.kept().start) {
             let oldest = self.runs.iter().map(|run| run.oldest_window_s).min();
@@ -369,7 +368,7 @@ impl StateMachine for AlertLog {
     }
 
     fn apply(&mut self, index: u64, append: Append, bulk: Bytes) -> Result<Bytes, Rejection> {
-        match take_marked(&bulk, identity)? {
+        match take_marked(&bulk, identity, identity)? {
             Some(Annotation::Attempts(all)) => {
                 all.iter().for_each(|it| self.incidents.add_attempts(it))
             }
@@ -487,13 +486,16 @@ impl StateMachine for AlertLog {
     fn restore(&mut self, snapshot: Bytes) -> Result<(), Rejection> {
         let (len, rest) = stored::load(&snapshot)?;
         let (provisional, rest) = provisional::Stream::restore(&rest)?;
-        let convert = |(incidents, restore): (earlier::Incidents, Restore)| {
+        let from_first = |(incidents, restore): (earlier::first::Incidents, Restore)| {
             let mut incidents = Incidents::from(incidents);
             incidents.age_to(restore.time);
             (incidents, restore, None, Outcomes::default(), Setbacks::default())
         };
+        let from_second = |(incidents, restore, retain, decisions, setbacks)| {
+            (earlier::second::Incidents::into(incidents), restore, retain, decisions, setbacks)
+        };
         (self.incidents, self.restore, self.retain, self.decisions, self.setbacks) =
-            take_marked(&rest, convert)?.unwrap_or_default();
+            take_marked(&rest, from_first, from_second)?.unwrap_or_default();
         self.provisional = provisional;
         (self.len, self.runs) = (len, VecDeque::new());
         self.index = Index::default();

@@ -326,7 +326,7 @@ fn the_retention_comes_with_the_log_and_its_snapshots() {
 }
 
 #[test]
-fn a_restored_log_takes_older_alerts_unless_it_has_had_them() {
+fn the_log_of_an_earlier_restore_takes_older_alerts() {
     let (mut old, mut new) = (Log::new(Some(2)), Log::new(Some(2)).machine);
     (10..15).for_each(|nth| old.append(0, [scan_at(10 * nth)]));
     annotate(&mut new, Annotation::Restored(BackupPart::Start { offset: 3 }));
@@ -337,9 +337,9 @@ fn a_restored_log_takes_older_alerts_unless_it_has_had_them() {
         .pieces(1)
         .map(|it| BackupPart::Incidents(put_marked(&it, Vec::new())));
     pieces
-        .chain([BackupPart::End { time: 200 }])
+        .chain([BackupPart::ReopeningEnd { time: 200 }])
         .for_each(|it| annotate(&mut new, Annotation::Restored(it)));
-    assert_eq!(new.new_among(&[5, 100, 105, 110, 140].map(scan_at)), [5, 105].map(scan_at));
+    assert_eq!(new.new_among(&[5, 105, 130, 140].map(scan_at)), [5, 105].map(scan_at));
     for time in 5..9 {
         let append = Append { offset: new.len, saved_at: 0, alerts: vec![scan_at(time)] };
         new.apply(time, append, Bytes::new()).unwrap();
@@ -349,7 +349,9 @@ fn a_restored_log_takes_older_alerts_unless_it_has_had_them() {
 }
 
 #[test]
-fn a_restored_log_knows_each_of_an_actors_many_dropped_alerts_also_after_another_restore() {
+fn a_restored_log_knows_each_dropped_alert_of_an_open_window_also_after_another_restore() {
+    let scan_at =
+        |time| Alert { subject: format!("192.0.2.1 {time}"), window_start_s: 0, ..scan_at(time) };
     let mut log = Log::new(Some(2));
     (1..9_000).for_each(|nth| log.append(0, [scan_at(10 * nth)]));
     for _ in 0..2 {

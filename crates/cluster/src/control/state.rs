@@ -143,6 +143,7 @@ impl Control {
             }
             *self = Self { index: self.index, ..agreed };
             self.edit_map().upgraded_at = self.horizon;
+            self.horizon = self.horizon.max(self.map.shape.starts_at);
         }
         let index = self.index;
         self.edit_map().history.begin(name, index);

@@ -36,7 +36,11 @@ pub enum BackupPart {
     },
     Alerts(Vec<SavedAlert>),
     Incidents(Bytes),
-    /// With the packet time that the cluster had reached.
+    /// Only in logs up to format 7, whose packet time then started afresh.
+    ReopeningEnd {
+        time: Time,
+    },
+    /// With the packet time at which the new cluster starts.
     End {
         time: Time,
     },

@@ -131,6 +131,7 @@ impl ShapeArgs {
             tuning: self.tuning(saved.map_or(&Tuning::default(), |it| &it.tuning))?,
             backup: saved.and_then(|it| it.backup),
             forebears: saved.map(|it| it.forebears.clone()).unwrap_or_default(),
+            starts_at: saved.map_or(0, |it| it.starts_at),
             follows: self.follows(),
         };
         for (tier, count) in Tier::ALL.into_iter().zip([shape.journals, shape.partitions]) {

@@ -52,7 +52,8 @@ pub fn run(Args { from, dir, founders, mut pool }: Args) -> anyhow::Result<ExitC
         check_resumes(&dir, &backup, &founders, &pool)?;
     } else {
         pool.shape.shards.get_or_insert(saved.shape.shards);
-        pool.shape.saved = Some(Shape { backup: Some(backup.id()), ..saved.shape.clone() }.into());
+        let (backup, starts_at) = (Some(backup.id()), backup.ends_at);
+        pool.shape.saved = Some(Shape { backup, starts_at, ..saved.shape.clone() }.into());
         pool.rules = Default::default();
         if founders.is_empty() {
             pool.keepers.get_or_insert(pool.shape.replicas.unwrap_or(saved.shape.replicas).into());
@@ -87,6 +88,13 @@ pub fn run(Args { from, dir, founders, mut pool }: Args) -> anyhow::Result<ExitC
     let (count, end) = (saved.alerts.clone().count(), saved.alerts.end);
     let status = client.wait_until(|status| status.alerts >= end)?;
     eprintln!("Restored. Alerts: {count}. New ones start at offset {end}.");
+    if let starts_at @ 1.. = access.charter()?.shape.starts_at {
+        eprintln!(
+            "Frames from before {} are refused as late. Ingest such captures into a cluster from \
+             `seine up` or `seine init`.",
+            seine_detect::eve_timestamp(starts_at)
+        );
+    }
     local.iter().try_for_each(|local| up::announce(local, &status))?;
     Ok(ExitCode::SUCCESS)
 }

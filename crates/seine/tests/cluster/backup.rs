@@ -5,7 +5,7 @@ use std::fs;
 use crate::fixture::{Lab, finish, until};
 use crate::incidents::{list, shift};
 use crate::offline::{Dir, Run};
-use crate::restore::flood;
+use crate::restore::{flood, flooding};
 
 fn restore(old: &Lab, new: &Lab) -> Run {
     new.seine(&format!("restore --workers 1 --from {}", old.path("backup").display()))
@@ -81,7 +81,7 @@ fn a_damaged_or_partial_backup_is_refused_by_name_and_makes_nothing() {
     }
     restore(&old, &new).exits(0);
     // Not even those that retention has dropped are saved again.
-    (1..=3).for_each(|nth| flood(&new, nth, 1));
+    (1..=3).for_each(|nth| new.seine(&flooding(nth, 1)).exits(3).says("late").stdout.clear());
     assert_eq!(alerts(&new), alerts(&old));
     assert!(!alerts(&new).contains(r#""log_offset":["0"]"#));
 }

@@ -17,9 +17,13 @@ pub fn shell(lab: &Lab, script: &str) {
 
 /// One alert for each of its SYNs.
 pub fn flood(lab: &Lab, nth: u64, seconds: u64) {
+    lab.seine(&flooding(nth, seconds)).exits(0);
+}
+
+pub fn flooding(nth: u64, seconds: u64) -> String {
     let start = 1_800_000_000 + 100 * nth;
     let trace = format!("gen:rate=100,seconds={seconds},flood=100,seed={nth},start={start}");
-    lab.seine(&format!("ingest -r tap={trace} --wait")).exits(0);
+    format!("ingest -r tap={trace} --wait")
 }
 
 #[test]

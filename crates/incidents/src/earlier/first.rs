@@ -61,7 +61,6 @@ impl From<Incidents> for crate::Incidents {
         let mut view = Self { timeline, silences, removed: removed.into(), ..Self::default() };
         for (id, record) in records {
             for part in &record.parts {
-                view.keys.known_since = view.keys.known_since.max(part.last_seen.saturating_add(1));
                 if let Actor::Hosts(hosts) = record.actor
                     && hosts.first == hosts.last
                     && [Way::Outbound, Way::Internal].iter().any(|it| part.ways[*it as usize] > 0)
@@ -78,7 +77,7 @@ impl From<Incidents> for crate::Incidents {
 impl From<Piece> for crate::Piece {
     fn from(piece: Piece) -> Self {
         Self(match piece {
-            Piece::Head(head) => Content::KeylessHead(head.into()),
+            Piece::Head(head) => Content::Head(head.into()),
             Piece::Records(some) => Content::More(some.into()),
         })
     }

@@ -1,0 +1,7 @@
+//! What earlier releases have stored.
+
+pub mod first;
+mod reread;
+pub mod second;
+
+pub(crate) use self::reread::Reread;
