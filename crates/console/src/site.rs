@@ -68,7 +68,6 @@ pub struct Site {
     alert_reads: Semaphore,
     /// Apart, so that readers which wait for alerts hold up no block list or silence.
     questions: Semaphore,
-    given: Arc<alerts::GivenPlaces>,
 }
 
 impl Site {
@@ -95,7 +94,6 @@ impl Site {
             access,
             alert_reads: Semaphore::new(MAX_ALERT_READS),
             questions: Semaphore::new(MAX_ALERT_READS),
-            given: Arc::default(),
         }
     }
 
@@ -150,10 +148,8 @@ impl Site {
             ("/api/alerts", _) => {
                 let (filter, read): (_, alerts::Read) =
                     self.query(&uri, &alerts::Read::NAMES).await?;
-                let given = self.given.clone();
-                let lines = self
-                    .search(move |access, asked| read.run(access, filter, &given, asked))
-                    .await?;
+                let lines =
+                    self.search(move |access, asked| read.run(access, filter, asked)).await?;
                 let mark = lines.mark();
                 let mut reply = reply("application/x-ndjson", lines.eve);
                 reply.headers_mut().insert("seine-next-offset", lines.next.into());

@@ -22,7 +22,7 @@ def body():
     if "abandoned" in sys.argv:
         for _ in range(0 if CONTROL else 16):
             with socket.create_connection(("127.0.0.1", int(N["keeper-1"]["http"].split(":")[1]))) as s:
-                s.send(b"GET /api/alerts?from=%d&wait=60 HTTP/1.1\r\nHost: localhost\r\n\r\n" % total)
+                s.send(b"GET /api/alerts?from=%d&mark=current&wait=60 HTTP/1.1\r\nHost: localhost\r\n\r\n" % total)
                 time.sleep(0.1)
         time.sleep(5)
         code, _, text = get("keeper-1", "/api/alerts?limit=1")

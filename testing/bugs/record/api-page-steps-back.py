@@ -25,7 +25,7 @@ def body():
     def read(k):
         while not done.wait(0.03):
             had = max(len(R["seen"]), known[0])
-            code, head, body = get(k, f"/api/alerts?from={max(0, had - 5)}&limit=1000")
+            code, head, body = get(k, f"/api/alerts?from={max(0, had - 5)}&mark=current&limit=1000")
             if code != 200:
                 continue
             pages[0] += 1

@@ -11,6 +11,6 @@ pub(crate) use self::browse::Browse;
 pub(crate) use self::parameters::read_filter;
 pub use self::parameters::{Period, When, read_severity};
 pub(crate) use self::provisional::ReadProvisional;
-pub(crate) use self::read::{GivenPlaces, Read};
+pub(crate) use self::read::Read;
 pub(crate) use self::results::{Asker, StillAsked, check_rules};
 pub use self::results::{Results, SearchError};

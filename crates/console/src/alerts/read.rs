@@ -1,9 +1,7 @@
 //! One request's worth of the log, from an offset.
 
-use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use seine_cluster::{Filter, LogMark, Page, Search};
 use seine_node::{Access, Error, Patience};
 use serde::Deserialize;
@@ -15,24 +13,9 @@ pub(super) const MAX_LIMIT: usize = 10_000;
 const MAX_WAIT_S: u64 = 60;
 /// In place of a mark: the reader knows that its offset is one of this log.
 const TRUSTED: &str = "current";
-const REMEMBERED_PLACES: usize = 4_096;
-
-/// The last marks that were given to readers who pass none on.
-#[derive(Default)]
-pub(crate) struct GivenPlaces(Mutex<VecDeque<LogMark>>);
-
-impl GivenPlaces {
-    fn note(&self, mark: LogMark) {
-        let mut places = self.0.lock();
-        places.retain(|it| it.offset != mark.offset);
-        places.push_front(mark);
-        places.truncate(REMEMBERED_PLACES);
-    }
-
-    fn mark_for(&self, next: u64) -> Option<LogMark> {
-        self.0.lock().iter().find(|it| it.offset + 1 == next).copied()
-    }
-}
+/// After a restore an offset names another alert, and no server can tell which of the two is meant.
+const UNMARKED: &str = "a `from` above 0 needs the Seine-Log-Mark of the answer that gave it. For \
+                        an offset that you know to be this log's, give mark=current";
 
 #[derive(Deserialize)]
 #[serde(default)]
@@ -84,20 +67,20 @@ impl Read {
         &self,
         access: &Access,
         filter: Filter,
-        given: &GivenPlaces,
         asked: StillAsked,
     ) -> Result<Lines, SearchError> {
         let (limit, wait) = (self.limit, wait_of(self.wait)?);
         if !(1..=MAX_LIMIT).contains(&limit) {
             return Err(SearchError::WrongLimit(MAX_LIMIT));
+        } else if self.from > 0 && self.mark.is_empty() {
+            return Err(SearchError::WrongMark(UNMARKED));
         }
         let mark = Some(&*self.mark).filter(|mark| !["", TRUSTED].contains(mark));
         let marks = mark.into_iter().flat_map(|mark| mark.split('.')).map(str::parse);
         let marks: Vec<LogMark> =
             marks.collect::<Result<_, _>>().map_err(SearchError::WrongMark)?;
         let seen = marks.iter().find(|it| it.offset >= self.from.saturating_sub(1));
-        let remembered = given.mark_for(self.from).filter(|_| self.mark.is_empty());
-        let seen = seen.or(marks.last()).copied().or(remembered);
+        let seen = seen.or(marks.last()).copied();
         let search = Search { filter, seen, ..Search::all_from(self.from) };
         let mut results = Results::open(access, search, true, Patience::silent(ANSWER_WITHIN))?;
         let (began, mut lines, mut room) = (Instant::now(), Lines::default(), limit);
@@ -115,17 +98,14 @@ impl Read {
                 }
             }
             if room == 0 || page.rest.is_empty() && (room < limit || began.elapsed() >= wait) {
-                if let Some(mark) = lines.marks[0].filter(|_| marks.is_empty()) {
-                    given.note(mark);
-                }
                 break;
             }
         }
         Ok(lines)
     }
 
-    /// An offset beyond a backup's end may be one of the log that was lost. Only the mark of the
-    /// alert before it, or an answer that gave it, shows that it is not.
+    /// An offset beyond a backup's end may be one of the log that was lost. The mark of an
+    /// alert before that end does not show that it is not.
     fn check_place(&self, seen: Option<LogMark>, page: &Page) -> Result<(), Error> {
         let Some(end) = page.first_setback.filter(|end| *end < self.from) else { return Ok(()) };
         let cluster = page.origin.cluster;

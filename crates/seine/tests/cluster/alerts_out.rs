@@ -36,7 +36,7 @@ fn the_command_the_api_and_the_search_filter_alike() {
 
         let (mut from, mut read) = (0, String::new());
         while from < records.len() as u64 {
-            let path = format!("/api/alerts?from={from}&limit=3000&{filter}");
+            let path = format!("/api/alerts?from={from}&mark=current&limit=3000&{filter}");
             let answer = get(&url(&lab, keeper, &path), &[]);
             assert!(answer.body.lines().count() <= 3_000);
             (from, read) = (answer.next_offset.unwrap(), read + &answer.body);
@@ -99,7 +99,8 @@ fn the_command_the_api_and_the_search_filter_alike() {
         }
     }
     let end = lab.seine("alerts").exits(0).alerts().len() as u64;
-    let from = |offset| get(&url(&lab, keeper, &format!("/api/alerts?from={offset}")), &[]);
+    let from =
+        |offset| get(&url(&lab, keeper, &format!("/api/alerts?from={offset}&mark=current")), &[]);
     let at_the_end = from(end);
     assert_eq!((at_the_end.next_offset, &*at_the_end.body), (Some(end), ""));
     assert_eq!(from(end + 1).code, 409);

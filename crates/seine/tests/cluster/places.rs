@@ -63,24 +63,25 @@ fn retention_hides_neither_another_cluster_nor_a_copy_of_the_own() {
 }
 
 #[test]
-fn a_bare_offset_does_not_pass_beyond_a_copy_that_is_marked_as_restored() {
+fn no_offset_of_the_lost_log_passes_beyond_a_copy_that_is_marked_as_restored() {
     let lab = up("");
     flood(&lab, 1, 1);
     let copied = length(&lab);
     shell(&lab, "$SEINE down --dir cluster; cp -a cluster/data copy; $SEINE up --dir cluster");
     flood(&lab, 2, 1);
-    let (_, lost, _) = read(&lab, "limit=10000");
+    let ((.., early), (_, lost, last)) = (read(&lab, "limit=1"), read(&lab, "limit=10000"));
+    let early = early.split('.').next().unwrap();
     shell(&lab, "! $SEINE keepers mark-restored cluster/data/*");
     shell(&lab, "$SEINE down --dir cluster; rm -r cluster/data; mv copy cluster/data");
     shell(&lab, "$SEINE keepers mark-restored cluster/data/*; $SEINE up --dir cluster");
     flood(&lab, 3, 3);
-    assert_eq!(read(&lab, &lost).0, 409);
-    let (_, given, mark) = read(&lab, &format!("from={copied}&limit=7"));
-    assert_eq!([read(&lab, &given).0, read(&lab, &format!("{given}&{mark}")).0], [200; 2]);
+    assert_eq!(["", &last].map(|mark| read(&lab, &format!("{lost}&{mark}")).0), [400, 409]);
+    let (_, given, mark) = read(&lab, &format!("from={copied}&{early}&limit=7"));
+    assert_eq!([read(&lab, &given).0, read(&lab, &format!("{given}&{mark}")).0], [400, 200]);
 }
 
 #[test]
-fn a_console_stops_its_bare_readers_at_any_restore_of_a_copy() {
+fn a_console_stops_its_readers_at_any_restore_of_a_copy() {
     let (lab, address) = (up(""), seine_local::free_address());
     let _console = lab.spawn(&format!("console --http {address}"));
     crate::fixture::until("the console", || {
@@ -90,13 +91,14 @@ fn a_console_stops_its_bare_readers_at_any_restore_of_a_copy() {
     let marking = "$SEINE keepers mark-restored cluster/data/*";
     for (nth, mark) in [(1, "true"), (3, marking), (5, marking)] {
         shell(&lab, "$SEINE down --dir cluster; cp -a cluster/data copy; $SEINE up --dir cluster");
-        let (_, behind, _) = read("limit=10000");
+        let behind = read("limit=10000");
         flood(&lab, nth, 1);
-        let (_, lost, _) = read("limit=10000");
+        let lost = read("limit=10000");
         shell(&lab, "$SEINE down --dir cluster; rm -r cluster/data; mv copy cluster/data");
         shell(&lab, &format!("{mark}; $SEINE up --dir cluster"));
         flood(&lab, nth + 1, 2);
-        assert_eq!([read(&lost).0, read(&behind).0], [409, 200], "round {nth}");
+        let codes = [&lost, &behind].map(|(_, from, mark)| read(&format!("{from}&{mark}")).0);
+        assert_eq!((codes, read(&lost.1).0), ([409, 200], 400), "round {nth}");
     }
 }
 
@@ -135,8 +137,8 @@ fn a_restore_stops_exactly_the_readers_that_had_passed_its_backup() {
     assert_eq!(cursor_at(&new, &format!("cursor={cursor}")).code, 409);
     assert_eq!(read(&new, &format!("{}&{}", behind.1, behind.2)).0, 200);
     assert_eq!(read(&new, &format!("{}&{}", ahead.1, ahead.2)).0, 409);
-    assert_eq!(read(&new, &ahead.1).0, 409);
+    assert_eq!(read(&new, &ahead.1).0, 400);
     assert_eq!(read(&new, &format!("{}&mark=current", ahead.1)).0, 200);
-    let (_, given, _) = read(&new, &format!("from={backed_up}&limit=7"));
-    assert_eq!(read(&new, &given).0, 200);
+    let (_, given, mark) = read(&new, &format!("from={backed_up}&mark=current&limit=7"));
+    assert_eq!(read(&new, &format!("{given}&{mark}")).0, 200);
 }

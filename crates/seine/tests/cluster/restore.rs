@@ -52,7 +52,9 @@ fn readers_stop_at_a_restored_log_whether_it_is_shorter_or_longer_than_what_they
     restart_after("rm -r cluster/data; mv copy cluster/data");
     finish(awake).exits(1).says("stepped back");
     lab.seine("forward --to awake.json").exits(1).says("restore");
-    assert_eq!(get(&api(&format!("from={from}")), &[]).code, 409);
+    assert_eq!(get(&api(&format!("from={from}&mark=current")), &[]).code, 409);
+    let bare = get(&api(&format!("from={from}")), &[]);
+    assert!(bare.code == 400 && bare.body.contains("Seine-Log-Mark"), "{}", bare.body);
 
     flood(&lab, 3, 4);
     assert!(lab.seine("alerts").exits(0).alerts().len() > from);
