@@ -83,8 +83,8 @@ pub(crate) struct Leader {
     /// What groups have said in a reshape.
     readiness: BTreeMap<GroupId, Readiness>,
     has_heard_of_restore: bool,
-    /// Callers that wait for a status.
-    askers: Vec<Caller>,
+    /// Callers that wait for a status, and since when.
+    askers: Vec<(Caller, Duration)>,
     /// The horizon when this leader began. No earlier one can have shown totals beyond it.
     first_horizon: Option<Time>,
 }
@@ -93,6 +93,9 @@ impl Leader {
     const INFORMED_AFTER: Duration = Duration::from_millis(timing::LEADER_INFORMED);
     /// The totals can take elections in two more groups. `seine status` waits a little longer.
     const TOTALS_AFTER: Duration = Duration::from_millis(4_000);
+    /// The status shows only committed totals, which no election takes back. It waits so long for
+    /// the step that commits the newest.
+    const STEP_AWAITED_FOR: Duration = Duration::from_millis(500);
 
     /// A new leader first hears from the other groups, whose totals may be newer than the committed ones. It
     /// also needs the time, or it could not tell that live taps are behind.
@@ -124,9 +127,14 @@ impl Leader {
         if !has_heard && context.now.uptime < informed_at {
             return informed_at;
         }
-        for caller in std::mem::take(&mut self.askers) {
+        while let Some(&(caller, asked_at)) = self.askers.first() {
+            let due = asked_at + Self::STEP_AWAITED_FOR;
+            if context.now.uptime < due && !self.sources.has_committed(control, asked_at, context) {
+                return due;
+            }
             let status = report::status(control, self, context);
             context.answer(caller, &Reply::Status(Box::new(status)), Vec::new());
+            self.askers.remove(0);
         }
         Duration::MAX
     }
@@ -407,7 +415,7 @@ impl StateMachine for Control {
             Query::Retention => {
                 context.answer(caller, &Retention(self.map.shape.retain_alerts), Vec::new())
             }
-            Query::Status => leader.askers.push(caller),
+            Query::Status => leader.askers.push((caller, now)),
             Query::Rules { from } => context.answer(caller, &self.rule_schedule(from), Vec::new()),
             Query::List { hash, offset } => {
                 context.answer(caller, &self.list_piece(&hash, offset), Vec::new())

@@ -5,17 +5,16 @@ use std::time::Duration;
 
 use super::{Control, Leader, problems, total, waiting};
 use crate::group::state_machine::Context;
-use crate::message::ledger::Standing;
+use crate::message::ledger::{Progress, Standing};
 use crate::message::map::{KeeperId, Shape};
 use crate::message::status::{Group, Keeper, Packets, Rules, Source, Status, WorkerNode};
 
 pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> Status {
-    let (map, pool, saved) = (&control.map, &control.pool, leader.sources.latest_saved(control));
+    let (map, pool, saved) = (&control.map, &control.pool, &control.activities.saved);
     let now = context.now.uptime;
-    let latest = || control.progress.keys().map(|&source| leader.sources.latest(control, source));
     let (&from_ns, scheduled) = map.rules.last_key_value().expect("some rules are always in force");
     let mut totals = map.former_totals.clone();
-    latest().for_each(|progress| totals.add_frames(&progress.totals));
+    control.progress.values().for_each(|progress| totals.add_frames(&progress.totals));
     let refused = total(totals.refused.values().copied());
     let packets = Packets {
         offered: total([totals.accepted, refused]),
@@ -57,7 +56,7 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
         trimmed_ns: control.trim,
         lag_ms: leader.sources.lag(now).as_millis() as u64,
         delay_ms: leader.delay.longest().max(leader.sources.lag(now)).as_millis() as u64,
-        journal_bytes: total(latest().map(|progress| progress.totals.bytes)),
+        journal_bytes: total(control.progress.values().map(|progress| progress.totals.bytes)),
         stream_omissions: leader.replies.omissions,
         store_updates: saved.tally.updates,
         checkpoint_bytes: leader.sources.checkpoint_bytes(),
@@ -96,6 +95,7 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
 fn sources(control: &Control, leader: &Leader, context: &Context) -> Vec<Source> {
     let sources = control.map.sources.iter().map(|(&id, info)| {
         let (progress, now) = (leader.sources.latest(control, id), context.now.uptime);
+        let committed @ Progress { totals, .. } = &control.progress[&id];
         let taps = info.live.then(|| leader.sources.taps.of(&info.name));
         let silent = taps.into_iter().flat_map(|taps| taps.silent(progress, context.since, now));
         let (health, worst_offset) =
@@ -106,22 +106,22 @@ fn sources(control: &Control, leader: &Leader, context: &Context) -> Vec<Source>
             session: total([info.session, taps.map_or(0, |_| progress.streams.takeovers)]),
             opening: info.session,
             // The journal seals a session only once, but the operator has ended this one.
-            standing: match progress.standing {
+            standing: match committed.standing {
                 Standing::LeftBehind if info.abandoned => Standing::Ended,
                 standing => standing,
             },
             attended: leader.sources.is_attended(control, id, context),
             expected: control.is_expected(id),
-            promised_ns: progress.promised,
-            end_ns: progress.end(),
-            accepted: progress.totals.accepted,
-            refused: total(progress.totals.refused.values().copied()),
-            kernel_drops: progress.totals.kernel_drops,
-            missed: progress.totals.missed,
-            maybe_missed: progress.totals.maybe_missed,
-            card_drops: progress.totals.card_drops,
-            blind_ns: progress.totals.blind,
-            blind_spans: progress.blind_spans.iter().copied().collect(),
+            promised_ns: committed.promised,
+            end_ns: committed.end(),
+            accepted: totals.accepted,
+            refused: total(totals.refused.values().copied()),
+            kernel_drops: totals.kernel_drops,
+            missed: totals.missed,
+            maybe_missed: totals.maybe_missed,
+            card_drops: totals.card_drops,
+            blind_ns: totals.blind,
+            blind_spans: committed.blind_spans.iter().copied().collect(),
             floods: (progress.floods.iter().map(|(flood, _)| *flood))
                 .filter(|_| progress.standing == Standing::Open)
                 .collect(),
@@ -136,7 +136,7 @@ fn sources(control: &Control, leader: &Leader, context: &Context) -> Vec<Source>
             streams: progress.streams.open.values().map(|stream| stream.serial).collect(),
             silent_streams: silent.map(|(stream, _)| stream.serial).collect(),
             rules_version: progress.rules,
-            file: progress.file,
+            file: committed.file,
         }
     });
     sources.collect()

@@ -143,6 +143,19 @@ impl SourceTracker {
         if self.saved.until >= committed.until { &self.saved } else { committed }
     }
 
+    /// Whether the committed totals have all that it had heard at that time. Those of an open tap
+    /// never come to rest, and are committed with each batch.
+    pub fn has_committed(&self, control: &Control, at: Duration, context: &Context) -> bool {
+        let is_open_tap = |source: &SourceId| {
+            control.map.sources[source].live && !self.latest(control, *source).standing.is_sealed()
+        };
+        let mut news = self.heard.iter().filter(|(source, it)| control.is_news(**source, it));
+        let has_saved = *self.latest_saved(control) == control.activities.saved
+            || control.progress.keys().any(is_open_tap);
+        context.settled && self.stepped_at >= at
+            || has_saved && news.all(|(source, _)| is_open_tap(source))
+    }
+
     /// How long the source's present session has been open without moving from where it began.
     pub fn unstarted_for(&self, control: &Control, source: SourceId, now: Duration) -> Duration {
         let (progress, start) = (self.latest(control, source), control.map.sources[&source].start);
@@ -258,14 +271,18 @@ impl SourceTracker {
         let news = self.heard.iter().filter(|(source, heard)| control.is_news(**source, heard));
         if trim <= control.trim && horizon <= control.horizon && news.clone().next().is_none() {
             self.news_since = None;
-            if control.horizon < merged {
-                return now + STEP_EVERY;
-            } else if *self.latest_saved(control) == control.activities.saved {
-                return Duration::MAX;
+            let held_until =
+                if control.horizon < merged { now + STEP_EVERY } else { Duration::MAX };
+            if *self.latest_saved(control) == control.activities.saved {
+                return held_until;
             }
             // The totals go along with the next step, unless there is none.
-            let due = self.stepped_at + 2 * ms(control.map.shape.tuning.batch_ms);
-            return if now < due { due } else { self.step(control, (trim, limit), wall, context) };
+            let is_over = control.progress.values().all(|it| it.standing.is_sealed());
+            let wait = if is_over { STEP_EVERY } else { 2 * ms(control.map.shape.tuning.batch_ms) };
+            return match self.stepped_at + wait {
+                due if now < due => due.min(held_until),
+                _ => self.step(control, (trim, limit), wall, context),
+            };
         }
         let closing = news.clone().any(|(_, heard)| heard.standing != Standing::Open);
         let step_every = STEP_EVERY + STEP_PER_NODE * control.pool.nodes.len() as u32;

@@ -200,21 +200,24 @@ fn an_alert_log_that_comes_back_short_is_named_until_that_is_acknowledged() {
 
 /// A leader shows what it has heard, which is up to a step ahead of what it has committed.
 #[test]
-#[should_panic(expected = "the totals step back")]
-fn known_issue_totals_step_back_while_a_new_leader_does_not_hear_the_store() {
+fn no_total_steps_back_while_a_new_leader_does_not_hear_the_store() {
     for second in [2.0, 2.3, 2.6, 2.9, 3.2] {
         stage(3, 1, [scanners(1, 0.1, 0.0..8.0)]).play(|scene| {
             scene.writer(EAST);
             scene.at(second);
-            let shown = std::cell::Cell::new(0);
-            scene.until(2.0, |status| shown.replace(status.alerts) > 0);
+            let totals =
+                |it: &Status| [it.alerts, it.saved_ns, it.packets.accepted, it.packets.applied];
+            let shown = std::cell::Cell::new([0; 4]);
+            scene.until(2.0, |status| shown.replace(totals(status))[0] > 0);
             let keepers = scene.keepers();
             scene.restart(&keepers, 0.1);
             for id in keepers {
                 let hardware = scene.run.site.hardware(id);
                 hardware.state().storage.disks.remove(&seine_cluster::GroupId::Central);
             }
-            assert!(!scene.shows(10.0, |it| it.alerts < shown.get()), "the totals step back");
+            let is_lower =
+                |it: &Status| totals(it).into_iter().zip(shown.get()).any(|it| it.0 < it.1);
+            assert!(!scene.shows(10.0, is_lower), "the totals step back");
         });
     }
 }
