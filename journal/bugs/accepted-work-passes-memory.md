@@ -16,8 +16,11 @@ Small nodes also trim the C library's heap from three quarters of their limit.
 
 **Cost.** Each change of shift writes and reads checkpoints. With 2.5 times the state that fitted, two nodes took 50 s for 45 s of traffic that had taken them 16 s. Shifts begin at about 70% of a node's memory, a little before it would have been full.
 
-**What is left.** A partition's rule state cannot rest, so a pipe's backlog that is no flood can still fill a keeper. A tap's frames keep their stamps, so its instant is bounded only by four times `batch_bytes`.
-[Incidents](many-alerts-take-a-keeper-past-its-memory.md) do not fit in much under 256 MiB.
+**A pipe's backlog that is no flood** still filled a keeper, since a partition's rule state cannot rest (`hoard`). The pipe is now refused where a tap would spool. The tap's own test left the keeper at 456 MiB of 256:
+it excuses a source that is far ahead of the horizon, and a pipe at full speed nearly always is. Without that excuse the keeper peaked at 98 MiB.
+
+**What is left.** A tap's frames keep their stamps, so its instant is bounded only by four times `batch_bytes`.
+[Incidents](many-alerts-take-a-keeper-past-its-memory.md) do not all fit in much under 256 MiB, so such a keeper has frames refused.
 
 **Tests.** The script, `a_worker_node_that_is_left_with_more_…` and `a_file_never_has_more_frames_in_an_instant_…`. The simulator's seeds with little memory work in shifts too.
 

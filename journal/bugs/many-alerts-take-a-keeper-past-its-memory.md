@@ -24,3 +24,17 @@
 
 A later heap profile of 500,000 incidents showed 42 MiB of records and a waiting snapshot of 25. With own addresses, keys and buffers a follower takes about 145 MiB.
 [Smaller peaks](accepted-work-passes-memory.md) made them fit in 256 MiB beside a file at full speed. For 128 MiB they would have to be on disk.
+
+## A keeper that is too small for them
+At 128 MiB the keepers passed their limit in silence, once there were about 100,000 incidents.
+
+| Option | Verdict |
+|---|---|
+| Refuse a keeper's `--memory` under 256 MiB | It would stop every small cluster at its upgrade, though few ever have so many incidents. |
+| Keep fewer incidents on small keepers | It drops the analysts' marks, and the log's index grows all the same. |
+| **Refuse frames once the incidents outgrow a keeper** | Chosen. That is how all other full memory is treated. The keeper warns as it starts, and the status names the size that ends it. |
+
+The alert log's leader reports how many incidents it has, since the number of alerts would stop a small cluster with few actors. They may take a sixth of a small keeper's memory.
+The first try refused a file one second of packet time at a time, to let state expire, and took over 20 s for each small file. Incidents do not expire, so that wait is now left out.
+
+**Test.** `core/many-alerts-* incidents small`.

@@ -40,6 +40,11 @@ impl Incidents {
         alerts.min(MAX_INCIDENTS as u64) * MOST_BYTES_EACH + alerts.min(USUAL_KEYS) * 8
     }
 
+    /// What its incidents take now, with their copies in snapshots.
+    pub fn memory_bytes(&self) -> u64 {
+        self.records.len() as u64 * MOST_BYTES_EACH
+    }
+
     pub fn add_alert(&mut self, alert: &Alert, saved_at: Time) {
         self.keys.add(alert);
         if self.records.len() >= MAX_INCIDENTS {

@@ -353,7 +353,9 @@ impl Admission {
         if !sheds && affordable < 1.0 {
             let has_credit = outgoing.unsaved_bytes() < disk_credit_bytes(view);
             (affordable == 0.0 || has_credit && !lacks_disk(view, outgoing)).then_some(())?;
-            permit.gate = self.expiry_gate(now, view, source)?;
+            if affordable > 0.0 || !pressure.is_full_for_good {
+                permit.gate = self.expiry_gate(now, view, source)?;
+            }
             permit.taken = self.sieve.taken();
         } else if sheds {
             if let Manner::Sheds { can_wait, spool_bytes, .. } = manner {
@@ -363,6 +365,8 @@ impl Admission {
                         || lacks_memory(view, outgoing))
                 {
                     return None;
+                } else if !manner.can_hold_back() && may_fill_memory(view, outgoing) {
+                    return Some(Permit::none(permit.batch_bytes, Refusal::NoMemory));
                 } else if !waited.is_zero() {
                     // It is behind its schedule, and would read seconds at once.
                     (outgoing.keeps_up() || self.shedder.awaits_recovery(now.uptime))
@@ -442,15 +446,19 @@ fn file_credit_bytes(view: &View, outgoing: &Outgoing, paced: bool) -> u64 {
     credit_bytes(view, paced).min(on_disks.unwrap_or(u64::MAX).max(LEAST_CREDIT_BYTES))
 }
 
-/// Whether a source with a pace of its own has a backlog whose state may fill the memory.
+/// Whether a source with a pace of its own must wait until some of its backlog is saved.
 fn lacks_memory(view: &View, outgoing: &Outgoing) -> bool {
+    may_fill_memory(view, outgoing) && !awaits_another(view, outgoing)
+}
+
+/// Whether the state of its backlog may fill the memory.
+fn may_fill_memory(view: &View, outgoing: &Outgoing) -> bool {
     let pressure = &view.clock.pressure;
     let state = outgoing.unsaved_bytes().saturating_mul(STATE_PER_JOURNAL_BYTE);
     let fills = |room| state.saturating_mul(pressure.state_weight) > room;
     pressure.room_bytes_per_source.is_some_and(fills)
         && outgoing.unsaved_bytes() >= LEAST_CREDIT_BYTES
         && is_ahead(view, outgoing)
-        && !awaits_another(view, outgoing)
 }
 
 fn is_ahead(view: &View, outgoing: &Outgoing) -> bool {

@@ -5,6 +5,7 @@
 `instant`: the same, with one stamp on all its frames.
 `shed`: both worker nodes pause for 35 s beside a paced file with `--shed` that opens millions of flows.
 `pipe`: they pause while a pipe with `--shed` and no schedule does.
+`hoard`: the same with no flood, under a rule that keeps every packet in the store.
 `incidents`: 700,000 hosts each reach a listed address.
 `lost`: two of three worker nodes stop while all are nearly full.
 `control` has one rule, no pause or no list.
@@ -26,6 +27,11 @@ RULE = """rule r# {
         sent[client, #].add()
         if sent[client, #].count >= 1000000 { alert client }
     }
+}
+"""
+HOARD = """rule hoard {
+    table seen[addr]: set<time, addr, addr> within 1d
+    on packet { seen[client].add(time, client, server)  if seen[client].count % 1000000 == 0 { alert client } }
 }
 """
 
@@ -56,9 +62,11 @@ def body():
         time.sleep(35)
         sig("CONT", *workers)
         file.wait(120)
-    elif "pipe" in sys.argv:
-        workers = start(2)
-        writer = spawn("gen", S, "gen", "cut,rate=250k,seconds=45,flows=8M,attacks=none", "--merged", "-", stdout=PIPE)
+    elif "pipe" in sys.argv or "hoard" in sys.argv:
+        open(T + "/site.seine", "w").write(HOARD)
+        workers = start(2, *["--rules", T + "/site.seine"] * ("hoard" in sys.argv))
+        traffic = "rate=20k,seconds=300" if "hoard" in sys.argv else "rate=250k,seconds=45,flows=8M"
+        writer = spawn("gen", S, "gen", f"cut,{traffic},attacks=none", "--merged", "-", stdout=PIPE)
         sig("STOP", *workers)
         pipe = ingest("-", "--shed", stdin=writer.stdout)
         writer.wait(120)

@@ -476,6 +476,10 @@ impl StateMachine for AlertLog {
         }
     }
 
+    fn lasting_bytes(&self) -> u64 {
+        self.incidents.memory_bytes()
+    }
+
     fn snapshot(&self) -> Bytes {
         put_marked(
             &(&self.incidents, &self.restore, self.retain, &self.decisions, &self.setbacks),

@@ -14,6 +14,7 @@ mod drain;
 mod file_ends;
 mod following;
 mod hold;
+mod incidents_room;
 mod keeper_memory;
 mod lag;
 mod placement;
@@ -378,7 +379,9 @@ impl StateMachine for Control {
                         placed_since,
                         replica,
                         snapshot_bytes,
+                        lasting_bytes,
                     } => {
+                        leader.gauge.incidents.hear(group, lasting_bytes);
                         let health = placement::Health {
                             at: now,
                             led_by,

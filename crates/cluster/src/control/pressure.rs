@@ -8,6 +8,7 @@ use seine_capture::Refusal;
 use seine_rules::Program;
 
 use super::disks::{Disks, Room};
+use super::incidents_room::IncidentsRoom;
 use super::keeper_memory::KeeperMemory;
 use super::placement::{DOWN_AFTER, Placer};
 use super::rules_room::{RulesRoom, rules_bytes};
@@ -61,6 +62,7 @@ pub(super) struct PressureGauge {
     pub spare: Spare,
     pub keepers: KeeperMemory,
     pub rules: RulesRoom,
+    pub incidents: IncidentsRoom,
     /// The version whose [`Pressure::state_weight`] is known.
     weighed_rules: u32,
     /// Refused frames, and when their count last grew.
@@ -117,7 +119,8 @@ impl PressureGauge {
         let spare_bytes = least_room(&fills, Fill::left_for_floods);
         self.keepers.shortage =
             spare_bytes.filter(|_| self.refusing(now) == Some(Refusal::NoMemory));
-        let fills = fills.into_iter().map(|it| it.memory);
+        self.incidents.read(&control.map, &self.keepers, placer, now);
+        let fills = fills.into_iter().map(|it| it.memory).chain(self.incidents.outgrown.clone());
         self.fullest = fills.max_by(|a, b| a.share().total_cmp(&b.share()));
         self.read_disks(control, sources, placer, now);
         self.rules.disk_bytes = self.disk_spare_bytes;
@@ -143,6 +146,7 @@ impl PressureGauge {
             is_paced: has_open_tap
                 || control.progress.keys().any(|&it| sources.schedule(it, now).is_some()),
             memory_share: self.fullest.as_ref().map_or(0.0, Memory::share).max(self.disk_share),
+            is_full_for_good: self.incidents.outgrown.is_some(),
             room_bytes_per_source,
             worker_lasting_bytes,
             state_weight: self.state_weight(control),

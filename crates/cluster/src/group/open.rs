@@ -196,6 +196,7 @@ impl<M: StateMachine> Open<M> {
                 placed_since: env.view.map.groups[&env.group].since,
                 replica: self.replica.status(),
                 snapshot_bytes: self.snapshot_bytes,
+                lasting_bytes: self.machine.lasting_bytes(),
             };
             term.calls.cancel(|tag| *tag == LeaderTag::Health);
             term.calls.query(GroupId::Control, wire::pack(&Query::Note(note)), LeaderTag::Health);

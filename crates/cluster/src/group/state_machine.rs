@@ -115,6 +115,11 @@ pub(crate) trait StateMachine: Send + 'static {
     }
 
     /// The state, less whatever is read from the log by index.
+    /// What every replica holds in memory for good, as far as control does not know that.
+    fn lasting_bytes(&self) -> u64 {
+        0
+    }
+
     fn snapshot(&self) -> Bytes;
 
     fn restore(&mut self, snapshot: Bytes) -> Result<(), Rejection>;

@@ -235,6 +235,7 @@ pub(crate) enum Note {
         placed_since: u64,
         replica: seine_replica::Status,
         snapshot_bytes: u64,
+        lasting_bytes: u64,
     },
     Journal(BTreeMap<SourceId, Progress>),
     Vault {

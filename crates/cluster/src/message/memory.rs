@@ -8,6 +8,8 @@ const PROCESS_BYTES: u64 = 32 << 20;
 const RECOVERY_BYTES: u64 = 144 << 20;
 /// What a worker node has on its way to and from the vaults, whatever its size.
 const CHECKPOINT_BYTES: u64 = 32 << 20;
+/// What a keeper needs beside the most incidents, while a file raises alerts at full speed.
+const BESIDE_INCIDENTS_BYTES: u64 = 112 << 20;
 /// An idle one, with its buffers and its queue.
 const REPLICA_BYTES: u64 = 1 << 20;
 
@@ -21,6 +23,8 @@ pub struct MemoryLimit {
 impl MemoryLimit {
     /// Below this, an idle node would be at its limit.
     pub const LEAST_BYTES: u64 = 2 * PROCESS_BYTES;
+    /// From this on, a keeper has room for as many incidents as there can be.
+    pub const ALL_INCIDENTS_BYTES: u64 = 256 << 20;
 
     /// Of so many processes that share it.
     pub(crate) fn ledger(self, processes: u64) -> Ledger {
@@ -89,6 +93,10 @@ impl Ledger {
         (left / of * parts).max(self.spendable() / 4)
     }
 
+    pub fn incident_bytes(self) -> u64 {
+        self.spendable().saturating_sub(BESIDE_INCIDENTS_BYTES).max(self.spendable() / 6)
+    }
+
     pub fn most_replicas(self) -> usize {
         (self.spendable() / 2 / REPLICA_BYTES).max(32) as usize
     }
@@ -97,4 +105,11 @@ impl Ledger {
     pub fn keeper_cache_bytes(self) -> u64 {
         (self.unused_bytes() / 4).clamp(self.spendable() / 256, self.spendable() / 6)
     }
+}
+
+#[test]
+fn the_most_incidents_never_outgrow_a_keeper_of_the_advised_size() {
+    let limit = MemoryLimit { bytes: MemoryLimit::ALL_INCIDENTS_BYTES, shared: false };
+    let most = seine_incidents::Incidents::most_memory_bytes(u64::MAX);
+    assert!(limit.ledger(1).incident_bytes() >= most);
 }

@@ -12,6 +12,7 @@ use crate::control::pressure::SATURATED;
 use crate::control::{Control, Leader};
 use crate::message::control::{Saved, Warning};
 use crate::message::map::in_force;
+use crate::message::memory::MemoryLimit;
 use crate::message::problem::{Problem, ProblemKind as Kind, Severity};
 use crate::message::status::{Memory, Skipped, Status};
 
@@ -147,6 +148,13 @@ fn refusals(status: &Status, control: &Control, leader: &Leader) -> Option<Probl
         let text = "the keepers' disks cannot hold more state: address pairs are refused, so their \
                     attacks are missed until state expires; give the keepers larger disks";
         return Some(Kind::MemoryFull.of("the keepers' disks", text));
+    } else if let Some(Memory { node, .. }) = &leader.gauge.incidents.outgrown {
+        let text = format!(
+            "the incidents have outgrown the memory of {node}: frames are refused, so their attacks \
+             are missed until you restart it with --memory {}MiB or more",
+            MemoryLimit::ALL_INCIDENTS_BYTES >> 20
+        );
+        return Some(Kind::MemoryFull.of(node, text));
     } else if leader.gauge.pressure.is_memory_full() {
         let Memory { node, state_bytes, state_limit_bytes } = status.memory.as_ref()?;
         let (used, limit) = (state_bytes >> 20, state_limit_bytes >> 20);
