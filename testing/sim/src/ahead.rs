@@ -37,9 +37,9 @@ fn runs(frames_before_jump: usize, fault_level: FaultLevel) -> impl Iterator<Ite
     })
 }
 
-/// The most that any keeper holds of the journal at this second.
-fn journal_bytes_at(run: &mut Run, second: u64) -> u64 {
-    run.wait_until(Duration::from_secs(second), |_| None).unwrap();
+/// The most that any keeper holds of the journal at this tenth of a second.
+fn journal_bytes_at(run: &mut Run, tenth: u64) -> u64 {
+    run.wait_until(Duration::from_millis(100 * tenth), |_| None).unwrap();
     let held = |keeper| {
         let hardware = run.site.hardware(keeper);
         let disks = &hardware.state().storage.disks;
@@ -52,8 +52,8 @@ fn journal_bytes_at(run: &mut Run, second: u64) -> u64 {
 fn a_file_that_is_ahead_lets_the_journal_be_trimmed_and_outlasts_a_blackout() {
     for mut run in [0, 20].into_iter().flat_map(|before| runs(before, FaultLevel::OneFault)) {
         // It is trimmed in steps, so single readings would differ by their place between two.
-        let [early, late] = [4..10, 14..20]
-            .map(|seconds| Vec::from_iter(seconds.map(|it| journal_bytes_at(&mut run, it))));
+        let [early, late] = [40..100, 140..200]
+            .map(|tenths| Vec::from_iter(tenths.map(|it| journal_bytes_at(&mut run, it))));
         let [sums, peaks] = [|a, b| a + b, u64::max]
             .map(|join| [&early, &late].map(|all| all.iter().copied().fold(0, join)));
         let is_level = sums[1] < sums[0] * 4 / 3 && peaks[1] < peaks[0] * 3 / 2;
