@@ -218,7 +218,8 @@ impl ClusterClock {
         // A report can be old, so the first does not settle where they are.
         let furthest = taps.present_time(now).filter(|_| crept.is_zero());
         let led = counted.max(furthest.unwrap_or(0)).min(time.saturating_add(MOST_AHEAD));
-        self.crept_from = (led > time).then(|| (since, (from + led).saturating_sub(counted)));
+        self.crept_from =
+            (led > time).then(|| (since, from.saturating_add(led).saturating_sub(counted)));
         led.max(time)
     }
 
