@@ -63,6 +63,9 @@ impl Run {
         let opening = has_wait.then_some(Nemesis::cut_tap_for_long as Action);
         let reshapes = seed >= RESHAPING_SEEDS;
         let run = Self { favoured, opening, reshapes, ..Self::new(Site::new(scenario, rng)) };
+        for source in &mut run.site.record.lock().sources {
+            source.tap.lacks_time_service = seed.is_multiple_of(3);
+        }
         if (85..90).contains(&kind) { run.with_late_copies_and_a_wrong_clock() } else { run }
     }
 

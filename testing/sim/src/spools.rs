@@ -236,8 +236,7 @@ fn frames_that_a_slow_clock_has_misdated_are_not_taken_again_from_a_standby() {
 }
 
 #[test]
-#[should_panic(expected = "AppliedOnce")]
-fn known_issue_misdated_frames_are_taken_again_from_a_standby_that_ended_before_the_last() {
+fn misdated_frames_are_not_taken_again_from_a_standby_that_ended_before_the_last() {
     let mut run = started_in_outage(1, |scenario| scenario.sources[0].has_standby = true);
     let [tap, standby, ..] = run.site.all(|job| job == Job::Feeder(0))[..] else { panic!() };
     run.site.record.lock().clocks_were_set = true;
@@ -251,10 +250,8 @@ fn known_issue_misdated_frames_are_taken_again_from_a_standby_that_ended_before_
     assert_eq!(receipt(run).0, None);
 }
 
-/// A spool does not say in which order its boots came.
 #[test]
-#[should_panic(expected = "AppliedOnce")]
-fn known_issue_a_boot_whose_clock_is_far_behind_goes_in_before_an_earlier_one() {
+fn a_boot_whose_clock_is_far_behind_is_counted_and_goes_in_before_no_earlier_one() {
     let mut run = started_in_outage(1, |_| {});
     let tap = run.site.the(Job::Feeder(0));
     run.site.record.lock().clocks_were_set = true;
@@ -263,7 +260,70 @@ fn known_issue_a_boot_whose_clock_is_far_behind_goes_in_before_an_earlier_one() 
         run.site.world.cut_power(tap);
         run.site.world.processes[tap].wall_error_ns = error_s * SECOND as i64;
     }
+    let (first, second) = (frames_in(&run, 0..4), frames_in(&run, 6..8));
+    let (later, most) = (frames_in(&run, 10..99), frames_in(&run, 5..9));
+    let (broken, receipt) = receipt(run);
+    assert!(broken.is_none() && receipt.accepted >= first + later, "{broken:?}: {receipt:?}");
+    assert!((second..=most).contains(&receipt.missed), "{receipt:?}");
+}
+
+/// Those that the first tap's wire has in these seconds of the run.
+fn frames_in(run: &Run, seconds: std::ops::Range<u64>) -> u64 {
+    let scenario = &run.site.scenario;
+    let [from, until] =
+        [seconds.start, seconds.end].map(|it| scenario.wall(Duration::from_secs(it)));
+    scenario.sources[0].files[0].iter().filter(|it| (from..until).contains(&it.due())).count()
+        as u64
+}
+
+#[test]
+fn an_unheard_boot_is_accepted_if_its_clock_is_set_in_time_and_is_otherwise_counted() {
+    for (lacks_time_service, error_s) in [(false, 0), (false, -5), (true, 0)] {
+        let mut run = started_in_outage(1, |_| {});
+        let tap = run.site.the(Job::Feeder(0));
+        run.site.record.lock().clocks_were_set = true;
+        run.site.record.lock().sources[0].tap.lacks_time_service = lacks_time_service;
+        run.site.world.processes[tap].wall_error_ns = error_s * SECOND as i64;
+        wait(&mut run, 6);
+        run.site.world.processes[tap].wall_error_ns = 0;
+        wait(&mut run, 9);
+        run.site.world.cut_power(tap);
+        let (spooled, later) = (frames_in(&run, 0..7), frames_in(&run, 10..99));
+        let (broken, it) = receipt(run);
+        let is_right = match lacks_time_service {
+            true => it.missed >= spooled && (later..later + spooled).contains(&it.accepted),
+            false => it.missed == 0 && it.accepted >= spooled + later,
+        };
+        assert!(broken.is_none() && is_right, "{lacks_time_service} {error_s}: {broken:?} {it:?}");
+    }
+}
+
+/// Its first ingress leaves nothing in the spool but the note.
+#[test]
+fn a_boot_that_the_cluster_has_dated_needs_no_time_service_and_no_right_clock() {
+    let mut run = started_in_outage(1, |_| {});
+    let tap = run.site.the(Job::Feeder(0));
+    run.site.record.lock().clocks_were_set = true;
+    run.site.record.lock().sources[0].tap.lacks_time_service = true;
+    run.site.world.processes[tap].wall_error_ns = -5 * SECOND as i64;
+    wait(&mut run, OUTAGE.as_secs() + 1);
+    run.site.world.stop(tap);
+    run.site.down_until[tap] = OUTAGE + Duration::from_secs(4);
+    let cut_at = OUTAGE.as_secs() + 4;
+    wait(&mut run, cut_at);
+    assert_eq!(run.site.spool_of(tap).lock().bytes(), 0);
+    let (side, until) = (Side::from_iter([tap]), Duration::from_secs(cut_at + 6));
+    run.site.world.links.add_fault(side, side.others(), LinkFault::Cut, until);
+    wait(&mut run, cut_at + 4);
+    run.site.world.cut_power(tap);
+    let scenario = run.site.scenario.clone();
+    let [from, until] = [1, 2].map(|it| scenario.wall(Duration::from_secs(cut_at + it)));
+    let (record, spooled) = (run.site.record.clone(), frames_in(&run, cut_at + 1..cut_at + 2));
     assert_eq!(receipt(run).0, None);
+    let record = record.lock();
+    let frames = record.sources[0].tap.batches.values().flat_map(|batch| &batch.frames);
+    let accepted = frames.filter(|(time, _)| (from..until).contains(time)).count() as u64;
+    assert!(spooled > 50 && accepted.abs_diff(spooled) <= 3, "{accepted} of {spooled}");
 }
 
 #[test]

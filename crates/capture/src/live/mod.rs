@@ -19,6 +19,7 @@ mod overlap;
 mod reader;
 mod socket;
 mod sys;
+mod time_service;
 mod watcher;
 
 use std::time::Duration;
@@ -28,6 +29,7 @@ use self::device::Device;
 pub use self::device::share_frames;
 pub use self::memory::{RING_BYTES, default_ring_bytes};
 use self::reader::Reader;
+pub use self::time_service::is_clock_synchronised;
 use self::watcher::Watcher;
 use crate::{Frames, ReadError};
 

@@ -121,9 +121,6 @@ pub struct TapMark {
     /// The earlier series that its count goes on from.
     #[serde(default)]
     pub extends: Vec<u64>,
-    /// If only its machine's own clock has dated it, the latest that its true time can be.
-    #[serde(default)]
-    pub latest: Option<Time>,
     /// Its last frames, oldest first. They reach much further back than the tail.
     #[serde(default)]
     pub stretches: Vec<Stretch>,

@@ -93,6 +93,7 @@ impl LiveTap {
             spool_size,
             machine: machine(),
             machine_id: machine_id(),
+            is_synchronised: Box::new(seine_capture::is_clock_synchronised),
             neighbours: neighbours(),
             threads: tap_threads(),
         };

@@ -268,18 +268,6 @@ impl Chunk {
         mark.seam = seam;
     }
 
-    /// Leaves its frames to any other capture that has them, and lists a gap in case none does.
-    /// It must have accepted none.
-    pub fn disown(&mut self) {
-        if self.counted() > 0 {
-            // A gap before it is listed with it.
-            let starts = self.tap.blind_spans.iter().map(|span| span.from_ns);
-            let span = starts.fold(self.outline.from, Time::min)..self.outline.until;
-            self.tap.blind_spans = vec![uncounted(span, Blindness::NoCapture)];
-        }
-        (self.offered, self.batch.refusals, self.tap.mark.latest) = (0, Vec::new(), None);
-    }
-
     /// Counts the losses that have no count, by how far the interface's has moved since `before`.
     /// The mark's count is then the place up to which the source has accounted for every frame.
     pub fn balance(&mut self, before: InterfaceCount) {

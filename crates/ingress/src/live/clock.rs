@@ -77,6 +77,8 @@ pub(super) struct TapClock {
     /// What the first good reading added to all times before it.
     first_step: Option<i64>,
     machine: Machine,
+    /// What the kernel last said of the wall clock.
+    pub is_synchronised: bool,
     /// The offset comes from the readings, which are less exact than a clock that was right.
     is_estimated: bool,
     /// Since when readings have shown it to be wrong, and when the last of them came.
@@ -116,6 +118,7 @@ impl TapClock {
             readings: VecDeque::new(),
             first_step: None,
             machine,
+            is_synchronised: false,
             is_estimated: false,
             wrong: None,
             creeps: false,
@@ -133,12 +136,21 @@ impl TapClock {
     }
 
     pub fn calibration(&self, now: Duration) -> Option<Calibration> {
-        Some(Calibration { shift: self.first_step?, boot: self.boot(), present: self.time_at(now) })
+        let (shift, lead) =
+            (self.first_step?, if self.is_synchronised { -self.error() } else { 0 });
+        Some(Calibration { shift, boot: self.boot(), present: self.time_at(now), lead })
     }
 
     pub fn boot(&self) -> Boot {
         let at = self.offset.saturating_sub(nanos(self.machine.uptime_before));
         Boot { id: self.machine.boot_id, at }
+    }
+
+    pub fn boot_by_wall(&self) -> Boot {
+        Boot {
+            at: self.wall_offset.saturating_sub(nanos(self.machine.uptime_before)),
+            ..self.boot()
+        }
     }
 
     /// The time by the clock of another process, if that was of this boot.

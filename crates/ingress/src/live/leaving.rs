@@ -189,6 +189,7 @@ impl TapIngress {
         }
         let settled = if self.clock.is_calibrated() { self.settled.0 } else { 0 };
         self.spool.discard(|_, chunk| has_left || chunk.is_calibrated && chunk.until <= settled);
+        self.note_boot();
         self.spool.write_all(now.uptime);
         let [_, lost] = self.spool.frames_on_disk_and_in_memory();
         if lost > 0 {

@@ -17,6 +17,7 @@
 //! lists a gap. A loss that reaches across a seam takes its count from the interface, or has none.
 //! Times are the capture's less one delay, which only a seam changes, so no interval is stretched.
 
+mod booting;
 mod chunk;
 mod clock;
 mod cull;
@@ -33,7 +34,6 @@ mod originals;
 mod preview;
 mod recorder;
 mod recording;
-mod redating;
 mod report;
 mod seam;
 pub(crate) mod segment;
@@ -104,6 +104,8 @@ pub struct TapOptions {
     pub machine: Machine,
     /// Tells this machine from any other that its spool folder is copied to.
     pub machine_id: u32,
+    /// Whether the kernel calls the machine's clock synchronised.
+    pub is_synchronised: Box<dyn Fn() -> bool + Send>,
     pub neighbours: Option<Neighbours>,
     pub threads: Threads,
 }
@@ -137,6 +139,9 @@ pub struct TapIngress {
     read_from: Duration,
     spool: Spool,
     adopt_at: Duration,
+    /// When it next notes in the spool when this boot began.
+    note_boot_at: Duration,
+    undated: booting::Undated,
     /// When it last lost a connection, which may be an outage's start.
     lost_at: Option<Duration>,
     known_rules: BTreeMap<u32, Arc<RuleSet>>,
@@ -247,6 +252,8 @@ impl TapIngress {
             line: Line::default(),
             spool,
             adopt_at: now.uptime + ADOPT_EVERY,
+            note_boot_at: now.uptime,
+            undated: Default::default(),
             known_rules,
             reported_rules: None,
             followed: None,
@@ -352,9 +359,7 @@ impl TapIngress {
         if self.is_open() {
             self.spool.unlock_dead(|id| self.line.streams.open.contains_key(&id));
         }
-        if let Some(calibration) = self.clock.calibration(now.uptime) {
-            self.spool.calibrate(calibration);
-        }
+        self.tend_dates(now);
 
         let mark = self.writer.as_ref().and_then(|writer| writer.outgoing.ledger().tap.as_ref());
         // Another capture's last frames are looked for this far back.
@@ -373,7 +378,7 @@ impl TapIngress {
     }
 
     fn ship(&mut self, now: Now, view: &View) -> Result<(), IngressError> {
-        let (stay, is_in_touch) = (self.has_others(), self.is_in_touch(now));
+        let is_in_touch = self.is_in_touch(now);
         let (Some((journal, _)), Some(writer)) = (self.journal(), &mut self.writer) else {
             return Ok(());
         };
@@ -403,9 +408,14 @@ impl TapIngress {
         let (spool, known_rules) = (&mut self.spool, &self.known_rules);
         let mut held = Holdings { spool, running, map: &view.map, known_rules };
         let Line { mark, ref streams, .. } = self.line;
+        // The source began with frames that it cannot date, and a standby may have them.
+        let begins_late = mark == 0 && held.spool.undated_frames() > 0;
+        if begins_late && now.uptime < self.others_heard_by {
+            return Ok(());
+        }
+        let mark = mark.max(begins_late.into());
         let have_joined = now.uptime >= self.gaps_from || mark == 0;
-        let others =
-            Others { lack: &|gap| have_joined && streams.may_pass(self.id, gap, mark), stay };
+        let others = Others { lack: &|gap| have_joined && streams.may_pass(self.id, gap, mark) };
         while held.spool.is_listed()
             && self.turns.makes_way.is_none()
             // Memory that was full at control's last word may not be by now.
@@ -425,7 +435,8 @@ impl TapIngress {
             self.refused_frames += accepted - chunk.batch.accepted;
             // Nothing narrower has kept this backlog within the memory.
             let is_full = view.clock.pressure.affordable(false) == 0.0;
-            let chunk = if is_full { chunk.refuse_all_for_memory() } else { chunk };
+            let mut chunk = if is_full { chunk.refuse_all_for_memory() } else { chunk };
+            self.undated.count(held.spool, streams.home, self.clock.boot(), &mut chunk);
             let shown = self.observer.as_ref().map(|_| chunk.clone());
             let batch = writer.send(now, chunk);
             if let Some((observe, chunk)) = self.observer.as_mut().zip(shown) {

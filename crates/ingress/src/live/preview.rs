@@ -80,8 +80,7 @@ impl TapIngress {
                 return;
             }
             // The source's own writer meets any error in its turn.
-            let Ok(Some(chunk)) = writer.next(&mut held, Others { lack: &|_| true, stay: false })
-            else {
+            let Ok(Some(chunk)) = writer.next(&mut held, Others { lack: &|_| true }) else {
                 return writer.useless.clear();
             };
             writer.send(now, chunk);

@@ -511,7 +511,6 @@ mod tests {
 
     use super::*;
     use crate::actor::Now;
-    use crate::live::chunk::uncounted;
     use crate::live::clock::Machine;
     use crate::message::ledger::RefusedRun;
 
@@ -596,15 +595,6 @@ mod tests {
             chunk.tap.blind_spans.len()
         });
         assert_eq!(gaps, [0, 1]);
-    }
-
-    #[test]
-    fn a_chunk_that_is_disowned_still_lists_the_gap_before_it() {
-        let (mut chunk, wall) = chunk_with_a_refusal();
-        let gap = |until| uncounted(wall - SECOND..until, seine_detect::Blindness::NoCapture);
-        chunk.tap.blind_spans.push(gap(wall));
-        chunk.disown();
-        assert_eq!(chunk.tap.blind_spans, [gap(chunk.outline.until)]);
     }
 
     #[test]

@@ -263,9 +263,8 @@ impl Window {
     pub fn most_frames_until(&self, mark: &TapMark, end: Time) -> Option<u64> {
         let earlier = mark.until.min(mark.unlisted_from.unwrap_or(Time::MAX)).saturating_sub(FAR);
         let (first, last) = (self.chunks.first()?, self.chunks.last()?);
-        let is_covered = first.outline.from.max(first.tap.mark.since) <= earlier
-            && end <= last.outline.until
-            && mark.latest.is_none();
+        let is_covered =
+            first.outline.from.max(first.tap.mark.since) <= earlier && end <= last.outline.until;
         let unheld = |chunk: &Chunk| {
             let TapMark { link_down, unlisted_from, .. } = chunk.tap.mark;
             let lost: Option<u64> = chunk.tap.blind_spans.iter().map(|span| span.frames).sum();

@@ -3,6 +3,7 @@
 //! Each chunk is written at once, so that it outlives this process. While the cluster keeps up, its
 //! file is gone again before the kernel has put it on the disk.
 
+mod boots;
 mod folder;
 mod reserve;
 mod scribe;
@@ -21,6 +22,7 @@ use bytes::Bytes;
 use seine_encryption::Keyring;
 use seine_model::Time;
 
+pub(super) use self::boots::{BootNotes, Witness};
 use self::folder::Folder;
 use self::reserve::Reserve;
 use self::scribe::Scribe;
@@ -32,7 +34,7 @@ use super::segment::{
 };
 use crate::message::map::Map;
 use crate::message::stored;
-use crate::message::tap::{CaptureId, TapMark};
+use crate::message::tap::{Boot, CaptureId};
 use crate::message::wire::pack;
 
 /// The last map that an ingress of this source heard, which says how to encode.
@@ -44,6 +46,8 @@ const AHEAD_OF_DISK_BYTES: u64 = UNWRITTEN_BYTES / 16;
 /// A disk that fails is tried in each turn, so a try must be short.
 const CHUNKS_AT_ONCE: usize = 64;
 const PROBE_EVERY: Duration = Duration::from_secs(5);
+const UNDATED: &str = "a part of the spool cannot be dated, and counts as missed; a time service \
+                       such as chrony lets frames outlast a reboot before the cluster is heard";
 
 enum Place {
     Memory(Box<Chunk>),
@@ -72,11 +76,7 @@ impl Entry {
     fn date(&mut self, dating: &Dating, is_own: bool) -> bool {
         let own = if self.outline.is_calibrated { 0 } else { dating.clock.shift };
         let shift = if is_own { Some(own) } else { dating.shift_of(&self.outline) };
-        let Some(shift) = shift else {
-            let frames = self.outline.accepted;
-            tracing::error!(frames, "a part of the spool cannot be dated; it counts as missed");
-            return false;
-        };
+        let Some(shift) = shift else { return false };
         self.outline.shift(shift);
         (self.outline.is_calibrated, self.shift) = (true, shift);
         true
@@ -137,6 +137,7 @@ pub(super) struct Spool {
     scribe: Option<(Receiver<Scribe>, Duration)>,
     /// When the disk is next probed, unless the tap has ended.
     probe_at: Option<Duration>,
+    boots: BootNotes,
     dating: Option<Dating>,
     /// Neither counts the reserve.
     pub bytes: u64,
@@ -185,6 +186,7 @@ impl Spool {
             overdue_originals: Vec::new(),
             scribe: None,
             probe_at: Some(Duration::ZERO),
+            boots: BootNotes::default(),
             dating: None,
             bytes: 0,
             memory_bytes: 0,
@@ -219,6 +221,7 @@ impl Spool {
         self.try_lock(self.own)?;
         let files = self.disk.list()?;
         self.folder.keep_name(&mut *self.disk, &files);
+        self.boots.list(&mut *self.disk, &files);
         let listed = files.iter().filter_map(|name| segment::capture_of(name));
         self.has_sibling = false;
         for capture in BTreeSet::from_iter(listed.chain(known.iter().copied())) {
@@ -352,6 +355,8 @@ impl Spool {
 
     fn file(&mut self, capture: CaptureId, mut entry: Entry) {
         if self.dating.as_ref().is_some_and(|it| !entry.date(it, capture == self.own)) {
+            let frames = entry.outline.accepted;
+            tracing::error!(frames, "{UNDATED}");
             return self.release(capture, entry);
         }
         let number = entry.outline.number;
@@ -367,16 +372,24 @@ impl Spool {
         if let Some(dating) = &mut self.dating {
             dating.clock = clock;
         } else if self.is_listed() {
-            self.dating = Some(Dating::new(clock, self.runs.iter().flat_map(Run::outlines)));
+            let chunks = || self.runs.iter().flat_map(Run::outlines);
+            self.dating = Some(Dating::new(clock, &self.boots, chunks()));
+            let boots = chunks().filter_map(|chunk| chunk.boot).chain([clock.boot]);
+            let needed = BTreeSet::from_iter(boots.map(|boot| boot.id));
+            self.boots.retain(&mut *self.disk, |id| needed.contains(&id));
             for Run { capture, entries } in std::mem::take(&mut self.runs) {
                 entries.into_iter().for_each(|entry| self.file(capture, entry));
             }
         }
     }
 
-    /// See [`TapMark::latest`].
-    pub fn latest_of(&self, mark: &TapMark) -> Option<Time> {
-        self.dating.as_ref()?.latest_of(mark.boot?)
+    pub fn note_boot(&mut self, boot: Boot, witness: Witness) {
+        self.boots.note(&mut *self.disk, boot, witness);
+    }
+
+    /// The frames that it has given up because their boot cannot be dated.
+    pub fn undated_frames(&self) -> u64 {
+        self.dating.as_ref().map_or(0, |dating| dating.undated_frames)
     }
 
     pub fn is_full(&self) -> bool {

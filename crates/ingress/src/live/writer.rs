@@ -11,7 +11,6 @@ use super::chunk::{Chunk, Fate, Outline, uncounted};
 use super::holdings::Holdings;
 use super::leap;
 use super::originals::Reencoder;
-use super::redating::Search;
 use super::seam::{Seam, Settled, Window};
 use super::spool::{Run, Spool};
 use crate::actor::Now;
@@ -45,11 +44,8 @@ pub(super) struct Writer {
     has_begun: bool,
     /// The capture that it last looked through for the mark, and how far that went.
     sought: Option<(CaptureId, Time)>,
-    search: Option<Search>,
     /// The ends of the runs in which it has found nothing to send.
     pub useless: Vec<(CaptureId, Time)>,
-    /// Where the mark stood before a search dated it later, until that leap has been listed.
-    leapt_from: Option<Time>,
     /// The frames after the mark that the bounds of its gaps have covered so far.
     bounded: u64,
     reencoder: Reencoder,
@@ -73,8 +69,6 @@ struct Entry {
 pub(super) struct Others<'a> {
     /// Whether all of them lack a gap's frames.
     pub lack: &'a dyn Fn(Gap) -> bool,
-    /// Whether one of them is heard and means to stay.
-    pub stay: bool,
 }
 
 impl Writer {
@@ -95,9 +89,7 @@ impl Writer {
             rules: 0,
             has_begun: ledger.tap.is_some(),
             sought: None,
-            search: None,
             useless: Vec::new(),
-            leapt_from: None,
             bounded: 0,
             reencoder: Reencoder::default(),
             outgoing: Outgoing::new(session, ledger),
@@ -157,16 +149,6 @@ impl Writer {
         let run = covering.max_by_key(|run| run.span().end);
         let run = run.or(later.min_by_key(|run| run.span().start));
         let Some(run) = run.map(|run| (run.capture, run.span())) else { return Ok(None) };
-        self.search.take_if(|search| search.capture != run.0);
-        match self.search.get_or_insert(Search::new(run.0)).go_on(held.spool, &self.mark)? {
-            Some(0) => {}
-            Some(error) => {
-                self.leapt_from = Some(self.promised);
-                self.mark.shift(error as i64);
-                (self.mark.latest, self.until) = (None, self.until.max(self.mark.until));
-            }
-            None => return Ok(None),
-        }
         // A look costs much, and finds nothing new until the capture has grown.
         let grows = held.running == Some((run.0, run.1.end));
         if grows && self.sought == held.running {
@@ -183,7 +165,7 @@ impl Writer {
 
     /// Whether it has yet to find its place in a capture.
     pub fn is_seeking(&self) -> bool {
-        self.sought.is_some() || self.search.is_some()
+        self.sought.is_some()
     }
 
     fn delay(&self) -> Time {
@@ -342,8 +324,7 @@ impl Writer {
         // first ones of a capture, for which time could not wait. Any other keeps its place among
         // the other taps' frames, or is late.
         let mark = &chunks[0].tap.mark;
-        let is_new =
-            self.passed <= mark.since.saturating_add(FAR) && held.spool.latest_of(mark).is_none();
+        let is_new = self.passed <= mark.since.saturating_add(FAR);
         let passed = self.floor.saturating_sub(FAR).max(if is_new { 0 } else { self.passed });
         let first = chunks.iter().find_map(|chunk| chunk.first);
         let is_thinned = chunks.iter().any(|chunk| !held.is_complete(chunk, self.floor));
@@ -394,11 +375,6 @@ impl Writer {
         (chunk.tap.mark.delay, chunk.tap.mark.tied_to) = (Some(delay), tied_to);
         chunk.tap.blind_spans.splice(..0, gap);
         chunk.balance(self.mark.count);
-        chunk.tap.mark.latest = held.spool.latest_of(&chunk.tap.mark);
-        // They may only seem late, and be in time by a standby's clock.
-        if others.stay && chunk.tap.mark.latest.is_some() && chunk.outline.until <= passed {
-            chunk.disown();
-        }
         if !chunk.has_lost_frames() {
             chunk.tap.mark.recall(&self.mark);
         }
@@ -427,13 +403,11 @@ impl Writer {
     /// Returns the batch's number.
     pub fn send(&mut self, now: Now, chunk: Chunk) -> u64 {
         self.assert_follows(&chunk);
-        let Chunk { outline, batch, mut tap, offered, slices, .. } = chunk;
-        let leap = self.leapt_from.take().map(|from| from..self.until);
-        tap.blind_spans.splice(..0, leap.map(|leap| uncounted(leap, Blindness::NoCapture)));
+        let Chunk { outline, batch, tap, offered, slices, .. } = chunk;
         tracing::trace!(?outline, capture = tap.mark.capture, offered, "sends a chunk");
         self.bounded += tap.blind_spans.iter().filter_map(|span| span.at_most).sum::<u64>();
         if tap.mark != self.mark {
-            (self.sought, self.search, self.bounded) = (None, None, 0);
+            (self.sought, self.bounded) = (None, 0);
         }
         self.until = self.until.max(tap.mark.until);
         self.promised = self.promised.max(outline.until);

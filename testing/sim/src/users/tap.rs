@@ -60,6 +60,8 @@ pub struct TapRecord {
     pub stopped_at: Option<Time>,
     /// When the link of each interface is down, by its series.
     pub links_down: BTreeMap<u64, Range<Time>>,
+    /// No kernel of its machines calls its clock synchronised. Otherwise each does while that is right.
+    pub lacks_time_service: bool,
 }
 
 /// The batches of one turn, with its interface's series and the frames before its capture.
@@ -135,7 +137,13 @@ impl TapFeeder {
         let (source, number) = (&env.scenario.sources[self.source], self.source);
         let lacks_memory = machine.spool.lock().lacks_memory.unwrap_or(env.nonce & 64 == 0);
         let spare_bytes = if lacks_memory { 0 } else { 2 << 20 };
+        let (record, surroundings) = (env.record.clone(), self.surroundings.clone());
+        let is_synchronised = move || {
+            !record.lock().sources[number].tap.lacks_time_service
+                && surroundings.lock().wall_error_ns == 0
+        };
         let options = TapOptions {
+            is_synchronised: Box::new(is_synchronised),
             source: source.name.clone(),
             seeds: env.seeds(),
             nonce: env.nonce,

@@ -1,0 +1,48 @@
+//! Lets a tap's frames outlast a reboot of its machine. See [`super::dating`].
+
+use seine_detect::{BlindSpan, Blindness};
+
+use super::chunk::{Chunk, uncounted};
+use super::spool::{Spool, Witness};
+use super::{ADOPT_EVERY, TapIngress};
+use crate::actor::Now;
+use crate::message::tap::{Boot, Home};
+
+impl TapIngress {
+    pub(super) fn tend_dates(&mut self, now: Now) {
+        if now.uptime >= self.note_boot_at {
+            self.note_boot_at = now.uptime + ADOPT_EVERY;
+            self.note_boot();
+        }
+        if let Some(calibration) = self.clock.calibration(now.uptime) {
+            self.spool.calibrate(calibration);
+        }
+    }
+
+    pub(super) fn note_boot(&mut self) {
+        if self.clock.is_calibrated() {
+            return self.spool.note_boot(self.clock.boot(), Witness::Cluster);
+        }
+        self.clock.is_synchronised = (self.options.is_synchronised)();
+        let witness = if self.clock.is_synchronised { Witness::Kernel } else { Witness::Nobody };
+        self.spool.note_boot(self.clock.boot_by_wall(), witness);
+    }
+}
+
+/// The frames that were given up because their boot cannot be dated, until they are counted.
+#[derive(Default)]
+pub(super) struct Undated(Option<u64>);
+
+impl Undated {
+    /// Takes each chunk that is sent, and counts them in the gap before this boot. If the source's
+    /// `last` batch is another machine's at first, that one may have sent them.
+    pub fn count(&mut self, spool: &Spool, last: Option<Home>, own: Boot, chunk: &mut Chunk) {
+        let is_owed = last.is_none_or(|it| spool.folder.is_named(it.folder) && it.boot != own.id);
+        let frames = self.0.get_or_insert(if is_owed { spool.undated_frames() } else { 0 });
+        if *frames > 0 && chunk.tap.mark.boot.is_some_and(|boot| boot.id == own.id) {
+            let (frames, at) = (Some(std::mem::take(frames)), chunk.outline.from);
+            let span = BlindSpan { frames, ..uncounted(at..at, Blindness::NoCapture) };
+            chunk.tap.blind_spans.push(span);
+        }
+    }
+}
