@@ -17,6 +17,7 @@ mod hold;
 mod incidents_room;
 mod keeper_memory;
 mod lag;
+mod packet_time;
 mod placement;
 mod pool;
 mod preparation;
@@ -365,6 +366,7 @@ impl StateMachine for Control {
                             leader.lookout.hear_preview(source, report.previewed, now);
                             leader.sources.steps.hear(source, report.capture, report.arrears, now);
                         }
+                        leader.clock.packet_time.hear(&report, context);
                         leader.sources.hold.hear(&report, now);
                         leader.sources.taps.hear(report, caller.connection, now)
                     }

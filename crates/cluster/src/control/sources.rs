@@ -220,6 +220,7 @@ impl SourceTracker {
             may_open: may_open || source.is_some_and(|(_, it)| !it.live) && taps.is_pressed(now),
             peers: taps.peers_of(capture, now),
             changed: taps.changed,
+            stamp: None,
             arrears: source.and_then(|(source, _)| self.steps.arrears_of(source, now)),
         }
     }

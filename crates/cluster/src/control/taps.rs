@@ -84,21 +84,15 @@ impl Taps {
         heard.map(|it| it.report.booted.map_or(it.report.time, |(_, age)| untold(age))).max()
     }
 
-    /// What each tap that is heard takes the time to be now.
-    pub fn present_times(&self, now: Duration) -> impl Iterator<Item = Time> {
-        let heard = self.by_source.values().flat_map(move |source| source.present(now));
-        let counted =
-            move |it: &Heard| it.report.time.saturating_add((now - it.at).as_nanos() as Time);
-        heard.filter(|it| it.report.knows_time).map(counted)
-    }
-
+    /// The latest that a tap which is heard takes the time to be now.
     pub fn present_time(&self, now: Duration) -> Option<Time> {
-        self.present_times(now).max()
+        let heard = self.by_source.values().flat_map(|source| source.present(now));
+        let counted = |it: &Heard| it.report.time.saturating_add((now - it.at).as_nanos() as Time);
+        heard.filter(|it| it.report.knows_time).map(counted).max()
     }
 
-    pub fn all_balk(&self, now: Duration) -> bool {
-        let heard = self.by_source.values().flat_map(|source| source.present(now));
-        heard.filter(|it| it.report.knows_time).all(|it| it.report.balks)
+    pub fn are_heard(&self, now: Duration) -> bool {
+        self.by_source.values().any(|source| source.is_attended(now))
     }
 
     pub fn of(&self, source: &str) -> &Ingresses {

@@ -138,7 +138,8 @@ impl Watchers {
             [pressure.spare_bytes == Some(0), pressure.is_memory_full(), pressure.disks_are_full];
         let passed = scout.map_or(0, |it| it.passed);
         let ahead = scout.map(|it| (it.id, it.horizon));
-        let saved_mark = mark((version, sources.saved.until, passed, is_full, time.is_some()));
+        let doubt = time.map(|it| it.is_in_doubt);
+        let saved_mark = mark((version, sources.saved.until, passed, is_full, doubt));
         let work_mark = mark((
             version,
             control.horizon,
@@ -155,9 +156,10 @@ impl Watchers {
             Interest::Saved(_) | Interest::Tap { .. } => saved_mark,
             Interest::Work(_) => work_mark,
         };
+        let stamp = Some((context.run, now));
         let tap_news = |poll: &LongPoll| match &poll.interest {
             Interest::Tap { source, capture, .. } => {
-                sources.tap_news(control, source, *capture, now)
+                TapNews { stamp, ..sources.tap_news(control, source, *capture, now) }
             }
             _ => TapNews::default(),
         };
@@ -185,14 +187,13 @@ impl Watchers {
                 self.last_answered.insert(keeper, Answered { call, mark: mark_of(&poll), at: now });
             }
             let sent = time.and_then(|time| match poll.interest {
-                Interest::Tap { knows_time: false, .. } if time.is_in_doubt => None,
+                Interest::Tap { .. } if time.is_in_doubt => None,
                 Interest::Saved(_) | Interest::Tap { .. } => Some(time.taps),
                 Interest::Map(_) => Some(time.keepers),
                 Interest::Work(_) => None,
             });
-            let keeps_pace = time.is_some_and(|time| time.keeps_pace);
             let mut clock = Clock {
-                time: sent.map(|sent| TimeReading { sent, held: now - poll.since, keeps_pace }),
+                time: sent.map(|sent| TimeReading { sent, held: now - poll.since }),
                 wall: time
                     .map(|it| (it.wall, it.is_agreed))
                     .filter(|_| matches!(poll.interest, Interest::Map(Some(_)))),

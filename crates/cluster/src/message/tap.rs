@@ -30,13 +30,8 @@ pub const FAR: Time = 2 * SECOND + SECOND / 4;
 /// A capture that has run for this long holds every frame that another copy may have just had.
 pub const OVERLAP: Time = 2 * FAR;
 
-/// A clock that leaps further parts tries from their answers. Any election can move it by nearly this much.
+/// A clock that leaps further parts tries from their answers.
 pub const LONGEST_STEP: i64 = SECOND as i64 * 3 / 10;
-
-/// A leap of up to this is spread out. A longer one would leave alerts misdated for too long.
-pub const LONGEST_SLEWED: Time = 60 * SECOND;
-/// A tap that is far ahead begins to run slower after this.
-pub const SLEW_AFTER: Duration = Duration::from_secs(5);
 
 /// Names what one process read from one socket. It is drawn at each start.
 pub type CaptureId = u64;
@@ -226,8 +221,10 @@ pub struct TapReport {
     pub inherited_time: Option<Time>,
     /// Until then too: where it runs, and how long any earlier boot has been over at least.
     pub booted: Option<(Home, Time)>,
-    /// It has been told a time to which it would have to leap, and has not followed yet.
-    pub balks: bool,
+    /// The cluster's time, if it or an earlier ingress of this boot has known it.
+    pub counted: Option<Time>,
+    /// The last [`TapNews::stamp`] that it has heard. Any other report may be as old as an outage.
+    pub follows: Option<(u64, Duration)>,
     /// The share of its recent frames that gave no packet, if that is most.
     pub undecoded_percent: Option<u8>,
     pub health: TapHealth,
@@ -300,11 +297,13 @@ pub struct TapNews {
     pub peers: BTreeMap<CaptureId, Stance>,
     /// Differs whenever there is news of them or of the streams.
     pub changed: u64,
+    /// The run of the keeper that answers, and its uptime.
+    pub stamp: Option<(u64, Duration)>,
     /// The last word of the one that appends, from which its successor goes on.
     pub arrears: Option<Arrears>,
 }
 
-/// Packet time had reached `time` when the keepers' clocks said `clock`, which is earlier.
+/// Packet time had reached `time` when the keepers' clocks said `clock`.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Lead {
     pub time: Time,
@@ -316,6 +315,4 @@ pub struct Lead {
 pub struct TimeReading {
     pub sent: Time,
     pub held: Duration,
-    /// A tap is out of touch and counts on at its own pace, so the others must keep theirs.
-    pub keeps_pace: bool,
 }

@@ -13,9 +13,8 @@ use seine_model::{SECOND, Time};
 
 use super::dating::Calibration;
 use crate::actor::Now;
-use crate::message::tap::{Boot, LONGEST_SLEWED, LONGEST_STEP, NEAR, SLEW_AFTER, TimeReading};
+use crate::message::tap::{Boot, TimeReading};
 use crate::message::tuning::ms;
-use crate::timing;
 
 const MILLISECOND: i64 = 1_000_000;
 /// A wall clock this near the cluster's is left alone.
@@ -47,8 +46,8 @@ const LONGEST_STANDSTILL: i64 = 100 * MILLISECOND;
 const STANDSTILL_AT_ONCE: i64 = 30 * MILLISECOND;
 /// Where it is far ahead it runs slower, by one part in this many.
 const SLEW: u32 = 20;
-/// It balks at a leap, so that control can spread it out. By then every other tap has been told too.
-const BALKS_FOR: Duration = ms(timing::POLL_ANSWERED);
+/// It begins that once the error has lasted so long.
+const SLEW_AFTER: Duration = ms(5_000);
 
 /// The machine that a process runs on.
 #[derive(Clone, Copy, Default)]
@@ -85,9 +84,6 @@ pub(super) struct TapClock {
     wrong: Option<(Duration, Duration)>,
     /// It has been far ahead, and has yet to creep all the way back.
     creeps: bool,
-    balks_since: Option<Duration>,
-    /// The wall clock less the uptime at the last reading.
-    heard_wall_offset: i64,
 }
 
 fn nanos(duration: Duration) -> i64 {
@@ -122,17 +118,11 @@ impl TapClock {
             is_estimated: false,
             wrong: None,
             creeps: false,
-            balks_since: None,
-            heard_wall_offset: offset,
         }
     }
 
     pub fn is_calibrated(&self) -> bool {
         self.first_step.is_some()
-    }
-
-    pub fn balks(&self) -> bool {
-        self.balks_since.is_some()
     }
 
     pub fn calibration(&self, now: Duration) -> Option<Calibration> {
@@ -244,19 +234,9 @@ impl TapClock {
         #[cfg(feature = "planted-bugs")]
         let is_right = is_right || crate::planted::Bug::TrustOwnClock.is_planted();
         let step = if is_right { 0 } else { self.likeliest_offset().saturating_sub(self.offset) };
-        // If its own clock has leapt too, the machine has slept, and the time has really passed.
-        let before = std::mem::replace(&mut self.heard_wall_offset, self.wall_offset);
-        let has_slept = self.wall_offset.saturating_sub(before) > LONGEST_STEP;
         if self.is_calibrated() {
-            let leaps = match reading.keeps_pace {
-                true => NEAR as i64..=i64::MAX,
-                false => LONGEST_STEP..=LONGEST_SLEWED as i64,
-            };
-            let is_leap = leaps.contains(&step) && !has_slept;
-            let since = self.balks_since.unwrap_or(now);
-            self.balks_since = (is_leap && now - since < BALKS_FOR).then_some(since);
-            let step = self.damp(step, reading.keeps_pace, now);
-            self.step(if self.balks() { 0 } else { step });
+            let step = self.damp(step, now);
+            self.step(step);
             return None;
         }
         let is_enough = most.saturating_sub(least) <= NARROW_READING
@@ -280,7 +260,7 @@ impl TapClock {
         }
     }
 
-    fn damp(&mut self, step: i64, keeps_pace: bool, now: Duration) -> i64 {
+    fn damp(&mut self, step: i64, now: Duration) -> i64 {
         let earlier = self.wrong.take().filter(|_| step != 0);
         self.wrong = (step != 0).then(|| (earlier.map_or(now, |(since, _)| since), now));
         // To take the last part at once would part it from the taps that are a little further ahead.
@@ -290,7 +270,7 @@ impl TapClock {
             // One reading alone may come from a clock that was read late.
             None if self.error() == 0 => 0,
             _ if !self.creeps && step >= -LONGEST_STANDSTILL => step.max(-STANDSTILL_AT_ONCE),
-            Some((since, _)) if now - since >= SLEW_AFTER && !keeps_pace => step.max(slewed),
+            Some((since, _)) if now - since >= SLEW_AFTER => step.max(slewed),
             _ => 0,
         }
     }

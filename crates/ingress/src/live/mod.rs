@@ -26,7 +26,6 @@ mod dating;
 mod fuzzing;
 mod holdings;
 mod landmarks;
-mod leap;
 mod leaving;
 mod losses;
 mod neighbours;

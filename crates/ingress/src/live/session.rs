@@ -24,7 +24,7 @@ const FULL_SHOWS_FOR: Duration = Duration::from_nanos(2 * OVERLAP);
 impl TapIngress {
     pub(super) fn watch(&mut self, now: Now) {
         let stance = self.stance(now);
-        let inherited_time = self.inherited_time(now);
+        let (inherited_time, counted_on) = self.inherited_time(now).unzip();
         let has_inherited =
             inherited_time.is_some() && !std::mem::replace(&mut self.has_told_inherited_time, true);
         if has_inherited || stance.is_news_after(&self.told) && !self.news.peers.is_empty() {
@@ -46,7 +46,8 @@ impl TapIngress {
             time: time_now,
             inherited_time,
             booted: (!self.clock.is_calibrated()).then(|| (home, self.since_boot(now))),
-            balks: self.clock.balks(),
+            counted: counted_on.unwrap_or(self.clock.is_calibrated().then_some(time_now)),
+            follows: self.news.stamp,
             undecoded_percent: recorder.and_then(|recorder| recorder.intake().undecoded_percent()),
             previewed: self.previewed(),
             arrears: self
@@ -72,13 +73,15 @@ impl TapIngress {
     }
 
     /// Keepers whose clocks were set back in an outage would date its frames over those of its spool.
-    fn inherited_time(&self, now: Now) -> Option<Time> {
+    /// Gives the least that the time can be, and just what it is if that spool is of this boot.
+    fn inherited_time(&self, now: Now) -> Option<(Time, Option<Time>)> {
         let runs = if self.clock.is_calibrated() { &[] } else { self.spool.runs() };
         let dated =
             runs.iter().filter_map(|run| run.outlines().next_back()).filter(|it| it.is_calibrated);
         let last = dated.max_by_key(|chunk| chunk.until)?;
         let after_reboot = last.until.saturating_add(self.since_boot(now));
-        Some(self.clock.time_by(last.boot?, now.uptime).unwrap_or(after_reboot))
+        let counted = self.clock.time_by(last.boot?, now.uptime);
+        Some((counted.unwrap_or(after_reboot), counted))
     }
 
     /// The folder may have come from another machine, so this counts no more before the capture than

@@ -9,7 +9,6 @@ use seine_model::Time;
 
 use super::chunk::{Chunk, Fate, Outline, uncounted};
 use super::holdings::Holdings;
-use super::leap;
 use super::originals::Reencoder;
 use super::seam::{Seam, Settled, Window};
 use super::spool::{Run, Spool};
@@ -378,13 +377,8 @@ impl Writer {
         if !chunk.has_lost_frames() {
             chunk.tap.mark.recall(&self.mark);
         }
-        let step = Boot::step_from(chunk.tap.mark.boot, self.mark.boot);
-        if step > LONGEST_STEP && chunk.tap.mark.capture == self.mark.capture {
-            let leap =
-                self.promised..self.promised.saturating_add_signed(step).min(chunk.outline.until);
-            let Some(spots) = leap::spots(leap, &chunk, held)? else { return Ok(None) };
-            chunk.batch.blind_spots.extend(spots);
-        } else if step > LONGEST_STEP {
+        // Its machine has slept, or the cluster has gone on by its clocks while no tap was heard.
+        if Boot::step_from(chunk.tap.mark.boot, self.mark.boot) > LONGEST_STEP {
             chunk.batch.blind_spots.push(BlindSpot::of_all(self.promised..chunk.outline.until));
         }
         Ok(Some(chunk))

@@ -1,6 +1,7 @@
 //! Keepers whose clocks are wrong, and are set while they are down.
 
 use rayon::prelude::*;
+use seine_cluster::status::{ProblemKind, Status};
 use seine_model::{SECOND, Time};
 
 use super::wires::{QUIET, Wire, honest_clients, honest_halves, scan, scanners};
@@ -44,6 +45,11 @@ impl Scene {
             assert!((named.dated - 1.0 - named.scanned).abs() <= within, "{named:?}");
         }
     }
+}
+
+fn names_a_lag(status: &Status) -> bool {
+    let mut offsets = status.named_problems.iter().filter(|it| it.kind == ProblemKind::ClockOffset);
+    offsets.any(|it| it.text.contains("stop every tap"))
 }
 
 /// One scan has half of its probes at second 0 and half at this one, when another has them all.
@@ -272,7 +278,7 @@ fn slow_clocks_are_partly_put_right_in_an_outage_in_which_the_only_ingress_resta
 }
 
 #[test]
-fn a_leap_hides_no_scan_and_names_no_client_whose_answers_come_after_it() {
+fn clocks_that_leap_hide_no_scan_and_name_no_client_whose_answers_come_after_that() {
     let slow_clients = || {
         let [requests, answers] = honest_halves(0.1, 0.0..14.0);
         let is_syn = |burst: &[Vec<u8>]| burst[0][47] == seine_model::tcp::SYN;
@@ -288,7 +294,8 @@ fn a_leap_hides_no_scan_and_names_no_client_whose_answers_come_after_it() {
             scene.reboot(&scene.keepers(), 0.0, 4_200.0);
             scene.at(17.0);
             scene.assert_accepts_every_frame();
-            assert!(scene.run.status().horizon_ns > scene.wall() + 4_000 * SECOND);
+            assert!(scene.run.status().horizon_ns < scene.wall() + SECOND);
+            assert!(names_a_lag(&scene.run.status()));
             let record = scene.run.site.record.lock();
             let named =
                 record.alerts.values().filter(|(it, _)| it.alert.rule == "address_scan").count();
@@ -356,4 +363,47 @@ fn a_tap_that_starts_just_as_the_clocks_leap_makes_no_other_leap() {
             scene.assert_alerts_keep_their_times(1.0);
         });
     }
+}
+
+#[test]
+fn a_lag_outlasts_restarts_of_the_keepers_and_of_one_tap_and_ends_once_all_taps_are_stopped() {
+    stage(3, 1, [scan_that_spans(20.0), QUIET]).play(|scene| {
+        let taps = [EAST, WEST].map(|tap| scene.writer(tap));
+        scene.at(1.0);
+        scene.reboot(&scene.keepers(), 0.0, 4_200.0);
+        scene.at(6.0);
+        scene.cut_off(taps[EAST], 8.0);
+        scene.restart(&[0, 1, 2, taps[WEST]], 1.0);
+        scene.at(16.0);
+        scene.stop_and_start(taps[WEST]);
+        scene.at(25.0);
+        scene.assert_accepts_every_frame();
+        scene.assert_alerts_keep_their_times(1.0);
+        assert!(names_a_lag(&scene.run.status()));
+
+        taps.into_iter().for_each(|tap| scene.stop(tap));
+        taps.into_iter().for_each(|tap| scene.wait_for_exit(tap, 10.0));
+        scene.pass(0.5);
+        scene.start(&taps);
+        let clocks = scene.wall() + 4_200 * SECOND;
+        scene.until(5.0, |status| status.saved_ns > clocks && !names_a_lag(status));
+    });
+}
+
+#[test]
+fn an_ingress_that_took_over_in_an_outage_goes_on_by_its_spool_though_the_clocks_have_leapt() {
+    stage(3, 1, [scanners(1, 0.25, 0.0..22.0)]).play(|scene| {
+        let old = scene.writer(EAST);
+        let new = scene.ingress_beside(old, false);
+        scene.at(2.0);
+        scene.kill(&scene.keepers());
+        scene.start(&[new]);
+        scene.at(4.0);
+        scene.stop(old);
+        scene.wait_for_exit(old, 8.0);
+        scene.reboot(&scene.keepers(), 1.0, 4_200.0);
+        scene.at(26.0);
+        scene.assert_accepts_every_frame();
+        scene.assert_alerts_keep_their_times(1.0);
+    });
 }

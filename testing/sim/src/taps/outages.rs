@@ -90,17 +90,9 @@ fn leap_forward(error_s: i64) -> (usize, u64) {
 
 #[test]
 fn taps_catch_up_with_clocks_that_have_leapt_and_are_never_blind() {
-    for error_s in [1, 5, 55] {
+    for error_s in [1, 5, 55, 600, 31_536_000] {
         assert!(matches!(leap_forward(error_s), (0, 0 | 1)), "{error_s}");
     }
-}
-
-#[test]
-#[should_panic(expected = "tries are withheld")]
-fn known_issue_clocks_that_leap_by_over_a_minute_blind_the_taps() {
-    let (spots, gained) = leap_forward(600);
-    assert!(gained >= 600);
-    assert_eq!(spots, 0, "tries are withheld");
 }
 
 /// So the lead over slow clocks cannot simply be kept for an ingress that is no witness.

@@ -16,6 +16,8 @@ use crate::message::tap::{TapHealth, Unlisted};
 
 /// A smaller error is within what a busy network adds to the measurement.
 const CLOCK_OFF_FROM: Time = SECOND / 2;
+/// A smaller error passes within half an hour.
+const PACKET_TIME_OFF_FROM: Time = 60 * SECOND;
 /// An ingest has this long to find its sources' first frames.
 const START_WITHIN: Duration = Duration::from_secs(5);
 
@@ -82,6 +84,22 @@ pub(super) fn find(
         problems.extend(found.into_iter().map(named));
     }
     problems.extend(no_live_tap(status, control));
+    problems.extend(far_from_the_clocks(leader.clock.lead));
+}
+
+/// `lead` is how far packet time is ahead of the keepers' clocks.
+fn far_from_the_clocks(lead: i64) -> Option<Problem> {
+    let (way, cure) = match lead < 0 {
+        true => ("behind", "If they are right, stop every tap's ingress and then start them all"),
+        false => ("ahead of", "If they are wrong, set them"),
+    };
+    (lead.unsigned_abs() > PACKET_TIME_OFF_FROM).then(|| {
+        Kind::ClockOffset.of_cluster(format!(
+            "the taps' times are {} s {way} the keepers' clocks, and near them by 4% of the time \
+             that passes. {cure}",
+            lead.unsigned_abs() / SECOND
+        ))
+    })
 }
 
 /// Why the source does not move on with the clock or the others, of which one is at `furthest`.

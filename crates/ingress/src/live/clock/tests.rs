@@ -33,7 +33,7 @@ impl Machine {
         self.wait(there + held);
         let sent = self.truth().saturating_add_signed(cluster_error);
         self.wait(back);
-        self.clock.hear(TimeReading { sent, held, keeps_pace: false }, asked_at, self.uptime)
+        self.clock.hear(TimeReading { sent, held }, asked_at, self.uptime)
     }
 
     fn exchange_quickly(&mut self) -> Option<i64> {
@@ -113,14 +113,14 @@ fn a_small_jump_is_corrected_within_moments() {
 }
 
 #[test]
-fn it_leaps_after_the_cluster_and_creeps_back() {
+fn a_tap_that_is_out_of_step_leaps_after_the_cluster_and_creeps_back() {
     let mut machine = Machine::new(0);
     machine.exchange_quickly();
     let mut follow = |cluster_error, exchanges| {
         (0..exchanges).for_each(|_| _ = machine.exchange(ms(0), ms(0), cluster_error));
         machine.clock.time_at(machine.uptime).wrapping_sub(machine.truth()) as i64
     };
-    assert_eq!(follow(SECOND as i64, 2), 0, "it balks first");
+    assert_eq!(follow(SECOND as i64, 1), 0, "one reading is no proof");
     assert_eq!(follow(SECOND as i64, 1), SECOND as i64);
     assert_eq!(follow(0, 20), SECOND as i64);
     assert!((1..SECOND as i64).contains(&follow(0, 20)));
