@@ -1,3 +1,5 @@
+Replaced in part: no leap is analysed any more. See [Packet time never leaps](never-leap.md).
+
 # Late taps, leaps and frames that lack bytes
 Several known issues of 0.5.0 had one shape: a small doubt about some frames cost all the frames or all the scans near them.
 

@@ -22,7 +22,7 @@ readings have. The leader tells no tap the time before one such round trip, and 
 |---|---|
 | Keep balking, and slew at any size | The least change, but it keeps three corrections, and a tap that has waited 0.4 s leaps anyway. |
 | Take the first report's time | Not built. A watch that is sent again after 8 s would set time back by 8 s, and a starting tap would date its spool by that. |
-| Bounds from a round trip | **Chosen.** The 24 tests on keepers' clocks passed unchanged at the first run, but for two that required a leap. |
+| Bounds from a round trip | **Chosen.** The tests on keepers' clocks passed unchanged at the first run, but for the two that required a leap. |
 
 An ingress that has taken over in an outage counts too, by the spool that its predecessor left in the same boot.
 

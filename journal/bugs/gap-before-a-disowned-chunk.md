@@ -1,3 +1,5 @@
+Replaced: such a boot is no longer dated by its own clock. See [Never guess a boot](../never-guess-a-boot.md).
+
 # A gap before a disowned chunk is in no list
 **Found by** seed 868015754 on 2d643a7f, which later changes have redrawn. A tap was cut off, sealed and rebooted. Its gap of 2.2 s seemed to be listed 2 s late, and its frames were in no count.
 

@@ -1,3 +1,5 @@
+Replaced: such a boot is no longer dated by its own clock. See [Never guess a boot](../never-guess-a-boot.md).
+
 # Frames that a slow clock had dated were taken again from a standby
 **Found by** seed 201593 on b1f51e90, where 319 frames were refused as `late` and counted again. A scenario made by hand then showed worse: with no other tap, 2,159 frames were accepted twice.
 

@@ -1,3 +1,5 @@
+Replaced in part: balking and the three corrections are gone. See [Packet time never leaps](../never-leap.md).
+
 # Taps drifted apart in a slew
 **Found by** the scene `a_tap_that_is_cut_off_while_…`, once it compared the frames' times. They were up to 0.29 s apart, and after a leap 120 s.
 
