@@ -1,3 +1,5 @@
+Its doubts were replaced by [thinning with no memory](thinning-with-no-memory.md).
+
 # Where a worker still differed from the reference
 **Problem.** The random comparison in `crates/flow/tests/flows/thinning.rs`, and three written scenes, showed workers that lacked bytes which the reference read.
 For each seed we looked for the first packet whose thinning changed an event.

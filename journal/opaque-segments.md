@@ -1,3 +1,5 @@
+Its opaque segments were replaced by [thinning with no memory](thinning-with-no-memory.md).
+
 # A flood's price in the journal
 **Problem.** A source that has not seen a direction start shipped its first 16 KiB whole, and every fragment too. So a forged flood went into the replicated journal at its full size.
 A lone forged segment looks like the second half of a ClientHello whose first half passed another tap.

@@ -1,3 +1,5 @@
+All but its scan of HTTP was replaced, last by [thinning with no memory](thinning-with-no-memory.md).
+
 # Which payload bytes to ship
 
 The HTTP scan below is still used. The rest gave way to `thinning-by-direction.md`.

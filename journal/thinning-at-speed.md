@@ -1,3 +1,5 @@
+Its table was replaced by [thinning with no memory](thinning-with-no-memory.md).
+
 # The payload half of ingress: a table that never stalls, and fewer bytes read and shipped
 Its strangers, watches and time of doubt were [replaced](bugs/j11-sources-ship-what-they-doubt.md).
 

@@ -1,3 +1,5 @@
+This design was replaced by [thinning with no memory](thinning-with-no-memory.md).
+
 # Thinning that changes no answer, on any port
 Its strangers, watches and time of doubt were [replaced](bugs/j11-sources-ship-what-they-doubt.md).
 

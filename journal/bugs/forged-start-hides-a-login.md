@@ -1,3 +1,5 @@
+This fix was replaced by [thinning with no memory](../thinning-with-no-memory.md).
+
 # A forged start hid a login from the cluster (J39, J45, L4)
 **Found by** the random comparison of workers and the reference, as [false starts](../false-starts.md) tells. Seeds 21116 and 24195 have the same cause.
 

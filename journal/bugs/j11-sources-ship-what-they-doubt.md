@@ -1,3 +1,5 @@
+This fix was replaced by [thinning with no memory](../thinning-with-no-memory.md).
+
 # J11 and N20: a source left out bytes that it could not prove useless
 **Found by** the random comparison of workers with the reference, the review of the design, and the check of the rules
 (`rules/missed-start-hides-logins-and-names.py`, four cases).

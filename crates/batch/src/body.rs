@@ -8,7 +8,7 @@
 //!       | varint skipped, 0, varint length, varint period, bytes, which repeat
 //! ```
 //!
-//! Captured bytes outside the pieces cannot change an event, and are read back as `FILLER`.
+//! Captured bytes outside the pieces were thinned away, and are read back as `FILLER`.
 //!
 //! Each version from 2 on only adds forms, so a body can be copied into a slice of a later one.
 
@@ -63,7 +63,7 @@ pub(crate) fn write(out: &mut Vec<u8>, packet: &Packet, shipment: Shipment) {
     for piece in kept {
         put_varint(out, piece.start - end);
         let mut bytes = &packet.payload[piece.start as usize..piece.end as usize];
-        if bytes.len() > 2 * MAX_PERIOD_BYTES
+        if bytes.len() >= 2 * MAX_PERIOD_BYTES
             && let Some(period) = period(bytes)
         {
             out.push(0);
@@ -182,11 +182,13 @@ pub(crate) fn read(
     }
     let pieces = if is_bare { 0 } else { shape >> 1 };
     let payload = StoredPayload { captured, pieces, at: fields.at };
-    let mut end = 0;
+    let (mut end, mut kept) = (0, 0);
     for _ in 0..payload.pieces {
         let (skipped, len, _) = piece(fields)?;
-        end += skipped + len;
+        (end, kept) = (end + skipped + len, kept + len);
     }
+    // A whole one may be so for other rules than those that read it.
+    body.is_thinned = kept < captured as usize;
     (end..=MAX_CAPTURED_BYTES).contains(&(captured as usize)).then_some((body, payload))
 }
 

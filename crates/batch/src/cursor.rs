@@ -215,10 +215,13 @@ fn read_record(
         read_extras(fields, packet)?;
     }
     if has_body {
-        let (seq, len, ttl, tcp_header, birthmark, route, payload);
-        (Body { seq, len, ttl, tcp_header, birthmark, route, payload }, record.payload) =
-            body::read(fields, version, (packet.proto, packet.flags, packet.fragment.is_some()))?;
-        *packet = Packet { seq, len, ttl, tcp_header, birthmark, route, payload, ..*packet };
+        let (seq, len, ttl, tcp_header, birthmark, route, payload, is_thinned);
+        (
+            Body { seq, len, ttl, tcp_header, birthmark, route, payload, is_thinned },
+            record.payload,
+        ) = body::read(fields, version, (packet.proto, packet.flags, packet.fragment.is_some()))?;
+        *packet =
+            Packet { seq, len, ttl, tcp_header, birthmark, route, payload, is_thinned, ..*packet };
     }
     if format::has_fingerprint(version, packet) {
         packet.fingerprint.0 = u16::from_le_bytes(fields.array()?);

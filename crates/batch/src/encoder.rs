@@ -22,9 +22,9 @@ pub struct Batch {
 /// Builds one source's batches.
 pub struct Encoder {
     drafter: Drafter,
-    /// These two are of the present burst.
+    sieve: Sieve,
+    /// The present burst's.
     headers: Box<Headers>,
-    sieve: Box<Sieve>,
     /// The present burst's, and those of the one before, which are yet to be written.
     drafts: [Box<Drafts>; 2],
     open: Slices,
@@ -35,25 +35,15 @@ impl Encoder {
         Self {
             drafter: Drafter::new(sharder, needs),
             headers: Headers::new(),
-            sieve: Box::default(),
+            sieve: Sieve::default(),
             drafts: Default::default(),
             open: Slices::new(sharder.shards().into()),
         }
     }
 
-    /// Another that knows as much of the source, so that each can go on with some of the shards.
-    /// The batch must be empty.
-    pub fn fork(&mut self, needs: &Needs) -> Self {
-        let sharder = self.drafter.sharder;
-        let mut fork = Self::new(sharder, needs);
-        fork.drafter.go_on_from(&self.drafter);
-        self.open = Slices::new(sharder.shards().into());
-        fork
-    }
-
     /// Applies from the next frame on, also in the middle of a batch.
     pub fn set_needs(&mut self, needs: &Needs) {
-        self.drafter.set_needs(needs);
+        self.drafter = Drafter::new(self.drafter.sharder, needs);
     }
 
     /// Adds an accepted frame. Stamps must ascend.
@@ -95,7 +85,7 @@ impl Encoder {
             #[inline(always)]
             || {
                 let with_tails = drafter.draft_bare(headers, frames.len(), drafts);
-                let read = sieve.sift(drafter.thinner(), headers, frames, with_tails);
+                let read = sieve.sift(drafter.readers(), headers, frames);
                 open.prefetch(drafts);
                 read | with_tails | (Places::all(frames.len()) - headers.plain)
             },
@@ -104,16 +94,11 @@ impl Encoder {
 
     #[inline(never)]
     fn complete(&mut self, caught: Places, source: &mut Source, frames: &[Frame]) {
-        let Self { drafter, headers, sieve, drafts: [drafts, _], .. } = self;
-        let caught = caught - sieve.pass(drafter.thinner_mut(), headers, frames);
-        // All but datagrams change the thinner or the source, so they go in order.
-        let (mut datagrams, mut caught) = (caught & sieve.datagrams(), caught - sieve.datagrams());
-        while let Some(place) = datagrams.next().or_else(|| caught.next()) {
+        let Self { drafter, headers, drafts: [drafts, _], .. } = self;
+        for place in caught {
             let (frame, spill) = (&frames[place], &mut drafts.spill);
             if headers.plain.has(place) {
-                let packet = &headers.packet(place, frame);
-                let tail =
-                    drafter.tail(packet, |thinner| sieve.thin(thinner, place, packet), spill);
+                let tail = drafter.tail(&headers.packet(place, frame), spill);
                 drafts.set_tail(place, tail);
             } else {
                 let draft =

@@ -18,11 +18,6 @@ impl Sharder {
         Self { keys: split_mix(secret), shards: shards.max(1) }
     }
 
-    /// For other hashes that nobody may aim at.
-    pub(crate) fn secret(&self) -> u64 {
-        self.keys[0]
-    }
-
     pub fn shards(&self) -> u16 {
         self.shards
     }

@@ -6,7 +6,7 @@ use seine_model::{
     Addr, Bodies, Body, Checksum, Endpoints, EventKind, Fragment, Needs, Packet, SECOND, Stamp,
     TcpHeader, mark, proto, tcp,
 };
-use seine_protocols::{FILLER, Thinner};
+use seine_protocols::{FILLER, Readers, Thinner};
 
 /// A frame that owns its payload.
 #[derive(Clone, Debug, PartialEq)]
@@ -107,11 +107,12 @@ fn unpack(slice: &[u8], span: u64) -> Result<(Vec<Frame>, Sum), SliceError> {
 }
 
 /// What a worker is promised.
-fn shipped(frame: &Frame, thinner: &mut Thinner, whole_headers: bool) -> Frame {
+fn shipped(frame: &Frame, readers: &Readers, whole_headers: bool) -> Frame {
     let mut frame = frame.clone();
     let Some((header, payload)) = &mut frame.packet else { return frame };
     let (packet, is_tcp) = (Packet { payload, ..*header }, header.proto == proto::TCP);
-    let kept = thinner.thin(&packet);
+    let thinner = &mut Thinner::default();
+    let kept = thinner.ship(readers, &packet);
     let has_body = kept.is_some();
     header.birthmark = kept.map(|kept| kept.birthmark).unwrap_or_default();
     if !seine_model::Fingerprint::is_of(packet.proto, packet.flags) || packet.fragment.is_some() {
@@ -130,6 +131,7 @@ fn shipped(frame: &Frame, thinner: &mut Thinner, whole_headers: bool) -> Frame {
         header.len = if whole_headers { header.len } else { header.len.min(is_tcp.into()) };
         payload.clear();
     } else if let Some(kept) = kept {
+        header.is_thinned = kept.ranges.iter().map(|it| it.len()).sum::<usize>() < payload.len();
         for (at, byte) in (0..).zip(payload) {
             *byte =
                 if kept.ranges.iter().any(|range| range.contains(&at)) { *byte } else { FILLER };
@@ -218,7 +220,7 @@ proptest! {
     #[test]
     fn workers_read_what_they_are_promised(trace in traces(), shards in 1..5u16, whole: bool) {
         let (sharder, needs) = (Sharder::new(7, shards), needs(whole));
-        let mut thinner = Thinner::new(&needs, 0);
+        let readers = Readers::for_thinning(&needs);
         let mut encoder = Encoder::new(sharder, &needs);
         for frames in trace.chunks(50) {
             let batch = encode(&mut encoder, frames);
@@ -231,7 +233,7 @@ proptest! {
                 read.extend(slice);
             }
             read.sort_by_key(|frame| frame.stamp);
-            let promised: Vec<_> = frames.iter().map(|f| shipped(f, &mut thinner, whole)).collect();
+            let promised: Vec<_> = frames.iter().map(|f| shipped(f, &readers, whole)).collect();
             prop_assert_eq!(read, promised);
             prop_assert_eq!((checksum, rest.len()), (batch.checksum, 0));
         }
@@ -330,8 +332,8 @@ fn the_longest_frame_is_shipped_whole() {
     let header = Packet { fragment, len: u32::MAX, ..frames[0].packet.as_ref().unwrap().0 };
     frames[0].packet = Some((header, payload));
     let mut encoder = Encoder::new(Sharder::new(7, 1), &needs(false));
-    let mut thinner = Thinner::new(&needs(false), 0);
-    let promised = frames.iter().map(|frame| shipped(frame, &mut thinner, false)).collect();
+    let readers = Readers::for_thinning(&needs(false));
+    let promised = frames.iter().map(|frame| shipped(frame, &readers, false)).collect();
     assert!(decode(&encode(&mut encoder, &frames).data, &mut 0) == Ok(promised));
 }
 

@@ -2,7 +2,7 @@ use std::cell::RefCell;
 
 use seine_decode::Defragmenter;
 use seine_model::{Bodies, Body, Burst, Event, Narrow, Packet, SECOND, Stamp, Time, Wide};
-use seine_protocols::PasswordKey;
+use seine_protocols::{PasswordKey, Thinner};
 
 use crate::family::{Family, FlowReaper, Record};
 use crate::history::History;
@@ -29,6 +29,7 @@ const KEPT_SCRATCH: usize = 1 << 16;
 struct Scratch {
     plan: Plan,
     payload: Vec<u8>,
+    thinner: Thinner,
     /// For callers that have none.
     burst: Burst,
 }
@@ -101,8 +102,8 @@ impl Flows {
         self.ranking = ranking.clone();
     }
 
-    /// Call it when another config takes over. Readers that this has no use for go at once: ingress
-    /// stops shipping their bytes, so if rules came to need them again, they would have read filler.
+    /// Call it when another config takes over. Readers that this has no use for go at once, or they would
+    /// miss bytes unawares until rules came to need them again.
     pub fn change_config(&mut self, config: &Config) {
         fn change<K: Key>(family: &mut Family<K>, connections: &mut Connections, config: &Config) {
             family.change_each(|Record { flow, key }| {
@@ -211,16 +212,15 @@ impl Flows {
     fn take(
         &mut self,
         config: &Config,
-        Scratch { plan, payload, .. }: &mut Scratch,
+        Scratch { plan, payload, thinner, .. }: &mut Scratch,
         (burst, bodies): (&mut Burst, &dyn Bodies),
         span: (Time, Time),
         emit: &mut dyn FnMut(&Event),
     ) {
         let mut datagrams = Vec::new();
         if !burst.fragments.is_empty() {
-            let fragments = (&mut self.fragments, config.limits.fragments);
-            datagrams =
-                fragments::reassemble(fragments, (burst, bodies), &mut self.counts, payload);
+            let (fragments, room) = ((&mut self.fragments, config), (&mut *payload, &mut *thinner));
+            datagrams = fragments::reassemble(fragments, (burst, bodies), &mut self.counts, room);
         }
         plan.find(self, config, burst);
         plan.pick(self, config, burst, span);
@@ -259,6 +259,7 @@ impl Flows {
             handshakes,
             notes,
             scratch: payload,
+            thinner,
             emit,
             keep_in_use,
             is_copy,
@@ -322,7 +323,7 @@ impl Flows {
         std::mem::take(&mut self.handshakes)
     }
 
-    /// How often since the last call a reader has needed bytes that no source ships.
+    /// How often since the last call a reader has needed bytes that thinning omits.
     pub fn take_omissions(&mut self) -> u64 {
         std::mem::take(&mut self.connections.omissions)
     }

@@ -1,10 +1,11 @@
 //! Puts a burst's datagrams together. That needs no flow, so it is done before any is looked up.
 
 use seine_decode::{Datagram, Defragmenter};
-use seine_model::{Bodies, Burst, Packet, Route, Time, mark};
+use seine_model::{Bodies, Burst, Packet, Route, mark};
+use seine_protocols::Thinner;
 
-use crate::Counts;
 use crate::key::{Ends, Side};
+use crate::{Config, Counts};
 
 /// In an arrival's marks: its `detail` is its number among the datagrams.
 pub const REASSEMBLED: u16 = 1 << 15;
@@ -12,10 +13,10 @@ pub const REASSEMBLED: u16 = 1 << 15;
 /// A fragment that completes a datagram becomes that packet, and keeps its route. Any other is left with no sender.
 #[cold]
 pub fn reassemble(
-    (fragments, life): (&mut Defragmenter, Time),
+    (fragments, config): (&mut Defragmenter, &Config),
     (burst, bodies): (&mut Burst, &dyn Bodies),
     counts: &mut Counts,
-    scratch: &mut Vec<u8>,
+    (scratch, thinner): (&mut Vec<u8>, &mut Thinner),
 ) -> Vec<(Datagram, Route)> {
     let mut datagrams = Vec::new();
     let mut parts = std::mem::take(&mut burst.fragments);
@@ -26,9 +27,12 @@ pub fn reassemble(
             .endpoints(Side::high_if(arrival.has(mark::FROM_HIGH)));
         let mut packet = Packet { fragment: Some(fragment), ..bodies.sketch(&arrival, &ends) };
         bodies.complete(&arrival, &mut packet, scratch);
+        thinner.thin(config.readers(), &mut packet);
         burst.arrivals[at as usize].marks = 0;
         burst.series[arrival.series as usize].marks = 0;
-        let Some(datagram) = fragments.push_keeping(&packet, life) else { continue };
+        let Some(datagram) = fragments.push_keeping(&packet, config.limits.fragments) else {
+            continue;
+        };
         let Ok(whole) = datagram.packet() else {
             counts.bad_datagrams += 1;
             continue;

@@ -7,6 +7,7 @@ use seine_model::{
     Arrival, Bodies, Body, Burst, Endpoints, Event, EventData, EventKind, Fingerprint, Moment,
     Packet, Route, Stamp, Time, mark, proto, tcp,
 };
+use seine_protocols::{Thinner, omits_segments};
 
 use crate::flow::{Flow, REPEAT_BITS, bit, of, serial};
 use crate::fragments::REASSEMBLED;
@@ -36,6 +37,7 @@ pub struct Turns<'a> {
     pub handshakes: &'a mut Handshakes,
     pub notes: &'a mut Notes<'a>,
     pub scratch: &'a mut Vec<u8>,
+    pub thinner: &'a mut Thinner,
     pub emit: &'a mut dyn FnMut(&mut Event),
     /// As [`History::keep_in_use`](crate::history::History::keep_in_use).
     pub keep_in_use: &'a mut dyn FnMut(&Endpoints, Time, bool),
@@ -441,11 +443,15 @@ impl<'a> Turns<'a> {
             false if arrival.has(mark::BODY) => bodies.sketch(arrival, &key.endpoints(sender)),
             false => arrival.packet(&key.endpoints(sender), &Body::default()),
         };
-        let scratch = Some(&mut *self.scratch).filter(|_| !is_whole);
-        let complete = |packet: &mut _| {
-            if let Some(scratch) = scratch {
-                bodies.complete(arrival, packet, scratch);
-            }
+        let (readers, thinner) = (config.readers(), &mut *self.thinner);
+        let mut scratch = Some(&mut *self.scratch).filter(|_| !is_whole && arrival.has(mark::BODY));
+        if !packet.is_thinned || ends.proto != proto::TCP || omits_segments(key.ports()) {
+            scratch.take().into_iter().for_each(|it| bodies.complete(arrival, &mut packet, it));
+        }
+        // Most segments of a flow that is read are passed over by their numbers.
+        let complete = |packet: &mut _| match scratch {
+            Some(scratch) => bodies.complete(arrival, packet, scratch),
+            None => thinner.thin(readers, packet),
         };
         let connections = &mut *self.connections;
         let (cause, fingerprint) = (arrival.stamp(), arrival.fingerprint);
@@ -461,7 +467,7 @@ impl<'a> Turns<'a> {
         let (mut wait, mut wait_of_close) = (None, None);
         match ends.proto {
             proto::TCP => {
-                packet.is_header_only |= !config.readers().may_read_segment(&packet);
+                packet.is_header_only |= !readers.has_body(&packet);
                 if step.has(effect::READS) && !packet.is_header_only {
                     wait = connections.segment(
                         flow,
@@ -488,12 +494,10 @@ impl<'a> Turns<'a> {
                 }
             }
             proto::UDP => {
-                complete(&mut packet);
                 let notes = &mut |name, new| (self.notes)(ends, arrival.time, name, new);
                 datagrams::read(connections, flow, &packet, sender, notes, output);
             }
             _ => {
-                complete(&mut packet);
                 let notice = config.readers().notice(&packet);
                 notice
                     .into_iter()
@@ -506,7 +510,8 @@ impl<'a> Turns<'a> {
     #[cold]
     fn datagram(&self, arrival: &Arrival) -> Packet<'a> {
         let (datagram, route) = &self.datagrams[arrival.detail as usize];
-        let whole = Packet { route: *route, ..datagram.packet().unwrap_or_default() };
+        let whole =
+            Packet { route: *route, is_thinned: true, ..datagram.packet().unwrap_or_default() };
         self.config.readers().part_of_reassembled(whole)
     }
 }

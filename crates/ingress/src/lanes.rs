@@ -72,16 +72,9 @@ impl Lanes {
 
     /// Halves each lane's range. The batch must be empty.
     pub fn double(&mut self) {
-        for at in (0..self.count()).rev() {
-            let encoder = self.lanes[at].encoder.fork(&self.needs);
-            self.lanes.insert(at + 1, Lane::new(encoder, self.router.zones));
-        }
-    }
-
-    /// Forgets what thinning knows of flows. The batch must be empty.
-    pub fn start_afresh(&mut self) {
-        for lane in &mut self.lanes {
-            lane.encoder = Encoder::new(self.router.sharder, &self.needs);
+        for _ in 0..self.count() {
+            let encoder = Encoder::new(self.router.sharder, &self.needs);
+            self.lanes.push(Lane::new(encoder, self.router.zones));
         }
     }
 

@@ -76,6 +76,7 @@ pub struct Body<'a> {
     pub birthmark: Birthmark,
     pub route: Route,
     pub payload: &'a [u8],
+    pub is_thinned: bool,
 }
 
 /// The bodies of a burst's arrivals.
@@ -98,8 +99,9 @@ impl Bodies for Body<'_> {
 impl<'a> Body<'a> {
     #[inline(always)]
     pub fn of(packet: &Packet<'a>) -> Self {
-        let &Packet { seq, len, ttl, tcp_header, birthmark, route, payload, .. } = packet;
-        Self { seq, len, ttl, tcp_header, birthmark, route, payload }
+        let &Packet { seq, len, ttl, tcp_header, birthmark, route, payload, is_thinned, .. } =
+            packet;
+        Self { seq, len, ttl, tcp_header, birthmark, route, payload, is_thinned }
     }
 }
 
@@ -145,7 +147,7 @@ impl Arrival {
             proto,
             zone,
         } = ends;
-        let &Body { seq, len, ttl, tcp_header, birthmark, route, payload } = body;
+        let &Body { seq, len, ttl, tcp_header, birthmark, route, payload, is_thinned } = body;
         let (stamp, flags, is_header_only) =
             (self.stamp(), self.marks as u8, !self.has(mark::BODY));
         Packet {
@@ -163,6 +165,7 @@ impl Arrival {
             birthmark,
             route,
             is_header_only,
+            is_thinned,
             len,
             payload,
             fragment: None,

@@ -143,7 +143,7 @@ declare_events! {
         reply_mark: u32,
     }
     StreamAnomaly "stream_anomaly" "an end of a TCP connection makes it uncertain which bytes the other took" {
-        kind: &'a [u8] = "`\"conflict\"`, `\"late_login\"` or `\"ignored_reset\"`",
+        kind: &'a [u8] = "`\"conflict\"`, `\"late_login\"`, `\"ignored_reset\"` or `\"omitted\"`",
         from_client: bool,
         spoofable: bool,
     }

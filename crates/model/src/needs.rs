@@ -41,7 +41,6 @@ impl Needs {
         let mut both = self.clone();
         both.extend(other);
         both.patterns.truncate(self.patterns.len());
-        both.limits = self.limits;
         both == *self && other.patterns.iter().all(|pattern| self.patterns.contains(pattern))
     }
 
@@ -59,9 +58,6 @@ impl Needs {
         self.events.extend(&other.events);
         self.lengths |= other.lengths;
         self.patterns.extend_from_slice(&other.patterns);
-        // A source that gives a datagram up only doubts its direction. One that completes what the flows
-        // have given up could take it for a start.
-        self.limits.fragments = self.limits.fragments.min(other.limits.fragments);
     }
 }
 
@@ -98,14 +94,4 @@ pub enum Direction {
     FromClient,
     FromServer,
     Either,
-}
-
-#[test]
-fn ingress_keeps_fragments_no_longer_than_any_rule_set_does() {
-    let limits = Limits { fragments: crate::SECOND, ..Limits::default() };
-    let (brief, mut both) = (Needs { limits, ..Needs::default() }, Needs::default());
-    assert!(both.covers(&brief));
-    both.extend(&brief);
-    both.extend(&Needs::default());
-    assert_eq!(both.limits.fragments, limits.fragments);
 }

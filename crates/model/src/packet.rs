@@ -53,6 +53,8 @@ pub struct Packet<'a> {
     /// Whether ingress left out all that only readers need: `seq`, `ttl`, `tcp_header`, `birthmark`, `route` and
     /// `payload`. Unless a rule reads lengths, `len` is then 0, or 1 for a TCP segment with data.
     pub is_header_only: bool,
+    /// Whether `payload` is what thinning has left of it. Flows thin any other packet themselves.
+    pub is_thinned: bool,
     /// The payload's length on the wire, which a snap length can make more than `payload.len()`.
     pub len: u32,
     /// What follows the transport header. In a fragment: what follows the IP headers.

@@ -1,9 +1,5 @@
 //! The state of one flow's readers.
 
-use std::borrow::Cow;
-use std::cell::LazyCell;
-use std::ops::Range;
-
 use seine_model::{EventKind, Packet, Time};
 use serde::{Deserialize, Serialize};
 
@@ -13,8 +9,9 @@ use crate::probe::PROBE_BYTES;
 use crate::protocol::{Emit, Reads, Segment};
 use crate::registry::{Reader, Sides};
 use crate::signature::limited;
+use crate::thinning::{Omitted, omitted_parts};
 use crate::waiting::Pairing;
-use crate::{Context, Finding, Notes, Probe, Readers, Service, opaque_middle};
+use crate::{Context, Finding, Notes, Probe, Readers, Service};
 
 /// A larger conversation is not copied to try a segment out.
 const MAX_TRIED_BYTES: usize = 2048;
@@ -87,23 +84,28 @@ impl Attached {
         }
     }
 
-    /// Says whether the reader needed the `middle` of an opaque segment.
-    #[cold]
-    fn edges(
-        &mut self,
-        from_client: bool,
-        (bytes, middle): (&[u8], Range<usize>),
-        context: Context,
-        emit: Emit,
-    ) -> bool {
+    /// Takes bytes that thinning may have omitted parts of, and says whether the reader needed any.
+    fn thinned(&mut self, from_client: bool, bytes: &[u8], context: Context, emit: Emit) -> bool {
         let (mut is_needed, mut from) = (false, 0);
-        for part in crate::omitted_parts(bytes, middle) {
-            self.data(from_client, &bytes[from..part.start], context, emit);
-            if let taken @ 1.. = self.take(from_client, part.len() as u32) {
-                is_needed |= self.reader.get_mut().omitted(from_client, taken, context, emit);
+        for Omitted { range, may_hide_lines } in omitted_parts(bytes) {
+            self.data(from_client, &bytes[from..range.start], context, emit);
+            if let taken @ 1.. = self.take(from_client, range.len() as u32) {
+                let (hears_server, reader) = (self.left[0] > 0, self.reader.get_mut());
+                let had_try = hears_server && reader.is_logging_in();
+                let loses_count = may_hide_lines && reader.counts_lines(from_client, taken);
+                // A gap would drop that try, though its verdict comes before the replies to these lines.
+                if loses_count && !had_try {
+                    reader.gap(from_client, taken);
+                } else {
+                    is_needed |= reader.omitted(from_client, taken, context, emit);
+                }
+                is_needed |= loses_count;
+                if had_try && (loses_count || !reader.is_logging_in()) && context.is_proven {
+                    emit(Finding::hidden_login());
+                }
                 self.leave_if_deep(from_client);
             }
-            from = part.end;
+            from = range.end;
         }
         self.data(from_client, &bytes[from..], context, emit);
         is_needed
@@ -213,19 +215,14 @@ impl Conversation {
             self.seek_login(readers, bytes);
         }
         let port = self.server_port;
-        let middle = LazyCell::new(|| {
-            opaque_middle(bytes)
-                .filter(|_| !(starts_segment && readers.knows(from_client, true, bytes)))
-        });
         self.readers.retain_mut(|attached| {
             let service = attached.reader.service();
             if matches!(service.reads(from_client), Reads::All)
                 && attached.left[side] > 0
                 && !attached.reader.get().reads_sizes()
-                && let Some(middle) = middle.clone()
-                && !readers.on_port(port).has(service)
+                && (!readers.on_port(port).has(service) || !from_client && service.serves_files())
             {
-                let is_needed = attached.edges(from_client, (bytes, middle), context, emit);
+                let is_needed = attached.thinned(from_client, bytes, context, emit);
                 self.omissions = self.omissions.saturating_add(is_needed.into());
             } else {
                 attached.data(from_client, bytes, context, emit);
@@ -257,7 +254,7 @@ impl Conversation {
         }
     }
 
-    /// How often a reader has needed the middle of an opaque segment since the last call.
+    /// How often a reader has needed omitted bytes since the last call.
     #[inline]
     pub fn take_omissions(&mut self) -> u64 {
         std::mem::take(&mut self.omissions).into()
@@ -361,47 +358,7 @@ impl Conversation {
         self.readers.iter().filter(reads).any(|each| each.reader.service().is_dialogue())
     }
 
-    /// How many of the client's next bytes a dialogue has from every tap with none left out, if they come
-    /// in this segment. If that is opaque or has a port of TLS, only a reader that is on its own port has.
-    pub fn whole_depth(&self, readers: &Readers, segment: &Packet) -> u32 {
-        let ports = [segment.src_port, segment.dst_port];
-        let mut of_tls = Service::Tls.registration().tcp.iter().flat_map(|tcp| tcp.encrypted_ports);
-        let is_clear = LazyCell::new(|| {
-            !of_tls.any(|port| ports.contains(port)) && opaque_middle(segment.payload).is_none()
-        });
-        let needs_all = |each: &&Attached| {
-            let service = each.reader.service();
-            service.is_dialogue()
-                && matches!(service.reads(true), Reads::All)
-                && (readers.on_port(self.server_port).has(service) || *is_clear)
-        };
-        self.readers.iter().filter(needs_all).map(|each| each.left[1]).max().unwrap_or(0)
-    }
-
-    /// A segment that may be read in parts, since it overlaps another. A part does not show whether the whole
-    /// was opaque, so this takes out what a source could have. A stream that is searched needs none of this.
-    #[cold]
-    pub fn as_thinned<'a>(
-        &self,
-        readers: &Readers,
-        from_client: bool,
-        bytes: &'a [u8],
-    ) -> Cow<'a, [u8]> {
-        let reads_all = |service: Service| matches!(service.reads(from_client), Reads::All);
-        let may_be_read = self.awaits_start(from_client)
-            || self.undecided[usize::from(from_client)].is_some()
-            || self.readers.iter().any(|each| reads_all(each.reader.service()));
-        if may_be_read
-            && !readers.on_port(self.server_port).services().any(reads_all)
-            && let Some(middle) = opaque_middle(bytes)
-            && !readers.knows(from_client, true, bytes)
-        {
-            return crate::thinning::least_of_opaque(readers, bytes, middle).into();
-        }
-        bytes.into()
-    }
-
-    /// Whether every source ships [what matters to HTTP](crate::thin_request) of the client's segments.
+    /// Whether HTTP reads the client's direction.
     pub fn reads_requests(&self) -> bool {
         self.readers.iter().any(|each| each.left[1] > 0 && each.reader.service() == Service::Http)
     }
@@ -477,7 +434,6 @@ impl Conversation {
                 is_known = true;
             }
         }
-        // Ingress has taken this segment for the start.
         self.missed_start[side] |= is_known;
         is_known
     }
@@ -641,8 +597,7 @@ impl Conversation {
         self.searches.iter_mut().for_each(|searches| searches.gap(from_client));
     }
 
-    /// Takes a client's urgent byte, which most servers never see. It counts against every reader's
-    /// depth, as it does at ingress.
+    /// Takes a client's urgent byte, which most servers never see. It counts against every reader's depth.
     pub fn urgent_byte(
         &mut self,
         readers: &Readers,

@@ -74,7 +74,7 @@ impl Ldap {
     pub const REGISTRATION: Registration = Registration {
         name: "ldap",
         events: LOGINS,
-        tcp: Some(Tcp { probe, ..Tcp::DEFAULT }),
+        tcp: Some(Tcp { usual_ports: &[389], probe, ..Tcp::DEFAULT }),
         udp: None,
     };
 

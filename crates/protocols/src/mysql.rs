@@ -43,7 +43,12 @@ impl Mysql {
     pub const REGISTRATION: Registration = Registration {
         name: "mysql",
         events: LOGINS_AND_SESSIONS,
-        tcp: Some(Tcp { probe, may_have: |at, byte| at != 2 || byte == 0, ..Tcp::DEFAULT }),
+        tcp: Some(Tcp {
+            usual_ports: &[3306],
+            probe,
+            may_have: |at, byte| at != 2 || byte == 0,
+            ..Tcp::DEFAULT
+        }),
         udp: None,
     };
 }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::credentials::{Credentials, Password, extend_user};
 use crate::encrypted::{Encrypted, LOGINS_AND_SESSIONS, Limits, SESSIONS};
 use crate::lines::contains;
-use crate::protocol::{Context, Emit, Protocol, Reads, Registration, Segment, Tcp, take};
+use crate::protocol::{Context, Emit, Protocol, Registration, Segment, Tcp, take};
 use crate::starttls::{Cleartext, Next, StartTls};
 use crate::{PasswordKey, Probe, Service};
 
@@ -227,9 +227,7 @@ impl DirectTls {
         tcp: Some(Tcp {
             // Each further server on a machine takes the next port. The last is PgBouncer's.
             ports: &[5432, 5433, 5434, 5435, 6432],
-            from_client: Reads::Picked(|_, kept| kept.add(0..1)),
-            from_server: Reads::Picked(|_, _| {}),
-            ..Tcp::DEFAULT
+            ..Tcp::SIZES
         }),
         udp: None,
     };

@@ -12,7 +12,7 @@ const CONVINCING_TEXT_BYTES: usize = 16;
 
 /// What some first bytes say of a protocol. Only `More` may change when further bytes are added.
 ///
-/// A wrong `Yes` makes ingress ship the rest of a flow, so random bytes must not get one more than
+/// A wrong `Yes` makes a reader take up a transfer, so random bytes must not get one more than
 /// about once in a billion times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Probe {

@@ -24,30 +24,55 @@ pub(crate) struct Registration {
     pub udp: Option<Udp>,
 }
 
-/// Ingress may see one direction of a flow only, so each direction is recognised by itself, and
-/// the reader gets only those that were.
+/// Taps may see one direction of a flow only, so each direction is recognised by itself, and the reader
+/// gets only those that were.
 pub(crate) struct Tcp {
     /// On these server ports both directions are read whole, whatever they start with.
     pub ports: &'static [u16],
+    /// Others that its servers usually have. A client cannot make their segments pass for a download of TLS.
+    pub usual_ports: &'static [u16],
     /// On any port: whether a direction is this protocol from a segment on.
     pub probe: fn(Segment) -> Probe,
     /// Whether the probe may know a segment that has this byte at index 2 or 3. That spares it most
     /// ciphertext.
     pub may_have: fn(usize, u8) -> bool,
-    /// Server ports whose streams are nearly all ciphertext. They only help ingress to decide.
+    /// Server ports whose streams are nearly all ciphertext. Less is kept of those.
     pub encrypted_ports: &'static [u16],
     pub from_client: Reads,
     pub from_server: Reads,
+    /// Whether its servers send files, in lines that it passes over. Their full segments then count as on no port.
+    pub serves_files: bool,
+    /// Picks the bytes that it needs of a segment on its ports, or of one whose start its probe knows.
+    pub keep: Pick,
+    /// The same of any other segment, wherever in a stream that lies. Most are of transfers, so it must be quick
+    /// and pick next to nothing of those.
+    pub keep_text: Option<Pick>,
+    /// As that, but only of the segments that have two zeros in a row. Few of ciphertext have.
+    pub keep_headers: Option<Pick>,
 }
+
+pub(crate) type Pick = fn(&[u8], &mut Kept);
 
 impl Tcp {
     pub const DEFAULT: Self = Self {
         ports: &[],
+        usual_ports: &[],
         probe: |_| Probe::No,
         may_have: |_, _| true,
         encrypted_ports: &[],
         from_client: Reads::All,
         from_server: Reads::All,
+        serves_files: false,
+        keep: |_, kept| kept.all(),
+        keep_text: None,
+        keep_headers: None,
+    };
+    /// It needs no bytes but the first few of each segment, which all keep.
+    pub const SIZES: Self = Self {
+        from_client: Reads::Picked,
+        from_server: Reads::Picked,
+        keep: |_, _| {},
+        ..Self::DEFAULT
     };
     pub const TEXT: Self = Self { may_have: |_, byte| is_text(byte), ..Self::DEFAULT };
 }
@@ -61,7 +86,7 @@ pub(crate) fn is_text(byte: u8) -> bool {
 pub(crate) struct Segment<'a> {
     pub bytes: &'a [u8],
     pub from_client: bool,
-    /// Whether they start their direction. Ingress cannot tell, so it always says that they do,
+    /// Whether they start their direction. Thinning cannot tell, so it always says that they do,
     /// and that must never lower a probe's answer.
     pub is_start: bool,
 }
@@ -70,9 +95,10 @@ pub(crate) struct Segment<'a> {
 #[derive(Clone, Copy)]
 pub(crate) enum Reads {
     Nothing,
-    /// The place and length of each segment, and the bytes that this picks from it, wherever in the
-    /// stream it lies. On any input, [`FILLER`](crate::FILLER) for the others must change nothing.
-    Picked(fn(&[u8], &mut Kept)),
+    /// The place and length of each segment, and the bytes that it picks. It takes [`FILLER`](crate::FILLER)
+    /// for the others as it comes.
+    Picked,
+    /// It is told of each part that thinning has [omitted](Protocol::omitted).
     All,
 }
 
@@ -106,6 +132,10 @@ pub struct Context {
     pub key: PasswordKey,
     /// Whether no tap has seen the client, so that replies must speak for themselves.
     pub is_one_way: bool,
+    /// Whether the client has shown that it hears the server, so that it may be accused.
+    pub is_proven: bool,
+    /// Whether both ends are heard, and a gap may be a segment that thinning has omitted.
+    pub omits_segments: bool,
 }
 
 /// What a reader adds to an event. The flow supplies the rest.
@@ -135,7 +165,7 @@ pub(crate) trait Protocol {
         u64::MAX
     }
 
-    /// Takes an [omitted part](crate::omitted_parts) of an opaque segment, and says whether it needed that.
+    /// Takes a part of a segment that thinning has omitted, and says whether it needed that.
     /// It keeps its place in content. The rest is a gap, so no length or tag is ever read from filler.
     fn omitted(&mut self, from_client: bool, mut len: u32, context: Context, emit: Emit) -> bool {
         // It is no text, and no command of Telnet.
@@ -156,6 +186,11 @@ pub(crate) trait Protocol {
     /// zero can steer it.
     fn could_take_zeros(&self, _len: usize) -> Option<bool> {
         None
+    }
+
+    /// Whether it would lose count of commands or replies, if the next `len` bytes hid line ends.
+    fn counts_lines(&self, _from_client: bool, _len: u32) -> bool {
+        false
     }
 
     /// Whether it goes only by the size and the first byte of each segment.
@@ -229,6 +264,11 @@ pub(crate) trait Protocol {
         false
     }
 
+    /// The same, or whether an exchange has begun that leads to some.
+    fn is_logging_in(&self) -> bool {
+        self.has_try()
+    }
+
     fn is_done(&self) -> bool {
         false
     }
@@ -280,6 +320,13 @@ impl<'a> Finding<'a> {
         let data =
             EventData::UserAccepted { service: service.into(), user: cut_user(user), doubtful };
         Self { data, from_client: false }
+    }
+
+    /// Bytes that thinning has omitted hide a login, or its verdict.
+    pub fn hidden_login() -> Self {
+        let data =
+            EventData::StreamAnomaly { kind: b"omitted", from_client: true, spoofable: false };
+        Self { data, from_client: true }
     }
 
     pub(crate) fn put_off(service: Service, user: &'a [u8]) -> Self {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::hash::Hasher;
 
-use seine_model::{EventData, EventKind, EventSet, Limits, Needs, Packet, Pattern, proto, tcp};
+use seine_model::{EventData, EventKind, EventSet, Needs, Packet, Pattern, proto, tcp};
 use siphasher::sip::SipHasher13;
 
 use crate::patterns::{Error, Patterns};
@@ -29,9 +29,9 @@ pub struct Readers {
     read_ports: PortSet,
     pattern_ports: PortSet,
     datagram_pattern_ports: PortSet,
-    encrypted_ports: PortSet,
+    /// Those, and the ports of the protocols of UDP.
+    datagram_ports: PortSet,
     patterns: Patterns,
-    limits: Limits,
 }
 
 /// A bit for each port, so that it stays in the processor's nearest cache.
@@ -43,12 +43,6 @@ impl PortSet {
         let mut words = Box::new([0; 1024]);
         ports.for_each(|port| words[usize::from(port / 64)] |= 1 << (port % 64));
         Self(words)
-    }
-
-    fn ports(&self) -> Vec<u16> {
-        let words = (0..).zip(self.0.iter()).filter(|(_, word)| **word != 0);
-        let ports = words.flat_map(|(at, _): (u16, _)| (0..64).map(move |bit| at * 64 + bit));
-        ports.filter(|&port| self.has(port)).collect()
     }
 
     #[inline]
@@ -88,7 +82,8 @@ impl Readers {
         let read_ports =
             PortSet::new(on_port.keys().copied().chain(pattern_ports.clone().copied()));
         let searches_streams = pattern_ports.clone().next().is_some();
-        let all_tcp = Service::ALL.iter().flat_map(|service| &service.registration().tcp);
+        let udp = services.services().flat_map(|service| &service.registration().udp);
+        let datagram_ports = udp.flat_map(|udp| udp.ports).chain(ports_of(proto::UDP));
         Self {
             wanted,
             services,
@@ -99,9 +94,8 @@ impl Readers {
             on_port,
             pattern_ports: PortSet::new(pattern_ports.copied()),
             datagram_pattern_ports: PortSet::new(ports_of(proto::UDP).copied()),
-            encrypted_ports: PortSet::new(all_tcp.flat_map(|tcp| tcp.encrypted_ports).copied()),
+            datagram_ports: PortSet::new(datagram_ports.copied()),
             patterns: Patterns::default(),
-            limits: needs.limits,
         }
     }
 
@@ -114,13 +108,25 @@ impl Readers {
         }
     }
 
-    /// Of the segments without data, every source ships the numbers of exactly these.
+    /// Says no for the segments that the rules have no use for, whatever their bytes.
     #[inline(always)]
     pub fn may_read_segment(&self, packet: &Packet) -> bool {
         let opens_or_closes = packet.flags & (tcp::SYN | tcp::FIN | tcp::RST) != 0;
         self.reads_tcp & ((packet.len > 0) | opens_or_closes)
-            | (self.searches_streams
-                && self.has_patterns(packet.src_port) | self.has_patterns(packet.dst_port))
+            | self.searches_either([packet.src_port, packet.dst_port])
+    }
+
+    #[inline(always)]
+    pub(crate) fn searches_either(&self, [a, b]: [u16; 2]) -> bool {
+        self.searches_streams && self.has_patterns(a) | self.has_patterns(b)
+    }
+
+    /// Says no for most UDP datagrams that are not read, by their ports and first bytes.
+    #[inline(always)]
+    pub(crate) fn may_read_datagram(&self, [a, b]: [u16; 2], start: [u8; 4]) -> bool {
+        self.datagram_ports.has(a)
+            | self.datagram_ports.has(b)
+            | (self.prefilter.marks(start) & Prefilter::DATAGRAMS != 0)
     }
 
     #[inline(always)]
@@ -166,7 +172,7 @@ impl Readers {
         reads_all
     }
 
-    /// As much of a packet that came in fragments as every source ships for its readers.
+    /// As much of a packet that came in fragments as is kept for its readers.
     pub fn part_of_reassembled<'a>(&self, packet: Packet<'a>) -> Packet<'a> {
         let head =
             packet.payload.get(..DATAGRAM_HEAD_BYTES).map(|payload| Packet { payload, ..packet });
@@ -253,12 +259,6 @@ impl Readers {
     pub(crate) fn on_port(&self, server_port: u16) -> Sides {
         let listed = self.has_port(server_port).then(|| self.on_port.get(&server_port));
         listed.flatten().copied().unwrap_or_default()
-    }
-
-    /// The readers that a segment's ports give it. Either end may be the server.
-    #[inline]
-    pub(crate) fn on_ports(&self, packet: &Packet) -> Sides {
-        self.on_port(packet.src_port).sent_by(false) | self.on_port(packet.dst_port).sent_by(true)
     }
 
     /// The protocols that a direction is, or may yet be, from this segment on.
@@ -391,26 +391,8 @@ impl Readers {
         self.pattern_ports.has(port)
     }
 
-    /// The ports whose streams are read, are searched and are encrypted, and those whose datagrams are read.
-    pub(crate) fn listed_ports(&self) -> impl Iterator<Item = Vec<u16>> {
-        let udp = self.services.services().flat_map(|service| &service.registration().udp);
-        let mut of_datagrams = self.datagram_pattern_ports.ports();
-        of_datagrams.extend(udp.flat_map(|udp| udp.ports));
-        let of_streams = [&self.read_ports, &self.pattern_ports, &self.encrypted_ports];
-        of_streams.map(PortSet::ports).into_iter().chain([of_datagrams])
-    }
-
-    #[inline(always)]
-    pub(crate) fn prefilter(&self) -> &Prefilter {
-        &self.prefilter
-    }
-
     pub(crate) fn sides(&self) -> Sides {
         self.services
-    }
-
-    pub(crate) fn limits(&self) -> &Limits {
-        &self.limits
     }
 
     pub(crate) fn patterns(&self) -> &Patterns {

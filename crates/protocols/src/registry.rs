@@ -99,6 +99,10 @@ impl Service {
         }
     }
 
+    pub(crate) fn serves_files(self) -> bool {
+        self.registration().tcp.as_ref().is_some_and(|tcp| tcp.serves_files)
+    }
+
     /// Whether what it finds in one direction depends on what came before in the other.
     pub(crate) fn is_dialogue(self) -> bool {
         !matches!(self, Self::Dns | Self::Tls)
@@ -136,24 +140,18 @@ impl Sides {
     pub const BITS: u32 = 56;
     pub const NONE: Self = Self(0);
     /// Those that are read over TCP.
-    pub const ALL: Self = Self::that_read(false);
-    /// Those of which only some bytes are.
-    pub const PICKED: Self = Self::that_read(true);
-
-    const fn that_read(only_picked: bool) -> Self {
+    pub const ALL: Self = {
         let (mut sides, mut bit) = (0, 0);
         while bit < 2 * Service::ALL.len() {
             let service = Service::ALL[bit / 2];
             assert!(service as usize == bit / 2 + 1, "protocols are numbered in order, from 1");
-            sides |= match service.reads(bit % 2 == 1) {
-                Reads::Picked(_) => 1 << bit,
-                Reads::All if !only_picked => 1 << bit,
-                _ => 0,
-            };
+            if !matches!(service.reads(bit % 2 == 1), Reads::Nothing) {
+                sides |= 1 << bit;
+            }
             bit += 1;
         }
         Self(sides)
-    }
+    };
 
     #[inline(always)]
     pub const fn of(service: Service, from_client: bool) -> Self {

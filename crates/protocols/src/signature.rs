@@ -11,6 +11,9 @@ use crate::{Probe, Service};
 #[derive(Debug)]
 pub(crate) struct Prefilter([[u64; 256]; 4]);
 
+/// With every probe of TCP, whatever the rules.
+pub(crate) static OF_STREAMS: LazyLock<Prefilter> = LazyLock::new(Prefilter::of_streams);
+
 /// The probes that take any first word, and want white space after it.
 const WORDY: Sides = Sides(Sides::of(Service::Http, true).0 | Sides::both(Service::Imap).0);
 
@@ -18,8 +21,6 @@ const WORDY: Sides = Sides(Sides::of(Service::Http, true).0 | Sides::both(Servic
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Signature {
     pub known: Sides,
-    /// The most that any of those reads.
-    pub depth: u32,
     pub wants_more: Sides,
 }
 
@@ -31,9 +32,8 @@ pub(crate) fn probe(service: Service, segment: Segment) -> Probe {
     limited(service, segment.from_client, (tcp.probe)(Segment { bytes, ..segment }))
 }
 
-/// Limits a reader that needs every byte to a stretch after each segment that it knows, so that a
-/// source which has missed that segment can tell when to stop shipping. A hello can be longer, and
-/// happens only once.
+/// Limits a reader that needs every byte to a stretch after each segment that it knows, so that a transfer
+/// costs it nothing. A hello can be longer, and happens only once.
 #[inline]
 pub(crate) fn limited(service: Service, from_client: bool, answer: Probe) -> Probe {
     match service.reads(from_client) {
@@ -48,7 +48,6 @@ impl Prefilter {
     pub const DATAGRAMS: u64 = !Self::STREAMS;
 
     pub fn new(wanted: Sides) -> Box<Self> {
-        static OF_STREAMS: LazyLock<Prefilter> = LazyLock::new(Prefilter::of_streams);
         let mut all =
             Box::new(Self(OF_STREAMS.0.map(|by_byte| by_byte.map(|marks| marks & wanted.0))));
         let udp = wanted.services().flat_map(|service| &service.registration().udp);
@@ -116,10 +115,7 @@ impl Prefilter {
             match probe(service, Segment { bytes, from_client, is_start: true }) {
                 Probe::No => {}
                 Probe::More => signature.wants_more |= Sides::of(service, from_client),
-                Probe::Yes(depth) => {
-                    signature.known |= Sides::of(service, from_client);
-                    signature.depth = signature.depth.max(depth);
-                }
+                Probe::Yes(_) => signature.known |= Sides::of(service, from_client),
             }
         }
         signature
@@ -180,7 +176,7 @@ mod tests {
         }
     }
 
-    /// A false yes would make ingress ship the rest of a transfer.
+    /// A false yes would make ingress ship the segment whole.
     #[test]
     fn no_probe_knows_ciphertext_or_filler() {
         let prefilter = Prefilter::new(Sides::ALL);

@@ -83,7 +83,12 @@ impl Smb {
     pub const REGISTRATION: Registration = Registration {
         name: "smb",
         events: LOGINS,
-        tcp: Some(Tcp { probe, ..Tcp::DEFAULT }),
+        tcp: Some(Tcp {
+            usual_ports: &[139, 445],
+            probe,
+            keep_headers: Some(crate::ntlm::keep),
+            ..Tcp::DEFAULT
+        }),
         udp: None,
     };
 
@@ -232,11 +237,11 @@ impl Protocol for Smb {
     }
 
     fn content_bytes(&self, from_client: bool) -> u64 {
-        match self.streams[usize::from(from_client)] {
+        match &self.streams[usize::from(from_client)] {
             // It seeks the next message.
             Stream { at: 0, .. } => u64::MAX,
-            Stream { at: ..RESPONSE_HEAD_BYTES, .. } => 0,
-            Stream { left, .. } => left,
+            stream @ Stream { at: ..RESPONSE_HEAD_BYTES, .. } if stream.is_session_setup() => 0,
+            Stream { left, .. } => *left,
         }
     }
 

@@ -26,6 +26,10 @@ pub(crate) trait Cleartext {
         None
     }
 
+    fn counts_lines(&self, _from_client: bool) -> bool {
+        false
+    }
+
     fn missed_greeting(&mut self) {}
 
     fn drop_commands(&mut self) {}
@@ -39,6 +43,10 @@ pub(crate) trait Cleartext {
     }
 
     fn has_try(&self) -> bool {
+        false
+    }
+
+    fn is_in_sasl(&self) -> bool {
         false
     }
 
@@ -108,6 +116,10 @@ impl<C: Cleartext> Protocol for StartTls<C> {
         if let Self::Cleartext(reader) = self { reader.could_take_zeros(len) } else { None }
     }
 
+    fn counts_lines(&self, from_client: bool, _len: u32) -> bool {
+        matches!(self, Self::Cleartext(reader) if reader.counts_lines(from_client))
+    }
+
     fn reads_sizes(&self) -> bool {
         matches!(self, Self::Encrypted(_))
     }
@@ -141,6 +153,10 @@ impl<C: Cleartext> Protocol for StartTls<C> {
 
     fn has_try(&self) -> bool {
         matches!(self, Self::Cleartext(reader) if reader.has_try())
+    }
+
+    fn is_logging_in(&self) -> bool {
+        matches!(self, Self::Cleartext(reader) if reader.has_try() || reader.is_in_sasl())
     }
 
     fn is_done(&self) -> bool {

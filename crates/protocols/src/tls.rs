@@ -5,14 +5,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::Probe;
 use crate::protocol::{Context, Emit, Finding, Protocol, Reads, Registration, Segment, Tcp, take};
+use crate::thinning::Kept;
+use crate::windows::{for_each_window, has_window};
 
 const HANDSHAKE_RECORD: u8 = 22;
 const CLIENT_HELLO: u64 = 1;
 const SERVER_NAME_EXTENSION: u64 = 0;
 const MAX_NAME_BYTES: u64 = 255;
 /// On the wire, where a hello may be cut into many records.
-pub(crate) const MAX_HELLO_BYTES: u32 = 1 << 16;
+const MAX_HELLO_BYTES: u32 = 1 << 16;
 const VERSION_AND_RANDOM_BYTES: u64 = 34;
+/// The type and length of its extension, the length of the list, and its own type and length.
+const NAME_HEADER_BYTES: usize = 9;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Tls {
@@ -40,7 +44,7 @@ enum Field {
     Done,
     /// The end of a hello that names no server.
     End,
-    /// A length was omitted, so names are known by their headers, which are held.
+    /// A length was missed or omitted, so names are known by their headers, which are held.
     Sought,
 }
 
@@ -87,15 +91,11 @@ impl Tls {
     fn seek(&mut self, bytes: &[u8], emit: Emit) {
         self.held.extend(bytes);
         let mut rest = &self.held[..];
-        while let Some((header, after)) = rest.split_first_chunk::<9>() {
-            let number = |at: usize| usize::from(header[at]) << 8 | usize::from(header[at + 1]);
-            let len = number(7);
-            let is_name =
-                [number(0), number(2), number(4), header[6].into()] == [0, len + 5, len + 3, 0];
-            if !is_name || !(1..=MAX_NAME_BYTES).contains(&(len as u64)) {
+        while let Some((header, after)) = rest.split_first_chunk() {
+            let Some(len) = name_bytes(header) else {
                 rest = &rest[1..];
                 continue;
-            }
+            };
             let Some((name, after)) = after.split_at_checked(len) else { break };
             emit(hello_to(&name.to_ascii_lowercase()));
             rest = after;
@@ -130,7 +130,7 @@ impl Tls {
             }
             _ => (0, Field::Done),
         };
-        // Another copy of the bytes before has cut into an opaque segment.
+        // Another copy of the bytes before has cut into a thinned segment.
         if self.field == Field::ExtensionTypeAndLength && self.skip > self.hello_left + 2 {
             *self = Self::lost();
         }
@@ -142,6 +142,73 @@ impl Tls {
             None => self.field = Field::Done,
         }
     }
+}
+
+/// How long the name is that follows, if this is the header of one.
+fn name_bytes(header: &[u8; NAME_HEADER_BYTES]) -> Option<usize> {
+    let number = |at: usize| usize::from(header[at]) << 8 | usize::from(header[at + 1]);
+    let len = number(7);
+    let fits = [number(0), number(2), number(4), header[6].into()] == [0, len + 5, len + 3, 0];
+    (fits && (1..=MAX_NAME_BYTES).contains(&(len as u64))).then_some(len)
+}
+
+/// Visits each name that its header shows, with that header.
+#[inline]
+fn for_each_name(segment: &[u8], mut visit: impl FnMut(std::ops::Range<usize>)) {
+    let may_be_header = |[a, b, high, low, _, list_low]: [u8; 6]| {
+        (a | b == 0) & (high <= 1) & (low == list_low.wrapping_add(2))
+    };
+    for_each_window(segment, may_be_header, |start| {
+        let len = segment[start..].first_chunk().and_then(name_bytes);
+        len.into_iter().for_each(|len| visit(start..start + NAME_HEADER_BYTES + len));
+    });
+}
+
+/// Whether a segment has the small numbers of extensions, or a record of a handshake, whose header may part a name.
+/// One in 300 full segments of ciphertext has either.
+pub(crate) fn may_be_of_hello(segment: &[u8]) -> bool {
+    has_window(segment, |[a, b, c]| {
+        (a | b | c & !1 == 0) | (a == HANDSHAKE_RECORD) & (b == 3) & (c <= 4)
+    })
+}
+
+/// Whether a segment starts as a hello does, has the header of a name, or ends in what may begin one.
+pub(crate) fn may_hold_name(segment: &[u8]) -> bool {
+    if segment.first() == Some(&HANDSHAKE_RECORD) {
+        return true;
+    }
+    let tail = &segment[segment.len().saturating_sub(NAME_HEADER_BYTES - 1)..];
+    let mut has_one = tail.last() == Some(&0) || tail.windows(2).any(|pair| pair == [0, 0]);
+    for_each_name(segment, |_| has_one = true);
+    has_one
+}
+
+/// Keeps the lengths that lead from a hello's start to its name. One that is cut into records is kept whole.
+fn keep_of_hello(segment: &[u8], kept: &mut Kept) {
+    kept.add(0..3);
+    let mut field = |at: usize, len: usize| {
+        kept.add(at..at + len);
+        let bytes = segment.get(at..at + len)?;
+        Some(bytes.iter().fold(0, |value, &byte| value << 8 | usize::from(byte)))
+    };
+    let mut walk = || {
+        let (record_end, hello_end) = (5 + field(3, 2)?, 9 + field(6, 3)?);
+        if record_end < hello_end {
+            return Some(0..segment.len());
+        }
+        let mut at = 9 + VERSION_AND_RANDOM_BYTES as usize;
+        // The session's id, the cipher suites and the methods of compression.
+        for len in [1, 2, 1] {
+            at += len + field(at, len)?;
+        }
+        at += 2;
+        while at < hello_end && field(at, 2)? != SERVER_NAME_EXTENSION as usize {
+            at += 4 + field(at + 2, 2)?;
+        }
+        let len = field(at + 7, 2).unwrap_or(0).min(MAX_NAME_BYTES as usize);
+        Some(at..at + NAME_HEADER_BYTES + len)
+    };
+    walk().into_iter().for_each(|range| kept.add(range));
 }
 
 /// A hello that lies in its first record ends with it.
@@ -167,6 +234,8 @@ impl Tls {
             probe,
             encrypted_ports: &[443, 465, 636, 853, 990, 992, 993, 995, 5061, 8443],
             from_server: Reads::Nothing,
+            keep: keep_of_hello,
+            keep_headers: Some(|segment, kept| for_each_name(segment, |name| kept.add(name))),
             ..Tcp::DEFAULT
         }),
         udp: None,
@@ -209,8 +278,8 @@ impl Protocol for Tls {
     }
 
     fn gap(&mut self, from_client: bool, _len: u32) {
-        if from_client {
-            self.field = Field::Done;
+        if from_client && !self.is_done() {
+            *self = Self::lost();
         }
     }
 

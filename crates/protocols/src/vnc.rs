@@ -30,7 +30,12 @@ impl Vnc {
     pub const REGISTRATION: Registration = Registration {
         name: "vnc",
         events: &[LoginFailed, LoginSucceeded, LoginPutOff],
-        tcp: Some(Tcp { probe, may_have: |at, byte| byte == VERSION[at], ..Tcp::DEFAULT }),
+        tcp: Some(Tcp {
+            usual_ports: &[5900],
+            probe,
+            may_have: |at, byte| byte == VERSION[at],
+            ..Tcp::DEFAULT
+        }),
         udp: None,
     };
 

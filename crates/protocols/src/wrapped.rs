@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::encrypted::{Encrypted, Limits, SESSIONS};
-use crate::protocol::{Context, Emit, Protocol, Reads, Registration, Segment, Tcp};
+use crate::protocol::{Context, Emit, Protocol, Registration, Segment, Tcp};
 use crate::{Probe, Service};
 
 const RDP_PROBED_BYTES: usize = 8;
@@ -24,14 +24,10 @@ fn probe_rdp(Segment { bytes, from_client, is_start }: Segment) -> Probe {
     }
 }
 
-const RDP: Tcp = {
-    let reads = Reads::Picked(|_, kept| kept.add(0..RDP_PROBED_BYTES));
-    Tcp { probe: probe_rdp, from_client: reads, from_server: reads, ..Tcp::DEFAULT }
-};
+const RDP: Tcp = Tcp { usual_ports: &[3389], probe: probe_rdp, ..Tcp::SIZES };
 
 const fn lengths_on(ports: &'static [u16]) -> Tcp {
-    let from_client = Reads::Picked(|_, kept| kept.add(0..1));
-    Tcp { ports, from_client, from_server: Reads::Picked(|_, _| {}), ..Tcp::DEFAULT }
+    Tcp { ports, ..Tcp::SIZES }
 }
 
 macro_rules! wrapped {

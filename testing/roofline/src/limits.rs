@@ -19,10 +19,10 @@ pub fn limits(machine: &Machine, work: &Work) -> [(&'static str, f64); 4] {
     };
     // One copy out of the kernel's buffer.
     let capture = work.bytes * machine.copied_byte;
-    // Decoding, hashing and writing, reading at twice the speed of a copy, and the thinner's table.
+    // Decoding, hashing and writing, reading at twice the speed of a copy, and thinning.
     let ingress = cost(55.0, 0.0, 0.0)
         + work.bytes_looked_at * machine.copied_byte / 2.0
-        + work.stateful_segments * cost(20.0, 0.5, 1.0);
+        + work.stateful_segments * cost(20.0, 0.5, 0.0);
     // Three keepers and a worker each receive a copy. It is encrypted once and opened once.
     let journal = journal_bytes(work) * (4.0 * machine.copied_byte + 2.0 * machine.encrypted_byte);
     // A new flow sends about one update, which one replica applies to a few rows.

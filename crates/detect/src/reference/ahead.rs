@@ -105,8 +105,10 @@ impl Ahead {
             _ => (&[][..], packet.decoded_tcp_header()),
         };
         let places = [raw, packet.payload].map(|bytes| copy(bytes, &mut self.copies));
-        self.others
-            .push((Body { seq, len, ttl, birthmark, route, tcp_header, payload: &[] }, places));
+        self.others.push((
+            Body { seq, len, ttl, birthmark, route, tcp_header, ..Body::default() },
+            places,
+        ));
     }
 
     pub fn next_time(&self) -> Option<Time> {

@@ -1,4 +1,4 @@
-//! Which segments a stream takes, and where it starts. It takes only those that every source ships.
+//! Which segments a stream takes, and where it starts.
 
 use seine_model::Packet;
 use seine_protocols::Readers;
@@ -9,7 +9,7 @@ use super::half::Start;
 use super::segment::{MAX_LAG_BYTES, NEAR_BYTES, distance, first_seq, is_copy, known_ack};
 
 impl Connection {
-    /// Whether a direction's first bytes are still to come, so that no source has judged it by them.
+    /// Whether a direction's first bytes are still to come.
     #[inline]
     pub(super) fn awaits_start(&self, from_client: bool) -> bool {
         let seq = self.stream(from_client).next_seq();
@@ -23,13 +23,13 @@ impl Connection {
             && self.audience.conversation.awaits_start(from_client)
     }
 
-    /// Whether a direction's next segment is certain to be shipped.
+    /// Whether a direction's next segment will be read.
     #[inline]
     pub(super) fn is_followed(&self, readers: &Readers, from_client: bool) -> bool {
         self.audience.depth(readers, from_client) > 0 || self.awaits_start(from_client)
     }
 
-    /// Whether a segment joins its stream. Ingress need not ship any other, unless a probe knows it.
+    /// Whether a segment joins its stream. Any other must be known to a probe.
     #[inline]
     pub(super) fn follows(&self, readers: &Readers, from_client: bool, packet: &Packet) -> bool {
         let half = self.half(from_client);
@@ -57,21 +57,6 @@ impl Connection {
             self.next_seq(from_client).filter(|_| !from_client || self.awaits_copies && is_past());
         !next_seq.is_some_and(|next_seq| is_copy(packet, next_seq))
             && self.audience.conversation.would_recognise(readers, from_client, packet.payload)
-    }
-
-    /// Whether a segment with data is read or set aside, so that every source has shipped it.
-    pub(super) fn is_surely_shipped(
-        &self,
-        readers: &Readers,
-        from_client: bool,
-        packet: &Packet,
-    ) -> bool {
-        let half = self.half(from_client);
-        let is_long_past = !matches!(half.start, Start::Unknown | Start::Announced)
-            && half.stream.ahead(first_seq(packet)) + i64::from(packet.len) <= -NEAR_BYTES;
-        self.is_stray(readers, from_client, packet)
-            || self.is_woken_by(readers, from_client, packet)
-            || self.follows(readers, from_client, packet) && !is_long_past
     }
 
     /// Reads what waits before `seq`, which would be lost if its stream started anew, and may lead up to it.
@@ -162,7 +147,6 @@ impl Connection {
                 audience.conversation.gap(from_client, half.stream.ahead(origin) as u32);
                 half.restart(Start::AtSyn, origin);
             }
-            // Ingress need not ship what is long past.
             Start::AtSyn | Start::AtData | Start::BeforeSyn => {
                 return ahead + i64::from(packet.len) > -NEAR_BYTES
                     || audience.gap(from_client).is_some_and(|gap| gap.holds(seq));

@@ -1,6 +1,6 @@
 //! All that reads a connection's streams.
 
-use seine_protocols::{Conversation, Readers, ReversedSearch};
+use seine_protocols::{Conversation, Finding, Readers, ReversedSearch};
 use serde::{Deserialize, Serialize};
 
 use super::connection::Reading;
@@ -162,7 +162,7 @@ impl Audience {
                 Read::Urgent(_) => {}
             }
         }
-        let found = &mut |finding: seine_protocols::Finding| found(finding, false);
+        let found = &mut |finding: Finding| found(finding, false);
         match read {
             Read::Data { bytes, starts_segment: true } => {
                 self.conversation.data(readers, from_client, bytes, *context, found)
@@ -182,7 +182,11 @@ impl Audience {
             Read::Hole { seq, len } => {
                 counts.holes += 1;
                 counts.hole_bytes += u64::from(len);
+                let may_hide_verdict = context.omits_segments && self.conversation.has_try();
                 self.conversation.gap(from_client, len);
+                if may_hide_verdict && !self.conversation.has_try() {
+                    found(Finding::hidden_login());
+                }
                 if from_client || self.is_searched(readers) {
                     let start = self.gap(from_client).map_or(seq, |gap| gap.seq);
                     let len = seq.wrapping_add(len).wrapping_sub(start);
@@ -195,7 +199,7 @@ impl Audience {
     /// Searches bytes that the receiver may have taken in the place of those that were read.
     pub fn search_aside(&mut self, from_client: bool, bytes: &[u8], reading: &mut Reading) {
         let (readers, found) = (reading.config.readers(), &mut reading.found);
-        let emit = &mut |finding: seine_protocols::Finding| found(finding, false);
+        let emit = &mut |finding: Finding| found(finding, false);
         self.conversation.search_aside(readers, from_client, bytes, emit);
         let is_told = self.unheard().is_none();
         if let Some(search) = self.reversed() {

@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use seine_model::{Limits, Packet, Time};
-use seine_protocols::{Context, Finding};
+use seine_protocols::{Context, FILLER, Finding};
 use serde::{Deserialize, Serialize};
 
 use super::audience::Audience;
@@ -21,7 +21,7 @@ use super::recent::Recent;
 use super::routes::Routes;
 use super::segment::{Header, known_ack};
 use super::strays::Stray;
-use super::successor::{Opening, Successor, is_evident};
+use super::successor::{Opening, Successor};
 use crate::key::Side;
 use crate::sightings::LATEST_COPY;
 use crate::timers::Purpose;
@@ -214,7 +214,7 @@ impl Connection {
             return Some(Wait::brief(Header::of(from_client, packet).seq, limits));
         }
         if from_client {
-            self.drop_early_data(packet, reading.config.readers());
+            self.drop_early_data(packet);
         } else if self.stream(true).waits_at_cut()
             && self.must_follow_cut(reading.config.readers(), packet)
         {
@@ -225,15 +225,18 @@ impl Connection {
         let (header, appraisal) = self.appraise(from_client, packet, reading.config.readers());
         if self.stream(from_client).ahead(header.end()) > 0 {
             self.hear(from_client, packet, reading);
+            // Only a segment with URG is sure to be kept whole, and honest senders set it up to that byte.
+            if header.urgent.is_some()
+                && appraisal.is_proven
+                && packet.urgent() == 0
+                && packet.payload.contains(&FILLER)
+            {
+                (reading.found)(Finding::hidden_login(), false);
+            }
         }
         if from_client && let Some(origin) = self.half(true).origin() {
-            let (before, readers) = (self.opening, reading.config.readers());
-            // Every source ships what follows a start that it knows, as far as that is read.
-            let follows_start =
-                before.is_telling() && self.audience.depth(readers, true) >= header.len;
-            let sum =
-                || appraisal.sum * u16::from(follows_start || is_evident(readers, true, packet));
-            self.opening.add(header.seq.wrapping_sub(origin), header.len, sum);
+            let before = self.opening;
+            self.opening.add(header.seq.wrapping_sub(origin), header.len, || appraisal.sum);
             // A connection that goes on has no successor.
             if self.opening != before
                 && let Some(odd) = &mut self.oddities

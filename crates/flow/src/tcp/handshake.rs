@@ -5,7 +5,6 @@
 //! which changes nothing until the other end bears it out.
 
 use seine_model::{Packet, SECOND, TcpHeader, Time, Window, tcp};
-use seine_protocols::Readers;
 use serde::{Deserialize, Serialize};
 
 use super::connection::{Connection, Reading};
@@ -13,7 +12,7 @@ use super::half::{Close, Half, Start};
 use super::routes::Routes;
 use super::segment::{NEAR_BYTES, distance, first_seq, known_ack};
 use super::strays::Stray;
-use super::successor::{Opening, is_evident};
+use super::successor::Opening;
 use crate::flow::serial;
 
 /// The oldest that has no answer makes room. A connection that then goes by it is found among the strays.
@@ -171,7 +170,7 @@ impl Connection {
     /// Most servers drop the data of a SYN, and its client then starts again, with any bytes. Those go to
     /// readers that have had only the server's.
     #[inline]
-    pub(super) fn drop_early_data(&mut self, packet: &Packet, readers: &Readers) {
+    pub(super) fn drop_early_data(&mut self, packet: &Packet) {
         let half = &mut self.halves[1];
         let Some(early_end @ Some(_)) = self.oddities.as_mut().map(|odd| &mut odd.early_end) else {
             return;
@@ -179,15 +178,11 @@ impl Connection {
         if packet.flags & tcp::SYN != 0 {
             return self.audience.set_spare(Some(self.audience.conversation.without_searches()));
         }
-        let is_evident = is_evident(readers, true, packet);
-        if known_ack(packet).is_none()
-            || half.origin() != Some(packet.seq)
-            || !is_evident && !self.audience.conversation.is_dialogue(true)
-        {
+        if known_ack(packet).is_none() || half.origin() != Some(packet.seq) {
             return;
         }
         let mut again = Opening::EMPTY;
-        again.add(0, packet.len, || packet.checksum_and_sum().1 * u16::from(is_evident));
+        again.add(0, packet.len, || packet.checksum_and_sum().1);
         let may_differ = match again == Opening::UNKNOWN {
             true => *early_end != Some(packet.seq.wrapping_add(packet.len)),
             false => again != self.opening,

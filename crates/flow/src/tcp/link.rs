@@ -1,7 +1,7 @@
 //! Joins a flow to its connection, which it has only while something may read it.
 
 use seine_model::{Event, Packet, Time, Tunnel, tcp};
-use seine_protocols::{Finding, Readers, ReversedSearch};
+use seine_protocols::{Finding, Readers, ReversedSearch, omits_segments};
 
 use super::audience::Audience;
 use super::connection::Reading;
@@ -303,7 +303,6 @@ impl Connections {
         let reversed = (may_be_reversed && !is_port_done)
             .then(|| ReversedSearch::new(readers, &ends))
             .flatten();
-        // Ingress need not ship a segment just because the other direction's start is awaited.
         let is_awaited = match self.get(flow) {
             Some(connection) => connection.next_seq(from_client).is_some(),
             None => {
@@ -467,6 +466,12 @@ impl Connections {
                 true => Proof::OfFlow,
             };
             context.is_one_way &= !connection.is_inherited;
+            context.is_proven = connection.is_answered && connection.is_mutual;
+            // A server that replies has had the client's acknowledgement.
+            context.omits_segments = connection.is_answered
+                && flow.has(of(client, bit::SENT))
+                && omits_segments(key.ports())
+                && !connection.audience.is_searched(config.readers());
             let mark = connection.reply_mark();
             let mut has_found = false;
             let found = &mut |mut finding: Finding, is_reversed| {

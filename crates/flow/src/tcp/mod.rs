@@ -22,7 +22,7 @@
 //! | [`reassembly`] | whether it waits behind a hole |
 //! | [`audience`] | what it means |
 //!
-//! A worker must decide as the reference does, so only segments that every source ships have a say.
+//! Each segment comes [thinned](seine_protocols::Thinner), in the reference as on a worker.
 
 mod admission;
 mod anomaly;

@@ -121,12 +121,7 @@ impl Connection {
         }
         let now = std::mem::replace(&mut reading.context.now, header.time);
         let hole_bytes = reading.config.limits.hole_bytes;
-        let (readers, stream) = (reading.config.readers(), self.stream(header.from_client));
-        let may_be_cut = stream.has_hole() || stream.ahead(header.seq) != 0;
-        let bytes = &*match may_be_cut && !self.audience.is_searched(readers) {
-            true => self.audience.conversation.as_thinned(readers, header.from_client, bytes),
-            false => bytes.into(),
-        };
+        let readers = reading.config.readers();
         // No reply waits for a cut.
         let may_wait =
             header.from_client && !was_held && self.held.iter().all(|it| it.header.from_client)

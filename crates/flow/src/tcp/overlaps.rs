@@ -65,9 +65,7 @@ impl Connection {
         let &Header { from_client, seq, len, time, credit, .. } = header;
         let is_searched = self.audience.is_searched(reading.config.readers());
         (from_client || is_searched).then_some(())?;
-        let ahead = self.stream(from_client).ahead(seq);
-        let depth = self.audience.conversation.whole_depth(reading.config.readers(), packet);
-        let is_whole = is_searched || ahead.max(0) + i64::from(len) <= depth.into();
+        let is_whole = is_searched || !packet.payload.contains(&FILLER);
         let is_flawed = credit.is_flawed();
         let mut new = Sent {
             from_client,
@@ -91,8 +89,6 @@ impl Connection {
             new.is_named = self.dispute((&new, header), overlap, packet.payload, reading);
             new.role = if overlap.is_covered { Role::Copy } else { Role::Plain };
         }
-        // Old bytes may lie before the readers' stretch, where a source leaves some out.
-        new.is_whole &= is_searched || depth == u32::MAX || ahead + i64::from(len) > 0;
         Some(new)
     }
 
@@ -100,7 +96,7 @@ impl Connection {
     /// spoken, only a pattern could gain by it, and anyone can forge such segments.
     #[inline]
     pub(super) fn remember(&mut self, sent: Option<Sent>, captured: &[u8], readers: &Readers) {
-        if let Some(sent) = sent.filter(|_| self.has_all_copies(readers))
+        if let Some(sent) = sent.filter(|_| self.compares_copies(readers))
             && (self.next_seq(!sent.from_client).is_some()
                 || !self.held.is_empty()
                 || self.audience.is_searched(readers))
@@ -113,7 +109,7 @@ impl Connection {
     }
 
     fn is_request(&self, sent: &Sent, captured: &[u8]) -> bool {
-        !sent.is_whole
+        sent.from_client
             && captured.len() == sent.len as usize
             && self.audience.conversation.reads_requests()
     }
@@ -139,11 +135,10 @@ impl Connection {
         reading: &mut Reading,
     ) -> bool {
         let (readers, bytes) = (reading.config.readers(), new.comparable(captured));
-        let mut differs =
-            self.is_request(new, captured) && self.recent.differs_as_request(new, bytes);
+        let mut differs = self.recent.differs_in_bytes(new, bytes)
+            || self.is_request(new, captured) && self.recent.differs_as_request(new, bytes);
         let (is_comparable, is_late) = (new.is_whole && !overlap.is_thinned, overlap.is_late);
-        differs |= self.recent.differs_in_bytes(new, bytes);
-        if !self.has_all_copies(readers) || is_comparable && !differs && !is_late {
+        if !self.compares_copies(readers) || is_comparable && !differs && !is_late {
             return false;
         }
         let readings = LazyCell::new(|| self.recent.readings(new, bytes));
@@ -236,10 +231,9 @@ impl Connection {
             && self.is_acknowledged(new.from_client, new.end())
     }
 
-    /// Whether every tap ships the client's segments. One that junk alone has made a dialogue looks
-    /// like a mere transfer to the others.
+    /// Whether the client's copies are compared. Junk alone can make a transfer look like a dialogue.
     #[inline]
-    pub(super) fn has_all_copies(&self, readers: &Readers) -> bool {
+    pub(super) fn compares_copies(&self, readers: &Readers) -> bool {
         let conversation = &self.audience.conversation;
         self.audience.is_searched(readers)
             || conversation.is_dialogue(true)

@@ -13,7 +13,6 @@ use super::half::{Half, Start};
 use super::queue::MAX_SEGMENTS;
 use super::segment::{NEAR_BYTES, distance, first_seq, known_ack};
 use super::strays::Stray;
-use super::successor::is_evident;
 use crate::Config;
 use crate::flow::serial;
 
@@ -185,7 +184,7 @@ impl Connection {
             || depth > 0
             || is_followed
             || stretch.is_some_and(|(start, len)| seq.wrapping_sub(start) < len)
-            || is_evident(readers, from_client, packet);
+            || readers.has_port(if from_client { packet.dst_port } else { packet.src_port });
         let (count, bytes) = &mut waiting.loads[usize::from(is_surely_shipped)];
         let new_bytes = bytes.saturating_add(if is_close { 0 } else { packet.len });
         if *count >= MAX_SEGMENTS || new_bytes >= config.limits.hole_bytes || packet.is_header_only

@@ -142,7 +142,7 @@ impl Connection {
                 self.data(true, &zeros, reading);
                 // No copies are compared before a protocol shows, so nothing else would name this one.
                 let readers = reading.config.readers();
-                if !self.has_all_copies(readers) && readers.may_know(other) {
+                if !self.compares_copies(readers) && readers.may_know(other) {
                     self.accuse_if_proven(reading);
                 }
             } else {

@@ -105,7 +105,8 @@ impl Connections {
     }
 
     pub fn context(&self, flow: &Flow, output: &Output) -> Context {
-        Context { now: output.moment.time, key: self.key, is_one_way: has_only_replies(flow) }
+        let (now, is_one_way) = (output.moment.time, has_only_replies(flow));
+        Context { now, key: self.key, is_one_way, ..Context::default() }
     }
 
     /// Changes a connection, accounts for its memory, and drops it once it can find no more.

@@ -30,7 +30,7 @@ pub enum Read<'a> {
 pub struct Payload<'a> {
     captured: &'a [u8],
     len: u32,
-    /// Only such bytes are probed, since ingress knows nothing of overlaps.
+    /// Only such bytes are probed, as in thinning.
     starts_segment: bool,
     /// The offset of its urgent byte.
     urgent: Option<u32>,

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use seine_model::Time;
-use seine_protocols::{merge_requests, thin_request};
+use seine_protocols::{FILLER, fill_in_request};
 use serde::{Deserialize, Serialize};
 
 use super::segment::{distance, overlap};
@@ -29,7 +29,7 @@ pub struct Sent {
     pub is_flawed: bool,
     /// Whether it shows that its sender hears its peer, and so has not forged its address.
     pub is_proven: bool,
-    /// Whether every source ships all its bytes. Otherwise only what a reader makes of them is certain.
+    /// Whether thinning has surely left all its bytes.
     pub is_whole: bool,
     /// Whether it has been part of an anomaly, which a repeat of it does not raise again.
     pub is_named: bool,
@@ -44,10 +44,9 @@ pub enum Role {
     Plain,
     /// An earlier one has all its bytes.
     Copy,
-    /// It has at least what thinning picks of HTTP.
+    /// HTTP reads it, and thinning has left what matters to that. Earlier formats had two such roles.
+    #[serde(other)]
     Request,
-    /// It has just that, and what thinning picks of its copies.
-    Merged,
 }
 
 impl Sent {
@@ -176,22 +175,23 @@ impl Recent {
         self.0.iter_mut().for_each(|old| old.is_named |= old.overlaps(new));
     }
 
-    /// Whether one has other bytes than a new segment, where both are whole.
+    /// Whether one has other bytes than a new segment, where thinning has left those of both.
     pub fn differs_in_bytes(&self, new: &Sent, bytes: &[u8]) -> bool {
-        self.iter().filter(|old| old.overlaps(new) && old.is_whole && new.is_whole).any(|old| {
+        self.iter().filter(|old| old.overlaps(new)).any(|old| {
             let ahead = distance(old.seq, new.seq);
             let olds = old.bytes.get(ahead.max(0) as usize..).unwrap_or_default();
             let news = bytes.get((-ahead).max(0) as usize..).unwrap_or_default();
-            let shared = olds.len().min(news.len());
-            olds[..shared] != news[..shared]
+            let is_kept = |byte: u8, is_whole: bool| is_whole | (byte != FILLER);
+            olds.iter().zip(news).fold(false, |any, (&a, &b)| {
+                any | (a != b) & is_kept(a, old.is_whole) & is_kept(b, new.is_whole)
+            })
         })
     }
 
-    /// Whether one disagrees with a new segment of HTTP in anything that could matter.
+    /// Whether one lacks something that matters to HTTP which a new segment has, or the other way round.
     pub fn differs_as_request(&mut self, new: &Sent, bytes: &[u8]) -> bool {
-        let (mut news, mut left, mut differs) = (thin_request(bytes), bytes.len(), false);
-        for old in self.0.iter_mut().filter(|old| matches!(old.role, Role::Request | Role::Merged))
-        {
+        let (mut news, mut left, mut differs) = (bytes.to_vec(), bytes.len(), false);
+        for old in self.0.iter_mut().filter(|old| old.role == Role::Request) {
             let ahead = distance(old.seq, new.seq);
             let (in_old, in_new) = (ahead.max(0) as usize, (-ahead).max(0) as usize);
             let shared =
@@ -201,11 +201,8 @@ impl Recent {
                 continue;
             }
             left = left.saturating_sub(shared);
-            if std::mem::replace(&mut old.role, Role::Merged) == Role::Request {
-                old.bytes = thin_request(&old.bytes);
-            }
-            differs |= !merge_requests(&mut old.bytes, in_old, &news[in_new..][..shared])
-                || !merge_requests(&mut news, in_new, &old.bytes[in_old..][..shared]);
+            differs |= fill_in_request(&mut old.bytes, in_old, &news[in_new..][..shared])
+                || fill_in_request(&mut news, in_new, &old.bytes[in_old..][..shared]);
         }
         differs
     }
@@ -243,7 +240,7 @@ impl Recent {
         let copies = olds.chain([(0, bytes)]).filter_map(|it| clipped(it, &near));
         let mut latest = Vec::<Placed>::new();
         for copy in copies.clone().rev() {
-            // What a source ships of a thinned segment makes sense only together.
+            // What is kept of a thinned segment makes sense only together.
             let is_apart = |&later: &Placed| clipped(later, &span_of(copy)).is_none();
             latest.extend((new.is_whole || latest.iter().all(is_apart)).then_some(copy));
         }

@@ -1,5 +1,7 @@
 //! Tells readers when the server has no more replies to give, which proves the successes that they hold.
 
+use seine_protocols::Finding;
+
 use super::connection::{Connection, Reading, Wait};
 use super::half::Close;
 use super::segment::{Header, distance};
@@ -59,9 +61,13 @@ impl Connection {
         self.next_seq(from_client).is_some_and(|read| distance(read, ack) > 1)
     }
 
-    fn settle(&mut self, Reading { config, found, .. }: &mut Reading) {
+    fn settle(&mut self, Reading { config, context, found, .. }: &mut Reading) {
         let is_whole = self.has_read_all();
         let conversation = &mut self.audience.conversation;
         conversation.settle(config.readers(), is_whole, &mut |finding| found(finding, false));
+        if !is_whole && context.omits_segments && conversation.has_try() {
+            conversation.drop_commands();
+            found(Finding::hidden_login(), false);
+        }
     }
 }

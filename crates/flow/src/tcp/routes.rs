@@ -87,10 +87,8 @@ impl Connection {
     /// Takes a segment with data, before its stream does.
     #[inline]
     pub(super) fn note_route(&mut self, config: &Config, from_client: bool, packet: &Packet) {
-        let (tunnel, readers) = (config.tunnel_of(packet), config.readers());
-        if self.routes().is_none() && tunnel == Tunnel::NONE
-            || !self.is_surely_shipped(readers, from_client, packet)
-        {
+        let tunnel = config.tunnel_of(packet);
+        if self.routes().is_none() && tunnel == Tunnel::NONE {
             return;
         }
         let goes_on = match self.has_had_data(false) {

@@ -107,10 +107,10 @@ impl Connection {
             (Start::Announced, _) => !self.is_synchronised(),
             _ => -ahead <= MAX_LAG_BYTES.into(),
         };
-        let is_shipped =
+        let is_read_on =
             self.audience.depth(readers, from_client) == u32::MAX || self.awaits_start(from_client);
         !is_repeat
-            && (is_shipped || is_known())
+            && (is_read_on || is_known())
             && !self.audience.gap(from_client).is_some_and(|gap| gap.holds(packet.seq))
     }
 

@@ -6,7 +6,6 @@
 use std::cmp::Ordering;
 
 use seine_model::Packet;
-use seine_protocols::Readers;
 use serde::{Deserialize, Serialize};
 
 use super::connection::{Connection, Reading, Wait};
@@ -54,12 +53,6 @@ pub struct Successor {
     pub segments: Vec<Stray>,
 }
 
-/// Whether every source ships a segment, whatever it has seen of its connection.
-pub fn is_evident(readers: &Readers, from_client: bool, packet: &Packet) -> bool {
-    readers.has_port(if from_client { packet.dst_port } else { packet.src_port })
-        || readers.knows(from_client, true, packet.payload)
-}
-
 impl Connection {
     /// Takes a new offer, which is the last from now on.
     pub(super) fn expect_successor(&mut self, is_twin: bool) {
@@ -76,15 +69,9 @@ impl Connection {
     ) -> bool {
         let (own, slot) = (self.opening, &mut self.oddities.get_or_insert_default().successor);
         let Some(Successor { opening, segments }) = slot else { return false };
-        let follows_start = from_client
-            && opening.is_telling()
-            && packet.seq.wrapping_sub(origin) == opening.bytes.into();
-        let is_evident = follows_start || is_evident(reading.config.readers(), from_client, packet);
-        if from_client && is_evident {
+        if from_client {
             opening
                 .add(packet.seq.wrapping_sub(origin), packet.len, || packet.checksum_and_sum().1);
-        } else if !is_evident {
-            return false;
         } else if known_ack(packet).is_some_and(|ack| distance(origin, ack) > opening.bytes.into())
         {
             *opening = Opening::UNKNOWN;

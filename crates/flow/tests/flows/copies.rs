@@ -518,9 +518,7 @@ fn behind_a_tap_of_headers_alone_a_worker_finds_what_the_reference_finds() {
                 *(if is_up { &mut header.dst_port } else { &mut header.src_port }) += shift;
                 payload.truncate(payload.len() * header.stamp.source as usize);
             }
-            let mut taps = [(); 2].map(|()| seine_protocols::Thinner::new(config.needs(), 7));
-            let ship = |sent: &Sent| sent.shipped(&mut taps[sent.header.stamp.source as usize]);
-            let shipped = Vec::from_iter(both.iter().map(ship));
+            let shipped = Vec::from_iter(both.iter().map(|sent| sent.shipped(&config)));
             let [found, expected] = [shipped, both].map(|it| whole(&config, &it, 1_000_000 * MS).0);
             assert_eq!(found, expected, "{name}, {shift} ports up, {delay_us} us");
         }

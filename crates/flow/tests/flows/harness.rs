@@ -101,10 +101,11 @@ impl Sent {
         }
     }
 
-    /// As a worker gets it from the source that `thinner` belongs to, if rules read lengths.
-    pub fn shipped(&self, thinner: &mut Thinner) -> Self {
-        let packet = self.packet();
-        let Some(Shipment { ranges: kept, checksum: weighed, birthmark }) = thinner.thin(&packet)
+    /// As a worker gets it from a source that follows these rules, if they read lengths.
+    pub fn shipped(&self, config: &Config) -> Self {
+        let (packet, thinner) = (self.packet(), &mut Thinner::default());
+        let Some(Shipment { ranges: kept, checksum: weighed, birthmark }) =
+            thinner.ship(config.readers(), &packet)
         else {
             let (seq, ttl, tcp_header, route) = Default::default();
             let header =
@@ -115,7 +116,8 @@ impl Sent {
         for range in kept.iter().map(|range| range.start as usize..range.end as usize) {
             payload[range.clone()].copy_from_slice(&self.payload[range]);
         }
-        let mut header = Packet { birthmark, ..self.header };
+        let is_thinned = kept.iter().map(|range| range.len()).sum::<usize>() < payload.len();
+        let mut header = Packet { birthmark, is_thinned, ..self.header };
         if let TcpHeader::Decoded { checksum, sum, .. } = &mut header.tcp_header {
             (*checksum, *sum) = weighed;
         }
@@ -132,6 +134,13 @@ pub fn whole(config: &Config, trace: &[Sent], end: Time) -> (Vec<Seen>, Counts) 
     }
     flows.advance(config, end, &mut emit);
     (events, *flows.counts())
+}
+
+/// The events that [`whole`] would give if nothing were thinned.
+pub fn unthinned(config: &Config, trace: &[Sent], end: Time) -> Vec<Seen> {
+    let mut trace = trace.to_vec();
+    trace.iter_mut().for_each(|sent| sent.header.is_thinned = true);
+    whole(config, &trace, end).0
 }
 
 /// The events of [`whole`], from bursts that are as long as they may be.
@@ -164,8 +173,7 @@ pub fn sharded(config: &Config, trace: &[Sent], end: Time, rarity: u32) -> (Vec<
     let mut shards: Vec<_> = (0..3).map(Flows::new).collect();
     let mut events = Vec::new();
     let mut emit = |event: &Event| events.push(Seen::of(event));
-    let mut thinner = Thinner::new(config.needs(), 0);
-    for sent in trace.iter().map(|sent| sent.shipped(&mut thinner)) {
+    for sent in trace.iter().map(|sent| sent.shipped(config)) {
         let packet = sent.packet();
         let index = ((packet.src.0 ^ packet.dst.0) % 3) as usize;
         if rng.u32(..rarity) == 0 {
@@ -330,8 +338,15 @@ impl Talk {
         self
     }
 
-    /// Its events and counts, which must be the same whole and with a reload before every packet.
+    /// As [`Self::run_thinned`], of a talk whose events thinning must not change.
     pub fn run(&self, config: &Config) -> (Vec<Seen>, Counts) {
+        let result = self.run_thinned(config);
+        assert_eq!(unthinned(config, &self.trace, self.now + 1_000_000 * MS), result.0);
+        result
+    }
+
+    /// Its events and counts, which must be the same whole and with a reload before every packet.
+    pub fn run_thinned(&self, config: &Config) -> (Vec<Seen>, Counts) {
         let end = self.now + 1_000_000 * MS;
         let result = whole(config, &self.trace, end);
         assert_eq!(sharded(config, &self.trace, end, 1), result);

@@ -43,6 +43,12 @@ impl Talk {
         Vec::from_iter(events.iter().map(|seen| seen.text.escape_ascii().to_string()))
     }
 
+    /// Whether it raises an anomaly. Thinning may put that off to a later piece of the same request.
+    fn is_named(&self) -> bool {
+        let config = config(&[LoginFailed, StreamAnomaly]);
+        !self.run_thinned(&config).0.is_empty()
+    }
+
     /// When `uid=0` is found, with the right end for the client.
     fn matches(&self) -> Vec<u64> {
         let events = self.run(&searching("uid=0", self.ends.server_port, &[StreamMatch])).0;
@@ -359,7 +365,7 @@ fn requests_that_are_cut_anew_are_no_anomaly_and_junk_among_them_is_judged_alike
                 talk.aside([0, cut[0] as u32], |it| it.say(UP, &text[cut[0]..cut[1]]));
             }
         }
-        assert!(talk.found().is_empty() || first != real, "{seed}");
+        assert!(!talk.is_named() || first != real, "{seed}");
     }
 }
 
@@ -428,7 +434,7 @@ fn junk_with_the_real_sum_is_named_however_the_real_request_is_cut_and_ordered()
             rng.shuffle(&mut pieces);
         }
         pieces.iter().for_each(|&(at, piece)| _ = talk.aside([0, at], |it| it.say(UP, piece)));
-        assert_eq!(talk.found().is_empty(), junk == word, "{seed}");
+        assert_eq!(talk.is_named(), junk != word, "{seed}");
     }
 }
 

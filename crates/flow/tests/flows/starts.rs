@@ -42,9 +42,7 @@ fn findings(
     seen.sort_by_key(|sent| sent.header.stamp);
     let kinds = [LoginFailed, LoginSucceeded, ShortSession, LongSession, TlsHello, StreamAnomaly];
     let (config, end) = (config(&kinds), 1_000_000 * MS);
-    let mut taps = [(); 2].map(|()| seine_protocols::Thinner::new(config.needs(), 7));
-    let ship = |sent: &Sent| sent.shipped(&mut taps[sent.header.stamp.source as usize]);
-    let shipped = Vec::from_iter(seen.iter().map(ship));
+    let shipped = Vec::from_iter(seen.iter().map(|sent| sent.shipped(&config)));
     let events = whole(&config, &seen, end).0;
     assert_eq!(whole(&config, &shipped, end).0, events);
     let mut found =

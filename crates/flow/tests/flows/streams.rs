@@ -192,7 +192,7 @@ fn only_bytes_outside_an_http_body_are_asked_for() {
     for real in talk.trace.iter().map(Sent::packet) {
         let (time, mut burst) = (real.stamp.time, Burst::default());
         let lazy = Lazy(
-            Body { payload: &[0; 100][..real.payload.len()], ..Body::of(&real) },
+            Body { payload: &[0; 100][..real.payload.len()], is_thinned: true, ..Body::of(&real) },
             Some(real.payload).into(),
         );
         burst.push(&real, Some(0), 0);

@@ -1,9 +1,9 @@
-//! Workers find in the fragments that taps ship what the reference finds in whole ones.
+//! Workers find in the fragments that taps ship what the reference finds, and thinning changes none of that.
 
 use fastrand::Rng;
-use seine_model::EventKind::*;
-use seine_model::{Addr, Fragment, Packet, SECOND, proto};
-use seine_protocols::Thinner;
+use seine_flow::Config;
+use seine_model::EventKind::{self, *};
+use seine_model::{Addr, Direction, Fragment, Needs, Packet, Pattern, SECOND, proto};
 
 use crate::harness::*;
 
@@ -46,8 +46,11 @@ fn fragments(rng: &mut Rng, Sent { header, payload }: &Sent) -> Vec<Sent> {
 }
 
 #[test]
-fn fragments_may_come_in_any_order_over_any_tap_or_among_decoys() {
+fn fragments_may_come_in_any_order_or_among_decoys() {
     let config = config(&[LoginFailed, Nxdomain, DnsQuery, CommunitySent, CommunityAccepted]);
+    let (regex, server_ports, direction) = ("x".into(), vec![9], Direction::Either);
+    let patterns = vec![Pattern { proto: proto::UDP, regex, server_ports, direction }];
+    let wider = Config::new(&Needs { patterns, ..needs(EventKind::ALL) }).unwrap();
     let mut found = 0;
     for seed in 0..10_000 {
         let rng = &mut Rng::with_seed(seed);
@@ -70,14 +73,32 @@ fn fragments_may_come_in_any_order_over_any_tap_or_among_decoys() {
             trace.extend(parts);
         }
         trace.iter_mut().zip(1..).for_each(|(sent, nth)| sent.header.stamp.time = nth * 1000);
-        let mut taps = [(); 2].map(|()| Thinner::new(config.needs(), 7));
-        let ship = |sent: &Sent| sent.shipped(&mut taps[usize::from(!has_decoys && rng.bool())]);
-        let shipped = Vec::from_iter(trace.iter().map(ship));
         let expected = whole(&config, &trace, SECOND);
-        assert_eq!(whole(&config, &shipped, SECOND), expected, "seed {seed}");
+        for rules in [&config, &wider] {
+            let shipped = Vec::from_iter(trace.iter().map(|sent| sent.shipped(rules)));
+            assert_eq!(whole(&config, &shipped, SECOND), expected, "seed {seed}");
+        }
+        // Hosts drop a datagram whose fragments overlap.
+        assert!(has_decoys || unthinned(&config, &trace, SECOND) == expected.0, "seed {seed}");
         found += expected.0.len();
     }
     assert!(found > 10_000, "{found}");
+}
+
+#[test]
+fn a_later_fragment_that_names_udp_hides_no_request_over_ipv6() {
+    let mut talk = Talk::tcp(80);
+    (talk.ends.client, talk.ends.server) = (Addr(0x2001 << 112), Addr(0x2002 << 112));
+    talk.flags(UP, SYN).flags(DOWN, SYN | ACK);
+    talk.say(UP, format!("GET /{:a<700} HTTP/1.1\r\nAuthorization: Basic YW5uOng=\r\n\r\n", ""));
+    let [mut first, mut rest] =
+        [talk.fragment_backwards().trace.pop(), talk.trace.pop()].map(Option::unwrap);
+    first.payload.extend(rest.payload.drain(..592));
+    (first.header.len, rest.header.len) = (600, rest.payload.len() as u32);
+    rest.header.fragment.iter_mut().for_each(|it| it.offset_bytes = 600);
+    rest.header.proto = proto::UDP;
+    talk.trace.extend([first, rest]);
+    assert_eq!(talk.say(DOWN, "HTTP/1.1 401 No\r\n\r\n").guesses(), ["ann@0"]);
 }
 
 #[test]

@@ -1,9 +1,7 @@
 //! Refuses frames as they leave the spool. A backlog was recorded before anybody knew that the cluster
 //! would lack the room or the time for it.
 //!
-//! **Why the alerts stay exact.** A spooled frame was thinned on the strength of its flow's earlier
-//! frames. So what is culled once stays culled to the backlog's end, and there the recorder's thinner
-//! starts afresh. To a worker, that is an ingress which was away and has been restarted.
+//! What is culled once stays culled to the backlog's end, so that its flows have one hole and not many.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -30,8 +28,8 @@ const GROUPS_CULLED_UP_TO: Time = 30 * SECOND;
 #[derive(Default)]
 pub(super) struct Culler {
     /// Floods are culled only where the recorder has not sifted, since a receipt needs the numbers of
-    /// the frames that are spared. These are such stretches of the running capture's chunks, each
-    /// ended by a fresh start, and then the start of the one that is being recorded, with its time.
+    /// the frames that are spared. These are such stretches of the running capture's chunks, and
+    /// then the start of the one that is being recorded, with its time.
     ended: VecDeque<Range<u64>>,
     open: Option<(u64, Time)>,
     floods: Option<CulledFloods>,
@@ -57,7 +55,7 @@ struct CulledFloods {
 
 struct CulledGroups {
     capture: CaptureId,
-    /// The first chunk that is thinned afresh, once the recorder has been told.
+    /// The first chunk after the backlog, once that is known.
     until: Option<u64>,
     groups: Groups,
     reason: Refusal,
@@ -83,7 +81,7 @@ impl Culler {
         });
         let unbounded = self.groups.as_mut().filter(|it| it.until.is_none());
         if stretch_ends || unbounded.is_some() {
-            recorder.start_afresh();
+            recorder.end_chunk();
             unbounded.into_iter().for_each(|it| it.until = Some(recorder.next_chunk()));
             self.ended.extend(self.open.take().map(|(first, _)| first..recorder.next_chunk()));
         }

@@ -221,10 +221,8 @@ impl Recorder {
         }
     }
 
-    /// Ends the chunk, and thins what follows as if nothing had come before.
-    pub fn start_afresh(&mut self) {
+    pub fn end_chunk(&mut self) {
         self.builder.cut_now();
-        self.builder.intake.lanes.start_afresh();
     }
 
     pub fn next_chunk(&self) -> u64 {

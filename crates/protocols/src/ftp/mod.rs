@@ -256,6 +256,10 @@ impl Cleartext for Control {
         }
     }
 
+    fn counts_lines(&self, from_client: bool) -> bool {
+        from_client
+    }
+
     fn drop_commands(&mut self) {
         self.waiting.gap_after_user((Missed::Replies, 0), &mut self.user, Sent::user);
     }

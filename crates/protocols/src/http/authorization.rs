@@ -2,17 +2,19 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::PasswordKey;
 use crate::base64::Decoder;
 use crate::credentials::{Credentials, Password, extend_user};
 use crate::digest::parameter;
 use crate::lines::is_one_of;
 use crate::ntlm::Ntlm;
 use crate::protocol::cut_user;
+use crate::{FILLER, PasswordKey};
 
 const MAX_SCHEME_BYTES: usize = "Negotiate".len();
 /// A user that comes later among Digest's parameters is not named, but the try counts.
 const MAX_DIGEST_BYTES: usize = 2048;
+/// How the first token of GSS-API starts in Base64. It holds no password, and with a ticket can be too long to keep.
+const FIRST_TOKEN: u8 = b'Y';
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Authorization {
@@ -29,6 +31,8 @@ pub(super) enum Authorization {
     Ntlm(Decoder, Ntlm),
     /// A token, whose refusal says that it has expired more often than that it was guessed.
     Other,
+    /// Before any of Negotiate's token.
+    NegotiateEmpty,
 }
 
 impl Default for Authorization {
@@ -38,6 +42,10 @@ impl Default for Authorization {
 }
 
 impl Authorization {
+    fn ntlm() -> Self {
+        Self::Ntlm(Decoder::default(), Ntlm::default())
+    }
+
     pub fn push(&mut self, byte: u8, key: PasswordKey) {
         let is_blank = byte.is_ascii_whitespace();
         match self {
@@ -51,22 +59,28 @@ impl Authorization {
                 *self = match &scheme[..] {
                     [] => return,
                     scheme if is_one_of(scheme, "Digest") => Self::Digest(Vec::new()),
-                    scheme if is_one_of(scheme, "NTLM Negotiate") => {
-                        Self::Ntlm(Decoder::default(), Ntlm::default())
-                    }
+                    scheme if is_one_of(scheme, "NTLM") => Self::ntlm(),
+                    scheme if is_one_of(scheme, "Negotiate") => Self::NegotiateEmpty,
                     _ => Self::Other,
                 };
             }
             Self::Scheme(scheme) if scheme.len() < MAX_SCHEME_BYTES => scheme.push(byte),
             Self::Scheme(_) => *self = Self::Other,
+            Self::NegotiateEmpty if !is_blank => {
+                *self = if byte == FIRST_TOKEN { Self::Other } else { Self::ntlm() };
+                self.push(byte, key);
+            }
+            Self::Digest(_) | Self::Ntlm(..) if byte == FILLER => self.break_off(),
             Self::BasicEmpty if !is_blank => {
                 *self =
                     Self::Basic { decoder: Decoder::default(), user: Vec::new(), password: None };
                 self.push(byte, key);
             }
-            // Journals of version 1 have filler for a password.
-            Self::Basic { password: Some(password), .. } if !byte.is_ascii() => {
-                *password = Password::unknown()
+            // Filler stands for some of the password, and ends the user.
+            Self::Basic { password, .. }
+                if byte == FILLER || password.is_some() && !byte.is_ascii() =>
+            {
+                *password = Some(Password::unknown())
             }
             Self::Basic { decoder, user, password } => match (decoder.push(byte), &mut *password) {
                 (None, _) => {}
@@ -79,7 +93,7 @@ impl Authorization {
                 text.extend((!is_padding && text.len() < MAX_DIGEST_BYTES).then_some(byte));
             }
             Self::Ntlm(decoder, ntlm) => ntlm.read(decoder.push(byte).as_slice()),
-            Self::BasicEmpty | Self::Other => {}
+            Self::BasicEmpty | Self::NegotiateEmpty | Self::Other => {}
         }
     }
 
@@ -89,13 +103,13 @@ impl Authorization {
             Self::Basic { user, .. } => user,
             Self::Digest(text) => parameter(&text, "username").unwrap_or_default(),
             Self::Ntlm(_, ntlm) => ntlm.user().unwrap_or_default(),
-            Self::Scheme(_) | Self::BasicEmpty => Vec::new(),
+            Self::Scheme(_) | Self::BasicEmpty | Self::NegotiateEmpty => Vec::new(),
             Self::Other => return,
         };
         *self = Self::Basic {
             decoder: Decoder::default(),
             user: cut_user(&user).into(),
-            password: None,
+            password: Some(Password::unknown()),
         };
     }
 
@@ -118,7 +132,7 @@ impl Authorization {
             Self::Ntlm(_, ntlm) => {
                 ntlm.user().filter(|user| !user.is_empty()).map(Credentials::of_user)
             }
-            Self::Scheme(_) | Self::BasicEmpty | Self::Other => None,
+            Self::Scheme(_) | Self::BasicEmpty | Self::NegotiateEmpty | Self::Other => None,
         }
     }
 
@@ -126,7 +140,7 @@ impl Authorization {
         match self {
             Self::Scheme(held) | Self::Digest(held) | Self::Basic { user: held, .. } => held.len(),
             Self::Ntlm(_, ntlm) => ntlm.heap_bytes(),
-            Self::BasicEmpty | Self::Other => 0,
+            Self::BasicEmpty | Self::NegotiateEmpty | Self::Other => 0,
         }
     }
 }

@@ -4,7 +4,6 @@ mod authorization;
 pub(crate) mod copies;
 mod head;
 mod message;
-mod quiet;
 mod syntax;
 mod thinning;
 #[path = "../earlier/http_v1.rs"]
@@ -15,9 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use self::head::{Framing, Head, Request};
 use self::message::{Messages, Part};
-pub(crate) use self::quiet::{Quiet, keep_of_quiet, quiet_after};
 use crate::Service;
-use crate::protocol::{Context, Emit, Protocol, Reads, Registration, Tcp};
+use crate::protocol::{Context, Emit, Finding, Protocol, Reads, Registration, Tcp};
 use crate::waiting::{Answer, Missed, Pairing, Waiting};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -37,8 +35,10 @@ impl Http {
         tcp: Some(Tcp {
             ports: &[80, 8000, 8080],
             probe: syntax::probe,
-            from_client: Reads::Picked(thinning::keep_of_request),
-            from_server: Reads::Picked(thinning::keep_of_response),
+            from_client: Reads::Picked,
+            from_server: Reads::Picked,
+            keep: |_, _| {},
+            keep_text: Some(thinning::keep),
             ..Tcp::TEXT
         }),
         udp: None,
@@ -58,7 +58,7 @@ impl Http {
         self.waiting.push(request.is_notable().then_some(request));
     }
 
-    fn response(&mut self, head: &Head, emit: Emit) {
+    fn response(&mut self, head: &Head, context: Context, emit: Emit) {
         if head.status == 101 {
             self.requests.restart(Part::Upgraded);
             return self.responses.restart(Part::Upgraded);
@@ -87,6 +87,10 @@ impl Http {
             301..=303 | 307 | 308 => (for_server, Answer::Redirected),
             _ => (for_server.or(for_proxy), Answer::Other),
         };
+        let is_blind = tried.is_none() && self.waiting.pairing.is_unsure();
+        if answer == Answer::Refused && is_blind && context.omits_segments {
+            emit(Finding::hidden_login());
+        }
         self.waiting.pairing.judge(Service::Http, tried.map(|tried| *tried), answer, emit);
 
         let is_tunnel = request.is_connect && head.status / 100 == 2;
@@ -112,7 +116,7 @@ impl Protocol for Http {
     fn data(&mut self, from_client: bool, mut bytes: &[u8], context: Context, emit: Emit) {
         while let Some(head) = self.messages(from_client).next(&mut bytes, from_client, context.key)
         {
-            if from_client { self.request(head) } else { self.response(&head, emit) }
+            if from_client { self.request(head) } else { self.response(&head, context, emit) }
         }
     }
 

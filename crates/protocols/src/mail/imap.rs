@@ -25,7 +25,13 @@ impl Imap {
     pub const REGISTRATION: Registration = Registration {
         name: "imap",
         events: LOGINS_AND_SESSIONS,
-        tcp: Some(Tcp { ports: &[143], probe, ..Tcp::TEXT }),
+        tcp: Some(Tcp {
+            ports: &[143],
+            probe,
+            serves_files: true,
+            keep_text: Some(super::thinning::keep),
+            ..Tcp::TEXT
+        }),
         udp: None,
     };
 }

@@ -5,6 +5,7 @@ mod imap_commands;
 mod literal;
 mod pop3;
 mod smtp;
+mod thinning;
 #[path = "../earlier/mail_v1.rs"]
 pub(crate) mod v1;
 

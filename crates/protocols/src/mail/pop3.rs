@@ -30,7 +30,7 @@ impl Pop3 {
     pub const REGISTRATION: Registration = Registration {
         name: "pop3",
         events: LOGINS_AND_SESSIONS,
-        tcp: Some(Tcp { ports: &[110], probe, ..Tcp::TEXT }),
+        tcp: Some(Tcp { ports: &[110], probe, serves_files: true, ..Tcp::TEXT }),
         udp: None,
     };
 }
@@ -251,6 +251,10 @@ impl Cleartext for Session {
         self.heard = Heard::Something;
     }
 
+    fn counts_lines(&self, from_client: bool) -> bool {
+        from_client
+    }
+
     fn drop_commands(&mut self) {
         self.waiting.gap_after_user((Missed::Replies, 0), &mut self.user, Sent::user);
     }
@@ -261,6 +265,10 @@ impl Cleartext for Session {
 
     fn patience(&self) -> Option<Time> {
         self.waiting.pairing.patience()
+    }
+
+    fn is_in_sasl(&self) -> bool {
+        self.sasl.is_some()
     }
 
     fn has_try(&self) -> bool {

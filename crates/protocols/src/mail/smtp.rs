@@ -193,6 +193,10 @@ impl Cleartext for Session {
         self.waiting.gap(Missed::of(from_client, expects_command), len);
     }
 
+    fn counts_lines(&self, from_client: bool) -> bool {
+        from_client && !matches!(self.expecting, Expecting::Message | Expecting::Chunk(1..))
+    }
+
     fn drop_commands(&mut self) {
         self.waiting.gap(Missed::Replies, 0);
     }
@@ -203,6 +207,10 @@ impl Cleartext for Session {
 
     fn patience(&self) -> Option<Time> {
         self.waiting.pairing.patience()
+    }
+
+    fn is_in_sasl(&self) -> bool {
+        matches!(self.expecting, Expecting::Response(_))
     }
 
     fn has_try(&self) -> bool {

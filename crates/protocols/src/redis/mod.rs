@@ -136,6 +136,11 @@ impl Protocol for Redis {
         self.turns.gap(Missed::of(from_client, true), len);
     }
 
+    fn counts_lines(&self, from_client: bool, len: u32) -> bool {
+        let left = if from_client { self.requests.string_bytes() } else { self.turns.string_bytes };
+        left < len.into()
+    }
+
     fn missed_start(&mut self, from_client: bool) {
         if from_client {
             self.requests = Requests::lost();

@@ -114,6 +114,11 @@ impl Requests {
         matches!(self.place, Place::Lost)
     }
 
+    /// What is left of the string at hand.
+    pub fn string_bytes(&self) -> u64 {
+        if let Place::String(left) = self.place { left } else { 0 }
+    }
+
     pub fn has_begun(&self) -> bool {
         !matches!(self.place, Place::Start | Place::Lost)
     }

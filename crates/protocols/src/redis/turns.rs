@@ -22,7 +22,7 @@ pub(super) struct Turns {
     pub waiting: Waiting<Login>,
     lines: Lines,
     /// What is left of a string in a reply, and how many parts of the reply follow that.
-    string_bytes: u64,
+    pub string_bytes: u64,
     parts: u64,
     heard_at: Time,
     batch: Batch,

@@ -1,12 +1,12 @@
 //! One direction of SSH in the clear: its banner, then its records up to NEWKEYS.
 
-use memchr::memmem;
 use serde::{Deserialize, Serialize};
 
 use super::software::{Peer, Software};
-use crate::lines::Lines;
+use crate::lines::{Lines, run_of};
 use crate::protocol::take;
-use crate::thinning::{Kept, is_control, run};
+use crate::thinning::{Kept, is_control};
+use crate::windows::for_each_window;
 
 /// A record's length, the length of its padding, and its message number.
 const HEADER_BYTES: usize = 6;
@@ -167,17 +167,22 @@ fn has_control_in_line(bytes: &[u8]) -> bool {
 
 /// Keeps whatever could be part of a banner or a record's header: about 13 bytes of ciphertext.
 pub(crate) fn keep(segment: &[u8], kept: &mut Kept) {
-    let text_bytes = run(segment, usize::MAX, |byte| !is_control(byte));
-    kept.add(0..(text_bytes + 1).max(HEADER_BYTES - 1));
+    let text_bytes = run_of(segment, |byte| !is_control(byte));
+    kept.add(0..text_bytes + 1);
     // A client's banner may hold anything.
     if let Some(end) = memchr::memchr(b'\n', &segment[text_bytes..]) {
         kept.add(text_bytes + end..text_bytes + end + 1);
     }
-    // A header starts with two zeros. Of three in a row, it may be the last two.
-    for start in memmem::find_iter(segment, &[0, 0]) {
-        kept.add(start..start + 1 + HEADER_BYTES);
-    }
-    if segment.last() == Some(&0) {
-        kept.add(segment.len() - 1..segment.len());
-    }
+    for_each_window(segment, |[a, b]| a | b == 0, |start| kept.add(start..start + HEADER_BYTES));
+}
+
+/// Keeps only the headers that a peer would take, and the starts of lists. Much binary data has two zeros in a row.
+pub(crate) fn keep_headers(segment: &[u8], kept: &mut Kept) {
+    const BLOCK_BYTES: u8 = 8;
+    const MIN_PADDING_BYTES: u8 = 4;
+    let is_header = |[a, b, _, low, padding]: [u8; 5]| {
+        let is_record = (low % BLOCK_BYTES == BLOCK_BYTES - 4) & (padding >= MIN_PADDING_BYTES);
+        (a | b == 0) & (is_record | (padding.wrapping_sub(b'a') < 26))
+    };
+    for_each_window(segment, is_header, |start| kept.add(start..start + HEADER_BYTES));
 }

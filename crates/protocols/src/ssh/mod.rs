@@ -22,8 +22,9 @@ use crate::{Probe, Service};
 /// longest before it. That length is taken to lie between these, as offloading can join segments.
 const MIN_FULL_SEGMENT_BYTES: usize = 500;
 const MAX_FULL_SEGMENT_BYTES: usize = 1000;
-/// No encrypted message is shorter than this, and all are multiples of 4.
+/// No encrypted message is shorter than this, and all are multiples of that.
 const MIN_MESSAGE_BYTES: u32 = 16;
+pub(crate) const SIZE_STEP: u32 = 4;
 /// No message of a login is longer than this.
 const MAX_MESSAGE_BYTES: u32 = 35_000;
 /// Off its usual port, a direction is read this far, which outlasts any login.
@@ -58,8 +59,11 @@ impl Ssh {
         tcp: Some(Tcp {
             ports: &[22],
             probe: |Segment { bytes, .. }| Probe::prefix(bytes, b"SSH-").up_to(MAX_LOGIN_BYTES),
-            from_client: Reads::Picked(handshake::keep),
-            from_server: Reads::Picked(handshake::keep),
+            encrypted_ports: &[22],
+            from_client: Reads::Picked,
+            from_server: Reads::Picked,
+            keep: handshake::keep,
+            keep_headers: Some(handshake::keep_headers),
             ..Tcp::TEXT
         }),
         udp: None,
@@ -143,7 +147,8 @@ impl Protocol for Ssh {
         let size = side.unfinished.saturating_add(bytes.len() as u32);
         (side.unfinished, side.time) = (size, context.now);
         self.stopped |= size > MAX_MESSAGE_BYTES;
-        self.finely_split |= is_short && (size < MIN_MESSAGE_BYTES || !size.is_multiple_of(4));
+        self.finely_split |=
+            is_short && (size < MIN_MESSAGE_BYTES || !size.is_multiple_of(SIZE_STEP));
         if (is_short && !self.finely_split) || (!from_client && self.is_failure(size)) {
             self.finish_message(from_client, emit);
         }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use fastrand::Rng;
 use seine_model::EventKind::*;
-use seine_model::{Direction, Needs, Packet, Pattern, proto, tcp};
+use seine_model::{Direction, Needs, Packet, Pattern, proto};
 use seine_protocols::{Context, Conversation, FILLER, Finding, Readers, Thinner};
 
 const CLIENT_PORT: u16 = 50_000;
@@ -182,16 +182,14 @@ impl Player {
     }
 }
 
-/// A source that has seen the handshake of one connection.
 pub struct Tap {
-    thinner: Option<Thinner>,
-    next_seq: [u32; 2],
+    readers: Option<Readers>,
     pub patterns: Vec<Pattern>,
 }
 
 impl Tap {
     pub fn new() -> Self {
-        Self { thinner: None, next_seq: [1; 2], patterns: Vec::new() }
+        Self { readers: None, patterns: Vec::new() }
     }
 
     /// The next packet's payload as a worker gets it.
@@ -206,26 +204,10 @@ impl Tap {
 
     /// The ranges of the next packet's payload that are shipped.
     pub fn kept(&mut self, packet: Packet) -> Vec<Range<u32>> {
-        let thinner = self.thinner.get_or_insert_with(|| {
-            let mut thinner = Thinner::new(&needs(&self.patterns), 0);
-            for (src_port, dst_port) in
-                [(packet.src_port, packet.dst_port), (packet.dst_port, packet.src_port)]
-            {
-                thinner.thin(&Packet {
-                    src_port,
-                    dst_port,
-                    flags: if src_port == CLIENT_PORT { tcp::SYN } else { tcp::SYN | tcp::ACK },
-                    len: 0,
-                    payload: &[],
-                    ..packet
-                });
-            }
-            thinner
-        });
-        let next_seq = &mut self.next_seq[usize::from(packet.src_port == CLIENT_PORT)];
-        let seq = std::mem::replace(next_seq, *next_seq + packet.len);
-        let kept =
-            thinner.thin(&Packet { seq, ..packet }).map_or(&[][..], |shipment| shipment.ranges);
+        let readers =
+            self.readers.get_or_insert_with(|| Readers::for_thinning(&needs(&self.patterns)));
+        let thinner = &mut Thinner::default();
+        let kept = thinner.ship(readers, &packet).map_or(&[][..], |shipment| shipment.ranges);
         assert!(
             kept.iter()
                 .all(|range| !range.is_empty() && range.end as usize <= packet.payload.len())
@@ -237,6 +219,25 @@ impl Tap {
 
 pub fn names(found: &[(usize, String)]) -> Vec<&str> {
     found.iter().map(|(_, name)| name.as_str()).collect()
+}
+
+/// Whether each login is the expected one, though thinning may cut its user short where a segment starts
+/// within a long header.
+pub fn are_same_logins(found: &[(usize, String)], expected: &[String]) -> bool {
+    let is_same =
+        |(found, expected): (&str, &String)| found.len() >= 2 && expected.starts_with(found);
+    found.len() == expected.len() && names(found).into_iter().zip(expected).all(is_same)
+}
+
+/// Checks a refusal of a user that is longer than several segments.
+#[track_caller]
+pub fn check_long_user(script: &[Step], user: &str) {
+    let (readers, expected) = (readers(&[]), [format!("-{user}")]);
+    for mut player in (0..40).map(Player::varied) {
+        let found = player.play(&readers, 80, script);
+        assert!(are_same_logins(&found, &expected), "{found:?}");
+        assert!(player.thins && player.max_segment > Some(256) || names(&found) == expected);
+    }
 }
 
 #[track_caller]

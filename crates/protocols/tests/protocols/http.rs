@@ -134,11 +134,7 @@ fn a_digest_fails_unless_only_its_nonce_was_stale() {
     ];
     check(80, &script, &["-a", "+b"]);
     check_every_cut(80, &script, script.len(), &["-a", "+b"]);
-    check(
-        80,
-        &[digest(&"u".repeat(5000), "4e47"), down(REFUSED)],
-        &[&format!("-{}", "u".repeat(256))],
-    );
+    check_long_user(&[digest(&"u".repeat(5000), "4e47"), down(REFUSED)], &"u".repeat(256));
 }
 
 #[test]
@@ -207,7 +203,7 @@ fn a_body_without_a_length_runs_to_the_end() {
 #[test]
 fn long_users_are_cut() {
     let long = "u".repeat(3000);
-    check(80, &[get(&long), down(REFUSED)], &[&format!("-{}", &long[..256])]);
+    check_long_user(&[get(&long), down(REFUSED)], &long[..256]);
 }
 
 #[test]
@@ -291,12 +287,15 @@ fn little_of_a_body_is_shipped() {
     let random: Vec<u8> = (0..1_448_000).map(|_| rng.u8(..)).collect();
     let html = "<li><a href=\"/a/b\">A bad cafe, and 12 more</a></li>\n  <p>Then text.</p>\n";
     let mut tap = Tap::new();
-    for body in [random, html.repeat(1000).into(), vec![0; 14_480], vec![b'A'; 14_480]] {
+    let text = [html.repeat(1000).into(), vec![b'A'; 14_480]];
+    for (body, share) in
+        [random, vec![0; 14_480]].map(|it| (it, 60)).into_iter().chain(text.map(|it| (it, 18)))
+    {
         let mut kept_bytes = 0;
         for payload in body.chunks(1448) {
             let ranges = tap.kept(segment(80, false, payload));
             kept_bytes += ranges.iter().map(|range| range.len()).sum::<usize>();
         }
-        assert!(kept_bytes * 60 < body.len(), "{kept_bytes} of {}", body.len());
+        assert!(kept_bytes * share < body.len(), "{kept_bytes} of {}", body.len());
     }
 }

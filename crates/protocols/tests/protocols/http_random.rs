@@ -150,7 +150,10 @@ fn every_login_is_found_however_it_is_split_thinned_and_saved() {
         let (script, logins) = connection(seed);
         let mut player = Player::varied(seed);
         player.reloads &= seed % 7 == 0;
-        assert_eq!(names(&player.play(&readers, 80, &script)), logins, "seed {seed}");
+        let found = player.play(&readers, 80, &script);
+        assert!(are_same_logins(&found, &logins), "seed {seed}: {found:?}, not {logins:?}");
+        let may_cut = player.thins && player.max_segment > Some(128);
+        assert!(may_cut || names(&found) == logins, "seed {seed}");
     }
 }
 
@@ -174,7 +177,8 @@ fn bytes_from_different_thinnings_can_be_mixed() {
                 .map(|(a, b)| if rng.bool() { a } else { b })
                 .collect();
         }
-        assert_eq!(names(&Player::plain().play(&readers, 80, &script)), logins, "seed {seed}");
+        let found = Player::plain().play(&readers, 80, &script);
+        assert!(are_same_logins(&found, &logins), "seed {seed}: {found:?}, not {logins:?}");
     }
 }
 

@@ -18,9 +18,6 @@ use crate::progress::{self, Progress};
 use crate::succession::{self, Succession, announce_capture};
 use crate::{exit, receipt};
 
-/// The sources' directions may take a sixteenth of the machine: about 30 million in each GiB.
-const MEMORY_PER_THINNING_BYTE: u64 = 16;
-
 const EXAMPLES: &str = "\
 Examples:
   seine ingest --dir cluster -r east.pcap -r west.pcap --wait
@@ -62,7 +59,7 @@ pub struct Args {
 
     /// How much of each live tap may wait on the disk through an outage
     ///
-    /// Frames take about 15 bytes each, but transfers in clear can take their full size. Beyond this size they are refused as `overload`, also those
+    /// Frames take about 15 bytes each, those of transfers in clear up to 150, and mail that is sent its full size. Beyond this size they are refused as `overload`, also those
     /// of a paced file with --shed. The default is half of the disk's room, and at most 64GiB.
     #[arg(long, value_name = "SIZE", value_parser = spool_bytes)]
     spool: Option<u64>,
@@ -144,8 +141,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Ok(sources.into_iter().map(|source| source.name).collect())
     })?;
     succession::inherit(&mut inputs)?;
-    let thinning_bytes = seine_node::memory::usable_bytes() / MEMORY_PER_THINNING_BYTE;
-    seine_protocols::limit_thinning_memory(thinning_bytes as usize);
     crate::heap::expect_threads(inputs.len());
     let sources = sources(&inputs)?;
     let mut signals = Signals::default();

@@ -1,0 +1,83 @@
+//! A segment's start may finish a header or a line that matters, and its end may begin one.
+
+use memchr::memrchr;
+
+use super::{Kept, is_control};
+use crate::lines::{is_blank, run_of};
+use crate::probe::PROBE_BYTES;
+
+/// That of the name in a TLS hello, which is the longest that a pick looks for.
+const HEADER_BYTES: usize = 9;
+/// Of a line, beside its padding.
+const MAX_LINE_BYTES: usize = 256;
+/// Of a longer one. A name and the start of its value fit.
+pub(crate) const LINE_START_BYTES: usize = 32;
+/// Of one that the segment leaves unfinished: a command's name, and a prompt.
+const NAME_BYTES: usize = 16;
+const MAX_PROMPT_BYTES: usize = 80;
+
+/// Keeps what could be part of a binary header. All that picks look for start with a zero.
+#[inline]
+pub(super) fn keep_headers(payload: &[u8], is_known: bool, kept: &mut Kept) {
+    let (head, rest) = payload.split_at(payload.len().min(HEADER_BYTES));
+    // A name may follow.
+    let name_bytes = match head.last() {
+        Some(byte) if byte.is_ascii() && !is_known => {
+            text_bytes(&rest[..rest.len().min(MAX_LINE_BYTES)])
+        }
+        _ => 0,
+    };
+    kept.add(0..HEADER_BYTES + name_bytes % MAX_LINE_BYTES);
+    let tail = payload.len().saturating_sub(HEADER_BYTES - 1);
+    if let Some(zero) = payload[tail..].iter().position(|&byte| byte == 0) {
+        kept.add(tail + zero..payload.len());
+    }
+}
+
+/// Keeps the first and the last line end, and the text that the edges cut. A start that `is_known` finishes no line.
+#[inline]
+pub(super) fn keep_lines(
+    payload: &[u8],
+    first_end: Option<usize>,
+    is_known: bool,
+    kept: &mut Kept,
+) {
+    let line = &payload[..first_end.unwrap_or(payload.len())];
+    // Lines of text in a transfer seldom end as those of a head do, and are long too.
+    let is_whole = first_end.is_some()
+        && (line.ends_with(b"\r") || capped(line, MAX_LINE_BYTES) == line.len())
+        && run_of(line, |byte| !is_control(byte)) == line.len();
+    kept.add(match is_whole {
+        _ if is_known => 0..line.len().min(PROBE_BYTES),
+        true => 0..line.len(),
+        false => 0..capped(line, LINE_START_BYTES),
+    });
+    let Some(first_end) = first_end else { return };
+    let last_end = memrchr(b'\n', payload).unwrap_or(first_end);
+    kept.add(first_end - usize::from(line.ends_with(b"\r"))..first_end + 1);
+    let line = &payload[last_end + 1..];
+    let is_prompt = matches!(line.trim_ascii_end().last(), Some(b':' | b'>' | b'#' | b'$'));
+    let limit =
+        if is_prompt && line.len() <= MAX_PROMPT_BYTES { MAX_PROMPT_BYTES } else { NAME_BYTES };
+    kept.add(last_end..last_end + 1 + capped(line, limit));
+}
+
+#[inline]
+fn text_bytes(bytes: &[u8]) -> usize {
+    run_of(bytes, |byte| byte.is_ascii() & !is_control(byte) & (byte != b'\n'))
+}
+
+/// How far `line` goes until it has had `limit` bytes of text, or ends with a byte that is none. Blanks
+/// and leading zeros do not count, so that no padding hides a word.
+#[inline]
+pub(crate) fn capped(line: &[u8], mut limit: usize) -> usize {
+    let mut is_leading = true;
+    for (at, &byte) in line.iter().enumerate() {
+        is_leading = is_blank(byte) | matches!(byte, b':' | b'+') | is_leading & (byte == b'0');
+        limit -= usize::from(!is_leading);
+        if limit == 0 || is_control(byte) || !byte.is_ascii() && at < LINE_START_BYTES {
+            return at + 1;
+        }
+    }
+    line.len()
+}

@@ -1,0 +1,170 @@
+//! What is read of a TCP segment with data, unless a pattern has one of its ports.
+//!
+//! | By the first row that fits | It gives |
+//! |---|---|
+//! | [Ciphertext on a port of TLS](is_bulk) | Nothing, not even its numbers |
+//! | Its port's protocol, or one that knows its start, needs every byte | Everything |
+//! | It is short, and [no ciphertext](is_short_message) | Everything |
+//! | It may be of a hello to a port of TLS, and rules read names | Everything |
+//! | One of its later lines is [part of a login](has_login_line) | Everything |
+//! | Any other | Its [edges], what those protocols keep, and what any keeps of every segment |
+//!
+//! A new pick is one of the three functions of a protocol's [`Tcp`](crate::protocol::Tcp).
+
+use std::sync::LazyLock;
+
+use regex_automata::dfa::regex::Regex;
+use seine_model::Packet;
+
+use super::ports::Ports;
+use super::{Kept, edges, is_control};
+use crate::lines::later_line;
+use crate::probe::PROBE_BYTES;
+use crate::registry::Sides;
+use crate::signature::{OF_STREAMS, Prefilter};
+use crate::windows::has_window;
+use crate::{Service, ssh, tls};
+
+/// The last of the four kinds of TLS's records.
+const DATA_RECORD: u8 = 23;
+/// A download fills its segments, and no path makes them shorter.
+const FULL_BYTES: u32 = 1200;
+/// Nearly every message of a login is as short as this.
+const SHORT_BYTES: usize = 256;
+/// Up to this length a binary one cannot be told from noise.
+const TINY_BYTES: usize = 128;
+/// This many bytes in a row with no high bit are not ciphertext, but for one place in 65,536.
+const PLAIN_BYTES: usize = 16;
+
+/// Says yes for nearly all [bulk](is_bulk), with no branch, by its first four bytes.
+#[inline(always)]
+pub(super) fn is_surely_bulk(
+    (probes, wants_names): (&Prefilter, bool),
+    ports: Ports,
+    start: [u8; 4],
+    len: u32,
+) -> bool {
+    let is_noise = (len >= FULL_BYTES) & (probes.marks(start) == 0);
+    ports.is_download() & is_noise
+        | ports.is_only_tls() & is_record(start) & (ports.is_download() | !wants_names)
+}
+
+/// Whether it is ciphertext on a port of TLS, of which no reader can use even the length.
+#[inline]
+pub(super) fn is_bulk(ports: Ports, segment: &Packet, wants_names: bool) -> bool {
+    let Packet { payload, len, is_thinned, .. } = *segment;
+    if !ports.is_only_tls() {
+        false
+    } else if payload.first_chunk().is_some_and(|&start| is_record(start)) {
+        ports.is_download() || !wants_names || !is_thinned && !tls::may_hold_name(payload)
+    } else if is_thinned || !ports.is_download() {
+        false
+    } else {
+        let is_known = || !OF_STREAMS.signature(payload).known.is_empty();
+        let is_plain = || is_text(payload) || payload.starts_with(&[0, 0]) || is_known();
+        match len {
+            FULL_BYTES.. => OF_STREAMS.candidates(payload).is_empty() || !is_plain(),
+            _ if len as usize <= TINY_BYTES => false,
+            _ => !(len.is_multiple_of(ssh::SIZE_STEP) || is_plain() || has_small_number(payload)),
+        }
+    }
+}
+
+/// Says whether it may be the first that a server with logins sends.
+#[inline]
+pub(super) fn keep(ports: Ports, payload: &[u8], wants_names: bool, kept: &mut Kept) -> bool {
+    let keep_for = |service: Service, kept: &mut Kept| {
+        service.registration().tcp.iter().for_each(|tcp| (tcp.keep)(payload, kept));
+    };
+    let is_full = payload.len() >= FULL_BYTES as usize;
+    ports.services(is_full).for_each(|service| keep_for(service, kept));
+    if kept.has_all() {
+        return true;
+    }
+    let signature = OF_STREAMS.signature(payload);
+    signature.known.services().for_each(|service| keep_for(service, kept));
+    let (is_known, is_record) =
+        (!signature.known.is_empty(), matches!(payload, [DATA_RECORD, 3, 1..=4, ..]));
+    let first_line_end = memchr::memchr(b'\n', payload);
+    let is_upload = ports.is_only_tls() && !ports.is_download();
+    let is_ciphertext = is_record || ports.is_encrypted() && !is_text(payload);
+    if kept.has_all()
+        || payload.len() <= TINY_BYTES && !is_ciphertext
+        || !is_known && !is_record && is_short_message(payload)
+        || !is_known && !is_record && is_upload && wants_names && tls::may_be_of_hello(payload)
+        || first_line_end.is_some_and(|end| has_login_line(&payload[end..]))
+    {
+        kept.all();
+        return true;
+    }
+    if is_record {
+        kept.add(0..if is_upload { 4 } else { 1 });
+    } else {
+        edges::keep_headers(payload, is_known, kept);
+    }
+    if !is_ciphertext {
+        edges::keep_lines(payload, first_line_end, is_known, kept);
+    }
+    // Such a probe gets a stream that starts so.
+    if signature.wants_more != Sides::NONE {
+        kept.add(0..PROBE_BYTES);
+    }
+    keep_anywhere(payload, kept);
+    kept.has_all() || !signature.known.sent_by(false).is_empty()
+}
+
+/// What protocols keep of any bytes that may lie in a stream.
+#[inline]
+pub(super) fn keep_anywhere(payload: &[u8], kept: &mut Kept) {
+    let has_headers = has_small_number(payload);
+    Service::for_each(
+        #[inline(always)]
+        |service| {
+            let Some(tcp) = &service.registration().tcp else { return };
+            let picks = [tcp.keep_text, tcp.keep_headers.filter(|_| has_headers)];
+            picks.into_iter().flatten().for_each(|keep| keep(payload, kept));
+        },
+    );
+}
+
+/// Whether these begin the header of any record of TLS.
+#[inline(always)]
+fn is_record([kind, major, minor, _]: [u8; 4]) -> bool {
+    (DATA_RECORD.wrapping_sub(kind) < 4) & (major == 3) & (minor <= 4)
+}
+
+#[inline]
+fn has_small_number(payload: &[u8]) -> bool {
+    has_window(payload, |[high, low]| high | low == 0)
+}
+
+#[inline]
+fn is_text(payload: &[u8]) -> bool {
+    let all_text = |bytes: &[u8]| {
+        bytes.iter().fold(true, |all, &byte| all & byte.is_ascii() & !is_control(byte))
+    };
+    match payload.first_chunk::<PLAIN_BYTES>() {
+        Some(start) => all_text(start),
+        None => all_text(payload),
+    }
+}
+
+/// Text and small numbers are signs of cleartext.
+#[inline]
+fn is_short_message(payload: &[u8]) -> bool {
+    payload.len() <= SHORT_BYTES && (is_text(payload) || has_small_number(payload))
+}
+
+/// Whether a line after its first starts as one does in or around a login, in a protocol that needs every byte.
+#[inline]
+fn has_login_line(payload: &[u8]) -> bool {
+    const COMMANDS: &str = r"_*(USER|PASS|APOP|AUTH|EHLO|HELO|STARTTLS|STLS|NOOP|CAPA)\s";
+    const REPLIES: &str = r"(2[235]|33|53)\d[ -]|\+OK|-ERR|-WRONGPASS|-NOAUTH";
+    const SIP: &str = r"CSEQ_*:|CALL-ID_*:";
+    const TELNET: &str = "LAST LOGIN|LOGIN INCORRECT|WELCOME";
+    const END_OF_MAIL: &str = r"\.\r?\n";
+    static LINE: LazyLock<Regex> = LazyLock::new(|| {
+        later_line(&[COMMANDS, REPLIES, SIP, TELNET, END_OF_MAIL, crate::redis::LOGIN_LINE])
+    });
+    LINE.is_match(payload)
+}
