@@ -323,17 +323,25 @@ impl SourceTracker {
         Duration::MAX
     }
 
-    /// A busy source cuts some batches early. Only a file that runs at full speed gains by a round for those.
+    /// A busy source cuts some batches early. Only one with a backlog gains by a round for those: it
+    /// may have no credit for the rest of the batch until they are saved.
     fn is_full_step(&self, control: &Control, horizon: Time, now: Duration) -> bool {
         let tuning = &control.map.shape.tuning;
-        let is_unpaced = |(source, known): (&SourceId, &Progress)| {
-            !known.standing.is_sealed()
-                && !control.map.sources[source].live
-                && self.schedule(*source, now).is_none()
+        let backlog = |source: SourceId| match self.schedule(source, now) {
+            _ if control.map.sources[&source].live => {
+                self.health(control, source, now).unwrap_or_default().spooled_for
+            }
+            Some(Schedule { due, .. }) => {
+                Duration::from_nanos(due.saturating_sub(self.latest(control, source).promised))
+            }
+            None => Duration::MAX,
+        };
+        let has_backlog = |(source, known): (&SourceId, &Progress)| {
+            !known.standing.is_sealed() && backlog(*source) > 2 * ms(tuning.batch_ms)
         };
         horizon > control.horizon
             && (tuning.on_grid(horizon) > control.horizon
-                || control.progress.iter().any(is_unpaced))
+                || control.progress.iter().any(has_backlog))
     }
 
     fn checkpoint_after_bytes(&self, control: &Control) -> u64 {

@@ -106,6 +106,8 @@ pub(super) struct Checkpointer {
     /// The laps over which it is sent, unless it is late.
     sent_over: Option<Range<f64>>,
     next_at: Duration,
+    /// A shift waits for its checkpoints with nothing to do, so only a failure or a lack of room delays those.
+    next_shift_at: Duration,
     /// The laps before which no turn is taken.
     gathers_until: f64,
     pub unloadable: Unloadable,
@@ -170,7 +172,8 @@ impl Checkpointer {
                     .contains(&clock.calls_for_checkpoints_from());
             let overdue = self.stagger.overdue(turn, slot.time).filter(|_| has_gathered);
             let overdue = overdue.or(is_called.then_some(1.0));
-            if slot.must_hand_over() || self.next_at <= now.uptime && overdue.is_some() {
+            let next_at = if slot.holds_up_shift() { self.next_shift_at } else { self.next_at };
+            if slot.must_hand_over() || next_at <= now.uptime && overdue.is_some() {
                 due.push((overdue.unwrap_or(0.0), slot));
             }
         }
@@ -221,6 +224,7 @@ impl Checkpointer {
         for (shard, error) in failed {
             self.unloadable.record(shard, error, slots);
             self.next_at = now.uptime + BATCH_EVERY;
+            self.next_shift_at = self.next_at;
         }
         if bytes > 0 {
             let (start, laps) = (self.stagger.laps, LONGEST_SENDING.min(SENT_OVER * taken / own));
@@ -233,6 +237,9 @@ impl Checkpointer {
             let pause = if is_cut || bytes >= BATCH_BYTES { FULL_BATCH_EVERY } else { BATCH_EVERY };
             let lacks_room = clock.pressure.checkpoint_room_bytes.is_some();
             self.next_at = now.uptime + if lacks_room { ROOM_SHOWS_AFTER } else { pause };
+            if lacks_room {
+                self.next_shift_at = self.next_at;
+            }
         }
     }
 

@@ -66,8 +66,9 @@ impl Shifts {
         queue.sort_by_key(|&((time, _), shard)| (time, shard));
         let (full_bytes, mut next) = (room_bytes / 8 * EIGHTHS_AT_FIRST, 0);
         if !is_changing(slots) {
+            // One that is larger than a shift joins those that are empty, which never make way.
             while let Some(((_, bytes), _)) = queue.get(next)
-                && (held_bytes + bytes <= full_bytes || slots.len() + next == 0)
+                && (held_bytes + bytes <= full_bytes || held_bytes == 0)
             {
                 (held_bytes, next) = (held_bytes + bytes, next + 1);
             }

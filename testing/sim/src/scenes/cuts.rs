@@ -1,10 +1,13 @@
 //! Some nodes cannot reach some keepers, and every group keeps its quorum.
 
+use std::time::Duration;
+
 use seine_cluster::status::Status;
 use seine_cluster::{PoolSize, Request};
 
-use super::wires::scanners;
-use super::{EAST, Scene, WEST, stage};
+use super::wires::{busy, scanners};
+use super::{EAST, Scene, Stage, WEST, stage};
+use crate::scenario::Scenario;
 use crate::world::ProcessId;
 
 impl Scene {
@@ -177,5 +180,22 @@ fn a_replica_that_falls_behind_for_a_cut_from_the_leader_is_a_problem() {
         scene.at(34.0);
         scene.until(1.0, |_| true);
         scene.never(5.0, |status| !crate::faults::is_whole(status) && status.problems.is_empty());
+    });
+}
+
+#[test]
+fn taps_with_credit_for_one_short_batch_catch_up() {
+    const FAST: Duration = Duration::from_micros(100);
+    let wires = [busy(1, 0.1, 0.0..12.0), busy(2, 0.07, 0.01..12.0)];
+    let short_of_credit = stage(3, 2, wires).with(|charter| {
+        (charter.shape.tuning.file_credit_bytes, charter.shape.tuning.batch_bytes) = (1, 1_000);
+    });
+    let equip = |it: &mut Scenario| (it.latency, it.sync_time) = (FAST, FAST);
+    Stage { equip, ..short_of_credit }.play(|scene| {
+        let writers = [EAST, WEST].map(|tap| scene.writer(tap));
+        scene.at(0.0);
+        writers.into_iter().for_each(|it| scene.cut_off(it, 8.0));
+        scene.catch_up(15.0);
+        scene.assert_is_whole();
     });
 }

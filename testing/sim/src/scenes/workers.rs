@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seine_cluster::{MemoryLimit, PoolSize, Request};
+use seine_model::SECOND;
 
-use super::wires::{filler, honest_clients, scanners};
+use super::wires::{Wire, filler, honest_clients, scanners, udp_scan};
 use super::{EAST, stage};
 
 #[test]
@@ -76,4 +77,32 @@ fn a_pool_shrinks_onto_its_larger_nodes_whatever_their_names() {
         }
         scene.assert_is_whole();
     });
+}
+
+/// Once the traffic has passed, the only node comes back with room for a sixth of its state.
+fn assert_time_goes_on_in_shifts(wire: Wire) {
+    stage(3, 1, [wire]).play(|scene| {
+        scene.writer(EAST);
+        scene.at(4.0);
+        let (node, state_bytes) = (scene.worker_nodes()[0], scene.run.status().worker_state_bytes);
+        // So small a node has 15% of its limit for a shift.
+        let limit = MemoryLimit { bytes: state_bytes / 6 * 100 / 15, shared: false };
+        scene.run.site.other_memory.insert(node, limit);
+        scene.restart(&[node], 0.0);
+        scene.at(25.0);
+        let behind = scene.wall() - scene.run.status().saved_ns;
+        assert!(behind < 3 * SECOND, "{behind} ns");
+        scene.until(5.0, |status| status.problems.iter().any(|it| it.contains("in shifts")));
+        scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn a_node_that_needs_many_shifts_keeps_up() {
+    assert_time_goes_on_in_shifts(honest_clients(0.02, 0.0..1.0));
+}
+
+#[test]
+fn a_shard_that_is_larger_than_a_shift_gets_its_turn_among_empty_ones() {
+    assert_time_goes_on_in_shifts(vec![(0.0, udp_scan(0))]);
 }

@@ -111,6 +111,8 @@ impl Feeder {
     fn open(&self, now: Now, session: Session) -> Feeding {
         let Source { name, feed, files, rotates, spool_bytes, .. } = self.source();
         let file = self.env.record.lock().sources[self.source].files.len().min(files.len() - 1);
+        // The command asks the status for this, so a wrong file does not change it.
+        let was_open = file > 0;
         let file = file.saturating_sub(self.repeats.into());
         let frames = match rotates {
             true => File::rotated(
@@ -139,7 +141,7 @@ impl Feeder {
             spool_bytes: *spool_bytes,
             more: file + 1 < files.len(),
             waits: true,
-            was_open: file > 0,
+            was_open,
         };
         self.env.tell(now, format!("opens file {file} in session {}", session.number));
         let ingested = &mut self.env.record.lock().sources[self.source];
@@ -264,4 +266,29 @@ impl Program for Feeder {
     fn has_exited(&self) -> bool {
         matches!(self.stage, Stage::Exited)
     }
+}
+
+#[test]
+fn a_run_that_is_given_the_first_file_by_mistake_leaves_its_source_open() {
+    use crate::run::Run;
+    use crate::scenario::Scenario;
+    use crate::site::{Job, Site};
+
+    let has_three_files =
+        |it: &Source| it.feed == Feed::Paced && it.files.len() == 3 && !it.rotates;
+    let (scenario, rng) = Scenario::long_and_calm(|it| has_three_files(&it.sources[0]));
+    let mut run = Run::new(Site::new(scenario, rng));
+    let (feeder, record) = (run.site.the(Job::Feeder(0)), run.site.record.clone());
+    let has_fed_two = |_: &Run| (record.lock().sources[0].files.len() == 2).then_some(());
+    assert!(run.wait_until(Duration::from_secs(20), has_fed_two).unwrap());
+
+    // It starts before the second file's run has returned.
+    let second = record.lock().sources[0].files.pop();
+    run.site.world.kill(feeder);
+    let mistaken = Feeder::new(run.site.env(feeder), 0, Startup::Repeat, run.site.spool_of(feeder));
+    run.site.world.start(feeder, Box::new(mistaken));
+    run.site.world.run_until(run.site.world.now + Duration::from_millis(500));
+    record.lock().sources[0].files.extend(second);
+    run.converge().and_then(|()| run.audit()).unwrap();
+    crate::check::check(&run.site.scenario, &record.lock()).unwrap();
 }

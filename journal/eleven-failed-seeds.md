@@ -1,0 +1,15 @@
+# Eleven seeds that failed
+**Problem.** fa3be70e failed on 11 of 6,000 fresh seeds, where 6cdc6deb had failed on 8 of 20,000. Any change redraws the seeds, so they were traced on that commit, with log lines that send no frame.
+
+| Seeds, less 3,087,830,000 | Cause | Fix | Scene |
+|---|---|---|---|
+| 804, 954, 2420, 2527, 2868, 4483, 4522, 4553 | Each change of shift waited out the 500 ms pause between batches of routine checkpoints, with the node idle. While memory is full a tap goes only a second beyond the saved alerts, so a node with more than four shifts lost ground for as long as its state lasted. | A shift's checkpoints wait only after a failure, or for room on the disks. | `a_node_that_needs_many_shifts_keeps_up`: 10.1 to 11.2 s behind, and now 0.9 to 1.2 |
+| 1892 | A deadlock. A shard larger than a shift was loaded only into an empty node, and a shard with no state was never sent to rest. | It is loaded beside empty shards. | `a_shard_that_is_larger_than_a_shift_…`: stood for good |
+| 3852 | Control held back a step of the horizon that ended within a batch, in the hope of the batch's end. The taps had credit for one short batch each, and waited for that very step. They sent their spools at under half of real time. | Any source with a backlog gets its round at once, as a file at full speed did. | `taps_with_credit_for_one_short_batch_catch_up` |
+| 1671 | The simulator's own fault. A run that was given the first file by mistake believed that the source had not been open, and ended it. The command asks the status. | The simulated run does not go by its file. | `a_run_that_is_given_the_first_file_by_mistake_…` |
+
+With only the first fix switched on in fa3be70e, those eight seeds pass and the other two still fail. Each scene fails on fa3be70e.
+
+**Wrong guess.** Nine of the statuses said that memory was full, so I first suspected the tap's one-second lead. That lead is right: it keeps frames in the spool that would otherwise be refused. The lap was slow, not the lead short.
+
+**Cost.** A node in shifts now writes checkpoints as fast as it can change them. While a source has a backlog, the horizon may step every 20 ms.
