@@ -15,7 +15,7 @@ use super::ration::{Budget, Quota, Ration};
 use super::refusals::{Terms, Verdict};
 use super::shedding::{Head, Position, Shedder, Spooled};
 use crate::actor::Now;
-use crate::message::map::View;
+use crate::message::map::{Pressure, View};
 use crate::message::tap::{FAR, TAPS_RETURN_WITHIN};
 use crate::message::tuning::ms;
 use crate::message::watch::Arrears;
@@ -234,6 +234,8 @@ pub(super) struct Admission {
     held_at: Option<Time>,
     /// Whether its own new flows can have filled its share of the memory.
     is_blamed: bool,
+    /// A tap's spool has filled, and has not emptied much since. Until then the disks cost it nothing.
+    has_outwaited_disks: bool,
     /// When it last had a batch to send, and when either it or its journal was last away.
     asked_at: Option<Duration>,
     away_at: Duration,
@@ -282,6 +284,11 @@ impl Admission {
     fn lacks_time_for_flood(&self, view: &View, time: Option<Time>) -> bool {
         let will_catch_up = view.clock.pressure.has_straggler && !self.shedder.is_overloaded();
         self.shedder.lacks_time_for_flood(time) && !will_catch_up
+            || self.has_outwaited_disks && view.clock.pressure.state_outgrows_disks
+    }
+
+    pub fn follow_spool(&mut self, is_full: bool, is_filling: bool) {
+        self.has_outwaited_disks = is_full || self.has_outwaited_disks && is_filling;
     }
 
     /// Whether no credit comes back until another source goes on. That one may be waiting for this
@@ -328,9 +335,11 @@ impl Admission {
         let budget = budget.filter(|_| !crate::planted::Bug::NeverShed.is_planted());
         let passed = source.intake.passed();
         let lasting_bytes = source.intake.census.state_bytes_per_s() * LASTS_S;
-        self.is_blamed = pressure.is_memory_full()
-            && (self.is_blamed || lasting_bytes >= pressure.blamed_from_bytes as f64);
-        let affordable = pressure.affordable(self.is_blamed);
+        let is_tap = manner == Manner::Live;
+        let share = if is_tap { pressure.memory_share } else { pressure.state_share() };
+        self.is_blamed =
+            share > 1.0 && (self.is_blamed || lasting_bytes >= pressure.blamed_from_bytes as f64);
+        let affordable = Pressure::affordable(share, self.is_blamed);
         self.sieve.ration(passed / (tuning.batch_ms * 1_000_000), budget, affordable);
         // Any other source's credit shrinks with the room.
         let applied = match manner {
@@ -340,11 +349,10 @@ impl Admission {
             _ => outgoing.first_unsaved_end().unwrap_or(passed),
         };
         let unapplied = passed.saturating_sub(applied);
-        let is_short_of_time =
-            self.lacks_time_for_flood(view, Some(passed)) || sheds && pressure.state_outgrows_disks;
+        let is_short_of_time = self.lacks_time_for_flood(view, Some(passed));
         let mut means = Means { can_wait: !sheds, unapplied, is_short_of_time, ..self.means(view) };
-        // A file is never short of time, and loses nothing while it waits for full disks.
-        if !sheds && pressure.state_outgrows_disks && !pressure.disks_are_full {
+        // A file loses nothing while it waits for full disks.
+        if !is_tap && pressure.state_outgrows_disks && !pressure.disks_are_full {
             let least = super::flood::room_for(pressure.least_flood_share, &source.intake.census);
             let room = pressure.disk_room_bytes_per_source.unwrap_or(u64::MAX);
             means.disk_room_bytes = Some(room.max(least));
@@ -502,11 +510,22 @@ pub(super) fn may_send(view: &View, outgoing: &Outgoing) -> bool {
         && !(outgoing.is_closed() || lacks_disk(view, outgoing) || lacks_memory(view, outgoing))
 }
 
+/// Whether a full spool's oldest chunk is to be refused in place of new frames. Time then goes on, and
+/// the state that fills the disks expires.
+pub(super) fn must_make_way(view: &View, outgoing: &Outgoing) -> bool {
+    Pressure::affordable(view.clock.pressure.disk_share, false) == 0.0
+        && outgoing.is_settled()
+        && !outgoing.is_closed()
+}
+
 fn position<'a>(now: Now, view: &'a View, source: &Applicant, gate: &Floodgate) -> Position<'a> {
     let Applicant { intake, outgoing, spooled, read_frames, .. } = *source;
     let pressure = &view.clock.pressure;
     // Credit that is spent beyond the horizon waits for another source, which no refusal hurries.
-    let spooled_wait = if awaits_another(view, outgoing) { Duration::ZERO } else { spooled.waited };
+    // Nor is a wait for the disks an overload.
+    let awaits_disks = pressure.disk_credit_bytes.is_some() && !pressure.saturated;
+    let is_excused = awaits_another(view, outgoing) || awaits_disks;
+    let spooled_wait = if is_excused { Duration::ZERO } else { spooled.waited };
     let unread = if source.manner == Manner::Live { Duration::ZERO } else { spooled.waited };
     Position {
         sample: Sample {

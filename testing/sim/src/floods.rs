@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
+use seine_capture::Refusal;
 use seine_cluster::MemoryLimit;
 use seine_cluster::status::ProblemKind;
 use seine_model::{SECOND, Time, proto, tcp};
@@ -299,7 +300,7 @@ fn with_default_tuning(feed: Feed, seed: u64) -> Run {
 
 #[test]
 fn so_does_one_that_would_fill_the_disks() {
-    let feeds = [Feed::File, Feed::Paced, Feed::Live, Feed::Shedding].map(|feed| (feed, 0));
+    let feeds = [Feed::File, Feed::Paced, Feed::Shedding].map(|feed| (feed, 0));
     feeds.into_par_iter().chain([(Feed::File, 2), (Feed::File, 8)]).for_each(|(feed, seed)| {
         let mut run = with_default_tuning(feed, seed);
         resize_disks(&run, 10 << 20);
@@ -307,6 +308,22 @@ fn so_does_one_that_would_fill_the_disks() {
         assert!(!resize_disks(&run, 10 << 20), "{feed:?} has filled a disk");
         assert_costs_only_itself(run, &format!("{feed:?}"));
     });
+}
+
+#[test]
+fn a_tap_spools_such_a_flood_until_the_disks_are_given_room() {
+    let mut run = with_default_tuning(Feed::Live, 0);
+    resize_disks(&run, 10 << 20);
+    named_at(&mut run, TRAFFIC_S);
+    let status = run.status();
+    assert!(status.problems.iter().any(|it| it.contains("make room")), "{:?}", status.problems);
+    assert!(!resize_disks(&run, 1 << 30), "it has filled a disk");
+    run.converge().and_then(|()| run.audit()).unwrap();
+    assert_eq!(run.status().packets.refused_by_reason.get(&Refusal::NoMemory), None);
+    assert_eq!(run.status().packets.refused_by_reason.get(&Refusal::Overload), None);
+    let (scenario, record) = (&run.site.scenario, &run.site.record.lock());
+    check::check(scenario, record).unwrap();
+    check::alerts_are_those_of_the_wires(scenario, record).unwrap();
 }
 
 #[test]

@@ -1,5 +1,8 @@
 //! Keeps journals and state from filling the disks, which would leave no room for the very
 //! checkpoints that trim them.
+//!
+//! A lack of room makes sources wait. A tap waits in its spool, so the figures here that cost frames
+//! apply to it only once that is full.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -19,13 +22,11 @@ const FLOODS_UP_TO: f64 = 0.7;
 const STATE_UP_TO: f64 = 0.8;
 /// State is never held to less than this of a larger disk, whatever other programs take.
 const LEAST_USABLE_BYTES: u64 = 32 << 20;
-/// What other programs take for less time than this costs only floods.
-const OTHERS_STAY_AFTER: Duration = Duration::from_secs(300);
 /// With a smaller part of a disk to spare, sources would wait for one round of checkpoints after another.
 const SPENT_WITHIN: u64 = 32;
 const GROWTH_OVER_S: usize = 6;
 const FULL_WITHIN_S: f64 = 30.0;
-/// A file's flood starts a flow with this share of its frames: while other programs may give room back,
+/// A file's flood starts a flow with this share of its frames: if other programs take the room,
 /// and while trims still free some. As a capture begins, each way of its open flows nearly does.
 const FLOOD_SHARES: [f64; 2] = [1.0 / 3.0, 1.0 / 8.0];
 /// With a smaller part to spare after a round of checkpoints, groups of address pairs would be next.
@@ -73,15 +74,11 @@ pub(super) struct Disks {
     pub own_bytes: BTreeMap<KeeperId, u64>,
     /// The last trim, and the most that was spare before it and since.
     trimmed: (Time, [Option<u64>; 2]),
-    /// Since when the state has crowded what other programs leave.
-    crowded_since: Option<Duration>,
     spent: Shortage,
     low: Shortage,
     stays_low: bool,
     /// Trimming has failed to make room, and the state has crowded the disks ever since.
     needs_expiry: bool,
-    /// Only other programs make the room short, and they may yet give it back.
-    may_recover: bool,
 }
 
 /// The horizon at which it began, and until when checkpoints may yet end it.
@@ -154,13 +151,10 @@ impl Disks {
         self.least(map, |keeper| self.spare_bytes(map, keeper)).unwrap_or(u64::MAX)
     }
 
-    /// What state needs over what it may take. Beyond 1, it costs frames that are no flood's.
+    /// What state needs over what it may take of the whole disks. Beyond 1, it costs frames that are no
+    /// flood's. What other programs take never does, since they may give it back.
     pub fn judge_state(&mut self, map: &Map, (trim, horizon): (Time, Time), now: Duration) -> f64 {
-        let is_crowded = self.is_crowded(Extent::LeftByOthers, self.next_checkpoint_bytes, map);
-        self.crowded_since = is_crowded.then(|| self.crowded_since.unwrap_or(now));
-        let others_stay = self.crowded_since.is_some_and(|it| now - it >= OTHERS_STAY_AFTER);
-        let extent = if others_stay { Extent::LeftByOthers } else { Extent::WholeDisk };
-        self.may_recover = !others_stay && self.share(extent, self.worker_bytes, map) < 0.5;
+        let extent = Extent::WholeDisk;
         let (at, [before, since]) = &mut self.trimmed;
         if std::mem::replace(at, trim) != trim {
             *before = since.take();
@@ -236,8 +230,8 @@ impl Disks {
     }
 
     /// A file can wait for trims. So no estimate costs it frames that may as well be plain traffic.
-    pub fn least_flood_share(&self) -> f64 {
-        match self.may_recover {
+    pub fn least_flood_share(&self, map: &Map) -> f64 {
+        match self.share(Extent::WholeDisk, self.worker_bytes, map) < 0.5 {
             true => FLOOD_SHARES[0],
             false if self.stays_low => 0.0,
             false => FLOOD_SHARES[1],
@@ -389,7 +383,7 @@ mod tests {
         (disks.stored_state_bytes, disks.next_checkpoint_bytes) = (16 << 30, 8 << 30);
         let shares = [(1, 0), (2, 1), (3, 2), (9, 3), (9, 5)].map(|(trim, s)| {
             disks.judge_state(&map, (trim, 9), Duration::from_secs(s));
-            disks.least_flood_share()
+            disks.least_flood_share(&map)
         });
         assert_eq!(shares, [0.125, 0.125, 0.125, 0.125, 0.0]);
     }
@@ -417,15 +411,14 @@ mod tests {
     }
 
     #[test]
-    fn what_other_programs_take_costs_floods_at_once_and_other_frames_only_if_it_lasts() {
+    fn what_other_programs_take_costs_a_file_only_large_floods_however_long_it_lasts() {
         let (mut disks, map) = cluster([100; 3]);
         disks.own_bytes = map.keepers.keys().map(|id| (*id, 70 << 20)).collect();
         disks.stored_state_bytes = 70 << 20;
         (disks.worker_bytes, disks.next_checkpoint_bytes) = (60 << 20, 60 << 20);
         assert!(disks.are_outgrown(&map));
-        let judge =
-            |s| (disks.judge_state(&map, (9, 9), Duration::from_secs(s)) > 1.0, disks.may_recover);
-        assert_eq!([0, 299, 300].map(judge), [(false, true), (false, true), (true, false)]);
+        assert!((0..3_600).all(|s| disks.judge_state(&map, (9, 9), Duration::from_secs(s)) < 1.0));
+        assert_eq!(disks.least_flood_share(&map), FLOOD_SHARES[0]);
     }
 
     #[test]

@@ -57,8 +57,6 @@ pub(super) struct PressureGauge {
     pub disk_spare_bytes: u64,
     /// The most journal that the disks allow between two calls for checkpoints.
     pub call_after_bytes: u64,
-    /// The state over what the disks can hold of it.
-    pub disk_share: f64,
     pub spare: Spare,
     pub keepers: KeeperMemory,
     pub rules: RulesRoom,
@@ -122,7 +120,7 @@ impl PressureGauge {
         self.incidents.read(&control.map, &self.keepers, placer, now);
         let fills = fills.into_iter().map(|it| it.memory).chain(self.incidents.outgrown.clone());
         self.fullest = fills.max_by(|a, b| a.share().total_cmp(&b.share()));
-        self.read_disks(control, sources, placer, now);
+        let disk_share = self.read_disks(control, sources, placer, now);
         self.rules.disk_bytes = self.disk_spare_bytes;
         let disk_room_bytes =
             self.disks.dwindling_room_bytes(&control.map, sources.latest_saved(control).until);
@@ -145,8 +143,9 @@ impl PressureGauge {
             hot_shards: hot_shards(control, scheduler),
             is_paced: has_open_tap
                 || control.progress.keys().any(|&it| sources.schedule(it, now).is_some()),
-            memory_share: self.fullest.as_ref().map_or(0.0, Memory::share).max(self.disk_share),
+            memory_share: self.fullest.as_ref().map_or(0.0, Memory::share),
             is_full_for_good: self.incidents.outgrown.is_some(),
+            disk_share,
             room_bytes_per_source,
             worker_lasting_bytes,
             state_weight: self.state_weight(control),
@@ -167,7 +166,7 @@ impl PressureGauge {
                 .afford_layers(&control.map, sources.checkpoint_bytes()),
             state_outgrows_disks: self.disks.are_outgrown(&control.map),
             disk_room_bytes_per_source: disk_room_bytes.map(|room| room / open),
-            least_flood_share: self.disks.least_flood_share(),
+            least_flood_share: self.disks.least_flood_share(&control.map),
             checkpoint_room_bytes: self.disks.checkpoint_room_bytes(&control.map),
         };
         let [worker_bytes, store_bytes] = rooms.map(|room| room.unwrap_or(u64::MAX));
@@ -183,13 +182,14 @@ impl PressureGauge {
         }
     }
 
+    /// Returns [`Pressure::disk_share`].
     fn read_disks(
         &mut self,
         control: &Control,
         sources: &SourceTracker,
         placer: &Placer,
         now: Duration,
-    ) {
+    ) -> f64 {
         let (map, stored) = (&control.map, sources.checkpoint_bytes());
         let has_heard_all = now - *self.first_read_at.get_or_insert(now) >= DOWN_AFTER;
         let is_down = |keeper: &KeeperId| has_heard_all && !placer.is_up(*keeper, now);
@@ -225,8 +225,8 @@ impl PressureGauge {
         self.call_after_bytes =
             if self.disks.allow_trimming(map) { self.disk_spare_bytes } else { u64::MAX };
         let is_spent = self.disk_spare_bytes == 0;
-        self.disk_share = self.disks.judge_state(map, (control.trim, control.horizon), now);
         self.disk_room = if is_spent { Room::Full } else { self.disks.room(map, stored) };
+        self.disks.judge_state(map, (control.trim, control.horizon), now)
     }
 }
 

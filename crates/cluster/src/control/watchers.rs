@@ -134,8 +134,11 @@ impl Watchers {
         let (is_draining, scout_id) = (control.is_draining(), scout.map(|it| it.id));
         let map_mark =
             mark((version, control.trim, unheard, time.is_some(), scout_id, is_draining));
-        let is_full =
-            [pressure.spare_bytes == Some(0), pressure.is_memory_full(), pressure.disks_are_full];
+        let is_full = [
+            pressure.spare_bytes == Some(0),
+            pressure.state_share() > 1.0,
+            pressure.disks_are_full,
+        ];
         let passed = scout.map_or(0, |it| it.passed);
         let ahead = scout.map(|it| (it.id, it.horizon));
         let doubt = time.map(|it| it.is_in_doubt);

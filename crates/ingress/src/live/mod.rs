@@ -74,7 +74,7 @@ use crate::actor::calls::Calls;
 use crate::actor::subscription::Subscription;
 use crate::actor::{Actor, Input, Now, Outbox};
 use crate::message::ledger::{Ledger, Line};
-use crate::message::map::{Address, Map, Session, View};
+use crate::message::map::{Address, Map, Pressure, Session, View};
 use crate::message::streams::{Seat, Word};
 use crate::message::tap::{CaptureId, OVERLAP, Stance, TapNews};
 use crate::message::tuning::ms;
@@ -391,8 +391,9 @@ impl TapIngress {
         }
         let (sent_until, time_now) = (writer.until(), self.clock.time_at(now.uptime));
         // Late alerts are better than a full spool, or a stop that takes long.
-        let may_hold = !matches!(self.leaving, Some(Leaving::Stopped { .. }))
-            && !self.spool.is_filling_after(sent_until);
+        let (is_full, is_filling) = (self.spool.is_full(), self.spool.is_filling_after(sent_until));
+        let may_hold = !matches!(self.leaving, Some(Leaving::Stopped { .. })) && !is_filling;
+        self.admission.follow_spool(is_full, is_filling);
         let holds_back = |admission: &mut Admission, culler: &Culler, writer: &Writer| {
             let waited = Duration::from_nanos(time_now.saturating_sub(writer.until()));
             may_hold
@@ -418,8 +419,9 @@ impl TapIngress {
         while held.spool.is_listed()
             && self.turns.makes_way.is_none()
             // Memory that was full at control's last word may not be by now.
- && (is_in_touch || !view.clock.pressure.is_memory_full())
-            && admission::may_send(view, &writer.outgoing)
+            && (is_in_touch || !view.clock.pressure.is_memory_full())
+            && let gives_way = (is_full && admission::must_make_way(view, &writer.outgoing))
+            && (gives_way || admission::may_send(view, &writer.outgoing))
             && !holds_back(&mut self.admission, &self.culler, writer)
             && let Some(chunk) =
                 writer.next(&mut held, others).map_err(|error| error.to_string())?
@@ -433,8 +435,9 @@ impl TapIngress {
             let chunk = self.culler.apply(chunk, allowance).map_err(super::other)?;
             self.refused_frames += accepted - chunk.batch.accepted;
             // Nothing narrower has kept this backlog within the memory.
-            let is_full = view.clock.pressure.affordable(false) == 0.0;
-            let mut chunk = if is_full { chunk.refuse_all_for_memory() } else { chunk };
+            let lacks_memory = Pressure::affordable(view.clock.pressure.memory_share, false) == 0.0;
+            let mut chunk =
+                if lacks_memory || gives_way { chunk.refuse_all_for_memory() } else { chunk };
             self.undated.count(held.spool, streams.home, self.clock.boot(), &mut chunk);
             let shown = self.observer.as_ref().map(|_| chunk.clone());
             let batch = writer.send(now, chunk);

@@ -5,6 +5,7 @@ mod building;
 mod clocks;
 mod cuts;
 mod decisions;
+mod disks;
 mod drains;
 mod health;
 mod keepers;

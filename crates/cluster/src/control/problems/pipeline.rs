@@ -144,9 +144,9 @@ fn floods(status: &Status) -> impl Iterator<Item = Problem> {
 }
 
 fn refusals(status: &Status, control: &Control, leader: &Leader) -> Option<Problem> {
-    if leader.gauge.disk_share > 1.0 {
-        let text = "the keepers' disks cannot hold more state: address pairs are refused, so their \
-                    attacks are missed until state expires; give the keepers larger disks";
+    if leader.gauge.pressure.disk_share > 1.0 {
+        let text = "the keepers' disks cannot hold more state: taps spool, and files and full spools \
+                    lose frames until state expires; give the keepers larger disks";
         return Some(Kind::MemoryFull.of("the keepers' disks", text));
     } else if let Some(Memory { node, .. }) = &leader.gauge.incidents.outgrown {
         let text = format!(
