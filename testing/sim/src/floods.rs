@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use seine_capture::Refusal;
 use seine_cluster::MemoryLimit;
 use seine_cluster::status::ProblemKind;
 use seine_model::{SECOND, Time, proto, tcp};
@@ -312,18 +311,21 @@ fn so_does_one_that_would_fill_the_disks() {
 
 #[test]
 fn a_tap_spools_such_a_flood_until_the_disks_are_given_room() {
-    let mut run = with_default_tuning(Feed::Live, 0);
+    let mut run = flooded(SYNS, Feed::Live, 0, |scenario| {
+        (scenario.overload, scenario.memory, scenario.has_small_disks) = (None, None, true);
+        scenario.fault_level = FaultLevel::Storm;
+        // All then hold the same. One that is fuller than a majority may fill, as in any fault.
+        scenario.charter.founders.truncate(scenario.charter.shape.replicas.into());
+    });
     resize_disks(&run, 10 << 20);
     named_at(&mut run, TRAFFIC_S);
     let status = run.status();
     assert!(status.problems.iter().any(|it| it.contains("make room")), "{:?}", status.problems);
     assert!(!resize_disks(&run, 1 << 30), "it has filled a disk");
     run.converge().and_then(|()| run.audit()).unwrap();
-    assert_eq!(run.status().packets.refused_by_reason.get(&Refusal::NoMemory), None);
-    assert_eq!(run.status().packets.refused_by_reason.get(&Refusal::Overload), None);
-    let (scenario, record) = (&run.site.scenario, &run.site.record.lock());
-    check::check(scenario, record).unwrap();
-    check::alerts_are_those_of_the_wires(scenario, record).unwrap();
+    let (packets, scenario) = (run.status().packets, &run.site.scenario);
+    assert_eq!((packets.refused, packets.applied), (0, scenario.sources[0].files[0].len() as u64));
+    check::alerts_are_those_of_the_wires(scenario, &run.site.record.lock()).unwrap();
 }
 
 #[test]

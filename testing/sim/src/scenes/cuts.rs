@@ -195,7 +195,6 @@ fn taps_with_credit_for_one_short_batch_catch_up() {
         let writers = [EAST, WEST].map(|tap| scene.writer(tap));
         scene.at(0.0);
         writers.into_iter().for_each(|it| scene.cut_off(it, 8.0));
-        scene.catch_up(15.0);
-        scene.assert_is_whole();
+        scene.assert_is_whole_within(15.0);
     });
 }

@@ -67,8 +67,7 @@ fn nor_does_other_programs_use_of_them_for_seven_minutes() {
         leave(scene, Some(30 << 20));
         scene.at(429.0);
         leave(scene, None);
-        scene.catch_up(20.0);
-        scene.assert_is_whole();
+        scene.assert_is_whole_within(20.0);
     });
 }
 

@@ -11,6 +11,7 @@ mod health;
 mod keepers;
 mod mirrors;
 mod restarts;
+mod rules;
 mod standbys;
 mod tunnels;
 mod waits;
@@ -422,7 +423,12 @@ impl Scene {
     /// alerts of the whole wires, field for field.
     #[track_caller]
     fn assert_is_whole(&mut self) {
-        self.catch_up(3.0);
+        self.assert_is_whole_within(3.0);
+    }
+
+    #[track_caller]
+    fn assert_is_whole_within(&mut self, seconds: f64) {
+        self.catch_up(seconds);
         self.assert_accepts_every_frame();
         let Site { scenario, record, .. } = &self.run.site;
         check::alerts_are_those_of_the_wires(scenario, &record.lock()).unwrap();

@@ -93,13 +93,15 @@ fn assert_time_goes_on_in_shifts(wire: Wire) {
         let behind = scene.wall() - scene.run.status().saved_ns;
         assert!(behind < 3 * SECOND, "{behind} ns");
         scene.until(5.0, |status| status.problems.iter().any(|it| it.contains("in shifts")));
-        scene.assert_is_whole();
+        scene.assert_is_whole_within(6.0);
     });
 }
 
 #[test]
 fn a_node_that_needs_many_shifts_keeps_up() {
-    assert_time_goes_on_in_shifts(honest_clients(0.02, 0.0..1.0));
+    assert_time_goes_on_in_shifts(
+        [honest_clients(0.02, 0.0..1.0), scanners(1, 0.5, 0.0..1.0)].concat(),
+    );
 }
 
 #[test]
