@@ -1,4 +1,4 @@
-Its catching up after a seam was deleted: a late mirror's delay is now taken out of the stamps for as long as that mirror writes.
+Its search for the place was replaced: see [Standbys cut in time](cutting-in-time.md). Its catching up after a seam was deleted: a late mirror's delay is taken out of the stamps for as long as that mirror writes.
 
 # Takeovers: prove the place, or list a gap
 

@@ -227,6 +227,13 @@ groups:
         annotations:
           summary: An ingress of {{ $labels.subject }} is silent. Saved alerts will wait for it at the tap's next gap or stop.
 
+      - alert: SeineStandbyDiffers
+        expr: max by (job, kind, subject) (seine_cluster_problem{kind="standby_differs"}) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: The ingresses of {{ $labels.subject }} do not get the same frames. A mirror has stopped, or a second link is not inspected.
+
       - alert: SeineTapSilent
         expr: max by (job, kind, subject) (seine_cluster_problem{kind="tap_silent"}) == 1
         for: 30s

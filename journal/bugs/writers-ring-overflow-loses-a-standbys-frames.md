@@ -1,4 +1,6 @@
-# A writer whose ring overflows loses frames that its standby has (open)
+Ended by [Standbys cut in time](../cutting-in-time.md).
+
+# A writer whose ring overflows lost frames that its standby had
 **Found by** a check of the live taps. A writer was paused for 20 s in an outage, and 1,435 frames counted as `kernel_drops` though its standby had them. Release 6cdc6deb has it too.
 
 **Cause.** A chunk with drops passes for whole, so the writer never says that it lacks those frames, and keeps its turn.

@@ -31,6 +31,7 @@ const TAP_PROBLEMS = {
   tap_silent: "silent",
   source_behind: "behind",
   standby_lost: "standby lost",
+  standby_differs: "standby differs",
   spool_failing: "no spool",
   spool_filling: "spooling",
   clock_offset: "clock off",

@@ -1,14 +1,16 @@
 #!/usr/bin/env python3
-"""The writer's copy of a mirror is 1.5 s late, which the manual allows. Its alerts take over 2 s with no fault, though a
-standby has the frames at once. With `control`, both copies are in time."""
+"""The writer's copy of a mirror is 1.5 s late, which the manual allows. Once both copies have had frames for a while, the standby
+must write, so that alerts take under 2 s. No frame may be lost by that. With `control`, both copies are in time."""
 
 import threading
 import time
 
-from lib.base import CONTROL, main
-from lib.live import await_sources, delays, ingest, scan, scans, send, up
+from lib.base import CONTROL, main, until
+from lib.live import await_sources, delays, ingest, scan, scans, send, source, up
 from lib.local import follow
-from lib.taps import tap
+from lib.taps import sent, tap
+
+SCANS, JUDGED = 45, 5
 
 
 def body():
@@ -17,17 +19,21 @@ def body():
     ingest("writer", "east")
     await_sources("east")
     ingest("standby", "east=copy", flags=["--standby"])
+    assert until(lambda: source("east")["standbys"], 30, 0.2)
     follow()
     time.sleep(1)
-    for k in range(1, 6):
+    for k in range(1, 1 + SCANS):
         scanner = f"10.1.0.{k}"
         scans[scanner] = ("copy", time.time())
         send("copy", scan(scanner))
         threading.Timer(0 if CONTROL else 1.5, send, ("east", scan(scanner))).start()
         time.sleep(0.2)
     time.sleep(4)
-    soonest = min(delay for _, delay in delays())
-    return soonest > 2 and f"the soonest alert took {soonest} s"
+    named, accepted = sorted(delays()), source("east")["accepted"]
+    if (len(named), accepted) != (SCANS, sent["copy"]):
+        return f"{len(named)} of {SCANS} scans are named, and {accepted} of {sent['copy']} frames accepted"
+    soonest = min(delay for _, delay in named[-JUDGED:])
+    return soonest > 2 and f"the soonest of the last alerts took {soonest} s"
 
 
 main(body)

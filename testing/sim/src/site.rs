@@ -175,6 +175,7 @@ impl Site {
         let is_second = id == self.the(Job::Feeder(source)) + 1;
         let delay = self.scenario.sources[source].mirror_delays[usize::from(is_second)];
         Some(TapMachine {
+            wire: None,
             host: 0,
             series,
             delay,

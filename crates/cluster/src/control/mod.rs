@@ -368,7 +368,7 @@ impl StateMachine for Control {
                         }
                         leader.clock.packet_time.hear(&report, context);
                         leader.sources.hold.hear(&report, now);
-                        leader.sources.taps.hear(report, caller.connection, now)
+                        leader.sources.taps.hear(*report, caller.connection, now)
                     }
                     Watcher::Reader => {}
                 }

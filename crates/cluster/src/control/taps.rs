@@ -264,6 +264,11 @@ impl Ingresses {
         self.present(now).map(|it| &it.report).filter(is_ready).count() as u32
     }
 
+    /// Whether one finds that its mirror lacks the frames of another.
+    pub fn differ(&self, now: Duration) -> bool {
+        self.present(now).any(|it| it.report.stance.differs)
+    }
+
     /// Whether one is heard that means to stay, and did not append last.
     pub fn has_heir(&self, source: &Progress, now: Duration) -> bool {
         let last = source.streams.turn.map(|turn| turn.stream);

@@ -94,7 +94,8 @@ impl Watchers {
             Watcher::Keeper { me, .. } => Interest::Map(Some(me.id())),
             Watcher::Reader => Interest::Map(None),
             Watcher::Ingress { session, .. } => Interest::Saved(session.source),
-            Watcher::Tap(TapReport { source, capture, seen_change, knows_time, .. }) => {
+            Watcher::Tap(report) => {
+                let TapReport { source, capture, seen_change, knows_time, .. } = &**report;
                 Interest::Tap {
                     source: source.clone(),
                     capture: *capture,

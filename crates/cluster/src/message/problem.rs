@@ -70,6 +70,7 @@ kinds! {
     TapSilent = "tap_silent", Failing;
     NoLiveTap = "no_live_tap", Failing;
     StandbyLost = "standby_lost", AtRisk;
+    StandbyDiffers = "standby_differs", AtRisk;
     ClockOffset = "clock_offset", AtRisk;
     SpoolFilling = "spool_filling", AtRisk;
     SpoolFailing = "spool_failing", AtRisk;

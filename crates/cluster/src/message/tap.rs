@@ -1,8 +1,10 @@
 //! What the ingresses of a live tap, its journal and control tell each other.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use seine_detect::{BlindSpan, Blindness, Redated};
 use seine_model::{SECOND, Time};
 use serde::{Deserialize, Serialize};
@@ -23,7 +25,7 @@ pub const TAPS_RETURN_WITHIN: Duration = Duration::from_secs(2);
 /// A journal takes no batch of a live source that ends further after the keepers' time.
 pub(crate) const MOST_AHEAD: Time = SECOND * 2 / 5;
 
-/// How far apart two rings of one interface can date a frame.
+/// How far apart two captures can date a frame, but for a mirror's steady lag.
 pub const NEAR: Time = SECOND / 20;
 /// Two copies of a mirror are at most 2 s apart, and two corrected clocks add a little.
 pub const FAR: Time = 2 * SECOND + SECOND / 4;
@@ -67,13 +69,46 @@ pub struct Home {
     pub boot: u64,
 }
 
-/// A frame that its capture saw only once within [`OVERLAP`].
+/// When a capture saw a frame that it had not seen within [`OVERLAP`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Landmark {
+pub struct Sighting {
     pub hash: u32,
     pub time: Time,
-    /// The frames between it and the mark.
-    pub frames_after: u64,
+    /// It has come again since, so only a capture that saw it begin can use it.
+    #[serde(default)]
+    pub recurs: bool,
+}
+
+/// The last frames before a mark, in no order.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edge {
+    /// It has every frame from this many nanoseconds before the newest on.
+    pub span: u32,
+    /// Each one's hash and its nanoseconds before the newest, as little-endian words.
+    frames: Bytes,
+}
+
+impl Edge {
+    /// Takes hashes and times, of which none is over [`FAR`] before the newest.
+    pub fn new(span: Range<Time>, frames: impl Iterator<Item = (u32, Time)>) -> Self {
+        let age = |time: Time| span.end.saturating_sub(time).min(FAR) as u32;
+        let words = frames.map(|(hash, time)| [hash, age(time)].map(u32::to_le_bytes));
+        let frames = Vec::from_iter(words).into_flattened().into_flattened().into();
+        Self { span: age(span.start), frames }
+    }
+
+    pub fn frames(&self, newest: Time) -> impl ExactSizeIterator<Item = (u32, Time)> {
+        self.frames.as_chunks().0.as_chunks().0.iter().map(move |words: &[_; 2]| {
+            let [hash, age] = words.map(u32::from_le_bytes);
+            (hash, newest.saturating_sub(age.into()))
+        })
+    }
+}
+
+impl std::fmt::Debug for Edge {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "{} frames in {} ns", self.frames(0).len(), self.span)
+    }
 }
 
 /// Where a live source stands, in terms that let any capture of the same wire go on from there.
@@ -83,16 +118,19 @@ pub struct TapMark {
     pub next_chunk: u64,
     /// The capture's frames before this time are settled.
     pub until: Time,
-    /// Hashes of its last frames, oldest first, and the time of the newest.
+    #[serde(default)]
+    pub edge: Edge,
+    /// Formats up to 7 have no edge, but the hashes of its last frames, oldest first.
     pub tail: Vec<u32>,
+    /// The time of its newest frame.
     pub tail_time: Time,
     pub count: InterfaceCount,
     /// When the capture began.
     #[serde(default)]
     pub since: Time,
-    /// Newest first. Format 2 has neither these nor a boot.
-    #[serde(default)]
-    pub landmarks: Option<Vec<Landmark>>,
+    /// Frames by which another capture measures its lag, newest first. Format 2 has neither these nor a boot.
+    #[serde(default, alias = "landmarks")]
+    pub sample: Option<Vec<Sighting>>,
     #[serde(default)]
     pub boot: Option<Boot>,
     /// The end of its last listed drops, or of the last time in which its link was down.
@@ -116,32 +154,15 @@ pub struct TapMark {
     /// The earlier series that its count goes on from.
     #[serde(default)]
     pub extends: Vec<u64>,
-    /// Its last frames, oldest first. They reach much further back than the tail.
+    /// Earlier times, oldest first, each with the wrapping sum of the hashes of its frames since.
     #[serde(default)]
-    pub stretches: Vec<Stretch>,
-    /// The capture that it went on from by a frame which both had.
+    pub sums: Vec<(Time, u32)>,
+    /// How much later other ports were last found to get a frame.
     #[serde(default)]
-    pub tied_to: Option<CaptureId>,
-}
-
-/// Frames in a row, and the wrapping sum of their hashes, which is the same in any order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stretch {
-    pub frames: u32,
-    pub sum: u32,
-}
-
-impl Stretch {
-    pub fn of(hashes: &[u32]) -> Self {
-        Self { frames: hashes.len() as u32, sum: hashes.iter().copied().fold(0, u32::wrapping_add) }
-    }
-
-    pub fn join(self, other: Self) -> Self {
-        Self {
-            frames: self.frames.saturating_add(other.frames),
-            sum: self.sum.wrapping_add(other.sum),
-        }
-    }
+    pub lags: Vec<(u64, i64)>,
+    /// Its last chunk was the first in which a busy mirror had no frame.
+    #[serde(default)]
+    pub fell_silent: bool,
 }
 
 impl TapMark {
@@ -155,12 +176,13 @@ impl TapMark {
     /// A capture that has seen no frame knows only its own start. After a whole seam on one
     /// interface, all that the mark before it says of the last frames still holds.
     pub fn recall(&mut self, earlier: &Self) {
-        if self.tail.is_empty() && earlier.next_chunk > 0 && self.shares_interface_with(earlier) {
+        if !self.has_frames() && earlier.next_chunk > 0 && self.shares_interface_with(earlier) {
             let mut earlier = earlier.clone();
             earlier.shift(Boot::step_from(self.boot, earlier.boot));
             (self.since, self.last_drop) = (earlier.since, self.last_drop.max(earlier.last_drop));
-            (self.tail, self.tail_time) = (earlier.tail, earlier.tail_time);
-            (self.landmarks, self.stretches) = (earlier.landmarks, earlier.stretches);
+            (self.edge, self.tail, self.tail_time) =
+                (earlier.edge, earlier.tail, earlier.tail_time);
+            (self.sample, self.sums) = (earlier.sample, Vec::new());
         }
     }
 
@@ -168,18 +190,26 @@ impl TapMark {
         self.count.series == other.count.series || self.port.is_some() && self.port == other.port
     }
 
-    pub fn landmarks(&self) -> Vec<Landmark> {
-        let last =
-            self.tail.last().map(|&hash| Landmark { hash, time: self.tail_time, frames_after: 0 });
-        self.landmarks.clone().unwrap_or_else(|| Vec::from_iter(last))
+    /// Whether its capture has seen any.
+    pub fn has_frames(&self) -> bool {
+        self.last_hashes().next().is_some()
+    }
+
+    pub fn last_hashes(&self) -> impl Iterator<Item = u32> {
+        self.edge.frames(0).map(|(hash, _)| hash).chain(self.tail.iter().copied())
+    }
+
+    pub fn sample(&self) -> &[Sighting] {
+        self.sample.as_deref().unwrap_or_default()
     }
 
     /// Dates it later by `shift`.
     pub fn shift(&mut self, shift: i64) {
-        let landmarks = self.landmarks.iter_mut().flatten().map(|landmark| &mut landmark.time);
+        let sample = self.sample.iter_mut().flatten().map(|sighting| &mut sighting.time);
+        let sums = self.sums.iter_mut().map(|(time, _)| time);
         let times = [&mut self.since, &mut self.until, &mut self.tail_time].into_iter();
         let drops = self.last_drop.iter_mut().chain(&mut self.unlisted_from);
-        for time in times.chain(landmarks).chain(drops) {
+        for time in times.chain(sample).chain(sums).chain(drops) {
             *time = time.saturating_add_signed(shift);
         }
         self.boot.iter_mut().for_each(|boot| boot.at = boot.at.saturating_add(shift));
@@ -242,7 +272,7 @@ pub struct Stance {
     /// `None` until it knows the cluster's time, and once it has stopped.
     pub capturing_since: Option<Time>,
     /// Since when it has every frame of its mirror, as the rules need it. `None` while its link is
-    /// down or its journal does not answer.
+    /// down, its mirror differs or its journal does not answer.
     pub whole_since: Option<Time>,
     /// The same for every frame that its interface has had, whether or not its link is up.
     pub attentive_since: Option<Time>,
@@ -250,12 +280,34 @@ pub struct Stance {
     pub is_held: bool,
     /// It sends nothing, so that this one can take over.
     pub makes_way_for: Option<CaptureId>,
+    /// Its mirror lacks the frames of the stream that appends. If it is that one, another's.
+    pub differs: bool,
+    pub glimpse: Glimpse,
+}
+
+/// What a running capture has lately seen, by which the others compare their mirrors with its own.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Glimpse {
+    /// The rest holds up to this time.
+    pub read_until: Time,
+    pub probe: Option<Sighting>,
+    /// The time of its newest frame, or of its start.
+    pub newest: Time,
+    /// From this time on it has had more frames than a port's own chatter explains.
+    pub burst_from: Option<Time>,
+    /// It has dropped no frame since.
+    pub lossless_since: Time,
+    /// If its mirror is busy, since when that has not paused.
+    pub busy_since: Option<Time>,
 }
 
 impl Stance {
     /// Whether the others should hear of it at once.
     pub fn is_news_after(&self, earlier: &Self) -> bool {
-        let gist = |it: &Self| (it.is_leaving, it.whole_since.is_some(), it.makes_way_for);
+        let gist = |it: &Self| {
+            let is_busy = it.glimpse.busy_since.is_some();
+            (it.is_leaving, it.whole_since.is_some(), it.makes_way_for, is_busy)
+        };
         gist(self) != gist(earlier)
     }
 }

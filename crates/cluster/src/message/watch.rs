@@ -83,7 +83,7 @@ pub enum Watcher {
         spool_fails: bool,
         arrears: Option<Arrears>,
     },
-    Tap(TapReport),
+    Tap(Box<TapReport>),
     Reader,
 }
 

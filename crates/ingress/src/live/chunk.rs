@@ -118,6 +118,15 @@ pub(super) enum Fate {
     Duplicate,
 }
 
+/// A sign that a chunk lacks frames which another capture may have. Unlike a [`Gap`], it waits only
+/// for one that is heard to have them.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Flaw {
+    pub until: Time,
+    /// If not, it has dropped frames.
+    pub is_silence: bool,
+}
+
 impl Chunk {
     pub fn bytes(&self) -> u64 {
         (self.slices.len() + self.hashes.len() + size_of::<Self>()) as u64
@@ -146,6 +155,12 @@ impl Chunk {
         let mut refusals = self.batch.refusals.iter();
         let was_full = refusals.any(|run| run.reason == Refusal::Overload && run.share.is_none());
         (link_down || was_full).then_some(Gap { until, dead_port: port.filter(|_| !was_full) })
+    }
+
+    pub fn flaw(&self) -> Option<Flaw> {
+        let TapMark { until, unlisted_from, fell_silent, .. } = self.tap.mark;
+        let has_drops = unlisted_from.is_some() || self.tap.lost(Blindness::KernelDrops) > 0;
+        (has_drops || fell_silent).then_some(Flaw { until, is_silence: !has_drops })
     }
 
     /// How many frames of the interface's count it accounts for.

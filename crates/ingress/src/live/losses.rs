@@ -18,6 +18,8 @@ pub(super) struct Losses {
     /// Oldest first. A drop comes after the frames that were in the ring, so it waits for their chunks.
     unlisted: Vec<BlindSpan>,
     listed_drops: u64,
+    /// No frame that the kernel has dropped is later.
+    dropped_until: Time,
     /// These go with the next chunk that leaves the recorder.
     pub unseen: Vec<BlindSpan>,
     /// The last time in which the link was down, from the reading before to the one after.
@@ -37,6 +39,7 @@ impl Losses {
             read_at: since,
             unlisted,
             listed_drops: 0,
+            dropped_until: 0,
             unseen,
             down: None,
             pause: [None; 2],
@@ -70,6 +73,9 @@ impl Losses {
         if counters.partial_looks > before.partial_looks {
             self.link_spots.push(BlindSpot::of_all(from_ns..time_now).reaching(Reach::Answers));
         }
+        if counters.kernel_drops > before.kernel_drops {
+            self.dropped_until = done_at;
+        }
         let span = |cause, frames: fn(&Counters) -> u64, [from_ns, until_ns]: [Time; 2]| {
             let frames = Some(frames(&counters) - frames(&before));
             (frames > Some(0)).then_some(BlindSpan {
@@ -94,6 +100,10 @@ impl Losses {
         if self.counters.is_up { self.down.map_or(0, |[_, until]| until) } else { Time::MAX }
     }
 
+    pub fn lossless_since(&self) -> Time {
+        self.link_up_since().max(self.dropped_until)
+    }
+
     /// The frames have stopped at this time. Says whether that is news of where the link fell.
     pub fn note_fall(&mut self, time: Time) -> bool {
         let is_fall = !self.counters.is_up && self.pause == [None; 2];
@@ -112,6 +122,7 @@ impl Losses {
     /// No loss so far is later than this.
     pub fn end_by(&mut self, time: Time) {
         self.unlisted.iter_mut().for_each(|span| span.until_ns = span.until_ns.min(time));
+        self.dropped_until = self.dropped_until.min(time);
     }
 
     pub fn shift(&mut self, shift: i64) {
@@ -121,7 +132,8 @@ impl Losses {
         let times = spans
             .chain(spots)
             .chain(self.down.iter_mut().flatten())
-            .chain(self.pause.iter_mut().flatten());
+            .chain(self.pause.iter_mut().flatten())
+            .chain((self.dropped_until > 0).then_some(&mut self.dropped_until));
         times.chain([&mut self.read_at]).for_each(|time| *time = time.saturating_add_signed(shift));
     }
 

@@ -25,20 +25,22 @@ mod dating;
 #[cfg(feature = "fuzzing")]
 mod fuzzing;
 mod holdings;
-mod landmarks;
 mod leaving;
 mod losses;
+mod mirrors;
 mod neighbours;
 mod originals;
 mod preview;
 mod recorder;
 mod recording;
 mod report;
-mod seam;
 pub(crate) mod segment;
 mod session;
+mod sightings;
 mod spool;
 mod stream;
+mod takeover;
+mod trail;
 mod turns;
 mod writer;
 
@@ -60,6 +62,7 @@ pub use self::fuzzing::count_spooled_chunks;
 use self::holdings::{Holdings, by_each_name};
 use self::leaving::Leaving;
 use self::losses::SpooledLosses;
+use self::mirrors::Mirrors;
 pub use self::neighbours::Neighbours;
 use self::recorder::Recorder;
 pub use self::report::Shipment;
@@ -176,6 +179,7 @@ pub struct TapIngress {
     /// Whether it has a whole chunk there.
     has_found_frames: bool,
     turns: Turns,
+    mirrors: Mirrors,
     writer: Option<Writer>,
     previewer: Option<Box<preview::Previewer>>,
     /// It passes no gap until then.
@@ -275,6 +279,7 @@ impl TapIngress {
             lacks_until: 0,
             has_found_frames: false,
             turns: Turns::default(),
+            mirrors: Mirrors::default(),
             writer: None,
             previewer: None,
             gaps_from: Duration::ZERO,
@@ -314,6 +319,7 @@ impl TapIngress {
         if let Some(view) = self.control.view.clone() {
             self.tend_session(now, &view)?;
             self.tend_stream(now, &view)?;
+            self.compare_mirrors();
             self.tend_turn(now);
             self.ship(now, &view)?;
             self.preview(now, &view);
@@ -378,6 +384,7 @@ impl TapIngress {
 
     fn ship(&mut self, now: Now, view: &View) -> Result<(), IngressError> {
         let is_in_touch = self.is_in_touch(now);
+        let fillers = self.fillers(now);
         let (Some((journal, _)), Some(writer)) = (self.journal(), &mut self.writer) else {
             return Ok(());
         };
@@ -415,7 +422,10 @@ impl TapIngress {
         }
         let mark = mark.max(begins_late.into());
         let have_joined = now.uptime >= self.gaps_from || mark == 0;
-        let others = Others { lack: &|gap| have_joined && streams.may_pass(self.id, gap, mark) };
+        let others = Others {
+            lack: &|gap| have_joined && streams.may_pass(self.id, gap, mark),
+            may_fill: &|from, flaw| fillers.may_fill(from, flaw),
+        };
         while held.spool.is_listed()
             && self.turns.makes_way.is_none()
             // Memory that was full at control's last word may not be by now.
@@ -439,6 +449,9 @@ impl TapIngress {
             let mut chunk =
                 if lacks_memory || gives_way { chunk.refuse_all_for_memory() } else { chunk };
             self.undated.count(held.spool, streams.home, self.clock.boot(), &mut chunk);
+            if chunk.tap.mark.port == self.seat.port {
+                chunk.tap.mark.lags = self.mirrors.lags();
+            }
             let shown = self.observer.as_ref().map(|_| chunk.clone());
             let batch = writer.send(now, chunk);
             if let Some((observe, chunk)) = self.observer.as_mut().zip(shown) {

@@ -80,7 +80,8 @@ impl TapIngress {
                 return;
             }
             // The source's own writer meets any error in its turn.
-            let Ok(Some(chunk)) = writer.next(&mut held, Others { lack: &|_| true }) else {
+            let others = Others { lack: &|_| true, may_fill: &|_, _| false };
+            let Ok(Some(chunk)) = writer.next(&mut held, others) else {
                 return writer.useless.clear();
             };
             writer.send(now, chunk);

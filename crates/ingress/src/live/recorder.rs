@@ -8,14 +8,14 @@ use seine_model::{SECOND, Time};
 
 use super::chunk::{Chunk, Encoding, Outline, hash_frames};
 use super::clock::TapClock;
-use super::landmarks::Landmarks;
 use super::losses::Losses;
 use super::originals;
+use super::trail::Trail;
 use crate::admission::Permit;
 use crate::intake::Intake;
 use crate::message::ledger::Ledger;
 use crate::message::map::{Map, Shape};
-use crate::message::tap::{Boot, CaptureId, FAR, NEAR, Stretch, TapBatch, TapMark};
+use crate::message::tap::{Boot, CaptureId, FAR, NEAR, TapBatch, TapMark};
 use crate::reading::ReadAhead;
 use crate::staffing::{Staffing, Threads};
 use crate::symmetry::Symmetry;
@@ -32,11 +32,6 @@ const FRAMES_AT_ONCE: usize = 32_768;
 const SIZES_AT_ONCE: usize = 8;
 /// Frames can wait in the ring for this long before the first is read.
 const WAIT_IN_RING: Time = 60 * SECOND;
-/// A mark's tail holds about 2 ms of frames, which is how far two captures' orders can differ.
-const TAIL_SHARE: usize = 100;
-pub(super) const TAIL_FRAMES: std::ops::RangeInclusive<usize> = 16..=1_024;
-/// A mark sums up about two chunks, each in so many stretches.
-const STRETCHES: usize = 4;
 /// Beyond this many times its size, a chunk ends even among frames of one time.
 const OVERFULL: usize = 4;
 /// That moves the later ones by a nanosecond, which no receipt lists, so tiny batches get more room.
@@ -68,17 +63,18 @@ struct Builder {
     /// The next line of the grid on which the chunks of all taps end.
     ends_at: Time,
     first: Option<Time>,
-    /// One for each frame, and the places of those that were refused.
+    /// One of each for each frame, and the places of those that were refused.
     hashes: Vec<u32>,
+    times: Vec<Time>,
     refused: Vec<usize>,
     /// `None` once the capture has stopped keeping them.
     originals: Option<Vec<u8>>,
     defers_originals: bool,
-    landmarks: Landmarks,
+    trail: Trail,
     /// The frames that were read before it.
     read_before: u64,
     read_bytes: u64,
-    /// Where the capture stood at its start, except for what concerns the tail.
+    /// Where the capture stood at its start, but for the time of its newest frame.
     mark: TapMark,
     losses: Losses,
     symmetry: Symmetry,
@@ -106,10 +102,11 @@ impl Recorder {
             ends_at: next_line(&map.shape, since),
             first: None,
             hashes: Vec::new(),
+            times: Vec::new(),
             refused: Vec::new(),
             originals: Some(Vec::new()),
             defers_originals: false,
-            landmarks: Landmarks::new(),
+            trail: Trail::new(since),
             read_before: 0,
             read_bytes: 0,
             mark: TapMark { capture, since, boot: Some(clock.boot()), ..TapMark::default() },
@@ -136,6 +133,15 @@ impl Recorder {
 
     pub fn losses(&self) -> &Losses {
         &self.builder.losses
+    }
+
+    pub fn trail(&self) -> &Trail {
+        &self.builder.trail
+    }
+
+    /// Whether another stream may go on from its marks.
+    pub fn set_paired(&mut self, is_paired: bool) {
+        self.builder.trail.is_paired = is_paired;
     }
 
     /// Where the last chunk that it has given out ended.
@@ -190,7 +196,7 @@ impl Recorder {
             builder.cut_now();
             let by = shift.unwrap_or(0);
             builder.mark.shift(by);
-            builder.landmarks.shift(by);
+            builder.trail.shift(by);
             builder.losses.shift(by);
             for time in [&mut builder.from, &mut builder.floor] {
                 *time = time.saturating_add_signed(by);
@@ -366,7 +372,7 @@ impl Builder {
             true => hash_frames(frames, hashes),
             false => routes = lanes.survey(frames, hashes, hash_frames),
         }
-        self.landmarks.note(frames, hashes, self.read_before + before as u64);
+        self.times.extend(frames.iter().map(|frame| frame.time));
         if !permit.takes_all() {
             self.refused.extend(permit.sift(&mut self.intake, (frames, &mut routes), before));
             frames = &mut frames[..routes.len()];
@@ -403,11 +409,12 @@ impl Builder {
 
     /// A mark gives all its times by one clock, since another capture looks for its frames by them.
     fn redate_last_frames(&mut self, step: i64) {
-        let TapMark { tail, tail_time, last_drop, .. } = &mut self.mark;
-        for time in last_drop.iter_mut().chain((!tail.is_empty()).then_some(tail_time)) {
+        let has_frames = self.mark.has_frames();
+        let TapMark { tail_time, last_drop, .. } = &mut self.mark;
+        for time in last_drop.iter_mut().chain(has_frames.then_some(tail_time)) {
             *time = time.saturating_add_signed(step);
         }
-        self.landmarks.shift(step);
+        self.trail.shift(step);
     }
 
     /// Ends the chunk, if it has frames.
@@ -459,19 +466,10 @@ impl Builder {
             is_calibrated: self.is_calibrated,
             boot: self.mark.boot,
         };
-        let mark = &mut self.mark;
-        mark.landmarks = Some(self.landmarks.list(until, self.read_before));
-        let wanted =
-            (self.hashes.len() / TAIL_SHARE).clamp(*TAIL_FRAMES.start(), *TAIL_FRAMES.end());
-        mark.tail.extend(&self.hashes[self.hashes.len().saturating_sub(wanted)..]);
-        mark.tail.drain(..mark.tail.len().saturating_sub(wanted));
-        for hashes in self.hashes.chunks(self.hashes.len() / STRETCHES + 1) {
-            let short = mark.stretches.pop_if(|last| (last.frames as usize) < *TAIL_FRAMES.start());
-            mark.stretches.push(short.unwrap_or_default().join(Stretch::of(hashes)));
-        }
-        mark.stretches.drain(..mark.stretches.len().saturating_sub(2 * STRETCHES));
+        self.trail.add(&self.hashes, &self.times, self.losses.lossless_since(), &mut self.mark);
+        self.times.clear();
         let tap = TapBatch {
-            mark: mark.clone(),
+            mark: self.mark.clone(),
             blind_spans,
             is_one_way: self.symmetry.is_one_way(),
             redated: None,

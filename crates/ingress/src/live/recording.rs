@@ -35,7 +35,9 @@ impl TapIngress {
         let may_miss_rules = self.heard_at.is_some_and(is_old)
             && self.short_at < self.heard_at
             && (self.has_fellow() || had_other_rules);
+        let is_paired = self.has_fellow() || self.has_others() || self.spool.has_sibling;
         let Some(recorder) = &mut self.recorder else { return };
+        recorder.set_paired(is_paired);
         let is_time =
             self.clock.is_calibrated() || self.leaving.is_some() || now.uptime >= self.read_from;
         if !(recorder.has_read || is_time) {

@@ -69,7 +69,7 @@ impl TapIngress {
         };
         tracing::trace!(?report, news = ?self.news, "watches");
         (self.asked_at, self.told) = (now.uptime, stance);
-        self.control.watch(Watcher::Tap(report), &mut self.calls, IngressTag::Watch);
+        self.control.watch(Watcher::Tap(report.into()), &mut self.calls, IngressTag::Watch);
     }
 
     /// Keepers whose clocks were set back in an outage would date its frames over those of its spool.

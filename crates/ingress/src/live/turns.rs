@@ -43,7 +43,7 @@ pub(super) struct Turns {
     pub asked_at: Duration,
     /// The stream for which it sends nothing more, and until when.
     pub makes_way: Option<(CaptureId, Duration)>,
-    offers_from: Duration,
+    pub offers_from: Duration,
     /// The last that control told of, and when. Its leader may die with the ingress that had them.
     arrears: Option<(Arrears, Duration)>,
 }
@@ -57,17 +57,20 @@ impl TapIngress {
         let whole = recorder.map(|it| it.losses().link_up_since().max(it.since() + NEAR));
         let idle = self.writer.as_ref().filter(|writer| writer.outgoing.is_settled());
         let lacks_credit = |(it, view): (&Writer, _)| !admission::may_send(view, &it.outgoing);
+        let differs = self.mirror_differs();
         Stance {
             is_standby: self.options.standby,
             is_leaving: self.leaving.is_some() || self.farewell.is_some(),
             capturing_since: recorder.map(|recorder| recorder.since() + NEAR),
-            whole_since: (whole.filter(|since| *since < Time::MAX && !is_cut))
+            whole_since: (whole.filter(|since| *since < Time::MAX && !is_cut && !differs))
                 .map(|since| since.max(had_room)),
             attentive_since: recorder.filter(|_| !is_cut).map(|it| had_room.max(it.since() + NEAR)),
             is_held: now.uptime < self.hold_until
                 || idle.is_some() && self.is_held_back
                 || idle.zip(self.control.view.as_ref()).is_some_and(lacks_credit),
             makes_way_for: idle.and(self.turns.makes_way).map(|(other, _)| other),
+            differs,
+            glimpse: recorder.map(|it| it.trail().glimpse(it.losses())).unwrap_or_default(),
         }
     }
 
@@ -168,13 +171,14 @@ impl TapIngress {
                 || self.shares_dead_link(stream, stance, sent)
         };
         let is_better = |stream: &Stream, stance: &Stance| {
-            !stance.is_leaving
-                && (self.leaving.is_some()
-                    || self.options.standby && !stance.is_standby
-                    || self.is_replaced_by(stream, stance))
+            self.leaving.is_some()
+                || self.is_replaced_by(stream, stance)
+                || self.has_better_mirror(stream, stance)
         };
-        let able =
-            self.peers().filter(|(_, it, stance)| is_ready(it, stance) && is_better(it, stance));
+        let able = self.peers().filter(|(_, it, stance)| {
+            !stance.is_leaving
+                && (is_ready(it, stance) && is_better(it, stance) || self.fills_in(it, stance))
+        });
         let best = able.max_by_key(|(_, it, stance)| {
             (!stance.is_standby, it.seat.port == self.seat.port, stance.capturing_since)
         });

@@ -7,11 +7,11 @@ use seine_batch::{Sharder, SliceError};
 use seine_detect::{BlindSpan, BlindSpot, Blindness, Reach, Redated};
 use seine_model::Time;
 
-use super::chunk::{Chunk, Fate, Outline, uncounted};
+use super::chunk::{Chunk, Fate, Flaw, Outline, uncounted};
 use super::holdings::Holdings;
 use super::originals::Reencoder;
-use super::seam::{Seam, Settled, Window};
 use super::spool::{Run, Spool};
+use super::takeover::{Seam, Settled, Window};
 use crate::actor::Now;
 use crate::message::ledger::{Batch, FileMark, Ledger, RefusedRun};
 use crate::message::map::Session;
@@ -28,6 +28,8 @@ pub(super) struct Writer {
     refused_before: u64,
     /// The gap before the next chunk, and whether another look would find the same.
     gap: Option<(Gap, bool)>,
+    /// That of the next chunk, while another stream may fill in for it.
+    flaw: Option<Flaw>,
     /// Where the source will stand once the journal has all that was sent.
     mark: TapMark,
     /// How far captures have been sent, by their own times, and what that has promised.
@@ -51,14 +53,18 @@ pub(super) struct Writer {
 }
 
 /// How a capture's chunks enter the source.
+#[derive(Default)]
 struct Entry {
     seam: Time,
     delay: Time,
-    tied_to: Option<CaptureId>,
     /// Which of their first frames the journal has.
     settled: Vec<bool>,
     /// What may have been lost before them.
     gap: Option<BlindSpan>,
+    /// The same amid frames that both captures had, which no counter can settle.
+    doubt: Option<BlindSpan>,
+    /// The time of their first new frame, if the last capture had let it pass in silence.
+    overdue_from: Option<Time>,
     /// The part of that which another stream may hold.
     unproved: Option<Gap>,
 }
@@ -68,6 +74,8 @@ struct Entry {
 pub(super) struct Others<'a> {
     /// Whether all of them lack a gap's frames.
     pub lack: &'a dyn Fn(Gap) -> bool,
+    /// Whether one of them may have all the frames of a flawed chunk.
+    pub may_fill: &'a dyn Fn(Time, Flaw) -> bool,
 }
 
 impl Writer {
@@ -79,6 +87,7 @@ impl Writer {
             turn,
             refused_before: refused_in(&ledger),
             gap: None,
+            flaw: None,
             mark,
             until,
             promised,
@@ -119,6 +128,15 @@ impl Writer {
         self.gap.map(|(gap, _)| gap)
     }
 
+    pub fn holds_back(&self) -> Option<Flaw> {
+        self.flaw
+    }
+
+    /// The time of the newest frame that it has sent.
+    pub fn newest(&self) -> Time {
+        self.mark.tail_time
+    }
+
     /// The spool has gained chunks of another capture.
     pub fn look_again(&mut self) {
         (self.gap, self.sought) = (None, None);
@@ -135,10 +153,14 @@ impl Writer {
             Some((_, true)) => return Ok(None),
             _ => {}
         }
-        let TapMark { capture, next_chunk, seam, tied_to, .. } = self.mark;
+        match self.flaw {
+            Some(flaw) if (others.may_fill)(self.until, flaw) => return Ok(None),
+            Some(_) => (self.flaw, self.sought) = (None, None),
+            None => {}
+        }
+        let TapMark { capture, next_chunk, seam, .. } = self.mark;
         if let Some(chunk) = held.spool.load(capture, next_chunk) {
-            let (settled, gap, unproved) = Default::default();
-            let entry = Entry { seam, delay: self.delay(), tied_to, settled, gap, unproved };
+            let entry = Entry { seam, delay: self.delay(), ..Entry::default() };
             return self.enter(vec![chunk], entry, held, others);
         }
         let is_useful = |run: &&Run| !self.useless.contains(&(run.capture, run.span().end));
@@ -159,7 +181,7 @@ impl Writer {
             self.sought = Some((run.0, 0));
             return Ok(None);
         };
-        self.splice(Window { chunks, span: run.1, grows }, held, others)
+        self.splice(Window::new(chunks, run.1, grows), held, others)
     }
 
     /// Whether it has yet to find its place in a capture.
@@ -223,6 +245,10 @@ impl Writer {
             let known = self.until.saturating_add(if has_dropped { NEAR } else { 0 });
             (until > known).then_some(Gap::until(until))
         };
+        let mut doubt = None;
+        if let Seam::Doubtful(_, at_most) = seam {
+            doubt = Some(BlindSpan { at_most, ..uncounted(from..from, Blindness::NoCapture) });
+        }
         let (settled, seam, gap, unproved) = match seam {
             Seam::Unknown { passed, is_gap } => {
                 // Time would pass frames that another stream holds, or that this one is yet to see.
@@ -235,15 +261,12 @@ impl Writer {
                 // If it has ended, it has no frame that is surely new.
                 let run = (window.chunks[0].tap.mark.capture, window.span.end);
                 self.useless.extend((!window.grows).then_some(run));
-                // A late mirror's run may end before the mark, and leave the rest to the next one.
-                let reach = |lag| mark.until.saturating_add_signed(lag).saturating_sub(NEAR);
-                let is_behind = lag.is_some_and(|lag| passed <= reach(lag));
-                let gap = (is_gap && !is_behind).then(|| gap_until(passed));
+                let gap = is_gap.then(|| gap_until(passed));
                 let chunk = self.pass(window, passed.saturating_sub(delay), gap);
                 self.gap = unproved.filter(|_| chunk.is_some()).map(|gap| (gap, false));
                 return Ok(chunk);
             }
-            Seam::Whole(settled) => {
+            Seam::Whole(settled) | Seam::Doubtful(settled, _) => {
                 let seam = lag.map_or(self.until, |lag| mark.until.saturating_add_signed(lag));
                 let gap = mark.unlisted_from.map(|_| uncounted(from..from, Blindness::KernelDrops));
                 (settled, seam, gap, None)
@@ -258,6 +281,7 @@ impl Writer {
         #[cfg(feature = "planted-bugs")]
         let settled =
             if Bug::SpliceWithoutOverlap.is_planted() { Settled::default() } else { settled };
+        let overdue_from = lag.and_then(|lag| window.overdue_from(&settled, mark, lag));
         // One batch takes it past all that is settled, so its mark alone says how to go on. An earlier
         // copy of the mirror is then still behind the source, and joins its chunks while they fit.
         let edge = window.chunks_of(settled.edge());
@@ -278,8 +302,9 @@ impl Writer {
             window.placed().take(taken.end).skip(taken.start).flat_map(|(places, _)| places);
         let settled = places.map(|place| settled.has(place)).collect();
         let chunks = window.chunks[taken].to_vec();
-        let tied_to = lag.map(|_| self.mark.capture);
-        self.enter(chunks, Entry { seam, delay, tied_to, settled, gap, unproved }, held, others)
+        let overdue_from = overdue_from.map(|time| time.saturating_sub(delay));
+        let entry = Entry { seam, delay, settled, gap, doubt, overdue_from, unproved };
+        self.enter(chunks, entry, held, others)
     }
 
     /// A chunk that lets time go on while the mark stays, so that no alert waits for the seam.
@@ -302,12 +327,15 @@ impl Writer {
     fn enter(
         &mut self,
         mut chunks: Vec<Chunk>,
-        Entry { seam, delay, tied_to, settled, gap, unproved }: Entry,
+        Entry { seam, delay, settled, gap, doubt, overdue_from, unproved }: Entry,
         held: &mut Holdings,
         others: Others,
     ) -> Result<Option<Chunk>, SliceError> {
         let shape = &held.map.shape;
         let new = chunks.iter().filter(|chunk| chunk.outline.until > seam);
+        // Once it has passed some of them, it must go on to where the drops are counted.
+        let flaw = new.clone().find_map(Chunk::flaw).filter(|_| self.mark.unlisted_from.is_none());
+        self.flaw = flaw.filter(|flaw| self.has_begun && (others.may_fill)(self.until, *flaw));
         let mut gaps = Vec::from_iter(new.filter_map(Chunk::gap).chain(unproved));
         for chunk in &mut chunks {
             chunk.begin_at(seam);
@@ -331,7 +359,7 @@ impl Writer {
             chunks.last().filter(|_| is_thinned).map(|last| Gap::until(last.tap.mark.until)),
         );
         self.gap = gaps.into_iter().reduce(Gap::join).map(|gap| (gap, true));
-        if self.waits_at().is_some_and(|gap| !(others.lack)(gap)) {
+        if self.flaw.is_some() || self.waits_at().is_some_and(|gap| !(others.lack)(gap)) {
             return Ok(None);
         }
         // Refusals keep the frames' numbers only where the chunk has lost none in another way.
@@ -363,7 +391,7 @@ impl Writer {
         if thinned.contains(&true) {
             chunk.list_thinned(&thinned);
         }
-        if let Some(from_ns) = first.filter(|first| is_new && *first < self.passed)
+        if let Some(from_ns) = first.filter(|first| is_new && *first < self.passed).or(overdue_from)
             && chunk.first == Some(self.floor)
         {
             let (at_ns, until_ns) = (self.floor, chunk.outline.until.min(self.floor));
@@ -371,9 +399,10 @@ impl Writer {
             // Their answers on another tap now come before them.
             chunk.batch.blind_spots.push(BlindSpot::of_all(at_ns..at_ns).reaching(Reach::Answers));
         }
-        (chunk.tap.mark.delay, chunk.tap.mark.tied_to) = (Some(delay), tied_to);
+        chunk.tap.mark.delay = Some(delay);
         chunk.tap.blind_spans.splice(..0, gap);
         chunk.balance(self.mark.count);
+        chunk.tap.blind_spans.splice(..0, doubt);
         if !chunk.has_lost_frames() {
             chunk.tap.mark.recall(&self.mark);
         }

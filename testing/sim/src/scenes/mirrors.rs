@@ -20,7 +20,7 @@ impl Scene {
         tap.links_down.insert(mirror.series(EAST), from..until);
     }
 
-    fn clients_named(&self) -> Vec<String> {
+    pub(super) fn clients_named(&self) -> Vec<String> {
         let record = self.run.site.record.lock();
         let named = record.alerts.values().map(|(it, _)| it.alert.endpoints.client.to_string());
         Vec::from_iter(std::collections::BTreeSet::from_iter(named))
@@ -37,10 +37,9 @@ fn play(seconds: f64, steps: impl Fn(&mut Scene, ProcessId, ProcessId)) {
     });
 }
 
-/// Its folder may as well have moved to a machine whose mirror is late.
+/// Its folder may as well have moved to a machine whose mirror is late, but that would show old frames.
 #[test]
-#[should_panic(expected = "no alert for 6.")]
-fn known_issue_a_very_quick_reboot_gives_up_its_first_frames() {
+fn a_very_quick_reboot_keeps_its_first_frames() {
     stage(3, 1, [scanners(1, 0.5, 0.05..12.0)]).play(|scene| {
         let old = scene.writer(EAST);
         let new = scene.ingress_beside(old, false);
@@ -336,10 +335,9 @@ fn a_late_mirrors_capture_that_ended_before_the_mark_hides_no_scan() {
     }
 }
 
-/// No frame is unique, so nothing measures the standby's lag.
+/// No frame is unique, so only their first round measures the standby's lag.
 #[test]
-#[should_panic(expected = "no alert for")]
-fn known_issue_a_takeover_after_repeated_frames_hides_a_scan_though_none_is_lost() {
+fn a_takeover_after_repeated_frames_hides_no_scan() {
     stage(1, 1, [each(0.1, 4.3..4.45, |_| scan(1, 0))]).play(|scene| {
         let [writer, _] = start_on_late_mirrors(scene, [0.0, 0.3]);
         scene.at(5.0);

@@ -10,6 +10,7 @@ mod drains;
 mod health;
 mod keepers;
 mod mirrors;
+mod pairs;
 mod restarts;
 mod rules;
 mod standbys;

@@ -18,6 +18,7 @@ use seine_model::{SECOND, Time};
 use super::ClientEnv;
 use crate::check::Promise;
 use crate::interface::{Interface, Surroundings};
+use crate::traffic::Captured;
 use crate::world::{Program, SpoolFolder, SpoolState};
 
 /// How long a read of a quiet interface blocks.
@@ -100,6 +101,8 @@ pub struct TapMachine {
     pub host: u64,
     /// How late its copy of the wire is.
     pub delay: Time,
+    /// That copy, if it has other frames than the source's wire, or has them in another order.
+    pub wire: Option<Arc<[Captured]>>,
     pub spool: Arc<Mutex<SpoolState>>,
 }
 
@@ -163,7 +166,8 @@ impl TapFeeder {
             },
         };
         let device = (machine.series, source.ring_frames, machine.delay);
-        let interface = Interface::open(&source.files[0], device, self.surroundings.clone());
+        let wire = machine.wire.as_ref().unwrap_or(&source.files[0]);
+        let interface = Interface::open(wire, device, self.surroundings.clone());
         env.record.lock().sources[number].tap.starts.push(env.true_wall(now));
         env.record.lock().sources[number].tap.captured_series.insert(machine.series);
         let (seen_before, record) = (interface.passed(), env.record.clone());

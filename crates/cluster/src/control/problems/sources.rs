@@ -53,6 +53,12 @@ pub(super) fn find(
                         next gap or stop: bring it back, or `seine seal` the source with `--silent`";
             found.push((Kind::StandbyLost, what.into()));
         }
+        if source.live && taps.differ(now) {
+            let what = "has ingresses that do not get the same frames, so one cannot stand in for \
+                        the other: mend the mirror that has stopped or is over 2 s late, or give a \
+                        second link a name of its own";
+            found.push((Kind::StandbyDiffers, what.into()));
+        }
         let activity = control.activity_after(id, progress, leader.wall);
         let undecoded = control.warnings.get(&Warning::Undecoded(id));
         let unlisted = taps.unlisted(progress, now);

@@ -7,9 +7,11 @@ use seine_model::SECOND;
 use super::*;
 use crate::actor::Now;
 use crate::admission::Permit;
+use crate::live::chunk::frame_hash;
 use crate::live::clock::{Machine, TapClock};
 use crate::live::recorder::Recorder;
 use crate::message::map::Map;
+use crate::message::tap::Boot;
 
 const MS: Time = SECOND / 1_000;
 /// The old capture's mark, after the wire's start.
@@ -56,6 +58,7 @@ fn capture(wire: &Wire, series: u64, span: Range<Time>) -> Vec<Chunk> {
     let mut recorder =
         Recorder::new(1, Box::new(ring), &Map::guessed(), &clock, since, Default::default())
             .unwrap();
+    recorder.set_paired(true);
     while !recorder.is_idle {
         recorder.read(&mut clock, now, Permit::all(1 << 20), 0);
     }
@@ -67,7 +70,7 @@ fn capture(wire: &Wire, series: u64, span: Range<Time>) -> Vec<Chunk> {
 fn seam(theirs: &Wire, ours: &Wire, series: u64, span: Range<Time>) -> (Seam, usize) {
     let mark = capture(theirs, 0, 0..MARK_AT).pop().unwrap().tap.mark;
     let chunks = capture(ours, series, span.clone());
-    let window = Window { chunks, span: EPOCH + span.start..EPOCH + span.end, grows: true };
+    let window = Window::new(chunks, EPOCH + span.start..EPOCH + span.end, true);
     (window.seam(&mark).unwrap().0, theirs.partition_point(|frame| frame.0 < MARK_AT))
 }
 
@@ -97,15 +100,98 @@ fn one_unique_frame_among_repeats_ties_two_copies_together() {
 }
 
 #[test]
-fn equal_frames_that_a_copy_has_left_out_are_a_gap_and_none_is_doubled() {
+fn equal_frames_that_a_copy_has_left_out_cost_no_other() {
     for (period, left_out) in [(1, 20), (1, 900), (3, 300)] {
         let theirs = wire(MS, |n| if n == 5_000 { u32::MAX } else { n % period });
         let mut ours = delayed(&theirs, 300 * MS);
         ours.drain(6_000..6_000 + left_out);
         let (seam, had) = seam(&theirs, &ours, 1, 0..16 * SECOND);
-        let Seam::Gap(settled, until) = seam else { panic!("{seam:?}") };
-        assert_eq!((settled.end, until), (had, EPOCH + ours[had - 1].0));
+        assert_eq!(seam, Seam::Whole(Settled::before(had - left_out)));
     }
+}
+
+#[test]
+fn equal_frames_that_lie_closer_than_the_mirrors_agree_are_listed_and_none_is_doubled() {
+    let (theirs, rng) =
+        (wire(MS / 10, |n| u32::from(n == 70_000)), &mut fastrand::Rng::with_seed(1));
+    for _ in 0..5 {
+        let mut ours = delayed(&theirs, 300 * MS);
+        ours.iter_mut().for_each(|frame| frame.0 += rng.u64(..MS));
+        ours.sort_unstable();
+        let (seam, had) = seam(&theirs, &ours, 1, 0..16 * SECOND);
+        let Seam::Doubtful(settled, Some(at_most)) = seam else { panic!("{seam:?}") };
+        let passed = (0..ours.len()).filter(|place| settled.has(*place)).count();
+        assert!((had..=had + at_most as usize).contains(&passed), "{passed} for {had}, {at_most}");
+        assert!(at_most < 250);
+    }
+}
+
+/// Each frame is held up by a time of its own, as when a card's queues are read apart.
+#[test]
+fn no_order_among_frames_is_needed() {
+    let rng = &mut fastrand::Rng::with_seed(1);
+    for (series, lag) in [(0, 0), (1, 0), (1, 700 * MS), (1, 2_200 * MS)] {
+        // A mirror may give each frame twice.
+        for copies in [1, 2] {
+            let wire = wire(MS / 5, |n| n / copies);
+            let [theirs, ours] = [0, lag].map(|lag| {
+                let mut copy = delayed(&wire, lag);
+                copy.iter_mut().for_each(|frame| frame.0 += rng.u64(..10 * MS));
+                copy.sort_unstable();
+                copy
+            });
+            assert_whole(&theirs, &ours, series);
+            if series == 1 {
+                assert_whole(&ours, &theirs, series);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_mark_of_format_7_is_cut_by_its_tail() {
+    for (apart, period) in [(MS / 10, u32::MAX), (MS, 3), (300 * MS, u32::MAX)] {
+        let wire = wire(apart, |n| if n == 7_000 { u32::MAX } else { n % period });
+        let mut mark = capture(&wire, 0, 0..MARK_AT).pop().unwrap().tap.mark;
+        let had = wire.partition_point(|frame| frame.0 < MARK_AT);
+        let hash = |(_, content): &(Time, u32)| {
+            let data = &u64::from(*content).to_le_bytes();
+            frame_hash(&Frame { time: 0, link: 1, data, wire_len: 8, next_time: None })
+        };
+        mark.tail = wire[had - 16..had].iter().map(hash).collect();
+        (mark.edge, mark.sums) = Default::default();
+        let skews = if period == 3 { [0, 0] } else { [0, 3 * MS] };
+        for (series, lag) in skews.map(|it| (0, it)).into_iter().chain([(1, 1_500 * MS)]) {
+            let chunks = capture(&delayed(&wire, lag), series, 0..14 * SECOND);
+            let window = Window::new(chunks, EPOCH..EPOCH + 14 * SECOND, true);
+            assert_eq!(window.seam(&mark).unwrap().0, Seam::Whole(Settled::before(had)));
+        }
+    }
+}
+
+#[test]
+fn a_frame_from_just_before_a_capture_began_takes_no_later_twin() {
+    for (apart, began) in [(300 * MS, 7_811 * MS), (4 * MS, 7_990 * MS)] {
+        let wire = wire(apart, |_| 7);
+        let before = wire.partition_point(|frame| frame.0 < began);
+        let (seam, had) = seam(&wire, &wire, 0, began..14 * SECOND);
+        assert_eq!(seam, Seam::Whole(Settled::before(had - before)));
+    }
+}
+
+#[test]
+fn a_mirror_with_other_frames_is_a_gap() {
+    let (seam, _) = seam(&wire(MS, |n| n), &wire(MS, |n| !n), 1, 0..16 * SECOND);
+    assert!(matches!(seam, Seam::Gap(..)), "{seam:?}");
+}
+
+#[test]
+fn frames_after_the_marks_mirror_fell_silent_are_new() {
+    let ours = wire(MS, |n| n);
+    assert_eq!(
+        seam(&ours[..7_300].to_vec(), &delayed(&ours, 400 * MS), 1, 0..16 * SECOND).0,
+        Seam::Whole(Settled::before(7_300))
+    );
 }
 
 #[test]
@@ -118,10 +204,10 @@ fn an_interface_whose_count_begins_anew_is_still_the_same_one() {
             chunk.tap.mark.link_down = chunk.reaches_into(is_down_at..is_down_at + 1);
             chunk.tap.mark.port = mark.port;
         }
-        let window = Window { chunks, span: EPOCH + span.start..EPOCH + span.end, grows: true };
+        let window = Window::new(chunks, EPOCH + span.start..EPOCH + span.end, true);
         window.seam(&mark).unwrap().0
     };
-    let settled = |end| Settled { end, swapped: Vec::new() };
+    let settled = Settled::before;
     assert_eq!(seam(0..14 * SECOND, 0), Seam::Whole(settled(8_000)));
     assert_eq!(seam(0..14 * SECOND, mark.until - 1), Seam::Gap(settled(8_000), mark.until));
     let restart = MARK_AT + 300 * MS;
@@ -200,11 +286,11 @@ fn one_interface_is_whole_though_its_captures_date_the_boot_a_little_apart() {
         let mut mark = capture(&wire[..100].to_vec(), 0, 0..SECOND).pop().unwrap().tap.mark;
         mark.until = mark.tail_time + 1;
         let chunks = capture(&wire, 0, 0..SECOND);
-        let window = Window { chunks, span: EPOCH..EPOCH + SECOND, grows: true };
+        let window = Window::new(chunks, EPOCH..EPOCH + SECOND, true);
         for error in [-3_000, -40, 0, 40, 3_000] {
             let boot = mark.boot.map(|boot| Boot { at: boot.at + error, ..boot });
             let (seam, _) = window.seam(&TapMark { boot, ..mark.clone() }).unwrap();
-            let settled = Settled { end: 100, swapped: Vec::new() };
+            let settled = Settled::before(100);
             assert_eq!(seam, Seam::Whole(settled), "{period} kinds of frame, {error} ns");
         }
     }
@@ -257,9 +343,23 @@ fn one_interface_is_whole_wherever_either_capture_holds_a_frame_up() {
 }
 
 #[test]
-#[should_panic(expected = "Settled")]
-fn known_issue_a_frame_that_is_held_up_beyond_the_marks_sums_is_doubled_or_lost() {
+fn so_it_is_if_that_takes_most_of_a_second() {
     assert_whole_after_a_stall(7_500..8_200);
+}
+
+#[test]
+fn frames_that_are_held_up_for_longer_or_two_at_once_are_listed() {
+    for stalls in [&[(6_200, 8_200)][..], &[(7_500, 8_200), (7_600, 8_300)], &[(7_700, 11_000)]] {
+        let prompt = wire(MS, |n| n);
+        let mut order = Vec::from_iter(0..=prompt.len() as u32);
+        stalls.iter().for_each(|&(from, until)| order[from..until].rotate_left(1));
+        let stalled = wire(MS, |n| order[n as usize]);
+        for (theirs, ours) in [(&stalled, &prompt), (&prompt, &stalled)] {
+            if !matches!(seam(theirs, ours, 0, 0..16 * SECOND).0, Seam::Doubtful(..)) {
+                assert_whole(theirs, ours, 0);
+            }
+        }
+    }
 }
 
 #[test]
@@ -280,7 +380,7 @@ fn equal_frames_are_not_taken_for_swapped_where_a_ring_has_dropped_the_last_ones
     let mut chunks = capture(&ours, 0, 0..14 * SECOND);
     let after_the_mark = chunks.iter_mut().find(|it| it.outline.until > EPOCH + MARK_AT);
     after_the_mark.unwrap().tap.mark.unlisted_from = Some(EPOCH + MARK_AT);
-    let window = Window { chunks, span: EPOCH..EPOCH + 14 * SECOND, grows: true };
+    let window = Window::new(chunks, EPOCH..EPOCH + 14 * SECOND, true);
     let (Seam::Whole(settled) | Seam::Gap(settled, _)) = window.seam(&mark).unwrap().0 else {
         panic!("it must go on")
     };
@@ -294,8 +394,8 @@ fn a_late_copy_is_as_late_as_most_of_its_frames() {
     ours[799].0 += 9 * MS;
     let mark = capture(&theirs, 0, 0..MARK_AT).pop().unwrap().tap.mark;
     let chunks = capture(&ours, 1, 0..14 * SECOND);
-    let window = Window { chunks, span: EPOCH..EPOCH + 14 * SECOND, grows: true };
-    assert_eq!(window.lag(&mark), Some(300 * MS as i64));
+    let window = Window::new(chunks, EPOCH..EPOCH + 14 * SECOND, true);
+    assert_eq!(window.seam(&mark).unwrap().1, Some(300 * MS as i64));
 }
 
 #[test]
@@ -309,7 +409,7 @@ fn a_capture_that_began_after_a_frame_does_not_take_its_twin_for_it() {
 fn a_long_silence_is_whole_at_once_and_a_sure_gap_holds_no_time_back() {
     let soon = 0..MARK_AT + 200 * MS;
     let silent = vec![(SECOND, 7), (2 * SECOND, 7), (MARK_AT + MS, 7)];
-    let settled = Settled { end: 2, swapped: Vec::new() };
+    let settled = Settled::before(2);
     assert_eq!(seam(&silent, &silent, 1, soon.clone()).0, Seam::Whole(settled));
     let beats = wire(SECOND / 2, |_| 7);
     let passed = EPOCH + soon.end;
@@ -322,8 +422,8 @@ fn a_first_frame_that_is_stamped_too_early_does_not_shorten_the_gap() {
     let (stamp, began, end) = (9 * SECOND, 11 * SECOND, 14 * SECOND);
     let mut chunks = capture(&vec![(stamp, 90_000), (12 * SECOND, 90_001)], 1, stamp..end);
     chunks.iter_mut().for_each(|chunk| chunk.tap.mark.since = EPOCH + began);
-    let window = Window { chunks, span: EPOCH + stamp..EPOCH + end, grows: true };
-    let settled = Settled { end: 1, swapped: Vec::new() };
+    let window = Window::new(chunks, EPOCH + stamp..EPOCH + end, true);
+    let settled = Settled::default();
     assert_eq!(window.seam(&mark).unwrap().0, Seam::Gap(settled, EPOCH + began));
 }
 
@@ -348,7 +448,7 @@ fn a_loss_well_after_the_mark_costs_no_gap_on_a_mirror_that_swaps_neighbours() {
     let mut chunks = capture(&swapped, 1, 0..14 * SECOND);
     let later = chunks.iter_mut().find(|it| it.outline.from > EPOCH + MARK_AT + SECOND);
     later.unwrap().tap.mark.link_down = true;
-    let window = Window { chunks, span: EPOCH..EPOCH + 14 * SECOND, grows: true };
+    let window = Window::new(chunks, EPOCH..EPOCH + 14 * SECOND, true);
     let seam = window.seam(&mark).unwrap().0;
     assert!(matches!(&seam, Seam::Whole(it) if !it.has(799) && it.has(800)), "{seam:?}");
 }
@@ -372,14 +472,13 @@ fn a_mark_just_after_a_leap_is_found_in_a_capture_that_had_leapt_before() {
     let span = LEAP + 7 * SECOND..LEAP + 10 * SECOND;
     let mut chunks = capture(&delayed(&wire, LEAP), 0, span.clone());
     chunks.iter_mut().for_each(|it| (it.tap.mark.boot, it.outline.boot) = (boot, boot));
-    let window = Window { chunks, span: EPOCH + span.start..EPOCH + span.end, grows: true };
-    let settled = Settled { end: 1_000, swapped: Vec::new() };
+    let window = Window::new(chunks, EPOCH + span.start..EPOCH + span.end, true);
+    let settled = Settled::before(1_000);
     assert_eq!(window.seam(&mark).unwrap().0, Seam::Whole(settled));
 }
 
 #[test]
-#[should_panic(expected = "no gap is listed")]
-fn known_issue_the_next_round_of_many_frames_passes_for_a_late_copy() {
+fn the_next_round_of_many_frames_does_not_pass_for_a_late_copy() {
     let round = |at: Time| (0..20).map(move |n| (at + Time::from(n) * MS, n));
     let wire = Wire::from_iter(round(MARK_AT - 50 * MS).chain(round(MARK_AT + 1_630 * MS)));
     let (seam, _) = seam(&wire, &wire, 1, MARK_AT + 500 * MS..14 * SECOND);

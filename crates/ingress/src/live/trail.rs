@@ -1,0 +1,150 @@
+//! What a capture keeps of its last frames, for its marks and for the other streams.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+
+use seine_model::{SECOND, Time};
+
+use super::losses::Losses;
+use super::sightings::{Finding, Sightings};
+use crate::message::tap::{Edge, FAR, Glimpse, NEAR, Sighting, TapMark};
+
+/// An edge has the frames of the last [`NEAR`], but no fewer or more than these.
+const LEAST_IN_EDGE: usize = 32;
+const MOST_IN_EDGE: usize = 65_536;
+/// While no other stream is known, it takes little of the spool and the journal: one in so many of
+/// a chunk's frames, within these bounds.
+const LONE_SHARE: usize = 100;
+const LONE_EDGE: RangeInclusive<usize> = 16..=512;
+const SUMS_APART: Time = SECOND / 5;
+/// So many frames are more than a port's own chatter.
+const BURST: usize = 16;
+/// A mirror is busy once it has not paused for a while. A silence is longer than a pause, so that
+/// another capture of the same frames surely sees the pause.
+const BUSY_AFTER: Time = SECOND;
+const PAUSE: Time = SECOND * 3 / 20;
+pub(super) const SILENCE: Time = PAUSE + NEAR;
+
+pub(super) struct Trail {
+    pub is_paired: bool,
+    since: Time,
+    until: Time,
+    /// The hash and time of each frame since `edge_from`.
+    edge: VecDeque<(u32, Time)>,
+    edge_from: Time,
+    /// The wrapping sum of all hashes, and what it was at earlier times.
+    sum: u32,
+    sums: VecDeque<(Time, u32)>,
+    sightings: Sightings,
+    probe: Option<Sighting>,
+    /// The first frame after the last pause, unless a silence has followed.
+    steady_from: Option<Time>,
+}
+
+impl Trail {
+    pub fn new(since: Time) -> Self {
+        Self {
+            is_paired: false,
+            since,
+            until: since,
+            edge: VecDeque::new(),
+            edge_from: since,
+            sum: 0,
+            sums: VecDeque::new(),
+            sightings: Sightings::new(),
+            probe: None,
+            steady_from: None,
+        }
+    }
+
+    /// Takes a chunk's frames, and describes them in its mark.
+    pub fn add(
+        &mut self,
+        hashes: &[u32],
+        times: &[Time],
+        lossless_since: Time,
+        mark: &mut TapMark,
+    ) {
+        self.until = mark.until;
+        mark.fell_silent = self.follow_pace(times);
+        if let Some(&newest) = times.last() {
+            self.move_edge(hashes, times, newest);
+            mark.edge = Edge::new(self.edge_from..newest, self.edge.iter().copied());
+        }
+        self.sightings.note(hashes, times, self.since.max(lossless_since));
+        let sample = self.sightings.sample(self.until);
+        self.probe = sample.first().copied();
+        mark.sample = Some(sample);
+        mark.sums = self.sum_up(hashes);
+    }
+
+    /// Says whether a busy mirror has just fallen silent.
+    fn follow_pace(&mut self, times: &[Time]) -> bool {
+        let mut last = self.edge.back().map_or(0, |(_, time)| *time);
+        for &time in times {
+            if time > last + PAUSE {
+                self.steady_from = Some(time);
+            }
+            last = time;
+        }
+        let is_silent = times.is_empty() && last + SILENCE <= self.until;
+        self.steady_from.take_if(|_| is_silent).is_some_and(|from| from + BUSY_AFTER <= last)
+    }
+
+    fn move_edge(&mut self, hashes: &[u32], times: &[Time], newest: Time) {
+        let lone = (times.len() / LONE_SHARE).clamp(*LONE_EDGE.start(), *LONE_EDGE.end());
+        let most = if self.is_paired { MOST_IN_EDGE } else { lone };
+        let recent = times.len() - times.partition_point(|time| time + NEAR < newest);
+        // One more shows where the edge begins.
+        let skipped = times.len().saturating_sub(recent.max(LEAST_IN_EDGE).min(most) + 1);
+        self.edge_from = self.edge_from.min(times[0]);
+        self.edge.extend(hashes[skipped..].iter().copied().zip(times[skipped..].iter().copied()));
+        while let Some(&(_, time)) = self.edge.front()
+            && (self.edge.len() > most
+                || self.edge.len() > LEAST_IN_EDGE && time + NEAR < newest
+                || time + FAR < newest)
+        {
+            self.edge.pop_front();
+            self.edge_from = time + 1;
+        }
+    }
+
+    fn sum_up(&mut self, hashes: &[u32]) -> Vec<(Time, u32)> {
+        self.sum = hashes.iter().copied().fold(self.sum, u32::wrapping_add);
+        self.sums.retain(|(time, _)| time + FAR + SUMS_APART > self.until);
+        let since = |&(time, sum): &(Time, u32)| (time, self.sum.wrapping_sub(sum));
+        let sums = Vec::from_iter(self.sums.iter().filter(|_| self.is_paired).map(since));
+        if self.sums.back().is_none_or(|(time, _)| time + SUMS_APART <= self.until) {
+            self.sums.push_back((self.until, self.sum));
+        }
+        sums
+    }
+
+    pub fn shift(&mut self, shift: i64) {
+        let edge = self.edge.iter_mut().map(|(_, time)| time);
+        let sums = self.sums.iter_mut().map(|(time, _)| time);
+        let own = [&mut self.since, &mut self.until, &mut self.edge_from];
+        let probe = self.probe.iter_mut().map(|probe| &mut probe.time);
+        for time in edge.chain(sums).chain(own).chain(probe).chain(&mut self.steady_from) {
+            *time = time.saturating_add_signed(shift);
+        }
+        self.sightings.shift(shift);
+    }
+
+    pub fn glimpse(&self, losses: &Losses) -> Glimpse {
+        let newest = self.edge.back().map_or(self.since, |(_, time)| *time);
+        let is_busy = |from: &Time| from + BUSY_AFTER <= newest && self.until < newest + PAUSE;
+        Glimpse {
+            read_until: self.until,
+            probe: self.probe,
+            newest,
+            burst_from: self.edge.iter().nth_back(BURST - 1).map(|(_, time)| *time),
+            lossless_since: losses.lossless_since(),
+            busy_since: self.steady_from.filter(is_busy),
+        }
+    }
+
+    pub fn find(&self, theirs: Sighting, losses: &Losses) -> Finding {
+        self.sightings.find(theirs, self.since.max(losses.lossless_since())..self.until)
+    }
+}
