@@ -35,6 +35,7 @@ At 128 MiB the keepers passed their limit in silence, once there were about 100,
 | **Refuse frames once the incidents outgrow a keeper** | Chosen. That is how all other full memory is treated. The keeper warns as it starts, and the status names the size that ends it. |
 
 The alert log's leader reports how many incidents it has, since the number of alerts would stop a small cluster with few actors. They may take a sixth of a small keeper's memory.
-The first try refused a file one second of packet time at a time, to let state expire, and took over 20 s for each small file. Incidents do not expire, so that wait is now left out.
+The first try refused a file one second of packet time at a time, to let state expire, and took over 20 s for each small file. Incidents do not expire, so the second left that wait out.
+It still refused by groups of address pairs, and in 3 of 10 runs the worker nodes took 105 to 132 MiB instead of 38, probably for those blind spots. A file is now refused whole.
 
 **Test.** `core/many-alerts-* incidents small`.

@@ -358,12 +358,14 @@ impl Admission {
             means.disk_room_bytes = Some(room.max(least));
         }
         self.sieve.floodgate.review(&source.intake.census, means, passed);
-        if !sheds && affordable < 1.0 {
+        if !sheds && pressure.is_full_for_good {
+            return outgoing
+                .keeps_up()
+                .then(|| Permit::none(permit.batch_bytes, Refusal::NoMemory));
+        } else if !sheds && affordable < 1.0 {
             let has_credit = outgoing.unsaved_bytes() < disk_credit_bytes(view);
             (affordable == 0.0 || has_credit && !lacks_disk(view, outgoing)).then_some(())?;
-            if affordable > 0.0 || !pressure.is_full_for_good {
-                permit.gate = self.expiry_gate(now, view, source)?;
-            }
+            permit.gate = self.expiry_gate(now, view, source)?;
             permit.taken = self.sieve.taken();
         } else if sheds {
             if let Manner::Sheds { can_wait, spool_bytes, .. } = manner {
