@@ -22,6 +22,8 @@ The command was once rejected because it hangs deployment scripts. It still does
 | A folder that cannot tell whether there was a founding | It needs `--again`. That is each granted folder, and each from an earlier release. |
 | `seine up` on emptied folders | It founds anew and says so. It sees every keeper's folder, so it guesses nothing. |
 | Does a new founding wait for the charter's backup? | The order says so. That replaced `restore-finished`. |
+| A first keeper runs at another address than the charter's | The first version asked only at the charter's, and seed 148 was never founded. The command now also asks where the other keepers have heard it. |
+| A first keeper is lost for good before the founding | `presume-lost` once let the rest found. Nothing is stored yet, so the message now says to run `init` anew. |
 | A second cluster with no source | It no longer gives way to the first. It exists only by an operator's order, so it is kept apart and named like any other. |
 
 ## What is left

@@ -49,7 +49,9 @@ pub fn describe_keepers(survey: &Survey) -> String {
     let down = survey.keepers.iter().filter(|keeper| !keeper.up).map(|keeper| &*keeper.name);
     let (down, awaited) = (down.collect::<Vec<_>>(), survey.awaited());
     if !survey.has_data() {
-        lines.extend((!down.is_empty()).then(|| format!("Start {}", down.join(", "))));
+        let advice =
+            "A founding needs all first keepers, so to do without one, run `seine init` anew";
+        lines.extend((!down.is_empty()).then(|| format!("Start {}. {advice}", down.join(", "))));
         lines.push(
             "If this is a new cluster, `seine keepers found` founds it. If it has run before, start \
              the keepers that have its data"

@@ -98,7 +98,8 @@ pub(crate) struct Surveyor {
     number: u64,
     lost: Vec<KeeperId>,
     pub founding: Option<Founding>,
-    runs: BTreeMap<KeeperId, u64>,
+    /// Of the empty first keepers, each with where it says that it is.
+    runs: BTreeMap<KeeperId, (u64, Address)>,
     /// The newest that any keeper of its history has.
     map: Option<Map>,
     /// Those whose last answer was that they hear control.
@@ -169,9 +170,7 @@ impl Surveyor {
             )) => {
                 let (since, are_fresh) = self.links.entry(id).or_insert((now.uptime, false));
                 *are_fresh |= longest_silence <= now.uptime - *since;
-                if self.runs.insert(id, run) != Some(run) && self.founding.is_some() {
-                    self.due = Duration::ZERO;
-                }
+                self.hear_empty(id, run, &map);
                 self.unheard.insert(id, unheard);
                 self.doubts.insert(id, awaited);
                 self.keepers.insert(id, (now.uptime, map.moment()));
@@ -201,6 +200,20 @@ impl Surveyor {
                 self.replicas.insert((keeper, group), (now.uptime, *status));
             }
             Err(error) => self.refusal = Some(format!("unreadable answer: {error}")),
+        }
+    }
+
+    /// A first keeper may have been started at another address than its charter's. The others know it.
+    fn hear_empty(&mut self, id: KeeperId, run: u64, map: &Map) {
+        let Some(address) = map.address(id).filter(|_| map.version == 0) else { return };
+        for keeper in map.keepers.values() {
+            if !self.seeds.contains(&keeper.address) {
+                self.seeds.push(keeper.address.clone());
+            }
+        }
+        let earlier = self.runs.insert(id, (run, address.clone()));
+        if earlier.is_none_or(|(earlier, _)| earlier != run) && self.founding.is_some() {
+            self.due = Duration::ZERO;
         }
     }
 
@@ -237,14 +250,12 @@ impl Surveyor {
     }
 
     fn order_founding(&self, now: Now, out: &mut dyn Outbox) {
-        if let (Some(order), Some(map)) = (self.founding, &self.map)
+        if let Some(order) = self.founding
             && self.survey(now).is_ok_and(|it| it.is_ready_for_founding())
         {
-            for (keeper, &run) in
-                map.keepers.values().flat_map(|it| Some((it, self.runs.get(&it.id())?)))
-            {
+            for (run, address) in self.runs.values().cloned() {
                 let frame = wire::frame(Port::Node, Kind::Found { run, order }, []);
-                out.send(Peer::Keeper(keeper.address.clone()), frame);
+                out.send(Peer::Keeper(address), frame);
             }
         }
     }

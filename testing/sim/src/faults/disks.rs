@@ -138,7 +138,8 @@ impl Nemesis {
     }
 
     pub(super) fn destroy_keeper(&mut self, site: &mut Site) -> Option<String> {
-        self.destroyed.is_none().then_some(())?;
+        // A founding needs all first keepers. Without one, the operator makes another cluster.
+        (self.destroyed.is_none() && site.record.lock().is_founded).then_some(())?;
         let spare = self.add_keeper(site)?;
         let Some(id) = self.expendable(site) else { return Some(spare) };
         self.destroy(site, id);

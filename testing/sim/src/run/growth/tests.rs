@@ -133,6 +133,16 @@ fn empty_founders_that_hear_from_no_later_keeper_wait_for_them() {
     }
 }
 
+#[test]
+fn a_founder_that_first_starts_at_another_address_gets_its_order() {
+    let (scenario, rng) = Scenario::long_and_calm(|it| it.charter.founders.len() == 3);
+    let mut run = Run::new(Site::new(scenario, rng));
+    let moved = run.site.the(Job::Keeper(1));
+    run.site.vacate(moved);
+    let is_founded = |run: &Run| run.site.record.lock().is_founded.then_some(());
+    assert!(run.wait_until(seconds(10), is_founded).unwrap());
+}
+
 /// The operator orders a founding, as `--again` does.
 fn found_again(run: &mut Run) {
     run.site.world.kill(run.site.the(Job::Administrator));
