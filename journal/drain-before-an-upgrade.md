@@ -35,3 +35,15 @@ one: on one machine `/proc/PID/exe` of a node, and elsewhere a copy that the pac
 ## What is left
 An old `seine down`, or keepers that are restarted with no drain, cannot be mended afterwards: the old code is gone. Refusing to start
 would lock data in. So control names the replayed span, as `upgrade_undrained`, unless all sources had ended, which brings every verdict in any build.
+
+## Measured
+On three busy cores, with the development profile.
+
+| Run | Result |
+|---|---|
+| `seine upgrade` from fa3be70e, two taps at 50,000 frames a second, about 2,200 verdicts, 20 runs | No frame or verdict lost. 3.0 to 5.3 s for the whole command, 3.2 s in the median. |
+| The same across machines, and with a drain that is first called off, 20 runs each | None lost |
+| `seine down` with 92 MB of shards and 54 MB of cells, one run | 1.2 s |
+| `seine upgrade` from fa3be70e with that state, one run | 3.6 s |
+
+A drain is given up when none of its figures moves. At first those were only times and counts, which stand still while one very large cell is written. The stores' and vaults' bytes on disk now count too.

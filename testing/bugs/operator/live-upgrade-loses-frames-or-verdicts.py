@@ -3,7 +3,7 @@
 
 Two taps carry 50,000 frames a second, and logins of several kinds that are under way at every moment. Each client fails once and
 then gets in. The steps are those for one machine. With `machines` they are those for several, and with `twice` the drain is first
-called off. With `undrained` the keepers restart with no drain, which the status must name. With `control` nothing is upgraded."""
+called off, and then left as by a kill. With `undrained` the keepers restart with no drain, which the status must name. With `control` nothing is upgraded."""
 
 import os
 import signal
@@ -78,6 +78,8 @@ def switch(ingress):
         held_at = status(program=OLD)["horizon_ns"]
         must(cli("drain", "--with", OLD, "--cancel"))
         assert until(lambda: status(program=OLD)["saved_ns"] > held_at, 20, 0.1), "time does not go on"
+        must(base.sh(OLD, "expect", "~upgrade", "--dir", base.D))
+        must(base.sh(OLD, "reshape", "--tune", "checkpoint_after_ms=250", "--dir", base.D))
     if not UNDRAINED:
         operator.show(must(cli("drain", "--with", OLD)))
     operator.end(*KEEPERS, sig=signal.SIGTERM)

@@ -10,8 +10,9 @@ use std::ops::Range;
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
-use super::Control;
+use super::placement::Placer;
 use super::sources::SourceTracker;
+use super::{Control, total};
 use crate::group::state_machine::Context;
 use crate::message::control::{Command, DrainUntil, UPGRADE_SOURCE};
 use crate::message::map::{GroupId, SourceId};
@@ -90,14 +91,21 @@ pub(super) struct Drainer {
 }
 
 impl Drainer {
-    pub fn progress(&self, control: &Control) -> Option<Drain> {
+    pub fn progress(&self, control: &Control, placer: &Placer) -> Option<Drain> {
         let is_held = |id| !control.progress[&id].standing.is_sealed();
         let partitions = control.map.partitions().serving.numbers().map(GroupId::Partition);
         let lacks_images = |it: &GroupId| *self.imaged.get(it).unwrap_or(&0) < control.horizon;
         let stores_left = partitions.chain([GroupId::Central]).filter(lacks_images).count();
         let is_done = control.trim >= control.horizon && stores_left == 0;
-        (control.is_draining() || control.stand_in().is_some_and(is_held))
-            .then_some(Drain { is_done, stores_left })
+        let saving = placer.health.iter().filter(|(group, _)| {
+            matches!(group, GroupId::Vault(_) | GroupId::Partition(_) | GroupId::Central)
+        });
+        let disk_bytes = total(saving.map(|(_, health)| health.replica.disk_bytes));
+        (control.is_draining() || control.stand_in().is_some_and(is_held)).then_some(Drain {
+            is_done,
+            stores_left,
+            disk_bytes,
+        })
     }
 }
 

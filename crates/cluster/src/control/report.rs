@@ -79,7 +79,7 @@ pub(super) fn status(control: &Control, leader: &Leader, context: &Context) -> S
         absences: map.absences.clone(),
         file_ends: map.file_ends.clone(),
         upgraded_at_ns: map.upgraded_at,
-        drain: leader.drainer.progress(control),
+        drain: leader.drainer.progress(control, &leader.placer),
         undrained_ns: control.switches.undrained.clone(),
         worker_nodes: worker_nodes(control, leader),
         keepers: keepers(control, leader, now),

@@ -127,6 +127,8 @@ pub struct Drain {
     pub is_done: bool,
     /// The partitions that have cells left to save.
     pub stores_left: usize,
+    /// Of the vaults and partitions. It changes while a large checkpoint or image is written.
+    pub disk_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -74,7 +74,7 @@ pub fn drain(client: &mut Client, until: DrainUntil, stalls_after: Duration) -> 
         let drain = status.drain.context("time has gone on, as it does for a spool that fills")?;
         status.named_problems.retain(|it| it.kind != ProblemKind::Draining);
         let figures =
-            [status.saved_ns, status.trimmed_ns, status.checkpoint_bytes, drain.stores_left as u64];
+            [status.saved_ns, status.trimmed_ns, drain.disk_bytes, drain.stores_left as u64];
         Ok(Progress { is_done: drain.is_done, figures, problems: problems(&status) })
     });
     // If this fails too, the status names the hold.

@@ -38,13 +38,24 @@ struct Tuning {
     checkpoint_after_ms: u64,
 }
 
+impl Status {
+    /// A drain that was killed has left its hold on time, and its own period.
+    fn own_period_ms(&self) -> Option<u64> {
+        let was_killed = self.problems.iter().any(|it| it.contains(UPGRADE_SOURCE));
+        match self.tuning.as_ref()?.checkpoint_after_ms {
+            DRAINING_PERIOD_MS if was_killed => Some(USUAL_PERIOD_MS),
+            period_ms => Some(period_ms),
+        }
+    }
+}
+
 impl OtherBuild<'_> {
     /// If it fails, time goes on.
     pub fn drain(&self) -> anyhow::Result<()> {
         if self.has("drain")? {
             return self.run(&["drain"]).map(drop);
         }
-        let period_ms = self.status()?.tuning.map(|it| it.checkpoint_after_ms);
+        let period_ms = self.status()?.own_period_ms();
         let interruption = Interruption::catch()?;
         if !self.has("expect")? {
             eprintln!("This release cannot hold time, so its ingests must have stopped.");
