@@ -7,6 +7,7 @@ mod damage;
 mod entry;
 mod feed;
 mod image;
+mod nat64;
 mod rows;
 
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use entry::{Entries, is_plain_name};
 pub use feed::{Feed, FeedError};
 pub use image::{List, ListHash};
+pub use nat64::Nat64;
 
 /// Of all the lists that are in force together. Control's snapshot holds them.
 pub const MAX_BYTES: usize = 64 << 20;

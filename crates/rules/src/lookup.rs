@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
-use seine_lists::List;
+use seine_lists::{List, Nat64};
 use seine_model::Addr;
 
 use crate::constant::Constant;
@@ -28,8 +28,9 @@ pub enum Lookup {
     },
     /// The name with the number that this gives, or no text.
     Names(Box<Lookup>, Vec<String>),
-    /// In a named list. Only a program that runs on workers has its entries.
-    Listed(Search, Option<List>),
+    /// In a named list. Only a program that runs on workers has its entries. An address that a
+    /// translator has made matches as its IPv4 host too.
+    Listed(Search, Option<List>, Option<Nat64>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,11 +49,15 @@ impl Search {
         if let Self::Prefix | Self::Domain = self { Repr::Text } else { Repr::Int }
     }
 
-    fn run(self, list: &List, value: Word, texts: &mut Texts) -> Word {
+    fn run(self, list: &List, nat64: Option<&Nat64>, value: Word, texts: &mut Texts) -> Word {
+        let prefix = || {
+            let addr = Addr(value).into();
+            list.prefix_of(addr).or_else(|| list.prefix_of(nat64?.host_behind(addr)?.into()))
+        };
         match self {
-            Self::HasPrefix => list.prefix_of(Addr(value).into()).is_some().into(),
+            Self::HasPrefix => prefix().is_some().into(),
             Self::HasText => list.has_name(texts.get(value)).into(),
-            Self::Prefix => list.prefix_of(Addr(value).into()).map_or(0, |prefix| {
+            Self::Prefix => prefix().map_or(0, |prefix| {
                 let is_host = prefix.prefix_len() == prefix.max_prefix_len();
                 let entry = if is_host { prefix.addr().to_string() } else { prefix.to_string() };
                 texts.add(entry.as_bytes())
@@ -136,7 +141,7 @@ impl Lookup {
     pub fn gives(&self) -> Repr {
         match self {
             Self::Names(..) => Repr::Text,
-            Self::Listed(search, _) => search.gives(),
+            Self::Listed(search, ..) => search.gives(),
             _ => Repr::Int,
         }
     }
@@ -178,8 +183,8 @@ impl Lookup {
     fn search(&self, value: Word, texts: &mut Texts) -> Word {
         match self {
             Self::Ints(ints, _) => ints.binary_search(&int(value)).is_ok().into(),
-            Self::Listed(search, list) => {
-                list.as_ref().map_or(0, |it| search.run(it, value, texts))
+            Self::Listed(search, list, nat64) => {
+                list.as_ref().map_or(0, |it| search.run(it, nat64.as_ref(), value, texts))
             }
             Self::Any(all) => all.iter().any(|it| it.find(value, texts) != 0).into(),
             Self::Names(..) => texts.add(self.name(value).unwrap_or_default().as_bytes()),

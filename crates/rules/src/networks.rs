@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use ipnet::IpNet;
+use seine_lists::Nat64;
 use seine_model::{Addr, Alert, Label, PortBlock, Way};
 
 use crate::RuleSet;
@@ -21,6 +22,8 @@ const PORT_BLOCK: &str = "port-block:";
 const NAT: &str = "nat";
 /// The network of the devices that send copies of traffic in a tunnel.
 const MIRRORS: &str = "mirrors";
+/// The network under which a translator shows IPv4 hosts.
+const NAT64: &str = "nat64";
 
 #[derive(Clone, Debug, Default)]
 pub struct Networks {
@@ -29,6 +32,7 @@ pub struct Networks {
     /// Gives an address's [`Allotment`].
     pub(crate) allotments: Option<Arc<Lookup>>,
     pub mirrors: Vec<RangeInclusive<Addr>>,
+    pub(crate) nat64: Nat64,
 }
 
 /// Gathers settings.
@@ -41,7 +45,16 @@ pub(crate) struct Builder {
 impl Networks {
     /// The setting for `--network NAME=PREFIX[,PREFIX…]`.
     pub fn network(flag: &str) -> Result<(String, String), String> {
-        setting(NETWORK, flag, "give NAME=PREFIX[,PREFIX…], such as subscribers=100.64.0.0/10")
+        let advice = "give NAME=PREFIX[,PREFIX…], such as subscribers=100.64.0.0/10";
+        let (key, value) = setting(NETWORK, flag, advice)?;
+        // Stored rules may have given this name to any network, so only a new flag is refused.
+        if key.strip_prefix(NETWORK) == Some(NAT64)
+            && let Some(odd) = prefixes(&value)?.iter().find(|it| Nat64::as_prefix(**it).is_none())
+        {
+            let lengths = Nat64::PREFIX_LENGTHS;
+            return Err(format!("{NAT64} takes IPv6 prefixes of {lengths:?} bits, not {odd}"));
+        }
+        Ok((key, value))
     }
 
     /// The setting for `--port-block PREFIX=SIZE[@FIRST]`.
@@ -137,9 +150,12 @@ impl Builder {
         let unnamed = nat.keys().filter(|nat| !named.keys().any(|prefix| prefix.contains(*nat)));
         named.extend(Vec::from_iter(unnamed.map(|prefix| (*prefix, NAT.to_owned()))));
         let allotments = Vec::from_iter(nat.iter().map(|(prefix, it)| (*prefix, it.number())));
-        let mirrors = named.iter().filter(|(_, name)| *name == MIRRORS);
+        let called = |wanted| named.iter().filter(move |it| it.1 == wanted).map(|it| *it.0);
         Networks {
-            mirrors: mirrors.map(|(it, _)| it.network().into()..=it.broadcast().into()).collect(),
+            mirrors: called(MIRRORS)
+                .map(|it| it.network().into()..=it.broadcast().into())
+                .collect(),
+            nat64: Nat64::with_own(called(NAT64)),
             names: (!named.is_empty()).then(|| Arc::new(Lookup::names(named))),
             allotments: (!nat.is_empty()).then(|| Arc::new(Lookup::by_prefix(&allotments, 0))),
         }

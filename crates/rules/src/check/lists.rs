@@ -7,12 +7,13 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use seine_lists::ListVersion;
+use seine_lists::{ListVersion, Nat64};
 
 use super::statements::Body;
 use crate::constant::Constant;
 use crate::diagnostics::{Checked, Error};
 use crate::graph::{FALSE, Node, Value, field};
+use crate::long_lists::is_from_rules;
 use crate::lookup::{Lookup, Search};
 use crate::operators::Binary;
 use crate::syntax::ast::Expr;
@@ -21,6 +22,7 @@ use crate::wire::Repr;
 
 pub struct Lists<'a> {
     loaded: &'a BTreeMap<String, ListVersion>,
+    nat64: &'a Nat64,
     folds_empty: bool,
     lookups: RefCell<BTreeMap<(String, Search), Arc<Lookup>>>,
     /// Each list and end that the handlers of alerts ask about, in the order of their bits.
@@ -38,9 +40,14 @@ pub struct ListUse {
 }
 
 impl<'a> Lists<'a> {
-    pub fn new(loaded: &'a BTreeMap<String, ListVersion>, folds_empty: bool) -> Self {
+    pub fn new(
+        loaded: &'a BTreeMap<String, ListVersion>,
+        nat64: &'a Nat64,
+        folds_empty: bool,
+    ) -> Self {
         Self {
             loaded,
+            nat64,
             folds_empty,
             lookups: RefCell::default(),
             asked_of_alerts: RefCell::default(),
@@ -61,7 +68,9 @@ impl<'a> Lists<'a> {
     fn lookup(&self, name: &str, search: Search) -> Option<Arc<Lookup>> {
         (!self.folds_empty || self.has_entries(name, search)).then(|| {
             let entries = self.loaded.get(name).and_then(|list| list.entries.clone());
-            let new = || Arc::new(Lookup::Listed(search, entries));
+            // A long constant must match as a short one does.
+            let nat64 = (!is_from_rules(name)).then(|| self.nat64.clone());
+            let new = || Arc::new(Lookup::Listed(search, entries, nat64));
             self.lookups.borrow_mut().entry((name.into(), search)).or_insert_with(new).clone()
         })
     }

@@ -69,7 +69,7 @@ pub fn check(
     }
 
     let zoned = !rule_set.zoneless_keys;
-    let lists = &Lists::new(&rule_set.lists, rule_set.layout_follows_data);
+    let lists = &Lists::new(&rule_set.lists, &networks.nat64, rule_set.layout_follows_data);
     let handlers = declared.iter().flat_map(|(rule, _)| &rule.items.handlers);
     let handled = handlers.flat_map(|it| &it.triggers).filter_map(|(trigger, _)| match trigger {
         ast::Trigger::Alert(rule) => Some(&rule.text),
@@ -89,7 +89,7 @@ pub fn check(
         rules = check_rules()?;
     }
     // A rule is laid out whatever its lists hold. They decide only which handlers can be spared.
-    let folded = &Lists::new(&rule_set.lists, true);
+    let folded = &Lists::new(&rule_set.lists, &networks.nat64, true);
     for (at, rule) in rules.iter_mut().enumerate() {
         if rule.handlers.iter().any(|handler| handler.list_use.has_idle_search) {
             let as_loaded = check_rule(at, folded).into_iter().flat_map(|rule| rule.handlers);

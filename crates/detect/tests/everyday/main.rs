@@ -1,0 +1,4 @@
+//! A carrier's everyday traffic names nobody, and the attacks that resemble it are still named.
+
+mod nat64;
+mod scene;

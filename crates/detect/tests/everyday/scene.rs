@@ -1,0 +1,113 @@
+//! Writes frames, and gives the alerts that the built-in rules raise on them.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use seine_detect::{Detector, Options, Reference};
+use seine_lists::{Entries, List};
+use seine_model::proto;
+use seine_model::tcp::{ACK, FIN, SYN};
+use seine_rules::RuleSet;
+
+/// An address and a port.
+pub type End = (IpAddr, u16);
+/// A segment's sender, its flags and its data.
+pub type Step = (bool, u8, &'static [u8]);
+
+pub const UP: bool = true;
+pub const DOWN: bool = false;
+pub const HANDSHAKE: [Step; 3] = [(UP, SYN, b""), (DOWN, SYN | ACK, b""), (UP, ACK, b"")];
+pub const TALK: [Step; 4] =
+    [(UP, ACK, b"\x80ask"), (DOWN, ACK, b"\x80say"), (UP, FIN | ACK, b""), (DOWN, FIN | ACK, b"")];
+
+pub fn addr(text: &str) -> IpAddr {
+    text.parse().unwrap()
+}
+
+pub fn ip(src: IpAddr, dst: IpAddr, protocol: u8, payload: &[u8]) -> Vec<u8> {
+    let len = |header: u16| (payload.len() as u16 + header).to_be_bytes();
+    match (src, dst) {
+        (IpAddr::V4(src), IpAddr::V4(dst)) => {
+            let middle = [0, 0, 0, 0, 60, protocol, 0, 0];
+            [&[0x45, 0], &len(20)[..], &middle, &src.octets(), &dst.octets(), payload].concat()
+        }
+        (IpAddr::V6(src), IpAddr::V6(dst)) => {
+            let start = [&[0x60, 0, 0, 0], &len(0)[..], &[protocol, 60]].concat();
+            [&start, &src.octets()[..], &dst.octets(), payload].concat()
+        }
+        _ => panic!("{src} cannot reach {dst}"),
+    }
+}
+
+pub fn tcp(from: End, to: End, (seq, ack): (u32, u32), flags: u8, data: &[u8]) -> Vec<u8> {
+    let (ports, numbers) = ([from.1, to.1].map(u16::to_be_bytes), [seq, ack].map(u32::to_be_bytes));
+    let rest = [0x50, flags, 0xff, 0xff, 0, 0, 0, 0];
+    ip(
+        from.0,
+        to.0,
+        proto::TCP,
+        &[ports.as_flattened(), numbers.as_flattened(), &rest, data].concat(),
+    )
+}
+
+#[derive(Clone)]
+pub struct Scene {
+    /// Each with its millisecond.
+    frames: Vec<(u32, Vec<u8>)>,
+    pub rules: RuleSet,
+    /// The most bytes of an IP packet that are captured.
+    pub snap_bytes: usize,
+}
+
+impl Scene {
+    pub fn new() -> Self {
+        Self { frames: Vec::new(), rules: RuleSet::builtin(), snap_bytes: usize::MAX }
+    }
+
+    pub fn listing(threat: &str) -> Self {
+        let entries = Entries { prefixes: vec![threat.parse().unwrap()], domains: Vec::new() };
+        let mut scene = Self::new();
+        scene.rules.lists.insert("threats".into(), List::new(entries).into());
+        scene
+    }
+
+    pub fn at(&mut self, ms: u32, frame: Vec<u8>) -> &mut Self {
+        self.frames.push((ms, frame));
+        self
+    }
+
+    /// Its segments come 5 ms apart.
+    pub fn connect(&mut self, ms: u32, client: End, server: End, steps: &[&[Step]]) -> &mut Self {
+        let (ends, mut next) = ([server, client], [5000, 1000]);
+        for (nth, (is_up, flags, data)) in (0..).zip(steps.concat()) {
+            let (own, other) = (usize::from(is_up), usize::from(!is_up));
+            self.at(
+                ms + 5 * nth,
+                tcp(ends[own], ends[other], (next[own], next[other]), flags, data),
+            );
+            next[own] += data.len() as u32 + u32::from(flags & (SYN | FIN) != 0);
+        }
+        self
+    }
+
+    /// Each rule that fires, with the host that it names.
+    pub fn named(&mut self) -> Vec<String> {
+        self.frames.sort_by_key(|frame| frame.0);
+        let mut pcap = [0xa1b2_c3d4, 0x4_0002, 0, 0, 65_535, 101].map(u32::to_le_bytes).concat();
+        for (ms, frame) in &self.frames {
+            let kept = frame.len().min(self.snap_bytes);
+            let head =
+                [1_800_000_000 + ms / 1000, ms % 1000 * 1000, kept as u32, frame.len() as u32];
+            pcap.extend([head.map(u32::to_le_bytes).as_flattened(), &frame[..kept]].concat());
+        }
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, pcap).unwrap();
+        let inputs = vec![("tap".into(), seine_capture::open(file.path()).unwrap())];
+        let options = Options::new(Arc::new(Detector::compile(&self.rules).unwrap()));
+        let mut named = std::collections::BTreeSet::new();
+        Reference::run(inputs, options, |alert| {
+            named.insert(format!("{} {}", alert.rule, alert.endpoints.client));
+        });
+        named.into_iter().collect()
+    }
+}
