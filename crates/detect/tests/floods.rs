@@ -148,17 +148,24 @@ fn a_forged_source_takes_few_bytes_for_its_window_and_then_none() {
 }
 
 /// A key that is still in use when its chunk is swept moves to a new one, which lasts a whole window.
+/// So the worst case is a last use just after the first.
 #[test]
-#[should_panic(expected = "bytes outlast every window")]
-fn known_issue_a_key_keeps_its_memory_for_up_to_two_windows() {
-    let (rng, mut pipeline) = (&mut Rng::with_seed(1), Pipeline::new());
-    for (seconds, is_flooded) in [(50, true), (9, false), (150, true), (1_000, false)] {
-        for _ in 0..seconds {
-            pipeline.run_a_second(if is_flooded { a_second_of(FROM_A_64, rng) } else { vec![] });
+fn a_key_keeps_its_memory_for_at_most_two_windows() {
+    const WINDOW_S: u64 = 100;
+    let few_sources: Forger =
+        |rng| syn(Addr::v4(rng.u32(1..500) << 8), Addr::v4(rng.u32(1 << 28..)), rng.u16(..));
+    for forger in [FROM_A_64, few_sources] {
+        for seconds in [1, 3, WINDOW_S / 2, WINDOW_S + 3] {
+            let (rng, mut pipeline) = (&mut Rng::with_seed(seconds), Pipeline::new());
+            pipeline.change_rules(&[&format!("all.window={WINDOW_S}")]);
+            (0..seconds).for_each(|_| pipeline.run_a_second(a_second_of(forger, rng)));
+            // The last probes are missed in this second.
+            pipeline.run_a_second(Vec::new());
+            assert!(pipeline.cell.memory_bytes() > 0);
+            (0..2 * WINDOW_S).for_each(|_| pipeline.run_a_second(Vec::new()));
+            assert_eq!(pipeline.cell.memory_bytes(), 0, "after {seconds} s of use");
         }
     }
-    let left = pipeline.memory_bytes();
-    assert!(left < 4_096, "{left} bytes outlast every window");
 }
 
 /// A cell's share of a carrier's flood, in which each /24 has about 40 or 140 sources a minute.
