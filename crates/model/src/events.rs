@@ -76,7 +76,11 @@ declare_events! {
         registered_domain: &'a [u8],
         cut_bytes: u16 = "those that a snap length has taken, if it cut the name",
     }
-    DnsAnswered "dns_answered" "a DNS response reports no error" { name: &'a [u8] = "or `\"\"`" }
+    DnsAnswered "dns_answered" "a DNS response reports no error" {
+        name: &'a [u8] = "or `\"\"`",
+        empty: bool = "if it has no record to give, and is no referral",
+        registered_domain: &'a [u8] = "of an empty one, or `\"\"`",
+    }
     TlsHello "tls_hello" "a ClientHello" { name: &'a [u8] = "of the server, or `\"\"`" }
 
     StreamMatch "stream" "a pattern's first match in one direction of a TCP flow" {

@@ -1,4 +1,5 @@
 //! A carrier's everyday traffic names nobody, and the attacks that resemble it are still named.
 
+mod names;
 mod nat64;
 mod scene;

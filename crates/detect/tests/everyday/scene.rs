@@ -1,6 +1,6 @@
 //! Writes frames, and gives the alerts that the built-in rules raise on them.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 
 use seine_detect::{Detector, Options, Reference};
@@ -8,6 +8,8 @@ use seine_lists::{Entries, List};
 use seine_model::proto;
 use seine_model::tcp::{ACK, FIN, SYN};
 use seine_rules::RuleSet;
+
+pub const NOBODY: [&str; 0] = [];
 
 /// An address and a port.
 pub type End = (IpAddr, u16);
@@ -24,6 +26,14 @@ pub fn addr(text: &str) -> IpAddr {
     text.parse().unwrap()
 }
 
+/// The address so far after another.
+pub fn after(first: IpAddr, nth: u32) -> IpAddr {
+    match first {
+        IpAddr::V4(first) => Ipv4Addr::from_bits(first.to_bits() + nth).into(),
+        IpAddr::V6(first) => Ipv6Addr::from_bits(first.to_bits() + u128::from(nth)).into(),
+    }
+}
+
 pub fn ip(src: IpAddr, dst: IpAddr, protocol: u8, payload: &[u8]) -> Vec<u8> {
     let len = |header: u16| (payload.len() as u16 + header).to_be_bytes();
     match (src, dst) {
@@ -37,6 +47,11 @@ pub fn ip(src: IpAddr, dst: IpAddr, protocol: u8, payload: &[u8]) -> Vec<u8> {
         }
         _ => panic!("{src} cannot reach {dst}"),
     }
+}
+
+pub fn udp(from: End, to: End, payload: &[u8]) -> Vec<u8> {
+    let header = [from.1, to.1, payload.len() as u16 + 8, 0].map(u16::to_be_bytes);
+    ip(from.0, to.0, proto::UDP, &[header.as_flattened(), payload].concat())
 }
 
 pub fn tcp(from: End, to: End, (seq, ack): (u32, u32), flags: u8, data: &[u8]) -> Vec<u8> {

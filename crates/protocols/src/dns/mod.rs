@@ -20,6 +20,7 @@ use crate::thinning::Kept;
 
 const PORTS: &[u16] = &[53];
 const INTERNET_CLASS: u16 = 1;
+const ANSWER_COUNT: std::ops::Range<usize> = 6..8;
 /// Of a message over TCP, only its length, header and first question are held. An NXDOMAIN is held
 /// further, since its last record may extend the code.
 const MAX_HELD_BYTES: usize = 2 + HEADER_BYTES + MAX_NAME_BYTES + 2;
@@ -40,6 +41,14 @@ fn kind_by_header(message: &[u8]) -> Option<EventKind> {
 fn kind(message: &[u8]) -> Option<EventKind> {
     let is_extended = || extended_code(message).is_some_and(|upper_bits| upper_bits != 0);
     kind_by_header(message).filter(|&kind| kind != EventKind::Nxdomain || !is_extended())
+}
+
+/// Whether a response of the name's own server, or of a resolver, holds no answer. Any other refers.
+fn is_empty(message: &[u8]) -> bool {
+    const AUTHORITATIVE: u16 = 0x0400;
+    const RECURSIVE: u16 = 0x0080;
+    number_at(message, 2).is_some_and(|flags| flags & (AUTHORITATIVE | RECURSIVE) != 0)
+        && number_at(message, ANSWER_COUNT.start) == Some(0)
 }
 
 /// Whether the header is a stub resolver's: recursion is desired, and there is one question.
@@ -98,7 +107,11 @@ fn read(message: &[u8], emit: Emit) {
     let (question, name) = name.read(message).unzip();
     let name = name.unwrap_or_default();
     if kind == Some(EventKind::DnsAnswered) {
-        return emit(Finding { data: EventData::DnsAnswered { name }, from_client: false });
+        let empty = is_empty(message);
+        let registered_domain =
+            if empty { registered_domain(name, last_two_labels(name)) } else { b"" };
+        let data = EventData::DnsAnswered { name, empty, registered_domain };
+        return emit(Finding { data, from_client: false });
     }
     let domain = last_two_labels(name);
     let registered_domain = registered_domain(name, domain);
@@ -141,6 +154,10 @@ fn keep(message: &[u8], kept: &mut Kept) {
         Some(Question { name_end, compressed: false, .. }) => {
             let type_and_class_bytes = if kind == Some(EventKind::DnsQuery) { 4 } else { 0 };
             kept.add(2..6);
+            // Filler stands for any other count.
+            if kind == Some(EventKind::DnsAnswered) && is_empty(message) {
+                kept.add(ANSWER_COUNT);
+            }
             kept.add(HEADER_BYTES..name_end + type_and_class_bytes);
         }
         _ => kept.all(),

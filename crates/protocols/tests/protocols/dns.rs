@@ -127,7 +127,8 @@ fn only_the_flags_and_first_question_are_shipped() {
         Tap::new().kept(Packet { proto: proto::UDP, ..segment(53, false, &payload) })
     };
     assert_eq!(kept(NXDOMAIN), [2..6, 12..20]);
-    assert_eq!(kept(ANSWER), [2..6, 12..20]);
+    assert_eq!(kept(ANSWER), [2..8, 12..20], "it is empty");
+    assert_eq!(kept(ANSWER & !0x0480), [2..6, 12..20]);
 }
 
 #[test]

@@ -25,7 +25,7 @@ const FIELDS_IN_0_1: [(EventKind, usize); 9] = [
 ];
 
 /// The names that no field had in 0.3.0. A definition written then may have one, and hides the field.
-pub const NAMES_SINCE_0_3: [&str; 8] = [
+pub const NAMES_SINCE_0_3: &[&str] = &[
     "refused_tries",
     "sent_bytes",
     "doubtful",
@@ -34,6 +34,7 @@ pub const NAMES_SINCE_0_3: [&str; 8] = [
     "reply_seq",
     "reply_mark",
     "cut_bytes",
+    "empty",
 ];
 
 #[derive(Clone)]

@@ -1,0 +1,89 @@
+//! Empty answers, and long names that hold no data.
+
+use fastrand::Rng;
+
+use crate::scene::{NOBODY, Scene, addr, after, udp};
+
+pub const A: u16 = 1;
+const TXT: u16 = 16;
+const AAAA: u16 = 28;
+const HTTPS: u16 = 65;
+const BASE_36: &[u8] = b"abcdefghijklmnopqrstuvwxyz0123456789";
+
+/// A response's flags, and how many answers it has.
+pub const RECORD: (u16, u16) = (0x8180, 1);
+const EMPTY: (u16, u16) = (0x8180, 0);
+const REFERRAL: (u16, u16) = (0x8000, 0);
+
+fn random(rng: &mut Rng, alphabet: &[u8], len: usize) -> String {
+    (0..len).map(|_| char::from(alphabet[rng.usize(..alphabet.len())])).collect()
+}
+
+pub fn message((flags, answers): (u16, u16), name: &str, kind: u16) -> Vec<u8> {
+    let mut bytes = [7, flags, 1, answers, 0, 0].map(u16::to_be_bytes).concat();
+    for label in name.split('.').chain([""]) {
+        bytes.extend([&[label.len() as u8], label.as_bytes()].concat());
+    }
+    [bytes, [kind, 1].map(u16::to_be_bytes).concat()].concat()
+}
+
+/// The numbers of a client and of a server.
+type Hosts = (u32, u32);
+
+fn look_up(scene: &mut Scene, ms: u32, hosts: Hosts, (name, kind): (&str, u16), reply: (u16, u16)) {
+    let client = (after(addr("10.0.0.1"), hosts.0), 20_000 + (ms % 40_000) as u16);
+    let server = (after(addr("192.0.2.53"), hosts.1), 53);
+    scene.at(ms, udp(client, server, &message((0x100, 0), name, kind)));
+    scene.at(ms + 30, udp(server, client, &message(reply, name, kind)));
+}
+
+/// So many random names in 40 s.
+fn tenants(count: u32, mut ask: impl FnMut(&mut Scene, &mut Rng, u32, &str)) -> Vec<String> {
+    let (mut scene, rng) = (Scene::new(), &mut Rng::with_seed(count.into()));
+    for nth in 0..count {
+        let name = random(rng, BASE_36, 12) + ".cloud.example";
+        ask(&mut scene, rng, nth * 40_000 / count, &name);
+    }
+    scene.named()
+}
+
+#[test]
+fn random_names_with_empty_answers_of_any_type_are_a_flood() {
+    for (kind, reply) in [(A, EMPTY), (AAAA, EMPTY), (TXT, EMPTY), (HTTPS, (0x8400, 0))] {
+        let named =
+            tenants(800, |scene, _, ms, name| look_up(scene, ms, (0, 0), (name, kind), reply));
+        assert!(named.contains(&"domain_flood 10.0.0.1".into()), "{kind}: {named:?}");
+    }
+}
+
+#[test]
+fn good_look_ups_do_not_hide_it_nor_do_many_bots() {
+    let among_others = tenants(800, |scene, _, ms, name| {
+        look_up(scene, ms, (0, 0), (name, A), EMPTY);
+        (1..4).for_each(|nth| look_up(scene, ms + nth, (0, 0), ("www.cloud.example", A), RECORD));
+    });
+    assert_eq!(among_others, ["subdomain_flood 10.0.0.1"]);
+    let shared = tenants(2500, |scene, rng, ms, name| {
+        look_up(scene, ms, (rng.u32(..40), 0), (name, AAAA), EMPTY);
+    });
+    assert!(matches!(&shared[..], [one] if one.starts_with("domain_flood")), "{shared:?}");
+}
+
+#[test]
+fn real_names_may_lack_some_types_whichever_server_is_asked_first() {
+    for (servers, kinds) in [(1, [AAAA, HTTPS, A]), (1, [A, AAAA, HTTPS]), (4, [AAAA, A, HTTPS])] {
+        let named = tenants(2000, |scene, rng, ms, name| {
+            for (nth, kind) in (0..).zip(kinds) {
+                let reply = if kind == A { RECORD } else { EMPTY };
+                look_up(scene, ms + nth, (0, rng.u32(..servers)), (name, kind), reply);
+            }
+        });
+        assert_eq!(named, NOBODY, "{servers} {kinds:?}");
+    }
+}
+
+#[test]
+fn a_referral_is_a_good_answer() {
+    let named = tenants(800, |scene, _, ms, name| look_up(scene, ms, (0, 0), (name, A), REFERRAL));
+    assert_eq!(named, NOBODY);
+}
