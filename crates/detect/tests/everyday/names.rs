@@ -87,3 +87,44 @@ fn a_referral_is_a_good_answer() {
     let named = tenants(800, |scene, _, ms, name| look_up(scene, ms, (0, 0), (name, A), REFERRAL));
     assert_eq!(named, NOBODY);
 }
+
+type Name = fn(&mut Rng) -> String;
+
+/// 300 such names in 45 s, after plain ones at this server.
+fn long_names(name: Name, resolver: u32, snap_bytes: usize) -> Vec<String> {
+    let (mut scene, rng) = (Scene::new(), &mut Rng::with_seed(1));
+    scene.snap_bytes = snap_bytes;
+    (0..2).for_each(|ms| look_up(&mut scene, ms, (0, resolver), ("www.example.com", A), RECORD));
+    (0..300)
+        .for_each(|nth| look_up(&mut scene, 200_000 + nth * 150, (0, 0), (&name(rng), A), RECORD));
+    scene.named()
+}
+
+fn hex(rng: &mut Rng, len: usize) -> String {
+    random(rng, b"0123456789abcdef", len)
+}
+
+#[test]
+fn labels_that_a_provider_hands_out_are_no_data_at_the_clients_resolver() {
+    let handed_out: [Name; 3] = [
+        |rng| format!("192-0-2-{}.k51{}.libp2p.direct", rng.u8(..), random(rng, BASE_36, 59)),
+        |rng| format!("bafy{}.ipfs.dweb.link", random(rng, BASE_36, 55)),
+        |rng| format!("{}-{}.us-east-1.elb.amazonaws.com", hex(rng, 32), rng.u32(1 << 30..)),
+    ];
+    for name in handed_out {
+        assert_eq!(long_names(name, 0, usize::MAX), NOBODY);
+        assert_eq!(long_names(name, 1, usize::MAX), ["dns_tunnel 10.0.0.1"], "at its own server");
+    }
+}
+
+#[test]
+fn such_a_suffix_hides_no_other_data() {
+    let tunnels: [Name; 3] = [
+        |rng| format!("192-0-2-1.{}.tunnel.example", hex(rng, 62)),
+        |rng| format!("{}.k51{}.libp2p.direct", hex(rng, 60), hex(rng, 8)),
+        |rng| hex(rng, 60) + ".com",
+    ];
+    for name in tunnels {
+        assert_eq!(long_names(name, 0, usize::MAX), ["dns_tunnel 10.0.0.1"]);
+    }
+}
