@@ -128,3 +128,51 @@ fn such_a_suffix_hides_no_other_data() {
         assert_eq!(long_names(name, 0, usize::MAX), ["dns_tunnel 10.0.0.1"]);
     }
 }
+
+fn region(rng: &mut Rng) -> &'static str {
+    ["us-east-1", "us-west-2", "eu-west-1", "eu-central-1", "ap-southeast-2"][rng.usize(..5)]
+}
+
+/// An IPv4 packet has 41 bytes before the first of its name.
+const SNAPS: [usize; 9] = [54, 82, 86, 94, 104, 114, 126, 136, 146];
+
+#[test]
+fn honest_long_names_may_be_cut_anywhere() {
+    let honest: [Name; 6] = [
+        |rng| format!("{}-{}.{}.elb.amazonaws.com", hex(rng, 32), rng.u32(..), region(rng)),
+        |rng| {
+            format!("internal-{}-{}.{}.elb.amazonaws.com", hex(rng, 32), rng.u32(..), region(rng))
+        },
+        |rng| {
+            let (app, id, number) = (random(rng, BASE_36, 8), hex(rng, 10), rng.u32(..));
+            format!("dualstack.k8s-default-{app}-{id}-{number}.{}.elb.amazonaws.com", region(rng))
+        },
+        |rng| hex(rng, 32) + "-measures-the-nearest-cache.edge.eu-central-1.cdn.example",
+        |rng| {
+            let (id, zone) = (hex(rng, 16), random(rng, BASE_36, 8));
+            format!(
+                "vpce-0{id}-{zone}.vpce-svc-0123456789abcdef0.{}.vpce.amazonaws.com",
+                region(rng)
+            )
+        },
+        |rng| format!("192-0-2-{}.k51{}.libp2p.direct", rng.u8(..), random(rng, BASE_36, 59)),
+    ];
+    let cases = (0..honest.len()).flat_map(|nth| SNAPS.map(|snap| (nth, snap)));
+    let named = cases.filter(|&(nth, snap)| !long_names(honest[nth], 0, snap).is_empty());
+    assert_eq!(Vec::from_iter(named), []);
+}
+
+#[test]
+fn a_tunnels_may_not() {
+    let tunnels: [Name; 4] = [
+        |rng| hex(rng, 60) + ".t.example",
+        |rng| format!("{}.{}.t.example", hex(rng, 50), hex(rng, 50)),
+        |rng| {
+            format!("{}-{}.{}.{}.t.example", hex(rng, 30), hex(rng, 30), hex(rng, 60), hex(rng, 60))
+        },
+        |rng| hex(rng, 60) + ".under-a-long-domain-of-its-own.that-passes-for-a-cloud.example",
+    ];
+    let cases = (0..tunnels.len()).flat_map(|nth| SNAPS[1..].iter().map(move |&snap| (nth, snap)));
+    let missed = cases.filter(|&(nth, snap)| long_names(tunnels[nth], 0, snap).is_empty());
+    assert_eq!(Vec::from_iter(missed), []);
+}
