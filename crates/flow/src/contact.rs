@@ -5,12 +5,13 @@
 //!
 //! For rules that keep scores, the timer that finds a silence also reports an answer or a refusal.
 //! They see contacts in the order of their tries, so the misses of a burst do not follow its answers.
+//! By then it also shows whether a handshake was only a SYN proxy's, in front of a closed port.
 
 use seine_model::{EventData, proto, sctp, tcp};
 
 use crate::flow::{Flow, Segment, bit, of};
 use crate::key::Side;
-use crate::life::{Input, Life};
+use crate::life::{Input, Life, UNSETTLED};
 
 /// Without a handshake, this many packets with no answer are a conversation whose other half the
 /// tap does not see. Scanners repeat a probe fewer times.
@@ -28,7 +29,19 @@ pub fn await_it(flow: &mut Flow) {
 
 #[inline]
 pub fn is_awaited(flow: &Flow) -> bool {
-    flow.has(bit::UNANSWERED)
+    flow.has(bit::UNANSWERED) && !is_bare(flow.state)
+}
+
+/// Whether its contact is made but not reported, and no data has followed its handshake.
+#[inline]
+pub fn is_bare(state: u16) -> bool {
+    (state & bit::UNANSWERED == bit::BARE) & (state & HANDSHAKE != 0)
+}
+
+/// Whether it has yet to be seen what comes of a try, or of a close.
+#[inline]
+pub fn is_undecided(state: u16) -> bool {
+    state & UNSETTLED & !(u16::from(is_bare(state)) * bit::BARE) != 0
 }
 
 /// Whether it began with a SYN-ACK, and no try of its client is under way.
@@ -112,6 +125,22 @@ impl<S: FnMut(Side, EventData<'static>, bool)> Life<'_, S> {
         } else if !self.config.delays_contacts {
             self.flow.state &= !bit::DUE;
             self.event(opener, made(answered));
+        } else if has_handshake && !packet.has_data {
+            self.flow.state |= bit::BARE;
+        }
+    }
+
+    /// Takes a later segment of a flow that [is bare](is_bare). A SYN proxy answers for any port, and
+    /// passes on the refusal of a closed one.
+    #[inline(always)]
+    pub fn follow_handshake(&mut self, packet: Input, segment: Option<Segment>) {
+        let flow = &mut self.flow;
+        let (client, is_reset) = (flow.client(), segment == Some(Segment::Reset));
+        // A server may answer a health check's FIN so.
+        if is_reset && packet.sender != client && !flow.has(of(client, bit::FINISHED)) {
+            flow.state = flow.state & !bit::BARE | ONE_PACKET;
+        } else if packet.has_data && !is_reset {
+            flow.state &= !bit::BARE;
         }
     }
 
@@ -123,6 +152,9 @@ impl<S: FnMut(Side, EventData<'static>, bool)> Life<'_, S> {
         }
         self.flow.state &= !bit::DUE;
         let answered = self.flow.has(of(!opener, bit::SENT));
+        if is_bare(self.flow.state) {
+            self.flow.state &= !bit::BARE;
+        }
         let verdict = match is_awaited(&self.flow) | self.flow.has_failed() {
             false => made(answered),
             true => EventData::ContactMissed {

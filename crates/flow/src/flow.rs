@@ -30,6 +30,8 @@ pub mod bit {
     pub const READ_OUT: u16 = 1 << 12;
     /// While a contact is awaited: a count of the opener's packets, which starts at one.
     pub const UNANSWERED: u16 = 0b11 << 13;
+    /// In the place of that count, which a handshake has no use for: it is whole, and no data has followed.
+    pub const BARE: u16 = 0b10 << 13;
     /// Its timer has yet to report its contact.
     pub const DUE: u16 = 1 << 15;
 }

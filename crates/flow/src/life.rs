@@ -100,6 +100,8 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
         if !is_forgotten && !restarts(&self.flow, segment, sender) {
             if contact::is_awaited(&self.flow) {
                 self.weigh(packet, segment);
+            } else if contact::is_bare(self.flow.state) {
+                self.follow_handshake(packet, segment);
             }
         } else if segment == Some(Segment::Reset) && flags & (tcp::SYN | tcp::FIN) == 0 {
             // No host sends a RST with a SYN or a FIN for a connection that it does not know.
@@ -306,8 +308,9 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
 #[cold]
 pub fn take_back_close(flow: &mut Flow, before: u16, deadline: Time) {
     let closing = bit::CLOSED | of(Side::Low, bit::FINISHED) | of(Side::High, bit::FINISHED);
-    if before & UNSETTLED == 0 && before != bit::HAS_CONNECTION {
-        (flow.state, flow.deadline) = (flow.state & !closing | before & closing, deadline);
+    if !contact::is_undecided(before) && before != bit::HAS_CONNECTION {
+        let undone = closing | bit::UNANSWERED;
+        (flow.state, flow.deadline) = (flow.state & !undone | before & undone, deadline);
     }
 }
 

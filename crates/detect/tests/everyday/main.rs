@@ -3,3 +3,4 @@
 mod names;
 mod nat64;
 mod scene;
+mod syn_proxies;

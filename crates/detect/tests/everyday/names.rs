@@ -4,14 +4,14 @@ use fastrand::Rng;
 
 use crate::scene::{NOBODY, Scene, addr, after, udp};
 
-pub const A: u16 = 1;
+const A: u16 = 1;
 const TXT: u16 = 16;
 const AAAA: u16 = 28;
 const HTTPS: u16 = 65;
 const BASE_36: &[u8] = b"abcdefghijklmnopqrstuvwxyz0123456789";
 
 /// A response's flags, and how many answers it has.
-pub const RECORD: (u16, u16) = (0x8180, 1);
+const RECORD: (u16, u16) = (0x8180, 1);
 const EMPTY: (u16, u16) = (0x8180, 0);
 const REFERRAL: (u16, u16) = (0x8000, 0);
 
@@ -19,7 +19,7 @@ fn random(rng: &mut Rng, alphabet: &[u8], len: usize) -> String {
     (0..len).map(|_| char::from(alphabet[rng.usize(..alphabet.len())])).collect()
 }
 
-pub fn message((flags, answers): (u16, u16), name: &str, kind: u16) -> Vec<u8> {
+fn message((flags, answers): (u16, u16), name: &str, kind: u16) -> Vec<u8> {
     let mut bytes = [7, flags, 1, answers, 0, 0].map(u16::to_be_bytes).concat();
     for label in name.split('.').chain([""]) {
         bytes.extend([&[label.len() as u8], label.as_bytes()].concat());
