@@ -117,15 +117,16 @@ impl<S: FnMut(Side, EventData<'static>, bool)> Life<'_, S> {
             return;
         }
         flow.state &= !bit::UNANSWERED;
+        let bare = has_handshake && !packet.has_data;
         if !flow.has(bit::DUE) {
-            self.event(opener, made(answered));
+            self.event(opener, made(answered, bare));
         } else if self.is_stray() {
             // A connection that is met in mid-stream says nothing of how its client fares.
             self.flow.state &= !bit::DUE;
         } else if !self.config.delays_contacts {
             self.flow.state &= !bit::DUE;
-            self.event(opener, made(answered));
-        } else if has_handshake && !packet.has_data {
+            self.event(opener, made(answered, bare));
+        } else if bare {
             self.flow.state |= bit::BARE;
         }
     }
@@ -152,16 +153,18 @@ impl<S: FnMut(Side, EventData<'static>, bool)> Life<'_, S> {
         }
         self.flow.state &= !bit::DUE;
         let answered = self.flow.has(of(!opener, bit::SENT));
-        if is_bare(self.flow.state) {
+        let bare = is_bare(self.flow.state);
+        if bare {
             self.flow.state &= !bit::BARE;
         }
         let verdict = match is_awaited(&self.flow) | self.flow.has_failed() {
-            false => made(answered),
+            false => made(answered, bare),
             true => EventData::ContactMissed {
                 stray: self.is_stray(),
                 refused,
                 followed_up: self.flow.has(bit::CLIENT_ACKED) & !answered,
                 repeated: false,
+                explained: false,
             },
         };
         self.event(opener, verdict);
@@ -182,6 +185,6 @@ impl<S: FnMut(Side, EventData<'static>, bool)> Life<'_, S> {
 }
 
 /// The history fills in the rest.
-fn made(answered: bool) -> EventData<'static> {
-    EventData::ContactMade { answered, late: false, stray: false }
+fn made(answered: bool, bare: bool) -> EventData<'static> {
+    EventData::ContactMade { answered, late: false, stray: false, bare }
 }

@@ -1,5 +1,5 @@
 //! What an address pair has lately done, beyond the life of its flows: which services the client
-//! has reached or missed, and which credentials it has sent.
+//! has reached or missed, whether the two have talked, and which credentials it has sent.
 //!
 //! Every event passes through here on its way to the rules. Doing this once spares each rule a
 //! table of its own, and the store an update for each connection.
@@ -10,10 +10,10 @@ use seine_model::{
 };
 use seine_protocols::Service;
 
-use crate::Config;
 use crate::flow::{Flow, serial};
 use crate::key::{Ends, Seed, Side};
 use crate::memories::{Known, MS, Memories, Name};
+use crate::{Config, acquaintance};
 
 /// In the place of a protocol, in the key of some credentials. No event has it.
 const CREDENTIALS: u8 = u8::MAX;
@@ -49,14 +49,18 @@ impl History {
         Self { memories: Memories::new(seed) }
     }
 
-    /// Starts loading what a contact between these ends will look up, and gives a hash to go on with.
+    /// Starts loading what a contact between these ends will look up, and gives the hashes to go on with.
     #[inline(always)]
-    pub fn prefetch_group(&self, ends: &Endpoints) -> u64 {
-        let name = self.memories.service(ends);
-        self.memories.prefetch_packed(name);
-        let hash = self.memories.hash(name);
-        self.memories.table.prefetch_groups(hash);
-        hash
+    pub fn prefetch_group(&self, ends: &Endpoints) -> [u64; 2] {
+        [self.memories.service(ends), acquaintance::name(&self.memories, ends)].map(
+            #[inline(always)]
+            |name| {
+                self.memories.prefetch_packed(name);
+                let hash = self.memories.hash(name);
+                self.memories.table.prefetch_groups(hash);
+                hash
+            },
+        )
     }
 
     #[inline(always)]
@@ -89,16 +93,20 @@ impl History {
             *routine = memories.find_or_add(account, now, Some(REACHED), ROUTINE).is_some();
         }
         match &mut event.data {
-            EventData::ContactMade { late, stray, .. } => {
+            EventData::ContactMade { answered, late, stray, bare } => {
                 let (service, life) = (memories.service(ends), limits.contact * KNOWN_FOR);
-                let Some(mut known) = memories.find_or_add(service, now, Some(REACHED), life)
-                else {
-                    return true;
-                };
-                (*late, *stray) = (matches!(known.state(), MISSED | STRAY), known.state() == STRAY);
-                renew(&mut known, REACHED, limits.contact)
+                let known = memories.find_or_add(service, now, Some(REACHED), life);
+                let is_new = known.is_none_or(|mut known| {
+                    let state = known.state();
+                    (*late, *stray) = (matches!(state, MISSED | STRAY), state == STRAY);
+                    renew(&mut known, REACHED, limits.contact)
+                });
+                if is_new && *answered && !*bare {
+                    acquaintance::note(memories, ends, now, limits);
+                }
+                is_new
             }
-            EventData::ContactMissed { stray, refused, repeated, .. } => {
+            EventData::ContactMissed { stray, refused, repeated, explained, .. } => {
                 // A stray segment to the higher port is a server's, and that port is no service.
                 let is_service = !*stray || ends.server_port <= ends.client_port;
                 let (service, missed) =
@@ -109,21 +117,23 @@ impl History {
                     is_service.then_some(missed),
                     limits.contact,
                 );
-                let Some(mut known) = known else { return true };
-                let state = known.state();
-                match state {
-                    CLOSED => *refused = true,
-                    // Rules may pass over a stray miss, so it does not stand for a real try.
-                    STRAY if !*stray => {}
-                    STRAY | MISSED => *repeated = true,
-                    REACHED | LOST if !*stray => {
-                        renew(&mut known, LOST, limits.contact);
-                        event.data = EventData::ContactLost {};
-                        return state == REACHED;
+                if let Some(mut known) = known {
+                    let state = known.state();
+                    match state {
+                        CLOSED => *refused = true,
+                        // Rules may pass over a stray miss, so it does not stand for a real try.
+                        STRAY if !*stray => {}
+                        STRAY | MISSED => *repeated = true,
+                        REACHED | LOST if !*stray => {
+                            renew(&mut known, LOST, limits.contact);
+                            event.data = EventData::ContactLost {};
+                            return state == REACHED;
+                        }
+                        _ => return false,
                     }
-                    _ => return false,
+                    known.set(if state == STRAY { missed } else { MISSED }, limits.contact);
                 }
-                known.set(if state == STRAY { missed } else { MISSED }, limits.contact);
+                *explained = !*stray && !*repeated && acquaintance::excuses(memories, ends, now);
                 true
             }
             &mut EventData::PortAnnounced { from_client, port } => {

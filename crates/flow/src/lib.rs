@@ -7,6 +7,7 @@
 //! Packets come in bursts. `plan` finds a burst's flows and applies the packets that only keep them
 //! alive. `turns` takes the rest in order, by the rules in `life` and `contact`, and `tcp` reads their streams.
 
+mod acquaintance;
 mod config;
 mod contact;
 mod counts;

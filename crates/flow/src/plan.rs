@@ -88,7 +88,7 @@ impl Plan {
             burst.series.push(series);
             if config.wants_contacts() {
                 self.services
-                    .push(history.prefetch_group(&Ends(&timer.ends).endpoints(timer.sender)));
+                    .extend(history.prefetch_group(&Ends(&timer.ends).endpoints(timer.sender)));
             }
         }
         let reaper = &mut FlowReaper { seed, now: *now, connections };

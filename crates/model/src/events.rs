@@ -23,12 +23,14 @@ declare_events! {
         answered: bool = "unless the tap saw only the client go on",
         late: bool = "if it takes back a miss",
         stray: bool = "if that miss was stray",
+        bare: bool = "if no data has followed its handshake yet",
     }
     ContactMissed "contact_missed" "a try comes to nothing, at a service that the client has not just reached" {
         stray: bool = "if it was a TCP segment with no handshake",
         refused: bool = "if a RST ended it, or the server said that the port is closed",
         followed_up: bool = "if the client sent an ACK, though no answer was seen",
         repeated: bool = "if the client has just missed this service",
+        explained: bool = "if the two hosts have just talked",
     }
 
     LoginFailed "login_failed" "the server refuses credentials" {

@@ -9,7 +9,13 @@ const FOLLOWED_UP: EventData = missed(true);
 const PING: EventData = EventData::ProbeUnanswered {};
 
 const fn missed(followed_up: bool) -> EventData<'static> {
-    EventData::ContactMissed { stray: false, refused: false, followed_up, repeated: false }
+    EventData::ContactMissed {
+        stray: false,
+        refused: false,
+        followed_up,
+        repeated: false,
+        explained: false,
+    }
 }
 
 /// The end of the wait for a try that the source of this rank carried.

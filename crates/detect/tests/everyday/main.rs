@@ -1,5 +1,6 @@
 //! A carrier's everyday traffic names nobody, and the attacks that resemble it are still named.
 
+mod acquaintances;
 mod names;
 mod nat64;
 mod scene;

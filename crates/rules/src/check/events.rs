@@ -35,6 +35,8 @@ pub const NAMES_SINCE_0_3: &[&str] = &[
     "reply_mark",
     "cut_bytes",
     "empty",
+    "bare",
+    "explained",
 ];
 
 #[derive(Clone)]
