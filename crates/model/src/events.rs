@@ -156,6 +156,7 @@ declare_events! {
     FlowJoined "flow_joined" "the first packet of a flow's second side, except in TCP. Its sender is the client." { flags: u8 }
     ContactWithheld "contact_withheld" "a `contact_missed` that is no repeat is withheld because frames of its pair may be lost" {}
     FlowRepeated "flow_repeated" "a UDP flow goes on, at most once in each 4.3 s of its age. The packet's sender is the client." { answered: bool = "if both sides have sent" }
+    TunnelProbed "tunnel_probed" "a flow starts with a tunnel's packet that its receiver would send back, or as its own" {}
 }
 
 impl EventKind {

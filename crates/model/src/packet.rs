@@ -41,7 +41,7 @@ pub struct Packet<'a> {
     /// Both ports are 0 in a fragment and in a protocol without ports.
     pub src_port: u16,
     pub dst_port: u16,
-    /// TCP's flags, ICMP's type, or the type of SCTP's first chunk.
+    /// TCP's flags, ICMP's type, or the type of SCTP's first chunk. In any other, 0 or [`Self::TUNNEL_PROBE`].
     pub flags: u8,
     pub seq: u32,
     /// The time to live, or IPv6's hop limit.
@@ -63,6 +63,11 @@ pub struct Packet<'a> {
     pub fingerprint: Fingerprint,
     /// For one that a tunnel has fragmented: so much of its payload came before, as a cut packet.
     pub seen_bytes: Option<u16>,
+}
+
+impl Packet<'_> {
+    /// It is a tunnel's, and was left wrapped since it searches for open ones.
+    pub const TUNNEL_PROBE: u8 = 1;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

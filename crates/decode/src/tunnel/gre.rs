@@ -10,6 +10,10 @@ const ERSPAN_3: u16 = 0x22eb;
 /// the ids below 4,096, so a smaller key is one of plain Ethernet over GRE.
 const LEAST_NVGRE_KEY: u32 = 4096 << 8;
 
+pub fn is_erspan(header: &[u8]) -> bool {
+    header.first_chunk::<4>().is_some_and(|it| matches!(be16(it, 2), ERSPAN_1_OR_2 | ERSPAN_3))
+}
+
 #[inline(always)]
 pub fn header(rest: &mut Rest, zones: Zones) -> Result<u16, Undecoded> {
     const CHECKSUM: u16 = 0x8000;

@@ -4,6 +4,7 @@
 
 mod gre;
 mod l2tp;
+mod probe;
 mod udp;
 
 use std::net::{IpAddr, Ipv4Addr};
@@ -153,7 +154,14 @@ pub fn innermost<'a>(
     let mut softwire = None;
     while packet.fragment.is_none() {
         packet = transport::parse(packet)?;
-        let Some(inner) = open(&packet, zones) else {
+        let inner = match open(&packet, zones) {
+            Some(Ok((inner, is_framed))) if probe::is_one(&packet, &inner, is_framed, zones) => {
+                packet.flags = Packet::TUNNEL_PROBE;
+                None
+            }
+            opened => opened,
+        };
+        let Some(inner) = inner else {
             packet.route = packet.route.ended();
             break;
         };
@@ -163,21 +171,23 @@ pub fn innermost<'a>(
         if *depth > MAX_DEPTH {
             return Err(Undecoded::TunnelsTooDeep);
         }
-        let (route, inner) = (packet.route.through(packet.src, packet.dst), inner?);
+        let (route, inner) = (packet.route.through(packet.src, packet.dst), inner?.0);
         let route = if inner.route == Route::DIRECT { route } else { route.redirected() };
         packet = Packet { route, ..inner };
     }
     Ok(softwire.map_or(packet, |ends| name_home(packet, ends)))
 }
 
-/// What a packet carries, if it is a tunnel. A port or protocol number is not enough for that:
-/// inside must be a well-formed IP header, or ARP or LLDP.
+/// What a packet carries, if it is a tunnel, and whether that is in an Ethernet frame. A port or protocol
+/// number is not enough for that: inside must be a well-formed IP header, or ARP or LLDP.
 #[inline(always)]
-fn open<'a>(outer: &Packet<'a>, zones: Zones) -> Option<Result<Packet<'a>, Undecoded>> {
+fn open<'a>(outer: &Packet<'a>, zones: Zones) -> Option<Result<(Packet<'a>, bool), Undecoded>> {
     let mut rest = Rest::of(outer);
     let kind = skip_header(outer, &mut rest, zones).ok()?;
     match link_layer::skip_links(kind, &mut rest, zones).ok()? {
-        ether::IPV4 | ether::IPV6 => ip::parse(rest).ok().map(Ok),
+        ether::IPV4 | ether::IPV6 => {
+            ip::parse(rest).ok().map(|inner| Ok((inner, kind == ether::ETHERNET)))
+        }
         ether::ARP | ether::LLDP => Some(Err(NotIp)),
         _ => None,
     }

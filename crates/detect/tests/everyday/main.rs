@@ -5,3 +5,4 @@ mod names;
 mod nat64;
 mod scene;
 mod syn_proxies;
+mod tunnels;
