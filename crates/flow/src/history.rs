@@ -35,10 +35,13 @@ const LOST: u8 = 2;
 const MISSED: u8 = 3;
 /// Missed, though only by stray segments.
 const STRAY: u8 = 4;
-/// Not tried yet, and the server has asked for a connection there: a miss is no fault of the client.
+/// Not missed yet, and a miss is no fault of the client: the server has asked for a connection there,
+/// or the client has sent what gets no answer.
 const ANNOUNCED: u8 = 5;
 /// Not missed yet, and the server has said that it is closed.
 const CLOSED: u8 = 6;
+/// Not missed yet, and the client has sent the answer to a request that other addresses may show.
+const ANSWERED: u8 = 7;
 
 pub struct History {
     pub memories: Memories,
@@ -121,6 +124,7 @@ impl History {
                     let state = known.state();
                     match state {
                         CLOSED => *refused = true,
+                        ANSWERED => *explained = true,
                         // Rules may pass over a stray miss, so it does not stand for a real try.
                         STRAY if !*stray => {}
                         STRAY | MISSED => *repeated = true,
@@ -133,7 +137,8 @@ impl History {
                     }
                     known.set(if state == STRAY { missed } else { MISSED }, limits.contact);
                 }
-                *explained = !*stray && !*repeated && acquaintance::excuses(memories, ends, now);
+                *explained = *explained
+                    || !*stray && !*repeated && acquaintance::excuses(memories, ends, now);
                 true
             }
             &mut EventData::PortAnnounced { from_client, port } => {
@@ -141,6 +146,16 @@ impl History {
                 let ends = Ends(ends).endpoints(Side::high_if(from_client));
                 let service = memories.service(&Endpoints { server_port: port, ..ends });
                 memories.find_or_add(service, now, Some(ANNOUNCED), limits.contact);
+                true
+            }
+            data @ (EventData::NoticeSent {} | EventData::GroupAnswered { .. }) => {
+                let state = if *data == (EventData::NoticeSent {}) { ANNOUNCED } else { ANSWERED };
+                memories.find_or_add(
+                    memories.service(ends),
+                    now,
+                    Some(state),
+                    until_missed(limits),
+                );
                 true
             }
             &mut EventData::PortClosed { port } => {
@@ -234,8 +249,17 @@ fn note_closed(memories: &mut Memories, ends: &Endpoints, port: u16, now: Time, 
     // Whoever uses a port by TCP may try it by UDP, as browsers do for QUIC.
     let known = memories.find_or_add(by_tcp, now, None, 0);
     if known.is_none_or(|known| known.state() != REACHED) {
-        memories.find_or_add(by_udp, now, Some(CLOSED), limits.attempt + limits.linger);
+        let known = memories.find_or_add(by_udp, now, Some(CLOSED), until_missed(limits));
+        // A refusal is all that a scanner can learn by a notice.
+        if let Some(mut known) = known.filter(|known| known.state() == ANNOUNCED) {
+            known.set(CLOSED, until_missed(limits));
+        }
     }
+}
+
+/// How long a datagram bears on the miss that may follow it.
+fn until_missed(limits: &Limits) -> Time {
+    limits.attempt + limits.linger
 }
 
 /// Notes a use of a service that is known to be there. Says whether the last was noted over `contact` ago.

@@ -3,6 +3,8 @@
 //!
 //! Stored updates carry an event's fields in the order given here, so a new field goes last.
 
+use std::net::Ipv4Addr;
+
 use crate::field::{Digest, Field, FieldValue, PatternIndex, ServiceId, Value, declare_events};
 use crate::{SECOND, Time};
 
@@ -30,7 +32,7 @@ declare_events! {
         refused: bool = "if a RST ended it, or the server said that the port is closed",
         followed_up: bool = "if the client sent an ACK, though no answer was seen",
         repeated: bool = "if the client has just missed this service",
-        explained: bool = "if the two hosts have just talked",
+        explained: bool = "if the two hosts have just talked, or the try was a `group_answered`",
     }
 
     LoginFailed "login_failed" "the server refuses credentials" {
@@ -157,6 +159,14 @@ declare_events! {
     ContactWithheld "contact_withheld" "a `contact_missed` that is no repeat is withheld because frames of its pair may be lost" {}
     FlowRepeated "flow_repeated" "a UDP flow goes on, at most once in each 4.3 s of its age. The packet's sender is the client." { answered: bool = "if both sides have sent" }
     TunnelProbed "tunnel_probed" "a flow starts with a tunnel's packet that its receiver would send back, or as its own" {}
+    GroupAsked "group_asked" "a request of DHCP, or one of NetBIOS, mDNS or SSDP to a whole link" {
+        ticket: u32 = "a number that its answers have too",
+    }
+    GroupAnswered "group_answered" "an answer in those protocols goes to their own port. Its sender is the client." {
+        ticket: u32,
+        offered: Ipv4Addr = "by DHCP, or 0.0.0.0",
+    }
+    NoticeSent "notice_sent" "a message goes to the port of GTP or PFCP that they never answer" {}
 }
 
 impl EventKind {

@@ -1,6 +1,10 @@
 //! The types that an event's fields can have, and the macro that declares events.
 
+use std::net::Ipv4Addr;
+
 use serde::{Deserialize, Serialize};
+
+use crate::Addr;
 
 /// One field of an event, as rules and the manual know it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,6 +20,8 @@ pub enum FieldType {
     Int,
     Bool,
     Text,
+    /// One of IPv4, since a number has no room for more.
+    Addr,
     /// A number, which rules read as the protocol's name.
     Service,
     Digest,
@@ -103,6 +109,7 @@ numbers! {
     u8: Int, u64::from, |number| number as u8;
     u16: Int, u64::from, |number| number as u16;
     u32: Int, u64::from, |number| number as u32;
+    Ipv4Addr: Addr, |addr: Self| Addr::v4(addr.to_bits()).0 as u64, |number| Self::from_bits(number as u32);
     ServiceId: Service, |id: Self| id.0.into(), |number| Self(number as u8);
     PatternIndex: Pattern, |index: Self| index.0.into(), |number| Self(number as u32);
     Digest: Digest, |digest: Self| digest.0, Self;

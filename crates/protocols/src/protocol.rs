@@ -118,6 +118,8 @@ pub(crate) struct Udp {
 #[derive(Clone, Copy)]
 pub(crate) struct Datagram<'a> {
     pub payload: &'a [u8],
+    /// Its source's, and its destination's.
+    pub ports: [u16; 2],
     /// Whether its source port, and its destination port, is one of the protocol's.
     pub from_port: bool,
     pub to_port: bool,

@@ -374,6 +374,7 @@ impl Readers {
                 let is_listed = |port| udp.ports.iter().any(|&listed| listed == port);
                 let datagram = Datagram {
                     payload: packet.payload,
+                    ports: [packet.src_port, packet.dst_port],
                     from_port: is_listed(packet.src_port),
                     to_port: is_listed(packet.dst_port),
                     wanted: self.wanted,

@@ -83,6 +83,7 @@ register! {
     21 ldap::Ldap,
     22 vnc::Vnc,
     23 snmp::Snmp,
+    24 roles::Roles,
 }
 
 impl Service {

@@ -61,6 +61,7 @@ pub mod field {
     pub fn repr(field: Value, own: &[Field]) -> Repr {
         match field.checked_sub(FIRST_OWN).and_then(|index| own.get(usize::from(index))) {
             Some(own) if own.ty == FieldType::Text => Repr::Text,
+            Some(own) if own.ty == FieldType::Addr => Repr::Addr,
             _ if [CLIENT, SERVER].contains(&field) => Repr::Addr,
             _ => Repr::Int,
         }

@@ -1,6 +1,8 @@
 //! A carrier's everyday traffic names nobody, and the attacks that resemble it are still named.
 
 mod acquaintances;
+mod groups;
+mod mobile_cores;
 mod names;
 mod nat64;
 mod scene;

@@ -71,7 +71,7 @@ fn has_usual_question(message: &[u8]) -> bool {
 }
 
 #[inline]
-fn probe(Datagram { payload, from_port, to_port, wanted }: Datagram) -> bool {
+fn probe(Datagram { payload, from_port, to_port, wanted, .. }: Datagram) -> bool {
     if !(from_port | to_port | has_usual_query_header(payload)) {
         return false;
     }

@@ -37,6 +37,8 @@ pub const NAMES_SINCE_0_3: &[&str] = &[
     "empty",
     "bare",
     "explained",
+    "ticket",
+    "offered",
 ];
 
 #[derive(Clone)]
@@ -102,6 +104,7 @@ pub fn fields(trigger: &Trigger) -> Vec<Field> {
             FieldType::Int => Type::Int,
             FieldType::Bool => Type::Bool,
             FieldType::Text | FieldType::Service => Type::Text,
+            FieldType::Addr => Type::Addr,
             FieldType::Digest => Type::Digest,
             FieldType::Pattern => continue,
         };
