@@ -171,12 +171,55 @@ fn known_issue_an_unread_datagram_whose_answer_is_stamped_first_is_no_try() {
     assert_eq!(tries(UDP, &[(0, IN, WEB, 0), (1, OUT, WEB, 0)]), 1, "it passes for a scan");
 }
 
+/// A service's port, a request and its answer.
+fn exchanges() -> Vec<(u16, Vec<u8>, Vec<u8>)> {
+    let padded = |start: &[u8]| [start, &[0; 46]].concat();
+    let named = |flags: &[u8]| [b"ab", flags, b"\0\x01\0\0\0\0\0\0\x01c\0\0\x01\0\x01"].concat();
+    let ike = |flags| padded(&[&[7; 17][..], &[0x20, 34, flags]].concat());
+    let stun = |class| padded(&[class, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42]);
+    let sip = |line: &str| Vec::from(format!("{line}\r\nCall-ID: 1\r\nCSeq: 1 OPTIONS\r\n\r\n"));
+    vec![
+        (123, padded(b"\x23\0"), padded(b"\x24\x02")),
+        (123, padded(b"\x17\0\x03\x2a"), padded(b"\x97\0\x03\x2a")),
+        (137, named(b"\0\0"), named(b"\x84\0")),
+        (5353, named(b"\0\0"), named(b"\x84\0")),
+        // The server refuses.
+        (53, named(b"\x01\0"), named(b"\x81\x85")),
+        (500, ike(0x08), ike(0x20)),
+        (1812, padded(b"\x01\x07"), padded(b"\x03\x07")),
+        (1900, padded(b"M-SEARCH *"), padded(b"HTTP/1.1 200 OK")),
+        (3478, stun(0), stun(1)),
+        (5060, sip("OPTIONS sip:a@b SIP/2.0"), sip("SIP/2.0 200 OK")),
+        (5080, sip("OPTIONS sip:a@b SIP/2.0"), sip("SIP/2.0 200 OK")),
+    ]
+}
+
+fn datagram(ms: u64, way: bool, port: u16, payload: &[u8]) -> Packet<'_> {
+    Packet { len: payload.len() as u32, payload, ..packet(UDP, (ms, way, [port; 2], 0)) }
+}
+
 #[test]
-#[should_panic(expected = "its bytes are not read")]
-fn known_issue_a_lone_answer_between_two_services_ports_is_a_try() {
-    let payload = &[&b"\x24\x02"[..], &[0; 46]].concat();
-    let answer = Packet { len: 48, payload, ..packet(UDP, (0, OUT, [123; 2], 0)) };
-    assert_eq!(count(&[answer]), 0, "its bytes are not read");
+fn a_lone_answer_between_two_services_ports_is_no_try() {
+    for (port, request, answer) in exchanges() {
+        assert_eq!(count(&[datagram(0, OUT, port, &answer)]), 0, "{port}");
+        assert_eq!(count(&[datagram(0, OUT, port, &request)]), 1, "{port}");
+    }
+}
+
+#[test]
+fn their_bytes_say_who_asks_when_two_taps_swap_them() {
+    for (port, request, answer) in exchanges() {
+        for asks in [OUT, IN] {
+            let swapped = [datagram(0, !asks, port, &answer), datagram(1, asks, port, &request)];
+            assert_eq!(count(&swapped), usize::from(asks), "{port} {asks}");
+        }
+    }
+}
+
+#[test]
+fn an_answers_bytes_excuse_nothing_from_another_port() {
+    let answer = datagram(0, OUT, 123, b"\x24\x02\0\0");
+    assert_eq!(count(&[Packet { src_port: 40_000, ..answer }]), 1);
 }
 
 #[test]

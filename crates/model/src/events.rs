@@ -167,6 +167,7 @@ declare_events! {
         offered: Ipv4Addr = "by DHCP, or 0.0.0.0",
     }
     NoticeSent "notice_sent" "a message goes to the port of GTP or PFCP that they never answer" {}
+    UdpMessage "udp_message" "a datagram's first bytes say that it is a request or an answer. The asker is the client." { is_answer: bool }
 }
 
 impl EventKind {

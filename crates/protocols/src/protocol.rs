@@ -149,6 +149,12 @@ pub struct Finding<'a> {
     pub from_client: bool,
 }
 
+impl Finding<'_> {
+    pub(crate) fn udp_message(is_answer: bool) -> Self {
+        Self { data: EventData::UdpMessage { is_answer }, from_client: !is_answer }
+    }
+}
+
 /// What all flows between two addresses share: a number from 1 to 7 under each name. It gives the name's
 /// number, and keeps any new one for so long.
 pub type Notes<'n> = &'n mut dyn FnMut(u64, Option<(u8, Time)>) -> Option<u8>;

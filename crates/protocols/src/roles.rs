@@ -7,16 +7,22 @@ use serde::{Deserialize, Serialize};
 
 use crate::protocol::{Context, Emit, Finding, Protocol, Registration, Udp};
 
-/// Up to the address that DHCP offers.
+/// Up to the address that DHCP offers, and IKE's flags.
 const HEAD_BYTES: usize = 20;
 
 const DHCP: u16 = 67;
+const NTP: u16 = 123;
 const NETBIOS: u16 = 137;
+const IKE: u16 = 500;
 const DHCP_V6: u16 = 547;
+const RADIUS: u16 = 1812;
+const ACCOUNTING: u16 = 1813;
 const SSDP: u16 = 1900;
 const GTP_C: u16 = 2123;
 const GTP_U: u16 = 2152;
+const STUN: u16 = 3478;
 const MDNS: u16 = 5353;
+const LLMNR: u16 = 5355;
 const PFCP: u16 = 8805;
 
 /// It needs no state.
@@ -26,10 +32,18 @@ pub(crate) struct Roles;
 impl Roles {
     pub const REGISTRATION: Registration = Registration {
         name: "udp",
-        events: &[EventKind::GroupAsked, EventKind::GroupAnswered, EventKind::NoticeSent],
+        events: &[
+            EventKind::UdpMessage,
+            EventKind::GroupAsked,
+            EventKind::GroupAnswered,
+            EventKind::NoticeSent,
+        ],
         tcp: None,
         udp: Some(Udp {
-            ports: &[DHCP, NETBIOS, DHCP_V6, SSDP, GTP_C, GTP_U, MDNS, PFCP],
+            ports: &[
+                DHCP, NTP, NETBIOS, IKE, DHCP_V6, RADIUS, ACCOUNTING, SSDP, GTP_C, GTP_U, STUN,
+                MDNS, LLMNR, PFCP,
+            ],
             may_have: |_, _| false,
             probe: |datagram| {
                 (datagram.from_port | datagram.to_port)
@@ -55,9 +69,18 @@ fn role(port: u16, head: &[u8]) -> Option<Role> {
     match (port, &head[..head.len().min(HEAD_BYTES)]) {
         (DHCP, [operation @ (1 | 2), ..]) => by(*operation == 2),
         (DHCP_V6, [kind @ (1..=9 | 11..=13), ..]) => by(matches!(kind, 2 | 7 | 13)),
-        (NETBIOS | MDNS, [_, _, flags @ ..0xff, _, 0, ..]) => by(flags & 0x80 != 0),
+        (NETBIOS | MDNS | LLMNR, [_, _, flags, _, 0, ..]) => by(flags & 0x80 != 0),
         (SSDP, head) if head.starts_with(b"M-SEARCH ") => by(false),
         (SSDP, head) if head.starts_with(b"HTTP/1.1 ") => by(true),
+        (NTP, [first, second, ..]) if matches!(first >> 3 & 7, 1..=4) => match first & 7 {
+            mode @ 1..=4 => by(mode % 2 == 0),
+            6 => by(second & 0x80 != 0),
+            7 => by(first & 0x80 != 0),
+            _ => None,
+        },
+        (IKE, [.., 0x20, 34..=37, flags]) => by(flags & 0x20 != 0),
+        (RADIUS | ACCOUNTING, [code @ (1..=5 | 11), ..]) => by(!matches!(code, 1 | 4)),
+        (STUN, [class @ (0 | 1), _, _, _, 0x21, 0x12, 0xa4, 0x42, ..]) => by(*class == 1),
         // An error, a list of extensions, and a tunnel's status or end.
         (GTP_U, [0x30..=0x3f, 26 | 31, ..]) => Some(Role::Notice),
         (GTP_U, [0x30..=0x3f, 253 | 254, _, _, tunnel @ ..]) if !tunnel.starts_with(&[0; 4]) => {
@@ -89,6 +112,7 @@ fn kinds([from, to]: [u16; 2], head: &[u8]) -> impl Iterator<Item = (EventKind, 
     // A mobile core's ends talk through their tunnels, where no flow between them shows it.
     let is_notice = matches!(to, GTP_C | GTP_U | PFCP) && to_service.is_some() && !is_request;
     let all = [
+        (is_request || is_answer, EventKind::UdpMessage, is_request),
         (is_request && is_to_fixed_port(to), EventKind::GroupAsked, true),
         (is_answer && is_to_fixed_port(from), EventKind::GroupAnswered, true),
         (is_notice, EventKind::NoticeSent, true),
@@ -106,6 +130,7 @@ fn read(packet: &Packet, emit: Emit) {
     };
     for (kind, from_client) in kinds([src_port, dst_port], payload) {
         let data = match kind {
+            EventKind::UdpMessage => Finding::udp_message(!from_client).data,
             EventKind::GroupAsked if !asks_a_group(packet) => continue,
             EventKind::GroupAsked => EventData::GroupAsked { ticket: ticket(dst_port, src) },
             EventKind::GroupAnswered => {

@@ -27,7 +27,12 @@ pub(crate) struct Snmp;
 impl Snmp {
     pub const REGISTRATION: Registration = Registration {
         name: "snmp",
-        events: &[EventKind::CommunitySent, EventKind::CommunityAccepted, EventKind::SnmpRefused],
+        events: &[
+            EventKind::UdpMessage,
+            EventKind::CommunitySent,
+            EventKind::CommunityAccepted,
+            EventKind::SnmpRefused,
+        ],
         tcp: None,
         udp: Some(Udp {
             ports: &[],
@@ -102,6 +107,7 @@ fn read(mut datagram: &[u8], key: PasswordKey, emit: Emit) {
         Some(Message::Refusal { user }) => (EventData::SnmpRefused { user: cut_user(user) }, false),
         None => return,
     };
+    emit(Finding::udp_message(!from_client));
     emit(Finding { data, from_client });
 }
 

@@ -71,10 +71,24 @@ fn has_usual_question(message: &[u8]) -> bool {
 }
 
 #[inline]
-fn probe(Datagram { payload, from_port, to_port, wanted, .. }: Datagram) -> bool {
+fn probe(datagram @ Datagram { payload, ports, from_port, to_port, wanted }: Datagram) -> bool {
     if !(from_port | to_port | has_usual_query_header(payload)) {
         return false;
     }
+    if wanted.has(EventKind::UdpMessage) && is_answer(ports, payload).is_some() {
+        return true;
+    }
+    is_look_up(datagram)
+}
+
+/// For a message of any kind and code, that goes to the port or comes from it.
+fn is_answer([from, to]: [u16; 2], message: &[u8]) -> Option<bool> {
+    let is_answer = message.first_chunk::<HEADER_BYTES>()?[2] >> 7 == 1;
+    PORTS.contains(if is_answer { &from } else { &to }).then_some(is_answer)
+}
+
+#[inline]
+fn is_look_up(Datagram { payload, from_port, to_port, wanted, .. }: Datagram) -> bool {
     kind(payload).is_some_and(|kind| {
         wanted.has(kind)
             && match kind {
@@ -127,6 +141,12 @@ fn read(message: &[u8], emit: Emit) {
 }
 
 fn read_datagram(packet: &Packet, emit: Emit) {
+    if let Some(is_answer) = is_answer([packet.src_port, packet.dst_port], packet.payload) {
+        emit(Finding::udp_message(is_answer));
+    }
+    if kind(packet.payload).is_none() {
+        return;
+    }
     let is_cut = packet.payload.len() < packet.len as usize;
     if is_cut
         && kind_by_header(packet.payload) == Some(EventKind::DnsQuery)
@@ -151,6 +171,8 @@ fn read_datagram(packet: &Packet, emit: Emit) {
 fn keep(message: &[u8], kept: &mut Kept) {
     let kind = kind_by_header(message);
     match walk_question(message, |_, _| {}) {
+        // Only its last record shows that it is no NXDOMAIN.
+        _ if kind != self::kind(message) => kept.all(),
         Some(Question { name_end, compressed: false, .. }) => {
             let type_and_class_bytes = if kind == Some(EventKind::DnsQuery) { 4 } else { 0 };
             kept.add(2..6);
@@ -179,7 +201,12 @@ struct Stream {
 impl Dns {
     pub const REGISTRATION: Registration = Registration {
         name: "dns",
-        events: &[EventKind::Nxdomain, EventKind::DnsQuery, EventKind::DnsAnswered],
+        events: &[
+            EventKind::Nxdomain,
+            EventKind::DnsQuery,
+            EventKind::DnsAnswered,
+            EventKind::UdpMessage,
+        ],
         tcp: Some(Tcp { ports: PORTS, probe: probe_stream, ..Tcp::DEFAULT }),
         udp: Some(Udp {
             ports: PORTS,

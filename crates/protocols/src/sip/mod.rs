@@ -6,7 +6,7 @@ mod target;
 mod transactions;
 
 use seine_model::EventKind::{
-    ChallengeMet, LoginFailed, LoginPutOff, LoginSucceeded, UserAccepted, UserRefused,
+    ChallengeMet, LoginFailed, LoginPutOff, LoginSucceeded, UdpMessage, UserAccepted, UserRefused,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ use self::head::{Head, keep};
 use self::transactions::Transactions;
 use crate::Probe;
 use crate::lines::Lines;
-use crate::protocol::{Context, Emit, Notes, Protocol, Registration, Tcp, Udp, take};
+use crate::protocol::{Context, Emit, Finding, Notes, Protocol, Registration, Tcp, Udp, take};
 
 const PORTS: &[u16] = &[5060];
 
@@ -44,6 +44,7 @@ impl Sip {
             ChallengeMet,
             UserRefused,
             UserAccepted,
+            UdpMessage,
         ],
         tcp: Some(Tcp { ports: PORTS, probe: |segment| head::probe(segment.bytes), ..Tcp::TEXT }),
         udp: Some(Udp {
@@ -108,6 +109,7 @@ impl Protocol for Sip {
             .map(|line| line.strip_suffix(b"\r").unwrap_or(line));
         let mut head = Head::new(lines.next().unwrap_or_default());
         lines.take_while(|line| !line.is_empty()).chain([&[][..]]).for_each(|line| head.line(line));
+        emit(Finding::udp_message(head.status.is_some()));
         let is_answer = self.transactions.share(forward, &head, context.now, notes);
         if let Some(status) = head.status {
             head.target.judge(status, self.transactions.takes_answer(forward, &head), emit);

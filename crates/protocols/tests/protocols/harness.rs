@@ -52,9 +52,10 @@ pub fn readers_of(events: &[seine_model::EventKind]) -> Readers {
 }
 
 pub fn needs(patterns: &[Pattern]) -> Needs {
-    // Ordinary logins of FTP and SIP raise these too, so they have tests of their own.
-    let is_wanted =
-        |kind: &_| ![UserAccepted, UserRefused, LoginPutOff, ChallengeMet].contains(kind);
+    // Ordinary logins and datagrams raise these too, so they have tests of their own.
+    let is_wanted = |kind: &_| {
+        ![UserAccepted, UserRefused, LoginPutOff, ChallengeMet, UdpMessage].contains(kind)
+    };
     let events = seine_model::EventKind::ALL.iter().copied().filter(is_wanted).collect();
     Needs { events, patterns: patterns.to_vec(), ..Needs::default() }
 }

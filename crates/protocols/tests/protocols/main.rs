@@ -14,6 +14,7 @@ mod pairing;
 mod passwords;
 mod patterns;
 mod recorded;
+mod roles;
 mod sip;
 mod ssh;
 mod telnet;

@@ -39,6 +39,7 @@ pub const NAMES_SINCE_0_3: &[&str] = &[
     "explained",
     "ticket",
     "offered",
+    "is_answer",
 ];
 
 #[derive(Clone)]
