@@ -30,7 +30,7 @@ fn rows(folder: &str) -> Vec<(Row, String)> {
         rows.extend(lines.map(|cells| {
             let row: Row = columns.clone().zip(cells).collect();
             let flags = words(&row["flags"]).chain(words(rules)).collect::<Vec<_>>().join(" ");
-            (row, flags)
+            (row, flags.replace("threats=", &format!("threats=shared/{folder}/")))
         }));
     }
     rows
@@ -79,7 +79,11 @@ fn in_detect(source: &str, flags: &str) -> Vec<Value> {
 
 /// The captures share addresses and times, so each has a cluster of its own.
 fn on_a_cluster(source: &str, flags: &str) -> Vec<Value> {
-    let lab = Lab::up(dir(), format!("--keepers 1 --workers 2 --shards 16 {flags}").trim_end());
+    let (settings, feed) = flags.split_once("--list threats=").unwrap_or((flags, ""));
+    let lab = Lab::up(dir(), format!("--keepers 1 --workers 2 --shards 16 {settings}").trim_end());
+    if !feed.is_empty() {
+        lab.seine(&format!("lists load threats {feed}")).exits(0);
+    }
     lab.seine(&format!("ingest {source} --wait")).exits(0);
     lab.equals_reference(format!("{source} {flags}").trim_end());
     lab.seine("alerts").records()
@@ -113,6 +117,8 @@ folders! {
     wider: "cases/wider" has at least 19;
     seen_twice: "cases/seen-twice" has at least 22;
     rings: "cases/seen-twice/rings" has at least 2;
+    everyday: "cases/everyday" has at least 18;
+    with_a_feed: "cases/everyday/with-a-feed" has at least 6;
 }
 
 #[test]
