@@ -172,6 +172,8 @@ fn every_built_in_rule_is_planted_at_its_threshold_with_a_decoy_one_short() {
         ("user_enumeration", 25),
         ("snmp_guessing", 20),
         ("domain_flood", 200),
+        ("tunnel_sweep", 25),
+        ("answer_sweep", 50),
     ] {
         let with =
             |threshold| verdict(&spec, &detector(&[&format!("{rule}.threshold={threshold}")]));

@@ -91,6 +91,8 @@ const RARE: &[Attack] = &[
     ("SNMP communities", management::snmp_communities),
     ("unanswered flood of subdomains", names::unanswered_flood),
     ("commands behind resets", guessing::behind_resets),
+    ("search for open tunnels", probes::tunnel_sweep),
+    ("sweep with answers", probes::answer_sweep),
 ];
 /// A full wave has the first and its decoy where the rest of the trace is long enough.
 const SLOW: &[Attack] = &[

@@ -17,6 +17,7 @@ const UDP_SWEEP_SERVERS: usize = 50;
 const UDP_SCAN_PORTS: usize = 50;
 const SCANNED_PROTOCOLS: usize = 25;
 const STEALTH_TARGETS: usize = 25;
+const TUNNEL_TARGETS: usize = 25;
 
 /// Sends one packet on each of `count` flows, and says when each is found unanswered.
 fn probe(
@@ -59,6 +60,39 @@ pub fn sweep_from_port_53(campaign: &mut Campaign, short: usize) {
     };
     let times: Vec<_> = (0..count).map(send).collect();
     campaign.expect("udp_sweep", format!("{client} 161"), UDP_SWEEP_SERVERS, &times);
+}
+
+/// A sweep with SSDP's answer, for which nobody has asked.
+pub fn answer_sweep(campaign: &mut Campaign, short: usize) {
+    let (client, count) = (campaign.attacker(0), UDP_SWEEP_SERVERS - short);
+    let send = |nth| {
+        let (server, now) = (campaign.target(nth), campaign.moment(nth, count));
+        let mut flow = campaign.flow(now, |scene| scene.udp((client, server), 1_900));
+        flow.ends.client_port = 1_900;
+        flow.packet(campaign.out, Client, b"HTTP/1.1 200 OK\r\n\r\n", 0);
+        flow.now + PATIENCE
+    };
+    let times: Vec<_> = (0..count).map(send).collect();
+    campaign.expect("answer_sweep", format!("{client} 1900"), UDP_SWEEP_SERVERS, &times);
+}
+
+/// VXLAN, with a ping from each target to the scanner inside.
+pub fn tunnel_sweep(campaign: &mut Campaign, short: usize) {
+    const VXLAN_AND_ETHERNET: &[u8] = b"\x08\0\0\0\0\0\x01\0\x02\0\0\0\0\x01\x02\0\0\0\0\x02\x08\0";
+    const HEADER: [u8; 12] = [0x45, 0, 0, 28, 0, 0, 0, 0, 64, 1, 0, 0];
+    const PING: [u8; 8] = [8, 0, 0xf7, 0xff, 0, 0, 0, 0];
+    campaign.v6 = false;
+    let (client, count) = (campaign.attacker(0), TUNNEL_TARGETS - short);
+    let send = |nth| {
+        let (server, now) = (campaign.target(nth), campaign.moment(nth, count));
+        let mut flow = campaign.flow(now, |scene| scene.udp((client, server), 4_789));
+        let ends = [server, client].map(|end| (end.0 as u32).to_be_bytes());
+        let probe = [VXLAN_AND_ETHERNET, &HEADER, ends.as_flattened(), &PING].concat();
+        flow.packet(campaign.out, Client, &probe, 0);
+        flow.now
+    };
+    let times: Vec<_> = (0..count).map(send).collect();
+    campaign.expect("tunnel_sweep", client, TUNNEL_TARGETS, &times);
 }
 
 /// One question to many hosts, of which none is a resolver.
