@@ -3,7 +3,7 @@
 //! ```text
 //! body = [seq:u32 if TCP] varint len, varint (pieces << 1 | cut) [varint captured] [header] piece*
 //!      | seq:u32 0 BARE header, for TCP without data
-//! header = ttl (TUNNEL varint varint)* [BIRTHMARK id:u16 clocks:u16] bits [ack:u32] [window:u16] [sum:u16] [urgent:u16 if URG], if it may be TCP; not in version 1
+//! header = ttl [SPARED] (TUNNEL varint varint)* [BIRTHMARK id:u16 clocks:u16] bits [ack:u32] [window:u16] [sum:u16] [urgent:u16 if URG], if it may be TCP; not in version 1
 //! piece = varint skipped, varint length, bytes
 //!       | varint skipped, 0, varint length, varint period, bytes, which repeat
 //! ```
@@ -36,6 +36,8 @@ mod bit {
     /// In their place, from version 5 on. No checksum has this verdict.
     pub const BIRTHMARK: u8 = CHECKSUM;
     pub const TUNNEL: u8 = CHECKSUM | 1 << 2;
+    /// From version 6 on: the payload is whole for the sake of rules that may no longer apply.
+    pub const SPARED: u8 = CHECKSUM | 2 << 2;
 }
 
 const MAX_PERIOD_BYTES: usize = 32;
@@ -86,11 +88,14 @@ fn period(bytes: &[u8]) -> Option<usize> {
 
 #[inline(always)]
 fn write_header(out: &mut Vec<u8>, packet: &Packet, shipment: Shipment) {
-    let Shipment { checksum: (checksum, sum), birthmark, .. } = shipment;
+    let Shipment { checksum: (checksum, sum), birthmark, is_spared, .. } = shipment;
     let Window { unscaled, scale } = packet.window();
     let bits = checksum as u8 | scale << bit::WINDOW_SCALE.trailing_zeros() | bit::HAS_WINDOW;
     let bits = bits | if sum > 0 { bit::HAS_SUM } else { 0 };
     out.push(packet.ttl);
+    if is_spared {
+        out.push(bit::SPARED);
+    }
     for tunnel in packet.route.0.into_iter().take_while(|it| *it != Tunnel::NONE) {
         out.push(bit::TUNNEL);
         put_varint(out, tunnel.0);
@@ -117,6 +122,9 @@ fn write_header(out: &mut Vec<u8>, packet: &Packet, shipment: Shipment) {
 #[inline(always)]
 fn read_header(fields: &mut Fields, flags: u8, body: &mut Body) -> Option<()> {
     let [ttl, mut bits] = fields.array()?;
+    if bits == bit::SPARED {
+        (body.is_thinned, bits) = (false, fields.byte()?);
+    }
     for tunnel in &mut body.route.0 {
         if bits == bit::TUNNEL {
             (*tunnel, bits) =
@@ -164,7 +172,7 @@ pub(crate) fn read(
     version: u8,
     (protocol, flags, is_fragment): (u8, u8, bool),
 ) -> Option<(Body<'static>, StoredPayload)> {
-    let mut body = Body::default();
+    let mut body = Body { is_thinned: true, ..Body::default() };
     if protocol == proto::TCP {
         body.seq = u32::from_le_bytes(fields.array()?);
     }
@@ -187,8 +195,8 @@ pub(crate) fn read(
         let (skipped, len, _) = piece(fields)?;
         (end, kept) = (end + skipped + len, kept + len);
     }
-    // A whole one may be so for other rules than those that read it.
-    body.is_thinned = kept < captured as usize;
+    // A fragment of UDP has no header to say that it was spared.
+    body.is_thinned &= !is_fragment || kept < captured as usize;
     (end..=MAX_CAPTURED_BYTES).contains(&(captured as usize)).then_some((body, payload))
 }
 

@@ -131,7 +131,8 @@ fn shipped(frame: &Frame, readers: &Readers, whole_headers: bool) -> Frame {
         header.len = if whole_headers { header.len } else { header.len.min(is_tcp.into()) };
         payload.clear();
     } else if let Some(kept) = kept {
-        header.is_thinned = kept.ranges.iter().map(|it| it.len()).sum::<usize>() < payload.len();
+        let is_whole = kept.ranges.iter().map(|it| it.len()).sum::<usize>() == payload.len();
+        header.is_thinned = !(kept.is_spared || header.fragment.is_some() && is_whole);
         for (at, byte) in (0..).zip(payload) {
             *byte =
                 if kept.ranges.iter().any(|range| range.contains(&at)) { *byte } else { FILLER };
@@ -284,6 +285,7 @@ fn opens_a_saved_slice() {
     let (window, checksum) = (seine_model::Window::LARGEST, Checksum::Right);
     frames[1].packet.as_mut().unwrap().0.tcp_header =
         TcpHeader::Decoded { ack: 0, window, urgent: 0, checksum, sum: 0 };
+    frames.iter_mut().flat_map(|it| &mut it.packet).for_each(|it| it.0.is_thinned = true);
     // A spool's records are copied into slices of the present version.
     for slice in
         [VERSION_1, VERSION_3, &[&[4], &VERSION_3[1..]].concat(), &[&[5], &VERSION_3[1..]].concat()]

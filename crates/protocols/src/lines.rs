@@ -2,9 +2,13 @@
 
 use std::borrow::Cow;
 
-use regex_automata::dfa::regex::Regex;
+use regex_automata::Anchored;
+use regex_automata::dfa::{Automaton, StartKind, dense};
+use regex_automata::util::primitives::StateID;
 use regex_automata::util::syntax;
 use serde::{Deserialize, Serialize};
+
+use crate::windows::find_window;
 
 /// No reader looks further into a line than this.
 const MAX_LINE_BYTES: usize = 1024;
@@ -147,10 +151,43 @@ pub(crate) fn number(text: &[u8], radix: u32) -> Option<u64> {
     digits.reduce(|value, digit| value.saturating_mul(radix.into()).saturating_add(digit))
 }
 
-/// Finds a line end before any of these, in either case. In them, `~` stands for the quotes that may lie anywhere
-/// in a word, and `_` for a blank.
-pub(crate) fn later_line(starts: &[&str]) -> Regex {
-    let syntax = syntax::Config::new().unicode(false).utf8(false).case_insensitive(true);
-    let starts = starts.join("|").replace('~', r#"["'\\]*"#).replace('_', r"[^\S\n]");
-    Regex::builder().syntax(syntax).build(&format!(r"\n({starts})")).expect("it is constant")
+/// Finds the lines that follow a line end and start in some way. Most fail within their first bytes.
+pub(crate) struct LaterLines {
+    starts: dense::DFA<Vec<u32>>,
+    first_state: StateID,
+}
+
+impl LaterLines {
+    /// These are regular expressions for either case. In them, `~` stands for the quotes that may lie anywhere in a
+    /// word, and `_` for a blank.
+    pub fn new(starts: &[&str]) -> Self {
+        let syntax = syntax::Config::new().unicode(false).utf8(false).case_insensitive(true);
+        let starts = starts.join("|").replace('~', r#"["'\\]*"#).replace('_', r"[^\S\n]");
+        let config = dense::Config::new().start_kind(StartKind::Anchored).accelerate(false);
+        let starts = dense::Builder::new().configure(config).syntax(syntax).build(&starts);
+        let starts = starts.expect("it is constant");
+        let first_state = starts.universal_start_state(Anchored::Yes).expect("it never looks back");
+        Self { starts, first_state }
+    }
+
+    /// Where the first one starts that also passes `test`.
+    #[inline]
+    pub fn find(&self, bytes: &[u8], test: impl Fn(&[u8]) -> bool) -> Option<usize> {
+        let may_start = |[end, first]: [u8; 2]| {
+            (end == b'\n') & (first != b'\n') & (is_blank(first) | is_graphic(first))
+        };
+        let fits = |end: usize| self.fits(&bytes[end + 1..]) && test(&bytes[end + 1..]);
+        find_window(bytes, may_start, fits).map(|end| end + 1)
+    }
+
+    fn fits(&self, line: &[u8]) -> bool {
+        let mut state = self.first_state;
+        for &byte in line {
+            state = self.starts.next_state(state, byte);
+            if self.starts.is_special_state(state) {
+                return self.starts.is_match_state(state);
+            }
+        }
+        self.starts.is_match_state(self.starts.next_eoi_state(state))
+    }
 }

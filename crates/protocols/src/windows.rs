@@ -11,7 +11,7 @@ pub(crate) fn for_each_window<const N: usize>(
     test: impl Fn([u8; N]) -> bool,
     mut visit: impl FnMut(usize),
 ) {
-    find(bytes, test, |at| {
+    find_window(bytes, test, |at| {
         visit(at);
         false
     });
@@ -20,17 +20,17 @@ pub(crate) fn for_each_window<const N: usize>(
 /// Whether the bytes from any place on pass such a test.
 #[inline(always)]
 pub(crate) fn has_window<const N: usize>(bytes: &[u8], test: impl Fn([u8; N]) -> bool) -> bool {
-    find(bytes, test, |_| true)
+    find_window(bytes, test, |_| true).is_some()
 }
 
-/// Visits places until one `is_last`, and says whether one was.
+/// Visits such places until one `is_last`, and gives that.
 #[inline(always)]
-fn find<const N: usize>(
+pub(crate) fn find_window<const N: usize>(
     bytes: &[u8],
     test: impl Fn([u8; N]) -> bool,
     mut is_last: impl FnMut(usize) -> bool,
-) -> bool {
-    let Some(last) = bytes.len().checked_sub(N) else { return false };
+) -> Option<usize> {
+    let last = bytes.len().checked_sub(N)?;
     let mut padded = [0; 2 * BLOCK_BYTES];
     let blocks = match last + 1 < BLOCK_BYTES {
         true => {
@@ -51,7 +51,7 @@ fn scan<const N: usize>(
     bytes: &[u8],
     test: impl Fn([u8; N]) -> bool,
     mut is_last: impl FnMut(usize) -> bool,
-) -> bool {
+) -> Option<usize> {
     let windows = bytes.len() + 1 - N;
     // Hiding that they overlap makes each a plain load, and not a shuffle of another.
     let shifted: [_; N] = std::hint::black_box(std::array::from_fn(|by| &bytes[by..]));
@@ -76,13 +76,14 @@ fn scan<const N: usize>(
             places << 8 | u64::from_le_bytes(eight).wrapping_mul(0x0102_0408_1020_4080) >> 56
         }) >> (unseen - start);
         while places != 0 {
-            if is_last(unseen + places.trailing_zeros() as usize) {
-                return true;
+            let place = unseen + places.trailing_zeros() as usize;
+            if is_last(place) {
+                return Some(place);
             }
             places &= places - 1;
         }
     }
-    false
+    None
 }
 
 #[test]

@@ -104,7 +104,7 @@ impl Sent {
     /// As a worker gets it from a source that follows these rules, if they read lengths.
     pub fn shipped(&self, config: &Config) -> Self {
         let (packet, thinner) = (self.packet(), &mut Thinner::default());
-        let Some(Shipment { ranges: kept, checksum: weighed, birthmark }) =
+        let Some(Shipment { ranges: kept, checksum: weighed, birthmark, is_spared }) =
             thinner.ship(config.readers(), &packet)
         else {
             let (seq, ttl, tcp_header, route) = Default::default();
@@ -116,7 +116,8 @@ impl Sent {
         for range in kept.iter().map(|range| range.start as usize..range.end as usize) {
             payload[range.clone()].copy_from_slice(&self.payload[range]);
         }
-        let is_thinned = kept.iter().map(|range| range.len()).sum::<usize>() < payload.len();
+        let is_whole = kept.iter().map(|range| range.len()).sum::<usize>() == payload.len();
+        let is_thinned = !(is_spared || packet.fragment.is_some() && is_whole);
         let mut header = Packet { birthmark, is_thinned, ..self.header };
         if let TcpHeader::Decoded { checksum, sum, .. } = &mut header.tcp_header {
             (*checksum, *sum) = weighed;

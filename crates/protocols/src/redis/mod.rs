@@ -7,14 +7,13 @@ mod turns;
 
 use std::sync::LazyLock;
 
-use regex_automata::dfa::regex::Regex;
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use self::requests::Requests;
 use self::turns::Turns;
 use crate::Probe;
-use crate::lines::{contains, later_line, split_word};
+use crate::lines::{LaterLines, contains, split_word};
 use crate::probe::PROBE_BYTES;
 use crate::protocol::{Context, Emit, LOGINS, Protocol, Registration, Segment, Tcp};
 use crate::sasl::is_mechanism;
@@ -92,8 +91,8 @@ pub(crate) const LOGIN_LINE: &str =
 
 /// Where the first login starts that follows a line in a client's segment. No probe sees that far.
 pub(crate) fn login_within(segment: &[u8]) -> Option<usize> {
-    static LOGIN: LazyLock<Regex> = LazyLock::new(|| later_line(&[LOGIN_LINE]));
-    LOGIN.find_iter(segment).map(|it| it.start() + 1).find(|&at| !names_mechanism(&segment[at..]))
+    static LOGINS: LazyLock<LaterLines> = LazyLock::new(|| LaterLines::new(&[LOGIN_LINE]));
+    LOGINS.find(segment, |line| !names_mechanism(line))
 }
 
 /// The mail protocols have an AUTH too.

@@ -67,6 +67,11 @@ impl Ports {
         self.is_encrypted() & !(self.0[0].is_served | self.0[1].is_served)
     }
 
+    #[inline(always)]
+    pub fn is_upload(self) -> bool {
+        self.is_only_tls() & self.0[1].is_encrypted
+    }
+
     /// Whether only its source is such a port.
     #[inline(always)]
     pub fn is_download(self) -> bool {

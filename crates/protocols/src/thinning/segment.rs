@@ -3,9 +3,9 @@
 //! | By the first row that fits | It gives |
 //! |---|---|
 //! | [Ciphertext on a port of TLS](is_bulk) | Nothing, not even its numbers |
+//! | It may [go on with a hello](may_go_on_with_hello), and rules read names | Everything |
 //! | Its port's protocol, or one that knows its start, needs every byte | Everything |
 //! | It is short, and [no ciphertext](is_short_message) | Everything |
-//! | It may be of a hello to a port of TLS, and rules read names | Everything |
 //! | One of its later lines is [part of a login](has_login_line) | Everything |
 //! | Any other | Its [edges], what those protocols keep, and what any keeps of every segment |
 //!
@@ -13,12 +13,11 @@
 
 use std::sync::LazyLock;
 
-use regex_automata::dfa::regex::Regex;
 use seine_model::Packet;
 
 use super::ports::Ports;
 use super::{Kept, edges, is_control};
-use crate::lines::later_line;
+use crate::lines::LaterLines;
 use crate::probe::PROBE_BYTES;
 use crate::registry::Sides;
 use crate::signature::{OF_STREAMS, Prefilter};
@@ -70,9 +69,18 @@ pub(super) fn is_bulk(ports: Ports, segment: &Packet, wants_names: bool) -> bool
     }
 }
 
+/// Whether it may go on with a hello to a port of TLS.
+#[inline]
+pub(super) fn may_go_on_with_hello(ports: Ports, payload: &[u8]) -> bool {
+    ports.is_upload()
+        && !matches!(payload, [DATA_RECORD, 3, 1..=4, ..])
+        && OF_STREAMS.signature(payload).known.is_empty()
+        && tls::may_be_of_hello(payload)
+}
+
 /// Says whether it may be the first that a server with logins sends.
 #[inline]
-pub(super) fn keep(ports: Ports, payload: &[u8], wants_names: bool, kept: &mut Kept) -> bool {
+pub(super) fn keep(ports: Ports, payload: &[u8], kept: &mut Kept) -> bool {
     let keep_for = |service: Service, kept: &mut Kept| {
         service.registration().tcp.iter().for_each(|tcp| (tcp.keep)(payload, kept));
     };
@@ -86,19 +94,17 @@ pub(super) fn keep(ports: Ports, payload: &[u8], wants_names: bool, kept: &mut K
     let (is_known, is_record) =
         (!signature.known.is_empty(), matches!(payload, [DATA_RECORD, 3, 1..=4, ..]));
     let first_line_end = memchr::memchr(b'\n', payload);
-    let is_upload = ports.is_only_tls() && !ports.is_download();
     let is_ciphertext = is_record || ports.is_encrypted() && !is_text(payload);
     if kept.has_all()
         || payload.len() <= TINY_BYTES && !is_ciphertext
         || !is_known && !is_record && is_short_message(payload)
-        || !is_known && !is_record && is_upload && wants_names && tls::may_be_of_hello(payload)
         || first_line_end.is_some_and(|end| has_login_line(&payload[end..]))
     {
         kept.all();
         return true;
     }
     if is_record {
-        kept.add(0..if is_upload { 4 } else { 1 });
+        kept.add(0..if ports.is_upload() { 4 } else { 1 });
     } else {
         edges::keep_headers(payload, is_known, kept);
     }
@@ -163,8 +169,8 @@ fn has_login_line(payload: &[u8]) -> bool {
     const SIP: &str = r"CSEQ_*:|CALL-ID_*:";
     const TELNET: &str = "LAST LOGIN|LOGIN INCORRECT|WELCOME";
     const END_OF_MAIL: &str = r"\.\r?\n";
-    static LINE: LazyLock<Regex> = LazyLock::new(|| {
-        later_line(&[COMMANDS, REPLIES, SIP, TELNET, END_OF_MAIL, crate::redis::LOGIN_LINE])
+    static LINE: LazyLock<LaterLines> = LazyLock::new(|| {
+        LaterLines::new(&[COMMANDS, REPLIES, SIP, TELNET, END_OF_MAIL, crate::redis::LOGIN_LINE])
     });
-    LINE.is_match(payload)
+    LINE.find(payload, |_| true).is_some()
 }
