@@ -1,5 +1,6 @@
 use std::fmt;
 use std::hint::select_unpredictable;
+use std::ops::Range;
 
 use seine_model::{SECOND, Stamp, Time};
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,11 @@ pub const MAX_STEP_BACK: Time = SECOND;
 const MAX_JUMP: Time = 60 * SECOND;
 /// A longer silence is more likely a wild stamp than a quiet link, and would end all detection.
 const MAX_LEAP: Time = 30 * 86_400 * SECOND;
+/// So many frames bear any jump out.
+const CONFIRMING_FRAMES: usize = 8;
+/// After so many frames a link is known to be busy, and so long a silence is in doubt too.
+const BUSY_FRAMES: usize = 1_000;
+const BUSY_LINKS_SILENCE: Time = 3_600 * SECOND;
 
 /// No stage can stop within an instant, so each holds all that so many frames cause.
 const MOST_TIES: u32 = 8_192;
@@ -57,6 +63,16 @@ pub(crate) fn is_jump(from: Time, to: Time) -> bool {
 
 pub(crate) fn is_leap(from: Time, to: Time) -> bool {
     to.saturating_sub(from) > MAX_LEAP
+}
+
+/// Whether so few frames are left to bear a jump out that wild stamps may have made it. A leap
+/// beyond the present needs no such doubt, since a cluster refuses it.
+pub(crate) fn is_unconfirmed(jump: Range<Time>, [before, left]: [usize; 2], present: Time) -> bool {
+    let is_doubted = match is_leap(jump.start, jump.end) {
+        true => !is_jump(present, jump.end),
+        false => before >= BUSY_FRAMES && jump.end.saturating_sub(jump.start) > BUSY_LINKS_SILENCE,
+    };
+    is_doubted && left < CONFIRMING_FRAMES
 }
 
 /// The `next_time` of an input's last frame. The one before bears it out, even if that was late.

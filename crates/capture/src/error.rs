@@ -1,6 +1,8 @@
 use std::fmt::Display;
 use std::io;
 
+use seine_model::{SECOND, Time};
+
 /// Why a source could not be opened or read to its end.
 #[derive(Debug, thiserror::Error)]
 #[error("{name}: {fault}")]
@@ -13,9 +15,10 @@ pub struct ReadError {
 }
 
 impl ReadError {
-    /// Whether a file ended in the middle of a frame. All frames before that one were given.
+    /// Whether a file ended in the middle of a frame, or with too few after a jump. All frames before
+    /// those were given, and a longer file may go on from there.
     pub fn is_cut(&self) -> bool {
-        matches!(self.fault, Fault::Cut { .. })
+        matches!(self.fault, Fault::Cut { .. } | Fault::Unconfirmed { .. })
     }
 }
 
@@ -32,6 +35,12 @@ pub enum Fault {
     EmptyDirectory,
     #[error("cut off in the middle of the record at byte offset {offset}")]
     Cut { offset: u64 },
+    #[error(
+        "stopped before its last {frames} frames, which are stamped {hours} h after the others and \
+         would move the cluster's time for good; if the link was quiet for that long, run this \
+         again with --allow-jumps"
+    )]
+    Unconfirmed { frames: usize, hours: u64 },
     #[error("damaged at byte offset {offset}: {what}")]
     Damaged { offset: u64, what: &'static str },
     #[error("no such network interface; `ip link` lists them")]
@@ -45,6 +54,10 @@ pub enum Fault {
 }
 
 impl Fault {
+    pub(crate) fn unconfirmed(frames: usize, jump: Time) -> Self {
+        Self::Unconfirmed { frames, hours: jump / (3_600 * SECOND) }
+    }
+
     pub(crate) fn of(self, name: impl Display) -> ReadError {
         ReadError { name: name.to_string(), fault: self, is_passed: false }
     }

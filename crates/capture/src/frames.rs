@@ -52,6 +52,10 @@ pub trait Frames: Send {
     /// Tells it the time that its source had reached before this input.
     fn go_on_from(&mut self, _latest: Time) {}
 
+    /// Makes it end with [`Fault::Unconfirmed`](crate::Fault) before a long jump within a capture,
+    /// if only a few frames follow and they would move its source's time. It is called `name` there.
+    fn stop_before_unconfirmed_jump(&mut self, _name: &str, _present: Time) {}
+
     /// Whether one part may repeat frames of another.
     fn may_overlap_itself(&self) -> bool {
         false

@@ -7,9 +7,9 @@ use std::io::{self, BufWriter, Write};
 use memmap2::Mmap;
 use seine_model::Time;
 
-use crate::clock::{at_end, is_jump, is_leap};
+use crate::clock::{at_end, is_jump, is_leap, is_unconfirmed};
 use crate::identity::micros;
-use crate::{Borrower, Frame, Frames, Next, Part, ReadError, lend};
+use crate::{Borrower, Fault, Frame, Frames, Next, Part, ReadError, lend};
 
 /// A frame's captured length, its length on the wire, and its link type.
 const HEADER_BYTES: usize = 10;
@@ -78,7 +78,7 @@ pub fn sorted(mut frames: Box<dyn Frames>) -> io::Result<Box<dyn Frames>> {
     }
     let is_wild = |two: &[(Time, usize)]| two[1].0 > borne_out && is_jump(two[0].0, two[1].0);
     let wild_from = places.windows(2).position(is_wild).map_or(places.len(), |before| before + 1);
-    Ok(Box::new(Sorted { copy, places, borders, wild_from, given: 0, error }))
+    Ok(Box::new(Sorted { copy, places, borders, wild_from, given: 0, error, stop: None }))
 }
 
 /// A part may hold a frame twice, as a mirror gave it. That is no repeat.
@@ -126,6 +126,8 @@ struct Sorted {
     given: usize,
     /// What ended the reading. It comes after the last frame.
     error: Option<ReadError>,
+    /// The first frame after an unconfirmed jump, and what to say instead of giving it.
+    stop: Option<(usize, ReadError)>,
 }
 
 impl Sorted {
@@ -146,6 +148,10 @@ impl Sorted {
 
 impl Frames for Sorted {
     fn next(&mut self) -> Result<Next<'_>, ReadError> {
+        if let Some((_, why)) = self.stop.take_if(|(nth, _)| *nth == self.given) {
+            self.places.truncate(self.given);
+            self.error.get_or_insert(why);
+        }
         if self.given == self.places.len() {
             return self.error.take().map_or(Ok(Next::End), Err);
         }
@@ -154,7 +160,8 @@ impl Frames for Sorted {
     }
 
     fn lend(&mut self, most: usize, borrower: Borrower) -> usize {
-        let most = self.later_borders().first().map_or(most, |next| most.min(next - self.given));
+        let ends = self.later_borders().first().into_iter().chain(self.stop.iter().map(|it| &it.0));
+        let most = ends.fold(most, |most, end| most.min(end - self.given));
         let read = lend((self.given..).take(most).map_while(|nth| self.frame(nth)), borrower);
         self.given += read;
         read
@@ -162,6 +169,21 @@ impl Frames for Sorted {
 
     fn part(&self) -> Part {
         Part { later_files: self.later_borders().len(), joined_after: 0 }
+    }
+
+    fn go_on_from(&mut self, latest: Time) {
+        self.stop.take_if(|(nth, _)| self.places[*nth].0 <= latest);
+    }
+
+    fn stop_before_unconfirmed_jump(&mut self, name: &str, present: Time) {
+        let jump = |nth: usize| {
+            let ([from, to], left) =
+                ([nth - 1, nth].map(|it| self.places[it].0), self.places.len() - nth);
+            (is_unconfirmed(from..to, [nth, self.wild_from - nth], present)
+                && !self.borders.contains(&nth))
+            .then(|| (nth, Fault::unconfirmed(left, to - from).of(name)))
+        };
+        self.stop = (1..self.wild_from).find_map(jump);
     }
 
     fn sorted_frames(&self) -> Option<u64> {

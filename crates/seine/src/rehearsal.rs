@@ -61,7 +61,7 @@ impl Rehearsal {
         options: IngestOptions,
         meanwhile: impl FnOnce(&AtomicBool) -> anyhow::Result<()> + Send,
     ) -> anyhow::Result<Outcome> {
-        let sources = ingest::sources(inputs)?;
+        let sources = ingest::sources(inputs, true)?;
         let signals = Signals { stop: self.stop.clone(), ..Signals::default() };
         let (mut client, options) = (self.client()?, IngestOptions { wait: true, ..options });
         let (done, total) = (AtomicBool::new(false), AtomicU64::new(u64::MAX));

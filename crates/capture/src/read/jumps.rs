@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use seine_model::{BURST, Time};
 
 use super::record::{MAX_RECORD_BYTES, witness};
-use crate::clock::{Clock, at_end, is_jump, is_leap};
-use crate::{Borrower, Frame, Frames, Next, Part, ReadError};
+use crate::clock::{Clock, at_end, is_jump, is_leap, is_unconfirmed};
+use crate::{Borrower, Fault, Frame, Frames, Next, Part, ReadError};
 
 /// How far it looks. A run of wild stamps is found out if it is at most half as long.
 pub const AHEAD_FRAMES: usize = 4_096;
@@ -20,8 +20,13 @@ pub struct Jumps<F> {
     clock: Clock,
     /// The source's time before this input, and then before the last leap, which a cluster may refuse.
     sure_time: Option<Time>,
-    /// The stamp of the last frame that was given.
+    /// The stamp and the part of the last frame that was given.
     last_time: Option<Time>,
+    last_part: Option<Part>,
+    /// How many it has given.
+    frames: usize,
+    /// Its name and the present, if it is to stop before an unconfirmed jump.
+    stops_as: Option<(String, Time)>,
     ahead: VecDeque<Copied>,
     ahead_bytes: usize,
     /// The bytes of the last frame that was given from `ahead`.
@@ -54,6 +59,9 @@ impl<F: Frames> Jumps<F> {
             clock,
             sure_time,
             last_time,
+            last_part: None,
+            frames: 0,
+            stops_as: None,
             ahead,
             ahead_bytes,
             given,
@@ -101,6 +109,22 @@ impl<F: Frames> Jumps<F> {
         Some(back.filter(|_| is_borne_out).unwrap_or(next_time))
     }
 
+    /// Ends the input here if the first frame would be admitted after an unconfirmed jump.
+    fn stop_if_unconfirmed(&mut self) -> Option<()> {
+        let ((name, present), latest) = (self.stops_as.as_ref()?, self.clock.latest()?);
+        let Copied { head, part, .. } = self.ahead.front().filter(|_| self.has_ended)?;
+        let is_new = self.clock.admit_from(0, head).is_ok() && self.sure_time < Some(head.time);
+        if is_new
+            && self.last_part == Some(*part)
+            && is_unconfirmed(latest..head.time, [self.frames, self.ahead.len()], *present)
+        {
+            self.error
+                .get_or_insert(Fault::unconfirmed(self.ahead.len(), head.time - latest).of(name));
+            self.ahead.clear();
+        }
+        Some(())
+    }
+
     /// Where the input goes on, if at least as many frames come back from this time as stay there.
     /// Those up to `latest` are stale either way, and have no say.
     fn return_from(&self, time: Time, latest: Option<Time>) -> Option<Time> {
@@ -128,11 +152,12 @@ impl<F: Frames> Frames for Jumps<F> {
         if self.ahead.front().is_some_and(|first| self.clock.doubts(first.head.time)) {
             let Some(next_time) = self.judge_first() else { return Ok(Next::Idle) };
             self.ahead[0].head.next_time = Some(next_time);
+            self.stop_if_unconfirmed();
         }
         // The wild start of a file that the source knows must not blind this clock.
         let first = self.ahead.front().filter(|_| self.clock.latest().is_none());
         let is_contested = first.is_some_and(|it| self.return_from(it.head.time, None).is_some());
-        let Some(Copied { head, data, .. }) = self.ahead.pop_front() else {
+        let Some(Copied { head, data, part }) = self.ahead.pop_front() else {
             self.owes_idle = false;
             let nothing = if self.has_ended { Next::End } else { Next::Idle };
             return self.error.take().map_or(Ok(nothing), Err);
@@ -146,7 +171,8 @@ impl<F: Frames> Frames for Jumps<F> {
             self.clock.stamp(time);
         }
         self.ahead_bytes -= data.len();
-        (self.last_time, self.given) = (Some(head.time), data);
+        self.frames += 1;
+        (self.last_time, self.last_part, self.given) = (Some(head.time), Some(part), data);
         Ok(Next::Frame(Frame { data: &self.given, ..head }))
     }
 
@@ -154,7 +180,8 @@ impl<F: Frames> Frames for Jumps<F> {
         if !self.ahead.is_empty() || self.owes_idle {
             return 0;
         }
-        let Self { input, clock, sure_time, last_time, .. } = self;
+        let Self { input, clock, sure_time, last_time, last_part, frames, .. } = self;
+        let part = input.part();
         input.lend(most, &mut |burst| {
             // The borrower may change the frames, and leave some unread.
             let (mut times, mut plain, mut after) = ([0; BURST], 0, *clock);
@@ -169,6 +196,8 @@ impl<F: Frames> Frames for Jumps<F> {
             let read = if plain == 0 { 0 } else { borrower(&mut burst[..plain]) };
             times[..read].iter().max().inspect(|&&latest| clock.pass(latest));
             *last_time = times[..read].last().copied().or(*last_time);
+            *last_part = (read > 0).then_some(part).or(*last_part);
+            *frames += read;
             read
         })
     }
@@ -183,6 +212,10 @@ impl<F: Frames> Frames for Jumps<F> {
 
     fn go_on_from(&mut self, latest: Time) {
         self.sure_time.get_or_insert(latest);
+    }
+
+    fn stop_before_unconfirmed_jump(&mut self, name: &str, present: Time) {
+        self.stops_as = Some((name.into(), present));
     }
 
     fn may_overlap_itself(&self) -> bool {

@@ -156,11 +156,46 @@ fn sorting_does_not_believe_a_leap_that_its_capture_comes_back_from() {
 /// The first file is also what a link gives that was quiet for a year, and the second what two captures
 /// give that were merged in the wrong order.
 #[test]
-#[should_panic(expected = "time has moved")]
-fn known_issue_close_wild_stamps_that_end_an_input_or_begin_a_sorted_one_move_time() {
-    let inputs = [file(&[1, 2, YEAR, YEAR + 1]), sorted(file(&[YEAR, YEAR + 1, 1, 2, 3])).unwrap()];
-    let next = inputs.map(|wild| verdicts(vec![wild, file(&[4, 5])], 0).pop());
-    assert!(next.contains(&Some(Ok(5))), "time has moved");
+fn close_wild_stamps_that_end_an_input_or_begin_a_sorted_one_do_not_move_time() {
+    for (at, frames) in [(YEAR, 3), (3_700, 1_000)] {
+        let (sound, wild) = (vec![3; frames], [at, at + 1]);
+        let inputs = || {
+            [
+                file(&[&sound[..], &wild].concat()),
+                sorted(file(&[&wild, &sound[..]].concat())).unwrap(),
+            ]
+        };
+        for wild in inputs().map(wary) {
+            let verdicts = verdicts(vec![wild, file(&[4, 5])], 0);
+            assert!(verdicts.into_iter().eq(sound.iter().copied().chain([4, 5]).map(Ok)));
+        }
+        for mut wild in inputs().map(wary) {
+            let stop = seine_capture::offer(&mut *wild, 9_999, |_| None::<()>).unwrap_err();
+            assert!(stop.is_cut() && stop.to_string().contains("last 2 frames"), "{stop}");
+            assert_eq!(wild.next().unwrap(), Next::End);
+        }
+    }
+}
+
+fn wary(mut frames: Box<dyn Frames>) -> Box<dyn Frames> {
+    frames.stop_before_unconfirmed_jump("input", 2 * YEAR * SECOND);
+    frames
+}
+
+#[test]
+fn a_jump_stops_nothing_if_it_suits_a_quiet_link_or_is_confirmed_or_known_or_begins_a_capture() {
+    let joined = [&[1, 2][..], &[YEAR, YEAR + 1]].map(|it| pcap(&at_seconds(it))).concat();
+    let confirmed = pcap(&at_seconds(&[&[1, 2][..], &[YEAR; 8]].concat()));
+    let [short, known] = [29 * 86_400, YEAR].map(|it| pcap(&at_seconds(&[1, 2, it, it + 1])));
+    for (bytes, frames, latest) in
+        [(joined, 4, 0), (confirmed, 10, 0), (short, 4, 0), (known, 4, YEAR)]
+    {
+        let open = || open_bytes(&bytes).unwrap();
+        for mut input in [open(), sorted(open()).unwrap()].map(wary) {
+            input.go_on_from(latest * SECOND);
+            assert_eq!(verdicts(vec![input], 0).into_iter().flatten().count(), frames);
+        }
+    }
 }
 
 #[test]

@@ -74,6 +74,10 @@ pub struct Args {
     #[arg(long)]
     more: bool,
 
+    /// Take a file's last few frames even if their stamps lie far after the others
+    #[arg(long)]
+    allow_jumps: bool,
+
     /// Wait until the sources' present ingress goes quiet, then take over from it
     #[arg(long)]
     standby: bool,
@@ -108,7 +112,7 @@ fn spool_bytes(text: &str) -> Result<u64, &'static str> {
     bytes.filter(|bytes| *bytes >= 64 << 10).ok_or("give a size from 64KiB up, such as 20GiB")
 }
 
-pub fn sources(inputs: &[Input]) -> anyhow::Result<Sources> {
+pub fn sources(inputs: &[Input], allows_jumps: bool) -> anyhow::Result<Sources> {
     let interface = |input: &Input| {
         let (source, input) = (input.name.clone(), input.clone());
         Interface {
@@ -121,15 +125,24 @@ pub fn sources(inputs: &[Input]) -> anyhow::Result<Sources> {
         }
     };
     let (live, files): (Vec<_>, Vec<_>) = inputs.iter().partition(|input| input.live);
-    let files = files.into_iter().map(tap).collect::<anyhow::Result<_>>()?;
+    let files =
+        files.into_iter().map(|file| tap(file, allows_jumps)).collect::<anyhow::Result<_>>()?;
     Ok(Sources { files, interfaces: live.into_iter().map(interface).collect() })
 }
 
-fn tap(input: &Input) -> anyhow::Result<Tap> {
-    let again = input.clone();
-    let reopen: Opener = Box::new(move || again.open().map_err(|error| format!("{error:#}")));
-    let (name, reopen) = (input.name.clone(), input.can_reopen().then_some(reopen));
-    Ok(Tap { name, frames: input.open()?, reopen })
+fn tap(input: &Input, allows_jumps: bool) -> anyhow::Result<Tap> {
+    let (name, can_reopen, input) = (input.name.clone(), input.can_reopen(), input.clone());
+    let open = move || -> anyhow::Result<_> {
+        let mut frames = input.open()?;
+        // A pipe's frames would be gone.
+        if can_reopen && !allows_jumps {
+            frames.stop_before_unconfirmed_jump(&input.name, seine_node::driver::now().wall);
+        }
+        Ok(frames)
+    };
+    let frames = open()?;
+    let reopen: Opener = Box::new(move || open().map_err(|error| format!("{error:#}")));
+    Ok(Tap { name, frames, reopen: can_reopen.then_some(reopen) })
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -142,7 +155,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     })?;
     succession::inherit(&mut inputs)?;
     crate::heap::expect_threads(inputs.len());
-    let sources = sources(&inputs)?;
+    let sources = sources(&inputs, args.allow_jumps)?;
     let mut signals = Signals::default();
     if !sources.interfaces.is_empty() {
         crate::logs::start()?;

@@ -330,6 +330,20 @@ fn a_leap_beyond_the_present_is_refused_whatever_follows() {
 }
 
 #[test]
+fn a_few_frames_after_a_long_jump_are_taken_only_on_request() {
+    const JUMP_US: u64 = 7_200 * SECOND_US;
+    let busy = (0..1_000).fold(Capture::new(), |capture, at_us| capture.syn(at_us, 1));
+    let wild = busy.syn(JUMP_US, 3).syn(JUMP_US + 1, 4).0;
+    let dir = || Dir::new().with("wild", wild.clone()).with("next", scan(2..4, 1_000, 1).0);
+    for (flags, next) in [("", "next"), ("", "wild --allow-jumps"), (" --sort", "next")] {
+        let lab = Lab::up(dir(), POOL);
+        lab.seine(&format!("ingest -r tap=wild --more{flags}")).exits(3).says("--allow-jumps");
+        lab.seine(&format!("ingest -r tap={next} --wait")).exits(0);
+        assert_eq!(lab.status()["packets"]["accepted"], 1_002);
+    }
+}
+
+#[test]
 fn a_run_that_is_refused_does_not_end_its_source() {
     let part = |hosts| scan(hosts, 0, 1_000).0;
     let dir = Dir::new().with("1", part(0..10)).with("2", part(10..20)).with("3", part(20..30));
