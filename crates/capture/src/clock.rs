@@ -98,6 +98,11 @@ impl Clock {
         (self.ties > 0).then_some(self.latest)
     }
 
+    /// How many frames it has accepted at this time, if that is its latest.
+    pub fn frames_at(&self, time: Time) -> u32 {
+        if time == self.latest { self.ties } else { 0 }
+    }
+
     /// Whether the verdict on a frame depends on the stamp of the next.
     #[inline]
     pub fn doubts(&self, time: Time) -> bool {

@@ -1,7 +1,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use seine_capture::{Frame, Refusal, Source, Zones};
+use seine_capture::{Clock, Frame, Refusal, Source, Zones};
 use seine_model::{Packet, Time};
 use seine_rules::RuleSet;
 use serde::{Deserialize, Serialize};
@@ -159,13 +159,32 @@ pub struct ListedFile {
     pub digest: u64,
 }
 
-/// The first frames of a capture, which time had passed before the cluster heard of it.
+/// A tap's frames that were given a later time: the first of a capture, which time had passed before
+/// the cluster heard of it, or those of one instant that no batch had room for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Redated {
     pub from_ns: Time,
     pub until_ns: Time,
     /// The time that they were given.
     pub at_ns: Time,
+    /// So many accepted frames of `from_ns` kept that time.
+    #[serde(default)]
+    pub after_frames: u32,
+}
+
+impl Redated {
+    /// The time that a source's next frame was given, if it is one of these. They are latest first.
+    pub fn time_of(all: &mut Vec<Self>, clock: &Clock, stamp: Time) -> Option<Time> {
+        let is_past = |it: &mut Self| {
+            it.until_ns <= stamp || it.after_frames > 0 && clock.latest() > Some(it.from_ns)
+        };
+        while all.pop_if(is_past).is_some() {}
+        let next = all.last().filter(|it| match it.after_frames {
+            0 => it.from_ns <= stamp,
+            frames => clock.frames_at(it.from_ns) >= frames,
+        });
+        next.map(|it| it.at_ns)
+    }
 }
 
 /// A time in which a live tap's frames were lost before ingress could read them.

@@ -212,9 +212,8 @@ impl Tap {
             if number.is_some_and(|number| number <= self.judged) {
                 frame.next_time = None;
             }
-            while self.redated.pop_if(|it| it.until_ns <= frame.time).is_some() {}
-            if let Some(redated) = self.redated.last().filter(|it| it.from_ns <= frame.time) {
-                (frame.time, frame.next_time) = (redated.at_ns, None);
+            if let Some(time) = Redated::time_of(&mut self.redated, &clock, frame.time) {
+                (frame.time, frame.next_time) = (time, None);
             }
             let admitted = match self.is_of_tap {
                 true => clock.admit_from(self.clock_time, frame),

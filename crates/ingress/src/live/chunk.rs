@@ -321,11 +321,13 @@ impl Chunk {
 
     /// Dates all but its slices and its mark later by `shift`.
     pub fn shift_books(&mut self, shift: i64) {
-        let Self { outline, batch, tap: TapBatch { blind_spans, .. }, first, .. } = self;
+        let Self { outline, batch, tap: TapBatch { blind_spans, redated, .. }, first, .. } = self;
         let spans = blind_spans.iter_mut().flat_map(|span| [&mut span.from_ns, &mut span.until_ns]);
         let spots = batch.blind_spots.iter_mut().flat_map(|s| [&mut s.from_ns, &mut s.until_ns]);
+        let moves =
+            redated.iter_mut().flat_map(|it| [&mut it.from_ns, &mut it.until_ns, &mut it.at_ns]);
         outline.shift(shift);
-        for time in spans.chain(spots).chain(first).chain(&mut batch.last) {
+        for time in spans.chain(spots).chain(moves).chain(first).chain(&mut batch.last) {
             *time = time.saturating_add_signed(shift);
         }
     }

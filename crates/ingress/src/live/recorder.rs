@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use seine_capture::{Counters, Frame, Frames, HANDOVER_DELAY, Offered, offer_bursts};
-use seine_detect::{BlindSpan, BlindSpot};
+use seine_detect::{BlindSpan, BlindSpot, Redated};
 use seine_model::{SECOND, Time};
 
 use super::chunk::{Chunk, Encoding, Outline, hash_frames};
@@ -34,7 +34,7 @@ const SIZES_AT_ONCE: usize = 8;
 const WAIT_IN_RING: Time = 60 * SECOND;
 /// Beyond this many times its size, a chunk ends even among frames of one time.
 const OVERFULL: usize = 4;
-/// That moves the later ones by a nanosecond, which no receipt lists, so tiny batches get more room.
+/// That moves the later ones by a nanosecond, and a receipt lists only so many such moves, so tiny batches get more room.
 const LEAST_OVERFULL_BYTES: usize = 40 << 10;
 /// Originals that will hardly be needed end no chunk below this, or small batches would be far more.
 const DEFERRED_BYTES: usize = 2 << 20;
@@ -395,7 +395,12 @@ impl Builder {
         if time >= self.ends_at {
             self.cut(self.shape.tuning.on_grid(time));
         } else if bytes >= most {
-            self.cut(time.max(self.floor + 1));
+            let (from_ns, at_ns) = (self.floor, time.max(self.floor + 1));
+            let after_frames = self.intake.clock().frames_at(from_ns);
+            self.cut(at_ns);
+            if let Some(chunk) = self.done.last_mut().filter(|_| time < at_ns && after_frames > 0) {
+                chunk.tap.redated = Some(Redated { from_ns, until_ns: at_ns, at_ns, after_frames });
+            }
         }
         let ends_pause =
             self.mark.link_down && self.hashes.is_empty() && self.mark.tail_time + SLACK < time;

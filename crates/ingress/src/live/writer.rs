@@ -395,7 +395,7 @@ impl Writer {
             && chunk.first == Some(self.floor)
         {
             let (at_ns, until_ns) = (self.floor, chunk.outline.until.min(self.floor));
-            chunk.tap.redated = Some(Redated { from_ns, until_ns, at_ns });
+            chunk.tap.redated = Some(Redated { from_ns, until_ns, at_ns, after_frames: 0 });
             // Their answers on another tap now come before them.
             chunk.batch.blind_spots.push(BlindSpot::of_all(at_ns..at_ns).reaching(Reach::Answers));
         }

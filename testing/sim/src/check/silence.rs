@@ -67,7 +67,11 @@ impl Wire {
         let holes: Vec<_> = holes.filter(|hole| !hole.is_empty()).collect();
         losses.extend(holes);
         // Frames that time had passed are parted from their answers, whether refused or dated later.
-        let redated = account.counted.redated.iter().filter(|it| accepted.contains(&it.at_ns));
+        let redated = account
+            .counted
+            .redated
+            .iter()
+            .filter(|it| it.after_frames == 0 && accepted.contains(&it.at_ns));
         losses.extend(redated.map(|it| it.from_ns..it.at_ns));
         // A tap that was away cannot know that nothing passed, unless its frames of that time came.
         for span in away {

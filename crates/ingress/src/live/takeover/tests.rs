@@ -486,11 +486,21 @@ fn the_next_round_of_many_frames_does_not_pass_for_a_late_copy() {
 }
 
 #[test]
-#[should_panic(expected = "their times differ")]
-fn known_issue_frames_of_one_nanosecond_that_overfill_a_chunk_are_dated_later() {
-    let chunks = capture(&vec![(MS, 0); 400_000], 0, 0..SECOND);
-    let last = chunks.iter().filter_map(|chunk| chunk.batch.last).max();
-    assert_eq!(last, Some(EPOCH + MS), "their times differ");
+fn frames_of_one_nanosecond_that_overfill_chunks_are_replayed_at_the_times_that_they_got() {
+    let wire = [vec![(MS, 0); 900_000], vec![(MS + 1, 1); 9], vec![(2 * MS, 2); 400_000]].concat();
+    let chunks = capture(&wire, 0, 0..SECOND);
+    let mut listed = Vec::from_iter(chunks.iter().rev().filter_map(|chunk| chunk.tap.redated));
+    assert!(listed.len() > 2, "{listed:?}");
+    let mut clock = seine_capture::Clock::default();
+    let replayed = wire.iter().map(|(time, _)| {
+        let time = seine_detect::Redated::time_of(&mut listed, &clock, EPOCH + time)
+            .unwrap_or(EPOCH + time);
+        clock.stamp(time.max(clock.latest().unwrap_or(0))).time
+    });
+    assert!(
+        replayed.eq(chunks.iter().flat_map(|chunk| chunk.times().unwrap())),
+        "their times differ"
+    );
 }
 
 #[test]
