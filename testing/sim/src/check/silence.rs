@@ -112,14 +112,15 @@ impl Wire {
 }
 
 /// When a tap was stopped, sealed, between two writers, or long out of touch, by the run's own record.
-fn times_away(scenario: &Scenario, ingested: &Ingested) -> Vec<Range<Time>> {
+/// Without `with_cuts`, it leaves out the times in which one writer captured on, and was only unheard.
+fn times_away(scenario: &Scenario, ingested: &Ingested, with_cuts: bool) -> Vec<Range<Time>> {
     let patience = scenario.charter.shape.tuning.patience().as_nanos() as Time;
     // Packet time stood at the end of the last batch, however much later its writer heard of that.
     let batches = &ingested.tap.batches;
     let unheard = ingested.heard.windows(2).filter_map(|two| {
         let [(from, writer, confirmed), (until, next, _)] = [two[0], two[1]];
         let reached = batches.get(&(confirmed - 1)).map_or(from, |last| last.until.min(from));
-        (writer != next || until - from + SLACK > patience).then_some(reached..until)
+        (writer != next || with_cuts && until - from + SLACK > patience).then_some(reached..until)
     });
     let sessions = batches.values().zip(batches.values().skip(1));
     let seals = sessions.filter(|(last, next)| ingested.was_sealed && last.session != next.session);
@@ -214,7 +215,7 @@ pub(super) fn blind_spots_fit_the_losses(
     receipt: &Receipt,
 ) -> Result<(), Violation> {
     let wire = |((source, ingested), account): ((&Source, _), _)| {
-        let away = (source.feed == Feed::Live).then(|| times_away(scenario, ingested));
+        let away = (source.feed == Feed::Live).then(|| times_away(scenario, ingested, true));
         let may_leap = record.clocks_were_set
             || scenario.has_unpaced_file()
             || scenario.fault_level == FaultLevel::Storm;
@@ -413,7 +414,16 @@ fn no_loss_accuses(
         "unconfirmed" if alert.time >= until => false,
         // A SYN that its client does not follow up in time is a miss, whether or not it was answered.
         "failed" => {
-            let has_own_loss = || carriers(wires, alert).any(|it| it.has_loss_in(&wait_of(alert)));
+            let has_own_loss = || {
+                let sources = scenario.sources.iter().zip(&record.sources).zip(accounts);
+                let wire = |((source, ingested), account): ((&Source, _), _)| {
+                    let away =
+                        (source.feed == Feed::Live).then(|| times_away(scenario, ingested, false));
+                    Wire::of(source, account, away.unwrap_or_default(), true)
+                };
+                let wires = Vec::from_iter(sources.map(wire));
+                carriers(&wires, alert).any(|it| it.has_loss_in(&wait_of(alert)))
+            };
             !is_true(&["failed", "missed", "refused"], alert)
                 && (has_own_loss() || is_followed_up(scenario, alert))
         }

@@ -198,3 +198,19 @@ fn taps_with_credit_for_one_short_batch_catch_up() {
         scene.assert_is_whole_within(15.0);
     });
 }
+
+/// A SYN with no follow-up is a miss whatever became of its answer, and a cut loses no follow-up.
+#[test]
+fn a_tap_that_is_cut_off_while_another_loses_its_answers_names_just_the_scanners() {
+    let [requests, answers] = super::wires::honest_halves(0.5, 0.0..20.0);
+    stage(3, 1, [[requests, scanners(1, 0.5, 0.25..20.0)].concat(), answers]).play(|scene| {
+        let [east, west] = [EAST, WEST].map(|tap| scene.writer(tap));
+        scene.at(2.0);
+        scene.cut_off(east, 15.0);
+        scene.at(5.0);
+        scene.restart(&[west], 6.0);
+        scene.catch_up(10.0);
+        assert!(super::source(&scene.run.status(), WEST).unwrap().missed > 0);
+        assert_eq!((scene.named().len(), scene.run.status().alerts), (40, 40));
+    });
+}
