@@ -30,7 +30,7 @@ A tap that starts beside an open pipe cannot be refused, since it would lose the
 
 ## Files from the future
 A file beside taps may hold frames up to 60 s after the present. While a tap is open that is harmless, since the horizon waits for the tap. Once all taps had ended, the file drew the horizon ahead, and the
-next capture was dated up to a minute late. In seed 9153005316 of 3c2a97ba a file had drawn it 19 s ahead. All machines then lost power, the lead was forgotten, and a new capture passed for one that had seen the old one's end.
+next capture was dated up to a minute late.
 
 | Option | Result |
 |---|---|
@@ -38,6 +38,8 @@ next capture was dated up to a minute late. In seed 9153005316 of 3c2a97ba a fil
 | Control holds the horizon at the present, once the cluster has had a tap | **Chosen.** Ten lines, and it also covers frames that were accepted before the first tap came. |
 
 `a_file_from_the_future_does_not_draw_time_ahead_…` pins it.
+
+**A wrong guess:** this was to end seed 9153005316 of 3c2a97ba, in which a file drew time 19 s ahead. Its replay shows that the file was done 0.3 s before any tap began, so no rule could have held it. [Its cause](bugs/failing-seeds-of-0.6.0.md#replayed-later) lay in the gap's bound.
 
 ## A pause is no delay
 `delay_ms` measured from the saved time as soon as that had moved beyond a tap's start. After a pause of all taps, the shards work off its timers in steps, so the first step showed the whole pause, 85 s in one run.

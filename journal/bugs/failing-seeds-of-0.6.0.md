@@ -66,3 +66,11 @@ About 4,500 fresh seeds, with those, gave two new failures:
 |---|---|---|---|---|
 | 0e7236a5 | 9150007553 | `Innocent` | A SYN's answer was lost on another tap, and the client did not follow up. The checker took the time in which the SYN's tap was cut off for a loss, though all its frames were accepted. | Open. An excuse in the checker was judged laxer, and is out again. |
 | 3c2a97ba | 9153005316 | `RefusalsCounted` | An unpaced file drew time 19 s ahead. After power losses, seals and a lost spool, a new capture was dated before the mark. Its gap was listed with `at_most` 1, and 30 frames were lost. | Open. Three scenes of reboots under slow clocks did not show it. To try: give no bound across two boots of one machine. |
+
+## Replayed later
+| Seed | Cause | State |
+|---|---|---|
+| 9153005316 | It fails again on 3c2a97ba. A file drew time 19 s ahead before any tap began. All machines lost power, the tap's only spool lost its key, and so nothing showed how far time had come. The new capture was dated from before the mark, and passed for one that had seen all around it. | A gap has a bound only if the capture shares a frame or a boot with the mark. |
+| 9150007553 | It fails again on 0e7236a5, and the alert is right. A SYN with no follow-up is a miss unless its own tap has lost frames, and that tap had all 41 accepted. The checker took the 13 s in which it was unheard for a loss. | The checker now leaves out only the times in which one writer captured on. `a_tap_that_is_cut_off_while_another_loses_…` pins the product's side. |
+| 6587504243 | Its commit is not in the history, so it was not replayed. By its row, a file had drawn time ahead of a tap. | [No file can](../a-pipe-is-a-file.md#files-from-the-future) once the cluster has had a tap. Before that one still can, but only with frames from the future. |
+| 6587501006 | Likewise not replayed. Wrong clocks could withhold a try with no frame lost by a leap, a mark that was dated anew, or a disowned chunk. | The last two are [gone](../never-guess-a-boot.md), and [only a tap that is out of step](../never-leap.md) leaps. That this was the cause is not shown. |
