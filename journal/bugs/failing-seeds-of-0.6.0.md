@@ -70,7 +70,7 @@ About 4,500 fresh seeds, with those, gave two new failures:
 ## Replayed later
 | Seed | Cause | State |
 |---|---|---|
-| 9153005316 | It fails again on 3c2a97ba. A file drew time 19 s ahead before any tap began. All machines lost power, the tap's only spool lost its key, and so nothing showed how far time had come. The new capture was dated from before the mark, and passed for one that had seen all around it. | A gap has a bound only if the capture shares a frame or a boot with the mark. |
+| 9153005316 | It fails again on 3c2a97ba. A file drew time 19 s ahead before any tap began. All machines lost power, the tap's only spool lost its key, and so nothing showed how far time had come. The new capture was dated from before the mark, and passed for one that had seen all around it. | A gap has a bound only if the capture shares a frame or a boot with the mark: `a_capture_that_shares_no_frame_…`. |
 | 9150007553 | It fails again on 0e7236a5, and the alert is right. A SYN with no follow-up is a miss unless its own tap has lost frames, and that tap had all 41 accepted. The checker took the 13 s in which it was unheard for a loss. | The checker now leaves out only the times in which one writer captured on. `a_tap_that_is_cut_off_while_another_loses_…` pins the product's side. |
 | 6587504243 | Its commit is not in the history, so it was not replayed. By its row, a file had drawn time ahead of a tap. | [No file can](../a-pipe-is-a-file.md#files-from-the-future) once the cluster has had a tap. Before that one still can, but only with frames from the future. |
 | 6587501006 | Likewise not replayed. Wrong clocks could withhold a try with no frame lost by a leap, a mark that was dated anew, or a disowned chunk. | The last two are [gone](../never-guess-a-boot.md), and [only a tap that is out of step](../never-leap.md) leaps. That this was the cause is not shown. |

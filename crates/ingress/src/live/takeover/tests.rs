@@ -485,6 +485,19 @@ fn the_next_round_of_many_frames_does_not_pass_for_a_late_copy() {
     assert!(matches!(seam, Seam::Gap(..)), "no gap is listed: {seam:?}");
 }
 
+/// After a reboot under clocks that were set back, it has later frames at the mark's times.
+#[test]
+fn a_capture_that_shares_no_frame_with_the_mark_gives_its_gap_no_bound() {
+    let theirs = wire(100 * MS, |n| n);
+    let mark = capture(&theirs, 0, 0..MARK_AT).pop().unwrap().tap.mark;
+    let are_bounded = [theirs, wire(100 * MS, |n| n + 1_000)].map(|ours| {
+        let window =
+            Window::new(capture(&ours, 1, 0..14 * SECOND), EPOCH..EPOCH + 14 * SECOND, true);
+        window.most_frames_until(&mark, mark.until + FAR).is_some()
+    });
+    assert_eq!(are_bounded, [true, false]);
+}
+
 #[test]
 fn frames_of_one_nanosecond_that_overfill_chunks_are_replayed_at_the_times_that_they_got() {
     let wire = [vec![(MS, 0); 900_000], vec![(MS + 1, 1); 9], vec![(2 * MS, 2); 400_000]].concat();
