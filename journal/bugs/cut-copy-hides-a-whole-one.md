@@ -1,3 +1,5 @@
+The stream that stops at a cut was replaced by [one skew and one wait](../one-skew.md).
+
 # A cut copy of a segment hid the whole one
 **Found by** the check of clients and connectors, on a real cluster.
 

@@ -1,3 +1,5 @@
+This wait and its exceptions were replaced by [one skew and one wait](../one-skew.md).
+
 # Segments that overtook their handshake lost or doubled logins
 **Found by** the checks with two taps: a route that moves to a tap with earlier stamps, and an earlier tap that misses a handshake and the first data. A login was lost or got no user, and a TLS name counted twice.
 

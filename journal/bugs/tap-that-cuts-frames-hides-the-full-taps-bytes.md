@@ -1,3 +1,5 @@
+The stream that stops at a cut was replaced by [one skew and one wait](../one-skew.md).
+
 # A tap that cut frames hid what a slower, full tap showed
 **Found by** a check with two taps, of which the earlier cut at 128 bytes. 6cdc6deb has all four cases too.
 

@@ -57,6 +57,11 @@ const _: () = {
     let healthy = VERDICT + CAPTURE + BATCH + HORIZON_STEP + LONGEST_ROUND + commits;
     assert!(healthy + 250 <= HEALTHY_DELAY, "syncs and the network need a quarter of a second");
 
+    assert!(
+        2 * seine_model::SKEW <= span(VERDICT),
+        "a segment may wait for its handshake, then at a cut"
+    );
+
     assert!(3 * HEARTBEAT <= ELECTION, "two lost heartbeats must start no election");
     // One machine may hold control's leader and another node, whose silence then counts anew.
     let failover = 2 * ELECTION + LEADER_INFORMED;

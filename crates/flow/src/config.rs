@@ -1,13 +1,15 @@
 use std::ops::RangeInclusive;
 
 use seine_model::{
-    Addr, Endpoints, EventKind, EventSet, Limits, Needs, Packet, Time, Tunnel, proto, tcp,
+    Addr, Endpoints, EventKind, EventSet, Limits, Needs, Packet, SKEW, Time, Tunnel, proto, tcp,
 };
 use seine_protocols::{Error, Readers};
 
 use crate::steps::Steps;
-use crate::tcp::LATEST_HANDSHAKE;
 use crate::tcp::is_telling;
+
+/// Well within the shortest fixed wait.
+const LONGEST_BURST: Time = SKEW * 2 / 5;
 
 /// Tells apart the clients that share a NAT address.
 pub trait Subscribers: std::fmt::Debug + Send + Sync {
@@ -111,6 +113,6 @@ impl Config {
     /// Within this time no timer that a packet sets falls due, and no flow that has had one falls idle.
     pub fn longest_burst(&self) -> Time {
         let Limits { attempt, hole, linger, tcp_idle, other_idle, .. } = self.limits;
-        [attempt, hole, linger, tcp_idle, other_idle].into_iter().fold(LATEST_HANDSHAKE, Time::min)
+        [attempt, hole, linger, tcp_idle, other_idle].into_iter().fold(LONGEST_BURST, Time::min)
     }
 }

@@ -83,7 +83,6 @@ impl Flow {
     /// Whether a flow that takes its place with this state may be a slower tap's sight of it.
     #[inline(always)]
     pub fn may_be_copied_by(&self, state: u16, now: Time, linger: Time) -> bool {
-        let age_ms = serial(now, None).wrapping_sub(self.serial) as i32;
         let began_alike = self.has(bit::BEGAN_WITH_SYN | bit::BEGAN_WITH_SYN_ACK)
             || self.has_failed() && state & bit::BEGAN_WITH_SYN != 0;
         // An answer's copy comes a round trip after the SYN's, which has renewed the linger.
@@ -92,8 +91,14 @@ impl Flow {
             && self.has(bit::CLOSED)
             && self.deadline > now
             && (self.state ^ state) & bit::CLIENT_IS_HIGH == 0
-            && (Time::from(age_ms.unsigned_abs()) < SKEW / MS
+            && (is_within_skew(self.serial, now)
                 || is_answer && linger.saturating_sub(self.deadline - now) < SKEW)
+    }
+
+    /// Whether it was met in mid-stream.
+    #[inline(always)]
+    pub fn has_no_handshake(&self) -> bool {
+        !self.has(bit::BEGAN_WITH_SYN | bit::BEGAN_WITH_SYN_ACK) & !self.has_failed()
     }
 
     /// Whether any body may matter to it, and not only a telling one.
@@ -124,6 +129,12 @@ pub fn serial(now: Time, replaced: Option<u32>) -> u32 {
     let clock = (now / (SECOND / 1000)) as u32;
     let lead = replaced.unwrap_or(clock.wrapping_sub(1)).wrapping_sub(clock) as i32;
     clock.wrapping_add((lead.max(-1) as u32).wrapping_add(1))
+}
+
+/// Whether a slower tap may yet bring what came just before the start of a flow with this serial.
+#[inline(always)]
+pub fn is_within_skew(began: u32, now: Time) -> bool {
+    (serial(now, None).wrapping_sub(began) as i32) < (SKEW / MS) as i32
 }
 
 /// One side's copy of a bit that each side has.

@@ -10,7 +10,7 @@ use seine_model::{Burst, EventKind, Narrow, Time, Wide, mark, proto};
 
 use crate::Config;
 use crate::family::{FlowReaper, Searches};
-use crate::flow::{Flow, REPEAT_BITS, bit, heed};
+use crate::flow::{Flow, REPEAT_BITS, bit, heed, is_within_skew};
 use crate::flows::Flows;
 use crate::key::Ends;
 use crate::life::{CONTROL, UNSETTLED};
@@ -123,7 +123,7 @@ impl Plan {
         self.apply_quiet(
             burst,
             (idle, config.renewal_bits, config.wants(EventKind::FlowRepeated)),
-            if is_plain { None } else { Some(until) },
+            (first, if is_plain { None } else { Some(until) }),
         );
         self.list_active(burst);
         let (mut found, connections) = (Found(&self.flows), &all.connections);
@@ -181,7 +181,7 @@ impl Plan {
         &mut self,
         burst: &Burst,
         (idle, renewal_bits, wants_repeats): ([Time; 2], u32, bool),
-        until: Option<Time>,
+        (first, until): (Time, Option<Time>),
     ) {
         let mut found = Found(&self.flows[..burst.series.len()]);
         let (until, never) = (until.unwrap_or(0), u16::from(until.is_none()));
@@ -205,7 +205,9 @@ impl Plan {
                 & (flow.deadline >= until)
                 & !flow.ages_by(deadline, idle, renewal_bits);
             flow.deadline = select_unpredictable(is_quiet, deadline, 0).max(flow.deadline);
-            let is_read = flow.is_read() | (series.marks & mark::TELLING != 0);
+            // It may hold any body until its handshake comes.
+            let is_young = is_tcp & is_within_skew(flow.serial, first);
+            let is_read = flow.is_read() | is_young | (series.marks & mark::TELLING != 0);
             flow.heeded |= (u8::from(!is_quiet) * heed::ALL)
                 | (u8::from(is_read & (series.marks & mark::BODY != 0)) * heed::BODIES);
         }

@@ -1,14 +1,10 @@
 //! The packets that were [lately seen](crate::seen_twice). Each is kept so briefly that it is never swept:
 //! a later one takes its slot.
 
-use seine_model::{SECOND, Time};
+use seine_model::{SECOND, SKEW, Time};
 
 use crate::key::Seed;
 use crate::memories::{MS, Name};
-
-/// The most by which two taps' stamps of one packet differ. A flow whose packets are all alike still
-/// shows a conversation's worth in a second.
-pub const LATEST_COPY: Time = 250 * MS;
 
 const SLOTS: usize = 8;
 const TIME_AT: u32 = 24;
@@ -37,7 +33,7 @@ impl Sighting {
 
     #[inline(always)]
     fn is_recent(self, now: Time) -> bool {
-        (self.age_ms(now) < LATEST_COPY / MS) & (self.0[0] != 0)
+        (self.age_ms(now) < SKEW / MS) & (self.0[0] != 0)
     }
 }
 
@@ -146,8 +142,7 @@ fn it_agrees_with_a_map_through_bursts_lulls_and_saves() {
     for step in 0..200_000 {
         now += rng.u64(..if step / 20_000 % 2 == 0 { MS / 10 } else { 20 * MS });
         let (name, notes) = ((rng.u64(1..1000), rng.u64(..4)), rng.bool());
-        let age =
-            map.get(&name).map(|then| (now / MS - then) * MS).filter(|age| *age < LATEST_COPY);
+        let age = map.get(&name).map(|then| (now / MS - then) * MS).filter(|age| *age < SKEW);
         assert_eq!(sightings.look_up(Name(name.0, name.1), now, |_| notes), age);
         known += usize::from(age.is_some());
         map.extend(notes.then_some((name, now / MS)));

@@ -5,7 +5,7 @@ use std::hint::select_unpredictable;
 use seine_decode::Datagram;
 use seine_model::{
     Arrival, Bodies, Body, Burst, Endpoints, Event, EventData, EventKind, Fingerprint, Moment,
-    Packet, Route, Stamp, Time, mark, proto, tcp,
+    Packet, Route, SKEW, Stamp, Time, mark, proto, tcp,
 };
 use seine_protocols::{Thinner, omits_segments};
 
@@ -18,7 +18,7 @@ use crate::plan::Plan;
 use crate::seen_twice::HAS_DATA;
 use crate::steps::Case;
 use crate::tcp::Connections;
-use crate::tcp::{LATEST_HANDSHAKE, Wait};
+use crate::tcp::Wait;
 use crate::timers::{Purpose, Timer, Timers};
 use crate::{Config, Counts, Handshakes, Ranking, contact, datagrams};
 
@@ -239,7 +239,9 @@ impl<'a> Turns<'a> {
             self.set_timer(flow, (ends, arrival), purpose, self.config.limits.attempt);
         }
         let is_read = step.has(effect::READS) & arrival.has(mark::BODY);
-        if is_read | step.has(effect::ENDS) & flow.has(bit::HAS_CONNECTION) {
+        let is_close = step.has(effect::ENDS)
+            & (flow.has(bit::HAS_CONNECTION) | arrival.has(mark::BODY) & flow.has_no_handshake());
+        if is_read | is_close {
             for Wait { purpose, delay } in
                 self.read(flow, (ends, arrival), step).into_iter().flatten()
             {
@@ -387,7 +389,7 @@ impl<'a> Turns<'a> {
                     self.connections.read_overtakers(flow, self.counts, output);
                 }
                 let cause = self.ranking.restamp(cause, *time);
-                return self.set_later_timers(flow, ends, (cause, LATEST_HANDSHAKE));
+                return self.set_later_timers(flow, ends, (cause, SKEW));
             }
             Purpose::Copies => {
                 let output = &mut Output { config, key, moment, emit: self.emit };
@@ -480,7 +482,9 @@ impl<'a> Turns<'a> {
                         self.handshakes.at(arrival.source).unbroken += 1;
                     }
                 }
-                if step.has(effect::ENDS) && flow.has(bit::HAS_CONNECTION) {
+                if step.has(effect::ENDS)
+                    && (flow.has(bit::HAS_CONNECTION) || flow.has_no_handshake())
+                {
                     let is_taken;
                     (is_taken, wait_of_close) =
                         connections.close(flow, &packet, sender, self.counts, output);

@@ -222,34 +222,6 @@ impl Readers {
             .any(|(_, answer)| answer > Probe::More)
     }
 
-    /// How many bytes some protocol would read of a direction, from a segment that starts so.
-    pub fn depth_from(&self, from_client: bool, bytes: &[u8]) -> u32 {
-        let answers = self.probe(0, Segment { bytes, from_client, is_start: true });
-        match answers.map(|(_, answer)| answer).max() {
-            Some(Probe::Yes(depth)) => depth,
-            _ => Probe::DIALOGUE_BYTES * u32::from(self.finds_login_within(from_client, bytes)),
-        }
-    }
-
-    /// Whether a segment may be of a protocol whose connections last, and take logins at any time.
-    pub fn may_be_pooled(&self, from_client: bool, segment: &Packet) -> bool {
-        use Service::{Http, Ldap, Redis, Sip, Smb};
-        let (port, bytes) =
-            (if from_client { segment.dst_port } else { segment.src_port }, segment.payload);
-        let known = self.probe(port, Segment { bytes, from_client, is_start: true });
-        let known = known.filter(|&(_, answer)| answer > Probe::More).map(|(service, _)| service);
-        known
-            .chain(self.on_port(port).services())
-            .any(|it| matches!(it, Http | Ldap | Redis | Sip | Smb))
-            || self.finds_login_within(from_client, bytes)
-    }
-
-    /// A number that differs between any two that could use other bytes of a TCP flow with these ports.
-    pub fn appetite(&self, ports: [u16; 2]) -> u64 {
-        let is_searched = ports.into_iter().any(|port| self.has_patterns(port));
-        self.sides().0 << 1 | u64::from(is_searched)
-    }
-
     /// Starts reading a TCP flow.
     pub fn open(&self, server_port: u16) -> Conversation {
         Conversation::new(server_port, self.on_port(server_port), self.has_patterns(server_port))
@@ -390,10 +362,6 @@ impl Readers {
     #[inline]
     pub fn has_patterns(&self, port: u16) -> bool {
         self.pattern_ports.has(port)
-    }
-
-    pub(crate) fn sides(&self) -> Sides {
-        self.services
     }
 
     pub(crate) fn patterns(&self) -> &Patterns {

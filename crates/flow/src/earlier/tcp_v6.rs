@@ -14,7 +14,7 @@ use super::half::Half;
 use super::handshake::Offer;
 use super::identity::Identity;
 use super::overlaps::Charge;
-use super::overtakers::Overtakers;
+use super::overtakers::{Overtaker, Overtakers};
 use super::queue::Queue;
 use super::recent::Recent;
 use super::routes::Routes;
@@ -79,7 +79,15 @@ struct Rare {
     accused_to: [Option<u32>; 2],
     unseen: Option<Unseen>,
     charges: Vec<Charge>,
-    overtakers: Option<Overtakers>,
+    overtakers: Option<OldOvertakers>,
+}
+
+#[derive(Deserialize)]
+struct OldOvertakers {
+    segments: Vec<Overtaker>,
+    _loads: [(usize, u32); 2],
+    _stretches: [Option<(u32, u32)>; 2],
+    _appetite: u64,
 }
 
 pub fn load(input: &mut Input) -> Result<Connection, LoadError> {
@@ -106,7 +114,7 @@ pub fn load(input: &mut Input) -> Result<Connection, LoadError> {
             accused_to,
             unseen,
             charges,
-            overtakers,
+            overtakers: overtakers.map(|old| Overtakers::of(old.segments)),
             ..Oddities::default()
         })
     });

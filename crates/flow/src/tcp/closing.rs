@@ -19,6 +19,12 @@ pub struct Unseen {
     timer: u32,
 }
 
+impl Unseen {
+    pub fn end(self, from_client: bool) -> Option<u32> {
+        self.ends[usize::from(from_client)]
+    }
+}
+
 impl Connection {
     /// Takes a FIN or a RST, after its data, and says whether its receiver may, and what to wait for. Its sender is then not
     /// waited for. A hole still is, since a slower tap may fill it, unless half a handshake may have
@@ -32,7 +38,6 @@ impl Connection {
         if self.has_padding() {
             self.read_padding_shown_by(from_client, packet, reading);
         }
-        self.pass_cuts_at_close(packet, reading);
         let close = match self.may_be_taken(reading.config.readers(), from_client, packet) {
             false => Close::Ignored,
             true if packet.flags & tcp::RST != 0 => Close::Reset,

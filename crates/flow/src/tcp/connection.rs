@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU32;
 
-use seine_model::{Limits, Packet, Time};
+use seine_model::{Limits, Packet, SKEW, Time};
 use seine_protocols::{Context, FILLER, Finding};
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +23,6 @@ use super::segment::{Header, known_ack};
 use super::strays::Stray;
 use super::successor::{Opening, Successor};
 use crate::key::Side;
-use crate::sightings::LATEST_COPY;
 use crate::timers::Purpose;
 use crate::{Config, Counts};
 
@@ -106,6 +105,8 @@ pub struct Wait {
 }
 
 impl Wait {
+    pub(super) const FOR_HANDSHAKE: Self = Self { purpose: Purpose::Handshake, delay: SKEW };
+
     /// For a retransmission.
     pub(super) fn long(seq: u32, limits: &Limits) -> Self {
         Self { purpose: Purpose::Hole(seq), delay: limits.hole }
@@ -215,10 +216,6 @@ impl Connection {
         }
         if from_client {
             self.drop_early_data(packet);
-        } else if self.stream(true).waits_at_cut()
-            && self.must_follow_cut(reading.config.readers(), packet)
-        {
-            self.pass_cuts(reading);
         }
         self.admit(from_client, packet, reading).then_some(())?;
         self.half_mut(from_client).is_silent = false;
@@ -270,20 +267,14 @@ impl Connection {
         let wait = match self.reason_to_hold(&header, bytes, reading) {
             Some(reason @ Reason::Cut) => {
                 self.held.push(Held { header, reason, captured: bytes.into() });
-                Some(Wait { purpose: Purpose::Hole(header.seq), delay: LATEST_COPY })
+                Some(Wait { purpose: Purpose::Hole(header.seq), delay: SKEW })
             }
             Some(reason) => {
                 let is_brief = self.waits_briefly(&header, reason, bytes, reading);
                 self.held.push(Held { header, reason, captured: bytes.into() });
                 Some(if is_brief { Wait::brief } else { Wait::long }(header.seq, limits))
             }
-            None => self.read((&header, false), bytes, reading).map(|seq| {
-                (if self.stream(header.from_client).waits_at_cut() {
-                    Wait::brief
-                } else {
-                    Wait::long
-                })(seq, limits)
-            }),
+            None => self.read((&header, false), bytes, reading).map(|seq| Wait::long(seq, limits)),
         };
         for segment in outdone {
             if self.held.has_room(segment.header.len, limits.hole_bytes) {

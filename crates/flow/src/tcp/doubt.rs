@@ -204,6 +204,10 @@ impl Connection {
             || ahead > 0 && conversation.foretells_dialogue(readers, from_client, bytes);
         // Bare ACKs soon decide on a searched stream, if a tap shows its receiver.
         let is_held = is_dialogue
+            || reason == Reason::Cut
+            // What it has overtaken may show a dialogue.
+            || reason == Reason::Early && ahead > 0 && conversation.awaits_start(from_client)
+            || is_early && self.held.iter().any(|it| it.reason == Reason::Cut)
             || matches!(reason, Reason::Doubtful | Reason::Damaged)
                 && self.is_answered
                 && self.audience.is_searched(readers);
@@ -220,7 +224,7 @@ impl Connection {
         is_held.then_some(if awaits_turn { Reason::Early } else { reason })
     }
 
-    /// Whether a dialogue, if it is one, could use what was cut off a segment. Only acknowledgements keep
+    /// Whether a reader could use what was cut off a segment. Only acknowledgements keep
     /// the order meanwhile.
     fn needs_whole(&self, readers: &Readers, header: &Header) -> bool {
         let conversation = &self.audience.conversation;

@@ -4,21 +4,22 @@
 //! firewall's renumbered copy, or the next connection. Each that differs from the first is an [`Offer`],
 //! which changes nothing until the other end bears it out.
 
-use seine_model::{Packet, SECOND, TcpHeader, Time, Window, tcp};
+use seine_model::{Packet, SKEW, TcpHeader, Time, Window, tcp};
 use serde::{Deserialize, Serialize};
 
 use super::connection::{Connection, Reading};
 use super::half::{Close, Half, Start};
+use super::queue::Held;
 use super::routes::Routes;
 use super::segment::{NEAR_BYTES, distance, first_seq, known_ack};
 use super::strays::Stray;
 use super::successor::Opening;
-use crate::flow::serial;
+use crate::flow::{is_within_skew, serial};
 
 /// The oldest that has no answer makes room. A connection that then goes by it is found among the strays.
 const MAX_OFFERS: usize = 4;
-/// The most by which a slower tap's sight of a connection lags.
-pub const LATEST_TWIN: Time = SECOND;
+/// How long a connection knows a slower tap's copy of itself. Each may have waited for its handshake, and then at a cut.
+pub const LATEST_TWIN: Time = 4 * SKEW;
 
 /// Its arrays go by the present connection's roles.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -121,11 +122,6 @@ impl Connection {
             self.began = serial(reading.context.now, None);
         }
         let is_young = is_young(self.began, reading.context.now);
-        if is_young && !offer.is_turned && self.is_better_read_again(from_client) {
-            let routes = self.routes().cloned();
-            *self = Self::new(self.client, self.began);
-            self.set_routes(routes.map(Routes::unanchored));
-        }
         let has_closed = self.halves.iter().any(|half| half.close > Close::None);
         // In mid-stream there is no handshake that it could belong to, unless a faster tap has just missed it.
         let leads_there = |shown| (0..=NEAR_BYTES).contains(&distance(origin, shown));
@@ -149,8 +145,11 @@ impl Connection {
             || offer.is_turned && !is_next && self.half(from_client).origin() == Some(origin);
         // Earlier journals do not say what a SYN-ACK answers.
         let is_known = packet.ack() == known_ack(packet);
-        // After a close it is more likely the next connection, unless its client's bytes can show otherwise.
-        let is_twin = is_young && !offer.is_turned && (!has_closed || self.opening.is_telling());
+        // After a close it is more likely the next connection, unless its client's bytes can show otherwise, or were missed.
+        let may_be_copy = !has_closed
+            || self.opening.is_telling()
+            || is_within_skew(self.began, reading.context.now) && self.lacks_clients_bytes();
+        let is_twin = is_young && !offer.is_turned && may_be_copy;
         if !is_own && !is_twin && self.is_inherited && self.is_over() {
             self.give_way_to(offer, reading);
             from_client ^= offer.is_turned;
@@ -218,16 +217,16 @@ impl Connection {
             && (self.own_offer().agrees_with(half) || twins.any(|twin| twin.agrees_with(half)))
     }
 
-    /// Whether it has been read without this half of its handshake, to no effect. The slower tap that brings
-    /// that half may have more, and no event can double.
-    fn is_better_read_again(&self, from_client: bool) -> bool {
-        let lacks_start = |side| {
-            self.half(side).start == Start::AtData && self.audience.conversation.has_started(side)
+    /// Whether the taps have missed some of what the client has said, so that its sum cannot tell a copy.
+    fn lacks_clients_bytes(&self) -> bool {
+        let answered = self.answered_to.map(u32::from).zip(self.shown_to(true));
+        let is_ahead = |Held { header, .. }: &Held| {
+            !header.from_client && self.shown_to(true).is_some_and(|end| header.acknowledges(end))
         };
-        self.is_inherited
-            && !self.awaits_copies
-            && !self.half(from_client).has_syn
-            && (lacks_start(true) || lacks_start(false))
+        self.has_hole(true)
+            || self.audience.gap(true).is_some()
+            || answered.is_some_and(|(ack, end)| distance(end, ack) > 1)
+            || self.held.iter().any(is_ahead)
     }
 
     /// Whether it has had data, and a slower tap may yet bring the handshake that a faster one has missed.

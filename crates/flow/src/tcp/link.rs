@@ -1,16 +1,15 @@
 //! Joins a flow to its connection, which it has only while something may read it.
 
-use seine_model::{Event, Packet, Time, Tunnel, tcp};
+use seine_model::{Event, Packet, SKEW, Time, Tunnel, tcp};
 use seine_protocols::{Finding, Readers, ReversedSearch, omits_segments};
 
 use super::audience::Audience;
 use super::connection::Reading;
 use super::handshake::{Belonging, LATEST_TWIN};
-use super::overtakers::LATEST_HANDSHAKE;
 use super::segment::{first_seq, is_copy, known_ack};
 use super::{Connection, Connections, Wait};
 use crate::Counts;
-use crate::flow::{Flow, bit, of};
+use crate::flow::{Flow, bit, is_within_skew, of};
 use crate::key::{Ends, Side};
 use crate::output::{Output, Proof};
 use crate::timers::Purpose;
@@ -36,6 +35,9 @@ impl Connections {
             return None;
         }
         complete(sketch);
+        if !is_syn && self.begins_wait(flow, (sketch, false), sender, counts, output) {
+            return Some(Wait::FOR_HANDSHAKE);
+        }
         // Most segments belong to transfers that nothing reads.
         if !flow.is_read() && !is_telling(readers, output.key.ports(), is_syn, sketch.payload) {
             return None;
@@ -43,7 +45,7 @@ impl Connections {
         if self.get(flow).is_some_and(|connection| connection.overtakers().is_some()) {
             return self.segment_behind_overtakers(flow, sketch, sender, counts, output);
         }
-        self.read_segment(flow, (sketch, true), sender, counts, output)
+        self.read_segment(flow, sketch, sender, counts, output)
     }
 
     #[cold]
@@ -57,10 +59,64 @@ impl Connections {
     ) -> Option<Wait> {
         if packet.flags & tcp::SYN == 0 {
             (!self.puts_off(flow, (packet, false), sender, counts, output)).then_some(())?;
-        } else if !self.get(flow).is_some_and(|it| it.is_overtaken(sender == it.client, packet)) {
-            self.read_overtakers(flow, counts, output);
+        } else {
+            let connection = self.get_mut(flow)?;
+            connection.take_roles(sender, packet);
+            if !connection.is_overtaken(sender == connection.client, packet) {
+                self.read_overtakers(flow, counts, output);
+            }
         }
-        self.read_segment(flow, (packet, false), sender, counts, output)
+        self.read_segment(flow, packet, sender, counts, output)
+    }
+
+    /// Holds a segment, or else its close, if it is the first that may have overtaken its handshake.
+    #[inline]
+    fn begins_wait(
+        &mut self,
+        flow: &mut Flow,
+        (packet, is_close): (&Packet, bool),
+        sender: Side,
+        counts: &mut Counts,
+        output: &mut Output,
+    ) -> bool {
+        let (now, limits) = (output.moment.time, &output.config.limits);
+        let lacks_handshake = match self.get(flow) {
+            Some(it) => {
+                it.may_lack_handshake(sender == it.client, now) && it.overtakers().is_none()
+            }
+            None => {
+                let has_syn = flow.has(bit::HAS_SEQ)
+                    && flow.has(bit::BEGAN_WITH_SYN) == (sender == flow.client());
+                is_within_skew(flow.serial, now)
+                    && !has_syn
+                    && !flow.has(bit::READ_OUT)
+                    && !flow.has_failed()
+            }
+        };
+        // A close that follows half a handshake has nothing to wait for, and that is how most tries end.
+        let is_begun = lacks_handshake
+            && !(is_close && flow.has(bit::BEGAN_WITH_SYN | bit::BEGAN_WITH_SYN_ACK))
+            && known_ack(packet).is_some()
+            && !packet.is_header_only
+            && packet.len < limits.hole_bytes
+            // Its flow must outlast the wait.
+            && limits.linger.min(limits.tcp_idle) > SKEW;
+        is_begun
+            && self.get_or_attach(flow).is_some()
+            && self.queue_up(flow, (packet, is_close), sender, counts, output) == Some(true)
+    }
+
+    fn queue_up(
+        &mut self,
+        flow: &mut Flow,
+        segment: (&Packet, bool),
+        sender: Side,
+        counts: &mut Counts,
+        output: &mut Output,
+    ) -> Option<bool> {
+        self.read(flow, sender, counts, output, |connection, from_client, reading| {
+            connection.queue_up(from_client, segment, reading.config.limits.hole_bytes)
+        })
     }
 
     /// Whether a segment, or else its close, must wait behind others that wait for their handshake.
@@ -76,10 +132,7 @@ impl Connections {
         if self.get(flow).is_none_or(|connection| connection.overtakers().is_none()) {
             return false;
         }
-        let is_put_off =
-            self.read(flow, sender, counts, output, |connection, from_client, reading| {
-                connection.queue_up(reading.config, from_client, packet, is_close)
-            });
+        let is_put_off = self.queue_up(flow, (packet, is_close), sender, counts, output);
         if is_put_off == Some(false) {
             self.read_overtakers(flow, counts, output);
         }
@@ -92,7 +145,13 @@ impl Connections {
         let Some(connection) = self.get_mut(flow) else { return };
         let (client, readers, ports) =
             (connection.client, output.config.readers(), output.key.ports());
-        for each in connection.take_overtakers() {
+        let had_any = connection.overtakers().is_some();
+        let segments = connection.take_overtakers();
+        if had_any && connection.is_blank() {
+            self.release(flow);
+            flow.state &= !bit::HAS_CONNECTION;
+        }
+        for each in segments {
             let sender = if each.is_from_client() { client } else { !client };
             let mut packet = each.packet();
             let seq = packet.seq;
@@ -102,14 +161,14 @@ impl Connections {
             };
             let output = &mut Output { emit, ..*output };
             let wait = if each.is_close {
-                self.close(flow, &packet, sender, counts, output).1
+                self.read_close(flow, &packet, sender, counts, output).1
             } else if packet.len == 0 {
                 self.acknowledgement(flow, &mut packet, sender, counts, output);
                 None
             } else if !flow.is_read() && !is_telling(readers, ports, false, packet.payload) {
                 None
             } else {
-                self.read_segment(flow, (&mut packet, false), sender, counts, output)
+                self.read_segment(flow, &mut packet, sender, counts, output)
             };
             self.later_waits.extend(wait.map(|wait| (sender, wait)));
         }
@@ -142,7 +201,7 @@ impl Connections {
     fn read_segment(
         &mut self,
         flow: &mut Flow,
-        (packet, may_wait): (&mut Packet, bool),
+        packet: &mut Packet,
         sender: Side,
         counts: &mut Counts,
         output: &mut Output,
@@ -168,14 +227,6 @@ impl Connections {
         }
         let connection = self.get_mut(flow)?;
         let from_client = sender == connection.client;
-        if may_wait
-            && earlier.is_empty()
-            && connection.await_handshake((output.config, output.moment.time), from_client, packet)
-        {
-            // Its memory is counted.
-            self.read(flow, sender, counts, output, |_, _, _| {});
-            return Some(Wait { purpose: Purpose::Handshake, delay: LATEST_HANDSHAKE });
-        }
         if packet.padding_len() > 0 || connection.has_padding() {
             self.read(flow, sender, counts, output, |it, up, reading| {
                 it.unpad(up, packet, reading)
@@ -377,7 +428,20 @@ impl Connections {
     ) -> (bool, Option<Wait>) {
         if self.puts_off(flow, (packet, true), sender, counts, output) {
             return (true, None);
+        } else if self.begins_wait(flow, (packet, true), sender, counts, output) {
+            return (true, Some(Wait::FOR_HANDSHAKE));
         }
+        self.read_close(flow, packet, sender, counts, output)
+    }
+
+    fn read_close(
+        &mut self,
+        flow: &mut Flow,
+        packet: &Packet,
+        sender: Side,
+        counts: &mut Counts,
+        output: &mut Output,
+    ) -> (bool, Option<Wait>) {
         let close = |it: &mut Connection, up, reading: &mut Reading| it.close(up, packet, reading);
         self.read(flow, sender, counts, output, close).unwrap_or((true, None))
     }
@@ -423,10 +487,7 @@ impl Connections {
 
     /// See [`Flows::change_config`](crate::Flows::change_config).
     pub fn change_readers(&mut self, flow: &mut Flow, ends: Ends, readers: &Readers) {
-        let has_dropped = |it: &mut Connection| {
-            it.audience.drop_unwanted(readers) | it.drop_overtakers(readers, ends.ports())
-        };
-        if self.get_mut(flow).is_some_and(has_dropped) {
+        if self.get_mut(flow).is_some_and(|it| it.audience.drop_unwanted(readers)) {
             self.change(flow, |flow| has_port(flow, ends, readers), |_, _| {});
         }
     }

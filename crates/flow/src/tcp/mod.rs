@@ -54,5 +54,4 @@ mod successor;
 
 pub use connection::{Connection, Wait};
 pub use link::{await_start, is_telling};
-pub use overtakers::LATEST_HANDSHAKE;
 pub use pool::{Connections, PREFETCH_DEPTH};

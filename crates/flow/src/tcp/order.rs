@@ -8,8 +8,8 @@ use seine_protocols::Readers;
 
 use super::connection::{Connection, Reading};
 use super::queue::{Held, Reason};
-use super::reassembly::{Cuts, Stream};
-use super::segment::{Header, NEAR_BYTES, distance, known_ack};
+use super::reassembly::Stream;
+use super::segment::{Header, NEAR_BYTES, distance};
 
 impl Connection {
     /// Where the last bytes that a direction has shown end.
@@ -121,58 +121,15 @@ impl Connection {
         }
         let now = std::mem::replace(&mut reading.context.now, header.time);
         let hole_bytes = reading.config.limits.hole_bytes;
-        let readers = reading.config.readers();
-        // No reply waits for a cut.
-        let may_wait =
-            header.from_client && !was_held && self.held.iter().all(|it| it.header.from_client)
-                || header.ack.is_some() && self.is_only_searched(readers, header.from_client);
-        let cuts = if may_wait { Cuts::Wait } else { Cuts::AreGaps };
         let waiting = {
             let (stream, mut reader) = self.reassembly(header.from_client, reading);
-            stream.segment(header.seq, header.payload(bytes), (hole_bytes, cuts), &mut reader)
+            stream.segment(header.seq, header.payload(bytes), hole_bytes, &mut reader)
         };
-        if self.stream(true).waits_at_cut() && !self.is_followed(readers, true) {
-            self.pass_cuts(reading);
-        }
         reading.context.now = now;
         if is_late {
             self.audience.conversation.drop_commands();
         }
         waiting
-    }
-
-    /// Of a server's segment. A hello alone waits on, since a tap that cut its start does not ship the rest.
-    pub(super) fn must_follow_cut(&self, readers: &Readers, reply: &Packet) -> bool {
-        known_ack(reply).is_none_or(|ack| self.stream(true).ahead(ack) > 0)
-            && (self.has_unread_start(true)
-                || self.audience.conversation.is_dialogue(true)
-                || self.audience.is_searched(readers) && known_ack(reply).is_none())
-    }
-
-    /// Then no reader needs a direction in step with the other.
-    fn is_only_searched(&self, readers: &Readers, from_client: bool) -> bool {
-        self.audience.is_searched(readers) && !self.audience.conversation.is_dialogue(from_client)
-    }
-
-    /// A search or a hello gains nothing by a gap with no bytes behind it, and a longer copy may yet come.
-    pub(super) fn pass_cuts_at_close(&mut self, close: &Packet, reading: &mut Reading) {
-        let readers = reading.config.readers();
-        for from_client in [true, false] {
-            let stream = self.stream(from_client);
-            let is_hello = || {
-                !self.audience.conversation.has_dialogue()
-                    && self.audience.depth(readers, from_client) < u32::MAX
-            };
-            let may_wait = || {
-                known_ack(close).is_some()
-                    && !stream.has_bytes_behind_cut()
-                    && (self.is_only_searched(readers, from_client) || is_hello())
-            };
-            if stream.waits_at_cut() && !may_wait() {
-                let (stream, mut reader) = self.reassembly(from_client, reading);
-                stream.pass_cuts(&mut reader);
-            }
-        }
     }
 
     /// Lets a segment that was held for a longer copy take its turn, and says whether there was one.
@@ -186,25 +143,14 @@ impl Connection {
             (it.reason, it.header.from_client, it.header.seq) == (Reason::Cut, from_client, seq)
         };
         let Some(nth) = self.held.iter().position(is_meant) else { return false };
-        let readers = reading.config.readers();
-        if self.held.iter().all(|it| {
-            it.header.from_client && !(is_meant(it) && self.is_early(readers, &it.header))
-        }) {
-            // No reply waits, so its stream still can.
-            let Held { header, captured, .. } = self.held.take(nth);
-            self.read((&header, false), &captured, reading);
-        } else {
+        if self.audience.conversation.may_be_dialogue(from_client) {
             self.held.set_reason(nth, Reason::Early);
+        } else {
+            let segment = self.held.take(nth);
+            self.release(segment, false, reading);
         }
         self.catch_up(reading);
         true
-    }
-
-    /// Stops waiting for a longer copy of the client's cut segments.
-    #[cold]
-    pub(super) fn pass_cuts(&mut self, reading: &mut Reading) {
-        let (stream, mut reader) = self.reassembly(true, reading);
-        stream.pass_cuts(&mut reader);
     }
 
     /// Whether the client's next segment may have had its reply, which did not wait for it.

@@ -1,11 +1,9 @@
 //! Segments that a faster tap has brought ahead of their handshake.
 //!
 //! Where a stream starts decides how all of it is read, and what has been read cannot be taken back. So while
-//! a slower tap may still bring the handshake, a young connection's segments wait unread. That dates their
-//! events after those of other flows, so the wait is short, and needs a reason to think that a start was missed.
+//! a slower tap may still bring the handshake, a young flow's segments wait unread for one [`SKEW`](seine_model::SKEW).
 
-use seine_model::{Birthmark, Packet, Route, SECOND, Time, Tunnel};
-use seine_protocols::Readers;
+use seine_model::{Birthmark, Packet, Route, Time, Tunnel, tcp};
 use serde::{Deserialize, Serialize};
 
 use super::connection::Connection;
@@ -13,11 +11,8 @@ use super::half::{Half, Start};
 use super::queue::MAX_SEGMENTS;
 use super::segment::{NEAR_BYTES, distance, first_seq, known_ack};
 use super::strays::Stray;
-use crate::Config;
-use crate::flow::serial;
-
-/// Taps' clocks differ by no more. A verdict that is this late is still known for the copy of one beyond a NAT.
-pub const LATEST_HANDSHAKE: Time = SECOND / 10;
+use crate::flow::is_within_skew;
+use crate::key::Side;
 
 #[derive(Serialize, Deserialize)]
 pub struct Overtaker {
@@ -51,20 +46,20 @@ impl Overtaker {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Overtakers {
     segments: Vec<Overtaker>,
-    /// The number and bytes of those that a source need not ship, and of the others.
-    loads: [(usize, u32); 2],
-    /// Of each direction that has some: the start and length of the stretch that their readers would get.
-    stretches: [Option<(u32, u32)>; 2],
-    /// As from [`Readers::appetite`]. A source has shipped no more of them than those could use.
-    appetite: u64,
+    bytes: u32,
 }
 
 impl Overtakers {
+    pub fn of(segments: Vec<Overtaker>) -> Self {
+        let bytes = segments.iter().map(|it| it.segment.captured.len() as u32).sum();
+        Self { segments, bytes }
+    }
+
     pub fn memory_bytes(&self) -> usize {
-        size_of_val(&self.segments[..]) + self.loads.iter().map(|it| it.1 as usize).sum::<usize>()
+        size_of_val(&self.segments[..]) + self.bytes as usize
     }
 }
 
@@ -128,73 +123,49 @@ impl Connection {
         }
     }
 
-    /// Begins the wait at a segment with data, if that would start a stream without its SYN. Says whether it waits.
+    /// Whether a direction's next segment would start its stream without a SYN that may yet come.
     #[inline]
-    pub(super) fn await_handshake(
-        &mut self,
-        (config, now): (&Config, Time),
-        from_client: bool,
-        packet: &Packet,
-    ) -> bool {
-        let (readers, limits) = (config.readers(), &config.limits);
-        let is_due = self.half(from_client).start == Start::Unknown
+    pub(super) fn may_lack_handshake(&self, from_client: bool, now: Time) -> bool {
+        self.half(from_client).start == Start::Unknown
             && self.halves.iter().all(|half| half.has_syn || half.start == Start::Unknown)
-            && distance(self.began, serial(now.saturating_sub(LATEST_HANDSHAKE), None)) <= 0
-            // Its flow must outlast the wait.
-            && limits.linger.min(limits.tcp_idle) > LATEST_HANDSHAKE
-            && self.ack_of(from_client, packet).is_some()
-            && packet.len < limits.hole_bytes
+            && is_within_skew(self.began, now)
             && !self.has_offers()
             && !self.audience.conversation.has_started(from_client)
-            && (self.audience.conversation.is_dialogue(from_client)
-                || readers.depth_from(from_client, packet.payload) > 0)
-            // A pool's old connection has no handshake either, and its refusal must precede the retry on another.
-            && (self.half(!from_client).has_syn || !readers.may_be_pooled(from_client, packet));
-        if is_due {
-            let appetite = readers.appetite([packet.src_port, packet.dst_port]);
-            let (segments, loads, stretches) = (Vec::with_capacity(1), [(0, 0); 2], [None; 2]);
-            self.oddities().overtakers = Some(Overtakers { segments, loads, stretches, appetite });
-            self.queue_up(config, from_client, packet, false);
-        }
-        is_due
     }
 
-    /// Puts a segment or its close behind those that wait, or says that the wait is over for want of room.
+    /// Whether it holds nothing but segments that wait, so that its roles are a guess.
+    pub(super) fn is_blank(&self) -> bool {
+        !self.is_open && self.halves.iter().all(|half| half.start == Start::Unknown)
+    }
+
+    /// Takes its roles from a SYN or a SYN-ACK, if it has none yet.
+    pub(super) fn take_roles(&mut self, sender: Side, half: &Packet) {
+        let client = if half.flags & tcp::ACK == 0 { sender } else { !sender };
+        if self.is_blank() && std::mem::replace(&mut self.client, client) != client {
+            let waiting = self.oddities().overtakers.iter_mut().flat_map(|it| &mut it.segments);
+            waiting.for_each(|each| each.segment.from_client ^= true);
+        }
+    }
+
+    /// Puts a segment or its close behind those that wait, unless there is no room.
     #[cold]
     pub(super) fn queue_up(
         &mut self,
-        config: &Config,
         from_client: bool,
-        packet: &Packet,
-        is_close: bool,
+        (packet, is_close): (&Packet, bool),
+        max_bytes: u32,
     ) -> bool {
-        let (readers, seq) = (config.readers(), first_seq(packet));
-        let ahead = self.next_seq(from_client).map_or(0, |next| distance(next, seq).max(0));
-        let is_followed = ahead < self.audience.depth(readers, from_client).into();
-        let Some(waiting) = &mut self.oddities().overtakers else { return false };
-        let stretch = &mut waiting.stretches[usize::from(from_client)];
-        let depth = if is_close { 0 } else { readers.depth_from(from_client, packet.payload) };
-        if depth > 0 {
-            let (start, len) = stretch.unwrap_or((seq, 0));
-            let end = distance(start, seq) + i64::from(depth);
-            *stretch = Some((start, end.clamp(len.into(), NEAR_BYTES) as u32));
+        let waiting = self.oddities().overtakers.get_or_insert_default();
+        let bytes = waiting.bytes.saturating_add(if is_close { 0 } else { packet.len });
+        let has_room =
+            waiting.segments.len() < MAX_SEGMENTS && bytes < max_bytes && !packet.is_header_only;
+        if has_room {
+            // Most that wait are alone.
+            waiting.segments.reserve_exact(usize::from(waiting.segments.is_empty()));
+            waiting.segments.push(Overtaker::of(from_client, packet, is_close));
+            waiting.bytes = bytes;
         }
-        let is_surely_shipped = is_close
-            || packet.len == 0
-            || depth > 0
-            || is_followed
-            || stretch.is_some_and(|(start, len)| seq.wrapping_sub(start) < len)
-            || readers.has_port(if from_client { packet.dst_port } else { packet.src_port });
-        let (count, bytes) = &mut waiting.loads[usize::from(is_surely_shipped)];
-        let new_bytes = bytes.saturating_add(if is_close { 0 } else { packet.len });
-        if *count >= MAX_SEGMENTS || new_bytes >= config.limits.hole_bytes || packet.is_header_only
-        {
-            // One that a worker may lack must not end the wait. It is as good as missed.
-            return !is_surely_shipped;
-        }
-        (*count, *bytes) = (*count + 1, new_bytes);
-        waiting.segments.push(Overtaker::of(from_client, packet, is_close));
-        true
+        has_room
     }
 
     /// Whether a SYN or SYN-ACK may be the one that the waiting segments have overtaken.
@@ -211,11 +182,5 @@ impl Connection {
         };
         self.agrees_with(from_client, half)
             && [Some(first_seq(half)), known_ack(half)].into_iter().zip(numbers).all(leads_there)
-    }
-
-    /// Drops what waits if new readers could use other bytes of it. Says whether it did.
-    pub(super) fn drop_overtakers(&mut self, readers: &Readers, ports: [u16; 2]) -> bool {
-        let is_stale = self.overtakers().is_some_and(|it| it.appetite != readers.appetite(ports));
-        is_stale && !self.take_overtakers().is_empty()
     }
 }

@@ -182,7 +182,8 @@ impl Connection {
         let later = (old as u32 + 1..=zeros.len).map(at).find(is_borne_out);
         let acknowledged =
             Some(at(zeros.len)).filter(|&end| end != 0 && self.half(!from_client).ack == end);
-        if let Some(seq) = later.or(acknowledged) {
+        let closed_at = self.unseen().and_then(|it| it.end(from_client));
+        if let Some(seq) = later.or(acknowledged).or(closed_at) {
             self.read_padding_before(from_client, seq, reading);
         }
         true

@@ -43,11 +43,6 @@ impl<'a> Payload<'a> {
         Self { captured, len, starts_segment: true, urgent }
     }
 
-    #[inline]
-    fn is_cut(self) -> bool {
-        self.captured.len() < self.len as usize
-    }
-
     fn slice(self, start: u32, end: u32) -> Self {
         let clamp = |at: u32| (at as usize).min(self.captured.len());
         Self {
@@ -93,15 +88,7 @@ impl Piece {
     }
 }
 
-/// What becomes of the bytes that a snap length cut off.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Cuts {
-    AreGaps,
-    /// The stream stops at them, since a longer copy may come.
-    Wait,
-}
-
-/// The bytes behind holes and cuts. Pieces never overlap, and keep the bounds of their segments.
+/// The bytes behind holes. Pieces never overlap, and keep the bounds of their segments.
 #[derive(Default, Serialize, Deserialize)]
 struct Waiting {
     /// By distance from where the stream stood when the first of them came.
@@ -112,18 +99,6 @@ struct Waiting {
 }
 
 impl Waiting {
-    /// Gives the pieces that were cut what this copy has more of them.
-    fn lengthen(&mut self, start: u64, copy: &[u8]) {
-        let before_end = self.pieces.range_mut(..start + copy.len() as u64).rev();
-        for (&at, piece) in before_end.take_while(|(at, it)| **at + u64::from(it.len) > start) {
-            let cut_at = (at + piece.captured.len() as u64).checked_sub(start);
-            let end = copy.len().min((at + u64::from(piece.len) - start) as usize);
-            if let Some(more @ [_, ..]) = cut_at.and_then(|from| copy.get(from as usize..end)) {
-                piece.captured = [&piece.captured, more].concat().into();
-            }
-        }
-    }
-
     /// Keeps the bytes that have no copy yet, and gives where the last of those starts.
     fn keep(&mut self, start: u64, payload: Payload) -> Option<u64> {
         let end = start + u64::from(payload.len);
@@ -210,7 +185,7 @@ impl Stream {
         &mut self,
         seq: u32,
         payload: Payload,
-        (hole_bytes, cuts): (u32, Cuts),
+        hole_bytes: u32,
         reader: &mut impl FnMut(Read),
     ) -> Option<u32> {
         let ahead = self.ahead(seq);
@@ -218,8 +193,8 @@ impl Stream {
             return None;
         }
         let unread = payload.slice((-ahead).max(0) as u32, payload.len);
-        if ahead > 0 || self.has_hole() || unread.is_cut() && cuts == Cuts::Wait {
-            return self.wait(ahead.max(0) as u64, unread, (hole_bytes, cuts), reader);
+        if ahead > 0 || self.has_hole() {
+            return self.wait(ahead.max(0) as u64, unread, hole_bytes, reader);
         }
         unread.read(reader);
         self.next_seq = self.next_seq.wrapping_add(unread.len);
@@ -231,30 +206,15 @@ impl Stream {
         &mut self,
         ahead: u64,
         payload: Payload,
-        (hole_bytes, cuts): (u32, Cuts),
+        hole_bytes: u32,
         reader: &mut impl FnMut(Read),
     ) -> Option<u32> {
         let waiting = self.waiting.get_or_insert_default();
-        waiting.lengthen(waiting.passed + ahead, payload.captured);
         let last_new = waiting.keep(waiting.passed + ahead, payload);
         let first_seq = self.next_seq.wrapping_sub(waiting.passed as u32);
-        self.read_while(|waiting| waiting.bytes >= hole_bytes.into(), cuts, reader);
+        self.read_while(|waiting| waiting.bytes >= hole_bytes.into(), reader);
         let passed = self.waiting.as_ref()?.passed;
         last_new.filter(|&at| at > passed).map(|at| first_seq.wrapping_add(at as u32))
-    }
-
-    #[inline]
-    pub fn waits_at_cut(&self) -> bool {
-        self.waiting.as_ref().is_some_and(|waiting| waiting.pieces.contains_key(&waiting.passed))
-    }
-
-    pub fn has_bytes_behind_cut(&self) -> bool {
-        self.waiting.as_ref().is_some_and(|waiting| waiting.pieces.len() > 1)
-    }
-
-    /// Reads up to the first hole, and turns the cuts before it into gaps.
-    pub fn pass_cuts(&mut self, reader: &mut impl FnMut(Read)) {
-        self.read_while(|_| false, Cuts::AreGaps, reader);
     }
 
     /// Turns the holes before `seq` into gaps, if bytes still wait there.
@@ -263,7 +223,7 @@ impl Stream {
         let at = waiting.passed + u64::from(seq.wrapping_sub(self.next_seq));
         let last = waiting.pieces.range(..=at).next_back();
         if let Some((&at, _)) = last.filter(|(start, piece)| at < *start + u64::from(piece.len)) {
-            self.read_while(|waiting| waiting.passed < at, Cuts::AreGaps, reader);
+            self.read_while(|waiting| waiting.passed < at, reader);
         }
     }
 
@@ -272,11 +232,7 @@ impl Stream {
     pub fn read_before(&mut self, seq: u32, reader: &mut impl FnMut(Read)) -> u64 {
         let passed = self.waiting.as_ref().map_or(0, |waiting| waiting.passed);
         let to = passed + self.ahead(seq).max(0) as u64;
-        self.read_while(
-            |waiting| waiting.pieces.range(..=to).next().is_some(),
-            Cuts::AreGaps,
-            reader,
-        );
+        self.read_while(|waiting| waiting.pieces.range(..=to).next().is_some(), reader);
         to
     }
 
@@ -289,13 +245,8 @@ impl Stream {
         }
     }
 
-    /// Reads waiting pieces up to the first hole, or cut that waits, that `skips` does not allow.
-    fn read_while(
-        &mut self,
-        skips: impl Fn(&Waiting) -> bool,
-        cuts: Cuts,
-        reader: &mut impl FnMut(Read),
-    ) {
+    /// Reads waiting pieces up to the first hole that `skips` does not allow.
+    fn read_while(&mut self, skips: impl Fn(&Waiting) -> bool, reader: &mut impl FnMut(Read)) {
         let Some(waiting) = &mut self.waiting else { return };
         while let Some((&at, piece)) = waiting.pieces.first_key_value() {
             let hole = (at - waiting.passed) as u32;
@@ -305,25 +256,11 @@ impl Stream {
                 }
                 reader(Read::Hole { seq: self.next_seq, len: hole });
             }
-            let payload = piece.payload();
-            let stops = payload.is_cut()
-                && cuts == Cuts::Wait
-                && !(payload.captured.is_empty() && skips(waiting));
-            let len = if stops { payload.captured.len() as u32 } else { payload.len };
-            if len > 0 {
-                payload.slice(0, len).read(reader);
-            }
-            let cut = stops.then(|| Piece::of(payload.slice(len, payload.len)));
-            self.next_seq = self.next_seq.wrapping_add(hole).wrapping_add(len);
-            waiting.passed = at + u64::from(len);
-            waiting.bytes -= u64::from(len);
+            piece.payload().read(reader);
+            self.next_seq = self.next_seq.wrapping_add(hole).wrapping_add(piece.len);
+            waiting.passed = at + u64::from(piece.len);
+            waiting.bytes -= u64::from(piece.len);
             waiting.pieces.pop_first();
-            if let Some(cut) = cut {
-                waiting.pieces.insert(waiting.passed, cut);
-            }
-            if len == 0 {
-                return;
-            }
         }
         self.waiting = None;
     }

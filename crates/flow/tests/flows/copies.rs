@@ -183,19 +183,19 @@ fn findings(talk: &Talk) -> Vec<String> {
 }
 
 /// `losses` gives the sets of frames that one tap misses, of so many.
-fn check_losses(is_meant: impl Fn(&str) -> bool, losses: impl Fn(u32) -> Vec<Vec<u32>>) {
+fn check_losses(losses: impl Fn(u32) -> Vec<Vec<u32>>) {
     let mut scenes = with_no_first_ack_of_0(scenes());
-    scenes.retain(|(name, _)| *name != "conflicts" && is_meant(name));
-    check_losses_in(scenes, 200_000, losses);
+    scenes.retain(|(name, _)| *name != "conflicts");
+    check_losses_in(&scenes, 200_000, losses);
 }
 
-fn check_losses_in(scenes: Vec<(&str, Talk)>, most_us: u64, losses: impl Fn(u32) -> Vec<Vec<u32>>) {
+fn check_losses_in(scenes: &[(&str, Talk)], most_us: u64, losses: impl Fn(u32) -> Vec<Vec<u32>>) {
     let mut wrong = Vec::new();
     for (name, talk) in scenes {
-        let once = findings(&talk);
+        let once = findings(talk);
         for missed in losses(talk.trace.len() as u32) {
             for (source, delay_us) in [(0, 100), (0, 3500), (0, most_us), (1, most_us)] {
-                let mut both = seen_twice(&talk, delay_us, 0);
+                let mut both = seen_twice(talk, delay_us, 0);
                 both.trace.retain(|Sent { header, .. }| {
                     header.stamp.source != source || !missed.contains(&header.stamp.tie)
                 });
@@ -211,15 +211,9 @@ fn check_losses_in(scenes: Vec<(&str, Talk)>, most_us: u64, losses: impl Fn(u32)
     assert!(wrong.is_empty(), "{} differ:\n{}", wrong.len(), wrong.join("\n"));
 }
 
-/// Its server's side is known only by its first two segments together.
-fn asks_postgres_for_tls(name: &str) -> bool {
-    name.starts_with("postgres-tls") || name == "hydra-postgres"
-}
-
 #[test]
 fn either_tap_may_miss_any_frame() {
-    check_losses(|_| true, |frames| Vec::from_iter((2..frames).chain([0]).map(|nth| vec![nth])));
-    check_losses(|name| !asks_postgres_for_tls(name), |_| vec![vec![1]]);
+    check_losses(|frames| Vec::from_iter((0..frames).map(|nth| vec![nth])));
 }
 
 #[test]
@@ -235,34 +229,24 @@ fn also_if_checksums_are_offloaded_or_broken() {
         let flawed = all.filter(|sent| senders.contains(&sent.header.src));
         flawed.for_each(|sent| *sent.tcp_fields().2 = checksum);
         // After the first turns, such segments are trusted.
-        check_losses_in(scenes, 200_000, |_| Vec::from_iter((0..9).map(|nth| vec![nth])));
+        check_losses_in(&scenes, 200_000, |_| Vec::from_iter((0..9).map(|nth| vec![nth])));
     }
 }
 
 #[test]
 fn or_all_from_some_frame_on() {
-    check_losses(|_| true, |frames| Vec::from_iter((1..frames).map(|nth| (nth..frames).collect())));
+    check_losses(|frames| Vec::from_iter((1..frames).map(|nth| (nth..frames).collect())));
 }
 
 #[test]
 fn or_the_whole_handshake() {
-    check_losses(
-        |name| !asks_postgres_for_tls(name) && name != "tls",
-        |_| vec![vec![0, 1], vec![0, 1, 2]],
-    );
-}
-
-#[test]
-#[should_panic(expected = "differ")]
-fn known_issue_a_late_handshake_doubles_a_hello_and_hides_a_session_of_postgres() {
-    check_losses(|name| asks_postgres_for_tls(name) || name == "tls", |_| vec![vec![0, 1]]);
-}
-
-#[test]
-fn one_that_is_under_100_ms_late_does_neither() {
     let mut scenes = with_no_first_ack_of_0(scenes());
     scenes.retain(|(name, _)| *name != "conflicts");
-    check_losses_in(scenes, 99_000, |_| vec![vec![1], vec![0, 1], vec![0, 1, 2], vec![0, 1, 2, 3]]);
+    for most_us in [99_000, 200_000, 249_000] {
+        check_losses_in(&scenes, most_us, |_| {
+            vec![vec![1], vec![0, 1], vec![0, 1, 2], vec![0, 1, 2, 3]]
+        });
+    }
 }
 
 #[test]
@@ -314,14 +298,13 @@ fn either_tap_may_cut_frames() {
 }
 
 #[test]
-#[should_panic(expected = "the reply ends the wait")]
-fn known_issue_a_cut_start_that_passes_for_a_padded_command_hides_a_pattern() {
+fn a_cut_start_that_passes_for_a_padded_command_hides_no_pattern() {
     let talk =
         dialogues::talk(9999, [(UP, format!("{:100}evil", "x").into()), (DOWN, "no".into())]);
     let mut both = seen_twice(&talk, 3500, 0);
     let cut = both.trace.iter_mut().filter(|sent| sent.header.stamp.source == 0);
     cut.for_each(|sent| sent.payload.truncate(74));
-    assert!(findings(&both) == findings(&talk), "the reply ends the wait");
+    assert_eq!(findings(&both), findings(&talk));
 }
 
 #[test]
@@ -427,15 +410,11 @@ fn nor_if_it_misses_the_handshake_too() {
 
 #[test]
 fn or_part_of_the_handshake_and_the_first_data() {
-    // These replies give no event without their requests.
-    let needs_request =
-        |name: &str| name == "http" || name.contains("ldap") && name.ends_with("right");
-    check_losses(needs_request, |_| vec![vec![0, 1, 2, 3], vec![0, 3], vec![1, 3]]);
-    check_losses(|name| !asks_postgres_for_tls(name), |_| vec![vec![0, 1, 2, 3]]);
+    check_losses(|_| vec![vec![0, 3], vec![1, 3]]);
 }
 
 fn check_lost_start(port: u16, missed: &[u32]) {
-    for delay_us in [3500, 100_000] {
+    for delay_us in [3500, 100_000, 240_000] {
         let mut talk = Talk::tcp(0);
         talk.trace = crate::order::pipelined(port, (1, 0), 1);
         talk.trace.iter_mut().for_each(|sent| renumber(sent, 9000));
@@ -463,13 +442,9 @@ fn or_half_the_handshake_and_a_turn() {
 
 #[test]
 fn or_the_handshake_and_whole_turns() {
-    [21, 25, 110].into_iter().for_each(|port| check_lost_start(port, &[0, 1, 3, 4, 5, 6]));
-}
-
-#[test]
-#[should_panic(expected = "differ")]
-fn known_issue_a_tap_that_misses_a_handshake_and_whole_turns_hides_those() {
-    check_lost_start(80, &[0, 1, 3, 4, 5, 6]);
+    for port in [21, 25, 80, 110, 4444] {
+        check_lost_start(port, &[0, 1, 3, 4, 5, 6]);
+    }
 }
 
 #[test]

@@ -82,7 +82,7 @@ fn a_password_key_outlives_the_sessions_that_it_was_set_for() {
         let (config, mut flows) = (config(&[LoginFailed]), Flows::new(3));
         key.into_iter().for_each(|key| flows.set_password_key(key));
         let (mut talk, mut digests) = (Talk::ftp(), Vec::new());
-        talk.guess("ann").at(1_000_000).say(DOWN, "220 ready\r\n").at(1_000_100).guess("ann");
+        talk.guess("ann").at(1_000_000).say(DOWN, "220 ready\r\n").at(1_000_250).guess("ann");
         for packet in talk.trace.iter().map(Sent::packet) {
             flows.packet(&config, &packet, &mut |event| {
                 digests.extend(event.data.field("password").map(|digest| digest.number()));
@@ -147,6 +147,7 @@ fn no_copy_is_kept_of_segments_that_nobody_has_answered() {
         let (mut talk, mut flows) = (Talk::tcp(80), Flows::new(1));
         talk.say(UP, format!("GET / HTTP/1.1\r\nHost: {:header_bytes$}\r\n\r\n", "a"));
         replay(&mut flows, &config(&[LoginFailed]), &talk, 1, 0);
+        flows.advance(&config(&[LoginFailed]), seine_model::SKEW + 1, &mut |_| {});
         flows.memory_bytes()
     };
     assert_eq!(memory_after(1400), memory_after(1));

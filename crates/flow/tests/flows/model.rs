@@ -18,22 +18,10 @@ struct Stream {
     next: Option<u32>,
     /// Its data began before its SYN.
     doubted: bool,
-    /// By distance from `next`: each waiting byte, unless it was cut off, and when it came.
-    waiting: BTreeMap<u32, (Option<u8>, Stamp)>,
-    /// When the holes and cuts before a waiting byte are given up, by its sequence number.
+    /// By distance from `next`: each waiting byte, unless it was cut off.
+    waiting: BTreeMap<u32, Option<u8>>,
+    /// When the holes before a waiting byte are given up, by its sequence number.
     deadlines: BTreeMap<u32, Moment>,
-}
-
-impl Stream {
-    fn waits_at_cut(&self) -> bool {
-        self.waiting.contains_key(&0)
-    }
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Passes {
-    Nothing,
-    Cuts,
 }
 
 #[derive(Default)]
@@ -138,7 +126,7 @@ impl<'a> Model<'a> {
         while let Some((moment, timer, index)) = self.next_timer().filter(|t| t.0.time < until) {
             let flow = &mut self.flows[index];
             match (timer, flow.pending) {
-                (Timer::Hole(up), _) => self.read(index, up, Passes::Cuts, moment),
+                (Timer::Hole(up), _) => self.read(index, up, moment),
                 (Timer::Decide, Some((_, forward))) => {
                     flow.pending = None;
                     let kind = match flow.ends.proto {
@@ -272,15 +260,6 @@ impl<'a> Model<'a> {
         if control.is_some() && !reset && flow.ends.server_port == 21 {
             self.segment(index, up, packet);
         }
-        if control.is_some() && flags & (FIN | RST) != 0 {
-            self.pass_cuts(index, now);
-        }
-    }
-
-    fn pass_cuts(&mut self, index: usize, now: Moment) {
-        if self.flows[index].streams[1].waits_at_cut() {
-            self.read(index, true, Passes::Cuts, now);
-        }
     }
 
     fn segment(&mut self, index: usize, up: bool, packet: &Packet) {
@@ -298,9 +277,6 @@ impl<'a> Model<'a> {
             return;
         }
         let now = Moment::of_packet(packet.stamp);
-        if !up {
-            self.pass_cuts(index, now);
-        }
         let flow = &mut self.flows[index];
         let stream = &mut flow.streams[usize::from(up)];
         let conversation = flow.conversation.get_or_insert_with(|| self.readers.open(21));
@@ -329,44 +305,33 @@ impl<'a> Model<'a> {
                     last_run = Some(seq.wrapping_add(offset));
                 }
                 was_new = is_new;
-                let before = stream.waiting.get(&u32::wrapping_sub(at, 1)).copied();
-                let kept = stream.waiting.entry(at).or_insert((byte, packet.stamp));
-                // A copy counts from where a segment was cut.
-                if before != Some((None, kept.1)) {
-                    kept.0 = kept.0.or(byte);
-                }
+                stream.waiting.entry(at).or_insert(byte);
             }
         }
-        self.read(index, up, if up { Passes::Nothing } else { Passes::Cuts }, now);
+        self.read(index, up, now);
         let (stream, limits) = (&mut self.flows[index].streams[usize::from(up)], self.limits);
         if let Some(seq) = last_run.filter(|&seq| distance(stream.next.unwrap(), seq) > 0) {
-            let most = if stream.waits_at_cut() { limits.attempt } else { limits.hole };
-            stream.deadlines.insert(seq, after(packet.stamp, limits.hole.min(most)));
+            stream.deadlines.insert(seq, after(packet.stamp, limits.hole));
         }
     }
 
-    fn read(&mut self, index: usize, up: bool, passes: Passes, moment: Moment) {
+    fn read(&mut self, index: usize, up: bool, moment: Moment) {
         let Flow { streams, conversation, ends, number: flow, first_flags, heard_client, .. } =
             &mut self.flows[index];
         let is_one_way = *first_flags == Some(SYN | ACK) && !*heard_client;
         let context = seine_protocols::Context { is_one_way, ..Default::default() };
         let (stream, conversation) =
             (&mut streams[usize::from(up)], conversation.as_mut().unwrap());
-        let (mut passed, mut last) = (0, None);
+        let mut passed = 0;
         let due = stream.deadlines.iter().find(|(_, at)| **at == moment);
         let due_at = due.map(|(seq, _)| seq.wrapping_sub(stream.next.unwrap_or_default()));
-        while let Some((&at, &(byte, came))) = stream.waiting.first_key_value() {
+        while let Some((&at, &byte)) = stream.waiting.first_key_value() {
             let has_room = stream.waiting.len() < self.limits.hole_bytes as usize;
             if at > passed {
                 if Some(at) > due_at && has_room {
                     break;
                 }
                 conversation.gap(up, at - passed);
-                passed = at;
-            }
-            let starts_cut = last.replace((byte, came)) != Some((None, came)) && byte.is_none();
-            if starts_cut && has_room && passes == Passes::Nothing {
-                break;
             }
             match byte {
                 None => conversation.gap(up, 1),

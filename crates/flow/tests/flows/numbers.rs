@@ -292,7 +292,7 @@ fn a_flow_that_is_met_in_mid_stream_is_searched_both_ways() {
     for port in [4444, 50_050] {
         let mut talk = Talk::tcp(port);
         talk.connect().at(310_000).say(DOWN, "ui").say(UP, "uid=0").say(DOWN, "d=0");
-        assert_eq!(talk.say(UP, "uid=0").say(DOWN, "uid=0").matches(), [310_000; 2]);
+        assert_eq!(talk.say(UP, "uid=0").say(DOWN, "uid=0").matches(), [310_250; 2]);
     }
 }
 

@@ -96,8 +96,8 @@ fn ssh_on_any_port_is_read_from_each_sides_banner() {
 fn a_fin_or_a_reset_settles_an_ssh_try_that_could_be_a_request_for_the_methods() {
     for (port, flags) in [(22, FIN | ACK), (2222, FIN | ACK), (2222, RST)] {
         let mut talk = Talk::tcp(port);
-        try_ssh(&mut talk, &[84]).at(107).flags(UP, flags).at(108).flags(DOWN, flags);
-        assert_eq!(talk.guesses(), ["@107"]);
+        try_ssh(&mut talk, &[84]).at(257).flags(UP, flags).at(258).flags(DOWN, flags);
+        assert_eq!(talk.guesses(), ["@257"]);
     }
 }
 

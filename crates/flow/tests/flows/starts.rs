@@ -6,7 +6,7 @@ use crate::dialogues;
 use crate::harness::*;
 use crate::order::pipelined;
 
-const LAGS_US: [u64; 5] = [100, 1500, 3500, 30_000, 99_000];
+const LAGS_US: [u64; 6] = [100, 1500, 3500, 30_000, 99_000, 240_000];
 
 fn scenes() -> Vec<(String, Vec<Sent>)> {
     let mut all = Vec::from_iter(
@@ -17,9 +17,6 @@ fn scenes() -> Vec<(String, Vec<Sent>)> {
     for (port, ahead) in [21, 25, 80, 110, 4444].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
         all.push((format!("{ahead} ahead on {port}"), pipelined(port, (1, ahead), 1)));
     }
-    // For a connection that may be a pool's, only half a handshake begins a wait.
-    let is_pooled = |port| [80, 139, 389, 445, 4444, 5060, 6379].contains(&port);
-    all.retain(|(_, trace): &(String, Vec<Sent>)| !is_pooled(trace[0].header.dst_port));
     all
 }
 
@@ -51,13 +48,12 @@ fn findings(
     found
 }
 
-/// `is_meant` is told how many frames follow the change. `taps` is told each frame's number, and that of the frame at which something changes.
-fn check(is_meant: impl Fn(&str, usize) -> bool, taps: impl Fn(usize, usize) -> [bool; 2]) {
+/// `taps` is told each frame's number, and that of the frame at which something changes.
+fn check(taps: impl Fn(usize, usize) -> [bool; 2]) {
     let mut wrong = Vec::new();
     for (name, trace) in scenes() {
         let once = findings(&trace, (0, 0), |_| [true, false]);
-        let places = (1..trace.len()).filter(|at| is_meant(&name, trace.len() - at));
-        for (at, lag_us) in places.flat_map(|at| LAGS_US.map(|lag| (at, lag))) {
+        for (at, lag_us) in (1..trace.len()).flat_map(|at| LAGS_US.map(|lag| (at, lag))) {
             let found = findings(&trace, (lag_us, 0), |nth| taps(nth, at));
             if found != once {
                 wrong.push(format!("{name}, at {at}, {lag_us} us: {found:?}, not {once:?}"));
@@ -67,65 +63,44 @@ fn check(is_meant: impl Fn(&str, usize) -> bool, taps: impl Fn(usize, usize) -> 
     assert!(wrong.is_empty(), "{} differ:\n{}", wrong.len(), wrong.join("\n"));
 }
 
-/// Its later segments do not show their protocol, and its port is not always read.
-fn is_known_only_by_its_start(name: &str) -> bool {
-    ["mariadb", "mysql", "freerdp", "tigervnc"].into_iter().any(|it| name.starts_with(it))
-}
-
 #[test]
-fn a_route_may_move_to_a_tap_with_earlier_stamps() {
-    check(
-        |name, left| !is_known_only_by_its_start(name) && left > 2,
-        |nth, at| [nth >= at, nth < at],
-    );
-}
-
-#[test]
-#[should_panic(expected = "differ")]
-fn known_issue_a_handshake_is_not_awaited_for_segments_that_show_no_protocol() {
-    check(|name, _| is_known_only_by_its_start(name), |nth, at| [nth >= at, nth < at]);
-}
-
-#[test]
-#[should_panic(expected = "differ")]
-fn known_issue_a_handshake_is_not_awaited_for_a_lone_close() {
-    check(|name, left| name == "hydra-imaps" && left == 2, |nth, at| [nth >= at, nth < at]);
+fn a_route_may_move_to_a_tap_with_earlier_stamps_at_any_frame() {
+    check(|nth, at| [nth >= at, nth < at]);
 }
 
 #[test]
 fn or_to_one_with_later_stamps() {
-    check(|_, _| true, |nth, at| [nth < at, nth >= at]);
+    check(|nth, at| [nth < at, nth >= at]);
 }
 
 #[test]
 fn the_earlier_tap_may_start_at_any_frame() {
-    check(|name, _| !is_known_only_by_its_start(name), |nth, at| [nth >= at, true]);
+    check(|nth, at| [nth >= at, true]);
 }
 
 #[test]
-#[should_panic(expected = "it passes for the next connection")]
-fn known_issue_a_firewalls_copy_counts_again_if_the_earlier_tap_misses_the_clients_start() {
-    let (trace, shift) = (pipelined(21, (1, 0), 1), (240_000, 1_234_567_890));
-    let once = findings(&trace, (0, 0), |_| [true, false]);
-    assert_eq!(findings(&trace, shift, |_| [true; 2]), once);
-    let twice = findings(&trace, shift, |nth| [nth != 4, true]);
-    assert!(twice.len() <= once.len(), "it passes for the next connection");
-}
-
-#[test]
-fn a_refusal_on_a_pools_old_connection_is_not_put_off() {
-    for port in [80, 8123] {
-        let mut talk = Talk::tcp(port);
-        talk.say(UP, "GET / HTTP/1.1\r\nAuthorization: Basic YTpi\r\n\r\n");
-        assert_eq!(talk.at(1).say(DOWN, "HTTP/1.1 401 No\r\n\r\n").guesses(), ["a@1"]);
+fn a_firewalls_copy_counts_once_whatever_data_the_earlier_tap_misses() {
+    let shift = (240_000, 1_234_567_890);
+    for (name, trace) in scenes() {
+        let once = findings(&trace, (0, 0), |_| [true, false]);
+        for missed in (0..trace.len()).filter(|&nth| trace[nth].header.len > 0).take(4) {
+            let twice = findings(&trace, shift, |nth| [nth != missed, true]);
+            assert_eq!(twice, once, "{name} without frame {missed}");
+        }
     }
 }
 
-/// Rules know a verdict's copy from beyond a NAT for 250 ms.
+/// Rules let a login excuse a refusal that shows so much later, and know a verdict's copy for twice as long.
 #[test]
-fn a_verdict_with_no_handshake_is_at_most_100_ms_late() {
+fn a_verdict_with_no_handshake_is_one_skew_late_in_every_protocol() {
     let mut talk = Talk::tcp(21);
-    assert_eq!(talk.say(DOWN, "220 ready\r\n").guess("ann").guesses(), ["ann@100"]);
+    assert_eq!(talk.say(DOWN, "220 ready\r\n").guess("ann").guesses(), ["ann@250"]);
+    assert_eq!(talk.at(251).guess("bob").guesses(), ["ann@250", "bob@251"]);
+    for port in [80, 8123] {
+        let mut talk = Talk::tcp(port);
+        talk.say(UP, "GET / HTTP/1.1\r\nAuthorization: Basic YTpi\r\n\r\n");
+        assert_eq!(talk.at(1).say(DOWN, "HTTP/1.1 401 No\r\n\r\n").guesses(), ["a@250"]);
+    }
 }
 
 #[test]

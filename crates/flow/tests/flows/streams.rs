@@ -129,7 +129,7 @@ fn what_a_snap_length_cuts_off_is_a_gap_before_the_reply() {
 
 #[test]
 fn a_later_copy_gives_what_was_cut_off_the_clients_segments() {
-    for (kept, late_ms) in (0..10).flat_map(|kept| [0, 900].map(|ms| (kept, ms))) {
+    for (kept, late_ms) in (0..10).flat_map(|kept| [0, 249].map(|ms| (kept, ms))) {
         let mut talk = Talk::ftp();
         let whole = ["USER ann\r\n", "PASS secret\r\n"].map(|line| {
             let sent = talk.say(UP, line).last();
@@ -164,7 +164,7 @@ fn events_as_rules_change<T>(talk: &Talk, configs: &[Config], show: fn(&Event) -
         flows.packet(config, &packet, &mut |event| events.push(show(event)));
     }
     // No SYN was read, so a slower tap may yet bring it.
-    flows.advance(&configs[configs.len() - 1], 102 * MS, &mut |event| events.push(show(event)));
+    flows.advance(&configs[configs.len() - 1], 252 * MS, &mut |event| events.push(show(event)));
     events
 }
 
@@ -206,6 +206,7 @@ fn only_bytes_outside_an_http_body_are_asked_for() {
 #[test]
 fn a_new_pattern_searches_an_http_body_that_was_passed_over() {
     let mut talk = Talk::tcp(80);
+    talk.flags(UP, SYN).flags(DOWN, SYN | ACK);
     talk.say(DOWN, "HTTP/1.1 200 OK\r\nContent-Length: 99\r\n\r\n").say(DOWN, "evil");
     talk.at(1).say(DOWN, "evil");
     let pattern = Pattern {
