@@ -56,4 +56,5 @@ Each change sends the search another way: the last two appeared once the two bef
 Seeds 1 to 3 now pass whole, and so does rework for FTP, SMTP and HTTP with seeds 4 to 9, at up to 72 of 80. So another seed may still pass the limit.
 
 With the wait for a late handshake, seeds 1 to 3 find at most 362 of 400 in work and 76 of 80 in rework, so the short lines of J67 stay mended. Seed 3 now finds memory of 35.1 for FTP's port, with
-pipelined `AUTH` lines of 15 bytes. That was not traced.
+pipelined `AUTH` lines of 15 bytes. Four readers took those lines at once, a place in a queue took 40 bytes, and each queue doubled as it grew.
+Places are now earned by their true size, and a queue grows by a quarter. That seed then finds 20.2, and `pipelined_commands_keep_the_bound_on_memory` pins it.

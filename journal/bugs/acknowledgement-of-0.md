@@ -1,3 +1,5 @@
+Replaced: [the ACK flag is now believed](../one-skew.md#an-acknowledgement-of-0).
+
 # An acknowledgement of exactly 0 could not order two taps
 **Found by** the test of skewed taps, whose numbers wrap. A reply was read before its command, so a success became a refusal.
 

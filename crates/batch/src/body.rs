@@ -107,8 +107,8 @@ fn write_header(out: &mut Vec<u8>, packet: &Packet, shipment: Shipment) {
         let [[a, b], [c, d]] = [birthmark.ip_id, birthmark.clocks].map(u16::to_le_bytes);
         out.extend_from_slice(&[bit::BIRTHMARK, a, b, c, d, bits]);
     }
-    if let Some(ack) = packet.ack() {
-        out.extend_from_slice(&ack.to_le_bytes());
+    if packet.flags & tcp::ACK != 0 {
+        out.extend_from_slice(&packet.ack().unwrap_or(0).to_le_bytes());
     }
     out.extend_from_slice(&unscaled.to_le_bytes());
     if sum > 0 {
@@ -183,10 +183,8 @@ pub(crate) fn read(
     let is_bare = (captured, shape) == (0, BARE);
     if is_bare || has_header(protocol, is_fragment, body.len) && version > 1 {
         read_header(fields, flags, &mut body)?;
-    } else if has_header(protocol, is_fragment, body.len) {
-        // Its writer doubted no segment, and kept nothing that could settle a doubt.
-        let (window, checksum) = (Window::LARGEST, Checksum::Right);
-        body.tcp_header = TcpHeader::Decoded { ack: 0, window, urgent: 0, checksum, sum: 0 };
+    } else if has_header(protocol, is_fragment, body.len) || protocol == proto::TCP {
+        body.tcp_header = TcpHeader::Unkept;
     }
     let pieces = if is_bare { 0 } else { shape >> 1 };
     let payload = StoredPayload { captured, pieces, at: fields.at };

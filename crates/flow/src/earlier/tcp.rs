@@ -12,6 +12,7 @@ use super::half::{Half, Start};
 use super::queue::Queue;
 use super::reassembly::{OldStream, Stream};
 use super::recent::Sent;
+use super::segment::Packed;
 use super::successor::Opening;
 use crate::flow::Flow;
 use crate::saved::{Input, LoadError};
@@ -121,7 +122,7 @@ fn fill(new: &mut Connection, old: Version3, Version5 { copies, answered_to }: V
     new.audience.conversation = old.conversation;
     new.audience.set_gap(true, old.gap);
     (new.is_open, new.is_ending, new.trusted) = (old.is_open, old.is_ending, old.trusted);
-    (new.held, new.answered_to) = (old.held, answered_to.and_then(std::num::NonZero::new));
+    (new.held, new.answered_to) = (old.held, answered_to.filter(|&ack| ack != 0).map(Packed));
     if old.urgent_seq.is_some() {
         new.oddities().urgent_seq = old.urgent_seq;
     }

@@ -1,7 +1,6 @@
 //! Connections as versions 6 and 7 of the saved flows hold them. These shapes never change.
 
-use std::num::NonZeroU32;
-
+use seine_model::Window;
 use seine_protocols::{Conversation, ReversedSearch};
 use serde::Deserialize;
 
@@ -10,14 +9,16 @@ use super::audience::{Audience, Gap};
 use super::closing::Unseen;
 use super::connection::Oddities;
 use super::doubt::Credit;
-use super::half::Half;
+use super::half::{Close, Half, Start};
 use super::handshake::Offer;
 use super::identity::Identity;
 use super::overlaps::Charge;
 use super::overtakers::{Overtaker, Overtakers};
 use super::queue::Queue;
+use super::reassembly::Stream;
 use super::recent::Recent;
 use super::routes::Routes;
+use super::segment::Packed;
 use super::strays::Stray;
 use super::successor::{Opening, Successor};
 use crate::key::Side;
@@ -27,7 +28,7 @@ use crate::saved::{Input, LoadError};
 struct Version6 {
     client: Side,
     began: [u8; 4],
-    halves: [Half; 2],
+    halves: [OldHalf; 2],
     conversation: Conversation,
     seldom: Option<Seldom>,
     is_open: bool,
@@ -42,9 +43,40 @@ struct Version6 {
     trusted: Credit,
     held: Queue,
     recent: Recent,
-    answered_to: Option<NonZeroU32>,
+    answered_to: Option<u32>,
     opening: Opening,
     oddities: Option<OldOddities>,
+}
+
+/// An `ack` of 0 stands for none.
+#[derive(Deserialize)]
+struct OldHalf {
+    start: Start,
+    stream: Stream,
+    has_syn: bool,
+    first_seq: [u8; 4],
+    window: Window,
+    ack: u32,
+    close: Close,
+    is_silent: bool,
+}
+
+impl From<OldHalf> for Half {
+    fn from(old: OldHalf) -> Self {
+        let OldHalf { start, stream, has_syn, first_seq, window, ack, close, is_silent } = old;
+        let first_seq = u32::from_le_bytes(first_seq);
+        Self {
+            start,
+            stream,
+            has_syn,
+            first_seq,
+            window,
+            has_ack: ack != 0,
+            latest_ack: ack,
+            close,
+            is_silent,
+        }
+    }
 }
 
 #[derive(Default, Deserialize)]
@@ -121,7 +153,7 @@ pub fn load(input: &mut Input) -> Result<Connection, LoadError> {
     Ok(Connection {
         client: old.client,
         began: u32::from_le_bytes(old.began),
-        halves: old.halves,
+        halves: old.halves.map(Half::from),
         audience,
         is_open: old.is_open,
         is_answered: old.is_answered,
@@ -136,7 +168,7 @@ pub fn load(input: &mut Input) -> Result<Connection, LoadError> {
         trusted: old.trusted,
         held: old.held,
         recent: old.recent,
-        answered_to: old.answered_to,
+        answered_to: old.answered_to.map(Packed),
         opening: old.opening,
         identity,
         oddities,

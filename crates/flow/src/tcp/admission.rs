@@ -6,7 +6,7 @@ use seine_protocols::Readers;
 use super::audience::Gap;
 use super::connection::{Connection, Reading};
 use super::half::Start;
-use super::segment::{MAX_LAG_BYTES, NEAR_BYTES, distance, first_seq, is_copy, known_ack};
+use super::segment::{MAX_LAG_BYTES, NEAR_BYTES, distance, first_seq, is_copy};
 
 impl Connection {
     /// Whether a direction's first bytes are still to come.
@@ -40,8 +40,8 @@ impl Connection {
 
     /// Whether a direction's receiver has lately taken the bytes before `end`.
     pub(super) fn is_acknowledged(&self, from_client: bool, end: u32) -> bool {
-        let ack = self.half(!from_client).ack;
-        ack != 0 && (0..=NEAR_BYTES).contains(&distance(end, ack))
+        let ack = self.half(!from_client).ack();
+        ack.is_some_and(|ack| (0..=NEAR_BYTES).contains(&distance(end, ack)))
     }
 
     /// Whether a segment that it does not follow takes its direction up.
@@ -91,7 +91,8 @@ impl Connection {
             }
             follows = self.follows(readers, from_client, packet);
         }
-        self.is_settled |= known_ack(packet).is_some();
+        self.is_settled |= packet.ack().is_some();
+        let expected_at = self.expected_at(from_client);
         let (confirmed, has_other_syn) = (self.is_synchronised(), self.half(!from_client).has_syn);
         let (half, audience) = (&mut self.halves[usize::from(from_client)], &mut self.audience);
         let (ahead, origin) = (half.stream.ahead(seq), half.origin().unwrap_or(seq));
@@ -103,7 +104,7 @@ impl Connection {
                     .iter()
                     .filter(|it| it.header.from_client != from_client)
                     .filter_map(|it| it.header.ack);
-                let expected = acks.clone().next().and(half.expected_at());
+                let expected = acks.clone().next().and(expected_at);
                 let behind = acks
                     .chain(expected)
                     .map(|ack| distance(ack, seq))
@@ -120,7 +121,7 @@ impl Connection {
                 let gap = Gap { seq: seq.wrapping_sub(MAX_LAG_BYTES), len: MAX_LAG_BYTES };
                 let may_matter = audience.is_searched(readers)
                     || from_client && audience.depth(readers, from_client) == u32::MAX;
-                audience.set_gap(from_client, known_ack(packet).and(may_matter.then_some(gap)));
+                audience.set_gap(from_client, packet.ack().and(may_matter.then_some(gap)));
                 return true;
             }
             _ if !follows => {

@@ -81,7 +81,7 @@ impl Connection {
         close: &Packet,
         reading: &Reading,
     ) -> Option<Wait> {
-        let ack = self.ack_of(from_client, close);
+        let ack = close.ack();
         (!close.is_header_only
             && (self.is_established() || ack.is_some())
             && self.audience.conversation.has_dialogue())
@@ -157,7 +157,7 @@ impl Connection {
         let behind = if packet.flags & tcp::RST != 0 { NEAR_BYTES } else { 0 };
         let is_within = |from| (-behind..=peer.window_bytes()).contains(&distance(from, seq));
         let place = self.next_seq(from_client).filter(|_| self.is_followed(readers, from_client));
-        !is_damaged && (place.is_none_or(is_within) || peer.ack != 0 && is_within(peer.ack))
+        !is_damaged && (place.is_none_or(is_within) || peer.ack().is_some_and(is_within))
     }
 
     /// Takes the peer's acknowledgement of a direction.

@@ -1,7 +1,5 @@
 //! The state of one connection, and a segment's way through it.
 
-use std::num::NonZeroU32;
-
 use seine_model::{Limits, Packet, SKEW, Time};
 use seine_protocols::{Context, FILLER, Finding};
 use serde::{Deserialize, Serialize};
@@ -19,7 +17,7 @@ use super::queue::{Held, Queue, Reason};
 use super::reassembly::{Read, Stream};
 use super::recent::Recent;
 use super::routes::Routes;
-use super::segment::{Header, known_ack};
+use super::segment::{Header, Packed};
 use super::strays::Stray;
 use super::successor::{Opening, Successor};
 use crate::key::Side;
@@ -61,7 +59,7 @@ pub struct Connection {
     pub(super) held: Queue,
     pub(super) recent: Recent,
     /// What the latest reply in the server's stream acknowledges.
-    pub(super) answered_to: Option<NonZeroU32>,
+    pub(super) answered_to: Option<Packed<u32>>,
     pub(super) opening: Opening,
     pub(super) identity: Identity,
     pub(super) oddities: Option<Box<Oddities>>,
@@ -163,6 +161,19 @@ impl Connection {
     #[inline]
     pub(super) fn next_seq(&self, from_client: bool) -> Option<u32> {
         self.half(from_client).next_seq()
+    }
+
+    /// What a direction's peer acknowledged first, while it has shown nothing and is worth waiting for.
+    #[inline]
+    pub(super) fn expected_at(&self, from_client: bool) -> Option<u32> {
+        let &Half { start, is_silent, first_seq, .. } = self.half(from_client);
+        (start == Start::Unknown && !is_silent && self.half(!from_client).has_ack)
+            .then_some(first_seq)
+    }
+
+    #[inline]
+    pub(super) fn answered_to(&self) -> Option<u32> {
+        self.answered_to.map(|Packed(ack)| ack)
     }
 
     pub(super) fn oddities(&mut self) -> &mut Oddities {
@@ -288,10 +299,12 @@ impl Connection {
     /// Takes what a segment says of the other direction.
     #[inline]
     pub(super) fn hear(&mut self, from_client: bool, packet: &Packet, reading: &mut Reading) {
-        let Some(ack) = known_ack(packet) else { return };
-        self.half_mut(!from_client).note_acknowledged(ack);
+        let Some(ack) = packet.ack() else { return };
+        if !self.half(from_client).has_ack && self.half(!from_client).start == Start::Unknown {
+            self.half_mut(!from_client).first_seq = ack;
+        }
         let half = self.half_mut(from_client);
-        half.ack = ack;
+        (half.has_ack, half.latest_ack) = (true, ack);
         half.window.unscaled = half.window.unscaled.max(packet.window().unscaled);
         let is_searched = self.audience.is_searched(reading.config.readers());
         if is_searched && !self.is_synchronised() {

@@ -90,8 +90,7 @@ impl Connection {
         packet: &Packet,
         readers: &Readers,
     ) -> (Header, Appraisal) {
-        let header =
-            Header { ack: self.ack_of(from_client, packet), ..Header::of(from_client, packet) };
+        let header = Header::of(from_client, packet);
         let (checksum, sum) = packet.checksum_and_sum();
         if !from_client {
             let appraisal = Appraisal { sum, is_proven: self.is_answered };
@@ -99,9 +98,9 @@ impl Connection {
         }
         let behind = header.ack.zip(self.shown_to(false)).map(|(ack, end)| distance(ack, end));
         let is_recent = behind.map(|bytes| (0..=MAX_UNACKNOWLEDGED_BYTES).contains(&bytes));
-        let has_sound_ack = match packet.ack() {
-            Some(_) => is_recent != Some(false) || !self.is_followed(readers, false),
-            None => packet.flags & tcp::SYN != 0,
+        let has_sound_ack = match packet.flags & tcp::ACK != 0 {
+            true => is_recent != Some(false) || !self.is_followed(readers, false),
+            false => packet.flags & tcp::SYN != 0,
         };
         // A cut segment cannot be summed, and a pattern's match should not wait for a mere maybe.
         let is_excused = checksum == Checksum::Unknown

@@ -38,13 +38,14 @@ pub struct Half {
     pub stream: Stream,
     /// Its [origin](Self::origin), in less room than an option takes.
     pub has_syn: bool,
-    /// Until it starts, this holds where it [is expected](Self::expected_at).
+    /// Until it starts, this holds what its peer acknowledged first.
     #[serde(with = "postcard::fixint::le")]
     pub first_seq: u32,
     /// The largest that its sender has advertised.
     pub window: Window,
-    /// Its sender's latest acknowledgement, or 0.
-    pub ack: u32,
+    /// Its sender's latest [acknowledgement](Self::ack), likewise.
+    pub has_ack: bool,
+    pub latest_ack: u32,
     pub close: Close,
     /// Whether it has been waited for in vain since it last sent data.
     pub is_silent: bool,
@@ -52,9 +53,10 @@ pub struct Half {
 
 impl Default for Half {
     fn default() -> Self {
-        let (start, stream, has_syn, first_seq, ack, close, is_silent) = Default::default();
+        let (start, stream, has_syn, first_seq, has_ack, latest_ack, close, is_silent) =
+            Default::default();
         let window = Window { unscaled: 0, ..Window::LARGEST };
-        Self { start, stream, has_syn, first_seq, window, ack, close, is_silent }
+        Self { start, stream, has_syn, first_seq, window, has_ack, latest_ack, close, is_silent }
     }
 }
 
@@ -65,18 +67,9 @@ impl Half {
         self.has_syn.then_some(self.first_seq)
     }
 
-    /// What its peer acknowledged first, while it has shown nothing and is worth waiting for.
     #[inline]
-    pub fn expected_at(&self) -> Option<u32> {
-        (self.start == Start::Unknown && self.first_seq != 0 && !self.is_silent)
-            .then_some(self.first_seq)
-    }
-
-    #[inline]
-    pub fn note_acknowledged(&mut self, ack: u32) {
-        if self.start == Start::Unknown && self.first_seq == 0 {
-            self.first_seq = ack;
-        }
+    pub fn ack(&self) -> Option<u32> {
+        self.has_ack.then_some(self.latest_ack)
     }
 
     pub fn restart(&mut self, start: Start, seq: u32) {

@@ -11,7 +11,7 @@ use super::connection::{Connection, Reading};
 use super::half::{Close, Half, Start};
 use super::queue::Held;
 use super::routes::Routes;
-use super::segment::{NEAR_BYTES, distance, first_seq, known_ack};
+use super::segment::{NEAR_BYTES, Packed, distance, first_seq};
 use super::strays::Stray;
 use super::successor::Opening;
 use crate::flow::{is_within_skew, serial};
@@ -38,7 +38,7 @@ pub struct Offer {
 
 impl Offer {
     fn of(from_client: bool, packet: &Packet) -> Self {
-        let (mut origins, mut windows) = ([known_ack(packet); 2], [None; 2]);
+        let (mut origins, mut windows) = ([packet.ack(); 2], [None; 2]);
         origins[usize::from(from_client)] = Some(first_seq(packet));
         windows[usize::from(from_client)] = Some(packet.window());
         let is_answer = packet.flags & tcp::ACK != 0;
@@ -144,7 +144,7 @@ impl Connection {
         let is_own = is_own
             || offer.is_turned && !is_next && self.half(from_client).origin() == Some(origin);
         // Earlier journals do not say what a SYN-ACK answers.
-        let is_known = packet.ack() == known_ack(packet);
+        let is_known = packet.ack().is_some() || packet.flags & tcp::ACK == 0;
         // After a close it is more likely the next connection, unless its client's bytes can show otherwise, or were missed.
         let may_be_copy = !has_closed
             || self.opening.is_telling()
@@ -156,7 +156,7 @@ impl Connection {
         } else if is_known && (!is_own || self.oddities.is_some()) {
             from_client ^= self.consider(Offer { is_twin, ..offer }, is_own, reading);
         }
-        known_ack(packet).into_iter().for_each(|ack| self.judge_early_data(from_client, ack));
+        packet.ack().into_iter().for_each(|ack| self.judge_early_data(from_client, ack));
         let half = self.half(from_client);
         let starts =
             half.start == Start::Announced && half.origin() == Some(origin) && packet.len > 0;
@@ -177,7 +177,7 @@ impl Connection {
         if packet.flags & tcp::SYN != 0 {
             return self.audience.set_spare(Some(self.audience.conversation.without_searches()));
         }
-        if known_ack(packet).is_none() || half.origin() != Some(packet.seq) {
+        if packet.ack().is_none() || half.origin() != Some(packet.seq) {
             return;
         }
         let mut again = Opening::EMPTY;
@@ -188,7 +188,7 @@ impl Connection {
         };
         if early_end.take() == half.next_seq()
             && (may_differ || self.audience.has_any_dialogue())
-            && self.answered_to.is_none_or(|to| to.get() == packet.seq)
+            && self.answered_to.is_none_or(|Packed(to)| to == packet.seq)
         {
             half.restart(Start::AtSyn, packet.seq);
             self.audience.restart_client();
@@ -219,7 +219,7 @@ impl Connection {
 
     /// Whether the taps have missed some of what the client has said, so that its sum cannot tell a copy.
     fn lacks_clients_bytes(&self) -> bool {
-        let answered = self.answered_to.map(u32::from).zip(self.shown_to(true));
+        let answered = self.answered_to().zip(self.shown_to(true));
         let is_ahead = |Held { header, .. }: &Held| {
             !header.from_client && self.shown_to(true).is_some_and(|end| header.acknowledges(end))
         };
@@ -231,7 +231,7 @@ impl Connection {
 
     /// Whether it has had data, and a slower tap may yet bring the handshake that a faster one has missed.
     pub(super) fn may_get_its_handshake(&self, now: Time) -> bool {
-        is_young(self.began, now) && self.halves.iter().any(|half| half.ack != 0)
+        is_young(self.began, now) && self.halves.iter().any(|half| half.has_ack)
             || self.overtakers().is_some()
     }
 
@@ -303,7 +303,7 @@ impl Connection {
         packet: &Packet,
         reading: &mut Reading,
     ) -> Belonging {
-        match (&self.oddities, known_ack(packet)) {
+        match (&self.oddities, packet.ack()) {
             (Some(odd), Some(ack)) if !odd.offers.is_empty() => {
                 let numbers = if from_client { [ack, packet.seq] } else { [packet.seq, ack] };
                 self.choose((from_client, packet), numbers, reading)

@@ -6,7 +6,7 @@ use seine_protocols::{Finding, Readers, ReversedSearch, omits_segments};
 use super::audience::Audience;
 use super::connection::Reading;
 use super::handshake::{Belonging, LATEST_TWIN};
-use super::segment::{first_seq, is_copy, known_ack};
+use super::segment::{first_seq, is_copy};
 use super::{Connection, Connections, Wait};
 use crate::Counts;
 use crate::flow::{Flow, bit, is_within_skew, of};
@@ -96,7 +96,7 @@ impl Connections {
         // A close that follows half a handshake has nothing to wait for, and that is how most tries end.
         let is_begun = lacks_handshake
             && !(is_close && flow.has(bit::BEGAN_WITH_SYN | bit::BEGAN_WITH_SYN_ACK))
-            && known_ack(packet).is_some()
+            && packet.ack().is_some()
             && !packet.is_header_only
             && packet.len < limits.hole_bytes
             // Its flow must outlast the wait.
@@ -296,7 +296,7 @@ impl Connections {
         let began_so = if from_client { bit::BEGAN_WITH_SYN } else { bit::BEGAN_WITH_SYN_ACK };
         if flow.has(bit::READ_OUT) {
             reuses_ports(flow, packet, sender).then_some(())?;
-            let origin = known_ack(packet).filter(|_| flow.has(of(!sender, bit::SENT)));
+            let origin = packet.ack().filter(|_| flow.has(of(!sender, bit::SENT)));
             let connection = self.get_or_attach(flow)?;
             origin.into_iter().for_each(|origin| connection.announce(true, origin, None));
         } else if flow.has(began_so)
@@ -312,11 +312,12 @@ impl Connections {
         }
         self.get_or_attach(flow)?;
         self.read(flow, sender, counts, output, |connection, from_client, reading| {
-            if packet.ack().is_some() {
+            let is_answer = packet.flags & tcp::ACK != 0;
+            if is_answer {
                 connection.note_route_of_answer(reading.config, packet);
             }
             let has_data = connection.synchronise(from_client, packet, reading);
-            if !from_client && packet.len == 0 && packet.ack().is_some() {
+            if !from_client && packet.len == 0 && is_answer {
                 connection.identify(packet);
             }
             if !has_data && connection.is_open {
@@ -349,8 +350,7 @@ impl Connections {
         let port = if is_port_done { 0 } else { ends.server_port };
         // Either end can forge half a handshake in mid-stream.
         let may_be_reversed = !has_roles
-            || known_ack(packet).is_some()
-                && !self.get(flow).is_some_and(Connection::is_synchronised);
+            || packet.ack().is_some() && !self.get(flow).is_some_and(Connection::is_synchronised);
         let reversed = (may_be_reversed && !is_port_done)
             .then(|| ReversedSearch::new(readers, &ends))
             .flatten();
@@ -584,8 +584,8 @@ pub fn await_start(flow: &mut Flow) {
 /// server's half, unless no tap shows the server.
 fn reuses_ports(flow: &Flow, packet: &Packet, sender: Side) -> bool {
     let has_say = match sender == flow.client() {
-        true => packet.ack().is_none() && !flow.has(of(!sender, bit::SENT)),
-        false => known_ack(packet).is_some(),
+        true => packet.flags & tcp::ACK == 0 && !flow.has(of(!sender, bit::SENT)),
+        false => packet.ack().is_some(),
     };
     has_say && first_seq(packet) != { flow.reading } && !is_copy(packet, flow.reading)
 }

@@ -11,7 +11,7 @@
 //! | A segment passes | which decides |
 //! |---|---|
 //! | [`link`] | whether its flow has or needs a connection |
-//! | [`overtakers`] | whether it waits for its handshake |
+//! | [`overtakers`] | whether it waits one skew for its handshake |
 //! | [`handshake`], [`successor`], [`closing`] | which connection it belongs to, and whether that ends |
 //! | [`padding`] | whether its zeros are data |
 //! | [`routes`] | whether it may prove an address |

@@ -9,7 +9,7 @@ use seine_protocols::Readers;
 use super::connection::{Connection, Reading};
 use super::queue::{Held, Reason};
 use super::reassembly::Stream;
-use super::segment::{Header, NEAR_BYTES, distance};
+use super::segment::{Header, NEAR_BYTES, Packed, distance};
 
 impl Connection {
     /// Where the last bytes that a direction has shown end.
@@ -20,21 +20,6 @@ impl Connection {
         let ahead = held.map(|each| distance(next_seq, each.header.end()));
         let ahead = ahead.fold(self.stream(from_client).waiting_to(), i64::max);
         Some(next_seq.wrapping_add(ahead as u32))
-    }
-
-    /// What a segment acknowledges. A 0 is believed where other acknowledgements are, and the numbers wrap round to it.
-    #[inline]
-    pub(super) fn ack_of(&self, from_client: bool, packet: &Packet) -> Option<u32> {
-        let other = self.half(!from_client);
-        let leads_there = |from: u32| distance(from, 0) >= 0;
-        let wraps = |place| {
-            (self.is_answered || self.halves.iter().any(|half| half.ack != 0))
-                && distance(place, 0).abs() <= NEAR_BYTES
-                && (leads_there(place) || other.origin().is_some_and(leads_there))
-        };
-        let is_real =
-            |&ack: &u32| ack != 0 || other.next_seq().or(other.expected_at()).is_some_and(wraps);
-        packet.ack().filter(is_real)
     }
 
     pub(super) fn has_hole(&self, from_client: bool) -> bool {
@@ -89,7 +74,7 @@ impl Connection {
             None if self.is_followed(readers, from_client)
                 || self.audience.conversation.has_dialogue() =>
             {
-                self.half(from_client).expected_at().map_or(Shown::All, Shown::To)
+                self.expected_at(from_client).map_or(Shown::All, Shown::To)
             }
             _ => Shown::All,
         }
@@ -115,9 +100,9 @@ impl Connection {
         let replies = self.stream(false);
         // One that waits behind a hole will be read with this one.
         let is_outrun =
-            replies.has_hole() && self.answered_to.is_some_and(|to| !header.acknowledges(to.get()));
+            replies.has_hole() && self.answered_to().is_some_and(|to| !header.acknowledges(to));
         if !header.from_client && !is_outrun && replies.ahead(header.end()) > 0 {
-            self.answered_to = header.ack.and_then(std::num::NonZero::new);
+            self.answered_to = header.ack.map(Packed);
         }
         let now = std::mem::replace(&mut reading.context.now, header.time);
         let hole_bytes = reading.config.limits.hole_bytes;
@@ -158,7 +143,7 @@ impl Connection {
     fn is_late(&self, header: &Header) -> bool {
         let is_before = |seq, to| (1..=NEAR_BYTES).contains(&distance(seq, to));
         let last = header.end().wrapping_sub(1);
-        self.answered_to.is_some_and(|to| is_before(last, to.get()))
+        self.answered_to().is_some_and(|to| is_before(last, to))
             && header.ack.is_some_and(|ack| is_before(ack, self.stream(false).next_seq()))
             && (0..header.len.into()).contains(&-self.stream(true).ahead(header.seq))
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::connection::Connection;
 use super::half::{Half, Start};
 use super::queue::MAX_SEGMENTS;
-use super::segment::{NEAR_BYTES, distance, first_seq, known_ack};
+use super::segment::{NEAR_BYTES, distance, first_seq};
 use super::strays::Stray;
 use crate::flow::is_within_skew;
 use crate::key::Side;
@@ -81,7 +81,7 @@ impl Connection {
         // Each segment adds to the bytes that its sender has sent and heard.
         let progress = |each: &Overtaker| {
             let packet = each.packet();
-            known_ack(&packet).map(|ack| ack.wrapping_add(packet.seq).wrapping_add(packet.len))
+            packet.ack().map(|ack| ack.wrapping_add(packet.seq).wrapping_add(packet.len))
         };
         if let Some(first) = segments.first().and_then(progress) {
             let mut place = 0;
@@ -173,7 +173,7 @@ impl Connection {
         let Some(first) = self.overtakers().and_then(|it| it.segments.first()) else {
             return false;
         };
-        let mut numbers = [Some(first.segment.seq), known_ack(&first.packet())];
+        let mut numbers = [Some(first.segment.seq), first.packet().ack()];
         numbers.rotate_left(usize::from(first.is_from_client() != from_client));
         let leads_there = |(origin, number): (Option<u32>, Option<u32>)| {
             origin
@@ -181,6 +181,6 @@ impl Connection {
                 .is_none_or(|(from, to)| (0..=NEAR_BYTES).contains(&distance(from, to)))
         };
         self.agrees_with(from_client, half)
-            && [Some(first_seq(half)), known_ack(half)].into_iter().zip(numbers).all(leads_there)
+            && [Some(first_seq(half)), half.ack()].into_iter().zip(numbers).all(leads_there)
     }
 }

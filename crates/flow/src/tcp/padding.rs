@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::connection::{Connection, Reading};
 use super::half::Close;
 use super::recent::Sent;
-use super::segment::{distance, first_seq, known_ack};
+use super::segment::{distance, first_seq};
 use super::strays::Stray;
 
 /// Beyond this, the oldest is read.
@@ -87,7 +87,7 @@ impl Connection {
         packet: &Packet,
         reading: &mut Reading,
     ) {
-        if let Some(ack) = known_ack(packet) {
+        if let Some(ack) = packet.ack() {
             // A FIN takes one number.
             let has_finished = self.half(!from_client).close >= Close::Finished;
             self.read_padding_before(!from_client, ack.wrapping_sub(has_finished.into()), reading);
@@ -122,7 +122,7 @@ impl Connection {
         if from_client
             && let Some(odd) = &mut self.oddities
             && let Some((_, ack)) = odd.padding.line.take_if(|line| distance(line.0, end) > 0)
-            && known_ack(data).is_none_or(|later| distance(ack, later) <= 0)
+            && data.ack().is_none_or(|later| distance(ack, later) <= 0)
         {
             self.accuse_if_proven(reading);
         }
@@ -151,7 +151,7 @@ impl Connection {
                     let is_line = other.len() <= zeros.len as usize && other.ends_with(b"\n");
                     let padding = &mut self.oddities().padding;
                     padding.overwritten = Some(zeros.seq);
-                    padding.line = known_ack(data).filter(|_| is_line).map(|ack| (end, ack));
+                    padding.line = data.ack().filter(|_| is_line).map(|ack| (end, ack));
                 }
             }
         }
@@ -181,7 +181,7 @@ impl Connection {
             |&seq: &u32| self.has_had(from_client, seq) || self.pads(from_client, seq);
         let later = (old as u32 + 1..=zeros.len).map(at).find(is_borne_out);
         let acknowledged =
-            Some(at(zeros.len)).filter(|&end| end != 0 && self.half(!from_client).ack == end);
+            Some(at(zeros.len)).filter(|&end| self.half(!from_client).ack() == Some(end));
         let closed_at = self.unseen().and_then(|it| it.end(from_client));
         if let Some(seq) = later.or(acknowledged).or(closed_at) {
             self.read_padding_before(from_client, seq, reading);

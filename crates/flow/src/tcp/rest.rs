@@ -43,13 +43,13 @@ impl Connection {
         (self.has_shown_all || !self.has_ended_replies())
             && self.held.is_empty()
             && !self.has_hole(false)
-            && !self.answered_to.is_some_and(|ack| self.is_unread(true, ack.get()))
+            && !self.answered_to().is_some_and(|ack| self.is_unread(true, ack))
     }
 
     #[inline]
     pub(super) fn note_unread(&mut self, header: &Header) {
         if header.ack.is_some_and(|ack| self.is_unread(!header.from_client, ack))
-            && (header.from_client || header.ack != self.answered_to.map(u32::from))
+            && (header.from_client || header.ack != self.answered_to())
         {
             self.audience.conversation.acknowledge_unread(header.from_client);
         }

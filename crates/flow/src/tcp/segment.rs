@@ -30,16 +30,15 @@ pub fn first_seq(packet: &Packet) -> u32 {
     packet.seq.wrapping_add((packet.flags & tcp::SYN != 0).into())
 }
 
-/// Earlier journals give 0 where they kept no acknowledgement, and so do tools that forge segments.
-#[inline]
-pub fn known_ack(packet: &Packet) -> Option<u32> {
-    packet.ack().filter(|&ack| ack != 0)
-}
-
 /// Whether a segment starts shortly before the byte that its stream had got to.
 pub fn is_copy(packet: &Packet, next_seq: u32) -> bool {
     (1..=NEAR_BYTES).contains(&distance(first_seq(packet), next_seq))
 }
+
+/// A number that needs no padding in a connection, of which there are many.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[repr(C, packed)]
+pub struct Packed<T: Copy>(pub T);
 
 /// What is known of a segment, beside its bytes.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -58,7 +57,7 @@ impl Header {
     /// Before it is appraised.
     #[inline]
     pub fn of(from_client: bool, packet: &Packet) -> Self {
-        let (seq, len, ack) = (first_seq(packet), packet.len, known_ack(packet));
+        let (seq, len, ack) = (first_seq(packet), packet.len, packet.ack());
         let (credit, time) = (Credit::AMPLE, packet.stamp.time);
         Self { from_client, seq, len, ack, urgent: None, credit, time }
     }

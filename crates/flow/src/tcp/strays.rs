@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::connection::{Connection, Reading, Wait};
 use super::half::Start;
 use super::queue::MAX_SEGMENTS;
-use super::segment::{MAX_LAG_BYTES, NEAR_BYTES, distance, first_seq, known_ack};
+use super::segment::{MAX_LAG_BYTES, NEAR_BYTES, distance, first_seq};
 
 /// All that a connection reads of a packet.
 #[derive(Serialize, Deserialize)]
@@ -67,7 +67,7 @@ impl Stray {
 
     /// Whether a receiver that acknowledges this goes by its numbers.
     fn is_near(&self, ack: u32) -> bool {
-        ack != 0 && distance(self.seq, ack).abs() <= NEAR_BYTES
+        distance(self.seq, ack).abs() <= NEAR_BYTES
     }
 
     pub fn server_port(&self) -> u16 {
@@ -92,8 +92,7 @@ impl Connection {
         let is_known = || {
             self.is_followed(readers, from_client) && self.is_woken_by(readers, from_client, packet)
         };
-        if ahead.abs() <= NEAR_BYTES || half.start == Start::Unknown || known_ack(packet).is_none()
-        {
+        if ahead.abs() <= NEAR_BYTES || half.start == Start::Unknown || packet.ack().is_none() {
             return false;
         } else if ahead > 0 {
             return ahead > self.half(!from_client).window_bytes()
@@ -140,9 +139,10 @@ impl Connection {
     /// Whether its receiver has acknowledged more than the taps have shown, and has room for it.
     fn is_expected(&self, stray: &Stray) -> bool {
         let (peer, stream) = (self.half(!stray.from_client), self.stream(stray.from_client));
-        peer.ack != 0
-            && stream.ahead(peer.ack) > 0
-            && (-NEAR_BYTES..=peer.window_bytes()).contains(&distance(peer.ack, stray.seq))
+        peer.ack().is_some_and(|ack| {
+            stream.ahead(ack) > 0
+                && (-NEAR_BYTES..=peer.window_bytes()).contains(&distance(ack, stray.seq))
+        })
     }
 
     /// Follows or drops a direction's strays, by the acknowledgement that has just come.
@@ -151,7 +151,11 @@ impl Connection {
         let expected = own.find(|stray| self.is_expected(stray)).map(|stray| stray.seq);
         if let Some(seq) = expected {
             self.follow_strays(from_client, seq, reading);
-        } else if self.stream(from_client).ahead(self.half(!from_client).ack).abs() <= NEAR_BYTES {
+        } else if self
+            .half(!from_client)
+            .ack()
+            .is_some_and(|ack| self.stream(from_client).ahead(ack).abs() <= NEAR_BYTES)
+        {
             self.take_strays(|stray| stray.from_client == from_client);
         }
     }
@@ -174,7 +178,7 @@ impl Connection {
             self.start_anew(reading);
             (self.audience.conversation, self.is_open) = (readers.open(port), true);
             self.replay(strays, reading);
-        } else if stray.is_near(peer.ack)
+        } else if peer.ack().is_some_and(|ack| stray.is_near(ack))
             || !self.is_awaited(readers, !from_client)
             || peer.next_seq().is_none()
             || !self.audience.conversation.has_dialogue()

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::connection::{Connection, Reading, Wait};
 use super::queue::MAX_SEGMENTS;
-use super::segment::{distance, known_ack};
+use super::segment::distance;
 use super::strays::Stray;
 
 /// What a client has sent since its SYN.
@@ -72,8 +72,7 @@ impl Connection {
         if from_client {
             opening
                 .add(packet.seq.wrapping_sub(origin), packet.len, || packet.checksum_and_sum().1);
-        } else if known_ack(packet).is_some_and(|ack| distance(origin, ack) > opening.bytes.into())
-        {
+        } else if packet.ack().is_some_and(|ack| distance(origin, ack) > opening.bytes.into()) {
             *opening = Opening::UNKNOWN;
         }
         let is_full = segments.len() >= MAX_SEGMENTS

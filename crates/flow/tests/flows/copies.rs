@@ -184,7 +184,7 @@ fn findings(talk: &Talk) -> Vec<String> {
 
 /// `losses` gives the sets of frames that one tap misses, of so many.
 fn check_losses(losses: impl Fn(u32) -> Vec<Vec<u32>>) {
-    let mut scenes = with_no_first_ack_of_0(scenes());
+    let mut scenes = scenes();
     scenes.retain(|(name, _)| *name != "conflicts");
     check_losses_in(&scenes, 200_000, losses);
 }
@@ -224,7 +224,7 @@ fn also_if_checksums_are_offloaded_or_broken() {
         (Checksum::Wrong, &[SERVER]),
         (Checksum::Wrong, &[CLIENT, SERVER]),
     ] {
-        let mut scenes = with_no_first_ack_of_0(dialogues::all());
+        let mut scenes = dialogues::all();
         let all = scenes.iter_mut().flat_map(|(_, talk)| &mut talk.trace);
         let flawed = all.filter(|sent| senders.contains(&sent.header.src));
         flawed.for_each(|sent| *sent.tcp_fields().2 = checksum);
@@ -240,7 +240,7 @@ fn or_all_from_some_frame_on() {
 
 #[test]
 fn or_the_whole_handshake() {
-    let mut scenes = with_no_first_ack_of_0(scenes());
+    let mut scenes = scenes();
     scenes.retain(|(name, _)| *name != "conflicts");
     for most_us in [99_000, 200_000, 249_000] {
         check_losses_in(&scenes, most_us, |_| {
@@ -309,43 +309,22 @@ fn a_cut_start_that_passes_for_a_padded_command_hides_no_pattern() {
 
 #[test]
 fn each_direction_may_have_a_tap_with_its_own_delay() {
-    check_skews(with_no_first_ack_of_0(scenes()));
-}
-
-/// Before any other acknowledgement, a 0 passes for none.
-pub fn with_no_first_ack_of_0(mut scenes: Vec<(&str, Talk)>) -> Vec<(&str, Talk)> {
-    let unordered = scenes.iter_mut().filter(|(_, talk)| begins_with_an_ack_of_0(talk));
-    unordered.flat_map(|(_, talk)| &mut talk.trace).for_each(|sent| renumber(sent, 3));
-    scenes
-}
-
-fn begins_with_an_ack_of_0(talk: &Talk) -> bool {
-    [CLIENT, SERVER].into_iter().any(|side| {
-        let first = talk.trace.iter().find(|it| it.header.src == side && it.header.len > 0);
-        first.is_some_and(|sent| sent.header.ack() == Some(0))
-    })
-}
-
-#[test]
-#[should_panic(expected = "differ")]
-fn known_issue_a_first_acknowledgement_of_0_cannot_order_two_taps() {
     check_skews(scenes());
 }
 
 #[test]
-fn any_later_segment_may_acknowledge_0() {
-    for (nth, side) in (0..9).flat_map(|nth| [(nth, CLIENT), (nth, SERVER)]) {
+fn any_segment_may_acknowledge_0() {
+    for (nth, side) in (0..10).flat_map(|nth| [(nth, CLIENT), (nth, SERVER)]) {
         let mut scenes = scenes();
         for (_, Talk { trace, .. }) in &mut scenes {
             let mut own = trace.iter().filter(|sent| sent.header.src == side).cycle();
-            let shift = own.nth(1 + nth).map_or(0, |sent| sent.header.seq.wrapping_neg());
+            let shift = own.nth(nth).map_or(0, |sent| sent.header.seq.wrapping_neg());
             for sent in trace {
                 let is_own = sent.header.src == side;
                 let number = if is_own { &mut sent.header.seq } else { sent.tcp_fields().0 };
                 *number = number.wrapping_add(shift);
             }
         }
-        scenes.retain(|(_, talk)| !begins_with_an_ack_of_0(talk));
         check_skews(scenes);
     }
 }
@@ -378,8 +357,6 @@ fn check_random_losses(spared: &[u32]) {
         let mut talk = Talk::tcp(0);
         let (port, ahead) = ([21, 25, 80, 110, 4444][rng.usize(..5)], rng.usize(..2));
         talk.trace = crate::order::pipelined(port, (1, ahead), 1);
-        // Any reply may be the first that is seen, and its acknowledgement of 0 would say nothing.
-        talk.trace.iter_mut().for_each(|sent| renumber(sent, 9000));
         let mut both = seen_twice(&talk, rng.choice(DELAYS_US).unwrap(), 0);
         both.trace.retain(|sent| {
             sent.header.stamp.source == 1

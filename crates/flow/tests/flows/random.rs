@@ -87,8 +87,8 @@ pub fn trace(rng: &mut Rng, packets: u32) -> Vec<Sent> {
             _ => drop(talk.flags(up, pick(rng, &[0, 8]))),
         }
         let mut sent = talk.trace.pop().unwrap();
-        // The model weighs no acknowledgements, and this one says nothing.
-        *sent.tcp_fields().0 = 0;
+        // The model weighs no acknowledgements, so these have none, as in the first journals.
+        sent.header.tcp_header = seine_model::TcpHeader::Unkept;
         sent.header.stamp = Stamp { time: now, source: 1, tie };
         trace.push(sent);
     }

@@ -9,11 +9,7 @@ use crate::order::pipelined;
 const LAGS_US: [u64; 6] = [100, 1500, 3500, 30_000, 99_000, 240_000];
 
 fn scenes() -> Vec<(String, Vec<Sent>)> {
-    let mut all = Vec::from_iter(
-        crate::copies::with_no_first_ack_of_0(dialogues::all())
-            .into_iter()
-            .map(|it| (it.0.into(), it.1.trace)),
-    );
+    let mut all = Vec::from_iter(dialogues::all().into_iter().map(|it| (it.0.into(), it.1.trace)));
     for (port, ahead) in [21, 25, 80, 110, 4444].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
         all.push((format!("{ahead} ahead on {port}"), pipelined(port, (1, ahead), 1)));
     }

@@ -45,7 +45,7 @@ fn behind_a_hole() -> (Talk, u32) {
 
 /// Replies that acknowledge nothing wait for nothing, and so show which commands had been read.
 fn guesses_without_acks(mut talk: Talk) -> Vec<String> {
-    talk.trace.iter_mut().for_each(|sent| *sent.tcp_fields().0 = 0);
+    talk.trace.iter_mut().for_each(|sent| sent.header.tcp_header = seine_model::TcpHeader::Unkept);
     talk.guesses()
 }
 

@@ -117,8 +117,9 @@ fn logins(step_ms: u64, tries: impl IntoIterator<Item = (String, String, String)
 
 fn shift(segment: &mut Packet, by: u32) {
     assert_eq!(segment.proto, TCP);
-    let seq = segment.body[4..].first_chunk_mut().unwrap();
-    *seq = u32::from_be_bytes(*seq).wrapping_add(by).to_be_bytes();
+    for number in segment.body[4..12].as_chunks_mut().0 {
+        *number = u32::from_be_bytes(*number).wrapping_add(by).to_be_bytes();
+    }
 }
 
 /// Both sides of a NAT that gives the clients, or else the servers, other addresses.

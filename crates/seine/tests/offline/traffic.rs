@@ -117,8 +117,9 @@ impl Traffic {
         let seq = self.seqs[sender].wrapping_add_signed(error);
         self.seqs[sender] += data.len() as u32;
         let ports = words(&[self.ports[sender], self.ports[1 - sender]]);
-        let rest = [0, 0, 0, 0, 0x50, flags, 1, 0, 0, 0, 0, 0];
-        let body = [&ports, &seq.to_be_bytes()[..], &rest, data.as_bytes()].concat();
+        let numbers = [seq, self.seqs[1 - sender]].map(u32::to_be_bytes).concat();
+        let rest = [0x50, flags, 1, 0, 0, 0, 0, 0];
+        let body = [&ports, &numbers[..], &rest, data.as_bytes()].concat();
         self.send(from_client, TCP, body)
     }
 
