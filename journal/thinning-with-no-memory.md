@@ -62,10 +62,11 @@ The tests keep whole payloads as their oracle, and found what the captures did n
 | An urgent pointer led into a later segment, and parted a header's name there. | An anomaly. No stateless pick can know. |
 | Junk lines after a password were a gap, which dropped the try. | The reader keeps its place while a try waits, and raises an anomaly. |
 | Filler was decoded as Base64, into the user's name. | It ends the name. |
+| A second reader hid a *right* password behind a record's header on port 443. Only refusals were named. | Any response that finds no request is an anomaly there. A lossy mirror of HTTP in clear on such a port raises some too. |
 | A client with source port 443 made its RDP session bulk. | A protocol's usual ports are never bulk. |
 
 In 3,000 random flows that a path cuts, repeats, reorders and fragments, no event differs from the oracle's off port 443. On that port about one in five differed, mostly HTTP in clear with
-pipelined binary bodies. Where that hides a verdict, an anomaly is meant to take its place, and the tests pin four such scenes.
+pipelined binary bodies. Where that hides a verdict, an anomaly is meant to take its place, and the tests pin such scenes.
 
 ## Wrong guesses
 - **That comparing copies of a request could go too.** Junk with the real request's sum, whose `Authorization` line was omitted, then passed unnamed if the real one came byte by byte. Half of that code is back.

@@ -87,8 +87,11 @@ impl Http {
             301..=303 | 307 | 308 => (for_server, Answer::Redirected),
             _ => (for_server.or(for_proxy), Answer::Other),
         };
-        let is_blind = tried.is_none() && self.waiting.pairing.is_unsure();
-        if answer == Answer::Refused && is_blind && context.omits_segments {
+        // A response too many shows a hidden request, whichever of them that got. A timeout needs none.
+        let pairing = &self.waiting.pairing;
+        let is_blind = pairing.is_stray() && head.status != 408
+            || answer == Answer::Refused && tried.is_none() && pairing.is_in_doubt();
+        if is_blind && context.omits_segments {
             emit(Finding::hidden_login());
         }
         self.waiting.pairing.judge(Service::Http, tried.map(|tried| *tried), answer, emit);
