@@ -267,6 +267,25 @@ fn a_boot_whose_clock_is_far_behind_is_counted_and_goes_in_before_no_earlier_one
     assert!((second..=most).contains(&receipt.missed), "{receipt:?}");
 }
 
+/// The writer sends its first boot, the standby the time of the second, and the writer its third.
+#[test]
+fn a_boot_that_cannot_be_dated_is_not_missed_if_a_standby_has_sent_its_frames() {
+    let mut run = started_in_outage(1, |scenario| scenario.sources[0].has_standby = true);
+    let [tap, standby, ..] = run.site.all(|job| job == Job::Feeder(0))[..] else { panic!() };
+    run.site.record.lock().clocks_were_set = true;
+    run.site.down_until[standby] = Duration::from_secs(2);
+    for (second, error_s) in [(4, -31_536_000), (6, 0)] {
+        wait(&mut run, second);
+        run.site.world.cut_power(tap);
+        run.site.world.processes[tap].wall_error_ns = error_s * SECOND as i64;
+    }
+    wait(&mut run, 10);
+    run.site.world.kill(standby);
+    run.site.down_until[standby] = Duration::from_secs(11);
+    let (broken, receipt) = receipt(run);
+    assert_eq!((broken, receipt.missed), (None, 0), "{receipt:?}");
+}
+
 /// Those that the first tap's wire has in these seconds of the run.
 fn frames_in(run: &Run, seconds: std::ops::Range<u64>) -> u64 {
     let scenario = &run.site.scenario;

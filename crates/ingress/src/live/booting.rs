@@ -35,9 +35,12 @@ pub(super) struct Undated(Option<u64>);
 
 impl Undated {
     /// Takes each chunk that is sent, and counts them in the gap before this boot. If the source's
-    /// `last` batch is another machine's at first, that one may have sent them.
+    /// `last` batch is another machine's at any time before that, that one may have sent them.
     pub fn count(&mut self, spool: &Spool, last: Option<Home>, own: Boot, chunk: &mut Chunk) {
-        let is_owed = last.is_none_or(|it| spool.folder.is_named(it.folder) && it.boot != own.id);
+        if last.is_some_and(|it| !spool.folder.is_named(it.folder)) {
+            self.0 = Some(0);
+        }
+        let is_owed = last.is_none_or(|it| it.boot != own.id);
         let frames = self.0.get_or_insert(if is_owed { spool.undated_frames() } else { 0 });
         if *frames > 0 && chunk.tap.mark.boot.is_some_and(|boot| boot.id == own.id) {
             let (frames, at) = (Some(std::mem::take(frames)), chunk.outline.from);
