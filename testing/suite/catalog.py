@@ -9,7 +9,7 @@ from pathlib import Path
 from .job import ROOT, Job
 
 DEBUG_PROGRAM = str(ROOT / "target/debug/seine")
-OUTSIDE_CASES = ["calm", "keepers3", "workers"]
+OUTSIDE_CASES = ["calm", "keepers3", "workers", "standby_reordered"]
 # What a script is taken to last until it has been measured.
 SCRIPT_SECONDS = 2
 

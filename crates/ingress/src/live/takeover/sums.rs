@@ -11,6 +11,8 @@ use crate::message::tap::{FAR, TapMark};
 
 /// Frames this near to the start of a sum may be on either side of it.
 const BLUR: Time = SECOND / 1_000;
+/// With more on either side, the surpluses of two sums would meet by chance.
+const MOST_BLURRED: usize = 128;
 
 pub(super) enum Balance {
     /// The sums agree, or tell nothing.
@@ -47,16 +49,18 @@ impl Window {
         }
         let surpluses = &first & &second;
         let frames = || self.hashes_around(ours(newer.0)..seam.saturating_add(FAR));
-        let had = frames().find(|(at, hash)| !settled.has(*at) && surpluses.contains(hash));
-        let lacked = frames()
-            .filter(|(at, hash)| settled.has(*at) && surpluses.contains(&hash.wrapping_neg()))
-            .last();
+        let is_suspect = |&(place, hash): &(usize, u32)| {
+            surpluses.contains(&if settled.has(place) { hash.wrapping_neg() } else { hash })
+        };
+        let Some((place, hash)) = frames().find(is_suspect) else { return Ok(Balance::Uneven) };
         // One that is further back has sooner been held up here, since before both sums.
         let halfway = self.frames_before(ours(newer.0).midpoint(seam))?;
-        Ok(match (had, lacked) {
-            (Some((place, _)), _) => Balance::Has(place),
-            (_, Some((place, _))) if place >= halfway => Balance::Lacks(place),
-            _ => Balance::Uneven,
+        Ok(match settled.has(place) {
+            // A frame that comes again and again can lie across the starts of both.
+            _ if frames().any(|other| other.1 == hash && other.0 != place) => Balance::Even,
+            false => Balance::Has(place),
+            true if place >= halfway => Balance::Lacks(place),
+            true => Balance::Uneven,
         })
     }
 
@@ -67,8 +71,9 @@ impl Window {
         from: Time,
         theirs: u32,
     ) -> Result<BTreeSet<u32>, SliceError> {
-        let from = from.saturating_sub(BLUR);
-        let starts = self.frames_before(from)?..self.frames_before(from + 2 * BLUR)?;
+        let (start, from) = (self.frames_before(from)?, from.saturating_sub(BLUR));
+        let starts = self.frames_before(from)?.max(start.saturating_sub(MOST_BLURRED))
+            ..self.frames_before(from + 2 * BLUR)?.min(start + MOST_BLURRED);
         let since = self.hashes_around(from..Time::MAX).skip_while(|it| it.0 < starts.start);
         let (end, mut sum, mut skipped) = (settled.edge().end, 0u32, vec![0]);
         for (place, hash) in since.take_while(|it| it.0 < end).filter(|it| settled.has(it.0)) {

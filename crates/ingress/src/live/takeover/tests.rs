@@ -180,6 +180,13 @@ fn a_frame_from_just_before_a_capture_began_takes_no_later_twin() {
 }
 
 #[test]
+fn equal_frames_across_the_starts_of_all_sums_pass_for_no_stall() {
+    let wire = Wire::from_iter(wire(100 * MS, |_| 7).into_iter().map(|it| (it.0 + 98 * MS, it.1)));
+    assert_whole(&wire, &delayed(&wire, 4 * MS), 0);
+    assert_whole(&delayed(&wire, 4 * MS), &wire, 0);
+}
+
+#[test]
 fn a_mirror_with_other_frames_is_a_gap() {
     let (seam, _) = seam(&wire(MS, |n| n), &wire(MS, |n| !n), 1, 0..16 * SECOND);
     assert!(matches!(seam, Seam::Gap(..)), "{seam:?}");
