@@ -46,3 +46,16 @@ since times, not since places. Without them a stall of 25 ms to 0.2 s, which fa3
 - When a busy link really falls silent, its last alerts wait for the standby's word, and so for its lag.
 - When an earlier mirror takes over from a late writer, the frames by which it is ahead get one time. That was so at any such takeover, but now happens with no fault.
 - Between two mirrors, a single frame that the writer's holds up for over 25 ms is found only if the sums agree otherwise. A mirror that does so often is named.
+
+## Measured
+Real processes, with an optimised debug build on four cores of a busy machine.
+
+| Check | Result |
+|---|---|
+| The outside check's `standby_reordered` | Held in 21 runs of 21. It had broken about once in six. |
+| Its other takeover cases, once each | All 15 that were run held. |
+| The scripts of the overflowing ring, silent mirror, second link, late mirror and upgrade | Each held in 7 runs of 7. |
+| A late writer's alerts, once its lag is known | Under 2 s, against 2.7 s on fa3be70e |
+
+The code grew by about 700 lines, where it was meant to shrink by 600. Keeping late mirrors and stalled frames exact took back what the cut saves, and the comparison of mirrors is new.
+The cost for each frame was not measured.
