@@ -18,6 +18,8 @@ Only the last was built.
 A host that mirrors its own traffic is both the tunnel's sender and the inner receiver, and its collector may be the inner sender, as when somebody tests a sensor from it. So mirrors' own
 encapsulations are always opened, and so is TCP in a frame. GRE's keep-alives turn round by design, and stay as they were.
 
+The first version also hid a DNS query in one of Zeek's test captures, which nests two tunnels between 127.0.0.1 and itself. A packet whose source is the tunnel's own sender is now no probe.
+
 The wrapped packet is marked, and has a rule of its own. A sweep of any unanswered GRE would name a PPTP server that is seen one way.
 
 ## What it does not find

@@ -33,6 +33,8 @@ fn weigh(
         inner.payload.get(13).is_some_and(|flags| flags & (tcp::SYN | tcp::ACK) == tcp::SYN);
     match inner.proto {
         _ if is_mirror || inner.fragment.is_some() => false,
+        // Its sender speaks for itself, as in BFD's echoes or between two tunnels of one host.
+        _ if inner.src == outer.src => false,
         proto::TCP => poses && is_syn && !is_framed,
         proto::UDP | proto::ICMP | proto::ICMPV6 => poses || returns && !is_framed,
         // GRE's keep-alives turn round too.

@@ -103,6 +103,7 @@ fn from_one_family_into_the_other() {
 fn a_hubs_keep_alives_and_traffic_are_no_search() {
     let hub = ["192.0.2.1", TARGETS];
     assert_eq!(swept(hub, GRE, |hub, spoke| ip(spoke, hub, 47, &[0; 4])), NOBODY);
+    assert_eq!(swept(hub, GRE, |hub, _| datagram(hub, hub)), NOBODY);
     assert_eq!(swept(hub, IN_IP, |hub, _| datagram(hub, addr("192.0.2.80"))), NOBODY);
 }
 
@@ -121,4 +122,11 @@ fn a_host_may_mirror_the_scan_that_it_gets() {
         let rule = if is_tcp { "port_scan" } else { "udp_port_scan" };
         assert_eq!(scene.named(), [format!("{rule} {scanner}")]);
     }
+}
+
+#[test]
+fn tunnels_within_one_host_are_opened() {
+    let (mut scene, host) = (Scene::listing(&format!("{SCANNER}/32")), addr("127.0.0.1"));
+    let inner = VXLAN(host, host, &datagram(addr("10.0.0.5"), addr(SCANNER)));
+    assert_eq!(scene.at(0, GRE(host, host, &inner)).named(), ["listed_contact 10.0.0.5"]);
 }
