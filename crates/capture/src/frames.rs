@@ -72,6 +72,14 @@ pub trait Frames: Send {
         false
     }
 
+    /// If it goes on in the ring of a process that was killed, it has all frames after this stamp.
+    fn adopted_since(&self) -> Option<Time> {
+        None
+    }
+
+    /// Its first so many frames and drops are safe from a crash, so its ring need keep them no more.
+    fn release(&mut self, _frames: u64, _drops: u64) {}
+
     /// `None` unless it is a live capture. It takes a few system calls.
     fn counters(&mut self) -> Option<Counters> {
         None

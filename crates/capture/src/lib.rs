@@ -19,8 +19,8 @@ pub use error::{Fault, ReadError, ResumeError};
 pub use frames::{Borrower, Frames, Next, Offered, Part, failed, lend, offer, offer_bursts};
 pub use identity::{Digests, LastSecond, Tail, fold_digest};
 pub use live::{
-    Counters, HANDOVER_DELAY, RING_BYTES, default_ring_bytes, is_clock_synchronised, open_live,
-    reopen_live, share_frames,
+    Counters, Custody, HANDOVER_DELAY, RING_BYTES, default_ring_bytes, hold_ring,
+    is_clock_synchronised, open_live, open_tap, share_frames,
 };
 pub use read::open;
 pub use seine_decode::{Frame, Headers, Undecoded, UnknownZones, Zones, link};

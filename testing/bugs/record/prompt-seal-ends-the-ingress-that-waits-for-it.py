@@ -1,11 +1,13 @@
 #!/usr/bin/env python3
-"""The status advises to "`seine seal` the source to go on with its new ingress". In an outage a tap's standby freezes, and its writer crashes and
+"""The status advises to "`seine seal` the source to go on with its new ingress". In an outage a tap's standby freezes, and its writer crashes with its ring and
 is started again. Once the keepers are back, the source is sealed as soon as the status says so. The new ingress exits, and the tap is unwatched.
 With `control` the seal comes 4 s later."""
 
+import os
+import signal
 import time
 
-from lib.base import CONTROL, main, say
+from lib.base import CONTROL, holders, main, say
 from lib.record import ingest, must, procs, run, sig, start, status, tap, until, up
 from lib.small import scanners, source
 
@@ -23,6 +25,7 @@ def body():
     time.sleep(3)
     sig("STOP", "standby")
     sig("KILL", "w")
+    [os.kill(pid, signal.SIGKILL) for pid in holders()]
     time.sleep(1)
     start("w")
     time.sleep(1)

@@ -22,6 +22,17 @@ pub struct Surroundings {
     pub link_down: Range<Time>,
 }
 
+/// The place on the wire from which a ring that outlives its process has frames, once there is one.
+pub type Bookmark = Arc<Mutex<Option<usize>>>;
+
+struct Held {
+    bookmark: Bookmark,
+    /// The place of each frame that is read and not released, and how many are released.
+    read: VecDeque<usize>,
+    released: u64,
+    adopted_since: Option<Time>,
+}
+
 pub struct Interface {
     wire: Arc<[Captured]>,
     /// Each frame's place on the wire, and its stamp.
@@ -34,6 +45,7 @@ pub struct Interface {
     /// The clock's error as of the last look at the wire.
     wall_error_ns: i64,
     surroundings: Arc<Mutex<Surroundings>>,
+    held: Option<Held>,
 }
 
 impl Interface {
@@ -59,6 +71,28 @@ impl Interface {
             counters,
             wall_error_ns,
             surroundings,
+            held: None,
+        }
+    }
+
+    /// Lets its ring outlive the process, and goes on in one that has. Its link must have stayed up.
+    pub fn hold(&mut self, bookmark: Bookmark) {
+        let (opened_at, adopted) = (self.passed, *bookmark.lock());
+        self.passed = *bookmark.lock().get_or_insert(opened_at);
+        self.counters.seen -= (opened_at - self.passed) as u64;
+        self.counters.seen_before = self.counters.seen as i64;
+        let stamp_before = |place: usize| {
+            let due = self.wire[place.saturating_sub(1)].due() + self.delay;
+            due.saturating_add_signed(self.wall_error_ns)
+        };
+        let adopted_since = adopted.map(stamp_before);
+        self.held = Some(Held { bookmark, read: VecDeque::new(), released: 0, adopted_since });
+    }
+
+    fn note_read(&mut self, frames: usize) {
+        let read = self.ring.drain(..frames).map(|(place, _)| place);
+        if let Some(held) = &mut self.held {
+            held.read.extend(read);
         }
     }
 
@@ -96,13 +130,27 @@ impl Frames for Interface {
     fn next(&mut self) -> Result<Next<'_>, ReadError> {
         self.receive();
         self.surroundings.lock().is_idle = self.ring.is_empty();
-        Ok(self.ring.pop_front().map_or(Next::Idle, |held| Next::Frame(frame(&self.wire, held))))
+        let next = self.ring.front().copied();
+        self.note_read(next.is_some().into());
+        Ok(next.map_or(Next::Idle, |held| Next::Frame(frame(&self.wire, held))))
     }
 
     fn lend(&mut self, most: usize, borrower: Borrower) -> usize {
         let read = lend(self.ring.iter().take(most).map(|&held| frame(&self.wire, held)), borrower);
-        self.ring.drain(..read);
+        self.note_read(read);
         read
+    }
+
+    fn adopted_since(&self) -> Option<Time> {
+        self.held.as_ref()?.adopted_since
+    }
+
+    fn release(&mut self, frames: u64, _drops: u64) {
+        let Some(held) = &mut self.held else { return };
+        let more = frames - std::mem::replace(&mut held.released, frames);
+        if let Some(last) = held.read.drain(..more as usize).next_back() {
+            *held.bookmark.lock() = Some(last + 1);
+        }
     }
 
     fn counters(&mut self) -> Option<Counters> {

@@ -109,6 +109,10 @@ impl Device {
         self.named().map_or(0, |link| link.index)
     }
 
+    pub fn promiscuous_socket(&self) -> io::Result<std::os::fd::OwnedFd> {
+        Ok(self.socket.socket.try_clone()?.into())
+    }
+
     pub fn is_gone(&self) -> bool {
         self.links.is_empty()
     }

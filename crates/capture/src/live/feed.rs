@@ -24,12 +24,18 @@ pub trait Inlet: Send {
 
     /// It is called at each look. Frames for other hosts that are unwanted need go no further.
     fn tend(&mut self, _are_frames_unwanted: bool) {}
+
+    /// Says that the capture ends with no frame read, so what it has adopted is left to the next.
+    fn spare(&mut self) {}
 }
 
 /// The reader's end of a feed.
 pub trait Ring: Send {
     /// Gives the frames that it found before back to the kernel, and adds about `wanted` to `run`.
     fn find(&mut self, wanted: usize, run: &mut Vec<Found>) -> io::Result<()>;
+
+    /// Its first so many frames need not outlive this process, nor need any of its drops but the last so many.
+    fn release(&mut self, _frames: u64, _untold_drops: u64) {}
 
     fn bytes(&self) -> u64;
 

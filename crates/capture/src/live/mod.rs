@@ -10,6 +10,7 @@ mod counters;
 mod device;
 mod ethtool;
 mod feed;
+mod holder;
 mod hook;
 mod lull;
 mod memory;
@@ -27,6 +28,7 @@ use std::time::Duration;
 pub use self::counters::Counters;
 use self::device::Device;
 pub use self::device::share_frames;
+pub use self::holder::{Custody, hold_ring};
 pub use self::memory::{RING_BYTES, default_ring_bytes};
 use self::reader::Reader;
 pub use self::time_service::is_clock_synchronised;
@@ -47,25 +49,19 @@ pub fn open_live(
     ring_bytes: u64,
     warn: Warn,
 ) -> Result<Box<dyn Frames>, ReadError> {
-    capture(interface, false, ring_bytes, warn)
+    open_tap(interface, false, ring_bytes, None, warn)
 }
 
-/// The same for an interface that has been captured before. If it is gone, the capture waits for it.
-pub fn reopen_live(
-    interface: &str,
-    ring_bytes: u64,
-    warn: Warn,
-) -> Result<Box<dyn Frames>, ReadError> {
-    capture(interface, true, ring_bytes, warn)
-}
-
-fn capture(
+/// The same for a tap. It waits for an interface that is gone if that `may_be_gone`. With `custody`, a
+/// mirror port's ring outlives this process, and it goes on in one that has outlived another.
+pub fn open_tap(
     interface: &str,
     may_be_gone: bool,
     ring_bytes: u64,
+    custody: Option<Custody>,
     warn: Warn,
 ) -> Result<Box<dyn Frames>, ReadError> {
     let device = Device::find(interface, may_be_gone, warn);
-    let watcher = device.and_then(|device| Watcher::start(device, ring_bytes, warn));
+    let watcher = device.and_then(|device| Watcher::start(device, ring_bytes, custody, warn));
     Ok(Box::new(Reader::new(interface, watcher.map_err(|it| it.of(interface))?)))
 }

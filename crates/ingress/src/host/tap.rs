@@ -1,6 +1,6 @@
 //! A live tap of this process, which can be started any number of times.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
 
@@ -28,8 +28,8 @@ pub struct Interface {
     pub open: Arc<Opener>,
 }
 
-/// It is told whether the source has been captured from that interface before.
-pub(super) type Opener = dyn Fn(bool) -> Result<Box<dyn Frames>, String> + Send + Sync;
+/// It is told the spool's folder, and whether the source has been captured from that interface before.
+pub(super) type Opener = dyn Fn(&Path, bool) -> Result<Box<dyn Frames>, String> + Send + Sync;
 
 pub(super) struct LiveTap {
     interface: Interface,
@@ -100,7 +100,7 @@ impl LiveTap {
         let open = || {
             self.post.wait().map_err(advise).and(builds.wait()).map_err(|it| it.to_string())?;
             let is_known = self.post.with(|post| post.has_captured()) == Some(true);
-            Ok(((self.interface.open)(is_known)?, now()))
+            Ok(((self.interface.open)(folder().path(), is_known)?, now()))
         };
         let tap = TapIngress::new(options, (spool, keys), open);
         // If the folder is at fault, this says more.

@@ -17,7 +17,7 @@ pub(super) struct Losses {
     pub read_at: Time,
     /// Oldest first. A drop comes after the frames that were in the ring, so it waits for their chunks.
     unlisted: Vec<BlindSpan>,
-    listed_drops: u64,
+    pub listed_drops: u64,
     /// No frame that the kernel has dropped is later.
     dropped_until: Time,
     /// These go with the next chunk that leaves the recorder.

@@ -1,5 +1,6 @@
 //! Reads an interface into chunks. It goes on whatever the cluster does.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use seine_capture::{Counters, Frame, Frames, HANDOVER_DELAY, Offered, offer_bursts};
@@ -80,6 +81,8 @@ struct Builder {
     symmetry: Symmetry,
     is_calibrated: bool,
     done: Vec<Chunk>,
+    /// The number of each chunk that the ring still keeps, and the frames and drops up to its end.
+    in_ring: VecDeque<(u64, u64, u64)>,
 }
 
 impl Recorder {
@@ -92,7 +95,8 @@ impl Recorder {
         now: Duration,
         threads: Threads,
     ) -> Result<Self, IngressError> {
-        let since = clock.time_at(now);
+        let adopted_since = frames.adopted_since().map_or(Time::MAX, |stamp| clock.time_of(stamp));
+        let since = clock.time_at(now).min(adopted_since);
         let mut builder = Builder {
             intake: Intake::new(&map.shape, &Ledger::default())?,
             shape: map.shape.clone(),
@@ -114,6 +118,7 @@ impl Recorder {
             symmetry: Symmetry::new(),
             is_calibrated: clock.is_calibrated(),
             done: Vec::new(),
+            in_ring: VecDeque::new(),
         };
         let staffing = threads.staff(&mut builder.intake.lanes);
         let (early, has_read, is_idle, failure) = Default::default();
@@ -187,6 +192,16 @@ impl Recorder {
             }
         }
         chunks
+    }
+
+    /// Lets the ring forget the chunks that it has given out, up to the first that a crash would lose.
+    pub fn release(&mut self, first_unwritten: Option<u64>) {
+        let Builder { done, in_ring, .. } = &mut self.builder;
+        let kept = first_unwritten.or(done.first().map(|it| it.outline.number)).unwrap_or(u64::MAX);
+        let safe = in_ring.partition_point(|(number, ..)| *number < kept);
+        if let Some((_, frames, drops)) = in_ring.drain(..safe).next_back() {
+            self.frames.release(frames, drops);
+        }
     }
 
     /// Encodes what follows as the map asks. `shift` is how calibration has moved the clock.
@@ -454,6 +469,7 @@ impl Builder {
         let offered = self.hashes.len() as u64;
         self.read_before += offered;
         let blind_spans = self.losses.list(self.from, &mut self.mark, self.read_before);
+        self.in_ring.push_back((number, self.read_before, self.losses.listed_drops));
         // Time is about to pass the drops that still wait. A full ring leaves a hole in the stamps.
         if let Some(&BlindSpan { from_ns, frames: Some(dropped), .. }) = self.losses.next_drops() {
             let hole = from_ns.max(self.mark.tail_time.saturating_add(SLACK))..until;

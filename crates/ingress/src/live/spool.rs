@@ -504,15 +504,29 @@ impl Spool {
         self.scribe.is_some()
     }
 
-    /// Begins to write this process's newest chunks, unless a write is under way.
-    pub fn start_write(&mut self, now: Duration) {
-        let own = self.runs.iter().filter(|run| run.capture == self.own && !self.is_writing());
-        let Some(run) = own.max_by_key(|run| run.numbers().end) else { return };
-        let unwritten = run.entries.iter().rev().map_while(|entry| match &entry.place {
+    /// This process's newest chunks that are only in memory, the newest first.
+    fn unwritten(&self) -> impl Iterator<Item = &Chunk> {
+        let own = self.runs.iter().filter(|run| run.capture == self.own);
+        let entries = own
+            .max_by_key(|run| run.numbers().end)
+            .into_iter()
+            .flat_map(|run| run.entries.iter().rev());
+        entries.map_while(|entry| match &entry.place {
             Place::Memory(chunk) => Some(&**chunk),
             Place::Disk(..) => None,
-        });
-        let oldest = Vec::from_iter(unwritten).into_iter().rev().take(CHUNKS_AT_ONCE);
+        })
+    }
+
+    pub fn first_unwritten(&self) -> Option<u64> {
+        self.unwritten().last().map(|chunk| chunk.outline.number)
+    }
+
+    /// Begins to write them, unless a write is under way.
+    pub fn start_write(&mut self, now: Duration) {
+        if self.is_writing() {
+            return;
+        }
+        let oldest = Vec::from_iter(self.unwritten()).into_iter().rev().take(CHUNKS_AT_ONCE);
         let chunks = Vec::from_iter(oldest.cloned());
         if let Some(first) = chunks.first() {
             let overdue =

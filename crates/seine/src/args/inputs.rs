@@ -179,11 +179,19 @@ impl Input {
         })
     }
 
-    /// For an interface that has been captured before, and may be gone for now.
-    pub fn open_again(&self) -> anyhow::Result<Box<dyn Frames>> {
+    /// As a tap with this folder. An interface that `is_known` there may be gone for now.
+    pub fn open_tap(
+        &self,
+        folder: &std::path::Path,
+        is_known: bool,
+    ) -> anyhow::Result<Box<dyn Frames>> {
         match &self.origin {
             Origin::Interface { name, ring_bytes } => {
-                Ok(seine_capture::reopen_live(name, *ring_bytes, warn)?)
+                // This path outlasts an upgrade of the file.
+                let command = ["/proc/self/exe", "hold-ring"].map(Into::into).into();
+                let custody =
+                    seine_capture::Custody { command, folder: std::path::absolute(folder)? };
+                Ok(seine_capture::open_tap(name, is_known, *ring_bytes, Some(custody), warn)?)
             }
             _ => self.open(),
         }

@@ -118,9 +118,8 @@ pub fn sources(inputs: &[Input], allows_jumps: bool) -> anyhow::Result<Sources> 
         Interface {
             source,
             name: input.interface_name().unwrap_or_default().into(),
-            open: Arc::new(move |is_known| {
-                let frames = if is_known { input.open_again() } else { input.open() };
-                frames.map_err(|error| format!("{error:#}"))
+            open: Arc::new(move |folder, is_known| {
+                input.open_tap(folder, is_known).map_err(|error| format!("{error:#}"))
             }),
         }
     };

@@ -17,6 +17,7 @@ mod expect;
 mod forward;
 mod generate;
 mod grant;
+mod hold_ring;
 mod incidents;
 pub mod ingest;
 mod init;
@@ -74,6 +75,8 @@ pub enum Command {
     Completions(completions::Args),
     #[command(hide = true)]
     Supervise(supervise::Args),
+    #[command(hide = true)]
+    HoldRing(hold_ring::Args),
 }
 
 impl Command {
@@ -101,6 +104,7 @@ impl Command {
             Self::Restart(args) => restart::run(args),
             Self::Upgrade(args) => upgrade::run(args),
             Self::Drain(args) => drain::run(args),
+            Self::HoldRing(args) => hold_ring::run(args),
             Self::Supervise(args) => supervise::run(args),
             Self::Expect(args) => expect::run(args),
             Self::Seal(args) => seal::run(args),

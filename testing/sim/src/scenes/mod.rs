@@ -3,6 +3,7 @@
 
 mod building;
 mod clocks;
+mod crashes;
 mod cuts;
 mod decisions;
 mod disks;

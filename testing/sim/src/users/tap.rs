@@ -17,7 +17,7 @@ use seine_model::{SECOND, Time};
 
 use super::ClientEnv;
 use crate::check::Promise;
-use crate::interface::{Interface, Surroundings};
+use crate::interface::{Bookmark, Interface, Surroundings};
 use crate::traffic::Captured;
 use crate::world::{Program, SpoolFolder, SpoolState};
 
@@ -104,6 +104,8 @@ pub struct TapMachine {
     /// That copy, if it has other frames than the source's wire, or has them in another order.
     pub wire: Option<Arc<[Captured]>>,
     pub spool: Arc<Mutex<SpoolState>>,
+    /// With one, its ring outlives its ingresses, as a mirror port's does.
+    pub bookmark: Option<Bookmark>,
 }
 
 pub struct TapFeeder {
@@ -167,7 +169,8 @@ impl TapFeeder {
         };
         let device = (machine.series, source.ring_frames, machine.delay);
         let wire = machine.wire.as_ref().unwrap_or(&source.files[0]);
-        let interface = Interface::open(wire, device, self.surroundings.clone());
+        let mut interface = Interface::open(wire, device, self.surroundings.clone());
+        machine.bookmark.clone().into_iter().for_each(|bookmark| interface.hold(bookmark));
         env.record.lock().sources[number].tap.starts.push(env.true_wall(now));
         env.record.lock().sources[number].tap.captured_series.insert(machine.series);
         let (seen_before, record) = (interface.passed(), env.record.clone());

@@ -1,5 +1,4 @@
-//! The `bpf` system call. What it makes lasts until its descriptor is closed, so a process that is
-//! killed leaves nothing behind.
+//! The `bpf` system call. What it makes lasts until its last descriptor is closed.
 
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::{fs, io, mem};
@@ -84,6 +83,10 @@ pub fn array(bytes: usize) -> io::Result<Array> {
     let map = map(bpf_map_type::BPF_MAP_TYPE_ARRAY, bytes, 1, |request| {
         request.__bindgen_anon_1.map_flags = MAPPABLE;
     })?;
+    mapped(map, bytes)
+}
+
+pub fn mapped(map: OwnedFd, bytes: usize) -> io::Result<Array> {
     let memory = MmapOptions::new().len(bytes).map_raw(&map)?;
     // Some kernels would map each page when it is first read, and others refuse this advice.
     for at in (0..memory.len()).step_by(MAPPED_AT_ONCE_BYTES) {

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use seine_model::{SECOND, Time, prefetch};
 
+use super::bookmark::{Bookmark, Stops};
 use super::pool::{Pool, SENT, SHELF_BYTES, Slot};
 use crate::link;
 use crate::live::feed::{Found, LINE_BYTES, Ring};
@@ -29,6 +30,8 @@ const NO_FRAME: u64 = u64::MAX;
 /// How far a lane has been read.
 struct Cursor {
     block: u32,
+    /// A pointer into its shelf is this far beyond its place.
+    origin: usize,
     /// The next frame and its slot. The frames end before their slots begin.
     data: *const u8,
     slot: *const Slot,
@@ -54,6 +57,10 @@ pub struct Merge {
     /// The blocks that the last run has used up, and how many all before it have.
     spent: Vec<u32>,
     freed: u64,
+    /// With these, spent blocks are kept until their frames are released.
+    stops: Option<Stops>,
+    /// The pool's frames before its own first.
+    skipped: u64,
 }
 
 // SAFETY: it points into its pool's mappings, which any thread may read.
@@ -63,7 +70,8 @@ impl Cursor {
     fn enter(&mut self, pool: &Pool, place: usize, bytes: usize) -> io::Result<()> {
         self.data = pool.shelf(place, bytes).ok_or_else(malformed)?;
         self.slot = self.data.wrapping_add(bytes - size_of::<Slot>()).cast();
-        self.block = (place / BLOCK_BYTES) as u32;
+        (self.block, self.origin) =
+            ((place / BLOCK_BYTES) as u32, self.data.addr().wrapping_sub(place));
         // Each shelf's first load waits for the page tables, so a block's shelves wait together.
         if place.is_multiple_of(BLOCK_BYTES) {
             for slot in (0..PREFETCHED_SLOTS).step_by(4).map(|ahead| self.slot.wrapping_sub(ahead))
@@ -111,16 +119,65 @@ fn malformed() -> io::Error {
 }
 
 impl Merge {
-    pub fn new(pool: Arc<Pool>) -> io::Result<Self> {
-        let cursor = |lane| {
-            let (block, data, slot, found, due, shown) = Default::default();
-            let mut cursor = Cursor { block, data, slot, found, due, shown };
-            cursor.enter(&pool, lane * BLOCK_BYTES, SHELF_BYTES).map(|()| cursor)
+    /// Goes on from the pool's bookmark.
+    pub fn new(pool: Arc<Pool>, is_held: bool) -> io::Result<Self> {
+        let from = Bookmark::load(&pool);
+        let cursor = |&[data, slot, found]: &[u64; 3]| {
+            let [data, slot] = [data, slot].map(|place| place as usize);
+            let start = slot - slot % BLOCK_BYTES;
+            let block = pool.shelf(start, BLOCK_BYTES).filter(|_| (start..=slot).contains(&data));
+            let block = block.ok_or_else(malformed)?;
+            Ok(Cursor {
+                block: (start / BLOCK_BYTES) as u32,
+                origin: block.addr().wrapping_sub(start),
+                data: block.wrapping_add(data - start),
+                slot: block.wrapping_add(slot - start).cast(),
+                found,
+                due: found,
+                shown: found,
+            })
         };
-        let cursors = (0..pool.lane_count).map(cursor).collect::<io::Result<_>>()?;
-        let (ranks, origin, last, due, began, spent, freed) = Default::default();
-        let leaves = vec![0; pool.lane_count];
-        Ok(Self { pool, cursors, ranks, leaves, origin, last, due, began, spent, freed })
+        let cursors = from.lanes.iter().map(cursor).collect::<io::Result<_>>()?;
+        let (ranks, origin, due, began, spent) = Default::default();
+        let (leaves, last, freed, skipped) =
+            (vec![0; pool.lane_count], from.time, from.freed, from.frames());
+        let stops = is_held.then(|| Stops::new(from));
+        Ok(Self {
+            pool,
+            cursors,
+            ranks,
+            leaves,
+            origin,
+            last,
+            due,
+            began,
+            spent,
+            freed,
+            stops,
+            skipped,
+        })
+    }
+
+    fn give_back_spent(&mut self) {
+        let Self { pool, cursors, spent, freed, .. } = self;
+        match &mut self.stops {
+            None => {
+                pool.free(spent);
+                *freed += spent.drain(..).len() as u64;
+            }
+            Some(stops) if stops.is_due(spent.len(), pool) => {
+                *freed += spent.len() as u64;
+                let lane = |it: &Cursor| {
+                    let [data, slot] =
+                        [it.data.addr(), it.slot.addr()].map(|at| at.wrapping_sub(it.origin));
+                    [data as u64, slot as u64, it.found]
+                };
+                let lanes = cursors.iter().map(lane).collect();
+                let stop = Bookmark { time: self.last, drops: 0, freed: *freed, lanes };
+                stops.add(stop, std::mem::take(spent), pool);
+            }
+            Some(_) => {}
+        }
     }
 
     fn begin_pass(&mut self) -> io::Result<()> {
@@ -176,9 +233,8 @@ fn replay(ranks: &mut [u64], mut node: usize, mut rank: u64) -> u64 {
 
 impl Ring for Merge {
     fn find(&mut self, wanted: usize, run: &mut Vec<Found>) -> io::Result<()> {
-        self.pool.free(&self.spent);
+        self.give_back_spent();
         self.pool.reopen();
-        self.freed += self.spent.drain(..).len() as u64;
         if self.due == 0 {
             if self.began.take().is_some_and(|began| began.elapsed() < SHORT_PASS) {
                 return Ok(());
@@ -202,6 +258,13 @@ impl Ring for Merge {
         }
         (self.due, self.last) = (due, run.last().map_or(self.last, |found| found.time));
         Ok(())
+    }
+
+    fn release(&mut self, frames: u64, untold_drops: u64) {
+        let drops: u64 = self.pool.lanes().iter().map(|lane| lane.drops.load(Relaxed)).sum();
+        if let Some(stops) = &mut self.stops {
+            stops.release(self.skipped + frames, drops.saturating_sub(untold_drops), &self.pool);
+        }
     }
 
     fn bytes(&self) -> u64 {

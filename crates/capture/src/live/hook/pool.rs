@@ -6,12 +6,15 @@
 //! cache line, and their slots go down from the end. A *place* counts bytes from the start of the
 //! first block.
 
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::{fs, io};
 
+use seine_model::Time;
+
+use super::bookmark::Bookmark;
 use super::bpf::{self, Array};
 use crate::live::memory::BLOCK_BYTES;
 
@@ -24,7 +27,7 @@ pub const NO_BLOCK: u32 = (1 << 24) - 1;
 /// The bit of a slot's `len` that marks a frame which this machine sent.
 pub const SENT: u32 = 1 << 30;
 
-/// The lanes follow it, and then each free block's successor in the stack.
+/// The lanes follow it, then each free block's successor in the stack, and then the bookmarks.
 #[repr(C, align(128))]
 pub struct Control {
     /// The first free block. The high half counts changes, so that none goes unnoticed.
@@ -77,30 +80,55 @@ pub struct Pool {
 }
 
 impl Pool {
-    /// It has no room until it has [grown](Self::grow).
-    pub fn new(bytes: u64) -> io::Result<Self> {
+    /// The next of `held` is taken in the place of each new object, in the order of [`Self::descriptors`].
+    fn of(bytes: u64, mut held: impl Iterator<Item = OwnedFd>) -> io::Result<Self> {
         let lane_count = possible_processors()?;
         let block_count = lane_count + bytes as usize / BLOCK_BYTES;
         let segment_bytes = (block_count * BLOCK_BYTES).next_power_of_two().min(MOST_SEGMENT_BYTES);
         let segment_count = (block_count * BLOCK_BYTES).div_ceil(segment_bytes);
-        // The verifier allows only what a mask has bounded.
-        let stack_bytes = block_count.next_power_of_two() * size_of::<u32>();
-        let first = segment(segment_bytes)?;
+        let array = |held: Option<_>, bytes| match held {
+            Some(map) => bpf::mapped(map, bytes),
+            None => bpf::array(bytes),
+        };
+        let control_bytes = bookmarks_at(lane_count, block_count) + Bookmark::words(lane_count) * 8;
+        let (control, directory) = (array(held.next(), control_bytes)?, held.next());
+        let first = array(held.next(), padded(segment_bytes))?;
         let pool = Self {
-            control: bpf::array(stack_at(lane_count) + stack_bytes)?,
-            directory: bpf::directory(&first, segment_count)?,
+            control,
+            directory: directory.map_or_else(|| bpf::directory(&first, segment_count), Ok)?,
             segments: (0..segment_count).map(|_| OnceLock::new()).collect(),
             segment_bytes,
             lane_count,
             block_count,
         };
         let _ = pool.segments[0].set(first);
+        for (place, map) in pool.segments[1..].iter().zip(held) {
+            let _ = place.set(bpf::mapped(map, padded(segment_bytes))?);
+        }
+        Ok(pool)
+    }
+
+    /// One that another process has made with so many bytes.
+    pub fn adopt(bytes: u64, descriptors: Vec<OwnedFd>) -> io::Result<Self> {
+        Self::of(bytes, descriptors.into_iter())
+    }
+
+    pub fn descriptors(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        let segments = self.segments.iter().map_while(|it| Some(it.get()?.map.as_fd()));
+        [self.control.map.as_fd(), self.directory.as_fd()].into_iter().chain(segments)
+    }
+
+    /// It has no room until it has [grown](Self::grow).
+    pub fn new(bytes: u64, now: Time) -> io::Result<Self> {
+        let (pool, mut bookmark) = (Self::of(bytes, std::iter::empty())?, Bookmark::default());
         pool.control().free.store(NO_BLOCK.into(), Relaxed);
         for (lane, start) in pool.lanes().iter().zip((0..).step_by(BLOCK_BYTES)) {
             lane.data.store(start as u64, Relaxed);
             lane.slot.store((start + SHELF_BYTES - size_of::<Slot>()) as u64, Relaxed);
             lane.shelf_end.store((start + SHELF_BYTES) as u64, Relaxed);
+            bookmark.lanes.push([lane.data.load(Relaxed), lane.slot.load(Relaxed), 0]);
         }
+        Bookmark { time: now, ..bookmark }.save(&pool);
         Ok(pool)
     }
 
@@ -110,11 +138,12 @@ impl Pool {
         bytes.div_ceil(self.segment_bytes).min(self.segments.len())
     }
 
-    /// Adds a segment. They must come in order, and each once.
-    pub fn grow(&self, number: usize) -> io::Result<()> {
+    /// Adds a segment. They must come in order, and each once. `announce` is called before it is used.
+    pub fn grow(&self, number: usize, announce: impl FnOnce()) -> io::Result<()> {
         if self.segments[number].get().is_none() {
-            let _ = self.segments[number].set(segment(self.segment_bytes)?);
+            let _ = self.segments[number].set(bpf::array(padded(self.segment_bytes))?);
         }
+        announce();
         self.segments[number]
             .get()
             .map(|it| bpf::enter(&self.directory, number, it))
@@ -127,10 +156,14 @@ impl Pool {
         Ok(())
     }
 
+    pub fn segment_count(&self) -> usize {
+        self.segments.iter().take_while(|it| it.get().is_some()).count()
+    }
+
     /// How many blocks it has beside the lanes' own.
     pub fn spare_blocks(&self) -> usize {
-        let segments = self.segments.iter().take_while(|it| it.get().is_some()).count();
-        (segments * self.segment_bytes / BLOCK_BYTES).min(self.block_count) - self.lane_count
+        (self.segment_count() * self.segment_bytes / BLOCK_BYTES).min(self.block_count)
+            - self.lane_count
     }
 
     /// They are the next to be used, while the caches still hold them.
@@ -175,6 +208,12 @@ impl Pool {
         unsafe { self.part(stack_at(self.lane_count), self.block_count) }
     }
 
+    pub fn bookmarks(&self) -> &[AtomicU64] {
+        let at = bookmarks_at(self.lane_count, self.block_count);
+        // SAFETY: as for `stack`, which they follow.
+        unsafe { self.part(at, Bookmark::words(self.lane_count)) }
+    }
+
     unsafe fn part<T>(&self, at: usize, count: usize) -> &[T] {
         // SAFETY: the callers know the layout.
         unsafe { std::slice::from_raw_parts(self.control.memory.as_ptr().add(at).cast(), count) }
@@ -186,9 +225,14 @@ pub fn stack_at(lane_count: usize) -> usize {
     size_of::<Control>() + lane_count.next_power_of_two() * size_of::<Lane>()
 }
 
+/// The verifier allows only what a mask has bounded.
+fn bookmarks_at(lane_count: usize, block_count: usize) -> usize {
+    stack_at(lane_count) + block_count.next_power_of_two() * size_of::<u32>()
+}
+
 /// The verifier does not know that a frame ends in the block where it starts.
-fn segment(bytes: usize) -> io::Result<Array> {
-    bpf::array(bytes + BLOCK_BYTES)
+fn padded(segment_bytes: usize) -> usize {
+    segment_bytes + BLOCK_BYTES
 }
 
 fn possible_processors() -> io::Result<usize> {

@@ -1,0 +1,27 @@
+# A ring that outlives its process
+
+**The problem.** A killed ingress lost the chunk that it was filling, up to 0.32 s, and every frame until the next one captured (`live/crash-without-*`). Those frames cannot be replaced.
+
+## Who keeps the kernel's objects
+| Option | Result |
+|---|---|
+| Pin them in the BPF file system | Not built. The unit's user may not write there, containers seldom mount it, and a pin does not keep the port promiscuous. |
+| Attach without a link, and find the maps by their ids | Not built. That takes `CAP_SYS_ADMIN`, and nothing would ever clean up. |
+| systemd's store of descriptors | Not built. It serves one service manager, so a second way would be needed. |
+| **A child that holds the descriptors** | Chosen. It needs no right, keeps the promiscuous socket too, and can end by itself. |
+
+## How the next one goes on
+It adopts the ring where it is. To start a new one and merge the two would double the memory, and need the overlap of feeds. The pool holds a bookmark, in two copies so that a kill tears neither.
+A block goes back to the kernel only after the bookmark has passed it, and that moves when the recorder says that a chunk is on the disk.
+
+The bookmark need not be exact. It moves in steps of 10 ms and lags the spool, so the next capture reads some frames again. To the journal that is a second capture of one interface which began a little before the first ended,
+and the takeover already cuts those exactly. No new seam was needed: the recorder only dates its start from the bookmark.
+
+## What failed
+- **Replacing an adopted ring of another size at once.** Its holder was dismissed while it had unread frames, and a second crash lost 2,630 of 65,380. An adopted ring now keeps its size.
+- **Keeping every unspooled frame** was dropped on paper. At 100 Gbps 0.3 s is 3.7 GB, so it would drop frames that are sure to come for the sake of a crash that is not. Read frames get a quarter of the ring.
+
+An orphan beside a running capture would grow stale, and a later start would count its drops though the other had those frames. So a running capture dismisses orphans once a second.
+
+## Not covered
+Packet sockets, which serve interfaces that are no mirror port. Their ring could be held in the same way, but it is replaced as it grows.

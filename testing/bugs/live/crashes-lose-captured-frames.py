@@ -1,0 +1,55 @@
+#!/usr/bin/env python3
+"""A busy tap's only ingress is killed again and again, once just after its start. Every frame must be accepted once, with no gap.
+A clean stop must then leave no process behind.
+
+`outage`: the keepers are down meanwhile.
+`resized`: each ingress asks for a ring of another size.
+`overflow`: the ring is too small for the longest absence, so frames are dropped, and each of those must be counted once.
+`control`: no ingress is killed."""
+
+import sys
+import time
+
+from lib.base import CONTROL, holders, main, until
+from lib.live import await_sources, finish, gaps, ingest, keepers, source, traffic, up
+from lib.local import sig, start
+from lib.taps import tap
+
+# For how long each ingress runs, and for how long there is none after it.
+LIVES = [(2.03, 0), (1.55, 0.3), (0, 0), (2.28, 4), (1.71, 0)]
+
+
+def ring(nth):
+    return "1MiB" if "overflow" in sys.argv else f"{96 + 64 * (nth % 2) * ('resized' in sys.argv)}MiB"
+
+
+def body():
+    up()
+    tap("east")
+    ingress = ingest("ingress-0", "east", ring=ring(0))
+    await_sources("east")
+    traffic("east", filler=100)
+    "outage" in sys.argv and sig("KILL", *keepers())
+    for nth, (life, absence) in enumerate([] if CONTROL else LIVES, 1):
+        time.sleep(life)
+        ingress.kill()
+        ingress.wait()
+        time.sleep(absence)
+        ingress = ingest(f"ingress-{nth}", "east", ring=ring(nth))
+    "outage" in sys.argv and start(*keepers())
+    until(lambda: source("east").get("promised_ns", 0) > (time.time() - 1) * 1e9, 60, 0.2)
+    missing, extra, count = finish()
+    east, listed = count["east"], gaps(source("east"))
+    assert len(holders()) == 1, "the ring has no holder"
+    ingress.terminate()
+    ingress.wait(30)
+    if not until(lambda: not holders(), 10, 0.1):
+        return "a holder outlives a clean stop"
+    if "overflow" in sys.argv and not CONTROL:
+        assert east["kernel_drops"], "nothing was dropped"
+        return east["accepted"] + east["kernel_drops"] != east["sent"] and f"frames are miscounted: {east}"
+    is_whole = east["accepted"] == east["sent"] and not (missing or extra or listed)
+    return not is_whole and f"{len(missing)} alerts are missing and {len(extra)} are extra: {east}, {listed}"
+
+
+main(body)
