@@ -23,5 +23,8 @@ and the takeover already cuts those exactly. No new seam was needed: the recorde
 
 An orphan beside a running capture would grow stale, and a later start would count its drops though the other had those frames. So a running capture dismisses orphans once a second.
 
-## Not covered
-Packet sockets, which serve interfaces that are no mirror port. Their ring could be held in the same way, but it is replaced as it grows.
+## Packet sockets
+They came second, with the same holder. The kernel's ring has no room for a bookmark, and it resets a socket's counts at each reading, so both lie in a small shared file. Two things had to survive a second reading:
+a block is known by the kernel's number for it, since a kept block and a new one have the same status, and a frame notes that its VLAN tag has been put back.
+
+A socket's first ring is replaced by a larger one, and its holder goes with it. A crash in the next 0.3 s still costs frames, which are counted.

@@ -5,12 +5,13 @@ A clean stop must then leave no process behind.
 `outage`: the keepers are down meanwhile.
 `resized`: each ingress asks for a ring of another size.
 `overflow`: the ring is too small for the longest absence, so frames are dropped, and each of those must be counted once.
+`socket`: the interface has an address, so it is read through a packet socket.
 `control`: no ingress is killed."""
 
 import sys
 import time
 
-from lib.base import CONTROL, holders, main, until
+from lib.base import CONTROL, holders, main, must, sh, until
 from lib.live import await_sources, finish, gaps, ingest, keepers, source, traffic, up
 from lib.local import sig, start
 from lib.taps import tap
@@ -26,6 +27,7 @@ def ring(nth):
 def body():
     up()
     tap("east")
+    "socket" in sys.argv and must(sh("ip", "address", "add", "192.0.2.1/32", "dev", "east"))
     ingress = ingest("ingress-0", "east", ring=ring(0))
     await_sources("east")
     traffic("east", filler=100)

@@ -4,6 +4,7 @@
 //! (`socket`). The `reader` empties it, and never waits for the kernel's locks. All that can wait is
 //! done by the `watcher`, a thread that follows the interface and replaces the feed when it must.
 
+mod adoption;
 mod audit;
 mod card;
 mod counters;
@@ -52,8 +53,8 @@ pub fn open_live(
     open_tap(interface, false, ring_bytes, None, warn)
 }
 
-/// The same for a tap. It waits for an interface that is gone if that `may_be_gone`. With `custody`, a
-/// mirror port's ring outlives this process, and it goes on in one that has outlived another.
+/// The same for a tap. It waits for an interface that is gone if that `may_be_gone`. With `custody`, its
+/// ring outlives this process, and it goes on in one that has outlived another.
 pub fn open_tap(
     interface: &str,
     may_be_gone: bool,

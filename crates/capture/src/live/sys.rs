@@ -1,9 +1,10 @@
-//! The kernel's structures and socket options.
+//! The kernel's structures, socket options and clocks.
 
 use std::os::fd::AsRawFd;
 use std::{io, mem, ptr};
 
 use libc::c_int;
+use seine_model::{SECOND, Time};
 use socket2::Socket;
 
 /// A type that the kernel may fill.
@@ -48,4 +49,11 @@ pub fn set_option<T>(socket: &Socket, level: c_int, option: c_int, value: &T) ->
 
 pub fn check(result: c_int) -> io::Result<()> {
     if result < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+}
+
+pub fn clock(which: libc::clockid_t) -> Time {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the pointer is to a `timespec`. A preloaded library could shift one clock.
+    unsafe { libc::syscall(libc::SYS_clock_gettime, which, &raw mut time) };
+    time.tv_sec as Time * SECOND + time.tv_nsec as Time
 }

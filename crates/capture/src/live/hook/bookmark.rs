@@ -10,11 +10,10 @@ use std::time::{Duration, Instant};
 use seine_model::Time;
 
 use super::pool::Pool;
+use crate::live::adoption::KEEPS_ONE_BLOCK_IN;
 
 /// So much is read again beyond what was not safe.
 const STOP_EVERY: Duration = Duration::from_millis(10);
-/// Frames that are yet to come must not be dropped for those that have been read.
-const KEEPS_ONE_BLOCK_IN: usize = 4;
 const HEAD_WORDS: usize = 3;
 
 #[derive(Clone, Default)]

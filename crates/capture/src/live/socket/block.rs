@@ -1,5 +1,7 @@
 //! The frames in one block of the ring.
 
+use std::mem::offset_of;
+
 use libc::{sockaddr_ll, tpacket_hdr_v1, tpacket3_hdr};
 use seine_decode::ether;
 use seine_model::{SECOND, prefetch};
@@ -11,6 +13,8 @@ use crate::live::sys::read;
 
 const MAC_ADDRESSES_BYTES: usize = 12;
 const SLL_HEADER_BYTES: usize = 16;
+/// A bit of a frame's status that the kernel does not use. A block is read again after a crash.
+const HAS_ITS_TAG: u32 = 1 << 20;
 
 /// `None` means that the block makes no sense.
 pub fn find(block: &mut [u8], run: &mut Vec<Found>) -> Option<()> {
@@ -67,9 +71,14 @@ fn restore_link(
         let knows_kind = header.tp_status & libc::TP_STATUS_VLAN_TPID_VALID != 0;
         let kind = if knows_kind { header.hv1.tp_vlan_tpid } else { ether::VLAN };
         let tag = [kind, header.hv1.tp_vlan_tci as u16].map(u16::to_be_bytes);
-        record.copy_within(start..start + type_at, start.checked_sub(HEADROOM_BYTES)?);
-        start -= HEADROOM_BYTES;
-        record[start + type_at..][..HEADROOM_BYTES].copy_from_slice(tag.as_flattened());
+        let untagged = start;
+        start = start.checked_sub(HEADROOM_BYTES)?;
+        if header.tp_status & HAS_ITS_TAG == 0 || link == link::SLL {
+            record.copy_within(untagged..untagged + type_at, start);
+            record[start + type_at..][..HEADROOM_BYTES].copy_from_slice(tag.as_flattened());
+            let status = (header.tp_status | HAS_ITS_TAG).to_ne_bytes();
+            record[offset_of!(tpacket3_hdr, tp_status)..][..status.len()].copy_from_slice(&status);
+        }
     }
     Some((link, start))
 }

@@ -6,22 +6,21 @@ use std::{io, mem};
 use libc::{SOL_PACKET, c_int};
 use socket2::{Domain, SockFilter, Socket, Type};
 
-use crate::live::feed::{Inlet, Totals};
+use crate::live::feed::Totals;
 use crate::live::sys::{check, get_option, set_option};
 
 pub struct PacketSocket {
     pub socket: Socket,
-    totals: Totals,
 }
 
 impl PacketSocket {
-    /// It receives nothing until it is bound and [started](Inlet::start).
+    /// It receives nothing until it is bound and [started](Self::start).
     pub fn open() -> io::Result<Self> {
         let socket = Socket::new(Domain::PACKET, Type::RAW, None)?;
         socket.attach_filter(&[SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)])?;
         // The kernel then stamps a frame once, on receipt, and every socket sees that stamp.
         set_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMP, &(1 as c_int))?;
-        Ok(Self { socket, totals: Totals::default() })
+        Ok(Self { socket })
     }
 
     /// Makes it only learn when it [is an orphan](Self::is_orphan), at no cost to any frame.
@@ -74,20 +73,16 @@ impl PacketSocket {
             address.sll_ifindex == -1
         }
     }
-}
 
-impl Inlet for PacketSocket {
-    fn start(&mut self) -> io::Result<()> {
+    pub fn start(&self) -> io::Result<()> {
         self.socket.attach_filter(&loopback_once())
     }
 
-    fn totals(&mut self) -> Totals {
-        let option = libc::PACKET_STATISTICS;
-        if let Ok(new) = get_option::<libc::tpacket_stats_v3>(&self.socket, SOL_PACKET, option) {
-            self.totals.frames += u64::from(new.tp_packets);
-            self.totals.drops += u64::from(new.tp_drops);
-        }
-        self.totals
+    /// What it has counted since the last call, by any process.
+    pub fn take_counts(&self) -> Totals {
+        get_option::<libc::tpacket_stats_v3>(&self.socket, SOL_PACKET, libc::PACKET_STATISTICS)
+            .map(|new| Totals { frames: new.tp_packets.into(), drops: new.tp_drops.into() })
+            .unwrap_or_default()
     }
 }
 
