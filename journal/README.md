@@ -27,6 +27,9 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Skimming a file out of order](skimming.md)
 - [Headers that do not say what they carry](encapsulations.md)
 - [Which interfaces get the hook](mirror-ports.md)
+- [A ring that outlives its process](a-ring-that-outlives-its-process.md)
+- [A jump that few frames confirm](unconfirmed-jumps.md)
+- [Searches for open tunnels](searches-for-open-tunnels.md)
 
 ## Ingress
 - [The journal's encoding, and reading it back](batch-encoding.md)
@@ -52,6 +55,15 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [A busy tap: bursts, and threads that divide it by shard](tap-threads.md)
 - [500 taps](many-taps.md)
 - [One law for shedding](shedding-law.md)
+- [Thinning with no memory, which the reference applies too](thinning-with-no-memory.md)
+- [A tunnel's fragments, with no guess](tunnels-fragments-with-no-guess.md)
+- [Standbys cut in time, and subtract one edge](cutting-in-time.md)
+- [A pipe is a file, and files wait for the present](a-pipe-is-a-file.md)
+- [Never guess a boot](never-guess-a-boot.md)
+- [Packet time never leaps](never-leap.md)
+- [Frames of one nanosecond](frames-of-one-nanosecond.md)
+- [A tap waits for the keepers' disks](a-tap-waits-for-disks.md)
+- [A spool folder's name holds on one machine](spool-folders-and-their-machines.md)
 
 ## Journal, replication and transport
 - [How much of the Raft library to use](raft-library.md)
@@ -69,6 +81,8 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Sealing a batch once](sealing-once.md)
 - [What a round costs the keepers](rounds.md)
 - [What the rewrites had cost small loads](small-loads.md)
+- [Founding by a command](founding-by-command.md)
+- [A restore does not reopen the past](restore-keeps-the-time.md)
 
 ## Flows and workers
 - [Flows in bursts, on flat tables](flows-in-bursts.md)
@@ -95,6 +109,8 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Typed rows for the keys of a flood](typed-rows.md)
 - [Checkpoints that are even, and in layers](even-checkpoints.md)
 - [Loading checkpoints on all threads](loading-on-all-threads.md)
+- [One skew and one wait](one-skew.md)
+- [Padding within the IP length](padding.md)
 
 ## Protocols and verdicts
 - [One registration for a protocol, and one declaration for an event](protocol-registry.md)
@@ -109,6 +125,9 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Outages, invitations and closed ports](what-the-target-said.md)
 - [Signalling, management, DNS floods, more encrypted logins and more mirrors](wider-attacks.md)
 - [A packet that is seen twice counts once](seen-twice.md)
+- [A loss excuses only a login whose request was not seen](excusing-only-unasked-logins.md)
+- [Misses that are no probes, and a contact that is a miss](honest-misses.md)
+- [Empty answers, and long names that hold no data](empty-answers-and-long-names.md)
 
 ## Rules and the store
 - [Where rule state lives, and how handlers are sliced](rule-placement.md)
@@ -126,6 +145,8 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Followers that only log](followers-that-only-log.md)
 - [The store in cells, on its leader alone](store-cells.md)
 - [New journals and partitions under load](reshaping.md)
+- [A rule's samples and counts decide its layout too](evidence-and-counts-are-placed-whole.md)
+- [Lists behind NAT64](nat64-and-lists.md)
 
 ## Alerts and operations
 - [One search, in the alert log](alert-search.md)
@@ -141,6 +162,10 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Lists as data](lists.md)
 - [Provisional alerts while a tap is away](scout.md)
 - [Sending alerts to receivers that do not acknowledge](receivers.md)
+- [Drain before an upgrade](drain-before-an-upgrade.md)
+- [Live upgrades only from the last release](live-upgrades-from-the-last-release.md)
+- [Syslog confirms only by a prompt close](syslog-confirms-only-by-a-prompt-close.md)
+- [Who withdraws provisional alerts after a restore](withdrawing-after-a-restore.md)
 
 ## Checking
 - [The simulator](simulator.md)
@@ -163,3 +188,5 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Scripts that became scenes of the simulator](retired-scripts.md). Older entries still name them.
 - [Checking the promises after streams and the TCP engine](promise-check-of-streams-and-tcp.md)
 - [Checking the promises after reshapes, backups, lists and packed rows](promise-check-of-reshapes-and-backups.md)
+- [Eleven seeds that failed](eleven-failed-seeds.md)
+- [What became of the known bugs of 0.6.0](rows-of-0.6.0.md)

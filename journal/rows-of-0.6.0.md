@@ -1,0 +1,32 @@
+# What became of the known bugs of 0.6.0
+Fixing one row at a time had left 48 rows that lost data or answered wrongly, and had caused three more. Most had one cause: Seine guessed what it could be told, or could bound.
+So this time each group got one design, and the guess was deleted. [The checks that changed](changed-checks-after-0.6.0.md) had a second reader.
+
+| Guess | What took its place |
+|---|---|
+| Where a standby's frames meet the writer's, by counting in order | [A cut in time, and one edge](cutting-in-time.md) |
+| That a crashed capture's frames are gone | [A ring that outlives its process](a-ring-that-outlives-its-process.md) |
+| That two builds date a verdict alike | [A drain](drain-before-an-upgrade.md), and [live upgrades only from the last release](live-upgrades-from-the-last-release.md) |
+| When a boot began, and whether clocks had leapt | [The cluster's or the kernel's word](never-guess-a-boot.md), and [no leaps](never-leap.md) |
+| How much a quiet pipe still holds | [A pipe is a file](a-pipe-is-a-file.md) |
+| That silence means a first start | [A command](founding-by-command.md) |
+| What a restored cluster had already counted | [Its backup's time](restore-keeps-the-time.md) |
+| That tight disks mean a flood | [The spool](a-tap-waits-for-disks.md) |
+| That a late close confirms | [Only a prompt one does](syslog-confirms-only-by-a-prompt-close.md) |
+| What a connection speaks, at ingress | [A function of one packet](thinning-with-no-memory.md) |
+| Which flows need to wait for another tap | [All, for one skew](one-skew.md) |
+| Whether a tunnel is split over taps | [Every first fragment is opened](tunnels-fragments-with-no-guess.md) |
+
+## What is not ended
+| Row | What was tried | What is left to try |
+|---|---|---|
+| A called-off upgrade loses the new ingress's spool | It is named and counted. [Three cures](live-upgrades-from-the-last-release.md) were weighed, and none was built. | One of those |
+| A change of build with no drain | It is named. The cells of 0.6.0 cannot be made to take images, so from that release only shards drain. | Refuse to start on undrained data, unless told to |
+| Close wild stamps | [A stop before a long jump](unconfirmed-jumps.md) ends the known cases. One hour for all inputs broke an honest one. | A bound that grows with the file |
+| Logins that are dropped and added again | A scene plays it, and passes on 0.6.0 too. Its likely cause, the thinner's memory, is gone. | The original trace |
+| Two simulated runs | Their commits are not in the history, so they cannot be replayed. | Only fresh seeds |
+| Nodes with no spare CPU build rules slowly | A change that takes over 8 s is refused. | Cheaper builds |
+
+## What the designs cost
+Three of them brought smaller faults of their own, which the README lists. Thinning with no memory lets a client hide some tries that the old reference read, though no longer from the cluster alone.
+A search for open tunnels looks like a host's mirror of itself. And a cut in time is exact only for frames that neither mirror holds up for over 25 ms.
