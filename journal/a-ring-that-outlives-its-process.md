@@ -27,4 +27,6 @@ An orphan beside a running capture would grow stale, and a later start would cou
 They came second, with the same holder. The kernel's ring has no room for a bookmark, and it resets a socket's counts at each reading, so both lie in a small shared file. Two things had to survive a second reading:
 a block is known by the kernel's number for it, since a kept block and a new one have the same status, and a frame notes that its VLAN tag has been put back.
 
+With a ring of 1 MiB, 20 runs of 20 counted 800 to 2,700 frames of 61,000 as missed. A socket uses a block every 20 ms, so its quarter held 40 ms, where a batch takes up to 0.32 s. It needs 8 MiB.
+
 A socket's first ring is replaced by a larger one, and its holder goes with it. A crash in the next 0.3 s still costs frames, which are counted.

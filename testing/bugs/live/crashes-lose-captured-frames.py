@@ -21,7 +21,10 @@ LIVES = [(2.03, 0), (1.55, 0.3), (0, 0), (2.28, 4), (1.71, 0)]
 
 
 def ring(nth):
-    return "1MiB" if "overflow" in sys.argv else f"{96 + 64 * (nth % 2) * ('resized' in sys.argv)}MiB"
+    if "overflow" in sys.argv:
+        # A socket uses its ring up by time, and a quarter of it must hold a batch.
+        return "16MiB" if "socket" in sys.argv else "1MiB"
+    return f"{96 + 64 * (nth % 2) * ('resized' in sys.argv)}MiB"
 
 
 def body():
