@@ -39,6 +39,7 @@ since times, not since places. Without them a stall of 25 ms to 0.2 s, which fa3
 - **A silent standby passed for a silent wire.** It had no frame near the mark, so its takeover was whole. The old code had the same hole. A mirror that should have seen the mark's last frame and did not is now a gap.
 - **An entry from just before the heir's start struck a later twin** (seed 27 of a first draft: one frame of 189 lost, with no gap). An entry whose copy may be missing now reaches past the seam only as far as the measured jitter.
 - **The sums took a keepalive for a stall.** One that lies across the start of each sum gives each the same surplus. Only a frame that comes once is now moved.
+- **Two young captures took different rounds of a loop for one.** They measured a lag of -0.18 s for one of 1.1 s, and a later takeover doubled 320 frames (one of 900 fresh seeds). A young capture now waits 2.25 s for a probe to recur. An old one does not, so a young and earlier peer can still deceive it in a loop's first round.
 - **A late writer cannot be found out at its first frame.** Until a frame has reached both, a silent writer may be late or the standby young, and a takeover would list a gap. So the first alerts of such a pair are still late.
 
 ## What it costs

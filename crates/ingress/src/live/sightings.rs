@@ -119,6 +119,8 @@ impl Sightings {
     pub fn find(&self, theirs: Sighting, whole: std::ops::Range<Time>) -> Finding {
         let [from, until] = [theirs.time.saturating_sub(FAR), theirs.time.saturating_add(FAR)];
         match self.by_hash.get(&theirs.hash).filter(|it| it.first <= until && from <= it.last) {
+            // A young capture has yet to see whether the two saw different rounds of a loop.
+            Some(seen) if !seen.is_watched && whole.end <= until => Finding::Awaited,
             Some(seen) => {
                 let is_same = seen.recurs == theirs.recurs
                     && seen.sighting(0).is_some()
@@ -134,4 +136,14 @@ impl Sightings {
             None => Finding::Unknown,
         }
     }
+}
+
+#[test]
+fn two_young_captures_take_no_lag_from_different_rounds_of_a_loop() {
+    let (mut sightings, start) = (Sightings::new(), 100 * SECOND);
+    let theirs = Sighting { hash: 7, time: start + SECOND, recurs: false };
+    sightings.note(&[7], &[start + SECOND / 2], start);
+    assert_eq!(sightings.find(theirs, start..start + SECOND), Finding::Awaited);
+    sightings.note(&[7], &[start + 2 * SECOND], start);
+    assert_eq!(sightings.find(theirs, start..start + 4 * SECOND), Finding::Seen(None));
 }
