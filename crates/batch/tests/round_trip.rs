@@ -282,15 +282,13 @@ const VERSION_3: &[u8] =
 #[test]
 fn opens_a_saved_slice() {
     let mut frames = login();
-    frames
-        .iter_mut()
-        .flat_map(|it| &mut it.packet)
-        .for_each(|it| it.0.tcp_header = TcpHeader::Unkept);
+    for (packet, _) in frames.iter_mut().flat_map(|it| &mut it.packet) {
+        (packet.tcp_header, packet.is_thinned) = (TcpHeader::Unkept, true);
+    }
     assert_eq!(decode(VERSION_1, &mut 0).as_ref(), Ok(&frames));
     let (window, checksum) = (seine_model::Window::LARGEST, Checksum::Right);
     frames[1].packet.as_mut().unwrap().0.tcp_header =
         TcpHeader::Decoded { ack: 0, window, urgent: 0, checksum, sum: 0 };
-    frames.iter_mut().flat_map(|it| &mut it.packet).for_each(|it| it.0.is_thinned = true);
     // A spool's records are copied into slices of the present version.
     for slice in [VERSION_3, &[&[4], &VERSION_3[1..]].concat(), &[&[5], &VERSION_3[1..]].concat()] {
         assert_eq!(decode(slice, &mut 0).as_ref(), Ok(&frames));

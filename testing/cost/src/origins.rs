@@ -118,6 +118,7 @@ pub fn all() -> Vec<Origin> {
         ),
         written("dns", proto::TCP, 53, &[query, nxdomain]),
         written("dns", proto::UDP, 53, &[&query[2..], &nxdomain[2..]]),
+        written("udp", proto::UDP, 123, &[&[0x23; 48], &[0x24; 48]]),
         written("tls", proto::TCP, 443, &[&hello.concat(), b"\x17\x03\x03\0\x01a"]),
         written("pattern", proto::TCP, PATTERN_PORT, &[b"secretive12", b"evi"]),
         written("pattern", proto::UDP, PATTERN_PORT, &[b"secretive123", b"evi"]),

@@ -2,7 +2,7 @@
 
 use seine_flow::{Config, Flows};
 use seine_model::tcp::{ACK, SYN};
-use seine_model::{Addr, Event, EventKind, Packet};
+use seine_model::{Addr, Checksum, Event, EventKind, Packet, SECOND, TcpHeader, Window};
 
 use crate::harness::*;
 
@@ -14,18 +14,24 @@ const HANDSHAKE: [Sent; 3] = [(true, SYN, b""), (false, SYN | ACK, b""), (true, 
 fn failures(port: u16, segments: &[Sent]) -> Vec<bool> {
     let (config, mut flows) = (Config::new(&needs(&[])).unwrap(), Flows::default());
     let (mut next, mut found) = ([0; 2], Vec::new());
+    let mut note = |event: &Event| {
+        if event.kind() == EventKind::LoginFailed {
+            found.push(event.data.field("spoofable").unwrap().number() != 0);
+        }
+    };
     for &(from_client, flags, payload) in segments {
         let [own, other] = [from_client, !from_client].map(usize::from);
         let [src, dst] = [own, other].map(|side| Addr::v4(0xc000_0201 + side as u32));
+        let (seq, ack, window) = (next[own], next[other], Window::LARGEST);
+        let tcp_header =
+            TcpHeader::Decoded { ack, window, urgent: 0, checksum: Checksum::Right, sum: 0 };
         let packet =
-            Packet { src, dst, flags, seq: next[own], ..segment(port, from_client, payload) };
+            Packet { src, dst, flags, seq, tcp_header, ..segment(port, from_client, payload) };
         next[own] += packet.len + u32::from(flags & SYN != 0);
-        flows.packet(&config, &packet, &mut |event: &Event| {
-            if event.kind() == EventKind::LoginFailed {
-                found.push(event.data.field("spoofable").unwrap().number() != 0);
-            }
-        });
+        flows.packet(&config, &packet, &mut note);
     }
+    // A reply waits for that long if its client is not heard.
+    flows.advance(&config, SECOND + 1, &mut note);
     found
 }
 
