@@ -13,3 +13,12 @@ With only the first fix switched on in fa3be70e, those eight seeds pass and the 
 **Wrong guess.** Nine of the statuses said that memory was full, so I first suspected the tap's one-second lead. That lead is right: it keeps frames in the spool that would otherwise be refused. The lap was slow, not the lead short.
 
 **Cost.** A node in shifts now writes checkpoints as fast as it can change them. While a source has a backlog, the horizon may step every 20 ms.
+
+## Fresh seeds after the redesigns
+| Seed | Cause | What was done |
+|---|---|---|
+| 5100010154 | A writer counted an undated boot's 1,406 frames as missed, though its standby had sent them. It had looked for another machine's batches only at its first chunk. | It looks at each. `a_boot_that_cannot_be_dated_is_not_missed_…` |
+| 5100040448 | A capture that began between two equal frames took the second for a late copy of the first. Its mark told a lag of 300 ms, and the takeover doubled a frame. | A lag beyond the usual jitter counts only if the capture watched all the time in which the true copy can lie. `a_young_capture_takes_no_twin_…` |
+| 5100040552 | The checker's fault. The writer's ring had dropped two frames 17 ms before its mark, and the standby rightly brought them, once, after later ones. | The checker allows that order within 250 ms, for two interfaces with small rings. A frame that is taken twice still fails. The seed then fails `Vigilant`: the takeover lists drops that it cannot count at the mark, and withholds a miss there, though no frame near it was lost. That is open. |
+
+Each of thirteen excuses of the checkers was switched off in these sweeps, to see which are still used. Most were added for one seed in many thousands, so a sweep of this size cannot show that they are needless, and none was taken out.

@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use foldhash::HashMap;
 use seine_model::{SECOND, Time};
 
-use crate::message::tap::{FAR, OVERLAP, Sighting};
+use crate::message::tap::{FAR, NEAR, OVERLAP, Sighting};
 
 /// It follows only the hashes under a limit, which it moves to keep about this many. So a busy
 /// tap pays a comparison for each frame, and a rare frame among repeated ones is still found.
@@ -122,7 +122,10 @@ impl Sightings {
             // A young capture has yet to see whether the two saw different rounds of a loop.
             Some(seen) if !seen.is_watched && whole.end <= until => Finding::Awaited,
             Some(seen) => {
-                let is_same = seen.recurs == theirs.recurs
+                // The true copy of their frame may have come before this capture, and this be its twin.
+                let has_watched = whole.start <= from || seen.first.abs_diff(theirs.time) <= NEAR;
+                let is_same = has_watched
+                    && seen.recurs == theirs.recurs
                     && seen.sighting(0).is_some()
                     && from <= seen.first;
                 Finding::Seen(seen.first.checked_signed_diff(theirs.time).filter(|_| is_same))
@@ -146,4 +149,14 @@ fn two_young_captures_take_no_lag_from_different_rounds_of_a_loop() {
     assert_eq!(sightings.find(theirs, start..start + SECOND), Finding::Awaited);
     sightings.note(&[7], &[start + 2 * SECOND], start);
     assert_eq!(sightings.find(theirs, start..start + 4 * SECOND), Finding::Seen(None));
+}
+
+#[test]
+fn a_young_capture_takes_no_twin_for_a_late_copy() {
+    let (mut sightings, at) = (Sightings::new(), 100 * SECOND);
+    let theirs = Sighting { hash: 7, time: at - 3 * SECOND / 10, recurs: false };
+    sightings.note(&[7], &[at], 0);
+    let find = |began| sightings.find(theirs, began..at + 3 * SECOND);
+    assert_eq!(find(at - SECOND / 10), Finding::Seen(None));
+    assert_eq!(find(0), Finding::Seen(Some(300_000_000)));
 }

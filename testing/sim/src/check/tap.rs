@@ -1,6 +1,6 @@
 //! Holds what the journal took of a live tap against what its wire carried.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use seine_capture::Refusal;
@@ -18,6 +18,9 @@ const CLOCK_ERROR: Time = SECOND * 3 / 10;
 
 /// How far apart two copies of a mirror may be, with room for their clocks.
 const LONGEST_SEAM: Time = 2 * SECOND + CLOCK_ERROR;
+
+/// How far before a mark a takeover compares single frames.
+const LONGEST_REACH: Time = SECOND / 4;
 
 /// How long a tap may go on shedding once an overload is over.
 const DRAINS_IN: Time = 5 * SECOND;
@@ -64,15 +67,27 @@ pub(super) fn accepted_frames(
 ) -> Result<(Vec<Captured>, SourceReceipt), Violation> {
     let (wire, name, tap) = (&source.files[0], &source.name, &ingested.tap);
     let receipt = tap.receipt.clone().expect("the run has converged");
-    let mut unmatched = wire.iter();
+    let (mut passed, mut next) = (BTreeSet::<usize>::new(), 0);
     let mut accepted = Vec::new();
     for &(time, hash) in tap.batches.values().flat_map(|batch| &batch.frames) {
-        let Some(frame) = unmatched.find(|frame| frame_hash(&frame.frame()) == hash) else {
+        let is_it = |place: &usize| frame_hash(&wire[*place].frame()) == hash;
+        // A successor may bring what the last writer's ring dropped just before its mark.
+        let is_made_up = |place: &usize| {
+            source.ring_frames < usize::MAX
+                && tap.series.len() > 1
+                && wire[*place].due() + LONGEST_REACH >= wire[next - 1].due()
+        };
+        let place = (next..wire.len()).find(is_it);
+        let Some(place) = place.or_else(|| passed.iter().copied().filter(is_made_up).find(is_it))
+        else {
             let detail =
                 format!("frame {} of {name} is taken twice or out of order", accepted.len() + 1);
             return Err(Promise::AppliedOnce.broken(detail));
         };
-        accepted.push((frame, time));
+        passed.extend(next..place);
+        passed.remove(&place);
+        next = next.max(place + 1);
+        accepted.push((&wire[place], time));
     }
 
     let SourceReceipt { refused, kernel_drops, missed, blind_spans, .. } = &receipt;
