@@ -1,0 +1,80 @@
+# Checks that changed after 0.6.0
+A check that is changed must stay as strict. Where the product withdrew something on purpose, the new check must require that the case is refused or named.
+Somebody who wrote none of these changes judged each by its diff, from fa3be70e on. Nothing was compiled for that, and a row says so where a script was run.
+[The earlier changes](changed-checks.md) have their own file. The verdicts are of the commits that the rows name.
+
+## Laxer, and a wrong answer can pass in silence
+| Check | Commit | What changed | Verdict |
+|---|---|---|---|
+| The comparison of thinned flows with whole payloads | 29bbe401 | It covered every random flow. It now skips any with junk, forged segments, urgent bytes or loss, and any with port 443. Workers are still compared with the reference on all, but that thins too. | **Laxer, and it hid a bug**, see below. No test requires an `omitted` anomaly wherever a verdict is lost. Four cases made by hand do. |
+| `noise_around_its_commands_…` | 29bbe401 | All 400 logins had their user and no other event. Now 380 must have it, and any other event may come. | **Laxer.** The other 20 need no anomaly, and a false `login_failed` would pass. |
+| `long_users_are_cut`, `a_digest_fails_unless_…`, two tests in `http_random` | 29bbe401 | A thinned user may be any prefix of the right one, down to one letter. | **Laxer**, and nothing names the cut. The manual states it. In 240 requests that were cut at a full segment near their credentials, every user was whole. |
+| `a_later_copy_gives_what_was_cut_off_…` | f997e241 | The copy comes after 249 ms, not 900. | **Narrower**, as the guarantees now say. No test pins what a later copy gives. |
+| `a_jump_stops_nothing_if_…`, which follows `known_issue_close_wild_…` | 7d8db21e | The old test's two inputs must both be right. The new one pins inputs that still move time. | Stricter for those two. The rest of their kind is a known issue. |
+
+**The bug.** A client makes 30 wrong guesses over HTTP in clear. It then posts a body that starts as a record of TLS, and puts the right credentials in the same segment.
+That segment is bulk if the server's port is 443 or 8443, or if the client takes 443 as its own and the server's port is unusual. 0.6.0 raises `guess_succeeded`.
+The new thinning raised neither that nor an anomaly, since it named only a *refusal* of a request in a hole. Both programs were run on the same captures.
+
+## Laxer: a case holds now because its check changed
+| Check | Commit | What changed | Verdict |
+|---|---|---|---|
+| `operator/called-off-upgrade-*` | 2407e060 | It required that the spool is sent, or that the old program stops. It now requires a warning, untouched files and a count, and went from `open.txt` to `fixed.txt`. | **Laxer: the frames are still lost.** They are named. It is no case that no program can mend, since [one cure](live-upgrades-from-the-last-release.md) was weighed and not built. It stays a known issue. |
+| `operator/upgrade-beside-a-dead-keeper-*` | 2407e060 | It upgrades from 0.6.0, not 0.5.0, and went to `fixed.txt`. | **Another case.** The wait from 0.5.0 is unchanged, and has no test now. |
+| `live/late-mirror-delays-alerts` | 5424c832 | It judged the soonest of a pair's first five alerts. It sends 45 scans, and judges the soonest of the last five. It also requires every scan and frame. | **Laxer**, and more than it needs: 44 of 45 alerts could be late. In one run the first three took over 2 s, and none after the sixth took over 1.3 s. |
+| `operator/second-cluster-* old` | c2da92d7 | The first cluster's alerts may be hidden while the status says "kept apart". | Laxer in that point, but named, and only after an operator has ordered a second cluster. Founders that start one by themselves now fail it, and no loss is excused. |
+| `rules/upgrade-from-0.1.0-amid-*`, `-splits-*` | 0f6ec733 | They run `seine upgrade`, not the old `down` and a new `up`. | Narrower. The old steps still lose verdicts. `a_switch_after_a_drain_…` and `live-upgrade-loses-* undrained` require that this is named, though neither starts from 0.1.0. |
+| `known/boot-within-*` | 8f38497e | With a wrong clock it required the alert at its true time. It requires no alert, 30 missed frames and advice. | Withdrawn and named. A right clock with no time service now loses its frames too, which `unset` pins. |
+| `frames_of_one_nanosecond_…` | a28e14a3 | All frames had to keep their time. Each must have the time that a replay of the receipt gives. | Laxer, but listed, and the reference agrees. |
+| `a_key_keeps_its_memory_…` | 9a10307b | It required one window, and failed. It requires two, of the cell alone. | The bound was restated, not lowered. It costs no answer. |
+| `a_receiver_that_never_closes_…` | 38d6ee3b | The known issue's assertion was turned round. | It pins repeats, and never a loss. |
+
+## Laxer or narrower in other ways
+| Check | Commit | What changed | Verdict |
+|---|---|---|---|
+| `so_does_one_that_would_fill_the_disks` | b2f3c2bb, fa6464ad | Its live tap is gone. `a_tap_spools_such_a_flood_…` requires no refusal and the wire's alerts, once the disks are given room. | **Laxer, and its workload changed.** The wait is on purpose, and named. But the new test drops the spare founders, with which a keeper's disk did overflow. It also drops the default tuning and the simulator's full check. That overflow has no test. |
+| `rules/shedding-cuts-* reversed` | f5f723b9 | It left `open.txt`, and is in no list. `so_does_a_heavy_one_if_all_fragments_are_reversed` must pass. | **Narrower**: no real processes, and the scene passes if no pair is whole. The script was run once on three cores and held, with 681 whole pairs. |
+| `clients/pipe-whose-clock-steps-back-*` (2 cases), `-steps-a-little-*`, `lost-pipe-* quiet` | 8a8ce929 | They required a saved alert beside a pipe that stands. `pipe-holds-a-taps-alerts-in-silence` requires a named problem with advice, a provisional alert in 15 s, and the saved one after a seal. | Withdrawn and named, for all four inputs. |
+| `a_quiet_pipe_stays_open_…`, `a_pipe_that_is_quiet_at_first_…`, the outside check's `files_beside` | 8a8ce929 | They require the refusal, the end at the deadline, or the pipe's name in each second. | Withdrawn, and refused or named. Only the promise on delay is excused, and that is checked last, so it masks no other. |
+| `Innocent`, in `has_own_loss` | 5a497d02 | A time in which one writer was only unheard is no loss of its own. | Laxer, and sound. It excuses only a SYN that its client did not follow up, on a tap that lost no frame near it. Such a SYN was already excused with no cut. |
+| `destroy_keeper` in the simulator | 529edba1 | It waits for the founding. | Narrower draws. A founding now needs every first keeper, and waits aloud for one that is missing. |
+| `upgrade-leaves-a-dropped-* from3`, `writer-dies-at-* 0.4`, the outside check's live upgrades from 0.2.0 to 0.5.0 | 2407e060 | They are gone. | Withdrawn. The refusal is tested from 0.4.0 and 6cdc6deb, and not from 0.3.0 or 0.5.0. |
+| `a_transfer_in_clear_is_thin_…`, `little_of_a_body_…`, the tests of ciphertext | 29bbe401 | A segment may keep 90 bytes, where it kept none. Text may keep 1/18, not 1/60. A download of ciphertext may keep 20 bytes a segment, not 0. | Laxer in cost alone. They have more contents, and the bound with no start in view fell from 64 to 20. |
+| `thinning_changes_no_event_of_an_honest_dialogue`, `no_decoy_hides_a_login_…`, `fragments_may_come_in_any_order_…` | 29bbe401 | The first leaves out HTTP on port 443. The second asks for the login, not for equal events. The third compares with whole payloads only where no decoy overlaps. | Narrower. The second gained the long decoy, which was a known issue. |
+| `no_copy_is_kept_of_segments_…` | f997e241 | It measures after the wait. | Narrower: nothing bounds what a forged segment holds in its first 250 ms. |
+| The model of flows | f997e241, 34f38a19 | Its frames have no acknowledgements, so their cuts are gaps at once. | Narrower: the wait for a longer copy has left the model. Cases made by hand cover it. |
+| `live/building-rules-*`, which is open | 38c9d57d | It accepts a refusal of the change, also in its control. | Laxer: it holds if the rules never change. `rules_that_are_not_built_in_time_…` pins the refusal. |
+| The unit tests of `dating` | 8f38497e | Two earlier boots of a spool with no notes may overlap. | Narrower, for spools of earlier releases only. |
+
+## Found as strict
+| Check | Commit | What changed | Verdict |
+|---|---|---|---|
+| `record/prompt-seal-*` | 74db6835 | It kills the rings' holders with the writer. | Only the set-up. The old steps were run: with a ring that survives, the advice that it tests never comes. |
+| Seven scripts with a pipe beside a tap, and `a_pipe_that_keeps_giving_old_frames_…` | 8a8ce929 | They announce the pipe, or open it first. One ends tcpdump before it waits. | The same workloads and limits. |
+| The scripts that upgrade live | 0f6ec733, 2407e060 | They start from 0.6.0. One stops and starts its ingress, where it reloaded. | The same verdicts. `upgrade-leaves-a-dropped-*` now requires that `upgrade` passes. |
+| `set-after-an-upgrade-*`, `full-disk-stops-an-upgrade`, and four more that need an earlier format | 2407e060 | They start from another release. | As strict. The first two were also run from their old releases, and held. |
+| The tests of founding, and every rig's `keepers found` | c2da92d7 | Founders must wait, and a second founding must be refused without `--again`. | As strict. The simulator's known issue is among the cases that must pass. |
+| The tests of restores | ea5d260c | Earlier frames must be refused as `late`, and the figures be those of the backup and the frames that were taken. | Withdrawn and refused. The simulator's test became two, of which one keeps the full check. |
+| The API's readers | 66dfef0a | A bare offset must get 400, and the lost log's mark 409. | Withdrawn and refused. |
+| The tests of syslog and HTTP receivers | 38d6ee3b | No late close confirms, and nor does a count of rejected records. | Stricter against loss. |
+| The browser's tests | d56bbe0e | The pointer keeps moving in one, a span counts by packet time in another, and a silence gets a rule first. | As strict. The resting pointer and the empty silence have new tests. |
+| The tests of takeovers | 5424c832 | Equal frames that a copy left out must be placed exactly. A first frame that is stamped too early is sent, beside the same gap. | Stricter. |
+| The tests of a clock's leap | 6ec46624 | They require no leap and a named lag, with the same traffic and alerts. | As strict, and they gained leaps of 600 s and a year. |
+| The tests of two taps | f997e241, 34f38a19 | Their exclusions are gone, and lags reach 240 or 249 ms. Other tests' times moved by the wait. | Stricter. |
+| Tunnels' fragments, and the checkers that replay a receipt | f5f723b9, d3fd6151, ae0d796b | The first fragment is read at once, and the first scanner must be named too. | Stricter. The checkers follow the receipt's new field. |
+| `a_refusal_whose_request_was_lost_…` | 814af7c0 | Its event is marked as unasked. | The excuse shrank, and a new test holds the other side. |
+| The built-in rules' tests: attempts, listed hosts, DNS, and the tables of verdicts | bb8ff9ee, 3b7f506b, ec101c71, 997d89d3 | A count must be exact, two known issues must pass, an empty answer ships its count, and two tables were added. | Stricter. No row or planted attack was changed. |
+| `a_refusal_by_itself_…`, `waiting_bytes_are_read_only_if_…`, the SSH script of `thinning` | 8304bf74, 7f4d6c07, 29bbe401 | A lone byte is 1 and not 0, data comes 1 ms after a reset, and a record has a length that SSH allows. | The same assertions. |
+| `a_file_that_is_ahead_lets_…` | e28db627 | It reads ten times a second. | The same limits, on truer peaks. |
+| `core/keeper-never-frees-*`, `keeper-that-moved-back-*`, `many-alerts-* incidents small` | 948f05cf, 7371958e | The first waits for the trim and not for a size. The last also requires advice. | As strict. |
+| `many_new_patterns_wait_…`, `what_other_programs_take_…` | 38c9d57d, b2f3c2bb | A change is refused at 8 s, and an hour of tight disks costs a file no pair. | They pin the new behaviour from both sides. |
+| `a_packed_file_that_ends_in_zeros_…` | 248f1904 | A whole gzip or bzip2 file with zeros after it is no cut. | It still requires every frame. |
+| Known issues that lost `should_panic` | | The same bodies must pass. | Stricter. |
+| Unit tests of idleness, rescues, redating, the thinner's table and recalled keepers | | They went with their code. | Their situations are in the rows above. |
+
+## The lists and the guarantees
+Four cases left `fixed.txt` with no successor of their own name: the two of `pipe-whose-clock-steps-back-*`, `from3` and `0.4`. Three left `open.txt` and did not reach `fixed.txt`:
+`lost-pipe-* quiet`, `pipe-whose-clock-steps-a-little-*` and `shedding-cuts-* reversed`. Each has its row above. The cases that moved to `fixed.txt` have no record of the 30 runs in a row that the lists' rule asks for.
+
+The five promises keep their words. The first and the third now mean less in two ways, which the guarantees state. The reference reads only what ingress ships, so a verdict that thinning hides is no
+difference from it. And taps must agree within 250 ms.
