@@ -1,12 +1,12 @@
 # Checks that changed after 0.6.0
 A check that is changed must stay as strict. Where the product withdrew something on purpose, the new check must require that the case is refused or named.
-Somebody who wrote none of these changes judged each by its diff, from fa3be70e on. Nothing was compiled for that, and a row says so where a script was run.
+Somebody who wrote none of these changes judged each by its diff, from fa3be70e to fe7150f4. Nothing was compiled for that, and a row says so where a script was run.
 [The earlier changes](changed-checks.md) have their own file. The verdicts are of the commits that the rows name.
 
 ## Laxer, and a wrong answer can pass in silence
 | Check | Commit | What changed | Verdict |
 |---|---|---|---|
-| The comparison of thinned flows with whole payloads | 29bbe401 | It covered every random flow. It now skips any with junk, forged segments, urgent bytes or loss, and any with port 443. Workers are still compared with the reference on all, but that thins too. | **Laxer, and it hid a bug**, see below. No test requires an `omitted` anomaly wherever a verdict is lost. Four cases made by hand do. |
+| The comparison of thinned flows with whole payloads | 29bbe401 | It covered every random flow. It now skips any with junk, forged segments, urgent bytes or loss, and any with port 443. Workers are still compared with the reference on all, but that thins too. | **Laxer, and it hid a bug**, see below. No test requires an `omitted` anomaly wherever a verdict is lost. A few cases made by hand do. |
 | `noise_around_its_commands_…` | 29bbe401 | All 400 logins had their user and no other event. Now 380 must have it, and any other event may come. | **Laxer.** The other 20 need no anomaly, and a false `login_failed` would pass. |
 | `long_users_are_cut`, `a_digest_fails_unless_…`, two tests in `http_random` | 29bbe401 | A thinned user may be any prefix of the right one, down to one letter. | **Laxer**, and nothing names the cut. The manual states it. In 240 requests that were cut at a full segment near their credentials, every user was whole. |
 | `a_later_copy_gives_what_was_cut_off_…` | f997e241 | The copy comes after 249 ms, not 900. | **Narrower**, as the guarantees now say. No test pins what a later copy gives. |
@@ -15,6 +15,9 @@ Somebody who wrote none of these changes judged each by its diff, from fa3be70e 
 **The bug.** A client makes 30 wrong guesses over HTTP in clear. It then posts a body that starts as a record of TLS, and puts the right credentials in the same segment.
 That segment is bulk if the server's port is 443 or 8443, or if the client takes 443 as its own and the server's port is unusual. 0.6.0 raises `guess_succeeded`.
 The new thinning raised neither that nor an anomaly, since it named only a *refusal* of a request in a hole. Both programs were run on the same captures.
+
+Since 49c3e4f4 a response that finds no request raises the anomaly. That fix was read, not run. By its code one way is left: the hidden request asks the server to close,
+and a visible decoy follows it. Then no response is too many, and the decoy takes the 200. A build from before the fix hid that login too.
 
 ## Laxer: a case holds now because its check changed
 | Check | Commit | What changed | Verdict |
@@ -27,6 +30,7 @@ The new thinning raised neither that nor an anomaly, since it named only a *refu
 | `known/boot-within-*` | 8f38497e | With a wrong clock it required the alert at its true time. It requires no alert, 30 missed frames and advice. | Withdrawn and named. A right clock with no time service now loses its frames too, which `unset` pins. |
 | `frames_of_one_nanosecond_…` | a28e14a3 | All frames had to keep their time. Each must have the time that a replay of the receipt gives. | Laxer, but listed, and the reference agrees. |
 | `a_key_keeps_its_memory_…` | 9a10307b | It required one window, and failed. It requires two, of the cell alone. | The bound was restated, not lowered. It costs no answer. |
+| `live/crashes-lose-captured-frames socket overflow`, which is new | 40c4b828 | It failed 20 runs of 20 with a ring of 1 MiB, and got one of 16 MiB. | **Its workload changed after it failed.** It still requires drops and an exact count. The small ring loses frames in a crash and counts them as missed. The manual says so, but ingress accepts such a ring, and no test pins that count. The manual's 8 MiB is untested too. |
 | `a_receiver_that_never_closes_…` | 38d6ee3b | The known issue's assertion was turned round. | It pins repeats, and never a loss. |
 
 ## Laxer or narrower in other ways
@@ -49,7 +53,7 @@ The new thinning raised neither that nor an anomaly, since it named only a *refu
 ## Found as strict
 | Check | Commit | What changed | Verdict |
 |---|---|---|---|
-| `record/prompt-seal-*` | 74db6835 | It kills the rings' holders with the writer. | Only the set-up. The old steps were run: with a ring that survives, the advice that it tests never comes. |
+| `record/prompt-seal-*` | 5e7cce8e | It kills the rings' holders with the writer. | Only the set-up. The old steps were run: with a ring that survives, the advice that it tests never comes. |
 | Seven scripts with a pipe beside a tap, and `a_pipe_that_keeps_giving_old_frames_…` | 8a8ce929 | They announce the pipe, or open it first. One ends tcpdump before it waits. | The same workloads and limits. |
 | The scripts that upgrade live | 0f6ec733, 2407e060 | They start from 0.6.0. One stops and starts its ingress, where it reloaded. | The same verdicts. `upgrade-leaves-a-dropped-*` now requires that `upgrade` passes. |
 | `set-after-an-upgrade-*`, `full-disk-stops-an-upgrade`, and four more that need an earlier format | 2407e060 | They start from another release. | As strict. The first two were also run from their old releases, and held. |
@@ -65,6 +69,7 @@ The new thinning raised neither that nor an anomaly, since it named only a *refu
 | `a_refusal_whose_request_was_lost_…` | 814af7c0 | Its event is marked as unasked. | The excuse shrank, and a new test holds the other side. |
 | The built-in rules' tests: attempts, listed hosts, DNS, and the tables of verdicts | bb8ff9ee, 3b7f506b, ec101c71, 997d89d3 | A count must be exact, two known issues must pass, an empty answer ships its count, and two tables were added. | Stricter. No row or planted attack was changed. |
 | `a_refusal_by_itself_…`, `waiting_bytes_are_read_only_if_…`, the SSH script of `thinning` | 8304bf74, 7f4d6c07, 29bbe401 | A lone byte is 1 and not 0, data comes 1 ms after a reset, and a record has a length that SSH allows. | The same assertions. |
+| The helper of `forged`, and `opens_a_saved_slice` | fe7150f4, 34f38a19 | Segments have real acknowledgements, and failures are collected for a second more. A slice of version 1 has no TCP header. | The same assertions. The longer time can only show more failures. |
 | `a_file_that_is_ahead_lets_…` | e28db627 | It reads ten times a second. | The same limits, on truer peaks. |
 | `core/keeper-never-frees-*`, `keeper-that-moved-back-*`, `many-alerts-* incidents small` | 948f05cf, 7371958e | The first waits for the trim and not for a size. The last also requires advice. | As strict. |
 | `many_new_patterns_wait_…`, `what_other_programs_take_…` | 38c9d57d, b2f3c2bb | A change is refused at 8 s, and an hour of tight disks costs a file no pair. | They pin the new behaviour from both sides. |
@@ -74,7 +79,7 @@ The new thinning raised neither that nor an anomaly, since it named only a *refu
 
 ## The lists and the guarantees
 Four cases left `fixed.txt` with no successor of their own name: the two of `pipe-whose-clock-steps-back-*`, `from3` and `0.4`. Three left `open.txt` and did not reach `fixed.txt`:
-`lost-pipe-* quiet`, `pipe-whose-clock-steps-a-little-*` and `shedding-cuts-* reversed`. Each has its row above. The cases that moved to `fixed.txt` have no record of the 30 runs in a row that the lists' rule asks for.
+`lost-pipe-* quiet`, `pipe-whose-clock-steps-a-little-*` and `shedding-cuts-* reversed`. Each has its row above. The lists' rule asks for 30 runs in a row before a case moves to `fixed.txt`. This reading did not check that.
 
 The five promises keep their words. The first and the third now mean less in two ways, which the guarantees state. The reference reads only what ingress ships, so a verdict that thinning hides is no
 difference from it. And taps must agree within 250 ms.
