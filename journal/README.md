@@ -189,4 +189,5 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Checking the promises after streams and the TCP engine](promise-check-of-streams-and-tcp.md)
 - [Checking the promises after reshapes, backups, lists and packed rows](promise-check-of-reshapes-and-backups.md)
 - [Eleven seeds that failed](eleven-failed-seeds.md)
+- [Checks that changed after 0.6.0](changed-checks-after-0.6.0.md)
 - [What became of the known bugs of 0.6.0](rows-of-0.6.0.md)

@@ -83,3 +83,14 @@ Four cases left `fixed.txt` with no successor of their own name: the two of `pip
 
 The five promises keep their words. The first and the third now mean less in two ways, which the guarantees state. The reference reads only what ingress ships, so a verdict that thinning hides is no
 difference from it. And taps must agree within 250 ms.
+
+## After that reading
+The reader's own edits were made: `late-mirror-*` judges the slowest of its last 20 alerts, the control of `building-rules-*` accepts no refusal, the scene of reversed fragments needs a whole pair,
+and the ring of 1 MiB is back as `socket overflow tiny`. `shedding-cuts-* reversed` is listed again, among the cases that fail no run, since it needs a starved machine to judge.
+
+The first run of all tests then showed two more that the designs had outdated:
+
+| Check | What changed |
+|---|---|
+| `an_interface_that_is_down_and_frames_that_are_missed_…` | It kills the ring's holder with the ingress, since a crash alone no longer misses a frame. The assertions are the same. |
+| `streams_with_no_start_in_view_…` | Unknown text had to ship whole. It must now take 64 to 170 bytes a segment, before and after a restart. |

@@ -55,7 +55,7 @@ def body():
     at(3)
     for command in commands:
         done = cli(*command)
-        "has not built the new ones" in done.stderr or must(done)
+        (not CONTROL and "has not built the new ones" in done.stderr) or must(done)
     time.sleep(3)
     stop.set()
     assert until(lambda: len(delays()) >= len(scans), 30, 0.5)

@@ -6,6 +6,7 @@ A clean stop must then leave no process behind.
 `resized`: each ingress asks for a ring of another size.
 `overflow`: the ring is too small for the longest absence, so frames are dropped, and each of those must be counted once.
 `socket`: the interface has an address, so it is read through a packet socket.
+`tiny`: with both of those, a quarter of the ring holds no whole batch. The frames that a crash then costs must be counted.
 `control`: no ingress is killed."""
 
 import sys
@@ -23,7 +24,7 @@ LIVES = [(2.03, 0), (1.55, 0.3), (0, 0), (2.28, 4), (1.71, 0)]
 def ring(nth):
     if "overflow" in sys.argv:
         # A socket uses its ring up by time, and a quarter of it must hold a batch.
-        return "16MiB" if "socket" in sys.argv else "1MiB"
+        return "16MiB" if "socket" in sys.argv and "tiny" not in sys.argv else "1MiB"
     return f"{96 + 64 * (nth % 2) * ('resized' in sys.argv)}MiB"
 
 
@@ -52,7 +53,8 @@ def body():
         return "a holder outlives a clean stop"
     if "overflow" in sys.argv and not CONTROL:
         assert east["kernel_drops"], "nothing was dropped"
-        return east["accepted"] + east["kernel_drops"] != east["sent"] and f"frames are miscounted: {east}"
+        lost = east["kernel_drops"] + east["missed"] * ("tiny" in sys.argv)
+        return east["accepted"] + lost != east["sent"] and f"frames are miscounted: {east}"
     is_whole = east["accepted"] == east["sent"] and not (missing or extra or listed)
     return not is_whole and f"{len(missing)} alerts are missing and {len(extra)} are extra: {east}, {listed}"
 

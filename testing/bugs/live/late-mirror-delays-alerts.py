@@ -10,7 +10,7 @@ from lib.live import await_sources, delays, ingest, scan, scans, send, source, u
 from lib.local import follow
 from lib.taps import sent, tap
 
-SCANS, JUDGED = 45, 5
+SCANS, JUDGED = 45, 20
 
 
 def body():
@@ -32,8 +32,8 @@ def body():
     named, accepted = sorted(delays()), source("east")["accepted"]
     if (len(named), accepted) != (SCANS, sent["copy"]):
         return f"{len(named)} of {SCANS} scans are named, and {accepted} of {sent['copy']} frames accepted"
-    soonest = min(delay for _, delay in named[-JUDGED:])
-    return soonest > 2 and f"the soonest of the last alerts took {soonest} s"
+    slowest = max(delay for _, delay in named[-JUDGED:])
+    return slowest > 2 and f"the slowest of the last alerts took {slowest} s"
 
 
 main(body)

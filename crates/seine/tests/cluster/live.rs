@@ -143,10 +143,10 @@ fn send_midstream(ports: std::ops::Range<u16>, from_tls: bool) {
     }
 }
 
-/// Any ingress can have missed the start that gave a stream a reader. Only ciphertext is left out.
+/// What is shipped of a segment depends on nothing that an ingress has seen before.
 #[test]
 #[ignore = "needs root"]
-fn streams_with_no_start_in_view_ship_whole_unless_they_pass_for_ciphertext() {
+fn streams_with_no_start_in_view_are_as_thin_after_a_restart() {
     in_own_network(|| {
         let lab = Lab::up(Dir::new(), "--workers 2");
         let journal_bytes_for = |ports: std::ops::Range<u16>, from_tls| {
@@ -163,8 +163,9 @@ fn streams_with_no_start_in_view_ship_whole_unless_they_pass_for_ciphertext() {
             journal_bytes_for(port..port + 1, false);
             // A frame may take 100 bytes besides its payload.
             assert!(journal_bytes_for(port + 100..port + 200, true) < 100 * 100);
-            let whole = journal_bytes_for(port + 200..port + 300, false);
-            assert!((100 * 1_000..100 * 1_100).contains(&whole), "{whole}");
+            // Of a long line, 64 bytes or more are kept.
+            let text = journal_bytes_for(port + 200..port + 300, false);
+            assert!((100 * 64..100 * 170).contains(&text), "{text}");
         };
         check_from(30_000);
 

@@ -113,6 +113,6 @@ fn an_overload_sheds_whole_pairs_of_a_tunnel_that_fragments() {
 
 #[test]
 fn so_does_a_heavy_one_if_all_fragments_are_reversed() {
-    assert_sheds_whole_pairs::<12>(1, 0..1_200);
-    assert_sheds_whole_pairs::<16>(1, 0..1_200);
+    assert_sheds_whole_pairs::<12>(1, 1..1_200);
+    assert_sheds_whole_pairs::<16>(1, 1..1_200);
 }
