@@ -88,9 +88,12 @@ difference from it. And taps must agree within 250 ms.
 The reader's own edits were made: `late-mirror-*` judges the slowest of its last 20 alerts, the control of `building-rules-*` accepts no refusal, the scene of reversed fragments needs a whole pair,
 and the ring of 1 MiB is back as `socket overflow tiny`. `shedding-cuts-* reversed` is listed again, among the cases that fail no run, since it needs a starved machine to judge.
 
+The stricter `late-mirror-*` failed 3 runs of 10, all with 2.2 s, beside ten other clusters and a compiler. Those runs did not print their delays, so a shared stall of one second is only the likely cause. In 34 more
+it held, and in the 14 that were read the first eight to ten alerts took up to 3.9 s and the rest 1.2 s. It now runs among the cases that judge a delay.
+
 The first run of all tests then showed two more that the designs had outdated:
 
 | Check | What changed |
 |---|---|
-| `an_interface_that_is_down_and_frames_that_are_missed_…` | It kills the ring's holder with the ingress, since a crash alone no longer misses a frame. The assertions are the same. |
+| `an_interface_that_is_down_and_frames_that_are_missed_…` | It kills the ring's holder with the ingress, since a crash alone no longer misses a frame. It waits for the count, which now shows a step after the problem. |
 | `streams_with_no_start_in_view_…` | Unknown text had to ship whole. It must now take 64 to 170 bytes a segment, before and after a restart. |

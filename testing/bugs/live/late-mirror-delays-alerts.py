@@ -32,6 +32,7 @@ def body():
     named, accepted = sorted(delays()), source("east")["accepted"]
     if (len(named), accepted) != (SCANS, sent["copy"]):
         return f"{len(named)} of {SCANS} scans are named, and {accepted} of {sent['copy']} frames accepted"
+    print("delays:", *(delay for _, delay in named))
     slowest = max(delay for _, delay in named[-JUDGED:])
     return slowest > 2 and f"the slowest of the last alerts took {slowest} s"
 

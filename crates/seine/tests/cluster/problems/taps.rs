@@ -11,7 +11,7 @@ use rustix::process::{Pid, kill_process};
 use seine_drill::{Process, Signal};
 use serde_json::Value;
 
-use super::{Tmpfs, all_is_well, metrics, named, shows};
+use super::{Tmpfs, all_is_well, metrics, named, shows, until};
 use crate::fixture::{Lab, finish};
 use crate::live::{in_own_network, ip};
 use crate::offline::{Capture, Dir};
@@ -107,8 +107,12 @@ fn an_interface_that_is_down_and_frames_that_are_missed_are_named() {
         lose_with_its_ring(ingress);
         cable.send(100);
         let _ingress = lab.spawn("ingest -i idle");
-        assert_eq!(shows(&lab, "frames_missed", "idle")["sources"][0]["missed"], 100);
-        assert!(metrics(&lab).contains("seine_source_missed_total{source=\"idle\"} 100"));
+        shows(&lab, "frames_missed", "idle");
+        // A problem shows at once, and a total when it is committed.
+        let status = lab.status_when("the count", |status| status["sources"][0]["missed"] != 0);
+        assert_eq!(status["sources"][0]["missed"], 100);
+        let series = "seine_source_missed_total{source=\"idle\"} 100";
+        until(series, || metrics(&lab).contains(series));
         let printed = lab.seine("status").stdout;
         assert!(
             printed.contains("blind for") && printed.contains("100 frames missed"),
