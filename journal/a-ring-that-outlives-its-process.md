@@ -30,3 +30,10 @@ a block is known by the kernel's number for it, since a kept block and a new one
 With a ring of 1 MiB, 20 runs of 20 counted 800 to 2,700 frames of 61,000 as missed. A socket uses a block every 20 ms, so its quarter held 40 ms, where a batch takes up to 0.32 s. It needs 8 MiB.
 
 A socket's first ring is replaced by a larger one, and its holder goes with it. A crash in the next 0.3 s still costs frames, which are counted.
+
+## A wrong guess: that any overlap will do
+[The check of the promises](promise-check-of-format-8.md) found frames lost with no count: 60 of 32,602 in ten crashes, where half of the frames had a twin 25 ms later. All tests here had sent frames that differ.
+An adopted ring began about 10 ms before the seam, so most of the mark's edge had no copy in it, and struck new twins instead. Those then moved the edge's middle past the seam, which dropped other frames too.
+
+Two changes end it. The ring keeps 150 ms more, so the next capture holds the whole edge. And on one interface, a frame whose copy may be missing strikes nothing over 1 ms past its time, which also covers a ring that had no room.
+They were made together, so neither has a figure of its own.

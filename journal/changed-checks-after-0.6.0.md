@@ -97,3 +97,8 @@ The first run of all tests then showed two more that the designs had outdated:
 |---|---|
 | `an_interface_that_is_down_and_frames_that_are_missed_…` | It kills the ring's holder with the ingress, since a crash alone no longer misses a frame. It waits for the count, which now shows a step after the problem. |
 | `streams_with_no_start_in_view_…` | Unknown text had to ship whole. It must now take 64 to 170 bytes a segment, before and after a restart. |
+| `field/one-answer-excuses-a-flood` | Its good answers had no record, and such answers to random names now count as a flood's. They have an address. The rates and verdicts are the same. |
+| `operator/writer-dies-at-the-upgrade-* soon` | It failed once, and is back in `open.txt`. |
+| `Whole`, in 9e6bf6eb | A successor may bring frames up to 0.25 s out of order, if the last writer's ring dropped them. Each still counts once. |
+
+None of this last table has had a second reader.

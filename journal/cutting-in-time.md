@@ -60,3 +60,7 @@ Real processes, with an optimised debug build on four cores of a busy machine.
 
 The code grew by about 700 lines, where it was meant to shrink by 600. Keeping late mirrors and stalled frames exact took back what the cut saves, and the comparison of mirrors is new.
 The cost for each frame was not measured.
+
+## A guard that was too wide
+To take no twin for a late copy, a capture had to have watched for 2.25 s before a frame. That listed a needless gap after a silence, where a pair had shared only its first second.
+It now needs to have begun 50 ms before the other saw the frame. The seed that showed the twin was not replayed with that, but its unit test is unchanged.

@@ -24,7 +24,8 @@ def ask(capture, at, client, name, is_answered):
     question = b"".join(bytes([len(it)]) + it.encode() for it in name.split(".")) + b"\0\0\1\0\1"
     capture.add(at, udp(*ends, struct.pack("!6H", 1, 0x0100, 1, 0, 0, 0) + question))
     if is_answered:
-        capture.add(at + 0.01, udp(*ends[::-1], struct.pack("!6H", 1, 0x8180, 1, 0, 0, 0) + question))
+        record = struct.pack("!3HIH4B", 0xC00C, 1, 1, 60, 4, 203, 0, 113, 7)
+        capture.add(at + 0.01, udp(*ends[::-1], struct.pack("!6H", 1, 0x8180, 1, 1, 0, 0) + question + record))
 
 
 def is_faulty(folder):

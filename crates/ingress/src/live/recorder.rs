@@ -81,8 +81,16 @@ struct Builder {
     symmetry: Symmetry,
     is_calibrated: bool,
     done: Vec<Chunk>,
-    /// The number of each chunk that the ring still keeps, and the frames and drops up to its end.
-    in_ring: VecDeque<(u64, u64, u64)>,
+    in_ring: VecDeque<InRing>,
+}
+
+/// A chunk that the ring still keeps, with the frames and drops up to its end.
+#[derive(Clone, Copy)]
+struct InRing {
+    number: u64,
+    until: Time,
+    frames: u64,
+    drops: u64,
 }
 
 impl Recorder {
@@ -198,10 +206,12 @@ impl Recorder {
     pub fn release(&mut self, first_unwritten: Option<u64>) {
         let Builder { done, in_ring, .. } = &mut self.builder;
         let kept = first_unwritten.or(done.first().map(|it| it.outline.number)).unwrap_or(u64::MAX);
-        let safe = in_ring.partition_point(|(number, ..)| *number < kept);
-        if let Some((_, frames, drops)) = in_ring.drain(..safe).next_back() {
-            self.frames.release(frames, drops);
-        }
+        let Some(&last) = in_ring.iter().take_while(|it| it.number < kept).last() else { return };
+        // The next capture must hold the edge of that chunk's mark, or it takes twins for its frames.
+        let old = in_ring.partition_point(|it| it.until + 3 * NEAR <= last.until);
+        in_ring.drain(..old.saturating_sub(1));
+        let frames = if old > 0 { in_ring[0].frames } else { 0 };
+        self.frames.release(frames, last.drops);
     }
 
     /// Encodes what follows as the map asks. `shift` is how calibration has moved the clock.
@@ -469,7 +479,8 @@ impl Builder {
         let offered = self.hashes.len() as u64;
         self.read_before += offered;
         let blind_spans = self.losses.list(self.from, &mut self.mark, self.read_before);
-        self.in_ring.push_back((number, self.read_before, self.losses.listed_drops));
+        let (frames, drops) = (self.read_before, self.losses.listed_drops);
+        self.in_ring.push_back(InRing { number, until, frames, drops });
         // Time is about to pass the drops that still wait. A full ring leaves a hole in the stamps.
         if let Some(&BlindSpan { from_ns, frames: Some(dropped), .. }) = self.losses.next_drops() {
             let hole = from_ns.max(self.mark.tail_time.saturating_add(SLACK))..until;

@@ -55,6 +55,7 @@ impl Window {
             BTreeSet::from_iter(self.frames_in(near, |hash| counts.contains_key(&hash))?);
         let (mut struck, mut unmatched) = (Vec::new(), Vec::new());
         let (mut fits, mut jitter) = (BTreeMap::<u32, Fit>::new(), LEAST_JITTER);
+        let is_one_interface = self.skew(mark).is_some();
         let around = |time: Time| time.saturating_sub(NEAR)..time + NEAR;
         let held = self.chunks[0].outline.from.saturating_sub(NEAR)..self.span.end + NEAR;
         // The newest go first, so that one whose copy is missing takes an older frame instead.
@@ -64,6 +65,8 @@ impl Window {
                 left.range(..ideal).next_back().into_iter().chain(left.range(ideal..).next());
             // Where its copy may be missing, it must not take a new frame for that.
             let reach = || match (counts[&hash] > 1, self.is_whole_in(around(time))) {
+                // One interface gives both captures the same stamp.
+                (_, false) if is_one_interface => 2 * LEAST_JITTER,
                 (true, false) => 2 * jitter,
                 (false, true) => Time::MAX,
                 _ => NEAR,
