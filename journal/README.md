@@ -13,6 +13,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Runs on real machines](real-machines.md)
 - [The worst day](worst-day.md)
 - [What the fixes since 6cdc6deb cost](cost-of-the-fixes.md)
+- [What the redesigns after 0.6.0 cost](cost-of-format-8.md)
 - [40M flows that open in a second](opening-flows.md)
 - [Making a trace cheaply, one tap at a time](trace-generator.md)
 - [What to share, and which hash](sharing.md)
@@ -189,5 +190,6 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Checking the promises after streams and the TCP engine](promise-check-of-streams-and-tcp.md)
 - [Checking the promises after reshapes, backups, lists and packed rows](promise-check-of-reshapes-and-backups.md)
 - [Eleven seeds that failed](eleven-failed-seeds.md)
+- [Checking the promises after the redesigns of format 8](promise-check-of-format-8.md)
 - [Checks that changed after 0.6.0](changed-checks-after-0.6.0.md)
 - [What became of the known bugs of 0.6.0](rows-of-0.6.0.md)
