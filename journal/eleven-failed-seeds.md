@@ -22,3 +22,17 @@ With only the first fix switched on in fa3be70e, those eight seeds pass and the 
 | 5100040552 | The checker's fault. The writer's ring had dropped two frames 17 ms before its mark, and the standby rightly brought them, once, after later ones. | The checker allows that order within 250 ms, for two interfaces with small rings. A frame that is taken twice still fails. The seed then fails `Vigilant`: the takeover lists drops that it cannot count at the mark, and withholds a miss there, though no frame near it was lost. That is open. |
 
 Each of thirteen excuses of the checkers was switched off in these sweeps, to see which are still used. Most were added for one seed in many thousands, so a sweep of this size cannot show that they are needless, and none was taken out.
+
+## The sweep of 9e6bf6eb
+It was ended early, for want of cores. Of the 6,000 seeds from 5,200,000,000, two failed. A third did in the unfinished 500 after them. None is fixed.
+
+| Seed | Checker | What is known |
+|---|---|---|
+| 5200000801 | `Whole` | The writer is killed 1.6 s after both captures began, on mirrors 300 ms apart. Young captures now tell no lag, so the takeover lists a gap of no length and no count. Every frame is accepted. The seed passed before the two changes that made young captures wary. |
+| 5200005631 | `Vigilant` | An unanswered probe is withheld with no loss near it. The tap has a loop of frames, and its ingresses are stopped amid cuts. Not traced. |
+| 5200006247 | `AppliedOnce` | A frame is taken twice or out of order at a doubtful takeover, whose settled frames have holes. It may be the dropped frames of 5100040552 again, but a doubled frame is not ruled out. |
+
+## Logins that are dropped from the rules and added again
+A run with real processes once lacked 6 of 8,734 alerts after two such changes within 5 s. The simulator did not show it on fa3be70e: not with 600 slow dialogues in six protocols, which `scenes/rules.rs` keeps,
+nor in 52 runs of generated traffic with four or ten changes each. Three of those lacked an alert that I took for the reference ending its input, since it lay just after the last frame. Thinning has since lost its memory, which was
+the suspect, but nothing shows that it was the cause.
