@@ -99,6 +99,7 @@ The first run of all tests then showed two more that the designs had outdated:
 | `streams_with_no_start_in_view_…` | Unknown text had to ship whole. It must now take 64 to 170 bytes a segment, before and after a restart. |
 | `field/one-answer-excuses-a-flood` | Its good answers had no record, and such answers to random names now count as a flood's. They have an address. The rates and verdicts are the same. |
 | `operator/writer-dies-at-the-upgrade-* soon` | It failed once, and is back in `open.txt`. |
-| `Whole`, in 9e6bf6eb | A successor may bring frames up to 0.25 s out of order, if the last writer's ring dropped them. Each still counts once. |
+| The tap drill's `crash-alone` | It requires a counted loss, and failed when there was none. It kills the ring's holder too. |
+| `AppliedOnce`, in 9e6bf6eb | A successor may bring frames up to 0.25 s out of order, if the last writer's ring dropped them. Each still counts once. |
 
 None of this last table has had a second reader.

@@ -104,6 +104,17 @@ impl Process {
         if self.is_running() { self::signal(self.child.id(), signal) } else { Ok(()) }
     }
 
+    /// An ingress's children hold its rings, so a crash then costs what a loss of power does.
+    pub fn kill_children(&self) {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.child.id()));
+        let lists = threads.into_iter().flatten().flatten().map(|it| it.path().join("children"));
+        let children: String = lists.flat_map(fs::read_to_string).collect();
+        for child in children.split_whitespace().flat_map(str::parse) {
+            // It may have just ended.
+            let _ = signal(child, Signal::KILL);
+        }
+    }
+
     pub fn finish(&mut self) -> Result<Ended, Error> {
         let status = wait_for(&self.line, || self.child.try_wait().at(Path::new("seine")));
         let code = status.map_err(|error| Error::Other(format!("{error}\n{}", self.stderr())))?;

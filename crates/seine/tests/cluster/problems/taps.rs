@@ -7,7 +7,6 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
-use rustix::process::{Pid, kill_process};
 use seine_drill::{Process, Signal};
 use serde_json::Value;
 
@@ -36,15 +35,6 @@ fn capture(lab: &Lab, mut command: Command) -> Process {
     let ingress = Process::start(&mut command).unwrap();
     lab.status_when("the tap", |status| status["sources"][0]["promised_ns"].as_u64() > Some(0));
     ingress
-}
-
-/// As a loss of power would. A ring has a process of its own, which is the ingress's child.
-fn lose_with_its_ring(ingress: Process) {
-    let threads = fs::read_dir(format!("/proc/{}/task", ingress.child.id())).unwrap().flatten();
-    let children = threads.flat_map(|it| fs::read_to_string(it.path().join("children")));
-    for child in children.collect::<String>().split_whitespace() {
-        kill_process(Pid::from_raw(child.parse().unwrap()).unwrap(), Signal::KILL).unwrap();
-    }
 }
 
 #[test]
@@ -104,7 +94,8 @@ fn an_interface_that_is_down_and_frames_that_are_missed_are_named() {
         assert!(ip("link set idle up"));
         lab.status_when("the link", |status| named(status, "interface_down").is_none());
 
-        lose_with_its_ring(ingress);
+        ingress.kill_children();
+        drop(ingress);
         cable.send(100);
         let _ingress = lab.spawn("ingest -i idle");
         shows(&lab, "frames_missed", "idle");

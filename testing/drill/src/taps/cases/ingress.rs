@@ -102,7 +102,7 @@ pub const CASES: &[Case] = &[
     },
     Case {
         name: "crash-alone",
-        about: "An ingress with no standby is killed and restarted, and the gap is counted",
+        about: "An ingress with no standby is killed with its ring and restarted, and the gap is counted",
         full: rounds(10_000, 0),
         short: Some(rounds(2_000, 0)),
         play: crash_alone,
@@ -211,7 +211,10 @@ fn crash_in_outage(rig: &mut Rig) -> Outcome {
 fn crash_alone(rig: &mut Rig) -> Outcome {
     let [east, _] = rig.begin()?;
     let from = unix_now() - START_S;
-    rig.fault("crash", |rig| crash(rig, east))?;
+    rig.fault("crash", |rig| {
+        rig.process(east).kill_children();
+        crash(rig, east)
+    })?;
     let span = from..unix_now() + START_S;
     rig.sleep(2.0).map(|()| Expected::Lost { tap: EAST, span })
 }
