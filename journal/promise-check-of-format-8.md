@@ -1,6 +1,6 @@
 # Checking the promises of format 8
 A model that wrote none of the code recorded what clients sent and got back while nodes failed, and held the record against the promises.
-**It found that a crash of a tap's only ingress can [lose frames in silence](#what-broke), and alerts with them.**
+**It found that a crash of a tap's only ingress can [lose frames in silence](#what-broke), and alerts with them.** That [was fixed](a-ring-that-outlives-its-process.md#a-wrong-guess-that-any-overlap-will-do), and [some runs were repeated](#after-the-fix).
 
 The runs had six cores of a shared machine, whose load average was 17 to 82, and an optimised debug build. Each run was made once.
 
@@ -106,8 +106,20 @@ All 22 runs of the outside check held, with delays of at most 1.4 and 8.6 s:
 | Overload and counted losses | `ring` 508476, `ring:socket` 286332, `spool_full` 53994, `forged_flood` 843791 |
 | Others | `crash_alone` 34359, `wait_and_repair` 280364, `status_after_outage` 72405 |
 
+## After the fix
+The checker had written these runs for the fixed build. The fix's author started them, once each.
+
+| Run | Seed | Faults | Frames, none lost | Alerts, equal to the reference's | Slowest |
+|---|---|---|---|---|---|
+| Any fault | 82001 | 20 | 463,755 | 1,628 | 13.8 s |
+| Crashes of lone ingresses, with sockets and tags | 82002 | 26 | 678,572 | 1,875 | 3.0 s |
+| Two mirrors, and empty or old disks | 82003 | 22 | 822,372 | 1,671 | 4.7 s |
+| A live upgrade from fa3be70e | 82004 | 11 | 887,684 | 1,647 | 4.7 s |
+
+The judge failed the third, because `seine scale 6` exited with 1 just after two worker nodes had been killed. It said that those which have joined can run only 2, which was true.
+The three runs with twins lost no frame, and `standby_late` and `ingress_storm` held.
+
 ## Not checked
-- **The final build.** The check ended early, to report the loss, so it must be repeated after the fix.
 - Restores, a second founding, pipes, reboots and wrong clocks
 - Two mirrors with a lag at over a few thousand frames a second, and real network cards
 - Overload of the CPU, syslog and HTTP receivers, incidents and silences
