@@ -123,8 +123,8 @@ impl Sightings {
             Some(seen) if !seen.is_watched && whole.end <= until => Finding::Awaited,
             Some(seen) => {
                 // The true copy of their frame may have come before this capture, and this be its twin.
-                let has_watched =
-                    whole.start + NEAR <= theirs.time || seen.first.abs_diff(theirs.time) <= NEAR;
+                let has_watched = whole.start.saturating_add(NEAR) <= theirs.time
+                    || seen.first.abs_diff(theirs.time) <= NEAR;
                 let is_same = has_watched
                     && seen.recurs == theirs.recurs
                     && seen.sighting(0).is_some()
