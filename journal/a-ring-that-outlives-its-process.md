@@ -1,6 +1,6 @@
 # A ring that outlives its process
 
-**The problem.** A killed ingress lost the chunk that it was filling, up to 0.32 s, and every frame until the next one captured (`live/crash-without-*`). Those frames cannot be replaced.
+**The problem.** A killed ingress lost the chunk that it was filling, up to 0.32 s, and every frame until the next one captured (`taps/crash-without-*`). Those frames cannot be replaced.
 
 ## Who keeps the kernel's objects
 | Option | Result |

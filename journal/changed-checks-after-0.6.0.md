@@ -22,22 +22,22 @@ and a visible decoy follows it. Then no response is too many, and the decoy take
 ## Laxer: a case holds now because its check changed
 | Check | Commit | What changed | Verdict |
 |---|---|---|---|
-| `operator/called-off-upgrade-*` | 2407e060 | It required that the spool is sent, or that the old program stops. It now requires a warning, untouched files and a count, and went from `open.txt` to `fixed.txt`. | **Laxer: the frames are still lost.** They are named. It is no case that no program can mend, since [one cure](live-upgrades-from-the-last-release.md) was weighed and not built. It stays a known issue. |
-| `operator/upgrade-beside-a-dead-keeper-*` | 2407e060 | It upgrades from 0.6.0, not 0.5.0, and went to `fixed.txt`. | **Another case.** The wait from 0.5.0 is unchanged, and has no test now. |
-| `live/late-mirror-delays-alerts` | 5424c832 | It judged the soonest of a pair's first five alerts. It sends 45 scans, and judges the soonest of the last five. It also requires every scan and frame. | **Laxer**, and more than it needs: 44 of 45 alerts could be late. In one run the first three took over 2 s, and none after the sixth took over 1.3 s. |
-| `operator/second-cluster-* old` | c2da92d7 | The first cluster's alerts may be hidden while the status says "kept apart". | Laxer in that point, but named, and only after an operator has ordered a second cluster. Founders that start one by themselves now fail it, and no loss is excused. |
-| `rules/upgrade-from-0.1.0-amid-*`, `-splits-*` | 0f6ec733 | They run `seine upgrade`, not the old `down` and a new `up`. | Narrower. The old steps still lose verdicts. `a_switch_after_a_drain_…` and `live-upgrade-loses-* undrained` require that this is named, though neither starts from 0.1.0. |
-| `known/boot-within-*` | 8f38497e | With a wrong clock it required the alert at its true time. It requires no alert, 30 missed frames and advice. | Withdrawn and named. A right clock with no time service now loses its frames too, which `unset` pins. |
+| `upgrades/called-off-upgrade-*` | 2407e060 | It required that the spool is sent, or that the old program stops. It now requires a warning, untouched files and a count, and went from `open.txt` to `fixed.txt`. | **Laxer: the frames are still lost.** They are named. It is no case that no program can mend, since [one cure](live-upgrades-from-the-last-release.md) was weighed and not built. It stays a known issue. |
+| `upgrades/upgrade-beside-a-dead-keeper-*` | 2407e060 | It upgrades from 0.6.0, not 0.5.0, and went to `fixed.txt`. | **Another case.** The wait from 0.5.0 is unchanged, and has no test now. |
+| `delay/late-mirror-delays-alerts` | 5424c832 | It judged the soonest of a pair's first five alerts. It sends 45 scans, and judges the soonest of the last five. It also requires every scan and frame. | **Laxer**, and more than it needs: 44 of 45 alerts could be late. In one run the first three took over 2 s, and none after the sixth took over 1.3 s. |
+| `restores/second-cluster-* old` | c2da92d7 | The first cluster's alerts may be hidden while the status says "kept apart". | Laxer in that point, but named, and only after an operator has ordered a second cluster. Founders that start one by themselves now fail it, and no loss is excused. |
+| `upgrades/upgrade-from-0.1.0-amid-*`, `-splits-*` | 0f6ec733 | They run `seine upgrade`, not the old `down` and a new `up`. | Narrower. The old steps still lose verdicts. `a_switch_after_a_drain_…` and `live-upgrade-loses-* undrained` require that this is named, though neither starts from 0.1.0. |
+| `taps/boot-within-*` | 8f38497e | With a wrong clock it required the alert at its true time. It requires no alert, 30 missed frames and advice. | Withdrawn and named. A right clock with no time service now loses its frames too, which `unset` pins. |
 | `frames_of_one_nanosecond_…` | a28e14a3 | All frames had to keep their time. Each must have the time that a replay of the receipt gives. | Laxer, but listed, and the reference agrees. |
 | `a_key_keeps_its_memory_…` | 9a10307b | It required one window, and failed. It requires two, of the cell alone. | The bound was restated, not lowered. It costs no answer. |
-| `live/crashes-lose-captured-frames socket overflow`, which is new | 40c4b828 | It failed 20 runs of 20 with a ring of 1 MiB, and got one of 16 MiB. | **Its workload changed after it failed.** It still requires drops and an exact count. The small ring loses frames in a crash and counts them as missed. The manual says so, but ingress accepts such a ring, and no test pins that count. The manual's 8 MiB is untested too. |
+| `taps/crashes-lose-captured-frames socket overflow`, which is new | 40c4b828 | It failed 20 runs of 20 with a ring of 1 MiB, and got one of 16 MiB. | **Its workload changed after it failed.** It still requires drops and an exact count. The small ring loses frames in a crash and counts them as missed. The manual says so, but ingress accepts such a ring, and no test pins that count. The manual's 8 MiB is untested too. |
 | `a_receiver_that_never_closes_…` | 38d6ee3b | The known issue's assertion was turned round. | It pins repeats, and never a loss. |
 
 ## Laxer or narrower in other ways
 | Check | Commit | What changed | Verdict |
 |---|---|---|---|
 | `so_does_one_that_would_fill_the_disks` | b2f3c2bb, fa6464ad | Its live tap is gone. `a_tap_spools_such_a_flood_…` requires no refusal and the wire's alerts, once the disks are given room. | **Laxer, and its workload changed.** The wait is on purpose, and named. But the new test drops the spare founders, with which a keeper's disk did overflow. It also drops the default tuning and the simulator's full check. That overflow has no test. |
-| `rules/shedding-cuts-* reversed` | f5f723b9 | It left `open.txt`, and is in no list. `so_does_a_heavy_one_if_all_fragments_are_reversed` must pass. | **Narrower**: no real processes, and the scene passes if no pair is whole. The script was run once on three cores and held, with 681 whole pairs. |
+| `overload/shedding-cuts-* reversed` | f5f723b9 | It left `open.txt`, and is in no list. `so_does_a_heavy_one_if_all_fragments_are_reversed` must pass. | **Narrower**: no real processes, and the scene passes if no pair is whole. The script was run once on three cores and held, with 681 whole pairs. |
 | `clients/pipe-whose-clock-steps-back-*` (2 cases), `-steps-a-little-*`, `lost-pipe-* quiet` | 8a8ce929 | They required a saved alert beside a pipe that stands. `pipe-holds-a-taps-alerts-in-silence` requires a named problem with advice, a provisional alert in 15 s, and the saved one after a seal. | Withdrawn and named, for all four inputs. |
 | `a_quiet_pipe_stays_open_…`, `a_pipe_that_is_quiet_at_first_…`, the outside check's `files_beside` | 8a8ce929 | They require the refusal, the end at the deadline, or the pipe's name in each second. | Withdrawn, and refused or named. Only the promise on delay is excused, and that is checked last, so it masks no other. |
 | `Innocent`, in `has_own_loss` | 5a497d02 | A time in which one writer was only unheard is no loss of its own. | Laxer, and sound. It excuses only a SYN that its client did not follow up, on a tap that lost no frame near it. Such a SYN was already excused with no cut. |
@@ -47,13 +47,13 @@ and a visible decoy follows it. Then no response is too many, and the decoy take
 | `thinning_changes_no_event_of_an_honest_dialogue`, `no_decoy_hides_a_login_…`, `fragments_may_come_in_any_order_…` | 29bbe401 | The first leaves out HTTP on port 443. The second asks for the login, not for equal events. The third compares with whole payloads only where no decoy overlaps. | Narrower. The second gained the long decoy, which was a known issue. |
 | `no_copy_is_kept_of_segments_…` | f997e241 | It measures after the wait. | Narrower: nothing bounds what a forged segment holds in its first 250 ms. |
 | The model of flows | f997e241, 34f38a19 | Its frames have no acknowledgements, so their cuts are gaps at once. | Narrower: the wait for a longer copy has left the model. Cases made by hand cover it. |
-| `live/building-rules-*`, which is open | 38c9d57d | It accepts a refusal of the change, also in its control. | Laxer: it holds if the rules never change. `rules_that_are_not_built_in_time_…` pins the refusal. |
+| `delay/building-rules-*`, which is open | 38c9d57d | It accepts a refusal of the change, also in its control. | Laxer: it holds if the rules never change. `rules_that_are_not_built_in_time_…` pins the refusal. |
 | The unit tests of `dating` | 8f38497e | Two earlier boots of a spool with no notes may overlap. | Narrower, for spools of earlier releases only. |
 
 ## Found as strict
 | Check | Commit | What changed | Verdict |
 |---|---|---|---|
-| `record/prompt-seal-*` | 5e7cce8e | It kills the rings' holders with the writer. | Only the set-up. The old steps were run: with a ring that survives, the advice that it tests never comes. |
+| `taps/prompt-seal-*` | 5e7cce8e | It kills the rings' holders with the writer. | Only the set-up. The old steps were run: with a ring that survives, the advice that it tests never comes. |
 | Seven scripts with a pipe beside a tap, and `a_pipe_that_keeps_giving_old_frames_…` | 8a8ce929 | They announce the pipe, or open it first. One ends tcpdump before it waits. | The same workloads and limits. |
 | The scripts that upgrade live | 0f6ec733, 2407e060 | They start from 0.6.0. One stops and starts its ingress, where it reloaded. | The same verdicts. `upgrade-leaves-a-dropped-*` now requires that `upgrade` passes. |
 | `set-after-an-upgrade-*`, `full-disk-stops-an-upgrade`, and four more that need an earlier format | 2407e060 | They start from another release. | As strict. The first two were also run from their old releases, and held. |
@@ -71,7 +71,7 @@ and a visible decoy follows it. Then no response is too many, and the decoy take
 | `a_refusal_by_itself_…`, `waiting_bytes_are_read_only_if_…`, the SSH script of `thinning` | 8304bf74, 7f4d6c07, 29bbe401 | A lone byte is 1 and not 0, data comes 1 ms after a reset, and a record has a length that SSH allows. | The same assertions. |
 | The helper of `forged`, and `opens_a_saved_slice` | fe7150f4, 34f38a19 | Segments have real acknowledgements, and failures are collected for a second more. A slice of version 1 has no TCP header. | The same assertions. The longer time can only show more failures. |
 | `a_file_that_is_ahead_lets_…` | e28db627 | It reads ten times a second. | The same limits, on truer peaks. |
-| `core/keeper-never-frees-*`, `keeper-that-moved-back-*`, `many-alerts-* incidents small` | 948f05cf, 7371958e | The first waits for the trim and not for a size. The last also requires advice. | As strict. |
+| `overload/keeper-never-frees-*`, `keeper-that-moved-back-*`, `many-alerts-* incidents small` | 948f05cf, 7371958e | The first waits for the trim and not for a size. The last also requires advice. | As strict. |
 | `many_new_patterns_wait_…`, `what_other_programs_take_…` | 38c9d57d, b2f3c2bb | A change is refused at 8 s, and an hour of tight disks costs a file no pair. | They pin the new behaviour from both sides. |
 | `a_packed_file_that_ends_in_zeros_…` | 248f1904 | A whole gzip or bzip2 file with zeros after it is no cut. | It still requires every frame. |
 | Known issues that lost `should_panic` | | The same bodies must pass. | Stricter. |
@@ -97,8 +97,8 @@ The first run of all tests then showed two more that the designs had outdated:
 |---|---|
 | `an_interface_that_is_down_and_frames_that_are_missed_…` | It kills the ring's holder with the ingress, since a crash alone no longer misses a frame. It waits for the count, which now shows a step after the problem. |
 | `streams_with_no_start_in_view_…` | Unknown text had to ship whole. It must now take 64 to 170 bytes a segment, before and after a restart. |
-| `field/one-answer-excuses-a-flood` | Its good answers had no record, and such answers to random names now count as a flood's. They have an address. The rates and verdicts are the same. |
-| `operator/writer-dies-at-the-upgrade-* soon` | It failed once, and is back in `open.txt`. |
+| `verdicts/one-answer-excuses-a-flood` | Its good answers had no record, and such answers to random names now count as a flood's. They have an address. The rates and verdicts are the same. |
+| `upgrades/writer-dies-at-the-upgrade-* soon` | It failed once, and is back in `open.txt`. |
 | The tap drill's `crash-alone` | It requires a counted loss, and failed when there was none. It kills the ring's holder too. |
 | `AppliedOnce`, in 9e6bf6eb | A successor may bring frames up to 0.25 s out of order, if the last writer's ring dropped them. Each still counts once. |
 

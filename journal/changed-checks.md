@@ -21,7 +21,7 @@ None of them showed a bug once it was tightened.
 | `streams_with_no_start_in_view_…` (edb16823) | A first ingress no longer had to thin them. | Any ingress can miss a start, so only ciphertext is left out. | Pinned. Each frame costs under 100 bytes besides what it ships, before and after a restart. |
 | `a_pasted_address_is_found_…` | It compared only the addresses. | The word may be a name too. | It may find no name but itself. |
 | `bench live` and its test | It waited for frames that were not applied after 2 s. | They were called lost. | They are counted as late, and fail the round and the test again. |
-| `live/quiet-tap-sheds-*` (b58eb849) | Its worker was relieved at a lag of 4 s. | A slow machine missed its set-up. | The old workload is back, and `relieved` runs beside it. |
+| `overload/quiet-tap-sheds-*` (b58eb849) | Its worker was relieved at a lag of 4 s. | A slow machine missed its set-up. | The old workload is back, and `relieved` runs beside it. |
 | The drill's `tap-silent` | No case expected `events_withheld`. | Silence is no loss. | `interface-down` expects it, and `tap-silent` that nothing is withheld. |
 | The outside check's `silent_tap` (64013778) | An honest host could be named at any time, if the reference named it. | The same. | Only during the silence and for 1 s after it. All alerts must equal the reference's, which is new. |
 
@@ -158,7 +158,7 @@ Somebody who wrote none of these changes judged each by its diff, and ran only t
 ### Laxer or narrower
 | Commit | Check | What changed | Verdict |
 |---|---|---|---|
-| c8520ff2 | `live/any-never-counts-*` | 90% of the drops must be counted within 12 s, not 2 s. A blind span must be listed at 2 s. | **Laxer on time.** The design needs 2.5 s, and no page promises less. |
+| c8520ff2 | `taps/any-never-counts-*` | 90% of the drops must be counted within 12 s, not 2 s. A blind span must be listed at 2 s. | **Laxer on time.** The design needs 2.5 s, and no page promises less. |
 | 13d87d39 | [75 cases became scenes](retired-scripts.md) | Each was read against its script. | The faults, times and limits are kept, and most verdicts are stricter. **Narrower**: they have no sockets, signals or files, and work takes no time. Six were never seen to fail. |
 | b7c22c97 | The generator's honest IMAPS clients | Each account has one length of login. | **An easier workload**, changed after a seed had failed. The old device was wrong, since it changed its password's length at each try. An honest client with five lengths is still named. |
 | a8df08f5, 1e4378f3 | `Whole` | It excuses a counted gap amid equal frames that ends at a restart. | **Laxer**, and changed after seed 93002494 had failed. The same loss was excused while it had no count. At first it also excused a standby on the writer's own interface, and no longer does. |
@@ -173,7 +173,7 @@ Somebody who wrote none of these changes judged each by its diff, and ran only t
 ### Found laxer, and mended
 | Commit | Check | What was wrong | Mended in |
 |---|---|---|---|
-| dc2fd8cd | `operator/full-disk-leaves-*` | Its race moved to `open.txt`. | c8520ff2 put it back unchanged, after the fix in ba9bb3e6. |
+| dc2fd8cd | `keepers/full-disk-leaves-*` | Its race moved to `open.txt`. | c8520ff2 put it back unchanged, after the fix in ba9bb3e6. |
 | 13d87d39 | `the_tap_of_the_answers_restarts_…` | The script's case killed the ingress for 6 s. The scene stopped and started it. | d5310484 plays both. |
 | 8181d18b | Four tests of thinning in Redis | They left port 6379. | 344358ba has both ports. |
 
@@ -217,10 +217,10 @@ A model that wrote none of the product's code judged each by its diff. It wrote 
 ### Laxer or narrower
 | Commit | Check | What changed | Verdict |
 |---|---|---|---|
-| cf8541eb | `clients/killed-pipe-*` | A second ingest starts before the frames are looked for, and they must be accepted, not only counted. | Stricter in its verdict. **Narrower**: until that start they are still in no count. |
+| cf8541eb | `files/killed-pipe-*` | A second ingest starts before the frames are looked for, and they must be accepted, not only counted. | Stricter in its verdict. **Narrower**: until that start they are still in no count. |
 | b6f9f317 | `known_issue_empty_founders_…` | It asks whether a second cluster takes a source, not whether it is founded. | The old fault is tested and holds, but a second cluster is still founded and then gives way. What is left is listed as a limit, though [a command to found a cluster would end it](known-issues-of-0.5.0.md#limits-that-were-refuted). |
 | 54582a0f | The generator's `carrier` mix | Its long flows have handshakes. | **An easier workload** for ingress, so figures of it compare only on the same frames. Two tests lost their flows with no start, and 0399b9b2 gave them back. |
-| a1f66ba5 | `core/power-fails-*`, which is new | The log must begin with the earlier alerts, not equal them. | Right for its new workload, whose accepted frames raise more. It does not check those. |
+| a1f66ba5 | `keepers/power-fails-*`, which is new | The log must begin with the earlier alerts, not equal them. | Right for its new workload, whose accepted frames raise more. It does not check those. |
 
 ### As strict, or stricter
 | Commit | Check | Verdict |
@@ -390,7 +390,7 @@ A model that wrote none of the changes judged those up to 46754cc2 by their diff
 | e0cefd45 | `a_tap_that_starts_just_as_…` (new) | Its cuts last 0 to 1 s, not 1 to 1.6 s. | Easier, until 684f154e gave the old cuts back. |
 | 3ab5e854 | The simulator's taps | Each has 2 MiB of memory for whole frames, as the product now has 192. | Narrower, until 684f154e let half of the ingresses lack it. |
 | 002ac279 | `nor_does_a_long_decoy_…` | Its 13 cases gained 1,000 bytes of padding. | Narrower, until 46754cc2 gave the old inputs back. |
-| f20b3d4b | `rules/shedding-cuts-*` | It was open, and was deleted. `an_overload_sheds_whole_pairs_…` must pass instead. | **Narrower**: no real processes. Under 15 of 1,500 pairs may be cut, where it was 100 of 12,000. |
+| f20b3d4b | `overload/shedding-cuts-*` | It was open, and was deleted. `an_overload_sheds_whole_pairs_…` must pass instead. | **Narrower**: no real processes. Under 15 of 1,500 pairs may be cut, where it was 100 of 12,000. |
 | b48c37d7, e0cefd45 | Three new tests of listed contacts and lost starts, a random case of the latter, and two new tests of equal frames | The first four are expected to fail, and the last two are deleted. | Deliberate: their fixes were undone. |
 | 206c09f4, 94028eee | `second-cluster-*`, `a_founder_with_an_old_folder_…` | Founders that wait take no traffic. The authority recalls its grants. | Deliberate. A second cluster that runs is the open case `old`. |
 | e5528364, 002ac279, 19b23d05 | Known issues of syslog, TLS, swapped queries, a server's side, slews and a reboot | They must pass. | Stricter. The first four each leave a narrower known issue. |
@@ -401,7 +401,7 @@ A model that wrote none of the changes judged those up to 46754cc2 by their diff
 | 94028eee, e0cefd45, 7dad12bd, 28321550, eba0aa83 | Five scripts | New variants, another slow clock, and an early end at a breach. | As strict. |
 
 Every case that was in `fixed.txt` is still there, though two were open from 0980686a to 96ddf082. Six open cases joined it.
-As before, six scripts are in neither list: the three `record/load*.py`, `clients/forgotten-files-*`, `clients/rule-history-*` and `live/large-central-table-*`.
+As before, six scripts are in neither list: the three `load/load*.py`, `delay/forgotten-files-*`, `commands/rule-history-*` and `delay/large-central-table-*`.
 
 The documents promise less than at ad885300 in these places:
 
@@ -426,7 +426,7 @@ A model that wrote none of the changes judged those up to 9ba59f5b by their diff
 | d0bb9efb | `without_keys_only_an_actors_first_alert_…` | Its later alerts no longer pass for repeats. | **Laxer** on repeats, on purpose: the guess lost new alerts. It now requires that one is counted. |
 | 4a07f2d4, 5624d46c | `a_password_key_outlives_…`, `a_fin_or_a_reset_settles_…`, and two tests of `events_as_rules_change` | A login, a close or the end comes 100 ms later. | **Laxer** in time, on purpose: a flow with no SYN waits. They no longer cover a close or a second login within that wait. |
 | 5624d46c | The tests of `starts.rs`, and of a late handshake (new) | Their longest lag is 99 ms, not 240 or 200. | Narrower, on purpose: the wait was cut to 100 ms. Longer lags remain known issues. |
-| eaaec99f | Two scenes of a mirror that stops, and `live/second-link-*` (new) | The scenes are deleted, and the script moved to `open.txt`. | Deliberate: their fix was undone. `live/silent-mirror-*` is open in the scenes' place. |
+| eaaec99f | Two scenes of a mirror that stops, and `taps/second-link-*` (new) | The scenes are deleted, and the script moved to `open.txt`. | Deliberate: their fix was undone. `taps/silent-mirror-*` is open in the scenes' place. |
 | 9ba59f5b | `writer-dies-* soon` (new in the lists) | It moved from `fixed.txt` to `open.txt`. | It need no longer pass: the fix does not always hold. |
 | 55987fcd | `a_node_that_stands_still_gets_…` | Its nodes are 50% busy, not idle. | Deliberate: shards count alike below 25%. The same assertion. |
 | cd28b376 | `a_refusal_by_itself_counts_…` | A bare handshake proves no client. One with data does. | Deliberate, and held from both sides. |
@@ -442,7 +442,7 @@ A model that wrote none of the changes judged those up to 9ba59f5b by their diff
 | 1679f92a | `datagrams_that_are_read_…` (new) | With no room, even a few flows must be refused. | Deliberate, and the old assertion stays. |
 | 8c62b0fd, 7f56639b, 8eac7776, 6c72ed9b | The models of rejoining, rigs, and tests whose calls changed | New interfaces and shared functions. | As strict. |
 
-Of the laxer checks of the section before, the 4 KiB of a /64 is back only as a known issue. `rules/shedding-cuts-*` is back only as the open case `reversed`, so its plain case is **not back**.
+Of the laxer checks of the section before, the 4 KiB of a /64 is back only as a known issue. `overload/shedding-cuts-*` is back only as the open case `reversed`, so its plain case is **not back**.
 Every case that was in `fixed.txt` is still there, and four open cases joined it: `writer-dies-* 0.4`, and `accepted-work-*` with `instant`, `lost` and `shed`.
 Its `pipe` and `incidents` are still in `open.txt`, though the README no longer names them. No earlier script was edited, nor was `needs.toml`.
 

@@ -1,6 +1,6 @@
 # A loss excuses only a login whose request was not seen
 
-**The problem.** After a one-way tap was retired, none of ten SSH guessers on another tap's remote mirror was named (`record/retired-tap-*`). 6cdc6deb named them.
+**The problem.** After a one-way tap was retired, none of ten SSH guessers on another tap's remote mirror was named (`logins/retired-tap-*`). 6cdc6deb named them.
 
 The blind spots *inferred* that a login's client side was missing, from an empty user and `spoofable`. SSH never shows a user, and everything on an unnamed remote mirror is `spoofable`.
 

@@ -24,7 +24,7 @@ with their data in memory. Each ran for one to two minutes, mostly at 1 to 45 kp
 | Work on speed changes no answer | `detect` against that of 12902bc0, on 171,806 alerts of generated and captured traffic | Held |
 
 ## Runs on the final code
-The named cases are of [the outside check](../testing/outside/README.md), and the scripts are in `testing/bugs/record`. Delays are the slowest when healthy and in recovery, in seconds.
+The named cases are of [the outside check](../testing/outside/README.md), and the scripts are in `testing/bugs/load`. Delays are the slowest when healthy and in recovery, in seconds.
 
 | Run | Seed | Frames | Lost, and counted | Alerts | Delays |
 |---|---|---|---|---|---|

@@ -27,7 +27,7 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | kept | New: a second restore founds an empty cluster | fixed | `an_earlier_restore_…` |
 | kept | Caused by earlier fixes: `file-ingested-after-a-restore-saves-*`, `one-slow-clock-beside-*`, `list-cannot-be-loaded-*`; L24 | fixed. Alerts that earlier formats dropped have no keys. | Their scripts |
 | kept | `sliding-count-*` | fixed; open, tried, for a count in another tier than its alert | `known_issue_a_count_that_slides_` |
-| kept | J1 | fixed at any age if the authority or a client that recalls speaks first; argued impossible otherwise. A permit that lapsed was built and undone. | `the_authority_recalls_`, `operator/second-cluster-*` |
+| kept | J1 | fixed at any age if the authority or a client that recalls speaks first; argued impossible otherwise. A permit that lapsed was built and undone. | `the_authority_recalls_`, `restores/second-cluster-*` |
 | kept | X18, J17, readers/api-reader-without-a-mark-* | fixed for `seine restore`, marked copies and a running console; impossible for unmarked copies | `a_bare_offset_does_not_`, `known_issue_later_keepers_` |
 | kept | J3, J4, J7, J13 | impossible, and read again. A short alert log is named. | `an_alert_log_that_comes_back_short_` |
 | kept | J5, J6, L8; by reading J60, L34, L33's layout | no bug. L33's GRE keys are impossible. | `a_power_loss_while_groups_are_founded_` |
@@ -59,31 +59,31 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | running | new: one-tight-disk-holds-every-reshape (a regression of the fixes) | fixed | `a_reshape_does_without_a_keeper_whose_disk_is_tight` |
 | running | J8 | no bug: there is no majority |  |
 | running | J9, X1 | impossible, by the design review |  |
-| running | J11 | no bug: the plain script held in 30 of 30 runs | `operator/removed-founder-*` |
+| running | J11 | no bug: the plain script held in 30 of 30 runs | `restores/removed-founder-*` |
 | running | `upgrade-beside-*`, X17 | `seine upgrade` refuses. Across machines, and for a sudden reboot, impossible: a second reader failed to refute that. The script still fails. | `an_upgrade_stops_nothing_beside_` |
 | running | `idle-taps-*`, J66 | fixed for 160 taps; 256 were not tried | `a_long_wait_has_fewer_probes_` |
 | running | `many-alerts-* incidents`, J68 | the script holds; open, tried, for a million actors (265 of 256 MiB) | `the_most_incidents_fit_` |
 | running | `half-empty-disks-*`, `hot-scanner-stalls-*`, `others-files-*`. New: a rebuild, a list or alerts fill the disks; three loads at once. | fixed | In their files |
 | kept | Caused by L10's fix: an old disk could vote. New: keepers that moved and came back vouched for one. | [fixed](bugs/hearsay-lets-an-old-disk-vote.md); the second not where a disk was full | `hearsay_is_safe_only_if_`, `operator/keeper-that-moved-back-*` |
 | kept | New: credentials after a restore (4), new alerts dropped after a restore of format 6, two restores, a config's `false`, a crowd's blanks | fixed | In their files |
-| kept | New: attempts and `first_seen` of captures that are read again after a restore | fixed in part; the rest is open, not tried | `operator/restore-counts-reread-*`, `operator/restore-leaves-other-days-*` |
+| kept | New: attempts and `first_seen` of captures that are read again after a restore | fixed in part; the rest is open, not tried | `restores/restore-counts-reread-*`, `restores/restore-leaves-other-days-*` |
 | running | L10, J12, J73, J86, J92, J95, J65's memory. New: a small keeper, a shrinking disk, a missing witness, probes with no leader. | fixed. J12 is impossible with one replica. | In their files |
-| running | J62, J63, J79, J88 | fixed in c8f49464. One try did not show J63. | `core/reshapes-pass-*` |
-| running | One ledger of memory | in part: all limits come from one, with the measured size, but buffers reserve nothing | `memory_that_no_charge_explains_`, `core/accepted-work-*` |
+| running | J62, J63, J79, J88 | fixed in c8f49464. One try did not show J63. | `overload/reshapes-pass-*` |
+| running | One ledger of memory | in part: all limits come from one, with the measured size, but buffers reserve nothing | `memory_that_no_charge_explains_`, `overload/accepted-work-*` |
 | running | J10 | argued impossible | `a_shard_that_spins_anywhere_` |
 | running | J74, J23; J24 where a flood is the load | fixed on busy workers. Open, tried: slow keepers, a missing tap, a worker that runs in fits. Not tried: unpaced pipes, and refusing the rest of encrypted flows first. | `alerts_are_on_time_at_the_onset_`, `known_issue_a_pipes_alerts_` |
 | running | J75, J78, J80-82, L6 | need faster code | For J75, J78 and J81 |
-| running | J85, J65's delay, J70's stall | fixed, the first two only with spare CPU | `live/building-rules-*`, `an_instant_of_very_many_updates_` |
-| running | L7, L23, L29, L31's moved keeper | no bug: real attempts did not show them. L23 showed only when a harness's shell ended amid a pause. | `live/building-rules-* lists` for L7 |
-| running | J70's memory | fixed for files and pipes | `core/accepted-work-* instant` |
+| running | J85, J65's delay, J70's stall | fixed, the first two only with spare CPU | `delay/building-rules-*`, `an_instant_of_very_many_updates_` |
+| running | L7, L23, L29, L31's moved keeper | no bug: real attempts did not show them. L23 showed only when a harness's shell ended amid a pause. | `delay/building-rules-* lists` for L7 |
+| running | J70's memory | fixed for files and pipes | `overload/accepted-work-* instant` |
 | running | New: a node that is left with most shards, one that runs in fits, a busy flow taken for a flood, placement by name, starved leaders, a burst that spins. | fixed | In their files |
-| running | J64, J69. New: a small disk that fills with journal. | open, not tried | For J64, and `core/keeper-never-frees-*` |
+| running | J64, J69. New: a small disk that fills with journal. | open, not tried | For J64, and `overload/keeper-never-frees-*` |
 | running | The rest of L31 | no bug, by one run and by reading | |
 | delivery | deploy/retention-hides-another-clusters-log (plain, api, http) | fixed | `places::retention_hides_*` |
 | delivery | readers/from-past-the-end-*, L16 | fixed | `places::an_offset_past_the_end_*` |
 | delivery | readers/relay-that-sent-nothing-*, readers/api-refuses-a-reader-* | fixed | `places::a_restore_stops_exactly_*` |
 | delivery | readers/syslog-that-hangs-up-early-* | fixed | `syslog::tests`, `receivers::a_proxy_confirms_*` (needs HAProxy) |
-| delivery | clients/slow-syslog-* | fixed | `syslog::tests::one_that_reads_for_longer_*` |
+| delivery | delivery/slow-syslog-* | fixed | `syslog::tests::one_that_reads_for_longer_*` |
 | delivery | readers/slow-http-*, readers/http-413-* | fixed | `outbox::tests` |
 | delivery | readers/stdout-on-a-socket-* | fixed | `stdout::a_socket_confirms_*` |
 | delivery | readers/two-accounts-* | fixed | `target::each_account_*` |
@@ -95,7 +95,7 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | delivery | deploy/list-in-a-config-*, one-reshape-flag-*, provisional-true-*, restore-ignores-seine-dir | fixed | `config::tests` (every flag, and every pair) |
 | delivery | Leads on config: section against top, `rule = []`, `workers` with no line, `[forward] ca` | fixed | `config::tests` |
 | delivery | manual/node-reads-its-piped-tokens-twice; lead: zero-filled tokens | fixed | `gate::tests` |
-| delivery | deploy/bad-renewal-* | fixed | `http::a_bad_renewal_*`, `operator/late-first-start-*` |
+| delivery | deploy/bad-renewal-* | fixed | `http::a_bad_renewal_*`, `restores/late-first-start-*` |
 | delivery | Leads: 16 long polls, `wait=61`, second `since` | fixed | `http::waiting_readers_*` |
 | delivery | Lead: 2xx whose body reports errors | fixed | `http::an_answer_confirms_*` |
 | delivery | Lead: syslog peer that reads all and resets | fixed | `syslog::tests::one_that_answers_each_end_*` |
@@ -113,7 +113,7 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | delivery | Leads: `--ca` with a CA:TRUE certificate; `grant --out` on a doubled keeper | the message and the runbook now say what to do | `a_certificate_with_openssls_` |
 | delivery | Lead: no expiry metric for an ingress or forwarder | open, not tried |  |
 | delivery | New: failures in other JSON, a syslog machine that is off, dropped withdrawals | fixed; the second not for a forwarder that starts in the outage | In their files |
-| delivery | New: provisional alerts stay open after a restore | open, not tried | `clients/restore-leaves-provisional-*` |
+| delivery | New: provisional alerts stay open after a restore | open, not tried | `restores/restore-leaves-provisional-*` |
 | answers | handshake-inside-a-strangers-tunnel | fixed | flow `proofs::` |
 | answers | sibling: forged refusals borrow a proof | fixed | `forged_refusals_neither_*` |
 | answers | ssh-banner-in-a-syn | fixed | flow `early_data::` |
@@ -181,7 +181,7 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 | frames | J20, J21, J25 | narrowed in c8f49464; not touched. `releases::` opens 6cdc6deb's samples (25 of 25) | existing |
 | frames | X2, X12 | fixed for announced sources, and for a tap that was lately stopped; impossible for others. Both scripts still fail. | `a_stopped_tap_that_starts_again_` |
 | frames | X3 | the loss has an upper bound. Counting from a silence was built and undone. The script still fails. | `the_frames_that_a_takeover_` |
-| frames | X7 | fixed, but for a tap that is only silent | `live/lost-answers-*`, `nor_does_one_that_drops_` |
+| frames | X7 | fixed, but for a tap that is only silent | `verdicts/lost-answers-*`, `nor_does_one_that_drops_` |
 | frames | J18, J22, J29, J32, J36, J93, J100, the lapse of `frames_missed`. New: four on `expect`, five on spools, a handover at a leap. By reading, L14. | fixed. J29 is impossible in the tunnel's own name. | In their files |
 | frames | `first-start-in-*`; J19 on light taps. New: zeros in packed files, a quiet lz4 pipe, a buffer that ends between frames. | fixed | In their files |
 | frames | X4-6, X9, X11, X13, X14, X16, J30, a pipe that is held or lost | [argued impossible](bugs/rows-on-frames-that-need-no-change.md) | existing |
@@ -202,9 +202,9 @@ Each fix has its file in [bugs](bugs), named like its script. [Second readers](l
 ## Checks that had become easier
 | Check | Now |
 |---|---|
-| `clients/lost-pipe-holds-*` | Its first form is `saved`, an open bug. Every form counts an alert that never comes. |
-| `live/quiet-tap-sheds-*` | Its first form is `unrelieved`. It compares alerts once the cluster has caught up, since 3 of 27 runs compared too soon. |
-| Plain `operator/removed-founder-*`, and the six cases whose scenes never failed | In `fixed.txt` again |
+| `delay/lost-pipe-holds-*` | Its first form is `saved`, an open bug. Every form counts an alert that never comes. |
+| `overload/quiet-tap-sheds-*` | Its first form is `unrelieved`. It compares alerts once the cluster has caught up, since 3 of 27 runs compared too soon. |
+| Plain `restores/removed-founder-*`, and the six cases whose scenes never failed | In `fixed.txt` again |
 | `lib/skew.c` | Replaced by the outside check's clock, which also shifts the stamps of an eBPF ring. |
-| `live/any-never-counts-*` | It runs alone, and still allows 12 s. |
+| `taps/any-never-counts-*` | It runs alone, and still allows 12 s. |
 | The others in [the list](changed-checks.md) | Not looked at |

@@ -36,7 +36,7 @@ which points to the machine, but no quiet run has shown that. Memory grows with 
 
 | Other runs | Result |
 |---|---|
-| `live/rule-change-stalls-on-a-long-list.py`, twice | Alerts took up to 1.19 and 1.35 s from their packets. |
+| `delay/rule-change-stalls-on-a-long-list.py`, twice | Alerts took up to 1.19 and 1.35 s from their packets. |
 | Rules with 600,000 new addresses, applied every 9 s | A keeper's peak was 187 MiB after 8 changes, and about 270 MiB from the 13th to the 16th. With 0.5.0 it was 2,192 MiB after 8. |
 | That command itself | 5.3 to 8.1 s, against 3.7 to 6.0 s for 0.5.0's release build. It still compiles the whole text, to name mistakes by their lines. |
 | A keeper and a worker node killed amid the upload of 2 million entries | The load ended, and the alerts equalled the reference's. |

@@ -18,7 +18,7 @@ The runs had six cores of a shared machine, whose load average was 17 to 82, and
 | An upgrade loses no frame and no verdict | [Upgrading](../docs/upgrading.md) | All of the above, across a drain and a switch from fa3be70e |
 
 ## The scripts
-`load.py`, `load-files.py` and `load-local.py` are in `testing/bugs/record`, and the named cases are those of `testing/outside/check.py`. Two more are not in the repository:
+`load.py`, `load-files.py` and `load-local.py` are in `testing/bugs/load`, and the named cases are those of `testing/outside/check.py`. Two more are not in the repository:
 
 - **`load+`** is `load.py` with the checks of totals and planted attacks, and these additions. `i_crash` kills a tap's only ingress for up to 8 s, `i_frozen` pauses it first, and neither may lose a frame.
   `addr=` gives interfaces an address, `tag=1` puts one or two VLAN tags on half of the numbered frames, and `upgrade=` begins on fa3be70e.

@@ -54,7 +54,7 @@ really spends its time on packets. An overload of the keepers is therefore as la
 Refusing first what no rule would miss, such as the rest of encrypted flows, was not built. The figures so far are all from the simulator. On real processes with starved workers and a keeper killed, alerts took [17 to 31 s](promise-check-of-reshapes-and-backups.md#finds).
 
 ## Why it was taken out
-`live/quiet-tap-sheds-on-time.py` failed in two ways. Both causes were found by reading, and neither run was reproduced.
+`overload/quiet-tap-sheds-on-time.py` failed in two ways. Both causes were found by reading, and neither run was reproduced.
 
 | Refused | Likely cause | What to try |
 |---|---|---|

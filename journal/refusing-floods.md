@@ -53,7 +53,7 @@ Memory that filled with no flood to blame cost every source alike. Now those who
 and a limit of 8 MiB, an innocent source in the simulator still lost 2,703 frames. With the gap it lost 1,000 at 16 MiB, and none at 20, 24 or 28 MiB. So state that grows by a tenth of the limit before control's figures show it can still cost every source.
 
 ## A small keeper
-`core/reshapes-pass-the-memory-limit.py` pauses each node during reshapes under a flood, with `--memory 330MiB`. I had guessed at waiting updates. But `heaptrack` showed a peak of 100 MiB
+`overload/reshapes-pass-the-memory-limit.py` pauses each node during reshapes under a flood, with `--memory 330MiB`. I had guessed at waiting updates. But `heaptrack` showed a peak of 100 MiB
 in a keeper whose allocator held 284. A keeper has a thread for each replica, and mimalloc gives each thread a page for each size, which one block keeps resident.
 
 | Change | The largest keeper's peak in MiB, each run |

@@ -4,7 +4,7 @@ page's 200 became a guesser's break-in. IMAP, Redis, SMB and LDAP each had a que
 
 | Option | Outcome |
 |---|---|
-| No success for the rest of the connection | `field/http-gap-ends-all-successes.py` records it: a proxy is named for its users' typos, and a break-in is missed. |
+| No success for the rest of the connection | `logins/http-gap-ends-all-successes.py` records it: a proxy is named for its users' typos, and a break-in is missed. |
 | A field `uncertain` on `login_succeeded` | Rules that were written before it would take false successes for real. |
 | Read Redis whole until its login is settled | A source sees one direction, so it would ship the data of every connection. |
 | A timer of 1 s after the last reply | Not built. POP3 servers delay a refusal for longer, and the reply to USER would then pass for that to PASS. |

@@ -34,23 +34,23 @@ that no alert was read more than 14 s after its timestamp. The last column names
 | `record/election-forgets-a-standby-that-is-cut-off` | | `standbys::the_writer_restarts_with_controls_leader_while_the_standby_is_cut_off` | None missing | Whole | gap |
 | `record/restart-passes-a-displaced-writer` | | `standbys::the_standby_takes_over_and_restarts_while_the_writer_is_cut_off` | None missing, no frame missed | Whole | gap |
 | `record/leaving-standby-ousts-a-sound-writer` | `two`, `two old`, `two untied` | `standbys::a_new_standby_is_stopped_while_the_writer_is_cut_off` | None missing | Whole | gap |
-| `record/stopped-standby-variants` | only `heir` | `standbys::a_standby_is_stopped_while_a_writer_that_began_as_a_standby_is_cut_off` | None missing or extra, an exit in 12 s | Whole, and that exit | farewell |
+| `taps/stopped-standby-variants` | only `heir` | `standbys::a_standby_is_stopped_while_a_writer_that_began_as_a_standby_is_cut_off` | None missing or extra, an exit in 12 s | Whole, and that exit | farewell |
 | `record/writer-yields-to-a-standby-that-leaves` | | `standbys::the_writer_wakes_just_as_a_stopped_standby_has_taken_over` | None missing | Whole | ousted |
 | `record/rule-change-spoils-a-cut-standbys-frames` | | `standbys::a_rule_comes_to_read_more_and_the_writer_dies_while_the_standby_is_cut_off` | No scan missing | Whole. Of the applied rules it has only the pattern. | whole |
-| `record/stale-rules-take-over-from-a-sound-writer` | plain | `standbys::an_ingress_returns_with_stale_rules_beside_a_sound_writer` | No scan missing, no frame refused | Whole, with the same pattern | not seen |
-| `record/stale-rules-take-over-from-a-sound-writer` | `outage` | `standbys::an_ingress_starts_in_an_outage_without_the_rules_beside_a_sound_writer` | The same | The same | not seen |
-| `record/standby-restarted-in-an-outage-never-takes-over` | | `standbys::a_standby_that_restarted_in_an_outage_gives_alerts_after_the_writers_death` | Saved or provisional time goes on in 30 s | The same | not seen |
+| `taps/stale-rules-take-over-from-a-sound-writer` | plain | `standbys::an_ingress_returns_with_stale_rules_beside_a_sound_writer` | No scan missing, no frame refused | Whole, with the same pattern | not seen |
+| `taps/stale-rules-take-over-from-a-sound-writer` | `outage` | `standbys::an_ingress_starts_in_an_outage_without_the_rules_beside_a_sound_writer` | The same | The same | not seen |
+| `taps/standby-restarted-in-an-outage-never-takes-over` | | `standbys::a_standby_that_restarted_in_an_outage_gives_alerts_after_the_writers_death` | Saved or provisional time goes on in 30 s | The same | not seen |
 | `record/standby-stopped-in-an-outage-holds-a-later-restart` | | `standbys::a_standby_that_was_stopped_in_an_outage_holds_no_later_restart` | Saved time goes on in 20 s | The same | neighbours |
 | `record/lost-standby-is-no-problem` | | `standbys::a_standby_that_is_cut_off_is_a_problem` | After 15 s it is counted, or any problem is named | It is not counted, and a problem names its tap | unnamed |
 | `record/young-capture-spoils-a-takeover` | plain, `standby` | `standbys::the_writer_of_a_quiet_tap_is_paused_while_either_capture_is_young` | None missing | Whole | gap |
-| `record/young-standbys-that-die-in-turn-make-alerts-late` | | `standbys::young_standbys_that_die_in_turn_make_no_alert_late` | Saved time is never 15 s old | The same | not seen |
+| `delay/young-standbys-that-die-in-turn-make-alerts-late` | | `standbys::young_standbys_that_die_in_turn_make_no_alert_late` | Saved time is never 15 s old | The same | not seen |
 | `record/link-down-passes-a-standby-that-is-away` | plain | `mirrors::the_writers_link_flaps_while_the_standby_is_cut_off` | None missing | Whole | gap |
 | `record/link-down-passes-a-standby-that-is-away` | `outage` | `mirrors::both_links_flap_in_turn_in_an_outage` | None missing | Whole | gap |
 | `record/stop-after-a-link-down-gives-up-a-standby` | | `mirrors::the_writer_is_stopped_after_such_a_flap` | None missing | Whole | gap |
 | `record/standby-that-fills-a-gap-writes-past-its-own` | | `mirrors::flaps_that_overlap_in_an_outage_cost_only_the_chunks_that_both_lack` | As many frames as the writer saw | The same | gap |
 | `record/standby-whose-link-is-down-ousts-the-writer` | | `mirrors::a_standby_whose_link_stays_down_is_heard_first_after_an_outage` | As many frames as the writer saw | Whole | ousted |
 | `live/blind-standby-relieves-writer` | | `mirrors::the_writer_is_paused_beside_a_standby_whose_link_was_never_up` | None missing, no frame lost | Whole, and the writer is not started again | gap |
-| `live/standby-takes-a-starting-tap-and-loses-frames` | | `mirrors::standbys_that_start_a_moment_before_their_writers_cost_no_frame` | No frame given up, in three rounds of six taps | Whole, in nine rounds. The standbys lead by 0, 5 and 50 ms. | not seen |
+| `taps/standby-takes-a-starting-tap-and-loses-frames` | | `mirrors::standbys_that_start_a_moment_before_their_writers_cost_no_frame` | No frame given up, in three rounds of six taps | Whole, in nine rounds. The standbys lead by 0, 5 and 50 ms. | not seen |
 | `live/restart-while-reply-link-is-down-names-clients` | `crash` | `mirrors::the_tap_of_the_answers_restarts_while_its_link_is_down_and_no_client_is_named` | No alert | The same, and also after SIGTERM | link, after SIGTERM |
 | `live/restart-refuses-first-second` | | `restarts::an_ingress_that_is_started_again_at_once_loses_none_of_its_first_second` | No frame refused, each scan from 0.15 s after the gap named | The same | hold |
 | `live/crash-in-an-outage-withholds-a-whole-scan` | | `restarts::a_crash_in_an_outage_withholds_no_scan_that_was_watched_to_its_end` | The scan is named | The same | silence |
@@ -58,7 +58,7 @@ that no alert was read more than 14 s after its timestamp. The last column names
 | `record/election-restarts-the-wait-for-a-dead-tap` | plain, `rolling` | `waits::the_wait_for_a_dead_tap_does_not_start_again_at_an_election` | 1 s before, 15 s after | The same, and each scanner is named | untimed |
 | `record/second-dead-tap-doubles-the-wait` | | `waits::a_second_dead_tap_does_not_double_the_wait` | 15 s | The same, and each scanner is named | first and untimed |
 | `known/long-pause-loses-the-taps-frames` | | `waits::one_of_two_taps_is_paused_for_45_seconds` | None missing or extra | Whole | leave |
-| `known/silent-reply-tap-hides-scanners` | | `waits::a_tap_of_answers_that_has_nothing_to_carry_hides_no_scanner` | None missing or extra | Whole | not seen |
+| `verdicts/silent-reply-tap-hides-scanners` | | `waits::a_tap_of_answers_that_has_nothing_to_carry_hides_no_scanner` | None missing or extra | Whole | not seen |
 | `record/control-outage-ends-a-tap-as-ahead` | | `waits::control_has_no_quorum_for_36_seconds_while_a_journal_elects_a_leader` | None missing, no exit | Whole, no exit | ahead |
 | `record/tap-started-in-outage-loses-its-spool` | | `waits::a_tap_starts_while_both_are_cut_off_and_returns_last` | None missing | Whole | hold |
 | `live/tap-started-in-outage-loses-spool` | | `waits::two_taps_start_in_an_outage_and_are_heard_a_second_after_its_end` | None missing, no frame refused | Whole | hold |
@@ -125,7 +125,7 @@ Of the 64 successors, 58 failed with one.
 | totals | A leader uses only the totals that it has heard. |
 
 **Where a successor passed** a change near its bug, its script was run once on a program with that change: 16 pairs of a script and a change, some with changes that failed nothing and are not listed. In 15 the script held too.
-The other was `record/slow-syncs-misdate-*`, with held-up readings of the clocks taken for prompt ones. Saving a keeper's map takes no time in the simulator, so the scene
+The other was `taps/slow-syncs-misdate-*`, with held-up readings of the clocks taken for prompt ones. Saving a keeper's map takes no time in the simulator, so the scene
 could not show that bug. The script was put back, and the scene deleted. Five of the six successors that were not seen to fail are among those 15. The sixth,
 `a_tap_of_answers_…`, pins a mechanism that was deleted, and nothing was tried.
 The scripts of all six are back in `fixed.txt`, and each held in 30 of 30 runs.
@@ -138,6 +138,6 @@ the scenes take for granted:
 
 | Script | Shows on real processes |
 |---|---|
-| `record/keeper-cut-from-another-group-*`, `record/short-cut-clogs-*`, `record/standby-of-a-file-*` | Cuts that need a relay |
-| `record/stopped-standby-variants reset`, `record/stopped-standby-after-a-crash-*`, `record/standby-stopped-in-outage-*` | Standbys, SIGTERM, and that one ingress can tell that another has ended |
-| `record/writer-outruns-*`, `live/standby-never-takes-over-*` | Links that go down |
+| `delay/keeper-cut-from-another-group-*`, `delay/short-cut-clogs-*`, `files/standby-of-a-file-*` | Cuts that need a relay |
+| `taps/stopped-standby-variants reset`, `delay/stopped-standby-after-a-crash-*`, `taps/standby-stopped-in-outage-*` | Standbys, SIGTERM, and that one ingress can tell that another has ended |
+| `taps/writer-outruns-*`, `taps/standby-never-takes-over-*` | Links that go down |

@@ -14,7 +14,7 @@ Every full packet of such a tunnel was lost.
 
 ## The join
 A later fragment whose source has not seen the first is a *stray*. It also goes into one common slice of the batch, which every shard reads. No shard waits for another, and checkpoints and replays need no change.
-Both `rules/tunnel-fragments-are-lost.py` and `rules/split-tunnel-hides-full-packets.py` then got their alerts, and in the second a cluster agreed with the reference.
+Both `verdicts/tunnel-fragments-are-lost.py` and `verdicts/split-tunnel-hides-full-packets.py` then got their alerts, and in the second a cluster agreed with the reference.
 
 These are single runs of 20,000 datagrams of noise, on a local cluster with 64 shards and a busy machine. The script is `rules/price-of-split-tunnels.py` on that branch. Each cell has before, chosen and joined.
 

@@ -42,18 +42,18 @@ All on 32 cores. A load is that of the machine, with other work beside the tests
 ## Cases that failed by chance
 | Case | Cause | Since then |
 |---|---|---|
-| `live/waiting-successor-costs-*` | Not traced. A tap refused frames, with 40 scripts at once on a loaded machine. Its spool has little to spare. | A provisional run gives that tap its credit back. It runs among few. |
+| `taps/waiting-successor-costs-*` | Not traced. A tap refused frames, with 40 scripts at once on a loaded machine. Its spool has little to spare. | A provisional run gives that tap its credit back. It runs among few. |
 | `the_files_hold_each_alert_once` | A real bug: a `copytruncate` of nothing but a torn line | Fixed; 24,000 cases pass |
-| `core/keeper-recovery-passes-*` | The store's larger share left a keeper at 257 MiB of 256. | It keeps room to rebuild another, and peaks at 173 MiB. |
-| `live/stuttering-worker-*` | Not traced. The load was near 230, so both of its nodes were probably starved, and neither stood out. | 36 of 36 at a load of 11. It failed once more, at a load of about 90. |
-| `live/quiet-tap-sheds-*` | [A real bug](refusing-at-the-head.md#why-it-was-taken-out): a quiet tap's scans passed for a flood. | Fixed; 24 of 24 runs under load held |
+| `overload/keeper-recovery-passes-*` | The store's larger share left a keeper at 257 MiB of 256. | It keeps room to rebuild another, and peaks at 173 MiB. |
+| `delay/stuttering-worker-*` | Not traced. The load was near 230, so both of its nodes were probably starved, and neither stood out. | 36 of 36 at a load of 11. It failed once more, at a load of about 90. |
+| `overload/quiet-tap-sheds-*` | [A real bug](refusing-at-the-head.md#why-it-was-taken-out): a quiet tap's scans passed for a flood. | Fixed; 24 of 24 runs under load held |
 | `a_clock_that_is_off_is_named` | `faketime` names a semaphore by its process id. Tests with their own processes have the same ids, and a killed process had left one behind. | Each test has its own `/dev/shm`. |
-| `live/any-never-counts-*` | It read the count 2 s after the drops, and [that is exact after 2.5 s](bugs/j22-few-hidden-frames.md). Until then the cluster's own frames on loopback cover some up: 67 of 600 once, where it allowed 60. | A blind span must be listed after 2 s, and it waits for the count. Then 1 run of 200 showed a real bug: frames that were unread at the capture's start covered up as many for good. That is fixed. |
+| `taps/any-never-counts-*` | It read the count 2 s after the drops, and [that is exact after 2.5 s](bugs/j22-few-hidden-frames.md). Until then the cluster's own frames on loopback cover some up: 67 of 600 once, where it allowed 60. | A blind span must be listed after 2 s, and it waits for the count. Then 1 run of 200 showed a real bug: frames that were unread at the capture's start covered up as many for good. That is fixed. |
 
 Only `any-never-counts-*` and the case below have had their 200 runs.
 
 ## A full disk at a restart
-`operator/full-disk-leaves-*` failed in 17 of 190 runs of da8f469e, and in 0 of 50 with 0.5.0, so this is a new bug. The keeper with the full disk opens a replica, settles, fails
+`keepers/full-disk-leaves-*` failed in 17 of 190 runs of da8f469e, and in 0 of 50 with 0.5.0, so this is a new bug. The keeper with the full disk opens a replica, settles, fails
 at its first write and closes it, once a second. The other two never get its answer to their rejoin.
 
 The first guess was that their requests miss its short moments. Asking it back before answering it changed nothing: 10 of 200 runs failed, and that was undone.

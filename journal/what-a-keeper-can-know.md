@@ -41,7 +41,7 @@ That block is synced before anything is confirmed. So if it is sound and old, th
 `a_bad_sector_costs_the_last_append_…` fails with the first option. No real disk was made to tear.
 
 That left the append that tears while its copy is finished beside it. The exact option had been given up for the sake of slow disks, though most are quick. Each replica now times its syncs, and
-below 25 ms makes the copy after the log's sync. `core/power-fails-*` kills all keepers within one.
+below 25 ms makes the copy after the log's sync. `keepers/power-fails-*` kills all keepers within one.
 
 ## Handovers on slow disks
 An [earlier try](bugs/leaver-waits-for-a-fast-heir.md) let slow syncs explain an heir's silences, and left groups with no leader. The cause was a second fault: an invited candidate kept the short timer

@@ -1,6 +1,6 @@
 # Who withdraws provisional alerts after a restore
 
-**The problem.** A backup holds no provisional alerts, so those that a forwarder had sent stayed open for ever (`clients/restore-leaves-provisional-*`).
+**The problem.** A backup holds no provisional alerts, so those that a forwarder had sent stayed open for ever (`restores/restore-leaves-provisional-*`).
 
 | Option | Result |
 |---|---|

@@ -288,6 +288,6 @@ ingress was reloaded, the cluster grew from three keepers to six, and the alert 
 fix the log ended with 0 of 420 alerts. On e8cf54c it had the reference's 422, `eve.json` equalled it, and no unit had restarted.
 
 ## Records under random faults
-`testing/bugs/record/load.py` held in 13 of 14 runs on 0.4.0, and in 4 of 7 on 09d71cd, on four cores of a busy machine. Every failure was of frames refused as
+`testing/bugs/load/load.py` held in 13 of 14 runs on 0.4.0, and in 4 of 7 on 09d71cd, on four cores of a busy machine. Every failure was of frames refused as
 `overload` (seeds 96101, 96103 and 96104), which looks like K15. Whether the fixes made that more likely was not measured.
 With K15 mended, 96101 and 96104 each held once, and 96103 was not run again.

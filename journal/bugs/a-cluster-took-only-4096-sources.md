@@ -1,5 +1,5 @@
 # A cluster refused every new name after 4,096
-**Found by** the check of the clients (`clients/a-cluster-takes-only-*`).
+**Found by** the check of the clients (`overload/a-cluster-takes-only-*`).
 
 **How it showed.** Files under their default names, one a minute, filled a cluster in three days. It then refused every new file and tap for good.
 
@@ -19,4 +19,4 @@ To remove a source and its number was rejected: every table by source would have
 **Tests.** The script, and `a_full_cluster_forgets_only_ended_files_…` in `crates/cluster/src/control/state/room.rs`.
 
 **The check of this fix** gave 26,000 files their own names, and restarted keepers then took over 20 s. Replaying control's log ranked all 4,096 sources anew for each name, with a look-up in each comparison.
-They are now ranked once for a command, and that alert takes 5.8 s. `clients/forgotten-files-*` shows it, and takes too long for CI.
+They are now ranked once for a command, and that alert takes 5.8 s. `delay/forgotten-files-*` shows it, and takes too long for CI.

@@ -1,7 +1,7 @@
 # Accepted packets took nodes past their memory (J70)
 **Found by** a search for peaks of resident size.
 
-| Case of `core/accepted-work-*` | Cause | Fix |
+| Case of `overload/accepted-work-*` | Cause | Fix |
 |---|---|---|
 | `rules` | A source's credit assumed the built-in rules' state for each byte of journal. | It shrinks with the tables that every packet or flow touches. Other events are not weighed. |
 | `shed` | A file with `--shed` had no such credit, so a stall let in a backlog of any size. | It waits, as a tap does, once it is a second ahead and its backlog could fill the memory. |
@@ -29,5 +29,5 @@ it excuses a source that is far ahead of the horizon, and a pipe at full speed n
 **Forged Redis errors** took `seine detect` 38 MiB for 20,000 packets. The idle process takes 24 of those. The rest is about 750 bytes for each flow with a reader, whether its packet has one error or twenty.
 
 **Two faults of these fixes.** While time stood, a resting shard never told a reshape's new partitions where it begins, so the reshape waited (seed 1000000010). Each now gets one more shift.
-And a file that was read again rebuilt its last second from the spread time, so an overlap of whole-second stamps counted twice (`clients/spread-instant-*`).
+And a file that was read again rebuilt its last second from the spread time, so an overlap of whole-second stamps counted twice (`files/spread-instant-*`).
 A receipt of an earlier build is replayed with spread stamps too, so on two such taps a few alerts can differ from those that it saved.

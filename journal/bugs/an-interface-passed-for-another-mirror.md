@@ -10,10 +10,10 @@ Some of what this leaves open has [since been fixed](../late-taps-and-leaps.md).
 | With `any`, honest hosts were named while the replies' link was down. | `any` was up if one link was, and `lo` always is. A bond had the same fault. | Open |
 
 **Tried, and undone.** Each link that only receives had to have a carrier. The check of that fix found that a container's first frame made it such a link, so that its end hid 39 of 84 scanners,
-and one dead side link barred every reload. That was worse than the bug. `live/any-with-*` shows it.
+and one dead side link barred every reload. That was worse than the bug. `*/any-with-*` shows it.
 
 **Cost.** Each mark has 9 bytes more, and up to 72 more for `any`.
 
 **What remains.** A deleted interface takes its count with it, so a gap across a deletion has none.
 
-**Tests.** `an_interface_whose_count_begins_anew_is_still_the_same_one`, `any_keeps_its_name_and_its_count_as_interfaces_come`, `live/any-restart-*` and `live/standby-loses-*`. `live/any-misses-*` is expected to fail.
+**Tests.** `an_interface_whose_count_begins_anew_is_still_the_same_one`, `any_keeps_its_name_and_its_count_as_interfaces_come`, `taps/any-restart-*` and `taps/standby-loses-*`. `taps/any-misses-*` is expected to fail.

@@ -5,4 +5,4 @@
 
 **Fix.** Only a closed standard output counts so. The report is printed in any case, and a lost receipt is a failure.
 
-**Test.** `clients/receipt-to-a-closed-*`.
+**Test.** `files/receipt-to-a-closed-*`.

@@ -6,4 +6,4 @@ though loopback merges nothing.
 
 **Fix.** Both readings share one rule, and loopback is left out. It costs nothing.
 
-**Tests.** `live/any-dies-*` and `live/any-never-*`.
+**Tests.** `taps/any-dies-*` and `taps/any-never-*`.

@@ -5,4 +5,4 @@
 
 **Fix.** If the log is shorter than `from`, the search runs again with that alone.
 
-**Test.** `clients/api-offset-*`.
+**Test.** `delivery/api-offset-*`.

@@ -7,4 +7,4 @@
 
 **Fix.** The id counts only in a charter of format 7 or later. A charter keeps its format for good, and so a cluster keeps its name.
 
-**Test.** `operator/authority-change-strands-nodes-of-an-earlier-restore.py`.
+**Test.** `restores/authority-change-strands-nodes-of-an-earlier-restore.py`.

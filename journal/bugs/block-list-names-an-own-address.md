@@ -5,4 +5,4 @@
 
 **Fix.** Whoever asks for the list gets the rules from a quorum of control, and leaves those networks out itself.
 
-**Test.** `clients/own-address-stays-blocked-after-its-network-is-named.py`.
+**Test.** `delivery/own-address-stays-blocked-after-its-network-is-named.py`.

@@ -5,4 +5,4 @@
 
 **Fix.** A pipe that may not be read is still looked at, and one waiting frame ends its idleness. Counting every blocked pipe as busy would let an idle one hold time while the disks are full.
 
-**Test.** `record/pipe-without-credit-*`.
+**Test.** `files/pipe-without-credit-*`.

@@ -5,4 +5,4 @@
 
 **Fix.** Only a leader's answer admits. And a process never hands over to a build that has captured since before it did, unless it started that build itself.
 
-**Test.** `operator/successor-and-old-*`.
+**Test.** `taps/successor-and-old-*`.

@@ -13,7 +13,7 @@ The same changes then gave 1.3 to 1.6 s, against 1.2 s with none (single runs).
 
 **L7** was not shown: three loads of two million addresses gave 1.2 s before the fix too.
 
-**Tests.** `live/building-rules-*`, `many_new_patterns_wait_…` and `two_changes_take_turns`.
+**Tests.** `delay/building-rules-*`, `many_new_patterns_wait_…` and `two_changes_take_turns`.
 
 **Still open without spare CPU.** With five such clusters on four cores, 900 patterns made alerts 3 to 24 s late in 27 of 28 runs, and `lists` passed 2 s in 2 of 23. The builder has the same priority as the node's work,
 and after 8 s the change is made whether or not it has ended. Those are the likely causes, which were not traced. The scripts stay in `open.txt`.

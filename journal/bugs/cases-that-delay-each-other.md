@@ -1,8 +1,8 @@
 # Cases of live taps failed beside others
 **Found by** repeating the cases of `record` and `live` on a crowded machine, some with syncs of up to 15 ms.
 
-**It showed** most in `live/any-never-counts-*` and `live/few-hidden-*`, which failed in about a quarter of their runs there. `record/tap-that-starts-*` failed once in 67,
-`record/new-tap-ends-*` once in 30, and `live/spool-probe-*`, `record/election-restarts-*`, `record/second-dead-tap-*` and `record/small-batch-ms-*` now and then in runs of the whole list.
+**It showed** most in `taps/any-never-counts-*` and `taps/few-hidden-*`, which failed in about a quarter of their runs there. `taps/tap-that-starts-*` failed once in 67,
+`record/new-tap-ends-*` once in 30, and `delay/spool-probe-*`, `record/election-restarts-*`, `record/second-dead-tap-*` and `overload/small-batch-ms-*` now and then in runs of the whole list.
 
 **Cause.** Linux has one lock for the interfaces of all network namespaces, and a tap's watcher takes it several times in each look. Other cases hold it while they make and delete links.
 A plain question about a link then waited for up to 1.7 s. Hidden frames are counted exactly only after [25 looks](j22-few-hidden-frames.md), so they were counted after the scripts had read the status.
@@ -15,5 +15,5 @@ A plain question about a link then waited for up to 1.7 s. Hidden frames are cou
 **What remains.** On a host that holds that lock for seconds, a tap counts hidden frames late, and can [pass a flap](link-down-passes-a-standby.md).
 
 ## A container's link
-`live/any-with-containers-*` hung once. It sent a link to a container 0.2 s after its start, when that had no namespace yet, so the container waited for the link without end.
-It now waits for the namespace, as does `live/ring-change-*`, which had slept for 0.5 s.
+`verdicts/any-with-containers-*` hung once. It sent a link to a container 0.2 s after its start, when that had no namespace yet, so the container waited for the link without end.
+It now waits for the namespace, as does `taps/ring-change-*`, which had slept for 0.5 s.

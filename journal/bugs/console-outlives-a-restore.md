@@ -7,4 +7,4 @@
 
 **Cost.** A node that is asked for the status keeps one watch open.
 
-**Test.** `clients/console-keeps-undone-*`, in Chromium.
+**Test.** `restores/console-keeps-undone-*`, in Chromium.

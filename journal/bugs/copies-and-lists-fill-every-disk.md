@@ -13,4 +13,4 @@ A file's credit is what the disks could take if each frame raised an alert, and 
 
 **What stays.** Incidents and alerts that outgrow a disk make sources wait until they get room, which the status says. A tap's backlog keeps the former credit, so that outages do not fill spools sooner.
 
-**Tests.** `floods::a_dead_keepers_replicas_…`, `core/many-alerts-fill-*` and `operator/list-load-fills-*`.
+**Tests.** `floods::a_dead_keepers_replicas_…`, `overload/many-alerts-fill-*` and `overload/list-load-fills-*`.

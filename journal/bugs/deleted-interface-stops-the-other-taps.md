@@ -5,6 +5,6 @@
 
 **Fix.** The spool's folder notes each interface from which a source has been captured. Such a tap starts without it, counts as having its link down, and waits.
 
-**Cost.** What such an interface sees in the 20 ms before it is found has no count. At first all that it had ever seen counted as missed, which the check of this fix found (`live/start-without-*`).
+**Cost.** What such an interface sees in the 20 ms before it is found has no count. At first all that it had ever seen counted as missed, which the check of this fix found (`taps/start-without-*`).
 
-**Test.** `live/deleted-interface-stops-the-other-taps-at-an-upgrade.py`.
+**Test.** `upgrades/deleted-interface-stops-the-other-taps-at-an-upgrade.py`.

@@ -7,4 +7,4 @@
 
 **Cost.** A detour that breaks is left up to 0.7 s later.
 
-**Test.** `record/short-cut-clogs-*`.
+**Test.** `delay/short-cut-clogs-*`.

@@ -5,6 +5,6 @@
 
 **Fix.** The parts that rules share are compared too, and named with their file.
 
-**Test.** `clients/dry-run-hides-*`.
+**Test.** `commands/dry-run-hides-*`.
 
-**The check of this fix** found that a text passed for unchanged if another file had it (`clients/dry-run-hides-a-constant-*`). The file now counts too.
+**The check of this fix** found that a text passed for unchanged if another file had it (`commands/dry-run-hides-a-constant-*`). The file now counts too.

@@ -7,4 +7,4 @@
 
 **Fix.** `grant` takes a restore whose charter is of an earlier format for finished. If one was not, keepers with their first folders still wait for it, and `restore` fails aloud on founders with new ones.
 
-**Test.** `operator/emptied-earlier-restore-waits-for-its-backup.py`.
+**Test.** `restores/emptied-earlier-restore-waits-for-its-backup.py`.

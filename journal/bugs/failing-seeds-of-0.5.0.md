@@ -37,6 +37,6 @@ Four more failed, from three causes. With those mended, 1,200 fresh seeds from 6
 
 ## The outside check
 **`fresh_standby`.** A standby that has only just started on another mirror gives a dead writer 11 s. If it is killed before it has taken over, the next one has a gap, and waits for an ingress in the dead one's
-spool folder or for a seal. The waits add up, and to cut either short would give up frames. `record/young-standbys-that-die-*` shows 18 s.
+spool folder or for a seal. The waits add up, and to cut either short would give up frames. `delay/young-standbys-that-die-*` shows 18 s.
 
 **`standby_reordered`** held in one more run. It is not traced, and has no other test.

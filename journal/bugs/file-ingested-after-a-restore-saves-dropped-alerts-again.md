@@ -9,7 +9,7 @@
 Where keys are missing, an incident still has the nanosecond of its first attempt. An alert that tells of that attempt is a repeat.
 
 **Failed attempt.** That alert was taken as a sign that the same frames were being read, and the rule's other alerts on that actor, in the time that the backup had dropped, for repeats too.
-The check of restores then read the old file beside a second tap's, and 5 of that tap's 6 alerts were never saved (`operator/restore-of-format-6-drops-new-alerts.py`). It is undone.
+The check of restores then read the old file beside a second tap's, and 5 of that tap's 6 alerts were never saved (`upgrades/restore-of-format-6-drops-new-alerts.py`). It is undone.
 
 **What cannot be told.** Take two clusters of format 6 that saw one actor's first and last alert alike, and one alert between them, at different times. Their backups are the same, and each of those two alerts is a repeat for one and new for the other.
 Format 7 only moves that bound: retention keeps a backup's size finite, so some two histories share one. Such an alert is saved, since a repeat is the lesser harm (`known_issue_a_restore_forgets_…`).

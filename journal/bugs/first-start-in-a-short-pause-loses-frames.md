@@ -7,4 +7,4 @@
 
 **Not built:** to leave them in the ring. A crash would then lose them even if the guess was right.
 
-**Tests.** `whole_frames_that_a_small_spool_…`, and `live/first-start-in-*`.
+**Tests.** `whole_frames_that_a_small_spool_…`, and `taps/first-start-in-*`.

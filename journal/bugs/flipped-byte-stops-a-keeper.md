@@ -1,5 +1,5 @@
 # A damaged byte in a small file kept a keeper from starting
-**Found by** the check of the fix for [K11](k11-bad-sectors-and-flipped-bits.md): `core/flipped-byte-stops-keeper.py`.
+**Found by** the check of the fix for [K11](k11-bad-sectors-and-flipped-bits.md): `keepers/flipped-byte-stops-keeper.py`.
 
 **How it showed.** With two changed bits in `identity.json` or a layout, the keeper blamed another cluster or build, and exited.
 

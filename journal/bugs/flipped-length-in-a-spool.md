@@ -5,4 +5,4 @@
 
 **Fix.** It begins behind the last sound outline, which reads each file's last chunk once more.
 
-**Test.** `live/flipped-length-costs-sound-spool-frames.py`.
+**Test.** `taps/flipped-length-costs-sound-spool-frames.py`.

@@ -5,4 +5,4 @@
 
 **Fix.** It hands on both times as dates. 0.4.0 does not, so the changelog has a step. The finder's script upgraded from 0.4.0, and now goes from this build to a copy with another name; it fails so without the fix.
 
-**Test.** `operator/follow-since-*`.
+**Test.** `upgrades/follow-since-*`.

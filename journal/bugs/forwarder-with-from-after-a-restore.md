@@ -5,4 +5,4 @@
 
 **Fix.** It records the alert before its first offset in the same way. A `--from` beyond the log's end has none, and is still waited for.
 
-**Test.** `operator/forwarder-with-from-*`.
+**Test.** `restores/forwarder-with-from-*`.

@@ -5,4 +5,4 @@
 
 **Fix.** Every keeper that does not found control counts as a later one.
 
-**Test.** `operator/emptied-founders-overlook-*`.
+**Test.** `restores/emptied-founders-overlook-*`.

@@ -16,4 +16,4 @@ At first nobody was told to forget. A second reading then showed, on real proces
 **Cost.** About 12 bytes for each peer in an answer. A barred member settles a heartbeat later.
 
 **Tests.** `hearsay_is_safe_only_if_…` visits every state of the model of lines, with two machines, reboots, forgetting and newcomers, for 3 to 5 voters. It finds the loss if all hearsay is trusted.
-In the rig: `a_memo_is_void_once_another_machine_has_settled_by_hearsay`, `a_newcomer_is_no_witness_for_a_memo_that_hearsay_…` and `a_star_goes_on_…`. On real processes: `core/star-waits-for-a-barred-spokes-log.py`.
+In the rig: `a_memo_is_void_once_another_machine_has_settled_by_hearsay`, `a_newcomer_is_no_witness_for_a_memo_that_hearsay_…` and `a_star_goes_on_…`. On real processes: `keepers/star-waits-for-a-barred-spokes-log.py`.

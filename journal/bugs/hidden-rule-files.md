@@ -3,4 +3,4 @@
 
 **Cause.** Only the extension was looked at. **Fix.** Names that begin with a dot are left out, as a shell's `*.seine` and a folder of captures leave them out.
 
-**Tests.** `a_directory_is_its_rule_files_in_order`, and `clients/hidden-files-*`.
+**Tests.** `a_directory_is_its_rule_files_in_order`, and `commands/hidden-files-*`.

@@ -7,6 +7,6 @@
 **Cause.** A body that could not be read passed for an empty one.
 
 **Fix.** A body with a stated length or chunks must come whole, and bytes that are no UTF-8 are replaced. That first attempt left out bodies with no stated length, and a BOM.
-Those now fail if their JSON breaks off, or if a server that must close does not (`clients/http-failure-in-a-body-*`).
+Those now fail if their JSON breaks off, or if a server that must close does not (`delivery/http-failure-in-a-body-*`).
 
 **Test.** `an_answer_confirms_only_with_a_2xx_and_no_errors`.

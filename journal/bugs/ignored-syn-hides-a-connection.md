@@ -5,4 +5,4 @@ What this leaves open is taken up by [following TCP by its numbers](../tcp-by-it
 - **Cause.** The first SYN fixes where a stream starts, and any SYN-ACK confirms it. The real bytes then pass for old ones. A server that answers a repeated SYN with another number hides its own bytes so.
 - **Tried.** SYNs that disagree made a session, and the first SYN-ACK's acknowledgement chose the start. That mended `seine detect` but not the cluster, since a batch holds no acknowledgement for a segment without data. It was undone, so that the two agree.
 - **What may work.** Ship that number, which changes the journal's format. Or mark a start as disputed, and let the first data choose, which changes the saved flows.
-- **Test.** `field/forged-syn-before-*`, and `rules/one-byte-beyond-* synack` for the server.
+- **Test.** `logins/forged-syn-before-*`, and `verdicts/one-byte-beyond-* synack` for the server.

@@ -8,4 +8,4 @@
 
 **Fix.** Every wait with no limit does.
 
-**Test.** `clients/incident-forwarder-does-not-follow-an-upgrade.py`.
+**Test.** `upgrades/incident-forwarder-does-not-follow-an-upgrade.py`.

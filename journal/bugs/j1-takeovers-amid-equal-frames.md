@@ -9,13 +9,13 @@ The writer still goes on from the count, so a mirror that only held frames up lo
 
 **Cost.** Such a mirror gets a gap that lost nothing.
 
-**Tests.** `equal_frames_that_a_copy_has_left_out_are_a_gap_and_none_is_doubled`, and `live/takeover-amid-equal-frames-loses.py omitted`.
+**Tests.** `equal_frames_that_a_copy_has_left_out_are_a_gap_and_none_is_doubled`, and `taps/takeover-amid-equal-frames-loses.py omitted`.
 
 ## What has no fix
 Each of these gives the new writer the same frames and counters in two histories that need different answers.
 
 | Case | The two histories |
 |---|---|
-| All frames since the standby's start are equal (`live/takeover-amid-*`). | Its mirror is late by one frame more or less. Any place but the latest possible doubles frames in one of them. So it takes that, and lists a gap. |
-| Nothing captured, and the next ingress is on another mirror (`live/loss-between-*`). | The new interface's frames came before the crash or after it. A counter keeps no history, and nobody read this one at the mark. The gap is listed with no count. |
+| All frames since the standby's start are equal (`taps/takeover-amid-*`). | Its mirror is late by one frame more or less. Any place but the latest possible doubles frames in one of them. So it takes that, and lists a gap. |
+| Nothing captured, and the next ingress is on another mirror (`taps/loss-between-*`). | The new interface's frames came before the crash or after it. A counter keeps no history, and nobody read this one at the mark. The gap is listed with no count. |
 | A mirror leaves out under 10 ms of equal frames. | It left them out, or it held them up. |

@@ -13,4 +13,4 @@ leaves under 4/9 unbroken. One sum for all sources would let a sound tap cover f
 
 **Left.** A forger that also sends more whole handshakes than the tap has honest connections looks like a sampled link in the same mirror. That is a [limit](../../docs/limits.md#traffic).
 
-**Tests.** `one_client_does_not_make_a_mirror_look_sampled`, `rules/forged-handshakes-pass-for-a-sampled-mirror.py`, and `sampling.rs` in `crates/flow/tests/flows`.
+**Tests.** `one_client_does_not_make_a_mirror_look_sampled`, `verdicts/forged-handshakes-pass-for-a-sampled-mirror.py`, and `sampling.rs` in `crates/flow/tests/flows`.

@@ -2,7 +2,7 @@ This fix was replaced by [thinning with no memory](../thinning-with-no-memory.md
 
 # J11 and N20: a source left out bytes that it could not prove useless
 **Found by** the random comparison of workers with the reference, the review of the design, and the check of the rules
-(`rules/missed-start-hides-logins-and-names.py`, four cases).
+(`logins/missed-start-hides-logins-and-names.py`, four cases).
 
 **Cause.** A source that had not just restarted took a direction whose start it had not seen for a *stranger*, and shipped at most 48 bytes a segment
 of it, or nothing on a port of TLS. But the start may have passed another tap, or been forgotten in a pause. After a restart it still shipped

@@ -1,6 +1,6 @@
 # J12 and N21: a change of rules cost a ClientHello
 **Found by** the random comparison across two changes of rules, which had been made to skip these flows. Without its exemptions 56 of 20,000 cases
-differed. `rules/rule-change-loses-a-client-hello.py` shows it on a cluster.
+differed. `verdicts/rule-change-loses-a-client-hello.py` shows it on a cluster.
 
 **Causes.**
 - On a port of TLS a source looked only at directions that it *watched*, and whether it watched one was decided by the rules at its SYN.

@@ -1,7 +1,7 @@
 # J13: a forged RST and SYN hid 5 s of logins
 What this leaves open is taken up by [following TCP by its numbers](../tcp-by-its-numbers.md).
 
-**Found by** the independent check of detection. `field/forged-reset-and-syn-hide-guessing.py` hid 30 guesses.
+**Found by** the independent check of detection. `logins/forged-reset-and-syn-hide-guessing.py` hid 30 guesses.
 
 **Cause.** The SYN's false number put the real data behind a hole, and [a hole cost the logins behind it](missing-segment-hides-later-logins.md).
 

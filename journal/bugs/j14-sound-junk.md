@@ -1,7 +1,7 @@
 # J14: sound junk hid guessing without a conflict
 What this leaves open is taken up by [following TCP by its numbers](../tcp-by-its-numbers.md).
 
-**Found by** the independent check of detection. `field/sound-junk-hides-guessing.py` hid 40 guesses with junk that was cut in two, or had the real bytes' sum.
+**Found by** the independent check of detection. `logins/sound-junk-hides-guessing.py` hid 40 guesses with junk that was cut in two, or had the real bytes' sum.
 
 **Cause.** Only the bounds and the sum of the client's latest segment were kept.
 

@@ -1,5 +1,5 @@
 # J15: an SSH try that is held back was lost without a close
-**Found by** the check of known issues. `testing/bugs/rules/ssh-guess-without-a-close-is-lost.py` shows it.
+**Found by** the check of known issues. `testing/bugs/logins/ssh-guess-without-a-close-is-lost.py` shows it.
 
 **Cause.** The refusal could be a prompt, so the reader waits for the next exchange or the close. A flow that falls silent is forgotten, and its reader is not told.
 

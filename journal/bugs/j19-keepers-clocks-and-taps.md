@@ -9,13 +9,13 @@ Some of what this leaves open has [since been fixed](../late-taps-and-leaps.md).
 
 **Cost.** One such tap can move time by up to 10 minutes at an election. After a longer outage its word is not taken, and the old delay remains (`known_issue_slow_clocks_…`).
 
-**Tests.** `keepers_that_return_with_slow_clocks_go_on_from_the_taps_time`, and `known/keepers-clocks-upset-a-tap.py`.
+**Tests.** `keepers_that_return_with_slow_clocks_go_on_from_the_taps_time`, and `taps/keepers-clocks-upset-a-tap.py`.
 
 ## What has no fix
-**Clocks that leap forward** (`known/keepers-clocks-* forward`). Packet time must stretch some interval by the leap, or stay wrong. A stretch parts tries from their answers, so the tries of its last second
+**Clocks that leap forward** (`taps/keepers-clocks-* forward`). Packet time must stretch some interval by the leap, or stay wrong. A stretch parts tries from their answers, so the tries of its last second
 are withheld. Catching up at 4% instead would misdate all alerts for 25 times the leap, and the usual leap is that of a wrong clock being put right.
 
-**A boot that begins and ends within one outage** (J20, `known/boot-within-*`). Its clock is the only witness of its time. A boot that was 5 s slow leaves the same spool as a right one that ran 5 s
+**A boot that begins and ends within one outage** (J20, `taps/boot-within-*`). Its clock is the only witness of its time. A boot that was 5 s slow leaves the same spool as a right one that ran 5 s
 earlier. Refusing both would lose a sound spool at every power loss in an outage.
 
 **The check of this fix** found that a standby which returned from a pause, minutes later, threw time 1.7 s ahead. The taps' count is now heeded only until packet time moves on. `known/returning-standby-*` shows it.

@@ -10,4 +10,4 @@
 **What remains.** A card may count frames that it holds back for its next interrupt. That is a queue which stands still, so a card keeps the wait. Nothing here can show how long real cards hold them.
 `known_issue_a_busy_card_covers_up_a_few_hidden_frames` shows the wait.
 
-**Tests.** `a_few_hidden_frames_are_found_on_a_busy_link_…`, and `live/few-hidden-*`.
+**Tests.** `a_few_hidden_frames_are_found_on_a_busy_link_…`, and `taps/few-hidden-*`.

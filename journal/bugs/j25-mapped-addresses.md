@@ -8,4 +8,4 @@ A bit for the family would have changed every stored key.
 
 **Cost.** An alert shows such an address with the extra zero. The short cut for plain frames has two more comparisons.
 
-**Tests.** `no_ipv6_address_passes_for_an_ipv4_one`, and `rules/mapped-ipv6-address-passes-for-ipv4.py`.
+**Tests.** `no_ipv6_address_passes_for_an_ipv4_one`, and `verdicts/mapped-ipv6-address-passes-for-ipv4.py`.

@@ -7,4 +7,4 @@
 
 **What remains.** SRv6's reduced form with one segment has no routing header, and is byte for byte DS-Lite. NAT64 and Mobile IPv6 show the addresses that are on the wire.
 
-**Tests.** `a_host_in_a_segment_routed_vpn_is_no_ds_lite_home`, and `rules/srv6-vpn-is-taken-for-ds-lite.py`.
+**Tests.** `a_host_in_a_segment_routed_vpn_is_no_ds_lite_home`, and `verdicts/srv6-vpn-is-taken-for-ds-lite.py`.

@@ -8,7 +8,7 @@ Always taking the heaviest sender would be worse: under forged sources, that is 
 
 **Cost.** No change of format. A full source searches all its datagrams once for each 4 MiB that it frees. Not timed.
 
-**Tests.** `a_flood_spares_the_fragments_of_another_kind_or_sender`, and `rules/tunnel-fragments-are-lost.py flood`.
+**Tests.** `a_flood_spares_the_fragments_of_another_kind_or_sender`, and `verdicts/tunnel-fragments-are-lost.py flood`.
 
 **Many senders.** A flood of the same kind still pushed out the oldest. The choice now narrows further, to the receiver with most of them, and then to the senders that each hold about as many.
 `a_flood_of_the_same_kind_…` opened 0 of 1 datagrams before. A flood in the tunnel's own name, or from senders of its size to its receiver, shows the same first fragments as the tunnel, so no choice can spare that.

@@ -1,5 +1,5 @@
 # J36: a file that shrank ended the process
-**Found by** the review of the design, and shown by `clients/shrinking-file-*`.
+**Found by** the review of the design, and shown by `files/shrinking-file-*`.
 
 **How it showed.** A capture was emptied while `detect` read it. The process exited at once, and its other source's alerts were missing.
 

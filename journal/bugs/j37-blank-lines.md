@@ -1,5 +1,5 @@
 # J37, second half: blank lines made a stream dear
-**Found by** the search for cost on 8 cores. `rules/blank-lines-make-later-bytes-dear.py` took 2.9 s after 1,460 blank lines, against 0.05 s after 64.
+**Found by** the search for cost on 8 cores. `overload/blank-lines-make-later-bytes-dear.py` took 2.9 s after 1,460 blank lines, against 0.05 s after 64.
 
 **Cause.** A probe that still wanted more after 64 bytes got the stream, so that padding hides nothing. Blank lines leave six protocols wanting more, and each then read every line.
 

@@ -1,7 +1,7 @@
 # J39, N32: alerts are late at the onset of an overload
 **Fixed since** for taps and files, by [keeping frames back](starved-worker-makes-alerts-late.md). This page has the attempts before that.
 
-**Found by** the outside check: `crowd_overload` took 15.6 to 31.5 s. `live/starved-worker-makes-alerts-late.py` shows the same.
+**Found by** the outside check: `crowd_overload` took 15.6 to 31.5 s. `delay/starved-worker-makes-alerts-late.py` shows the same.
 
 **Cause.** An accepted frame must be applied. At k times the top rate, a lag of L has k × L of work queued behind it.
 

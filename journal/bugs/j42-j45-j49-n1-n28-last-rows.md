@@ -2,7 +2,7 @@
 **Found by** reading the journal and the manual of 0.4.0. These trials ran on one shared machine, with a debug build.
 
 ## Open
-**J42: alerts wait while a cell is saved or grows.** `live/large-central-table-*` puts 100,000 keys a second into the central partition. Alerts took 1.2 to 1.3 s, which includes the verdict's second,
+**J42: alerts wait while a cell is saved or grows.** `delay/large-central-table-*` puts 100,000 keys a second into the central partition. Alerts took 1.2 to 1.3 s, which includes the verdict's second,
 but 1.9 to 2.2 s at three steps in which the table grew, between 290 and 690 MiB. Other load also took its control past 2 s, so the script is in neither list.
 
 After 0.5.0, one table was filled alone with 24 million keys of 14 bytes, which take 725 MiB. A prototype kept each full index and began a further one, instead of building it anew.
@@ -24,7 +24,7 @@ It was not kept. Each new key is looked for in every segment, which costs half a
 
 It starts earlier, and so is built more often. A save still pauses alerts, and the script was not run again. Left to try: images from a second engine that replays the log.
 
-**N1: the reference is given the receipt.** Without it, the reference raises alerts that an overloaded cluster does not: `known_issue_an_overload_costs_alerts`, and `live/full-ring-*` and `live/full-spool-*` on real processes.
+**N1: the reference is given the receipt.** Without it, the reference raises alerts that an overloaded cluster does not: `known_issue_an_overload_costs_alerts`, and `overload/full-ring-*` and `overload/full-spool-*` on real processes.
 No fix can judge frames that were refused. After a cut of up to 300 s the alerts do equal those of the wires with no receipt (`a_cut_of_any_length_costs_no_frame_…`).
 
 ## Not reproduced

@@ -8,4 +8,4 @@ if it holds over a quarter of the workers' state or of the store's.
 
 **Cost.** A few bytes in each tally. The size is a lower bound, and of two greedy rules only one is named.
 
-**Test.** `rules/greedy-rule-is-not-named.py`.
+**Test.** `commands/greedy-rule-is-not-named.py`.

@@ -5,4 +5,4 @@
 
 **Fix.** A node whose port is taken logs that, and serves on a free port of the same address, since its work matters more than its metrics. The shipped file gives worker nodes 7481. `seine console`, which does nothing else, still fails.
 
-**Test.** `operator/second-node-dies-*`.
+**Test.** `commands/second-node-dies-*`.

@@ -11,4 +11,4 @@ A token file that is made by default was the other choice. It would have broken 
 **Cost.** A program that reads the API as another user needs a token, or a `seine console` of its own. The first private request of a connection reads `/proc/self/net/tcp`, on another thread. That took about 25 ms on a busy machine with 125 GB.
 The kernel can look up one socket at once, but only with a module that not every machine has.
 
-**Tests.** `without_tokens_another_user_gets_only_metrics_and_health`, `a_socket_has_a_user_only_while_it_is_open` and `operator/http-gives-*`.
+**Tests.** `without_tokens_another_user_gets_only_metrics_and_health`, `a_socket_has_a_user_only_while_it_is_open` and `access/http-gives-*`.

@@ -31,7 +31,7 @@ The rates are noisy, but a group that commits without a pause can take two to th
 lies above this code, and does not tear synced bytes.
 
 ### One that cannot be read
-**It showed** in `core/torn-last-block-stops-a-group.py`, whose sectors fail until they are written. Each replica waited for a peer, since a read error may pass, and the block may hold more than its copy.
+**It showed** in `keepers/torn-last-block-stops-a-group.py`, whose sectors fail until they are written. Each replica waited for a peer, since a read error may pass, and the block may hold more than its copy.
 
 **Fix.** Nothing was synced after the newer of two sound copies. So if the file cannot be read from there on, that copy is written as a whole block and the rest is cut off. If that write fails, the replica waits for a peer as before.
 
@@ -59,10 +59,10 @@ The first was also played on real processes.
 until each has been heard with an empty disk too, or is presumed lost. A later keeper that calls it goes on the same list. That also mends a fault of [an earlier fix](two-histories-mix.md):
 a founder that had once heard a later keeper never founded again, even after that one was emptied. Whoever starts over without the later keepers now needs one command, which the status names.
 The tests are `empty_founders_that_hear_from_no_later_keeper_wait_for_them`, `empty_founders_start_over_once_the_later_keeper_is_emptied_too_or_presumed_lost` and
-`operator/empty-founders-wait-for-later-keepers.py`.
+`restores/empty-founders-wait-for-later-keepers.py`.
 
 **Still open.** If all founders have lost their access folders as well, and no later keeper reaches them, they found a second cluster
-(`known_issue_empty_founders_with_new_access_folders_found_a_second_cluster`, `operator/second-cluster-spoils-the-first.py`). They have exactly the files and hear exactly the frames of their first
+(`known_issue_empty_founders_with_new_access_folders_found_a_second_cluster`, `restores/second-cluster-spoils-the-first.py`). They have exactly the files and hear exactly the frames of their first
 start, so no rule can tell the two apart. The two then stay apart. Only a command that founds a cluster would close that gap, and every documented way to start one would then have to change.
 
 **The check of the copy** found that it more than doubled what a slow disk costs, which [is mended](slow-syncs-count-twice.md).

@@ -21,6 +21,6 @@ Test: `frames_that_go_uninspected_are_a_failure_and_no_risk`. That refusals end 
 **Mended: fragments passed `--memory`.** Lone fragments of 8 bytes took worker nodes to 281 MiB of 256. Each had a tree for its pieces, whose first node is 400 bytes and was not counted.
 The pieces are now a sorted queue, which is stored as the tree was, and the peak is 176 MiB. A piece in the middle of 8,000 others now moves half of them. Test: the script with `fragments small`.
 
-**Open.** The room for a SYN, and the single partition. `rules/forged-syns-blind-the-cluster.py` shows the first, also with `subnet`. Its `fragments` case has no fix in memory: their bytes alone
+**Open.** The room for a SYN, and the single partition. `overload/forged-syns-blind-the-cluster.py` shows the first, also with `subnet`. Its `fragments` case has no fix in memory: their bytes alone
 are 200 MB, and the worker nodes have 112 MiB each. For SYNs, a keeper's state could have a third of its memory and not a quarter, which would pass this one script and move the wall by a third.
 That was not done, since a keeper in [recovery](k43-keeper-passes-memory-in-recovery.md) already takes three quarters of its limit.

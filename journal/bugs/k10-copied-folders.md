@@ -12,9 +12,9 @@ therefore fails if the folder's keepers are down while something listens at thei
 or a charter but no `cluster.json` gets an error that says so, and nothing is written.
 
 The check of this fix found that a first `up` which met a full disk left an authority behind that barred the next try. A founding that fails
-now takes its files back (`core/first-up-on-full-disk-spoils-the-folder.py`).
+now takes its files back (`commands/first-up-on-full-disk-spoils-the-folder.py`).
 
 **Cost.** A copy of a local cluster's whole folder no longer serves as a client's folder for the original; `seine grant` makes those.
 
 **Tests.** `operations::folders` (all fail on 0.4.0), the release samples, which now open where they are unpacked, and
-`testing/bugs/operator/copied-folder-*` and `init-overwrites-*`.
+`testing/bugs/commands/copied-folder-*` and `init-overwrites-*`.

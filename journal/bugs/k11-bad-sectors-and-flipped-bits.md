@@ -1,5 +1,5 @@
 # K11: a bad sector was never repaired, and a flipped bit kept a keeper from starting
-**Found by** the check of the core: `core/bad-sector-is-never-repaired.py` and `core/flipped-bit-stops-keeper.py`.
+**Found by** the check of the core: `keepers/bad-sector-is-never-repaired.py` and `keepers/flipped-bit-stops-keeper.py`.
 
 ## The sector
 **How it showed.** With one unreadable place in a log file, the replica opened the same file every second for ever. It answered no peer, so the next restart of another keeper left the group without a leader.

@@ -15,10 +15,10 @@ grace, and the grace for all others ended once the idle nodes began to load its 
 
 **The check of this fix** found that an ingress whose spool folder had been emptied never made its lock again, so after a later crash its successor had
 no proof, and all alerts waited. It now renews the lock at its next look at the folder (`a_lock_outlasts_the_deletion_of_its_folder`, and
-`live/cleared-spool-makes-a-restart-wait-for-ever.py`).
+`taps/cleared-spool-makes-a-restart-wait-for-ever.py`).
 
-It also found that a successor which only waits for the writer doubled the 13 s, so another tap shed. It no longer counts as heard (`live/waiting-successor-*`).
+It also found that a successor which only waits for the writer doubled the 13 s, so another tap shed. It no longer counts as heard (`taps/waiting-successor-*`).
 These are open, and 0.4.0 has them too: a restart beside a newer standby discards a backlog, since `has_left` ignores the writer's unsent spans
-(`live/restart-beside-*`); and `seine seal` can miss its own success when a successor opens the source again (`live/seal-with-*`).
+(`taps/restart-beside-*`); and `seine seal` can miss its own success when a successor opens the source again (`taps/seal-with-*`).
 The simulator's harness restarts an ingress whenever the status says that it may hold the next frames, which could hide a wait that never ends, and no
 random seed draws 13,000 any more. The check judged both looser than before.

@@ -18,9 +18,9 @@ to the status: a tap whose ingress fails stays open, which is `source_lost`.
 `a_reload_refuses_a_missing_or_renamed_tap_and_ends_a_removed_one`, in `crates/seine/tests/cluster/reload.rs`.
 
 **The check of this fix** found two new faults, which are mended. A tap that had ended kept its spool's lock while the process ran on, so its next ingress
-never ended the source (`live/sealed-tap-keeps-*`); an ended tap now frees its locks. And a successor that exited after a reload of its own was taken for lost, so
-the first process captured again with its old config (`live/second-reload-*`); only a failure counts now.
+never ended the source (`taps/sealed-tap-keeps-*`); an ended tap now frees its locks. And a successor that exited after a reload of its own was taken for lost, so
+the first process captured again with its old config (`taps/second-reload-*`); only a failure counts now.
 
-These are open. A tap that a reload removes gives up after SIGTERM's 4 s, so an outage strands it (`live/reload-in-outage-*`, new with this fix). A crashed
-successor is not started again (`live/successor-crash-*`). The check for renamed taps compares only interface names (`live/reload-to-any-*`). And 0.4.0 cannot
-end a tap that the upgrade's config drops (`live/upgrade-that-removes-*`).
+These are open. A tap that a reload removes gives up after SIGTERM's 4 s, so an outage strands it (`taps/reload-in-outage-*`, new with this fix). A crashed
+successor is not started again (`taps/successor-crash-*`). The check for renamed taps compares only interface names (`taps/reload-to-any-*`). And 0.4.0 cannot
+end a tap that the upgrade's config drops (`upgrades/upgrade-that-removes-*`).

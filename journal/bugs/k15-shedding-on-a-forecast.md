@@ -1,5 +1,5 @@
 # K15: a tap shed on a forecast
-**Found by** the checks of the record and of live taps: `record/tap-sheds-two-seconds-behind.py`, `live/quiet-tap-sheds-on-time.py`, and random runs of `record/load.py`.
+**Found by** the checks of the record and of live taps: `record/tap-sheds-two-seconds-behind.py`, `overload/quiet-tap-sheds-on-time.py`, and random runs of `load/load.py`.
 
 **How it showed.** A tap refused frames 2 to 6 s behind, beside a worker or keeper that stuttered, or a burst on another tap. The cluster would have caught up.
 
@@ -26,4 +26,4 @@ Without the slowest recent rate in the law, 4 of 16 overloads of 120 s had alert
 **Tests.** `no_frame_is_refused_for_a_node_that_stutters` in `testing/sim/src/shedding.rs`, the checker in `check/overload.rs`, and `no_rate_is_overload_while_the_lag_is_short`,
 `faults_that_follow_each_other_are_no_overload` and `a_quiet_source_loses_nothing` in `ingress/src/shedding/tests.rs`.
 
-On a busy machine the burst in `live/quiet-tap-sheds-*` put the cluster over 9 s behind, and the script could not judge. Its worker now gets all cores back at a lag of 4 s. 0.4.0 still fails it.
+On a busy machine the burst in `overload/quiet-tap-sheds-*` put the cluster over 9 s behind, and the script could not judge. Its worker now gets all cores back at a lag of 4 s. 0.4.0 still fails it.

@@ -14,7 +14,7 @@ tap's end take up to 1.5 s longer.
 **What remains.** Control cannot wait for a tap of which it has never heard. One that returns over 2 s after the others still loses the frames that time has passed.
 The hold does not draw an outage of under 15 s out beyond 13 s, so after one of 11 to 15 s a tap that started in its first seconds can lose those.
 
-A hold of 10 s was tried, and undone. `live/tap-that-joins-late-*` held with it, but every recovery then took that long and showed `alerts_late`, and a tap that came later still lost as much.
+A hold of 10 s was tried, and undone. `taps/tap-that-joins-late-*` held with it, but every recovery then took that long and showed `alerts_late`, and a tap that came later still lost as much.
 
 **No fix is possible.** Take two runs that differ only in a tap which starts while no keeper can hear it. Until its first word, every keeper has the same input in both. In the run without it,
 alerts must be saved within the promised delay, so they are saved in the other too. But its frames can undo them, as when it carries the answers to what looked like a scan, and a saved alert
@@ -41,7 +41,7 @@ A fixed 1.7 s was tried first, and made a healthy handover late.
 
 **What remains.** A cluster that has never had a tap does not wait.
 
-**Tests.** `record/tap-that-starts-at-an-election-*` and `record/new-tap-ends-the-wait-*`.
+**Tests.** `taps/tap-that-starts-at-an-election-*` and `record/new-tap-ends-the-wait-*`.
 
 ## A slow start beside a running tap
 **Found by** two checks of the record. A tap that started while it was cut from control's leader had 0.4 s of frames refused, and one at a round trip of 80 ms up to 1.1 s.
@@ -54,9 +54,9 @@ Quicker probes alone still lost a scan in half of the runs on a crowded machine.
 
 **Cost.** Alerts wait for those exchanges when a tap starts, mostly under 0.1 s. A starting tap dials every holder of control, and may send its first call through a relay.
 
-**What remains.** The first word itself takes three or four round trips, and by the argument above nothing can wait for that. At 80 ms it still costs 0.05 to 0.25 s (`record/distant-tap-*`). To capture only from then on would hide the loss.
+**What remains.** The first word itself takes three or four round trips, and by the argument above nothing can wait for that. At 80 ms it still costs 0.05 to 0.25 s (`taps/distant-tap-*`). To capture only from then on would hide the loss.
 
-**Tests.** `a_tap_that_starts_while_it_is_cut_from_the_leader_loses_no_frame`, `a_tap_that_takes_long_from_its_first_word_to_its_session_loses_no_frame` and `record/tap-that-starts-* cut`.
+**Tests.** `a_tap_that_starts_while_it_is_cut_from_the_leader_loses_no_frame`, `a_tap_that_takes_long_from_its_first_word_to_its_session_loses_no_frame` and `taps/tap-that-starts-* cut`.
 The simulator's checker excuses frames that come before a joining source's session, so random runs could not show it.
 
 The case `cut` held in 18 of 18 runs, but is still a race of about 0.1 s. So it stays in `open.txt`, and the simulator's tests guard the fix.

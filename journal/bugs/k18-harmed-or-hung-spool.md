@@ -17,7 +17,7 @@ spooled frames still waits for the disk, as do a tap's start and end.
 **Tests.** `a_disk_that_hangs_fails_until_it_is_back_and_then_catches_up` and `a_file_that_was_deleted_takes_no_bytes_at_the_wrong_place`
 in `crates/ingress/src/host`, and `a_harmed_spool_costs_only_its_harmed_frames` in `crates/seine/tests/cluster/reload.rs`.
 
-**The check of this fix** found that one flipped bit in a chunk's length still skips the sound chunks behind it, since the search goes on from that length (`live/flipped-length-*`). That is open.
+**The check of this fix** found that one flipped bit in a chunk's length still skips the sound chunks behind it, since the search goes on from that length (`taps/flipped-length-*`). That is open.
 
 **The advice for `spool_failing`** could not be followed under the shipped unit, since a second `--spool-dir` was an error. The last one now counts (`the_last_spool_dir_counts`).
 
@@ -37,4 +37,4 @@ that had found its ring full. So a ring that overflowed before its first read no
 - A read of spooled frames waits for the disk, with new frames in the ring. A read that fails costs its frames, so a limit on the wait would lose them on a disk that is only slow.
 - An ingress exits only once the disk is back. Its source has ended by then, and Linux does not reap a process while a thread waits for a frozen file system.
 
-**Tests.** `live/hung-spool-*`, and its `reload`, which fails with only the first half of the fix.
+**Tests.** `delay/hung-spool-*`, and its `reload`, which fails with only the first half of the fix.

@@ -11,7 +11,7 @@ Every ingress with a tap reloads. The successor takes only the taps, and the old
 **Cost.** After a switch, an ingress that was not reloaded ends up to 0.5 s later.
 
 **Tests.** `a_reload_beside_a_file_hands_over_the_tap` in `crates/seine/tests/cluster/reload.rs`, `a_build_shows_only_when_told_to` in
-`crates/ingress/src/host/builds.rs`, and `testing/bugs/live/slow-upgrade-loses-frames.py`.
+`crates/ingress/src/host/builds.rs`, and `testing/bugs/upgrades/slow-upgrade-loses-frames.py`.
 
 **A lead that was no bug.** A tap with `--wait` ran on for 30 s after SIGTERM while its journal had no quorum. That flag asks for it. In a trial it said why it waited, went on capturing,
 and exited with 0 within 2 s of the keepers' return, with all 1,794 frames accepted.

@@ -12,5 +12,5 @@ ingress's unit allows that.
 
 **Cost.** One read of 4 KiB for each 2 MiB of heap, once a minute.
 
-**Tests.** `testing/bugs/field/units-kill-every-node-each-minute.py`, and `units-run-every-role.py`, which runs all four roles for 70 s as
+**Tests.** `testing/bugs/commands/units-kill-every-node-each-minute.py`, and `units-run-every-role.py`, which runs all four roles for 70 s as
 an unprivileged user with the units' capabilities. Both fail on 0.4.0.

@@ -8,4 +8,4 @@ An equal stamp is always the nearest.
 
 **Cost.** None outside the 20 ms of a change.
 
-**Tests.** `a_noted_frame_is_taken_once_and_its_twin_on_the_wire_is_not`, and `live/ring-change-doubles-local-tcp.py`.
+**Tests.** `a_noted_frame_is_taken_once_and_its_twin_on_the_wire_is_not`, and `taps/ring-change-doubles-local-tcp.py`.

@@ -8,4 +8,4 @@ full spool grow without limit.
 
 **What remains.** With a full spool both ingresses refuse, and the chunk at the seam is listed as a gap.
 
-**Test.** `record/receipt-names-wrong-frames-after-a-handover.py`.
+**Test.** `taps/receipt-names-wrong-frames-after-a-handover.py`.

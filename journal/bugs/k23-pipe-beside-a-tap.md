@@ -1,5 +1,5 @@
 # K23 and J32: beside a tap, tcpdump's pipe lost the bursts of a quiet link
-**Found by** the check of clients (`clients/known-tcpdump-pipe-*`).
+**Found by** the check of clients (`delay/known-tcpdump-pipe-*`).
 
 **How it showed.** `tcpdump -U -w - | seine ingest -r -` ran beside a live tap. Of five scans 2.2 s apart, four were refused as `late`.
 

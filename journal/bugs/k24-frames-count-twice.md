@@ -27,7 +27,7 @@ refused (exit 3) and not passed over. Knowing files before they are sorted would
 
 **Tests.** `crates/seine/tests/cluster/overlap.rs`, with the seeded `however_files_come_each_distinct_frame_is_accepted_once`. The simulator's account now requires that a repeat is refused.
 
-**The check of this fix** found these, with scripts in `testing/bugs/clients`. They were fixed [later](k24-last-second-on-busy-links.md), with [those of K25](k25-strays-bar-the-unfinished-file.md).
+**The check of this fix** found these, with scripts in `testing/bugs`. They were fixed [later](k24-last-second-on-busy-links.md), with [those of K25](k25-strays-bar-the-unfinished-file.md).
 
 | Script | Cause | New with the fix |
 |---|---|---|

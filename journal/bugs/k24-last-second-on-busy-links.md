@@ -1,7 +1,7 @@
 # K24: the record of the last second was too short, too exact, and in ingress alone
 **Found by** the check of the [first fix](k24-frames-count-twice.md), which caused the first two rows.
 
-| Script in `testing/bugs/clients` | How it showed | Cause | Fix |
+| Script in `testing/bugs` | How it showed | Cause | Fix |
 |---|---|---|---|
 | `busy-rotation-*` | At 100 kpps, a scan that was written 0.25 s late, just after a rotation, was refused. | 16,384 digests covered 164 ms. | The record holds the whole second, up to 2^20 frames, in spans of 8 bytes a frame. A batch carries only the spans that the journal lacks. |
 | `upgrade-misjudges-*` | After an upgrade from 0.4.0, early frames were refused, or repeats counted. | The ledger had no record, and reading the newest file again made it pass for whole. | The gap is kept for the earlier files too. The next file is searched for the source's last frame, which any overlap brings before a later one. Without it, its early frames count. |

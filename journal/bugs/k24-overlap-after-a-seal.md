@@ -1,5 +1,5 @@
 # K24: after a seal, a filtered copy counted twice
-**Found by** the check of [an earlier fix](k24-last-second-on-busy-links.md) (`clients/overlap-after-seal-*`).
+**Found by** the check of [an earlier fix](k24-last-second-on-busy-links.md) (`files/overlap-after-seal-*`).
 
 **How it showed.** An unfinished file was sealed, and the next repeated its last second, filtered or in microseconds. 12 failed logins fired a rule whose threshold is 20.
 

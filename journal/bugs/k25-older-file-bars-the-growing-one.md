@@ -13,7 +13,7 @@ While a source has a writer, a new run first tries its input against the ledger 
 **Cost.** The receipt of the grown file then starts at its new frames. A takeover from a present writer reads the files before the unfinished one twice.
 
 **Left then**, and since fixed for [broken input](k25-input-that-breaks-off.md) and [refused runs](k25-refused-runs-change-the-source.md).
-- Input that breaks off ends its source (`clients/broken-pipe-ends-source-and-resume-loses.py`). To leave the source open would hold back the cut file's last alerts, and every other source's.
+- Input that breaks off ends its source (`files/broken-pipe-ends-source-and-resume-loses.py`). To leave the source open would hold back the cut file's last alerts, and every other source's.
 - An input that begins with the unfinished file's first frame and differs later still fences the writer, and so does a pipe that begins like any known file.
 
 **Tests.** `overlap::a_run_that_accepts_nothing_does_not_bar_the_growing_file` and `overlap::a_refused_run_leaves_the_present_writer_alone`.

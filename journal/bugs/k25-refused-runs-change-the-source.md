@@ -1,5 +1,5 @@
 # K25: a run that was refused still ended the writer, or the source
-**Found by** the check of the [first fix](k25-older-file-bars-the-growing-one.md) (`clients/refused-run-still-*`). The second half came from reading the code.
+**Found by** the check of the [first fix](k25-older-file-bars-the-growing-one.md) (`files/refused-run-still-*`). The second half came from reading the code.
 
 **How it showed.** Yesterday's file through a pipe, or the start of today's, failed and took the healthy run with it. Without `--more`, a run that failed
 with "ingested before" also ended a source that was waiting for its next file, whose first second was then `late`.

@@ -1,5 +1,5 @@
 # K25: a frame of no known file barred the unfinished file after it
-**Found by** the check of the fixes for K24 and K4 (`clients/doubted-frame-*`, `clients/sorted-ring-*`).
+**Found by** the check of the fixes for K24 and K4 (`files/doubted-frame-*`, `files/sorted-ring-*`).
 
 **How it showed.** After a killed ingest, the folder was refused for good as "a different file": if the file before ended in a frame that was refused as `future`,
 or if `--sort` had mixed two files and the ring had lost the older.

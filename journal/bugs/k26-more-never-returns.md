@@ -1,5 +1,5 @@
 # K26: `--more` with two sources never returned
-**Found by** the check of clients (`clients/more-with-two-sources-*`).
+**Found by** the check of clients (`files/more-with-two-sources-*`).
 
 **How it showed.** One source's files ended 39 s before the other's. The run stood still for good, and so did the loop around it.
 

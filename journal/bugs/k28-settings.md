@@ -16,5 +16,5 @@
 
 **Tests.** `crates/seine/tests/operations/config.rs`, and `what_is_no_capture_costs_no_other_file_its_alerts` in `crates/seine/tests/detect.rs`.
 
-**The check of this fix** found that `CORP\xfeng` now held a byte (`clients/user-with-backslash-*`). Text with one `\` cannot tell the two apart, so a list takes both readings, and a single value the literal one.
+**The check of this fix** found that `CORP\xfeng` now held a byte (`commands/user-with-backslash-*`). Text with one `\` cannot tell the two apart, so a list takes both readings, and a single value the literal one.
 A lone `\x5c` is always a backslash.

@@ -1,5 +1,5 @@
 # K29: a repeated segment hid a ClientHello from the cluster
-**Found by** the check of the rules, with `rules/repeated-segment-hides-client-hello.py`: the reference raised 20 alerts and the cluster none.
+**Found by** the check of the rules, with `verdicts/repeated-segment-hides-client-hello.py`: the reference raised 20 alerts and the cluster none.
 
 **Cause.** A source counted the bytes that a direction lacked, and took every segment that lay behind off that count. A copy thus passed for the
 missing bytes. On a port of TLS the direction was then forgotten, and nothing was shipped of the real ones.

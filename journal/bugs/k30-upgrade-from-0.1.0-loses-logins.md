@@ -1,5 +1,5 @@
 # K30: an upgrade from a killed 0.1.0 lost logins
-**Found by** the check of upgrades, with `known/upgrade-from-0.1.0-loses-logins.py`: 19 to 27 of 100 logins were missing.
+**Found by** the check of upgrades, with `upgrades/upgrade-from-0.1.0-loses-logins.py`: 19 to 27 of 100 logins were missing.
 
 **Cause.** The journal of 0.1.0 has no checksums, so its segments were read back with an unknown one, and held as doubtful. That met two faults which
 any capture with offloaded checksums can meet:

@@ -1,5 +1,5 @@
 # K32: an outage of sessions over ten minutes old was a scan
-**Found by** the check of field use. `testing/bugs/field/outage-of-lasting-sessions-is-a-scan.py` shows it.
+**Found by** the check of field use. `testing/bugs/verdicts/outage-of-lasting-sessions-is-a-scan.py` shows it.
 
 **Cause.** In `crates/flow/src/history.rs` only a new contact renews a service. A lasting flow raises no event, so no rule can see that it is in use.
 

@@ -3,4 +3,4 @@
 
 **Cause and fix.** `link_layer.rs` compared the whole byte, and now compares its high half. It costs nothing.
 
-**Tests.** `every_wrapping_gives_the_same_packet`, and `field/arista-r3-not-decoded.py`.
+**Tests.** `every_wrapping_gives_the_same_packet`, and `verdicts/arista-r3-not-decoded.py`.

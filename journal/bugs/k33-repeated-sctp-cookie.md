@@ -1,5 +1,5 @@
 # K33: a repeated COOKIE ECHO hid an SCTP scan
-**Found by** the check of field use, with `nmap -sZ -g 2905`. `testing/bugs/field/sctp-repeated-cookie-hides-a-scan.py` shows it.
+**Found by** the check of field use, with `nmap -sZ -g 2905`. `testing/bugs/verdicts/sctp-repeated-cookie-hides-a-scan.py` shows it.
 
 **Cause.** `weigh` in `crates/flow/src/contact.rs` takes the opener's second COOKIE ECHO for a contact. To a rule that equals an association that is seen one way.
 

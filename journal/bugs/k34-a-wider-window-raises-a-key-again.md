@@ -1,5 +1,5 @@
 # K34: a wider window raised a key again
-**Found by** the check of rules. `rules/wider-window-raises-alert-again.py`: the reference printed a key twice, and a rule on alerts counted both.
+**Found by** the check of rules. `verdicts/wider-window-raises-alert-again.py`: the reference printed a key twice, and a rule on alerts counted both.
 
 **Cause.** A raised key was remembered for its window or an hour, though a later, wider window can have the same start.
 

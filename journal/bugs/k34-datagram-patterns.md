@@ -6,4 +6,4 @@
 **Fix.** Each pattern decides by its own ports. Each state knows whether the text's end would complete a match, so `$` now matches there too, unless a snap length has cut
 the datagram. Saved states keep their meaning, and nothing measurable is added.
 
-**Tests.** `a_pattern_finds_the_same_datagrams_whatever_ports_the_others_name`, `a_datagrams_end_is_the_end_of_its_text`, `rules/datagram-pattern-*` and `rules/word-boundary-*`.
+**Tests.** `a_pattern_finds_the_same_datagrams_whatever_ports_the_others_name`, `a_datagrams_end_is_the_end_of_its_text`, `verdicts/datagram-pattern-*` and `verdicts/word-boundary-*`.

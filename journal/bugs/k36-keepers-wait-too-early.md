@@ -8,4 +8,4 @@
 **A cut between two followers** was found by the check of the record. They never talked, so the wait allowed their leader to stop, and no alert came. Keepers that share a group now greet each other twice a second.
 The wait needs each to have heard the others since it began, which takes up to 0.75 s (J95: `a_keeper_is_not_ready_until_…`). The status names a lasting cut as `keeper_down`.
 
-**Tests.** `core/keepers-wait-ignores-*`, `operator/keepers-wait-returns-*`, `record/keepers-wait-misses-*` and `a_cut_between_two_followers_is_named_while_it_lasts`.
+**Tests.** `keepers/keepers-wait-ignores-*`, `keepers/keepers-wait-returns-*`, `keepers/keepers-wait-misses-*` and `a_cut_between_two_followers_is_named_while_it_lasts`.

@@ -1,5 +1,5 @@
 # K37: writing plans stalled workers
-**Found by** the check of rules. `rules/writing-plans-stalls-workers.py`: alerts came 100 s late.
+**Found by** the check of rules. `delay/writing-plans-stalls-workers.py`: alerts came 100 s late.
 
 **Cause.** The allowance for plans counted handlers, though one handler's cost is cubic in its length. Coarse cases had no allowance at all.
 

@@ -8,6 +8,6 @@ refuses the folder. At its start a keeper seals the records that are in clear or
 
 **Cost.** A change of format. Blocks that the old files freed are not overwritten.
 
-**Tests.** `tokens_change_beside_an_unusable_certificate`, `no_rule_stays_in_clear`, `operator/token-stays-*` and `operator/data-folder-shows-*`.
+**Tests.** `tokens_change_beside_an_unusable_certificate`, `no_rule_stays_in_clear`, `access/token-stays-*` and `access/data-folder-shows-*`.
 
 **A changed check.** `a_build_that_would_misread_the_data_changes_nothing` edited the record's text. It now writes the same wrong record in clear and sealed, and asserts the same of each.

@@ -10,4 +10,4 @@ it counts only as far as the others had gained when this leader began, plus 3 s,
 
 **Cost.** With that setting, a tap has 10 s instead of 13 s to follow the others out of a long outage.
 
-**Tests.** `the_tuned_wait_starts_again_neither_at_an_election_nor_for_a_second_tap`; under `testing/bugs`, `record/election-*`, `record/second-*` and `clients/lost-pipe-*`.
+**Tests.** `the_tuned_wait_starts_again_neither_at_an_election_nor_for_a_second_tap`; under `testing/bugs`, `record/election-*`, `record/second-*` and `delay/lost-pipe-*`.

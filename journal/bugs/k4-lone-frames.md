@@ -1,5 +1,5 @@
 # K4: a source's only frame, and the wall clock
-**Found by** the check of the [first fix](k4-wild-stamps.md) (`clients/lone-frame-*`).
+**Found by** the check of the [first fix](k4-wild-stamps.md) (`files/lone-frame-*`).
 
 **How it showed.** A capture of one frame, 194 days ahead, took a new cluster's time with it for good. And `detect` gave two answers for one file, 3 s apart.
 

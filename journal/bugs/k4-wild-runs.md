@@ -18,13 +18,13 @@ The frames that are looked at are copied.
 **Not covered.** Close wild stamps that lie in the past or less than 30 days ahead, if they end the input, are sorted or number over 2,048. No capture could be told from those.
 A sorted capture that leaps and comes back could, and [now is](sorted-leap-moves-time.md).
 
-**The check of this fix** found that the reader's clock was not the source's. It began anew in each run, so a known file's frames outvoted a shorter new one before it (`clients/stale-frames-of-an-*`).
-The reader is now told the source's time. And it stayed with a leap that the cluster had refused, so a pipe's next jump did not wait (`clients/refused-leap-*`). It now goes back with the input.
+**The check of this fix** found that the reader's clock was not the source's. It began anew in each run, so a known file's frames outvoted a shorter new one before it (`files/stale-frames-of-an-*`).
+The reader is now told the source's time. And it stayed with a leap that the cluster had refused, so a pipe's next jump did not wait (`files/refused-leap-*`). It now goes back with the input.
 To share one clock was rejected: while a cluster refuses all frames, each would be a jump to look beyond.
 
 **Tests.** `overlap::frames_of_an_earlier_run_…`, `pipes::a_jump_still_waits_…`, `wild_stamps_in_a_row_…`, `a_leap_is_not_…` and `stale_frames_do_not_…` in `crates/capture/tests/capture/stamps.rs`, and `ingest::a_leap_beyond_the_present_…`.
 
-**The next check** found two more, both mended. The wild start of a known file moved the reader's own clock, which then doubted no later jump (`clients/known-wild-start-*`). And wild stamps at a file's second and third frames put it last in its folder (`clients/wild-second-*`).
+**The next check** found two more, both mended. The wild start of a known file moved the reader's own clock, which then doubted no later jump (`files/known-wild-start-*`). And wild stamps at a file's second and third frames put it last in its folder (`files/wild-second-*`).
 
-Stamps of 1970 at a file's start put it first, and the earlier files were refused. A folder's order now also leaves out stamps that lie a leap before the file's median (`clients/past-stamps-*`).
+Stamps of 1970 at a file's start put it first, and the earlier files were refused. A folder's order now also leaves out stamps that lie a leap before the file's median (`files/past-stamps-*`).
 That put a file last if most of its first stamps were far ahead, which was [fixed later](a-files-place-in-its-folder.md).

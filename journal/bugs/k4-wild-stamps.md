@@ -33,4 +33,4 @@ gave every wild stamp a next frame.
 
 **Tests.** `crates/capture/tests/capture/stamps.rs`, and `ingest::neither_a_wild_stamp_nor_a_second_file_header_moves_the_clusters_time` on real processes.
 
-A later check showed the price of that year: a lone frame less far ahead still blinds a cluster that has no time yet (`clients/lone-frame-of-next-year-*`). [Both are fixed](k4-lone-frames.md).
+A later check showed the price of that year: a lone frame less far ahead still blinds a cluster that has no time yet (`files/lone-frame-of-next-year-*`). [Both are fixed](k4-lone-frames.md).

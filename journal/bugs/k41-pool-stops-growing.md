@@ -10,4 +10,4 @@ so they are of the cluster's build even if another was installed.
 
 **The check of this fix** broke its first form, in which each command still replaced the supervisor: two at once killed each other's, and a keeper stayed down for 40 s.
 
-**Tests.** Both cases of `operator/pool-stops-following-*`, and `operator/two-commands-fight-*`.
+**Tests.** Both cases of `overload/pool-stops-following-*`, and `commands/two-commands-fight-*`.

@@ -1,5 +1,5 @@
 # K42: two ways back did not work
-**Found by** the check of the operator's tools: `operator/going-back-is-refused.py` and `operator/restored-keeper-cannot-be-started.py`.
+**Found by** the check of the operator's tools: `upgrades/going-back-is-refused.py` and `restores/restored-keeper-cannot-be-started.py`.
 
 **How it showed.** With the keepers' folders put back, the earlier release still refused to start or to forward. On one machine, `keepers restore` left a keeper that nothing
 started, and the next `keepers remove` waited for it.

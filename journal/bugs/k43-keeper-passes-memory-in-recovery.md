@@ -19,4 +19,4 @@ held up all others (291 MiB). The peak is then 193 MiB.
 
 **Cost.** Such a node has more page faults. That was not timed.
 
-**Test.** `core/keeper-recovery-passes-memory-limit.py`.
+**Test.** `overload/keeper-recovery-passes-memory-limit.py`.

@@ -7,13 +7,13 @@ A [later design](../what-a-keeper-can-know.md) replaces part of what this leaves
 
 **Fix.** A limit outside 1 to 10,000 gets 400. A read, and the page's search too, ends at its next step once the request has been dropped.
 
-**Tests.** Both cases of `clients/api-page-is-short-*`.
+**Tests.** Both cases of `delivery/api-page-is-short-*`.
 
 ## A deposed leader ends the page, which is open
 **Found by** the check of the core: for up to 1.6 s after a cut, the old leader of the alert log gave a short page that lacked saved alerts. The next page has them. 0.4.0 has it.
 
 **Cause.** The API reads as a follower does, which never asks a quorum where the log ends.
 
-**Tried and undone** (d24eed47). Each request first asked a quorum, which is a write. Its check found that on full disks 40 requests then stopped all reading of the log (`record/api-reads-on-full-*`), and that polls grew the log. It needs a read that a quorum confirms with no write.
+**Tried and undone** (d24eed47). Each request first asked a quorum, which is a write. Its check found that on full disks 40 requests then stopped all reading of the log (`delivery/api-reads-on-full-*`), and that polls grew the log. It needs a read that a quorum confirms with no write.
 
-**Test.** `record/cut-keeper-ends-the-api-page-early.py`, which is expected to fail.
+**Test.** `delivery/cut-keeper-ends-the-api-page-early.py`, which is expected to fail.

@@ -16,6 +16,6 @@
 
 **Cost.** A name with two addresses or a partial one in it is refused. Write one of its signs as `\x2c` to find it.
 
-**Tests.** `crates/console/web/test/search.test.mjs`, whose tests were expected to fail until then, `clients/search-*`, `clients/rules-show-*`, `a_pasted_address_is_found_or_refused` and `two_times_of_day_span_less_than_a_day`.
+**Tests.** `crates/console/web/test/search.test.mjs`, whose tests were expected to fail until then, `delivery/search-*`, `commands/rules-show-*`, `a_pasted_address_is_found_or_refused` and `two_times_of_day_span_less_than_a_day`.
 
-**A changed check.** A name that only looks like a dressed address, such as `http://192.0.2.7/`, is searched for as both too (`clients/search-misses-a-name-*`). So the test of dressed words compares their addresses, and no longer the whole words.
+**A changed check.** A name that only looks like a dressed address, such as `http://192.0.2.7/`, is searched for as both too (`delivery/search-misses-a-name-*`). So the test of dressed words compares their addresses, and no longer the whole words.

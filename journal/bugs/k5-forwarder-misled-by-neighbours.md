@@ -21,4 +21,4 @@
 the rotated file. With no record it cannot tell its own files from an export, so it now stops and names the `--from` that goes on after them
 (`without_its_state_it_does_not_repeat_the_rotated_files`).
 
-A file that holds only a torn line counts as empty for that (`clients/forward-repeats-all-after-a-torn-line.py`). Files that logrotate's `extension` has named are still not seen.
+A file that holds only a torn line counts as empty for that (`delivery/forward-repeats-all-after-a-torn-line.py`). Files that logrotate's `extension` has named are still not seen.

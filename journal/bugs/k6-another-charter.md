@@ -1,6 +1,6 @@
 # K6: a keeper with another charter split control's state
 
-**Found by** the check of the operator's tools: `operator/keeper-granted-by-new-authority-splits-state.py`.
+**Found by** the check of the operator's tools: `access/keeper-granted-by-new-authority-splits-state.py`.
 
 **How it showed.** `seine init` in a new folder was the only way to a new authority, and a keeper that was granted from there had that folder's
 charter. Once it led control, nodes took another hashing secret and other rules. 105 of 278 alerts were missing under "Keeping up."

@@ -1,7 +1,7 @@
 # K7: nothing noticed a log that had stepped back
 
-**Found by** the checks of the operator's tools and of the clients: `operator/forwarder-skips-alerts-after-restore.py`,
-`operator/ingress-hangs-after-restore.py` and `clients/forward-mixes-two-clusters.py`.
+**Found by** the checks of the operator's tools and of the clients: `restores/forwarder-skips-alerts-after-restore.py`,
+`restores/ingress-hangs-after-restore.py` and `delivery/forward-mixes-two-clusters.py`.
 
 **How it showed.** After the keepers' folders were put back from a copy, or the cluster was founded anew, running readers skipped 51 of 70 alerts.
 A running ingress never had another frame accepted, and a running worker node stood still.
@@ -33,4 +33,4 @@ it has heard control. The API answers 409 for a `from` past the end of the log, 
 **The check of this fix** found a gap that 0.4.0 has too: a keeper that joined after the copy wrecked the restored cluster. It is now [kept apart](two-histories-mix.md).
 
 A later check of the tools found that `seine alerts --follow` dropped its mark when it became another build, and so skipped alerts after going back to 0.4.0. It now hands the mark on in a flag.
-A release that cannot check it refuses that flag, and exits with 2. The test is `operator/follow-skips-alerts-after-going-back.py`.
+A release that cannot check it refuses that flag, and exits with 2. The test is `upgrades/follow-skips-alerts-after-going-back.py`.

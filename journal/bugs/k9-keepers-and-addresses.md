@@ -1,6 +1,6 @@
 # K9: a keeper was known by its address
 
-**Found by** the check of the operator's tools: `operator/replacement-at-same-address-never-catches-up.py` and `operator/keeper-at-new-address-cannot-end-outage.py`.
+**Found by** the check of the operator's tools: `keepers/replacement-at-same-address-never-catches-up.py` and `keepers/keeper-at-new-address-cannot-end-outage.py`.
 
 **How it showed.** A new keeper at a dead one's address never caught up in some groups, so `keepers remove` never returned. A keeper that came back from
 a power loss at a new address left the cluster without a quorum for good, and so did a plain move in a cluster of two.
@@ -18,4 +18,4 @@ once it has stood for 1.3 s with no word from the listed one, until control has 
 The second also passes without the fix, since why the real keeper never caught up was not traced. The script shows it, and so does the unit test
 `a_frame_for_another_keeper_or_cluster_or_from_another_address_is_dropped`.
 
-**The check of this fix** found that a believed move is laid over control's newer word for 10 s, so a second move in that time hangs `keepers wait` (`operator/keeper-moved-twice-*`). That is open.
+**The check of this fix** found that a believed move is laid over control's newer word for 10 s, so a second move in that time hangs `keepers wait` (`keepers/keeper-moved-twice-*`). That is open.

@@ -8,4 +8,4 @@
 
 **Fix.** A replacement is also placed if it leaves about as much free as the best of the other members has.
 
-**Test.** `operator/keeper-cannot-be-replaced-by-one-with-the-same-disk.py`.
+**Test.** `keepers/keeper-cannot-be-replaced-by-one-with-the-same-disk.py`.

@@ -10,9 +10,9 @@
 **Test.** `commands_that_change_the_keepers_can_run_at_once`.
 
 **Near it**, the next check of the tools found two more waits without end. After a restore, `keepers add` chose the name of a later keeper, and now passes over every name that has a data folder
-(`operator/keepers-add-hangs-after-a-restore.py`). `keepers remove` counted a dead keeper that held nothing as a spare, and now refuses (`operator/keepers-remove-counts-a-dead-keeper.py`).
-`seine up` also revived a keeper that was removed while it waited, and now reads the roster in each round (`operator/up-revives-a-removed-keeper.py`).
+(`restores/keepers-add-hangs-after-a-restore.py`). `keepers remove` counted a dead keeper that held nothing as a spare, and now refuses (`keepers/keepers-remove-counts-a-dead-keeper.py`).
+`seine up` also revived a keeper that was removed while it waited, and now reads the roster in each round (`keepers/up-revives-a-removed-keeper.py`).
 
-`keepers remove` also waited without end beside a keeper that had just died. It now looks for spares while it waits (`operator/keepers-remove-counts-a-keeper-*`).
+`keepers remove` also waited without end beside a keeper that had just died. It now looks for spares while it waits (`keepers/keepers-remove-counts-a-keeper-*`).
 
-When it then fails, it takes the retirement back (`operator/refused-keepers-remove-*`).
+When it then fails, it takes the retirement back (`keepers/refused-keepers-remove-*`).

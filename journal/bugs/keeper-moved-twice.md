@@ -1,5 +1,5 @@
 # A keeper that moved twice hung `keepers wait`
-**Found by** the check of the fix for [K9](k9-keepers-and-addresses.md): `operator/keeper-moved-twice-hangs-keepers-wait.py`.
+**Found by** the check of the fix for [K9](k9-keepers-and-addresses.md): `keepers/keeper-moved-twice-hangs-keepers-wait.py`.
 
 **How it showed.** After a move in an outage and another within 10 s, peers kept to the address in between, and `keepers wait` never returned.
 

@@ -15,4 +15,4 @@
 
 A snapshot that fails is removed at once, so that a large one of the alert log does not keep the room from the journal's.
 
-**Test.** `core/keeper-never-frees-*`.
+**Test.** `overload/keeper-never-frees-*`.

@@ -13,4 +13,4 @@ It is a rename, and needs no block. The keeper says nothing until that is synced
 
 **What cannot be told.** An old copy shows no such run, but two old disks of three are not survived anyway.
 
-**Tests.** `memos_outlast_any_start_but_one_on_another_machine` and `core/keeper-that-moved-back-vouches-for-an-old-disk.py`, also with `full`.
+**Tests.** `memos_outlast_any_start_but_one_on_another_machine` and `keepers/keeper-that-moved-back-vouches-for-an-old-disk.py`, also with `full`.

@@ -14,6 +14,6 @@ rest on theirs, and the simulator's checksum showed it.
 
 **What remains.** The open batch and the read buffer die with the process, as the kernel's buffer does. Nothing can count frames until an ingest runs again with that spool.
 
-**Tests.** `clients/killed-pipe-*`, and the simulator's `pipes`. The script asked for a count while no process was left to give one. It now starts the next ingest, and requires that the frames are accepted.
+**Tests.** `files/killed-pipe-*`, and the simulator's `pipes`. The script asked for a count while no process was left to give one. It now starts the next ingest, and requires that the frames are accepted.
 
-**The check of this fix** found that spooled frames reopened a pipe that had been sealed, so the new ingest refused its own (`clients/killed-pipe-* sealed`). It now remembers the seal.
+**The check of this fix** found that spooled frames reopened a pipe that had been sealed, so the new ingest refused its own (`files/killed-pipe-* sealed`). It now remembers the seal.

@@ -13,7 +13,7 @@ nobody fit. A leader that held a replica of the other group heard that one, and 
 
 **Cost.** While a cut lasts, its traffic passes other machines.
 
-**Tests.** `testing/sim/src/cuts.rs`, `record/keeper-cut-from-another-group-*`, `record/leader-that-holds-*`, `record/idle-node-*` and `record/standby-of-a-file-*`.
+**Tests.** `testing/sim/src/cuts.rs`, `delay/keeper-cut-from-another-group-*`, `record/leader-that-holds-*`, `record/idle-node-*` and `files/standby-of-a-file-*`.
 
 **The check of this fix** found that it lost one case: where two groups' leaders are each cut from the other group, no keeper reaches both, and alerts wait while the cut lasts. The rule that was removed took 4.1 s there,
 and 0.4.0 waits too.

@@ -8,5 +8,5 @@ A [later design](../what-a-keeper-can-know.md) replaces part of what this leaves
 
 A fifth run waited because the new keeper had been silent for 6 s. That ends by design after `replace_keeper_after_ms`.
 
-**Open.** The check of this fix slowed the staying keepers' syncs to 600 ms under traffic, and the removal had not ended after 150 s (`operator/keepers-remove-waits-for-ever-*`, which now gives up after 60 s; its control takes 30).
+**Open.** The check of this fix slowed the staying keepers' syncs to 600 ms under traffic, and the removal had not ended after 150 s (`keepers/keepers-remove-waits-for-ever-*`, which now gives up after 60 s; its control takes 30).
 Each such sync makes the heir look unsteady. Letting its sync time explain its gaps was tried and undone: the removal still failed in 4 of 4 runs, and groups were left with no leader.

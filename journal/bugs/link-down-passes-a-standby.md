@@ -8,7 +8,7 @@
 **Tests.** `record/link-down-passes-*`, and `a_writer_whose_link_goes_down_…` in the simulator.
 
 **The check of this fix** saw no wait at all in about one flap of 20: the chunk that showed the link down was sent before the ingress had dropped control's earlier choice. It is now dropped right after the read.
-`record/writer-outruns-*`, with 12 flaps, failed 5 of 13 runs before and 1 of 16 after. That one had a gap of 2.2 s, so the script stays open.
+`taps/writer-outruns-*`, with 12 flaps, failed 5 of 13 runs before and 1 of 16 after. That one had a gap of 2.2 s, so the script stays open.
 In a later one the writer learned of the flap only after the link was back. The likely cause is [a wait for the kernel's lock on interfaces](cases-that-delay-each-other.md), in which its last reading passes for the present one.
 
 **Cost.** If the link goes down within a minute of a standby's death, all alerts are 11 s late.

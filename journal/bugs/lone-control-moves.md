@@ -1,5 +1,5 @@
 # With one replica, control was not found at a new address
-**Found by** the check of the operator's tools: `operator/moved-keeper-of-one-replica-is-never-found.py`.
+**Found by** the check of the operator's tools: `keepers/moved-keeper-of-one-replica-is-never-found.py`.
 
 **How it showed.** No alert was saved until the other nodes were restarted with new seeds.
 

@@ -3,4 +3,4 @@
 - **Cause.** It looked for a whole line in the first and last MiB.
 - **Fix.** It looks in 16 MiB. The rules bound evidence at 16 parts of 10 samples of 24 texts, which print as 5 MB at most.
 - **Cost.** A start or a rotation reads up to 30 MiB more.
-- **Test.** `clients/long-alert-bars-the-forwarders-own-file.py`, which fails without the fix.
+- **Test.** `delivery/long-alert-bars-the-forwarders-own-file.py`, which fails without the fix.

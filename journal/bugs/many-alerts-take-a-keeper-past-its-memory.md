@@ -38,4 +38,4 @@ The alert log's leader reports how many incidents it has, since the number of al
 The first try refused a file one second of packet time at a time, to let state expire, and took over 20 s for each small file. Incidents do not expire, so the second left that wait out.
 It still refused by groups of address pairs, and in 3 of 10 runs the worker nodes took 105 to 132 MiB instead of 38, probably for those blind spots. A file is now refused whole.
 
-**Test.** `core/many-alerts-* incidents small`.
+**Test.** `overload/many-alerts-* incidents small`.

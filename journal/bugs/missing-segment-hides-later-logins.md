@@ -17,7 +17,7 @@ Making the gap at once was rejected: it loses the login whenever two taps share 
 ## What the check of this fix found
 The first version read logins behind a hole that 0.4.0 had lost, and got some of them wrong. Its tests were of FTP alone, had no close, and accepted the first fault below. Three gave a false `guess_succeeded`.
 
-| Script in `testing/bugs/field` | Cause | Fix |
+| Script in `testing/bugs` | Cause | Fix |
 |---|---|---|
 | `missed-user-*` | A PASS behind a gap went under the name before it. | A gap in the commands of FTP and POP3 drops the name. |
 | `missed-http-reply-*` | A status line after the rest of a missed response went unread, so each later one was taken for the one before. | A request that finds the responses lost starts a new line in them. |
@@ -29,7 +29,7 @@ The first version read logins behind a hole that 0.4.0 had lost, and got some of
 A login behind a missed USER has no name, so `suspect_login` cannot excuse it as anonymous, and still names the client in `missed-user-*`.
 
 ## Two missing segments gave a false break-in
-**Found by** the check of gaps: `field/two-missed-segments-are-a-break-in.py`.
+**Found by** the check of gaps: `logins/two-missed-segments-are-a-break-in.py`.
 
 **Cause.** A command behind a hole was read after the gap that held its reply, so all later replies paired one off. And a reader trusted its pairing straight after a gap,
 so with a client that pipelines, one missing segment was enough.
@@ -37,14 +37,14 @@ so with a client that pipelines, one missing segment was enough.
 **Fix.** Each segment that is read first makes gaps of the holes that it acknowledges, in one place for both directions. The queue of commands counts the replies that are owed across a gap,
 and until that count comes out even no user is reported as let in.
 
-**The check of that fix** found that the count never came out even if the gap held no command or several replies. A proxy's connection then had refusals and no successes for good, and was named (`field/http-gap-*`).
+**The check of that fix** found that the count never came out even if the gap held no command or several replies. A proxy's connection then had refusals and no successes for good, and was named (`logins/http-gap-*`).
 So eight single turns now end the doubt, unless the client was ever seen to pipeline: one that sends a command for each reply looks just like one that takes turns. `a_doubt_ends_only_for_a_client_that_takes_turns` shows both.
 Four turns were tried first, and let in a refused user in the test below, whose client pipelines from a first command that is lost. Eight pass only since its dialogue is no longer. Such a client can still get a false login.
 
 **Test.** `missing_segments_let_in_nobody_who_was_refused` loses each choice of up to three segments.
 
 ## The eight turns let a false break-in through
-**Found by** the check of that fix: `field/one-missed-request-*`. Its client keeps one request in flight, and only the missed one would have shown that.
+**Found by** the check of that fix: `logins/one-missed-request-*`. Its client keeps one request in flight, and only the missed one would have shown that.
 
 **Cause.** No number of turns tells such a client from one that takes turns. The hole does, and its evidence was weighed as a guess.
 

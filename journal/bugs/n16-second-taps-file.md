@@ -1,5 +1,5 @@
 # N16: a second tap's file of the same minute is refused as late
-**Found by** the check of clients (`clients/second-taps-file-*`). **There is no fix.**
+**Found by** the check of clients (`files/second-taps-file-*`). **There is no fix.**
 
 **How it shows.** East's file is ingested with `--wait`, and then west's, of the same time. All of west's frames are refused as `late`, with exit 3.
 

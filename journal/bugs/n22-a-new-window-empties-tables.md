@@ -1,5 +1,5 @@
 # N22: a new window emptied a rule's tables
-**Found by** the list of promises. `rules/rule-change-drops-an-alert.py`: a sweep that both the old and the new rules name went unnamed.
+**Found by** the list of promises. `verdicts/rule-change-drops-an-alert.py`: a sweep that both the old and the new rules name went unnamed.
 
 **Cause.** The window and `forget` were part of the identity by which a table passes from one program to the next.
 

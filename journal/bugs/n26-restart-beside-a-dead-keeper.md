@@ -1,7 +1,7 @@
 # N26: a restart beside a dead keeper stops alerts
 A [later design](../what-a-keeper-can-know.md) replaces part of what this leaves open.
 
-**Found by** the check of the core: `core/restart-beside-dead-keeper-stops-alerts.py`.
+**Found by** the check of the core: `delay/restart-beside-dead-keeper-stops-alerts.py`.
 
 **How it shows.** Of three keepers one is dead and one restarts with its disk intact. Nothing is saved until the third is back, or `presume-lost`.
 

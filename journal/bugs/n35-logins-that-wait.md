@@ -1,5 +1,5 @@
 # N35 and N38: a login's event waited 5 s
-**Found by** the check of the clients, with `clients/login-waits-behind-a-doubtful-segment.py`: a refusal with a wrong checksum gave its alert 5 s later.
+**Found by** the check of the clients, with `logins/login-waits-behind-a-doubtful-segment.py`: a refusal with a wrong checksum gave its alert 5 s later.
 
 **Cause.** Every damaged reply waited 5 s for a better copy, since junk can be forged to hide a refusal that the server delays.
 

@@ -1,5 +1,5 @@
 # N37: scores faded late, busy sums early, and huge sums lost their oldest times
-**Found by** the list of promises: `rules/score-outlasts-its-window.py`, `busy-sum-fades-early.py` and `first-seen-skips-huge-amounts.py`.
+**Found by** the list of promises: `verdicts/score-outlasts-its-window.py`, `busy-sum-fades-early.py` and `first-seen-skips-huge-amounts.py`.
 
 **Cause.** Every score joined amounts within 1/64 of a window and made up for it by a longer life. Counters that may keep over 1,024 joined from 128
 amounts on. "Keep everything" was a bound of 2^64 - 1, which a sum can pass.

@@ -7,6 +7,6 @@
 
 **The check of this fix** found that held segments were also read where no hole lay before them. With two taps 20 ms apart, LDAP's replies then came before their binds, and honest users were named. That now takes a hole.
 
-**Tests.** `field/ldap-reply-before-*`, `what_waits_behind_a_hole_is_read_before_a_stream_starts_anew`, and `clients/missed-segment-drops-*`.
+**Tests.** `logins/ldap-reply-before-*`, `what_waits_behind_a_hole_is_read_before_a_stream_starts_anew`, and `logins/missed-segment-drops-*`.
 
-**The next check** found that the hole may be in the other direction, and that reading early marked the client as silent, so that later replies no longer waited. Both are mended (`field/missed-ldap-request-*`).
+**The next check** found that the hole may be in the other direction, and that reading early marked the client as silent, so that later replies no longer waited. Both are mended (`logins/missed-ldap-request-*`).

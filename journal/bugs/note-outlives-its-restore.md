@@ -11,4 +11,4 @@ Noting the log's era would not do, since 0.4.0 has no eras.
 
 **Left.** By reading, a writer of the restored cluster is still passed over if it falls silent before it has sent anything later than the note.
 
-**Tests.** `operator/second-upgrade-after-*` and `operator/standby-from-before-a-restore-*`. The simulator's restores have no spool folder that sits one out.
+**Tests.** `upgrades/second-upgrade-after-*` and `restores/standby-from-before-a-restore-*`. The simulator's restores have no spool folder that sits one out.

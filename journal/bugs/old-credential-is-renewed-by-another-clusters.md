@@ -7,4 +7,4 @@
 
 **Fix.** A keeper's greeting names the cluster.
 
-**Test.** `operator/old-credential-is-renewed-by-another-clusters.py`.
+**Test.** `access/old-credential-is-renewed-by-another-clusters.py`.

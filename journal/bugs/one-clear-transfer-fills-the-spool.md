@@ -14,6 +14,6 @@ So are long lines of a stream whose start was missed. See `known_issue_a_client_
 
 **Cost.** The table holds clients' directions again.
 
-**Tests.** `a_transfer_in_clear_is_thin_whichever_way_it_goes` and `live/one-clear-transfer-fills-the-spool.py`.
+**Tests.** `a_transfer_in_clear_is_thin_whichever_way_it_goes` and `overload/one-clear-transfer-fills-the-spool.py`.
 
 One run of `examples/encoding` gives 8.9 bytes a frame, against 12.8 before this fix and 7.5 before that one. With `carrier` it is still 25.7, against 14.3.

@@ -4,7 +4,7 @@ Each repeated on real processes, and its control held. What the check of a fix f
 | Script in `testing/bugs` | Found by | Cause |
 |---|---|---|
 | `record/lost-standby-is-no-problem.py` | The check of records | The problems never look at the roster. No fix was tried. |
-| `live/restart-on-a-hung-*` | The check of taps' starts | A successor whose disk hangs has no lock and does not report, so the old ingress ends the source. A lock on the folder itself needs no write. That passed the script, and was undone (0d2029c6): a successor that then failed or was killed left all alerts waiting for a seal (`live/successor-that-fails-on-*`), and so could one on a sound disk. |
+| `taps/restart-on-a-hung-*` | The check of taps' starts | A successor whose disk hangs has no lock and does not report, so the old ingress ends the source. A lock on the folder itself needs no write. That passed the script, and was undone (0d2029c6): a successor that then failed or was killed left all alerts waiting for a seal (`delay/successor-that-fails-on-*`), and so could one on a sound disk. |
 
 ## Leads that nobody has shown
 - Two first `seine up` at once both exited with 1. Two `seine restart` at once hung once for 40 s, since a stop waits for a name that the other has started again.
@@ -13,7 +13,7 @@ Each repeated on real processes, and its control held. What the check of a fix f
 - Five keepers that are linked only as a star formed no quorum after all had restarted.
 - By reading, a vote that ends exactly on a block's end leaves the copy of the last block stale.
 - By reading, a former writer that later waits at a gap exits at the seal that the status advises.
-- `record/load.py` with seed 880134 and `lossy=1` flagged 20 alerts. Four were real failures whose user passed a stopped tap, and the rest are not traced.
+- `load/load.py` with seed 880134 and `lossy=1` flagged 20 alerts. Four were real failures whose user passed a stopped tap, and the rest are not traced.
 - With one link down, the old process outlives a reload until the link returns.
 - A tap goes by its last view of `memory_is_full` through an outage of control.
 - Across an upgrade from 0.4.0, 19 of 5,000 connections that each had a missed segment lost a login.

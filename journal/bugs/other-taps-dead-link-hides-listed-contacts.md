@@ -7,4 +7,4 @@
 
 **What remains.** A datagram whose ports look like an answer's is not counted in a blind spot. The listed host's lost query and no query at all leave the same frames.
 
-**Tests.** `live/other-taps-dead-link-*` and `rules_are_told_of_a_try_…`.
+**Tests.** `verdicts/other-taps-dead-link-*` and `rules_are_told_of_a_try_…`.

@@ -7,4 +7,4 @@
 
 **Fix.** For the 5 minutes in which the room may come back, a file is judged as a tap is: a flood must start a flow with one in eight of its frames. That is [now a third](hot-scanner-stalls-a-file-on-shared-disks.md#the-stall-that-was-left).
 
-**Test.** `core/others-files-*`.
+**Test.** `overload/others-files-*`.

@@ -6,4 +6,4 @@ With wrong checksums the reply is held only since [doubted segments wait for the
 
 **Fix.** The reference now [thins each segment as it arrives](../thinning-with-no-memory.md), by the rules of that time.
 
-**Test.** `rules/pattern-added-while-a-reply-is-held-differs.py`.
+**Test.** `verdicts/pattern-added-while-a-reply-is-held-differs.py`.

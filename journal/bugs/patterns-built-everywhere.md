@@ -9,4 +9,4 @@ it asks. A worker node keeps the automata that are in use, and builds the new on
 
 **What remains.** Alerts wait while a worker node builds new patterns: about 2 s of one core for 300.
 
-**Tests.** `an_automaton_that_is_in_use_is_not_built_again`, `live/patterns-cost-*`, `live/rule-change-stalls-*` and `record/rule-change-compiles-*`.
+**Tests.** `an_automaton_that_is_in_use_is_not_built_again`, `overload/patterns-cost-*`, `delay/rule-change-stalls-*` and `delay/rule-change-compiles-*`.

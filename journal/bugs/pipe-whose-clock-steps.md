@@ -8,7 +8,7 @@ Counting such a pipe as idle would spare it, but a busy pipe is seldom seen empt
 
 **Left.** A source that has only some frames out of order is in the counts and in `SeineRefusingPackets`, and is no named problem: overlapping files look the same, and lose nothing.
 
-**Tests.** `clients/pipe-whose-clock-*` and `clients/pipe-that-is-refused-*`.
+**Tests.** `clients/pipe-whose-clock-*` and `files/pipe-that-is-refused-*`.
 
-**The check of this fix** found that one stray frame on a quiet pipe was named, so the refusals must now last (`clients/one-stray-*`). A step back of under 13 s is refused only for that long. The pipe then runs
+**The check of this fix** found that one stray frame on a quiet pipe was named, so the refusals must now last (`commands/one-stray-*`). A step back of under 13 s is refused only for that long. The pipe then runs
 behind the taps as a late mirror does, and the status names it. That is open (`clients/pipe-whose-clock-steps-a-little-*`): its frames are sound, and time cannot pass them without losing them.

@@ -5,4 +5,4 @@
 
 **Fix.** Beside taps, the present bears out a stamp within 60 s of it. A replay goes by the receipt, as for any frame that the cluster has judged.
 
-**Tests.** `a_frame_from_the_present_does_not_wait_…` and `clients/pipes-lone-frame-*`
+**Tests.** `a_frame_from_the_present_does_not_wait_…` and `delay/pipes-lone-frame-*`

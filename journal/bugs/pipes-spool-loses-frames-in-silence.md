@@ -7,4 +7,4 @@
 
 At first that also refused frames which the new input had whole, as the check of the fix found. An input that begins like the killed one now replaces the spool from its first loss on.
 
-**Test.** `a_damaged_file_costs_only_its_own_frames_and_those_are_counted`, `frames_that_another_file_has_passed_are_reported`, `clients/pipes-spool-loses-frames-in-silence.py file`
+**Test.** `a_damaged_file_costs_only_its_own_frames_and_those_are_counted`, `frames_that_another_file_has_passed_are_reported`, `files/pipes-spool-loses-frames-in-silence.py file`

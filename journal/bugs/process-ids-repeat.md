@@ -1,5 +1,5 @@
 # `seine up` failed when process ids came again
-**Found by** the check of the operator's tools: `operator/up-fails-when-process-ids-repeat.py`.
+**Found by** the check of the operator's tools: `commands/up-fails-when-process-ids-repeat.py`.
 
 **How it showed.** In a container that was started again, `up` said that a sound keeper had stopped.
 

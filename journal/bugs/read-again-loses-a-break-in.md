@@ -12,7 +12,7 @@ Holding there too mended 3 of 668 random dialogues with two taps and lost the su
 **Cost.** Measured on 12,000 random dialogues, most with no handshake at the first tap: of 3,996 with two taps, 122 got better and none worse. Of 1,999 with one lossy tap, 61 got better, and 10 lost refusals that the gap now drops.
 Where no tap has the bytes, a verdict waits up to 5 s, as it does after a handshake.
 
-**Test.** `or_the_handshake_and_the_second_turn`, which failed with `["-", "-b", "-c", "+d"]`, and `rules/read-again-loses-a-break-in.py`.
+**Test.** `or_the_handshake_and_the_second_turn`, which failed with `["-", "-b", "-c", "+d"]`, and `logins/read-again-loses-a-break-in.py`.
 
 ## Off the usual ports
 **Fix.** A direction that starts behind a hole gets its readers at once, so its next segment no longer ends the wait.

@@ -1,5 +1,5 @@
 # A second login to Redis shifted the verdicts
-**Found by** the check of the rules: `field/redis-verdicts-*`.
+**Found by** the check of the rules: `logins/redis-verdicts-*`.
 
 **Cause.** The reader ends at a login. The next AUTH woke only the client's side, since `+OK` was probed only at the start. So it stayed in the queue, and took the next refusal.
 
@@ -27,7 +27,7 @@ Of about 5,000 random connections, most with a fault, 71 let in a refused user, 
 **Left.** `known_issue_redis_…`. The reader cannot count what a source does not ship, so no rule at the time of a `+OK` is always right. Trusting every refused client was tried, and let in 13 more.
 Left to try: hold a doubtful success until the server falls silent, and drop it at a refusal.
 
-**The next check** found that two pipelined requests which are not read count as one, so that a right AUTH is reported as refused (`field/redis-pipelined-read-*`). 0.4.0 gets that right, and it is open.
+**The next check** found that two pipelined requests which are not read count as one, so that a right AUTH is reported as refused (`logins/redis-pipelined-read-*`). 0.4.0 gets that right, and it is open.
 The fix stays: in 25,000 random connections it has 71 false logins where there were 348. It also loses more successes of clients that take turns, 440 of 2,500 against 297.
 
 ## Tried and undone: pairing replies from the end (2865f8e5)
@@ -53,6 +53,6 @@ About 900 connections lose a success that was reported, and nine in ten of them 
 Reporting a held success after one or two further turns let in refused clients that keep more requests in flight. So did ending the doubt at any refusal.
 
 **Why it was undone.** The check of that fix had a guesser send batches of 70 passwords to a plain server, with nothing lost. His success was held and then dropped, or came only at his close, 20 s late.
-The code before it and 0.4.0 name him at once, and a missed break-in is worse than what the change mended. `field/redis-guesser-in-batches-*` now guards that.
+The code before it and 0.4.0 name him at once, and a missed break-in is worse than what the change mended. `logins/redis-guesser-in-batches-*` now guards that.
 
-That check also found that replies which are stamped before their commands hide the user, if a command that is not read comes first (`field/redis-replies-stamped-early-*`). 0.4.0 has it too, and it is open.
+That check also found that replies which are stamped before their commands hide the user, if a command that is not read comes first (`logins/redis-replies-stamped-early-*`). 0.4.0 has it too, and it is open.

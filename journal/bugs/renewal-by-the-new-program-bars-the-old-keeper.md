@@ -8,4 +8,4 @@
 
 **Fix.** It copies the founder's file as it is.
 
-**Test.** `operator/renewal-by-the-new-program-bars-the-old-keeper.py`, which fails on 5b6dfd8e.
+**Test.** `upgrades/renewal-by-the-new-program-bars-the-old-keeper.py`, which fails on 5b6dfd8e.

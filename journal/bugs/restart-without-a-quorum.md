@@ -5,4 +5,4 @@
 
 **Fix.** The keepers that are down start together, before anything is asked.
 
-**Test.** `operator/restart-starts-no-keeper-*`.
+**Test.** `keepers/restart-starts-no-keeper-*`.

@@ -10,4 +10,4 @@
 **What is left.** The second case. The log knows how many attempts the backup had in that window, but not how many of them came after the new first alert. Only a tally that ends at the backup's last attempt would tell,
 and the store does not know that time. To take off the first alert's whole `count` would count short by as much. Not built: a step of the horizon that stops at the backup's time.
 
-**Tests.** `no_more_attempts_pass_for_repeats_…` and `operator/restore-counts-reread-attempts-twice.py taps`. Without `taps`, the script is expected to fail.
+**Tests.** `no_more_attempts_pass_for_repeats_…` and `restores/restore-counts-reread-attempts-twice.py taps`. Without `taps`, the script is expected to fail.

@@ -8,4 +8,4 @@
 **What is left.** With all three days, Wednesday's dropped alerts are saved a second time, as that file explains. And an older capture gives a restored incident the `first_seen` of its alert, not of its first attempt,
 since `Part::add` goes by the alert's time. 6cdc6deb does so too. No fix of that was tried.
 
-**Test.** `operator/restore-leaves-other-days-out-of-incidents.py`. With `all` or `earlier`, it is expected to fail.
+**Test.** `restores/restore-leaves-other-days-out-of-incidents.py`. With `all` or `earlier`, it is expected to fail.

@@ -5,4 +5,4 @@
 
 **Not tried.** The forwarder would have to store its open alerts, and match them with the saved log, since the stream carries no confirmations.
 
-**Test.** `clients/restore-leaves-provisional-alerts-open-for-ever.py`.
+**Test.** `restores/restore-leaves-provisional-alerts-open-for-ever.py`.

@@ -5,7 +5,7 @@ Some of what this leaves open has [since been fixed](../late-taps-and-leaps.md).
 - **Cause.** The spool holds only the bytes that the rules in force read, and a chunk that lacks what the restored rules read is refused whole. The frames are counted.
 - **Fixed** for an ingress that saw the change: it [keeps whole frames](../streams.md#beside-it) from when it notices any later outage.
 - **Open** for the frames before that, which the script's scan is among, and for an ingress that started after the change. The bytes are gone, so the reference's answer cannot be had. Taking such chunks with a blind spot for patterns alone would save the scans, but needs a new kind of blind spot in the stored format.
-- **Test.** `operator/restore-of-wider-rules-refuses-the-spool.py`, which is expected to fail. With `later` it holds.
+- **Test.** `restores/restore-of-wider-rules-refuses-the-spool.py`, which is expected to fail. With `later` it holds.
 
 ## Whole until accepted
 **Guess.** A copy of each frame, which is written only once an outage is noticed, costs little while the cluster keeps up. Commit 915d216b has it.
@@ -21,4 +21,4 @@ The first runs' figures were not kept. Ingress otherwise reads few of a frame's 
 itself loses all that was accepted since the copy. A tap that is near its limit would drop frames for it. **Not taken.**
 
 **Taken instead.** An ingress keeps whole frames in any outage once the rules have ever changed. Before, it had to have seen the narrowing itself, so after a restart it lost the whole outage
-(`operator/restore-of-wider-* restarted`). The first second is the script's `word`, which is expected to fail.
+(`restores/restore-of-wider-* restarted`). The first second is the script's `word`, which is expected to fail.

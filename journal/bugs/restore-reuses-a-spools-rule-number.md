@@ -7,6 +7,6 @@
 
 **Fix.** It names them by a digest of their text. Such a frame is now encoded again from its original, or refused as `late`. Chunks of earlier releases keep their numbers.
 
-**Test.** `operator/restore-reuses-a-spools-rule-number.py`.
+**Test.** `restores/restore-reuses-a-spools-rule-number.py`.
 
-**The check of this fix** found that the digest left out which lists are empty. So a frame that was thinned before a list's first load lost its alert silently (`operator/spool-from-before-a-list-*`). That is mended.
+**The check of this fix** found that the digest left out which lists are empty. So a frame that was thinned before a list's first load lost its alert silently (`taps/spool-from-before-a-list-*`). That is mended.

@@ -5,4 +5,4 @@
 
 **Fix.** Such an answer has the header `Seine-Skipped`.
 
-**Test.** `clients/retention-drops-withdrawals-from-an-api-reader-in-silence.py`.
+**Test.** `delivery/retention-drops-withdrawals-from-an-api-reader-in-silence.py`.

@@ -8,7 +8,7 @@ for over, and shipped nothing. The random comparison missed it, since none of it
 
 **Cost.** Each hole in SMB, LDAP, Redis or a database's connection ships up to 16 KiB more. TLS is left out, since its reader never starts again.
 
-**Tests.** `a_route_may_move_to_another_tap_and_back`, and `clients/route-that-moves-back-*`.
+**Tests.** `a_route_may_move_to_another_tap_and_back`, and `logins/route-that-moves-back-*`.
 
 ## The cluster alone raised `overlap_conflict`
 **Found by** the check of the clients, as a lead. Random routes with repeated segments and two clocks showed it in 3 of 60,000 connections. The offloaded checksum is not needed.

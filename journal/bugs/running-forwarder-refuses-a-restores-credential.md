@@ -7,4 +7,4 @@
 
 **Fix.** The name has two parts, for the machines and for the restore. Readers, analysts and operators compare only the first. The check of this fix found that analysts had been left out.
 
-**Tests.** `only_clients_take_the_credential_of_a_restore_…` and `operator/running-forwarder-refuses-a-restores-credential.py`.
+**Tests.** `only_clients_take_the_credential_of_a_restore_…` and `restores/running-forwarder-refuses-a-restores-credential.py`.

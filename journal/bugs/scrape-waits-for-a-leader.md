@@ -7,4 +7,4 @@
 
 **Fix.** It waits for half of the timeout that Prometheus names at most, and for 0.5 s once control is known to be away. It still waits through an election, or each would clear the cluster's alerts.
 
-**Test.** `operator/late-first-start-founds-nothing.py scrape`.
+**Test.** `restores/late-first-start-founds-nothing.py scrape`.

@@ -5,5 +5,5 @@
 
 **Fix.** A session that began after the seal shows it too. It costs nothing.
 
-**Tests.** `live/seal-with-a-waiting-successor-fails.py`. `a_tap_that_is_displaced_comes_back_and_one_that_is_sealed_ends_alone` now stops its standby before the seal,
+**Tests.** `taps/seal-with-a-waiting-successor-fails.py`. `a_tap_that_is_displaced_comes_back_and_one_that_is_sealed_ends_alone` now stops its standby before the seal,
 since that could open the source again before the writer had heard of it.

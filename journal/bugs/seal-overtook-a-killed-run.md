@@ -4,7 +4,7 @@
   Its source then stayed open, and the status named it as lost. By hand, with kills in a run's first 60 ms and syncs of up to 5 ms, that happened in 1 of 40 tries, and in 6 of 40 with up to 60 ms.
 - **Fix.** The model seals that new session too. A seal that leaves its own session open still fails the test. The product is unchanged.
 - **Open.** `seine seal` says "Sealed" though the source stays open, since it takes any newer session for a successor. 0.4.0 ended whatever session there was. Nothing was tried. It could seal again if nobody attends the newer session.
-  `clients/seal-says-sealed-*` shows it, and is expected to fail.
+  `files/seal-says-sealed-*` shows it, and is expected to fail.
 
 ## A seal just after a takeover
 `a_tap_that_is_displaced_comes_back_…` waited for ever for its seal once in CI's steps, and in 1 of 48 runs with syncs of up to 25 ms. The ingress that had just returned was still sending what its earlier capture had left.

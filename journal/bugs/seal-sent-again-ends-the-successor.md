@@ -5,4 +5,4 @@
 
 **Fix.** `seine seal` names the session that it saw. **Cost.** It first asks for the status.
 
-**Tests.** `record/repeated-seal-*` and `a_seal_that_is_sent_again_spares_the_successor`.
+**Tests.** `taps/repeated-seal-*` and `a_seal_that_is_sent_again_spares_the_successor`.

@@ -15,4 +15,4 @@ which must work with no command (`known_issue_empty_founders_…`, and the scrip
 
 **Cost.** To start over takes `presume-lost` for a keeper that was granted and never started. The authority's folder is the same if that keeper joined after its last command and has the data (`the_authority_recalls_…` pins the wait).
 
-**Tests.** `operator/second-cluster-spoils-the-first.py`, `the_authority_recalls_each_keeper_…`, and for the failed attempt `operator/late-first-start-founds-nothing.py`.
+**Tests.** `restores/second-cluster-spoils-the-first.py`, `the_authority_recalls_each_keeper_…`, and for the failed attempt `restores/late-first-start-founds-nothing.py`.

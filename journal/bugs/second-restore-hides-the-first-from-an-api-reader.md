@@ -9,4 +9,4 @@
 
 **Cost.** After a second restore, a reader with no mark gets 409 once though it is right at that backup's end. Its offset may be one of the log that was lost first.
 
-**Test.** `clients/second-restore-hides-the-first-from-an-api-reader.py`.
+**Test.** `restores/second-restore-hides-the-first-from-an-api-reader.py`.

@@ -4,4 +4,4 @@
 - **Fix.** A table also keeps enough for each comparison with a known number in a sentence or in evidence. Nothing stored changes, and the built-in rules keep what they kept.
 - **Tried first.** Taking all such comparisons for decisions. `max` of two counts is one, so two tables of `udp_sweep` lost their bound.
 - **Not covered.** Any other use of the count there, such as `count * 2 > 10`, sees the count that evidence shows.
-- **Test.** `rules/sentence-compares-*` and `a_comparison_that_an_alert_only_shows_…`.
+- **Test.** `verdicts/sentence-compares-*` and `a_comparison_that_an_alert_only_shows_…`.

@@ -1,5 +1,5 @@
 # Settings that were accepted and not followed
-**Found by** the checks of rules. `rules/param-keeps-the-old-value-of-another.py`: `param limit = threshold` kept the default under `--set`.
+**Found by** the checks of rules. `commands/param-keeps-the-old-value-of-another.py`: `param limit = threshold` kept the default under `--set`.
 And `ignore_domains = ["*.example.org"]` ignored nothing.
 
 **Cause.** Defaults were evaluated once, before any setting. A `*` was a letter of the domain.

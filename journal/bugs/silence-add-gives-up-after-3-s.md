@@ -8,4 +8,4 @@
 
 **Fix.** It takes its caller's patience.
 
-**Test.** `clients/silence-add-gives-up-after-3-s.py`.
+**Test.** `commands/silence-add-gives-up-after-3-s.py`.

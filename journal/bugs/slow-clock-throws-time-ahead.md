@@ -16,7 +16,7 @@ broke it both ways: an outage longer than the lead made alerts late by the lead,
 
 **Cost.** Nine bytes in each tap's report.
 
-**Tests.** `control::clock::tests`, and in `testing/bugs/record`: `slow-clock-throws-time-ahead.py` (also with `all`) and
+**Tests.** `control::clock::tests`, and in `testing/bugs`: `slow-clock-throws-time-ahead.py` (also with `all`) and
 `slow-clock-put-nearly-right-throws-time-ahead.py`, which fail on 0.4.0, and `outage-drops-the-lead-over-the-clocks.py`, which fails on the first fix.
 
 The check of the second fix found that an ingress which starts in the outage is no witness, and was told a time that was the whole outage too early. While the

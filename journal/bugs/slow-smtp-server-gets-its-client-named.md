@@ -7,6 +7,6 @@
 
 **Cost.** A guesser can send those sizes too, and then passes for a sender. [The limits](../../docs/limits.md#traffic) have that case.
 
-**Tests.** `a_slow_server_makes_no_tries_of_the_steps_of_a_mail` and `rules/slow-replies-name-an-honest-mail-client.py smtp`.
+**Tests.** `a_slow_server_makes_no_tries_of_the_steps_of_a_mail` and `logins/slow-replies-name-an-honest-mail-client.py smtp`.
 
 **The check of this fix** hid a guesser that sent RSET after each try, got in and sent a mail. Recipients come in a row, so a mail now excuses no tries that lie apart: `a_mail_excuses_no_tries_…`.

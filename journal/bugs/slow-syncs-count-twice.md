@@ -1,7 +1,7 @@
 Only slow disks [still use](../what-a-keeper-can-know.md#the-end-of-a-sync) this design.
 
 # A slow disk's syncs counted twice
-**Found by** the check of the fix for [J7](j7-torn-sectors-and-empty-founders.md): `core/slow-syncs-make-alerts-late.py`.
+**Found by** the check of the fix for [J7](j7-torn-sectors-and-empty-founders.md): `delay/slow-syncs-make-alerts-late.py`.
 
 **How it showed.** With syncs of 80 ms, alerts took 2.3 s against 1.7 s in 0.4.0.
 

@@ -7,4 +7,4 @@
 
 **Left.** If that clock is also wrong, the held-up readings count until prompt ones come. If it is ahead by less than the stall, it counts as right for that long. Both take two faults at once.
 
-**Tests.** `record/slow-syncs-misdate-*` and `a_reading_that_was_held_up_…`.
+**Tests.** `taps/slow-syncs-misdate-*` and `a_reading_that_was_held_up_…`.

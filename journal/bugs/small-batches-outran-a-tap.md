@@ -5,4 +5,4 @@
 
 **Fix.** A tap's chunk lasts about as long as a rest, at least. Shorter ones left no sooner, so it costs nothing.
 
-**Test.** `record/small-batch-ms-makes-a-tap-fall-behind.py`.
+**Test.** `overload/small-batch-ms-makes-a-tap-fall-behind.py`.

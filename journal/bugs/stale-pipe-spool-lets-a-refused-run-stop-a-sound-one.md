@@ -5,4 +5,4 @@
 
 **Fix.** A file's ingest sends and removes the spool, so none goes stale. To try the input whenever the source is attended failed: after an election every source seems so, and a quiet pipe then never sent the spool.
 
-**Test.** `clients/stale-pipe-spool-lets-a-refused-run-stop-a-sound-one.py`
+**Test.** `files/stale-pipe-spool-lets-a-refused-run-stop-a-sound-one.py`

@@ -4,8 +4,8 @@
 | How it showed | Cause | State | Test |
 |---|---|---|---|
 | A tap's first ingress had never reached the cluster. Its standby dropped every frame, and the status kept up. | A standby never registered a source. | Fixed. It does so after 1.2 s, unless control hears an ingress that is no standby. | `a_standby_begins_a_tap_…` |
-| The writer's mirror stops with its link up, and the standby never goes on. A standby with such a mirror passes for ready. | Streams compare only their links. | Open | `live/silent-mirror-*` |
-| Two links have one name. The second passes for a standby, and the status keeps up. | A waiting stream compares no frames. | Open | `live/second-link-of-one-name-*` |
+| The writer's mirror stops with its link up, and the standby never goes on. A standby with such a mirror passes for ready. | Streams compare only their links. | Open | `taps/silent-mirror-*` |
+| Two links have one name. The second passes for a standby, and the status keeps up. | A waiting stream compares no frames. | Open | `taps/second-link-of-one-name-*` |
 
 ## Built and taken out
 In da7dcf45 and c226631d each stream told the others how many frames it had had. One that lacked nearly all of them sent nothing more, and later counted as a link that is down. A waiting stream also looked for samples of the appender's frames, and named a second link. Both scripts held.

@@ -5,4 +5,4 @@
 
 **Fix.** The successor of such a standby holds its files open, and puts them back. That alone left a gap of 0.1 s in 6 of 16 runs, since the last chunk was only in memory. So the successor also makes itself known 1.5 s later.
 
-**Tests.** `operator/writer-dies-at-the-upgrade-* 0.4` and `only_a_spool_that_is_deleted_…`
+**Tests.** `upgrades/writer-dies-at-the-upgrade-* 0.4` and `only_a_spool_that_is_deleted_…`

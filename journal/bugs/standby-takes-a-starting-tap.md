@@ -5,4 +5,4 @@
 
 **Fix.** A standby is not chosen while a writer is present and nothing is settled. It costs nothing.
 
-**Test.** `live/standby-takes-a-starting-tap-and-loses-frames.py`.
+**Test.** `taps/standby-takes-a-starting-tap-and-loses-frames.py`.

@@ -1,5 +1,5 @@
 # J74, J23, J24: an overload made alerts late, and a spooled flood cost other frames
-**Found by** the simulator, `live/starved-worker-makes-alerts-late.py` and a starved worker under the carrier mix. Alerts took 15 to 95 s.
+**Found by** the simulator, `delay/starved-worker-makes-alerts-late.py` and a starved worker under the carrier mix. Alerts took 15 to 95 s.
 
 **Cause.** Nothing bounded the work that the journal had accepted. At k times the top rate, the 10 s before the first refusal left 10 k seconds of it. A spool went to the journal whole, flood and all.
 An ingress that took a tap over began to measure from zero.

@@ -8,4 +8,4 @@
 
 **Fix.** It does not wait for them once it has heard of the restore.
 
-**Test.** `operator/status-denies-a-quorum-in-a-restore.py`, which fails on 5b6dfd8e.
+**Test.** `restores/status-denies-a-quorum-in-a-restore.py`, which fails on 5b6dfd8e.

@@ -16,4 +16,4 @@ leader's guesses at whether a loss that it found was old. A status adds what has
 **Cost.** About 50 more bytes in each step, and one more step after the last. Totals that are under half a second old can still step back while `totals_unknown` shows.
 A loss shows for 30 s by the keepers' median clock, so it can end early if most of them leap.
 
-**Tests.** `a_new_leader_shows_no_delay_that_alerts_did_not_have` and `a_new_leader_has_the_totals_though_the_store_is_away` in `testing/sim/src/elections.rs`, `core/election-*` and `live/election-*`.
+**Tests.** `a_new_leader_shows_no_delay_that_alerts_did_not_have` and `a_new_leader_has_the_totals_though_the_store_is_away` in `testing/sim/src/elections.rs`, `delay/election-*` and `live/election-*`.

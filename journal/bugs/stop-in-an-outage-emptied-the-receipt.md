@@ -5,6 +5,6 @@
 
 **Fix.** So does a run none of whose taps has heard where its source stands.
 
-**Test.** `record/stop-in-an-outage-*`.
+**Test.** `taps/stop-in-an-outage-*`.
 
-**The check of this fix** stopped an ingress of four taps while one of two journals was away. Each tap that was never written now keeps its part of the last receipt (`clients/stop-with-one-journal-*`).
+**The check of this fix** stopped an ingress of four taps while one of two journals was away. Each tap that was never written now keeps its part of the last receipt (`taps/stop-with-one-journal-*`).

@@ -12,7 +12,7 @@ One leaves it when it says so, when its spool is inherited, at a seal, 11 s afte
 so a restored one is not believed. A displaced writer yields only to one that stays, and only once the journal has passed its return.
 
 Two faults showed in its first runs. A seal ended the successor that waited for it, if that had taken the session to send its spool (`a_seal_spares_a_successor_…`). And a stopped writer's wait for
-a successor ran out during an outage, so it left just as its standby did. That had failed `live/writer-and-standby-reloaded-*` in 4 of 6 runs on a busy machine. The wait now starts again when control returns.
+a successor ran out during an outage, so it left just as its standby did. That had failed `taps/writer-and-standby-reloaded-*` in 4 of 6 runs on a busy machine. The wait now starts again when control returns.
 
 A cut had passed for a crash in half of the runs, since it closes a connection after 1.4 s and the limit was 2 s. The limit is now 1 s.
 
@@ -20,21 +20,21 @@ A cut had passed for a crash in half of the runs, since it closes a connection a
 until `seine seal`. So they do if a crash fell into an election.
 
 **Left.** A dead machine looks like a cut. If it were never struck off, a standby that was unplugged a month ago would stop all alerts at the next restart. So one that is away for a minute
-while another writes is given up (`known_issue_a_stop_gives_up_…`). A cut that resets connections looks like a crash, and gets 11 s (`record/stopped-standby-variants.py reset`).
+while another writes is given up (`known_issue_a_stop_gives_up_…`). A cut that resets connections looks like a crash, and gets 11 s (`taps/stopped-standby-variants.py reset`).
 A FIN would not tell the two apart, since a killed process with unread data also sends a RST. The first fix waited for such a cut, but only by holding all alerts after a plain crash too, which is the worse fault.
 
-**Tests.** `record/leaving-standby-ousts-*`, `record/stopped-standby-*` and `record/writer-yields-*`, and `taps/stops.rs` in the simulator. Its stops were operations, which no run with one fault had, and
+**Tests.** `record/leaving-standby-ousts-*`, `*/stopped-standby-*` and `record/writer-yields-*`, and `taps/stops.rs` in the simulator. Its stops were operations, which no run with one fault had, and
 a storm may lose frames. A fifth of the seeds from 500 on now stop an ingress amid a cut.
 
 **The check of the roster** found that a standby which is stopped in an outage cannot say so, and stays on it like a dead machine (`record/standby-stopped-in-an-outage-holds-*`). That is open: to give it up after 11 s, as before, loses the frames of one that is only cut off.
 CI found that a writer which was sealed just as it took its source back passed for a successor, and opened it again (`reload::a_tap_that_is_displaced_…`, once in four runs, cause by reading). One that has written before is now no successor.
 
-A standby that has a gap waits for a writer that has crashed, until that returns or is sealed (`record/standby-restarted-in-*`, open). The outside check's `spool_and_standby` had been given a seal
+A standby that has a gap waits for a writer that has crashed, until that returns or is sealed (`taps/standby-restarted-in-*`, open). The outside check's `spool_and_standby` had been given a seal
 for that. It is as it was again, and is expected to break.
 
 **Checks that are laxer.** The simulator's test of a dead machine runs 70 s, not 30, so that the roster's minute passes. `restart_tap` brings a second machine back after a storm. Both follow from the cost above.
 
-The check of that found the same for a tap that was sealed just after a plain restart (`record/seal-just-after-*`). A successor must now also have seen another on the roster. Asking that it was away failed, since a new leader lists it as heard for 2 s (`record/prompt-seal-*`).
+The check of that found the same for a tap that was sealed just after a plain restart (`taps/seal-just-after-*`). A successor must now also have seen another on the roster. Asking that it was away failed, since a new leader lists it as heard for 2 s (`taps/prompt-seal-*`).
 
 ## A last attempt at what is left
 Two of the three open cases can end their wait only by losing frames.
@@ -51,7 +51,7 @@ No choice of waits can do instead. The script has the stopped standby exit withi
 **A lead that did not hold.** `has_written` never resets, so a former writer that waits at a gap seemed bound to exit at the seal. In the simulator it stayed, and opened the source again.
 A seal ends only the holder of the session, and the status advises one only if the holder lacks frames from before its capture began.
 
-**A sealed ingress went back on the roster.** The check of the roster found it (`record/sealed-ingress-stays-*`). The next roll call listed it again by its last report. In a process with five taps its
+**A sealed ingress went back on the roster.** The check of the roster found it (`taps/sealed-ingress-stays-*`). The next roll call listed it again by its last report. In a process with five taps its
 connection is shared and stays open, so it passed for one that is cut off, and a later stop held all alerts. One whose report names a session that is sealed or over no longer joins.
 
 **Not traced to its end.** In seed 4101788 a standby loses power, and its next process does not name the old capture as dead. After the writer's power loss, all wait for that capture.

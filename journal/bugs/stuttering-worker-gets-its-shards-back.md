@@ -1,5 +1,5 @@
 # J97: a stuttering worker node kept its shards now and then
-**Found by** repeating `live/stuttering-worker-*` beside a build: 2 of 30 runs failed.
+**Found by** repeating `delay/stuttering-worker-*` beside a build: 2 of 30 runs failed.
 
 **Cause.** By reading, two. A node that misses two turns is dropped, and got its whole share back at the next. And the 1.5 s for which a straggler is watched began only at its fourth late beat.
 

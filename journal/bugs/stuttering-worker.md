@@ -1,5 +1,5 @@
 # A worker node that stutters kept its shards
-**Shown by** `live/stuttering-worker-keeps-its-shards.py`: one of two nodes runs for 2 ms in every 0.6 s, and alerts stay late beside the idle one.
+**Shown by** `delay/stuttering-worker-keeps-its-shards.py`: one of two nodes runs for 2 ms in every 0.6 s, and alerts stay late beside the idle one.
 
 **Cause.** Only time in rounds counted as busy. A node that is stopped between its rounds looked idle, so control never took it for a straggler.
 

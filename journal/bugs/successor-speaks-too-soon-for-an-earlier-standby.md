@@ -7,4 +7,4 @@
 
 **Still open.** The script then held 30 of 30 times, but lost 286 frames in a full run on a busy machine. That run was not traced further. The writer may have returned before the successor had joined, so that nobody answered for the standby.
 
-**Test.** `operator/writer-dies-at-the-upgrade-* soon`
+**Test.** `upgrades/writer-dies-at-the-upgrade-* soon`

@@ -13,7 +13,7 @@ At first that held for any frames, and cost 11 of 80 alerts in `a_late_mirror_fi
 
 ## What is impossible
 - **An exact count amid equal frames.** A copy that is 1 s late and one that is in time give both captures the same frames and stamps, but the takeover loses 1 s fewer frames in the first.
-- **A count or bound between two machines' captures** (`live/loss-between-*`). The new interface's counter has no times. It reads 26 if 26 frames passed in the gap, if they passed a day before it, and if a million passed
+- **A count or bound between two machines' captures** (`taps/loss-between-*`). The new interface's counter has no times. It reads 26 if 26 frames passed in the gap, if they passed a day before it, and if a million passed
   before its link came up. So it bounds neither side.
 - **The same across a deleted interface.** Its counter goes with it, and no process ran that could have read it.
 

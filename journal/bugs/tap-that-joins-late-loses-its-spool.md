@@ -22,7 +22,7 @@ After an orderly shutdown of a whole site, every tap but the first is such a tap
 ## What is impossible
 Until a new source's first word, every keeper has the same input as in a run without it. That run must save its alerts within 15 s, or for a file before `ingest --wait` returns, and a saved alert is final.
 The new source's frames can undo those alerts, so they cannot be taken afterwards. A longer wait only moves the edge, and [every recovery pays for it](k17-horizon-passes-frames-on-their-way.md).
-`live/tap-that-joins-late-*` and `clients/second-taps-*` play that case. A refused file is not lost, and its ingest exits with 3.
+`taps/tap-that-joins-late-*` and `files/second-taps-*` play that case. A refused file is not lost, and its ingest exits with 3.
 
 ## A cluster that never had a tap
 No bug. Its first ingress holds a backlog back for the 2 s that control would. `the_first_two_taps_of_a_cluster_…` passes with no change.

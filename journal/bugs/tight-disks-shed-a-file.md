@@ -1,5 +1,5 @@
 # Tight disks refused a file with `--shed`
-**Found by** the check of the operator's tools: `operator/tight-disks-shed-a-paced-file.py`.
+**Found by** the check of the operator's tools: `overload/tight-disks-shed-a-paced-file.py`.
 
 **How it showed.** With under 512 MiB free on the keepers, an idle cluster refused all frames during each round of checkpoints.
 

@@ -5,4 +5,4 @@
 
 **Fix.** The answer is admitted again before it is sent. A pipe is read once.
 
-**Test.** `clients/revoked-token-*`.
+**Test.** `access/revoked-token-*`.

@@ -8,4 +8,4 @@
 
 **Fix.** Standard output does the same, if it is a file that the forwarder may read.
 
-**Test.** `clients/torn-line-on-standard-output-spoils-its-repeat.py`.
+**Test.** `delivery/torn-line-on-standard-output-spoils-its-repeat.py`.

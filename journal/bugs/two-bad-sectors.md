@@ -1,5 +1,5 @@
 # Bad sectors on two disks stopped a group for good
-**Found by** the check of the fix for [K11](k11-bad-sectors-and-flipped-bits.md): `core/two-bad-sectors-stop-a-group-for-good.py`, and then `core/bad-first-sectors-stop-a-group.py`.
+**Found by** the check of the fix for [K11](k11-bad-sectors-and-flipped-bits.md): `keepers/two-bad-sectors-stop-a-group-for-good.py`, and then `keepers/bad-first-sectors-stop-a-group.py`.
 
 **How it showed.** Each of two replicas waited for the other's answer, though the third was whole.
 
@@ -10,7 +10,7 @@ reaches that far. Going by the recorded commit index instead would lose the last
 
 The first fix ended each write in a record of the log's end. That could not be read if the bad sector was the file's first or last, and it is gone.
 
-At first the note also made a copy where none was needed, so a replica on a full disk did not open (`operator/full-disk-*`).
+At first the note also made a copy where none was needed, so a replica on a full disk did not open (`*/full-disk-*`).
 
 **Cost.** A few bytes in that copy. The group still waits if a copy is unreadable as well on both disks, or if the
 whole log is the shortest: confirmed entries may then be on the damaged disks alone.

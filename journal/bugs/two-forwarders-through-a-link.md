@@ -7,4 +7,4 @@
 
 **Test.** `a_second_forwarder_is_turned_away`.
 
-Chains of links are followed too. A hard link leads to no other name, and still lets a second one in (`clients/two-forwarders-through-*`).
+Chains of links are followed too. A hard link leads to no other name, and still lets a second one in (`delivery/two-forwarders-through-*`).

@@ -1,6 +1,6 @@
 # Two histories of one cluster mixed their logs
 **Found by** the checks of the fixes for [J7](j7-torn-sectors-and-empty-founders.md) and [K7](k7-logs-that-step-back.md):
-`operator/second-cluster-spoils-the-first.py` and `operator/later-keeper-spoils-a-restore.py`.
+`restores/second-cluster-spoils-the-first.py` and `restores/later-keeper-spoils-a-restore.py`.
 
 **How it showed.** Empty founders founded a second cluster, or a keeper that had joined after a copy came back to the restored one. Saved alerts on intact
 disks were overwritten, or groups stopped with "the leader contradicts committed entry".
@@ -22,11 +22,11 @@ second runs, cannot be met.
 **Cost.** About 24 bytes a Raft frame. A keeper whose peers have all been replaced waits 10 s longer, or for an operator if it is no longer needed. One that has missed over 256 eras must be emptied.
 
 **The check of this fix** found two faults that it had brought. An empty keeper believed any sender, and so joined a lone foreign one; it now doubts a newcomer as others do, and founds nothing
-meanwhile (`operator/empty-keeper-*`). And the tools took the first history that answered, and advised moving the good keepers' data away; they now take the one that runs, or else that most
-keepers have, and advise no side (`operator/outage-calls-*`, `operator/keepers-wait-hangs-across-*`).
+meanwhile (`restores/empty-keeper-*`). And the tools took the first history that answered, and advised moving the good keepers' data away; they now take the one that runs, or else that most
+keepers have, and advise no side (`restores/outage-calls-*`, `restores/keepers-wait-hangs-across-*`).
 
 **That check also showed** that a later keeper still undid or wrecked a restore if the copy knew its name, if it had control's quorum, or if it was alone with a restored keeper for 10 s
-(`operator/returned-*`, `operator/later-keepers-*`, `operator/local-restore-is-*`). A copy cannot be told from an old disk by itself, but a restore takes back every keeper that held data in it.
+(`restores/returned-*`, `restores/later-keepers-*`, `restores/local-restore-is-*`). A copy cannot be told from an old disk by itself, but a restore takes back every keeper that held data in it.
 So until it has heard control, a keeper with data now takes maps and frames only from those, and calls only those. `seine up` starts a removed keeper that such a one waits for.
 
 - If all of them are gone, an old disk must still catch up unaided. So after 10 s in which none of them has spoken, it takes a map that needs it, and in which
@@ -36,9 +36,9 @@ So until it has heard control, a keeper with data now takes maps and frames only
 
 A keeper whose `map` was damaged took its logs into any history. The map now has a second copy, which costs no sync.
 
-The check of that fix found three faults in it. Only control's members counted as restored, so a copy of five keepers was still mixed (`operator/later-keepers-mix-a-restore-of-five.py`,
-`later_keepers_that_have_only_controls_quorum_leave_a_larger_copy_alone`). A keeper in doubt was reported as of another founding, and now names whom it waits for (`operator/old-disk-*`,
-`operator/doubt-leaves-*`). And `presume-lost` did not return if it left out one of those, and now refuses.
+The check of that fix found three faults in it. Only control's members counted as restored, so a copy of five keepers was still mixed (`restores/later-keepers-mix-a-restore-of-five.py`,
+`later_keepers_that_have_only_controls_quorum_leave_a_larger_copy_alone`). A keeper in doubt was reported as of another founding, and now names whom it waits for (`restores/old-disk-*`,
+`restores/doubt-leaves-*`). And `presume-lost` did not return if it left out one of those, and now refuses.
 
 **What is left.** Where later keepers have a majority of every group, a restored keeper that is alone with them for 10 s is an old disk to them, and then vouches for them. The restore is undone,
 and nothing is mixed. So it is if a keeper whose copy is missing starts empty beside them. `seine up` runs the later history if no restored keeper is on its roster.

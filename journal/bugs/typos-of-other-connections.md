@@ -8,7 +8,7 @@
 **Test.** `typos_in_other_connections_excuse_no_guess_in_this_one` in `crates/rules/tests/guessing.rs`.
 
 ## That fix named pools
-**Found by** the check of the rules: `field/ldap-pool-of-connections-named.py`. A typo that was mended over another connection stayed on the first.
+**Found by** the check of the rules: `logins/ldap-pool-of-connections-named.py`. A typo that was mended over another connection stayed on the first.
 
 **Fix.** The rule remembers the connections of an account's and a password's last three failures, and a login takes each slip back from the connection that made it.
 

@@ -6,4 +6,4 @@ so it had not reported them. Any fix that lets a verdict come sooner widens this
 
 **Open, not tried.** A last checkpoint by the old build would close it, but the released builds take none.
 
-**Test.** `rules/upgrade-loses-verdicts-that-the-new-build-dates-earlier.py`, which is expected to fail.
+**Test.** `upgrades/upgrade-loses-verdicts-that-the-new-build-dates-earlier.py`, which is expected to fail.

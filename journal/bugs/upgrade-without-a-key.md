@@ -1,5 +1,5 @@
 # An upgrade killed all nodes before it found a key missing
-**Found by** the check of the operator's tools: `operator/upgrade-kills-all-before-finding-a-key-missing.py`.
+**Found by** the check of the operator's tools: `upgrades/upgrade-kills-all-before-finding-a-key-missing.py`.
 
 **How it showed.** One keeper did not start again, the others waited for it, and the earlier release refused the folders.
 

@@ -1,5 +1,5 @@
 # Verdicts that were put off never came, or came too soon
-**Found by** the check of the rules: `field/snmp-burst-behind-one-*`, `field/domain-flood-in-*`, `field/domain-flood-counts-*` and `field/sip-guesser-*`.
+**Found by** the check of the rules: `logins/snmp-burst-behind-one-*`, `verdicts/domain-flood-in-*`, `verdicts/domain-flood-counts-*` and `logins/sip-guesser-*`.
 
 **Cause.** Three rules wait for answers, and had no timer. They judged at the client's next request or at its flow's contact. That may never come, so bursts were missed.
 Or it comes early, so they guessed from half a second, and named slow answers. `domain_flood` also kept one domain for each pair, and answers stopped counting once nothing was owed.
@@ -17,7 +17,7 @@ A SIP guesser can still hide a try behind a request that gets no response at all
 `a_few_lost_names_do_not_bring_the_answered_ones_with_them`, `a_burst_of_communities_is_judged_when_its_answers_are_due` and `delays_count_once_they_are_due_and_a_bad_request_takes_back_none`.
 
 ## That fix paired answers with the wrong queries
-**Found by** the check of the fixes: `field/domain-flood-answers-are-saved-up.py` and `clients/dns-flood-fills-memory-sooner.py`. Earlier answers excused a later flood, an answer that was stamped
+**Found by** the check of the fixes: `verdicts/domain-flood-answers-are-saved-up.py` and `overload/dns-flood-fills-memory-sooner.py`. Earlier answers excused a later flood, an answer that was stamped
 before its query was lost, one socket had the wrong domain named, and a flood from many ports filled a node.
 
 **Cause.** An answer showed no name, so `domain_flood` paired answers by counts for each flow, which it kept for a minute.
@@ -32,13 +32,13 @@ and an answered name takes 1 back of what that client has put there, so it excus
 **Tests.** `answers_cannot_be_saved_up_for_a_flood`, `an_answer_that_is_stamped_before_its_query_counts`, `one_socket_blames_only_the_domain_that_loses_names` and `an_answer_has_the_name_of_its_question`.
 The earlier tests' answers had no names, or wrong ones, and now repeat their questions.
 
-**The check of that fix** found that an answer is never used up, so repeats of one answered name excuse a flood. That was a regression against 0.4.0 (`field/one-answer-excuses-*`).
+**The check of that fix** found that an answer is never used up, so repeats of one answered name excuse a flood. That was a regression against 0.4.0 (`verdicts/one-answer-excuses-*`).
 With `lossy`, the remainders of 250 honest clients that lose 12% of their names added up to an alert.
 
 **Fix.** An answer takes back once. Once a window for each name would name honest clients that repeat their names, since each loss counts anew.
 A client's debt now also breaks even at a fifth of its random names lost, as the domain's score does.
 
-**Tried and undone.** Asking for the debt again when a name is due kept lossy clients that ask in bursts quiet. But any look-ups in that second then erased a bot's burst (`field/look-ups-after-*`).
+**Tried and undone.** Asking for the debt again when a name is due kept lossy clients that ask in bursts quiet. But any look-ups in that second then erased a bot's burst (`verdicts/look-ups-after-*`).
 Counting a client only from three lost names on would halve their share, by arithmetic, and free bots of 11 names. So `known_issue_many_lossy_clients_…` stays.
 
 **Cost.** None in speed. An answered query for a random name now pays off a quarter of a lost one. One for a word already paid off more.
@@ -54,7 +54,7 @@ Counting a client only from three lost names on would halve their share, by arit
 
 **Test.** `an_answer_is_due_also_for_an_event_that_a_timer_or_a_close_releases`.
 
-**Left.** `field/sip-guesser-* silent` hides each try behind a request with no response. A phone whose server challenges it and then falls silent sends the same packets, so withdrawing
+**Left.** `logins/sip-guesser-* silent` hides each try behind a request with no response. A phone whose server challenges it and then falls silent sends the same packets, so withdrawing
 such a request would name it. With `end`, the burst fills the input's last second, and timers run for only 1 s more. Judging then would count phones that have not had their 2 s.
 
 ## Slow domains

@@ -14,12 +14,12 @@ and one of those with no lock is dead. A lock is synced. A writer that last said
 
 A file that was given the name of a running tap ended that tap. Control now refuses it.
 
-The check of the tools then found a restore that still waited, since 0.4.0 kept no such list and a new key makes it unreadable (`operator/tap-waits-after-*`). The folder now also notes the last
+The check of the tools then found a restore that still waited, since 0.4.0 kept no such list and a new key makes it unreadable (`restores/tap-waits-after-*`). The folder now also notes the last
 session that had a writer. Only a restored cluster names an earlier one, and that writer is not waited for.
 
 **Cost.** One small write at each claim.
 
-**Tests.** `live/tap-after-a-file-*`, `live/file-of-a-taps-*`, `live/standby-never-*`, `record/tap-waits-for-ever-*`, `record/power-loss-after-*` and `operator/upgrade-from-0.1.0-waits-*`. The simulator missed them
+**Tests.** `taps/tap-after-a-file-*`, `taps/file-of-a-taps-*`, `taps/standby-never-*`, `restores/tap-waits-for-ever-*`, `taps/power-loss-after-*` and `upgrades/upgrade-from-0.1.0-waits-*`. The simulator missed them
 because its sources never change their kind, and its restores have no reload before them.
 
 ## A restore that comes with the upgrade
@@ -27,9 +27,9 @@ because its sources never change their kind, and its restores have no reload bef
 A later check showed the same with no restore: an ingress of 0.4.0 that restarts in an outage deletes the lock of the one that crashed.
 
 **Tried and undone** (ff1f00c5). An ingress whose folder had an earlier release's saved map asked the journal for the source's mark. If that was made on this very interface, it took its capture for ended.
-That mended both cases within one boot. But its check gave a writer and a standby of 0.4.0 a folder each on one interface, and the writer's spooled frames were lost (`operator/upgrade-passes-over-*`). A wait that the status names is the lesser harm.
+That mended both cases within one boot. But its check gave a writer and a standby of 0.4.0 a folder each on one interface, and the writer's spooled frames were lost (`upgrades/upgrade-passes-over-*`). A wait that the status names is the lesser harm.
 
 The saved map alone is no proof either: the tap may have moved to another machine, whose ingress is yet to be upgraded and holds frames. 0.4.0's limit of 11 s would lose those too. The folder's
 time of change would outlast a reboot, but a failed start or a fast clock would forge it.
 
-**Open.** `operator/tap-waits-if-*`.
+**Open.** `upgrades/tap-waits-if-*`.

@@ -7,4 +7,4 @@ Ended by [Standbys cut in time](../cutting-in-time.md).
 
 **Not tried.** Drops could be a gap, as a link that is down is. But a drop is listed chunks after its time, and amid drops a seam often finds no place. Two rings that overflow together must not wait for each other either.
 
-**Test.** `live/writers-ring-overflow-*`, also with `stutter`
+**Test.** `taps/writers-ring-overflow-*`, also with `stutter`

@@ -14,7 +14,7 @@ HERE = os.path.dirname(os.path.abspath(__file__))
 
 
 def is_faulty(_):
-    return any(both(f"{HERE}/cases/real-vnc-port-monitor{'-no-blacklist' * IS_CONTROL}.pcap"))
+    return any(both(f"{HERE}/../verdicts/cases/real-vnc-port-monitor{'-no-blacklist' * IS_CONTROL}.pcap"))
 
 
 main(is_faulty)

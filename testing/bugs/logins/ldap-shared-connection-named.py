@@ -14,7 +14,7 @@ HERE = os.path.dirname(os.path.abspath(__file__))
 
 
 def is_faulty(_):
-    return any(both(f"{HERE}/cases/real-ldap-mail-server-{'no-' * IS_CONTROL}typos.pcap.gz"))
+    return any(both(f"{HERE}/../verdicts/cases/real-ldap-mail-server-{'no-' * IS_CONTROL}typos.pcap.gz"))
 
 
 main(is_faulty)
