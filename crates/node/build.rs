@@ -1,4 +1,4 @@
-//! Names this build after the sources that decide its answers and its formats: `ingress`, the
+//! Names this build after the sources that decide its answers and its formats: `ingest`, the
 //! crates of the workspace that it depends on, and the versions of all libraries. No path, time or
 //! compiler enters the name, so every machine gives the same source the same one.
 
@@ -11,7 +11,7 @@ use siphasher::sip::SipHasher13;
 
 fn main() {
     let mut files = BTreeSet::from(["../../Cargo.toml".into(), "../../Cargo.lock".into()]);
-    add_crate("ingress", &mut files);
+    add_crate("ingest", &mut files);
     let mut hasher = SipHasher13::new();
     for path in files {
         println!("cargo::rerun-if-changed={}", path.display());

@@ -57,17 +57,17 @@ pub fn unspread(time: Time) -> Time {
 }
 
 #[inline]
-pub(crate) fn is_jump(from: Time, to: Time) -> bool {
+pub fn is_jump(from: Time, to: Time) -> bool {
     to.saturating_sub(from) > MAX_JUMP
 }
 
-pub(crate) fn is_leap(from: Time, to: Time) -> bool {
+pub fn is_leap(from: Time, to: Time) -> bool {
     to.saturating_sub(from) > MAX_LEAP
 }
 
 /// Whether so few frames are left to bear a jump out that wild stamps may have made it. A leap
 /// beyond the present needs no such doubt, since a cluster refuses it.
-pub(crate) fn is_unconfirmed(jump: Range<Time>, [before, left]: [usize; 2], present: Time) -> bool {
+pub fn is_unconfirmed(jump: Range<Time>, [before, left]: [usize; 2], present: Time) -> bool {
     let is_doubted = match is_leap(jump.start, jump.end) {
         true => !is_jump(present, jump.end),
         false => before >= BUSY_FRAMES && jump.end.saturating_sub(jump.start) > BUSY_LINKS_SILENCE,
@@ -76,7 +76,7 @@ pub(crate) fn is_unconfirmed(jump: Range<Time>, [before, left]: [usize; 2], pres
 }
 
 /// The `next_time` of an input's last frame. The one before bears it out, even if that was late.
-pub(crate) fn at_end(before: Option<Time>, time: Time) -> Time {
+pub fn at_end(before: Option<Time>, time: Time) -> Time {
     if before.is_some_and(|before| before.abs_diff(time) <= MAX_JUMP) {
         time
     } else {
@@ -159,7 +159,7 @@ impl Clock {
 
     /// Moves on with a frame that is not in doubt, and is not stamped here.
     #[inline]
-    pub(crate) fn pass(&mut self, time: Time) {
+    pub fn pass(&mut self, time: Time) {
         self.latest = self.latest.max(time);
     }
 

@@ -54,11 +54,11 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub(crate) fn unconfirmed(frames: usize, jump: Time) -> Self {
+    pub fn unconfirmed(frames: usize, jump: Time) -> Self {
         Self::Unconfirmed { frames, hours: jump / (3_600 * SECOND) }
     }
 
-    pub(crate) fn of(self, name: impl Display) -> ReadError {
+    pub fn of(self, name: impl Display) -> ReadError {
         ReadError { name: name.to_string(), fault: self, is_passed: false }
     }
 }

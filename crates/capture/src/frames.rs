@@ -1,7 +1,12 @@
+use std::time::Duration;
+
 use arrayvec::ArrayVec;
 use seine_model::{BURST, Time};
 
 use crate::{Counters, Frame, ReadError};
+
+/// An interface's stamped frame is readable after this long, and a reader with nothing to read rests as long.
+pub const HANDOVER_DELAY: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Next<'a> {

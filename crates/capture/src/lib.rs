@@ -1,28 +1,24 @@
-//! Reads taps and capture files, and decodes their frames.
+//! What capture files and interfaces have in common.
 //!
-//! [`open`] and [`open_live`] give [`Frames`]. A [`Source`] turns those into stamped packets.
+//! `seine-pcap` and `seine-interfaces` give [`Frames`]. A [`Source`] turns those into stamped packets.
 
 mod clock;
+mod counters;
 mod counts;
 mod error;
 mod frames;
 mod identity;
-mod live;
-mod read;
-mod sorted;
 mod source;
-mod wait;
 
-pub use clock::{Clock, MAX_STEP_BACK, Refusal, unspread};
+pub use clock::{
+    Clock, MAX_STEP_BACK, Refusal, at_end, is_jump, is_leap, is_unconfirmed, unspread,
+};
+pub use counters::Counters;
 pub use counts::{Counts, mostly_undecoded};
 pub use error::{Fault, ReadError, ResumeError};
-pub use frames::{Borrower, Frames, Next, Offered, Part, failed, lend, offer, offer_bursts};
-pub use identity::{Digests, LastSecond, Tail, fold_digest};
-pub use live::{
-    Counters, Custody, HANDOVER_DELAY, RING_BYTES, default_ring_bytes, hold_ring,
-    is_clock_synchronised, open_live, open_tap, share_frames,
+pub use frames::{
+    Borrower, Frames, HANDOVER_DELAY, Next, Offered, Part, failed, lend, offer, offer_bursts,
 };
-pub use read::open;
+pub use identity::{Digests, LastSecond, Tail, fold_digest, micros};
 pub use seine_decode::{Frame, Headers, Undecoded, UnknownZones, Zones, link};
-pub use sorted::sorted;
 pub use source::{DOUBTED_FRAME_KEY, Source};

@@ -90,7 +90,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
 fn open(input: &str) -> Result<Vec<Box<dyn Frames>>, Box<dyn Error>> {
     if Path::new(input).exists() {
-        return Ok(vec![seine_capture::open(Path::new(input))?]);
+        return Ok(vec![seine_pcap::open(Path::new(input))?]);
     }
     let spec: Spec = input.parse()?;
     Ok((0..spec.taps).map(|rank| Box::new(spec.tap(rank)) as _).collect())

@@ -273,7 +273,7 @@ fn a_window_that_is_widened_to_any_width_raises_no_key_again() {
     let widened = (Time::from(start + WINDOW_S - 90) * SECOND, with_window(WINDOW_S));
     let (mut options, mut starts) = (Options::new(with_window(60)), Vec::new());
     options.schedule.push(widened);
-    let inputs = vec![("a".into(), seine_capture::open(file.path()).unwrap())];
+    let inputs = vec![("a".into(), seine_pcap::open(file.path()).unwrap())];
     Reference::run(inputs, options, |alert| starts.push(alert.window_start_s as u32));
     let minutes = (start..start + WINDOW_S - 90).step_by(60);
     assert_eq!(starts, Vec::from_iter(minutes.chain([start + WINDOW_S])));

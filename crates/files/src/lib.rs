@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use tempfile::NamedTempFile;
@@ -63,6 +64,12 @@ pub fn remove_unfinished(dir: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Makes a folder that only its owner may enter, unsynced. Returns the folders that it has made.
+pub fn make_private(dir: &Path) -> io::Result<Vec<&Path>> {
+    let missing = dir.ancestors().take_while(|up| *up != "" && !up.exists()).collect();
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(dir).map(|()| missing)
 }
 
 /// Makes a new name survive a power loss, which syncing the file or folder itself does not.

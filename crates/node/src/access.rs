@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -86,9 +85,7 @@ pub fn make_private(dir: &Path) -> Result<(), Error> {
 
 /// Returns the folders that it has made.
 pub fn make_private_unsynced(dir: &Path) -> Result<Vec<&Path>, Error> {
-    let missing = dir.ancestors().take_while(|up| *up != "" && !up.exists()).collect();
-    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(dir);
-    made.map(|()| missing).map_err(|error| Error::Folder { path: dir.into(), error })
+    seine_files::make_private(dir).map_err(|error| Error::Folder { path: dir.into(), error })
 }
 
 impl Access {

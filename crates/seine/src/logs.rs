@@ -24,6 +24,7 @@ pub fn start() -> anyhow::Result<()> {
 /// A pipe's ingest keeps no log, but must say if its spool fails.
 pub fn warn_of_spools() {
     let lines = tracing_subscriber::fmt::layer().log_internal_errors(false).with_writer(io::stderr);
-    let own = Targets::new().with_target("seine_ingress", LevelFilter::WARN);
+    let own = ["seine_ingest", "seine_playback", "seine_spool"];
+    let own = Targets::new().with_targets(own.map(|it| (it, LevelFilter::WARN)));
     tracing_subscriber::registry().with(lines.without_time().with_target(false)).with(own).init();
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use seine_cluster::status::Status;
 use seine_detect::{Detector, Options, Receipt, Reference, eve_json};
 use seine_drill::{Delays, Seen, compare, delay_s, unix_now};
-use seine_ingress::host::{IngestOptions, Signals};
+use seine_ingest::{IngestOptions, Signals};
 use seine_local::Local;
 use seine_model::Alert;
 use seine_node::{Alerts, Client};
@@ -69,14 +69,8 @@ impl Rehearsal {
             let reader = scope.spawn(|| self.read_alerts(&total));
             let meanwhile = scope.spawn(|| meanwhile(&done));
             let (access, began) = (&self.local.access, Instant::now());
-            let ingested = seine_ingress::host::ingest(
-                access,
-                &mut client,
-                sources,
-                &options,
-                &signals,
-                &mut |_| {},
-            );
+            let ingested =
+                seine_ingest::ingest(access, &mut client, sources, &options, &signals, &mut |_| {});
             let (took, status) = (began.elapsed(), client.status());
             done.store(true, Ordering::Relaxed);
             total.store(status.as_ref().map_or(0, |status| status.alerts), Ordering::Relaxed);

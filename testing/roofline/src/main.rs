@@ -84,7 +84,7 @@ impl Args {
             "default" => "",
             "carrier" => ",carrier",
             file => {
-                let mut frames = seine_capture::open(Path::new(file))?;
+                let mut frames = seine_pcap::open(Path::new(file))?;
                 return Ok(Recording::read(&mut *frames, Some(rate), Some(seconds))?);
             }
         };

@@ -55,7 +55,7 @@ fn a_pcap_reads_back_as_the_tap() {
     let (spec, file) =
         (spec("rate=5k,seconds=1,attacks=light,cut"), tempfile::NamedTempFile::new().unwrap());
     let count = seine_trace::write_pcap(&mut spec.tap(2), file.as_file()).unwrap();
-    let read = frames(&mut *seine_capture::open(file.path()).unwrap());
+    let read = frames(&mut *seine_pcap::open(file.path()).unwrap());
     assert_eq!(read.len() as u64, count);
     assert!(read == frames(&mut spec.tap(2)));
 }

@@ -47,7 +47,7 @@ impl Digests {
 
 /// A stamp as plain pcap keeps it.
 #[inline(always)]
-pub(crate) fn micros(time: Time) -> u64 {
+pub fn micros(time: Time) -> u64 {
     time / 1_000
 }
 

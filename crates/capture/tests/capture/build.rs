@@ -4,8 +4,9 @@ use std::io::Write;
 use std::path::Path;
 
 use proptest::test_runner::{Config, RngSeed};
-use seine_capture::{Frame, Frames, Next, ReadError, Source, link, open};
+use seine_capture::{Frame, Frames, Next, ReadError, Source, link};
 use seine_model::{Addr, Packet, SECOND, Time, tcp::ACK};
+use seine_pcap::open;
 
 pub const CLIENT: Addr = Addr::v4(0x0a00_0001);
 pub const SERVER: Addr = Addr::v4(0x0a00_0002);

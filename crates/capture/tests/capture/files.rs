@@ -2,8 +2,9 @@
 
 use std::fs;
 
-use seine_capture::{Fault, Frame, Next, Offered, link, offer, open};
+use seine_capture::{Fault, Frame, Next, Offered, link, offer};
 use seine_model::{SECOND, Time};
+use seine_pcap::open;
 
 use crate::build::*;
 

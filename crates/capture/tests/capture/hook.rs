@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
-use seine_capture::{Frame, Frames, Offered, offer_bursts, open_live};
+use seine_capture::{Frame, Frames, Offered, offer_bursts};
+use seine_interfaces::open_live;
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use crate::build::*;

@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use seine_capture::{Counters, Fault, Frame, Frames, Next, Source, Zones, open_live};
+use seine_capture::{Counters, Fault, Frame, Frames, Next, Source, Zones};
+use seine_interfaces::open_live;
 
 use crate::build::*;
 

@@ -5,8 +5,9 @@ use std::fs::File;
 use std::io::Write;
 use std::os::fd::AsRawFd;
 
-use seine_capture::{Frames, Next, open};
+use seine_capture::{Frames, Next};
 use seine_model::SECOND;
+use seine_pcap::open;
 
 use crate::build::*;
 

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use seine_capture::{Next, Source, Zones, open};
+use seine_capture::{Next, Source, Zones};
 use seine_model::Packet;
+use seine_pcap::open;
 
 fn folder() -> PathBuf {
     let mut above = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors();

@@ -1,8 +1,9 @@
 //! Wild stamps in files, and captures that were joined end to end.
 
 use seine_capture::Refusal::{self, Future, Late, OutOfOrder};
-use seine_capture::{Frames, Next, Source, link, sorted};
+use seine_capture::{Frames, Next, Source, link};
 use seine_model::{SECOND, Time};
+use seine_pcap::sorted;
 
 use crate::build::*;
 
@@ -105,7 +106,7 @@ fn wild_stamps_at_a_files_start_or_end_do_not_upset_its_directory() {
     for (name, seconds) in ["b", "a"].into_iter().zip(files) {
         std::fs::write(ring.path().join(name), pcap(&at_seconds(seconds))).unwrap();
     }
-    let verdicts = verdicts(vec![seine_capture::open(ring.path()).unwrap()], 0);
+    let verdicts = verdicts(vec![seine_pcap::open(ring.path()).unwrap()], 0);
     assert_eq!(Vec::from_iter(verdicts.into_iter().flatten()), [1, 2, 3, 4, 5, 6]);
 }
 
@@ -115,7 +116,7 @@ fn accepted_from(files: &[Vec<u64>]) -> Vec<u64> {
     for (name, seconds) in files.iter().rev().enumerate() {
         std::fs::write(ring.path().join(name.to_string()), pcap(&at_seconds(seconds))).unwrap();
     }
-    verdicts(vec![seine_capture::open(ring.path()).unwrap()], 0).into_iter().flatten().collect()
+    verdicts(vec![seine_pcap::open(ring.path()).unwrap()], 0).into_iter().flatten().collect()
 }
 
 #[test]

@@ -117,7 +117,7 @@ impl Scene {
         }
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, pcap).unwrap();
-        let inputs = vec![("tap".into(), seine_capture::open(file.path()).unwrap())];
+        let inputs = vec![("tap".into(), seine_pcap::open(file.path()).unwrap())];
         let options = Options::new(Arc::new(Detector::compile(&self.rules).unwrap()));
         let mut named = std::collections::BTreeSet::new();
         Reference::run(inputs, options, |alert| {

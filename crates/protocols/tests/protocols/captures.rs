@@ -17,7 +17,7 @@ fn folder() -> PathBuf {
 fn events(path: &Path, kind: EventKind) -> Vec<String> {
     let config = Config::new(&Needs { events: [kind].into(), ..Needs::default() }).unwrap();
     let (mut source, mut flows) = (Source::new(Zones::default()), Flows::default());
-    let (mut frames, mut found) = (seine_capture::open(path).unwrap(), Vec::new());
+    let (mut frames, mut found) = (seine_pcap::open(path).unwrap(), Vec::new());
     let mut emit = |event: &Event| {
         let text = event.data.field("name").or(event.data.field("user")).unwrap().text();
         found.push(text.escape_ascii().to_string());

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use bytesize::ByteSize;
 use clap::ArgGroup;
-use seine_capture::{Frames, RING_BYTES, default_ring_bytes};
+use seine_capture::Frames;
+use seine_interfaces::{RING_BYTES, default_ring_bytes};
 use seine_trace::{LiveTap, Spec};
 
 use crate::exit::usage;
@@ -161,16 +162,16 @@ impl Input {
 
     pub fn open(&self) -> anyhow::Result<Box<dyn Frames>> {
         Ok(match &self.origin {
-            Origin::Path(path) => match seine_capture::open(path)? {
+            Origin::Path(path) => match seine_pcap::open(path)? {
                 frames if self.is_sorted_first => {
-                    seine_capture::sorted(frames).with_context(|| {
+                    seine_pcap::sorted(frames).with_context(|| {
                         format!("cannot sort {} in {}", self.name, std::env::temp_dir().display())
                     })?
                 }
                 frames => frames,
             },
             Origin::Interface { name, ring_bytes } => {
-                seine_capture::open_live(name, *ring_bytes, warn)?
+                seine_interfaces::open_live(name, *ring_bytes, warn)?
             }
             Origin::Generator(spec) => Box::new(spec.merged()),
             Origin::LiveGenerator { spec, ring_bytes } => {
@@ -190,8 +191,8 @@ impl Input {
                 // This path outlasts an upgrade of the file.
                 let command = ["/proc/self/exe", "hold-ring"].map(Into::into).into();
                 let custody =
-                    seine_capture::Custody { command, folder: std::path::absolute(folder)? };
-                Ok(seine_capture::open_tap(name, is_known, *ring_bytes, Some(custody), warn)?)
+                    seine_interfaces::Custody { command, folder: std::path::absolute(folder)? };
+                Ok(seine_interfaces::open_tap(name, is_known, *ring_bytes, Some(custody), warn)?)
             }
             _ => self.open(),
         }

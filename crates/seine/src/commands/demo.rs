@@ -12,7 +12,7 @@ use seine_capture::{Frame, Frames, Next, ReadError, Source};
 use seine_cluster::PoolSize;
 use seine_cluster::status::Status;
 use seine_detect::{Detector, Options, Reference};
-use seine_ingress::host::{IngestOptions, Schedule};
+use seine_ingest::{IngestOptions, Schedule};
 use seine_local::Signal;
 use seine_model::Alert;
 use seine_net::Role;

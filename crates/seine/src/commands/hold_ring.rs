@@ -10,6 +10,6 @@ pub struct Args {
 }
 
 pub fn run(Args { folder }: Args) -> anyhow::Result<ExitCode> {
-    seine_capture::hold_ring(&folder)?;
+    seine_interfaces::hold_ring(&folder)?;
     Ok(ExitCode::SUCCESS)
 }

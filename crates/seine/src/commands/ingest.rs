@@ -7,11 +7,9 @@ use std::time::Instant;
 use indicatif::HumanCount;
 use seine_capture::Refusal;
 use seine_detect::Receipt;
-use seine_ingress::host::{
-    IngestEvent, IngestOptions, Ingested, Interface, Schedule, Signals, Sources,
-};
-use seine_ingress::{Opener, Tap};
+use seine_ingest::{IngestEvent, IngestOptions, Ingested, Interface, Schedule, Signals, Sources};
 use seine_node::Client;
+use seine_playback::{Opener, Tap};
 
 use crate::args::{ClusterArgs, Input, InputArgs, RingArgs, patience};
 use crate::progress::{self, Progress};
@@ -182,13 +180,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut client = Client::connect(&access, patience(None))?;
 
     let (began, progress) = (Instant::now(), Progress::new(&inputs));
-    let ingested = seine_ingress::host::ingest(
-        &access,
-        &mut client,
-        sources,
-        &options,
-        &signals,
-        &mut |event| {
+    let ingested =
+        seine_ingest::ingest(&access, &mut client, sources, &options, &signals, &mut |event| {
             match event {
                 IngestEvent::Progress { frames, bytes } => progress.update(frames, bytes),
                 IngestEvent::Capturing => announce_capture(&roster),
@@ -200,8 +193,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                     file.for_each(|file| _ = file.write(receipt));
                 }
             }
-        },
-    )?;
+        })?;
     progress.finish();
     let has_taps = inputs.iter().any(|input| input.live);
     let interrupted =

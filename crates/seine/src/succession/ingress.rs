@@ -15,8 +15,8 @@ use std::{env, fs};
 
 use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
-use seine_capture::share_frames;
-use seine_ingress::host::{Roster, Signals, check_predecessor};
+use seine_ingest::{Roster, Signals, check_predecessor};
+use seine_interfaces::share_frames;
 use seine_node::program;
 use signal_hook::consts::SIGHUP;
 

@@ -44,7 +44,7 @@ fn path_of(cable: &Cable, dir: &Path) -> PathBuf {
 pub fn times(cable: &Cable, dir: &Path) -> Result<Vec<f64>, Error> {
     let unread = |why: seine_capture::ReadError| Error::Other(why.to_string());
     let (mut frames, mut times) =
-        (seine_capture::open(&path_of(cable, dir)).map_err(unread)?, Vec::new());
+        (seine_pcap::open(&path_of(cable, dir)).map_err(unread)?, Vec::new());
     while let Next::Frame(frame) = frames.next().map_err(unread)? {
         times.push(frame.time as f64 / 1e9);
     }

@@ -2,7 +2,8 @@
 
 use std::io::Write;
 
-use seine_capture::{Source, offer, open};
+use seine_capture::{Source, offer};
+use seine_pcap::open;
 
 use crate::traffic;
 

@@ -6,7 +6,7 @@
 use std::io;
 
 use seine_encryption::{FileCipher, Key, Keyring};
-use seine_ingress::{SpoolDisk, count_spooled_chunks};
+use seine_spool::{SpoolDisk, count_spooled_chunks};
 
 use crate::parts;
 

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use seine_capture::Refusal;
 use seine_detect::{BlindSpan, Reach, SourceReceipt};
-use seine_ingress::frame_hash;
 use seine_model::{SECOND, Time};
+use seine_spool::chunk::frame_hash;
 
 use super::{Promise, Violation};
 use crate::scenario::{FaultLevel, Scenario, Source};

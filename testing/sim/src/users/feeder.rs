@@ -9,10 +9,10 @@ use parking_lot::Mutex;
 use seine_capture::Refusal;
 use seine_cluster::{Actor, Claim, Input, Now, Operator, Outbox, Reply, Request, Session};
 use seine_encryption::{Key, Keyring};
-use seine_ingress::{
-    Ingress, IngressError, IngressOptions, Pace, Phase, PipeSpool, SourceIngress, Tap,
-};
+use seine_intake::{IngressError, Pace, Phase, SourceIngress};
 use seine_model::{SECOND, Time};
+use seine_playback::{Ingress, IngressOptions, Tap};
+use seine_spool::PipeSpool;
 
 use super::ClientEnv;
 use crate::check::Promise;
@@ -167,7 +167,7 @@ impl Feeder {
                 (disk, keys),
                 tap.name.clone(),
                 self.env.nonce,
-                seine_ingress::SpoolSize::given(*spool_bytes),
+                seine_spool::SpoolSize::given(*spool_bytes),
             )
         });
         let ingress = Ingress::new(tap, session, options).with_spool(spool);

@@ -9,11 +9,9 @@ use parking_lot::Mutex;
 use seine_cluster::{Actor, Address, Input, Now, Outbox, Process, Turn};
 use seine_detect::SourceReceipt;
 use seine_encryption::{Key, Keyring};
-use seine_ingress::{
-    IngressError, Machine, Neighbours, Phase, Shipment, SourceIngress, TapIngress, TapOptions,
-    Threads,
-};
+use seine_intake::{IngressError, Phase, SourceIngress, Threads};
 use seine_model::{SECOND, Time};
+use seine_tap::{Machine, Neighbours, Shipment, TapIngress, TapOptions};
 
 use super::ClientEnv;
 use crate::check::Promise;
@@ -154,7 +152,7 @@ impl TapFeeder {
             nonce: env.nonce,
             standby: self.standby,
             patient: env.nonce.is_multiple_of(4),
-            spool_size: seine_ingress::SpoolSize {
+            spool_size: seine_spool::SpoolSize {
                 bytes: source.spool_bytes,
                 shared_by: machine.spool.lock().size_bytes.and(Some(1)),
                 spare_bytes,

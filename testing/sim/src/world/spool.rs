@@ -8,7 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use seine_encryption::{Header, Key, Keyring};
-use seine_ingress::SpoolDisk;
+use seine_spool::SpoolDisk;
 
 /// A write is safe from a loss of power after this long.
 const SYNCED_AFTER: Duration = Duration::from_secs(1);

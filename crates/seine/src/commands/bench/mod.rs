@@ -11,7 +11,7 @@ use anyhow::ensure;
 use indicatif::HumanCount;
 use seine_cluster::PoolSize;
 use seine_drill::{Delays, Limits, process_cpu};
-use seine_ingress::host::{IngestOptions, Schedule};
+use seine_ingest::{IngestOptions, Schedule};
 use seine_node::random;
 
 use super::ingest::Pace;

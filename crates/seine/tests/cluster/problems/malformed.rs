@@ -7,10 +7,11 @@ use seine_cluster::{
     Actor, Claim, GroupId, Input, Message, Now, Outbox, Peer, Port, Reply, Request, WorkerNode,
     WorkerOptions,
 };
-use seine_ingress::{Ingress, IngressOptions, Pace, Phase, SourceIngress, Tap};
+use seine_intake::{Pace, Phase, SourceIngress};
 use seine_model::take_varint;
 use seine_net::Role;
 use seine_node::{Access, Client, Driver, Patience, random};
+use seine_playback::{Ingress, IngressOptions, Tap};
 
 use super::{all_is_well, named, shows};
 use crate::fixture::{Lab, until};
@@ -82,7 +83,7 @@ fn a_files_malformed_batch_is_refused_and_the_file_can_be_read_again() {
     let mut client = Client::connect(&access, Patience::silent(Duration::from_secs(60))).unwrap();
     let reply = client.request(Request::Register { sources, writer: 1 }).unwrap();
     let Reply::Sessions(sessions) = reply else { panic!("{reply:?}") };
-    let frames = seine_capture::open(&lab.path("a")).unwrap();
+    let frames = seine_pcap::open(&lab.path("a")).unwrap();
     let tap = Tap { name: "a".into(), frames, reopen: None };
     let (seeds, nonce) = (access.seeds.clone(), random());
     let options = IngressOptions {

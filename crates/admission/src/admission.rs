@@ -1,0 +1,554 @@
+//! Whether a source's next frames are accepted, refused or made to wait.
+
+use std::time::Duration;
+
+use seine_capture::{Frame, Refusal};
+use seine_detect::{Groups, Reassembly};
+use seine_model::{SECOND, Time};
+
+use super::backlog::Sample;
+use super::flood::{Floodgate, LASTS_S, Means};
+use super::intake::Intake;
+use super::lanes::Route;
+use super::outgoing::Outgoing;
+use super::ration::{Budget, Quota, Ration};
+use super::refusals::{Terms, Verdict};
+use super::shedding::{Head, Position, Shedder, Spooled};
+use crate::actor::Now;
+use crate::message::map::{Pressure, View};
+use crate::message::tap::{FAR, TAPS_RETURN_WITHIN};
+use crate::message::tuning::ms;
+use crate::message::watch::Arrears;
+
+/// State that one byte of journal can cause: a spoofed SYN is about 20 bytes.
+const STATE_PER_JOURNAL_BYTE: u64 = 16;
+const LEAST_CREDIT_BYTES: u64 = 64 << 10;
+/// A paced file reads on through a fault, with this many times the credit. Work that it put off
+/// would compete with the recovery.
+const PACED_CREDITS: u64 = 8;
+/// While memory is full, a file or a spool is rationed this far at a time, and a file then gives the
+/// state this long to expire. Otherwise all of it would be gone before the first flow had.
+const EXPIRY_STEP: Time = SECOND;
+const EXPIRY_WAIT: Duration = ms(1_000);
+/// A shedding file with no schedule waits for a cluster that is less behind than this.
+const UNPACED_PATIENCE: Duration = ms(1_000);
+const AWAY_FROM: Duration = ms(1_000);
+/// After an outage, control first elects a leader and waits for the other taps.
+const AT_WORK_WITHIN: Duration = TAPS_RETURN_WITHIN.saturating_add(ms(5_000));
+/// A cluster that has had no work for this long waits for another source.
+pub const HELD_AFTER: Duration = ms(1_000);
+
+/// What a source does when the cluster is behind.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Manner {
+    Waits {
+        paced: bool,
+        /// Its caller has further files, and may have those that the cluster waits for.
+        more: bool,
+    },
+    /// A file at full speed, which is refused where it would wait long.
+    ShedsUnpaced,
+    /// Its frames come at a pace of their own: on a schedule, or from a pipe. In an outage, and
+    /// while disks are full, they wait in memory, and beyond the credit in the file, until they
+    /// amount to `spool_bytes`.
+    Sheds { can_wait: bool, is_paced: bool, spool_bytes: u64 },
+    /// A tap, whose spool holds what the cluster cannot take yet.
+    Live,
+}
+
+impl Manner {
+    /// A pipe's writer may drop what is not read, unless a schedule makes it wait anyway.
+    fn can_hold_back(self) -> bool {
+        !matches!(self, Self::Sheds { can_wait: false, is_paced: false, .. })
+    }
+}
+
+/// What to do with the frames of one spell of reading.
+pub struct Permit<'a> {
+    /// Read only the frames before this time.
+    pub gate: Time,
+    pub batch_bytes: usize,
+    taken: Taken<'a>,
+}
+
+enum Taken<'a> {
+    All,
+    Part(&'a mut Sieve),
+    Nothing(Refusal),
+}
+
+impl Permit<'_> {
+    pub fn none(batch_bytes: usize, reason: Refusal) -> Self {
+        Self { gate: Time::MAX, batch_bytes, taken: Taken::Nothing(reason) }
+    }
+
+    pub fn all(batch_bytes: usize) -> Self {
+        Self { gate: Time::MAX, batch_bytes, taken: Taken::All }
+    }
+
+    /// Whether it refuses some frames by their addresses.
+    pub fn sifts(&self) -> bool {
+        matches!(&self.taken, Taken::Part(it) if it.ration.is_some() || !it.floodgate.refused.is_empty())
+    }
+
+    pub fn takes_all(&self) -> bool {
+        matches!(self.taken, Taken::All)
+    }
+
+    /// Whether the frame of this number is to be accepted. If not, it has been refused.
+    #[inline(always)]
+    pub fn takes(&mut self, intake: &mut Intake, frame: &Frame, number: u64, time: Time) -> bool {
+        // A copy, so that the caller's frame can stay in registers on the common path.
+        self.takes_all() || self.judge(intake, Frame { time, ..*frame }, None, number)
+    }
+
+    /// Keeps the frames to be accepted, with their routes, and gives the places of the others.
+    /// Those count from `first`, and a frame's number is one more.
+    pub fn sift(
+        &mut self,
+        intake: &mut Intake,
+        (frames, routes): (&mut [Frame], &mut Vec<Route>),
+        first: usize,
+    ) -> Vec<usize> {
+        let mut refused = Vec::new();
+        for place in 0..frames.len() {
+            let (frame, route) = (frames[place], routes[place]);
+            (frames[place - refused.len()], routes[place - refused.len()]) = (frame, route);
+            if !self.judge(intake, frame, Some(route), (first + place) as u64 + 1) {
+                refused.push(first + place);
+            }
+        }
+        routes.truncate(frames.len() - refused.len());
+        refused
+    }
+
+    #[inline(never)]
+    fn judge(
+        &mut self,
+        intake: &mut Intake,
+        frame: Frame,
+        route: Option<Route>,
+        number: u64,
+    ) -> bool {
+        match &mut self.taken {
+            Taken::All => true,
+            Taken::Part(sieve) => {
+                let verdict = sieve.judge(intake, &frame, route, number);
+                if verdict.is_refusal() {
+                    intake.pass(frame.time);
+                }
+                !verdict.is_refusal()
+            }
+            Taken::Nothing(reason) => {
+                intake.shed(number, frame.time, *reason);
+                false
+            }
+        }
+    }
+}
+
+/// Refuses floods, and groups of address pairs where that is not enough.
+#[derive(Default)]
+struct Sieve {
+    floodgate: Floodgate,
+    ration: Option<(Box<Ration>, Quota)>,
+}
+
+impl Sieve {
+    fn taken(&mut self) -> Taken<'_> {
+        if self.floodgate.is_open() && self.ration.is_none() {
+            Taken::All
+        } else {
+            Taken::Part(self)
+        }
+    }
+
+    fn ration(&mut self, batch: u64, budget: Option<&Budget>, affordable: f64) {
+        let ration = self.ration.take();
+        if budget.is_some() || affordable < 1.0 {
+            let mut ration = ration.map_or_else(Box::default, |(ration, _)| ration);
+            let budget = budget.cloned().unwrap_or(Budget::UNLIMITED);
+            ration.plan(batch, &budget, affordable);
+            self.ration = Some((ration, Quota { budget, affordable }));
+        }
+    }
+
+    /// Notes its verdict for the receipt.
+    #[inline]
+    fn judge(
+        &mut self,
+        intake: &mut Intake,
+        frame: &Frame,
+        route: Option<Route>,
+        number: u64,
+    ) -> Verdict {
+        let packet = if self.floodgate.is_open() { None } else { intake.peek(frame) };
+        let mut verdict =
+            packet.map_or(Verdict::Accepted, |it| self.floodgate.judge(&it, frame.time));
+        let mut terms = Terms {
+            reason: self.floodgate.reason(),
+            groups: &Groups::NONE,
+            floods: &self.floodgate.refused,
+            reassembly: Reassembly::BeforeGroups,
+        };
+        if let Some((ration, quota)) = &mut self.ration {
+            let is_of_flood = verdict.is_refusal();
+            let mut keeps = |Route { group, shard, .. }| {
+                if ration.shed_at(group, shard).has(group) {
+                    verdict = Verdict::OfGroup(group);
+                }
+                !verdict.is_refusal()
+            };
+            match route.unwrap_or_else(|| intake.route(frame)) {
+                _ if is_of_flood => {}
+                Route { is_fragment: true, .. } => intake.sift(frame, keeps),
+                shown => _ = keeps(shown),
+            }
+            (terms.reason, terms.groups) = (quota.reason(), &ration.shed);
+        }
+        intake.refusals.note(number, frame.time, &terms, verdict);
+        verdict
+    }
+}
+
+/// A source as [`Admission`] sees it.
+pub struct Applicant<'a> {
+    pub manner: Manner,
+    pub intake: &'a Intake,
+    pub outgoing: &'a Outgoing,
+    pub spooled: Spooled,
+    pub read_frames: u64,
+    /// How long it has been made to wait. Control's figures stand still when control does.
+    pub blocked: Duration,
+    /// The time of a frame that has been read and put back.
+    pub next_frame: Option<Time>,
+}
+
+#[derive(Default)]
+pub struct Admission {
+    shedder: Shedder,
+    sieve: Sieve,
+    /// The end of the stretch that a file is refused for lack of memory, and when it was set.
+    expiry: (Time, Duration),
+    /// The horizon at which another source was found to hold time.
+    held_at: Option<Time>,
+    /// Whether its own new flows can have filled its share of the memory.
+    is_blamed: bool,
+    /// A tap's spool has filled, and has not emptied much since. Until then the disks cost it nothing.
+    has_outwaited_disks: bool,
+    /// When it last had a batch to send, and when either it or its journal was last away.
+    asked_at: Option<Duration>,
+    away_at: Duration,
+    judged_at: Duration,
+}
+
+impl Admission {
+    pub fn after(arrears: Option<Arrears>, now: Now) -> Self {
+        let shedder = arrears.map(|it| Shedder::after(it, now.uptime)).unwrap_or_default();
+        Self { shedder, ..Self::default() }
+    }
+
+    pub fn arrears(&self, now: Now) -> Option<Arrears> {
+        self.shedder.arrears(now.uptime)
+    }
+
+    /// Whether the next frames, which have `waited` so long, stay where they can still be refused.
+    pub fn holds_back(
+        &mut self,
+        now: Now,
+        view: &View,
+        outgoing: &Outgoing,
+        waited: Duration,
+        may_be_flood: bool,
+    ) -> bool {
+        let was_away =
+            self.asked_at.replace(now.uptime).is_none_or(|at| now.uptime - at >= AWAY_FROM);
+        if was_away || outgoing.waited(now) >= AWAY_FROM {
+            self.away_at = now.uptime;
+        }
+        let head = Head {
+            unsaved: outgoing.unsaved_frames(),
+            next: outgoing.last_frames,
+            waited,
+            commit: outgoing.commit(),
+            may_be_flood,
+            follows_outage: now.uptime - self.away_at < AT_WORK_WITHIN,
+            quiet_frames_per_s: view.clock.pressure.quiet_frames_per_s,
+        };
+        // Control measures a repair by what the journal has, and drops a scout that is too slow.
+        let holes = &view.clock.holes;
+        (holes.0.is_empty() || may_be_flood && holes.is_missing(outgoing.source()))
+            && self.shedder.holds_back(now.uptime, head)
+    }
+
+    fn lacks_time_for_flood(&self, view: &View, time: Option<Time>) -> bool {
+        let will_catch_up = view.clock.pressure.has_straggler && !self.shedder.is_overloaded();
+        self.shedder.lacks_time_for_flood(time) && !will_catch_up
+            || self.has_outwaited_disks && view.clock.pressure.state_outgrows_disks
+    }
+
+    pub fn follow_spool(&mut self, is_full: bool, is_filling: bool) {
+        self.has_outwaited_disks = is_full || self.has_outwaited_disks && is_filling;
+    }
+
+    /// Whether no credit comes back until another source goes on. That one may be waiting for this
+    /// run to return, so the file goes on as far as memory has room.
+    pub fn is_held(&self, view: &View) -> bool {
+        self.held_at == Some(view.clock.horizon)
+    }
+
+    /// As for frames that leave a spool.
+    pub fn means(&self, view: &View) -> Means {
+        let pressure = &view.clock.pressure;
+        Means {
+            room_bytes: pressure.room_bytes_per_source,
+            spare_bytes: pressure.spare_bytes.unwrap_or(u64::MAX),
+            disk_room_bytes: None,
+            unapplied: 0,
+            can_wait: true,
+            is_short_of_time: self.lacks_time_for_flood(view, None),
+            is_behind: self.shedder.is_behind(),
+            is_losing_ground: self.lacks_time_for_flood(view, Some(Time::MAX)),
+            quiet_frames_per_s: pressure.quiet_frames_per_s,
+        }
+    }
+
+    /// What it has found says nothing of a cluster that it has not heard since.
+    pub fn is_stale(&self, now: Now) -> bool {
+        now.uptime - self.judged_at >= AWAY_FROM
+    }
+
+    pub fn quota(&self) -> Option<&Quota> {
+        self.sieve.ration.as_ref().map(|(_, quota)| quota)
+    }
+
+    /// `None` makes the source wait.
+    pub fn permit(&mut self, now: Now, view: &View, source: &Applicant) -> Option<Permit<'_>> {
+        let (tuning, pressure) = (&view.map.shape.tuning, &view.clock.pressure);
+        let Applicant { manner, outgoing, .. } = *source;
+        self.judged_at = now.uptime;
+        let mut permit = Permit::none(tuning.full_batch_bytes(), Refusal::Overload);
+        let sheds = matches!(manner, Manner::Sheds { .. } | Manner::Live);
+        let position = || position(now, view, source, &self.sieve.floodgate);
+        let budget = sheds.then(|| self.shedder.budget(&position())).flatten();
+        #[cfg(feature = "planted-bugs")]
+        let budget = budget.filter(|_| !crate::planted::Bug::NeverShed.is_planted());
+        let passed = source.intake.passed();
+        let lasting_bytes = source.intake.census.state_bytes_per_s() * LASTS_S;
+        let is_tap = manner == Manner::Live;
+        let share = if is_tap { pressure.memory_share } else { pressure.state_share() };
+        self.is_blamed =
+            share > 1.0 && (self.is_blamed || lasting_bytes >= pressure.blamed_from_bytes as f64);
+        let affordable = Pressure::affordable(share, self.is_blamed);
+        self.sieve.ration(passed / (tuning.batch_ms * 1_000_000), budget, affordable);
+        // Any other source's credit shrinks with the room.
+        let applied = match manner {
+            Manner::Sheds { .. } if outgoing.saved_frames() > 0 => view.clock.saved,
+            _ if manner.can_hold_back() => passed,
+            // Saved time may be long before its first frame.
+            _ => outgoing.first_unsaved_end().unwrap_or(passed),
+        };
+        let unapplied = passed.saturating_sub(applied);
+        let is_short_of_time = self.lacks_time_for_flood(view, Some(passed));
+        let mut means = Means { can_wait: !sheds, unapplied, is_short_of_time, ..self.means(view) };
+        // A file loses nothing while it waits for full disks.
+        if !is_tap && pressure.state_outgrows_disks && !pressure.disks_are_full {
+            let least = super::flood::room_for(pressure.least_flood_share, &source.intake.census);
+            let room = pressure.disk_room_bytes_per_source.unwrap_or(u64::MAX);
+            means.disk_room_bytes = Some(room.max(least));
+        }
+        self.sieve.floodgate.review(&source.intake.census, means, passed);
+        if !sheds && pressure.is_full_for_good {
+            return outgoing
+                .keeps_up()
+                .then(|| Permit::none(permit.batch_bytes, Refusal::NoMemory));
+        } else if !sheds && affordable < 1.0 {
+            let has_credit = outgoing.unsaved_bytes() < disk_credit_bytes(view);
+            (affordable == 0.0 || has_credit && !lacks_disk(view, outgoing)).then_some(())?;
+            permit.gate = self.expiry_gate(now, view, source)?;
+            permit.taken = self.sieve.taken();
+        } else if sheds {
+            if let Manner::Sheds { can_wait, spool_bytes, .. } = manner {
+                let waited = source.spooled.waited;
+                if manner.can_hold_back()
+                    && (self.holds_back(now, view, outgoing, waited, false)
+                        || lacks_memory(view, outgoing))
+                {
+                    return None;
+                } else if !manner.can_hold_back() && may_fill_memory(view, outgoing) {
+                    return Some(Permit::none(permit.batch_bytes, Refusal::NoMemory));
+                } else if !waited.is_zero() {
+                    // It is behind its schedule, and would read seconds at once.
+                    (outgoing.keeps_up() || self.shedder.awaits_recovery(now.uptime))
+                        .then_some(())?;
+                    permit.gate = tuning.on_grid(passed) + tuning.batch_ms * 1_000_000;
+                }
+                let held = outgoing.unsaved_bytes();
+                if held >= spool_bytes.min(tuning.live_credit_bytes) {
+                    let waits =
+                        lacks_disk(view, outgoing) || self.shedder.awaits_recovery(now.uptime);
+                    return (!(can_wait && waits && held < spool_bytes)).then_some(permit);
+                }
+            }
+            permit.taken = self.sieve.taken();
+        } else {
+            let paced = matches!(manner, Manner::Waits { paced: true, .. });
+            let is_held = view.clock.saved >= view.clock.horizon
+                && outgoing.ledger().progress.promised > view.clock.horizon
+                && outgoing.is_settled();
+            if matches!(manner, Manner::Waits { more: true, .. })
+                && is_held
+                && source.blocked >= HELD_AFTER
+            {
+                self.held_at = Some(view.clock.horizon);
+            }
+            let credit = if self.is_held(view) {
+                room_bytes(view)
+            } else {
+                file_credit_bytes(view, outgoing, paced)
+            };
+            if credit < tuning.file_credit_bytes {
+                permit.batch_bytes = permit.batch_bytes.min(credit as usize / 2);
+            }
+            if outgoing.unsaved_bytes() < credit
+                && (if paced { !lacks_memory(view, outgoing) } else { outgoing.keeps_up() })
+                && !lacks_disk(view, outgoing)
+            {
+                permit.taken = self.sieve.taken();
+            } else if manner != Manner::ShedsUnpaced
+                || pressure.lag.max(outgoing.waited(now)).max(source.blocked) < UNPACED_PATIENCE
+            {
+                return None;
+            }
+        }
+        Some(permit)
+    }
+
+    fn expiry_gate(&mut self, now: Now, view: &View, source: &Applicant) -> Option<Time> {
+        let (until, since) = self.expiry;
+        let passed = source.intake.passed();
+        if passed >= until {
+            let expired = view.clock.saved >= source.intake.promised();
+            if !source.outgoing.keeps_up() || !expired && now.uptime - since < EXPIRY_WAIT {
+                return None;
+            }
+            // Time with no frames costs no refusal, so it is passed before the next frame is judged.
+            let next = source.next_frame.filter(|&next| next > passed + EXPIRY_STEP);
+            let until = next.unwrap_or(passed + EXPIRY_STEP);
+            self.expiry = (until, now.uptime);
+        }
+        Some(self.expiry.0)
+    }
+}
+
+/// How much may be accepted ahead of the saved alerts. What is accepted must be applied, so it is
+/// no more than memory and disks have room for.
+fn credit_bytes(view: &View, paced: bool) -> u64 {
+    let credits = if paced { PACED_CREDITS } else { 1 };
+    let most = view.map.shape.tuning.file_credit_bytes.saturating_mul(credits);
+    let weight = if paced { 1 } else { view.clock.pressure.state_weight.max(1) };
+    most.min((room_bytes(view) / weight).max(LEAST_CREDIT_BYTES)).min(disk_credit_bytes(view))
+}
+
+fn file_credit_bytes(view: &View, outgoing: &Outgoing, paced: bool) -> u64 {
+    let on_disks =
+        view.clock.pressure.file_credit_bytes.filter(|_| !paced || is_ahead(view, outgoing));
+    credit_bytes(view, paced).min(on_disks.unwrap_or(u64::MAX).max(LEAST_CREDIT_BYTES))
+}
+
+/// Whether a source with a pace of its own must wait until some of its backlog is saved.
+fn lacks_memory(view: &View, outgoing: &Outgoing) -> bool {
+    may_fill_memory(view, outgoing) && !awaits_another(view, outgoing)
+}
+
+/// Whether the state of its backlog may fill the memory.
+fn may_fill_memory(view: &View, outgoing: &Outgoing) -> bool {
+    let pressure = &view.clock.pressure;
+    let state = outgoing.unsaved_bytes().saturating_mul(STATE_PER_JOURNAL_BYTE);
+    let fills = |room| state.saturating_mul(pressure.state_weight) > room;
+    pressure.room_bytes_per_source.is_some_and(fills)
+        && outgoing.unsaved_bytes() >= LEAST_CREDIT_BYTES
+        && is_ahead(view, outgoing)
+}
+
+fn is_ahead(view: &View, outgoing: &Outgoing) -> bool {
+    outgoing.ledger().progress.promised > view.clock.saved.saturating_add(EXPIRY_STEP)
+}
+
+fn disk_credit_bytes(view: &View) -> u64 {
+    view.clock.pressure.disk_credit_bytes.unwrap_or(u64::MAX).max(LEAST_CREDIT_BYTES)
+}
+
+fn room_bytes(view: &View) -> u64 {
+    let room = view.clock.pressure.room_bytes_per_source.unwrap_or(u64::MAX);
+    let room = if view.clock.pressure.is_room_unknown { 0 } else { room };
+    (room / STATE_PER_JOURNAL_BYTE).max(LEAST_CREDIT_BYTES)
+}
+
+fn awaits_another(view: &View, outgoing: &Outgoing) -> bool {
+    outgoing.ledger().progress.promised > view.clock.horizon.saturating_add(FAR)
+}
+
+pub fn lacks_disk(view: &View, outgoing: &Outgoing) -> bool {
+    view.clock.pressure.disks_are_full || has_spent_share(view, outgoing)
+}
+
+/// No checkpoint trims what lies beyond the horizon, so that has only a share of the disks.
+pub fn has_spent_share(view: &View, outgoing: &Outgoing) -> bool {
+    let pressure = &view.clock.pressure;
+    let is_spent = pressure.disk_bytes_per_source.is_some_and(|it| outgoing.unsaved_bytes() >= it);
+    is_spent && awaits_another(view, outgoing)
+}
+
+/// Whether a live tap's next chunk may leave its spool.
+pub fn may_send(view: &View, outgoing: &Outgoing) -> bool {
+    let is_ahead = is_ahead(view, outgoing);
+    // A credit that is spent within a round of saved alerts would set the tap's pace.
+    let most = if is_ahead { view.map.shape.tuning.live_credit_bytes } else { u64::MAX };
+    let credit = credit_bytes(view, true).min(most);
+    outgoing.keeps_up()
+        && !(is_ahead && view.clock.pressure.is_memory_full())
+        && outgoing.unsaved_bytes() < credit
+        && !(outgoing.is_closed() || lacks_disk(view, outgoing) || lacks_memory(view, outgoing))
+}
+
+/// Whether a full spool's oldest chunk is to be refused in place of new frames. Time then goes on, and
+/// the state that fills the disks expires.
+pub fn must_make_way(view: &View, outgoing: &Outgoing) -> bool {
+    Pressure::affordable(view.clock.pressure.disk_share, false) == 0.0
+        && outgoing.is_settled()
+        && !outgoing.is_closed()
+}
+
+fn position<'a>(now: Now, view: &'a View, source: &Applicant, gate: &Floodgate) -> Position<'a> {
+    let Applicant { intake, outgoing, spooled, read_frames, .. } = *source;
+    let pressure = &view.clock.pressure;
+    // Credit that is spent beyond the horizon waits for another source, which no refusal hurries.
+    // Nor is a wait for the disks an overload.
+    let awaits_disks = pressure.disk_credit_bytes.is_some() && !pressure.saturated;
+    let is_excused = awaits_another(view, outgoing) || awaits_disks;
+    let spooled_wait = if is_excused { Duration::ZERO } else { spooled.waited };
+    let unread = if source.manner == Manner::Live { Duration::ZERO } else { spooled.waited };
+    Position {
+        sample: Sample {
+            at: now.uptime,
+            saved: view.clock.saved,
+            saved_frames: outgoing.saved_frames(),
+            read: intake.passed(),
+            read_frames,
+        },
+        unsaved_frames: outgoing.unsaved_frames() + intake.frames(),
+        spooled: source.manner.can_hold_back().then_some(spooled),
+        present: intake.passed().saturating_add(unread.as_nanos() as Time),
+        queued: pressure.lag,
+        lag: outgoing.waited(now).max(spooled_wait).saturating_add(pressure.lag),
+        batch: ms(view.map.shape.tuning.batch_ms),
+        hot_shards: &pressure.hot_shards,
+        is_saturated: pressure.saturated,
+        is_idle: !(pressure.saturated || pressure.is_room_unknown),
+        used_share: pressure.used_share,
+        flood: gate.state(),
+        batch_frames: outgoing.last_frames,
+        quiet_frames_per_s: pressure.quiet_frames_per_s,
+    }
+}

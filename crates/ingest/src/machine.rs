@@ -1,0 +1,45 @@
+//! What a tap needs to know of its machine: which one and which boot this is, and how many threads it may use.
+
+use std::time::Duration;
+
+use seine_intake::Threads;
+use seine_node::driver::{MOST_CLOCK_READS, random, uptime};
+use seine_node::thread_pool::ThreadPool;
+use seine_tap::Machine;
+
+/// With more, the tap's own thread, which puts the frames in order, is the limit.
+const MOST_TAP_THREADS: usize = 8;
+
+pub(super) fn machine() -> Machine {
+    // A time namespace has an uptime of its own.
+    let names = ["/proc/sys/kernel/random/boot_id", "/proc/self/timens_offsets"];
+    let boot_id = match names.map(std::fs::read) {
+        [Ok(boot), offsets] => {
+            let sum = |bytes: &[u8]| u64::from(crc32fast::hash(bytes));
+            sum(&boot) << 32 | sum(&offsets.unwrap_or_default())
+        }
+        _ => random(),
+    };
+    // A delay between the two readings only makes this less.
+    let uptime_before = |_| {
+        let machine = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
+        Duration::try_from(machine).unwrap_or_default().saturating_sub(uptime())
+    };
+    Machine {
+        boot_id,
+        uptime_before: (0..MOST_CLOCK_READS).map(uptime_before).max().unwrap_or_default(),
+    }
+}
+
+/// The same after a reboot. Copies of one image share its id, so the host's name counts too.
+pub(super) fn machine_id() -> u32 {
+    let read = |name| std::fs::read(name).unwrap_or_default();
+    crc32fast::hash(&["/etc/machine-id", "/proc/sys/kernel/hostname"].map(read).concat())
+}
+
+/// A tap takes at most half of the cores, since the kernel needs as many to capture its frames.
+pub(super) fn tap_threads() -> Threads {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let most_doublings = (cores / 2).clamp(cores.min(2), MOST_TAP_THREADS).ilog2();
+    Threads { executor: Some(Box::new(ThreadPool::default())), first_doublings: 0, most_doublings }
+}

@@ -1,0 +1,158 @@
+//! The refused frames of a batch, and the blind spots that they leave.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use seine_capture::Refusal;
+use seine_detect::{BlindSpot, Flood, Group, Groups, Reassembly, Share};
+use seine_model::{SECOND, Time};
+
+use crate::message::ledger::RefusedRun;
+
+/// What a run of refused frames adds to a batch, at most, and what a spared frame does.
+const RUN_BYTES: usize = 16;
+const SPARED_BYTES: usize = 4;
+/// Refusals this close together make one blind spot.
+const ONE_SPOT_WITHIN: Time = SECOND / 10;
+
+#[derive(Default)]
+pub struct Refusals {
+    pub runs: VecDeque<RefusedRun>,
+    spared: usize,
+    blind_spots: Vec<BlindSpot>,
+    /// The newest of each flood is the last of it.
+    flood_spots: Vec<BlindSpot>,
+}
+
+/// What is being refused as a frame comes.
+pub struct Terms<'a> {
+    pub reason: Refusal,
+    pub groups: &'a Groups,
+    pub floods: &'a Arc<[Flood]>,
+    pub reassembly: Reassembly,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Verdict {
+    Accepted,
+    /// Accepted, although it matches a flood.
+    Spared,
+    OfFlood(Flood),
+    OfGroup(Group),
+}
+
+impl Verdict {
+    #[inline]
+    pub fn is_refusal(self) -> bool {
+        matches!(self, Self::OfFlood(_) | Self::OfGroup(_))
+    }
+}
+
+impl Refusals {
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.runs.len() * RUN_BYTES + self.spared * SPARED_BYTES
+    }
+
+    pub fn take_whole(&mut self, number: u64, time: Time, reason: Refusal) {
+        RefusedRun::whole(number, 1, reason).join(&mut self.runs);
+        spot_at(&mut self.blind_spots, time, None).groups = Groups::ALL;
+    }
+
+    /// Accepted frames are noted too, because a run may only span frames that were judged alike.
+    #[inline]
+    pub fn note(&mut self, number: u64, time: Time, terms: &Terms, verdict: Verdict) {
+        match self.runs.back_mut() {
+            Some(RefusedRun { first, frames, reason, share: Some(share) })
+                if *first + *frames == number
+                    && (*reason, &share.groups, share.reassembly)
+                        == (terms.reason, terms.groups, terms.reassembly)
+                    && Arc::ptr_eq(&share.floods, terms.floods) =>
+            {
+                if verdict == Verdict::Spared {
+                    share.spared.push(*frames);
+                    self.spared += 1;
+                }
+                *frames += 1;
+                share.count += u64::from(verdict.is_refusal());
+            }
+            _ if verdict.is_refusal() => {
+                let (groups, floods) = (*terms.groups, terms.floods.clone());
+                let share = Some(Box::new(Share {
+                    groups,
+                    count: 1,
+                    floods,
+                    spared: Vec::new(),
+                    reassembly: terms.reassembly,
+                }));
+                self.runs
+                    .push_back(RefusedRun { share, ..RefusedRun::whole(number, 1, terms.reason) });
+            }
+            _ => {}
+        }
+        self.note_spot(time, verdict);
+    }
+
+    /// Takes an earlier run, which now refuses these groups too, and the verdicts on the frames that it had accepted.
+    pub fn widen(
+        &mut self,
+        mut run: RefusedRun,
+        groups: &Groups,
+        verdicts: impl Iterator<Item = (Time, Verdict)>,
+    ) {
+        if let Some(share) = &mut run.share {
+            share.groups = share.groups.with(groups);
+            for (time, verdict) in verdicts.take(run.frames.saturating_sub(share.count) as usize) {
+                share.count += u64::from(verdict.is_refusal());
+                self.note_spot(time, verdict);
+            }
+        }
+        self.runs.push_back(run);
+    }
+
+    #[inline]
+    fn note_spot(&mut self, time: Time, verdict: Verdict) {
+        match verdict {
+            Verdict::OfGroup(group) => {
+                spot_at(&mut self.blind_spots, time, None).groups.insert(group)
+            }
+            Verdict::OfFlood(flood) => {
+                spot_at(&mut self.flood_spots, time, Some(flood)).groups = Groups::ALL
+            }
+            Verdict::Accepted | Verdict::Spared => {}
+        }
+    }
+
+    /// Ends the batch of these times. A lasting flood's spot reaches its ends, and so joins the next.
+    pub fn finish(&mut self, batch: Range<Time>) -> (Vec<RefusedRun>, Vec<BlindSpot>) {
+        let Self { runs, mut blind_spots, flood_spots, .. } = std::mem::take(self);
+        let edge = |time: Time, edge: Time| {
+            if time.abs_diff(edge) < ONE_SPOT_WITHIN { edge } else { time }
+        };
+        blind_spots.extend(flood_spots.into_iter().map(|spot| BlindSpot {
+            from_ns: spot.from_ns.min(edge(spot.from_ns, batch.start)),
+            until_ns: spot.until_ns.max(edge(spot.until_ns, batch.end)),
+            ..spot
+        }));
+        #[cfg(feature = "planted-bugs")]
+        blind_spots.retain(|_| !crate::planted::Bug::HideBlindSpots.is_planted());
+        (runs.into(), blind_spots)
+    }
+}
+
+/// The blind spot that a frame of this time falls in.
+#[inline]
+fn spot_at(spots: &mut Vec<BlindSpot>, time: Time, flood: Option<Flood>) -> &mut BlindSpot {
+    // A file's refused frames can go back in time a little.
+    let last = spots.iter().rposition(|spot| spot.flood == flood);
+    let near = last.filter(|&at| time < spots[at].until_ns.saturating_add(ONE_SPOT_WITHIN));
+    let at = near.unwrap_or_else(|| {
+        spots.push(BlindSpot { groups: Groups::default(), flood, ..BlindSpot::of_all(time..time) });
+        spots.len() - 1
+    });
+    let spot = &mut spots[at];
+    spot.from_ns = spot.from_ns.min(time);
+    spot.until_ns = spot.until_ns.max(time.saturating_add(1));
+    spot
+}

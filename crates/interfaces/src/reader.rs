@@ -1,0 +1,196 @@
+//! Reads a capture's feeds one after another, as one stream in which each frame comes once.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::{io, mem, thread};
+
+use seine_model::{BURST, Time};
+
+use super::Counters;
+use super::feed::{Found, Ring};
+use super::lull::Lull;
+use super::overlap::Overlap;
+use super::watcher::{End, Watching};
+use seine_capture::{Borrower, Fault, Frame, Frames, Next, ReadError};
+
+/// The borrower starts loading the later ones.
+const PREFETCHED_FRAMES: usize = 16;
+/// A rest ends before frames at this speed would fill the ring.
+const FASTEST_BYTES_PER_NS: u64 = 4;
+
+pub struct Reader {
+    name: String,
+    watcher: Watching,
+    /// The first is being read.
+    rings: VecDeque<Box<dyn Ring>>,
+    /// How many frames have been found in it.
+    found: u64,
+    /// The last of them, and how many of those have been read.
+    run: Vec<Found>,
+    read: usize,
+    run_frames: usize,
+    /// How many frames it has given, from the rings before this one and from all.
+    given: [u64; 2],
+    /// It is empty between loans.
+    lent: Vec<Frame<'static>>,
+    /// Its frames that the next ring may hold too.
+    noted: Overlap,
+    /// Those of the ring before it, and how many of its own frames may be among them.
+    earlier: (Overlap, u64),
+    woke: Instant,
+    lull: Lull,
+    has_said_idle: bool,
+}
+
+impl Reader {
+    pub fn new(name: &str, watcher: Watching) -> Self {
+        let (rings, found, run, read, noted, earlier, has_said_idle) = Default::default();
+        let (name, woke) = (name.into(), Instant::now());
+        let (run_frames, lent) = (BURST, Vec::new());
+        Self {
+            name,
+            watcher,
+            rings,
+            found,
+            run,
+            read,
+            run_frames,
+            given: [0; 2],
+            lent,
+            noted,
+            earlier,
+            woke,
+            lull: Lull::default(),
+            has_said_idle,
+        }
+    }
+
+    /// The kernel wakes nobody, since that would cost it more than to copy the frames.
+    fn rest(&mut self) {
+        let fills_in =
+            self.rings.front().map_or(u64::MAX, |ring| ring.bytes() / FASTEST_BYTES_PER_NS);
+        let rest = self.lull.rest(Duration::from_nanos(fills_in));
+        thread::sleep(rest.saturating_sub(self.woke.elapsed()));
+        self.lull.note(rest, self.woke.elapsed());
+        self.woke = Instant::now();
+    }
+
+    /// The run stays empty only if no frame is at hand.
+    fn next_run(&mut self) -> io::Result<()> {
+        self.run.clear();
+        self.read = 0;
+        while self.run.is_empty() && self.look()? {}
+        if !self.run.is_empty() {
+            self.lull = Lull::default();
+        }
+        self.run.iter().take(PREFETCHED_FRAMES).for_each(Found::prefetch);
+        Ok(())
+    }
+
+    /// Says whether it got any further.
+    fn look(&mut self) -> io::Result<bool> {
+        self.rings.front_mut().map(|ring| ring.find(self.run_frames, &mut self.run)).transpose()?;
+        // After the search, so that it knows of every feed that may hold the same frames.
+        let (end, is_replaced, has_news) = {
+            let mut books = self.watcher.books();
+            books.failure.take().map_or(Ok(()), Err)?;
+            let has_news = !books.new_rings.is_empty();
+            self.rings.append(&mut books.new_rings);
+            (books.ends.front().copied(), books.is_replacing || !books.ends.is_empty(), has_news)
+        };
+        if let Some(End { frames, overlap }) = end {
+            self.run.truncate(frames.saturating_sub(self.found) as usize);
+            if self.run.is_empty() && self.found >= frames {
+                self.watcher.books().ends.pop_front();
+                (self.found, self.earlier) = (0, (mem::take(&mut self.noted), overlap));
+                self.given[0] = self.given[1];
+                // Unmapping takes a while.
+                let spent = self.rings.pop_front();
+                let _ = thread::Builder::new().name("ring".into()).spawn(|| drop(spent));
+                return Ok(true);
+            }
+        }
+        let found = self.run.len();
+        if is_replaced || self.found < self.earlier.1 {
+            self.pass_over_repeats(is_replaced);
+        }
+        self.found += found as u64;
+        self.given[1] += self.run.len() as u64;
+        let sent = self.run.iter().filter(|found| found.is_sent).count();
+        self.watcher.books().read.add(self.run.len() - sent, sent, found - self.run.len());
+        Ok(found > 0 || has_news)
+    }
+
+    #[cold]
+    fn pass_over_repeats(&mut self, is_replaced: bool) {
+        let (earlier, overlap) = &mut self.earlier;
+        let is_last = self.found + self.run.len() as u64 >= *overlap;
+        self.run.retain(|found| {
+            // SAFETY: the first ring has just found it.
+            let frame = unsafe { found.frame() };
+            if is_replaced {
+                self.noted.note(&frame);
+            }
+            !earlier.take(&frame)
+        });
+        if is_last {
+            *earlier = Overlap::default();
+        }
+    }
+}
+
+impl Frames for Reader {
+    fn next(&mut self) -> Result<Next<'_>, ReadError> {
+        if self.read == self.run.len() {
+            if self.has_said_idle {
+                self.rest();
+            }
+            self.next_run().map_err(|error| Fault::Io(error).of(&self.name))?;
+            self.has_said_idle = self.run.is_empty();
+        }
+        let Some(found) = self.run.get(self.read) else { return Ok(Next::Idle) };
+        self.read += 1;
+        // SAFETY: the first ring found it, and is left alone while `self` is borrowed.
+        Ok(Next::Frame(unsafe { found.frame() }))
+    }
+
+    fn lend(&mut self, most: usize, borrower: Borrower) -> usize {
+        let unread = self.run[self.read..].iter().take(most.min(self.run_frames));
+        // SAFETY: as for `next`. They are cleared before it returns.
+        let frames = unread.map(|found| unsafe { found.frame() });
+        self.lent.extend(frames);
+        let read = if self.lent.is_empty() { 0 } else { borrower(&mut self.lent) };
+        self.lent.clear();
+        self.read += read;
+        read
+    }
+
+    fn set_run_frames(&mut self, frames: usize) {
+        self.run_frames = frames;
+    }
+
+    fn adopted_since(&self) -> Option<Time> {
+        self.watcher.books().adopted_since
+    }
+
+    fn release(&mut self, frames: u64, drops: u64) {
+        let untold_drops = self.kernel_drops().saturating_sub(drops);
+        if let Some(ring) = self.rings.front_mut() {
+            ring.release(frames.saturating_sub(self.given[0]), untold_drops);
+        }
+    }
+
+    fn counters(&mut self) -> Option<Counters> {
+        let mut books = self.watcher.books();
+        let newest = books.new_rings.back().or(self.rings.back());
+        let ring_percent = newest.map_or(0, |ring| ring.percent_full());
+        let is_up = books.counters.is_up & !mem::take(&mut books.has_been_down);
+        let kernel_drops = books.kernel_drops();
+        let read_at = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos() as u64);
+        Some(Counters { kernel_drops, is_up, read_at, ring_percent, ..books.counters })
+    }
+
+    fn kernel_drops(&mut self) -> u64 {
+        self.watcher.books().kernel_drops()
+    }
+}

@@ -1,0 +1,390 @@
+//! The thread that follows a capture's interface, and gives the reader its feeds.
+
+use std::collections::VecDeque;
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+use std::{io, mem};
+
+use seine_model::Time;
+
+use super::adoption::{Adopted, Keeping};
+use super::audit::{Audit, Shown};
+use super::device::{Change, Device};
+use super::feed::{Feed, Inlet, Ring, Totals};
+use super::holder::Custody;
+use super::memory::{FIRST_RING_BYTES, RING_BYTES};
+use super::{Counters, HANDOVER_DELAY, Warn, counters, hook, socket};
+use seine_capture::Fault;
+
+/// With a look's own wait for a [`PASSAGE`], it looks ten times a second.
+const BETWEEN_LOOKS: Duration = Duration::from_millis(80);
+/// A frame has passed all of an interface's captures this long after it was counted.
+const PASSAGE: Duration = Duration::from_millis(20);
+/// A card counts a batch of frames this long after it has begun to pass them on.
+const BATCH: Duration = Duration::from_millis(1);
+/// The processors do not put frames into two feeds in quite the same order.
+const OVERLAP_MARGIN_FRAMES: u64 = 4_096;
+
+/// What the watcher and the reader tell each other. Neither waits for anything while it holds this.
+#[derive(Default)]
+pub struct Books {
+    pub new_rings: VecDeque<Box<dyn Ring>>,
+    /// One for each ring that has been replaced, until the reader has reached it.
+    pub ends: VecDeque<End>,
+    /// The next feed may have started, though its ring is not here yet.
+    pub is_replacing: bool,
+    pub read: Read,
+    /// As of the last look. Its `kernel_drops` are only those that no feed was offered.
+    pub counters: Counters,
+    pub has_been_down: bool,
+    pub failure: Option<io::Error>,
+    pub adopted_since: Option<Time>,
+    inlet: Option<Box<dyn Inlet>>,
+    replaced: Totals,
+}
+
+#[derive(Clone, Copy)]
+pub struct End {
+    /// How many of the ring's frames count.
+    pub frames: u64,
+    /// How many of the next ring's first frames may be among them.
+    pub overlap: u64,
+}
+
+/// The frames that the reader has found.
+#[derive(Clone, Copy, Default)]
+pub struct Read {
+    received: u64,
+    sent: u64,
+    /// Those that it had found in an earlier ring.
+    repeats: u64,
+}
+
+impl Read {
+    pub fn add(&mut self, received: usize, sent: usize, repeats: usize) {
+        self.received += received as u64;
+        self.sent += sent as u64;
+        self.repeats += repeats as u64;
+    }
+}
+
+impl Books {
+    pub fn kernel_drops(&mut self) -> u64 {
+        self.totals().drops + self.counters.kernel_drops
+    }
+
+    /// Returns the old inlet.
+    fn replace(&mut self, feed: Option<Feed>) -> Option<Box<dyn Inlet>> {
+        let (inlet, ring) = feed.map(|feed| (feed.inlet, feed.ring)).unzip();
+        let mut old = mem::replace(&mut self.inlet, inlet);
+        if let Some(totals) = old.as_mut().map(|old| old.totals()) {
+            let both = self.inlet.as_mut().map(|new| new.totals().frames + OVERLAP_MARGIN_FRAMES);
+            let end = End { frames: totals.frames - totals.drops, overlap: both.unwrap_or(0) };
+            self.ends.push_back(end);
+            self.replaced = self.replaced + totals;
+        }
+        self.new_rings.extend(ring);
+        old
+    }
+
+    fn totals(&mut self) -> Totals {
+        self.replaced + self.inlet.as_mut().map(|inlet| inlet.totals()).unwrap_or_default()
+    }
+
+    fn shown(&mut self) -> Shown {
+        let frames = self.totals().frames - self.read.repeats;
+        Shown { frames, received: [self.read.received, frames.saturating_sub(self.read.sent)] }
+    }
+}
+
+/// The next look finds that the interface has gone.
+fn forgive_a_lost_link(error: io::Error) -> io::Result<()> {
+    if error.raw_os_error() == Some(libc::ENODEV) { Ok(()) } else { Err(error) }
+}
+
+fn lock(books: &Mutex<Books>) -> MutexGuard<'_, Books> {
+    books.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// The capture ends when this is dropped.
+pub struct Watching {
+    books: Arc<Mutex<Books>>,
+    thread: Option<(Sender<()>, JoinHandle<()>)>,
+}
+
+impl Watching {
+    pub fn books(&self) -> MutexGuard<'_, Books> {
+        lock(&self.books)
+    }
+}
+
+impl Drop for Watching {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.thread.take() {
+            drop(stop);
+            let _ = thread.join();
+        }
+        let mut books = self.books();
+        if books.read.received + books.read.sent == 0 && books.totals().frames > 0 {
+            books.inlet.iter_mut().for_each(|inlet| inlet.spare());
+        }
+    }
+}
+
+/// How to make a feed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Plan {
+    /// 0 stands for all.
+    interface: u32,
+    is_hooked: bool,
+    bytes: u64,
+}
+
+impl Plan {
+    fn make(self, keeping: Option<Keeping>, warn: Warn) -> io::Result<Feed> {
+        match self.is_hooked {
+            true => hook::feed(self.interface, self.bytes, keeping, warn),
+            false => socket::feed(self.interface, self.bytes, keeping, warn),
+        }
+    }
+
+    /// A hook's ring grows by itself, and a socket's must be replaced.
+    fn first(self) -> Self {
+        let bytes = if self.is_hooked { self.bytes } else { self.bytes.min(FIRST_RING_BYTES) };
+        Self { bytes, ..self }
+    }
+}
+
+pub struct Watcher {
+    device: Device,
+    books: Arc<Mutex<Books>>,
+    warn: Warn,
+    ring_bytes: u64,
+    custody: Option<Custody>,
+    /// That of the feed that runs, while the interface is there.
+    plan: Option<Plan>,
+    /// A larger feed that is being allocated.
+    coming: Option<(Plan, JoinHandle<io::Result<Feed>>)>,
+    audit: Audit,
+    counters: Counters,
+}
+
+impl Watcher {
+    /// The capture runs when this returns, unless its interface is gone.
+    pub fn start(
+        device: Device,
+        ring_bytes: u64,
+        custody: Option<Custody>,
+        warn: Warn,
+    ) -> Result<Watching, Fault> {
+        let (books, plan, coming, audit, counters) = Default::default();
+        let ring_bytes = ring_bytes.clamp(*RING_BYTES.start(), *RING_BYTES.end());
+        let mut watcher =
+            Self { device, books, warn, ring_bytes, custody, plan, coming, audit, counters };
+        if !watcher.device.is_gone() {
+            watcher.begin().or_else(forgive_a_lost_link)?;
+        }
+        watcher.publish();
+        let (books, (stop, stopped)) = (watcher.books.clone(), channel());
+        let watch = move || {
+            // An interface that comes back has frames waiting.
+            let pause = |it: &Self| if it.plan.is_some() { BETWEEN_LOOKS } else { HANDOVER_DELAY };
+            while stopped.recv_timeout(pause(&watcher)) == Err(RecvTimeoutError::Timeout) {
+                if let Err(error) =
+                    watcher.look().map(|()| watcher.publish()).or_else(forgive_a_lost_link)
+                {
+                    lock(&watcher.books).failure = Some(error);
+                }
+            }
+        };
+        let thread = thread::Builder::new().name("interface".into()).spawn(watch)?;
+        Ok(Watching { books, thread: Some((stop, thread)) })
+    }
+
+    fn look(&mut self) -> io::Result<()> {
+        match self.device.follow()? {
+            Change::None if self.counters.series == self.device.series() => {}
+            Change::None if self.plan.is_none() => {}
+            Change::None => self.start_series()?,
+            Change::Gone => {
+                self.replace_feed(None)?;
+                (self.plan, self.coming) = (None, None);
+            }
+            Change::Back => {
+                let (old, counted) = (self.counters, self.counted());
+                self.begin()?;
+                // One that was only in another namespace for a while has kept its counts.
+                let is_same = self.counters.series == old.series;
+                let start = if is_same { old.seen_before } else { -(counted as i64) };
+                // Where it was gone from the start, its count may be of any earlier time.
+                if old.series != 0 {
+                    self.counters.missed += (self.counters.seen_before - start).max(0) as u64;
+                }
+                (self.warn)(&format!("{}: the interface is back", self.device.name));
+            }
+        }
+        let Some(plan) = self.plan else { return Ok(()) };
+        // This capture has the frames of one that is killed beside it, whose ring would only grow stale.
+        if let Some(custody) = self.custody.as_ref().filter(|_| self.device.has_surveyed()) {
+            let orphans = custody.orphans(self.device.index());
+            let dismiss = move || orphans.for_each(|(holder, _)| holder.dismiss());
+            thread::Builder::new().name("holder".into()).spawn(dismiss)?;
+        }
+        let hidden = self.reconcile()?;
+        self.counters.card_drops += self.device.new_card_drops();
+        let why = match plan.is_hooked {
+            // What is lost before the hook would not reach a socket either.
+            true if hidden > 0 && !hook::is_alone(plan.interface) => {
+                Some("another program takes frames from it")
+            }
+            true if self.device.has_surveyed() => self.device.host_use()?,
+            _ => None,
+        };
+        if why.is_some() || plan.is_hooked && self.device.has_surveyed() {
+            let are_unwanted = why.is_none() && self.device.are_frames_unwanted()?;
+            lock(&self.books).inlet.iter_mut().for_each(|inlet| inlet.tend(are_unwanted));
+        }
+        if let Some(why) = why {
+            let name = &self.device.name;
+            (self.warn)(&format!("{name}: going on with a packet socket, because {why}"));
+            return self.run(Plan { is_hooked: false, ..plan });
+        }
+        self.grow()
+    }
+
+    fn publish(&mut self) {
+        let (is_up, has_been_down) = (self.device.is_up(), self.device.take_flap());
+        self.counters.partial_looks += u64::from(self.device.lacks_a_link());
+        let (port, card_lag) = (self.device.port(), self.device.card_lag());
+        let mut books = lock(&self.books);
+        books.counters = Counters { is_up, port, card_lag, ..self.counters };
+        books.has_been_down |= has_been_down;
+    }
+
+    /// Starts to capture from an interface that is new to it.
+    fn begin(&mut self) -> io::Result<()> {
+        let is_hooked = hook::is_permitted() && self.device.host_use()?.is_none();
+        let plan = Plan { interface: self.device.index(), is_hooked, bytes: self.ring_bytes };
+        let keeping = self.keeping()?.filter(|_| self.counters.series == 0);
+        let outcome = match keeping.and_then(|it| it.adopt(plan.interface, self.warn)) {
+            Some(Adopted { feed, is_hooked, bytes, since }) => {
+                self.replace_feed(Some(feed))?;
+                self.plan = Some(Plan { is_hooked, bytes, ..plan });
+                lock(&self.books).adopted_since = Some(since);
+                // To replace it now would leave its unread frames with no holder.
+                if bytes != plan.bytes {
+                    let (name, size) = (&self.device.name, bytes >> 20);
+                    (self.warn)(&format!(
+                        "{name}: keeping the ring of {size} MiB that a crash has left"
+                    ));
+                }
+                Ok(())
+            }
+            None => self.run(plan),
+        };
+        match outcome {
+            // The kernel may be too old for the hook.
+            Err(_) if is_hooked => self.run(Plan { is_hooked: false, ..plan })?,
+            outcome => outcome?,
+        }
+        self.start_series()
+    }
+
+    fn keeping(&self) -> io::Result<Option<Keeping>> {
+        let keeping = |custody| Ok(Keeping { custody, socket: self.device.promiscuous_socket()? });
+        self.custody.clone().map(keeping).transpose()
+    }
+
+    /// Starts a feed at once, and has a larger one follow it if need be.
+    fn run(&mut self, plan: Plan) -> io::Result<()> {
+        let (first, whole) = (plan.first(), Plan { bytes: self.ring_bytes, ..plan });
+        self.replace_feed(Some(first.make(self.keeping()?, self.warn)?))?;
+        (self.plan, self.coming) = (Some(first), None);
+        if whole != first {
+            let (keeping, warn) = (self.keeping()?, self.warn);
+            let thread = thread::Builder::new()
+                .name("ring".into())
+                .spawn(move || whole.make(keeping, warn))?;
+            self.coming = Some((whole, thread));
+        }
+        Ok(())
+    }
+
+    fn grow(&mut self) -> io::Result<()> {
+        let Some((plan, thread)) = self.coming.take_if(|(_, thread)| thread.is_finished()) else {
+            return Ok(());
+        };
+        let feed = thread.join().expect("a panic aborts");
+        match feed.and_then(|feed| self.replace_feed(Some(feed))) {
+            Ok(()) => self.plan = Some(plan),
+            Err(error) => {
+                let [wanted, kept] = [plan.bytes, FIRST_RING_BYTES].map(|bytes| bytes >> 20);
+                (self.warn)(&format!("cannot have a ring of {wanted} MiB, only {kept}: {error}"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Every frame that the old feed lacks by its end is in the new one.
+    fn replace_feed(&mut self, mut feed: Option<Feed>) -> io::Result<()> {
+        lock(&self.books).is_replacing = self.plan.is_some();
+        let started = feed.as_mut().map(|feed| feed.inlet.start()).transpose();
+        if self.plan.is_some() {
+            thread::sleep(PASSAGE);
+        }
+        let mut books = lock(&self.books);
+        books.is_replacing = false;
+        let old = started.map(|_| books.replace(feed.take()));
+        // Closing a feed waits for the kernel.
+        drop(books);
+        old.map(drop)
+    }
+
+    /// The frames that have been read or counted as dropped, or will be.
+    fn counted(&self) -> u64 {
+        lock(&self.books).shown().frames + self.counters.kernel_drops
+    }
+
+    /// Finds the capture's place in the count of the present interfaces.
+    fn start_series(&mut self) -> io::Result<()> {
+        let shown = lock(&self.books).shown();
+        thread::sleep(BATCH);
+        let mut last = self.device.statistics()?;
+        self.audit = Audit::new(last.received, shown, self.device.is_counted_late());
+        let seen_before = counters::offset(|| {
+            let before = self.counted();
+            last = self.device.statistics()?;
+            Ok([self.counted(), before].map(|own| last.frames.wrapping_sub(own) as i64))
+        })?;
+        let (series, extends, seen) = (self.device.series(), self.device.extends(), last.frames);
+        self.counters = Counters { series, extends, seen_before, seen, ..self.counters };
+        Ok(())
+    }
+
+    /// Returns how many more frames the interface has received and shown to no feed.
+    fn reconcile(&mut self) -> io::Result<u64> {
+        let before = lock(&self.books).shown();
+        let counted = self.device.statistics()?;
+        // A card may count frames that it holds back for its next interrupt.
+        if !self.device.is_counted_late() {
+            let after = lock(&self.books).shown();
+            self.audit.glance(counted, [before, after]);
+        }
+        // On a busy link, some frames are on their way to the capture at every moment.
+        thread::sleep(PASSAGE);
+        let shown = lock(&self.books).shown();
+        let unshown = self.audit.unshown(counted, shown);
+        let hidden = if unshown > 0 && self.device.shows_all_it_counts() { unshown } else { 0 };
+        self.counters.kernel_drops += hidden;
+        self.counters.seen = counted.frames;
+        // It also counts frames that are shown merged, and some that it sends. The next capture
+        // must not take those for missed. On a quiet link none is on its way, so they are known.
+        if self.audit.is_quiet() {
+            let others = counted.frames.wrapping_sub(shown.frames + self.counters.kernel_drops);
+            self.counters.seen_before = self.counters.seen_before.max(others as i64);
+        }
+        Ok(hidden)
+    }
+}

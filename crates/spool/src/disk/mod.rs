@@ -1,0 +1,5 @@
+//! A real disk. The simulator has its own.
+
+pub mod folder;
+mod syncer;
+pub mod thread;
