@@ -47,6 +47,7 @@ pub struct Flow {
     pub mishaps_among: u32,
     /// Counts the packets of both directions.
     pub packets: u32,
+    pub is_postquantum: bool,
     next_seq: [u32; 2],
     speaker: Side,
     tiny: bool,
@@ -65,6 +66,7 @@ impl Flow {
             segments_per_ack: rng.pick(&[1, 1, 2, 2, 2]),
             mishaps_among: 1_024,
             packets: 0,
+            is_postquantum: false,
             next_seq: [rng.u32(..), rng.u32(..)],
             speaker: Side::Client,
             tiny,

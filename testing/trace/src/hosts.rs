@@ -27,6 +27,7 @@ pub const VICTIMS: Region = Region { v4: [10, 0, 0, 0], host_bits: 24, v6: 0x3ff
 pub const LOOKALIKES: Region = Region { v4: [208, 0, 0, 0], host_bits: 28, v6: 0x3fff_0009 };
 /// Other networks' subscribers, with whom those talk.
 pub const PEERS: Region = Region { v4: [104, 0, 0, 0], host_bits: 27, v6: 0x3fff_000a };
+pub const SCANNERS: Region = Region { v4: [112, 0, 0, 0], host_bits: 27, v6: 0x3fff_000b };
 /// The ends of the hot keys.
 pub const HOT: Region = Region { v4: [198, 51, 100, 0], host_bits: 8, v6: 0x3fff_0008 };
 

@@ -55,6 +55,13 @@ impl Scene<'_> {
         (self.subscriber(v6), self.server(v6))
     }
 
+    /// A flow to port 443 that has yet to shake hands.
+    pub fn encrypted(&mut self, pair: (Addr, Addr), is_quic: bool) -> Flow {
+        let mut flow = if is_quic { self.udp(pair, 443) } else { self.tcp(pair, 443) };
+        flow.is_postquantum = self.spec.postquantum > 0.0 && self.rng.chance(self.spec.postquantum);
+        flow
+    }
+
     pub fn tcp(&mut self, pair: (Addr, Addr), server_port: u16) -> Flow {
         self.flow(proto::TCP, pair, server_port)
     }

@@ -39,6 +39,7 @@ fn every_attack_is_raised_on_time_and_nothing_else() {
         "seed=2,rate=5k,seconds=130,ipv6=1,taps=7,asymmetric=1,load=day",
         "seed=3,rate=50k,seconds=1,taps=1,read=50%,encap=gtpu,cut",
         "seed=4,rate=50k,seconds=12,flows=50k,scan=20k,hammer=1k,flood=10k,elephant=9k,pair=25%,tiny",
+        "seed=5,rate=100k,seconds=12,today,scanners=3k,cut",
     ] {
         let verdict = verdict(&spec(text), &detector);
         assert!(

@@ -76,6 +76,29 @@ fn a_carriers_long_flows_show_their_starts_unless_they_are_met_in_midstream() {
 }
 
 #[test]
+fn todays_mix_has_its_quic_ipv6_and_scanners() {
+    let spec = spec("attacks=none,rate=500k,seconds=14,today,cut");
+    let (mut packets, mut quic, mut ipv6) = (0.0, 0.0, 0.0);
+    let mut probes = HashMap::<_, f64>::new();
+    for_each_packet(&spec, |packet, _| {
+        packets += 1.0;
+        quic += f64::from(
+            packet.proto == proto::UDP && [packet.src_port, packet.dst_port].contains(&443),
+        );
+        ipv6 += f64::from(!packet.src.is_v4());
+        if packet.src.is_v4() && packet.src.0 as u32 >> 27 == 112 >> 3 {
+            *probes.entry(packet.src).or_default() += 1.0;
+        }
+    });
+    within(quic / packets, 0.38..0.42);
+    within(ipv6 / packets, 0.30..0.35);
+    let mut probes = Vec::from_iter(probes.into_values());
+    probes.sort_by(|a, b| b.total_cmp(a));
+    within(probes.len() as f64, 20e3..30e3);
+    within(probes[..300].iter().sum::<f64>() / probes.iter().sum::<f64>(), 0.79..0.83);
+}
+
+#[test]
 fn the_share_on_read_ports_and_the_sizes_can_be_set() {
     within(benign("rate=200k,seconds=8,read=15%").read_share, 0.135..0.165);
     within(benign("rate=100k,seconds=4,read=90%").read_share, 0.85..0.95);

@@ -26,6 +26,8 @@ Settings, with their defaults:
   encap=none                           vlan qinq mpls pppoe ipip gre erspan vxlan geneve gtpu mixed
   carrier                              A carrier's mix: five times the new flows, and encap=mixed
   midstream                            With carrier: long flows as a restarted ingress meets them
+  today                                carrier,ipv6=33%,quic=37%,postquantum=50%,scanners=30k
+  quic postquantum=0 scanners=0        Encrypted flows that are QUIC; that have long hellos; scanners
   start=1799063997                     In Unix seconds
 
 Examples:

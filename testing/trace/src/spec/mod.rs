@@ -70,6 +70,14 @@ pub struct Spec {
     /// A carrier's long flows show no handshake and no record's start, as to an ingress that has
     /// just restarted.
     pub midstream: bool,
+    /// The share of a carrier's encrypted web flows and long flows that are QUIC. Unset, few of the
+    /// first are, and 30% of the others.
+    pub quic: Option<f64>,
+    /// The share of web flows and long flows whose handshake has a post-quantum key, so that a hello
+    /// takes two packets.
+    pub postquantum: f64,
+    /// How many addresses scan. Together they send a probe for every two passing flows.
+    pub scanners: u64,
 }
 
 /// How the rate changes over the trace.
@@ -145,6 +153,9 @@ impl Default for Spec {
             encap: Encap::None,
             carrier: false,
             midstream: false,
+            quic: None,
+            postquantum: 0.0,
+            scanners: 0,
         }
     }
 }
@@ -172,6 +183,7 @@ impl Spec {
     pub fn planted(&self) -> Vec<Planted> {
         let mut planted = attacks::planted(self);
         planted.extend(traffic::hot::planted(self));
+        traffic::scanners::plant(self, &mut planted);
         planted
     }
 

@@ -8,7 +8,7 @@ use seine_model::SECOND;
 use super::{Attacks, Encap, Load, Spec};
 use crate::attacks;
 use crate::calendar::MAX_TAPS;
-use crate::traffic::held;
+use crate::traffic::{held, scanners};
 
 /// Keeps a millisecond of packets in memory.
 const MAX_RATE: u64 = 200_000_000;
@@ -16,10 +16,12 @@ const MAX_LOOKALIKES: u64 = 1_000_000;
 const MAX_SECONDS: f64 = 1e6;
 /// Keeps the trace's end within a pcap's 32-bit seconds.
 const MAX_START: u64 = 4_000_000_000;
+/// What `today` stands for.
+const TODAY: &str = "carrier,ipv6=33%,quic=37%,postquantum=50%,scanners=30k";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SpecError {
-    #[error("unknown trace setting `{0}`; the settings are {keys}", keys = KEYS.join(", "))]
+    #[error("unknown trace setting `{0}`; the settings are {keys}, today", keys = KEYS.join(", "))]
     UnknownKey(String),
     #[error("`{key}={value}` in a trace: expected {expected}")]
     BadValue { key: String, value: String, expected: String },
@@ -143,7 +145,7 @@ macro_rules! keys {
 
 keys!(seed rate seconds taps tap start flows lookalikes read ipv6 asymmetric uneven load surge
     attacks waves alerts scan hammer flood flood_from flood_until elephant pair tiny cut encap
-    carrier midstream);
+    carrier midstream quic postquantum scanners);
 
 /// The first keys are shown even where they have their defaults.
 const ALWAYS_SHOWN: usize = 4;
@@ -152,20 +154,23 @@ impl Spec {
     /// This spec, if a trace can be made of it.
     pub fn checked(self) -> Result<Self, SpecError> {
         let require = |holds: bool, what| holds.then_some(()).ok_or(SpecError::OutOfRange(what));
-        let shares = [self.read, self.ipv6, self.asymmetric];
+        let shares =
+            [self.read, self.ipv6, self.asymmetric, self.postquantum, self.quic.unwrap_or(0.0)];
         let rates = [self.rate, self.scan, self.hammer, self.flood, self.elephant];
         require(self.rate > 0, "rate must be at least 1")?;
         require(rates.iter().all(|&rate| rate <= MAX_RATE), "no rate may be over 200M")?;
         require(self.lookalikes <= Some(MAX_LOOKALIKES), "lookalikes must be at most 1M")?;
         require(self.seconds > 0.0 && self.seconds <= MAX_SECONDS, "seconds must be in (0, 1e6]")?;
         require(self.carrier || !self.midstream, "midstream needs carrier")?;
+        require(self.carrier || self.quic.is_none(), "quic needs carrier")?;
+        require(self.scanners <= scanners::MOST, "scanners must be at most 524k")?;
         require(self.waves > 0, "waves must be at least 1 s apart")?;
         require(self.start <= MAX_START, "start must be in Unix seconds, at most 4G")?;
         require((1..=MAX_TAPS).contains(&self.taps), "taps must be from 1 to 1024")?;
         require(self.tap.is_none_or(|tap| tap < self.taps), "tap must be less than taps")?;
         require(
             shares.iter().all(|share| (0.0..=1.0).contains(share)),
-            "read, ipv6 and asymmetric are shares: at most 1, or 100%",
+            "read, ipv6, asymmetric, quic and postquantum are shares: at most 1, or 100%",
         )?;
         require((0.0..=0.9).contains(&self.uneven), "uneven must be at most 90%")?;
         require((0.0..=0.9).contains(&self.pair), "pair must be at most 90%")?;
@@ -191,7 +196,10 @@ impl FromStr for Spec {
 
     fn from_str(text: &str) -> Result<Self, SpecError> {
         let mut spec = Self::default();
-        for setting in text.split(',').map(str::trim).filter(|setting| !setting.is_empty()) {
+        let settings = text.split(',').map(str::trim).filter(|setting| !setting.is_empty());
+        // Whatever is set beside `today` wins, wherever it stands.
+        let (today, others): (Vec<_>, Vec<_>) = settings.partition(|&setting| setting == "today");
+        for setting in today.into_iter().flat_map(|_| TODAY.split(',')).chain(others) {
             let (key, value) = setting.split_once('=').unwrap_or((setting, ""));
             spec.set(key, value)?;
         }

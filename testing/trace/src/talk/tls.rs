@@ -11,6 +11,9 @@ pub const RECORD_HEADER_BYTES: usize = 5;
 const MAX_RECORD_BYTES: usize = 16_384;
 const HANDSHAKE: u8 = 22;
 const APPLICATION_DATA: u8 = 23;
+/// X25519MLKEM768's 1,216 bytes, and room for a browser's other extensions.
+const POSTQUANTUM_KEY_BYTES: usize = 1_216 + 450;
+const POSTQUANTUM_ANSWER_BYTES: usize = 1_120;
 pub const QUIC_PACKET_BYTES: usize = 1_250;
 pub const QUIC_ACK_BYTES: usize = 33;
 
@@ -26,10 +29,18 @@ pub fn handshake(flow: &mut Flow, out: &mut Calendar) {
     let versions = field([0, 43], &[2, 3, 4]);
     let padding = field([0, 21], &[0; 400][name.len()..]);
     let ciphers = [0, 6, 0x13, 1, 0x13, 2, 0x13, 3, 1, 0];
-    let client = hello(flow, 1, &ciphers, &[server_name, versions, padding].concat());
+    let mut extensions = [server_name, versions, padding];
+    let mut answers = field([0, 43], &[3, 4]);
+    if flow.is_postquantum {
+        // Browsers shuffle them, so the name can lie in either segment.
+        extensions[2] = field([0, 51], &sized(&key_share(flow, POSTQUANTUM_KEY_BYTES)));
+        flow.rng.shuffle(&mut extensions);
+        answers.extend(field([0, 51], &key_share(flow, POSTQUANTUM_ANSWER_BYTES)));
+    }
+    let client = hello(flow, 1, &ciphers, &extensions.concat());
     flow.say(out, Side::Client, client);
 
-    let mut server = hello(flow, 2, &[0x13, 1, 0], &field([0, 43], &[3, 4]));
+    let mut server = hello(flow, 2, &[0x13, 1, 0], &answers);
     let certificates = flow.rng.usize(200..4_500);
     server.extend(record_header(APPLICATION_DATA, certificates));
     flow.send(out, Side::Server, &server, Fill::Opaque.of(certificates));
@@ -89,6 +100,12 @@ fn hello(flow: &mut Flow, kind: u8, ciphers: &[u8], extensions: &[u8]) -> Vec<u8
     [&record_header(HANDSHAKE, message.len()), &message[..]].concat()
 }
 
+fn key_share(flow: &mut Flow, len: usize) -> Vec<u8> {
+    let mut key = vec![0; len];
+    flow.rng.fill(&mut key);
+    field([0x11, 0xec], &key)
+}
+
 fn record_header(kind: u8, len: usize) -> [u8; RECORD_HEADER_BYTES] {
     [kind, 3, 3, (len >> 8) as u8, len as u8]
 }
@@ -107,7 +124,9 @@ pub fn quic_connect(flow: &mut Flow, out: &mut Calendar) {
     let initial = initial.concat();
     for side in [Side::Client, Side::Server] {
         flow.turn_to(side);
-        flow.packet(out, side, &initial, QUIC_PACKET_BYTES - initial.len());
+        for _ in 0..=u8::from(flow.is_postquantum) {
+            flow.packet(out, side, &initial, QUIC_PACKET_BYTES - initial.len());
+        }
     }
 }
 

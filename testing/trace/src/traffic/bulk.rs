@@ -165,8 +165,8 @@ impl Slot {
             return Transfer { flow, kind: Kind::Http(download), left_bytes };
         }
         if scene.spec.carrier {
-            let (is_quic, is_new) = (scene.rng.chance(0.3), !scene.spec.midstream);
-            let mut flow = if is_quic { scene.udp(pair, 443) } else { scene.tcp(pair, 443) };
+            let is_quic = scene.rng.chance(scene.spec.quic.unwrap_or(0.3));
+            let (mut flow, is_new) = (scene.encrypted(pair, is_quic), !scene.spec.midstream);
             if is_new {
                 let connect = if is_quic { tls::quic_connect } else { tls::connect };
                 connect(&mut flow, scene.out);
@@ -180,7 +180,7 @@ impl Slot {
         let mut flow;
         match kind {
             Kind::Quic => {
-                flow = scene.udp(pair, 443);
+                flow = scene.encrypted(pair, true);
                 flow.segments_per_ack = 2;
                 tls::quic_connect(&mut flow, scene.out);
             }
@@ -192,7 +192,7 @@ impl Slot {
                 flow.packet(scene.out, Server, &[], bytes);
             }
             _ => {
-                flow = scene.tcp(pair, 443);
+                flow = scene.encrypted(pair, false);
                 tls::connect(&mut flow, scene.out);
                 flow.mishaps_among /= ROUGH_EVERY;
             }

@@ -6,6 +6,7 @@ pub mod hot;
 mod lookalikes;
 mod noise;
 mod passing;
+pub mod scanners;
 
 use fastrand::Rng;
 use seine_model::{SECOND, Time};
@@ -63,6 +64,9 @@ pub fn actors(spec: &Spec, sight: Sight) -> Vec<Box<dyn Actor>> {
         hot::add(spec, lane, &mut actors);
         if lookalikes::flows_per_second(spec) > 0 {
             actors.push(Box::new(lookalikes::Lookalikes::new(spec, lane)));
+        }
+        if spec.scanners > 0 {
+            actors.push(Box::new(scanners::arrivals(spec, lane)));
         }
         if spec.flows > 0 {
             actors.push(Box::new(held::HeldFlows::new(spec, lane)));

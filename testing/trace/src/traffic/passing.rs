@@ -79,15 +79,21 @@ fn gives_way(scene: &mut Scene) -> bool {
     theirs > 0.0 && scene.rng.chance((theirs / LOOKUP_AND_WEB_SHARE).min(0.5))
 }
 
-fn web(scene: &mut Scene, _: u64) {
+fn web(scene: &mut Scene, serial: u64) {
     if gives_way(scene) {
         return;
     }
     let pair = scene.popular_pair();
     let cleartext = scene.rng.chance(cleartext_share(scene.spec));
-    let port =
-        if cleartext { scene.rng.weighted(&[(18, 80), (1, 8_000), (1, 8_080)]) } else { 443 };
-    let (mut flow, out) = (scene.tcp(pair, port), &mut *scene.out);
+    let mut flow = if cleartext {
+        let port = scene.rng.weighted(&[(18, 80), (1, 8_000), (1, 8_080)]);
+        scene.tcp(pair, port)
+    } else if scene.spec.quic.is_some_and(|share| scene.rng.chance(share)) {
+        return quic(scene, serial);
+    } else {
+        scene.encrypted(pair, false)
+    };
+    let out = &mut *scene.out;
     // Some flows take a path without a tap in one direction.
     if flow.rng.chance(0.01) {
         flow.route[usize::from(flow.rng.bool())] = NO_TAP;
@@ -122,7 +128,7 @@ fn response_bytes(flow: &mut Flow) -> usize {
 
 fn quic(scene: &mut Scene, _: u64) {
     let pair = scene.popular_pair();
-    let mut flow = scene.udp(pair, 443);
+    let mut flow = scene.encrypted(pair, true);
     tls::quic_connect(&mut flow, scene.out);
     for _ in 0..flow.rng.u32(1..4) {
         let (request_bytes, bytes) = (flow.rng.heavy(100, 4) as usize, response_bytes(&mut flow));
