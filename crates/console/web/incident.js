@@ -15,6 +15,8 @@ const OTHER_FILTERS = ["server", "port", "direction", "severity", "since", "unti
 /** One is shown, and is not being asked for. */
 let mayChange = false;
 let shown = "";
+/** Counts the times that the dialog was opened, so that a late answer to an earlier one is dropped. */
+let openings = 0;
 /** The error on the screen is no refusal, so it ends once the cluster answers. */
 let isErrorPassing = false;
 
@@ -118,7 +120,8 @@ function fail(error) {
 
 /** @param {string} id */
 async function load(id) {
-  const isWanted = () => view().get("incident") === id;
+  const mine = openings;
+  const isWanted = () => mine === openings && view().get("incident") === id;
   const listing = /** @type {Listing} */ (await ask(`api/incidents?id=${encodeURIComponent(id)}`));
   const [incident] = listing.incidents;
   if (!isWanted()) return;
@@ -158,6 +161,7 @@ export function refreshIncident() {
 const dialog = /** @type {HTMLDialogElement} */ (byId("incident"));
 bindDialog(dialog, "incident", "incidents", (id) => {
   if (!dialog.open) dialog.showModal();
+  openings++;
   clear();
   load(id).catch((/** @type {unknown} */ error) => {
     fail(error);

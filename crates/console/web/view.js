@@ -7,6 +7,9 @@ const TYPING_MS = 200;
 /** @type {(() => void)[]} */
 const watchers = [];
 
+/** A step back takes effect later, and would undo a change made meanwhile. So those wait here. @type {(() => void)[] | null} */
+let postponed = null;
+
 export const view = () => new URLSearchParams(location.search);
 
 /**
@@ -24,6 +27,10 @@ export function watchView(watcher) {
  * @param {string} step names this step in the history; another of the same name replaces it
  */
 export function changeView(section, changes, step = "") {
+  if (postponed) {
+    postponed.push(() => changeView(section, changes, step));
+    return;
+  }
   const next = view();
   for (const [name, values] of Object.entries(changes)) {
     next.delete(name);
@@ -73,10 +80,11 @@ export function bindForm(id, section, also) {
 export function bindDialog(dialog, name, section, open) {
   byId(`${dialog.id}-close`).onclick = () => dialog.close();
   dialog.onclose = () => {
-    if (dialog.open || !view().has(name)) return;
+    if (dialog.open || postponed || !view().has(name)) return;
     // A shared link has no step of ours to go back to.
-    if (history.state === name) history.back();
-    else changeView(section, { [name]: [] });
+    if (history.state !== name) return changeView(section, { [name]: [] });
+    postponed = [];
+    history.back();
   };
   watchView(() => {
     const value = view().get(name);
@@ -89,4 +97,13 @@ function notify() {
   for (const watcher of watchers) watcher();
 }
 
-addEventListener("popstate", notify);
+function arrive() {
+  const changes = postponed ?? [];
+  postponed = null;
+  notify();
+  for (const change of changes) change();
+}
+
+addEventListener("popstate", arrive);
+// The step back may have left the page, which the browser then brings back as it was.
+addEventListener("pageshow", () => postponed && arrive());

@@ -151,6 +151,25 @@ inPage("a double click on a row presses nothing in the dialog that opens", async
   assert.deepEqual(changes, []);
 });
 
+inPage("a row that is chosen just as its dialog closes opens it again", async (page, shows) => {
+  const [incident] = list("incidents --top 1");
+  await page.click(rowOf(incident));
+  await shows("#incident-alerts li");
+  await page.evaluate(async (row) => {
+    const dialog = document.querySelector("#incident");
+    dialog.addEventListener("close", () => document.querySelector(row).click(), { once: true });
+    dialog.close();
+    await new Promise((arrived) => addEventListener("popstate", arrived));
+  }, rowOf(incident));
+  assert.equal(
+    new URL(await page.evaluate("location.href")).searchParams.get("incident"),
+    incident.id,
+  );
+  await shows("#incident-alerts li");
+  await page.keyboard.press("Escape");
+  await page.waitForURL((url) => !url.searchParams.has("incident"));
+});
+
 inPage("an open incident is dimmed in an outage, whose error ends with it", async (page, shows) => {
   const [incident] = list("incidents --top 1");
   await page.click(rowOf(incident));
