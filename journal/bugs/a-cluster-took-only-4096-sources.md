@@ -16,7 +16,7 @@ To remove a source and its number was rejected: every table by source would have
 
 **Not covered.** Live taps are never forgotten, since one may return with its spool.
 
-**Tests.** The script, and `a_full_cluster_forgets_only_ended_files_…` in `crates/cluster/src/control/state/room.rs`.
+**Tests.** The script, and `a_full_cluster_forgets_only_ended_files_…` in `crates/control/src/state/room.rs`.
 
 **The check of this fix** gave 26,000 files their own names, and restarted keepers then took over 20 s. Replaying control's log ranked all 4,096 sources anew for each name, with a look-up in each comparison.
 They are now ranked once for a command, and that alert takes 5.8 s. `delay/forgotten-files-*` shows it, and takes too long for CI.

@@ -7,7 +7,7 @@
 
 **Fix.** When a session opens, its journal drops the digests of the other ended sources that time has passed. Their frames would be `late` anyway.
 
-**Test.** `an_ended_sources_last_second_is_freed_…` in `crates/cluster/src/journal/mod.rs`.
+**Test.** `an_ended_sources_last_second_is_freed_…` in `crates/journal/src/lib.rs`.
 
 **The other half.** The digests of a source that may go on still make each snapshot of its journal 10 to 20 MB. One was taken for each twice as much log, and all waited in memory for the trim:
 568 MiB under `--memory 256MiB`. A group now takes no snapshot while 16 MiB of them wait. Its log can then be up to twice as long on disk. `overload/queued-snapshots-*` shows it.

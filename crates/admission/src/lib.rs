@@ -6,7 +6,8 @@ pub mod flood;
 pub mod ration;
 pub mod shedding;
 
-#[cfg(feature = "planted-bugs")]
-use seine_cluster::planted;
-use seine_cluster::{actor, message, timing};
 use seine_intake::{intake, lanes, outgoing, refusals};
+#[cfg(feature = "planted-bugs")]
+use seine_message::planted;
+use seine_message::timing;
+use {seine_actor as actor, seine_message as message};

@@ -126,7 +126,9 @@ impl Backup {
         let contents: Contents = files::read_versioned(&folder.join(CONTENTS))?;
         let backup = Self { ends_at: contents.saved_ns, contents, files };
         let ends_at = backup.parts().try_fold(backup.ends_at, |end, part| {
-            part.map(|it| it.last_seen().map_or(end, |last| end.max(last.saturating_add(1))))
+            part.map(|it| {
+                seine_cluster::last_seen_in(&it).map_or(end, |last| end.max(last.saturating_add(1)))
+            })
         })?;
         Ok(Self { ends_at, ..backup })
     }

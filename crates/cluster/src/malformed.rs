@@ -13,20 +13,23 @@ use crate::actor::calls::Calls;
 use crate::actor::{Actor, Input, Now, Outbox, Peer};
 use crate::alert_log::AlertLog;
 use crate::control::Control;
+use crate::group::damage::survives_damage;
 use crate::group::state_machine::{Rejection, StateMachine};
 use crate::group::{Group, ReplicaEnv};
 use crate::journal::Journal;
 use crate::message::alert_log::sample_alert as alert;
 use crate::message::alert_log::{self, Append, Offer, Taken};
 use crate::message::control::{Claim, Request};
+use crate::message::layout::Generation;
 use crate::message::ledger::{Batch, Progress};
 use crate::message::map::{Charter, GroupId, KeeperInfo, Map, PoolSize, Session, Shape, View};
 use crate::message::tuning::{Tuning, ms};
 use crate::message::watch::{News, Watch, Watcher};
 use crate::message::wire::{self, CallId, Kind, Message, Path, Port, Response, Verb, pack};
 use crate::message::{control, journal};
-use crate::store::tests::{FIRST, report_both};
-use crate::store::{Central, Partition};
+use crate::store::Partition;
+
+const FIRST: Generation = Generation::new(0, 1);
 
 fn charter() -> Charter {
     let shape = Shape {
@@ -61,15 +64,17 @@ const MAX_FRAME_BYTES: usize = 10_000;
 struct LoneReplica<M: StateMachine> {
     group: Group<M>,
     now: Now,
-    answer: Option<Result<Bytes, String>>,
+    answer: LastAnswer,
 }
 
-impl Outbox for Option<Result<Bytes, String>> {
+struct LastAnswer(Option<Result<Bytes, String>>);
+
+impl Outbox for LastAnswer {
     fn send(&mut self, to: Peer, parts: Vec<Bytes>) {
         let Message { kind, body, .. } = Message::decode(&parts.concat().into()).unwrap();
         match (to, kind) {
-            (Peer::Caller(_), Kind::Response(_, Response::Done)) => *self = Some(Ok(body)),
-            (Peer::Caller(_), Kind::Response(_, Response::Denied(why))) => *self = Some(Err(why)),
+            (Peer::Caller(_), Kind::Response(_, Response::Done)) => self.0 = Some(Ok(body)),
+            (Peer::Caller(_), Kind::Response(_, Response::Denied(why))) => self.0 = Some(Err(why)),
             _ => {}
         }
     }
@@ -96,7 +101,7 @@ impl<M: StateMachine> LoneReplica<M> {
             seed: 1,
         };
         let now = Now { uptime: ms(0), wall: 0 };
-        let mut desk = Self { group: Group::new(env, machine), now, answer: None };
+        let mut desk = Self { group: Group::new(env, machine), now, answer: LastAnswer(None) };
         desk.wait();
         desk
     }
@@ -118,7 +123,7 @@ impl<M: StateMachine> LoneReplica<M> {
     fn call(&mut self, role: Role, path: Path, verb: Verb, body: Bytes) -> Result<Bytes, String> {
         self.send(1, role, path, verb, body);
         self.wait();
-        self.answer.take().expect("the leader answers")
+        self.answer.0.take().expect("the leader answers")
     }
 
     fn command(&mut self, role: Role, command: &impl Serialize, bulk: &[u8]) -> bool {
@@ -281,32 +286,9 @@ fn a_journal_refuses_a_batch_that_workers_could_not_get_past() {
     assert!(!takes(Batch { accepted: u64::MAX, ..sound() }, &slice()));
 }
 
-/// Changes each byte of a machine's snapshot in turn, and has every copy that loads go on.
-fn survives_damage<M: StateMachine>(new: impl Fn() -> M, go_on: impl Fn(&mut M, u64)) {
-    let (mut machine, mut rng) = (new(), fastrand::Rng::with_seed(1));
-    go_on(&mut machine, 0);
-    let (whole, mut refused) = (machine.snapshot(), 0);
-    new().restore(whole.clone()).unwrap();
-    for at in 0..whole.len() {
-        for byte in [0, 1, 2, 0x7f, rng.u8(..), rng.u8(..)] {
-            for removed in 0..3 {
-                let rest = whole.get(at + removed..).unwrap_or_default();
-                let mut copy = new();
-                match copy.restore([&whole[..at], &[byte], rest].concat().into()) {
-                    Ok(()) => go_on(&mut copy, 1),
-                    Err(_) => refused += 1,
-                }
-            }
-        }
-    }
-    assert!(refused > 0);
-}
-
 #[test]
 fn a_damaged_snapshot_is_an_error_or_harmless() {
     let shape = charter().shape;
-    survives_damage(|| Partition::new(FIRST, 0, &shape), report_both);
-    survives_damage(|| Central::new(&shape), report_both);
     survives_damage(
         || AlertLog::new(&shape),
         |log, _| {
@@ -352,7 +334,7 @@ fn a_journal_does_not_hold_every_call_for_a_session_that_never_opens() {
     let query = pack(&journal::Query::Ledger { source: 0, session: 1 });
     let turned_away = (0..10_000).find(|&number| {
         journal.send(number, Role::Ingress, Path::Direct, Verb::Query, query.clone());
-        matches!(journal.answer, Some(Err(_)))
+        matches!(journal.answer.0, Some(Err(_)))
     });
     assert_eq!(turned_away, Some(8_192));
 }

@@ -1,63 +1,42 @@
-//! The crate's modules form layers, so that it can be read from the bottom up, or one part of the
-//! pipeline at a time.
+//! The cluster's crates form layers, so that it can be read from the bottom up, or one part of the
+//! pipeline at a time, and an edit of one part compiles no other.
 
 use std::fs;
 use std::path::Path;
 
-/// From the bottom up. A module imports only from lower layers, which also rules out a circle.
+/// From the bottom up. A crate depends only on lower layers.
 const LAYERS: &[&[&str]] = &[
-    &["planted", "timing"],
     &["message"],
-    &["actor"],
+    &["actor", "stored"],
     &["group"],
-    &["journal", "worker", "checkpoint_store", "store", "alert_log", "control"],
-    &["keeper", "client"],
-    &["malformed"],
+    &["journal", "worker", "vault", "store", "alert-log", "control"],
+    &["cluster"],
 ];
 
-fn layer(module: &str) -> Option<usize> {
-    LAYERS.iter().position(|modules| modules.contains(&module))
+fn layer(name: &str) -> Option<usize> {
+    LAYERS.iter().position(|crates| crates.contains(&name))
 }
 
-/// The imports that break the rule, in a file of `module` that is `depth` modules below the root.
-fn forbidden_imports(module: &str, depth: usize, text: &str) -> Vec<String> {
-    let own = layer(module).unwrap_or_else(|| panic!("add the module {module} to a layer"));
-    // In a file's own tests, each `super` stops one module short.
-    let (code, tests) = text.split_once("\nmod tests {").unwrap_or((text, ""));
-    let roots = [
-        (text, "crate::".to_string()),
-        (code, "super::".repeat(depth)),
-        (tests, "super::".repeat(depth + 1)),
-    ];
-    let paths = roots.iter().flat_map(|(text, root)| text.split(root.as_str()).skip(1));
-    let targets = paths.map(|path| path.split([':', ';', ' ', '(', '\n']).next().unwrap_or(path));
-    let is_allowed = |target: &str| target == module || layer(target).is_some_and(|at| at < own);
-    targets.filter(|target| !is_allowed(target)).map(String::from).collect()
+fn forbidden_dependencies<'a>(name: &str, manifest: &'a str) -> Vec<&'a str> {
+    let names = manifest.lines().filter_map(|line| line.strip_prefix("seine-"));
+    let names = names.filter_map(|rest| rest.split(['.', ' ']).next());
+    names.filter(|other| layer(other) >= layer(name)).collect()
 }
 
-fn check(root: &Path, path: &Path, faults: &mut Vec<String>) {
-    if path.is_dir() {
-        return fs::read_dir(path).unwrap().for_each(|at| check(root, &at.unwrap().path(), faults));
+#[test]
+fn each_crate_depends_only_on_lower_layers() {
+    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    for name in LAYERS.concat() {
+        let manifest = fs::read_to_string(crates.join(name).join("Cargo.toml")).unwrap();
+        let others = forbidden_dependencies(name, &manifest);
+        assert!(others.is_empty(), "{name} depends on {others:?}, which is not below it");
     }
-    let file = path.strip_prefix(root).unwrap().to_str().unwrap();
-    let Some(name) = file.strip_suffix(".rs").filter(|name| *name != "lib") else { return };
-    let modules: Vec<_> = name.trim_end_matches("/mod").split('/').collect();
-    let imports = forbidden_imports(modules[0], modules.len(), &fs::read_to_string(path).unwrap());
-    faults.extend(imports.iter().map(|target| format!("{file} imports crate::{target}")));
 }
 
 #[test]
-fn each_module_imports_only_from_lower_layers() {
-    let (root, mut faults) = (Path::new(env!("CARGO_MANIFEST_DIR")).join("src"), Vec::new());
-    check(&root, &root, &mut faults);
-    assert!(faults.is_empty(), "import from a lower layer, by the module's path: {faults:#?}");
-}
-
-#[test]
-fn an_import_from_above_or_beside_or_through_the_root_is_found() {
-    let found = |text| forbidden_imports("journal", 2, text);
-    assert!(found("use crate::message::map::Map; use super::Leader;").is_empty());
-    assert_eq!(found("use crate::keeper::Keeper;"), ["keeper"]);
-    assert_eq!(found("use super::super::control::Control;"), ["control"]);
-    assert_eq!(found("use crate::Keeper;"), ["Keeper"]);
+fn a_dependency_above_or_beside_is_found() {
+    let found = |manifest| forbidden_dependencies("journal", manifest);
+    assert!(found("seine-message.workspace = true\nseine-model.workspace = true").is_empty());
+    assert_eq!(found("seine-cluster.workspace = true"), ["cluster"]);
+    assert_eq!(found("seine-control = { path = '../control' }"), ["control"]);
 }

@@ -12,8 +12,8 @@ pub mod staffing;
 mod undecoded;
 
 #[cfg(feature = "planted-bugs")]
-use seine_cluster::planted;
-use seine_cluster::{actor, message};
+use seine_message::planted;
+use {seine_actor as actor, seine_message as message};
 
 pub use self::read_ahead::ReadAhead;
 pub use self::source::{Cut, IngressError, Pace, Phase, SourceIngress, other};

@@ -153,7 +153,8 @@ impl Access {
 
     /// Only the founder's folder and those of keepers have it.
     pub fn charter(&self) -> Result<Charter, Error> {
-        self.charter_with_format().map(|(charter, format)| charter.of_format(format))
+        self.charter_with_format()
+            .map(|(charter, format)| seine_cluster::stored::charter_of_format(charter, format))
     }
 
     pub(crate) fn charter_with_format(&self) -> Result<(Charter, u32), Error> {

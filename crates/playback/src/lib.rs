@@ -13,12 +13,12 @@ use std::time::Duration;
 
 use seine_admission::admission::{self, Admission, Applicant, Manner};
 use seine_admission::shedding::Spooled;
-use seine_cluster::{actor, message};
 use seine_intake::intake::{self, Intake};
 use seine_intake::outgoing::{self, Outgoing};
 use seine_intake::{Cut, IngressError, IngressTag, Pace, Phase, SourceIngress};
 use seine_model::{SECOND, Time};
 use seine_spool::PipeSpool;
+use {seine_actor as actor, seine_message as message};
 
 use self::reading::Recognition;
 pub use self::reading::{Opener, Reading, Tap};

@@ -10,7 +10,7 @@ mod pipe_spool;
 pub mod segment;
 pub mod spool;
 
-use seine_cluster::message;
+use seine_message as message;
 
 pub use self::disk::folder::{SpoolFolder, folder_name};
 pub use self::disk::thread::SpoolThread;

@@ -23,9 +23,9 @@ use serde::{Deserialize, Serialize};
 use crate::SpoolSize;
 use crate::message::ledger::{Batch, FileMark, Ledger, RefusedRun};
 use crate::message::map::{Map, in_force};
-use crate::message::stored::{load_since_v7, v7};
 use crate::message::wire::pack;
 use crate::segment::{self, SpoolDisk};
+use seine_stored::{load_since_v7, v7};
 
 const LOCK: &str = "lock";
 const RULES: &str = "rules-";

@@ -16,8 +16,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::chunk::{Chunk, Outline};
-use crate::message::stored::{self, v2, v3, v4, v5, v7};
 use crate::message::tap::CaptureId;
+use seine_stored::{self as stored, v2, v3, v4, v5, v7};
 
 /// The first byte of each record.
 const FORMAT: u8 = 7;

@@ -33,9 +33,9 @@ use super::segment::{
     self, Appender, CHUNKS, Extent, HUNG_AFTER, Segment, SpoolDisk, is_disk_fault,
 };
 use crate::message::map::Map;
-use crate::message::stored;
 use crate::message::tap::{Boot, CaptureId};
 use crate::message::wire::pack;
+use seine_stored as stored;
 
 /// The last map that an ingress of this source heard, which says how to encode.
 const MAP_FILE: &str = "map";

@@ -46,18 +46,19 @@ use std::time::Duration;
 use seine_admission::admission::{self, Admission};
 use seine_admission::{flood, ration, shedding};
 use seine_capture::Frames;
-#[cfg(feature = "planted-bugs")]
-use seine_cluster::planted;
-use seine_cluster::{actor, message, timing};
 use seine_encryption::Keyring;
 use seine_intake::{
     Cut, IngressError, IngressTag, Phase, SourceIngress, Threads, intake, other, outgoing,
     refusals, staffing,
 };
+#[cfg(feature = "planted-bugs")]
+use seine_message::planted;
+use seine_message::timing;
 use seine_model::Time;
 use seine_rules::RuleSet;
 use seine_spool::spool::{self, Spool};
 use seine_spool::{SpoolDisk, SpoolSize, chunk, dating};
+use {seine_actor as actor, seine_message as message};
 
 pub use self::clock::Machine;
 use self::clock::TapClock;

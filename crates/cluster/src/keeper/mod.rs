@@ -37,11 +37,11 @@ use crate::message::history::Moment;
 use crate::message::map::{Address, Charter, GroupId, KeeperInfo, Map, View};
 use crate::message::memory::MemoryLimit;
 use crate::message::status::Builds;
-use crate::message::stored;
 use crate::message::survey::{Founding, Inspection};
 use crate::message::watch::{DiskSpace, Watcher};
 use crate::message::wire::{self, Introduction, Kind, Message, Path, Port, Response, Verb};
 use crate::store::{Central, Partition};
+use crate::stored;
 
 /// Longer than a caller waits between two probes.
 const EACH_HINT_FOR: Duration = Duration::from_millis(250);

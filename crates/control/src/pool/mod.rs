@@ -1,0 +1,154 @@
+//! The worker nodes: who is in the pool, how many workers each runs, and who owns which shard.
+
+pub(crate) mod balance;
+pub(crate) mod quarantine;
+pub(crate) mod scaler;
+pub(crate) mod scheduler;
+pub(crate) mod sizing;
+pub(crate) mod stragglers;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::message::control::{Change, Node};
+use crate::message::map::{Charter, PoolSize, ShardId};
+use crate::message::watch::NodeId;
+use crate::message::wire::WireError;
+
+const MAX_DEAD: usize = 256;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Pool {
+    pub size: Option<PoolSize>,
+    /// `None` uses every worker there is.
+    pub target: Option<u32>,
+    pub nodes: BTreeMap<NodeId, Node>,
+    pub owners: Vec<Option<NodeId>>,
+    /// Control's index at the last change.
+    pub changed_at: u64,
+    /// The names of nodes that left without draining and have not been replaced, oldest first.
+    #[serde(default)]
+    pub dead: Vec<String>,
+}
+
+impl Pool {
+    pub fn new(charter: &Charter) -> Self {
+        Self {
+            size: charter.workers,
+            target: charter.workers.map(|size| size.min),
+            nodes: BTreeMap::new(),
+            owners: vec![None; charter.shape.shards.into()],
+            changed_at: 0,
+            dead: Vec::new(),
+        }
+    }
+
+    pub fn resize(&mut self, size: PoolSize) {
+        self.size = Some(size);
+        self.aim_at(self.workers());
+    }
+
+    pub fn aim_at(&mut self, workers: u32) {
+        self.target = self.size.map(|size| workers.clamp(size.min, size.max));
+    }
+
+    pub fn workers(&self) -> u32 {
+        self.nodes.values().map(|node| node.workers).sum()
+    }
+
+    pub fn owns(&self, node: NodeId, shard: ShardId) -> bool {
+        self.owners.get(usize::from(shard)) == Some(&Some(node))
+    }
+
+    pub fn apply(&mut self, change: Change, index: u64) -> Result<(), WireError> {
+        if change.moves.iter().any(|(shard, _)| usize::from(*shard) >= self.owners.len()) {
+            return Err(WireError::Malformed);
+        }
+        if let Some(nodes) = change.nodes {
+            self.owners
+                .iter_mut()
+                .for_each(|owner| *owner = owner.filter(|id| nodes.contains_key(id)));
+            self.count_dead(&nodes);
+            self.nodes = nodes;
+        }
+        for (shard, node) in change.moves {
+            self.owners[usize::from(shard)] = Some(node);
+        }
+        self.changed_at = index;
+        Ok(())
+    }
+
+    /// A machine that replaces a dead one often has a new name, so each new name stands in for one.
+    fn count_dead(&mut self, next: &BTreeMap<NodeId, Node>) {
+        let names = |nodes: &BTreeMap<NodeId, Node>| -> BTreeSet<_> {
+            nodes.values().map(|node| node.name.clone()).collect()
+        };
+        let (before, after) = (names(&self.nodes), names(next));
+        let new = after.difference(&before).filter(|name| !self.dead.contains(name)).count();
+        let gone = self.nodes.values().filter(|node| !node.draining && !after.contains(&node.name));
+        self.dead.retain(|name| !after.contains(name));
+        self.dead.extend(gone.map(|node| &node.name).collect::<BTreeSet<_>>().into_iter().cloned());
+        let kept = self.dead.len().saturating_sub(new).min(MAX_DEAD);
+        self.dead.drain(..self.dead.len() - kept);
+    }
+
+    /// Brings the nodes' workers to the target with the least change. It fills the first nodes
+    /// and empties the last, so that a shrinking pool frees whole machines. Those with at most half of
+    /// another's `room` for state come after it. A node with no limit of its own has the most.
+    pub fn allot(&self, nodes: &mut BTreeMap<NodeId, Node>, room: impl Fn(NodeId) -> u64) {
+        let largest = nodes.keys().map(|&id| room(id)).filter(|it| *it < u64::MAX).max();
+        let halvings = |id| (largest.unwrap_or(0) / room(id).max(1)).checked_ilog2().unwrap_or(0);
+        let mut in_order = Vec::from_iter(nodes.iter_mut().map(|(&id, node)| (halvings(id), node)));
+        in_order
+            .sort_by(|(a, x), (b, y)| (a, x.name.len(), &x.name).cmp(&(b, y.name.len(), &y.name)));
+        let mut left = self.target.unwrap_or(u32::MAX);
+        for keep_only in [true, false] {
+            for (_, node) in &mut in_order {
+                let limit = if node.draining { 0 } else { node.capacity };
+                let taken = if keep_only {
+                    std::mem::take(&mut node.workers).min(limit)
+                } else {
+                    limit - node.workers
+                };
+                node.workers += taken.min(left);
+                left -= taken.min(left);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each letter is a node's name, in upper case while it drains.
+    fn dead_after(memberships: &[&str]) -> String {
+        let (nodes, owners, dead) = Default::default();
+        let mut pool = Pool { size: None, target: None, nodes, owners, changed_at: 0, dead };
+        for names in memberships {
+            let node = |name: char| Node {
+                name: name.to_lowercase().collect(),
+                capacity: 1,
+                draining: name.is_uppercase(),
+                workers: 1,
+            };
+            let nodes = Some((0..).zip(names.chars().map(node)).collect());
+            pool.apply(Change { nodes, moves: Vec::new() }, 1).unwrap();
+        }
+        pool.dead.concat()
+    }
+
+    #[test]
+    fn a_node_is_dead_until_it_returns_or_a_new_one_joins() {
+        assert_eq!(dead_after(&["abc", "ac", "c"]), "ba");
+        assert_eq!(dead_after(&["abc", "ac", "c", "ac"]), "b");
+        assert_eq!(dead_after(&["abc", "ac", "c", "cd"]), "a");
+    }
+
+    #[test]
+    fn a_node_that_drained_or_was_restarted_is_not_dead() {
+        assert_eq!(dead_after(&["ab", "aB", "a"]), "");
+        assert_eq!(dead_after(&["ab", "abb", "ab"]), "");
+    }
+}

@@ -1,0 +1,502 @@
+//! The leader's side of the pool: it hears the worker nodes, and plans the changes to commit.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use seine_model::ConnectionId;
+
+use super::Pool;
+use super::balance;
+use super::quarantine::{Quarantine, Spinning};
+use super::stragglers::{Effort, Stragglers};
+use crate::Control;
+use crate::group::state_machine::Context;
+use crate::message::control::{Change, Command, Node};
+use crate::message::map::{Pressure, ShardId};
+use crate::message::store::Tally;
+use crate::message::tuning::ms;
+use crate::message::watch::{Assignment, Heartbeat, NodeId};
+use crate::room::pressure::SATURATED;
+use crate::timing;
+
+const PLAN_EVERY: Duration = ms(100);
+/// Nodes that start together are waited for, so that shards move once.
+const JOINS_SETTLE_FOR: Duration = ms(150);
+/// After a power loss, machines come back a few seconds apart.
+const NEXT_JOINS_WITHIN: Duration = ms(5_000);
+/// The share of its room for state that a node is given while others have more, and from which it
+/// gives shards up to them. Floods are refused only later.
+const FILLED_UP_TO: f64 = 0.6;
+const RELIEVED_FROM: f64 = 0.75;
+/// On nodes that are less busy, the shards' few packets say nothing of the load that may come.
+const MEASURED_FROM: f32 = 0.25;
+/// How long moved shards are given to catch up.
+const REPLAYS_FOR: Duration = ms(timing::REPLAY);
+/// A node whose turns come this late, and that has less than this of a core, runs only in fits.
+const FITS_APART: Duration = ms(500);
+const CORES_IN_FITS: f32 = 0.1;
+/// The flows that may be on their way from or to one node, which bounds the pause of a move.
+const MOVING_FLOWS: u64 = 200_000;
+/// The same for all nodes together, for each vault: every move is written to one and read back.
+const MOVING_FLOWS_PER_VAULT: u64 = 600_000;
+
+pub(crate) struct HeardNode {
+    pub beat: Heartbeat,
+    pub busy: f32,
+    pub cores: f32,
+    /// Since when its heartbeats have named the same slow shard, or none.
+    pub slow_since: Duration,
+    /// When it last sent its load, which it does only between its turns.
+    pub turned_at: Option<Duration>,
+    connection: ConnectionId,
+    /// When it was last owed a heartbeat; `None` while its watch is held.
+    silent_since: Option<Duration>,
+}
+
+impl HeardNode {
+    /// A slow shard would hold up any other node as well.
+    fn runs_in_fits(&self) -> bool {
+        self.beat.lateness >= FITS_APART
+            && self.cores < CORES_IN_FITS
+            && self.beat.slow_shard.is_none()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Scheduler {
+    pub heard: BTreeMap<NodeId, HeardNode>,
+    lost: Vec<NodeId>,
+    quarantine: Quarantine,
+    spinning: Spinning,
+    stragglers: Stragglers,
+    pub packets_per_s: BTreeMap<ShardId, u32>,
+    /// By packet time. By the wall clock, a node that stalls would seem to have room for more shards.
+    traffic: BTreeMap<ShardId, u32>,
+    /// Moves that balance needs, and those of them whose old owner is taking its checkpoint.
+    planned: VecDeque<(ShardId, NodeId)>,
+    leaving: BTreeMap<ShardId, NodeId>,
+    /// The nodes that `planned` was made for.
+    balanced_for: BTreeMap<NodeId, Node>,
+    /// The earliest uptime for planning them again.
+    balance_at: Duration,
+    more_may_join_until: Duration,
+    shards_moved_at: Option<Duration>,
+    leaving_revision: u64,
+    /// Whether the pool has yet to show the last change, whose moves are no longer in `leaving`.
+    is_committing: bool,
+    assignments: (Option<(u64, u64)>, BTreeMap<NodeId, Assignment>),
+    plan_at: Duration,
+    /// While all is settled, plans are made only in turns that come anyway, until this uptime.
+    calm_until: Duration,
+}
+
+/// Unlike the mean, it is not moved by a hot shard.
+fn median(rates: &BTreeMap<ShardId, u32>) -> u32 {
+    let mut rates = Vec::from_iter(rates.values().copied());
+    rates.sort_unstable();
+    rates.get(rates.len() / 2).copied().unwrap_or(0)
+}
+
+impl Scheduler {
+    pub fn hear(&mut self, mut beat: Heartbeat, connection: ConnectionId, now: Duration) {
+        let known = self.heard.get(&beat.id);
+        let (mut busy, mut cores) = known.map_or((0.0, 0.0), |known| (known.busy, known.cores));
+        let as_before = known.filter(|known| known.beat.slow_shard == beat.slow_shard);
+        let slow_since = as_before.map_or(now, |known| known.slow_since);
+        if known.is_none_or(|known| known.beat.draining != beat.draining)
+            || !beat.released.is_empty()
+            || !self.planned.is_empty()
+                && known.is_some_and(|known| known.beat.settled_at < beat.settled_at)
+        {
+            self.plan_at = now;
+        }
+        let mut turned_at = known.and_then(|known| known.turned_at);
+        if let Some(load) = beat.load.take() {
+            turned_at = Some(now);
+            (busy, cores) = (load.busy, load.cores);
+            self.traffic.extend(load.traffic);
+            // A replay goes many times as fast as the traffic, and would pass for a hot shard.
+            if !self.is_replaying(now) {
+                self.packets_per_s.extend(load.packets_per_s);
+            }
+        }
+        self.lost.retain(|lost| *lost != beat.id);
+        self.heard.insert(
+            beat.id,
+            HeardNode { beat, busy, cores, slow_since, turned_at, connection, silent_since: None },
+        );
+    }
+
+    pub fn lose(&mut self, connection: ConnectionId) {
+        for (id, _) in self.heard.extract_if(.., |_, heard| heard.connection == connection) {
+            self.lost.push(id);
+            self.plan_at = Duration::ZERO;
+        }
+    }
+
+    pub fn keeps_out(&self, node: NodeId) -> bool {
+        self.quarantine.holds(node) || self.spinning.holds(node)
+    }
+
+    /// Changes whenever some node's assignment does.
+    pub fn revision(&self, control: &Control) -> (u64, u64) {
+        (control.pool.changed_at, self.leaving_revision)
+    }
+
+    pub fn hand_out(&mut self, control: &Control, node: NodeId, now: Duration) -> Assignment {
+        self.heard.entry(node).and_modify(|heard| heard.silent_since = Some(now));
+        if self.assignments.0 != Some(self.revision(control)) {
+            self.assignments = (Some(self.revision(control)), self.all_assignments(&control.pool));
+        }
+        let outside = Assignment { is_undecided: !self.keeps_out(node), ..Default::default() };
+        self.assignments.1.get(&node).cloned().unwrap_or(outside)
+    }
+
+    fn all_assignments(&self, pool: &Pool) -> BTreeMap<NodeId, Assignment> {
+        let assignment = |node: &Node| Assignment {
+            given_at: pool.changed_at,
+            workers: node.workers,
+            dismissed: node.draining,
+            ..Assignment::default()
+        };
+        let mut assignments: BTreeMap<_, _> =
+            pool.nodes.iter().map(|(id, node)| (*id, assignment(node))).collect();
+        let has_successor = pool.workers() > 0;
+        for (shard, owner) in (0..).zip(&pool.owners) {
+            if let Some(assignment) = owner.and_then(|owner| assignments.get_mut(&owner)) {
+                assignment.shards.push(shard);
+                assignment.leaving.extend(self.leaving.contains_key(&shard).then_some(shard));
+                assignment.dismissed &= !has_successor;
+            }
+        }
+        assignments
+    }
+
+    pub fn has_straggler(&self, control: &Control) -> bool {
+        let working = control.pool.nodes.iter().filter(|(_, node)| node.workers > 0);
+        let mut beats = working.filter_map(|(id, _)| Some(&self.heard.get(id)?.beat));
+        beats.clone().any(|it| it.stutters)
+            && beats.any(|it| !it.stutters && it.busy < SATURATED / 2.0)
+    }
+
+    pub fn moving_shards(&self) -> usize {
+        self.planned.len() + self.leaving.len()
+    }
+
+    /// Whether every shard is at work where the present target puts it.
+    pub fn is_settled(&self, control: &Control) -> bool {
+        let pool = &control.pool;
+        let mut allotted = pool.nodes.clone();
+        pool.allot(&mut allotted, |id| self.room_bytes(id));
+        let at_work =
+            |id| self.heard.get(id).is_some_and(|heard| heard.beat.settled_at >= pool.changed_at);
+        self.moving_shards() == 0
+            && !self.is_committing
+            && (&self.balanced_for, &allotted) == (&pool.nodes, &pool.nodes)
+            && pool.owners.iter().all(Option::is_some)
+            && pool.nodes.keys().all(at_work)
+    }
+
+    /// Whether any lag may come from moves and replays, and end with them.
+    pub fn is_recovering(&self, control: &Control, now: Duration) -> bool {
+        !self.is_settled(control) || self.is_replaying(now)
+    }
+
+    fn is_replaying(&self, now: Duration) -> bool {
+        self.shards_moved_at.is_some_and(|at| now - at < REPLAYS_FOR)
+    }
+
+    /// Runs only once all earlier proposals are applied.
+    pub fn plan(
+        &mut self,
+        control: &Control,
+        tally: &Tally,
+        pressure: &Pressure,
+        all_groups_led: bool,
+        context: &mut Context,
+    ) -> Duration {
+        let (pool, now) = (&control.pool, context.now.uptime);
+        self.is_committing = false;
+        if now < self.plan_at {
+            return self.plan_at.max(self.calm_until);
+        }
+        self.plan_at = now + PLAN_EVERY;
+        let is_strained = self.review(control, pressure, all_groups_led, now);
+        let nodes = self.members(control, tally, pressure, context);
+        let weight = |id, node: &Node| f64::from(node.workers) * self.stragglers.speed(id);
+        let mut weights: BTreeMap<_, _> =
+            nodes.iter().map(|(&id, node)| (id, weight(id, node))).collect();
+        let room =
+            |id| FILLED_UP_TO * self.room_bytes(id) as f64 / tally.worker_bytes.max(1) as f64;
+        let is_crowded = balance::fit_weights(&mut weights, room)
+            && !self.is_recovering(control, now)
+            && (self.heard.iter()).any(|(&id, it)| {
+                it.beat.state_bytes as f64 > RELIEVED_FROM * self.room_bytes(id) as f64
+            });
+        let owned = |owner: &Option<NodeId>| owner.is_some_and(|id| nodes.contains_key(&id));
+        let mut moves = Vec::new();
+        if nodes != pool.nodes {
+            // A loss leaves nothing to even out: the lost shards go where there is most room.
+            let is_loss = nodes.iter().all(|(id, node)| pool.nodes.get(id) == Some(node));
+            let stays_balanced =
+                is_loss && self.balanced_for == pool.nodes && self.moving_shards() == 0;
+            self.balanced_for = if stays_balanced { nodes.clone() } else { BTreeMap::new() };
+            self.balance_at = now + JOINS_SETTLE_FOR;
+            if nodes.keys().any(|id| !pool.nodes.contains_key(id)) {
+                self.more_may_join_until = now + NEXT_JOINS_WITHIN;
+            }
+            self.planned.clear();
+            self.leaving_revision += u64::from(!self.leaving.is_empty());
+            self.leaving.clear();
+        }
+        // The first rates that a new leader hears are those of catching up after the election.
+        let knows_rates = control.horizon == 0 || context.since + REPLAYS_FOR <= now;
+        if !pool.owners.iter().all(owned) {
+            if !self.awaits_more_nodes(&nodes, tally, now) {
+                moves = balance::moves(&pool.owners, &self.costs(pool), &weights, false);
+            }
+        } else if (is_strained || is_crowded) && nodes == pool.nodes
+            || self.balanced_for != nodes && self.balance_at <= now && knows_rates
+        {
+            self.planned = balance::moves(&pool.owners, &self.costs(pool), &weights, true).into();
+            for beat in self.heard.values().map(|heard| &heard.beat) {
+                let keeps_working = weights.get(&beat.id).is_some_and(|weight| *weight > 0.0);
+                // A node goes on naming a shard for a moment after it has handed that over.
+                let slow =
+                    beat.slow_shard.filter(|shard| keeps_working && pool.owns(beat.id, *shard));
+                self.planned.retain(|(shard, _)| slow != Some(*shard));
+                // It may be slow whatever it has, so it gets nothing in return for a hot shard.
+                let is_full = is_strained && beat.busy >= SATURATED;
+                self.planned.retain(|(_, to)| !(is_full && *to == beat.id));
+            }
+            self.balanced_for = nodes.clone();
+        }
+        for (id, heard) in &mut self.heard {
+            for shard in heard.beat.released.drain(..) {
+                if pool.owns(*id, shard) {
+                    moves.extend(self.leaving.remove_entry(&shard));
+                }
+            }
+        }
+        if nodes != pool.nodes || !moves.is_empty() {
+            if !moves.is_empty() && control.horizon > 0 {
+                self.shards_moved_at = Some(now);
+            }
+            tracing::debug!(nodes = nodes.len(), moves = moves.len(), "the pool changes");
+            let nodes = (nodes != pool.nodes).then_some(nodes);
+            context.propose(&Command::Pool(Change { nodes, moves }));
+            (self.is_committing, self.plan_at) = (true, now);
+        } else {
+            self.start_moves(control, tally);
+        }
+        let patience = ms(control.map.shape.tuning.suspect_worker_after_ms);
+        let silences = self.heard.values().map(|heard| heard.silent_since.unwrap_or(now));
+        let suspects_at = silences.min().unwrap_or(now) + patience;
+        self.calm_until = if self.is_settled(control) { suspects_at } else { now };
+        self.plan_at.max(self.calm_until).max(now + ms(1))
+    }
+
+    /// The first nodes to return must not load shards that they have no room for.
+    fn awaits_more_nodes(
+        &self,
+        nodes: &BTreeMap<NodeId, Node>,
+        tally: &Tally,
+        now: Duration,
+    ) -> bool {
+        let rooms = nodes.keys().map(|&id| self.room_bytes(id));
+        now < self.more_may_join_until && crate::total(rooms) < tally.worker_bytes
+    }
+
+    /// For state, on a node whose limit is its own.
+    fn room_bytes(&self, node: NodeId) -> u64 {
+        let own = self.heard.get(&node).and_then(|it| it.beat.memory).filter(|it| !it.shared);
+        own.map_or(u64::MAX, |limit| limit.ledger(1).worker_state_bytes())
+    }
+
+    /// Looks for nodes that hold the pool back. Says whether balancing again would help.
+    fn review(
+        &mut self,
+        control: &Control,
+        pressure: &Pressure,
+        all_groups_led: bool,
+        now: Duration,
+    ) -> bool {
+        self.spinning.review(&self.heard, &control.pool, control.horizon, now);
+        let owners = &control.pool.owners;
+        let working: BTreeSet<_> = owners.iter().flatten().collect();
+        let beats = working.iter().filter_map(|id| Some(&self.heard.get(id)?.beat));
+        // A slow shard would hold up any other node as well, and a node that spins is seen to above.
+        // The shards of one that works in shifts would only crowd the others.
+        let answerable = (beats.clone())
+            .filter(|it| all_groups_led && it.slow_shard.is_none() && !it.works_in_shifts);
+        let mut times = Vec::from_iter(answerable.map(|beat| (beat.id, beat.committed)));
+        // With no other at work to measure it by, one is held against an idle node that could take over.
+        if let ([(_, Some(_))], 1) = (&times[..], working.len()) {
+            let is_idle = |(id, node): &(&NodeId, &Node)| !working.contains(id) && !node.draining;
+            let idle = control.pool.nodes.iter().find(is_idle);
+            times.extend(idle.map(|(&id, _)| (id, Some(control.horizon))));
+        }
+        self.quarantine.review(now, control.horizon, &times);
+        let hot = || pressure.hot_shards.iter().filter_map(|&shard| owners[usize::from(shard)]);
+        // A hot shard is no excuse for a node that has less than its share of the load all the same.
+        let costs = self.costs(&control.pool);
+        let per_worker = costs.iter().sum::<f64>() / f64::from(control.pool.workers());
+        let has_more_than_its_share = |id: NodeId| {
+            let own = costs.iter().zip(owners).filter(|(_, owner)| **owner == Some(id));
+            let workers = control.pool.nodes.get(&id).map_or(0, |node| node.workers);
+            own.map(|(cost, _)| cost).sum::<f64>() > per_worker * f64::from(workers)
+        };
+        let is_steady = !self.is_recovering(control, now);
+        // Balance goes by packets, so it would move a shard that is slow with few of them.
+        let is_weighed = |shard| pressure.hot_shards.contains(&shard);
+        let efforts = beats
+            .filter(|beat| is_steady && (beat.stutters || beat.slow_shard.is_none_or(is_weighed)))
+            .map(|beat| Effort {
+                node: beat.id,
+                // Its handover will be slow too, so the first sign counts.
+                busy: if beat.stutters { 1.0 } else { beat.busy },
+                has_hot_shard: !beat.is_starved
+                    && hot().any(|owner| owner == beat.id)
+                    && has_more_than_its_share(beat.id),
+            });
+        self.stragglers.review(now, &efforts.collect::<Vec<_>>())
+    }
+
+    /// Suspicion is harmless: a node that was only slow joins again.
+    fn members(
+        &mut self,
+        control: &Control,
+        tally: &Tally,
+        pressure: &Pressure,
+        context: &Context,
+    ) -> BTreeMap<NodeId, Node> {
+        let (pool, now) = (&control.pool, context.now.uptime);
+        let patience = ms(control.map.shape.tuning.suspect_worker_after_ms);
+        self.heard.retain(|_, heard| heard.silent_since.is_none_or(|since| now - since < patience));
+        self.lost.retain(|lost| pool.nodes.contains_key(lost));
+        let mut nodes = pool.nodes.clone();
+        nodes.retain(|id, _| now - context.since < patience && !self.lost.contains(id));
+        for (id, HeardNode { beat, .. }) in &self.heard {
+            let workers = pool.nodes.get(id).map_or(0, |node| node.workers);
+            let (name, capacity, draining) = (beat.name.clone(), beat.capacity, beat.draining);
+            nodes.insert(*id, Node { name, capacity, draining, workers });
+        }
+        if nodes.iter().all(|(id, node)| node.draining || self.keeps_out(*id)) {
+            self.quarantine.lift();
+        }
+        nodes.retain(|id, _| !self.keeps_out(*id));
+        // One that was dropped for a long stutter would get its whole share back at its next turn.
+        let beat = |id: &NodeId| self.heard.get(id).map(|heard| &heard.beat);
+        let mut staying = nodes.keys().filter(|id| pool.nodes.contains_key(id)).filter_map(beat);
+        if staying.any(|it| !(it.stutters || it.draining) && it.busy < SATURATED) {
+            nodes.retain(|id, _| {
+                pool.nodes.contains_key(id) || beat(id).is_none_or(|it| !it.stutters)
+            });
+        }
+        // With even one shard, a node that runs in fits sets the pace of all.
+        let is_sound = |id: &&NodeId| beat(id).is_some_and(|it| !(it.stutters || it.draining));
+        let rooms = nodes.keys().filter(is_sound).map(|&id| self.room_bytes(id));
+        if crate::total(rooms) > tally.worker_bytes {
+            let is_late = pressure.lag >= ms(timing::HEALTHY_DELAY);
+            nodes.retain(|id, _| {
+                pool.nodes.get(id).is_some_and(|node| node.workers == 0 || !is_late)
+                    || !self.heard.get(id).is_some_and(HeardNode::runs_in_fits)
+            });
+        }
+        pool.allot(&mut nodes, |id| self.room_bytes(id));
+        nodes
+    }
+
+    pub fn median_packets_per_s(&self) -> u32 {
+        median(&self.packets_per_s)
+    }
+
+    /// Measured load, on top of a base that stands for state and for traffic yet to come.
+    fn costs(&self, pool: &Pool) -> Vec<f64> {
+        if self.heard.values().all(|it| it.busy.max(it.beat.busy) < MEASURED_FROM) {
+            return vec![1.0; pool.owners.len()];
+        }
+        let median = median(&self.traffic);
+        let rate = |shard| self.traffic.get(&(shard as ShardId)).copied().unwrap_or(median);
+        let base = 1.0 + f64::from(median);
+        (0..pool.owners.len()).map(|shard| base + f64::from(rate(shard))).collect()
+    }
+
+    fn start_moves(&mut self, control: &Control, tally: &Tally) {
+        let (pool, shape) = (&control.pool, &control.map.shape);
+        let shards = |flows: u64| (flows * u64::from(shape.shards) / tally.flows.max(1)).max(1);
+        let at_once = shards(MOVING_FLOWS);
+        let in_all = shards(MOVING_FLOWS_PER_VAULT * control.map.separate_vaults()) as usize;
+        let ends = |shard: ShardId, to| [pool.owners[usize::from(shard)], Some(to)];
+        let mut moving = BTreeMap::<_, u64>::new();
+        for end in self.leaving.iter().flat_map(|(shard, to)| ends(*shard, *to)) {
+            *moving.entry(end).or_default() += 1;
+        }
+        self.planned.retain(|&(shard, to)| {
+            // A node that is still loading would only queue more, and their alerts would wait.
+            let is_loading =
+                self.heard.get(&to).is_none_or(|heard| heard.beat.settled_at < pool.changed_at);
+            let full = is_loading
+                || self.leaving.len() >= in_all
+                || ends(shard, to).iter().any(|end| moving.get(end).is_some_and(|n| *n >= at_once));
+            if !full {
+                ends(shard, to).into_iter().for_each(|end| *moving.entry(end).or_default() += 1);
+                self.leaving.insert(shard, to);
+                self.leaving_revision += 1;
+            }
+            full
+        });
+    }
+}
+
+#[test]
+fn a_node_that_stands_still_gets_only_its_share_of_lost_shards() {
+    use crate::message::watch::Load;
+    let mut scheduler = Scheduler::default();
+    for (id, applied_per_s) in [(0, 0), (1, 1_000), (2, 1_000), (3, 1_000)] {
+        let rates = |rate| (0..30).map(|nth| (30 * id as ShardId + nth, rate)).collect();
+        let load = Load {
+            packets_per_s: rates(applied_per_s),
+            traffic: rates(1_000),
+            busy: 0.5,
+            ..Load::default()
+        };
+        let beat = Heartbeat { id, load: Some(load.into()), ..Heartbeat::default() };
+        scheduler.hear(beat, id, Duration::ZERO);
+    }
+    let mut pool = Pool::default();
+    pool.owners.extend((0..120).map(|shard| Some(shard / 30)));
+    let survivors = (0..3).map(|id| (id, 1.0)).collect();
+    let moves = balance::moves(&pool.owners, &scheduler.costs(&pool), &survivors, false);
+    assert_eq!([0, 1, 2].map(|id| moves.iter().filter(|(_, to)| *to == id).count()), [10; 3]);
+}
+
+#[test]
+fn nodes_that_return_one_by_one_get_the_shards_once_they_have_the_room_or_none_follows() {
+    let mut scheduler =
+        Scheduler { more_may_join_until: NEXT_JOINS_WITHIN, ..Scheduler::default() };
+    let (mut nodes, tally) =
+        (BTreeMap::new(), Tally { worker_bytes: 140 << 20, ..Tally::default() });
+    let waits = [0, 1, 2].map(|id| {
+        let memory = Some(crate::message::memory::MemoryLimit { bytes: 128 << 20, shared: false });
+        scheduler.hear(Heartbeat { id, memory, ..Heartbeat::default() }, id, Duration::ZERO);
+        nodes.insert(id, Node { name: String::new(), capacity: 1, draining: false, workers: 1 });
+        assert!(!scheduler.awaits_more_nodes(&nodes, &tally, NEXT_JOINS_WITHIN));
+        scheduler.awaits_more_nodes(&nodes, &tally, Duration::ZERO)
+    });
+    assert_eq!(waits, [true, true, false]);
+}
+
+#[test]
+fn a_trickle_on_a_few_shards_does_not_decide_the_balance() {
+    let moved = [0.05, 0.5].map(|busy| {
+        let traffic = (0..32).map(|shard| (shard, if shard < 4 { 20 } else { 0 })).collect();
+        let (mut scheduler, mut pool) =
+            (Scheduler { traffic, ..Scheduler::default() }, Pool::default());
+        scheduler.hear(Heartbeat { busy, ..Heartbeat::default() }, 0, Duration::ZERO);
+        pool.owners.extend((0..32).map(|shard| Some(shard / 16)));
+        let weights = (0..2).map(|id| (id, 1.0)).collect();
+        !balance::moves(&pool.owners, &scheduler.costs(&pool), &weights, true).is_empty()
+    });
+    assert_eq!(moved, [false, true]);
+}

@@ -1,0 +1,113 @@
+//! Finds the worker node that has more than it can carry while others have time to spare. Uneven
+//! load that holds nothing back is left alone, because every move costs a checkpoint.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::message::tuning::ms;
+use crate::message::watch::NodeId;
+use crate::room::pressure::SATURATED;
+
+/// A saturated node is strained if it is this many times as busy as the others.
+const UNEVEN: f32 = 1.5;
+const LASTING: Duration = ms(1_500);
+/// The most that one finding lowers a node's weight, and the least weight that it can have.
+const STEEPEST_CUT: f64 = 0.25;
+const LEAST_SPEED: f64 = 1.0 / 64.0;
+/// After this, the next change to the pool gives a slow node its full share again.
+const FORGIVEN_AFTER: Duration = ms(300_000);
+
+/// A node that has shards.
+pub(crate) struct Effort {
+    pub node: NodeId,
+    pub busy: f32,
+    /// Its load comes from a hot shard, and says nothing about the machine.
+    pub has_hot_shard: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Stragglers {
+    /// Of nodes that were found slow, against 1 for the rest, and when that was.
+    speeds: BTreeMap<NodeId, (f64, Duration)>,
+    suspect: Option<(NodeId, Duration)>,
+}
+
+impl Stragglers {
+    pub fn speed(&self, node: NodeId) -> f64 {
+        self.speeds.get(&node).map_or(1.0, |(speed, _)| *speed)
+    }
+
+    /// Takes no efforts while shards move. Says whether to balance again.
+    pub fn review(&mut self, now: Duration, efforts: &[Effort]) -> bool {
+        self.speeds.retain(|_, (_, since)| now - *since < FORGIVEN_AFTER);
+        let total: f32 = efforts.iter().map(|effort| effort.busy).sum();
+        let others = |effort: &Effort| (total - effort.busy) / (efforts.len() - 1) as f32;
+        let is_strained = |effort: &&Effort| effort.busy >= SATURATED.max(UNEVEN * others(effort));
+        let strained = efforts.iter().filter(|_| efforts.len() > 1).filter(is_strained);
+        let suspect = self.suspect.take();
+        let again =
+            strained.clone().find(|effort| suspect.is_some_and(|(id, _)| id == effort.node));
+        let Some((effort, (_, since))) = again.zip(suspect) else {
+            self.suspect = strained.max_by(|a, b| a.busy.total_cmp(&b.busy)).map(|e| (e.node, now));
+            return false;
+        };
+        if now - since < LASTING {
+            self.suspect = suspect;
+            return false;
+        }
+        let cut = f64::from(others(effort) / effort.busy).max(STEEPEST_CUT);
+        for slow in strained.filter(|effort| !effort.has_hot_shard) {
+            self.speeds.insert(slow.node, ((self.speed(slow.node) * cut).max(LEAST_SPEED), now));
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Spreads `work` by weight over nodes of these true speeds, for a minute. Returns how busy
+    /// each ends up, and how often they were balanced.
+    fn settle(
+        work: f64,
+        true_speeds: &[f64],
+        has_hot_shard: bool,
+    ) -> (Vec<f32>, usize, Stragglers) {
+        let (mut stragglers, mut busy, mut balances) = (Stragglers::default(), Vec::new(), 0);
+        for tenth in 0..600 {
+            let weights: f64 = (0..).zip(true_speeds).map(|(node, _)| stragglers.speed(node)).sum();
+            let efforts: Vec<_> = ((0..).zip(true_speeds))
+                .map(|(node, speed)| {
+                    let busy = (work * stragglers.speed(node) / weights / speed).min(1.0) as f32;
+                    Effort { node, busy, has_hot_shard }
+                })
+                .collect();
+            busy = efforts.iter().map(|effort| effort.busy).collect();
+            balances += usize::from(stragglers.review(ms(100 * tenth), &efforts));
+        }
+        (busy, balances, stragglers)
+    }
+
+    #[test]
+    fn a_slow_machine_is_relieved_in_a_few_steps() {
+        for slow in [0.4, 0.1, 0.02] {
+            let (busy, balances, _) = settle(1.2, &[1.0, 1.0, 1.0, slow], false);
+            assert!(busy.iter().all(|busy| *busy < SATURATED), "{busy:?}");
+            assert!((1..=4).contains(&balances), "{balances}");
+        }
+    }
+
+    #[test]
+    fn nothing_moves_where_that_would_not_help() {
+        assert_eq!(settle(0.2, &[1.0, 1.0, 1.0, 0.2], false).1, 0, "uneven, but at ease");
+        assert_eq!(settle(3.6, &[1.0, 1.0, 0.9, 1.1], false).1, 0, "all at their limit");
+        assert_eq!(settle(5.0, &[1.0], false).1, 0, "alone");
+    }
+
+    #[test]
+    fn a_hot_shard_is_not_held_against_its_machine() {
+        let (_, balances, stragglers) = settle(1.2, &[1.0, 1.0, 1.0, 0.2], true);
+        assert_eq!((balances > 0, stragglers.speed(3)), (true, 1.0));
+    }
+}

@@ -1,0 +1,38 @@
+//! Names what is wrong with the cluster, from its status and from what control's leader has heard.
+
+mod keepers;
+mod pipeline;
+mod sources;
+mod workers;
+
+use std::time::Duration;
+
+use crate::message::problem::Problem;
+use crate::message::status::Status;
+use crate::message::tuning::ms;
+use crate::timing;
+use crate::{Control, Leader};
+
+/// Beyond this, alerts miss their promised second.
+const BEHIND_AFTER: Duration = ms(timing::HEALTHY_DELAY - timing::VERDICT);
+
+/// Unlike the lag, this sees the wait for the journal, and a backlog from before an election.
+fn misses_pace(leader: &Leader) -> bool {
+    leader.delay.is_paced && leader.delay.longest() > BEHIND_AFTER
+}
+
+pub(crate) fn find(
+    status: &Status,
+    control: &Control,
+    leader: &Leader,
+    now: Duration,
+) -> Vec<Problem> {
+    let mut problems = Vec::new();
+    keepers::find(status, leader, now, &mut problems);
+    workers::find(status, control, leader, now, &mut problems);
+    sources::find(status, control, leader, now, &mut problems);
+    problems.retain(|problem| !control.is_stand_in(&problem.subject));
+    problems.extend(crate::time::drain::problems(status));
+    pipeline::find(status, control, leader, &mut problems);
+    problems
+}

@@ -1,0 +1,56 @@
+//! Notes where sources end, before the horizon gets there.
+
+use seine_detect::FileEnd;
+use seine_model::Time;
+
+use crate::message::ledger::{Progress, Standing};
+use crate::message::map::SourceId;
+use crate::state::Control;
+
+impl Control {
+    /// Takes news before the horizon moves on with it.
+    pub(crate) fn note_file_ends(&mut self, heard: &[(SourceId, Progress)]) {
+        for (source, progress) in heard {
+            if self.is_news(*source, progress)
+                && let Some(end) = self.end_of(*source, progress)
+                && end.at_ns >= self.horizon
+                && !self.map.file_ends.contains(&end)
+            {
+                let (trim, ends) = (self.trim, &mut self.edit_map().file_ends);
+                ends.push(end);
+                let surplus = ends.len().saturating_sub(FileEnd::MOST_LISTED);
+                ends.extract_if(..surplus, |end| end.at_ns < trim).for_each(drop);
+            }
+        }
+    }
+
+    fn end_of(&self, source: SourceId, progress: &Progress) -> Option<FileEnd> {
+        let info = self.map.sources.get(&source).filter(|_| progress.standing.is_sealed())?;
+        if !info.live {
+            return FileEnd::of(&info.name, progress.last, progress.promised);
+        }
+        let has_stopped = progress.standing == Standing::Ended && !progress.is_cut;
+        let was_open = self.progress.get(&source).is_some_and(|known| !known.standing.is_sealed());
+        let at_ns = progress.end().saturating_sub(1).max(self.horizon);
+        (has_stopped && was_open && progress.last.is_some())
+            .then(|| FileEnd { at_ns, source: info.name.clone() })
+    }
+
+    /// The last tap to stop may have been quiet, so that it ends at the horizon itself.
+    pub(crate) fn past_ends(&self, merged: Time) -> Time {
+        let is_over = self.progress.values().all(|source| source.standing.is_sealed());
+        // The end of a file that broke off lies further on, and waits for its resumption.
+        let reached = merged.max(self.horizon);
+        let last = self.map.file_ends.last().filter(|end| is_over && end.at_ns == reached);
+        last.map_or(merged, |end| merged.max(end.at_ns.saturating_add(1)))
+    }
+
+    /// A source that goes on within its last second has not ended.
+    pub(crate) fn take_back_file_end(&mut self, source: &str) {
+        let horizon = self.horizon;
+        let is_ahead = |end: &FileEnd| end.source == source && end.at_ns >= horizon;
+        if self.map.file_ends.iter().any(is_ahead) {
+            self.edit_map().file_ends.retain(|end| !is_ahead(end));
+        }
+    }
+}

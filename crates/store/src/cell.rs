@@ -1,0 +1,210 @@
+//! The rule state of one share of a store's keys. It needs nothing from any other, so it can be
+//! saved, loaded and caught up alone, on any thread.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use seine_model::{Order, Time};
+use seine_rules::{Hoard, Program, RuleSet, StateError};
+
+use super::catalog::Schedule;
+use super::pending::Pending;
+use crate::group::state_machine::Rejection;
+use crate::message::map::in_force;
+use crate::message::wire::WireError;
+use crate::stored::Reader;
+
+/// Updates that are applied between two chances to free expired state.
+const STEP_UPDATES: usize = 4_096;
+
+/// One of the rule runtime's tiers.
+pub trait Tier: Send + Sized + 'static {
+    type Output: Send;
+    /// The output that a snapshot of an earlier format held.
+    type EarlierOutput: serde::de::DeserializeOwned;
+    const READ_EARLIER: Reader;
+
+    /// A cell stops advancing once it has made so much output, and a leader's once so much is unsaved.
+    const MOST_OUTPUT: usize = usize::MAX;
+
+    fn time_of(output: &Self::Output) -> Time;
+    /// Whether it is safe downstream once the alerts before this time are saved.
+    fn is_saved(_: &Self::Output, _saved: Time) -> bool {
+        false
+    }
+    /// Also gives the time before which all output was safe.
+    fn convert(earlier: Self::EarlierOutput) -> (Time, Vec<Self::Output>);
+
+    fn new(program: Arc<Program>, secret: u64) -> Self;
+    fn load(program: Arc<Program>, secret: u64, saved: &[u8]) -> Result<Self, StateError>;
+    fn save(&self, out: &mut Vec<u8>);
+    fn set_program(&mut self, program: Arc<Program>, from: Time);
+    fn apply(
+        &mut self,
+        updates: &[(Order, &[u8])],
+        out: &mut Vec<Self::Output>,
+    ) -> Result<(), StateError>;
+    fn expire(&mut self, now: Time);
+    fn memory_bytes(&self) -> usize;
+    fn hoard(&self) -> Hoard;
+    /// Gives each cell its keys.
+    fn divide(self, secret: u64) -> Vec<Self>;
+}
+
+/// The schedule of rules, compiled once for all cells.
+#[derive(Clone, Default)]
+pub struct Rules {
+    programs: Arc<BTreeMap<Time, Arc<Program>>>,
+    secret: u64,
+}
+
+impl Rules {
+    pub fn new(secret: u64) -> Self {
+        Self { secret, ..Self::default() }
+    }
+
+    pub fn follow(&mut self, schedule: &Schedule) -> Result<(), Rejection> {
+        if !self.programs.keys().eq(schedule.keys()) {
+            let programs = schedule.iter().map(|(&from, rules)| {
+                Ok((from, self.programs.get(&from).cloned().map_or_else(|| compile(rules), Ok)?))
+            });
+            self.programs = Arc::new(programs.collect::<Result<_, Rejection>>()?);
+        }
+        Ok(())
+    }
+
+    /// The program that a state has once all before this time is applied.
+    fn before(&self, time: Time) -> Result<Option<Arc<Program>>, Rejection> {
+        let Some(last) = time.checked_sub(1) else { return Ok(None) };
+        Ok(Some(in_force(&self.programs, last).ok_or(WireError::Malformed)?.1.clone()))
+    }
+}
+
+pub struct Cell<T> {
+    /// `None` until the first rules have started.
+    pub tier: Option<T>,
+    /// Everything before this is applied.
+    pub time: Time,
+    pub updates: u64,
+    /// The last time of an update that the rules did not know.
+    pub skipped: Option<Time>,
+    pending: Pending,
+}
+
+impl<T: Tier> Cell<T> {
+    pub fn load(rules: &Rules, time: Time, updates: u64, saved: &[u8]) -> Result<Self, Rejection> {
+        let tier = rules.before(time)?.map(|it| T::load(it, rules.secret, saved)).transpose()?;
+        Ok(Self { tier, time, updates, skipped: None, pending: Pending::default() })
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.pending.count()
+    }
+
+    /// How many of those [`Self::advance`] would apply.
+    pub fn next_step(&self, until: Time, most: usize) -> usize {
+        self.pending.count_before(self.pending.stop(until, most))
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.tier.as_ref().map_or(0, T::memory_bytes)
+    }
+
+    pub fn hoard(&self) -> Hoard {
+        self.tier.as_ref().map(T::hoard).unwrap_or_default()
+    }
+
+    pub fn save(&self) -> Bytes {
+        // Room that is not used costs nothing, and growing would copy it all to fresh pages.
+        let mut saved = Vec::with_capacity(self.memory_bytes());
+        self.tier.iter().for_each(|tier| tier.save(&mut saved));
+        saved.into()
+    }
+
+    /// Applies the updates before `until`, or stops at the first new time after `most` of them.
+    pub fn advance(
+        &mut self,
+        rules: &Rules,
+        fresh: &mut Pending,
+        (until, most): (Time, usize),
+        out: &mut Vec<T::Output>,
+    ) -> Result<(), Rejection> {
+        self.pending.sort_in(fresh);
+        let until = self.pending.stop(until, most);
+        while self.time < until && out.len() < T::MOST_OUTPUT {
+            if let Some(program) = rules.programs.get(&self.time).cloned() {
+                match &mut self.tier {
+                    Some(tier) => tier.set_program(program, self.time),
+                    None => self.tier = Some(T::new(program, rules.secret)),
+                }
+            }
+            let tier = self.tier.as_mut().ok_or(WireError::Malformed)?;
+            let next_rules = rules.programs.range(self.time + 1..until).next();
+            let end = self.pending.stop(next_rules.map_or(until, |(from, _)| *from), STEP_UPDATES);
+            self.pending.drain(end, |updates| {
+                self.updates = self.updates.saturating_add(updates.len() as u64);
+                if let Err(error) = tier.apply(updates, out) {
+                    tracing::error!(%error, "a worker sent an update that the rules do not know");
+                    self.skipped = updates.last().map(|(order, _)| order.moment.time);
+                }
+            });
+            tier.expire(end - 1);
+            self.time = end;
+        }
+        Ok(())
+    }
+
+    /// The cells that take the place of this one, which has had all keys.
+    pub fn divide(self, rules: &Rules) -> Result<Vec<Self>, Rejection> {
+        let Self { tier, time, mut updates, skipped, pending } = self;
+        let tier = tier.ok_or(WireError::Malformed)?;
+        let part = |tier| {
+            let (updates, pending) = (std::mem::take(&mut updates), Pending::default());
+            Self { tier: Some(tier), time, updates, skipped, pending }
+        };
+        let mut cells = Vec::from_iter(tier.divide(rules.secret).into_iter().map(part));
+        for (cell, order, update) in pending.iter() {
+            cells[usize::from(cell)].pending.push(cell, order, update);
+        }
+        Ok(cells)
+    }
+}
+
+pub(super) fn compile(rules: &RuleSet) -> Result<Arc<Program>, Rejection> {
+    Program::shared(rules).map_err(|errors| Rejection(errors.to_string()))
+}
+
+/// The methods of [`Tier`] that the rule runtime's tiers have alike.
+macro_rules! upkeep {
+    () => {
+        fn new(program: Arc<Program>, secret: u64) -> Self {
+            Self::new(program, secret)
+        }
+
+        fn load(program: Arc<Program>, secret: u64, saved: &[u8]) -> Result<Self, StateError> {
+            Self::load(program, secret, saved)
+        }
+
+        fn save(&self, out: &mut Vec<u8>) {
+            self.save(out)
+        }
+
+        fn set_program(&mut self, program: Arc<Program>, from: Time) {
+            self.set_program(program, from)
+        }
+
+        fn expire(&mut self, now: Time) {
+            self.expire(now)
+        }
+
+        fn memory_bytes(&self) -> usize {
+            self.memory_bytes()
+        }
+
+        fn hoard(&self) -> seine_rules::Hoard {
+            self.hoard()
+        }
+    };
+}
+pub(super) use upkeep;

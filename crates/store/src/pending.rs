@@ -1,0 +1,118 @@
+//! A cell's updates that wait for the slowest input. They are sorted only when some are due.
+
+use seine_model::{Order, Time};
+
+/// Buffers beyond this size are left over from a backlog, and are not kept.
+const USUAL_BYTES: usize = 1 << 20;
+
+struct Waiting {
+    order: Order,
+    start: usize,
+    len: u32,
+    cell: u16,
+}
+
+#[derive(Default)]
+pub struct Pending {
+    updates: Vec<Waiting>,
+    bytes: Vec<u8>,
+    /// How many of the first updates have been applied.
+    done: usize,
+}
+
+impl Pending {
+    #[inline]
+    pub fn push(&mut self, cell: u16, order: Order, update: &[u8]) {
+        let (start, len) = (self.bytes.len(), update.len() as u32);
+        self.updates.push(Waiting { order, start, len, cell });
+        self.bytes.extend_from_slice(update);
+    }
+
+    pub fn count(&self) -> usize {
+        self.updates.len() - self.done
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (u16, Order, &[u8])> {
+        let bytes = |it: &Waiting| &self.bytes[it.start..][..it.len as usize];
+        self.updates[self.done..].iter().map(move |it| (it.cell, it.order, bytes(it)))
+    }
+
+    /// Takes all from `fresh`, which gets a buffer to fill in return.
+    pub fn sort_in(&mut self, fresh: &mut Self) {
+        if fresh.updates.is_empty() {
+            return;
+        }
+        if self.updates.is_empty() {
+            std::mem::swap(self, fresh);
+        } else {
+            fresh.iter().for_each(|(cell, order, update)| self.push(cell, order, update));
+            fresh.clear();
+        }
+        self.updates[self.done..].sort_by_key(|it| it.order);
+    }
+
+    /// `until`, or the first new time after `most` updates if that is sooner.
+    pub fn stop(&self, until: Time, most: usize) -> Time {
+        let last = self.updates.get(self.done.saturating_add(most));
+        last.map_or(until, |last| until.min(last.order.moment.time.saturating_add(1)))
+    }
+
+    pub fn count_before(&self, until: Time) -> usize {
+        self.updates[self.done..].partition_point(|it| it.order.moment.time < until)
+    }
+
+    /// Takes out the updates before `until`, in order.
+    pub fn drain<R>(&mut self, until: Time, apply: impl FnOnce(&[(Order, &[u8])]) -> R) -> R {
+        let count = self.count_before(until);
+        let due = self.iter().take(count).map(|(_, order, update)| (order, update));
+        let result = apply(&Vec::from_iter(due));
+        self.done += count;
+        if self.done == self.updates.len() {
+            self.clear();
+        } else if self.done > self.updates.len() / 2 {
+            let mut rest = Self::default();
+            self.iter().for_each(|(cell, order, update)| rest.push(cell, order, update));
+            *self = rest;
+        }
+        result
+    }
+
+    fn clear(&mut self) {
+        if self.bytes.capacity() > USUAL_BYTES {
+            *self = Self::default();
+        }
+        self.updates.clear();
+        self.bytes.clear();
+        self.done = 0;
+    }
+}
+
+#[test]
+fn updates_come_out_once_and_in_order_and_no_stop_splits_an_instant() {
+    use seine_model::{Moment, Stamp};
+    let rng = &mut fastrand::Rng::with_seed(1);
+    let order = |nth: u8| {
+        let time = Time::from(nth / 3);
+        Order {
+            moment: Moment { time, cause: Stamp { time, source: 0, tie: nth.into() } },
+            step: 0,
+        }
+    };
+    for _ in 0..200 {
+        let (mut unsent, mut applied) = (Vec::from_iter(0..90), Vec::new());
+        let (mut pending, mut fresh) = (Pending::default(), Pending::default());
+        while applied.len() < 90 {
+            for _ in 0..rng.usize(..20).min(unsent.len()) {
+                let nth = unsent.remove(rng.usize(..unsent.len().min(12)));
+                fresh.push(0, order(nth), &[nth]);
+            }
+            pending.sort_in(&mut fresh);
+            let (until, most) = (unsent.first().map_or(99, |nth| nth / 3), rng.usize(..30));
+            pending.drain(pending.stop(until.into(), most), |updates| {
+                assert!(updates.len() <= most + 3 && updates.len() % 3 == 0);
+                applied.extend(updates.iter().map(|(_, update)| update[0]));
+            });
+        }
+        assert_eq!((applied, pending.bytes.len()), (Vec::from_iter(0..90), 0));
+    }
+}
