@@ -129,14 +129,14 @@ def check_reference(program: str, day: Day, saved: list[Alert]) -> Iterator[str]
 
 def is_forged(refusal: Json) -> bool:
     """No honest frame goes to the flood's victim."""
-    share = refusal.get("share")
-    return bool(share and not int(share["groups"], 16) and all(it["to"] == FLOOD_VICTIM for it in share["floods"]))
+    floods = refusal.get("floods", [])
+    return bool(floods) and not int(refusal["groups"], 16) and all(it["to"] == FLOOD_VICTIM for it in floods)
 
 
 def check_frames(day: Day, record: Path) -> Iterator[str]:
     packets = entries(record / "status.jsonl")[-1]["packets"]
     sources = [it for path in record.glob("receipt-*.json") for it in json.loads(path.read_text())["sources"]]
-    forged = sum(it["share"]["count"] for source in sources for it in source["refusals"] if is_forged(it))
+    forged = sum(it["count"] for source in sources for it in source["refusals"] if is_forged(it))
     print(f"{packets['accepted']:,} frames accepted and {packets['refused']:,} refused, {forged:,} of them forged")
     if len(sources) != day.taps:
         yield f"{len(sources)} of {day.taps} taps left a receipt"
