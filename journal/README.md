@@ -12,6 +12,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Winning back speed after 0.1.0](winning-back-speed.md)
 - [Runs on real machines](real-machines.md)
 - [The worst day](worst-day.md)
+- [Where the time goes](where-the-time-goes.md)
 - [What the fixes since 6cdc6deb cost](cost-of-the-fixes.md)
 - [What the redesigns after 0.6.0 cost](cost-of-format-8.md)
 - [40M flows that open in a second](opening-flows.md)

@@ -3,4 +3,57 @@
 Written before any were borrowed. One machine can make and take a tenth of [the day](../testing/day/README.md) at most, and has no links or disks of its own for each node.
 At the full 62 Mpps, is an alert's delay work, waiting or a tail, in each phase? That decides what to speed up.
 
-The least cluster that has carried this load is that of [the fourth run](worst-day.md): 73 machines with 392 cores. A day of 600 s has every phase at full size, for half the cost.
+The least cluster that has carried this load is that of [the fourth run](worst-day.md): 73 machines with 388 cores. A day of 600 s has every phase at full size, for half the cost.
+
+## First table (faf34aa5)
+One run, with seed 20270110, for 86 core-hours. The frames were generated inside ingress with cut payloads, so capture is not in it. The machines were shared and virtual, and their clocks agreed within 1 ms in 99% of the readings.
+Seine streams, so a phase has no end of its own. `day.py breakdown` instead asks how long after a *moment* of packet time each machine had passed it. It reads the status every 0.2 s, which adds about 0.2 s to each time.
+
+**All 12,977 attacks were named once, and nothing else.** Of 37,933M frames, 805M were refused, all of them to or from the flood's victim. The day did not hold, for its delays.
+
+Times are seconds. Each cell of machines is half / 90% / the last. Shares are of all cores of ingress, keepers and workers, over the whole phase.
+
+| Phase | Taps | Worker nodes | Saved | Limit | Computing | Sending and disks | Withheld; idle | What the last ones waited for |
+|---|---|---|---|---|---|---|---|---|
+| Steady, typical | 0.43 / 0.45 / 0.50 | 0.68 / 0.70 / 0.75 | **0.98** | 0.03 | 9% | 12% | 6%; 71% | Timers. Nobody is busy, and the tails are 0.05 s. |
+| Steady, slowest 1% | 0.39 / 0.42 / 0.49 | 0.64 / 0.69 / 0.73 | **3.0** | 0.03 | | | | The store alone, four times in 150 s. The status does not say which partition. |
+| 40M flows open, slowest 1% | 3.1 / 3.1 / 3.1 | 3.7 / 4.1 / 4.3 | **5.4** | 1.0 | 12% | 16% | 4%; 65% | More work: 2 GB of journal in a second, which all taps wait for alike. Half the worker machines had no shard yet. |
+| The pool doubles, slowest 1% | 0.5 / 0.5 / 1.1 | 1.5 / 2.1 / 2.1 | **2.4** | 0.03 | 9% | 13% | 5%; 71% | One tap, and the nodes that were loading shards |
+| Flood, slowest 1% | 1.6 / 2.5 / 3.5 | 6.2 / 6.7 / 7.3 | **9.1** | 0.03 | 15% | 13% | 5%; 64% | The flood was let in for 7 s. Later one tap held the horizon 42% of the time. |
+| Four taps are cut for 31 s, slowest 1% | 23.9 / 24.1 / 24.9 | 25.1 / 25.3 / 26.6 | **38.9** | The cut, and 0.6 | 17% | 11% | 4%; 66% | A fault, and then the store. See below. |
+| A worker machine freezes, slowest 1% | 0.4 / 0.5 / 0.5 | 0.6 / 0.6 / 8.3 | **8.9** | 1.7 | 8% | 12% | 5%; 71% | One idle machine, which took 4 s to load all 74 of its shards, and 3 s to replay them |
+| A keeper loses power, slowest 1% | 0.8 / 0.8 / 1.0 | 1.2 / 1.3 / 1.6 | **2.7** | About 1 | 9% | 11% | 4%; 73% | Elections, and two partitions' replays |
+
+The generator takes the other 3%. Worker nodes stood at the horizon, waiting for taps, in 6% of the steady readings and 76% of those in the cut.
+
+| Steady cores, at 62 Mpps | Computing | Seine's system calls | The machines' virtual links and disks | Limit | MB/s sent; written |
+|---|---|---|---|---|---|
+| Ingress | 15.6 | 1.9 | 2.5 | 2.4 | 689; 65 |
+| Keepers | 7.7 | 3.8 | 30.0 | 0.9 | 3,248; 3,346 |
+| Workers | 11.5 | 0.7 | 5.5 | 0.9 | 703; 19 |
+
+Seine took 41 cores, or 665 ns a packet, which is ten times the limit. The median keeper's disk wrote 93 MB/s, and the disks were busy a quarter of the time.
+
+### How the limits were counted
+- **An alert's delay:** five commits and five calls follow each other, at a round trip of 2 ms and a sync of 1 ms. Batches of 200 ms are a choice, which saves CPU.
+- **The opening:** three copies of 2 GB, at the 6 GB/s that the 40 disks took in the repair.
+- **The cut:** only the four taps' 1.3 GB need be written after their return. If everything waits, as here, 21 GB take 11 s at that speed, and 22 s beside new traffic.
+- **The freeze:** the 1.5 s until a node counts as lost, and a fifteenth of 7 GB of checkpoints over 14 links, at 150 MB/s each.
+- **Cores:** 38 ns a packet at ingress, 14 on keepers and 15 on workers. These are estimates, by the formulas of [`testing/roofline`](../testing/roofline/README.md), for a carrier's mix with whole frames.
+
+### What it says to do
+The machines were two thirds idle in every phase. So at this size **cheaper code saves machines, and only other coordination saves time.**
+
+| Found | Evidence | Cure |
+|---|---|---|
+| **Rule work on the keepers' threads ended the provisional alerts.** | The partitions had 59 elections in the cut, and the scout never left its first moment. So the other 60 taps spooled, and no alert came for 34 s. | No replica's thread computes. |
+| **The scout slowed the repair fourfold.** | Beside it the store gained 15 s of packet time in 19 s. Once it was dropped, 17 s in 4. | The exact run comes first. |
+| **A lost node's shards all went to one empty machine.** | It was level 7 s after the move, while 14 others were four fifths idle. | Spread a recovery over all nodes, and even out later. |
+| **The store has a tail of 2 s with no fault.** | 18% of the steady alerts took over 1 s. Keepers' profiles are led by `Page::find` and `pack`, for the flood's keys. | Images and packing off the path of updates |
+| **A flood is refused only after it has done harm,** and refusing is dear. | Ingress took 14 cores more for 10 Mpps that it mostly refused. On workers the top function was `BlindSpots::excuse`. | A grant, and a cheaper gate |
+| **Bytes cost more than code.** | Keepers' machines spent 30 cores on moving 3.3 GB/s, of which 2.1 are journals. | Fewer bytes of checkpoints and images |
+| **Half of a typical delay is spent before the horizon.** | 0.3 s, after the reading's own delay | Longer rounds have no room at this size. |
+
+For its first half minute the status also said `replies_unseen`, though both directions were mirrored.
+
+The rehearsal could not found its cluster, since it put `--dir` before `found`. No test runs it.

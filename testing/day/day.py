@@ -7,6 +7,7 @@ import sys
 import time
 from pathlib import Path
 
+from breakdown import breakdown
 from judge import TIERS, judge
 from plan import Day
 from record import Operator, gauge, watch
@@ -37,8 +38,9 @@ def arguments() -> argparse.Namespace:
     gauging.add_argument("pid", type=int)
     gauging.add_argument("data", type=Path, nargs="?", help="a keeper's data folder")
     verbs.add_parser("judge", help="judge a record")
+    verbs.add_parser("breakdown", help="say where a record's time went")
     args = parser.parse_args()
-    if args.start is None and args.verb in ["spec", "watch", "judge"]:
+    if args.start is None and args.verb in ["spec", "watch", "judge", "breakdown"]:
         parser.error(f"{args.verb} needs --start")
     return args
 
@@ -53,6 +55,8 @@ def main() -> None:
         return watch(Operator(args.program, args.dir), day, args.record)
     if args.verb == "gauge":
         return gauge(args.pid, args.data, args.tier, args.name, args.record)
+    if args.verb == "breakdown":
+        return breakdown(day, args.record)
     if args.verb == "rehearse":
         if "SEINE_DAY_IS_APART" not in os.environ:
             apart = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", sys.executable, "-u"]

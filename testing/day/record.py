@@ -22,7 +22,7 @@ class Operator:
         self.program, self.access = program, access
 
     def command(self, verb: str, *more: object) -> list[str]:
-        return [self.program, verb, "--dir", str(self.access), *map(str, more)]
+        return [self.program, verb, *map(str, more), "--dir", str(self.access)]
 
     def status(self) -> Json:
         """Empty if the cluster does not answer."""
