@@ -116,12 +116,13 @@ impl TapIngress {
         let Some(recorder) = self.recorder.as_deref().filter(|_| self.knows_its_frames()) else {
             return;
         };
-        let (trail, losses, open) = (recorder.trail(), recorder.losses(), &self.line.streams.open);
+        let (trail, losses, open) =
+            (recorder.trail(), recorder.losses(), &self.stream.line().streams.open);
         // Streams of one port are at different points, so only the furthest speaks for it.
         let mut glimpses = BTreeMap::new();
         for (id, Stance { glimpse, .. }) in &self.news.peers {
             let port = open.get(id).and_then(|it| it.seat.port);
-            if let Some(port) = port.filter(|port| Some(*port) != self.seat.port) {
+            if let Some(port) = port.filter(|port| Some(*port) != self.stream.seat().port) {
                 let known: &mut &Glimpse = glimpses.entry(port).or_insert(glimpse);
                 *known = std::cmp::max_by_key(*known, glimpse, |it| it.read_until);
             }
@@ -141,12 +142,17 @@ impl TapIngress {
 
     /// How much later this capture gets a frame than that stream.
     fn lag_after(&self, stream: &Stream) -> Option<i64> {
-        if stream.seat.port == self.seat.port { Some(0) } else { self.mirror_of(stream)?.lag() }
+        if stream.seat.port == self.stream.seat().port {
+            Some(0)
+        } else {
+            self.mirror_of(stream)?.lag()
+        }
     }
 
     /// See [`Stance::differs`].
     pub(super) fn mirror_differs(&self) -> bool {
-        let appender = self.line.streams.appender().map(|(id, _)| id).filter(|id| *id != self.id);
+        let appender =
+            self.stream.line().streams.appender().map(|(id, _)| id).filter(|id| *id != self.id);
         let compared = self.peers().filter(|(id, ..)| appender.is_none_or(|it| it == *id));
         let mut mirrors = compared.filter_map(|(_, stream, _)| self.mirror_of(stream));
         mirrors.any(|mirror| mirror.misses.count_ones() >= MISSES)
@@ -154,7 +160,7 @@ impl TapIngress {
 
     fn filler(&self, stream: &Stream, stance: &Stance) -> Option<Filler> {
         let (lag, glimpse) = (self.lag_after(stream), stance.glimpse);
-        let shares_port = stream.seat.port == self.seat.port;
+        let shares_port = stream.seat.port == self.stream.seat().port;
         let margin = if shares_port { 0 } else { LONGEST_REACH };
         let since = |time: Time| {
             time.saturating_add_signed(lag.unwrap_or(FAR as i64)).saturating_add(margin)
@@ -169,10 +175,10 @@ impl TapIngress {
     }
 
     pub(super) fn fillers(&self, now: Now) -> Fillers {
-        if !self.has_fellow() || now.uptime < self.turns.offers_from {
+        if !self.has_fellow() || !self.turns.may_offer(now) {
             return Fillers(Some(Vec::new()));
         }
-        let has_heard_all = self.is_in_touch(now) && now.uptime >= self.others_heard_by;
+        let has_heard_all = self.contact.is_in_touch(now) && self.contact.have_others_come(now);
         let all = self.peers().filter_map(|(_, stream, stance)| self.filler(stream, stance));
         Fillers(has_heard_all.then(|| all.collect()))
     }
@@ -200,7 +206,8 @@ impl TapIngress {
         let is_sound = keeps_up && filler.lossless_since <= writer.until();
         // One that is later by half as much would soon be found late.
         let is_first = self.options.standby && !stance.is_standby && lag.unwrap_or(0) > -LATE / 2;
-        (is_sound || stream.seat.port == self.seat.port && filler.lossless_since == Time::MAX)
+        (is_sound
+            || stream.seat.port == self.stream.seat().port && filler.lossless_since == Time::MAX)
             && (is_first || lag > Some(LATE))
     }
 }

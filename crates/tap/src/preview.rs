@@ -14,8 +14,6 @@ use crate::message::map::{Session, View};
 use crate::message::wire::pack;
 use crate::timing;
 
-/// Alerts on older frames would be overdue.
-const OLDEST: Time = timing::span(timing::LONGEST_STALL);
 /// The chunks that are passed over in one turn, so that the ring does not wait.
 const TURN_CHUNKS: usize = 16;
 
@@ -47,7 +45,7 @@ impl TapIngress {
             return self.calls.cancel(|tag| *tag == IngressTag::Preview);
         };
         // Once the source has passed it, its chunks are gone.
-        self.previewer.take_if(|it| it.writer.until() < self.line.mark);
+        self.previewer.take_if(|it| it.writer.until() < self.stream.line().mark);
         // A backlog that exceeds its credit waits for as long as another tap holds the exact run.
         let awaits_another = |Writer { outgoing, .. }: &Writer| {
             view.clock.holes.0.iter().any(|(source, hole)| {
@@ -69,9 +67,11 @@ impl TapIngress {
             return;
         };
         *taken = *sent;
-        let oldest = scout.passed.max(self.clock.time_at(now.uptime).saturating_sub(OLDEST));
+        // Alerts on older frames would be overdue.
+        let stall = timing::span(timing::LONGEST_STALL);
+        let oldest = scout.passed.max(self.clock.time_at(now.uptime).saturating_sub(stall));
         let running = self.recorder.as_ref().map(|recorder| (self.id, recorder.cut_until()));
-        let (spool, known_rules) = (&mut self.spool, &self.known_rules);
+        let (spool, known_rules) = (&mut self.spool, self.recording.known_rules());
         let mut held = Holdings { spool, running, map: &view.map, known_rules };
         let has_time = self.recorder.as_ref().is_none_or(|recorder| recorder.is_idle);
         for _ in 0..if has_time { TURN_CHUNKS } else { 1 } {

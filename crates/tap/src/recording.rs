@@ -1,45 +1,112 @@
 //! Says what the recorder may take in each turn, and spools its chunks.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use seine_capture::Refusal;
 use seine_model::{SECOND, Time};
+use seine_rules::RuleSet;
 
 use super::TapIngress;
-use super::leaving::Leaving;
+use super::holdings::by_each_name;
+use super::losses::SpooledLosses;
+use super::originals::Load;
 use crate::actor::Now;
-use crate::admission::{Applicant, Manner, Permit};
 use crate::intake::LEAST_DIGEST;
-use crate::shedding::Spooled;
-use crate::timing;
+use crate::message::map::Map;
+use crate::message::tap::{OVERLAP, Unlisted};
+use crate::{IngressError, timing};
 
 /// A ring that is this full is read at once, on whatever settings there are.
 const FILLING_FROM_PERCENT: u8 = 10;
 /// Whole frames are slow to keep, and must not cost the ring any.
 const BEHIND_FROM_PERCENT: u8 = 30;
-/// While control is out of reach, a silent tap gets a chunk this often. A crash makes a blind
-/// spot of the time since the last.
-const QUIET_CHUNK: Time = SECOND;
 /// A writer says this much later that it ships what new rules need, so that its standbys do too.
 const STANDBYS_FOLLOW_RULES_IN: Time = SECOND;
-/// Well within that, one that has no news keeps whole frames.
-const NEWS_COMES_WITHIN: Duration = Duration::from_millis(timing::SECOND_POLL_ANSWERED);
+
+const _: () = assert!(timing::span(timing::SECOND_POLL_ANSWERED) < STANDBYS_FOLLOW_RULES_IN);
+
+pub(super) struct Recording {
+    /// Until then, frames wait in the ring for the cluster's settings. Then the recorder starts on
+    /// those that the spool has saved, or on the defaults.
+    read_from: Duration,
+    known_rules: BTreeMap<u32, Arc<RuleSet>>,
+    /// The rules that chunks say they cover, and since when there have been newer ones.
+    reported_rules: Option<(u32, Option<Time>)>,
+    /// The version of the map that the recorder and the spool follow.
+    followed: Option<u64>,
+    /// When it last had no room for frames, or for the originals of a guess.
+    short_at: Option<Duration>,
+    full_at: Option<Duration>,
+    load: Load,
+    unlisted: SpooledLosses,
+}
+
+impl Recording {
+    pub fn new(now: Now, saved: Option<&Map>) -> Self {
+        let mut known_rules = BTreeMap::from(by_each_name((0, Arc::new(RuleSet::builtin()))));
+        known_rules.extend(saved.into_iter().flat_map(Map::all_rules).flat_map(by_each_name));
+        let (reported_rules, followed, short_at, full_at, load, unlisted) = Default::default();
+        let read_from = now.uptime + Duration::from_millis(timing::POLL);
+        Self { read_from, known_rules, reported_rules, followed, short_at, full_at, load, unlisted }
+    }
+
+    pub fn known_rules(&self) -> &BTreeMap<u32, Arc<RuleSet>> {
+        &self.known_rules
+    }
+
+    pub fn short_at(&self) -> Option<Duration> {
+        self.short_at
+    }
+
+    /// A spool that is too small is full only now and then.
+    pub fn was_lately_full(&self, now: Now) -> bool {
+        self.full_at.is_some_and(|at| now.uptime - at < Duration::from_nanos(2 * OVERLAP))
+    }
+
+    pub fn unlisted_after(&mut self, settled: Time, gap_until: Option<Time>) -> Unlisted {
+        self.unlisted.after(settled, gap_until)
+    }
+}
 
 impl TapIngress {
+    /// `shift` is how calibration has just moved the clock.
+    pub(super) fn follow_map(&mut self, map: &Map, shift: Option<i64>) -> Result<(), IngressError> {
+        shift.into_iter().for_each(|shift| self.recording.unlisted.shift(shift));
+        let is_new = self.recording.followed.replace(map.version) != Some(map.version);
+        // The spool's settings may be from before a restore, with other rules under these numbers.
+        let is_unknown = |(number, rules)| self.recording.known_rules.get(&number) != Some(&rules);
+        let has_new_rules = is_new && map.all_rules().any(is_unknown);
+        if let Some(recorder) = &mut self.recorder
+            && (is_new || shift.is_some())
+        {
+            if has_new_rules {
+                recorder.forget_rules();
+            }
+            recorder.follow(map, shift)?;
+        }
+        if has_new_rules {
+            self.recording.known_rules.extend(map.all_rules().flat_map(by_each_name));
+            self.spool.save_map(map);
+        }
+        Ok(())
+    }
+
     pub(super) fn record(&mut self, now: Now) {
-        let (in_touch, time_now) = (self.is_in_touch(now), self.clock.time_at(now.uptime));
+        let (in_touch, time_now) = (self.contact.is_in_touch(now), self.clock.time_at(now.uptime));
         let (appends, sheds) = (in_touch && self.is_appender(), self.appends_own_frames());
-        let is_old = |news| now.uptime - news >= NEWS_COMES_WITHIN || self.lost_at > Some(news);
-        let had_other_rules = self.known_rules.range(2..LEAST_DIGEST).next().is_some();
+        let has_news = self.contact.has_news(now);
+        let had_other_rules = self.recording.known_rules.range(2..LEAST_DIGEST).next().is_some();
         // Wider rules start without its word only while another stream goes on, or by a restore.
-        let may_miss_rules = self.heard_at.is_some_and(is_old)
-            && self.short_at < self.heard_at
+        let may_miss_rules = !has_news
+            && self.recording.short_at < self.contact.heard_at()
             && (self.has_fellow() || had_other_rules);
         let is_paired = self.has_fellow() || self.has_others() || self.spool.has_sibling;
         let Some(recorder) = &mut self.recorder else { return };
         recorder.set_paired(is_paired);
-        let is_time =
-            self.clock.is_calibrated() || self.leaving.is_some() || now.uptime >= self.read_from;
+        let is_time = self.clock.is_calibrated()
+            || self.departure.is_meant()
+            || now.uptime >= self.recording.read_from;
         if !(recorder.has_read || is_time) {
             recorder.count_if_due(&self.clock, now.uptime);
             if recorder.losses().counters.ring_percent < FILLING_FROM_PERCENT {
@@ -50,10 +117,9 @@ impl TapIngress {
             && (may_miss_rules || self.spool.deferred_from.is_none())
             && recorder.losses().counters.ring_percent >= BEHIND_FROM_PERCENT;
         let is_short = self.spool.is_short_of_originals() || is_behind;
-        let is_guess = self.followed.is_none();
-        let has_news = self.heard_at.is_some_and(|news| !is_old(news));
+        let is_guess = self.recording.followed.is_none();
         // An outage is noticed only after its first frames.
-        let is_wary = self.load.is_light(recorder.volume(), now.uptime)
+        let is_wary = self.recording.load.is_light(recorder.volume(), now.uptime)
             && had_other_rules
             && has_news
             && recorder.losses().counters.ring_percent < FILLING_FROM_PERCENT;
@@ -67,55 +133,33 @@ impl TapIngress {
         let has_overflowed = !recorder.has_read && recorder.losses().counters.kernel_drops > 0;
         let lacks_originals = is_short || is_guess && !recorder.keeps_originals();
         if has_overflowed || lacks_originals || self.spool.is_full() {
-            self.short_at = Some(now.uptime);
+            self.recording.short_at = Some(now.uptime);
         }
-        self.full_at = self.spool.is_full().then_some(now.uptime).or(self.full_at);
-        let everything = Permit::all(recorder.batch_bytes());
-        let permit = match (&self.writer, &self.control.view) {
-            _ if self.spool.is_full() => Permit::none(recorder.batch_bytes(), Refusal::Overload),
-            (Some(writer), Some(view)) if appends => {
-                let oldest = self.spool.oldest_after(writer.until()).unwrap_or(time_now);
-                let waited = Duration::from_nanos(time_now.saturating_sub(oldest));
-                let (intake, outgoing) = (recorder.intake(), &writer.outgoing);
-                let accepted =
-                    outgoing.saved_frames() + outgoing.unsaved_frames() + self.unsent_frames;
-                let applicant = Applicant {
-                    manner: Manner::Live,
-                    intake,
-                    outgoing,
-                    spooled: Spooled { frames: self.unsent_frames, waited },
-                    read_frames: accepted
-                        + intake.frames()
-                        + self.refused_frames
-                        + recorder.refused(),
-                    blocked: Duration::ZERO,
-                    next_frame: None,
-                };
-                // A refused frame leaves no hash, so none may lie where a seam could yet fall.
-                self.admission.permit(now, view, &applicant).filter(|_| sheds).unwrap_or(everything)
-            }
-            _ => everything,
-        };
-        let sent_until = self.writer.as_ref().map_or(Time::MAX, |writer| writer.until());
-        self.culler.follow(recorder, permit.sifts(), sent_until);
-        recorder.read(&mut self.clock, now.uptime, permit, if in_touch { 0 } else { QUIET_CHUNK });
+        self.recording.full_at =
+            self.spool.is_full().then_some(now.uptime).or(self.recording.full_at);
+        let view = self.control.view.as_ref().filter(|_| appends);
+        let backlog = (&self.spool, self.writer.as_ref());
+        let permit = self.shipping.permit((now, time_now), recorder, backlog, view, sheds);
+        // Out of touch, a silent tap gets a chunk each second. A crash blinds the time since the last.
+        let quiet_span = if in_touch { 0 } else { SECOND };
+        recorder.read(&mut self.clock, now.uptime, permit, quiet_span);
         // In an outage, only the spool can keep frames through a crash.
-        if self.heard_at.is_some() && self.lost_at > self.heard_at {
+        if self.contact.has_lost_connection() {
             recorder.cut_after_silence();
         }
         self.cut = recorder.failure.take();
         let is_read = |end| recorder.passed() >= self.clock.time_at(end);
-        let has_ended = self.cut.is_some() || self.ends_at.is_some_and(is_read);
+        let has_ended = self.cut.is_some() || self.departure.ends_at().is_some_and(is_read);
         recorder.release(self.spool.first_unwritten());
         let mut chunks = recorder.take_chunks(time_now);
         if let Some(recorder) = self.recorder.take_if(|_| has_ended) {
             chunks.extend(recorder.finish(&self.clock, now.uptime));
-            self.leaving = self.leaving.max(Some(Leaving::Stopped { at: Duration::ZERO }));
+            self.departure.note_end_of_capture();
         }
         for mut chunk in chunks {
             chunk.batch.rules = self.report_rules(chunk.batch.rules, chunk.outline.until);
-            self.refused_frames += chunk.offered - chunk.outline.accepted;
-            self.unlisted.note(&chunk);
+            self.shipping.note_refusals(chunk.offered - chunk.outline.accepted);
+            self.recording.unlisted.note(&chunk);
             self.spool.push(chunk);
             self.count_unsent();
         }
@@ -123,7 +167,7 @@ impl TapIngress {
 
     fn report_rules(&mut self, newest: u32, time: Time) -> u32 {
         let has_others = self.has_others() || self.has_fellow();
-        let (reported, newer_since) = self.reported_rules.get_or_insert((newest, None));
+        let (reported, newer_since) = self.recording.reported_rules.get_or_insert((newest, None));
         let may_report = *reported == newest
             || !has_others
             || time >= *newer_since.get_or_insert(time) + STANDBYS_FOLLOW_RULES_IN;

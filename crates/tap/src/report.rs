@@ -5,9 +5,9 @@ use std::time::Duration;
 use seine_detect::SourceReceipt;
 use seine_model::Time;
 
+use super::TapIngress;
 use super::chunk::Chunk;
 use super::writer::Writer;
-use super::{Leaving, TapIngress};
 use crate::actor::Now;
 use crate::message::ledger::Ledger;
 use crate::message::map::{Address, Session};
@@ -38,23 +38,14 @@ impl Shipment {
 }
 
 impl TapIngress {
-    pub fn with_observer(self, observer: impl FnMut(Shipment) + Send + 'static) -> Self {
-        Self { observer: Some(Box::new(observer)), ..self }
-    }
-
-    /// The frames that it counts as waiting to be sent.
-    pub fn unsent_frames(&self) -> u64 {
-        self.unsent_frames
-    }
-
     /// That of the last batch which it knows the journal to have.
     pub fn last_turn(&self) -> Option<Turn> {
-        self.line.streams.turn
+        self.stream.line().streams.turn
     }
 
     pub(super) fn ledger(&self) -> Option<&Ledger> {
         let writer = self.writer.as_ref().filter(|writer| writer.has_appended());
-        writer.map(|writer| writer.outgoing.ledger()).or(self.ledger.as_ref())
+        writer.map(|writer| writer.outgoing.ledger()).or(self.turns.last_ledger())
     }
 
     fn taps_ledger(&self) -> Option<&Ledger> {
@@ -76,25 +67,25 @@ impl SourceIngress for TapIngress {
     }
 
     fn hand_over(&mut self) {
-        self.leaving = self.leaving.max(Some(Leaving::HandingOver));
+        self.departure.hand_over();
     }
 
     fn expect_successor(&mut self, is_expected: bool) {
-        self.expects_successor = is_expected;
+        self.departure.expect_successor(is_expected);
     }
 
     fn inherited_refusals(&self) -> u64 {
-        let own = self.own_refusals + self.writer.as_ref().map_or(0, Writer::refusals);
+        let own = self.turns.own_refusals() + self.writer.as_ref().map_or(0, Writer::refusals);
         self.receipt().refused.saturating_sub(own)
     }
 
     fn retire(&mut self, now: Now) {
-        self.is_retiring = true;
         self.stop(now);
+        self.departure.retire();
     }
 
     fn is_stopping(&self) -> bool {
-        matches!(self.leaving, Some(Leaving::Stopped { .. })) && !self.is_retiring
+        self.departure.is_stopped() && !self.departure.is_retiring()
     }
 
     fn standing_by(&self, now: Now) -> Duration {
@@ -109,12 +100,12 @@ impl SourceIngress for TapIngress {
     fn waited(&self, now: Now) -> Duration {
         let sent =
             self.writer.as_ref().map_or(Duration::ZERO, |writer| writer.outgoing.waited(now));
-        let unheard = now.uptime - self.heard_at.unwrap_or(self.started);
-        if self.is_in_touch(now) { sent } else { sent.max(unheard) }
+        let unheard = now.uptime - self.contact.heard_at().unwrap_or(self.started);
+        if self.contact.is_in_touch(now) { sent } else { sent.max(unheard) }
     }
 
     fn blocked(&self, now: Now) -> Duration {
-        if self.writer.is_some() { now.uptime - self.settled.1 } else { Duration::ZERO }
+        if self.writer.is_some() { now.uptime - self.stream.settled_at() } else { Duration::ZERO }
     }
 
     fn receipt(&self) -> SourceReceipt {
@@ -123,14 +114,15 @@ impl SourceIngress for TapIngress {
     }
 
     fn journalled_batches(&self) -> Option<u64> {
-        (self.writer.is_some() || self.has_ended_source()).then_some(self.line.next_batch)
+        (self.writer.is_some() || self.has_ended_source()).then_some(self.stream.line().next_batch)
     }
 
     fn last_session(&self) -> Option<Session> {
         let is_known =
-            self.ledger().is_some_and(|it| it.progress.next_batch == self.line.next_batch);
-        self.session
-            .filter(|it| it.number == self.line.session && self.has_ended_source() && is_known)
+            self.ledger().is_some_and(|it| it.progress.next_batch == self.stream.line().next_batch);
+        self.sessions.own().filter(|it| {
+            it.number == self.stream.line().session && self.has_ended_source() && is_known
+        })
     }
 
     fn left_in_spool(&self) -> u64 {

@@ -11,41 +11,89 @@ use super::TapIngress;
 use super::dating::LONGEST_LEAD;
 use super::writer::Writer;
 use crate::actor::Now;
-use crate::admission::{self, Admission};
+use crate::admission;
 use crate::message::journal::Query;
 use crate::message::ledger::{Ledger, Line, Verdict};
 use crate::message::streams::{Stream, Turn};
-use crate::message::tap::{CaptureId, FAR, NEAR, OVERLAP, Stance, TAPS_RETURN_WITHIN};
+use crate::message::tap::{CaptureId, NEAR, OVERLAP, Stance, TAPS_RETURN_WITHIN};
 use crate::message::tuning::ms;
 use crate::message::watch::Arrears;
 use crate::message::wire::pack;
+use crate::timers::{JOURNAL_ANSWERS_WITHIN, MAKES_WAY_FOR};
 use crate::timing;
 use crate::{IngressError, IngressTag};
-
-/// Any stream tries once the journal has taken nothing for this long.
-const TRY_AFTER: Duration = ms(timing::INGRESS_SILENT);
-/// The other's copy of the mirror may be this much later.
-const MAKES_WAY_FOR: Duration = Duration::from_nanos(FAR + SECOND / 2);
-/// After a stream has not taken the turn that it was offered.
-const OFFER_AGAIN_AFTER: Duration = Duration::from_nanos(OVERLAP);
-/// A journal that has not answered for this long may be out of reach.
-const JOURNAL_ANSWERS_WITHIN: Duration = ms(1_000);
-/// A batch that was ahead of the keepers' time is sent again after this.
-const AHEAD_WAITS: Duration = ms(100);
 
 #[derive(Default)]
 pub(super) struct Turns {
     taken: u64,
     /// Since when the journal has taken no batch though it could have.
-    pub stands_since: Duration,
+    stands_since: Duration,
     /// Since when calls to the journal have been open with none answered.
-    pub journal_silent_since: Option<Duration>,
-    pub asked_at: Duration,
+    journal_silent_since: Option<Duration>,
+    asked_at: Duration,
     /// The stream for which it sends nothing more, and until when.
-    pub makes_way: Option<(CaptureId, Duration)>,
-    pub offers_from: Duration,
+    makes_way: Option<(CaptureId, Duration)>,
+    offers_from: Duration,
     /// The last that control told of, and when. Its leader may die with the ingress that had them.
     arrears: Option<(Arrears, Duration)>,
+    /// It has opened the source, which time was going on without, and has had no turn since.
+    has_opened: bool,
+    /// It has done so since it last came into touch, so no other ingress is awaited.
+    has_just_opened: bool,
+    /// It sends nothing until then, so that other taps can register or the keepers' time can come.
+    hold_until: Duration,
+    /// The journal's account, as of its last turn.
+    ledger: Option<Ledger>,
+    /// The refusals that the journal has taken in its earlier turns.
+    own_refusals: u64,
+}
+
+impl Turns {
+    pub fn note_progress(&mut self, now: Now) {
+        self.stands_since = now.uptime;
+    }
+
+    /// Control has answered after a silence.
+    pub fn note_return(&mut self, now: Now) {
+        (self.stands_since, self.has_just_opened) = (now.uptime, false);
+    }
+
+    pub fn note_opening(&mut self) {
+        (self.has_opened, self.has_just_opened) = (true, true);
+    }
+
+    pub fn hear_journal(&mut self) {
+        self.journal_silent_since = None;
+    }
+
+    pub fn has_just_opened(&self) -> bool {
+        self.has_just_opened
+    }
+
+    pub fn is_held(&self, now: Now) -> bool {
+        now.uptime < self.hold_until
+    }
+
+    pub fn makes_way(&self) -> bool {
+        self.makes_way.is_some()
+    }
+
+    pub fn may_offer(&self, now: Now) -> bool {
+        now.uptime >= self.offers_from
+    }
+
+    /// When it last asked for the ledger.
+    pub fn asked_at(&self) -> Duration {
+        self.asked_at
+    }
+
+    pub fn last_ledger(&self) -> Option<&Ledger> {
+        self.ledger.as_ref()
+    }
+
+    pub fn own_refusals(&self) -> u64 {
+        self.own_refusals
+    }
 }
 
 impl TapIngress {
@@ -53,20 +101,20 @@ impl TapIngress {
         let recorder = self.recorder.as_deref().filter(|_| self.knows_its_frames());
         let silent_since = self.turns.journal_silent_since;
         let is_cut = silent_since.is_some_and(|at| now.uptime - at >= JOURNAL_ANSWERS_WITHIN);
-        let had_room = self.short_at.map_or(0, |at| self.clock.time_at(at) + SECOND);
+        let had_room = self.recording.short_at().map_or(0, |at| self.clock.time_at(at) + SECOND);
         let whole = recorder.map(|it| it.losses().link_up_since().max(it.since() + NEAR));
         let idle = self.writer.as_ref().filter(|writer| writer.outgoing.is_settled());
         let lacks_credit = |(it, view): (&Writer, _)| !admission::may_send(view, &it.outgoing);
         let differs = self.mirror_differs();
         Stance {
             is_standby: self.options.standby,
-            is_leaving: self.leaving.is_some() || self.farewell.is_some(),
+            is_leaving: self.departure.is_meant() || self.departure.has_said_farewell(),
             capturing_since: recorder.map(|recorder| recorder.since() + NEAR),
             whole_since: (whole.filter(|since| *since < Time::MAX && !is_cut && !differs))
                 .map(|since| since.max(had_room)),
             attentive_since: recorder.filter(|_| !is_cut).map(|it| had_room.max(it.since() + NEAR)),
-            is_held: now.uptime < self.hold_until
-                || idle.is_some() && self.is_held_back
+            is_held: self.turns.is_held(now)
+                || idle.is_some() && self.shipping.is_held_back()
                 || idle.zip(self.control.view.as_ref()).is_some_and(lacks_credit),
             makes_way_for: idle.and(self.turns.makes_way).map(|(other, _)| other),
             differs,
@@ -77,11 +125,15 @@ impl TapIngress {
     /// The open streams that control hears, but for its own.
     pub(super) fn peers(&self) -> impl Iterator<Item = (CaptureId, &Stream, &Stance)> {
         let heard = self.news.peers.iter();
-        heard.filter_map(|(id, stance)| Some((*id, self.line.streams.open.get(id)?, stance)))
+        heard.filter_map(|(id, stance)| {
+            Some((*id, self.stream.line().streams.open.get(id)?, stance))
+        })
     }
 
     pub(super) fn is_appender(&self) -> bool {
-        self.writer.as_ref().is_some_and(|writer| self.line.streams.turn == Some(writer.turn))
+        self.writer
+            .as_ref()
+            .is_some_and(|writer| self.stream.line().streams.turn == Some(writer.turn))
     }
 
     pub(super) fn appends_own_frames(&self) -> bool {
@@ -97,7 +149,8 @@ impl TapIngress {
         }
         let is_outrun = |Writer { outgoing, .. }: &Writer| {
             outgoing.is_settled()
-                && (outgoing.ledger().progress.next_batch < self.line.next_batch || !self.is_open())
+                && (outgoing.ledger().progress.next_batch < self.stream.line().next_batch
+                    || !self.is_open())
         };
         if self.writer.as_ref().is_some_and(is_outrun) {
             self.end_turn();
@@ -120,8 +173,8 @@ impl TapIngress {
     }
 
     fn should_try(&self, now: Now) -> bool {
-        let Line { mark, ref streams, .. } = self.line;
-        let own_from = self.lacks_until.max(mark);
+        let &Line { mark, ref streams, .. } = self.stream.line();
+        let own_from = self.stream.lacks_until().max(mark);
         let has_frames = mark > 0 && self.spool.oldest_after(own_from).is_some();
         let is_as_good = |it: &Stream| !has_frames || it.holds_from(mark) <= own_from;
         let is_anothers = match streams.appender() {
@@ -140,7 +193,8 @@ impl TapIngress {
                         || streams.turn.is_some_and(|it| it.stream == id))
             }),
         };
-        let has_stood = self.is_in_touch(now) && now.uptime - self.turns.stands_since >= TRY_AFTER;
+        let stood = now.uptime - self.turns.stands_since;
+        let has_stood = self.contact.is_in_touch(now) && stood >= ms(timing::INGRESS_SILENT);
         self.is_open() && self.knows_its_frames() && (!is_anothers || has_stood)
     }
 
@@ -149,7 +203,7 @@ impl TapIngress {
         let shares_folder = stream.seat.folder.is_some_and(|it| self.spool.folder.is_named(it));
         let since = self.recorder.as_ref().map(|recorder| recorder.since() + NEAR);
         !(self.options.standby || stance.is_standby || stance.is_leaving)
-            && (shares_folder || self.expects_successor)
+            && (shares_folder || self.departure.expects_successor())
             && since.is_some()
             && stance.capturing_since > since
     }
@@ -157,7 +211,7 @@ impl TapIngress {
     /// Whether that one lacks frames from this time on only because their common link is down.
     pub(super) fn shares_dead_link(&self, stream: &Stream, stance: &Stance, time: Time) -> bool {
         self.recorder.as_ref().is_some_and(|it| !it.losses().counters.is_up)
-            && stream.seat.port == self.seat.port
+            && stream.seat.port == self.stream.seat().port
             && stance.attentive_since.is_some_and(|since| since <= time)
     }
 
@@ -165,13 +219,13 @@ impl TapIngress {
         let sent = self.writer.as_ref().map_or(0, Writer::until);
         let is_ready = |stream: &Stream, stance: &Stance| {
             // Another copy of the mirror may be earlier or later, and no frame tells which until then.
-            let overlap = if stream.seat.port == self.seat.port { 0 } else { OVERLAP };
+            let overlap = if stream.seat.port == self.stream.seat().port { 0 } else { OVERLAP };
             stream.lacks_until <= sent
                 && stance.whole_since.is_some_and(|since| since.saturating_add(overlap) <= sent)
                 || self.shares_dead_link(stream, stance, sent)
         };
         let is_better = |stream: &Stream, stance: &Stance| {
-            self.leaving.is_some()
+            self.departure.is_meant()
                 || self.is_replaced_by(stream, stance)
                 || self.has_better_mirror(stream, stance)
         };
@@ -180,14 +234,15 @@ impl TapIngress {
                 && (is_ready(it, stance) && is_better(it, stance) || self.fills_in(it, stance))
         });
         let best = able.max_by_key(|(_, it, stance)| {
-            (!stance.is_standby, it.seat.port == self.seat.port, stance.capturing_since)
+            (!stance.is_standby, it.seat.port == self.stream.seat().port, stance.capturing_since)
         });
         let (best, turns) = (best.map(|(id, ..)| id), &mut self.turns);
         match turns.makes_way {
             Some((_, until)) if best.is_none() || now.uptime >= until => {
-                (turns.makes_way, turns.offers_from) = (None, now.uptime + OFFER_AGAIN_AFTER);
+                let later = now.uptime + Duration::from_nanos(OVERLAP);
+                (turns.makes_way, turns.offers_from) = (None, later);
             }
-            None if now.uptime >= turns.offers_from => {
+            None if turns.may_offer(now) => {
                 turns.makes_way = best.map(|id| (id, now.uptime + MAKES_WAY_FOR));
             }
             _ => {}
@@ -200,26 +255,26 @@ impl TapIngress {
         if now.uptime - self.turns.asked_at >= JOURNAL_ANSWERS_WITHIN && self.has_heard_appender() {
             self.turns.stands_since = now.uptime;
         }
-        let is_its_session = self.session.is_some_and(|it| it.number == ledger.progress.session);
-        if self.farewell.is_some() && !self.is_open() {
+        let is_its_session =
+            self.sessions.own().is_some_and(|it| it.number == ledger.progress.session);
+        if self.departure.has_said_farewell() && !self.is_open() {
             self.end_turn();
-            self.ledger = Some(ledger);
+            self.turns.ledger = Some(ledger);
         } else if is_its_session && self.should_try(now) {
-            let oldest = self.spool.oldest_after(self.line.mark).unwrap_or(Time::MAX);
+            let oldest = self.spool.oldest_after(self.stream.line().mark).unwrap_or(Time::MAX);
             // A standby has let a writer go first for about a second.
             let least = SECOND * (1 + Time::from(self.options.standby));
             let has_backlog = oldest.saturating_add(least) < self.clock.time_at(now.uptime);
-            if std::mem::take(&mut self.has_opened) && has_backlog {
-                self.hold_until = now.uptime + TAPS_RETURN_WITHIN;
+            if std::mem::take(&mut self.turns.has_opened) && has_backlog {
+                self.turns.hold_until = now.uptime + TAPS_RETURN_WITHIN;
             }
             self.turns.taken += 1;
             let first_batch = ledger.progress.next_batch;
             let turn = Turn { stream: self.id, number: self.turns.taken, first_batch };
             let recent =
                 self.turns.arrears.filter(|(_, at)| now.uptime - *at < ms(timing::TAP_MISSING));
-            (self.admission, self.refused_frames) =
-                (Admission::after(recent.map(|it| it.0), now), 0);
-            self.writer = self.session.map(|session| Writer::new(session, turn, ledger));
+            self.shipping.begin_turn(now, recent.map(|it| it.0));
+            self.writer = self.sessions.own().map(|session| Writer::new(session, turn, ledger));
             self.count_unsent();
         }
     }
@@ -231,7 +286,11 @@ impl TapIngress {
     }
 
     fn has_heard_appender(&self) -> bool {
-        self.line.streams.appender().is_some_and(|(id, _)| self.news.peers.contains_key(&id))
+        self.stream
+            .line()
+            .streams
+            .appender()
+            .is_some_and(|(id, _)| self.news.peers.contains_key(&id))
     }
 
     pub(super) fn hear_verdict(
@@ -247,11 +306,11 @@ impl TapIngress {
             Verdict::TooEarly => outgoing.fill_in_before(number, &mut self.calls)?,
             Verdict::Ahead => {
                 outgoing.send_again(&mut self.calls);
-                self.hold_until = now.uptime + AHEAD_WAITS;
+                self.turns.hold_until = now.uptime + ms(timing::CAPTURE);
                 let present = self.control.view.as_ref().and_then(|view| view.clock.time);
                 // A journal's time is as old as control's last word, and so is this.
-                let present = present.filter(|_| self.is_in_touch(now));
-                let next = self.spool.oldest_after(self.settled.0);
+                let present = present.filter(|_| self.contact.is_in_touch(now));
+                let next = self.spool.oldest_after(self.stream.settled());
                 if present.is_some_and(|it| next > Some(it.sent.saturating_add(LONGEST_LEAD))) {
                     return Err(IngressError::Ahead);
                 }
@@ -263,10 +322,11 @@ impl TapIngress {
 
     pub(super) fn end_turn(&mut self) {
         self.calls.cancel(|tag| matches!(tag, IngressTag::Append(_)));
-        (self.turns.makes_way, self.unsent_frames) = (None, 0);
+        self.turns.makes_way = None;
         if let Some(writer) = self.writer.take().filter(Writer::has_appended) {
-            self.own_refusals += writer.refusals();
-            self.ledger = Some(writer.outgoing.into_ledger());
+            self.turns.own_refusals += writer.refusals();
+            self.turns.ledger = Some(writer.outgoing.into_ledger());
         }
+        self.count_unsent();
     }
 }

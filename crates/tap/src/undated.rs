@@ -1,33 +1,10 @@
-//! Lets a tap's frames outlast a reboot of its machine. See [`super::dating`].
+//! Counts the frames of a boot that cannot be dated. See [`super::dating`].
 
 use seine_detect::{BlindSpan, Blindness};
 
 use super::chunk::{Chunk, uncounted};
-use super::spool::{Spool, Witness};
-use super::{ADOPT_EVERY, TapIngress};
-use crate::actor::Now;
+use super::spool::Spool;
 use crate::message::tap::{Boot, Home};
-
-impl TapIngress {
-    pub(super) fn tend_dates(&mut self, now: Now) {
-        if now.uptime >= self.note_boot_at {
-            self.note_boot_at = now.uptime + ADOPT_EVERY;
-            self.note_boot();
-        }
-        if let Some(calibration) = self.clock.calibration(now.uptime) {
-            self.spool.calibrate(calibration);
-        }
-    }
-
-    pub(super) fn note_boot(&mut self) {
-        if self.clock.is_calibrated() {
-            return self.spool.note_boot(self.clock.boot(), Witness::Cluster);
-        }
-        self.clock.is_synchronised = (self.options.is_synchronised)();
-        let witness = if self.clock.is_synchronised { Witness::Kernel } else { Witness::Nobody };
-        self.spool.note_boot(self.clock.boot_by_wall(), witness);
-    }
-}
 
 /// The frames that were given up because their boot cannot be dated, until they are counted.
 #[derive(Default)]

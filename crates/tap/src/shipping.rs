@@ -1,0 +1,203 @@
+//! Says when the writer may send its next chunk, and how much of it the cluster can afford.
+
+use std::time::Duration;
+
+use seine_capture::Refusal;
+use seine_model::Time;
+
+use super::cull::{Allowance, Culler};
+use super::holdings::Holdings;
+use super::recorder::Recorder;
+use super::spool::Spool;
+use super::undated::Undated;
+use super::writer::{Others, Writer};
+use super::{Shipment, TapIngress};
+use crate::IngressError;
+use crate::actor::Now;
+use crate::admission::{self, Admission, Applicant, Manner, Permit};
+use crate::message::ledger::Line;
+use crate::message::map::{Pressure, View};
+use crate::message::watch::Arrears;
+use crate::shedding::Spooled;
+
+#[derive(Default)]
+pub(super) struct Shipping {
+    admission: Admission,
+    /// Its next chunk stays in the spool, since the cluster has work enough.
+    is_held_back: bool,
+    culler: Culler,
+    /// The frames that it has refused in this turn, and those in the spool that it has yet to send.
+    refused_frames: u64,
+    unsent_frames: u64,
+    undated: Undated,
+    observer: Option<Box<dyn FnMut(Shipment) + Send>>,
+}
+
+impl Shipping {
+    /// Goes on from the arrears of the turn before.
+    pub fn begin_turn(&mut self, now: Now, arrears: Option<Arrears>) {
+        (self.admission, self.refused_frames) = (Admission::after(arrears, now), 0);
+    }
+
+    pub fn is_held_back(&self) -> bool {
+        self.is_held_back
+    }
+
+    pub fn arrears(&self, now: Now) -> Option<Arrears> {
+        self.admission.arrears(now)
+    }
+
+    pub fn note_refusals(&mut self, frames: u64) {
+        self.refused_frames += frames;
+    }
+
+    /// What the recorder may take. It has a `view` while it appends, and `sheds` only its own frames.
+    pub fn permit(
+        &mut self,
+        (now, time_now): (Now, Time),
+        recorder: &mut Recorder,
+        (spool, writer): (&Spool, Option<&Writer>),
+        view: Option<&View>,
+        sheds: bool,
+    ) -> Permit<'_> {
+        let everything = Permit::all(recorder.batch_bytes());
+        let permit = match (writer, view) {
+            _ if spool.is_full() => Permit::none(recorder.batch_bytes(), Refusal::Overload),
+            (Some(writer), Some(view)) => {
+                let oldest = spool.oldest_after(writer.until()).unwrap_or(time_now);
+                let waited = Duration::from_nanos(time_now.saturating_sub(oldest));
+                let (intake, outgoing) = (recorder.intake(), &writer.outgoing);
+                let accepted =
+                    outgoing.saved_frames() + outgoing.unsaved_frames() + self.unsent_frames;
+                let applicant = Applicant {
+                    manner: Manner::Live,
+                    intake,
+                    outgoing,
+                    spooled: Spooled { frames: self.unsent_frames, waited },
+                    read_frames: accepted
+                        + intake.frames()
+                        + self.refused_frames
+                        + recorder.refused(),
+                    blocked: Duration::ZERO,
+                    next_frame: None,
+                };
+                // A refused frame leaves no hash, so none may lie where a seam could yet fall.
+                self.admission.permit(now, view, &applicant).filter(|_| sheds).unwrap_or(everything)
+            }
+            _ => everything,
+        };
+        self.culler.follow(recorder, permit.sifts(), writer.map_or(Time::MAX, Writer::until));
+        permit
+    }
+}
+
+impl TapIngress {
+    pub fn with_observer(mut self, observer: impl FnMut(Shipment) + Send + 'static) -> Self {
+        self.shipping.observer = Some(Box::new(observer));
+        self
+    }
+
+    /// The frames that it counts as waiting to be sent.
+    pub fn unsent_frames(&self) -> u64 {
+        self.shipping.unsent_frames
+    }
+
+    pub(super) fn ship(&mut self, now: Now, view: &View) -> Result<(), IngressError> {
+        let is_in_touch = self.contact.is_in_touch(now);
+        let fillers = self.fillers(now);
+        let (Some((journal, _)), Some(writer)) = (self.journal(), &mut self.writer) else {
+            return Ok(());
+        };
+        let (running, has_time) = match &self.recorder {
+            Some(recorder) => (Some((self.id, recorder.cut_until())), recorder.is_idle),
+            _ => (None, true),
+        };
+        writer.outgoing.release_credit(view.clock.saved);
+        if self.turns.is_held(now) {
+            return Ok(());
+        }
+        let (sent_until, time_now) = (writer.until(), self.clock.time_at(now.uptime));
+        // Late alerts are better than a full spool, or a stop that takes long.
+        let (is_full, is_filling) = (self.spool.is_full(), self.spool.is_filling_after(sent_until));
+        let may_hold = !self.departure.is_stopped() && !is_filling;
+        self.shipping.admission.follow_spool(is_full, is_filling);
+        let holds_back = |admission: &mut Admission, culler: &Culler, writer: &Writer| {
+            let waited = Duration::from_nanos(time_now.saturating_sub(writer.until()));
+            may_hold
+                && admission.holds_back(
+                    now,
+                    view,
+                    &writer.outgoing,
+                    waited,
+                    culler.suspects_flood(),
+                )
+        };
+        let (spool, known_rules) = (&mut self.spool, self.recording.known_rules());
+        let mut held = Holdings { spool, running, map: &view.map, known_rules };
+        let &Line { mark, ref streams, .. } = self.stream.line();
+        // The source began with frames that it cannot date, and a standby may have them.
+        let begins_late = mark == 0 && held.spool.undated_frames() > 0;
+        if begins_late && !self.contact.have_others_come(now) {
+            return Ok(());
+        }
+        let mark = mark.max(begins_late.into());
+        let have_joined =
+            self.turns.has_just_opened() || self.contact.have_others_come(now) || mark == 0;
+        let others = Others {
+            lack: &|gap| have_joined && streams.may_pass(self.id, gap, mark),
+            may_fill: &|from, flaw| fillers.may_fill(from, flaw),
+        };
+        while held.spool.is_listed()
+            && !self.turns.makes_way()
+            // Memory that was full at control's last word may not be by now.
+            && (is_in_touch || !view.clock.pressure.is_memory_full())
+            && let gives_way = (is_full && admission::must_make_way(view, &writer.outgoing))
+            && (gives_way || admission::may_send(view, &writer.outgoing))
+            && !holds_back(&mut self.shipping.admission, &self.shipping.culler, writer)
+            && let Some(chunk) =
+                writer.next(&mut held, others).map_err(|error| error.to_string())?
+        {
+            let is_informed = is_in_touch && !self.shipping.admission.is_stale(now);
+            let quota = self.shipping.admission.quota().filter(|_| is_informed);
+            let mut means = self.shipping.admission.means(view);
+            means.is_short_of_time &= is_informed;
+            let allowance = Allowance { quota, means, shape: &view.map.shape, running };
+            let accepted = chunk.batch.accepted;
+            let chunk = self.shipping.culler.apply(chunk, allowance).map_err(crate::other)?;
+            self.shipping.refused_frames += accepted - chunk.batch.accepted;
+            // Nothing narrower has kept this backlog within the memory.
+            let lacks_memory = Pressure::affordable(view.clock.pressure.memory_share, false) == 0.0;
+            let mut chunk =
+                if lacks_memory || gives_way { chunk.refuse_all_for_memory() } else { chunk };
+            self.shipping.undated.count(held.spool, streams.home, self.clock.boot(), &mut chunk);
+            if chunk.tap.mark.port == self.stream.seat().port {
+                chunk.tap.mark.lags = self.mirrors.lags();
+            }
+            let shown = self.shipping.observer.as_ref().map(|_| chunk.clone());
+            let batch = writer.send(now, chunk);
+            if let Some((observe, chunk)) = self.shipping.observer.as_mut().zip(shown) {
+                observe(Shipment::of(writer, batch, &chunk));
+            }
+            // A backlog must not keep the ring waiting.
+            if !has_time {
+                break;
+            }
+        }
+        self.shipping.is_held_back =
+            holds_back(&mut self.shipping.admission, &self.shipping.culler, writer);
+        for (its, end) in writer.useless.drain(..) {
+            self.spool.discard(|capture, chunk| capture == its && chunk.until <= end);
+        }
+        writer.outgoing.send(journal, &mut self.calls);
+        if writer.until() > sent_until || writer.is_seeking() {
+            self.count_unsent();
+        }
+        Ok(())
+    }
+
+    /// It is counted afresh, since a takeover passes over frames without sending them.
+    pub(super) fn count_unsent(&mut self) {
+        let unsent = self.writer.iter().flat_map(|writer| self.spool.after(writer.until()));
+        self.shipping.unsent_frames = unsent.map(|chunk| chunk.accepted).sum();
+    }
+}
