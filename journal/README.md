@@ -32,6 +32,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [A ring that outlives its process](a-ring-that-outlives-its-process.md)
 - [A jump that few frames confirm](unconfirmed-jumps.md)
 - [Searches for open tunnels](searches-for-open-tunnels.md)
+- [Wrapped tries count for both pairs](wrapped-tries.md)
 
 ## Ingress
 - [The journal's encoding, and reading it back](batch-encoding.md)

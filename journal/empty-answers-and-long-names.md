@@ -23,3 +23,6 @@ in more bytes than a hash has. With that family's region fixed, none is left. Fo
 
 To spare every cut name of that length would have lost a tunnel with one label of 60 bytes. A cut label of that length with no hyphen is still named, though a provider may have handed it out.
 The capture that showed the fault was not to hand, so these families are a guess at it.
+
+Twelve more families were later tried over both IP versions, with three sizes of EDNS and at nine cuts: 324 cases, each against its uncut names. Eleven raise nothing more. The twelfth, an IPFS gateway's label of 59 bytes,
+is named if 41 to 73 bytes show. Up to its suffix it equals the first tunnel of the test, so it stays.

@@ -28,7 +28,13 @@ There the zeros stay a first copy, and the conflict is raised as before.
 | The probe of DNS turns down a length of 0 | It did not, so two zeros won over a query. |
 | The conflict will be raised by the comparison of copies | None are compared before a protocol shows, so such junk is named at once. |
 
-**Left.** A line of at most 26 bytes over zeros is a conflict only if its sender goes on without acknowledging anything new. A client that pipelines can time that, and so give a reader one command more than its server has.
-Where a first message has under about 16 bytes, is on no usual port, and two zeros before it could begin a length, the zeros win as before.
+## Two remainders, ended later
+**A short start.** Two zeros and up to two more bytes may be the start of SMB, and one letter and a zero that of MySQL, so the zeros won over a first segment of that size, and over every keystroke before a protocol showed.
+Now the other bytes are read, and the stream with the zeros is kept as a *rival*, which is probed as it grows. It is a conflict only if a probe comes to know it.
+**Wrong guess:** that one rival of eight bytes would do. Each padded keystroke needs its own, and MySQL's probe wants over 30 bytes. The test cuts the first segment of every recorded dialogue, and pads it.
+Zeros inside a binary message that is sent a byte at a time still stand, since its server could use them at any place.
+
+**A line behind another command.** A client could acknowledge an earlier command's reply, so that its line over zeros seemed answered, and the reader stayed one command ahead. The reader knows whether a command still waits.
+If one does as the client goes on, the pairing is now in doubt, which names nobody.
 
 **Cost.** One comparison of the length for each segment that is read. VNC's success is dated by the next segment, which acknowledges it.

@@ -30,4 +30,4 @@ So this time each group got one design, and the guess was deleted. [The checks t
 
 ## What the designs cost
 Three of them brought smaller faults of their own, which the README lists. Thinning with no memory lets a client hide some tries that the old reference read, though no longer from the cluster alone.
-A search for open tunnels looks like a host's mirror of itself. And a cut in time is exact only for frames that neither mirror holds up for over 25 ms.
+A search for open tunnels looked like a host's mirror of itself, [until both pairs counted](wrapped-tries.md). And a cut in time is exact only for frames that neither mirror holds up for over 25 ms.

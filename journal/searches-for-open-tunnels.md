@@ -1,3 +1,5 @@
+Replaced by [Wrapped tries](wrapped-tries.md).
+
 # Searches for open tunnels
 
 ## The problem

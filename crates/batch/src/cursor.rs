@@ -1,7 +1,7 @@
 use std::hint::select_unpredictable;
 
 use bytes::Bytes;
-use seine_model::{Addr, Body, Fragment, Packet, Stamp, Time};
+use seine_model::{Addr, Body, Fragment, Packet, Stamp, Time, Wrapper};
 
 use crate::body::{self, StoredPayload};
 use crate::format::{self, CLASSES, CLASSES_V1, Class, Ends, Fields, SliceError, Sum, extra, kind};
@@ -280,6 +280,16 @@ fn read_extras(fields: &mut Fields, packet: &mut Packet) -> Option<()> {
     }
     if extras & extra::SEEN != 0 {
         packet.seen_bytes = Some(u16::from_le_bytes(fields.array()?));
+    }
+    if extras & extra::WRAPPER != 0 {
+        let [proto, low, high, is_wide] = fields.array()?;
+        let mut end = || match is_wide {
+            0 => fields.array().map(u32::from_le_bytes).map(Addr::v4),
+            _ => fields.array().map(u128::from_le_bytes).map(Addr),
+        };
+        let port = u16::from_le_bytes([low, high]);
+        packet.wrapper = Wrapper { sender: end()?, receiver: end()?, port, proto };
+        packet.wrapper.is_some().then_some(())?;
     }
     Some(())
 }

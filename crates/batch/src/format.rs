@@ -6,7 +6,8 @@
 //! stamp  = 2 to 4 bytes: ticks << 4 | tie << 2 | (width - 2), then [varint tie]
 //!        | FULL_STAMP time:u64 varint tie
 //! tuple  = low address, high address, their ports: 12 bytes, or 36 with WIDE
-//! extras = bits [varint zone] [id:u32 offset:u16] [varint len] [seen:u16]
+//! extras = bits [varint zone] [id:u32 offset:u16] [varint len] [seen:u16] [wrapper]
+//! wrapper = proto port:u16 is_wide sender receiver, of 4 or 16 bytes each
 //! ```
 //!
 //! Ticks count from the record before. They are microseconds if the last full stamp was a whole
@@ -60,6 +61,7 @@ pub(crate) mod extra {
     pub const DATA: u8 = 1 << 5;
     /// See `Packet::seen_bytes`.
     pub const SEEN: u8 = 1 << 6;
+    pub const WRAPPER: u8 = 1 << 7;
 }
 
 /// All that most packets need beside their tuple.

@@ -243,7 +243,7 @@ impl Unpacked {
         let packet = &record.packet;
         if !record.has_packet {
             *sum += record.sum();
-        } else if packet.zone != 0 || packet.fragment.is_some() {
+        } else if packet.zone != 0 || packet.fragment.is_some() || packet.wrapper.is_some() {
             *sum += record.sum();
             self.odd.push((self.burst.arrivals.len(), record));
             self.burst.arrivals.push(Arrival { series: u32::MAX, ..Arrival::default() });
@@ -333,10 +333,9 @@ impl Unpacked {
         let mut odd = std::mem::take(&mut self.odd);
         for (at, record) in odd.drain(..) {
             let body = self.body_of(&record);
-            self.burst.arrivals[at] = self.burst.arrival_for(&record.packet, body, 0);
-            self.burst
-                .fragments
-                .extend(record.packet.fragment.map(|fragment| (at as u32, fragment)));
+            let mut arrival = self.burst.arrival_for(&record.packet, body, 0);
+            self.burst.set_apart((at as u32, &mut arrival), &record.packet);
+            self.burst.arrivals[at] = arrival;
         }
         self.odd = odd;
         sum

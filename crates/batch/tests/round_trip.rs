@@ -91,7 +91,8 @@ fn unpack(slice: &[u8], span: u64) -> Result<(Vec<Frame>, Sum), SliceError> {
             }
             let payload = packet.payload.to_vec();
             let fragment = burst.fragments.iter().find(|part| part.0 == at).map(|part| part.1);
-            let packet = Packet { fragment, ..packet };
+            let wrapper = burst.wrapper_of(at).unwrap_or_default();
+            let packet = Packet { fragment, wrapper, ..packet };
             let tcp_header = match packet.tcp_header {
                 TcpHeader::Decoded { ack, window, urgent, checksum, sum } => {
                     TcpHeader::Decoded { ack, window, urgent, checksum, sum }
@@ -177,6 +178,10 @@ prop_compose! {
     ) -> (Packet<'static>, Vec<u8>) {
         let packet = Packet {
             src, dst, src_port, dst_port, proto, flags, zone, ttl,
+            wrapper: match seq % 8 {
+                0 => seine_model::Wrapper { sender: dst, receiver: src, port: src_port, proto },
+                _ => seine_model::Wrapper::NONE,
+            },
             fingerprint: seine_model::Fingerprint(seq as u16),
             birthmark: seine_model::Birthmark { ip_id: ttl.into(), clocks: seq as u16 },
             tcp_header: TcpHeader::Raw(b"ports seq.ack.offsumurg"),

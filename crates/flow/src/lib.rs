@@ -33,6 +33,7 @@ mod table;
 mod tcp;
 mod timers;
 mod turns;
+mod wrapped;
 
 pub use config::{Config, Subscribers};
 pub use counts::{Counts, Handshakes};

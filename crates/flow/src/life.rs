@@ -3,7 +3,7 @@
 //! What a packet does is a function of the flow's state and a few bits of the packet. It touches
 //! nothing but that state, and leaves the rest to its caller, so its results can be [kept](crate::steps).
 
-use seine_model::{EventData, EventKind, Packet, Time, proto, sctp, tcp};
+use seine_model::{EventData, EventKind, Time, proto, sctp, tcp};
 
 use crate::flow::{Flow, Segment, bit, of};
 use crate::key::Side;
@@ -221,11 +221,6 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
         match segment {
             Some(Segment::SynAck) => self.event(client, EventData::AttemptAnswered {}),
             Some(Segment::Stray) => self.event(sender, EventData::StraySegment { flags }),
-            None if flags == Packet::TUNNEL_PROBE
-                && !matches!(proto, proto::ICMP | proto::ICMPV6 | proto::SCTP) =>
-            {
-                self.event(sender, EventData::TunnelProbed {});
-            }
             _ => {}
         }
         if self.config.wants_contacts() {

@@ -51,6 +51,7 @@ pub struct Turn {
     pub case: Case,
     pub arrival: u32,
     pub has_body: bool,
+    pub is_wrapped: bool,
     /// Whether it must move its flow on, beside being read.
     pub is_stirred: bool,
 }
@@ -153,6 +154,7 @@ impl Plan {
                 case: Case::new(&series[own], arrival.marks),
                 arrival: at,
                 has_body: arrival.has(mark::BODY),
+                is_wrapped: arrival.has(mark::WRAPPED),
                 is_stirred: wanted[own] & mark::SENDERS != 0,
             }
         }));
@@ -193,7 +195,8 @@ impl Plan {
                 continue;
             }
             let is_tcp = series.proto == proto::TCP;
-            let control = series.marks & select_unpredictable(is_tcp, CONTROL.into(), 0);
+            let control = series.marks
+                & (mark::TURNS_ROUND | select_unpredictable(is_tcp, CONTROL.into(), 0));
             let flaws = (flow.state & (UNSETTLED | senders) ^ senders) | control | never;
             let idle = idle[usize::from(is_tcp)];
             let deadline = series.last.wrapping_add(idle);

@@ -109,6 +109,7 @@ impl Flows {
                 put(out, &SavedTimer { sender, serial, purpose, age, source, tie });
             }
         }
+        put(out, &self.timers.wrappers);
         put(out, &self.fragments);
     }
 
@@ -152,6 +153,9 @@ impl Flows {
                 };
                 flows.timers.set(delay, timer);
             }
+        }
+        if input.version >= 8 {
+            flows.timers.wrappers = input.value()?;
         }
         Ok(flows)
     }

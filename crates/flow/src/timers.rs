@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use seine_model::{Endpoints, Moment, Stamp, Time, prefetch, prefetch_whole};
+use seine_model::{Endpoints, Moment, Stamp, Time, Wrapper, prefetch, prefetch_whole};
 use serde::{Deserialize, Serialize};
 
 use crate::key::Side;
@@ -31,6 +31,8 @@ pub enum Purpose {
     Copies,
     /// Stops waiting for a handshake that its segments may have overtaken.
     Handshake,
+    /// Reports the next of [`Timers::wrappers`], unless its try has come to something.
+    Wrapper,
 }
 
 impl Purpose {
@@ -70,6 +72,8 @@ impl Queue {
 #[derive(Default)]
 pub struct Timers {
     queues: Vec<Queue>,
+    /// One for each timer of [`Purpose::Wrapper`], which all have one delay.
+    pub wrappers: VecDeque<Wrapper>,
 }
 
 impl Timers {
@@ -161,6 +165,7 @@ impl Timers {
 
     /// Gives back the memory of a flood that has passed.
     pub fn trim(&mut self) {
+        self.wrappers.shrink_to(2 * self.wrappers.len());
         self.queues.retain(|queue| !queue.timers.is_empty());
         if self.queues.is_empty() {
             self.queues = Vec::new();
@@ -173,6 +178,7 @@ impl Timers {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.queues.iter().map(|queue| queue.timers.capacity() * size_of::<Timer>()).sum()
+        let timers = self.queues.iter().map(|queue| queue.timers.capacity());
+        timers.sum::<usize>() * size_of::<Timer>() + self.wrappers.capacity() * size_of::<Wrapper>()
     }
 }

@@ -20,7 +20,7 @@ use crate::steps::Case;
 use crate::tcp::Connections;
 use crate::tcp::Wait;
 use crate::timers::{Purpose, Timer, Timers};
-use crate::{Config, Counts, Handshakes, Ranking, contact, datagrams};
+use crate::{Config, Counts, Handshakes, Ranking, contact, datagrams, wrapped};
 
 /// As [`History::note`](crate::history::History::note).
 type Notes<'a> = dyn FnMut(&Endpoints, Time, u64, Option<(u8, Time)>) -> Option<u8> + 'a;
@@ -145,6 +145,9 @@ impl<'a> Turns<'a> {
             {
                 self.repeat(flow, &burst.arrivals[turn.arrival as usize]);
             }
+            if turn.is_wrapped {
+                self.take_wrapper(flow, turn.arrival, Step { case, state, effects, deadline });
+            }
             if has_body | (effects & effect::RARE != 0) {
                 let arrival = &burst.arrivals[turn.arrival as usize];
                 self.take(flow, arrival, Step { case, state, effects, deadline });
@@ -202,6 +205,35 @@ impl<'a> Turns<'a> {
             is_unasked: false,
             data: EventData::FlowRepeated { answered: flow.has(of(!sender(arrival), bit::SENT)) },
         });
+    }
+
+    /// Takes a try in a tunnel, before its step. A search may wrap one inner flow for all its targets.
+    #[inline(never)]
+    fn take_wrapper(&mut self, old: &Flow, at: u32, step: Step) {
+        let arrival = &self.burst.arrivals[at as usize];
+        let (starts, turns_round) = (step.has(effect::STARTS), arrival.has(mark::TURNS_ROUND));
+        let is_open = starts || turns_round && !wrapped::has_come_to_something(step.state);
+        let Some(wrapper) = is_open.then(|| self.burst.wrapper_of(at)).flatten() else { return };
+        let (ends, now) = (&self.burst.ends(arrival.series), arrival.time);
+        if turns_round
+            && (self.notes)(ends, now, wrapped::name(&wrapper), Some(wrapped::NOTE)).is_some()
+            && !starts
+        {
+            return;
+        }
+        let replaced = (old.deadline > now).then_some(old.serial);
+        let flow = Flow { serial: if starts { serial(now, replaced) } else { old.serial }, ..*old };
+        (self.emit)(&mut Event {
+            moment: Moment::of_packet(arrival.stamp()),
+            endpoints: Ends(ends).endpoints(sender(arrival)),
+            flow_serial: flow.serial,
+            is_unasked: false,
+            data: wrapped::tried(&wrapper, turns_round),
+        });
+        if self.config.wants(EventKind::TunnelProbed) {
+            self.timers.wrappers.push_back(wrapper);
+            self.set_timer(&flow, (ends, arrival), Purpose::Wrapper, wrapped::PATIENCE);
+        }
     }
 
     /// Takes a packet that does more than change a state and a deadline.
@@ -358,6 +390,19 @@ impl<'a> Turns<'a> {
                     flow_serial,
                     is_unasked: false,
                     data,
+                });
+            }
+            Purpose::Wrapper => {
+                let is_vain = flow.deadline < *time || !wrapped::has_come_to_something(flow.state);
+                let Some(wrapper) = self.timers.wrappers.pop_front().filter(|_| is_vain) else {
+                    return;
+                };
+                return (self.emit)(&mut Event {
+                    moment,
+                    endpoints: wrapper.ends(ends.zone),
+                    flow_serial,
+                    is_unasked: false,
+                    data: wrapped::probed(&wrapper, &key.endpoints(sender)),
                 });
             }
             _ if is_stale => return,

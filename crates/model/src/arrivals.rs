@@ -4,7 +4,7 @@ use std::hint::select_unpredictable;
 
 use crate::{
     Addr, Birthmark, Endpoints, Fingerprint, Fragment, Narrow, Packet, Route, Stamp, TcpHeader,
-    Time, Tuple, Wide,
+    Time, Tuple, Wide, Wrapper,
 };
 
 /// The packets of a short span of time. They come source by source, in the order of the sources'
@@ -18,6 +18,8 @@ pub struct Burst {
     pub wide: Vec<(Wide, u32)>,
     /// The arrivals that are fragments. Each has a body, and a series of its own.
     pub fragments: Vec<(u32, Fragment)>,
+    /// Those of the arrivals with [`mark::WRAPPED`], in their order.
+    pub wrappers: Vec<(u32, Wrapper)>,
 }
 
 /// Some packets with one tuple. A flow may have several series in a burst.
@@ -64,6 +66,10 @@ pub mod mark {
     pub const BODY: u16 = 1 << 11;
     /// Its body may matter even to a flow that nothing reads so far.
     pub const TELLING: u16 = 1 << 12;
+    /// It has a [`Wrapper`](crate::Wrapper).
+    pub const WRAPPED: u16 = 1 << 13;
+    /// See [`Wrapper::turns_round`](crate::Wrapper::turns_round).
+    pub const TURNS_ROUND: u16 = 1 << 14;
 }
 
 /// The fields of a packet that only its readers need.
@@ -164,6 +170,7 @@ impl Arrival {
             tcp_header,
             birthmark,
             route,
+            wrapper: Wrapper::NONE,
             is_header_only,
             is_thinned,
             len,
@@ -269,18 +276,38 @@ impl Burst {
 
     #[inline(always)]
     pub fn push(&mut self, packet: &Packet, body: Option<u32>, without: u16) {
-        if let Some(fragment) = packet.fragment {
-            self.fragments.push((self.arrivals.len() as u32, fragment));
+        let mut arrival = self.arrival_for(packet, body, without);
+        if packet.fragment.is_some() | packet.wrapper.is_some() {
+            self.set_apart((self.arrivals.len() as u32, &mut arrival), packet);
         }
-        let arrival = self.arrival_for(packet, body, without);
         self.arrivals.push(arrival);
+    }
+
+    /// Lists a packet's fragment or wrapper, for the arrival with this index.
+    #[inline(always)]
+    pub fn set_apart(&mut self, (at, arrival): (u32, &mut Arrival), packet: &Packet) {
+        self.fragments.extend(packet.fragment.map(|fragment| (at, fragment)));
+        if packet.wrapper.is_some() {
+            let turns_round = packet.wrapper.turns_round(packet.src, packet.dst);
+            arrival.marks |= mark::WRAPPED | (u16::from(turns_round) * mark::TURNS_ROUND);
+            self.series[arrival.series as usize].add(arrival);
+            self.wrappers.push((at, packet.wrapper));
+        }
+    }
+
+    pub fn wrapper_of(&self, arrival: u32) -> Option<Wrapper> {
+        let at = self.wrappers.binary_search_by_key(&arrival, |it| it.0).ok()?;
+        Some(self.wrappers[at].1)
     }
 
     /// Adds some arrivals of another burst.
     pub fn extend(&mut self, other: &Self, arrivals: std::ops::Range<usize>) {
-        let own = other.fragments.iter().filter(|(at, _)| arrivals.contains(&(*at as usize)));
-        let moved = |at| at - arrivals.start as u32 + self.arrivals.len() as u32;
-        self.fragments.extend(own.map(|&(at, fragment)| (moved(at), fragment)));
+        let moved = |at: u32| {
+            let nth = (at as usize).checked_sub(arrivals.start).filter(|&it| it < arrivals.len());
+            nth.map(|nth| (nth + self.arrivals.len()) as u32)
+        };
+        self.fragments.extend(other.fragments.iter().filter_map(|it| Some((moved(it.0)?, it.1))));
+        self.wrappers.extend(other.wrappers.iter().filter_map(|it| Some((moved(it.0)?, it.1))));
         for arrival in &other.arrivals[arrivals] {
             let series = self.series_for(self.series.len(), &other.ends(arrival.series));
             let arrival = self.alone(series, *arrival);
@@ -304,5 +331,6 @@ impl Burst {
         self.narrow.clear();
         self.wide.clear();
         self.fragments.clear();
+        self.wrappers.clear();
     }
 }

@@ -158,7 +158,10 @@ declare_events! {
     FlowJoined "flow_joined" "the first packet of a flow's second side, except in TCP. Its sender is the client." { flags: u8 }
     ContactWithheld "contact_withheld" "a `contact_missed` that is no repeat is withheld because frames of its pair may be lost" {}
     FlowRepeated "flow_repeated" "a UDP flow goes on, at most once in each 4.3 s of its age. The packet's sender is the client." { answered: bool = "if both sides have sent" }
-    TunnelProbed "tunnel_probed" "a flow starts with a tunnel's packet that its receiver would send back, or as its own" {}
+    TunnelProbed "tunnel_probed" "a `try_wrapped` has had no answer for 1 s. The client is the tunnel's sender, and the server its receiver." {
+        turns_round: bool,
+        destination: u32 = "a number for the inner packet's",
+    }
     GroupAsked "group_asked" "a request of DHCP, or one of NetBIOS, mDNS or SSDP to a whole link" {
         ticket: u32 = "a number that its answers have too",
     }
@@ -168,9 +171,19 @@ declare_events! {
     }
     NoticeSent "notice_sent" "a message goes to the port of GTP or PFCP that they never answer" {}
     UdpMessage "udp_message" "a datagram's first bytes say that it is a request or an answer. The asker is the client." { is_answer: bool }
+    TryWrapped "try_wrapped" "a SYN, a ping or a UDP request comes in a tunnel, and starts a flow or turns round. Its sender is the client." {
+        turns_round: bool = "if the tunnel's receiver would send it back, or as its own",
+        tunnel_sender: u32 = "a number for that address",
+        tunnel_receiver: u32,
+    }
 }
 
 impl EventKind {
+    /// Whether it happens on the shard of its own two addresses.
+    pub fn stays_with_its_pair(self) -> bool {
+        self != Self::TunnelProbed
+    }
+
     /// How long after such an event [`Self::AnswerDue`] follows.
     #[inline(always)]
     pub fn patience(self) -> Option<Time> {

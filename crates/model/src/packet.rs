@@ -1,4 +1,4 @@
-use crate::{Addr, Birthmark, Fingerprint, Route, Stamp, TcpHeader};
+use crate::{Addr, Birthmark, Fingerprint, Route, Stamp, TcpHeader, Wrapper};
 
 /// IP protocol numbers.
 pub mod proto {
@@ -41,7 +41,7 @@ pub struct Packet<'a> {
     /// Both ports are 0 in a fragment and in a protocol without ports.
     pub src_port: u16,
     pub dst_port: u16,
-    /// TCP's flags, ICMP's type, or the type of SCTP's first chunk. In any other, 0 or [`Self::TUNNEL_PROBE`].
+    /// TCP's flags, ICMP's type, or the type of SCTP's first chunk. In any other, 0.
     pub flags: u8,
     pub seq: u32,
     /// The time to live, or IPv6's hop limit.
@@ -50,6 +50,8 @@ pub struct Packet<'a> {
     /// What a raw header shows of it is left to [`Self::whole_birthmark`].
     pub birthmark: Birthmark,
     pub route: Route,
+    /// Only a packet that may open a try has one.
+    pub wrapper: Wrapper,
     /// Whether ingress left out all that only readers need: `seq`, `ttl`, `tcp_header`, `birthmark`, `route` and
     /// `payload`. Unless a rule reads lengths, `len` is then 0, or 1 for a TCP segment with data.
     pub is_header_only: bool,
@@ -63,11 +65,6 @@ pub struct Packet<'a> {
     pub fingerprint: Fingerprint,
     /// For one that a tunnel has fragmented: so much of its payload came before, as a cut packet.
     pub seen_bytes: Option<u16>,
-}
-
-impl Packet<'_> {
-    /// It is a tunnel's, and was left wrapped since it searches for open ones.
-    pub const TUNNEL_PROBE: u8 = 1;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

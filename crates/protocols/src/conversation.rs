@@ -497,6 +497,15 @@ impl Conversation {
             || self.holds_try(&zeroed) && !self.holds_try(bytes)
     }
 
+    /// The client's first bytes so far, while they have shown no protocol and none reads them.
+    pub fn unclaimed_start(&self) -> Option<&[u8]> {
+        let is_own = |each: &Attached| each.left[1] > 0 && !each.reader.get().reads_sizes();
+        let so_far = self.undecided[1].as_ref().map(|it| &it.0[..]);
+        so_far
+            .or(self.awaits_start(true).then_some(&[]))
+            .filter(|_| !self.readers.iter().any(is_own))
+    }
+
     /// Whether the server's next bytes would refuse a login. It says no if they are dear to try out.
     pub fn would_refuse(&self, readers: &Readers, bytes: &[u8], context: Context) -> bool {
         let mut refuses = false;
@@ -586,6 +595,15 @@ impl Conversation {
     /// Says that the commands which wait may have been answered before they were read.
     pub fn drop_commands(&mut self) {
         self.readers.iter_mut().for_each(|attached| attached.reader.get_mut().drop_commands());
+    }
+
+    /// Says that some of the commands which wait may never have reached the server.
+    pub fn doubt_commands(&mut self) {
+        for reader in self.readers.iter_mut().map(|attached| attached.reader.get_mut()) {
+            if reader.pairing().is_some_and(|pairing| pairing.awaits_reply()) {
+                reader.drop_commands();
+            }
+        }
     }
 
     /// Says that what a direction's readers have had lately was junk.

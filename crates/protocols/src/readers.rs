@@ -222,6 +222,15 @@ impl Readers {
             .any(|(_, answer)| answer > Probe::More)
     }
 
+    /// Whether a client's stream that starts so is of some protocol, or `None` while that is open.
+    pub fn judge_start(&self, bytes: &[u8]) -> Option<bool> {
+        let answers = self.probe(0, Segment { bytes, from_client: true, is_start: true });
+        match answers.map(|(_, answer)| answer).max() {
+            Some(Probe::More) => None,
+            best => Some(best.is_some()),
+        }
+    }
+
     /// Starts reading a TCP flow.
     pub fn open(&self, server_port: u16) -> Conversation {
         Conversation::new(server_port, self.on_port(server_port), self.has_patterns(server_port))

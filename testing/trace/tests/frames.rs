@@ -69,9 +69,11 @@ fn packets(options: &str) -> Vec<(Packet<'static>, Vec<u8>)> {
         if let seine_model::TcpHeader::Decoded { sum, .. } = &mut tcp_header {
             *sum = 0;
         }
-        let route = seine_model::Route::DIRECT;
-        packets
-            .push((Packet { payload: &[], tcp_header, route, ..*packet }, packet.payload.to_vec()));
+        let (route, wrapper) = Default::default();
+        packets.push((
+            Packet { payload: &[], tcp_header, route, wrapper, ..*packet },
+            packet.payload.to_vec(),
+        ));
     });
     packets
 }

@@ -9,7 +9,7 @@ mod udp;
 
 use std::net::{IpAddr, Ipv4Addr};
 
-use seine_model::{Addr, Packet, Route, TcpHeader, proto};
+use seine_model::{Addr, Packet, Route, TcpHeader, Wrapper, proto};
 
 use super::link_layer::{self, ether};
 use super::{Rest, guess, ip, transport};
@@ -151,43 +151,38 @@ pub fn innermost<'a>(
     zones: Zones,
     depth: &mut u8,
 ) -> Result<Packet<'a>, Undecoded> {
-    let mut softwire = None;
+    let (mut softwire, mut wrapper) = (None, Wrapper::NONE);
     while packet.fragment.is_none() {
         packet = transport::parse(packet)?;
-        let inner = match open(&packet, zones) {
-            Some(Ok((inner, is_framed))) if probe::is_one(&packet, &inner, is_framed, zones) => {
-                packet.flags = Packet::TUNNEL_PROBE;
-                None
-            }
-            opened => opened,
-        };
-        let Some(inner) = inner else {
+        let Some(inner) = open(&packet, zones) else {
             packet.route = packet.route.ended();
             break;
         };
         let is_softwire = packet.proto == IPV4_IN_IP && !packet.src.is_v4();
         softwire = is_softwire.then_some([packet.src, packet.dst]);
+        wrapper = probe::wrapper(&packet, zones);
         *depth += 1;
         if *depth > MAX_DEPTH {
             return Err(Undecoded::TunnelsTooDeep);
         }
-        let (route, inner) = (packet.route.through(packet.src, packet.dst), inner?.0);
+        let (route, inner) = (packet.route.through(packet.src, packet.dst), inner?);
         let route = if inner.route == Route::DIRECT { route } else { route.redirected() };
         packet = Packet { route, ..inner };
+    }
+    if wrapper.is_some() && probe::may_be_one(&packet, &wrapper) {
+        packet.wrapper = wrapper;
     }
     Ok(softwire.map_or(packet, |ends| name_home(packet, ends)))
 }
 
-/// What a packet carries, if it is a tunnel, and whether that is in an Ethernet frame. A port or protocol
+/// What a packet carries, if it is a tunnel. A port or protocol
 /// number is not enough for that: inside must be a well-formed IP header, or ARP or LLDP.
 #[inline(always)]
-fn open<'a>(outer: &Packet<'a>, zones: Zones) -> Option<Result<(Packet<'a>, bool), Undecoded>> {
+fn open<'a>(outer: &Packet<'a>, zones: Zones) -> Option<Result<Packet<'a>, Undecoded>> {
     let mut rest = Rest::of(outer);
     let kind = skip_header(outer, &mut rest, zones).ok()?;
     match link_layer::skip_links(kind, &mut rest, zones).ok()? {
-        ether::IPV4 | ether::IPV6 => {
-            ip::parse(rest).ok().map(|inner| Ok((inner, kind == ether::ETHERNET)))
-        }
+        ether::IPV4 | ether::IPV6 => ip::parse(rest).ok().map(Ok),
         ether::ARP | ether::LLDP => Some(Err(NotIp)),
         _ => None,
     }

@@ -1,27 +1,19 @@
-//! A search for open tunnels wraps a packet that each target would send back, or send as its own.
-//! The hosts inside have said nothing, so such a packet stays wrapped.
+//! Which packets keep their [`Wrapper`]: those that a search for open tunnels could have sent. Whether it
+//! has is for the rules to say, which know what else the tunnel's sender has done.
 
-use seine_model::{Addr, Packet, proto, tcp};
+use seine_model::{Packet, Wrapper, proto, tcp};
 
-use super::{ERM_PORT, GRE, JMIRROR_PORT, TZSP_PORT, gre};
+use super::{ECHO_REQUEST, ERM_PORT, GRE, JMIRROR_PORT, TZSP_PORT, gre};
 use crate::Zones;
 
-/// Its inner transport header is not read yet.
-#[inline(always)]
-pub fn is_one(outer: &Packet, inner: &Packet, is_framed: bool, zones: Zones) -> bool {
-    let (poses, returns) = (is_same_host(inner.src, outer.dst), is_same_host(inner.dst, outer.src));
-    (poses | returns) && weigh(outer, inner, [poses, returns, is_framed], zones)
-}
+const ECHO_REQUEST_V6: u8 = 128;
+/// Most of a tunnel's datagrams are a service's answers, or as long as this.
+const FULL_BYTES: u32 = 1200;
+const FIRST_CLIENT_PORT: u16 = 1024;
 
-/// A host may mirror its own traffic, its collector's included. Such mirrors carry frames, and have most
-/// to lose in TCP.
+/// No receiver sends on what a mirror's own encapsulation holds.
 #[inline(always)]
-fn weigh(
-    outer: &Packet,
-    inner: &Packet,
-    [poses, returns, is_framed]: [bool; 3],
-    zones: Zones,
-) -> bool {
+pub fn wrapper(outer: &Packet, zones: Zones) -> Wrapper {
     let is_mirror = match outer.proto {
         GRE => gre::is_erspan(outer.payload),
         proto::UDP => {
@@ -29,30 +21,22 @@ fn weigh(
         }
         _ => false,
     };
-    let is_syn =
-        inner.payload.get(13).is_some_and(|flags| flags & (tcp::SYN | tcp::ACK) == tcp::SYN);
+    let &Packet { src: sender, dst: receiver, dst_port: port, proto, .. } = outer;
+    if is_mirror { Wrapper::NONE } else { Wrapper { sender, receiver, port, proto } }
+}
+
+#[inline(always)]
+pub fn may_be_one(inner: &Packet, wrapper: &Wrapper) -> bool {
+    let turns_round = || wrapper.turns_round(inner.src, inner.dst);
+    let is_answer = inner.src_port < FIRST_CLIENT_PORT && inner.dst_port >= FIRST_CLIENT_PORT;
     match inner.proto {
-        _ if is_mirror || inner.fragment.is_some() => false,
         // Its sender speaks for itself, as in BFD's echoes or between two tunnels of one host.
-        _ if inner.src == outer.src => false,
-        proto::TCP => poses && is_syn && !is_framed,
-        proto::UDP | proto::ICMP | proto::ICMPV6 => poses || returns && !is_framed,
+        _ if inner.src == wrapper.sender || inner.fragment.is_some() => false,
+        proto::TCP => inner.flags & (tcp::SYN | tcp::ACK) == tcp::SYN,
+        proto::UDP => !is_answer && inner.len < FULL_BYTES || turns_round(),
+        proto::ICMP => inner.flags == ECHO_REQUEST || turns_round(),
+        proto::ICMPV6 => inner.flags == ECHO_REQUEST_V6 || turns_round(),
         // GRE's keep-alives turn round too.
         _ => false,
     }
-}
-
-#[inline(always)]
-fn is_same_host(one: Addr, other: Addr) -> bool {
-    match (one.is_v4(), other.is_v4()) {
-        (true, false) => holds(other, one.0 as u32),
-        (false, true) => holds(one, other.0 as u32),
-        _ => one == other,
-    }
-}
-
-/// 6to4 has the IPv4 address after its prefix. Mapped, translated and ISATAP addresses end in it.
-#[inline(always)]
-fn holds(v6: Addr, v4: u32) -> bool {
-    (v6.0 as u32 == v4) | (v6.0 >> 80 == 0x2002 << 32 | u128::from(v4))
 }

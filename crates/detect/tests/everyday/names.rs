@@ -176,3 +176,60 @@ fn a_tunnels_may_not() {
     let missed = cases.filter(|&(nth, snap)| long_names(tunnels[nth], 0, snap).is_empty());
     assert_eq!(Vec::from_iter(missed), []);
 }
+
+/// As [`long_names`], over either family, with a record of EDNS that has so many bytes of options.
+fn cut_queries(name: Name, (is_v6, options): (bool, Option<u8>), shown: usize) -> Vec<String> {
+    let (mut scene, rng) = (Scene::new(), &mut Rng::with_seed(2));
+    let [client, server] =
+        if is_v6 { ["2001:db8::1", "2001:db8::53"] } else { ["10.0.0.1", "192.0.2.53"] }.map(addr);
+    scene.snap_bytes = shown.saturating_add(if is_v6 { 61 } else { 41 });
+    for nth in 0..302 {
+        let name = if nth < 2 { "www.example.com".into() } else { name(rng) };
+        let (mut query, client) = (message((0x100, 0), &name, A), (client, 20_000 + nth as u16));
+        if let Some(len) = options {
+            query[11] = 1;
+            query.extend([0, 0, 41, 4, 208, 0, 0, 0, 0, 0, len].into_iter().chain(0..len));
+        }
+        scene.at(nth * 150, udp(client, (server, 53), &query));
+        scene.at(nth * 150 + 30, udp((server, 53), client, &message(RECORD, &name, A)));
+    }
+    scene.named()
+}
+
+fn uuid(rng: &mut Rng) -> String {
+    [8, 4, 4, 4, 12].map(|len| hex(rng, len)).join("-")
+}
+
+/// A snap length adds no alert to what the whole names raise.
+#[test]
+fn nor_do_other_honest_names_families_or_options_matter() {
+    let honest: [Name; 11] = [
+        |rng| format!("{}-{}.{}.elb.amazonaws.com", hex(rng, 32), rng.u32(..), region(rng)),
+        |rng| format!("{}-{}.elb.{}.amazonaws.com", hex(rng, 32), hex(rng, 16), region(rng)),
+        |rng| format!("{}.gr7.{}.eks.amazonaws.com", hex(rng, 32), region(rng)),
+        |rng| format!("{}.lambda-url.{}.on.aws", random(rng, BASE_36, 32), region(rng)),
+        |rng| format!("{}.privatelink.westeurope.inference.ml.azure.example", uuid(rng)),
+        |rng| format!("{}.profile.fra56-p{}.cloudfront.net", hex(rng, 33), rng.u8(..9)),
+        |rng| {
+            let ids = [13, 16].map(|len| random(rng, BASE_36, len));
+            format!("p4-{}-{}-{}-i1-v6exp3.v4.metric.gstatic.com", ids[0], ids[1], rng.u16(..))
+        },
+        |rng| Vec::from_iter((0..32).map(|_| hex(rng, 1))).join(".") + ".ip6.arpa",
+        |rng| format!("{}.malware.hash.cymru.com", hex(rng, 40)),
+        |rng| format!("{}.r2.cloudflarestorage.com", hex(rng, 32)),
+        |rng| {
+            let service = "checkout-frontend-canary.production-payments-europe.svc.cluster.local";
+            format!("pod-{}.{service}.{}.compute.internal", hex(rng, 10), region(rng))
+        },
+    ];
+    let mut named = Vec::new();
+    for (nth, name) in honest.into_iter().enumerate() {
+        for form in [(false, None), (true, Some(12)), (false, Some(40))] {
+            let whole = cut_queries(name, form, usize::MAX);
+            let cuts = [13, 33, 41, 45, 53, 63, 73, 85, 105].into_iter();
+            let worse = cuts.filter(|&shown| cut_queries(name, form, shown).len() > whole.len());
+            named.extend(worse.map(|shown| (nth, form, shown)));
+        }
+    }
+    assert_eq!(named, []);
+}

@@ -2,7 +2,8 @@
 
 use std::net::{IpAddr, Ipv6Addr};
 
-use seine_model::tcp::SYN;
+use seine_model::tcp::{ACK, SYN};
+use seine_rules::Tier;
 
 use crate::scene::{NOBODY, Scene, addr, after, ip, tcp, udp};
 
@@ -45,8 +46,17 @@ fn swept(
     tunnel: Tunnel,
     inner: impl Fn(IpAddr, IpAddr) -> Vec<u8>,
 ) -> Vec<String> {
+    swept_wide(40, [scanner, first], tunnel, inner)
+}
+
+fn swept_wide(
+    targets: u32,
+    [scanner, first]: [&str; 2],
+    tunnel: Tunnel,
+    inner: impl Fn(IpAddr, IpAddr) -> Vec<u8>,
+) -> Vec<String> {
     let mut scene = Scene::listing(&format!("{SCANNER}/32"));
-    for nth in 0..40 {
+    for nth in 0..targets {
         let (scanner, target) = (addr(scanner), after(addr(first), nth * 300));
         scene.at(nth * 10, tunnel(scanner, target, &inner(scanner, target)));
     }
@@ -69,14 +79,15 @@ fn in_any_tunnel_and_family() {
 
 #[test]
 fn with_any_probe_and_forged_source() {
-    let probes: [fn(IpAddr, IpAddr) -> Vec<u8>; 4] = [
+    let probes: [fn(IpAddr, IpAddr) -> Vec<u8>; 5] = [
+        |scanner, _| datagram(addr("192.0.2.99"), scanner),
         |scanner, target| ip(target, scanner, 1, &[8, 0, 0, 0, 0, 1, 0, 1]),
         |scanner, target| tcp((target, 45_000), (scanner, 80), (1, 0), SYN, b""),
         |scanner, target| datagram(after(target, 1), scanner),
         |scanner, target| datagram(target, after(scanner, 1)),
     ];
-    for probe in probes {
-        assert_eq!(swept([SCANNER, TARGETS], GRE, probe), ["tunnel_sweep 203.0.113.66"]);
+    for (probe, tunnel) in probes.into_iter().flat_map(|it| [(it, GRE), (it, VXLAN)]) {
+        assert_eq!(swept([SCANNER, TARGETS], tunnel, probe), ["tunnel_sweep 203.0.113.66"]);
     }
 }
 
@@ -110,9 +121,10 @@ fn a_hubs_keep_alives_and_traffic_are_no_search() {
 #[test]
 fn a_host_may_mirror_the_scan_that_it_gets() {
     let (host, collector, stranger) = (addr("10.0.0.5"), addr("10.0.0.9"), addr(SCANNER));
-    let by_tcp = [IN_IP, GRE, GRETAP, VXLAN, ERSPAN].map(|tunnel| (tunnel, stranger, true));
-    let others = [(VXLAN, collector, true), (VXLAN, stranger, false), (ERSPAN, collector, false)];
-    for (tunnel, scanner, is_tcp) in by_tcp.into_iter().chain(others) {
+    let ways = [(stranger, true), (stranger, false), (collector, true), (collector, false)];
+    let tunnels = [IN_IP, GRE, GRETAP, VXLAN, ERSPAN];
+    for (tunnel, (scanner, is_tcp)) in tunnels.into_iter().flat_map(|it| ways.map(|way| (it, way)))
+    {
         let mut scene = Scene::new();
         for port in 1..100 {
             let (from, to) = ((scanner, 45_000), (host, port));
@@ -129,4 +141,98 @@ fn tunnels_within_one_host_are_opened() {
     let (mut scene, host) = (Scene::listing(&format!("{SCANNER}/32")), addr("127.0.0.1"));
     let inner = VXLAN(host, host, &datagram(addr("10.0.0.5"), addr(SCANNER)));
     assert_eq!(scene.at(0, GRE(host, host, &inner)).named(), ["listed_contact 10.0.0.5"]);
+}
+
+#[test]
+fn a_host_that_mirrors_itself_is_seen_to_get_its_answers() {
+    let (host, collector) = (addr("10.0.0.5"), addr("10.0.0.9"));
+    for tunnel in [IN_IP, GRE, GRETAP, VXLAN] {
+        let mut scene = Scene::new();
+        for nth in 0..200 {
+            let (peer, ms) = (after(addr(TARGETS), nth), nth * 10);
+            let ping = |from, to, kind| ip(from, to, 1, &[kind, 0, 0, 0, 0, 1, 0, 1]);
+            let (own, other) = ((host, 45_000), (peer, 161));
+            let asked = [ping(host, peer, 8), udp(own, other, b"ask")];
+            let answered = [ping(peer, host, 0), udp(other, own, b"say")];
+            for (ms, packet) in [ms, ms, ms + 5, ms + 5].into_iter().zip([asked, answered].concat())
+            {
+                scene.at(ms, tunnel(host, collector, &packet));
+            }
+        }
+        assert_eq!(scene.named(), NOBODY);
+    }
+}
+
+/// An inner source that says nothing of the target.
+fn forged(target: IpAddr) -> IpAddr {
+    after(
+        addr("100.200.0.1"),
+        target.to_string().bytes().fold(0, |sum, it| (sum * 31 + u32::from(it)) % 60_013),
+    )
+}
+
+#[test]
+fn with_inner_addresses_that_are_unrelated() {
+    let probes: [fn(IpAddr, IpAddr) -> Vec<u8>; 2] = [
+        |_, target| datagram(forged(target), addr(SCANNER)),
+        |_, target| ip(forged(target), addr(SCANNER), 1, &[8, 0, 0, 0, 0, 1, 0, 1]),
+    ];
+    for hosts in [["192.0.2.66", TARGETS], ["2001:db8::66", "3fff::1"]] {
+        let sweep = format!("tunnel_sweep {}", hosts[0]);
+        for (probe, tunnel) in
+            probes.into_iter().flat_map(|it| [IN_IP, GRE, GTP, VXLAN].map(|by| (it, by)))
+        {
+            assert_eq!(swept_wide(200, hosts, tunnel, probe), [&*sweep]);
+        }
+        // A SYN is reported at once, so the first two are forged packets like any other.
+        let syn = |_, target| tcp((forged(target), 45_000), (addr(SCANNER), 80), (1, 0), SYN, b"");
+        let named = swept_wide(200, hosts, VXLAN, syn);
+        assert!(named.len() == 3 && named.contains(&sweep), "{named:?}");
+    }
+}
+
+#[test]
+fn a_balancer_or_a_hub_whose_tries_get_no_answer_is_no_search() {
+    let (sender, rng) = (addr("192.0.2.1"), &mut fastrand::Rng::with_seed(1));
+    for (is_hub, tunnels) in [(false, 100), (false, 1000), (true, 3000)] {
+        let mut scene = Scene::new();
+        for nth in 0..3000 {
+            let at = if tunnels == 1000 { rng.u32(..tunnels) } else { nth % tunnels };
+            let to = after(addr("10.128.0.1"), if is_hub { at } else { 0 });
+            let inner = udp((after(addr(TARGETS), nth * 300), 45_000), (to, 514), b"log");
+            scene.at(nth * 10, IN_IP(sender, after(addr("10.9.0.1"), at), &inner));
+        }
+        assert_eq!(scene.named(), NOBODY, "{tunnels}");
+    }
+}
+
+#[test]
+fn clients_that_reach_a_listed_address_behind_a_balancer_are_named() {
+    let (mut scene, listed) = (Scene::listing(&format!("{SCANNER}/32")), (addr(SCANNER), 4444));
+    for nth in 0..6 {
+        let (client, backend) = ((after(addr(TARGETS), nth), 45_000), after(addr("10.9.0.1"), nth));
+        let wrap = |packet: Vec<u8>| IN_IP(addr("192.0.2.1"), backend, &packet);
+        if nth % 2 == 0 {
+            scene.at(nth * 20, wrap(tcp(client, listed, (1, 0), SYN, b"")));
+            scene.at(nth * 20 + 5, tcp(listed, client, (7, 2), SYN | ACK, b""));
+            scene.at(nth * 20 + 9, wrap(tcp(client, listed, (2, 8), ACK, b"hello")));
+        } else {
+            scene.at(nth * 20, wrap(udp(client, listed, b"ask")));
+            scene.at(nth * 20 + 5, udp(listed, client, b"say"));
+        }
+    }
+    assert_eq!(scene.named(), [1, 2, 3, 4, 5, 6].map(|it| format!("listed_contact 198.18.0.{it}")));
+}
+
+/// They are reported by the shard of the inner hosts.
+#[test]
+fn a_tunnels_ends_are_no_pair_for_the_compiler() {
+    let mut rules = Scene::new().rules;
+    let own = "rule own { table seen[addr, addr]: counter within 1m
+        on tunnel_probed { seen[client, server].add() if seen[client, server].count >= 2 { alert client saying \"again\" } } }";
+    rules.files.push(("own.seine".into(), own.into()));
+    let mut tables = seine_rules::Program::compile(&rules).unwrap().explain();
+    tables.retain(|it| it.state != "fired");
+    let tiers = |rule| Vec::from_iter(tables.iter().filter(|it| it.rule == rule).map(|it| it.tier));
+    assert_eq!([tiers("tunnel_sweep"), tiers("own")].concat(), [Tier::Keyed; 5]);
 }

@@ -225,7 +225,8 @@ impl Connection {
         {
             return Some(Wait::brief(Header::of(from_client, packet).seq, limits));
         }
-        if from_client {
+        if from_client && self.oddities.is_some() {
+            self.follow_rivals(packet, reading);
             self.drop_early_data(packet);
         }
         self.admit(from_client, packet, reading).then_some(())?;
@@ -328,7 +329,10 @@ impl Connection {
             && self.audience.is_done()
             && !self.has_unread_start(false)
             && !self.has_unread_start(true)
-            && self.overtakers().is_none()
+            && self
+                .oddities
+                .as_ref()
+                .is_none_or(|odd| odd.overtakers.is_none() && !odd.padding.has_rival())
     }
 
     /// The memory that it holds, beside its audience's.

@@ -5,8 +5,10 @@
 //!
 //! Where other bytes take their place first, no number tells which the receiver took. The zeros give
 //! way only if it could have made no use of them. Otherwise they are a first copy like any other.
+//! If too few bytes have come to tell, they give way, and become a conflict once their use shows.
 
 use seine_model::{Packet, tcp};
+use seine_protocols::FILLER;
 use serde::{Deserialize, Serialize};
 
 use super::connection::{Connection, Reading};
@@ -17,6 +19,8 @@ use super::strays::Stray;
 
 /// Beyond this, the oldest is read.
 const MAX_WAITING: usize = 8;
+/// No probe sees more of a stream's first bytes.
+const RIVAL_BYTES: usize = 64;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Padding {
@@ -26,20 +30,28 @@ pub struct Padding {
     /// The end and the acknowledgement of a whole line that took their place. A server that has the zeros
     /// instead says nothing yet.
     line: Option<(u32, u32)>,
+    /// The client's first bytes as they are if the server took some zeros, while that may start a protocol.
+    rivals: Vec<Vec<Option<u8>>>,
 }
 
 impl Padding {
     #[inline]
     pub fn is_settled(&self) -> bool {
-        self.waiting.is_empty() && self.line.is_none()
+        self.waiting.is_empty() && self.line.is_none() && !self.has_rival()
+    }
+
+    #[inline]
+    pub fn has_rival(&self) -> bool {
+        !self.rivals.is_empty()
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.waiting.iter().map(Stray::memory_bytes).sum()
+        self.waiting.iter().map(Stray::memory_bytes).sum::<usize>()
+            + self.rivals.len() * size_of::<[Option<u8>; RIVAL_BYTES]>()
     }
 
     pub fn is_sound(&self) -> bool {
-        self.waiting.len() <= MAX_WAITING
+        self.waiting.len().max(self.rivals.len()) <= MAX_WAITING
     }
 }
 
@@ -122,9 +134,12 @@ impl Connection {
         if from_client
             && let Some(odd) = &mut self.oddities
             && let Some((_, ack)) = odd.padding.line.take_if(|line| distance(line.0, end) > 0)
-            && data.ack().is_none_or(|later| distance(ack, later) <= 0)
         {
-            self.accuse_if_proven(reading);
+            if data.ack().is_none_or(|later| distance(ack, later) <= 0) {
+                self.accuse_if_proven(reading);
+            }
+            // What it acknowledges may be an earlier command's reply.
+            self.audience.conversation.doubt_commands();
         }
         let is_within = |zeros: &Packet| zeros.seq.wrapping_sub(data.seq) < data.len;
         while let Some(zeros) = self.take_padding(from_client, is_within) {
@@ -138,7 +153,7 @@ impl Connection {
                     let rest = Stray::of(from_client, &part(&zeros, from, zeros.len));
                     return self.oddities().padding.waiting.push(rest);
                 }
-            } else if from_client && self.may_have_taken(&zeros, other, reading) {
+            } else if from_client && self.weighs_zeros(&zeros, other, reading) {
                 self.data(true, &zeros, reading);
                 // No copies are compared before a protocol shows, so nothing else would name this one.
                 let readers = reading.config.readers();
@@ -210,6 +225,49 @@ impl Connection {
             && !self.is_acknowledged(true, after_first)
             && other.iter().take(zeros.len as usize).any(|&byte| byte != 0)
             && self.may_have_taken(zeros, other, reading)
+    }
+
+    /// Whether the client's zeros stand against the `other` bytes. Leaves a rival where that is open.
+    fn weighs_zeros(&mut self, zeros: &Packet, other: &[u8], reading: &Reading) -> bool {
+        let so_far = self.audience.conversation.unclaimed_start().filter(|so_far| {
+            let origin = self.half(true).origin();
+            origin.is_some_and(|origin| distance(origin, zeros.seq) == so_far.len() as i64)
+        });
+        let Some(so_far) = so_far else { return self.may_have_taken(zeros, other, reading) };
+        let rest = other.get(zeros.len as usize..).unwrap_or_default();
+        let start = [so_far, zeros.payload, rest].concat();
+        let rivals = &mut self.oddities().padding.rivals;
+        match reading.config.readers().judge_start(&start) {
+            None if rivals.len() < MAX_WAITING => {
+                rivals.push(Vec::from_iter((0..RIVAL_BYTES).map(|at| start.get(at).copied())));
+                false
+            }
+            Some(false) if start.len() > zeros.len as usize + rest.len() => false,
+            _ => self.may_have_taken(zeros, other, reading),
+        }
+    }
+
+    /// Takes the client's data, in any order.
+    #[cold]
+    pub(super) fn follow_rivals(&mut self, data: &Packet, reading: &mut Reading) {
+        let (origin, mut is_of_use) = (self.half(true).first_seq, false);
+        self.oddities().padding.rivals.retain_mut(|rival| {
+            for (seq, byte) in (0..).map(|nth| origin.wrapping_add(nth)).zip(&mut *rival) {
+                let at = seq.wrapping_sub(first_seq(data)) as usize;
+                *byte = byte.or(data.payload.get(at).copied());
+            }
+            let mut start = Vec::from_iter(rival.iter().map_while(|byte| *byte));
+            // What thinning has omitted could be anything.
+            let omitted = start.windows(4).position(|bytes| bytes == [FILLER; 4]);
+            let is_final = omitted.is_some() || start.len() == rival.len();
+            start.truncate(omitted.unwrap_or(start.len()));
+            let verdict = reading.config.readers().judge_start(&start).or(is_final.then_some(true));
+            is_of_use |= verdict == Some(true);
+            verdict.is_none()
+        });
+        if is_of_use {
+            self.accuse_if_proven(reading);
+        }
     }
 
     /// Whether the server could have made sense of the client's zeros, in the place of the `other` bytes.

@@ -207,3 +207,84 @@ fn zeros_that_the_server_has_acknowledged_are_a_first_copy() {
     let (events, counts) = talk.run(&config(&[LoginFailed]));
     assert_eq!((events.len(), counts.holes), (1, 0));
 }
+
+/// The client's first segment with data is cut after so many bytes, and each of those goes alone if `is_typed`.
+fn with_short_start(trace: &[Sent], len: usize, is_typed: bool) -> Option<Vec<Sent>> {
+    let nth = trace.iter().position(|it| it.header.src == CLIENT && it.header.len > 0)?;
+    let (sent, mut talk) = (&trace[nth], Talk::tcp(trace[nth].header.dst_port));
+    let (start, rest) = sent.payload.split_at_checked(len).filter(|it| !it.1.is_empty())?;
+    talk.seq = [sent.header.ack()?, sent.header.seq];
+    for part in start.chunks(if is_typed { 1 } else { len }).chain([rest]) {
+        talk.say(UP, part).last().header.stamp = sent.header.stamp;
+    }
+    talk.trace.retain(|part| part.header.len > 0);
+    Some([&trace[..nth], &talk.trace, &trace[nth + 1..]].concat())
+}
+
+fn on_an_unusual_port(mut trace: Vec<Sent>) -> Vec<Sent> {
+    for Sent { header, .. } in &mut trace {
+        *(if header.src == CLIENT { &mut header.dst_port } else { &mut header.src_port }) = 4444;
+    }
+    trace
+}
+
+/// Two zeros and a few more bytes may be the start of SMB or PostgreSQL.
+#[test]
+fn padding_hides_no_short_first_segment_on_an_unusual_port() {
+    let (mut wrong, mut count) = (Vec::new(), 0);
+    for (name, whole) in scenes() {
+        let whole = on_an_unusual_port(whole);
+        let first = whole.iter().find(|it| it.header.src == CLIENT && it.header.len > 0);
+        let is_text = first.is_some_and(|it| {
+            it.payload[0].is_ascii_alphanumeric()
+                && it.payload.is_ascii()
+                && !it.payload.contains(&0)
+        });
+        // Within a binary message, zeros are of use at any place.
+        let cuts = [(2, false), (3, false), (1, false), (4, false), (5, true)];
+        for (len, is_typed) in cuts.into_iter().take(if is_text { 5 } else { 2 }) {
+            let Some(trace) = with_short_start(&whole, len, is_typed) else { continue };
+            let plain = findings(padded(&trace, 0));
+            for least in [2, 6] {
+                let found = findings(padded(&trace, least));
+                wrong.extend((found != plain).then(|| format!("{name} {len} {least}")));
+            }
+            count += usize::from(!plain.is_empty());
+        }
+    }
+    assert!(wrong.is_empty() && count > 100, "of {count}: {wrong:?}");
+}
+
+#[test]
+fn nor_does_short_junk_over_the_zeros_that_start_a_stream() {
+    let mut count = 0;
+    for (name, whole) in binary_scenes() {
+        let whole = on_an_unusual_port(whole);
+        let Some(mut trace) = with_short_start(&whole, 2, false) else { continue };
+        let nth = trace.iter().position(|it| it.header.src == CLIENT && it.header.len > 0).unwrap();
+        let honest = findings(trace.clone());
+        if trace[nth].payload == [0; 2] && !honest.is_empty() {
+            trace.insert(nth + 1, Sent { payload: b"US".into(), ..trace[nth].clone() });
+            let found = findings(trace);
+            assert!(found == honest || found.contains(&"StreamAnomaly conflict".into()), "{name}");
+            count += 1;
+        }
+    }
+    assert!(count > 3, "{count}");
+}
+
+/// The server takes the zeros, and never sees the line in their place. Its one reply is an earlier command's.
+#[test]
+fn a_line_over_zeros_behind_another_command_hides_no_guess() {
+    let mut talk = Talk::ftp();
+    talk.say(UP, "SYST\r\n");
+    let seq = talk.seq[1];
+    talk.send(UP, ACK, seq, &[0; 6]).say(UP, "NOOP\r\n").say(DOWN, "215 UNIX\r\n");
+    talk.say(UP, "\r\nNOOP\r\n").say(DOWN, "500 what\r\n200 ok\r\n");
+    for user in ["ann", "bob", "eve"] {
+        talk.say(UP, format!("USER {user}\r\n")).say(DOWN, "331 go on\r\n");
+        talk.say(UP, "PASS x\r\n").say(DOWN, "530 no\r\n");
+    }
+    let refused = ["ann", "bob", "eve"].map(|user| format!("LoginFailed {user}"));
+    assert_eq!(findings(talk.trace), refused);
+}

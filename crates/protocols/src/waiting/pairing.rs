@@ -174,6 +174,11 @@ impl Pairing {
         self.is_stray
     }
 
+    /// Whether the client has sent anything since no command last waited.
+    pub fn awaits_reply(&self) -> bool {
+        self.sent_bytes > 0
+    }
+
     pub fn is_in_doubt(&self) -> bool {
         self.doubt.is_some()
     }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use super::uses;
 use crate::Scope;
-use crate::check::Rule;
+use crate::check::{Rule, Trigger};
 use crate::graph::{Graph, Node, Value, field};
 use crate::operators::Binary;
 use crate::types::Type;
@@ -55,7 +55,12 @@ pub fn pair_columns(rule: &Rule, table: usize) -> Option<[usize; 2]> {
         addresses().flat_map(|a| addresses().filter(move |&b| a < b).map(move |b| [a, b]));
     pairs.find(|columns| {
         uses(rule, table).all(|used| {
-            is_pair(&used.handler.graph, columns.map(|at| used.entry.key[at]), &mut HashMap::new())
+            !matches!(used.handler.trigger, Trigger::Event(kind) if !kind.stays_with_its_pair())
+                && is_pair(
+                    &used.handler.graph,
+                    columns.map(|at| used.entry.key[at]),
+                    &mut HashMap::new(),
+                )
         })
     })
 }

@@ -89,7 +89,7 @@ pub fn tunnel_sweep(campaign: &mut Campaign, short: usize) {
         let ends = [server, client].map(|end| (end.0 as u32).to_be_bytes());
         let probe = [VXLAN_AND_ETHERNET, &HEADER, ends.as_flattened(), &PING].concat();
         flow.packet(campaign.out, Client, &probe, 0);
-        flow.now
+        flow.now + PATIENCE
     };
     let times: Vec<_> = (0..count).map(send).collect();
     campaign.expect("tunnel_sweep", client, TUNNEL_TARGETS, &times);
