@@ -11,7 +11,7 @@ from .job import ROOT, Job
 DEBUG_PROGRAM = str(ROOT / "target/debug/seine")
 OUTSIDE_CASES = ["calm", "keepers3", "workers", "standby_reordered"]
 # What a script is taken to last until it has been measured.
-SCRIPT_SECONDS = 2
+SCRIPT_SECONDS = 30
 
 
 def output_of(*command: str) -> list[str]:
@@ -23,7 +23,7 @@ def output_of(*command: str) -> list[str]:
 
 def rust_tests(with_ignored: bool) -> Iterator[Job]:
     """Builds them first. Each runs in a process of its own."""
-    build = "cargo test --workspace --no-run --quiet --message-format json-render-diagnostics"
+    build = "cargo test --workspace --tests --no-run --quiet --message-format json-render-diagnostics"
     for artifact in map(json.loads, output_of(*build.split())):
         if artifact["reason"] != "compiler-artifact" or not artifact["profile"]["test"]:
             continue

@@ -35,7 +35,7 @@ def run(job: Job) -> Outcome:
     limit = ["timeout", "--foreground", "--verbose", "--kill-after", "30", str(TIME_LIMIT_SECONDS[job.company])]
     command = [*DEFAULT_SIGNALS, *limit, *job.command]
     if job.company == Company.ANY:
-        command = ["nice", "-n", "19", *command]
+        command = ["nice", "-n", "0" if job.is_chore else "19", *command]
     elif may_confine():
         command = confined(command, job.needs_real_disk)
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder, tempfile.TemporaryFile() as output:

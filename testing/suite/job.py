@@ -1,27 +1,30 @@
 """One test, and what it needs of the machine."""
 
+import re
 from dataclasses import dataclass, field
 from enum import IntEnum
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
+TELLING = re.compile(r"panicked at|^BROKEN|^not ok|^\w*Error\b|^error")
+LAST_WORDS_CHARACTERS = 400
 
 
 class Company(IntEnum):
     """What may run beside a job. Jobs start in this order."""
 
-    # It only computes, so nothing can disturb it.
-    ANY = 0
+    # It shows an open bug, which may take any share of the machine. Only those of ANY run beside it.
+    KNOWN = 0
+    # It only computes or sleeps, so nothing can disturb it. It gives way to all others.
+    ANY = 1
     # It has real processes that mostly sleep.
-    CROWD = 1
+    CROWD = 2
     # It judges a delay with little to spare.
-    FEW = 2
+    FEW = 3
     # It needs the kernel's lock on network interfaces, which others hold while they make and delete links.
-    STILL_LINKS = 3
+    STILL_LINKS = 4
     # Nothing at all runs beside it.
-    ALONE = 4
-    # It shows an open bug, which may take any share of the machine. No test that counts runs beside it.
-    KNOWN = 5
+    ALONE = 5
 
 
 @dataclass
@@ -32,6 +35,8 @@ class Job:
     env: dict[str, str] = field(default_factory=dict)
     is_known_issue: bool = False
     company: Company = Company.CROWD
+    # It builds or lints. It starts at once, and only jobs of ANY run before it has ended.
+    is_chore: bool = False
     # Jobs with the same lock run one at a time.
     lock: str | None = None
     needs_real_disk: bool = False
@@ -52,6 +57,13 @@ class Outcome:
     def passed(self) -> bool:
         # An exception in a script's thread does not change its exit code.
         return self.code == 0 and "Traceback (most recent" not in self.output
+
+    @property
+    def last_words(self) -> str:
+        """The lines that most likely say why it failed."""
+        lines = self.output.splitlines()
+        telling = [" ".join(lines[nth : nth + 2]) for nth, line in enumerate(lines) if TELLING.search(line)]
+        return (telling[0] if telling else " ".join(lines[-2:]))[:LAST_WORDS_CHARACTERS]
 
     @property
     def fails_the_run(self) -> bool:

@@ -23,6 +23,7 @@ def arguments() -> argparse.Namespace:
     which.add_argument("--all", action="store_true", help="every test; needs root and testing/bugs/build")
     which.add_argument("--scripts", action="store_true", help="only the scripts of testing/bugs")
     which.add_argument("--controls", action="store_true", help="those scripts without their triggers")
+    parser.add_argument("--chore", action="append", default=[], help="a program to run while the tests are built")
     parser.add_argument("--times", type=int, default=1, help="run each test so often; every run must pass")
     parser.add_argument("--cores", type=float, default=len(os.sched_getaffinity(0)), help="how many to fill")
     parser.add_argument("--seed", type=int, default=random.getrandbits(32), help="for tests that draw a fresh one")
@@ -42,7 +43,12 @@ def chosen(asked: argparse.Namespace) -> list[Job]:
     needs.assign(jobs)
     if asked.quick:
         jobs = [job for job in jobs if job.company == Company.ANY and job.seconds * job.cores <= QUICK_CPU_SECONDS]
-    return [job for job in jobs if not asked.words or any(word in job.name for word in asked.words)] * int(asked.times)
+    jobs = [job for job in jobs if not asked.words or any(word in job.name for word in asked.words)] * int(asked.times)
+    if not jobs:
+        print("No test has such a name.")
+        raise SystemExit(2)
+    print(f"{len(jobs)} tests on {asked.cores:g} cores, with seed {asked.seed}", flush=True)
+    return jobs
 
 
 def summarize(outcomes: list[Outcome]) -> None:
@@ -52,8 +58,10 @@ def summarize(outcomes: list[Outcome]) -> None:
     for outcome in failed:
         print(f"\n---- {outcome.job.name}: exit {outcome.code}\n{outcome.output[-SHOWN_CHARACTERS:]}")
     for outcome in outcomes:
-        if outcome.verdict.isupper():
+        if outcome.verdict.isupper() and not outcome.fails_the_run:
             print(outcome.verdict, outcome.job.name)
+    for outcome in failed:
+        print(outcome.verdict, outcome.job.name, "|", outcome.last_words)
     print(f"{known} cases of known issues ran, and are not counted.")
     print(f"{len(outcomes) - known - len(failed)} passed, {len(failed)} failed")
 
@@ -61,16 +69,12 @@ def summarize(outcomes: list[Outcome]) -> None:
 def main() -> int:
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     asked = arguments()
-    jobs = chosen(asked)
-    if not jobs:
-        print("No test has such a name.")
-        return 2
-    print(f"{len(jobs)} tests on {asked.cores:g} cores, with seed {asked.seed}", flush=True)
+    chores = [Job(program, [program], company=Company.ANY, is_chore=True) for program in asked.chore]
     os.environ["PROPTEST_RNG_SEED"] = str(asked.seed)
     RECORD.mkdir(parents=True, exist_ok=True)
     began, outcomes = time.monotonic(), []
     with open(RECORD / "unexpected.log", "w") as unexpected:
-        for outcome in schedule.outcomes(jobs, asked.cores, confine.run):
+        for outcome in schedule.outcomes(chores, lambda: chosen(asked), asked.cores, confine.run):
             outcomes.append(outcome)
             line = f"{outcome.verdict:8} {outcome.seconds:4.0f} s  {outcome.job.name}"
             print(f"[{time.monotonic() - began:4.0f}] {line}", flush=True)

@@ -8,24 +8,32 @@ from .job import Company, Job, Outcome
 
 # A cluster's start is its busiest moment, so no two share it.
 STARTS_APART_SECONDS = dict.fromkeys(Company, 0.5) | {Company.ANY: 0, Company.CROWD: 0.1}
+MIXING = [{Company.ANY, Company.KNOWN}, {Company.ANY, Company.CROWD}]
+MOST_AT_ONCE = 1024
 
 
 def next_to_start(waiting: list[Job], running: list[Job], cores: float) -> Job | None:
-    """Only a lock lets one job pass another, so a large one never starves."""
+    """Only a lock or a chore lets one job pass another, so a large one never starves."""
     locks = {job.lock for job in running if job.lock}
-    job = next((job for job in waiting if job.lock not in locks), None)
-    if job is None or not running:
+    has_chores = any(job.is_chore for job in running)
+    free = (job for job in waiting if job.lock not in locks and (job.company == Company.ANY or not has_chores))
+    job = next(free, None)
+    tests = [other for other in running if not other.is_chore]
+    if job is None or not tests:
         return job
-    fits = job.cores + sum(other.cores for other in running) <= cores
-    is_undisturbed = all(other.company == job.company for other in running)
-    return job if fits and is_undisturbed else None
+    fits = job.cores + sum(other.cores for other in tests) <= cores
+    companies = {job.company, *(other.company for other in tests)}
+    return job if fits and (len(companies) == 1 or companies in MIXING) else None
 
 
-def outcomes(jobs: list[Job], cores: float, run: Callable[[Job], Outcome]) -> Iterator[Outcome]:
-    # Jobs that share a lock are one long job.
-    waiting = sorted(jobs, key=lambda job: (job.company, job.lock is None, -job.seconds))
-    running: dict[Future[Outcome], Job] = {}
-    with ThreadPoolExecutor(len(jobs)) as pool:
+def outcomes(
+    chores: list[Job], jobs: Callable[[], list[Job]], cores: float, run: Callable[[Job], Outcome]
+) -> Iterator[Outcome]:
+    """`jobs` may take long, since it builds them. The chores run meanwhile."""
+    with ThreadPoolExecutor(MOST_AT_ONCE) as pool:
+        running: dict[Future[Outcome], Job] = {pool.submit(run, chore): chore for chore in chores}
+        # Jobs that share a lock are one long job.
+        waiting = sorted(jobs(), key=lambda job: (job.company, job.lock is None, -job.seconds))
         while waiting or running:
             while job := next_to_start(waiting, list(running.values()), cores):
                 waiting.remove(job)
