@@ -15,6 +15,8 @@ const RUN_BYTES: usize = 16;
 const SPARED_BYTES: usize = 4;
 /// Refusals this close together make one blind spot.
 const ONE_SPOT_WITHIN: Time = SECOND / 10;
+/// Refused frames use no credit, so one batch can refuse days of a file. Beyond so many spots, the last one grows.
+const MOST_SPOTS: usize = 1_024;
 
 #[derive(Default)]
 pub struct Refusals {
@@ -146,7 +148,9 @@ impl Refusals {
 fn spot_at(spots: &mut Vec<BlindSpot>, time: Time, flood: Option<Flood>) -> &mut BlindSpot {
     // A file's refused frames can go back in time a little.
     let last = spots.iter().rposition(|spot| spot.flood == flood);
-    let near = last.filter(|&at| time < spots[at].until_ns.saturating_add(ONE_SPOT_WITHIN));
+    let near = last.filter(|&at| {
+        spots.len() >= MOST_SPOTS || time < spots[at].until_ns.saturating_add(ONE_SPOT_WITHIN)
+    });
     let at = near.unwrap_or_else(|| {
         spots.push(BlindSpot { groups: Groups::default(), flood, ..BlindSpot::of_all(time..time) });
         spots.len() - 1
@@ -155,4 +159,19 @@ fn spot_at(spots: &mut Vec<BlindSpot>, time: Time, flood: Option<Flood>) -> &mut
     spot.from_ns = spot.from_ns.min(time);
     spot.until_ns = spot.until_ns.max(time.saturating_add(1));
     spot
+}
+
+#[test]
+fn scattered_refusals_leave_few_spots_that_cover_them_all() {
+    let (mut refusals, times) = (Refusals::default(), (0..5_000).map(|nth| nth * SECOND));
+    (1..)
+        .zip(times.clone())
+        .for_each(|(nth, time)| refusals.take_whole(nth, time, Refusal::NoMemory));
+    let (_, spots) = refusals.finish(0..5_000 * SECOND);
+    assert_eq!((spots.len(), spots[0].until_ns), (MOST_SPOTS, 1));
+    assert!(
+        times
+            .into_iter()
+            .all(|time| spots.iter().any(|it| (it.from_ns..it.until_ns).contains(&time)))
+    );
 }

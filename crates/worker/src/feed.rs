@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -171,7 +172,8 @@ impl Feed {
             if !blind_spots.is_empty() {
                 let cohort = slots.values_mut().filter(|slot| asked_for.contains(&slot.arrival));
                 let losses = blind_spots.iter().map(|&spot| Loss { source: Some(source), spot });
-                cohort.for_each(|slot| slot.losses.extend(losses.clone()));
+                let losses = Arc::from_iter(losses);
+                cohort.for_each(|slot| slot.losses.push(Arc::clone(&losses)));
             }
             if !batches.is_empty() && !self.lanes.contains(&source) {
                 self.lanes.push(source);

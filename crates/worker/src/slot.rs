@@ -91,8 +91,9 @@ pub(super) struct Slot {
     /// All before this is applied.
     pub time: Time,
     pub slices: Slices,
-    /// Those that came with the slices, until the shard has passed them.
-    pub losses: Vec<Loss>,
+    /// Those that came with the slices, until the shard has passed them. A pull can bring thousands,
+    /// so all shards share them.
+    pub losses: Vec<Arc<[Loss]>>,
     pub output: Output,
     pub tally: Tally,
     pub tally_reported: Option<Tally>,
@@ -166,13 +167,13 @@ impl Slot {
         self.output.from = self.time;
         self.output.aim_at(&round.generations);
         let span = self.time..round.to;
-        let losses = self.losses.iter().chain(&round.losses).copied();
+        let losses = self.losses.iter().flat_map(|it| &it[..]).chain(&round.losses).copied();
         #[cfg(feature = "planted-bugs")]
         let losses = losses.filter(|Loss { spot, .. }| {
             !Bug::ForgetBlindSpots.is_planted() || spot.from_ns >= span.start
         });
         self.shard.add_losses(losses, &round.ranking, &span);
-        self.losses.retain(|loss| loss.spot.until_ns > round.to);
+        self.losses.retain(|pulled| pulled.iter().any(|loss| loss.spot.until_ns > round.to));
         let mut from = span.start;
         for (&at, sources) in round.file_ends.range(span.clone()) {
             self.shard.run(
