@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds dist/seine_VERSION_ARCH.deb. It needs dpkg-dev. Give it a binary to skip the build.
+# Builds dist/seine_VERSION_ARCH.deb. It needs dpkg-dev and Python. Give it a binary to skip the build.
 set -euo pipefail
 umask 022
 binary=${1:+$(realpath "$1")}
@@ -15,11 +15,7 @@ root=$work/root
 install -Ds "$binary" "$root/usr/bin/seine"
 install -Dm644 -t "$root/usr/lib/systemd/system" deploy/systemd/*.service
 install -Dm644 -t "$root/etc/seine" deploy/seine.toml
-install -Dm644 -t "$root/usr/share/doc/seine" README.md CHANGELOG.md docs/*
-# Those two link to the manual as in the source.
-ln -s . "$root/usr/share/doc/seine/docs"
-install -Dm644 -t "$root/usr/share/doc/seine/examples" examples/rules/*.seine deploy/{prometheus,logrotate}/*
-install -Dm644 LICENSE "$root/usr/share/doc/seine/copyright"
+deploy/debian/manual.py "$root/usr/share/doc/seine"
 install -Dm755 -t "$root/DEBIAN" deploy/debian/{preinst,postinst,prerm,postrm}
 echo /etc/seine/seine.toml >"$root/DEBIAN/conffiles"
 completions() { "$binary" completions "$1" | install -Dm644 /dev/stdin "$root/usr/share/$2"; }
