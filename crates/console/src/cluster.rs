@@ -20,7 +20,7 @@ const FRESH_FOR: Duration = Duration::from_millis(400);
 pub(crate) struct Sample {
     pub sampled_unix_ms: u64,
     /// Changes with the process, which may then serve another cluster or another page, and at a restore.
-    server_id: String,
+    pub server_id: String,
     #[serde(flatten)]
     pub status: Status,
 }
@@ -31,6 +31,14 @@ pub(crate) struct Rules {
     files: BTreeMap<String, Vec<String>>,
     rules: Vec<Rule>,
     state: Vec<Explanation>,
+}
+
+impl Rules {
+    /// Each enabled rule's name and severity.
+    pub fn severities(&self) -> impl Iterator<Item = (String, u8)> {
+        let enabled = self.rules.iter().map(|rule| &rule.info).filter(|info| info.enabled);
+        enabled.map(|info| (info.name.clone(), info.severity))
+    }
 }
 
 #[derive(Serialize)]

@@ -9,6 +9,7 @@ use seine_model::Time;
 use seine_node::{Access, vitals};
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
 
 use crate::alerts::{self, Asker, SearchError, StillAsked};
 use crate::cluster::{ANSWER_WITHIN, Cluster, Sample};
@@ -65,6 +66,7 @@ pub struct Site {
     name: String,
     access: Access,
     cluster: Cluster,
+    by_rule: alerts::ByRule,
     alert_reads: Semaphore,
     /// Apart, so that readers which wait for alerts hold up no block list or silence.
     questions: Semaphore,
@@ -91,6 +93,7 @@ impl Site {
             host,
             name: name.into(),
             cluster: Cluster::new(access.clone()),
+            by_rule: alerts::ByRule::default(),
             access,
             alert_reads: Semaphore::new(MAX_ALERT_READS),
             questions: Semaphore::new(MAX_ALERT_READS),
@@ -132,8 +135,17 @@ impl Site {
             )),
             ("/metrics", _) => {
                 let sample = self.blocking(|site| site.cluster.sample());
-                let sample = tokio::time::timeout(self.scrape_wait(headers), sample).await;
-                self.blocking(|site| Ok(site.metrics(sample.ok().and_then(Result::ok)))).await
+                let until = Instant::now() + self.scrape_wait(headers);
+                let sample = timeout_at(until, sample).await.ok().and_then(Result::ok);
+                if let Some(sample) = sample.clone() {
+                    let counted = self.blocking(move |site| {
+                        site.by_rule.catch_up(&site.access, &site.cluster, &sample);
+                        Ok(())
+                    });
+                    // What is counted too late shows at the next scrape.
+                    _ = timeout_at(until, counted).await;
+                }
+                self.blocking(|site| Ok(site.metrics(sample))).await
             }
             ("/api/status", _) => self.blocking(|site| Ok(json(&site.cluster.sample()?))).await,
             ("/api/rules", _) => self.blocking(|site| Ok(json(&site.cluster.rules()?))).await,
@@ -233,6 +245,7 @@ impl Site {
         }
         if self.host != Host::Worker {
             metrics::cluster(&mut metrics, sample.as_ref().map(|sample| &sample.status));
+            metrics::alerts(&mut metrics, &self.by_rule.counts());
         }
         reply("text/plain; version=0.0.4; charset=utf-8", metrics.finish())
     }

@@ -72,6 +72,7 @@ pub struct RuleInfo {
     /// The comment above the rule, with an empty line between its paragraphs.
     pub description: String,
     pub signature_id: u32,
+    pub severity: u8,
     pub technique: String,
     pub enabled: bool,
     pub file: String,

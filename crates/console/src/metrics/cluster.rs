@@ -3,6 +3,7 @@
 use seine_cluster::status::{ProblemKind, Standing, Status};
 
 use super::{Metrics, seconds};
+use crate::alerts::Counts;
 
 /// Counters start at 0, so that a rate sees the first refusal.
 const REASONS: [&str; 5] = ["out_of_order", "future", "late", "overload", "no_memory"];
@@ -40,6 +41,13 @@ pub(crate) fn cluster(metrics: &mut Metrics, status: Option<&Status>) {
     packets(metrics, status);
     taps(metrics, status);
     members(metrics, status);
+}
+
+#[rustfmt::skip]
+pub(crate) fn alerts(metrics: &mut Metrics, counts: &Counts) {
+    let series = Vec::from_iter(counts.iter().map(|((rule, severity), alerts)| (rule, severity.to_string(), *alerts)));
+    let series = series.iter().map(|(rule, severity, alerts)| ([rule.as_str(), severity], *alerts as f64));
+    metrics.family("rule_alerts_total", "Alerts that were saved since this process was first scraped. Take the rate before the `max`.", ["rule", "severity"], series);
 }
 
 #[rustfmt::skip]

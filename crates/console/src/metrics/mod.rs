@@ -8,7 +8,7 @@ mod page;
 use prometheus::core::Collector;
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, TextEncoder};
 
-pub(crate) use self::cluster::cluster;
+pub(crate) use self::cluster::{alerts, cluster};
 pub(crate) use self::node::{node, process};
 
 const VALID: &str = "names and labels are constants";

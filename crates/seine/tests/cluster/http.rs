@@ -69,6 +69,36 @@ fn idle_connections_give_way_to_those_that_ask() {
 }
 
 #[test]
+fn alerts_are_counted_by_rule_and_severity_from_a_zero() {
+    let lab = Lab::new(Dir::new());
+    lab.seine("up --workers 2").exits(0);
+    let keeper = &lab.nodes("keeper")[0];
+    let series = |rule: &str, severity: u64| {
+        metric(
+            &lab,
+            keeper,
+            &format!(r#"seine_rule_alerts_total{{rule="{rule}",severity="{severity}"}}"#),
+        )
+    };
+    until("a zero", || series("port_scan", 2) == Some(0.0));
+    for start in [1_799_000_000, 1_799_001_000] {
+        lab.seine(&format!("ingest -r g{start}=gen:rate=1k,seconds=3,taps=1,start={start} --wait"))
+            .exits(0);
+        let mut saved = std::collections::BTreeMap::<_, f64>::new();
+        for line in lab.seine("alerts").exits(0).stdout.lines() {
+            let alert = &serde_json::from_str::<Value>(line).unwrap()["alert"];
+            let rule = alert["metadata"]["rule"][0].as_str().unwrap().to_owned();
+            *saved.entry((rule, alert["severity"].as_u64().unwrap())).or_default() += 1.0;
+        }
+        assert!([1, 2].iter().all(|severity| saved.keys().any(|(_, it)| it == severity)));
+        for ((rule, severity), alerts) in saved {
+            until(&rule, || series(&rule, severity) == Some(alerts));
+        }
+    }
+    assert_eq!(series("scan_outbreak", 2), None);
+}
+
+#[test]
 #[ignore = "needs promtool"]
 fn every_node_reports_its_own_figures_and_its_readiness() {
     let lab = Lab::new(Dir::new());

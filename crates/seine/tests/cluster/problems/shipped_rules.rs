@@ -20,6 +20,17 @@ fn the_manual_says_what_to_do_about_each_kind() {
     }
 }
 
+#[test]
+fn the_dashboard_asks_only_for_metrics_that_there_are() {
+    let dashboard = include_str!("../../../../../deploy/grafana/seine.json");
+    let manual = include_str!("../../../../../docs/metrics.md");
+    assert!(serde_json::from_str::<Value>(dashboard).unwrap()["panels"].is_array());
+    let words = dashboard.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
+    let names = Vec::from_iter(words.filter(|word| word.starts_with("seine_")));
+    assert!(names.contains(&"seine_rule_alerts_total"));
+    names.iter().for_each(|name| assert!(manual.contains(&format!("`{name}`")), "{name}"));
+}
+
 /// Two keepers report the problem from the second minute to the twelfth.
 fn case(present: &str) -> Value {
     let series = |keeper: &str, kind: &str, subject: &str, values: &str| {
