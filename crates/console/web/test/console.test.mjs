@@ -88,6 +88,7 @@ inPage("Enter opens an alert, and Enter on Close leaves it closed", async (page,
   await page.keyboard.press("Enter");
   await shows("#evidence[open] #evidence-close:focus");
   await page.keyboard.press("Enter", { delay: 50 });
+  await page.waitForURL((url) => !url.searchParams.has("alert"));
   await page.waitForTimeout(500);
   assert.equal(await page.isVisible("#evidence"), false);
   assert.doesNotMatch(page.url(), /alert=/);
@@ -212,7 +213,9 @@ inPage(
     process.kill(keeper.pid, "SIGSTOP");
     try {
       // The page's own clock, so that a slow machine cannot decide this.
-      await page.clock.pauseAt((await page.evaluate(() => Date.now())) + 1000);
+      const pause = async () => page.clock.pauseAt((await page.evaluate(() => Date.now())) + 1000);
+      // That second may have passed before the order arrives.
+      await pause().catch(pause).catch(pause);
       await page.waitForTimeout(300);
       await page.clock.runFor(3000);
       assert.equal(await page.textContent("#verdict"), "No answer");

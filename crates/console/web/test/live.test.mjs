@@ -85,7 +85,9 @@ inPage("the count leaves out what retention has dropped", async (page, shows) =>
   ingress.kill("SIGKILL");
   cluster.seine("seal tap0");
   await shows("#taps", "ended");
-  await page.waitForTimeout(1000);
+  const isAllSaved = ({ packets }) => packets.applied === packets.accepted;
+  const isAtRest = (status) => isAllSaved(status) && status.saved_ns >= status.horizon_ns;
+  while (!isAtRest(JSON.parse(cluster.seine("status --json")))) await page.waitForTimeout(100);
   const kept = cluster.alerts();
   const [count, dropped] = [kept.length, offsetOf(kept.at(-1))].map((n) => n.toLocaleString("en"));
   await shows("#alerts-note", new RegExp(`^${count} kept; retention has dropped ${dropped}$`));

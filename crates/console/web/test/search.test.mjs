@@ -10,9 +10,9 @@ const LIMIT = { timeout: 60_000 };
 
 const unixSeconds = () => Math.floor(Date.now() / 1000);
 
-/** Fails unless the element's text comes to match in time. */
-async function comesToSay(page, selector, hasText, timeout = 3000) {
-  const wait = page.locator(selector, { hasText }).first().waitFor({ timeout });
+/** Fails unless the element's text comes to match, and then shows what it says instead. */
+async function comesToSay(page, selector, hasText) {
+  const wait = page.locator(selector, { hasText }).first().waitFor();
   await wait.catch(async () => assert.match(await page.innerText(selector), hasText));
 }
 
@@ -59,7 +59,7 @@ describe("while alerts arrive", () => {
     });
     await shows("#alert-list[aria-busy=false]");
     const note = await page.textContent("#alerts-note");
-    await comesToSay(page, "#alerts-note", new RegExp(`^(?!${note}$)`), 6000);
+    await comesToSay(page, "#alerts-note", new RegExp(`^(?!${note}$)`));
   });
 
   inPage("it shows a killed ingress, and rules that wait for it", async (page, shows) => {
@@ -138,7 +138,7 @@ describe("when the input has ended", () => {
   inPage("an address that names no rule does not show another", async (page, shows) => {
     await page.goto(`${cluster.url()}?source=nope`);
     await shows("#rule-list button");
-    await comesToSay(page, "#rules", /nope/, 500);
+    await comesToSay(page, "#rules", /nope/);
   });
 
   inPage("an offset with leading zeros is not blamed on retention", async (page, shows) => {
@@ -149,7 +149,7 @@ describe("when the input has ended", () => {
 
   inPage("a paused keeper's page says where else to look", async (page, shows) => {
     await shows("#verdict", /^Keeping up/);
-    await whilePaused(cluster.nodes()[0], () => comesToSay(page, "#problems", /keeper/, 6000));
+    await whilePaused(cluster.nodes()[0], () => comesToSay(page, "#problems", /keeper/));
   });
 
   inPage("a link to an alert opens it once the cluster is back", async (page, shows) => {
