@@ -39,3 +39,20 @@ The first try refused a file one second of packet time at a time, to let state e
 It still refused by groups of address pairs, and in 3 of 10 runs the worker nodes took 105 to 132 MiB instead of 38, probably for those blind spots. A file is now refused whole.
 
 **Test.** `overload/many-alerts-* incidents small`.
+
+## The workers' blind spots
+**How it showed.** `incidents small` failed once in CI, and then in 1 of 28 runs beside itself, with the *worker nodes* at 129 MiB instead of 38. The guess above, that refusing by groups was to blame, was only half right.
+
+**Cause.** Refusals over 0.1 s apart each leave a blind spot. The script's frames lie just 0.1 s apart, so the rounding of its start time decided between one spot and thousands.
+Refused frames use no credit, so one batch had them all. A worker node then copied each spot to each of its 128 shards, twice, and kept the room. 40,000 frames at 5 a second took it to 1,056 MiB, and a keeper to 131.
+
+| Option | Verdict |
+|---|---|
+| Join all refusals with no accepted frame between them | One spot, but it also withholds other sources' misses in every gap of a small loss. |
+| Count the spots towards a batch's size | The journal would still hold 100 bytes for each refused frame until its trim, with no credit to stop that. |
+| **Beyond 1,024 spots in a batch, the last one grows** | Chosen. Only a batch that refuses over 100 s of scattered frames withholds more than before, and the receipt has the same spots. |
+| **Shards share a pull's spots, and give the room back** | Chosen too, since 1,024 spots would still take 26 MiB. |
+
+The same file now leaves the worker nodes at 38 MiB.
+
+**Tests.** `overload/sparse-refusals-*`, which fails every time without the fix, and `scattered_refusals_leave_few_spots_…`.
