@@ -56,3 +56,5 @@ Refused frames use no credit, so one batch had them all. A worker node then copi
 The same file now leaves the worker nodes at 38 MiB.
 
 **Tests.** `overload/sparse-refusals-*`, which fails every time without the fix, and `scattered_refusals_leave_few_spots_…`.
+
+With files that come faster, the keeper that leads the log peaked at 115 to 126 MiB of 128 in 20 runs, which is too close. The incidents now get an eighth of a small keeper instead of a sixth.

@@ -94,7 +94,7 @@ impl Ledger {
     }
 
     pub fn incident_bytes(self) -> u64 {
-        self.spendable().saturating_sub(BESIDE_INCIDENTS_BYTES).max(self.spendable() / 6)
+        self.spendable().saturating_sub(BESIDE_INCIDENTS_BYTES).max(self.spendable() / 8)
     }
 
     pub fn most_replicas(self) -> usize {
