@@ -2,16 +2,18 @@
 //! control, ingress, the workers and the store would each build them in turn, and alerts would wait.
 //! For the same reason it is refused if they take too long.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use seine_model::ConnectionId;
 use seine_rules::{Program, RuleSet};
 
 use super::Control;
 use crate::message::control::Reply;
 use crate::message::tuning::ms;
-use crate::message::watch::{ComingRules, Prepared, Watcher};
-use crate::message::wire::pack;
+use crate::message::watch::{ComingRules, Prepared, Watch, Watcher};
+use crate::message::wire::{Port, pack};
 use crate::timing;
 
 /// Less is built in a few tens of milliseconds.
@@ -20,10 +22,15 @@ const SLOW_PATTERNS: usize = 4;
 /// The command gives up after 15 s, and must get its answer before.
 const LONGEST_WAIT: Duration = ms(8_000);
 const ALL_HEARD_WITHIN: Duration = ms(timing::POLL_ANSWERED);
+/// A node that lacks them is silent while they arrive, which takes seconds if it has no spare CPU. After this it is taken for dead.
+const GONE_AFTER: Duration = ms(4_000);
 /// Once there is a verdict, their command has so long before another's take their place.
 const TURN: Duration = ms(1_000);
 /// Nodes go on building after a refusal, so that the same command passes later.
 const ABANDONED_AFTER: Duration = ms(300_000);
+const UNNAMED: &str = "a node";
+
+type Node = (ConnectionId, Port);
 
 #[derive(Default)]
 pub(super) struct Preparation(Option<Offer>);
@@ -33,15 +40,22 @@ struct Offer {
     rules: Arc<RuleSet>,
     /// When the present wait for them began.
     since: Duration,
-    /// The last node to say that it has not built them, and when it did.
-    lacked: (String, Duration),
+    /// When a node last lacked them.
+    lacked_at: Duration,
+    /// Those that have yet to say that they have built them: the name of each, and when it was last heard or told.
+    lacking: BTreeMap<Node, (String, Duration)>,
     /// The end of that wait.
     decided_at: Option<Duration>,
 }
 
 impl Offer {
     fn is_built(&self, now: Duration) -> bool {
-        now - self.lacked.1 > ALL_HEARD_WITHIN
+        now - self.lacked_at > ALL_HEARD_WITHIN && self.laggard(now).is_none()
+    }
+
+    fn laggard(&self, now: Duration) -> Option<&str> {
+        let (name, at) = self.lacking.values().max_by_key(|(_, at)| *at)?;
+        (now - *at < GONE_AFTER).then_some(name)
     }
 
     fn has_had_its_turn(&self, now: Duration) -> bool {
@@ -61,15 +75,18 @@ impl Preparation {
                 Some(_) if offer.has_had_its_turn(now) => {
                     (offer.since, offer.decided_at) = (now, None)
                 }
-                Some(_) => return Some(Reply::NotBuiltBy(offer.lacked.0.clone())),
+                Some(_) => {
+                    return Some(Reply::NotBuiltBy(offer.laggard(now).unwrap_or(UNNAMED).into()));
+                }
                 None => {}
             },
             _ if in_force == rules || !is_slow(rules, in_force) => return None,
             Some(other) if !other.has_had_its_turn(now) => {}
             _ => {
                 let (digest, rules) = (crc32fast::hash(&pack(rules)), Arc::new(rules.clone()));
-                let lacked = (String::new(), now);
-                self.0 = Some(Offer { digest, rules, since: now, lacked, decided_at: None });
+                let (lacking, decided_at) = Default::default();
+                self.0 =
+                    Some(Offer { digest, rules, since: now, lacked_at: now, lacking, decided_at });
             }
         }
         Some(Reply::WorkersHave(false))
@@ -79,18 +96,20 @@ impl Preparation {
         self.0.as_ref().is_some_and(|offer| offer.decided_at.is_none())
     }
 
-    pub fn hear(&mut self, who: &Watcher, prepared: Option<Prepared>, now: Duration) {
-        if let Some(offer) = &mut self.0
-            && prepared != Some(Prepared { digest: offer.digest, is_built: true })
-        {
-            let name = match who {
-                Watcher::Keeper { me, .. } => format!("the keeper {}", me.name),
-                Watcher::Worker(beat) => format!("the worker node {}", beat.name),
-                Watcher::Tap(report) => format!("an ingress of {:?}", report.source),
-                _ => "an ingress".into(),
-            };
-            offer.lacked = (name, now);
+    pub fn hear(&mut self, from: Node, watch: &Watch, now: Duration) {
+        let Some(offer) = &mut self.0 else { return };
+        if watch.prepared == Some(Prepared { digest: offer.digest, is_built: true }) {
+            offer.lacking.remove(&from);
+            return;
         }
+        let name = match &watch.who {
+            Watcher::Keeper { me, .. } => format!("the keeper {}", me.name),
+            Watcher::Worker(beat) => format!("the worker node {}", beat.name),
+            Watcher::Tap(report) => format!("an ingress of {:?}", report.source),
+            _ => "an ingress".into(),
+        };
+        offer.lacking.insert(from, (name, now));
+        offer.lacked_at = now;
     }
 
     pub fn review(&mut self, control: &Control, now: Duration) {
@@ -103,9 +122,17 @@ impl Preparation {
         self.0.take_if(|offer| is_granted || now - offer.since >= ABANDONED_AFTER);
     }
 
-    pub fn news(&self, prepared: Option<Prepared>) -> Option<ComingRules> {
-        let Offer { digest, rules, .. } = self.0.as_ref()?;
+    pub fn news(
+        &mut self,
+        to: Node,
+        prepared: Option<Prepared>,
+        now: Duration,
+    ) -> Option<ComingRules> {
+        let Offer { digest, rules, lacking, .. } = self.0.as_mut()?;
         let is_new = prepared.is_none_or(|it| it.digest != *digest);
+        if is_new {
+            lacking.entry(to).or_insert_with(|| (UNNAMED.into(), now)).1 = now;
+        }
         Some(ComingRules { digest: *digest, rules: is_new.then(|| rules.clone()) })
     }
 }
@@ -145,15 +172,26 @@ mod tests {
 
     /// When the change is answered and whether it is made, for a command that begins at each of these times.
     fn outcomes<const N: usize>(built_at_ms: u64, starts: [u64; N]) -> [(u64, bool); N] {
+        outcomes_with_silence(0..0, built_at_ms, starts)
+    }
+
+    fn outcomes_with_silence<const N: usize>(
+        silent_ms: std::ops::Range<u64>,
+        built_at_ms: u64,
+        starts: [u64; N],
+    ) -> [(u64, bool); N] {
         let (control, rules, mut preparation) =
             (control(), patterns(0..20), Preparation::default());
         let mut times = (0..60_000).step_by(100);
         starts.map(|start| {
             let outcome = times.find_map(|at| {
-                let is_built = at >= built_at_ms;
-                let prepared =
-                    preparation.news(None).map(|it| Prepared { digest: it.digest, is_built });
-                preparation.hear(&Watcher::Reader, prepared, ms(at));
+                if !silent_ms.contains(&at) {
+                    let (node, is_built) = ((ConnectionId::default(), Port::default()), at >= built_at_ms);
+                    let news = preparation.news(node, None, ms(at));
+                    let prepared = news.map(|it| Prepared { digest: it.digest, is_built });
+                    let watch = Watch { who: Watcher::Reader, map_version: None, seen: 0, prepared };
+                    preparation.hear(node, &watch, ms(at));
+                }
                 preparation.review(&control, ms(at));
                 match (at >= start).then(|| preparation.holds(&control, &rules, ms(at)))? {
                     Some(Reply::WorkersHave(_)) => None,
@@ -175,6 +213,12 @@ mod tests {
         let expected = [(8_000, false), (18_000, false), (25_400, true)];
         assert_eq!(outcomes(25_000, [0, 10_000, 20_000]), expected);
         assert_eq!(outcomes(12_000, [0, 40_000]), [(8_000, false), (40_000, true)]);
+    }
+
+    #[test]
+    fn silence_does_not_pass_for_built_rules_until_the_node_is_taken_for_dead() {
+        assert_eq!(outcomes_with_silence(200..3_000, 3_500, [0]), [(3_900, true)]);
+        assert_eq!(outcomes_with_silence(200..60_000, 60_000, [0]), [(4_100, true)]);
     }
 
     #[test]

@@ -108,7 +108,7 @@ impl Watchers {
         let (map_version, seen) = (watch.map_version, watch.seen);
         let trusted = !matches!(watch.who, Watcher::Reader);
         if trusted {
-            self.preparation.hear(&watch.who, watch.prepared, now);
+            self.preparation.hear((caller.connection, caller.call.port), watch, now);
         }
         self.polls.push(LongPoll {
             caller,
@@ -229,7 +229,8 @@ impl Watchers {
             if let Some(map) = map.as_mut().filter(|_| !poll.trusted) {
                 std::sync::Arc::make_mut(map).redact();
             }
-            let coming_rules = self.preparation.news(poll.prepared).filter(|_| poll.trusted);
+            let to = Some((poll.caller.connection, poll.caller.call.port)).filter(|_| poll.trusted);
+            let coming_rules = to.and_then(|to| self.preparation.news(to, poll.prepared, now));
             let news = News {
                 mark: mark_of(&poll),
                 map,

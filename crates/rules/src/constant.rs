@@ -90,15 +90,13 @@ impl Constant {
     }
 
     /// The named lists among some members, and the others.
-    pub fn part_named(members: Vec<Self>) -> (Vec<Arc<str>>, Vec<Self>) {
-        let (mut names, mut others) = (Vec::new(), Vec::new());
-        for member in members {
-            match member {
-                Self::Named(name) => names.push(name),
-                other => others.push(other),
-            }
-        }
-        (names, others)
+    pub fn part_named(mut members: Vec<Self>) -> (Vec<Arc<str>>, Vec<Self>) {
+        let mut names = Vec::new();
+        members.retain(|member| match member {
+            Self::Named(name) => (names.push(name.clone()), false).1,
+            _ => true,
+        });
+        (names, members)
     }
 
     /// The type that all members can take, where a list of addresses counts as prefixes.

@@ -4,7 +4,7 @@ use seine_lists::{Entries, List, ListVersion, is_plain_name};
 
 use crate::constant::Constant;
 use crate::diagnostics::Sources;
-use crate::syntax::lexer::{Kind, Token, tokens};
+use crate::syntax::lexer::{Kind, Token, folded_tokens};
 use crate::types::Type;
 use crate::{Program, RuleSet};
 
@@ -55,11 +55,10 @@ impl RuleSet {
 fn long_lists(text: &str) -> Vec<(String, ListVersion)> {
     let mut sources = Sources::default();
     let whole = sources.add("", text);
-    let tokens = tokens(sources.text(whole), whole).unwrap_or_default();
+    let tokens = folded_tokens(sources.text(whole), whole).unwrap_or_default();
     let lists = tokens.split_inclusive(|token| token.text == "]").filter_map(|tokens| {
         let first = tokens.iter().rposition(|token| token.text == "[")?;
         let [open, members @ .., close] = &tokens[first..] else { return None };
-        let members = Some(members).filter(|it| it.len().div_ceil(2) >= LEAST_MEMBERS)?;
         let list = List::new(entries(members)?);
         Some((sources.text(open.span.to(close.span)).to_owned(), list.into()))
     });
@@ -67,9 +66,13 @@ fn long_lists(text: &str) -> Vec<(String, ListVersion)> {
 }
 
 fn entries(tokens: &[Token]) -> Option<Entries> {
-    let mut entries = Entries::default();
-    for token in tokens.iter().filter(|token| token.text != ",") {
-        let Kind::Literal(member) = &token.kind else { return None };
+    let runs = tokens.iter().filter(|token| token.text != ",").map(|token| match &token.kind {
+        Kind::Literal(run) => Some(run.members()),
+        _ => None,
+    });
+    let (runs, mut entries) = (runs.collect::<Option<Vec<_>>>()?, Entries::default());
+    (runs.iter().map(|run| run.len()).sum::<usize>() >= LEAST_MEMBERS).then_some(())?;
+    for member in runs.into_iter().flatten() {
         match member.to(&Type::Prefix).as_ref().unwrap_or(member) {
             Constant::Prefix(prefix) => entries.prefixes.push(*prefix),
             Constant::Text(text) => entries

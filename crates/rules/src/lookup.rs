@@ -16,7 +16,7 @@ use crate::wire::{Repr, Texts, Word, int, word};
 pub enum Lookup {
     /// Whether a number is one of these, which are sorted. Each sets the bit of its low byte.
     Ints(Vec<i64>, [u64; 4]),
-    Texts(HashSet<Vec<u8>>),
+    Texts(HashSet<Arc<[u8]>>),
     /// Whether a name is one of these, or under one, in either case.
     Domains(HashSet<Vec<u8>>),
     /// Whether any of these tests of membership holds.
@@ -85,11 +85,12 @@ impl Lookup {
     /// Tests membership. The members have one type, and addresses are given as prefixes.
     pub fn any_of(members: &[Constant]) -> Self {
         let (mut ints, mut texts, mut prefixes) = (BTreeSet::new(), HashSet::default(), Vec::new());
+        texts.reserve(members.iter().filter(|it| matches!(it, Constant::Text(_))).count());
         for member in members {
             match member {
                 Constant::Int(int) | Constant::Duration(int) => _ = ints.insert(*int),
                 Constant::Bool(bool) => _ = ints.insert(i64::from(*bool)),
-                Constant::Text(text) => _ = texts.insert(text.to_vec()),
+                Constant::Text(text) => _ = texts.insert(text.shared()),
                 Constant::Prefix(prefix) => prefixes.push((*prefix, 1)),
                 Constant::Addr(_) | Constant::List(_) | Constant::Named(_) => {}
             }

@@ -27,6 +27,7 @@ mod flags_page;
 mod heap;
 mod logs;
 mod output;
+mod priority;
 mod progress;
 mod receipt;
 mod rehearsal;
@@ -66,9 +67,7 @@ struct Cli {
 
 fn main() -> ExitCode {
     heap::tune();
-    seine_cluster::build_rules_with(|job| {
-        _ = std::thread::Builder::new().name("rules".into()).spawn(job)
-    });
+    seine_cluster::build_rules_with(priority::in_background);
     config::expand(Cli::command(), std::env::args_os().collect())
         .and_then(|words| Cli::parse_from(words).command.run())
         .unwrap_or_else(|error| exit::report(&error))

@@ -1,6 +1,6 @@
 //! One regular expression as a table whose states are plain numbers, fit to be saved.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::thread;
@@ -43,12 +43,13 @@ pub(super) struct Automaton {
 }
 
 impl Automaton {
-    /// One takes milliseconds to build, and alerts wait meanwhile. So a change of rules builds only
-    /// the new ones, on all cores.
+    /// One takes milliseconds to build. So a change of rules builds only the new ones, on all cores, and
+    /// holds no lock meanwhile: its threads may have a low priority.
     pub fn all_of(regexes: &[&str]) -> Result<Vec<Arc<Self>>, Error> {
-        let mut built = BUILT.lock().unwrap_or_else(PoisonError::into_inner);
-        built.retain(|_, automaton| automaton.strong_count() > 0);
-        let one = |&regex: &&str| match built.get(regex).and_then(Weak::upgrade) {
+        let built = || BUILT.lock().unwrap_or_else(PoisonError::into_inner);
+        built().retain(|_, automaton| automaton.strong_count() > 0);
+        let known = |regex: &str| built().get(regex).and_then(Weak::upgrade);
+        let one = |&regex: &&str| match known(regex) {
             Some(automaton) => Ok(automaton),
             None => Self::new(regex).map(Arc::new).map_err(|error| {
                 let cause = std::iter::successors(Some(&*error), |error| error.source()).last();
@@ -65,13 +66,14 @@ impl Automaton {
             all.collect::<Result<_, _>>()
         })?;
         let names = regexes.iter().map(ToString::to_string);
-        built.extend(names.zip(automata.iter().map(Arc::downgrade)));
+        built().extend(names.zip(automata.iter().map(Arc::downgrade)));
         Ok(automata)
     }
 
     fn new(regex: &str) -> Result<Self, Box<dyn std::error::Error>> {
         let limits = dense::Config::new()
             .start_kind(StartKind::Unanchored)
+            .accelerate(false)
             .dfa_size_limit(Some(MAX_BUILD_BYTES))
             .determinize_size_limit(Some(MAX_BUILD_BYTES));
         let dfa = dense::Builder::new()
@@ -92,11 +94,13 @@ impl Automaton {
         let at_start = dfa.start_state(&start::Config::new())?;
         let midway = dfa.start_state(&start::Config::new().look_behind(Some(0)))?;
         let mut rows = vec![at_start, midway, StateID::ZERO];
-        let (mut numbers, mut table) = (HashMap::new(), Vec::new());
+        let (mut numbers, mut table) = (Vec::<Option<State>>::new(), Vec::new());
+        let nth = |id: StateID| id.as_usize() >> dfa.stride2();
         while let Some(&row) = rows.get(table.len() / samples.len()) {
             for &byte in &samples {
                 let next = dfa.next_state(row, byte);
-                table.push(*numbers.entry(next).or_insert_with(|| {
+                numbers.resize(numbers.len().max(nth(next) + 1), None);
+                table.push(*numbers[nth(next)].get_or_insert_with(|| {
                     if is_match(next) {
                         return MATCHED;
                     }
@@ -112,7 +116,7 @@ impl Automaton {
             classes,
             class_count: samples.len(),
             table,
-            between: numbers.get(&midway).copied(),
+            between: numbers.get(nth(midway)).copied().flatten(),
             identity,
             matches_at_end: rows.iter().map(matches_at_end).collect(),
         })

@@ -98,6 +98,11 @@ impl Constants {
     fn list(&self, parts: &[Expr]) -> Checked<Constant> {
         const MAX_MEMBERS: usize = 1 << 20;
         let (mut members, mut ty) = (Vec::new(), None);
+        let written = |part: &Expr| match &part.kind {
+            ExprKind::Literal(literal) => literal.members().len(),
+            _ => 1,
+        };
+        members.reserve_exact(parts.iter().map(written).sum());
         for part in parts {
             let value = self.evaluate(part)?;
             ty = ty.or(value.member_type());

@@ -242,7 +242,9 @@ impl Body<'_> {
                 || Error::new(list.span, format!("expected a list of `{ty}`, found `{member}`"));
             member.to(&ty).ok_or_else(wrong)
         };
-        let members = members.members().iter().map(convert).collect::<Checked<Vec<_>>>()?;
+        let (written, mut members) = (members.members(), Vec::new());
+        members.reserve_exact(written.len());
+        written.iter().try_for_each(|member| convert(member).map(|it| members.push(it)))?;
         if members.is_empty() {
             return Ok(self.int(0));
         }

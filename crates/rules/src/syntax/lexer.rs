@@ -4,7 +4,7 @@ use std::net::Ipv6Addr;
 
 use crate::constant::Constant;
 use crate::diagnostics::{Checked, Error, Span};
-use crate::text::Text;
+use crate::text::Spelling;
 
 /// Longer symbols come before those that they start with.
 const SYMBOLS: [&str; 23] = [
@@ -39,13 +39,8 @@ pub enum Kind {
     End,
 }
 
-/// The last token is always `End`.
-pub fn tokens(text: &str, whole: Span) -> Checked<Vec<Token<'_>>> {
-    read(text, whole, |_| {})
-}
-
-/// The same, with long runs of a list's members as one literal each. A token, a comma and an
-/// expression for each member would take twenty times the text.
+/// The last token is always `End`. Long runs of a list's members are one literal each, since a token,
+/// a comma and an expression for each member would take twenty times the text.
 pub fn folded_tokens(text: &str, whole: Span) -> Checked<Vec<Token<'_>>> {
     const RUN: usize = 2 * 1_024;
     let mut start = 0;
@@ -140,7 +135,8 @@ fn token(rest: &str, after_dot: bool, span: &dyn Fn(usize) -> Span) -> Checked<(
 
 /// The length of the number, duration, address or prefix that starts `rest`.
 fn literal_len(rest: &str) -> Option<usize> {
-    let ipv6 = run(rest, |c| c.is_ascii_hexdigit() || c == ':' || c == '.');
+    let ipv6 = Some(run(rest, |c| c.is_ascii_hexdigit() || c == ':' || c == '.'));
+    let ipv6 = ipv6.filter(|it| !it.is_empty())?;
     let literal = match ipv6.parse::<Ipv6Addr>() {
         Ok(_) => ipv6,
         Err(_) if rest.starts_with(|c: char| c.is_ascii_digit()) => {
@@ -157,11 +153,11 @@ fn literal_len(rest: &str) -> Option<usize> {
 /// `"text"` with escapes, or `r"text"` without.
 fn text(rest: &str, span: &dyn Fn(usize) -> Span) -> Checked<(Kind, usize)> {
     let raw = rest.starts_with('r');
-    let (mut at, mut text) = (1 + usize::from(raw), Text::default());
+    let (mut at, mut text) = (1 + usize::from(raw), Spelling::default());
     loop {
         let (byte, len) = match rest.as_bytes()[at..] {
             [] | [b'\n', ..] => return Err(Error::new(span(at), "this text has no closing `\"`")),
-            [b'"', ..] => return Ok((Kind::Literal(Constant::Text(text)), at + 1)),
+            [b'"', ..] => return Ok((Kind::Literal(Constant::Text(text.finish())), at + 1)),
             [b'\\', ..] if !raw => escape(&rest[at + 1..]).ok_or_else(|| {
                 Error::new(Span { start: span(at).end, ..span(at + 1) }, "unknown escape").help(
                     r#"the escapes are \\ \" \n \r \t and \xNN; write r"..." to keep backslashes"#,
@@ -200,7 +196,8 @@ fn a_folded_list_has_the_same_members_in_far_fewer_tokens() {
     };
     let text = format!("[{}]", Vec::from_iter((0..50_000).map(member)).join(", "));
     let whole = Span { file: 0, start: 0, end: text.len() };
-    let [plain, folded] = [tokens, folded_tokens].map(|read| read(&text, whole).ok().unwrap());
+    let [plain, folded] =
+        [read(&text, whole, |_| {}), folded_tokens(&text, whole)].map(|it| it.ok().unwrap());
     let spelt = |token: &Token| match &token.kind {
         Kind::Literal(it) => Vec::from_iter(it.members().iter().map(Constant::to_string)).join(","),
         _ => token.text.into(),

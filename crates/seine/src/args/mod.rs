@@ -10,4 +10,4 @@ pub use cluster::{ANSWER_WITHIN, ClusterArgs, ShapeArgs, memory, patience, setti
 pub use http::HttpArgs;
 pub use inputs::{Input, InputArgs, RingArgs, keep_former_names, source_from};
 pub use lists::ListFile;
-pub use rules::{RuleArgs, check_new, compile, program};
+pub use rules::{RuleArgs, check_new, compile, compile_without_lists, program};

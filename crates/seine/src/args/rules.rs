@@ -66,11 +66,20 @@ pub fn compile(rules: &RuleSet) -> anyhow::Result<Arc<Detector>> {
     Ok(detector)
 }
 
-/// For rules whose lists may have come without their entries.
+/// For rules whose lists may have come without their entries. While the result lives, its patterns are not built again.
+pub fn compile_without_lists(rules: &RuleSet) -> anyhow::Result<Arc<Detector>> {
+    compile(&hollow(rules))
+}
+
+/// The same for rules whose patterns are known to be sound, so it builds none.
 pub fn program(rules: &RuleSet) -> anyhow::Result<Arc<Program>> {
+    Program::shared(&hollow(rules)).map_err(report)
+}
+
+fn hollow(rules: &RuleSet) -> RuleSet {
     let mut hollow = rules.clone();
     hollow.lists.values_mut().for_each(|it| it.entries = Some(List::new(Entries::default())));
-    Ok(compile(&hollow)?.program().clone())
+    hollow
 }
 
 /// Refuses what only rules that a cluster has already stored may do.

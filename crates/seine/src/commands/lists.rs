@@ -80,6 +80,7 @@ struct Shown {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     match args.action {
         Action::Load { cluster, name, file, column } => {
+            crate::priority::yield_to_nodes();
             let mut client = cluster.patient_client()?;
             let file = ListFile { name, column, path: file };
             let (name, list) = file.read_to_replace(|| {

@@ -132,13 +132,13 @@ pub fn propose(
     // Amended rules keep their meaning and their layout.
     let base = if amends { old.clone() } else { RuleSet::default() };
     let mut new = RuleSet { files, settings: loaded.settings, lists: old.lists.clone(), ..base };
-    args::program(&new)?;
+    let _patterns = args::compile_without_lists(&new)?;
     if gives_files {
         args::check_new(&new)?;
     }
     new.settings.splice(..0, kept.iter().cloned());
     let new = new.with_long_lists_apart();
-    args::program(&new).map_err(|error| {
+    args::compile_without_lists(&new).map_err(|error| {
         let advice = "drop it with `seine rules apply --unset RULE.NAME` and try again, or drop all with --reset";
         usage(format!("{error}\nThat setting is one that the cluster has from earlier: {advice}"))
     })?;

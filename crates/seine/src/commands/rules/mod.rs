@@ -134,6 +134,7 @@ pub fn run(Args { rules: given, action }: Args) -> anyhow::Result<ExitCode> {
             (rules, program) => source(&rules, &program, &names, out)?,
         },
         Action::Apply { cluster, options } => {
+            crate::priority::yield_to_nodes();
             let mut client = cluster.patient_client()?;
             if let Some(version) = apply(&mut client, &given, &options, out)? {
                 wait_for_start(&mut client, version)?;
