@@ -186,7 +186,7 @@ mod tests {
         starts.map(|start| {
             let outcome = times.find_map(|at| {
                 if !silent_ms.contains(&at) {
-                    let (node, is_built) = ((ConnectionId::default(), Port::default()), at >= built_at_ms);
+                    let (node, is_built) = ((1, Port::Node), at >= built_at_ms);
                     let news = preparation.news(node, None, ms(at));
                     let prepared = news.map(|it| Prepared { digest: it.digest, is_built });
                     let watch = Watch { who: Watcher::Reader, map_version: None, seen: 0, prepared };
