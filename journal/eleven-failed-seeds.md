@@ -36,3 +36,7 @@ It was ended early, for want of cores. Of the 6,000 seeds from 5,200,000,000, tw
 A run with real processes once lacked 6 of 8,734 alerts after two such changes within 5 s. The simulator did not show it on fa3be70e: not with 600 slow dialogues in six protocols, which `scenes/rules.rs` keeps,
 nor in 52 runs of generated traffic with four or ten changes each. Three of those lacked an alert that I took for the reference ending its input, since it lay just after the last frame. Thinning has since lost its memory, which was
 the suspect, but nothing shows that it was the cause.
+
+Real processes did not show it either. fa3be70e and faf34aa5 each ran five generated traces full of guessers, with 3,200 to 9,100 alerts, while `rules apply` dropped the logins and added them again 3 to 12 times.
+The pauses were from none to 4.5 s. The traces were paced and unpaced, cut and whole, and one turned off all rules but one. Every run had just the keys of `detect --receipt`.
+`logins/logins-dropped-and-added-again-differ.py` keeps the first. It has never been seen to fail, so it guards the case and proves no fix.

@@ -21,3 +21,22 @@ and after 8 s the change is made whether or not it has ended. Those are the like
 **Since then, the change is refused** if a node has not built it within 8 s, so no node builds rules in its working path. The refusal names the node. Rules that take longer on every node
 would then never pass, so nodes go on building for 5 minutes, and the same command succeeds once they are done. A builder at the lowest priority was considered and not built: any busy
 neighbour would then bar each change. What is left is the CPU that the builder takes from a starved node. Test: `rules_that_are_not_built_in_time_…`.
+
+## Builds yield to the work
+Four such clusters on four cores, beside a machine at a load of 60, gave these slowest alerts, in seconds.
+
+| Build | 900 patterns | A million names |
+|---|---|---|
+| faf34aa5 | 1.33, 1.36, 1.42, 1.69 | 1.61, 2.25, 2.44, **8.39** |
+| With all four changes below | 1.20, 1.21, 1.22, 1.26 | 1.99, 2.03, 2.09, 2.47 |
+
+They were only timed together.
+
+- **Silence passed for a built rule set.** Control made the change once no node had said for 400 ms that it lacked the rules. A starved node says nothing while 14 MB reach it, and then compiled them in its
+  working path. That is the likely cause of the 8 s. A node now counts as lacking them from when it is told until it says otherwise, or has been silent for 4 s. Test: `silence_does_not_pass_…`.
+- **Builds run at nice 10**, in nodes and in the two commands. That leaves them a tenth of a core beside a busy neighbour, which answers the worry above. No lock is held while patterns are built.
+- **`rules apply` built its patterns three times**, at 4.5 s of CPU each, since it dropped them between its checks. It builds them once.
+- **A text constant was copied at each stage**, and a quarter of all samples were the kernel zeroing pages for the builders. Copies now share their bytes.
+
+What is left for megabytes of text is not the build. Each map carries the whole text to every node, and keepers write it as JSON, which takes about 2 s of CPU in all, in the nodes' own threads.
+Maps would have to name the text by its hash, as they do lists.

@@ -189,7 +189,8 @@ mod tests {
                     let (node, is_built) = ((1, Port::Node), at >= built_at_ms);
                     let news = preparation.news(node, None, ms(at));
                     let prepared = news.map(|it| Prepared { digest: it.digest, is_built });
-                    let watch = Watch { who: Watcher::Reader, map_version: None, seen: 0, prepared };
+                    let watch =
+                        Watch { who: Watcher::Reader, map_version: None, seen: 0, prepared };
                     preparation.hear(node, &watch, ms(at));
                 }
                 preparation.review(&control, ms(at));
