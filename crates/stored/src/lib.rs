@@ -64,7 +64,7 @@ pub mod read {
 
     readers! {
         append: Append, in v1 v2 v3 v4 v5 v6 v7;
-        central_snapshot: (Inbox, Vec<Alert>), in v1 v2 v3;
+        central_snapshot: (Inbox, (u64, Vec<Alert>)), in v1 v2 v3;
         control: Control, in v1 v2 v3 v4 v5 v6 v7;
         control_command: ControlCommand, in v1 v2 v3 v4 v5 v6 v7;
         deposit: Deposit, in v1 v2 v3 v4 v5 v6 v7;
