@@ -167,9 +167,18 @@ impl Writer {
         let (runs, until) = (held.spool.runs().iter().filter(is_useful), self.until);
         let covering = runs.clone().filter(|run| run.span().contains(&until));
         let later = runs.filter(|run| run.span().start > until);
+        let oldest =
+            covering.clone().map(|run| (run.capture, run.span())).min_by_key(|it| it.1.start);
         let run = covering.max_by_key(|run| run.span().end);
         let run = run.or(later.min_by_key(|run| run.span().start));
         let Some(run) = run.map(|run| (run.capture, run.span())) else { return Ok(None) };
+        // On another mirror, only frames from before the mark give the place. A young capture may
+        // have none, where the one that it has replaced has them all.
+        let is_young = run.1.start.saturating_add(OVERLAP) > until;
+        let run = match oldest.filter(|it| is_young && it.1.start < run.1.start) {
+            Some(oldest) if !self.shares_interface(held.spool, &run) => oldest,
+            _ => run,
+        };
         // A look costs much, and finds nothing new until the capture has grown.
         let grows = held.running == Some((run.0, run.1.end));
         if grows && self.sought == held.running {
@@ -191,6 +200,12 @@ impl Writer {
 
     fn delay(&self) -> Time {
         self.mark.delay.unwrap_or(0)
+    }
+
+    fn shares_interface(&self, spool: &mut Spool, run: &(CaptureId, Range<Time>)) -> bool {
+        let at_mark = spool.next_after(self.until).find(|(capture, _)| *capture == run.0);
+        let chunk = at_mark.and_then(|(capture, outline)| spool.load(capture, outline.number));
+        chunk.is_some_and(|it| it.tap.mark.shares_interface_with(&self.mark))
     }
 
     /// The chunks of a run in which the seam can lie. `None` if one could not be read.

@@ -3,7 +3,8 @@
 ingresses follow by themselves. The writer dies just as the keepers switch, and is back 8 s later with its spool. The standby's machine
 has no fault, and both captures share many frames that do not recur. No frame may be lost.
 With `control` the ingresses are reloaded before the switch. With `same-build` all of it runs on $SEINE,
-and the standby is reloaded instead. With `soon` the writer is back after 1 s, and with `gone` never."""
+and the standby is reloaded instead. With `soon` the writer is back after 1 s, and with `gone` never.
+With `lull` it is back as soon, and no frame comes between the switch and its death, which waits for both successors."""
 
 import os
 import shutil
@@ -54,17 +55,26 @@ def body():
     if CONTROL:
         sig("HUP", "writer", "standby")
         time.sleep(2)
+    if "lull" in sys.argv:
+        end.set()
+        sender.join()
     sig("TERM", *keepers)
     [procs[k].wait() for k in keepers]
     start(*keepers)
-    time.sleep(0.8)
+    if "lull" in sys.argv:
+        until(lambda: all("is capturing" in base.log(it) for it in ("writer", "standby")), 30, "the successors")
+        time.sleep(0.4)
+    else:
+        time.sleep(0.8)
     signal_all("writer", 9)
+    if "lull" in sys.argv:
+        sender = scanners("east", 2, every=0.1, stop=(end := base.threading.Event()))
     say("the writer is killed")
     if SAME:
         time.sleep(1)
         sig("HUP", "standby")
     if "gone" not in sys.argv:
-        time.sleep(1 if "soon" in sys.argv else 8)
+        time.sleep(1 if {"soon", "lull"} & set(sys.argv) else 8)
         start("writer")
     now = time.time()
     resumed = until(lambda: status().get("saved_ns", 0) > (now + 2) * 1e9, 30)
