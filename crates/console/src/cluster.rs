@@ -15,6 +15,8 @@ use serde::Serialize;
 /// Longer than an election, and well within a scrape's usual ten seconds.
 pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 const FRESH_FOR: Duration = Duration::from_millis(400);
+/// However many look, control is asked no more often.
+const ASKS_APART: Duration = Duration::from_millis(100);
 
 #[derive(Serialize)]
 pub(crate) struct Sample {
@@ -55,7 +57,7 @@ pub(crate) struct Cluster {
     access: Access,
     /// A client, and the `server_id` of what it has seen.
     client: Mutex<Option<(Client, String)>>,
-    last: Mutex<Option<(Instant, Sampled)>>,
+    last: Mutex<Option<(Range<Instant>, Sampled)>>,
     is_away: AtomicBool,
 }
 
@@ -89,17 +91,34 @@ impl Cluster {
         answer.map_err(|error| error.to_string())
     }
 
+    /// It may be a moment old.
     pub fn sample(&self) -> Sampled {
+        self.sample_unless(|last| last.end.elapsed() < FRESH_FOR)
+    }
+
+    /// One that was asked for after this call began, and so is behind none that any keeper has given.
+    pub fn latest_sample(&self) -> Sampled {
+        let called = Instant::now();
+        self.sample_unless(|last| last.start >= called)
+    }
+
+    /// `will_do` is told when the last one was asked for and answered.
+    fn sample_unless(&self, will_do: impl Fn(&Range<Instant>) -> bool) -> Sampled {
         let mut last = self.last.lock();
-        if let Some((_, sampled)) = last.as_ref().filter(|(at, _)| at.elapsed() < FRESH_FOR) {
-            return sampled.clone();
+        if let Some((at, sampled)) = &*last {
+            // A failure shows no totals, and each takes long.
+            if will_do(at) || sampled.is_err() && at.end.elapsed() < FRESH_FOR {
+                return sampled.clone();
+            }
+            std::thread::sleep(ASKS_APART.saturating_sub(at.start.elapsed()));
         }
+        let asked = Instant::now();
         let sampled = self.ask(Client::status).map(|(status, server_id)| {
             let sampled_unix_ms = seine_detect::wall_clock() / 1_000_000;
             Arc::new(Sample { sampled_unix_ms, server_id, status })
         });
         self.is_away.store(sampled.is_err(), Ordering::Relaxed);
-        last.insert((Instant::now(), sampled)).1.clone()
+        last.insert((asked..Instant::now(), sampled)).1.clone()
     }
 
     /// The newest rules, as the compiler sees them.

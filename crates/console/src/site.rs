@@ -147,7 +147,9 @@ impl Site {
                 }
                 self.blocking(|site| Ok(site.metrics(sample))).await
             }
-            ("/api/status", _) => self.blocking(|site| Ok(json(&site.cluster.sample()?))).await,
+            ("/api/status", _) => {
+                self.blocking(|site| Ok(json(&site.cluster.latest_sample()?))).await
+            }
             ("/api/rules", _) => self.blocking(|site| Ok(json(&site.cluster.rules()?))).await,
             ("/api/advice", _) => Ok(json(&advice::by_kind())),
             ("/api/search", _) => {
