@@ -247,6 +247,29 @@ proptest! {
     }
 
     #[test]
+    fn the_last_release_gets_all_that_its_version_can_hold(trace in traces(), whole: bool) {
+        let batch = encode(&mut Encoder::new(Sharder::new(7, 3), &needs(whole)), &trace);
+        let data = Bytes::from(batch.data);
+        let (slices, earlier) = seine_batch::for_last_release(&batch.slices, &data).unwrap();
+        prop_assert!(slices.iter().map(|it| it.0).eq(batch.slices.iter().map(|it| it.0)));
+        let read = |slices: &[(u16, u32)], mut rest: &[u8], version: Option<u8>| {
+            let (mut frames, mut checksum) = (Vec::new(), 0);
+            for &(_, len) in slices {
+                assert!(version.is_none_or(|it| rest[0] == it));
+                frames.extend(decode(rest.split_off(..len as usize).unwrap(), &mut checksum).unwrap());
+            }
+            for (packet, _) in frames.iter_mut().filter_map(|frame| frame.packet.as_mut()) {
+                (packet.is_thinned, packet.seen_bytes) = (false, None);
+                if packet.proto == proto::TCP && packet.len > 0 {
+                    packet.fingerprint = Default::default();
+                }
+            }
+            (frames, checksum)
+        };
+        prop_assert_eq!(read(&slices, &earlier, Some(5)), read(&batch.slices, &data, None));
+    }
+
+    #[test]
     fn damage_never_panics_or_turns_time_back(
         trace in traces(),
         damage in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..30),

@@ -77,6 +77,10 @@ pub struct Signals {
     pub successor: Arc<Mutex<Option<Arc<Roster>>>>,
     /// Set for the caller, while a tap needs a successor of the build that is now installed.
     pub superseded: Arc<AtomicBool>,
+    /// Set for the caller, once the cluster has admitted a tap of this process.
+    pub was_admitted: Arc<AtomicBool>,
+    /// After the stop, the installed build goes on with the spools. So no tap waits for the cluster.
+    pub restarts: Arc<AtomicBool>,
 }
 
 pub enum IngestEvent<'a> {

@@ -57,6 +57,14 @@ impl Watch {
             // One that the cluster has yet to admit is the successor, and waits for the switch.
             driver.was_admitted && driver.refused_by().iter().any(is_heir)
         });
+        if driver.was_admitted {
+            signals.was_admitted.store(true, Ordering::Relaxed);
+        } else if !driver.wire.refused_peers().is_empty() {
+            driver.actor.await_switch();
+        }
+        if signals.restarts.load(Ordering::Relaxed) {
+            driver.actor.lose_patience();
+        }
         if has_heir == Some(true) {
             self.has_switched = true;
             driver.actor.hand_over();

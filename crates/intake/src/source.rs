@@ -137,6 +137,12 @@ pub trait SourceIngress: Actor {
     /// Tells a live tap whether a newer ingress is meant to replace it, whatever its spool.
     fn expect_successor(&mut self, _is_expected: bool) {}
 
+    /// Tells a live tap that the cluster runs another build, and has never admitted this one.
+    fn await_switch(&mut self) {}
+
+    /// Tells a live tap that stops to leave in its spool what the cluster does not take.
+    fn lose_patience(&mut self) {}
+
     /// The refusals in a tap's receipt that other ingresses made.
     fn inherited_refusals(&self) -> u64 {
         0

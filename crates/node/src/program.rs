@@ -28,7 +28,7 @@ pub fn path() -> &'static Path {
 }
 
 /// The build that is at [`path`] now. Each file there is asked once.
-pub(crate) fn installed_build() -> Option<String> {
+pub fn installed_build() -> Option<String> {
     type Version = (u64, i64, i64);
     static KNOWN: Mutex<Option<(Version, String)>> = Mutex::new(None);
     let version =

@@ -6,6 +6,7 @@ pub mod dating;
 mod disk;
 #[cfg(feature = "fuzzing")]
 mod fuzzing;
+mod last_release;
 mod pipe_spool;
 pub mod segment;
 pub mod spool;

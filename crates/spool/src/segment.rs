@@ -4,6 +4,9 @@
 //! its whole, and each record follows its length as a little-endian `u32`. A segment is named
 //! `CAPTURE-CHUNK.spool`, in hexadecimal, after its first chunk. One that ends in `.whole` has the
 //! chunks' originals in place of the chunks.
+//!
+//! A record is a format's number and a value. While an upgrade can be called off, it is first as the
+//! [last release](crate::last_release) reads it, which ignores what follows, and then as it is now.
 
 use std::io;
 use std::sync::Arc;
@@ -16,6 +19,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::chunk::{Chunk, Outline};
+use crate::last_release;
 use crate::message::tap::CaptureId;
 use seine_stored::{self as stored, v2, v3, v4, v5, v7};
 
@@ -114,12 +118,16 @@ pub fn hung() -> io::Error {
 }
 
 /// A record, with its shapes in formats 1 to 5, which 6 shares. It is converted as [`stored`] says.
-pub trait Spooled: DeserializeOwned {
+pub trait Spooled: Serialize + DeserializeOwned {
     type V1: Serialize + DeserializeOwned;
     type V2: Serialize + DeserializeOwned;
     type V3: Serialize + DeserializeOwned;
     type V4: Serialize + DeserializeOwned;
     type V5: Serialize + DeserializeOwned;
+    /// If so, the last release's record is all that it needs.
+    const IS_UNCHANGED: bool = false;
+
+    fn for_last_release(&self) -> Result<Self::V5, String>;
 }
 
 impl Spooled for Outline {
@@ -128,6 +136,10 @@ impl Spooled for Outline {
     type V3 = v3::Outline;
     type V4 = v3::Outline;
     type V5 = v3::Outline;
+
+    fn for_last_release(&self) -> Result<Self::V5, String> {
+        last_release::outline(self)
+    }
 }
 
 impl Spooled for Chunk {
@@ -136,6 +148,10 @@ impl Spooled for Chunk {
     type V3 = v4::Chunk;
     type V4 = v5::Chunk;
     type V5 = v7::Chunk;
+
+    fn for_last_release(&self) -> Result<Self::V5, String> {
+        last_release::chunk(self)
+    }
 }
 
 /// The originals.
@@ -145,6 +161,11 @@ impl Spooled for Bytes {
     type V3 = Self;
     type V4 = Self;
     type V5 = Self;
+    const IS_UNCHANGED: bool = true;
+
+    fn for_last_release(&self) -> Result<Self, String> {
+        Ok(self.clone())
+    }
 }
 
 pub struct Segment {
@@ -271,11 +292,29 @@ impl Segment {
     }
 
     /// Adds a record to `bytes`, which go into the file at `at`.
-    fn put(&self, value: &impl Serialize, at: u64, bytes: &mut Vec<u8>) -> Extent {
+    fn put<T: Spooled>(
+        &self,
+        value: &T,
+        serves_last_release: bool,
+        at: u64,
+        bytes: &mut Vec<u8>,
+    ) -> Extent {
         let start = bytes.len() + LENGTH_BYTES;
         bytes.resize(start, 0);
-        bytes.push(FORMAT);
-        postcard::to_io(value, &mut *bytes).expect("a Vec takes any length");
+        let earlier = serves_last_release.then(|| value.for_last_release()).and_then(|earlier| {
+            earlier
+                .inspect_err(|error| {
+                    tracing::error!(error, "0.6.0 could not send a part of the spool")
+                })
+                .ok()
+        });
+        if let Some(earlier) = &earlier {
+            postcard::to_io(&(last_release::FORMAT, earlier), &mut *bytes)
+                .expect("a Vec takes any length");
+        }
+        if !(T::IS_UNCHANGED && earlier.is_some()) {
+            postcard::to_io(&(FORMAT, value), &mut *bytes).expect("a Vec takes any length");
+        }
         bytes.resize(bytes.len() + FileCipher::OVERHEAD, 0);
         let extent = Extent { offset: at + start as u64, len: bytes.len() - start };
         bytes[start - LENGTH_BYTES..start].copy_from_slice(&(extent.len as u32).to_le_bytes());
@@ -295,13 +334,19 @@ impl Segment {
 
     fn decode<T: Spooled>(&self, at: Extent, mut record: Vec<u8>) -> io::Result<T> {
         match &*self.cipher.decrypt(at.offset, &mut record).ok_or_else(damaged)? {
-            // Format 5 differs only in the version of its slices.
             [FORMAT, packed @ ..] => postcard::from_bytes(packed).map_err(|_| damaged()),
             [1, packed @ ..] => convert::<T::V1, T>(packed),
             [2, packed @ ..] => convert::<T::V2, T>(packed),
             [3, packed @ ..] => convert::<T::V3, T>(packed),
             [4, packed @ ..] => convert::<T::V4, T>(packed),
-            [5 | 6, packed @ ..] => convert::<T::V5, T>(packed),
+            // They differ only in the version of their slices.
+            [5 | 6, packed @ ..] => match postcard::take_from_bytes::<T::V5>(packed) {
+                Ok((_, [FORMAT, packed @ ..])) => {
+                    postcard::from_bytes(packed).map_err(|_| damaged())
+                }
+                Ok((old, _)) => stored::by_name(&old).map_err(io::Error::other),
+                Err(_) => Err(damaged()),
+            },
             _ => {
                 Err(io::Error::other("it is in a format that this version of Seine does not read"))
             }
@@ -314,6 +359,7 @@ pub struct Appender {
     pub capture: CaptureId,
     kind: &'static str,
     segment_bytes: u64,
+    serves_last_release: bool,
     /// The segment that takes the next chunk, and its length.
     open: Option<(Arc<Segment>, u64)>,
 }
@@ -321,16 +367,16 @@ pub struct Appender {
 impl Appender {
     pub fn new(capture: CaptureId, kind: &'static str, spool_bytes: u64) -> Self {
         let segment_bytes = SEGMENT_BYTES.min(spool_bytes / LEAST_SEGMENTS);
-        Self { capture, kind, segment_bytes, open: None }
+        Self { capture, kind, segment_bytes, serves_last_release: false, open: None }
     }
 
     pub fn resize(&mut self, spool_bytes: u64) {
-        *self = Self { open: self.open.take(), ..Self::new(self.capture, self.kind, spool_bytes) };
+        self.segment_bytes = Self::new(self.capture, self.kind, spool_bytes).segment_bytes;
     }
 
     /// The one that it returns goes on with the open segment.
-    pub fn lend(&mut self) -> Self {
-        Self { open: self.open.take(), ..*self }
+    pub fn lend(&mut self, serves_last_release: bool) -> Self {
+        Self { open: self.open.take(), serves_last_release, ..*self }
     }
 
     pub fn append(
@@ -338,7 +384,7 @@ impl Appender {
         disk: &mut dyn SpoolDisk,
         keys: &Keyring,
         outline: &Outline,
-        whole: &impl Serialize,
+        whole: &impl Spooled,
     ) -> io::Result<(Arc<Segment>, Extent)> {
         let mut bytes = Vec::new();
         let (segment, len) = self.open.take().unwrap_or_else(|| {
@@ -347,8 +393,8 @@ impl Appender {
             bytes = header;
             (segment.into(), 0)
         });
-        segment.put(outline, len, &mut bytes);
-        let extent = segment.put(whole, len, &mut bytes);
+        segment.put(outline, self.serves_last_release, len, &mut bytes);
+        let extent = segment.put(whole, self.serves_last_release, len, &mut bytes);
         if let Err(error) = disk.append(&segment.name, &bytes) {
             // Its end is unknown now, so it stays closed.
             self.release(disk, segment);

@@ -144,6 +144,8 @@ pub struct Spool {
     memory_bytes: u64,
     /// Why the disk took nothing at the last try.
     pub write_error: Option<String>,
+    /// The cluster may still run the last release, whose ingress would then have to send this spool.
+    pub serves_last_release: bool,
     /// Whether another running process captures this source here.
     pub has_sibling: bool,
     /// All that have done so, unless they were adopted since.
@@ -191,6 +193,7 @@ impl Spool {
             bytes: 0,
             memory_bytes: 0,
             write_error: None,
+            serves_last_release: false,
             has_sibling: false,
             siblings: BTreeSet::new(),
         };
@@ -201,10 +204,13 @@ impl Spool {
 
     fn saved_map(&mut self) -> Option<Map> {
         let packed = segment::read_small(&mut *self.disk, &self.keys, MAP_FILE)?;
+        self.serves_last_release = packed.first() == Some(&stored::v7::FORMAT);
         stored::load(&packed).ok().map(|(map, _)| map).filter(Map::is_sound)
     }
 
+    /// Only a cluster of this build gives one.
     pub fn save_map(&mut self, map: &Map) {
+        self.serves_last_release = false;
         let file = self.keys.encrypt_file(MAP_FILE, &pack(map));
         if let Err(error) = self.disk.replace(MAP_FILE, &file) {
             tracing::warn!(%error, name = MAP_FILE, "cannot save a file in the spool");
@@ -535,7 +541,8 @@ impl Spool {
                 |it: Outline| Some((it, self.reserve.unwritten((self.own, it.number))?));
             let originals =
                 overdue.chain(chunks.iter().map(|it| it.outline)).filter_map(unwritten).collect();
-            let files = [self.file.lend(), self.reserve.file.lend()];
+            let files = [&mut self.file, &mut self.reserve.file]
+                .map(|it| it.lend(self.serves_last_release));
             let due = self.probe_at.as_mut().filter(|at| now >= **at);
             let probes = due.map(|at| *at = now + PROBE_EVERY).is_some();
             let back = Scribe::start(

@@ -74,6 +74,14 @@ impl SourceIngress for TapIngress {
         self.departure.expect_successor(is_expected);
     }
 
+    fn await_switch(&mut self) {
+        self.spool.serves_last_release = true;
+    }
+
+    fn lose_patience(&mut self) {
+        self.options.patient = false;
+    }
+
     fn inherited_refusals(&self) -> u64 {
         let own = self.turns.own_refusals() + self.writer.as_ref().map_or(0, Writer::refusals);
         self.receipt().refused.saturating_sub(own)

@@ -195,6 +195,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             }
         })?;
     progress.finish();
+    if signals.restarts.load(Ordering::Relaxed) {
+        return Err(seine_node::program::become_installed(std::env::args_os().skip(1)).into());
+    }
     let has_taps = inputs.iter().any(|input| input.live);
     let interrupted =
         signals.stop.load(Ordering::Relaxed) && inputs.iter().any(|input| !input.live);
@@ -261,8 +264,7 @@ fn report(
         }
     }
     for (name, frames) in spooled {
-        let advice = "the next ingress of this source with the same spool sends them, but one of an \
-                      earlier build cannot: finish an upgrade rather than call it off";
+        let advice = "the next ingress of this source with the same spool sends them";
         eprintln!("warning: {name}: {} frames wait in the spool; {advice}", HumanCount(*frames));
     }
     for (_, cut) in cuts {

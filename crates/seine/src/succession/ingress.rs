@@ -134,6 +134,12 @@ fn watch(
         if is_asked && had_terminal && !io::stderr().is_terminal() {
             // This SIGHUP says that the terminal has closed.
             signals.stop.store(true, Relaxed);
+        } else if (is_asked || is_needed) && must_restart(signals) {
+            eprintln!(
+                "The cluster has never admitted this build, so the installed one takes its place."
+            );
+            signals.restarts.store(true, Relaxed);
+            signals.stop.store(true, Relaxed);
         } else if (is_asked || is_needed && retry_at <= Instant::now())
             && !signals.stop.load(Relaxed)
         {
@@ -154,6 +160,13 @@ fn watch(
         }
         thread::sleep(LOOK_EVERY);
     }
+}
+
+/// A cluster knows nothing of the spool of an ingress that it has never admitted, and would let a
+/// successor of its own build pass over that. So that one must find the spool free when it starts.
+fn must_restart(signals: &Signals) -> bool {
+    !(signals.was_admitted.load(Relaxed) || signals.stop.load(Relaxed))
+        && program::installed_build().is_some_and(|it| !it.is_empty() && it != program::build())
 }
 
 /// Returns once the successor captures.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use seine_encryption::Keyring;
 
 use crate::chunk::{Chunk, Outline};
-use crate::segment::{Appender, Extent, Segment, SpoolDisk};
+use crate::segment::{Appender, Extent, Segment, SpoolDisk, Spooled};
 
 /// Chunks to write, and the files that take them and their originals.
 pub(super) struct Scribe {
@@ -60,7 +60,7 @@ impl Scribe {
         keys: &Keyring,
         file: usize,
         outline: &Outline,
-        whole: &impl serde::Serialize,
+        whole: &impl Spooled,
     ) -> io::Result<()> {
         let (segment, extent) = self.files[file].append(disk, keys, outline, whole)?;
         self.written[file].push((outline.number, segment, extent));

@@ -1,0 +1,74 @@
+//! A chunk as 0.6.0 reads it. Until the cluster has admitted this build, the upgrade can be called
+//! off, and an ingress of that release must then send the spool.
+//!
+//! Each release replaces this file by one for its own format.
+
+use bytes::Bytes;
+use seine_detect::{BlindSpan, Redated};
+use seine_model::Time;
+use serde::Serialize;
+
+use crate::chunk::{Chunk, Encoding, Outline};
+use crate::message::ledger::Batch;
+use crate::message::tap::TapMark;
+use seine_stored::{by_name, v3, v7};
+
+/// The first byte of its records.
+pub const FORMAT: u8 = 6;
+/// It finds a seam on one interface by time, and sorts out the neighbours by so many hashes.
+const TAIL_FRAMES: usize = 64;
+
+/// The present shapes, with the fields that they have dropped since.
+#[derive(Serialize)]
+struct Padded<'a> {
+    outline: Outline,
+    encoding: &'a Encoding,
+    batch: Batch,
+    tap: PaddedTap<'a>,
+    first: Option<Time>,
+    offered: u64,
+    slices: Bytes,
+    hashes: &'a Bytes,
+}
+
+#[derive(Serialize)]
+struct PaddedTap<'a> {
+    mark: PaddedMark,
+    blind_spans: &'a [BlindSpan],
+    is_one_way: Option<bool>,
+    redated: Option<&'a Redated>,
+}
+
+#[derive(Serialize)]
+struct PaddedMark {
+    #[serde(flatten)]
+    mark: TapMark,
+    stretches: [u8; 0],
+}
+
+pub fn outline(outline: &Outline) -> Result<v3::Outline, String> {
+    by_name(outline).map_err(|error| error.to_string())
+}
+
+pub fn chunk(chunk: &Chunk) -> Result<v7::Chunk, String> {
+    let Chunk { outline, encoding, batch, tap, first, offered, slices, hashes, .. } = chunk;
+    let (lengths, slices) =
+        seine_batch::for_last_release(&batch.slices, slices).map_err(|error| error.to_string())?;
+    let tail = chunk.hashes().skip(chunk.hashes().len().saturating_sub(TAIL_FRAMES)).collect();
+    let padded = Padded {
+        outline: *outline,
+        encoding,
+        batch: Batch { slices: lengths, ..batch.clone() },
+        tap: PaddedTap {
+            mark: PaddedMark { mark: TapMark { tail, ..tap.mark.clone() }, stretches: [] },
+            blind_spans: &tap.blind_spans,
+            is_one_way: tap.is_one_way,
+            redated: tap.redated.as_ref(),
+        },
+        first: *first,
+        offered: *offered,
+        slices,
+        hashes,
+    };
+    by_name(&padded).map_err(|error| error.to_string())
+}
