@@ -34,7 +34,7 @@ one: on one machine `/proc/PID/exe` of a node, and elsewhere a copy that the pac
 
 ## What is left
 An old `seine down`, or keepers that are restarted with no drain, cannot be mended afterwards: the old code is gone. Refusing to start
-would lock data in. So control names the replayed span, as `upgrade_undrained`, unless all sources had ended, which brings every verdict in any build.
+would lock data in. So control names the replayed span, as `upgrade_undrained`, unless all sources had ended, which brings every verdict in any build. Keepers [now refuse that](last-losses-in-upgrades.md), unless they are told otherwise.
 
 ## Measured
 On three busy cores, with the development profile.

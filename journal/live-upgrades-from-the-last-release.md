@@ -30,7 +30,7 @@ the new build before the switch, since a reload leaves the old process capturing
 - Leave a file on which the old program fails to start. That saves seconds of frames by leaving the tap unwatched, under an error that says nothing of the cause.
 - Refuse to capture beside a cluster of another build. That loses the same frames in every such upgrade, and not only in one that is called off.
 
-So the case is named instead. The new ingress says as it stops that an earlier build cannot send its spool, the old one counts each frame and leaves the files, and the manual says to finish the upgrade.
+The first was [built later](last-losses-in-upgrades.md). Until then the case was named instead. The new ingress says as it stops that an earlier build cannot send its spool, the old one counts each frame and leaves the files, and the manual says to finish the upgrade.
 
 ## The tests' programs
 CI builds four earlier programs instead of six. 0.1.0, 0.4.0 and 6cdc6deb stay, since

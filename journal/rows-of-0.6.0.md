@@ -17,12 +17,11 @@ So this time each group got one design, and the guess was deleted. [The checks t
 | Which flows need to wait for another tap | [All, for one skew](one-skew.md) |
 | Whether a tunnel is split over taps | [Every first fragment is opened](tunnels-fragments-with-no-guess.md) |
 
+Three rows of upgrades [were ended later](last-losses-in-upgrades.md).
+
 ## What is not ended
 | Row | What was tried | What is left to try |
 |---|---|---|
-| A called-off upgrade loses the new ingress's spool | It is named and counted. [Three cures](live-upgrades-from-the-last-release.md) were weighed, and none was built. | One of those |
-| A writer dies in an upgrade, and is back within a second | It was thought to go with live upgrades from 0.5.0. In a full run of the tests it missed 312 frames from 0.6.0 too, built with little optimisation. | Trace why the writer does not wait for a standby that is changing its build |
-| A change of build with no drain | It is named. The cells of 0.6.0 cannot be made to take images, so from that release only shards drain. | Refuse to start on undrained data, unless told to |
 | Close wild stamps | [A stop before a long jump](unconfirmed-jumps.md) ends the known cases. One hour for all inputs broke an honest one. | A bound that grows with the file |
 | Logins that are dropped and added again | A scene and a script play it, and pass on 0.6.0 too. Its likely cause, the thinner's memory, is gone. | The original trace |
 | Two simulated runs | Their commits are not in the history, so they cannot be replayed. | Only fresh seeds |

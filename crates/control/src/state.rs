@@ -121,6 +121,14 @@ impl Control {
         }
     }
 
+    /// The log's first era replaces all that the charter gives, but no snapshot of another shape
+    /// than the keeper's map has would be taken.
+    pub fn for_map(charter: &Charter, map: &Map) -> Self {
+        let is_settled = !map.history.is_empty() || map.version == 0;
+        let shape = if is_settled { &map.shape } else { &charter.shape }.clone();
+        Self::new(&Charter { shape, ..charter.clone() })
+    }
+
     /// Whether a snapshot has all that the code takes for granted.
     pub(super) fn may_follow(&self, earlier: &Self) -> bool {
         self.map.may_follow(&earlier.map)

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use self::addresses::{free_address, reserve};
 pub use self::roster::{Node, Roster};
 use seine_node::problems;
-use seine_node::{Access, Client, files, found, memory, saved_holder};
+use seine_node::{Access, Client, files, found, memory, saved_holder, switch};
 use seine_node::{At, Error};
 
 const SETTINGS: &str = Access::LOCAL_SETTINGS;
@@ -41,6 +41,8 @@ pub struct Local {
     pub roster: Roster,
     /// A founding then waits for the backup, even if the cluster has had it before.
     pub is_restoring: bool,
+    /// The keepers that it starts open what another build has left with no drain.
+    pub skips_drain: bool,
 }
 
 /// The first keepers of a local cluster.
@@ -55,8 +57,12 @@ impl Local {
     pub fn open(dir: &Path) -> Result<Option<Self>, Error> {
         let access = Access::open(dir)?;
         let access = Access { dir: fs::canonicalize(dir).at(dir)?, ..access };
-        let roster = Roster::new(&access.dir);
-        Ok(dir.join(SETTINGS).exists().then_some(Self { access, roster, is_restoring: false }))
+        Ok(dir.join(SETTINGS).exists().then(|| Self::of(access)))
+    }
+
+    fn of(access: Access) -> Self {
+        let (roster, skips_drain) = (Roster::new(&access.dir), switch::may_skip_drain());
+        Self { access, roster, is_restoring: false, skips_drain }
     }
 
     /// Makes the cluster's files, with worker nodes of these sizes. Nothing runs yet.
@@ -78,7 +84,7 @@ impl Local {
         workers_per_node: u32,
     ) -> Result<Self, Error> {
         let access = Access { dir: fs::canonicalize(&access.dir).at(&access.dir)?, ..access };
-        let local = Self { roster: Roster::new(&access.dir), access, is_restoring: false };
+        let local = Self::of(access);
         files::write_in_first_format(
             &local.path(SETTINGS),
             &Settings { workers_per_node, worker_nodes_named: 0, memory_bytes: None },
@@ -215,6 +221,7 @@ impl Local {
     }
 
     fn start_all(&self, client: &mut Client) -> Result<Status, Error> {
+        self.check_drained()?;
         let is_upgrade =
             self.roster.nodes()?.iter().any(|it| it.build != seine_node::program::build());
         let status = self.start_until_ready(client)?;

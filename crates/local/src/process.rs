@@ -63,6 +63,7 @@ impl Local {
         let this_build = if program.exists() { &program } else { Path::new("/proc/self/exe") };
         let mut command = Command::new(this_build);
         command.arg0(seine_node::program::path());
+        command.envs(self.skips_drain.then_some((seine_node::switch::NO_DRAIN, "1")));
         command.args(arguments).process_group(0).stdin(Stdio::null()).stdout(Stdio::null());
         command.stderr(log).spawn().at(&program)
     }

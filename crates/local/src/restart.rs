@@ -21,6 +21,7 @@ impl Local {
     pub fn start_keepers(&self, keepers: &[Node]) -> Result<Vec<Node>, Error> {
         self.check_addresses()?;
         self.check_data()?;
+        self.check_drained()?;
         self.start_listed(keepers)
     }
 

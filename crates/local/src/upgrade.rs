@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use seine_cluster::status::Status;
 use seine_net::Role;
-use seine_node::{Access, Client, Error, check_keeper, check_layouts, program};
+use seine_node::{Access, Client, Error, check_keeper, check_layouts, program, switch};
 
 use crate::addresses::{is_data_in_use, is_listening};
 use crate::{Local, Node, Signal};
@@ -39,6 +39,31 @@ impl Local {
             let access = keeper.flag("--dir").map_or(self.access.dir.as_path(), Path::new);
             check_layouts(access, &keeper.data_dir)
         })
+    }
+
+    /// Fails, with nothing changed, if the keepers would not switch to this build for want of a drain.
+    pub fn check_drained(&self) -> Result<(), Error> {
+        let mut keepers = self.roster.nodes()?;
+        keepers.retain(|node| node.role == Role::Keeper);
+        if self.skips_drain || keepers.iter().any(|it| switch::has_run_in(&it.data_dir)) {
+            return Ok(());
+        }
+        // A keeper itself names what it cannot open.
+        let legacy = |keeper: &Node| {
+            let access = Access::open(keeper.flag("--dir")?.as_ref()).ok()?;
+            switch::legacy(&access, &keeper.data_dir).ok()?
+        };
+        let best =
+            keepers.iter().filter_map(legacy).max_by_key(|it| (it.is_drained.is_some(), it.index));
+        if best.is_none_or(|it| it.is_drained == Some(true)) {
+            return Ok(());
+        }
+        Err(Error::Other(
+            "another build has left this cluster with no drain, so this one could lose or double its \
+             last verdicts. Nothing has been changed. Run `seine up` with the earlier program, and then \
+             `seine upgrade` with this one. To go on all the same, run `seine upgrade --no-drain`"
+                .into(),
+        ))
     }
 
     /// Keepers of 0.5.0 leave no memo, so after the switch the others would wait for one that cannot start.

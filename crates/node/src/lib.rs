@@ -18,6 +18,7 @@ pub mod program;
 pub mod silence;
 mod start_mark;
 mod stopwatch;
+pub mod switch;
 pub mod thread_pool;
 pub mod vitals;
 mod worker;

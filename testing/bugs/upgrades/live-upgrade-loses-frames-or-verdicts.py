@@ -3,7 +3,8 @@
 
 Two taps carry 50,000 frames a second, and logins of several kinds that are under way at every moment. Each client fails once and
 then gets in. The steps are those for one machine. With `machines` they are those for several, and with `twice` the drain is first
-called off, and then left as by a kill. With `undrained` the keepers restart with no drain, which the status must name. With `control` nothing is upgraded."""
+called off, and then left as by a kill. With `undrained` the keepers first restart with no drain, which they must refuse in such a way
+that the old program can still drain them. With `told` they are told to go on without, which the status must name. With `control` nothing is upgraded."""
 
 import os
 import signal
@@ -21,8 +22,9 @@ from lib.rules_scenes import SERVER, ssh
 from lib.taps import counts, send, tap
 
 OLD, KEEPERS, TAPS = os.environ["SEINE_FORMAT_7"], ["k1", "k2", "k3"], ["east", "west"]
-UNDRAINED, TWICE = "undrained" in sys.argv, "twice" in sys.argv
-MACHINES = "machines" in sys.argv or UNDRAINED or TWICE
+UNDRAINED, TOLD, TWICE = "undrained" in sys.argv, "told" in sys.argv, "twice" in sys.argv
+MACHINES = "machines" in sys.argv or UNDRAINED or TOLD or TWICE
+TOLD or os.environ.pop("SEINE_NO_DRAIN")
 RULES = """
 rule failed {
     table tries[addr]: counter within 1h
@@ -67,6 +69,11 @@ def start(rules):
     operator.ready()
 
 
+def restart():
+    operator.end(*KEEPERS, sig=signal.SIGTERM)
+    [operator.keeper(k) for k in KEEPERS]
+
+
 def switch(ingress):
     install(NEW)
     ingress.send_signal(signal.SIGHUP)
@@ -80,10 +87,16 @@ def switch(ingress):
         assert until(lambda: status(program=OLD)["saved_ns"] > held_at, 20, 0.1), "time does not go on"
         must(base.sh(OLD, "expect", "~upgrade", "--dir", base.D))
         must(base.sh(OLD, "reshape", "--tune", "checkpoint_after_ms=250", "--dir", base.D))
-    if not UNDRAINED:
+    if UNDRAINED:
+        restart()
+        assert until(lambda: any("run `seine drain`" in log(k) for k in KEEPERS), 20, 0.1), "no keeper refuses"
+        install(OLD)
+        restart()
+        must(cli("keepers", "wait"))
+        install(NEW)
+    if not TOLD:
         operator.show(must(cli("drain", "--with", OLD)))
-    operator.end(*KEEPERS, sig=signal.SIGTERM)
-    [operator.keeper(k) for k in KEEPERS]
+    restart()
     must(cli("keepers", "wait"))
 
 
@@ -107,7 +120,7 @@ def body():
     unaccepted = {name: it for name, it in counts(last, TAPS).items() if it["sent"] != it["accepted"]}
     base.say(f"{len(planted)} verdicts, {len(lost)} lost, {len(false)} false; {counts(last, TAPS)}; {problems(last)}")
     is_named = "upgrade_undrained" in problems(last)
-    if UNDRAINED:
+    if TOLD:
         must(cli("acknowledge"))
         return unaccepted or (not is_named or "upgrade_undrained" in problems()) and "the status is wrong"
     broken = [

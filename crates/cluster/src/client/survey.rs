@@ -27,6 +27,9 @@ pub struct Survey {
     pub groups_without_majority: Vec<String>,
     /// Whether some keeper hears control.
     pub is_running: bool,
+    /// Where the longest log of control ends.
+    #[serde(skip)]
+    pub control_index: u64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -335,7 +338,10 @@ impl Surveyor {
             !newest.unwrap_or(&founding).has_majority(is_there)
         });
         let groups_without_majority = short.map(|(group, _)| group.to_string()).collect();
-        Ok(Survey { keepers, groups_without_majority, is_running: self.running.iter().any(is_up) })
+        let controls = map.keepers.keys().filter_map(|id| replica(*id, GroupId::Control));
+        let control_index = controls.map(|(_, status)| status.last_index).max().unwrap_or(0);
+        let is_running = self.running.iter().any(is_up);
+        Ok(Survey { keepers, groups_without_majority, is_running, control_index })
     }
 }
 

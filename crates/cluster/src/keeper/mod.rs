@@ -5,6 +5,7 @@ mod clock;
 mod doubt;
 mod fellows;
 mod gossip;
+mod legacy;
 mod relay;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +21,7 @@ use self::addresses::Addresses;
 use self::clock::{AgreedClock, SteadyClock};
 use self::fellows::Fellows;
 use self::gossip::Gossip;
+pub use self::legacy::Legacy;
 use self::relay::Relayer;
 use crate::actor::calls::Calls;
 use crate::actor::pulse::Pulse;
@@ -311,13 +313,7 @@ impl Keeper {
         match group {
             GroupId::Control => {
                 let charter = self.charter.clone();
-                Box::new(Group::new(env, move |view| {
-                    // The log's first era replaces all that the charter gives, but no snapshot of
-                    // another shape would be taken.
-                    let is_settled = !view.map.history.is_empty() || view.map.version == 0;
-                    let shape = if is_settled { &view.map.shape } else { &charter.shape }.clone();
-                    Control::new(&Charter { shape, ..charter.clone() })
-                }))
+                Box::new(Group::new(env, move |view| Control::for_map(&charter, &view.map)))
             }
             GroupId::AlertLog => {
                 let is_copy = self.host.copy_mark().is_some();

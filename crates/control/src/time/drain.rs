@@ -38,20 +38,23 @@ impl Control {
         self.switches.drain = until.map(|until| (until, self.index));
     }
 
-    /// Time goes on, under this build.
-    pub(crate) fn resume(&mut self, build: String) {
-        self.switches.drain = None;
-        if std::mem::replace(&mut self.switches.build, build) == self.switches.build {
-            return;
-        }
+    /// The work of another build that this one would do again, if any verdict may depend on it.
+    pub fn replayed_by(&self, build: &str) -> Option<Range<Time>> {
         let stand_in = self.stand_in();
         // A source's end brings all its verdicts, whichever build dates them.
         let mut sources = self.progress.iter().filter(|(id, _)| Some(**id) != stand_in);
         let may_owe = sources.any(|(_, it)| !it.standing.is_sealed() || it.end() > self.horizon);
-        if may_owe && self.trim < self.horizon {
-            self.switches.undrained = Some(self.trim..self.horizon);
-        }
-        if let Some(id) = stand_in {
+        (build != self.switches.build && may_owe && self.trim < self.horizon)
+            .then_some(self.trim..self.horizon)
+    }
+
+    /// Time goes on, under this build.
+    pub(crate) fn resume(&mut self, build: String) {
+        self.switches.drain = None;
+        self.switches.undrained = self.replayed_by(&build).or(self.switches.undrained.take());
+        if std::mem::replace(&mut self.switches.build, build) != self.switches.build
+            && let Some(id) = self.stand_in()
+        {
             self.edit_map().sources.entry(id).and_modify(|info| info.abandoned = true);
         }
     }

@@ -206,6 +206,15 @@ impl FileDisk {
     }
 }
 
+pub(crate) fn read_file(path: &Path, offset: u64, len: usize) -> io::Result<Bytes> {
+    let mut file = File::open(path)?;
+    let len = file.metadata()?.len().saturating_sub(offset).min(len as u64);
+    let mut bytes = Vec::with_capacity(len as usize);
+    file.seek(SeekFrom::Start(offset))?;
+    file.take(len).read_to_end(&mut bytes)?;
+    Ok(bytes.into())
+}
+
 fn same_kind(one: &str, other: &str) -> bool {
     Path::new(one).extension() == Path::new(other).extension()
 }
@@ -222,12 +231,7 @@ impl Disk for FileDisk {
     }
 
     fn read(&mut self, name: &str, offset: u64, len: usize) -> io::Result<Bytes> {
-        let mut file = File::open(self.path.join(name))?;
-        let len = file.metadata()?.len().saturating_sub(offset).min(len as u64);
-        let mut bytes = Vec::with_capacity(len as usize);
-        file.seek(SeekFrom::Start(offset))?;
-        file.take(len).read_to_end(&mut bytes)?;
-        Ok(bytes.into())
+        read_file(&self.path.join(name), offset, len)
     }
 
     fn append(&mut self, name: &str, parts: &[&dyn Part]) -> io::Result<()> {

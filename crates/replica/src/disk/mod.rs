@@ -11,6 +11,7 @@ use std::{io, time::Duration};
 
 use bytes::Bytes;
 pub use file::FileDisk;
+pub(crate) use file::read_file;
 pub use memory::MemoryDisk;
 pub use reserve::Reserve;
 use seine_encryption::Keyring;

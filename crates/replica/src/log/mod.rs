@@ -3,6 +3,7 @@
 mod entry_cache;
 mod file_name;
 mod metadata;
+mod perusal;
 mod read_cache;
 mod record;
 mod salvage;
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use entry_cache::EntryCache;
 use file_name::FileName;
 use metadata::LogMetadata;
+pub use perusal::peruse;
 use read_cache::ReadCache;
 use record::{REWRITE_KIND, RecordFile};
 use salvage::Salvage;

@@ -27,7 +27,7 @@ pub struct Args {
     #[arg(long, value_name = "PROGRAM")]
     with: Option<PathBuf>,
 
-    /// Switch a cluster that cannot be drained. Verdicts of its last half minute may be lost
+    /// Switch a cluster that was not or cannot be drained. Verdicts of its last half minute may be lost
     #[arg(long, conflicts_with = "with")]
     no_drain: bool,
 }
@@ -35,16 +35,17 @@ pub struct Args {
 pub fn run(Args { cluster, with, no_drain }: Args) -> anyhow::Result<ExitCode> {
     let elsewhere = "this cluster runs on other machines; install the new build on all of them, \
                      reload each ingress, run `seine drain`, and then restart all keepers at once";
-    let local = Local::open(&cluster.dir)?.ok_or_else(|| usage(elsewhere))?;
+    let mut local = Local::open(&cluster.dir)?.ok_or_else(|| usage(elsewhere))?;
+    local.skips_drain |= no_drain;
     if no_drain { switch_after(&local, || Ok(())) } else { switch(&local, with.as_deref()) }
 }
 
 pub fn switch(local: &Local, with: Option<&Path>) -> anyhow::Result<ExitCode> {
     switch_after(local, || {
         let nodes = local.of_other_builds()?;
-        // They may be what an interrupted upgrade has left. Control tells whether that had drained.
+        // They may be what an interrupted upgrade has left, after its drain.
         if !local.may_be_at_work(&nodes)? {
-            return Ok(());
+            return Ok(local.check_drained()?);
         }
         let program = with.map_or_else(|| nodes[0].running_program(), Path::to_owned);
         OtherBuild { program: &program, dir: &local.access.dir }.drain().context(

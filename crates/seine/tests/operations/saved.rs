@@ -28,7 +28,10 @@ fn found(address: &str) -> Lab {
 }
 
 fn start(lab: &Lab, address: &str) -> [Process; 2] {
-    let node = |flags: &str| lab.spawn(&format!("node --http 127.0.0.1:0 {flags}"));
+    let node = |flags: &str| {
+        let mut node = lab.command(&format!("node --http 127.0.0.1:0 {flags}"));
+        Process::start(node.env(seine_node::switch::NO_DRAIN, "1")).unwrap()
+    };
     let keeper = node(&format!("--dir cluster/access/k --data data --address {address}"));
     [keeper, node("--dir cluster/access/worker --workers 1")]
 }

@@ -1,9 +1,11 @@
 //! Two builds meet.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use seine_drill::{Node, Process};
 use seine_encryption::Keyring;
 use seine_node::program;
 use seine_rules::{Program, RuleSet};
@@ -23,6 +25,12 @@ fn scan_in_two_files() -> Dir {
 
 fn pids(lab: &Lab) -> Vec<u32> {
     ["keeper", "worker"].iter().flat_map(|role| lab.nodes(role)).map(|node| node.pid).collect()
+}
+
+fn files_of_keepers(lab: &Lab) -> String {
+    let mut sums = Command::new("sh");
+    sums.args(["-c", "find cluster/data -type f -exec cksum {} + | sort"]);
+    Run::of(sums.current_dir(lab.dir.path())).exits(0).stdout
 }
 
 #[test]
@@ -83,7 +91,7 @@ fn an_upgrade_switches_the_nodes_and_the_readers_follow() {
 }
 
 #[test]
-fn a_switch_after_a_drain_replays_nothing_and_one_without_is_named() {
+fn a_switch_after_a_drain_replays_nothing_and_one_without_is_refused_unless_told() {
     let ways: [(&[&str], bool); 4] = [
         (&["down"], true),
         (&["drain", "down --no-drain"], true),
@@ -99,7 +107,14 @@ fn a_switch_after_a_drain_replays_nothing_and_one_without_is_named() {
         earlier.seine("up --shards 16 --tune checkpoint_after_ms=1000000000").exits(0);
         earlier.seine("ingest -r tap=first --more --wait").exits(0);
         steps.iter().for_each(|step| _ = earlier.seine(step).exits(0));
-        let said = lab.seine("up").exits(0).stderr;
+        if !is_drained {
+            let before = files_of_keepers(&lab);
+            for command in ["up", "upgrade", "restart"] {
+                lab.seine(command).exits(1).says("with no drain").says("--no-drain");
+            }
+            assert!(files_of_keepers(&lab) == before, "{steps:?}");
+        }
+        let said = lab.seine(if is_drained { "up" } else { "upgrade --no-drain" }).exits(0).stderr;
         let status = lab.status_when("time to go on", |status| status["drain"].is_null());
         assert_eq!(said.contains("without a drain"), !is_drained, "{steps:?}: {said}");
         assert_eq!(status["undrained_ns"].is_null(), is_drained, "{steps:?}");
@@ -107,6 +122,45 @@ fn a_switch_after_a_drain_replays_nothing_and_one_without_is_named() {
         lab.seine("ingest -r tap=second --wait").exits(0);
         assert!(lab.equals_reference("-r tap=all") >= 2);
     }
+}
+
+/// Of five keepers, two hold no part of control. One of the others misses the drain.
+#[test]
+fn keepers_wait_untouched_for_a_drain_and_follow_those_that_have_had_one() {
+    let lab = Lab::new(scan_in_two_files());
+    let earlier = Earlier::install(&lab);
+    earlier.seine("up --shards 16 --keepers 5 --tune checkpoint_after_ms=1000000000").exits(0);
+    earlier.seine("ingest -r tap=first --more --wait").exits(0);
+    let keepers = lab.nodes("keeper");
+    earlier.seine("down --no-drain").exits(0);
+    let start = |program: &Path, keeper: &Node| {
+        Process::start(Command::new(program).args(&keeper.command[1..])).unwrap()
+    };
+
+    let before = files_of_keepers(&lab);
+    let refusing = Vec::from_iter(keepers.iter().map(|it| start(&lab.cluster.program, it)));
+    let saying = |text| refusing.iter().filter(|it| it.stderr().contains(text)).count();
+    until("all to wait", || saying("run `seine drain`") + saying("this keeper waits") == 5);
+    assert!(saying("SEINE_NO_DRAIN=1") > 0 && saying("keeper started") == 0);
+    drop(refusing);
+    assert!(files_of_keepers(&lab) == before);
+
+    earlier.seine("up").exits(0);
+    earlier.seine("down --no-drain").exits(0);
+    let has_control = |it: &&Node| it.data_dir.join("control").exists();
+    let late = keepers.iter().find(has_control).unwrap();
+    let copy = |from: &Path, to: &Path| Process::run(Command::new("cp").arg("-a").args([from, to]));
+    copy(&late.data_dir, &lab.path("undrained")).unwrap();
+    earlier.seine("up").exits(0);
+    earlier.seine("down").exits(0);
+    fs::remove_dir_all(&late.data_dir).unwrap();
+    copy(&lab.path("undrained"), &late.data_dir).unwrap();
+
+    lab.seine("up").exits(0);
+    lab.seine("keepers wait").exits(0);
+    assert!(lab.status()["undrained_ns"].is_null());
+    lab.seine("ingest -r tap=second --wait").exits(0);
+    assert!(lab.equals_reference("-r tap=all") >= 2);
 }
 
 #[test]

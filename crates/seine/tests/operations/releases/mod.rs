@@ -10,11 +10,12 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, SystemTime};
 
+use seine_drill::Process;
 use seine_net::Credential;
 use serde_json::Value;
 
-use crate::fixture::Lab;
 use crate::fixture::network::in_own_network;
+use crate::fixture::{Lab, finish};
 use crate::offline::{Dir, files_with, metadata};
 
 const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/releases");
@@ -76,6 +77,12 @@ impl Sample {
         extract(&archive, lab.dir.path());
         renew_credentials_that_expire(&lab);
         Self { release, lab, _addresses: addresses }
+    }
+
+    /// No release has drained its sample.
+    fn up(&self, flags: &str) {
+        let mut up = self.lab.command(format!("up {flags}").trim());
+        finish(Process::start(up.env(seine_node::switch::NO_DRAIN, "1")).unwrap()).exits(0);
     }
 
     fn records(&self, name: &str) -> Vec<Value> {
@@ -173,7 +180,8 @@ fn finish_the_attack_after_a_kill(release: &'static Release, flags: &str, rules_
     assert_eq!(with_passwords() > 0, release.format == 1, "only 0.1.0 did not encrypt");
     // As a script would that starts the cluster with the same flags each time.
     fs::copy(sample.lab.path("captures/later.seine"), sample.lab.path("later.seine")).unwrap();
-    sample.lab.seine(&format!("up {flags} --set password_guessing.threshold=2")).exits(0);
+    sample.lab.seine("up").exits(1).says("with no drain");
+    sample.up(&format!("{flags} --set password_guessing.threshold=2"));
     sample.lab.seine("keepers wait").exits(0);
     assert_eq!(with_passwords(), 0);
     sample.finish_the_attack();
@@ -193,7 +201,7 @@ fn finish_the_attack_after_a_kill(release: &'static Release, flags: &str, rules_
 fn finish_the_attack_after_a_stop_and_keep_the_rules(release: &'static Release) {
     let sample = Sample::unpack(release, "stopped");
     let lab = &sample.lab;
-    lab.seine("up").exits(0);
+    sample.up("");
     lab.status_when("the replay", |status| status["saved_ns"] == status["horizon_ns"]);
     lab.seine("down").exits(0);
     lab.seine("up").exits(0);
@@ -316,7 +324,7 @@ fn assert_all_held(now: &[Value], then: &[Value]) {
 fn a_cluster_of_each_release_finishes_the_attack_in_another_shape() {
     for release in [&V1, &V2, &V3, &V4, &V5, &V6, &V7] {
         let sample = Sample::unpack(release, "killed");
-        sample.lab.seine("up").exits(0);
+        sample.up("");
         sample.lab.seine("reshape --journals 4 --partitions 5").exits(0);
         sample.finish_the_attack();
         sample.assert_no_node_logged_an_error();
@@ -328,7 +336,7 @@ fn send_the_spool(release: &'static Release, frames: u64, from_replies: usize) {
     let lab = &sample.lab;
     let _ingress = lab.spawn("ingest -i idle --ring 16MiB");
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
-    lab.seine("up").exits(0);
+    sample.up("");
     lab.status_when("the present", |status| status["saved_ns"].as_u64() > Some(now));
     sample.assert_outcome((frames, 0), from_replies);
     sample.assert_no_node_logged_an_error();
