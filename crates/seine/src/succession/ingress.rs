@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use std::{env, fs};
 
 use anyhow::Context;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, getppid, kill_process};
 use seine_ingest::{Roster, Signals, check_predecessor};
 use seine_interfaces::share_frames;
 use seine_node::program;
@@ -112,6 +112,7 @@ fn watch(
     hung_up: &AtomicBool,
     is_over: &AtomicBool,
 ) -> Option<Child> {
+    let predecessor = env::var_os(IS_SUCCESSOR).and_then(|_| getppid());
     let had_terminal = io::stderr().is_terminal();
     let (mut successor, mut retry_at, mut has_crashed) = (None::<Child>, Instant::now(), false);
     loop {
@@ -134,7 +135,7 @@ fn watch(
         if is_asked && had_terminal && !io::stderr().is_terminal() {
             // This SIGHUP says that the terminal has closed.
             signals.stop.store(true, Relaxed);
-        } else if (is_asked || is_needed) && must_restart(signals) {
+        } else if (is_asked || is_needed) && must_restart(signals, predecessor) {
             eprintln!(
                 "The cluster has never admitted this build, so the installed one takes its place."
             );
@@ -164,8 +165,10 @@ fn watch(
 
 /// A cluster knows nothing of the spool of an ingress that it has never admitted, and would let a
 /// successor of its own build pass over that. So that one must find the spool free when it starts.
-fn must_restart(signals: &Signals) -> bool {
+/// A predecessor that still runs has all those frames.
+fn must_restart(signals: &Signals, predecessor: Option<Pid>) -> bool {
     !(signals.was_admitted.load(Relaxed) || signals.stop.load(Relaxed))
+        && predecessor.is_none_or(|it| getppid() != Some(it))
         && program::installed_build().is_some_and(|it| !it.is_empty() && it != program::build())
 }
 
