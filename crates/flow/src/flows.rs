@@ -295,7 +295,7 @@ impl Flows {
         self.timers.trim();
         // A packet may yet come with the time of the last one.
         self.history.memories.sweep(self.now - 1, elapsed);
-        self.sightings.trim(self.now - 1);
+        self.sightings.advance(self.now - 1);
         self.connections.recount();
         if self.connections.is_sparse() {
             let mut new = Connections::new(self.connections.key);
