@@ -10,6 +10,7 @@ use crate::tcp::is_telling;
 
 /// Well within the shortest fixed wait.
 const LONGEST_BURST: Time = SKEW * 2 / 5;
+const _: () = assert!(LONGEST_BURST <= u32::MAX as Time);
 
 /// Tells apart the clients that share a NAT address.
 pub trait Subscribers: std::fmt::Debug + Send + Sync {

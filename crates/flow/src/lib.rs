@@ -22,6 +22,7 @@ mod history;
 mod key;
 mod life;
 mod memories;
+mod merge;
 mod output;
 mod plan;
 mod ranking;

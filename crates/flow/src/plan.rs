@@ -14,6 +14,7 @@ use crate::flow::{Flow, REPEAT_BITS, bit, heed, is_within_skew};
 use crate::flows::Flows;
 use crate::key::Ends;
 use crate::life::{CONTROL, UNSETTLED};
+use crate::merge::Merger;
 use crate::steps::Case;
 use crate::tcp::PREFETCH_DEPTH;
 use crate::timers::Timer;
@@ -27,7 +28,9 @@ pub struct Plan {
     pub due: Vec<(Time, Timer)>,
     /// The arrivals that are taken one by one, in merge order.
     pub turns: Vec<Turn>,
-    picked: Vec<u32>,
+    /// For each of those: how far into the burst it came, above its index.
+    picked: Vec<u64>,
+    merger: Merger,
     /// By series.
     flows: Vec<*mut Flow>,
     /// By series: the marks that make one of its arrivals a turn.
@@ -140,12 +143,15 @@ impl Plan {
             |read: &[u32], depth| read.iter().for_each(|&index| connections.prefetch(index, depth));
         prefetch_connections(&self.read[..reads], 0);
 
-        self.pick_arrivals(burst);
+        self.pick_arrivals(burst, first);
         prefetch_connections(&self.read[..reads], 1);
+        self.merger.sort(&mut self.picked);
+        prefetch_connections(&self.read[..reads], 2);
         self.turns.clear();
         let (arrivals, series) = (&burst.arrivals[..], &burst.series[..]);
         let (flows, wanted) = (&self.flows[..], &self.wanted[..]);
         self.turns.extend(self.picked.iter().map(|&at| {
+            let at = at as u32;
             let arrival = &arrivals[at as usize];
             let own = arrival.series as usize;
             Turn {
@@ -158,19 +164,16 @@ impl Plan {
                 is_stirred: wanted[own] & mark::SENDERS != 0,
             }
         }));
-        (2..PREFETCH_DEPTH).for_each(|depth| prefetch_connections(&self.read[..reads], depth));
-        if arrivals.first().map(|first| first.source) != arrivals.last().map(|last| last.source) {
-            // Among equal times they are in merge order already.
-            self.turns.sort_by_key(|turn| turn.time);
-        }
+        (3..PREFETCH_DEPTH).for_each(|depth| prefetch_connections(&self.read[..reads], depth));
     }
 
     #[inline(never)]
-    fn pick_arrivals(&mut self, burst: &Burst) {
+    fn pick_arrivals(&mut self, burst: &Burst, first: Time) {
         self.picked.resize(burst.arrivals.len(), 0);
         let (picked, wanted, mut count) = (&mut self.picked[..], &self.wanted[..], 0);
         for (index, arrival) in burst.arrivals.iter().enumerate() {
-            picked[count] = index as u32;
+            // Among equal times they are in merge order already.
+            picked[count] = arrival.time.wrapping_sub(first) << 32 | index as u64;
             count += usize::from(arrival.has(wanted[arrival.series as usize]));
         }
         self.picked.truncate(count);
