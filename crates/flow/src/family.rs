@@ -50,21 +50,13 @@ pub struct Searches<K> {
     /// The tuples whose tags are at home from the start, and the others, mostly new, from the end.
     sorted: Vec<u32>,
     likely: usize,
-    /// Of the others.
-    hashes: Vec<u64>,
     /// The flows that it has added, each with its hash.
     blank: Vec<(Place, u64)>,
 }
 
 impl<K> Default for Searches<K> {
     fn default() -> Self {
-        Self {
-            homes: Vec::new(),
-            sorted: Vec::new(),
-            likely: 0,
-            hashes: Vec::new(),
-            blank: Vec::new(),
-        }
+        Self { homes: Vec::new(), sorted: Vec::new(), likely: 0, blank: Vec::new() }
     }
 }
 
@@ -126,9 +118,6 @@ impl<K: Key> Searches<K> {
     ) -> Result<(), u64> {
         self.blank.clear();
         let (likely, others) = self.sorted.split_at(self.likely);
-        self.hashes.clear();
-        self.hashes.extend(others.iter().map(|&index| tuples[index as usize].0.hash(seed)));
-        self.hashes.iter().for_each(|&hash| family.prefetch_record(hash));
         let mut search = |key: K, hash| {
             let place = family.find(hash, |held| held.key == key).or_else(|| {
                 let place =
@@ -146,9 +135,9 @@ impl<K: Key> Searches<K> {
                 *flow = search(key, key.hash(seed))?;
             }
         }
-        for (&index, &hash) in others.iter().zip(&self.hashes) {
+        for &index in others {
             let (key, series) = tuples[index as usize];
-            flows[series as usize] = search(key, hash)?;
+            flows[series as usize] = search(key, key.hash(seed))?;
         }
         Ok(())
     }

@@ -222,7 +222,7 @@ impl Flows {
             let (fragments, room) = ((&mut self.fragments, config), (&mut *payload, &mut *thinner));
             datagrams = fragments::reassemble(fragments, (burst, bodies), &mut self.counts, room);
         }
-        plan.find(self, config, burst);
+        plan.find(self, burst);
         plan.pick(self, config, burst, span);
         let Self { timers, history, sightings, connections, counts, handshakes, ranking, .. } =
             self;

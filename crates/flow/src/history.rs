@@ -52,23 +52,23 @@ impl History {
         Self { memories: Memories::new(seed) }
     }
 
-    /// Starts loading what a contact between these ends will look up, and gives the hashes to go on with.
+    /// Starts loading what a contact between these ends will look up, and gives the hashes to go on with:
+    /// of its service, and of its hosts' acquaintance.
     #[inline(always)]
-    pub fn prefetch_group(&self, ends: &Endpoints) -> [u64; 2] {
-        [self.memories.service(ends), acquaintance::name(&self.memories, ends)].map(
-            #[inline(always)]
-            |name| {
-                self.memories.prefetch_packed(name);
-                let hash = self.memories.hash(name);
-                self.memories.table.prefetch_groups(hash);
-                hash
-            },
-        )
+    pub fn prefetch_groups(&self, ends: &Endpoints) -> [u64; 2] {
+        let memories = &self.memories;
+        let (service, hosts) = (memories.service(ends), acquaintance::name(memories, ends));
+        memories.prefetch_packed(service);
+        let hashes = [memories.hash(service), memories.hash(hosts)];
+        memories.table.prefetch_group(hashes[0]);
+        memories.table.prefetch_group(hashes[1]);
+        hashes
     }
 
     #[inline(always)]
-    pub fn prefetch_entry(&self, hash: u64) {
-        self.memories.table.prefetch_record(hash);
+    pub fn prefetch_entries(&self, [service, hosts]: [u64; 2], is_answered: bool) {
+        self.memories.table.prefetch_record(service, true);
+        self.memories.table.prefetch_record(hosts, is_answered);
     }
 
     /// Passes an event on, marked or not at all where the past bears on it.

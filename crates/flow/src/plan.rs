@@ -6,18 +6,18 @@
 
 use std::hint::select_unpredictable;
 
-use seine_model::{Burst, EventKind, Narrow, Time, Wide, mark, proto};
+use seine_model::{Burst, EventKind, Narrow, Series, Time, Wide, mark, proto};
 
 use crate::Config;
 use crate::family::{FlowReaper, Searches};
-use crate::flow::{Flow, REPEAT_BITS, bit, heed, is_within_skew};
+use crate::flow::{Flow, REPEAT_BITS, bit, heed, is_within_skew, of};
 use crate::flows::Flows;
 use crate::key::Ends;
 use crate::life::{CONTROL, UNSETTLED};
 use crate::merge::Merger;
 use crate::steps::Case;
 use crate::tcp::PREFETCH_DEPTH;
-use crate::timers::Timer;
+use crate::timers::{Purpose, Timer};
 
 const _: () = assert!(mark::SENDERS >> 8 == bit::SENT | bit::SENT << 1);
 
@@ -39,7 +39,8 @@ pub struct Plan {
     active: Vec<u32>,
     narrow: Searches<Narrow>,
     wide: Searches<Wide>,
-    services: Vec<u64>,
+    /// The contacts that timers will report: their hashes in the history, and whether each is answered.
+    contacts: Vec<([u64; 2], bool)>,
     /// The connections that will be read.
     read: Vec<u32>,
 }
@@ -65,6 +66,7 @@ pub struct Found<'a>(&'a [*mut Flow]);
 impl Found<'_> {
     #[inline(always)]
     pub fn flow(&mut self, series: usize) -> &mut Flow {
+        assert!(!self.0[series].is_null());
         // SAFETY: the pointer is to a record of a table that nothing else touches until the plan
         // ends. Series may share a flow, but this lends only one at a time.
         unsafe { &mut *self.0[series] }
@@ -82,28 +84,34 @@ impl Plan {
         Found(&self.flows)
     }
 
-    /// Finds or makes a flow for each series and each due timer.
+    /// Finds or makes a flow for each series, and each due timer that needs one.
     #[inline(never)]
-    pub fn find(&mut self, all: &mut Flows, config: &Config, burst: &mut Burst) {
+    pub fn find(&mut self, all: &mut Flows, burst: &mut Burst) {
         let Flows { seed, narrow, wide, history, connections, now, .. } = all;
-        self.services.clear();
         for (_, timer) in &self.due {
-            let series = burst.series_for(burst.series.len(), &timer.ends);
+            let series = match timer.purpose.needs_flow() {
+                true => burst.series_for(burst.series.len(), &timer.ends),
+                false => Series::default(),
+            };
             burst.series.push(series);
-            if config.wants_contacts() {
-                self.services
-                    .extend(history.prefetch_group(&Ends(&timer.ends).endpoints(timer.sender)));
-            }
         }
         let reaper = &mut FlowReaper { seed, now: *now, connections };
         self.flows.resize(burst.series.len(), std::ptr::null_mut());
         self.narrow.begin(narrow, reaper, &burst.narrow);
         self.wide.begin(wide, reaper, &burst.wide);
-        self.services.iter().for_each(|&hash| history.prefetch_entry(hash));
         self.narrow.guess(&burst.narrow, &mut self.flows);
         self.wide.guess(&burst.wide, &mut self.flows);
         self.narrow.finish(narrow, reaper, &burst.narrow, &mut self.flows);
         self.wide.finish(wide, reaper, &burst.wide, &mut self.flows);
+        self.contacts.clear();
+        let mut found = Found(&self.flows[burst.series.len() - self.due.len()..]);
+        for (at, (_, Timer { ends, sender, purpose, .. })) in self.due.iter().enumerate() {
+            if matches!(purpose, Purpose::Attempt | Purpose::Probe) && found.flow(at).has(bit::DUE)
+            {
+                let hashes = history.prefetch_groups(&Ends(ends).endpoints(*sender));
+                self.contacts.push((hashes, found.flow(at).has(of(!*sender, bit::SENT))));
+            }
+        }
     }
 
     /// Applies the quiet series of a burst, picks its turns, and starts loading their connections.
@@ -145,6 +153,7 @@ impl Plan {
 
         self.pick_arrivals(burst, first);
         prefetch_connections(&self.read[..reads], 1);
+        self.contacts.iter().for_each(|it| all.history.prefetch_entries(it.0, it.1));
         self.merger.sort(&mut self.picked);
         prefetch_connections(&self.read[..reads], 2);
         self.turns.clear();

@@ -51,16 +51,19 @@ pub struct Home<R> {
 }
 
 impl<R> Home<R> {
-    /// The first record there that may have the hash, if any may. If none, an address that is worth loading.
+    /// The first record there that may have the hash, if any may. If none, an address that is worth loading:
+    /// the slot that a new record would get, or else the next group.
     ///
     /// # Safety
-    /// The table must not have been resized since [`Table::homes`].
+    /// The table must not have been resized since it gave this.
     #[inline(always)]
     pub unsafe fn guess(&self) -> (*mut R, bool) {
         let (group, next) = (unsafe { &*self.group }, self.group.wrapping_add(1));
         let same = group.having(self.tag);
-        let record = self.records.wrapping_add((same | 1 << SLOTS).trailing_zeros() as usize);
-        (select_unpredictable(same != 0, record, next.cast_mut().cast()), same != 0)
+        let free = select_unpredictable(group.passed == 0, group.having(NO_TAG), 0);
+        let lanes = select_unpredictable(same != 0, same, free);
+        let record = self.records.wrapping_add((lanes | 1 << SLOTS).trailing_zeros() as usize);
+        (select_unpredictable(lanes != 0, record, next.cast_mut().cast()), same != 0)
     }
 }
 
@@ -86,26 +89,29 @@ impl<R: Copy + Default> Table<R> {
         self.parts.first().into_iter().for_each(prefetch_whole);
     }
 
-    /// Starts loading a hash's group and the next, which takes what that has no room for.
+    /// Starts loading a hash's group.
     #[inline(always)]
-    pub fn prefetch_groups(&self, hash: u64) {
+    pub fn prefetch_group(&self, hash: u64) {
         if let Some(part) = self.parts.get(self.part_of(hash)) {
-            let home = part.groups.as_ptr().wrapping_add(part.home(hash));
-            [home, home.wrapping_add(1)].into_iter().for_each(prefetch);
+            prefetch(part.groups.as_ptr().wrapping_add(part.home(hash)));
         }
     }
 
-    /// Starts loading the record in those that most likely has this hash, or else the slot that one would get.
+    /// Starts loading what that group leads to. A free slot is of use only if one `may_add` a record.
     #[inline(always)]
-    pub fn prefetch_record(&self, hash: u64) {
+    pub fn prefetch_record(&self, hash: u64, may_add: bool) {
         let Some(part) = self.parts.get(self.part_of(hash)) else { return };
-        let at = part.home(hash);
-        let groups = [at, part.after(at)].map(|at| &part.groups[at]);
-        let having =
-            |tag| u64::from(groups[0].having(tag)) | u64::from(groups[1].having(tag)) << SLOTS;
-        let (same, free) = (having(tag(hash)), having(NO_TAG));
-        let lane = select_unpredictable(same != 0, same, free).trailing_zeros();
-        prefetch(part.records.as_ptr().wrapping_add(at * SLOTS + lane as usize));
+        let (at, tag) = (part.home(hash), tag(hash));
+        let (group, records) = (&part.groups[at], part.records.as_ptr().cast_mut());
+        // SAFETY: the table is borrowed.
+        let (next, is_likely) =
+            unsafe { Home { group, records: records.wrapping_add(at * SLOTS), tag }.guess() };
+        let is_of_use = may_add | is_likely | (group.passed > 0);
+        prefetch(select_unpredictable(
+            is_of_use,
+            next.cast_const().cast(),
+            std::ptr::from_ref(group),
+        ));
     }
 
     #[inline]

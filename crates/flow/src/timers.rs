@@ -36,6 +36,11 @@ pub enum Purpose {
 }
 
 impl Purpose {
+    #[inline(always)]
+    pub fn needs_flow(self) -> bool {
+        self != Self::Answer
+    }
+
     pub fn is_of_stream(self) -> bool {
         matches!(
             self,

@@ -14,7 +14,7 @@ use crate::fragments::REASSEMBLED;
 use crate::key::{Ends, Side};
 use crate::life::{Life, UNSETTLED, effect, take_back_close};
 use crate::output::{Output, Proof};
-use crate::plan::Plan;
+use crate::plan::{Found, Plan};
 use crate::seen_twice::HAS_DATA;
 use crate::steps::Case;
 use crate::tcp::Connections;
@@ -105,7 +105,7 @@ impl<'a> Turns<'a> {
             while next_timer <= turn.time
                 && let [timer, later @ ..] = due
             {
-                self.fire(found.flow(burst.series.len() - due.len()), timer);
+                self.fire((&mut found, burst.series.len() - due.len()), timer);
                 (due, next_timer) = (later, time_of(later));
             }
             let flow = found.flow_of(turn);
@@ -156,7 +156,7 @@ impl<'a> Turns<'a> {
             }
         }
         for (timer, series) in due.iter().zip(burst.series.len() - due.len()..) {
-            self.fire(found.flow(series), timer);
+            self.fire((&mut found, series), timer);
         }
         self.counts.one_way_flows = self.counts.one_way_flows.saturating_sub(replies);
     }
@@ -373,25 +373,26 @@ impl<'a> Turns<'a> {
     }
 
     #[inline(never)]
-    fn fire(&mut self, flow: &mut Flow, (time, timer): &(Time, Timer)) {
+    fn fire(&mut self, (found, series): (&mut Found, usize), (time, timer): &(Time, Timer)) {
         let &Timer { ref ends, sender, serial: flow_serial, purpose, cause } = timer;
         let (config, key, moment) = (self.config, Ends(ends), Moment { time: *time, cause });
+        // A client does not escape its verdict by ending the flow.
+        if !purpose.needs_flow() {
+            let (endpoints, data) = (key.endpoints(sender), EventData::AnswerDue {});
+            return (self.emit)(&mut Event {
+                moment,
+                endpoints,
+                flow_serial,
+                is_unasked: false,
+                data,
+            });
+        }
+        let flow = found.flow(series);
         // A flow that is forgotten at this very time still gets its timers.
         let is_stale = flow.deadline < *time
             || flow.serial != flow_serial
                 && !(purpose.is_of_stream() && self.connections.is_inherited(flow));
         match purpose {
-            // A client does not escape its verdict by ending the flow.
-            Purpose::Answer => {
-                let (endpoints, data) = (key.endpoints(sender), EventData::AnswerDue {});
-                return (self.emit)(&mut Event {
-                    moment,
-                    endpoints,
-                    flow_serial,
-                    is_unasked: false,
-                    data,
-                });
-            }
             Purpose::Wrapper => {
                 let is_vain = flow.deadline < *time || !wrapped::has_come_to_something(flow.state);
                 let Some(wrapper) = self.timers.wrappers.pop_front().filter(|_| is_vain) else {
@@ -441,7 +442,7 @@ impl<'a> Turns<'a> {
                 return self.connections.await_no_copies(flow, self.counts, output);
             }
             Purpose::Linger if flow.deadline == *time => return self.keep_connection(flow, *time),
-            Purpose::Linger => return,
+            Purpose::Linger | Purpose::Answer => return,
             Purpose::Attempt | Purpose::Probe => {}
         }
         let say = |client, data, _| {
