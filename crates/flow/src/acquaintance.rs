@@ -7,8 +7,8 @@ use seine_model::{Endpoints, Limits, Time, proto};
 
 use crate::memories::{Memories, Name};
 
-/// An entry's state is one more than the misses that it will still excuse.
-const SPENT: u8 = 1;
+/// An entry's state is above this by the misses that it will still excuse. None is a miss's own.
+const SPENT: u8 = 5;
 /// One service, by TCP and by UDP.
 const FRESH: u8 = SPENT + 2;
 

@@ -43,6 +43,10 @@ const CLOSED: u8 = 6;
 /// Not missed yet, and the client has sent the answer to a request that other addresses may show.
 const ANSWERED: u8 = 7;
 
+pub fn is_miss(state: u8) -> bool {
+    matches!(state, MISSED | STRAY)
+}
+
 pub struct History {
     pub memories: Memories,
 }

@@ -12,6 +12,8 @@ use super::{CHANGED, Entry, EntryReaper, MS, Memories, Name};
 const LAP: Time = 8 * SECOND;
 /// An entry with less to live is soon gone, and one with more is of a service that is in use.
 const PACKED_LIVES: Range<u64> = LAP / MS..120 * SECOND / MS;
+/// Only a flood makes such misses this share of all entries, in percent. To pack any less would slow every look-up for little gain.
+const FLOOD_PERCENT: usize = 66;
 const NAME_BYTES: usize = 11;
 
 pub struct Packed {
@@ -96,14 +98,16 @@ impl Memories {
             return;
         }
         let spelled = |entry: &Entry| {
-            let is_cold = PACKED_LIVES.contains(&entry.deadline().saturating_sub(now));
+            let is_cold = crate::history::is_miss(entry.state())
+                && PACKED_LIVES.contains(&entry.deadline().saturating_sub(now));
             let deadline = epoch.saturating_add(entry.deadline());
             is_cold.then(|| (Spelled::of(entry.name(), entry.state()), deadline))
         };
         // They lie in the order of their hashes, so the first are as good as any.
         let sample = Vec::from_iter(self.table.records().take(SAMPLED).filter_map(spelled));
         let sample = Vec::from_iter(sample.iter().map(|(it, deadline)| it.row(*deadline)));
-        if rows.learn(0, &sample, SAMPLED) {
+        let is_flood = 100 * sample.len() >= FLOOD_PERCENT * SAMPLED.min(self.table.len());
+        if is_flood && rows.learn(0, &sample, SAMPLED) {
             // A stem takes only its first entries. In the table's order, those that are left would
             // all have high hashes, and crowd its end.
             let mut all = Vec::from_iter(std::mem::take(&mut self.table).records().copied());
