@@ -98,8 +98,8 @@ impl Flows {
         counted(out, |out| self.sightings.save(now.saturating_sub(1), out));
         put(out, &self.timers.queues().len());
         for queue in self.timers.queues() {
-            put(out, &(queue.delay, queue.timers.len()));
-            for &Timer { ends, sender, serial, purpose, cause } in &queue.timers {
+            put(out, &(queue.delay, queue.timers().len()));
+            for Timer { ends, sender, serial, purpose, cause } in queue.timers() {
                 let (age, source, tie) = (now.wrapping_sub(cause.time), cause.source, cause.tie);
                 out.push(Narrow::fits(&ends).into());
                 match Narrow::fits(&ends) {

@@ -3,7 +3,9 @@
 
 use std::collections::VecDeque;
 
-use seine_model::{Endpoints, Moment, Stamp, Time, Wrapper, prefetch, prefetch_whole};
+use seine_model::{
+    Endpoints, Moment, Narrow, Stamp, Time, Tuple, Wide, Wrapper, prefetch, prefetch_whole,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::key::Side;
@@ -60,17 +62,77 @@ pub struct Timer {
     pub cause: Stamp,
 }
 
+/// A timer as it waits, in half the room.
+#[derive(Clone, Copy)]
+struct Waiting {
+    set_at: Time,
+    tie: u32,
+    serial: u32,
+    purpose: Purpose,
+    source: u16,
+    /// Unless it is wide.
+    tuple: Narrow,
+    bits: u8,
+}
+
+impl Waiting {
+    const FROM_HIGH: u8 = 1;
+    const WIDE: u8 = 2;
+
+    #[inline(always)]
+    fn cause(&self) -> Stamp {
+        Stamp { time: self.set_at, source: self.source, tie: self.tie }
+    }
+
+    #[inline(always)]
+    fn moment(&self, delay: Time) -> Moment {
+        Moment { time: self.set_at.saturating_add(delay), cause: self.cause() }
+    }
+
+    #[inline(always)]
+    fn timer(&self, next_wide: impl FnOnce() -> Option<Wide>) -> Timer {
+        let ends = match self.bits & Self::WIDE {
+            0 => self.tuple.ends(),
+            _ => next_wide().unwrap_or_default().ends(),
+        };
+        let sender = Side::high_if(self.bits & Self::FROM_HIGH != 0);
+        Timer { ends, sender, serial: self.serial, purpose: self.purpose, cause: self.cause() }
+    }
+}
+
 /// Holds one timer for each packet that set one within its delay.
+#[derive(Default)]
 pub struct Queue {
     pub delay: Time,
-    pub timers: VecDeque<Timer>,
+    timers: VecDeque<Waiting>,
+    /// The tuples of those that are wide.
+    wide: VecDeque<Wide>,
 }
 
 impl Queue {
     #[inline(always)]
     fn first(&self) -> Option<Moment> {
-        let cause = self.timers.front()?.cause;
-        Some(Moment { time: cause.time.saturating_add(self.delay), cause })
+        Some(self.timers.front()?.moment(self.delay))
+    }
+
+    #[inline(always)]
+    fn push(&mut self, Timer { ends, sender, serial, purpose, cause }: Timer) {
+        let is_wide = !Narrow::fits(&ends);
+        if is_wide {
+            self.wide.push_back(Wide::of(&ends));
+        }
+        // A write that waits for memory holds up every later one.
+        let last = self.timers.back().map_or(std::ptr::null(), std::ptr::from_ref);
+        prefetch(last.wrapping_add(LOADED_AHEAD));
+        let Stamp { time: set_at, source, tie } = cause;
+        let bits = (sender as u8 * Waiting::FROM_HIGH) | (u8::from(is_wide) * Waiting::WIDE);
+        let tuple = Narrow::of(&ends);
+        self.timers.push_back(Waiting { set_at, tie, serial, purpose, source, tuple, bits });
+    }
+
+    pub fn timers(&self) -> impl ExactSizeIterator<Item = Timer> {
+        let mut wide = self.wide.iter().copied();
+        self.timers.iter().map(move |it| it.timer(|| wide.next()))
     }
 }
 
@@ -84,18 +146,11 @@ pub struct Timers {
 impl Timers {
     #[inline(always)]
     pub fn set(&mut self, delay: Time, timer: Timer) {
-        match self.queues.iter_mut().find(|queue| queue.delay == delay) {
-            Some(Queue { timers, .. }) => {
-                // A write that waits for memory holds up every later one.
-                let next = timers
-                    .back()
-                    .map_or(std::ptr::null(), std::ptr::from_ref)
-                    .wrapping_add(LOADED_AHEAD);
-                [0, 64].into_iter().for_each(|at| prefetch(next.wrapping_byte_add(at)));
-                timers.push_back(timer);
-            }
-            None => self.queues.push(Queue { delay, timers: [timer].into() }),
-        }
+        let at = self.queues.iter().position(|queue| queue.delay == delay).unwrap_or_else(|| {
+            self.queues.push(Queue { delay, ..Queue::default() });
+            self.queues.len() - 1
+        });
+        self.queues[at].push(timer);
     }
 
     pub fn queues(&self) -> &[Queue] {
@@ -122,14 +177,13 @@ impl Timers {
             if first.0.time >= until {
                 return;
             }
-            let Queue { delay, timers } = &mut self.queues[first.1];
-            let moment = |&Timer { cause, .. }: &Timer| Moment {
-                time: cause.time.saturating_add(*delay),
-                cause,
-            };
-            let later = timers.iter().skip(1).take(most - due.len() - 1);
-            let count = 1 + later.take_while(|timer| moment(timer) < end).count();
-            due.extend(timers.drain(..count).map(|timer| (moment(&timer).time, timer)));
+            let Queue { delay, timers, wide } = &mut self.queues[first.1];
+            while let Some(next) = timers.pop_front() {
+                due.push((next.moment(*delay).time, next.timer(|| wide.pop_front())));
+                if due.len() >= most || timers.front().is_none_or(|it| it.moment(*delay) >= end) {
+                    break;
+                }
+            }
         }
     }
 
@@ -143,12 +197,14 @@ impl Timers {
         self.take_due(now.saturating_add(1), usize::MAX, due);
         // One cause may have set several, and the order of the queues differs from table to table.
         self.queues.sort_by_key(|queue| queue.delay);
-        for Queue { timers, .. } in &mut self.queues {
-            timers.retain(|timer| {
-                let is_taken = timer.purpose.is_of_stream() && test(timer.cause);
-                due.extend(is_taken.then_some((now, *timer)));
-                !is_taken
-            });
+        for queue in &mut self.queues {
+            let old = std::mem::replace(queue, Queue { delay: queue.delay, ..Queue::default() });
+            for timer in old.timers() {
+                match timer.purpose.is_of_stream() && test(timer.cause) {
+                    true => due.push((now, timer)),
+                    false => queue.push(timer),
+                }
+            }
         }
         due.sort_by_key(|(_, timer)| (timer.cause, timer.purpose.is_of_stream()));
     }
@@ -160,11 +216,11 @@ impl Timers {
 
     #[inline]
     pub fn prefetch_first(&self) {
-        for Queue { timers, .. } in &self.queues {
-            timers.iter().take(LOADED_AHEAD).for_each(prefetch_whole);
+        for Queue { timers, wide, .. } in &self.queues {
+            timers.iter().take(2 * LOADED_AHEAD).for_each(|it| prefetch(it));
+            wide.iter().take(LOADED_AHEAD).for_each(|it| prefetch(it));
             let last = timers.back().map_or(std::ptr::null(), std::ptr::from_ref);
-            let bytes = (0..LOADED_AHEAD * size_of::<Timer>()).step_by(64);
-            bytes.for_each(|at| prefetch(last.wrapping_add(1).wrapping_byte_add(at)));
+            (1..LOADED_AHEAD).for_each(|ahead| prefetch(last.wrapping_add(ahead)));
         }
     }
 
@@ -175,15 +231,24 @@ impl Timers {
         if self.queues.is_empty() {
             self.queues = Vec::new();
         }
-        for Queue { timers, .. } in &mut self.queues {
-            if timers.capacity() > 4 * timers.len() + 16 {
-                timers.shrink_to(2 * timers.len());
-            }
+        for Queue { timers, wide, .. } in &mut self.queues {
+            shrink(timers);
+            shrink(wide);
         }
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let timers = self.queues.iter().map(|queue| queue.timers.capacity());
-        timers.sum::<usize>() * size_of::<Timer>() + self.wrappers.capacity() * size_of::<Wrapper>()
+        let queues = self.queues.iter().map(|it| room_bytes(&it.timers) + room_bytes(&it.wide));
+        queues.sum::<usize>() + room_bytes(&self.wrappers)
     }
+}
+
+fn shrink<T>(queue: &mut VecDeque<T>) {
+    if queue.capacity() > 4 * queue.len() + 16 {
+        queue.shrink_to(2 * queue.len());
+    }
+}
+
+fn room_bytes<T>(queue: &VecDeque<T>) -> usize {
+    queue.capacity() * size_of::<T>()
 }
