@@ -33,6 +33,8 @@ pub struct Config {
     pub(crate) renewal_bits: u32,
     pub(crate) limits: Limits,
     pub(crate) steps: Steps,
+    /// Whether connections may stay [unopened](crate::tcp::Unopened). Tests turn it off, to compare.
+    pub takes_short_paths: bool,
     pub subscribers: Option<Box<dyn Subscribers>>,
     /// The senders whose tunnels hold copies of real traffic.
     pub mirrors: Vec<RangeInclusive<Addr>>,
@@ -40,11 +42,13 @@ pub struct Config {
 
 impl Config {
     pub fn new(needs: &Needs) -> Result<Self, Error> {
+        let readers = Readers::new(needs)?;
         Ok(Self {
+            takes_short_paths: readers.reads_tcp() && !readers.has_patterns(0),
             handled: needs.events.iter().copied().collect(),
             events: needs.tracked_events().collect(),
             needs: needs.clone(),
-            readers: Readers::new(needs)?,
+            readers,
             lengths: needs.lengths,
             delays_contacts: needs.scores,
             renewal_bits: needs.limits.contact.max(1).ilog2() + 1,

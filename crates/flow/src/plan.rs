@@ -152,6 +152,12 @@ impl Plan {
         prefetch_connections(&self.read[..reads], 0);
 
         self.pick_arrivals(burst, first);
+        let mut wholes = 0;
+        for at in 0..reads {
+            self.read[wholes] = self.read[at];
+            wholes += usize::from(connections.is_whole(self.read[at]));
+        }
+        let reads = wholes;
         prefetch_connections(&self.read[..reads], 1);
         self.contacts.iter().for_each(|it| all.history.prefetch_entries(it.0, it.1));
         self.merger.sort(&mut self.picked);

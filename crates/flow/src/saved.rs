@@ -16,8 +16,7 @@ use crate::flow::{Flow, bit};
 use crate::key::{Key, Seed, Side, number};
 use crate::memories::{Entry, MS};
 use crate::sightings::Sightings;
-use crate::tcp::Connection;
-use crate::tcp::Connections;
+use crate::tcp::{Connection, Connections, Unopened};
 use crate::timers::{Purpose, Timer};
 use crate::{Counts, Flows, earlier};
 
@@ -26,6 +25,8 @@ const VERSION: u8 = 8;
 /// The time that a flow has left takes five bytes. This value says that eight more follow.
 const LONG_TIME: Time = (1 << 40) - 1;
 const TIME_BYTES: usize = 5;
+/// In the place of the side with which a whole connection begins.
+const UNOPENED: u8 = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {
@@ -210,7 +211,10 @@ fn save_flow(flow: &Flow, connections: &Connections, now: Time, out: &mut Vec<u8
         out.extend_from_slice(&left.to_le_bytes());
     }
     out.extend_from_slice(&flow.serial.to_le_bytes());
-    if let Some(connection) = connections.get(flow) {
+    if let Some(unopened) = connections.unopened(flow) {
+        out.push(UNOPENED);
+        out.extend_from_slice(&unopened.save());
+    } else if let Some(connection) = connections.get(flow) {
         put(out, connection);
     } else {
         // A store and a truncation cost less than a branch on a coin toss.
@@ -290,7 +294,13 @@ impl<'a> Input<'a> {
             1 | 2 => earlier::convert_flow(&mut flow, now, self)?,
             _ => flow.serial = self.number(4)? as u32,
         }
-        if flow.has(bit::HAS_CONNECTION) {
+        if flow.has(bit::HAS_CONNECTION)
+            && let (VERSION, [UNOPENED, rest @ ..]) = (self.version, self.bytes)
+        {
+            let saved;
+            (saved, self.bytes) = rest.split_first_chunk().ok_or(LoadError::Damaged)?;
+            connections.attach_unopened(&mut flow, Unopened::load(saved));
+        } else if flow.has(bit::HAS_CONNECTION) {
             let connection = match self.version {
                 VERSION => self.value()?,
                 6 | 7 => crate::tcp::earlier_v6::load(self)?,

@@ -5,7 +5,7 @@ use std::hint::select_unpredictable;
 use seine_decode::Datagram;
 use seine_model::{
     Arrival, Bodies, Body, Burst, Endpoints, Event, EventData, EventKind, Fingerprint, Moment,
-    Packet, Route, SKEW, Stamp, Time, mark, proto, tcp,
+    Numbers, Packet, Route, SKEW, Stamp, Time, Tunnel, mark, proto, tcp,
 };
 use seine_protocols::{Thinner, omits_segments};
 
@@ -60,6 +60,14 @@ impl Step {
     #[inline(always)]
     fn has(self, effects: u16) -> bool {
         self.effects & effects != 0
+    }
+
+    fn take_back_close(self, flow: &mut Flow, arrival: &Arrival, config: &Config) {
+        take_back_close(
+            flow,
+            self.case.state(),
+            arrival.time.saturating_add(config.limits.tcp_idle),
+        );
     }
 }
 
@@ -273,7 +281,7 @@ impl<'a> Turns<'a> {
         let is_read = step.has(effect::READS) & arrival.has(mark::BODY);
         let is_close = step.has(effect::ENDS)
             & (flow.has(bit::HAS_CONNECTION) | arrival.has(mark::BODY) & flow.has_no_handshake());
-        if is_read | is_close {
+        if (is_read | is_close) && !self.read_plainly(flow, (ends, arrival), step) {
             for Wait { purpose, delay } in
                 self.read(flow, (ends, arrival), step).into_iter().flatten()
             {
@@ -285,7 +293,7 @@ impl<'a> Turns<'a> {
         }
         if step.effects & effect::LIFE == effect::LINGERS
             && flow.has(bit::CLOSED)
-            && (may_be_copy || self.connections.get(flow).is_some_and(|it| !it.is_over()))
+            && (may_be_copy || self.connections.is_under_way(flow))
         {
             self.set_timer(flow, (ends, arrival), Purpose::Linger, self.config.limits.linger);
         }
@@ -392,6 +400,9 @@ impl<'a> Turns<'a> {
         let is_stale = flow.deadline < *time
             || flow.serial != flow_serial
                 && !(purpose.is_of_stream() && self.connections.is_inherited(flow));
+        if purpose.is_of_stream() && !is_stale {
+            self.connections.make_whole(flow);
+        }
         match purpose {
             Purpose::Wrapper => {
                 let is_vain = flow.deadline < *time || !wrapped::has_come_to_something(flow.state);
@@ -476,8 +487,37 @@ impl<'a> Turns<'a> {
         }
     }
 
-    /// Hands a packet to its readers, if it has any. Gives the timers that they need.
+    /// The short path of a connection's first and last segments. Says whether it could take it.
     #[inline(always)]
+    fn read_plainly(
+        &mut self,
+        flow: &mut Flow,
+        (ends, arrival): (&Endpoints, &Arrival),
+        step: Step,
+    ) -> bool {
+        let (config, bodies, flags) = (self.config, self.bodies, arrival.marks as u8);
+        // A client's RST before the decision is neither read nor a close.
+        let effects = if flags & tcp::SYN != 0 { effect::READS } else { effect::ENDS };
+        let is_plain = (arrival.marks & (mark::BODY | mark::DATA | REASSEMBLED) == mark::BODY)
+            & (ends.proto == proto::TCP)
+            & step.has(effects)
+            & config.takes_short_paths;
+        let numbers = || {
+            let tunnel = || config.tunnel_of(&bodies.sketch(arrival, ends));
+            let numbers = bodies.numbers(arrival)?;
+            Some(Numbers { is_direct: numbers.is_direct || tunnel() == Tunnel::NONE, ..numbers })
+        };
+        let segment = (flags, sender(arrival) == flow.client());
+        let stands =
+            is_plain.then(|| self.connections.take_plainly(flow, segment, numbers)).flatten();
+        if stands == Some(false) {
+            step.take_back_close(flow, arrival, config);
+        }
+        stands.is_some()
+    }
+
+    /// Hands a packet to its readers, if it has any. Gives the timers that they need.
+    #[inline(never)]
     fn read(
         &mut self,
         flow: &mut Flow,
@@ -516,6 +556,9 @@ impl<'a> Turns<'a> {
         match ends.proto {
             proto::TCP => {
                 packet.is_header_only |= !readers.has_body(&packet);
+                if !packet.is_header_only || step.has(effect::ENDS) {
+                    connections.make_whole(flow);
+                }
                 if step.has(effect::READS) && !packet.is_header_only {
                     wait = connections.segment(
                         flow,
@@ -535,11 +578,7 @@ impl<'a> Turns<'a> {
                     (is_taken, wait_of_close) =
                         connections.close(flow, &packet, sender, self.counts, output);
                     if !is_taken {
-                        take_back_close(
-                            flow,
-                            step.case.state(),
-                            cause.time.saturating_add(config.limits.tcp_idle),
-                        );
+                        step.take_back_close(flow, arrival, config);
                     }
                 }
             }

@@ -4,7 +4,7 @@ use std::hint::select_unpredictable;
 
 use crate::{
     Addr, Birthmark, Endpoints, Fingerprint, Fragment, Narrow, Packet, Route, Stamp, TcpHeader,
-    Time, Tuple, Wide, Wrapper,
+    Time, Tunnel, Tuple, Wide, Window, Wrapper,
 };
 
 /// The packets of a short span of time. They come source by source, in the order of the sources'
@@ -85,11 +85,42 @@ pub struct Body<'a> {
     pub is_thinned: bool,
 }
 
+/// All that matters of a TCP segment with no data, while nothing reads its flow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Numbers {
+    pub seq: u32,
+    /// It has a meaning with the flag ACK.
+    pub ack: u32,
+    pub window: Window,
+    pub ip_id: u16,
+    /// Whether it came in no tunnel.
+    pub is_direct: bool,
+}
+
+impl Numbers {
+    /// Those of a TCP segment, unless it has data, or an earlier journal has not kept them.
+    #[inline(always)]
+    pub fn of(packet: &Packet) -> Option<Self> {
+        (packet.len == 0 && packet.tcp_header != TcpHeader::Unkept).then(|| Self {
+            seq: packet.seq,
+            ack: packet.ack().unwrap_or(0),
+            window: packet.window(),
+            ip_id: packet.birthmark.ip_id,
+            is_direct: packet.route.0[0] == Tunnel::NONE,
+        })
+    }
+}
+
 /// The bodies of a burst's arrivals.
 pub trait Bodies {
     /// An arrival's packet, with a stand-in for its payload that is no longer than the real one. The client of
     /// `ends` is its sender.
     fn sketch(&self, arrival: &Arrival, ends: &Endpoints) -> Packet<'_>;
+
+    /// As [`Numbers::of`] its sketch.
+    fn numbers(&self, arrival: &Arrival) -> Option<Numbers> {
+        Numbers::of(&self.sketch(arrival, &Endpoints::default()))
+    }
 
     /// Puts the real payload in the place of the stand-in. It is asked for only if it may matter.
     fn complete<'a>(&'a self, _: &Arrival, _sketch: &mut Packet<'a>, _scratch: &'a mut Vec<u8>) {}

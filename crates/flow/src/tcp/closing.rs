@@ -38,11 +38,8 @@ impl Connection {
         if self.has_padding() {
             self.read_padding_shown_by(from_client, packet, reading);
         }
-        let close = match self.may_be_taken(reading.config.readers(), from_client, packet) {
-            false => Close::Ignored,
-            true if packet.flags & tcp::RST != 0 => Close::Reset,
-            true => Close::Finished,
-        };
+        let is_taken = self.may_be_taken(reading.config.readers(), from_client, packet);
+        let close = Close::of(is_taken, packet.flags);
         let half = self.half_mut(from_client);
         half.close = half.close.max(close);
         if close == Close::Reset

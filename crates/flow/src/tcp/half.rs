@@ -1,6 +1,6 @@
 //! One direction of a connection, and what its sender has said of the other.
 
-use seine_model::Window;
+use seine_model::{Window, tcp};
 use serde::{Deserialize, Serialize};
 
 use super::reassembly::Stream;
@@ -30,6 +30,18 @@ pub enum Close {
     Ignored,
     Finished,
     Reset,
+}
+
+impl Close {
+    /// That of a segment with these flags.
+    #[inline(always)]
+    pub fn of(is_taken: bool, flags: u8) -> Self {
+        match is_taken {
+            false => Self::Ignored,
+            true if flags & tcp::RST != 0 => Self::Reset,
+            true => Self::Finished,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,7 +97,12 @@ impl Half {
     /// How far beyond its acknowledgement its sender may take bytes.
     #[inline]
     pub fn window_bytes(&self) -> i64 {
-        let window = if self.window.unscaled == 0 { Window::LARGEST } else { self.window };
-        NEAR_BYTES.max(window.bytes().into())
+        window_bytes(self.window)
     }
+}
+
+#[inline(always)]
+pub fn window_bytes(largest: Window) -> i64 {
+    let window = if largest.unscaled == 0 { Window::LARGEST } else { largest };
+    NEAR_BYTES.max(window.bytes().into())
 }

@@ -1,13 +1,13 @@
 //! Joins a flow to its connection, which it has only while something may read it.
 
-use seine_model::{Event, Packet, SKEW, Time, Tunnel, tcp};
+use seine_model::{Event, Numbers, Packet, SKEW, Time, Tunnel, tcp};
 use seine_protocols::{Finding, Readers, ReversedSearch, omits_segments};
 
 use super::audience::Audience;
 use super::connection::Reading;
 use super::handshake::{Belonging, LATEST_TWIN};
 use super::segment::{first_seq, is_copy};
-use super::{Connection, Connections, Wait};
+use super::{Connection, Connections, Unopened, Wait};
 use crate::Counts;
 use crate::flow::{Flow, bit, is_within_skew, of};
 use crate::key::{Ends, Side};
@@ -15,6 +15,38 @@ use crate::output::{Output, Proof};
 use crate::timers::Purpose;
 
 impl Connections {
+    /// Takes a SYN, a FIN or a RST with no data, if it needs no whole connection. Says whether it stands.
+    /// `numbers` is asked for only where they matter.
+    #[inline(always)]
+    pub fn take_plainly(
+        &mut self,
+        flow: &mut Flow,
+        (flags, from_client): (u8, bool),
+        numbers: impl FnOnce() -> Option<Numbers>,
+    ) -> Option<bool> {
+        const BEGINNING: u16 =
+            bit::BEGAN_WITH_SYN | bit::HAS_SEQ | bit::HAS_CONNECTION | bit::READ_OUT;
+        if flags & tcp::SYN == 0 {
+            (flags & (tcp::FIN | tcp::RST) != 0).then_some(())?;
+            if !flow.has(bit::HAS_CONNECTION) {
+                return (!flow.has_no_handshake()).then_some(true);
+            }
+            return Some(self.unopened_mut(flow)?.close(from_client, flags, &numbers()?));
+        }
+        let flags = flags & (tcp::ACK | tcp::FIN | tcp::RST);
+        let (state, half) = (flow.state & BEGINNING, numbers()?);
+        if (flags, from_client, state) == (0, true, bit::BEGAN_WITH_SYN) {
+            (flow.reading, flow.state) = (half.seq, flow.state | bit::HAS_SEQ);
+        } else {
+            let is_answer = (flags, from_client) == (tcp::ACK, false)
+                && state == bit::BEGAN_WITH_SYN | bit::HAS_SEQ
+                && half.ack == flow.reading.wrapping_add(1);
+            (is_answer && half.is_direct).then_some(())?;
+            self.attach_unopened(flow, Unopened::answered_by(&half));
+        }
+        Some(true)
+    }
+
     /// Takes a segment whose numbers are known. Says when to [`Self::give_up`], if it leaves bytes waiting.
     #[inline(always)]
     pub fn segment<'a>(
@@ -477,7 +509,15 @@ impl Connections {
 
     /// Whether a closed flow's connection is kept once the flow is forgotten.
     pub fn outlasts(&self, flow: &Flow, readers: &Readers) -> bool {
-        self.get(flow).is_some_and(|connection| connection.may_go_on(readers))
+        self.unopened(flow).is_some_and(|it| it.closed_ends() == 0)
+            || self.get(flow).is_some_and(|connection| connection.may_go_on(readers))
+    }
+
+    /// Whether it has one, which an end has yet to close.
+    #[inline]
+    pub fn is_under_way(&self, flow: &Flow) -> bool {
+        self.unopened(flow).is_some_and(|it| it.closed_ends() < 2)
+            || self.get(flow).is_some_and(|connection| !connection.is_over())
     }
 
     /// Whether an earlier flow's timers are still meant for this one's connection.
@@ -487,7 +527,9 @@ impl Connections {
 
     /// See [`Flows::change_config`](crate::Flows::change_config).
     pub fn change_readers(&mut self, flow: &mut Flow, ends: Ends, readers: &Readers) {
-        if self.get_mut(flow).is_some_and(|it| it.audience.drop_unwanted(readers)) {
+        // Until it is opened, a connection's port is 0.
+        let has_none = self.unopened(flow).is_some() && !readers.has_patterns(0);
+        if !has_none && self.get_mut(flow).is_some_and(|it| it.audience.drop_unwanted(readers)) {
             self.change(flow, |flow| has_port(flow, ends, readers), |_, _| {});
         }
     }

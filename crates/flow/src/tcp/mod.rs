@@ -10,6 +10,7 @@
 //!
 //! | A segment passes | which decides |
 //! |---|---|
+//! | [`unopened`] | whether it is one of the few that need nothing more |
 //! | [`link`] | whether its flow has or needs a connection |
 //! | [`overtakers`] | whether it waits one skew for its handshake |
 //! | [`handshake`], [`successor`], [`closing`] | which connection it belongs to, and whether that ends |
@@ -51,7 +52,9 @@ mod routes;
 mod segment;
 mod strays;
 mod successor;
+mod unopened;
 
 pub use connection::{Connection, Wait};
 pub use link::{await_start, is_telling};
 pub use pool::{Connections, PREFETCH_DEPTH};
+pub use unopened::Unopened;

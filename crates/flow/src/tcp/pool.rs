@@ -6,7 +6,7 @@ use std::ops::{Deref, DerefMut};
 use seine_model::{prefetch, prefetch_whole};
 use seine_protocols::{Context, PasswordKey};
 
-use super::{Connection, Wait};
+use super::{Connection, Unopened, Wait};
 use crate::flow::{Flow, bit};
 use crate::key::Side;
 use crate::output::{Output, has_only_replies};
@@ -62,9 +62,42 @@ impl DerefMut for Metered {
     }
 }
 
+/// Two share a cache line.
+#[derive(Default)]
+#[repr(align(32))]
+enum Slot {
+    #[default]
+    Free,
+    Unopened(Unopened),
+    Whole(Box<Metered>),
+}
+
+const _: () = assert!(size_of::<Slot>() == 32);
+
+impl Slot {
+    #[inline(always)]
+    fn bytes(&self) -> usize {
+        if let Self::Whole(connection) = self { connection.bytes() } else { 0 }
+    }
+
+    #[inline(always)]
+    fn whole(&mut self, flow: &Flow, held_bytes: &mut usize) -> Option<&mut Metered> {
+        if let Self::Unopened(unopened) = self {
+            *self = Self::opened(unopened, flow);
+            *held_bytes += self.bytes();
+        }
+        if let Self::Whole(connection) = self { Some(connection) } else { None }
+    }
+
+    #[inline(never)]
+    fn opened(unopened: &Unopened, flow: &Flow) -> Self {
+        Self::Whole(Box::new(Metered::new(unopened.connection(flow))))
+    }
+}
+
 pub struct Connections {
     pub key: PasswordKey,
-    slots: Vec<Option<Box<Metered>>>,
+    slots: Vec<Slot>,
     free: Vec<u32>,
     /// The slots whose counts have gone stale.
     stale: BTreeSet<u32>,
@@ -95,13 +128,18 @@ impl Connections {
     #[inline(always)]
     pub fn prefetch(&self, index: u32, depth: u8) {
         let Some(slot) = self.slots.get(index as usize) else { return };
-        match depth {
-            0 => prefetch(slot),
-            1 => slot.as_deref().into_iter().for_each(prefetch_whole),
-            _ => slot
-                .iter()
-                .for_each(|connection| connection.audience.conversation.prefetch(depth > 2)),
+        match (depth, slot) {
+            (0, _) => prefetch(slot),
+            (1, Slot::Whole(connection)) => prefetch_whole(&**connection),
+            (_, Slot::Whole(connection)) => connection.audience.conversation.prefetch(depth > 2),
+            _ => {}
         }
+    }
+
+    /// Whether [`Self::prefetch`] has more to load beyond the slot.
+    #[inline(always)]
+    pub fn is_whole(&self, index: u32) -> bool {
+        matches!(self.slots.get(index as usize), Some(Slot::Whole(_)))
     }
 
     pub fn context(&self, flow: &Flow, output: &Output) -> Context {
@@ -118,7 +156,7 @@ impl Connections {
         change: impl FnOnce(&mut Flow, &mut Connection) -> T,
     ) -> Option<T> {
         let index = flow.connection()?;
-        let connection = self.slots[index as usize].as_mut()?;
+        let connection = self.slots[index as usize].whole(flow, &mut self.held_bytes)?;
         let outcome = change(flow, connection);
         self.omissions += connection.audience.conversation.take_omissions();
         self.held_bytes -= connection.bytes();
@@ -155,22 +193,66 @@ impl Connections {
 
     #[inline]
     pub(super) fn get_mut(&mut self, flow: &Flow) -> Option<&mut Connection> {
-        self.slots[flow.connection()? as usize].as_deref_mut().map(DerefMut::deref_mut)
+        let slot = &mut self.slots[flow.connection()? as usize];
+        slot.whole(flow, &mut self.held_bytes).map(DerefMut::deref_mut)
     }
 
+    /// It gives none that is [unopened](Self::unopened), unless [`Self::make_whole`] has been called.
     #[inline]
     pub fn get(&self, flow: &Flow) -> Option<&Connection> {
-        self.slots[flow.connection()? as usize].as_deref().map(Deref::deref)
+        match &self.slots[flow.connection()? as usize] {
+            Slot::Whole(connection) => Some(connection),
+            _ => None,
+        }
+    }
+
+    #[inline(always)]
+    pub fn make_whole(&mut self, flow: &Flow) {
+        self.get_mut(flow);
+    }
+
+    #[inline(always)]
+    pub fn unopened(&self, flow: &Flow) -> Option<&Unopened> {
+        match &self.slots[flow.connection()? as usize] {
+            Slot::Unopened(unopened) => Some(unopened),
+            _ => None,
+        }
+    }
+
+    #[inline(always)]
+    pub fn unopened_mut(&mut self, flow: &Flow) -> Option<&mut Unopened> {
+        match &mut self.slots[flow.connection()? as usize] {
+            Slot::Unopened(unopened) => Some(unopened),
+            _ => None,
+        }
     }
 
     pub fn attach(&mut self, flow: &mut Flow, connection: Connection) {
-        let connection = Metered::new(connection);
-        self.held_bytes += connection.bytes();
-        let index = self.free.pop().unwrap_or_else(|| {
-            self.slots.push(None);
-            self.slots.len() as u32 - 1
-        });
-        self.slots[index as usize] = Some(Box::new(connection));
+        self.fill_slot(flow, Slot::Whole(Box::new(Metered::new(connection))));
+    }
+
+    #[inline(always)]
+    pub fn attach_unopened(&mut self, flow: &mut Flow, unopened: Unopened) {
+        self.fill_slot(flow, Slot::Unopened(unopened));
+    }
+
+    #[inline(always)]
+    fn fill_slot(&mut self, flow: &mut Flow, slot: Slot) {
+        self.held_bytes += slot.bytes();
+        let index = match self.free.pop() {
+            // To drop the free one would wait for its memory.
+            Some(index) => {
+                (std::mem::forget(std::mem::replace(&mut self.slots[index as usize], slot)), index)
+                    .1
+            }
+            None => {
+                if self.slots.len() == self.slots.capacity() {
+                    self.slots.reserve_exact(1 + self.slots.len() / 2);
+                }
+                self.slots.push(slot);
+                self.slots.len() as u32 - 1
+            }
+        };
         (flow.reading, flow.state) =
             (index, flow.state & !(bit::HAS_SEQ | bit::READ_OUT) | bit::HAS_CONNECTION);
     }
@@ -178,10 +260,10 @@ impl Connections {
     /// Drops the connection of a flow that ends.
     #[inline]
     pub fn release(&mut self, flow: &Flow) {
-        if let Some(index) = flow.connection()
-            && let Some(connection) = self.slots[index as usize].take()
-        {
-            self.held_bytes -= connection.bytes();
+        let Some(index) = flow.connection() else { return };
+        let slot = std::mem::take(&mut self.slots[index as usize]);
+        if !matches!(slot, Slot::Free) {
+            self.held_bytes -= slot.bytes();
             self.free.push(index);
         }
     }
@@ -189,7 +271,7 @@ impl Connections {
     /// Brings every count up to date.
     pub fn recount(&mut self) {
         for index in std::mem::take(&mut self.stale) {
-            let Some(connection) = &mut self.slots[index as usize] else { continue };
+            let Slot::Whole(connection) = &mut self.slots[index as usize] else { continue };
             self.held_bytes -= connection.bytes();
             connection.count(true);
             self.held_bytes += connection.bytes();
@@ -204,10 +286,10 @@ impl Connections {
 
     /// Moves a flow's connection here from `old`.
     pub fn take_over(&mut self, old: &mut Self, flow: &mut Flow) {
-        if let Some(connection) =
-            flow.connection().and_then(|index| old.slots[index as usize].take())
-        {
-            self.attach(flow, connection.connection);
+        match flow.connection().map(|index| std::mem::take(&mut old.slots[index as usize])) {
+            Some(Slot::Whole(whole)) => self.attach(flow, whole.connection),
+            Some(Slot::Unopened(unopened)) => self.attach_unopened(flow, unopened),
+            _ => {}
         }
     }
 
@@ -216,7 +298,7 @@ impl Connections {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let indexes = self.slots.capacity() * size_of::<usize>() + self.free.capacity() * 4;
+        let indexes = self.slots.capacity() * size_of::<Slot>() + self.free.capacity() * 4;
         self.held_bytes + indexes
     }
 }
