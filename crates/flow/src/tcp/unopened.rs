@@ -148,3 +148,95 @@ impl Unopened {
 }
 
 const END_BYTES: usize = 12;
+
+#[cfg(test)]
+mod tests {
+    use seine_model::tcp::{ACK, FIN, RST, SYN};
+    use seine_model::{
+        Addr, Birthmark, Checksum, Event, EventKind, Limits, Needs, Packet, Route, SECOND, Stamp,
+        TcpHeader, Window, proto,
+    };
+
+    use crate::{Config, Flows};
+
+    /// What it would save if all its connections were whole, and whether any is not.
+    fn saved_whole(flows: &Flows) -> (Vec<u8>, bool) {
+        let (mut saved, mut has_unopened) = (Vec::new(), false);
+        flows.save(&mut saved);
+        let mut copy = Flows::load(&saved, &Limits::default()).unwrap();
+        for record in copy.narrow.records() {
+            has_unopened |= copy.connections.unopened(&record.flow).is_some();
+            copy.connections.make_whole(&record.flow);
+        }
+        saved.clear();
+        copy.save(&mut saved);
+        (saved, has_unopened)
+    }
+
+    /// Mostly the next step of a handshake, and then closes, with numbers near the edges of any window.
+    fn segment(rng: &mut fastrand::Rng, nth: usize) -> Packet<'static> {
+        let mut pick = |choices: &[u32]| choices[rng.usize(..choices.len())];
+        let any =
+            [SYN, SYN | ACK, ACK, FIN | ACK, FIN | ACK, FIN | ACK, FIN, RST, RST | ACK, SYN | FIN];
+        let (mut flags, mut is_up) = (pick(&any.map(u32::from)) as u8, pick(&[0, 1]) == 1);
+        if nth < 2 && pick(&[0, 1, 1, 1, 1, 1]) == 1 {
+            (flags, is_up) = [(SYN, true), (SYN | ACK, false)][nth];
+        }
+        let offsets = [0, 0, 0, 0, 1, 900, 65_536, 65_537, 1 << 20, 1 << 30, !0, !65_535, !65_536];
+        let offsets = &offsets[..if nth < 2 { 5 } else { offsets.len() }];
+        let mut ends = [(Addr::v4(1), 40_000, !100), (Addr::v4(2), 4444, 7000_u32)];
+        ends.rotate_left(usize::from(!is_up));
+        let [(src, src_port, own), (dst, dst_port, other)] = ends;
+        let seq = own.wrapping_add(pick(offsets)).wrapping_sub((flags & SYN != 0).into());
+        let scale = if flags & SYN != 0 { pick(&[0, 4, 14]) as u8 } else { 14 };
+        let window = Window { unscaled: pick(&[0, 100, 65_535]) as u16, scale };
+        let checksum = [Checksum::Right, Checksum::Wrong][pick(&[0, 0, 0, 1]) as usize];
+        let ack = other.wrapping_add(pick(offsets));
+        let has_data = flags == ACK || pick(&[0, 0, 0, 0, 0, 0, 0, 0, 0, 1]) == 1;
+        let payload = [&b""[..], b"USER a\r\nPASS b\r\n"][usize::from(has_data)];
+        let tunnel = Route::DIRECT.through(Addr::v4(8), Addr::v4(9));
+        Packet {
+            src,
+            dst,
+            src_port,
+            dst_port,
+            proto: proto::TCP,
+            flags,
+            seq,
+            ttl: 60,
+            tcp_header: TcpHeader::Decoded { ack, window, urgent: 0, checksum, sum: 0 },
+            birthmark: Birthmark::of_ip(pick(&[0, 77]) as u16),
+            route: if pick(&[0, 0, 0, 0, 0, 0, 0, 1]) == 1 { tunnel } else { Route::DIRECT },
+            len: payload.len() as u32,
+            payload,
+            ..Packet::default()
+        }
+    }
+
+    #[test]
+    fn the_short_path_leaves_what_the_general_one_does() {
+        let needs = Needs { events: EventKind::ALL.iter().copied().collect(), ..Needs::default() };
+        let mut configs = [(); 2].map(|()| Config::new(&needs).unwrap());
+        configs[1].takes_short_paths = false;
+        let mut unopened = 0;
+        for seed in 0..20_000 {
+            let (rng, mut now) = (&mut fastrand::Rng::with_seed(seed), 1000 * SECOND);
+            let mut both = [(); 2].map(|()| Flows::new(1));
+            for nth in 0..8 {
+                now += [1, 1, 1, 20, 300, 1100, 5000][rng.usize(..7)] * SECOND / 1000;
+                let packet =
+                    Packet { stamp: Stamp { time: now, source: 0, tie: 0 }, ..segment(rng, nth) };
+                let [short, general] = [0, 1].map(|at| {
+                    let mut events = Vec::new();
+                    let emit = &mut |event: &Event| events.push(format!("{event:?}"));
+                    both[at].packet(&configs[at], &packet, emit);
+                    let (saved, has_unopened) = saved_whole(&both[at]);
+                    unopened += usize::from(has_unopened);
+                    (events, saved, both[at].take_handshakes())
+                });
+                assert_eq!(short, general, "seed {seed}, segment {nth}");
+            }
+        }
+        assert!(unopened > 10_000, "{unopened}");
+    }
+}
