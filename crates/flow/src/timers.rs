@@ -147,7 +147,11 @@ impl Timers {
     #[inline(always)]
     pub fn set(&mut self, delay: Time, timer: Timer) {
         let at = self.queues.iter().position(|queue| queue.delay == delay).unwrap_or_else(|| {
-            self.queues.push(Queue { delay, ..Queue::default() });
+            self.queues.push(Queue {
+                delay,
+                timers: VecDeque::with_capacity(1),
+                ..Queue::default()
+            });
             self.queues.len() - 1
         });
         self.queues[at].push(timer);

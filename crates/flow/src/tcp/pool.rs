@@ -242,12 +242,12 @@ impl Connections {
         let index = match self.free.pop() {
             // To drop the free one would wait for its memory.
             Some(index) => {
-                (std::mem::forget(std::mem::replace(&mut self.slots[index as usize], slot)), index)
-                    .1
+                std::mem::forget(std::mem::replace(&mut self.slots[index as usize], slot));
+                index
             }
             None => {
                 if self.slots.len() == self.slots.capacity() {
-                    self.slots.reserve_exact(1 + self.slots.len() / 2);
+                    self.slots.reserve_exact(1 + self.slots.len() / 4);
                 }
                 self.slots.push(slot);
                 self.slots.len() as u32 - 1

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::few::Few;
 use super::segment::{Header, distance};
 
 /// Every segment of a flow may have to look at each of these.
@@ -33,7 +34,7 @@ pub struct Held {
 
 /// Those of both directions, in the order of their arrival.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Queue(Vec<Held>);
+pub struct Queue(Few<Held>);
 
 impl Queue {
     #[inline]
@@ -47,7 +48,7 @@ impl Queue {
     }
 
     pub fn push(&mut self, segment: Held) {
-        self.0.push(segment);
+        self.0.change(|all| all.push(segment));
     }
 
     pub fn first(&self) -> Option<&Held> {
@@ -85,9 +86,7 @@ impl Queue {
     }
 
     pub fn take(&mut self, nth: usize) -> Held {
-        let segment = self.0.remove(nth);
-        self.trim();
-        segment
+        self.0.change(|all| all.remove(nth))
     }
 
     #[inline]
@@ -95,13 +94,7 @@ impl Queue {
         if self.is_empty() {
             return Vec::new();
         }
-        let taken = self.0.extract_if(.., |each| test(each)).collect();
-        self.trim();
-        taken
-    }
-
-    fn trim(&mut self) {
-        self.0.shrink_to(2 * self.0.len());
+        self.0.change(|all| all.extract_if(.., |each| test(each)).collect())
     }
 
     #[inline]

@@ -6,6 +6,7 @@ use seine_model::Time;
 use seine_protocols::{FILLER, fill_in_request};
 use serde::{Deserialize, Serialize};
 
+use super::few::Few;
 use super::segment::{distance, overlap};
 
 /// Of each direction. Every segment may have to look at each of these.
@@ -100,7 +101,7 @@ fn laid_over<'a>(
 
 /// Those of both directions, the oldest first.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Recent(Vec<Sent>);
+pub struct Recent(Few<Sent>);
 
 impl Recent {
     #[inline]
@@ -116,22 +117,24 @@ impl Recent {
         let (from_client, bytes) = (new.from_client, new.comparable(captured));
         let bytes = &bytes[..bytes.len().min(MAX_BYTES)];
         let said = |it: &Sent| (it.role, it.from_client, it.seq, it.len, it.sum, it.is_named);
-        self.0.pop_if(|last| said(last) == said(&new));
-        let (mut segments, mut held) = self.load(from_client);
-        while segments >= MAX_SEGMENTS || held + bytes.len() > MAX_BYTES {
-            // Small copies must not push out the segment that they are to be held against.
-            let rank = |(nth, old): (usize, &Sent)| {
-                usize::from(old.from_client != from_client) << 9
-                    | usize::from(old.role != Role::Copy) << 8
-                    | nth
-            };
-            let old = self
-                .0
-                .remove(self.iter().enumerate().map(rank).fold(usize::MAX, usize::min) & 0xff);
-            (segments, held) = (segments - 1, held - old.bytes.len());
-        }
-        self.0.reserve_exact(1);
-        self.0.push(Sent { bytes: bytes.into(), ..new });
+        let is_repeat = self.0.last().is_some_and(|last| said(last) == said(&new));
+        self.0.change(|all| {
+            all.truncate(all.len() - usize::from(is_repeat));
+            let (mut segments, mut held) = load(all, from_client);
+            while segments >= MAX_SEGMENTS || held + bytes.len() > MAX_BYTES {
+                // Small copies must not push out the segment that they are to be held against.
+                let rank = |(nth, old): (usize, &Sent)| {
+                    usize::from(old.from_client != from_client) << 9
+                        | usize::from(old.role != Role::Copy) << 8
+                        | nth
+                };
+                let old = all
+                    .remove(all.iter().enumerate().map(rank).fold(usize::MAX, usize::min) & 0xff);
+                (segments, held) = (segments - 1, held - old.bytes.len());
+            }
+            all.reserve_exact(1);
+            all.push(Sent { bytes: bytes.into(), ..new });
+        });
     }
 
     /// Forgets a direction's bytes before `ack`. The last segment's sum stays, since the
@@ -145,7 +148,7 @@ impl Recent {
         if left == 0 {
             return;
         }
-        self.0.retain_mut(|old| {
+        let stays = |old: &mut Sent| {
             if old.from_client != from_client {
                 return true;
             }
@@ -159,8 +162,8 @@ impl Recent {
                 (old.seq, old.len, old.sum) = (from, old.len - passed as u32, 0);
             }
             true
-        });
-        self.0.shrink_to(2 * self.0.len());
+        };
+        self.0.change(|all| all.retain_mut(stays));
     }
 
     /// What the oldest that has the byte at `seq` holds from there on.
@@ -255,14 +258,6 @@ impl Recent {
         [laid_over(copies, &span), laid_over(latest.into_iter(), &span)]
     }
 
-    /// A direction's segments and bytes.
-    fn load(&self, from_client: bool) -> (usize, usize) {
-        self.iter().fold((0, 0), |(count, bytes), old| {
-            let is_own = usize::from(old.from_client == from_client);
-            (count + is_own, bytes + is_own * old.bytes.len())
-        })
-    }
-
     #[inline]
     pub fn memory_bytes(&self) -> usize {
         self.iter().map(|old| size_of::<Sent>() + old.bytes.len()).sum()
@@ -270,6 +265,14 @@ impl Recent {
 
     pub fn is_sound(&self) -> bool {
         let fits = |(segments, bytes)| segments <= MAX_SEGMENTS && bytes <= MAX_BYTES;
-        fits(self.load(false)) && fits(self.load(true))
+        fits(load(&self.0, false)) && fits(load(&self.0, true))
     }
+}
+
+/// A direction's segments and bytes.
+fn load(all: &[Sent], from_client: bool) -> (usize, usize) {
+    all.iter().fold((0, 0), |(count, bytes), old| {
+        let is_own = usize::from(old.from_client == from_client);
+        (count + is_own, bytes + is_own * old.bytes.len())
+    })
 }
