@@ -10,8 +10,8 @@ use crate::draft::{Draft, Drafts};
 use crate::format::kind;
 use crate::writer::{Writer, Written};
 
-const NARROW_TUPLES: usize = 1 << 14;
-const WIDE_TUPLES: usize = 1 << 12;
+const NARROW_TUPLES: usize = 1 << 16;
+const WIDE_TUPLES: usize = 1 << 14;
 /// Places have 32 bits, so they start again after so many bytes.
 const FORGET_AFTER_BYTES: usize = 1 << 30;
 

@@ -76,7 +76,30 @@ pub struct Datagram {
     head: Piece,
     /// The others by offset, with no overlaps. A tree would take 400 bytes for a lone one.
     pieces: VecDeque<(u32, Piece)>,
-    memory_bytes: usize,
+    notes: Notes,
+}
+
+/// They are saved as one number, of which earlier formats have only the low half.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "u64", into = "u64")]
+struct Notes {
+    memory_bytes: u32,
+    first_splice: Option<u16>,
+}
+
+impl From<u64> for Notes {
+    fn from(saved: u64) -> Self {
+        Self {
+            memory_bytes: saved as u32,
+            first_splice: (saved >> 32).checked_sub(1).map(|at| at as u16),
+        }
+    }
+}
+
+impl From<Notes> for u64 {
+    fn from(Notes { memory_bytes, first_splice }: Notes) -> Self {
+        first_splice.map_or(0, |at| u64::from(at) + 1) << 32 | u64::from(memory_bytes)
+    }
 }
 
 impl Datagram {
@@ -142,13 +165,26 @@ impl Datagram {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.memory_bytes
+        self.notes.memory_bytes as usize
+    }
+
+    /// The first place within a fragment at which another's bytes begin or end, or 0 if its fragments name
+    /// different protocols.
+    pub fn first_splice(&self) -> Option<u16> {
+        self.notes.first_splice
+    }
+
+    fn note_splice(&mut self, at: u32) {
+        self.notes.first_splice = Some(self.notes.first_splice.unwrap_or(u16::MAX).min(at as u16));
     }
 
     fn add(&mut self, packet: &Packet, fragment: Fragment) {
         let start = u32::from(fragment.offset_bytes);
         let end = start + packet.len;
         self.stamp = packet.stamp;
+        if packet.proto != self.proto {
+            self.note_splice(0);
+        }
         if start == 0 && self.head.len == 0 {
             (self.proto, self.ttl) = (packet.proto, packet.ttl);
         }
@@ -168,6 +204,8 @@ impl Datagram {
             at = at.max(resume);
         }
         for (at, len) in holes {
+            let cuts = [at, at + len].into_iter().filter(|cut| ![start, end].contains(cut));
+            cuts.for_each(|cut| self.note_splice(cut));
             let captured = packet.payload.get((at - start) as usize..).unwrap_or_default();
             self.fill(at, len, &captured[..captured.len().min(len as usize)]);
         }
@@ -182,7 +220,8 @@ impl Datagram {
     }
 
     fn fill(&mut self, offset: u32, len: u32, captured: &[u8]) {
-        self.memory_bytes += captured.len() + PIECE_OVERHEAD_BYTES;
+        let bytes = (captured.len() + PIECE_OVERHEAD_BYTES) as u32;
+        self.notes.memory_bytes = self.notes.memory_bytes.saturating_add(bytes);
         if offset == self.head.len {
             self.head.append(len, captured);
         } else {
@@ -235,7 +274,7 @@ impl Defragmenter {
             len: None,
             head: Piece::default(),
             pieces: VecDeque::new(),
-            memory_bytes: DATAGRAM_OVERHEAD_BYTES,
+            notes: Notes { memory_bytes: DATAGRAM_OVERHEAD_BYTES as u32, first_splice: None },
         });
         datagram.add(packet, fragment);
         if datagram.len.is_some_and(|len| datagram.head.len >= len) {
@@ -303,7 +342,7 @@ impl Defragmenter {
     }
 
     pub fn insert(&mut self, datagram: Datagram) {
-        self.memory_bytes = self.memory_bytes.saturating_add(datagram.memory_bytes);
+        self.memory_bytes = self.memory_bytes.saturating_add(datagram.memory_bytes());
         self.by_expiry.insert((datagram.expires, datagram.key));
         self.datagrams.insert(datagram.key, datagram);
     }
@@ -316,7 +355,7 @@ impl Defragmenter {
     pub fn remove(&mut self, key: &Key) -> Option<Datagram> {
         let datagram = self.datagrams.remove(key)?;
         self.by_expiry.remove(&(datagram.expires, *key));
-        self.memory_bytes = self.memory_bytes.saturating_sub(datagram.memory_bytes);
+        self.memory_bytes = self.memory_bytes.saturating_sub(datagram.memory_bytes());
         Some(datagram)
     }
 }

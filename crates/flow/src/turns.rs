@@ -7,7 +7,7 @@ use seine_model::{
     Arrival, Bodies, Body, Burst, Endpoints, Event, EventData, EventKind, Fingerprint, Moment,
     Numbers, Packet, Route, SKEW, Stamp, Time, Tunnel, mark, proto, tcp,
 };
-use seine_protocols::{Thinner, omits_segments};
+use seine_protocols::{Finding, Thinner, omits_segments};
 
 use crate::flow::{Flow, REPEAT_BITS, bit, of, serial};
 use crate::fragments::REASSEMBLED;
@@ -553,9 +553,16 @@ impl<'a> Turns<'a> {
         };
         let output = &mut Output { config, key, moment: Moment::of_packet(cause), emit };
         let (mut wait, mut wait_of_close) = (None, None);
+        if is_whole
+            && let Some(splice) = self.datagrams[arrival.detail as usize].0.first_splice()
+            && readers.may_lack_bytes(&packet, splice)
+        {
+            output.event((flow, Proof::Void), sender, Finding::hidden_login().data);
+        }
         match ends.proto {
             proto::TCP => {
-                packet.is_header_only |= !readers.has_body(&packet);
+                packet.is_header_only |= !readers.has_body(&packet)
+                    || readers.is_mere_record(&packet) && !connections.has_dialogue(flow);
                 if !packet.is_header_only || step.has(effect::ENDS) {
                     connections.make_whole(flow);
                 }

@@ -258,6 +258,12 @@ impl Commands {
         commands
     }
 
+    /// Whether the unfinished line has one of these verbs.
+    pub fn is_in(&self, grammar: &Grammar, verbs: &[&str]) -> bool {
+        let Place::Argument { verb, .. } = self.place else { return false };
+        grammar.verbs.get(usize::from(verb)).is_some_and(|known| verbs.contains(&known.0))
+    }
+
     pub fn heap_bytes(&self) -> usize {
         match &self.place {
             Place::Argument { argument: Argument::Sasl(sasl), .. } => sasl.boxed_bytes(),

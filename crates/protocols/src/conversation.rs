@@ -3,13 +3,14 @@
 use seine_model::{EventKind, Packet, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::attached::Attached;
 use crate::lines::is_blank;
 use crate::patterns::Searches;
 use crate::probe::PROBE_BYTES;
-use crate::protocol::{Emit, Reads, Segment};
+use crate::protocol::{Emit, Outcome, Reads, Segment};
 use crate::registry::{Reader, Sides};
 use crate::signature::limited;
-use crate::thinning::{Omitted, omitted_parts};
+use crate::thinning::{MIN_OMITTED_BYTES, omitted_parts};
 use crate::waiting::Pairing;
 use crate::{Context, Finding, Notes, Probe, Readers, Service};
 
@@ -23,8 +24,7 @@ const MAX_TRIED_BYTES: usize = 2048;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Conversation {
     pub(crate) server_port: u16,
-    /// Whether anything has been sent yet.
-    pub(crate) started: [bool; 2],
+    pub(crate) progress: [Progress; 2],
     /// Whether its first bytes cannot be told, for want of a SYN.
     pub(crate) missed_start: [bool; 2],
     /// The first bytes of a stream, while some probe wants more.
@@ -38,93 +38,25 @@ pub struct Conversation {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Undecided(Vec<u8>);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Attached {
-    reader: Reader,
-    /// How many more bytes it gets. `u32::MAX` never runs out.
-    left: [u32; 2],
+/// How a direction stands. Earlier formats hold the first two as a `bool`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Progress {
+    #[default]
+    Silent,
+    Started,
+    /// A reader has needed omitted bytes of it, and no anomaly has said so yet.
+    Blind,
 }
 
-impl Attached {
-    /// For the whole of both directions.
-    pub fn throughout(reader: Reader) -> Self {
-        let service = reader.service();
-        let left = |from_client| {
-            if let Reads::Nothing = service.reads(from_client) { 0 } else { u32::MAX }
-        };
-        Self { reader, left: [false, true].map(left) }
+impl Progress {
+    pub fn has_started(self) -> bool {
+        self > Self::Silent
     }
+}
 
-    fn is_over(&self) -> bool {
-        let reader = self.reader.get();
-        self.left == [0; 2] && !reader.holds_back() && reader.patience().is_none()
-            || reader.is_done()
-    }
-
-    /// How many of the next `len` bytes it gets.
-    #[inline]
-    fn take(&mut self, from_client: bool, len: u32) -> u32 {
-        let left = &mut self.left[usize::from(from_client)];
-        let taken = len.min(*left);
-        *left -= if *left == u32::MAX { 0 } else { taken };
-        taken
-    }
-
-    /// Tells the reader if its depth has run out, since a later segment may start it again.
-    fn leave_if_deep(&mut self, from_client: bool) {
-        if self.left[usize::from(from_client)] == 0 {
-            self.reader.get_mut().leave(from_client);
-        }
-    }
-
-    fn rest(&mut self, is_whole: bool, emit: Emit) {
-        let service = self.reader.service();
-        if let Some(pairing) = self.reader.get_mut().pairing() {
-            pairing.rest(is_whole, service, emit);
-        }
-    }
-
-    /// Takes bytes that thinning may have omitted parts of, and says whether the reader needed any.
-    fn thinned(&mut self, from_client: bool, bytes: &[u8], context: Context, emit: Emit) -> bool {
-        let (mut is_needed, mut from) = (false, 0);
-        for Omitted { range, may_hide_lines } in omitted_parts(bytes) {
-            self.data(from_client, &bytes[from..range.start], context, emit);
-            if let taken @ 1.. = self.take(from_client, range.len() as u32) {
-                let (hears_server, reader) = (self.left[0] > 0, self.reader.get_mut());
-                let had_try = hears_server && reader.is_logging_in();
-                let loses_count = may_hide_lines && reader.counts_lines(from_client, taken);
-                // A gap would drop that try, though its verdict comes before the replies to these lines.
-                if loses_count && !had_try {
-                    reader.gap(from_client, taken);
-                } else {
-                    is_needed |= reader.omitted(from_client, taken, context, emit);
-                }
-                is_needed |= loses_count;
-                if had_try && (loses_count || !reader.is_logging_in()) && context.is_proven {
-                    emit(Finding::hidden_login());
-                }
-                self.leave_if_deep(from_client);
-            }
-            from = range.end;
-        }
-        self.data(from_client, &bytes[from..], context, emit);
-        is_needed
-    }
-
-    fn data(&mut self, from_client: bool, bytes: &[u8], context: Context, emit: Emit) {
-        if let taken @ 1.. = self.take(from_client, bytes.len() as u32) {
-            let (service, reader) = (self.reader.service(), self.reader.get_mut());
-            if let Some(pairing) = reader.pairing() {
-                pairing.hear(from_client, context.now, service, emit);
-                pairing.note_sent(if from_client { bytes.len() } else { 0 });
-            }
-            reader.data(from_client, &bytes[..taken as usize], context, emit);
-            if !from_client && self.left[0] == 0 {
-                reader.last_reply(emit);
-                self.rest(false, emit);
-            }
-            self.leave_if_deep(from_client);
-        }
+impl From<bool> for Progress {
+    fn from(has_started: bool) -> Self {
+        if has_started { Self::Started } else { Self::Silent }
     }
 }
 
@@ -150,7 +82,7 @@ impl Conversation {
 
     /// For a flow whose first bytes have passed in both directions.
     pub fn midway(self) -> Self {
-        Self { started: [true; 2], ..self }
+        Self { progress: [Progress::Started; 2], ..self }
     }
 
     pub fn without_searches(&self) -> Self {
@@ -204,7 +136,7 @@ impl Conversation {
             self.recognise_start(readers, from_client, (before, bytes), context, emit);
         }
         if starts_segment && !self.awaits_start(from_client) && self.skips(from_client) == 0 {
-            let segment = Segment { bytes, from_client, is_start: !self.started[side] };
+            let segment = Segment { bytes, from_client, is_start: !self.has_started(from_client) };
             for (service, answer) in readers.probe(self.server_port, segment) {
                 if let Probe::Yes(depth) = answer {
                     self.hand_over(service, from_client, depth, true);
@@ -214,16 +146,21 @@ impl Conversation {
         if starts_segment && from_client && self.skips(true) == 0 {
             self.seek_login(readers, bytes);
         }
-        let port = self.server_port;
+        let (port, mut outcome) = (self.server_port, Outcome::Read);
+        let is_blind = self.progress.contains(&Progress::Blind);
+        let (context, is_claimed) = (Context { is_blind, ..context }, self.is_claimed());
         self.readers.retain_mut(|attached| {
             let service = attached.reader.service();
             if matches!(service.reads(from_client), Reads::All)
                 && attached.left[side] > 0
                 && !attached.reader.get().reads_sizes()
-                && (!readers.on_port(port).has(service) || !from_client && service.serves_files())
+                && (is_blind
+                    || !readers.on_port(port).has(service)
+                    || !from_client && service.serves_files())
             {
-                let is_needed = attached.thinned(from_client, bytes, context, emit);
-                self.omissions = self.omissions.saturating_add(is_needed.into());
+                let most = attached.most_doubt(is_claimed);
+                outcome =
+                    outcome.max(attached.thinned(from_client, bytes, context, emit).min(most));
             } else {
                 attached.data(from_client, bytes, context, emit);
             }
@@ -232,12 +169,31 @@ impl Conversation {
 
         if readers.has_patterns(self.server_port) {
             let searches = self.searches.get_or_insert_default();
-            searches.align(readers.patterns(), self.server_port, self.started);
+            searches.align(readers.patterns(), port, self.progress.map(Progress::has_started));
             searches.data(readers.patterns(), self.server_port, from_client, bytes, emit);
         } else {
             self.searches = None;
         }
-        self.started[usize::from(from_client)] = true;
+        self.omissions = self.omissions.saturating_add((outcome > Outcome::Read).into());
+        self.note(from_client, outcome, context.is_proven, emit);
+    }
+
+    /// Whether some protocol is known by both directions.
+    #[inline]
+    fn is_claimed(&self) -> bool {
+        self.readers.iter().any(|attached| !attached.left.contains(&0))
+    }
+
+    /// Notes that a direction has gone on. Only a client that `is_proven` may be accused.
+    #[inline]
+    fn note(&mut self, from_client: bool, outcome: Outcome, is_proven: bool, emit: Emit) {
+        let own = &mut self.progress[usize::from(from_client)];
+        *own =
+            (*own).max(if outcome > Outcome::Read { Progress::Blind } else { Progress::Started });
+        if outcome == Outcome::Suspect && is_proven {
+            self.progress = self.progress.map(|it| it.min(Progress::Started));
+            emit(Finding::hidden_login());
+        }
     }
 
     /// Gives Redis a client's segment that holds a login behind other bytes, unless the port's own protocol reads it whole.
@@ -274,6 +230,9 @@ impl Conversation {
         let (mut start, mut len) = ([0; PROBE_BYTES], 0);
         for (place, &byte) in start.iter_mut().zip(before.iter().chain(bytes).skip(padding)) {
             (*place, len) = (byte, len + 1);
+        }
+        if !before.is_empty() && omitted_parts(&start[..len], MIN_OMITTED_BYTES).next().is_some() {
+            self.progress[usize::from(from_client)] = Progress::Blind;
         }
         let is_at_limit = len == PROBE_BYTES || padding + len >= Probe::DIALOGUE_BYTES as usize;
         let segment = Segment { bytes: &start[..len], from_client, is_start: true };
@@ -333,7 +292,7 @@ impl Conversation {
     /// Whether the first bytes after a direction's SYN are still to come.
     #[inline]
     pub fn awaits_start(&self, from_client: bool) -> bool {
-        !self.started[usize::from(from_client)] && !self.missed_start[usize::from(from_client)]
+        !self.has_started(from_client) && !self.missed_start[usize::from(from_client)]
     }
 
     /// How many of a direction's next bytes something reads. `u32::MAX` stands for all.
@@ -348,7 +307,7 @@ impl Conversation {
 
     /// Whether a protocol would take up a direction at a segment that starts so.
     pub fn would_recognise(&self, readers: &Readers, from_client: bool, bytes: &[u8]) -> bool {
-        readers.knows(from_client, !self.started[usize::from(from_client)], bytes)
+        readers.knows(from_client, !self.has_started(from_client), bytes)
             || readers.finds_login_within(from_client, bytes)
     }
 
@@ -395,7 +354,7 @@ impl Conversation {
 
     /// Whether any of a direction has been read or passed over.
     pub fn has_started(&self, from_client: bool) -> bool {
-        self.started[usize::from(from_client)]
+        self.progress[usize::from(from_client)].has_started()
     }
 
     pub fn has_dialogue(&self) -> bool {
@@ -427,7 +386,7 @@ impl Conversation {
             return false;
         }
         let (is_midway, mut is_known) = (!self.awaits_start(from_client), false);
-        let segment = Segment { bytes, from_client, is_start: !self.started[side] };
+        let segment = Segment { bytes, from_client, is_start: !self.has_started(from_client) };
         for (service, answer) in readers.probe(self.server_port, segment) {
             if let (Probe::Yes(depth), true) = (answer, service.is_dialogue()) {
                 self.hand_over(service, from_client, depth, is_midway);
@@ -549,14 +508,68 @@ impl Conversation {
 
     /// Passes over `len` bytes that were not captured.
     pub fn gap(&mut self, from_client: bool, len: u32) {
+        self.pass(from_client, len, &mut |_| {}, |attached, _| {
+            let taken = attached.take(from_client, len);
+            attached.reader.get_mut().gap(from_client, taken);
+            attached.leave_if_deep(from_client);
+            Outcome::Read
+        });
+    }
+
+    /// Passes over `len` bytes that never came. Where ports [omit segments](Context::omits_segments), they may be bulk.
+    pub fn hole(
+        &mut self,
+        readers: &Readers,
+        (from_client, len): (bool, u32),
+        context: Context,
+        emit: &mut impl FnMut(Finding),
+    ) {
+        let emit = &mut readers.only_wanted(emit);
+        // Once both ends have started TLS, the protocols that they only resembled have nothing to miss.
+        let follows_session =
+            |it: &Attached| it.reader.get().reads_sizes() && !it.left.contains(&0);
+        if !context.omits_segments || self.readers.iter().any(follows_session) {
+            return self.gap(from_client, len);
+        }
+        // The rest of a start would have shown its protocol.
+        let is_undecided = self.undecided[usize::from(from_client)].is_some();
+        let is_suspect = match from_client {
+            true => is_undecided && context.is_client_on_tls_port,
+            false => is_undecided && self.readers.iter().any(|it| it.reader.get().has_try()),
+        };
+        if is_suspect {
+            self.note(from_client, Outcome::Suspect, true, emit);
+        }
+        self.pass(from_client, len, emit, |attached, emit| {
+            attached.unsearched(from_client, len, context, emit)
+        });
+    }
+
+    /// Says that the client has sent some bytes which nothing read, and which may be bulk.
+    pub fn skip_bulk(&mut self, readers: &Readers, emit: &mut impl FnMut(Finding)) {
+        if self.readers.iter().any(|it| it.reader.get().takes_login_anywhere()) {
+            self.note(false, Outcome::Suspect, true, &mut readers.only_wanted(emit));
+        }
+    }
+
+    /// Has each reader of a direction `pass` over some bytes.
+    fn pass(
+        &mut self,
+        from_client: bool,
+        len: u32,
+        emit: Emit,
+        pass: impl Fn(&mut Attached, Emit) -> Outcome,
+    ) {
         if len == 0 {
             return;
         }
-        let is_first_reply = !from_client && self.awaits_start(false);
+        let (is_first_reply, is_claimed) =
+            (!from_client && self.awaits_start(false), self.is_claimed());
+        let mut outcome = Outcome::Read;
         self.readers.retain_mut(|attached| {
-            if let taken @ 1.. = attached.take(from_client, len) {
-                attached.reader.get_mut().gap(from_client, taken);
-                attached.leave_if_deep(from_client);
+            if attached.left[usize::from(from_client)] > 0 {
+                let most = attached.most_doubt(is_claimed);
+                outcome = outcome.max(pass(attached, emit).min(most));
             } else if is_first_reply {
                 // It would have had that, and must not take a later reply for it.
                 attached.reader.get_mut().gap(from_client, len);
@@ -567,7 +580,7 @@ impl Conversation {
             searches.gap(from_client);
         }
         self.undecided[usize::from(from_client)] = None;
-        self.started[usize::from(from_client)] = true;
+        self.note(from_client, outcome, true, emit);
     }
 
     /// Says that a stream starts without its SYN, so perhaps in mid-session. Turns can be counted from either half
@@ -654,7 +667,8 @@ impl Conversation {
     /// Says that a direction has been read to its close.
     pub fn close(&mut self, readers: &Readers, from_client: bool, emit: &mut impl FnMut(Finding)) {
         if let Some(searches) = &mut self.searches {
-            searches.align(readers.patterns(), self.server_port, self.started);
+            let started = self.progress.map(Progress::has_started);
+            searches.align(readers.patterns(), self.server_port, started);
             searches.close(readers.patterns(), self.server_port, from_client, emit);
         }
     }

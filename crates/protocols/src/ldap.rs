@@ -7,7 +7,7 @@ use crate::ber::{self, INTEGER, OCTETS, SEQUENCE};
 use crate::credentials::{Credentials, Password, extend_user};
 use crate::lines::is_one_of;
 use crate::ntlm::Ntlm;
-use crate::protocol::{Context, Emit, LOGINS, Protocol, Registration, Segment, Tcp, take};
+use crate::protocol::{Context, Emit, LOGINS, Need, Protocol, Registration, Segment, Tcp, take};
 use crate::waiting::{Answer, Pairing, Waiting};
 use crate::{PasswordKey, Probe, Service};
 
@@ -74,7 +74,17 @@ impl Ldap {
     pub const REGISTRATION: Registration = Registration {
         name: "ldap",
         events: LOGINS,
-        tcp: Some(Tcp { usual_ports: &[389], probe, ..Tcp::DEFAULT }),
+        tcp: Some(Tcp {
+            usual_ports: &[389],
+            probe,
+            keep_text: Some(|segment, kept| {
+                if holds(segment, &[BIND_REQUEST, BIND_RESPONSE]) {
+                    kept.all();
+                }
+            }),
+            shows_verdict: |segment| holds(segment, &[BIND_RESPONSE]),
+            ..Tcp::DEFAULT
+        }),
         udp: None,
     };
 
@@ -218,6 +228,23 @@ fn probe(Segment { mut bytes, from_client, .. }: Segment) -> Probe {
     Probe::Yes(DEPTH_BYTES[usize::from(from_client)])
 }
 
+/// Whether one of these operations starts anywhere in a segment, as a bind and its result do: with a small number, and a string.
+fn holds(segment: &[u8], operations: &[u8]) -> bool {
+    const MAX_HEADER_BYTES: usize = 10;
+    let is_number = |[tag, len, _, next]: [u8; 4]| {
+        ((tag == INTEGER) | (tag == ENUMERATED)) & (len == 1) & (next == OCTETS)
+    };
+    let is_first = |at: usize| {
+        (at.saturating_sub(MAX_HEADER_BYTES)..at).any(|start| {
+            let mut header = &segment[start..at];
+            operations.contains(&segment[start])
+                && ber::header(&mut header).is_some()
+                && header.is_empty()
+        })
+    };
+    crate::windows::find_window(segment, is_number, is_first).is_some()
+}
+
 impl Protocol for Ldap {
     fn data(&mut self, from_client: bool, mut bytes: &[u8], context: Context, emit: Emit) {
         let side = usize::from(from_client);
@@ -255,8 +282,29 @@ impl Protocol for Ldap {
         match &self.messages[usize::from(from_client)] {
             // It seeks the next message.
             Message { field: Field::Envelope, header, .. } if header.is_empty() => u64::MAX,
+            message @ Message { field: Field::OtherAuthentication, .. }
+                if message.mechanism().len() < MECHANISM_LETTERS || message.ntlm.awaits_user() =>
+            {
+                0
+            }
+            Message { field: Field::Id | Field::Code | Field::Name | Field::Simple, .. } => 0,
             message => message.left,
         }
+    }
+
+    fn need(&self, from_client: bool, len: u32) -> Need {
+        Need::Messages.when(self.messages[usize::from(from_client)].left < len.into())
+    }
+
+    fn has_stake(&self, from_client: bool) -> bool {
+        let field = self.messages[usize::from(from_client)].field;
+        // No client may send more while its bind waits.
+        !matches!(field, Field::Envelope | Field::Id | Field::Operation | Field::Rest)
+            || self.has_try()
+    }
+
+    fn unanswered(&self) -> usize {
+        self.waiting.notable_count()
     }
 
     fn gap(&mut self, from_client: bool, len: u32) {

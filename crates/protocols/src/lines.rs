@@ -8,6 +8,7 @@ use regex_automata::util::primitives::StateID;
 use regex_automata::util::syntax;
 use serde::{Deserialize, Serialize};
 
+use crate::commands::FIRST_TELNET_COMMAND;
 use crate::windows::find_window;
 
 /// No reader looks further into a line than this.
@@ -159,10 +160,14 @@ pub(crate) struct LaterLines {
 
 impl LaterLines {
     /// These are regular expressions for either case. In them, `~` stands for the quotes that may lie anywhere in a
-    /// word, and `_` for a blank.
+    /// word, `%` likewise for Telnet's commands, and `_` for a blank.
     pub fn new(starts: &[&str]) -> Self {
         let syntax = syntax::Config::new().unicode(false).utf8(false).case_insensitive(true);
-        let starts = starts.join("|").replace('~', r#"["'\\]*"#).replace('_', r"[^\S\n]");
+        let starts = starts
+            .join("|")
+            .replace('~', r#"["'\\]*"#)
+            .replace('_', r"[^\S\n]")
+            .replace('%', r"[\xf0-\xff]*");
         let config = dense::Config::new().start_kind(StartKind::Anchored).accelerate(false);
         let starts = dense::Builder::new().configure(config).syntax(syntax).build(&starts);
         let starts = starts.expect("it is constant");
@@ -174,7 +179,9 @@ impl LaterLines {
     #[inline]
     pub fn find(&self, bytes: &[u8], test: impl Fn(&[u8]) -> bool) -> Option<usize> {
         let may_start = |[end, first]: [u8; 2]| {
-            (end == b'\n') & (first != b'\n') & (is_blank(first) | is_graphic(first))
+            (end == b'\n')
+                & (first != b'\n')
+                & (is_blank(first) | is_graphic(first) | (first >= FIRST_TELNET_COMMAND))
         };
         let fits = |end: usize| self.fits(&bytes[end + 1..]) && test(&bytes[end + 1..]);
         find_window(bytes, may_start, fits).map(|end| end + 1)

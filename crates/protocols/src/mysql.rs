@@ -45,6 +45,7 @@ impl Mysql {
         events: LOGINS_AND_SESSIONS,
         tcp: Some(Tcp {
             usual_ports: &[3306],
+            sends_filler: true,
             probe,
             may_have: |at, byte| at != 2 || byte == 0,
             ..Tcp::DEFAULT
@@ -173,6 +174,11 @@ impl Cleartext for Handshake {
     fn could_take_zeros(&self, _: usize) -> Option<bool> {
         matches!(self.stage, Stage::BeforeUser | Stage::BeforeScramble)
             .then_some(!self.response.is_empty())
+    }
+
+    /// It reads only until its one login has been judged.
+    fn is_logging_in(&self) -> bool {
+        true
     }
 
     fn content_bytes(&self, from_client: bool) -> u64 {

@@ -24,6 +24,13 @@ pub(crate) fn keep(segment: &[u8], kept: &mut Kept) {
     }
 }
 
+/// How many of a segment's last bytes could begin such a message.
+pub(crate) fn begun_bytes(segment: &[u8]) -> usize {
+    let tail = &segment[segment.len().saturating_sub(SIGNATURE_AND_TYPE.len())..];
+    let start = tail.iter().rposition(|&byte| byte == SIGNATURE_AND_TYPE[0]);
+    start.filter(|&at| SIGNATURE_AND_TYPE.starts_with(&tail[at..])).map_or(0, |at| tail.len() - at)
+}
+
 /// Reads bytes as they pass, and holds nothing of the response to the challenge.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Ntlm {
@@ -47,6 +54,12 @@ impl Ntlm {
             copy(&mut self.user, start..start + len.min(2 * MAX_USER_BYTES), self.at, bytes);
         }
         self.at = self.at.saturating_add(bytes.len());
+    }
+
+    /// Whether a message has begun, and has yet to give all of its user.
+    pub fn awaits_user(&self) -> bool {
+        let len = (little_endian(&self.fields, 0..2) as usize).min(2 * MAX_USER_BYTES);
+        self.at >= "NTLM".len() && self.at < FLAGS.end.max(self.user_start() + len)
     }
 
     fn user_start(&self) -> usize {

@@ -118,8 +118,9 @@ impl Message {
 
 impl Startup {
     fn read_client(&mut self, bytes: &mut &[u8], key: PasswordKey) -> Next {
+        let awaits_hello = self.awaits_hello();
         let message = &mut self.messages[1];
-        if message.held.is_empty() && self.parameters.version.starts_with(REQUEST_CODE) {
+        if awaits_hello {
             self.parameters = Parameters::default();
             if bytes.first() == Some(&TLS_HANDSHAKE_RECORD) {
                 return Next::Tls;
@@ -196,8 +197,20 @@ impl Cleartext for Startup {
         Some(!self.messages[1].held.is_empty())
     }
 
+    fn awaits_hello(&self) -> bool {
+        self.messages[1].held.is_empty() && self.parameters.version.starts_with(REQUEST_CODE)
+    }
+
+    /// It reads only until its one login has been judged.
+    fn is_logging_in(&self) -> bool {
+        true
+    }
+
     fn content_bytes(&self, from_client: bool) -> u64 {
-        self.messages[usize::from(from_client)].left
+        let message = &self.messages[usize::from(from_client)];
+        // Any of a startup message may name the user, and any of an error may be its code.
+        let is_read = message.held.first() == Some(&if from_client { 0 } else { b'E' });
+        if is_read { 0 } else { message.left }
     }
 
     fn gap(&mut self, from_client: bool, _len: u32) {

@@ -49,6 +49,10 @@ pub(crate) struct Tcp {
     pub keep_text: Option<Pick>,
     /// As that, but only of the segments that have two zeros in a row. Few of ciphertext have.
     pub keep_headers: Option<Pick>,
+    /// Whether a segment holds a verdict anywhere, where replies name their requests. Its picks keep all of those.
+    pub shows_verdict: fn(&[u8]) -> bool,
+    /// Whether its fields hold runs of [`FILLER`](crate::FILLER), so that only a long one shows omitted bytes.
+    pub sends_filler: bool,
 }
 
 pub(crate) type Pick = fn(&[u8], &mut Kept);
@@ -66,6 +70,8 @@ impl Tcp {
         keep: |_, kept| kept.all(),
         keep_text: None,
         keep_headers: None,
+        shows_verdict: |_| false,
+        sends_filler: false,
     };
     /// It needs no bytes but the first few of each segment, which all keep.
     pub const SIZES: Self = Self {
@@ -138,6 +144,36 @@ pub struct Context {
     pub is_proven: bool,
     /// Whether both ends are heard, and a gap may be a segment that thinning has omitted.
     pub omits_segments: bool,
+    /// Whether it is the client that has the port of TLS, which no honest one takes.
+    pub is_client_on_tls_port: bool,
+    /// Whether a reader has needed omitted bytes, with no anomaly so far. The conversation sets it.
+    pub is_blind: bool,
+}
+
+/// What a reader would have had of some bytes that it can pass over.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Need {
+    Nothing,
+    /// It may miss a message, and seeks the next.
+    Messages,
+    /// It loses count of commands or replies, if they hide line ends.
+    Lines,
+}
+
+/// What reading some bytes has come to.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Outcome {
+    Read,
+    /// The reader has needed omitted bytes.
+    Blind,
+    /// Those may have changed a verdict.
+    Suspect,
+}
+
+impl Need {
+    pub fn when(self, is_so: bool) -> Self {
+        if is_so { self } else { Self::Nothing }
+    }
 }
 
 /// What a reader adds to an event. The flow supplies the rest.
@@ -196,9 +232,24 @@ pub(crate) trait Protocol {
         None
     }
 
-    /// Whether it would lose count of commands or replies, if the next `len` bytes hid line ends.
-    fn counts_lines(&self, _from_client: bool, _len: u32) -> bool {
-        false
+    fn need(&self, _from_client: bool, _len: u32) -> Need {
+        Need::Nothing
+    }
+
+    /// Takes a hole that may be bulk, and so may hold anything.
+    fn unsearched(&mut self, from_client: bool, len: u32, _: Context, _: Emit) -> Outcome {
+        self.miss(from_client, len)
+    }
+
+    /// Takes such a hole for a gap.
+    fn miss(&mut self, from_client: bool, len: u32) -> Outcome {
+        let outcome = match from_client || self.has_stake(false) || self.unanswered() > 0 {
+            _ if self.reads_sizes() => Outcome::Read,
+            true => Outcome::Suspect,
+            false => Outcome::Blind,
+        };
+        self.gap(from_client, len);
+        outcome
     }
 
     /// Whether it goes only by the size and the first byte of each segment.
@@ -272,9 +323,19 @@ pub(crate) trait Protocol {
         false
     }
 
-    /// The same, or whether an exchange has begun that leads to some.
-    fn is_logging_in(&self) -> bool {
+    /// Whether a verdict is at stake, if it needs omitted bytes of this direction now.
+    fn has_stake(&self, _from_client: bool) -> bool {
         self.has_try()
+    }
+
+    /// Whether it would take up the client's direction for a login in the middle of any segment.
+    fn takes_login_anywhere(&self) -> bool {
+        false
+    }
+
+    /// How many requests wait for a reply that [shows a verdict](Tcp::shows_verdict).
+    fn unanswered(&self) -> usize {
+        0
     }
 
     fn is_done(&self) -> bool {

@@ -104,6 +104,16 @@ impl Service {
         self.registration().tcp.as_ref().is_some_and(|tcp| tcp.serves_files)
     }
 
+    /// So much filler in a row stands for omitted bytes.
+    pub(crate) fn least_omitted_bytes(self) -> usize {
+        let sends_filler = self.registration().tcp.as_ref().is_some_and(|tcp| tcp.sends_filler);
+        if sends_filler { 32 } else { crate::thinning::MIN_OMITTED_BYTES }
+    }
+
+    pub(crate) fn shows_verdict(self, segment: &[u8]) -> bool {
+        self.registration().tcp.as_ref().is_some_and(|tcp| (tcp.shows_verdict)(segment))
+    }
+
     /// Whether what it finds in one direction depends on what came before in the other.
     pub(crate) fn is_dialogue(self) -> bool {
         !matches!(self, Self::Dns | Self::Tls)

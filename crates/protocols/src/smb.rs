@@ -10,7 +10,8 @@ use crate::credentials::Credentials;
 use crate::excerpt::{copy, from_utf16, little_endian, until_zero};
 use crate::ntlm::Ntlm;
 use crate::protocol::{
-    Context, Emit, LOGINS, MAX_USER_BYTES, Protocol, Registration, Segment, Tcp, cut_user, take,
+    Context, Emit, LOGINS, MAX_USER_BYTES, Need, Protocol, Registration, Segment, Tcp, cut_user,
+    take,
 };
 use crate::waiting::{Alike, Answer, Pairing, Waiting};
 use crate::{Probe, Service};
@@ -86,7 +87,14 @@ impl Smb {
         tcp: Some(Tcp {
             usual_ports: &[139, 445],
             probe,
-            keep_headers: Some(crate::ntlm::keep),
+            keep_headers: Some(|segment, kept| {
+                crate::ntlm::keep(segment, kept);
+                if holds_session_setup(segment, true) {
+                    kept.all();
+                }
+            }),
+            sends_filler: true,
+            shows_verdict: |segment| holds_session_setup(segment, false),
             ..Tcp::DEFAULT
         }),
         udp: None,
@@ -165,7 +173,27 @@ fn probe(Segment { bytes, from_client, is_start }: Segment) -> Probe {
     }
 }
 
+/// Whether the header of one lies anywhere in a segment, or with `may_be_cut` the start of any header at its end.
+fn holds_session_setup(segment: &[u8], may_be_cut: bool) -> bool {
+    let is_magic =
+        |[version, s, m, b]: [u8; 4]| (version >= SMB2) & (s == b'S') & (m == b'M') & (b == b'B');
+    let is_setup = |at: usize| match segment[at] {
+        SMB1 => segment.get(at + 4).map_or(may_be_cut, |&it| it == SMB1_SESSION_SETUP),
+        _ => segment.get(at + 12).map_or(may_be_cut, |&it| it == SMB2_SESSION_SETUP),
+    };
+    crate::windows::find_window(segment, is_magic, is_setup).is_some()
+}
+
 impl Stream {
+    /// Whether its next bytes may be some of a user's name, or lead to one.
+    fn awaits_user(&self) -> bool {
+        self.is_session_setup()
+            && match self.account_start() {
+                Some(start) => self.at < start + 2 * MAX_USER_BYTES,
+                None => self.ntlm.awaits_user(),
+            }
+    }
+
     /// Takes bytes up to the end of a message, and says whether one has ended.
     fn read(&mut self, bytes: &mut &[u8], from_client: bool) -> bool {
         while self.at == 0 {
@@ -241,8 +269,21 @@ impl Protocol for Smb {
             // It seeks the next message.
             Stream { at: 0, .. } => u64::MAX,
             stream @ Stream { at: ..RESPONSE_HEAD_BYTES, .. } if stream.is_session_setup() => 0,
+            stream if stream.awaits_user() => 0,
             Stream { left, .. } => *left,
         }
+    }
+
+    fn need(&self, from_client: bool, len: u32) -> Need {
+        Need::Messages.when(self.streams[usize::from(from_client)].left < len.into())
+    }
+
+    fn has_stake(&self, from_client: bool) -> bool {
+        self.streams[usize::from(from_client)].is_session_setup()
+    }
+
+    fn unanswered(&self) -> usize {
+        self.waiting.notable_count()
     }
 
     fn gap(&mut self, from_client: bool, len: u32) {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Service;
 use crate::encrypted::{Encrypted, Limits};
-use crate::protocol::{Context, Emit, Protocol};
+use crate::protocol::{Context, Emit, Need, Outcome, Protocol};
 use crate::waiting::Pairing;
 
 /// The part of a protocol before TLS.
@@ -26,7 +26,12 @@ pub(crate) trait Cleartext {
         None
     }
 
-    fn counts_lines(&self, _from_client: bool) -> bool {
+    fn need(&self, _from_client: bool, _len: u32) -> Need {
+        Need::Nothing
+    }
+
+    /// Whether the client has asked for TLS, and only its next bytes would show that it starts.
+    fn awaits_hello(&self) -> bool {
         false
     }
 
@@ -46,9 +51,8 @@ pub(crate) trait Cleartext {
         false
     }
 
-    fn is_in_sasl(&self) -> bool {
-        false
-    }
+    /// Whether a login has begun, though it may have no credentials yet.
+    fn is_logging_in(&self) -> bool;
 
     /// Either side has sent a FIN or a RST.
     fn end(&mut self, _emit: Emit) {}
@@ -116,8 +120,19 @@ impl<C: Cleartext> Protocol for StartTls<C> {
         if let Self::Cleartext(reader) = self { reader.could_take_zeros(len) } else { None }
     }
 
-    fn counts_lines(&self, from_client: bool, _len: u32) -> bool {
-        matches!(self, Self::Cleartext(reader) if reader.counts_lines(from_client))
+    fn need(&self, from_client: bool, len: u32) -> Need {
+        if let Self::Cleartext(reader) = self {
+            reader.need(from_client, len)
+        } else {
+            Need::Nothing
+        }
+    }
+
+    fn unsearched(&mut self, from_client: bool, len: u32, _: Context, _: Emit) -> Outcome {
+        if from_client && matches!(self, Self::Cleartext(reader) if reader.awaits_hello()) {
+            *self = Self::Encrypted(Encrypted::default());
+        }
+        self.miss(from_client, len)
     }
 
     fn reads_sizes(&self) -> bool {
@@ -155,8 +170,8 @@ impl<C: Cleartext> Protocol for StartTls<C> {
         matches!(self, Self::Cleartext(reader) if reader.has_try())
     }
 
-    fn is_logging_in(&self) -> bool {
-        matches!(self, Self::Cleartext(reader) if reader.has_try() || reader.is_in_sasl())
+    fn has_stake(&self, _: bool) -> bool {
+        matches!(self, Self::Cleartext(reader) if reader.has_try() || reader.is_logging_in())
     }
 
     fn is_done(&self) -> bool {

@@ -4,7 +4,9 @@ use seine_model::{EventData, EventKind};
 use serde::{Deserialize, Serialize};
 
 use crate::Probe;
-use crate::protocol::{Context, Emit, Finding, Protocol, Reads, Registration, Segment, Tcp, take};
+use crate::protocol::{
+    Context, Emit, Finding, Outcome, Protocol, Reads, Registration, Segment, Tcp, take,
+};
 use crate::thinning::Kept;
 use crate::windows::{for_each_window, has_window};
 
@@ -44,7 +46,8 @@ enum Field {
     Done,
     /// The end of a hello that names no server.
     End,
-    /// A length was missed or omitted, so names are known by their headers, which are held.
+    /// A length was missed or omitted, so names are known by their headers, which are held. If nothing but
+    /// searched bytes was left out, and no name has come, `skip` counts down to the hello's end.
     Sought,
 }
 
@@ -98,9 +101,30 @@ impl Tls {
             };
             let Some((name, after)) = after.split_at_checked(len) else { break };
             emit(hello_to(&name.to_ascii_lowercase()));
-            rest = after;
+            (rest, self.skip) = (after, 0);
         }
         self.held = rest.into();
+        self.count_down(bytes.len() as u64, emit);
+    }
+
+    fn count_down(&mut self, len: u64, emit: Emit) {
+        if (1..=len).contains(&self.skip) {
+            emit(hello_to(&[]));
+            self.field = Field::Done;
+        }
+        self.skip = self.skip.saturating_sub(len);
+    }
+
+    /// What is left of the hello, if that lies in the record at hand.
+    fn rest_in_record(&self) -> Option<u64> {
+        let left = match self.field {
+            Field::Sought => return Some(self.skip),
+            Field::TypeAndLength | Field::Name(_) | Field::NameTypeAndLength => return None,
+            field => {
+                (self.skip + field.bytes() + self.hello_left).saturating_sub(self.held.len() as u64)
+            }
+        };
+        (left <= self.record_left).then_some(left)
     }
 
     fn finish_field(&mut self, emit: Emit) {
@@ -148,15 +172,16 @@ impl Tls {
 fn name_bytes(header: &[u8; NAME_HEADER_BYTES]) -> Option<usize> {
     let number = |at: usize| usize::from(header[at]) << 8 | usize::from(header[at + 1]);
     let len = number(7);
-    let fits = [number(0), number(2), number(4), header[6].into()] == [0, len + 5, len + 3, 0];
+    let fits =
+        [number(0), number(2), header[6].into()] == [0, number(4) + 2, 0] && number(4) >= len + 3;
     (fits && (1..=MAX_NAME_BYTES).contains(&(len as u64))).then_some(len)
 }
 
 /// Visits each name that its header shows, with that header.
 #[inline]
 fn for_each_name(segment: &[u8], mut visit: impl FnMut(std::ops::Range<usize>)) {
-    let may_be_header = |[a, b, high, low, _, list_low]: [u8; 6]| {
-        (a | b == 0) & (high <= 1) & (low == list_low.wrapping_add(2))
+    let may_be_header = |[a, b, _, low, _, list_low, kind, high]: [u8; 8]| {
+        (a | b | kind | high == 0) & (low == list_low.wrapping_add(2))
     };
     for_each_window(segment, may_be_header, |start| {
         let len = segment[start..].first_chunk().and_then(name_bytes);
@@ -170,6 +195,20 @@ pub(crate) fn may_be_of_hello(segment: &[u8]) -> bool {
     has_window(segment, |[a, b, c]| {
         (a | b | c & !1 == 0) | (a == HANDSHAKE_RECORD) & (b == 3) & (c <= 4)
     })
+}
+
+/// Whether a segment starts with the hello of a client, or else of a server.
+#[inline(always)]
+pub(crate) fn starts_hello(segment: &[u8]) -> Option<bool> {
+    let [HANDSHAKE_RECORD, _, _, _, _, kind @ 1..=2, ..] = *segment else { return None };
+    Some(u64::from(kind) == CLIENT_HELLO)
+}
+
+/// Whether it starts with a client's, or is too short to show that.
+#[inline(always)]
+pub(crate) fn may_start_hello(segment: &[u8]) -> bool {
+    segment.first() == Some(&HANDSHAKE_RECORD)
+        && segment.get(5).is_none_or(|&it| u64::from(it) == CLIENT_HELLO)
 }
 
 /// Whether a segment starts as a hello does, has the header of a name, or ends in what may begin one.
@@ -272,9 +311,27 @@ impl Protocol for Tls {
             (self.skip, self.record_left) = (self.skip - len, self.record_left - len);
             self.handshake(&[], emit);
         } else if !self.is_done() {
-            *self = Self::lost();
+            let is_sound =
+                matches!(self.field, Field::ExtensionTypeAndLength | Field::End | Field::Sought);
+            *self = Self {
+                skip: self.rest_in_record().filter(|_| is_sound).unwrap_or(0),
+                ..Self::lost()
+            };
+            self.count_down(len, emit);
+            return true;
         }
-        self.field == Field::Sought
+        false
+    }
+
+    /// Thinning keeps each name that its header shows, unless a record's header parts it.
+    fn has_stake(&self, _: bool) -> bool {
+        self.rest_in_record().is_none()
+    }
+
+    /// If names are read, an upload is bulk only once it has been searched for them.
+    fn unsearched(&mut self, from_client: bool, len: u32, context: Context, _: Emit) -> Outcome {
+        self.gap(from_client, len);
+        if context.is_client_on_tls_port { Outcome::Suspect } else { Outcome::Read }
     }
 
     fn gap(&mut self, from_client: bool, _len: u32) {

@@ -32,6 +32,7 @@ impl Vnc {
         events: &[LoginFailed, LoginSucceeded, LoginPutOff],
         tcp: Some(Tcp {
             usual_ports: &[5900],
+            sends_filler: true,
             probe,
             may_have: |at, byte| byte == VERSION[at],
             ..Tcp::DEFAULT
@@ -81,6 +82,10 @@ impl Protocol for Vnc {
             emit(verdict);
             self.is_done = true;
         }
+    }
+
+    fn has_stake(&self, _: bool) -> bool {
+        true
     }
 
     fn content_bytes(&self, from_client: bool) -> u64 {

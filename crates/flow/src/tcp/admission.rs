@@ -130,6 +130,13 @@ impl Connection {
                 let gap =
                     (from_client && len > 0).then(|| Gap { seq: half.stream.next_seq(), len });
                 half.restart(Start::AtData, seq);
+                if reading.context.omits_segments && ahead > 0 {
+                    let emit = &mut |it: seine_protocols::Finding| (reading.found)(it, false);
+                    audience.conversation.hole(readers, (from_client, len), reading.context, emit);
+                    if from_client && len == 0 {
+                        audience.conversation.skip_bulk(readers, emit);
+                    }
+                }
                 audience.conversation.leave(from_client);
                 audience.set_gap(from_client, audience.gap(from_client).or(gap));
                 return true;

@@ -182,11 +182,7 @@ impl Audience {
             Read::Hole { seq, len } => {
                 counts.holes += 1;
                 counts.hole_bytes += u64::from(len);
-                let may_hide_verdict = context.omits_segments && self.conversation.has_try();
-                self.conversation.gap(from_client, len);
-                if may_hide_verdict && !self.conversation.has_try() {
-                    found(Finding::hidden_login());
-                }
+                self.conversation.hole(readers, (from_client, len), *context, found);
                 if from_client || self.is_searched(readers) {
                     let start = self.gap(from_client).map_or(seq, |gap| gap.seq);
                     let len = seq.wrapping_add(len).wrapping_sub(start);

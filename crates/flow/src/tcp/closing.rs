@@ -25,6 +25,13 @@ impl Unseen {
     }
 }
 
+/// Where a close says that each direction ends.
+fn ends_of(from_client: bool, close: &Packet) -> [Option<u32>; 2] {
+    let mut ends = [close.ack(); 2];
+    ends[usize::from(from_client)] = Some(first_seq(close).wrapping_add(close.len));
+    ends
+}
+
 impl Connection {
     /// Takes a FIN or a RST, after its data, and says whether its receiver may, and what to wait for. Its sender is then not
     /// waited for. A hole still is, since a slower tap may fill it, unless half a handshake may have
@@ -56,6 +63,9 @@ impl Connection {
         let mut wait = None;
         if close > Close::Ignored {
             wait = self.note_unseen(from_client, packet, reading);
+            if self.unseen().is_none() {
+                self.pass_last_bulk(ends_of(from_client, packet), reading);
+            }
             self.end(from_client, reading);
             let is_read =
                 self.next_seq(from_client) == Some(first_seq(packet).wrapping_add(packet.len));
@@ -83,8 +93,7 @@ impl Connection {
             && (self.is_established() || ack.is_some())
             && self.audience.conversation.has_dialogue())
         .then_some(())?;
-        let mut ends = [ack; 2];
-        ends[usize::from(from_client)] = Some(first_seq(close).wrapping_add(close.len));
+        let ends = ends_of(from_client, close);
         self.falls_short_of(ends, reading.config.readers()).then_some(())?;
         let timer = self.unseen().map(|earlier| earlier.timer);
         self.oddities().unseen = Some(Unseen { ends, timer: timer.unwrap_or(close.seq) });
@@ -121,7 +130,21 @@ impl Connection {
         reading: &mut Reading,
     ) -> bool {
         let due = self.oddities.as_mut().and_then(|odd| odd.unseen.take_if(|it| it.timer == seq));
-        due.map(|_| self.end(from_client, reading)).is_some()
+        let Some(Unseen { ends, .. }) = due else { return false };
+        self.pass_last_bulk(ends, reading);
+        self.end(from_client, reading);
+        true
+    }
+
+    fn pass_last_bulk(&mut self, ends: [Option<u32>; 2], reading: &mut Reading) {
+        if let [Some(server), Some(client)] = ends
+            && self.may_lack_bulk(reading)
+        {
+            self.flush(reading);
+            [true, false]
+                .into_iter()
+                .for_each(|side| self.pass_bulk([server, client], side, reading));
+        }
     }
 
     /// Tells its readers that an end has said its last. They can read on, so a forged close hides nothing.

@@ -1,7 +1,7 @@
 //! Joins a flow to its connection, which it has only while something may read it.
 
 use seine_model::{Event, Numbers, Packet, SKEW, Time, Tunnel, tcp};
-use seine_protocols::{Finding, Readers, ReversedSearch, omits_segments};
+use seine_protocols::{Finding, Readers, ReversedSearch, is_download, omits_segments};
 
 use super::audience::Audience;
 use super::connection::Reading;
@@ -520,6 +520,12 @@ impl Connections {
             || self.get(flow).is_some_and(|connection| !connection.is_over())
     }
 
+    /// Whether a flow has a reader that pairs its two directions.
+    #[inline]
+    pub fn has_dialogue(&self, flow: &Flow) -> bool {
+        self.get(flow).is_some_and(|connection| connection.audience.conversation.has_dialogue())
+    }
+
     /// Whether an earlier flow's timers are still meant for this one's connection.
     pub fn is_inherited(&self, flow: &Flow) -> bool {
         self.get(flow).is_some_and(|connection| connection.is_inherited)
@@ -571,10 +577,14 @@ impl Connections {
             context.is_one_way &= !connection.is_inherited;
             context.is_proven = connection.is_answered && connection.is_mutual;
             // A server that replies has had the client's acknowledgement.
-            context.omits_segments = connection.is_answered
+            context.omits_segments = connection.is_established()
                 && flow.has(of(client, bit::SENT))
                 && omits_segments(key.ports())
                 && !connection.audience.is_searched(config.readers());
+            context.is_client_on_tls_port = context.omits_segments && {
+                let ends = key.endpoints(client);
+                is_download([ends.client_port, ends.server_port])
+            };
             let mark = connection.reply_mark();
             let mut has_found = false;
             let found = &mut |mut finding: Finding, is_reversed| {

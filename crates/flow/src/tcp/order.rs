@@ -7,6 +7,7 @@ use seine_model::Packet;
 use seine_protocols::Readers;
 
 use super::connection::{Connection, Reading};
+use super::half::Close;
 use super::queue::{Held, Reason};
 use super::reassembly::Stream;
 use super::segment::{Header, NEAR_BYTES, Packed, distance};
@@ -88,10 +89,14 @@ impl Connection {
         bytes: &[u8],
         reading: &mut Reading,
     ) -> Option<u32> {
+        let answers_unread = reading.context.omits_segments
+            && !header.from_client
+            && self.acknowledges_unread(header);
         if !self.held.is_empty()
             || self.audience.gap(!header.from_client).is_some()
             || self.audience.gap(true).is_some()
             || self.stream(!header.from_client).has_hole()
+            || reading.context.omits_segments
         {
             self.make_way((header, was_held), None, reading);
         }
@@ -113,6 +118,10 @@ impl Connection {
         reading.context.now = now;
         if is_late {
             self.audience.conversation.drop_commands();
+        }
+        if answers_unread {
+            let (readers, found) = (reading.config.readers(), &mut reading.found);
+            self.audience.conversation.skip_bulk(readers, &mut |it| found(it, false));
         }
         waiting
     }
@@ -160,6 +169,13 @@ impl Connection {
     ) {
         self.acknowledge(header, reading);
         let &Header { from_client, seq, ack, .. } = header;
+        if self.may_lack_bulk(reading)
+            && let Some(ack) = ack
+        {
+            let mut ends = [ack; 2];
+            ends[usize::from(from_client)] = seq;
+            return self.pass_bulk(ends, from_client, reading);
+        }
         let conversation = &self.audience.conversation;
         // Only segments of a dialogue are held, though its readers may be yet to come.
         let is_dialogue = |side| {
@@ -177,6 +193,34 @@ impl Connection {
                 self.skip_to(true, seq, reading);
             }
             self.skip_to(!from_client, ack, reading);
+        }
+    }
+
+    /// Whether a reader may miss segments that no tap will ever bring.
+    pub(super) fn may_lack_bulk(&self, Reading { config, context, .. }: &Reading) -> bool {
+        let conversation = &self.audience.conversation;
+        context.is_client_on_tls_port && conversation.depth(config.readers(), true) > 0
+            || context.omits_segments && conversation.has_dialogue()
+    }
+
+    /// Bulk shows only by the numbers of other segments, such as one that its sender began at `ends`.
+    pub(super) fn pass_bulk(&mut self, ends: [u32; 2], from_client: bool, reading: &mut Reading) {
+        let lacks = |side: bool| {
+            let is_finished = self.half(side).close > Close::Ignored;
+            let lacking =
+                self.next_seq(side).map_or(0, |read| distance(read, ends[usize::from(side)]));
+            lacking > i64::from(is_finished) && self.is_followed(reading.config.readers(), side)
+        };
+        // A hole of its own sender's may yet be filled, unless the other end has answered it.
+        if !lacks(!from_client) {
+            return;
+        }
+        // The two ends take turns.
+        let has_server_spoken_last = self.answered_to() == self.next_seq(true);
+        for side in
+            [has_server_spoken_last, !has_server_spoken_last].map(|it| lacks(it).then_some(it))
+        {
+            side.into_iter().for_each(|side| self.skip_to(side, ends[usize::from(side)], reading));
         }
     }
 

@@ -48,11 +48,16 @@ impl Connection {
 
     #[inline]
     pub(super) fn note_unread(&mut self, header: &Header) {
-        if header.ack.is_some_and(|ack| self.is_unread(!header.from_client, ack))
-            && (header.from_client || header.ack != self.answered_to())
-        {
+        if self.acknowledges_unread(header) {
             self.audience.conversation.acknowledge_unread(header.from_client);
         }
+    }
+
+    /// A reply must be the first to do so.
+    #[inline]
+    pub(super) fn acknowledges_unread(&self, header: &Header) -> bool {
+        header.ack.is_some_and(|ack| self.is_unread(!header.from_client, ack))
+            && (header.from_client || header.ack != self.answered_to())
     }
 
     /// Whether more than a FIN lies between what was read of a direction and `ack`.

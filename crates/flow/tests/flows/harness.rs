@@ -137,7 +137,7 @@ pub fn whole(config: &Config, trace: &[Sent], end: Time) -> (Vec<Seen>, Counts) 
     (events, *flows.counts())
 }
 
-/// The events that [`whole`] would give if no payload were thinned. Records from a port of TLS still have no body.
+/// The events that [`whole`] would give if no payload were thinned. Long records on a port of TLS still have no body.
 pub fn unthinned(config: &Config, trace: &[Sent], end: Time) -> Vec<Seen> {
     let mut trace = trace.to_vec();
     trace.iter_mut().for_each(|sent| sent.header.is_thinned = true);

@@ -12,6 +12,7 @@ mod linux;
 mod memory;
 mod model;
 mod numbers;
+mod omissions;
 mod order;
 mod padding;
 mod pairing;

@@ -47,7 +47,8 @@ fn fragments(rng: &mut Rng, Sent { header, payload }: &Sent) -> Vec<Sent> {
 
 #[test]
 fn fragments_may_come_in_any_order_or_among_decoys() {
-    let config = config(&[LoginFailed, Nxdomain, DnsQuery, CommunitySent, CommunityAccepted]);
+    let config =
+        config(&[LoginFailed, Nxdomain, DnsQuery, CommunitySent, CommunityAccepted, StreamAnomaly]);
     let (regex, server_ports, direction) = ("x".into(), vec![9], Direction::Either);
     let patterns = vec![Pattern { proto: proto::UDP, regex, server_ports, direction }];
     let wider = Config::new(&Needs { patterns, ..needs(EventKind::ALL) }).unwrap();
@@ -78,8 +79,13 @@ fn fragments_may_come_in_any_order_or_among_decoys() {
             let shipped = Vec::from_iter(trace.iter().map(|sent| sent.shipped(rules)));
             assert_eq!(whole(&config, &shipped, SECOND), expected, "seed {seed}");
         }
-        // Hosts drop a datagram whose fragments overlap.
-        assert!(has_decoys || unthinned(&config, &trace, SECOND) == expected.0, "seed {seed}");
+        let [thinned, whole] = [&expected.0, &unthinned(&config, &trace, SECOND)]
+            .map(|all| Vec::from_iter(all.iter().filter(|it| it.kind != StreamAnomaly).cloned()));
+        let is_named = thinned.len() < expected.0.len();
+        assert!(
+            if is_named { has_decoys } else { thinned == whole },
+            "seed {seed} {thinned:?} {whole:?}"
+        );
         found += expected.0.len();
     }
     assert!(found > 10_000, "{found}");

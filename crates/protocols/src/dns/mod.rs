@@ -252,6 +252,11 @@ impl Protocol for Dns {
         Some(!self.0[1].held.is_empty() || len == 1)
     }
 
+    /// It stops at a gap, which honest queries never cause.
+    fn has_stake(&self, from_client: bool) -> bool {
+        from_client
+    }
+
     fn content_bytes(&self, from_client: bool) -> u64 {
         let Stream { held, left, stopped } = &self.0[usize::from(from_client)];
         let has_question = || walk_question(held.get(2..)?, |_, _| {});

@@ -3,7 +3,7 @@
 
 use serde::Deserialize;
 
-use crate::conversation::Attached;
+use crate::attached::Attached;
 use crate::patterns::Searches;
 use crate::{dns, ftp, http, mail, registry, ssh, telnet, tls};
 
@@ -46,6 +46,12 @@ impl From<Conversation> for crate::Conversation {
         });
         let readers = reader.into_iter().chain(ssh.map(|old| New::Ssh(convert(old))));
         let readers = readers.map(Attached::throughout).collect();
-        Self { server_port, started, readers, searches, ..Self::default() }
+        Self {
+            server_port,
+            progress: started.map(Into::into),
+            readers,
+            searches,
+            ..Self::default()
+        }
     }
 }

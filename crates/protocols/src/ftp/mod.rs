@@ -15,7 +15,7 @@ use crate::commands::{Argument, Command, Commands, Grammar, Shape, grammar};
 use crate::credentials::Credentials;
 use crate::encrypted::Limits;
 use crate::lines::after;
-use crate::protocol::{Context, Emit, Finding, Registration, Segment, Tcp};
+use crate::protocol::{Context, Emit, Finding, Need, Registration, Segment, Tcp};
 use crate::refusals::is_turned_away;
 use crate::replies::{self, Replies, Reply};
 use crate::starttls::{Cleartext, Next, StartTls};
@@ -256,8 +256,13 @@ impl Cleartext for Control {
         }
     }
 
-    fn counts_lines(&self, from_client: bool) -> bool {
-        from_client
+    fn need(&self, _: bool, _: u32) -> Need {
+        Need::Lines
+    }
+
+    fn is_logging_in(&self) -> bool {
+        self.commands.is_in(GRAMMAR, &["USER", "PASS"])
+            || self.waiting.any(|sent| matches!(sent, Sent::User(_) | Sent::Auth))
     }
 
     fn drop_commands(&mut self) {

@@ -7,7 +7,7 @@ use crate::credentials::{Credentials, Password, extend_user};
 use crate::digest::parameter;
 use crate::lines::is_one_of;
 use crate::ntlm::Ntlm;
-use crate::protocol::cut_user;
+use crate::protocol::{MAX_USER_BYTES, cut_user};
 use crate::{FILLER, PasswordKey};
 
 const MAX_SCHEME_BYTES: usize = "Negotiate".len();
@@ -94,6 +94,21 @@ impl Authorization {
             }
             Self::Ntlm(decoder, ntlm) => ntlm.read(decoder.push(byte).as_slice()),
             Self::BasicEmpty | Self::NegotiateEmpty | Self::Other => {}
+        }
+    }
+
+    pub fn awaits_user(&self) -> bool {
+        match self {
+            Self::Basic { user, password, .. } => password.is_none() && user.len() < MAX_USER_BYTES,
+            Self::Digest(text) => {
+                // It has ended if one more byte would add nothing to it.
+                let [user, longer] =
+                    [&b""[..], b"x"].map(|it| parameter(&[text, it].concat(), "username"));
+                text.len() < MAX_DIGEST_BYTES && (user.is_none() || user != longer)
+            }
+            Self::Ntlm(_, ntlm) => ntlm.user().is_none() || ntlm.awaits_user(),
+            Self::Scheme(_) | Self::BasicEmpty | Self::NegotiateEmpty => true,
+            Self::Other => false,
         }
     }
 

@@ -97,6 +97,14 @@ impl Head {
         self.value.is_some()
     }
 
+    /// Whether more of the value at hand could change the framing, or the user of a try.
+    pub fn needs_more(&self) -> bool {
+        match self.value.as_deref() {
+            Some(Value::Authorization { so_far, .. }) => so_far.awaits_user(),
+            value => value.is_some(),
+        }
+    }
+
     /// Takes the next byte of a value, and says whether more of it can matter.
     pub fn push(&mut self, byte: u8, key: PasswordKey) -> bool {
         let is_padding = is_blank(byte) || byte == b'\r';

@@ -9,9 +9,9 @@ use super::head::{Framing, Head};
 use super::syntax::{
     self, Header, MAX_CHUNK_DIGITS, MAX_WORD_BYTES, STATUS_BYTES, VERSION, is_blank, is_line_end,
 };
-use crate::PasswordKey;
 use crate::lines::number;
 use crate::protocol::take;
+use crate::{FILLER, PasswordKey};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Messages {
@@ -20,6 +20,9 @@ pub(super) struct Messages {
     word: Word,
     /// Present from a message's first line to the end of its headers.
     pub head: Option<Box<Head>>,
+    /// Whether the latest bytes had filler in a value that matters.
+    #[serde(skip)]
+    pub is_cut: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,6 +161,9 @@ impl Messages {
     }
 
     fn within_line(&mut self, byte: u8, of_request: bool, key: PasswordKey) {
+        if byte == FILLER && self.line == Line::Value {
+            self.is_cut |= self.head.as_ref().is_some_and(|head| head.needs_more());
+        }
         self.line = match self.line {
             // Some servers ignore it wherever it stands.
             Line::Word if byte == b'\r' && matches!(self.part, Part::Headers | Part::Trailers) => {
@@ -289,7 +295,7 @@ impl Messages {
     }
 
     pub fn restart(&mut self, part: Part) {
-        *self = Self { part, ..Self::default() };
+        *self = Self { part, is_cut: self.is_cut, ..Self::default() };
     }
 
     /// Returns whether the gap lay wholly inside a body or chunk.

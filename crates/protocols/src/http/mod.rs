@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use self::head::{Framing, Head, Request};
 use self::message::{Messages, Part};
 use crate::Service;
-use crate::protocol::{Context, Emit, Finding, Protocol, Reads, Registration, Tcp};
+use crate::protocol::{Context, Emit, Finding, Outcome, Protocol, Reads, Registration, Tcp};
 use crate::waiting::{Answer, Missed, Pairing, Waiting};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -87,14 +87,15 @@ impl Http {
             301..=303 | 307 | 308 => (for_server, Answer::Redirected),
             _ => (for_server.or(for_proxy), Answer::Other),
         };
-        // A response too many shows a hidden request, whichever of them that got. A timeout needs none.
-        let pairing = &self.waiting.pairing;
-        let is_blind = pairing.is_stray() && head.status != 408
-            || answer == Answer::Refused && tried.is_none() && pairing.is_in_doubt();
-        if is_blind && context.omits_segments {
+        let pairing = &mut self.waiting.pairing;
+        // A response too many shows a request that was hidden as if in a tunnel, or a try that got another's.
+        let is_spare =
+            pairing.is_stray() && head.status != 408 && (is_uncounted || pairing.has_had_try());
+        let has_try = tried.is_some();
+        pairing.judge(Service::Http, tried.map(|tried| *tried), answer, emit);
+        if context.is_blind && (is_spare || has_try && pairing.may_lose_success()) {
             emit(Finding::hidden_login());
         }
-        self.waiting.pairing.judge(Service::Http, tried.map(|tried| *tried), answer, emit);
 
         let is_tunnel = request.is_connect && head.status / 100 == 2;
         if request.is_connect && !is_tunnel && self.requests.part == Part::Lost {
@@ -121,6 +122,21 @@ impl Protocol for Http {
         {
             if from_client { self.request(head) } else { self.response(&head, context, emit) }
         }
+        if std::mem::take(&mut self.messages(from_client).is_cut) && context.is_proven {
+            emit(Finding::hidden_login());
+        }
+    }
+
+    fn unsearched(&mut self, from_client: bool, len: u32, _: Context, _: Emit) -> Outcome {
+        // A tunnel's bytes are no requests, unless they get a response.
+        let may_be_request = from_client && self.requests.part != Part::Lost;
+        let outcome = match may_be_request || self.has_try() {
+            _ if self.skips(from_client) >= len.into() => Outcome::Read,
+            true => Outcome::Suspect,
+            false => Outcome::Blind,
+        };
+        self.gap(from_client, len);
+        outcome
     }
 
     fn gap(&mut self, from_client: bool, len: u32) {

@@ -11,7 +11,7 @@ use super::{USEFUL_TEXT_BYTES, blames_credentials, is_verdict};
 use crate::credentials::Credentials;
 use crate::encrypted::{LOGINS_AND_SESSIONS, Limits};
 use crate::lines::{Lines, after, contains, is_one_of, run_of, split_word};
-use crate::protocol::{Context, Emit, Registration, Segment, Tcp};
+use crate::protocol::{Context, Emit, Need, Registration, Segment, Tcp};
 use crate::starttls::{Cleartext, Next, StartTls};
 use crate::waiting::{Alike, Answer, Missed, Pairing, Waiting};
 use crate::{Probe, Service};
@@ -191,6 +191,20 @@ impl Cleartext for Session {
 
     fn patience(&self) -> Option<Time> {
         self.waiting.pairing.patience()
+    }
+
+    fn content_bytes(&self, from_client: bool) -> u64 {
+        // After a gap, the rest of a tag stands for all of it.
+        if from_client && !self.is_logging_in() { self.commands.literals.left() } else { u64::MAX }
+    }
+
+    fn need(&self, from_client: bool, len: u32) -> Need {
+        Need::Messages
+            .when(self.is_logging_in() && (from_client || self.literals.left() < len.into()))
+    }
+
+    fn is_logging_in(&self) -> bool {
+        self.commands.is_in_login() || self.waiting.any(|(_, it)| !matches!(it, Command::Other))
     }
 
     fn has_try(&self) -> bool {

@@ -165,6 +165,13 @@ impl Commands {
         None
     }
 
+    pub fn is_in_login(&self) -> bool {
+        matches!(
+            self.place,
+            Place::Login(_) | Place::Rest(Command::Authenticate(_)) | Place::Response
+        )
+    }
+
     /// Drops the command at hand, if it has announced a literal and not begun that.
     pub fn refuse_literal(&mut self) {
         if self.literals.refuse() {

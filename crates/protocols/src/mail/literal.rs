@@ -56,6 +56,11 @@ impl Announcement {
 }
 
 impl Literals {
+    /// Of the literal at hand.
+    pub fn left(&self) -> u64 {
+        self.left
+    }
+
     pub fn next<'a>(&mut self, bytes: &mut &'a [u8]) -> Piece<'a> {
         self.refusable = false;
         if self.left > 0 {

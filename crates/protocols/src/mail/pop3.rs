@@ -10,7 +10,7 @@ use crate::commands::{Argument, Command, Commands, Grammar, Shape, grammar};
 use crate::credentials::Credentials;
 use crate::encrypted::{LOGINS_AND_SESSIONS, Limits};
 use crate::lines::{Lines, contains, is_one_of, split_word};
-use crate::protocol::{Context, Emit, Registration, Segment, Tcp};
+use crate::protocol::{Context, Emit, Need, Registration, Segment, Tcp};
 use crate::refusals::is_turned_away;
 use crate::sasl::Sasl;
 use crate::starttls::{Cleartext, Next, StartTls};
@@ -251,8 +251,8 @@ impl Cleartext for Session {
         self.heard = Heard::Something;
     }
 
-    fn counts_lines(&self, from_client: bool) -> bool {
-        from_client
+    fn need(&self, from_client: bool, _: u32) -> Need {
+        Need::Lines.when(from_client || !self.in_listing)
     }
 
     fn drop_commands(&mut self) {
@@ -267,8 +267,10 @@ impl Cleartext for Session {
         self.waiting.pairing.patience()
     }
 
-    fn is_in_sasl(&self) -> bool {
+    fn is_logging_in(&self) -> bool {
         self.sasl.is_some()
+            || self.commands.is_in(GRAMMAR, &["USER", "PASS", "APOP", "AUTH"])
+            || self.waiting.any(|sent| matches!(sent, Sent::StartTls))
     }
 
     fn has_try(&self) -> bool {

@@ -10,7 +10,7 @@ use crate::commands::{Argument, Command, Commands, Grammar, Shape, grammar};
 use crate::credentials::Credentials;
 use crate::encrypted::{LOGINS_AND_SESSIONS, Limits};
 use crate::lines::number;
-use crate::protocol::{Context, Emit, Registration, Segment, Tcp, take};
+use crate::protocol::{Context, Emit, Need, Registration, Segment, Tcp, take};
 use crate::replies::{self, Replies, Reply};
 use crate::sasl::Sasl;
 use crate::starttls::{Cleartext, Next, StartTls};
@@ -193,8 +193,12 @@ impl Cleartext for Session {
         self.waiting.gap(Missed::of(from_client, expects_command), len);
     }
 
-    fn counts_lines(&self, from_client: bool) -> bool {
-        from_client && !matches!(self.expecting, Expecting::Message | Expecting::Chunk(1..))
+    fn need(&self, from_client: bool, len: u32) -> Need {
+        Need::Lines.when(match self.expecting {
+            Expecting::Message => !from_client,
+            Expecting::Chunk(left) => !from_client || left < len.into(),
+            _ => true,
+        })
     }
 
     fn drop_commands(&mut self) {
@@ -209,8 +213,12 @@ impl Cleartext for Session {
         self.waiting.pairing.patience()
     }
 
-    fn is_in_sasl(&self) -> bool {
-        matches!(self.expecting, Expecting::Response(_))
+    fn is_logging_in(&self) -> bool {
+        match self.expecting {
+            Expecting::Response(_) => true,
+            Expecting::Message => false,
+            _ => self.commands.is_in(GRAMMAR, &["AUTH"]),
+        }
     }
 
     fn has_try(&self) -> bool {

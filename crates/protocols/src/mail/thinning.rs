@@ -18,7 +18,7 @@ pub(super) fn keep(segment: &[u8], kept: &mut Kept) {
             | (a == b'B') & (b == b'A');
         ((first == b' ') | (first == b'\t')) & (is_status | is(a, b'l') & is(b, b'o') & is(c, b'g'))
             | is(a, b'a') & is(b, b'u') & is(c, b't')
-            | (a == b'}') & (b == b'\r') & (c == b'\n')
+            | (a == b'}') & ((b == b'\r') & ((c == b'\n') | (c == b'\r')) | (b == b'\n'))
     };
     for_each_window(segment, could_matter, |at| {
         let (before, rest) = segment.split_at(at + 1);
@@ -36,10 +36,17 @@ pub(super) fn keep(segment: &[u8], kept: &mut Kept) {
 fn is_tagged_word(before: &[u8], rest: &[u8]) -> bool {
     let is_word =
         |word| after(rest, word).is_some_and(|it| it.first().is_none_or(|&it| is_blank(it)));
-    let before_tag = || before.trim_ascii_end().iter().rfind(|&&byte| is_blank(byte));
+    let starts_line = || {
+        let tagged = before.trim_ascii_end();
+        let indent = tagged.iter().rev().skip_while(|&&byte| !is_blank(byte));
+        indent
+            .copied()
+            .find(|&byte| byte == b'\n' || !is_blank(byte))
+            .is_none_or(|byte| byte == b'\n')
+    };
     before.last().is_some_and(|&byte| is_blank(byte))
         && ["LOGIN", "AUTHENTICATE", "OK", "NO", "BAD"].into_iter().any(is_word)
-        && before_tag().is_none_or(|&byte| byte == b'\n')
+        && starts_line()
 }
 
 fn is_auth(rest: &[u8]) -> bool {

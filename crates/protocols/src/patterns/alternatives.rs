@@ -4,6 +4,7 @@ use seine_model::{Endpoints, EventData, proto};
 use serde::{Deserialize, Serialize};
 
 use super::{MATCHED, Searches};
+use crate::conversation::Progress;
 use crate::protocol::Emit;
 use crate::{Conversation, Readers};
 
@@ -87,7 +88,13 @@ impl Conversation {
     /// Searches other bytes than those that a direction has had. Only a match changes its searches.
     pub fn search_aside(&mut self, readers: &Readers, from_client: bool, bytes: &[u8], emit: Emit) {
         if let Some(searches) = &mut self.searches {
-            searches.aside(readers, (self.server_port, self.started), from_client, bytes, emit);
+            searches.aside(
+                readers,
+                (self.server_port, self.progress.map(Progress::has_started)),
+                from_client,
+                bytes,
+                emit,
+            );
         }
     }
 }

@@ -15,7 +15,7 @@ use self::turns::Turns;
 use crate::Probe;
 use crate::lines::{LaterLines, contains, split_word};
 use crate::probe::PROBE_BYTES;
-use crate::protocol::{Context, Emit, LOGINS, Protocol, Registration, Segment, Tcp};
+use crate::protocol::{Context, Emit, LOGINS, Need, Protocol, Registration, Segment, Tcp};
 use crate::sasl::is_mechanism;
 use crate::waiting::{Missed, Pairing, saved};
 
@@ -135,9 +135,17 @@ impl Protocol for Redis {
         self.turns.gap(Missed::of(from_client, true), len);
     }
 
-    fn counts_lines(&self, from_client: bool, len: u32) -> bool {
+    fn has_stake(&self, _: bool) -> bool {
+        self.requests.is_in_login() || self.turns.waiting.any(|_| true)
+    }
+
+    fn takes_login_anywhere(&self) -> bool {
+        self.turns.is_surely_redis
+    }
+
+    fn need(&self, from_client: bool, len: u32) -> Need {
         let left = if from_client { self.requests.string_bytes() } else { self.turns.string_bytes };
-        left < len.into()
+        Need::Lines.when(left < len.into() || from_client && self.requests.is_in_login())
     }
 
     fn missed_start(&mut self, from_client: bool) {

@@ -69,6 +69,10 @@ enum Role {
 }
 
 impl Requests {
+    pub fn is_in_login(&self) -> bool {
+        !matches!(self.role, Role::Verb | Role::Ignored)
+    }
+
     /// Takes some bytes, and returns the request that they end.
     pub fn next(&mut self, bytes: &mut &[u8], key: PasswordKey) -> Option<Request> {
         match self.place {

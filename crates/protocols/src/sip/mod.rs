@@ -15,7 +15,9 @@ use self::head::{Head, keep};
 use self::transactions::Transactions;
 use crate::Probe;
 use crate::lines::Lines;
-use crate::protocol::{Context, Emit, Finding, Notes, Protocol, Registration, Tcp, Udp, take};
+use crate::protocol::{
+    Context, Emit, Finding, Need, Notes, Protocol, Registration, Tcp, Udp, take,
+};
 
 const PORTS: &[u16] = &[5060];
 
@@ -86,6 +88,17 @@ impl Protocol for Sip {
                 self.transactions.message(from_client, head, context.now, emit);
             }
         }
+    }
+
+    fn need(&self, from_client: bool, _: u32) -> Need {
+        Need::Messages.when(self.has_stake(from_client))
+    }
+
+    /// Thinning keeps the other lines that matter, and this one unless segments part it.
+    fn has_stake(&self, from_client: bool) -> bool {
+        let stream = self.streams.as_ref().map(|streams| &streams[usize::from(from_client)]);
+        let line = stream.filter(|it| it.head.is_some()).map(|it| it.lines.unfinished());
+        line.is_some_and(|line| crate::lines::contains(line, "digest"))
     }
 
     fn gap(&mut self, from_client: bool, len: u32) {

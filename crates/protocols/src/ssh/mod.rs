@@ -15,7 +15,9 @@ use self::exchanges::{Exchanges, Ignores, Reply};
 use self::handshake::Handshake;
 use self::software::{Peer, Software};
 use self::tries::{Tries, Verdict};
-use crate::protocol::{Context, Emit, Finding, Protocol, Reads, Registration, Segment, Tcp};
+use crate::protocol::{
+    Context, Emit, Finding, Outcome, Protocol, Reads, Registration, Segment, Tcp,
+};
 use crate::{Probe, Service};
 
 /// A segment may have been cut by the path, in the middle of a message, if it is as long as the
@@ -171,6 +173,16 @@ impl Protocol for Ssh {
 
     fn gap(&mut self, from_client: bool, len: u32) {
         self.stopped |= !self.sides[usize::from(from_client)].handshake.gap(len.into());
+    }
+
+    fn unsearched(&mut self, from_client: bool, len: u32, context: Context, emit: Emit) -> Outcome {
+        // Of ciphertext it reads only the length.
+        if let Handshake::Encrypted = self.sides[usize::from(from_client)].handshake {
+            self.omitted(from_client, len, context, emit);
+            return Outcome::Read;
+        }
+        self.gap(from_client, len);
+        if self.stopped { Outcome::Suspect } else { Outcome::Read }
     }
 
     fn is_done(&self) -> bool {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::credentials::Password;
 use crate::protocol::{
-    Context, Emit, Finding, LOGINS, MAX_USER_BYTES, Protocol, Registration, Segment, Tcp,
+    Context, Emit, Finding, LOGINS, MAX_USER_BYTES, Need, Protocol, Registration, Segment, Tcp,
 };
 use crate::{PasswordKey, Probe, Service};
 
@@ -212,7 +212,7 @@ impl Telnet {
     pub const REGISTRATION: Registration = Registration {
         name: "telnet",
         events: LOGINS,
-        tcp: Some(Tcp { ports: &[23, 2323], probe, ..Tcp::DEFAULT }),
+        tcp: Some(Tcp { ports: &[23, 2323], probe, sends_filler: true, ..Tcp::DEFAULT }),
         udp: None,
     };
 }
@@ -229,6 +229,14 @@ impl Protocol for Telnet {
                 false => {}
             }
         }
+    }
+
+    fn need(&self, from_client: bool, _: u32) -> Need {
+        Need::Messages.when(from_client && self.has_stake(true))
+    }
+
+    fn has_stake(&self, _: bool) -> bool {
+        !matches!(self.phase, Phase::Idle | Phase::LoggedIn)
     }
 
     fn gap(&mut self, _from_client: bool, _len: u32) {

@@ -3,7 +3,8 @@
 use memchr::memrchr;
 
 use super::{Kept, is_control};
-use crate::lines::{is_blank, run_of};
+use crate::commands::FIRST_TELNET_COMMAND;
+use crate::lines::{is_blank, is_graphic, run_of};
 use crate::probe::PROBE_BYTES;
 
 /// That of the name in a TLS hello, which is the longest that a pick looks for.
@@ -62,20 +63,56 @@ pub(super) fn keep_lines(
     kept.add(last_end..last_end + 1 + capped(line, limit));
 }
 
+/// Of ciphertext, keeps an edge only if it is such text as could be part of a command.
+#[inline]
+pub(super) fn keep_cut_words(payload: &[u8], kept: &mut Kept) {
+    kept.add(0..capped(payload, LINE_START_BYTES));
+    let Some(last_end) = memrchr(b'\n', payload) else { return };
+    let line = &payload[last_end + 1..];
+    let start = &line[..capped(line, NAME_BYTES)];
+    if start.last().is_none_or(|&byte| !ends_text(byte)) {
+        kept.add(last_end..last_end + 1 + start.len());
+    }
+}
+
+/// Keeps the word that its end may cut, and the last byte of the one before. In IMAP those are a verb and a tag.
+#[inline]
+pub(super) fn keep_last_words(payload: &[u8], kept: &mut Kept) {
+    const MAX_VERB_BYTES: usize = "AUTHENTICATE".len();
+    let letters =
+        payload.iter().rev().take(MAX_VERB_BYTES).take_while(|it| it.is_ascii_alphabetic());
+    let before = &payload[..payload.len() - letters.count()];
+    let blanks = before.iter().rev().take_while(|&&byte| is_blank(byte)).count();
+    match before[..before.len() - blanks].last() {
+        Some(&byte) if blanks > 0 && is_graphic(byte) => {
+            kept.add(before.len() - blanks - 1..payload.len())
+        }
+        _ if payload.last().is_some_and(|&byte| is_graphic(byte)) => {
+            kept.add(payload.len() - 1..payload.len())
+        }
+        _ => {}
+    }
+}
+
+#[inline(always)]
+fn ends_text(byte: u8) -> bool {
+    is_control(byte) | (0x80..FIRST_TELNET_COMMAND).contains(&byte)
+}
+
 #[inline]
 fn text_bytes(bytes: &[u8]) -> usize {
     run_of(bytes, |byte| byte.is_ascii() & !is_control(byte) & (byte != b'\n'))
 }
 
-/// How far `line` goes until it has had `limit` bytes of text, or ends with a byte that is none. Blanks
-/// and leading zeros do not count, so that no padding hides a word.
+/// How far `line` goes until it has had `limit` bytes of text, or ends with a byte that is none. Blanks,
+/// Telnet's commands and leading zeros do not count, so that no padding hides a word.
 #[inline]
 pub(crate) fn capped(line: &[u8], mut limit: usize) -> usize {
     let mut is_leading = true;
     for (at, &byte) in line.iter().enumerate() {
         is_leading = is_blank(byte) | matches!(byte, b':' | b'+') | is_leading & (byte == b'0');
-        limit -= usize::from(!is_leading);
-        if limit == 0 || is_control(byte) || !byte.is_ascii() && at < LINE_START_BYTES {
+        limit -= usize::from(!is_leading & (byte < FIRST_TELNET_COMMAND));
+        if limit == 0 || is_control(byte) || ends_text(byte) && at < LINE_START_BYTES {
             return at + 1;
         }
     }

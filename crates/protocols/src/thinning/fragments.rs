@@ -36,6 +36,18 @@ pub(super) fn keep(readers: &Readers, packet: &Packet, fragment: Fragment, kept:
     }
 }
 
+impl Readers {
+    /// Whether readers may lack bytes of a packet whose fragments were first [spliced](seine_decode::Datagram::first_splice)
+    /// at this place. Each fragment was thinned as if the bytes around them were its own.
+    pub fn may_lack_bytes(&self, whole: &Packet, splice: u16) -> bool {
+        let is_read = match whole.proto {
+            proto::UDP => usize::from(splice) < HEAD_BYTES || self.reads_beyond_head(whole),
+            other => other == proto::TCP && splice == 0,
+        };
+        is_read && !self.searches_datagrams() && whole.payload.contains(&super::FILLER)
+    }
+}
+
 /// Keeps what any rules read of a datagram's head, and says whether that is all that they read.
 fn keep_of_first(first: &Packet, kept: &mut Kept) -> bool {
     static ALL: LazyLock<Readers> = LazyLock::new(|| {

@@ -84,3 +84,9 @@ impl Ports {
 pub fn omits_segments(ports: [u16; 2]) -> bool {
     PORTS.of(ports).is_only_tls()
 }
+
+/// Whether that is for the sake of the source's port alone.
+#[inline]
+pub fn is_download(ports: [u16; 2]) -> bool {
+    PORTS.of(ports).is_download()
+}

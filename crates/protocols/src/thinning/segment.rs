@@ -6,7 +6,7 @@
 //! | It may [go on with a hello](may_go_on_with_hello), and rules read names | Everything |
 //! | Its port's protocol, or one that knows its start, needs every byte | Everything |
 //! | It is short, and [no ciphertext](is_short_message) | Everything |
-//! | One of its later lines is [part of a login](has_login_line) | Everything |
+//! | One of its later lines is [part of a login](has_login_line), or it [starts a reply](starts_reply) | Everything |
 //! | Any other | Its [edges], what those protocols keep, and what any keeps of every segment |
 //!
 //! A new pick is one of the three functions of a protocol's [`Tcp`](crate::protocol::Tcp).
@@ -16,7 +16,7 @@ use std::sync::LazyLock;
 use seine_model::Packet;
 
 use super::ports::Ports;
-use super::{Kept, edges, is_control};
+use super::{FILLER, Kept, edges, is_control};
 use crate::lines::LaterLines;
 use crate::probe::PROBE_BYTES;
 use crate::registry::Sides;
@@ -44,18 +44,30 @@ pub(super) fn is_surely_bulk(
     len: u32,
 ) -> bool {
     let is_noise = (len >= FULL_BYTES) & (probes.marks(start) == 0);
+    let is_nameless = (start[0] == DATA_RECORD) & (ports.is_download() | !wants_names);
     ports.is_download() & is_noise
-        | ports.is_only_tls() & is_record(start) & (ports.is_download() | !wants_names)
+        | ports.is_only_tls() & is_record(start) & is_nameless & !is_measured(ports, len)
 }
 
-/// Whether it is ciphertext on a port of TLS, of which no reader can use even the length.
+/// Whether a record on a port of TLS keeps its numbers, by which a session is judged. Each turn of one end does,
+/// and acknowledges the other's.
+#[inline(always)]
+fn is_measured(ports: Ports, len: u32) -> bool {
+    len < if ports.is_download() { SHORT_BYTES as u32 } else { FULL_BYTES }
+}
+
+/// Whether it is ciphertext on a port of TLS, which is neither searched nor shipped.
 #[inline]
 pub(super) fn is_bulk(ports: Ports, segment: &Packet, wants_names: bool) -> bool {
     let Packet { payload, len, is_thinned, .. } = *segment;
     if !ports.is_only_tls() {
         false
+    } else if payload.is_empty() {
+        len > 0
     } else if payload.first_chunk().is_some_and(|&start| is_record(start)) {
-        ports.is_download() || !wants_names || !is_thinned && !tls::may_hold_name(payload)
+        // The server's hello shows where the client's ended.
+        tls::starts_hello(payload).unwrap_or(!is_measured(ports, len))
+            && !(wants_names && may_hold_name(ports, segment))
     } else if is_thinned || !ports.is_download() {
         false
     } else {
@@ -67,6 +79,29 @@ pub(super) fn is_bulk(ports: Ports, segment: &Packet, wants_names: bool) -> bool
             _ => !(len.is_multiple_of(ssh::SIZE_STEP) || is_plain() || has_small_number(payload)),
         }
     }
+}
+
+#[inline]
+fn may_hold_name(ports: Ports, record: &Packet) -> bool {
+    match ports.is_download() {
+        true => tls::starts_hello(record.payload) == Some(true),
+        false => record.is_thinned || tls::may_hold_name(record.payload),
+    }
+}
+
+/// Whether it starts a record on a port of TLS, of which only a dialogue can have any use. It may have been thinned.
+#[inline]
+pub(super) fn is_mere_record(ports: Ports, segment: &Packet, wants_names: bool) -> bool {
+    let starts_record = match *segment.payload {
+        [DATA_RECORD, FILLER, ..] => ports.is_download(),
+        [kind, major, minor, ..] => is_record([kind, major, minor, 0]),
+        _ => false,
+    };
+    let may_be_of_hello = || {
+        ports.is_upload() && tls::may_hold_name(segment.payload)
+            || tls::may_start_hello(segment.payload)
+    };
+    starts_record && ports.is_only_tls() && !(wants_names && may_be_of_hello())
 }
 
 /// Whether it may go on with a hello to a port of TLS.
@@ -91,31 +126,42 @@ pub(super) fn keep(ports: Ports, payload: &[u8], kept: &mut Kept) -> bool {
     }
     let signature = OF_STREAMS.signature(payload);
     signature.known.services().for_each(|service| keep_for(service, kept));
-    let (is_known, is_record) =
-        (!signature.known.is_empty(), matches!(payload, [DATA_RECORD, 3, 1..=4, ..]));
+    let is_known = !signature.known.is_empty();
+    let is_data = matches!(payload, [DATA_RECORD, 3, 1..=4, ..]);
+    let is_record = is_data
+        || ports.is_only_tls()
+            && !is_known
+            && payload.first_chunk().is_some_and(|&it| is_record(it));
     let first_line_end = memchr::memchr(b'\n', payload);
     let is_ciphertext = is_record || ports.is_encrypted() && !is_text(payload);
     if kept.has_all()
-        || payload.len() <= TINY_BYTES && !is_ciphertext
+        || payload.len() <= TINY_BYTES && !(is_record || is_ciphertext && !ports.is_only_tls())
         || !is_known && !is_record && is_short_message(payload)
+        || !is_full && starts_reply(payload)
         || first_line_end.is_some_and(|end| has_login_line(&payload[end..]))
     {
         kept.all();
         return true;
     }
-    if is_record {
+    if is_data {
         kept.add(0..if ports.is_upload() { 4 } else { 1 });
     } else {
         edges::keep_headers(payload, is_known, kept);
     }
-    if !is_ciphertext {
-        edges::keep_lines(payload, first_line_end, is_known, kept);
+    match is_ciphertext {
+        true => edges::keep_cut_words(payload, kept),
+        false => edges::keep_lines(payload, first_line_end, is_known, kept),
     }
+    edges::keep_last_words(payload, kept);
+    kept.add(payload.len() - crate::ntlm::begun_bytes(payload)..payload.len());
     // Such a probe gets a stream that starts so.
     if signature.wants_more != Sides::NONE {
         kept.add(0..PROBE_BYTES);
     }
     keep_anywhere(payload, kept);
+    // Joined ranges widen over each byte once.
+    kept.finish();
+    kept.mark_bounds(payload);
     kept.has_all() || !signature.known.sent_by(false).is_empty()
 }
 
@@ -161,12 +207,18 @@ fn is_short_message(payload: &[u8]) -> bool {
     payload.len() <= SHORT_BYTES && (is_text(payload) || has_small_number(payload))
 }
 
+/// Whether it starts as a reply of FTP or SMTP with several lines does.
+#[inline]
+fn starts_reply(payload: &[u8]) -> bool {
+    matches!(payload, [b'1'..=b'5', b'0'..=b'5', b'0'..=b'9', b'-', b' '..=b'/' | b':'..=b'~', ..])
+}
+
 /// Whether a line after its first starts as one does in or around a login, in a protocol that needs every byte.
 #[inline]
 fn has_login_line(payload: &[u8]) -> bool {
-    const COMMANDS: &str = r"_*(USER|PASS|APOP|AUTH|EHLO|HELO|STARTTLS|STLS|NOOP|CAPA)\s";
-    const REPLIES: &str = r"(2[235]|33|53)\d[ -]|\+OK|-ERR|-WRONGPASS|-NOAUTH";
-    const SIP: &str = r"CSEQ_*:|CALL-ID_*:";
+    const COMMANDS: &str = r"%(_%)*(U%S%E%R|P%A%S%S|A%P%O%P|A%U%T%H|BDAT|EHLO|HELO|STARTTLS|STLS|NOOP|CAPA)%\s|DATA\r?\n";
+    const REPLIES: &str = r"(2[1235]|33|53)\d[ -]|\+OK|-ERR|-WRONGPASS|-NOAUTH";
+    const SIP: &str = r"CSEQ_*:|CALL-ID_*:|(WWW-|PROXY-)?AUTH(ORIZATION|ENTICATE)_*:_*DIGEST";
     const TELNET: &str = "LAST LOGIN|LOGIN INCORRECT|WELCOME";
     const END_OF_MAIL: &str = r"\.\r?\n";
     static LINE: LazyLock<LaterLines> = LazyLock::new(|| {

@@ -179,6 +179,19 @@ impl Pairing {
         self.sent_bytes > 0
     }
 
+    /// Whether it holds a success that a further gap would drop.
+    pub fn may_lose_success(&self) -> bool {
+        self.doubt.as_ref().is_some_and(|doubt| {
+            (self.pipelines || doubt.awaits_stray)
+                && doubt.ledger.as_ref().is_some_and(|it| it.has_successes())
+        })
+    }
+
+    /// Whether credentials have been judged in the present doubt.
+    pub fn has_had_try(&self) -> bool {
+        self.doubt.as_ref().is_some_and(|doubt| doubt.ledger.is_some())
+    }
+
     pub fn is_in_doubt(&self) -> bool {
         self.doubt.is_some()
     }

@@ -102,6 +102,8 @@ pub struct Player {
     pub max_segment: Option<usize>,
     pub thins: bool,
     pub reloads: bool,
+    /// Whether the client may be accused of an anomaly.
+    pub is_proven: bool,
     pub rng: Rng,
     pub tap: Tap,
 }
@@ -112,6 +114,7 @@ impl Player {
             max_segment: None,
             thins: false,
             reloads: false,
+            is_proven: false,
             rng: Rng::with_seed(0),
             tap: Tap::new(),
         }
@@ -120,7 +123,7 @@ impl Player {
     pub fn varied(seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed);
         let max_segment = [None, Some(1), Some(7), Some(200), Some(1500)][seed as usize % 5];
-        Self { max_segment, thins: rng.u8(..4) > 0, reloads: rng.bool(), rng, tap: Tap::new() }
+        Self { max_segment, thins: rng.u8(..4) > 0, reloads: rng.bool(), rng, ..Self::plain() }
     }
 
     /// Gives each finding with the index of the step that completed it.
@@ -144,7 +147,8 @@ impl Player {
                 direction: Direction::Either,
             }];
         }
-        let (mut found, mut context) = (Vec::new(), Context::default());
+        let (mut found, mut context) =
+            (Vec::new(), Context { is_proven: self.is_proven, ..Context::default() });
         for (index, step) in script.iter().enumerate() {
             let emit = &mut |finding: Finding| found.push((index, describe(finding)));
             match *step {
@@ -222,12 +226,15 @@ pub fn names(found: &[(usize, String)]) -> Vec<&str> {
     found.iter().map(|(_, name)| name.as_str()).collect()
 }
 
-/// Whether each login is the expected one, though thinning may cut its user short where a segment starts
-/// within a long header.
+/// Whether each login is the expected one. Where a segment starts within a long header, thinning may cut a user
+/// short, but then there is an anomaly.
 pub fn are_same_logins(found: &[(usize, String)], expected: &[String]) -> bool {
-    let is_same =
-        |(found, expected): (&str, &String)| found.len() >= 2 && expected.starts_with(found);
-    found.len() == expected.len() && names(found).into_iter().zip(expected).all(is_same)
+    let (anomalies, logins): (Vec<_>, Vec<_>) =
+        names(found).into_iter().partition(|&it| it == "stream_anomaly");
+    let pairs = || logins.iter().zip(expected);
+    logins.len() == expected.len()
+        && pairs().all(|(found, expected)| expected.starts_with(found))
+        && (logins == expected || !anomalies.is_empty())
 }
 
 /// Checks a refusal of a user that is longer than several segments.
@@ -235,6 +242,7 @@ pub fn are_same_logins(found: &[(usize, String)], expected: &[String]) -> bool {
 pub fn check_long_user(script: &[Step], user: &str) {
     let (readers, expected) = (readers(&[]), [format!("-{user}")]);
     for mut player in (0..40).map(Player::varied) {
+        player.is_proven = true;
         let found = player.play(&readers, 80, script);
         assert!(are_same_logins(&found, &expected), "{found:?}");
         assert!(player.thins && player.max_segment > Some(256) || names(&found) == expected);

@@ -148,7 +148,7 @@ fn every_login_is_found_however_it_is_split_thinned_and_saved() {
     let readers = readers(&[]);
     for seed in 0..3000 {
         let (script, logins) = connection(seed);
-        let mut player = Player::varied(seed);
+        let mut player = Player { is_proven: true, ..Player::varied(seed) };
         player.reloads &= seed % 7 == 0;
         let found = player.play(&readers, 80, &script);
         assert!(are_same_logins(&found, &logins), "seed {seed}: {found:?}, not {logins:?}");
@@ -177,7 +177,7 @@ fn bytes_from_different_thinnings_can_be_mixed() {
                 .map(|(a, b)| if rng.bool() { a } else { b })
                 .collect();
         }
-        let found = Player::plain().play(&readers, 80, &script);
+        let found = Player { is_proven: true, ..Player::plain() }.play(&readers, 80, &script);
         assert!(are_same_logins(&found, &logins), "seed {seed}: {found:?}, not {logins:?}");
     }
 }
