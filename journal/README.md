@@ -59,6 +59,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [500 taps](many-taps.md)
 - [One law for shedding](shedding-law.md)
 - [Thinning with no memory, which the reference applies too](thinning-with-no-memory.md)
+- [No omitted byte is guessed at](omitted-bytes.md)
 - [A tunnel's fragments, with no guess](tunnels-fragments-with-no-guess.md)
 - [Standbys cut in time, and subtract one edge](cutting-in-time.md)
 - [A pipe is a file, and files wait for the present](a-pipe-is-a-file.md)
