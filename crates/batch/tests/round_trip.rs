@@ -260,6 +260,7 @@ proptest! {
             }
             for (packet, _) in frames.iter_mut().filter_map(|frame| frame.packet.as_mut()) {
                 (packet.is_thinned, packet.seen_bytes) = (false, None);
+                packet.wrapper = Default::default();
                 if packet.proto == proto::TCP && packet.len > 0 {
                     packet.fingerprint = Default::default();
                 }
