@@ -489,7 +489,7 @@ fn an_honest_session_keeps_its_verdicts_on_any_servers_port_and_raises_no_anomal
         let (script, segment_bytes) = (honest(rng), [1220, 1380, 1448, 1460, 8948][rng.usize(..5)]);
         let ports = [40_000, [7777, 443, 8443][rng.usize(..3)]];
         let talk = closed(played(&script, |_| segment_bytes));
-        let [thinned, whole] = thinned_and_whole(&talk, ports, seed % 3 > 0);
+        let [thinned, whole] = thinned_and_whole(&talk, ports, !seed.is_multiple_of(3));
         assert!(!whole.is_empty() && !whole.contains(&OMITTED.into()), "seed {seed}: {whole:?}");
         (thinned != whole).then(|| format!("seed {seed} on {ports:?}: {thinned:?}, not {whole:?}"))
     };
