@@ -214,6 +214,8 @@ fn save_flow(flow: &Flow, connections: &Connections, now: Time, out: &mut Vec<u8
     if let Some(unopened) = connections.unopened(flow) {
         out.push(UNOPENED);
         out.extend_from_slice(&unopened.save());
+    } else if let Some(saved) = connections.packed(flow) {
+        out.extend_from_slice(saved);
     } else if let Some(connection) = connections.get(flow) {
         put(out, connection);
     } else {
@@ -301,6 +303,7 @@ impl<'a> Input<'a> {
             (saved, self.bytes) = rest.split_first_chunk().ok_or(LoadError::Damaged)?;
             connections.attach_unopened(&mut flow, Unopened::load(saved));
         } else if flow.has(bit::HAS_CONNECTION) {
+            let start = self.bytes;
             let connection = match self.version {
                 VERSION => self.value()?,
                 6 | 7 => crate::tcp::earlier_v6::load(self)?,
@@ -308,7 +311,13 @@ impl<'a> Input<'a> {
             };
             let connection =
                 Some(connection).filter(Connection::is_sound).ok_or(LoadError::Damaged)?;
-            connections.attach(&mut flow, connection);
+            match self.version {
+                VERSION => {
+                    let saved = &start[..start.len() - self.bytes.len()];
+                    connections.attach_loaded(&mut flow, connection, saved);
+                }
+                _ => connections.attach(&mut flow, connection),
+            }
         } else if flow.has(bit::HAS_SEQ) || flow.has(bit::READ_OUT) && self.version > 5 {
             flow.reading = self.number(4)? as u32;
         }

@@ -248,6 +248,7 @@ impl<'a> Turns<'a> {
     #[inline(never)]
     fn take(&mut self, flow: &mut Flow, arrival: &Arrival, mut step: Step) {
         let (ends, old) = (&self.burst.ends(arrival.series), *flow);
+        self.connections.unpack(&old);
         let may_be_copy = step.has(effect::STARTS)
             && old.may_be_copied_by(step.state, arrival.time, self.config.limits.linger);
         if may_be_copy {
@@ -289,6 +290,10 @@ impl<'a> Turns<'a> {
             }
             if !self.connections.later_waits.is_empty() {
                 self.set_later_timers(flow, ends, (arrival.stamp(), 0));
+            }
+            if step.has(effect::STARTS) & flow.has(bit::HAS_CONNECTION) & (ends.proto == proto::TCP)
+            {
+                self.connections.pack_if_lone(flow);
             }
         }
         if step.effects & effect::LIFE == effect::LINGERS
@@ -380,10 +385,10 @@ impl<'a> Turns<'a> {
         Life::new(self.config, case.state(), ends.proto, say).packet(case.input());
     }
 
-    #[inline(never)]
+    #[inline(always)]
     fn fire(&mut self, (found, series): (&mut Found, usize), (time, timer): &(Time, Timer)) {
         let &Timer { ref ends, sender, serial: flow_serial, purpose, cause } = timer;
-        let (config, key, moment) = (self.config, Ends(ends), Moment { time: *time, cause });
+        let (key, moment) = (Ends(ends), Moment { time: *time, cause });
         // A client does not escape its verdict by ending the flow.
         if !purpose.needs_flow() {
             let (endpoints, data) = (key.endpoints(sender), EventData::AnswerDue {});
@@ -396,8 +401,22 @@ impl<'a> Turns<'a> {
             });
         }
         let flow = found.flow(series);
+        if !purpose.is_of_stream() && purpose != Purpose::Linger {
+            return self.fire_at(flow, timer, *time);
+        }
+        let was_packed = self.connections.unpack(flow);
+        self.fire_at(flow, timer, *time);
+        if was_packed || purpose == Purpose::Handshake {
+            self.connections.pack_if_lone(flow);
+        }
+    }
+
+    #[inline(never)]
+    fn fire_at(&mut self, flow: &mut Flow, timer: &Timer, time: Time) {
+        let &Timer { ref ends, sender, serial: flow_serial, purpose, cause } = timer;
+        let (config, key, moment) = (self.config, Ends(ends), Moment { time, cause });
         // A flow that is forgotten at this very time still gets its timers.
-        let is_stale = flow.deadline < *time
+        let is_stale = flow.deadline < time
             || flow.serial != flow_serial
                 && !(purpose.is_of_stream() && self.connections.is_inherited(flow));
         if purpose.is_of_stream() && !is_stale {
@@ -405,7 +424,7 @@ impl<'a> Turns<'a> {
         }
         match purpose {
             Purpose::Wrapper => {
-                let is_vain = flow.deadline < *time || !wrapped::has_come_to_something(flow.state);
+                let is_vain = flow.deadline < time || !wrapped::has_come_to_something(flow.state);
                 let Some(wrapper) = self.timers.wrappers.pop_front().filter(|_| is_vain) else {
                     return;
                 };
@@ -429,7 +448,7 @@ impl<'a> Turns<'a> {
                 };
                 if let Some(Wait { purpose, delay }) = wait {
                     debug_assert!(delay >= config.longest_burst());
-                    let cause = self.ranking.restamp(cause, *time);
+                    let cause = self.ranking.restamp(cause, time);
                     self.timers.set(delay, Timer { purpose, cause, ..*timer });
                 }
                 return;
@@ -445,14 +464,14 @@ impl<'a> Turns<'a> {
                     let output = &mut Output { config, key, moment, emit };
                     self.connections.read_overtakers(flow, self.counts, output);
                 }
-                let cause = self.ranking.restamp(cause, *time);
+                let cause = self.ranking.restamp(cause, time);
                 return self.set_later_timers(flow, ends, (cause, SKEW));
             }
             Purpose::Copies => {
                 let output = &mut Output { config, key, moment, emit: self.emit };
                 return self.connections.await_no_copies(flow, self.counts, output);
             }
-            Purpose::Linger if flow.deadline == *time => return self.keep_connection(flow, *time),
+            Purpose::Linger if flow.deadline == time => return self.keep_connection(flow, time),
             Purpose::Linger | Purpose::Answer => return,
             Purpose::Attempt | Purpose::Probe => {}
         }
@@ -472,8 +491,8 @@ impl<'a> Turns<'a> {
         flow.deadline = select_unpredictable(effects & effect::LIFE != 0, closed, flow.deadline);
         flow.state = state;
         if effects & effect::RELEASES != 0 {
-            self.connections.bequeath(&old, flow, *time);
-            self.keep_connection(flow, *time);
+            self.connections.bequeath(&old, flow, time);
+            self.keep_connection(flow, time);
         }
     }
 

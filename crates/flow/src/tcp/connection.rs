@@ -335,6 +335,11 @@ impl Connection {
                 .is_none_or(|odd| odd.overtakers.is_none() && !odd.padding.has_rival())
     }
 
+    /// Not while it waits for its handshake, which is brief, nor if other flows' timers ask for it.
+    pub(super) fn may_be_packed(&self) -> bool {
+        self.overtakers().is_none() && !self.is_inherited
+    }
+
     /// The memory that it holds, beside its audience's.
     #[inline]
     pub(super) fn buffered_bytes(&self) -> usize {

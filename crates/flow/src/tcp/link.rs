@@ -533,10 +533,14 @@ impl Connections {
 
     /// See [`Flows::change_config`](crate::Flows::change_config).
     pub fn change_readers(&mut self, flow: &mut Flow, ends: Ends, readers: &Readers) {
+        let was_packed = self.unpack(flow);
         // Until it is opened, a connection's port is 0.
         let has_none = self.unopened(flow).is_some() && !readers.has_patterns(0);
         if !has_none && self.get_mut(flow).is_some_and(|it| it.audience.drop_unwanted(readers)) {
             self.change(flow, |flow| has_port(flow, ends, readers), |_, _| {});
+        }
+        if was_packed {
+            self.pack_if_lone(flow);
         }
     }
 

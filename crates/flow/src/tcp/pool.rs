@@ -7,13 +7,16 @@ use seine_model::{prefetch, prefetch_whole};
 use seine_protocols::{Context, PasswordKey};
 
 use super::{Connection, Unopened, Wait};
-use crate::flow::{Flow, bit};
+use crate::flow::{Flow, bit, of};
 use crate::key::Side;
 use crate::output::{Output, has_only_replies};
 
 /// Counting what readers hold takes time in proportion to it, so from this size on it is done once
 /// a second, and not for each packet.
 const LARGE_READER_BYTES: u32 = 2048;
+
+/// A larger connection is not packed, or each of its timers would copy much.
+const MAX_PACKED_BYTES: usize = 1024;
 
 /// How many loads lie between a flow and the state of its readers.
 pub const PREFETCH_DEPTH: u8 = 4;
@@ -70,6 +73,8 @@ enum Slot {
     Free,
     Unopened(Unopened),
     Whole(Box<Metered>),
+    /// In its saved form. See [`Connections::pack_if_lone`].
+    Packed(Box<[u8]>),
 }
 
 const _: () = assert!(size_of::<Slot>() == 32);
@@ -77,22 +82,39 @@ const _: () = assert!(size_of::<Slot>() == 32);
 impl Slot {
     #[inline(always)]
     fn bytes(&self) -> usize {
-        if let Self::Whole(connection) = self { connection.bytes() } else { 0 }
+        match self {
+            Self::Whole(connection) => connection.bytes(),
+            Self::Packed(saved) => saved.len().next_multiple_of(16),
+            _ => 0,
+        }
     }
 
     #[inline(always)]
     fn whole(&mut self, flow: &Flow, held_bytes: &mut usize) -> Option<&mut Metered> {
-        if let Self::Unopened(unopened) = self {
-            *self = Self::opened(unopened, flow);
-            *held_bytes += self.bytes();
+        if !matches!(self, Self::Whole(_)) {
+            self.make_whole(flow, held_bytes);
         }
         if let Self::Whole(connection) = self { Some(connection) } else { None }
     }
 
     #[inline(never)]
-    fn opened(unopened: &Unopened, flow: &Flow) -> Self {
-        Self::Whole(Box::new(Metered::new(unopened.connection(flow))))
+    fn make_whole(&mut self, flow: &Flow, held_bytes: &mut usize) {
+        let connection = match self {
+            Self::Unopened(unopened) => unopened.connection(flow),
+            Self::Packed(saved) => postcard::from_bytes(saved).expect("it has saved or loaded it"),
+            _ => return,
+        };
+        *held_bytes -= self.bytes();
+        *self = Self::Whole(Box::new(Metered::new(connection)));
+        *held_bytes += self.bytes();
     }
+}
+
+/// Whether all that a flow has shown could be one forged segment.
+#[inline(always)]
+pub fn is_lone(flow: &Flow) -> bool {
+    let both = of(Side::Low, bit::SENT) | of(Side::High, bit::SENT);
+    flow.has_no_handshake() & (flow.state & both != both)
 }
 
 pub struct Connections {
@@ -197,7 +219,7 @@ impl Connections {
         slot.whole(flow, &mut self.held_bytes).map(DerefMut::deref_mut)
     }
 
-    /// It gives none that is [unopened](Self::unopened), unless [`Self::make_whole`] has been called.
+    /// It gives none that is [unopened](Self::unopened) or packed, unless [`Self::make_whole`] has been called.
     #[inline]
     pub fn get(&self, flow: &Flow) -> Option<&Connection> {
         match &self.slots[flow.connection()? as usize] {
@@ -209,6 +231,48 @@ impl Connections {
     #[inline(always)]
     pub fn make_whole(&mut self, flow: &Flow) {
         self.get_mut(flow);
+    }
+
+    /// Anyone can forge a lone segment with data, and its readers then wait for as long as its flow. They do so
+    /// in a fifth of the room.
+    #[inline(never)]
+    pub fn pack_if_lone(&mut self, flow: &Flow) {
+        let Some(index) = flow.connection().filter(|_| is_lone(flow)) else { return };
+        let slot = &mut self.slots[index as usize];
+        if let Slot::Whole(whole) = slot
+            && whole.may_be_packed()
+            && let Ok(saved) = postcard::to_slice(&whole.connection, &mut [0; MAX_PACKED_BYTES])
+        {
+            self.held_bytes -= slot.bytes();
+            *slot = Slot::Packed(saved[..].into());
+            self.held_bytes += slot.bytes();
+        }
+    }
+
+    /// Says whether it was packed.
+    #[inline(always)]
+    pub fn unpack(&mut self, flow: &Flow) -> bool {
+        let is_packed = flow.has_no_handshake() && self.packed(flow).is_some();
+        if is_packed {
+            self.make_whole(flow);
+        }
+        is_packed
+    }
+
+    #[inline(always)]
+    pub fn packed(&self, flow: &Flow) -> Option<&[u8]> {
+        match &self.slots[flow.connection()? as usize] {
+            Slot::Packed(saved) => Some(saved),
+            _ => None,
+        }
+    }
+
+    /// Takes a connection that has just been read from these bytes.
+    pub fn attach_loaded(&mut self, flow: &mut Flow, connection: Connection, saved: &[u8]) {
+        match is_lone(flow) && connection.may_be_packed() && saved.len() <= MAX_PACKED_BYTES {
+            true => self.fill_slot(flow, Slot::Packed(saved.into())),
+            false => self.attach(flow, connection),
+        }
     }
 
     #[inline(always)]
@@ -288,8 +352,8 @@ impl Connections {
     pub fn take_over(&mut self, old: &mut Self, flow: &mut Flow) {
         match flow.connection().map(|index| std::mem::take(&mut old.slots[index as usize])) {
             Some(Slot::Whole(whole)) => self.attach(flow, whole.connection),
-            Some(Slot::Unopened(unopened)) => self.attach_unopened(flow, unopened),
-            _ => {}
+            Some(Slot::Free) | None => {}
+            Some(small) => self.fill_slot(flow, small),
         }
     }
 

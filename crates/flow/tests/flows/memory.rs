@@ -204,3 +204,22 @@ fn padding_gives_a_stream_to_no_reader_that_does_not_know_what_follows() {
     };
     assert!(memory_after(&"\n".repeat(1460)) < memory_after("GET / HTTP/1.1\r\n"));
 }
+
+#[test]
+fn a_lone_forged_segment_takes_little_room_and_is_still_read_on_from() {
+    let config = config(&[LoginFailed]);
+    let (mut talk, mut flows) = (Talk::tcp(21), Flows::new(1));
+    talk.say(UP, "USER ann\r\nPASS x\r\n");
+    (0..10_000).for_each(|client| replay(&mut flows, &config, &talk, client, 0));
+    let forged = talk.trace.len();
+    talk.trace.iter().for_each(|sent| flows.packet(&config, &sent.packet(), &mut |_| {}));
+    flows.advance(&config, 8 * SECOND, &mut |_| {});
+    for flows in [&flows, &reloaded(&flows)] {
+        assert!(flows.memory_bytes() <= 250 * 10_000, "{}", flows.memory_bytes());
+    }
+    let mut users = Vec::new();
+    for sent in &talk.at(9000).say(DOWN, "331 go on\r\n530 no\r\n").trace[forged..] {
+        flows.packet(&config, &sent.packet(), &mut |event| users.push(Seen::of(event).text));
+    }
+    assert_eq!(users, [b"ann"]);
+}
