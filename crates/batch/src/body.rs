@@ -165,14 +165,15 @@ pub(crate) struct StoredPayload {
     at: usize,
 }
 
-/// Gives a body with a stand-in for the payload, and checks and passes over the real one.
+/// Fills a default body, with a stand-in for the payload, and checks and passes over the real one.
 #[inline(always)]
 pub(crate) fn read(
     fields: &mut Fields,
     version: u8,
     (protocol, flags, is_fragment): (u8, u8, bool),
-) -> Option<(Body<'static>, StoredPayload)> {
-    let mut body = Body { is_thinned: true, ..Body::default() };
+    body: &mut Body,
+) -> Option<StoredPayload> {
+    body.is_thinned = true;
     if protocol == proto::TCP {
         body.seq = u32::from_le_bytes(fields.array()?);
     }
@@ -182,7 +183,7 @@ pub(crate) fn read(
     body.payload = ALL_FILLER.get(..captured as usize).unwrap_or_default();
     let is_bare = (captured, shape) == (0, BARE);
     if is_bare || has_header(protocol, is_fragment, body.len) && version > 1 {
-        read_header(fields, flags, &mut body)?;
+        read_header(fields, flags, body)?;
     } else if has_header(protocol, is_fragment, body.len) || protocol == proto::TCP {
         body.tcp_header = TcpHeader::Unkept;
     }
@@ -195,7 +196,7 @@ pub(crate) fn read(
     }
     // A fragment of UDP has no header to say that it was spared.
     body.is_thinned &= !is_fragment || kept < captured as usize;
-    (end..=MAX_CAPTURED_BYTES).contains(&(captured as usize)).then_some((body, payload))
+    (end..=MAX_CAPTURED_BYTES).contains(&(captured as usize)).then_some(payload)
 }
 
 /// What is skipped before it, its length, and the bytes that fill that.

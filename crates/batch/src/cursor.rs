@@ -215,11 +215,10 @@ fn read_record(
         read_extras(fields, packet)?;
     }
     if has_body {
-        let (seq, len, ttl, tcp_header, birthmark, route, payload, is_thinned);
-        (
-            Body { seq, len, ttl, tcp_header, birthmark, route, payload, is_thinned },
-            record.payload,
-        ) = body::read(fields, version, (packet.proto, packet.flags, packet.fragment.is_some()))?;
+        let (mut body, shape) =
+            (Body::default(), (packet.proto, packet.flags, packet.fragment.is_some()));
+        record.payload = body::read(fields, version, shape, &mut body)?;
+        let Body { seq, len, ttl, tcp_header, birthmark, route, payload, is_thinned } = body;
         *packet =
             Packet { seq, len, ttl, tcp_header, birthmark, route, payload, is_thinned, ..*packet };
     }

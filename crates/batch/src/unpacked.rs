@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use seine_model::{
-    Arrival, Bodies, Body, Burst, Endpoints, Fingerprint, Narrow, Packet, Series, Time, Wide, mark,
+    Arrival, Bodies, Body, Burst, Fingerprint, Narrow, Numbers, Packet, Series, Time, Wide, mark,
 };
 
 use crate::body::{self, StoredPayload};
@@ -42,8 +42,12 @@ pub struct StoredBodies {
 }
 
 impl Bodies for StoredBodies {
-    fn sketch(&self, arrival: &Arrival, ends: &Endpoints) -> Packet<'_> {
-        arrival.packet(ends, &self.bodies[arrival.detail as usize].0)
+    fn body(&self, arrival: &Arrival) -> Body<'_> {
+        self.bodies[arrival.detail as usize].0
+    }
+
+    fn numbers(&self, arrival: &Arrival) -> Option<Numbers> {
+        Numbers::of(arrival, &self.bodies[arrival.detail as usize].0)
     }
 
     fn complete<'a>(
@@ -200,13 +204,14 @@ impl Unpacked {
         find_tuple(&mut fields, &mut place.tuple_at, kind)?;
         let (mut detail, mut marks, proto) = (form.detail, form.marks, form.proto());
         if kind & kind::BODY != 0 {
-            let (body, payload) =
-                body::read(&mut fields, cursor.version, (proto, marks as u8, false))?;
+            // It is read in its place, since a copy would wait for each of its small writes.
+            detail = self.bodies.add(Body::default(), StoredPayload::default());
+            let (body, payload, _) = self.bodies.bodies.last_mut()?;
+            *payload = body::read(&mut fields, cursor.version, (proto, marks as u8, false), body)?;
             marks = marks & !mark::DATA
                 | (u16::from(body.len > 0) * mark::DATA)
                 | mark::BODY
                 | mark::TELLING;
-            detail = self.bodies.add(body, payload);
         }
         let has_one = Fingerprint::is_of(proto, marks as u8);
         let fingerprint =

@@ -86,7 +86,7 @@ fn unpack(slice: &[u8], span: u64) -> Result<(Vec<Frame>, Sum), SliceError> {
             let mut packet =
                 arrival.packet(&ends, &Body { len: arrival.detail, ..Body::default() });
             if arrival.has(mark::BODY) {
-                packet = bodies.sketch(arrival, &ends);
+                packet = arrival.sketch(&ends, bodies);
                 bodies.complete(arrival, &mut packet, &mut scratch);
             }
             let payload = packet.payload.to_vec();

@@ -25,7 +25,7 @@ pub fn reassemble(
         let arrival = burst.arrivals[at as usize];
         let ends = Ends(&burst.ends(arrival.series))
             .endpoints(Side::high_if(arrival.has(mark::FROM_HIGH)));
-        let mut packet = Packet { fragment: Some(fragment), ..bodies.sketch(&arrival, &ends) };
+        let mut packet = Packet { fragment: Some(fragment), ..arrival.sketch(&ends, bodies) };
         bodies.complete(&arrival, &mut packet, scratch);
         thinner.thin(config.readers(), &mut packet);
         burst.arrivals[at as usize].marks = 0;

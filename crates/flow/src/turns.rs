@@ -184,7 +184,7 @@ impl<'a> Turns<'a> {
         let digest = if arrival.has(REASSEMBLED) {
             readers.digest_of_datagram(&self.datagram(arrival), key)
         } else if arrival.has(mark::BODY) {
-            let mut packet = self.bodies.sketch(arrival, ends);
+            let mut packet = arrival.sketch(ends, self.bodies);
             self.bodies.complete(arrival, &mut packet, self.scratch);
             readers.digest_of_datagram(&packet, key)
         } else {
@@ -362,7 +362,7 @@ impl<'a> Turns<'a> {
         let len = match self.config.lengths {
             false => 0,
             true if arrival.has(REASSEMBLED) => self.datagram(arrival).len,
-            true if arrival.has(mark::BODY) => self.bodies.sketch(arrival, ends).len,
+            true if arrival.has(mark::BODY) => arrival.sketch(ends, self.bodies).len,
             true => arrival.detail,
         };
         let say = |client, mut data: EventData<'static>, is_new| {
@@ -522,7 +522,7 @@ impl<'a> Turns<'a> {
             & step.has(effects)
             & config.takes_short_paths;
         let numbers = || {
-            let tunnel = || config.tunnel_of(&bodies.sketch(arrival, ends));
+            let tunnel = || config.tunnel_of(&arrival.sketch(ends, bodies));
             let numbers = bodies.numbers(arrival)?;
             Some(Numbers { is_direct: numbers.is_direct || tunnel() == Tunnel::NONE, ..numbers })
         };
@@ -547,7 +547,7 @@ impl<'a> Turns<'a> {
         let is_whole = arrival.has(REASSEMBLED);
         let mut packet = match is_whole {
             true => self.datagram(arrival),
-            false if arrival.has(mark::BODY) => bodies.sketch(arrival, &key.endpoints(sender)),
+            false if arrival.has(mark::BODY) => arrival.sketch(&key.endpoints(sender), bodies),
             false => arrival.packet(&key.endpoints(sender), &Body::default()),
         };
         let (readers, thinner) = (config.readers(), &mut *self.thinner);

@@ -100,7 +100,8 @@ pub struct Numbers {
 impl Numbers {
     /// Those of a TCP segment, unless it has data, or an earlier journal has not kept them.
     #[inline(always)]
-    pub fn of(packet: &Packet) -> Option<Self> {
+    pub fn of(arrival: &Arrival, body: &Body) -> Option<Self> {
+        let packet = arrival.packet(&Endpoints::default(), body);
         (packet.len == 0 && packet.tcp_header != TcpHeader::Unkept).then(|| Self {
             seq: packet.seq,
             ack: packet.ack().unwrap_or(0),
@@ -113,13 +114,12 @@ impl Numbers {
 
 /// The bodies of a burst's arrivals.
 pub trait Bodies {
-    /// An arrival's packet, with a stand-in for its payload that is no longer than the real one. The client of
-    /// `ends` is its sender.
-    fn sketch(&self, arrival: &Arrival, ends: &Endpoints) -> Packet<'_>;
+    /// An arrival's, with a stand-in for its payload that is no longer than the real one.
+    fn body(&self, arrival: &Arrival) -> Body<'_>;
 
-    /// As [`Numbers::of`] its sketch.
+    /// As [`Numbers::of`] that.
     fn numbers(&self, arrival: &Arrival) -> Option<Numbers> {
-        Numbers::of(&self.sketch(arrival, &Endpoints::default()))
+        Numbers::of(arrival, &self.body(arrival))
     }
 
     /// Puts the real payload in the place of the stand-in. It is asked for only if it may matter.
@@ -128,8 +128,8 @@ pub trait Bodies {
 
 /// That of a burst of one.
 impl Bodies for Body<'_> {
-    fn sketch(&self, arrival: &Arrival, ends: &Endpoints) -> Packet<'_> {
-        arrival.packet(ends, self)
+    fn body(&self, _: &Arrival) -> Body<'_> {
+        *self
     }
 }
 
@@ -171,6 +171,12 @@ impl Arrival {
     #[inline(always)]
     pub fn stamp(&self) -> Stamp {
         Stamp { time: self.time, source: self.source, tie: self.tie }
+    }
+
+    /// Its packet, with the stand-in for its payload. The client of `ends` is its sender.
+    #[inline(always)]
+    pub fn sketch<'a>(&self, ends: &Endpoints, bodies: &'a dyn Bodies) -> Packet<'a> {
+        self.packet(ends, &bodies.body(self))
     }
 
     /// Its packet. The client of `ends` is its sender.

@@ -4,7 +4,7 @@ use std::ops::Range;
 use seine_capture::{
     Digests, Frame, Frames, LastSecond, Offered, Part, Refusal, Source, offer_bursts,
 };
-use seine_model::{Arrival, Bodies, Burst, Endpoints, Packet, SECOND, Time};
+use seine_model::{Arrival, Bodies, Body, Burst, SECOND, Time};
 
 use super::ahead::Ahead;
 use super::numbering::{Numbering, Position};
@@ -50,12 +50,9 @@ pub(super) struct Tap {
 pub(super) struct Taps<'a>(pub &'a [Tap]);
 
 impl Bodies for Taps<'_> {
-    fn sketch(&self, arrival: &Arrival, ends: &Endpoints) -> Packet<'_> {
+    fn body(&self, arrival: &Arrival) -> Body<'_> {
         let Tap { frames, ahead, .. } = &self.0[usize::from(arrival.source)];
-        arrival.packet(
-            ends,
-            &ahead.body(arrival, frames.as_ref().map_or(&[], |frames| frames.buffer())),
-        )
+        ahead.body(arrival, frames.as_ref().map_or(&[], |frames| frames.buffer()))
     }
 }
 

@@ -162,8 +162,8 @@ pub fn in_longest_bursts(config: &Config, mut trace: &[Sent], end: Time) -> Vec<
 struct Numbered<'a>(&'a [Sent]);
 
 impl Bodies for Numbered<'_> {
-    fn sketch(&self, arrival: &Arrival, ends: &Endpoints) -> Packet<'_> {
-        arrival.packet(ends, &Body::of(&self.0[arrival.detail as usize].packet()))
+    fn body(&self, arrival: &Arrival) -> Body<'_> {
+        Body::of(&self.0[arrival.detail as usize].packet())
     }
 }
 

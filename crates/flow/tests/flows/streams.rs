@@ -224,8 +224,8 @@ fn a_new_pattern_searches_an_http_body_that_was_passed_over() {
 struct Lazy<'a>(Body<'a>, std::cell::Cell<Option<&'a [u8]>>);
 
 impl Bodies for Lazy<'_> {
-    fn sketch(&self, arrival: &Arrival, ends: &Endpoints) -> Packet<'_> {
-        arrival.packet(ends, &self.0)
+    fn body(&self, _: &Arrival) -> Body<'_> {
+        self.0
     }
 
     fn complete<'a>(&'a self, _: &Arrival, sketch: &mut Packet<'a>, _: &'a mut Vec<u8>) {
