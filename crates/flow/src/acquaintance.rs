@@ -28,7 +28,7 @@ pub fn note(memories: &mut Memories, ends: &Endpoints, now: Time, limits: &Limit
     }
     // The service's next use may be almost `contact` later, and is then not reported.
     let life = limits.contact + limits.linger;
-    let known = memories.find_or_add(name(memories, ends), now, Some(FRESH), life);
+    let known = memories.find_or_add_unpacked(name(memories, ends), now, Some(FRESH), life);
     // Each open port that a scanner finds must not pay for further misses.
     if let Some(mut known) = known.filter(|known| known.state() == FRESH) {
         known.set(FRESH, life);
@@ -38,7 +38,7 @@ pub fn note(memories: &mut Memories, ends: &Endpoints, now: Time, limits: &Limit
 /// Takes a miss.
 #[inline(always)]
 pub fn excuses(memories: &mut Memories, ends: &Endpoints, now: Time) -> bool {
-    let known = memories.find_or_add(name(memories, ends), now, None, 0);
+    let known = memories.find_or_add_unpacked(name(memories, ends), now, None, 0);
     let unspent = known.filter(|known| known.state() > SPENT);
     unspent.map(|mut known| known.set(known.state() - 1, known.left())).is_some()
 }

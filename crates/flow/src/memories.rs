@@ -209,10 +209,23 @@ impl Memories {
         state: Option<u8>,
         life: Time,
     ) -> Option<Known<'_>> {
-        let (now, hash) = (self.clock(now), self.hash(name));
         if !self.packed.rows.is_empty() {
+            let now = self.clock(now);
             self.unpack(name, now);
         }
+        self.find_or_add_unpacked(name, now, state, life)
+    }
+
+    /// The same for a name that never has the state of a miss, and so is never packed.
+    #[inline(always)]
+    pub fn find_or_add_unpacked(
+        &mut self,
+        name: Name,
+        now: Time,
+        state: Option<u8>,
+        life: Time,
+    ) -> Option<Known<'_>> {
+        let (now, hash) = (self.clock(now), self.hash(name));
         let place = match self.table.find(hash, |entry| is_named(entry, name)) {
             Some(place) if self.table.at(place).deadline() > now => {
                 return Some(Known {
@@ -223,8 +236,10 @@ impl Memories {
             }
             Some(place) => place,
             None => {
-                let entry = state.map(|_| Entry { name: name.0, rest: name.1 })?;
-                self.table.add(hash, entry, &mut EntryReaper { seed: &self.seed, now })
+                let mut entry = Entry { name: name.0, rest: name.1 };
+                entry.write(state?, now + life / MS);
+                self.table.add(hash, entry, &mut EntryReaper { seed: &self.seed, now });
+                return None;
             }
         };
         Known { entry: self.table.at(place), now, has_layers: &mut self.has_layers }
