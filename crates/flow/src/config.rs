@@ -32,6 +32,8 @@ pub struct Config {
     /// A lasting flow renews its service whenever its age passes a multiple of 2 to this power.
     pub(crate) renewal_bits: u32,
     pub(crate) limits: Limits,
+    /// By [`LIFE`](crate::life::effect::LIFE).
+    pub(crate) lives: [Time; 4],
     pub(crate) steps: Steps,
     /// Whether connections may stay [unopened](crate::tcp::Unopened). Tests turn it off, to compare.
     pub takes_short_paths: bool,
@@ -53,6 +55,7 @@ impl Config {
             delays_contacts: needs.scores,
             renewal_bits: needs.limits.contact.max(1).ilog2() + 1,
             limits: needs.limits,
+            lives: [0, needs.limits.linger, needs.limits.other_idle, needs.limits.tcp_idle],
             steps: Steps::default(),
             subscribers: None,
             mirrors: Vec::new(),

@@ -263,6 +263,7 @@ impl Flows {
             emit,
             keep_in_use,
             is_copy,
+            replies: 0,
         }
         .take_all(plan);
         plan.end(self);

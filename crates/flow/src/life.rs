@@ -49,6 +49,8 @@ pub mod effect {
     /// Its readers get the packet's body, and are told of a FIN or a RST.
     pub const READS: u16 = 1 << 6;
     pub const ENDS: u16 = 1 << 7;
+    /// It counts towards a contact, unless it is a copy.
+    pub const COUNTS: u16 = 1 << 8;
     /// It has raised an event.
     pub const SPEAKS: u16 = 1 << 9;
     /// It ends a flow that has a connection.
@@ -89,6 +91,15 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
 
     #[inline(always)]
     pub fn packet(&mut self, packet: Input) {
+        let counted = contact::counts_packets(self.flow.state);
+        self.follow(packet);
+        let counts = contact::counts_packets(self.flow.state)
+            | counted & (self.effects & effect::REPLIES == 0);
+        self.effects |= u16::from(counts) * effect::COUNTS;
+    }
+
+    #[inline(always)]
+    fn follow(&mut self, packet: Input) {
         let segment = (packet.proto == proto::TCP).then(|| Segment::of(packet.flags));
         let Input { sender, flags, .. } = packet;
         // Of a flow that has been forgotten, only its connection is left.

@@ -167,13 +167,14 @@ impl Memories {
             [u64::from(ends.zone) << 32 | ports, ends.proto.into()],
         ];
         let (keys, _) = self.keys.as_chunks::<2>();
-        let [first, second] = [0, 1].map(|half| {
+        let half = |half: usize| {
             let sum = words.iter().zip(&keys[half..]).fold(0u128, |sum, ([a, b], [j, k])| {
                 sum.wrapping_add(u128::from(a.wrapping_add(*j)) * u128::from(b.wrapping_add(*k)))
             });
-            let [low, high] = keys[4 + half].map(u128::from);
+            let (low, high) = (u128::from(keys[4 + half][0]), u128::from(keys[4 + half][1]));
             (sum.wrapping_mul(high << 64 | low | 1) >> (128 - 44)) as u64
-        });
+        };
+        let (first, second) = (half(0), half(1));
         Name(first << 20 | second >> NAME_BITS, second & NAME_MASK)
     }
 

@@ -1,4 +1,4 @@
-//! Sorts numbers that come in a few ascending runs, one for each source. Sources interleave at random, so
+//! Sorts distinct numbers that come in a few ascending runs, one for each source. Sources interleave at random, so
 //! no branch depends on a comparison between runs.
 
 use std::hint::select_unpredictable;
@@ -34,23 +34,25 @@ impl Merger {
 
 /// Each step waits for the one before, so it works from both ends at once.
 #[inline(always)]
-fn merge(left: &[u64], right: &[u64], out: &mut [u64]) {
-    let least = |run: &[u64], at: usize| *run.get(at).unwrap_or(&u64::MAX);
-    let most = |run: &[u64], end: usize| *run.get(end.wrapping_sub(1)).unwrap_or(&0);
-    let (mut starts, mut ends) = ((0, 0), (left.len(), right.len()));
-    let (low, high) = out.split_at_mut(out.len().div_ceil(2));
-    let mut next = || {
-        let (a, b) = (least(left, starts.0), least(right, starts.1));
-        starts = (starts.0 + usize::from(a <= b), starts.1 + usize::from(a > b));
-        select_unpredictable(a <= b, a, b)
-    };
-    let (paired, middle) = low.split_at_mut(high.len());
-    for (low, high) in paired.iter_mut().zip(high.iter_mut().rev()) {
-        let (a, b) = (most(left, ends.0), most(right, ends.1));
-        ends = (ends.0.wrapping_sub((a > b).into()), ends.1.wrapping_sub((a <= b).into()));
-        (*low, *high) = (next(), select_unpredictable(a > b, a, b));
+fn merge(mut left: &[u64], mut right: &[u64], mut out: &mut [u64]) {
+    while let steps @ 1.. = left.len().min(right.len()) {
+        let (low, rest) = out.split_at_mut(steps);
+        let high;
+        (out, high) = rest.split_at_mut(rest.len() - steps);
+        let (mut starts, mut ends) = ((0, 0), (left.len(), right.len()));
+        for (low, high) in low.iter_mut().zip(high.iter_mut().rev()) {
+            // SAFETY: it has taken fewer than `steps` from either end of either run.
+            let [a, b, c, d] = unsafe {
+                let (a, b) = (left.get_unchecked(starts.0), right.get_unchecked(starts.1));
+                [*a, *b, *left.get_unchecked(ends.0 - 1), *right.get_unchecked(ends.1 - 1)]
+            };
+            starts = (starts.0 + usize::from(a < b), starts.1 + 1 - usize::from(a < b));
+            ends = (ends.0 - usize::from(d < c), ends.1 + usize::from(d < c) - 1);
+            (*low, *high) = (select_unpredictable(a < b, a, b), select_unpredictable(d < c, c, d));
+        }
+        (left, right) = (&left[starts.0..ends.0], &right[starts.1..ends.1]);
     }
-    middle.iter_mut().for_each(|middle| *middle = next());
+    out.copy_from_slice(if left.is_empty() { right } else { left });
 }
 
 #[test]

@@ -6,7 +6,7 @@
 
 use std::hint::select_unpredictable;
 
-use seine_model::{Burst, EventKind, Narrow, Series, Time, Wide, mark, proto};
+use seine_model::{Arrival, Burst, EventKind, Narrow, Series, Time, Wide, mark, proto};
 
 use crate::Config;
 use crate::family::{FlowReaper, Searches};
@@ -26,9 +26,7 @@ const _: () = assert!(mark::SENDERS >> 8 == bit::SENT | bit::SENT << 1);
 pub struct Plan {
     /// The timers that fire, with their times. Their series follow those of the packets.
     pub due: Vec<(Time, Timer)>,
-    /// The arrivals that are taken one by one, in merge order.
-    pub turns: Vec<Turn>,
-    /// For each of those: how far into the burst it came, above its index.
+    /// The arrivals that are taken one by one, in merge order. Each is how far into the burst it came, above its index.
     picked: Vec<u64>,
     merger: Merger,
     /// By series.
@@ -45,17 +43,13 @@ pub struct Plan {
     read: Vec<u32>,
 }
 
-/// An arrival, with all that its step needs but the state of its flow. Whether a step is rare is known only
-/// at the end of a chain of loads, and each wrong guess waits for that chain.
-#[derive(Clone, Copy)]
-pub struct Turn {
-    flow: *mut Flow,
-    pub time: Time,
+/// An arrival that is taken by itself.
+pub struct Turn<'a> {
+    pub arrival: &'a Arrival,
+    /// That arrival's index.
+    pub at: u32,
     /// With no state.
     pub case: Case,
-    pub arrival: u32,
-    pub has_body: bool,
-    pub is_wrapped: bool,
     /// Whether it must move its flow on, beside being read.
     pub is_stirred: bool,
 }
@@ -66,22 +60,33 @@ pub struct Found<'a>(&'a [*mut Flow]);
 impl Found<'_> {
     #[inline(always)]
     pub fn flow(&mut self, series: usize) -> &mut Flow {
-        assert!(!self.0[series].is_null());
+        debug_assert!(!self.0[series].is_null(), "its timer needs no flow");
         // SAFETY: the pointer is to a record of a table that nothing else touches until the plan
         // ends. Series may share a flow, but this lends only one at a time.
         unsafe { &mut *self.0[series] }
-    }
-
-    #[inline(always)]
-    pub fn flow_of(&mut self, turn: &Turn) -> &mut Flow {
-        // SAFETY: as above.
-        unsafe { &mut *turn.flow }
     }
 }
 
 impl Plan {
     pub fn found(&self) -> Found<'_> {
         Found(&self.flows)
+    }
+
+    #[inline(always)]
+    pub fn turns<'a>(&'a self, burst: &'a Burst) -> impl Iterator<Item = Turn<'a>> {
+        let (arrivals, wanted) = (&burst.arrivals[..], &self.wanted[..]);
+        let series = &burst.series[..wanted.len()];
+        self.picked.iter().map(move |&picked| {
+            let arrival = &arrivals[picked as u32 as usize];
+            let own = arrival.series as usize;
+            let is_stirred = wanted[own] & mark::SENDERS != 0;
+            Turn {
+                arrival,
+                at: picked as u32,
+                case: Case::new(&series[own], arrival.marks),
+                is_stirred,
+            }
+        })
     }
 
     /// Finds or makes a flow for each series, and each due timer that needs one.
@@ -162,23 +167,6 @@ impl Plan {
         self.contacts.iter().for_each(|it| all.history.prefetch_entries(it.0, it.1));
         self.merger.sort(&mut self.picked);
         prefetch_connections(&self.read[..reads], 2);
-        self.turns.clear();
-        let (arrivals, series) = (&burst.arrivals[..], &burst.series[..]);
-        let (flows, wanted) = (&self.flows[..], &self.wanted[..]);
-        self.turns.extend(self.picked.iter().map(|&at| {
-            let at = at as u32;
-            let arrival = &arrivals[at as usize];
-            let own = arrival.series as usize;
-            Turn {
-                flow: flows[own],
-                time: arrival.time,
-                case: Case::new(&series[own], arrival.marks),
-                arrival: at,
-                has_body: arrival.has(mark::BODY),
-                is_wrapped: arrival.has(mark::WRAPPED),
-                is_stirred: wanted[own] & mark::SENDERS != 0,
-            }
-        }));
         (3..PREFETCH_DEPTH).for_each(|depth| prefetch_connections(&self.read[..reads], depth));
     }
 

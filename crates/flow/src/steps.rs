@@ -16,6 +16,16 @@ const PAIRS: usize = 1 << 11;
 /// The protocols that [`Life`] tells apart, after one for all others.
 const PROTOS: [u8; 6] = [0, proto::TCP, proto::UDP, proto::ICMP, proto::ICMPV6, proto::SCTP];
 
+/// By protocol, its place among those in a [`Case`].
+const NUMBERS: &[u32; 256] = &{
+    let (mut numbers, mut at) = ([0; 256], 0);
+    while at < PROTOS.len() {
+        numbers[PROTOS[at] as usize] = (at as u32) << Case::PROTO_AT;
+        at += 1;
+    }
+    numbers
+};
+
 /// A flow's state and an [`Input`], in one word.
 #[derive(Clone, Copy)]
 pub struct Case(u32);
@@ -29,14 +39,6 @@ impl Case {
     /// It has a sender, so it is never 0, as an unused entry's is.
     #[inline(always)]
     pub fn new(series: &Series, marks: u16) -> Self {
-        static NUMBERS: [u32; 256] = {
-            let (mut numbers, mut at) = ([0; 256], 0);
-            while at < PROTOS.len() {
-                numbers[PROTOS[at] as usize] = (at as u32) << Case::PROTO_AT;
-                at += 1;
-            }
-            numbers
-        };
         let tuple = NUMBERS[usize::from(series.proto)]
             | u32::from(series.port_order) << Self::PORT_ORDER_AT;
         Self(u32::from(marks & Self::MARKS) << Self::MARKS_AT | tuple)
@@ -55,6 +57,12 @@ impl Case {
     #[inline(always)]
     pub fn state(self) -> u16 {
         self.0 as u16
+    }
+
+    /// For one of the protocols that it tells apart.
+    #[inline(always)]
+    pub fn is_of(self, proto: u8) -> bool {
+        self.0 & 7 << Self::PROTO_AT == NUMBERS[usize::from(proto)]
     }
 
     #[inline(always)]

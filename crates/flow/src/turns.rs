@@ -14,7 +14,7 @@ use crate::fragments::REASSEMBLED;
 use crate::key::{Ends, Side};
 use crate::life::{Life, UNSETTLED, effect, take_back_close};
 use crate::output::{Output, Proof};
-use crate::plan::{Found, Plan};
+use crate::plan::{Found, Plan, Turn};
 use crate::seen_twice::HAS_DATA;
 use crate::steps::Case;
 use crate::tcp::Connections;
@@ -42,6 +42,8 @@ pub struct Turns<'a> {
     /// As [`History::keep_in_use`](crate::history::History::keep_in_use).
     pub keep_in_use: &'a mut dyn FnMut(&Endpoints, Time, bool),
     pub is_copy: &'a mut IsCopy<'a>,
+    /// The flows that have had their first reply so far.
+    pub replies: u64,
 }
 
 /// As [`seen_twice::is_copy`](crate::seen_twice::is_copy).
@@ -57,6 +59,22 @@ struct Step {
 }
 
 impl Step {
+    /// That of a flow which counts as having this state.
+    #[inline(always)]
+    fn of(config: &Config, flow: &Flow, turn: &Turn, state: u16) -> Self {
+        let case = turn.case.with(state);
+        let (state, effects) = config.step(case);
+        let step = Self { case, state, effects, deadline: flow.deadline };
+        let later = turn.arrival.time.saturating_add(step.life(config));
+        let moves = step.has(effect::LIFE) & turn.is_stirred;
+        Self { deadline: select_unpredictable(moves, later, step.deadline), ..step }
+    }
+
+    #[inline(always)]
+    fn life(self, config: &Config) -> Time {
+        config.lives[usize::from(self.effects & effect::LIFE)]
+    }
+
     #[inline(always)]
     fn has(self, effects: u16) -> bool {
         self.effects & effects != 0
@@ -103,70 +121,73 @@ impl<'a> Turns<'a> {
     #[inline(never)]
     pub fn take_all(&mut self, plan: &Plan) {
         let (burst, config, mut found) = (self.burst, self.config, plan.found());
-        let limits = &config.limits;
-        let lives = [0, limits.linger, limits.other_idle, limits.tcp_idle];
         let (mut due, mut replies) = (&plan.due[..], 0);
         let time_of = |due: &[(Time, Timer)]| due.first().map_or(Time::MAX, |due| due.0);
         let mut next_timer = time_of(due);
-        let wants_repeats = config.wants(EventKind::FlowRepeated);
-        for turn in &plan.turns {
-            while next_timer <= turn.time
+        let repeat_bits =
+            if config.wants(EventKind::FlowRepeated) { REPEAT_BITS } else { u32::MAX };
+        let age_bits = config.renewal_bits.min(repeat_bits);
+        for turn @ Turn { arrival, .. } in plan.turns(burst) {
+            while next_timer <= arrival.time
                 && let [timer, later @ ..] = due
             {
                 self.fire((&mut found, burst.series.len() - due.len()), timer);
                 (due, next_timer) = (later, time_of(later));
             }
-            let flow = found.flow_of(turn);
+            let flow = found.flow(arrival.series as usize);
             let known =
-                select_unpredictable(flow.deadline > turn.time, u16::MAX, bit::HAS_CONNECTION);
-            let mut case = turn.case.with(flow.state & known);
-            let ((mut state, mut effects), mut has_body) = (config.step(case), turn.has_body);
-            let is_counted = contact::counts_packets(state)
-                | contact::counts_packets(case.state()) & (effects & effect::REPLIES == 0);
-            if is_counted | has_body & (case.input().proto == proto::UDP)
-                && self.is_copy(&burst.arrivals[turn.arrival as usize], is_counted)
-            {
-                // It keeps its flow alive, but is not counted. A connection judges its segments itself.
-                let count = case.state() & bit::UNANSWERED;
-                case = turn.case.with(case.state() ^ count);
-                (state, effects) = config.step(case);
-                state |= count;
-                if case.input().proto == proto::UDP {
-                    (effects, has_body) = (effects & !effect::READS, false);
-                }
-            }
-            let life = effects & effect::LIFE;
-            let deadline = turn.time.saturating_add(lives[usize::from(life)]);
-            let deadline =
-                select_unpredictable((life != 0) & turn.is_stirred, deadline, flow.deadline);
-            replies += u64::from(effects & effect::REPLIES != 0);
-            if flow.ages_by(deadline, lives[usize::from(life)], config.renewal_bits)
-                & (life >= effect::IDLES)
-                & (effects & effect::STARTS == 0)
-            {
-                self.renew_service(flow, &burst.arrivals[turn.arrival as usize]);
-            }
-            if wants_repeats
-                && case.input().proto == proto::UDP
-                && effects & effect::STARTS == 0
-                && flow.ages_by(deadline, limits.other_idle, REPEAT_BITS)
-            {
-                self.repeat(flow, &burst.arrivals[turn.arrival as usize]);
-            }
-            if turn.is_wrapped {
-                self.take_wrapper(flow, turn.arrival, Step { case, state, effects, deadline });
-            }
-            if has_body | (effects & effect::RARE != 0) {
-                let arrival = &burst.arrivals[turn.arrival as usize];
-                self.take(flow, arrival, Step { case, state, effects, deadline });
+                select_unpredictable(flow.deadline > arrival.time, u16::MAX, bit::HAS_CONNECTION);
+            let step = Step::of(config, flow, &turn, flow.state & known);
+            let may_age = flow.ages_by(step.deadline, step.life(config), age_bits);
+            let marks = arrival.marks & (mark::BODY | mark::WRAPPED);
+            if may_age | (marks | step.effects & (effect::RARE | effect::COUNTS) != 0) {
+                self.take_turn(flow, &turn, step);
             } else {
-                (flow.state, flow.deadline) = (state, deadline);
+                (flow.state, flow.deadline) = (step.state, step.deadline);
+                replies += u64::from(step.has(effect::REPLIES));
             }
         }
         for (timer, series) in due.iter().zip(burst.series.len() - due.len()..) {
             self.fire((&mut found, series), timer);
         }
-        self.counts.one_way_flows = self.counts.one_way_flows.saturating_sub(replies);
+        let one_way = &mut self.counts.one_way_flows;
+        *one_way = one_way.saturating_sub(replies + self.replies);
+    }
+
+    /// Takes a packet that may do more than change a state and a deadline.
+    #[inline(never)]
+    fn take_turn(&mut self, flow: &mut Flow, turn: &Turn, mut step: Step) {
+        let (config, arrival, is_udp) = (self.config, turn.arrival, step.case.is_of(proto::UDP));
+        let mut has_body = arrival.has(mark::BODY);
+        if step.has(effect::COUNTS) | has_body & is_udp
+            && self.is_copy(arrival, step.has(effect::COUNTS))
+        {
+            // It keeps its flow alive, but is not counted. A connection judges its segments itself.
+            let count = step.case.state() & bit::UNANSWERED;
+            step = Step::of(config, flow, turn, step.case.state() ^ count);
+            step.state |= count;
+            if is_udp {
+                (step.effects, has_body) = (step.effects & !effect::READS, false);
+            }
+        }
+        self.replies += u64::from(step.has(effect::REPLIES));
+        let goes_on = !step.has(effect::STARTS) & (step.effects & effect::LIFE >= effect::IDLES);
+        if goes_on & flow.ages_by(step.deadline, step.life(config), config.renewal_bits) {
+            self.renew_service(flow, arrival);
+        }
+        if config.wants(EventKind::FlowRepeated)
+            && is_udp & goes_on & flow.ages_by(step.deadline, config.limits.other_idle, REPEAT_BITS)
+        {
+            self.repeat(flow, arrival);
+        }
+        if arrival.has(mark::WRAPPED) {
+            self.take_wrapper(flow, turn.at, step);
+        }
+        if has_body | step.has(effect::RARE) {
+            self.take(flow, arrival, step);
+        } else {
+            (flow.state, flow.deadline) = (step.state, step.deadline);
+        }
     }
 
     /// Only packets that are read or counted are remembered.
@@ -240,14 +261,16 @@ impl<'a> Turns<'a> {
         });
         if self.config.wants(EventKind::TunnelProbed) {
             self.timers.wrappers.push_back(wrapper);
-            self.set_timer(&flow, (ends, arrival), Purpose::Wrapper, wrapped::PATIENCE);
+            self.set_timer(&flow, arrival, Purpose::Wrapper, wrapped::PATIENCE);
         }
     }
 
     /// Takes a packet that does more than change a state and a deadline.
-    #[inline(never)]
+    #[inline(always)]
     fn take(&mut self, flow: &mut Flow, arrival: &Arrival, mut step: Step) {
-        let (ends, old) = (&self.burst.ends(arrival.series), *flow);
+        let (burst, old, is_tcp) = (self.burst, *flow, step.case.is_of(proto::TCP));
+        // Most packets need none.
+        let ends = || burst.ends(arrival.series);
         self.connections.unpack(&old);
         let may_be_copy = step.has(effect::STARTS)
             && old.may_be_copied_by(step.state, arrival.time, self.config.limits.linger);
@@ -262,11 +285,11 @@ impl<'a> Turns<'a> {
         (flow.state, flow.deadline) = (step.state, step.deadline);
         if step.has(effect::SKIPS_HALF) {
             self.handshakes
-                .count_halved(Ends(ends).endpoints(flow.client()).client, arrival.source);
+                .count_halved(Ends(&ends()).endpoints(flow.client()).client, arrival.source);
         }
         self.handshakes.at(arrival.source).whole += u64::from(step.has(effect::COMPLETES));
         if step.has(effect::SPEAKS) {
-            self.speak(ends, arrival, step.case, [old.serial, flow.serial]);
+            self.speak(&ends(), arrival, step.case, [old.serial, flow.serial]);
         }
         if step.has(effect::RELEASES) {
             match old.deadline > arrival.time {
@@ -275,32 +298,35 @@ impl<'a> Turns<'a> {
             }
         }
         if step.has(effect::WAITS) {
-            let purpose =
-                select_unpredictable(ends.proto == proto::TCP, Purpose::Attempt, Purpose::Probe);
-            self.set_timer(flow, (ends, arrival), purpose, self.config.limits.attempt);
+            let purpose = select_unpredictable(is_tcp, Purpose::Attempt, Purpose::Probe);
+            self.set_timer(flow, arrival, purpose, self.config.limits.attempt);
         }
         let is_read = step.has(effect::READS) & arrival.has(mark::BODY);
         let is_close = step.has(effect::ENDS)
             & (flow.has(bit::HAS_CONNECTION) | arrival.has(mark::BODY) & flow.has_no_handshake());
-        if (is_read | is_close) && !self.read_plainly(flow, (ends, arrival), step) {
-            for Wait { purpose, delay } in
-                self.read(flow, (ends, arrival), step).into_iter().flatten()
-            {
-                self.set_timer(flow, (ends, arrival), purpose, delay);
-            }
-            if !self.connections.later_waits.is_empty() {
-                self.set_later_timers(flow, ends, (arrival.stamp(), 0));
-            }
-            if step.has(effect::STARTS) & flow.has(bit::HAS_CONNECTION) & (ends.proto == proto::TCP)
-            {
-                self.connections.pack_if_lone(flow);
-            }
+        if (is_read | is_close) && !self.read_plainly(flow, arrival, step) {
+            self.read_and_wait(flow, arrival, step);
         }
         if step.effects & effect::LIFE == effect::LINGERS
             && flow.has(bit::CLOSED)
             && (may_be_copy || self.connections.is_under_way(flow))
         {
-            self.set_timer(flow, (ends, arrival), Purpose::Linger, self.config.limits.linger);
+            self.set_timer(flow, arrival, Purpose::Linger, self.config.limits.linger);
+        }
+    }
+
+    #[inline(never)]
+    fn read_and_wait(&mut self, flow: &mut Flow, arrival: &Arrival, step: Step) {
+        let ends = &self.burst.ends(arrival.series);
+        for Wait { purpose, delay } in self.read(flow, (ends, arrival), step).into_iter().flatten()
+        {
+            self.set_timer(flow, arrival, purpose, delay);
+        }
+        if !self.connections.later_waits.is_empty() {
+            self.set_later_timers(flow, ends, (arrival.stamp(), 0));
+        }
+        if step.has(effect::STARTS) & flow.has(bit::HAS_CONNECTION) & (ends.proto == proto::TCP) {
+            self.connections.pack_if_lone(flow);
         }
     }
 
@@ -330,14 +356,9 @@ impl<'a> Turns<'a> {
         Step { case, state: state | closing, effects, deadline }
     }
 
-    #[inline(always)]
-    fn set_timer(
-        &mut self,
-        flow: &Flow,
-        (&ends, arrival): (&Endpoints, &Arrival),
-        purpose: Purpose,
-        delay: Time,
-    ) {
+    #[inline(never)]
+    fn set_timer(&mut self, flow: &Flow, arrival: &Arrival, purpose: Purpose, delay: Time) {
+        let ends = self.burst.ends(arrival.series);
         debug_assert!(delay >= self.config.longest_burst());
         let (sender, serial, cause) = (sender(arrival), flow.serial, arrival.stamp());
         self.timers.set(delay, Timer { ends, sender, serial, purpose, cause });
@@ -508,21 +529,16 @@ impl<'a> Turns<'a> {
 
     /// The short path of a connection's first and last segments. Says whether it could take it.
     #[inline(always)]
-    fn read_plainly(
-        &mut self,
-        flow: &mut Flow,
-        (ends, arrival): (&Endpoints, &Arrival),
-        step: Step,
-    ) -> bool {
+    fn read_plainly(&mut self, flow: &mut Flow, arrival: &Arrival, step: Step) -> bool {
         let (config, bodies, flags) = (self.config, self.bodies, arrival.marks as u8);
         // A client's RST before the decision is neither read nor a close.
         let effects = if flags & tcp::SYN != 0 { effect::READS } else { effect::ENDS };
         let is_plain = (arrival.marks & (mark::BODY | mark::DATA | REASSEMBLED) == mark::BODY)
-            & (ends.proto == proto::TCP)
+            & step.case.is_of(proto::TCP)
             & step.has(effects)
             & config.takes_short_paths;
         let numbers = || {
-            let tunnel = || config.tunnel_of(&arrival.sketch(ends, bodies));
+            let tunnel = || config.tunnel_of(&arrival.sketch(&Endpoints::default(), bodies));
             let numbers = bodies.numbers(arrival)?;
             Some(Numbers { is_direct: numbers.is_direct || tunnel() == Tunnel::NONE, ..numbers })
         };
@@ -536,7 +552,7 @@ impl<'a> Turns<'a> {
     }
 
     /// Hands a packet to its readers, if it has any. Gives the timers that they need.
-    #[inline(never)]
+    #[inline(always)]
     fn read(
         &mut self,
         flow: &mut Flow,
