@@ -230,7 +230,7 @@ fn read_record(
 
 /// Passes over a tuple or its distance, and moves `at` to where the tuple is.
 #[inline(always)]
-pub(crate) fn find_tuple(fields: &mut Fields, at: &mut usize, kind: u8) -> Option<()> {
+fn find_tuple(fields: &mut Fields, at: &mut usize, kind: u8) -> Option<()> {
     let [repeated, same, wide] =
         [kind::REPEATED, kind::SAME, kind::WIDE].map(|bit| kind & bit != 0);
     let tuple_bytes =

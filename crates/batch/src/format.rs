@@ -187,7 +187,7 @@ pub(crate) struct Fields<'a> {
 impl<'a> Fields<'a> {
     #[inline]
     pub fn bytes(&mut self, len: usize) -> Option<&'a [u8]> {
-        let bytes = self.data.get(self.at..)?.get(..len)?;
+        let bytes = self.data.get(self.at..self.at.checked_add(len)?)?;
         self.at += len;
         Some(bytes)
     }
@@ -215,9 +215,12 @@ impl<'a> Fields<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn varint(&mut self) -> Option<u32> {
-        self.long_varint()?.try_into().ok()
+        match *self.data.get(self.at)? {
+            low @ ..0x80 => self.byte().and(Some(low.into())),
+            _ => self.long_varint()?.try_into().ok(),
+        }
     }
 
     #[inline]

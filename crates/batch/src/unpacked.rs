@@ -1,16 +1,14 @@
 //! Reads slices into a [`Burst`].
 
 use bytes::Bytes;
-use seine_model::{
-    Arrival, Bodies, Body, Burst, Fingerprint, Narrow, Numbers, Packet, Series, Time, Wide, mark,
-};
+use seine_model::{Arrival, Bodies, Body, Burst, Narrow, Numbers, Packet, Series, Time, Wide};
 
 use crate::body::{self, StoredPayload};
-use crate::cursor::{Cursor, Record, find_tuple};
+use crate::cursor::{Cursor, Record};
 use crate::format::{
     Ends, Fields, NARROW_TUPLE_BYTES, SliceError, Sum, VERSION, WIDE_TUPLE_BYTES, kind,
 };
-use crate::walk::{Id, MOST_RECORDS, Walker};
+use crate::walk::{BodyReader, Id, MOST_RECORDS, Walker};
 
 /// It gives up its buffers after a burst with more packets than this.
 const KEPT_ARRIVALS: usize = 1 << 16;
@@ -67,6 +65,17 @@ impl StoredBodies {
     fn add(&mut self, body: Body<'static>, payload: StoredPayload) -> u32 {
         self.bodies.push((body, payload, self.slices.len() as u32));
         self.bodies.len() as u32 - 1
+    }
+}
+
+impl BodyReader for StoredBodies {
+    #[inline(never)]
+    fn read(&mut self, fields: &mut Fields, proto: u8, flags: u8) -> Option<(u32, bool)> {
+        // It is read in its place, since a copy would wait for each of its small writes.
+        let number = self.add(Body::default(), StoredPayload::default());
+        let (body, payload, _) = self.bodies.last_mut()?;
+        *payload = body::read(fields, VERSION, (proto, flags, false), body)?;
+        Some((number, body.len > 0))
     }
 }
 
@@ -159,15 +168,10 @@ impl Unpacked {
             if self.ids.len() <= self.count + MOST_RECORDS {
                 self.ids.resize(2 * (self.count + MOST_RECORDS), Id::default());
             }
-            let kind = *cursor.slice.get(cursor.place.at).ok_or(SliceError::Malformed)?;
-            let is_common = cursor.version == VERSION && self.walker.form(kind).marks != 0;
-            if is_common && kind & kind::BODY == 0 && self.read_bare(cursor, (source, until), base)
-            {
-                continue;
-            } else if is_common {
-                self.read_common(cursor, kind, source, base).ok_or(SliceError::Malformed)?;
-            } else {
-                self.read_rare(cursor, kind, source, base, sum)?;
+            if cursor.version != VERSION || !self.walk(cursor, (source, until), base) {
+                self.read_rare(cursor, source, base, sum)?;
+            } else if cursor.place.at > cursor.slice.len() {
+                cursor.place.head = Err(SliceError::Malformed);
             }
         }
         Ok(())
@@ -175,75 +179,32 @@ impl Unpacked {
 
     /// Says whether it has read any.
     #[inline(never)]
-    fn read_bare(&mut self, cursor: &mut Cursor, (source, until): (u16, Time), base: u64) -> bool {
+    fn walk(&mut self, cursor: &mut Cursor, (source, until): (u16, Time), base: u64) -> bool {
         let (next, arrivals) =
             ((self.burst.series.len() + self.count) as u32, &mut self.burst.arrivals);
         arrivals.reserve(MOST_RECORDS);
-        let room = (
-            arrivals.spare_capacity_mut().first_chunk_mut(),
-            self.ids[self.count..].first_chunk_mut(),
-        );
-        let (Some(room), Some(ids)) = room else { return false };
-        let (written, count) = self.walker.walk(
-            (&cursor.slice, base, &mut cursor.place),
-            (source, until, next),
-            room,
-            ids,
-        );
+        let room = arrivals.spare_capacity_mut().first_chunk_mut();
+        let Some(room) = room.zip(self.ids[self.count..].first_chunk_mut()) else { return false };
+        let slice = (&cursor.slice[..], base, &mut cursor.place);
+        let (written, count) =
+            self.walker.walk(slice, (source, until, next), room, &mut self.bodies);
         // SAFETY: the walk has written so many.
         unsafe { arrivals.set_len(arrivals.len() + written) };
         self.count += count;
         written > 0
     }
 
-    /// A record with a common class, which most often has a body.
-    #[inline(always)]
-    fn read_common(&mut self, cursor: &mut Cursor, kind: u8, source: u16, base: u64) -> Option<()> {
-        let (form, place) = (self.walker.form(kind), &mut cursor.place);
-        let mut fields = Fields { data: &cursor.slice, at: place.at + 1 };
-        find_tuple(&mut fields, &mut place.tuple_at, kind)?;
-        let (mut detail, mut marks, proto) = (form.detail, form.marks, form.proto());
-        if kind & kind::BODY != 0 {
-            // It is read in its place, since a copy would wait for each of its small writes.
-            detail = self.bodies.add(Body::default(), StoredPayload::default());
-            let (body, payload, _) = self.bodies.bodies.last_mut()?;
-            *payload = body::read(&mut fields, cursor.version, (proto, marks as u8, false), body)?;
-            marks = marks & !mark::DATA
-                | (u16::from(body.len > 0) * mark::DATA)
-                | mark::BODY
-                | mark::TELLING;
-        }
-        let has_one = Fingerprint::is_of(proto, marks as u8);
-        let fingerprint =
-            Fingerprint(if has_one { u16::from_le_bytes(fields.array()?) } else { 0 });
-        let series = self.series(Id::new(base.wrapping_add(place.tuple_at as u64), kind, proto));
-        let (time, tie) = (place.clock.time, place.clock.tie);
-        self.burst.arrivals.push(Arrival {
-            time,
-            tie,
-            series,
-            detail,
-            marks,
-            source,
-            fingerprint,
-            seen_bytes: None,
-        });
-        place.head = Ok(place.clock.advance(&mut fields)?);
-        place.at = fields.at;
-        Some(())
-    }
-
     #[inline(never)]
     fn read_rare(
         &mut self,
         cursor: &mut Cursor,
-        kind: u8,
         source: u16,
         base: u64,
         sum: &mut Sum,
     ) -> Result<(), SliceError> {
-        let mut record = Record::default();
+        let (mut record, kind) = (Record::default(), cursor.slice.get(cursor.place.at).copied());
         cursor.read(&mut record)?;
+        let kind = kind.ok_or(SliceError::Malformed)?;
         record.packet.stamp.source = source;
         let packet = &record.packet;
         if !record.has_packet {

@@ -9,13 +9,13 @@ use std::mem::MaybeUninit;
 use seine_model::{Arrival, Fingerprint, Time, mark, with_wide_vectors};
 
 use crate::cursor::Place;
-use crate::format::{self, CLASSES, NARROW_TUPLE_BYTES, WIDE_TUPLE_BYTES, kind};
+use crate::format::{self, CLASSES, Fields, NARROW_TUPLE_BYTES, WIDE_TUPLE_BYTES, kind};
 
 /// The bytes whose widths are worked out at once.
 pub const STRETCH: usize = 1024;
 /// A record has at least a kind and a short stamp.
 pub const MOST_RECORDS: usize = STRETCH / 3 + 1;
-/// From a record's kind to the end of the word that holds the next stamp.
+/// From a bare record's kind to the end of the word that holds the next stamp.
 const REACH: usize = 64;
 const _: () = assert!(1 + WIDE_TUPLE_BYTES + 2 + 8 <= REACH);
 
@@ -59,23 +59,23 @@ impl Id {
 /// What a kind with a common class says of its packet.
 #[derive(Clone, Copy, Default)]
 #[repr(C, align(16))]
-pub struct Form {
+struct Form {
     /// An arrival's, if it has no body. No other kind has marks.
-    pub detail: u32,
-    pub marks: u16,
+    detail: u32,
+    marks: u16,
     /// Of its [`Id`].
     rest: u16,
     distance_mask: u16,
     fingerprint_mask: u16,
-    /// Of the kind, the tuple or its distance, and any fingerprint.
-    bytes: u8,
+    /// Of the kind, and the tuple or its distance.
+    tuple_end: u8,
+    fingerprint_bits: u8,
 }
 
-impl Form {
-    #[inline(always)]
-    pub fn proto(self) -> u8 {
-        self.rest as u8
-    }
+/// Takes the bodies that a walk meets.
+pub trait BodyReader {
+    /// Reads that of a packet with this protocol and these flags. Gives its number, and whether it has data.
+    fn read(&mut self, fields: &mut Fields, proto: u8, flags: u8) -> Option<(u32, bool)>;
 }
 
 /// What the low four bits of a stamp say. A tie of 128 or more is for the general path.
@@ -85,11 +85,14 @@ struct StampForm {
     ticks_mask: u32,
     tie: u8,
     long_tie_mask: u8,
+    long_tie_at: u8,
 }
 
 /// All in one place, so that the loop needs one register for it.
 pub struct Walker {
     widths: [u8; STRETCH],
+    /// Their bytes. Beyond the slice's end each is a full stamp, at which a walk stops.
+    bytes: [u8; STRETCH + 2 * REACH],
     /// Where those begin, among the bytes of all slices, and how many there are.
     known: (u64, usize),
     forms: [Form; 256],
@@ -100,9 +103,14 @@ pub struct Walker {
 }
 
 #[inline(always)]
-fn head_bytes(kind: u8) -> u8 {
-    let (repeated, spelled) = ([3, 1], [1 + NARROW_TUPLE_BYTES as u8, 1 + WIDE_TUPLE_BYTES as u8]);
-    by_kind(kind, repeated, spelled) + 2 * u8::from(has_fingerprint(kind))
+fn tuple_end(kind: u8) -> u8 {
+    by_kind(kind, [3, 1], [1 + NARROW_TUPLE_BYTES as u8, 1 + WIDE_TUPLE_BYTES as u8])
+}
+
+/// Of a short stamp that starts with this byte, with any tie of one byte.
+#[inline(always)]
+fn stamp_bytes(stamp: u8) -> u8 {
+    2 + (stamp & 3) + u8::from(stamp >> 2 & 3 == format::LONG_TIE as u8)
 }
 
 #[inline(always)]
@@ -135,7 +143,8 @@ impl Walker {
                 rest: Id::rest(kind, class.proto),
                 distance_mask: if kind & kind::REPEATED != 0 { u16::MAX } else { 0 },
                 fingerprint_mask: if has_fingerprint(kind) { u16::MAX } else { 0 },
-                bytes: head_bytes(kind),
+                tuple_end: tuple_end(kind),
+                fingerprint_bits: 16 * u8::from(has_fingerprint(kind)),
             })
         };
         let stamp = |bits: u32| match (bits & 3, bits >> 2) {
@@ -143,22 +152,20 @@ impl Walker {
             (extra, tie) => {
                 let (tie, long_tie_mask) =
                     if tie == format::LONG_TIE { (0, u8::MAX) } else { (tie as u8, 0) };
-                StampForm { ticks_mask: u32::MAX >> (16 - 8 * extra), tie, long_tie_mask }
+                let (ticks_mask, long_tie_at) =
+                    (u32::MAX >> (16 - 8 * extra), 16 + 8 * extra as u8);
+                StampForm { ticks_mask, tie, long_tie_mask, long_tie_at }
             }
         };
         Box::new(Self {
             widths: [0; STRETCH],
+            bytes: [0; _],
             known: (0, 0),
             forms: std::array::from_fn(|kind| form(kind as u8).unwrap_or_default()),
             stamps: std::array::from_fn(|bits| stamp(bits as u32)),
             latest_ids: [Id::default(); SLOTS],
             latest: [0; SLOTS],
         })
-    }
-
-    #[inline(always)]
-    pub fn form(&self, kind: u8) -> Form {
-        self.forms[usize::from(kind)]
     }
 
     /// The series of a packet: its tuple's latest, or else `next`. Says whether that is new.
@@ -170,44 +177,43 @@ impl Walker {
         (self.latest[slot], is_new)
     }
 
-    /// Works out the widths from this place on, or says that the slice has too few bytes left.
+    /// Works out the widths from this place on.
     #[inline(never)]
     fn measure(&mut self, data: &[u8], base: u64, at: usize) {
         let data = data.get(at..).unwrap_or_default();
-        let len = data.len().saturating_sub(REACH).min(STRETCH);
+        let (len, copied) = (data.len().min(STRETCH), data.len().min(STRETCH + REACH));
         self.known = (base + at as u64, len);
-        let mut padded = [0; 2 * REACH];
+        self.bytes[..copied].copy_from_slice(&data[..copied]);
+        self.bytes[copied..][..REACH].fill(format::FULL_STAMP);
+        let Self { widths, bytes, .. } = self;
         with_wide_vectors(
             #[inline(always)]
             || {
-                for (widths, at) in
-                    self.widths.as_chunks_mut::<REACH>().0.iter_mut().zip((0..len).step_by(REACH))
-                {
-                    let bytes = data[at..].first_chunk().unwrap_or_else(|| {
-                        padded[..data.len() - at].copy_from_slice(&data[at..]);
-                        &padded
-                    });
-                    *widths = widths_at(bytes);
+                let blocks = widths.as_chunks_mut::<REACH>().0.iter_mut();
+                for (widths, at) in blocks.zip((0..len).step_by(REACH)) {
+                    // Without the copy, the compiler chooses among addresses and gives up on AVX2.
+                    let Some(&bytes) = bytes[at..].first_chunk() else { break };
+                    *widths = widths_at(&bytes);
                 }
             },
         );
     }
 
-    /// Reads bare records before `until`, within one stretch, and never the last few of a slice. Gives how
-    /// many arrivals it has written, and how many ids, which are those of the series from `next` on.
+    /// Reads records before `until`, within one stretch, as far as each has a common class and a common stamp
+    /// after it. Gives how many arrivals it has written, and how many ids, which are those of the series from
+    /// `next` on. If the slice ends within a stamp, it leaves the place beyond that end.
     #[inline(always)]
     pub fn walk(
         &mut self,
         (data, base, place): (&[u8], u64, &mut Place),
         (source, until, next): (u16, Time, u32),
-        arrivals: &mut [MaybeUninit<Arrival>; MOST_RECORDS],
-        ids: &mut [Id; MOST_RECORDS],
+        (arrivals, ids): (&mut [MaybeUninit<Arrival>; MOST_RECORDS], &mut [Id; MOST_RECORDS]),
+        bodies: &mut impl BodyReader,
     ) -> (usize, usize) {
         if (base + place.at as u64).wrapping_sub(self.known.0) >= self.known.1 as u64 {
             self.measure(data, base, place.at);
         }
         let (start, len) = ((self.known.0 - base) as usize, self.known.1.min(STRETCH));
-        let Some(data) = data.get(start..start + len + REACH) else { return (0, 0) };
         // No sum of a time and a stamp overflows below this.
         let until = until.min(Time::MAX - 1000 * format::MAX_TICKS);
         let (mut at, mut time, mut tie) = (place.at - start, place.clock.time, place.clock.tie);
@@ -215,49 +221,51 @@ impl Walker {
             (base.wrapping_add(place.tuple_at as u64), place.clock.tick_ns);
         let (mut written, mut count) = (0, 0);
         while at < len && time < until {
-            let width = usize::from(self.widths[at]);
-            if width == 0 {
+            let kind = self.bytes[at];
+            let form = self.forms[usize::from(kind)];
+            let word =
+                |at: usize| self.bytes[at..].first_chunk().map_or(0, |it| u64::from_le_bytes(*it));
+            let Form { mut detail, mut marks, .. } = form;
+            let tuple_end = at + usize::from(form.tuple_end) % REACH;
+            // The fingerprint and the next stamp.
+            let (mut tail, mut end) = (word(tuple_end), at + usize::from(self.widths[at]));
+            if end == at {
+                let mut fields = Fields { data, at: start + tuple_end };
+                let body =
+                    (marks != 0).then(|| bodies.read(&mut fields, form.rest as u8, marks as u8));
+                let Some((number, has_data)) = body.flatten() else { break };
+                let stamp_at = fields.at + usize::from(form.fingerprint_bits / 8);
+                let Some(&stamp) = data.get(stamp_at) else { break };
+                marks = marks & !mark::DATA
+                    | (u16::from(has_data) * mark::DATA)
+                    | mark::BODY
+                    | mark::TELLING;
+                (detail, tail, end) =
+                    (number, fields.peek(), stamp_at - start + usize::from(stamp_bytes(stamp)));
+            }
+            let stamp = tail >> (form.fingerprint_bits % 64);
+            let StampForm { ticks_mask, tie: short_tie, long_tie_mask, long_tie_at } =
+                self.stamps[stamp as usize % 16];
+            let next_tie = short_tie | (stamp >> (long_tie_at % 64)) as u8 & long_tie_mask;
+            if next_tie >= 0x80 {
                 break;
             }
-            // SAFETY: `REACH` bytes follow each place that has a width, and no width is more than that.
-            // None is less than 3, so a stretch has at most `MOST_RECORDS`.
+            let distance = word(at + 1) as u16 & form.distance_mask;
+            let spelled_at = (self.known.0 + at as u64 + 1).wrapping_sub(distance.into());
+            tuple_at = select_unpredictable(kind & kind::SAME != 0, tuple_at, spelled_at);
+            let id = Id(tuple_at << Id::PLACE_AT | u64::from(form.rest));
+            let (series, is_new) = self.series(id, next + count as u32);
+            let fingerprint = Fingerprint(tail as u16 & form.fingerprint_mask);
+            let arrival =
+                Arrival { time, tie, series, detail, marks, source, fingerprint, seen_bytes: None };
+            // SAFETY: no record has less than 3 bytes, so a stretch has at most `MOST_RECORDS`.
             unsafe {
-                let record = data.as_ptr().add(at);
-                let kind = record.read();
-                let form = &self.forms[usize::from(kind)];
-                let stamp =
-                    u32::from_le(record.add(form.bytes.into()).cast::<u32>().read_unaligned());
-                let stamp_form = &self.stamps[stamp as usize % 16];
-                let next_tie =
-                    stamp_form.tie | record.add(width - 1).read() & stamp_form.long_tie_mask;
-                if next_tie >= 0x80 {
-                    break;
-                }
-                let distance =
-                    u16::from_le(record.add(1).cast::<u16>().read_unaligned()) & form.distance_mask;
-                let last_two = record.add(usize::from(form.bytes).saturating_sub(2)).cast::<u16>();
-                let fingerprint =
-                    Fingerprint(u16::from_le(last_two.read_unaligned()) & form.fingerprint_mask);
-                let spelled_at = (self.known.0 + at as u64 + 1).wrapping_sub(distance.into());
-                tuple_at = select_unpredictable(kind & kind::SAME != 0, tuple_at, spelled_at);
-                let (id, Form { detail, marks, .. }) =
-                    (Id(tuple_at << Id::PLACE_AT | u64::from(form.rest)), *form);
-                let elapsed = u64::from((stamp & stamp_form.ticks_mask) >> 4) * tick_ns;
-                let (series, is_new) = self.series(id, next + count as u32);
                 *ids.get_unchecked_mut(count) = id;
-                arrivals.get_unchecked_mut(written).write(Arrival {
-                    seen_bytes: None,
-                    time,
-                    tie,
-                    series,
-                    detail,
-                    marks,
-                    source,
-                    fingerprint,
-                });
-                (written, count) = (written + 1, count + usize::from(is_new));
-                (at, time, tie) = (at + width, time + elapsed, next_tie.into());
+                arrivals.get_unchecked_mut(written).write(arrival);
             }
+            (written, count) = (written + 1, count + usize::from(is_new));
+            let elapsed = u64::from((stamp as u32 & ticks_mask) >> 4) * tick_ns;
+            (at, time, tie) = (end, time + elapsed, next_tie.into());
         }
         (place.at, place.tuple_at) = (start + at, tuple_at.wrapping_sub(base) as usize);
         (place.clock.time, place.clock.tie) = (time, tie);
@@ -282,8 +290,7 @@ fn widths_at(bytes: &[u8; 2 * REACH]) -> [u8; REACH] {
             [after(2), after(0)],
             [after(NARROW_TUPLE_BYTES), after(WIDE_TUPLE_BYTES)],
         );
-        let has_long_tie = stamp >> 2 & 3 == format::LONG_TIE as u8;
-        let whole = head_bytes(kind).wrapping_add(2 + (stamp & 3) + u8::from(has_long_tie));
+        let whole = tuple_end(kind) + 2 * u8::from(has_fingerprint(kind)) + stamp_bytes(stamp);
         *width = if is_common(kind) & (kind & kind::BODY == 0) { whole } else { 0 };
     }
     widths
