@@ -1,26 +1,27 @@
 //! Takes the packets and timers that a [`Plan`] has picked, in merge order.
 
+mod firing;
+mod reading;
+
 use std::hint::select_unpredictable;
 
 use seine_decode::Datagram;
 use seine_model::{
-    Arrival, Bodies, Body, Burst, Endpoints, Event, EventData, EventKind, Fingerprint, Moment,
-    Numbers, Packet, Route, SKEW, Stamp, Time, Tunnel, mark, proto, tcp,
+    Arrival, Bodies, Burst, Endpoints, Event, EventData, EventKind, Fingerprint, Moment, Route,
+    Stamp, Time, mark, proto, tcp,
 };
-use seine_protocols::{Finding, Thinner, omits_segments};
+use seine_protocols::Thinner;
 
 use crate::flow::{Flow, REPEAT_BITS, bit, of, serial};
 use crate::fragments::REASSEMBLED;
 use crate::key::{Ends, Side};
 use crate::life::{Life, UNSETTLED, effect, take_back_close};
-use crate::output::{Output, Proof};
-use crate::plan::{Found, Plan, Turn};
+use crate::plan::{Plan, Turn};
 use crate::seen_twice::HAS_DATA;
 use crate::steps::Case;
-use crate::tcp::Connections;
-use crate::tcp::Wait;
+use crate::tcp::{Connections, Wait};
 use crate::timers::{Purpose, Timer, Timers};
-use crate::{Config, Counts, Handshakes, Ranking, contact, datagrams, wrapped};
+use crate::{Config, Counts, Handshakes, Ranking, contact, wrapped};
 
 /// As [`History::note`](crate::history::History::note).
 type Notes<'a> = dyn FnMut(&Endpoints, Time, u64, Option<(u8, Time)>) -> Option<u8> + 'a;
@@ -117,7 +118,7 @@ fn awaiting_answers(
     }
 }
 
-impl<'a> Turns<'a> {
+impl Turns<'_> {
     #[inline(never)]
     pub fn take_all(&mut self, plan: &Plan) {
         let (burst, config, mut found) = (self.burst, self.config, plan.found());
@@ -315,21 +316,6 @@ impl<'a> Turns<'a> {
         }
     }
 
-    #[inline(never)]
-    fn read_and_wait(&mut self, flow: &mut Flow, arrival: &Arrival, step: Step) {
-        let ends = &self.burst.ends(arrival.series);
-        for Wait { purpose, delay } in self.read(flow, (ends, arrival), step).into_iter().flatten()
-        {
-            self.set_timer(flow, arrival, purpose, delay);
-        }
-        if !self.connections.later_waits.is_empty() {
-            self.set_later_timers(flow, ends, (arrival.stamp(), 0));
-        }
-        if step.has(effect::STARTS) & flow.has(bit::HAS_CONNECTION) & (ends.proto == proto::TCP) {
-            self.connections.pack_if_lone(flow);
-        }
-    }
-
     /// The step by which half a handshake joins the flow that it would replace. That flow's try stands
     /// as it is. It stays closed, since no copy of its close need follow. If this is the next connection, that outlasts it.
     #[cold]
@@ -404,245 +390,5 @@ impl<'a> Turns<'a> {
             });
         };
         Life::new(self.config, case.state(), ends.proto, say).packet(case.input());
-    }
-
-    #[inline(always)]
-    fn fire(&mut self, (found, series): (&mut Found, usize), (time, timer): &(Time, Timer)) {
-        let &Timer { ref ends, sender, serial: flow_serial, purpose, cause } = timer;
-        let (key, moment) = (Ends(ends), Moment { time: *time, cause });
-        // A client does not escape its verdict by ending the flow.
-        if !purpose.needs_flow() {
-            let (endpoints, data) = (key.endpoints(sender), EventData::AnswerDue {});
-            return (self.emit)(&mut Event {
-                moment,
-                endpoints,
-                flow_serial,
-                is_unasked: false,
-                data,
-            });
-        }
-        let flow = found.flow(series);
-        if !purpose.is_of_stream() && purpose != Purpose::Linger {
-            return self.fire_at(flow, timer, *time);
-        }
-        let was_packed = self.connections.unpack(flow);
-        self.fire_at(flow, timer, *time);
-        if was_packed || purpose == Purpose::Handshake {
-            self.connections.pack_if_lone(flow);
-        }
-    }
-
-    #[inline(never)]
-    fn fire_at(&mut self, flow: &mut Flow, timer: &Timer, time: Time) {
-        let &Timer { ref ends, sender, serial: flow_serial, purpose, cause } = timer;
-        let (config, key, moment) = (self.config, Ends(ends), Moment { time, cause });
-        // A flow that is forgotten at this very time still gets its timers.
-        let is_stale = flow.deadline < time
-            || flow.serial != flow_serial
-                && !(purpose.is_of_stream() && self.connections.is_inherited(flow));
-        if purpose.is_of_stream() && !is_stale {
-            self.connections.make_whole(flow);
-        }
-        match purpose {
-            Purpose::Wrapper => {
-                let is_vain = flow.deadline < time || !wrapped::has_come_to_something(flow.state);
-                let Some(wrapper) = self.timers.wrappers.pop_front().filter(|_| is_vain) else {
-                    return;
-                };
-                return (self.emit)(&mut Event {
-                    moment,
-                    endpoints: wrapper.ends(ends.zone),
-                    flow_serial,
-                    is_unasked: false,
-                    data: wrapped::probed(&wrapper, &key.endpoints(sender)),
-                });
-            }
-            _ if is_stale => return,
-            Purpose::Hole(seq) | Purpose::Rest(seq) => {
-                let wait = {
-                    let emit = &mut awaiting_answers(config, ends, self.timers, self.emit);
-                    let output = &mut Output { config, key, moment, emit };
-                    match purpose {
-                        Purpose::Rest(_) => self.connections.rest(flow, seq, self.counts, output),
-                        _ => self.connections.give_up(flow, seq, sender, self.counts, output),
-                    }
-                };
-                if let Some(Wait { purpose, delay }) = wait {
-                    debug_assert!(delay >= config.longest_burst());
-                    let cause = self.ranking.restamp(cause, time);
-                    self.timers.set(delay, Timer { purpose, cause, ..*timer });
-                }
-                return;
-            }
-            Purpose::Silence(seq) => {
-                let emit = &mut awaiting_answers(config, ends, self.timers, self.emit);
-                let output = &mut Output { config, key, moment, emit };
-                return self.connections.end_if_silent(flow, seq, self.counts, output);
-            }
-            Purpose::Handshake => {
-                {
-                    let emit = &mut awaiting_answers(config, ends, self.timers, self.emit);
-                    let output = &mut Output { config, key, moment, emit };
-                    self.connections.read_overtakers(flow, self.counts, output);
-                }
-                let cause = self.ranking.restamp(cause, time);
-                return self.set_later_timers(flow, ends, (cause, SKEW));
-            }
-            Purpose::Copies => {
-                let output = &mut Output { config, key, moment, emit: self.emit };
-                return self.connections.await_no_copies(flow, self.counts, output);
-            }
-            Purpose::Linger if flow.deadline == time => return self.keep_connection(flow, time),
-            Purpose::Linger | Purpose::Answer => return,
-            Purpose::Attempt | Purpose::Probe => {}
-        }
-        let say = |client, data, _| {
-            (self.emit)(&mut Event {
-                moment,
-                endpoints: key.endpoints(client),
-                flow_serial,
-                is_unasked: false,
-                data,
-            });
-        };
-        let mut life = Life::new(config, flow.state, ends.proto, say);
-        life.timer(purpose, sender);
-        let (state, effects) = (life.flow.state, life.effects);
-        let (old, closed) = (*flow, time.saturating_add(config.limits.linger));
-        flow.deadline = select_unpredictable(effects & effect::LIFE != 0, closed, flow.deadline);
-        flow.state = state;
-        if effects & effect::RELEASES != 0 {
-            self.connections.bequeath(&old, flow, time);
-            self.keep_connection(flow, time);
-        }
-    }
-
-    /// Forgets all of a flow but its connection, if that may go on.
-    #[cold]
-    fn keep_connection(&mut self, flow: &mut Flow, now: Time) {
-        if self.connections.outlasts(flow, self.config.readers()) {
-            let old = *flow;
-            (flow.state, flow.deadline) = (0, now.saturating_add(self.config.limits.tcp_idle));
-            self.connections.bequeath(&old, flow, now);
-        }
-    }
-
-    /// The short path of a connection's first and last segments. Says whether it could take it.
-    #[inline(always)]
-    fn read_plainly(&mut self, flow: &mut Flow, arrival: &Arrival, step: Step) -> bool {
-        let (config, bodies, flags) = (self.config, self.bodies, arrival.marks as u8);
-        // A client's RST before the decision is neither read nor a close.
-        let effects = if flags & tcp::SYN != 0 { effect::READS } else { effect::ENDS };
-        let is_plain = (arrival.marks & (mark::BODY | mark::DATA | REASSEMBLED) == mark::BODY)
-            & step.case.is_of(proto::TCP)
-            & step.has(effects)
-            & config.takes_short_paths;
-        let numbers = || {
-            let tunnel = || config.tunnel_of(&arrival.sketch(&Endpoints::default(), bodies));
-            let numbers = bodies.numbers(arrival)?;
-            Some(Numbers { is_direct: numbers.is_direct || tunnel() == Tunnel::NONE, ..numbers })
-        };
-        let segment = (flags, sender(arrival) == flow.client());
-        let stands =
-            is_plain.then(|| self.connections.take_plainly(flow, segment, numbers)).flatten();
-        if stands == Some(false) {
-            step.take_back_close(flow, arrival, config);
-        }
-        stands.is_some()
-    }
-
-    /// Hands a packet to its readers, if it has any. Gives the timers that they need.
-    #[inline(always)]
-    fn read(
-        &mut self,
-        flow: &mut Flow,
-        (ends, arrival): (&Endpoints, &Arrival),
-        step: Step,
-    ) -> [Option<Wait>; 2] {
-        let (config, key, sender, bodies) = (self.config, Ends(ends), sender(arrival), self.bodies);
-        let is_whole = arrival.has(REASSEMBLED);
-        let mut packet = match is_whole {
-            true => self.datagram(arrival),
-            false if arrival.has(mark::BODY) => arrival.sketch(&key.endpoints(sender), bodies),
-            false => arrival.packet(&key.endpoints(sender), &Body::default()),
-        };
-        let (readers, thinner) = (config.readers(), &mut *self.thinner);
-        let mut scratch = Some(&mut *self.scratch).filter(|_| !is_whole && arrival.has(mark::BODY));
-        if !packet.is_thinned || ends.proto != proto::TCP || omits_segments(key.ports()) {
-            scratch.take().into_iter().for_each(|it| bodies.complete(arrival, &mut packet, it));
-        }
-        // Most segments of a flow that is read are passed over by their numbers.
-        let complete = |packet: &mut _| match scratch {
-            Some(scratch) => bodies.complete(arrival, packet, scratch),
-            None => thinner.thin(readers, packet),
-        };
-        let connections = &mut *self.connections;
-        let (cause, fingerprint) = (arrival.stamp(), arrival.fingerprint);
-        let seq = if fingerprint.is_numbered() { fingerprint.content().into() } else { packet.seq };
-        let mut emit = awaiting_answers(config, ends, self.timers, self.emit);
-        let emit = &mut |event: &mut Event| {
-            if let Some((reply_seq @ 0, _)) = event.data.reply_numbers() {
-                *reply_seq = seq;
-            }
-            emit(event);
-        };
-        let output = &mut Output { config, key, moment: Moment::of_packet(cause), emit };
-        let (mut wait, mut wait_of_close) = (None, None);
-        if is_whole
-            && let Some(splice) = self.datagrams[arrival.detail as usize].0.first_splice()
-            && readers.may_lack_bytes(&packet, splice)
-        {
-            output.event((flow, Proof::Void), sender, Finding::hidden_login().data);
-        }
-        match ends.proto {
-            proto::TCP => {
-                packet.is_header_only |= !readers.has_body(&packet)
-                    || readers.is_mere_record(&packet) && !connections.has_dialogue(flow);
-                if !packet.is_header_only || step.has(effect::ENDS) {
-                    connections.make_whole(flow);
-                }
-                if step.has(effect::READS) && !packet.is_header_only {
-                    wait = connections.segment(
-                        flow,
-                        (&mut packet, complete),
-                        sender,
-                        self.counts,
-                        output,
-                    );
-                    if std::mem::take(&mut connections.has_both_starts) {
-                        self.handshakes.at(arrival.source).unbroken += 1;
-                    }
-                }
-                if step.has(effect::ENDS)
-                    && (flow.has(bit::HAS_CONNECTION) || flow.has_no_handshake())
-                {
-                    let is_taken;
-                    (is_taken, wait_of_close) =
-                        connections.close(flow, &packet, sender, self.counts, output);
-                    if !is_taken {
-                        step.take_back_close(flow, arrival, config);
-                    }
-                }
-            }
-            proto::UDP => {
-                let notes = &mut |name, new| (self.notes)(ends, arrival.time, name, new);
-                datagrams::read(connections, flow, &packet, sender, notes, output);
-            }
-            _ => {
-                let notice = config.readers().notice(&packet);
-                notice
-                    .into_iter()
-                    .for_each(|data| _ = output.event((flow, Proof::OfFlow), !sender, data));
-            }
-        }
-        [wait, wait_of_close]
-    }
-
-    #[cold]
-    fn datagram(&self, arrival: &Arrival) -> Packet<'a> {
-        let (datagram, route) = &self.datagrams[arrival.detail as usize];
-        let whole =
-            Packet { route: *route, is_thinned: true, ..datagram.packet().unwrap_or_default() };
-        self.config.readers().part_of_reassembled(whole)
     }
 }

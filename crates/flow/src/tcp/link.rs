@@ -57,7 +57,7 @@ impl Connections {
         counts: &mut Counts,
         output: &mut Output,
     ) -> Option<Wait> {
-        let (readers, is_syn) = (output.config.readers(), sketch.flags & tcp::SYN != 0);
+        let is_syn = sketch.flags & tcp::SYN != 0;
         if sketch.len == 0 && !is_syn {
             self.acknowledgement(flow, sketch, sender, counts, output);
             return None;
@@ -70,8 +70,7 @@ impl Connections {
         if !is_syn && self.begins_wait(flow, (sketch, false), sender, counts, output) {
             return Some(Wait::FOR_HANDSHAKE);
         }
-        // Most segments belong to transfers that nothing reads.
-        if !flow.is_read() && !is_telling(readers, output.key.ports(), is_syn, sketch.payload) {
+        if is_of_no_use(flow, sketch, output) {
             return None;
         }
         if self.get(flow).is_some_and(|connection| connection.overtakers().is_some()) {
@@ -175,9 +174,7 @@ impl Connections {
     #[cold]
     pub fn read_overtakers(&mut self, flow: &mut Flow, counts: &mut Counts, output: &mut Output) {
         let Some(connection) = self.get_mut(flow) else { return };
-        let (client, readers, ports) =
-            (connection.client, output.config.readers(), output.key.ports());
-        let had_any = connection.overtakers().is_some();
+        let (client, had_any) = (connection.client, connection.overtakers().is_some());
         let segments = connection.take_overtakers();
         if had_any && connection.is_blank() {
             self.release(flow);
@@ -197,7 +194,7 @@ impl Connections {
             } else if packet.len == 0 {
                 self.acknowledgement(flow, &mut packet, sender, counts, output);
                 None
-            } else if !flow.is_read() && !is_telling(readers, ports, false, packet.payload) {
+            } else if is_of_no_use(flow, &packet, output) {
                 None
             } else {
                 self.read_segment(flow, &mut packet, sender, counts, output)
@@ -619,6 +616,13 @@ impl Connections {
             && !has_port(flow, output.key, output.config.readers())
             && !self.is_inherited(flow)
     }
+}
+
+/// Most segments belong to transfers that nothing reads.
+#[inline(always)]
+fn is_of_no_use(flow: &Flow, segment: &Packet, output: &Output) -> bool {
+    let (readers, is_syn) = (output.config.readers(), segment.flags & tcp::SYN != 0);
+    !flow.is_read() && !is_telling(readers, output.key.ports(), is_syn, segment.payload)
 }
 
 /// Whether a segment may make a flow read.

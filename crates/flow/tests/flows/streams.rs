@@ -2,9 +2,7 @@
 
 use seine_flow::{Config, Flows};
 use seine_model::EventKind::*;
-use seine_model::{
-    Arrival, Bodies, Body, Burst, Direction, Endpoints, Event, Needs, Packet, Pattern,
-};
+use seine_model::{Arrival, Bodies, Body, Burst, Direction, Event, Needs, Packet, Pattern};
 
 use crate::harness::*;
 
