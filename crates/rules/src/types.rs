@@ -81,7 +81,7 @@ impl Type {
             Self::Duration => write!(out, "{}", Seconds(int(word))),
             Self::Time => {
                 let time = jiff::Timestamp::from_nanosecond(int(word).into()).unwrap_or_default();
-                write!(out, "{}", time.strftime("%Y-%m-%dT%H:%M:%S%.6f+0000"))
+                write!(out, "{:.6}+0000", jiff::tz::Offset::UTC.to_datetime(time))
             }
             Self::Addr => out.write_str(&crate::subscriber::print(word)),
             Self::Prefix => write!(out, "{}/{}", Addr(word), int(words.next().unwrap_or_default())),
@@ -107,9 +107,12 @@ pub struct Escaped<'a>(pub &'a [u8]);
 
 impl fmt::Display for Escaped<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.iter().try_for_each(|&byte| match byte {
-            0x20..=0x7e if byte != b'\\' => f.write_char(byte.into()),
-            _ => write!(f, "\\x{byte:02x}"),
+        let is_escaped = |byte: &u8| !(0x20..=0x7e).contains(byte) || *byte == b'\\';
+        self.0.split_inclusive(is_escaped).try_for_each(|mut plain| {
+            let escaped =
+                plain.last().filter(|it| is_escaped(it)).and_then(|_| plain.split_off_last());
+            f.write_str(str::from_utf8(plain).unwrap_or_default())?;
+            escaped.map_or(Ok(()), |byte| write!(f, "\\x{byte:02x}"))
         })
     }
 }

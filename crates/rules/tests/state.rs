@@ -80,9 +80,9 @@ fn a_saved_sample_still_opens() {
     let path =
         |version| format!("{}/tests/samples/state-v{version}.bin", env!("CARGO_MANIFEST_DIR"));
     if std::env::var_os("SEINE_WRITE_SAMPLES").is_some() {
-        std::fs::write(path(3), sample()).unwrap();
+        std::fs::write(path(4), sample()).unwrap();
     }
-    for version in 1..=3 {
+    for version in 1..=4 {
         let program = if version < 3 { as_stored(RULES) } else { compile(RULES, &[]) };
         let mut whole = Whole::load(program, &std::fs::read(path(version)).unwrap()).unwrap();
         let mut failure = event(EventKind::LoginFailed, host(1), host(2), 21);

@@ -252,11 +252,18 @@ pub struct Facts {
 }
 
 impl Facts {
+    pub fn is_v6(&self, addr: Value) -> Option<bool> {
+        let side = [field::CLIENT, field::SERVER].iter().position(|&field| field == addr)?;
+        Some(self.is_v6?[side])
+    }
+
+    /// Whether the value is an address of the other family.
+    pub fn rules_out(&self, value: Value, addr: Word) -> bool {
+        self.is_v6(value) == Some(Addr(addr).is_v4())
+    }
+
     pub fn decide(&self, graph: &Graph, value: Value) -> Option<Word> {
-        let is_v6 = |addr| {
-            let side = [field::CLIENT, field::SERVER].iter().position(|&field| field == addr)?;
-            Some(self.is_v6?[side])
-        };
+        let is_v6 = |addr| self.is_v6(addr);
         match *graph.node(value) {
             Node::Field => self.examples.get(&value).filter(|it| it.1).map(|it| it.0.into()),
             Node::Unary(Unary::IsV6, addr) => is_v6(addr).map(Word::from),

@@ -74,7 +74,7 @@ impl<'a> Folding<'a> {
     }
 
     fn fold(&self, value: Value) -> Option<Folded> {
-        use Binary::{Add, And, Or};
+        use Binary::{Add, And, Equal, Or};
         let (graph, texts) = (&self.handler.source.graph, &mut Texts::default());
         Some(Folded::Constant(match *graph.node(value) {
             Node::Constant(word) => word,
@@ -83,6 +83,8 @@ impl<'a> Folding<'a> {
             }
             Node::Binary(operator, a, b) => match (operator, self.constant(a), self.constant(b)) {
                 (_, Some(a), Some(b)) => operator.apply(a, b, texts),
+                (Equal, Some(addr), _) if self.facts.rules_out(b, addr) => 0,
+                (Equal, _, Some(addr)) if self.facts.rules_out(a, addr) => 0,
                 (And, Some(0), _) | (And, _, Some(0)) => 0,
                 (Or, Some(1), _) | (Or, _, Some(1)) => 1,
                 (And, Some(1), _) | (Or | Add, Some(0), _) => return Some(self.of(b)),

@@ -1,15 +1,19 @@
 //! Writes the code of one tier of handlers, for one case of event. Pure values are computed where
-//! they are first needed.
+//! they are first needed, and those that follow from the event alone only once for all handlers.
 
+mod absence;
 mod cases;
 mod fold;
+mod inputs;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::mem::take;
+use std::ops::Range;
 
 pub use self::cases::{Cases, Facts};
 use self::fold::{Folded, Folding};
-use crate::code::{Amount, KeyCode, Op, Part, Piece, Plan, Probe, Target, Test};
+pub use self::inputs::Inputs;
+use crate::code::{Amount, KeyCode, Op, Part, Piece, Plan, Probe, Target, Test, register};
 use crate::graph::{Access, Action, Condition, Entry, Node, Value, field};
 use crate::operators::{Binary, Unary};
 use crate::run::{count_outlasts_window, recounted_entries};
@@ -20,53 +24,69 @@ use crate::{Program, Tier};
 /// A step is one comparison of two conditions, and folding a value takes as long as several.
 const STEPS_PER_VALUE: usize = 4;
 
-/// Adds a handler's code to the plan. With no tier, it is the code of the unsliced handler.
-/// Returns about how many steps that took.
+/// A plan that is being written.
+#[derive(Default)]
+pub struct Draft {
+    pub plan: Plan,
+    /// The last op that sends, if it always runs.
+    sure_send: Option<usize>,
+    handlers: usize,
+    /// The register of each op whose operands are no handler's own, and the bit of a dear one.
+    shared: HashMap<Op, (Value, u64)>,
+    bits: u32,
+    /// Those that the next handler can count on.
+    ready: Vec<Value>,
+}
+
+/// Adds a handler's code to the plan. With no tier, it is the code of the unsliced handler. `inputs` has
+/// the register of each that is not given. Returns about how many steps that took.
 pub fn write(
     program: &Program,
-    index: usize,
+    (index, inputs): (usize, &[Value]),
     tier: Option<Tier>,
     facts: &Facts,
-    plan: &mut Plan,
+    draft: &mut Draft,
 ) -> usize {
     let folding = &Folding::new(&program.handlers[index], tier, facts);
-    let (sends, mut writer) = (folding.sends(), Writer::new(folding, index as u32));
-    for (effect, guard) in folding.effects(&sends) {
-        writer.enter(&guard);
-        writer.effect(effect, program, plan);
-        writer.ran.push((effect, guard));
-    }
-    for guard in &sends {
-        writer.enter(guard);
-        let part = Box::new(writer.part());
-        writer.code.push(Op::Send { skip: 0, part });
-    }
-    let guards = writer.ran.iter().map(|(_, guard)| guard).chain(&sends);
-    let steps = guards.map(|guard| guard.len().pow(2)).sum::<usize>()
-        + (writer.ran.len() + sends.len()).pow(2)
-        + folding.compared.get()
-        + STEPS_PER_VALUE * folding.handler.source.graph.values().count();
-    let code = Vec::from_iter(writer.finish());
+    let part = (program, index as u32, inputs);
+    let (Written { code, sends }, steps) = absence::write(part, folding, draft)
+        .unwrap_or_else(|| Writer::for_part(part, folding, draft).write(program));
+    draft.handlers += 1;
+    let plan = &mut draft.plan;
     if let [Op::Send { part, .. }] = &code[..]
-        && let Some(Op::Send { part: earlier, .. }) = plan.sure_send.map(|at| &mut plan.code[at])
+        && let Some(Op::Send { part: earlier, .. }) = draft.sure_send.map(|at| &mut plan.code[at])
         && earlier.absorb(part)
     {
         return steps;
     }
     plan.code.extend(code);
-    if let [first, ..] = &sends[..] {
-        plan.sure_send = first.is_empty().then(|| plan.code.len() - 1);
+    if let Some(is_sure) = sends {
+        draft.sure_send = is_sure.then(|| plan.code.len() - 1);
     }
     steps
+}
+
+/// A program, one of its handlers, and the registers of that one's inputs.
+type Whose<'a> = (&'a Program, u32, &'a [Value]);
+
+struct Written {
+    code: Vec<Op>,
+    /// If it may send, whether its last op always does.
+    sends: Option<bool>,
 }
 
 struct Writer<'a> {
     folding: &'a Folding<'a>,
     handler: u32,
+    draft: &'a mut Draft,
+    /// The register of each value that has been needed, and of each input.
+    homes: HashMap<Value, Value>,
     code: Vec<Op>,
+    /// If there is such a list, it takes the shared ops that are under no guard.
+    hoisted: Option<&'a mut Vec<Op>>,
     /// Each guard that the next op is under: its op, and how many values were ready before it.
     open: Vec<(Condition, usize, usize)>,
-    /// The values that the next op can count on being in their registers.
+    /// The registers that the next op can count on.
     ready: Vec<Value>,
     /// Results that are an entry's count, since its table has not changed.
     counts: Vec<(&'a Entry, Value)>,
@@ -77,21 +97,78 @@ struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    fn new(folding: &'a Folding, handler: u32) -> Self {
-        let (code, open, ready, counts, ran, zeroed) = Default::default();
-        Self { folding, handler, code, open, ready, counts, ran, zeroed }
+    fn new(folding: &'a Folding, handler: u32, draft: &'a mut Draft) -> Self {
+        let (homes, code, open, ready, counts, ran, zeroed) = Default::default();
+        Self {
+            folding,
+            handler,
+            draft,
+            homes,
+            hoisted: None,
+            code,
+            open,
+            ready,
+            counts,
+            ran,
+            zeroed,
+        }
     }
 
-    fn effect(&mut self, index: usize, program: &Program, plan: &mut Plan) {
+    fn for_part((_, handler, inputs): Whose, folding: &'a Folding, draft: &'a mut Draft) -> Self {
+        let mut writer = Self::new(folding, handler, draft);
+        let carried = folding.handler.carried(folding.tier).inputs.iter().map(|slot| slot.register);
+        writer.homes.extend(carried.zip(inputs.iter().copied()));
+        writer.ready.clone_from(&writer.draft.ready);
+        writer
+    }
+
+    /// Also gives about how many steps that took.
+    fn write(mut self, program: &Program) -> (Written, usize) {
+        let (folding, sends) = (self.folding, self.folding.sends());
+        for (effect, guard) in folding.effects(&sends) {
+            self.enter(&guard);
+            self.effect(effect, program);
+            self.ran.push((effect, guard));
+        }
+        let sure = self.open.first().map_or(self.ready.len(), |outermost| outermost.2);
+        for guard in &sends {
+            self.enter(guard);
+            let part = Box::new(self.part());
+            self.code.push(Op::Send { skip: 0, part });
+        }
+        let guards = self.ran.iter().map(|(_, guard)| guard).chain(&sends);
+        let steps = guards.map(|guard| guard.len().pow(2)).sum::<usize>()
+            + (self.ran.len() + sends.len()).pow(2)
+            + folding.compared.get()
+            + STEPS_PER_VALUE * folding.handler.source.graph.values().count();
+        (Written { code: self.finish(sure), sends: sends.first().map(Vec::is_empty) }, steps)
+    }
+
+    fn effect(&mut self, index: usize, program: &Program) {
         let (context, effect) =
             (self.folding.handler.context, &self.folding.handler.source.effects[index]);
         let op = match &effect.action {
             Action::Access { entry, how, item } => {
                 let result = effect.results.first().copied().unwrap_or_default();
                 self.known_count(entry, *how, result).unwrap_or_else(|| {
-                    let target = Target { probe: self.probe(entry, program, plan), result };
-                    let spec = &program.tables[context.first_table + entry.table];
-                    self.access(spec, target, *how, item, effect.results.len() as u8)
+                    let target = Target { result, ..self.target(entry, program) };
+                    let spec = &program.tables[target.table as usize];
+                    let is_sure = |value| self.folding.last_effect(value).is_none();
+                    if how.adds()
+                        && self.open.iter().all(|open| is_sure(open.0.value))
+                        && (!spec.kind.holds_amounts()
+                            || item
+                                .iter()
+                                .all(|&it| self.folding.constant(it).is_some_and(|it| it != 0)))
+                    {
+                        let Range { start, end } = spec.column.words();
+                        let written = &mut self.draft.plan.probes[target.probe as usize].written;
+                        *written =
+                            Some(written.map_or([start, end - 1], |it| {
+                                [it[0].min(start), it[1].max(end - 1)]
+                            }));
+                    }
+                    self.access(spec, target, *how, item)
                 })
             }
             Action::Raise { .. } => {
@@ -113,8 +190,7 @@ impl<'a> Writer<'a> {
             if count_outlasts_window(program, context.rule)
                 && let Some(entries) = recounted_entries(self.folding.handler, index, effect)
             {
-                let probes = entries.iter().map(|entry| self.probe(entry, program, plan));
-                let targets = probes.map(|probe| Target { probe, result: 0 }).collect();
+                let targets = entries.iter().map(|entry| self.target(entry, program)).collect();
                 self.code.push(Op::Recount {
                     handler,
                     effect: effect as u16,
@@ -125,10 +201,23 @@ impl<'a> Writer<'a> {
         }
     }
 
-    fn probe(&mut self, entry: &Entry, program: &Program, plan: &mut Plan) -> u32 {
+    fn target(&mut self, entry: &Entry, program: &Program) -> Target {
         let table = self.folding.handler.context.first_table + entry.table;
-        let key = position(self.key(&entry.key[..program.tables[table].key.len()]), &mut plan.keys);
-        position(Probe { key, table: table as u32 }, &mut plan.probes)
+        let Spec { key, column, .. } = &program.tables[table];
+        let (key, Plan { keys, probes, .. }) =
+            (self.key(&entry.key[..key.len()]), &mut self.draft.plan);
+        let (key, family, new) = (position(key, keys), column.family, probes.len() as u32);
+        let known = probes.iter().position(|it| (it.key, it.family) == (key, family));
+        let probe = known.unwrap_or_else(|| {
+            let other = probes.iter_mut().find(|it| it.family == family);
+            let sibling = other.map_or(new, |it| std::mem::replace(&mut it.sibling, new));
+            probes.push(Probe { key, family, words: 0, lines: 0, written: None, sibling });
+            new as usize
+        });
+        let Probe { words, lines, .. } = &mut probes[probe];
+        *words |= 1 << column.word;
+        *lines = 1 + (words.ilog2() - words.trailing_zeros() + 2) as u8 / 8;
+        Target { probe: probe as u32, table: table as u32, result: 0 }
     }
 
     /// Saves looking an entry up again for the count that an earlier access gave.
@@ -155,16 +244,10 @@ impl<'a> Writer<'a> {
         ran.any(|(_, guard)| guard.iter().all(is_open))
     }
 
-    fn access(
-        &mut self,
-        spec: &Spec,
-        target: Target,
-        how: Access,
-        item: &[Value],
-        results: u8,
-    ) -> Op {
+    fn access(&mut self, spec: &Spec, target: Target, how: Access, item: &[Value]) -> Op {
         match (how, item) {
             (Access::Count | Access::Exists, _) => Op::Count(target),
+            (Access::Get, _) => Op::Get(target, spec.item.as_slice().into()),
             (_, &[amount]) if spec.kind.holds_amounts() => {
                 let amount = match self.folding.constant(amount) {
                     Some(amount) => Amount::Constant(int(amount).max(0) as u64),
@@ -176,18 +259,40 @@ impl<'a> Writer<'a> {
                     Op::Lower(target, amount)
                 }
             }
-            _ => Op::Access { how, results, target, item: self.pieces(None, item).into() },
+            (Access::Put, _) => {
+                let of_value = |piece| match piece {
+                    Piece::Addr(addr) if addr >= field::COUNT => Piece::AddrOrNone(addr),
+                    piece => piece,
+                };
+                Op::Access {
+                    how,
+                    target,
+                    item: self.pieces(None, item).into_iter().map(of_value).collect(),
+                }
+            }
+            _ => Op::Access { how, target, item: self.pieces(None, item).into() },
         }
     }
 
     fn key(&mut self, words: &[Value]) -> KeyCode {
-        let (folding, mut ahead) = (self.folding, Self::new(self.folding, self.handler));
-        let is_early = words.iter().all(|&word| folding.last_effect(word).is_none());
-        ahead.pieces(None, words);
+        let folding = self.folding;
+        let early = words.iter().all(|&word| folding.last_effect(word).is_none()).then(|| {
+            let mut ahead = Writer::new(folding, self.handler, self.draft);
+            ahead.homes.extend(self.homes.iter().filter(|it| register::INPUTS.contains(it.1)));
+            ahead.pieces(None, words);
+            ahead.code
+        });
         let mut pieces = self.pieces(None, words);
+        let is_own = pieces.iter().any(|piece| match *piece {
+            Piece::Addr(it)
+            | Piece::Network { addr: it, .. }
+            | Piece::Int(it)
+            | Piece::Text(it) => register::is_own(it),
+            _ => false,
+        });
         let has_zone = folding.handler.context.zoned && folding.constant(field::ZONE) != Some(0);
         pieces.extend(has_zone.then_some(Piece::Zone));
-        KeyCode { pieces: pieces.into(), early: is_early.then_some(ahead.code) }
+        KeyCode { pieces: pieces.into(), early, owner: is_own.then_some(self.draft.handlers) }
     }
 
     fn part(&mut self) -> Part {
@@ -229,11 +334,16 @@ impl<'a> Writer<'a> {
 
     /// `None` for a word that it has added to `constant`.
     fn piece(&mut self, word: Value, constant: &mut Buffer) -> Option<Piece> {
-        let repr = self.folding.handler.slot(word).repr;
+        let (repr, facts) = (self.folding.handler.slot(word).repr, self.folding.facts);
+        let is_v4 = |addr| facts.is_v6(addr) == Some(false);
         match self.folding.of(word) {
             Folded::Constant(word) => constant.value(repr, word, &Texts::default()),
             Folded::Value(value) => match (self.folding.node(value), repr) {
                 (Some(Node::Text(text)), _) => constant.text(text),
+                (Some(&Node::Unary(Unary::Network { v4_bits, .. }, addr)), _) if is_v4(addr) => {
+                    return Some(Piece::V4 { addr, mask: !u32::MAX.unbounded_shr(v4_bits.into()) });
+                }
+                _ if is_v4(value) => return Some(Piece::V4 { addr: value, mask: u32::MAX }),
                 (Some(&Node::Unary(Unary::Network { v4_bits, v6_bits }, addr)), _) => {
                     return Some(Piece::Network { addr: self.register(addr), v4_bits, v6_bits });
                 }
@@ -255,7 +365,7 @@ impl<'a> Writer<'a> {
             if !self.open.iter().any(|open| open.0 == condition) {
                 let test = self.test(condition.value);
                 let test = if condition.holds { test } else { test.opposite() };
-                self.register(test.value);
+                let test = test.of(self.register(test.value));
                 self.open.push((condition, self.code.len(), self.ready.len()));
                 self.code.push(Op::Guard { test, skip: 0 });
             }
@@ -310,40 +420,63 @@ impl<'a> Writer<'a> {
         let to =
             if let Folded::Value(simplest) = self.folding.of(value) { simplest } else { value };
         let (node, handler) = (self.folding.node(to).filter(|_| to >= field::COUNT), self.handler);
+        let home = self.homes.get(&to).copied();
         let is_loaded = node.is_none() && !self.folding.facts.given.contains_key(&to);
-        if is_loaded || self.ready.contains(&to) {
-            return to;
+        if is_loaded || home.is_some_and(|home| self.ready.contains(&home)) {
+            return home.unwrap_or(to);
         }
-        let op = match (self.folding.constant(to), node.unwrap_or(&Node::Field)) {
-            (Some(word), _) => Op::Constant { to, word },
+        let small =
+            |word| Value::try_from(word).ok().and_then(|it| register::SMALL.clone().nth(it.into()));
+        let mut is_shared = true;
+        let mut operand = |writer: &mut Self, value| {
+            let register = writer.register(value);
+            is_shared &= !register::is_own(register);
+            register
+        };
+        // Its register is filled in below.
+        let mut op = match (self.folding.constant(to), node.unwrap_or(&Node::Field)) {
+            (Some(word), _) => match small(word) {
+                Some(register) => return register,
+                None => Op::Constant { to: 0, word },
+            },
             _ if self.test(to).value != to => {
                 let test = self.test(to);
-                self.register(test.value);
-                Op::Test { to, test }
+                Op::Test { to: 0, test: test.of(operand(self, test.value)) }
             }
-            (_, Node::Text(_)) => Op::Text { to, handler },
-            (_, &Node::Unary(operator, a)) => Op::Unary { to, operator, operand: self.register(a) },
+            (_, Node::Text(text)) if text.is_empty() => return register::SMALL.start,
+            (_, Node::Text(text)) => Op::Text { to: 0, text: text.clone() },
+            (_, &Node::Unary(operator, a)) => {
+                Op::Unary { to: 0, operator, operand: operand(self, a) }
+            }
             (_, &Node::Binary(operator, a, b)) => {
-                Op::Binary { to, operator, a: self.register(a), b: self.register(b) }
+                Op::Binary { to: 0, operator, a: operand(self, a), b: operand(self, b) }
             }
             (_, Node::Select(operands)) => {
-                let [condition, then, otherwise] = operands.map(|operand| self.register(operand));
-                Op::Select { to, condition, then, otherwise }
+                let [condition, then, otherwise] = operands.map(|it| operand(self, it));
+                Op::Select { to: 0, condition, then, otherwise }
             }
             (_, &Node::Lookup(lookup, a)) => {
-                Op::Lookup { to, handler, lookup: lookup as u16, operand: self.register(a) }
+                Op::Lookup { to: 0, handler, lookup: lookup as u16, operand: operand(self, a) }
             }
             (_, Node::Result(_) | Node::Field | Node::Constant(_)) => {
-                self.zeroed.extend((!self.has_run(to)).then_some(to));
+                self.zeroed.extend((!self.ready.contains(&to) && !self.has_run(to)).then_some(to));
                 return to;
             }
         };
-        self.code.push(op);
-        self.ready.push(to);
-        to
+        let (home, bit) = is_shared.then(|| self.draft.share(&op)).flatten().unwrap_or((to, 0));
+        self.homes.insert(to, home);
+        if !self.ready.contains(&home) {
+            op.fill(home);
+            let is_hoisted = self.open.is_empty() && !register::is_own(home);
+            let code = self.hoisted.as_deref_mut().filter(|_| is_hoisted).unwrap_or(&mut self.code);
+            code.extend((bit != 0).then_some(Op::Once(bit)).into_iter().chain([op]));
+            self.ready.push(home);
+        }
+        home
     }
 
-    fn finish(mut self) -> impl Iterator<Item = Op> {
+    /// So many registers were ready, under no guard, before it came to its sends.
+    fn finish(mut self, sure: usize) -> Vec<Op> {
         self.enter(&[]);
         for (after, op) in self.code.iter_mut().rev().enumerate() {
             if let Op::Send { skip, .. } = op {
@@ -353,7 +486,24 @@ impl<'a> Writer<'a> {
         let zero = (!self.zeroed.is_empty()).then(|| Op::Zero(self.zeroed.into_iter().collect()));
         let deliver =
             self.code.iter().any(|op| matches!(op, Op::Alert { .. })).then_some(Op::Deliver);
-        zero.into_iter().chain(self.code).chain(deliver)
+        // A part that is sent skips the rest, and the handlers of alerts use the same registers.
+        self.ready.truncate(if deliver.is_some() { 0 } else { sure });
+        self.ready.retain(|&register| !register::is_own(register));
+        self.draft.ready = self.ready;
+        zero.into_iter().chain(self.code).chain(deliver).collect()
+    }
+}
+
+impl Draft {
+    /// `None` once the registers are used up.
+    fn share(&mut self, op: &Op) -> Option<(Value, u64)> {
+        if !self.shared.contains_key(op) {
+            let register = register::SHARED.clone().nth(self.shared.len())?;
+            let bit = if op.is_dear() { 1_u64.unbounded_shl(self.bits) } else { 0 };
+            self.bits += u32::from(bit != 0);
+            self.shared.insert(op.clone(), (register, bit));
+        }
+        self.shared.get(op).copied()
     }
 }
 

@@ -84,7 +84,8 @@ pub struct Firings {
 /// Each rule's table of attempts, and then each one's table of counts.
 pub fn tables_of(program: &Program) -> Vec<Spec> {
     let table = |what: &str, rule: &Facts, lifetime: Time| {
-        let item = Type::Tuple(vec![Type::Int; 2]);
+        // Its two numbers can be as long as digests.
+        let item = Type::Tuple(vec![Type::Digest; 2]);
         let mut spec = Spec::new(Kind::Value, &[Type::Text], &item, lifetime);
         spec.identity = stable_hash(0, format!("{what} {} {lifetime}", rule.name).as_bytes());
         spec.lineage = stable_hash(0, format!("{what} {}", rule.name).as_bytes());
@@ -368,16 +369,15 @@ impl State {
         bytes.extend(&[row as u8]);
         numbers.iter().for_each(|number| bytes.extend(&number.to_le_bytes()));
         bytes.extend(rest);
-        tables.hasher.finish(bytes, 0);
-        let (key, spec, mut known) =
-            (tables.hasher.key(bytes.since(0)), &program.tables[index], None);
-        tables.entry(index, &key, spec, now).newest(|value| {
-            let mut value = Decoder(value);
-            known = Some([(); 2].map(|()| value.int().unwrap_or(0) as u64));
+        let (key, table) = (tables.hasher.key(bytes.since(0)), (&program.tables, index));
+        let known = tables.with_entry(table, (&key, false), now, |entry| {
+            let mut value = Decoder(entry.value()?);
+            Some([(); 2].map(|()| value.int().unwrap_or(0) as u64))
         });
-        let (changed, mut item) = (change(known)?, Buffer::default());
-        item.write(|pen| changed.iter().for_each(|&number| pen.int(number as i64)));
-        tables.entry(index, &key, spec, now).put(item.since(0));
+        let changed = change(known.flatten())?;
+        bytes.truncate(0);
+        changed.iter().for_each(|&number| bytes.int(number as i64));
+        tables.with_entry(table, (&key, true), now, |entry| entry.put(bytes.since(0)));
         Some(changed)
     }
 }

@@ -1,83 +1,93 @@
-//! Fetches what a batch's accesses will read, some accesses before each runs. A table leads to a bucket,
-//! that to a chunk, and that to a record. So each step runs further ahead than the next, and none waits.
+//! Fetches what a batch's look-ups will read, some look-ups before each runs. A family leads to a bucket, that
+//! to a chunk, that to a record, and that to blocks. So each step runs further ahead than the next, and none waits.
 
 use crate::table::Tables;
 
-/// How many accesses each step is ahead. All at once would stall.
-const BUCKETS_AHEAD: usize = 30;
-const CHUNKS_AHEAD: usize = 18;
-const RECORDS_AHEAD: usize = 8;
+/// How many look-ups each step is ahead. All at once would stall.
+const BUCKETS_AHEAD: usize = 32;
+const CHUNKS_AHEAD: usize = 20;
+const RECORDS_AHEAD: usize = 12;
+const BLOCKS_AHEAD: usize = 4;
 
-/// What an access to a table often does.
+/// What a look-up in a family often does. The rest is as in its [probe](crate::code::Probe).
 #[derive(Clone, Copy)]
 pub struct Habit {
-    pub table: u32,
+    pub family: u32,
+    pub lines: u8,
     pub finds: bool,
     pub appends: bool,
+    pub words: u64,
 }
 
-struct Access {
-    habit: Habit,
+struct Search {
     hash: u64,
-    /// Of the record that it will probably find.
-    place: Option<u32>,
+    habit: Habit,
+}
+
+/// A search that will probably find the record at this place.
+struct Hit {
+    search: usize,
+    place: u32,
 }
 
 #[derive(Default)]
 pub struct Lookahead {
-    accesses: Vec<Access>,
-    /// How many each step has had.
-    done: [usize; 3],
+    searches: Vec<Search>,
+    hits: Vec<Hit>,
+    /// How many searches the first two steps have had, and how many hits the others.
+    done: [usize; 4],
 }
 
 impl Lookahead {
     #[inline(always)]
     pub fn len(&self) -> usize {
-        self.accesses.len()
+        self.searches.len()
     }
 
     #[inline(always)]
     pub fn push(&mut self, habit: Habit, hash: u64, tables: &Tables) {
-        if let Some(table) = tables.get(habit.table as usize) {
-            table.prefetch_root();
-            self.accesses.push(Access { habit, hash, place: None });
+        if let Some(family) = tables.family(habit.family) {
+            family.prefetch_root();
+            self.searches.push(Search { hash, habit });
         }
     }
 
-    /// Comes before the accesses up to `end` run.
+    /// Comes before the look-ups up to `end` run.
     #[inline(always)]
     pub fn fetch(&mut self, end: usize, tables: &Tables) {
-        for Access { habit, hash, .. } in self.due(0, end + BUCKETS_AHEAD) {
-            let Some(table) = tables.get(habit.table as usize) else { continue };
-            table.prefetch_bucket(*hash);
-            if habit.appends {
-                table.prefetch_last_chunk();
-            }
+        let Self { searches, hits, done: [buckets, chunks, records, blocks] } = self;
+        let family = |search: &Search| tables.family(search.habit.family);
+        for search in &searches[*buckets..searches.len().min(end + BUCKETS_AHEAD)] {
+            family(search).inspect(|family| family.prefetch_bucket(search.hash));
+            *buckets += 1;
         }
-        for Access { habit, hash, place } in self.due(1, end + CHUNKS_AHEAD) {
-            let Some(table) = tables.get(habit.table as usize) else { continue };
-            if habit.finds {
-                *place = table.prefetch_chunk(*hash);
+        for search @ &Search { hash, habit } in
+            &searches[*chunks..searches.len().min(end + CHUNKS_AHEAD)]
+        {
+            if let Some(family) = family(search) {
+                match habit.finds.then(|| family.prefetch_chunk(hash)).flatten() {
+                    Some(place) => hits.push(Hit { search: *chunks, place }),
+                    None if habit.appends => family.prefetch_end(habit.lines),
+                    None => {}
+                }
             }
-            if habit.appends {
-                table.prefetch_end();
-            }
+            *chunks += 1;
         }
-        for Access { habit, place, .. } in self.due(2, end + RECORDS_AHEAD) {
-            if let Some(place) = *place {
-                tables.get(habit.table as usize).inspect(|table| table.prefetch_record(place));
-            }
+        while let Some(hit) = hits.get(*records).filter(|it| it.search < end + RECORDS_AHEAD) {
+            let search = &searches[hit.search];
+            family(search).inspect(|family| family.prefetch_record(hit.place, search.habit.lines));
+            *records += 1;
         }
-    }
-
-    #[inline(always)]
-    fn due(&mut self, step: usize, end: usize) -> &mut [Access] {
-        let end = end.min(self.accesses.len());
-        &mut self.accesses[std::mem::replace(&mut self.done[step], end)..end]
+        while let Some(hit) = hits.get(*blocks).filter(|it| it.search < end + BLOCKS_AHEAD) {
+            let search = &searches[hit.search];
+            family(search).and_then(|family| family.prefetch_blocks(hit.place, search.habit.words));
+            *blocks += 1;
+        }
     }
 
     pub fn clear(&mut self) {
-        self.accesses.clear();
+        self.searches.clear();
+        self.hits.clear();
         self.done = [0; _];
     }
 }

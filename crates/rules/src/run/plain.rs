@@ -94,7 +94,7 @@ impl Plain {
         how: Access,
         item: &[Value],
     ) -> Vec<Word> {
-        let Self { state: State { tables, .. }, registers, .. } = self;
+        let Self { state: State { tables, program, .. }, registers, .. } = self;
         let (mut key, mut member) = (Buffer::default(), Buffer::default());
         key.varint(if is_zoned { registers.get(field::ZONE) as u64 } else { 0 });
         for (words, reprs, out) in
@@ -103,28 +103,33 @@ impl Plain {
             let words = words.iter().map(|&word| registers.get(word));
             words.zip(reprs).for_each(|(word, &repr)| out.value(repr, word, &registers.texts));
         }
-        tables.hasher.finish(&mut key, 0);
         let (key, member) = (tables.hasher.key(key.since(0)), member.since(0));
         let amount = item.first().map_or(0, |&it| int(registers.get(it)).max(0) as u64);
-        let entry = tables.entry(table, &key, spec, registers.now());
         let mut words = Vec::new();
-        match how {
-            Access::Add if spec.kind.holds_amounts() => words.push(entry.raise(amount).into()),
-            Access::Add => words.push(entry.add(member).into()),
-            Access::Remove if spec.kind.holds_amounts() => entry.lower(amount),
-            Access::Remove => entry.remove(member),
-            Access::Clear => entry.clear(),
-            Access::Put => entry.put(member),
-            Access::Claim => words.push(entry.claim().into()),
-            Access::Count | Access::Exists => words.push(entry.count().into()),
-            Access::Contains => words.push(entry.contains(member).into()),
-            Access::FirstSeen => words.push(entry.first_seen().into()),
-            Access::Samples => words.push(samples(entry, &mut registers.texts)),
-            Access::Get => entry.newest(|value| {
-                let (mut value, reprs) = (Decoder(value), spec.item.iter());
-                words.extend(reprs.map(|&repr| value.value(repr, &mut registers.texts).unwrap()));
-            }),
-        }
+        tables.with_entry((&program.tables, table), (&key, true), registers.now(), |mut entry| {
+            match how {
+                Access::Add if spec.kind.holds_amounts() && amount == 0 => {
+                    words.push(entry.count().into())
+                }
+                Access::Add if spec.kind.holds_amounts() => words.push(entry.raise(amount).into()),
+                Access::Add => words.push(entry.add(member).into()),
+                Access::Remove if spec.kind.holds_amounts() => entry.lower(amount),
+                Access::Remove => entry.remove(member.bytes()),
+                Access::Clear => entry.clear(),
+                Access::Put => entry.put(member),
+                Access::Claim => words.push(entry.claim().into()),
+                Access::Count | Access::Exists => words.push(entry.count().into()),
+                Access::Contains => words.push(entry.contains(member.bytes()).into()),
+                Access::FirstSeen => words.push(entry.first_seen().into()),
+                Access::Samples => words.push(samples(entry, &mut registers.texts)),
+                Access::Get => entry.value().into_iter().for_each(|value| {
+                    let (mut value, reprs) = (Decoder(value), spec.item.iter());
+                    words.extend(
+                        reprs.map(|&repr| value.value(repr, &mut registers.texts).unwrap()),
+                    );
+                }),
+            }
+        });
         words
     }
 }

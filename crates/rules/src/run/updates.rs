@@ -3,12 +3,16 @@
 //! Most differ only in their endpoints from one that was seen before. The rest of their bytes is then
 //! not decoded: it chooses a plan for all of the parts, in which the inputs are constants.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use super::plans::{Form, PlanId, Plans};
 use super::registers::Registers;
-use crate::code::Slot;
+use super::sequences::{SequenceId, Sequences};
+use crate::code::{Slot, register};
 use crate::graph::{Value, field};
-use crate::plan;
-use crate::wire::{Decoder, Repr, Word, word};
+use crate::plan::{self, Inputs};
+use crate::wire::{Decoder, Word, word};
 use crate::{Program, StateError, Tier};
 
 const ENDPOINTS: field::Set = (1 << field::ENDPOINTS.len()) - 1;
@@ -48,55 +52,70 @@ pub fn form(
 /// The parts of one update.
 #[derive(Default)]
 pub struct Parts {
-    /// Each one's handler, and how many of the values it and those before it have.
-    handlers: Vec<(usize, usize)>,
-    values: Vec<(Slot, Word)>,
-    /// Whether the first part lacks some, so that its case is not that of all.
-    pub has_later_endpoints: bool,
+    sequences: Sequences,
+    /// Those that it consists of, each with the start of its inputs.
+    read: Vec<(SequenceId, usize)>,
+    /// The event's fields that it gives.
+    given: field::Set,
+    /// Whether the first part lacks some endpoints, so that its case is not that of all.
+    has_later_endpoints: bool,
+    /// Whether it gives one that is not empty.
+    has_text: bool,
 }
 
 impl Parts {
-    /// Puts the fields in their registers.
+    /// Puts the fields in their registers, and adds to `inputs`.
     pub fn read(
         &mut self,
-        program: &Program,
-        tier: Option<Tier>,
+        of @ (program, tier): (&Program, Option<Tier>),
         bytes: &[u8],
-        registers: &mut Registers,
+        (registers, inputs): (&mut Registers, &mut Vec<Word>),
     ) -> Result<(), StateError> {
-        self.handlers.clear();
-        self.values.clear();
+        self.read.clear();
+        let texts = registers.texts.len();
         field::ENDPOINTS.into_iter().for_each(|field| registers.set(field, 0));
-        let (mut unread, mut given, mut kind) = (Decoder(bytes), 0, None);
+        let (mut unread, mut given, mut first, mut parts) = (Decoder(bytes), 0, None, 0);
         while !unread.0.is_empty() {
             let index = unread.varint()? as usize;
             let handler = program.handlers.get(index).ok_or(StateError::Malformed)?;
             // Parts share their event's fields, whose types differ from one kind to another.
-            let is_of_kind = handler.event.is_some_and(|own| *kind.get_or_insert(own) == own);
-            if !is_of_kind || self.handlers.len() == program.handlers.len() {
+            let is_of_kind =
+                handler.event.is_some() && first.get_or_insert(handler).event == handler.event;
+            if !is_of_kind || parts == program.handlers.len() {
                 return Err(StateError::Malformed);
             }
-            let carried = handler.carried(tier);
-            for slot in carried.fields(&mut given).chain(carried.inputs.iter().copied()) {
-                let word = unread.value(slot.repr, &mut registers.texts)?;
-                registers.set(slot.register, word);
-                self.values.extend((slot.register > field::TIME).then_some((slot, word)));
+            for Slot { register, repr } in handler.carried(tier).fields(&mut given) {
+                let word = unread.value(repr, &mut registers.texts)?;
+                registers.set(register, word);
             }
-            self.handlers.push((index, self.values.len()));
+            let longer = self.read.pop().and_then(|last @ (id, start)| {
+                let longer = self.sequences.after(of, id, index as u32);
+                self.read.extend(longer.is_none().then_some(last));
+                Some((longer?, start))
+            });
+            let (id, start) =
+                longer.unwrap_or_else(|| (self.sequences.of(of, index as u32), inputs.len()));
+            let sequence = &self.sequences.all[id as usize];
+            inputs.resize(start + sequence.inputs, 0);
+            for &Slot { register, repr } in &sequence.slots {
+                inputs[start + usize::from(register - register::INPUTS.start)] =
+                    unread.value(repr, &mut registers.texts)?;
+            }
+            self.read.push((id, start));
+            parts += 1;
         }
-        let first =
-            self.handlers.first().map_or(0, |first| program.handlers[first.0].carried(tier).fields);
-        self.has_later_endpoints = given & !first & ENDPOINTS != 0;
+        (self.given, self.has_text) = (given, registers.texts.len() > texts);
+        self.has_later_endpoints =
+            given & !first.map_or(0, |it| it.carried(tier).fields) & ENDPOINTS != 0;
         Ok(())
     }
 
-    /// Each one's handler, with what it gives beside the endpoints.
-    pub fn iter(&self) -> impl Iterator<Item = (usize, &[(Slot, Word)])> {
-        let mut start = 0;
-        let handlers = self.handlers.iter();
-        handlers.map(move |&(index, end)| {
-            (index, &self.values[std::mem::replace(&mut start, end)..end])
-        })
+    /// The sequence at this place in the update, its handlers, and where its inputs lie.
+    #[inline(always)]
+    pub fn get(&self, nth: usize) -> Option<(SequenceId, &Arc<[u32]>, Range<usize>)> {
+        let &(id, start) = self.read.get(nth)?;
+        let sequence = &self.sequences.all[id as usize];
+        Some((id, &sequence.handlers, start..start + sequence.inputs))
     }
 
     /// One plan for all, if the form is worth one and tells all about them.
@@ -104,24 +123,36 @@ impl Parts {
         &self,
         program: &Program,
         form: Form,
-        registers: &mut Registers,
+        (registers, inputs): (&mut Registers, &[Word]),
         plans: &mut Plans,
     ) -> Option<PlanId> {
-        let first = &program.handlers[form.handler as usize];
-        let has_text = self.values.iter().any(|(slot, word)| slot.repr == Repr::Text && *word != 0);
-        if has_text || self.has_later_endpoints || !plans.is_worth_a_plan(&form) {
+        if self.has_later_endpoints || self.has_text || !plans.is_worth_a_plan(&form) {
             return None;
         }
-        let (cases, tier) = (program.cases(first.event?)?, plans.tier);
-        Some(plans.add_form(program, (form, self.handlers.len()), |plan| {
-            let mut facts = cases.facts(tier, form.case, registers.fields());
-            let mut steps = 0;
-            for (handler, values) in self.iter() {
-                facts.given.retain(|&value: &Value, _| value < field::COUNT);
-                facts.given.extend(values.iter().map(|(slot, word)| (slot.register, *word)));
-                steps += plan::write(program, handler, tier, &facts, plan);
+        let (first, tier) = (&program.handlers[form.handler as usize], plans.tier);
+        let fields = (field::TIME + 1..field::COUNT).filter(|field| self.given >> field & 1 != 0);
+        let fields = Vec::from_iter(fields.map(|it| (first.slot(it), registers.get(it))));
+        let mut parts = Vec::new();
+        for (_, handlers, own) in (0..).map_while(|nth| self.get(nth)) {
+            let (mut homes, own) = (Inputs::new(), &inputs[own]);
+            for &index in handlers.iter() {
+                let handler = &program.handlers[index as usize];
+                let words = homes
+                    .add(handler, tier)
+                    .into_iter()
+                    .map(|it| own[usize::from(it.register - register::INPUTS.start)]);
+                let values = handler.carried(tier).inputs.iter().copied().zip(words);
+                parts.push((index as usize, Vec::from_iter(values.chain(fields.iter().copied()))));
             }
-            steps
+        }
+        let cases = program.cases(first.event?)?;
+        Some(plans.add_form(program, (form, parts.len()), |draft| {
+            let mut facts = cases.facts(tier, form.case, registers.fields());
+            let write = |(handler, values): &(usize, Vec<(Slot, Word)>)| {
+                facts.given = values.iter().map(|(slot, word)| (slot.register, *word)).collect();
+                plan::write(program, (*handler, &[]), tier, &facts, draft)
+            };
+            parts.iter().map(write).sum()
         }))
     }
 }

@@ -1,9 +1,9 @@
-//! A large table builds its next index by degrees, since all alerts would wait while it did so at once.
+//! A large family builds its next index by degrees, since all alerts would wait while it did so at once.
 //! Until that has caught up, only the old one is searched.
 
-use super::Table;
+use super::Family;
 use super::index::Index;
-use super::log::Place;
+use super::log::{Found, Place};
 
 /// Fewer are indexed in about 0.1 s, and then two indexes never take memory at once. Tests meet both ways.
 const LEAST_RECORDS: usize = if cfg!(test) { 20 } else { 4 << 20 };
@@ -18,7 +18,7 @@ pub(super) struct NextIndex {
     pub end: Place,
 }
 
-impl Table {
+impl Family {
     /// Takes the next step, just after an empty chunk has been added.
     #[cold]
     pub(super) fn grow_index(&mut self) {
@@ -29,10 +29,10 @@ impl Table {
             None => Box::new(NextIndex { index: self.empty_index(soon), end: floor }),
         };
         let (first, newest) =
-            (self.log.locate(next.end.max(floor)).chunk, self.log.chunks.len() - 1);
+            (self.log.locate(next.end.max(floor)).chunk as usize, self.log.chunks.len() - 1);
         let end = newest.min(first + INDEXED_PER_NEW_CHUNK);
         self.fill(&mut next.index, first..end);
-        next.end = self.log.place(end, 0);
+        next.end = self.log.place(Found { chunk: end as u32, offset: 0 });
         match end == newest {
             true => self.index = next.index,
             false => self.next_index = Some(next),
@@ -41,24 +41,17 @@ impl Table {
 
     pub(super) fn empty_index(&self, records: usize) -> Index {
         let newest = self.log.chunks.iter().rev().find_map(|chunk| chunk.records().next());
-        let luck = newest.map_or(0, |(_, record)| self.hasher.key(record.key()).hash as u8);
+        let luck = newest.map_or(0, |record| self.hasher.key(record.key()).hash as u8);
         Index::for_records(records, luck)
     }
 
     pub(super) fn fill(&self, index: &mut Index, chunks: std::ops::Range<usize>) {
         let (mut hashed, floor) = (Vec::with_capacity(256), self.log.floor());
         for (nth, chunk) in self.log.walk(chunks) {
-            for (offset, record) in chunk.records() {
-                let (hash, place) =
-                    (self.hasher.key(record.key()).hash, self.log.place(nth, offset));
-                // An empty one may be filled again for as long as the present index finds it.
-                if record.head.is_brief()
-                    || record.head.count() > 0
-                    || self.index.find(hash, floor, |own| (own == place).then_some(())).is_some()
-                {
-                    index.prefetch(hash);
-                    hashed.push((hash, place));
-                }
+            for offset in chunk.offsets() {
+                let hash = self.hasher.key(chunk.record(offset).key()).hash;
+                index.prefetch(hash);
+                hashed.push((hash, self.log.place(Found { chunk: nth, offset })));
             }
             hashed.drain(..).for_each(|(hash, place)| index.add(hash, place, floor));
         }

@@ -1,10 +1,11 @@
-//! Finds a table's records by the hash of their keys.
+//! Finds a family's records by the hash of their keys.
 //!
 //! Places only grow, and the log drops its lowest ones first. So a lane frees itself when its place
 //! leaves the log, each bucket reuses its lanes in turn, and nothing is ever deleted or swept.
 
 use seine_model::prefetch;
 
+use super::lanes_with;
 use super::log::Place;
 
 const LANES: usize = 12;
@@ -33,25 +34,15 @@ impl Bucket {
     /// A bit for each lane with this tag.
     #[inline(always)]
     fn lanes_with(&self, tag: u8) -> u32 {
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: every such processor has SSE2, and a bucket has 16 aligned bytes at its start.
-        unsafe {
-            use std::arch::x86_64::{
-                _mm_cmpeq_epi8, _mm_load_si128, _mm_movemask_epi8, _mm_set1_epi8,
-            };
-            let equal =
-                _mm_cmpeq_epi8(_mm_load_si128((&raw const *self).cast()), _mm_set1_epi8(tag as i8));
-            _mm_movemask_epi8(equal) as u32 % (1 << LANES)
-        }
-        #[cfg(not(target_arch = "x86_64"))]
-        self.tags.iter().rev().fold(0, |lanes, &own| lanes << 1 | u32::from(own == tag))
+        // SAFETY: a bucket starts with 16 bytes of numbers.
+        lanes_with(unsafe { &*(&raw const *self).cast() }, tag) % (1 << LANES)
     }
 }
 
 pub struct Index(Box<[Bucket]>);
 
 impl Index {
-    /// `luck` adds up to half, so that tables which grow alike do not all pause at once.
+    /// `luck` adds up to half, so that families which grow alike do not all pause at once.
     pub fn for_records(records: usize, luck: u8) -> Self {
         let buckets = records / MADE_WITH;
         Self(vec![Bucket::default(); buckets + buckets * usize::from(luck) / 512 + 1].into())
@@ -83,13 +74,6 @@ impl Index {
     #[inline(always)]
     pub fn prefetch(&self, hash: u64) {
         prefetch(self.0.as_ptr().wrapping_add(self.home(hash)));
-    }
-
-    /// Most keys that it lacks are told by this.
-    #[inline(always)]
-    pub fn may_have(&self, hash: u64, floor: Place) -> bool {
-        let bucket = &self.0[self.home(hash)];
-        (bucket.lanes_with(Bucket::tag(hash)) != 0) | (bucket.turn >= floor)
     }
 
     /// Offers `pick` each place that may have this hash. Those below `floor` have left the log.

@@ -1,16 +1,18 @@
-//! A table's records, in the order in which they were written. New keys are appended, so they cost no
+//! A family's records, in the order in which they were written. New keys are appended, so they cost no
 //! wait for memory, and a whole chunk of them leaves the window at once.
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::ptr::NonNull;
 
 use seine_model::{Time, prefetch};
 
+use super::entry::epoch_of;
 use super::record::{Record, UNIT};
 
 /// A chunk's serial number, and then the offset in it, in units. Serial numbers start at 1.
 pub type Place = u32;
-const OFFSET_BITS: u32 = 12;
+const OFFSET_BITS: u32 = 13;
 /// A chunk is about an eighth of its log, within these limits.
 const MIN_CHUNK_BYTES: usize = 256;
 pub const MAX_CHUNK_BYTES: usize = UNIT << OFFSET_BITS;
@@ -24,46 +26,90 @@ const RENUMBER_AFTER: usize = if cfg!(test) { 5 } else { LAST_SERIAL / 8 };
 /// A record's chunk, by its position, and its offset. It stays right until a chunk is dropped.
 #[derive(Clone, Copy)]
 pub struct Found {
-    pub chunk: usize,
-    pub offset: usize,
+    pub chunk: u32,
+    pub offset: u32,
 }
 
 pub struct Chunk {
-    pub bytes: Box<[u8]>,
+    /// It owns them. They are no `Box`, since cursors point into them while that would be lent.
+    bytes: NonNull<[u8]>,
     /// Where its last record ends.
-    pub top: usize,
-    pub records: usize,
-    /// When its first and its last record were appended.
-    pub start: Time,
+    pub top: u32,
+    pub records: u32,
+    pub epoch: Time,
+    /// When its last record was appended.
     pub end: Time,
+}
+
+// SAFETY: a chunk owns its bytes as a box would.
+unsafe impl Send for Chunk {}
+// SAFETY: as above.
+unsafe impl Sync for Chunk {}
+
+impl Drop for Chunk {
+    fn drop(&mut self) {
+        // SAFETY: they came from a box.
+        drop(unsafe { Box::from_raw(self.bytes.as_ptr()) });
+    }
 }
 
 impl Chunk {
     pub fn new(bytes: usize, now: Time) -> Self {
-        let bytes = vec![0; (bytes + PADDING).next_power_of_two()].into();
-        Self { bytes, top: 0, records: 0, start: now, end: now }
+        let bytes =
+            Box::leak(vec![0_u8; (bytes + PADDING).next_power_of_two()].into_boxed_slice()).into();
+        Self { bytes, top: 0, records: 0, epoch: epoch_of(now), end: now }
+    }
+
+    #[inline(always)]
+    pub fn bytes(&self) -> &[u8] {
+        // SAFETY: it owns them, and entries write only while nothing else reads.
+        unsafe { self.bytes.as_ref() }
+    }
+
+    #[inline(always)]
+    pub fn bytes_mut(&mut self) -> &mut [u8] {
+        // SAFETY: as above.
+        unsafe { self.bytes.as_mut() }
+    }
+
+    #[inline(always)]
+    pub fn address_of(&self, offset: usize) -> *mut u8 {
+        self.bytes.as_ptr().cast::<u8>().wrapping_add(offset)
+    }
+
+    #[inline(always)]
+    pub fn has_room(&self, bytes: usize) -> bool {
+        self.top as usize + bytes + PADDING <= self.bytes.len()
     }
 
     /// Each record tells where the next starts, so a walk would wait for one line after another.
     #[inline]
     pub fn prefetch(&self) {
-        self.bytes[..self.top.min(WALK_AHEAD_BYTES)]
-            .iter()
-            .step_by(64)
-            .for_each(|byte| prefetch(byte));
+        let ahead = (0..WALK_AHEAD_BYTES.min(self.top as usize)).step_by(64);
+        ahead.for_each(|offset| prefetch(self.address_of(offset)));
     }
 
-    /// Each with its offset.
     #[inline(always)]
-    pub fn records(&self) -> impl Iterator<Item = (usize, Record<'_>)> {
+    pub fn record(&self, offset: u32) -> Record<'_> {
+        Record::at(&self.bytes()[offset as usize..])
+    }
+
+    /// Those of the records that have not moved.
+    #[inline(always)]
+    pub fn offsets(&self) -> impl Iterator<Item = u32> {
         let mut next = 0;
-        std::iter::from_fn(move || {
-            let (offset, record) =
-                (next, (next < self.top).then(|| Record::at(&self.bytes[next..]))?);
-            prefetch(self.bytes.as_ptr().wrapping_add(next + WALK_AHEAD_BYTES));
-            next += record.head.record_bytes();
-            Some((offset, record))
-        })
+        let all = std::iter::from_fn(move || {
+            let (offset, head) = (next, (next < self.top).then(|| self.record(next).head)?);
+            prefetch(self.address_of(next as usize + WALK_AHEAD_BYTES));
+            next += head.record_bytes() as u32;
+            Some((offset, head))
+        });
+        all.filter(|(_, head)| !head.has_moved()).map(|(offset, _)| offset)
+    }
+
+    #[inline(always)]
+    pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
+        self.offsets().map(|offset| self.record(offset))
     }
 }
 
@@ -73,7 +119,7 @@ pub struct Log {
     pub chunks: VecDeque<Chunk>,
     /// How many chunks have left since the serial numbers were given.
     dropped: usize,
-    /// Also those that hold nothing any more.
+    /// Also those that have moved.
     pub records: usize,
     bytes: usize,
 }
@@ -84,55 +130,28 @@ impl Log {
     }
 
     /// These chunks with their positions, each fetched while the one before is read.
-    pub fn walk(&self, chunks: Range<usize>) -> impl Iterator<Item = (usize, &Chunk)> {
+    pub fn walk(&self, chunks: Range<usize>) -> impl Iterator<Item = (u32, &Chunk)> {
         chunks.map(|nth| {
             self.chunks.get(nth + 1).inspect(|next| next.prefetch());
-            (nth, &self.chunks[nth])
+            (nth as u32, &self.chunks[nth])
         })
     }
 
     /// The lowest place.
     #[inline(always)]
     pub fn floor(&self) -> Place {
-        self.place(0, 0)
+        self.place(Found { chunk: 0, offset: 0 })
     }
 
     #[inline(always)]
-    pub fn place(&self, chunk: usize, offset: usize) -> Place {
-        (((self.dropped + 1 + chunk) << OFFSET_BITS) | (offset / UNIT)) as Place
+    pub fn place(&self, Found { chunk, offset }: Found) -> Place {
+        (self.dropped as u32 + 1 + chunk) << OFFSET_BITS | (offset / UNIT as u32)
     }
 
     #[inline(always)]
     pub fn locate(&self, place: Place) -> Found {
-        let chunk = ((place - self.floor()) >> OFFSET_BITS) as usize;
-        Found { chunk, offset: place as usize * UNIT % MAX_CHUNK_BYTES }
-    }
-
-    #[inline(always)]
-    pub fn bytes(&self, record: Found) -> &[u8] {
-        &self.chunks[record.chunk].bytes[record.offset..]
-    }
-
-    #[inline(always)]
-    pub fn bytes_mut(&mut self, record: Found) -> &mut [u8] {
-        &mut self.chunks[record.chunk].bytes[record.offset..]
-    }
-
-    /// Copies part of a record to the last one.
-    pub fn copy(&mut self, from: Found, part: Range<usize>, last: Found) {
-        let (source, to) =
-            (from.offset + part.start..from.offset + part.end, last.offset + part.start);
-        let mut chunks = self.chunks.range_mut(from.chunk..).map(|chunk| &mut chunk.bytes);
-        match (chunks.next(), chunks.next_back()) {
-            (Some(first), Some(last)) => last[to..][..part.len()].copy_from_slice(&first[source]),
-            (Some(only), None) => only.copy_within(source, to),
-            _ => {}
-        }
-    }
-
-    #[inline(always)]
-    pub fn has_room(&self, bytes: usize) -> bool {
-        self.chunks.back().is_some_and(|last| last.top + bytes + PADDING <= last.bytes.len())
+        let chunk = (place - self.floor()) >> OFFSET_BITS;
+        Found { chunk, offset: place % (1 << OFFSET_BITS) * UNIT as u32 }
     }
 
     #[cold]
@@ -142,26 +161,19 @@ impl Log {
     }
 
     pub fn push(&mut self, chunk: Chunk) {
-        assert!(self.dropped + self.chunks.len() < LAST_SERIAL, "one table has over 14 GiB");
-        (self.bytes, self.records) = (self.bytes + chunk.bytes.len(), self.records + chunk.records);
+        assert!(
+            self.dropped + self.chunks.len() < LAST_SERIAL,
+            "some tables' keys take over 7 GiB"
+        );
+        self.bytes += chunk.bytes.len();
+        self.records += chunk.records as usize;
         self.chunks.push_back(chunk);
-    }
-
-    /// There must be room. Returns the new record's place and its bytes.
-    #[inline(always)]
-    pub fn append(&mut self, bytes: usize, now: Time) -> (Place, &mut [u8]) {
-        let chunk = self.chunks.len() - 1;
-        let place = self.place(chunk, self.chunks[chunk].top);
-        let last = &mut self.chunks[chunk];
-        (last.top, last.records, last.end) =
-            (last.top + bytes, last.records + 1, last.end.max(now));
-        self.records += 1;
-        (place, &mut last.bytes[last.top - bytes..])
     }
 
     pub fn pop_if(&mut self, goes: impl FnOnce(&Chunk) -> bool) -> Option<Chunk> {
         let chunk = self.chunks.pop_front_if(|chunk| goes(chunk))?;
-        (self.bytes, self.records) = (self.bytes - chunk.bytes.len(), self.records - chunk.records);
+        self.bytes -= chunk.bytes.len();
+        self.records -= chunk.records as usize;
         self.dropped += 1;
         chunk.prefetch();
         Some(chunk)

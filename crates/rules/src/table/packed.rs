@@ -1,11 +1,13 @@
-//! Hands a table's short records over to the [`Shelves`], where many of them are alike.
+//! Hands a family's short records over to the [`Shelves`], where many of them are alike.
 
 use seine_model::Time;
-use seine_rows::{Entry, PUTS_AHEAD, Packing, SAMPLED};
+use seine_rows::{MOST_ITEMS, PUTS_AHEAD, Packing, SAMPLED};
 
-use super::record::{BRIEF_ITEM_BYTES, HEAD_BYTES, Record};
+use super::entry::amount_of;
+use super::record::Cursor;
+use super::saved::Loose;
 use super::shelves::{Shelves, Stems, row_key};
-use super::{Spec, Table};
+use super::{Entry, Family, Key, Schema, Spec};
 
 /// Few in tests, so that they meet it.
 const LEAST_KEYS: usize = if cfg!(test) { 2 } else { Packing::LEAST_KEYS };
@@ -13,79 +15,126 @@ const LEAST_KEYS: usize = if cfg!(test) { 2 } else { Packing::LEAST_KEYS };
 /// is in proportion to the updates before it, and packing still overtakes any flood.
 const STEP_RECORDS: usize = if cfg!(test) { 8 } else { 8_192 };
 const READ_PER_NEW_RECORD: usize = 3;
+/// A table with entries in fewer than one of so many records learns no type, of which there are few.
+const RARE: usize = 8;
 
-impl Table {
+impl Family {
     /// Returns false if it has more to pack than one sweep may.
-    pub(super) fn pack(&mut self, rows: &mut Shelves, spec: &Spec, now: Time) -> bool {
+    pub(super) fn pack(&mut self, rows: &mut Shelves, schema: &Schema, now: Time) -> bool {
         if self.to_pack == 0 && self.packing.is_due(self.log.records, LEAST_KEYS, !rows.is_empty())
         {
             (self.to_pack, self.packing.kept) = (self.log.chunks.len(), self.log.records);
         }
-        if self.to_pack > 0 && (self.log.records == 0 || !self.is_alike(rows, spec, now)) {
+        if self.to_pack > 0 && (self.log.records == 0 || !self.is_alike(rows, schema, now)) {
             self.to_pack = 0;
         }
         let new = self.log.records.saturating_sub(self.packing.kept);
-        let mut to_read = STEP_RECORDS + READ_PER_NEW_RECORD * new;
+        let (mut to_read, mut loose) = (STEP_RECORDS + READ_PER_NEW_RECORD * new, None);
         while self.to_pack > 0 && to_read > 0 {
             self.to_pack -= 1;
             let Some(chunk) = self.pop_if(|_| true) else { continue };
-            to_read = to_read.saturating_sub(chunk.records);
-            let stems = |ahead| chunk.records().skip(ahead).map(|it| Stems::of(it.1.key().bytes()));
+            to_read = to_read.saturating_sub(chunk.records as usize);
+            let stems = Vec::from_iter(chunk.records().map(|it| Stems::of(it.key().bytes())));
+            let stems = |ahead| stems.iter().skip(ahead).copied();
             let (mut far, mut near) = (stems(2 * PUTS_AHEAD), stems(PUTS_AHEAD));
-            self.keep_living(&chunk, spec, now, |record| {
+            let (number, loose) = (self.number, loose.get_or_insert_with(Loose::default));
+            self.keep_living(&chunk, schema, now, |key, cursor| {
                 rows.prefetch(far.next().flatten(), near.next().flatten());
-                entries(record, chunk.start, spec, now).is_some_and(|all| rows.put(all))
+                let specs = || schema.specs_at(number, cursor.word_set());
+                put_all(rows, (key, cursor), specs, (loose, now))
             });
             self.packing.kept = self.log.records;
         }
         if self.to_pack == 0 {
             self.fit_index();
         }
-        self.has_rows = rows.memory_bytes_of(spec.identity) > 0;
+        self.packed = 0;
+        for spec in schema.specs_of(self.number).take_while(|_| !rows.is_empty()) {
+            self.packed |= u64::from(rows.memory_bytes_of(spec.identity) > 0) << spec.column.word;
+        }
         self.to_pack == 0
     }
 
-    fn is_alike(&self, rows: &mut Shelves, spec: &Spec, now: Time) -> bool {
+    fn is_alike(&mut self, rows: &mut Shelves, schema: &Schema, now: Time) -> bool {
+        let usage = self.usage.as_mut_ptr();
         let chunks = self.log.chunks.iter().step_by(self.log.chunks.len().div_ceil(SAMPLED));
-        let step = chunks.clone().map(|chunk| chunk.records).sum::<usize>().div_ceil(SAMPLED);
-        let records = chunks.flat_map(|chunk| chunk.records().map(|it| (it.1, chunk.start)));
-        let first = |(record, start)| entries(record, start, spec, now)?.next();
-        let sampled = Vec::from_iter(records.step_by(step.max(1)).map(first));
-        rows.learn(spec.identity, Vec::from_iter(sampled.iter().flatten().copied()), sampled.len())
+        let step =
+            chunks.clone().map(|chunk| chunk.records as usize).sum::<usize>().div_ceil(SAMPLED);
+        let records = chunks.flat_map(|chunk| chunk.offsets().map(move |offset| (chunk, offset)));
+        let records = Vec::from_iter(records.step_by(step.max(1)));
+        let mut is_alike = false;
+        for spec in schema.specs_of(self.number) {
+            let (mut held, mut items) = (0, Vec::new());
+            for &(chunk, offset) in &records {
+                let cursor = Cursor::at(chunk, offset, usage);
+                // SAFETY: the record has the entry.
+                let entry =
+                    cursor.has(spec.column.word).then(|| unsafe { Entry::new(&cursor, spec, now) });
+                if let Some(entry) = entry.filter(|entry| entry.items() != Some(0)) {
+                    held += 1;
+                    items.extend(
+                        is_short(&entry)
+                            .then(|| (chunk.record(offset).key().bytes(), Loose::of(&entry))),
+                    );
+                }
+            }
+            let sample =
+                items.iter().filter_map(|(key, loose)| row_entries(key, loose, spec)?.next());
+            let is_rare = held * RARE < records.len();
+            let sampled = if is_rare { records.len() } else { held };
+            is_alike |= rows.learn(spec.identity, sample.collect(), sampled) && !is_rare;
+        }
+        is_alike
     }
 }
 
-/// What a record holds, unless it is long or has no stem.
+fn is_short(entry: &Entry) -> bool {
+    entry.items().is_some_and(|items| items <= MOST_ITEMS)
+}
+
+/// Packs and empties all of a record's entries, or else none.
 #[inline]
-fn entries<'a>(
-    record: Record<'a>,
-    chunk_start: Time,
+fn put_all<'a, I: Iterator<Item = &'a Spec>>(
+    rows: &mut Shelves,
+    (key, cursor): (&Key, &Cursor),
+    specs: impl Fn() -> I,
+    (loose, now): (&mut Loose, Time),
+) -> bool {
+    // SAFETY: the record has these entries, and each is used alone.
+    let entries = || specs().map(|spec| unsafe { Entry::new(cursor, spec, now) });
+    let held = || entries().filter(|entry| entry.items() != Some(0));
+    if !held().all(|entry| is_short(&entry)) {
+        return false;
+    }
+    let refused = held().position(|entry| {
+        loose.read(&entry);
+        !row_entries(key.bytes(), loose, entry.spec).is_some_and(|all| rows.put(all))
+    });
+    for mut entry in held().take(refused.unwrap_or(usize::MAX)) {
+        match refused.and(row_key(entry.spec.identity, key.bytes())) {
+            Some(key) => rows.take(key, |_| {}),
+            None => entry.clear(),
+        }
+    }
+    refused.is_none()
+}
+
+/// `None` if the key has no stem.
+#[inline]
+fn row_entries<'a>(
+    key: &'a [u8],
+    loose: &'a Loose,
     spec: &Spec,
-    now: Time,
-) -> Option<impl Iterator<Item = Entry<'a>> + Clone + use<'a>> {
-    let head = record.head;
-    let key = row_key(spec.identity, record.key().bytes()).filter(|_| !head.is_long())?;
-    let (held, sum) = match head.is_brief() {
-        true => {
-            record.brief_held(chunk_start, spec, now).map(|_| (0..1, head.brief_item().into()))?
-        }
-        false => {
-            let first = record.expired(spec, now);
-            (first..head.count(), record.sum(first))
-        }
-    };
-    // Several amounts are forgotten together, which their record sees when it is back.
-    let is_forgettable = held.len() == 1 && (1..=spec.forget.amount.into()).contains(&sum);
-    let lifetime =
-        spec.lifetime_ns.min(if is_forgettable { spec.forget.after_ns } else { u64::MAX });
-    Some(held.map(move |nth| {
-        let (item, time) = match head.is_brief() {
-            true => (
-                &record.bytes[HEAD_BYTES - BRIEF_ITEM_BYTES..HEAD_BYTES],
-                record.brief_time(chunk_start),
-            ),
-            false => (record.item(nth).bytes(), record.time(nth)),
-        };
-        Entry { key, item, time, lifetime }
+) -> Option<impl Iterator<Item = seine_rows::Entry<'a>> + Clone + use<'a>> {
+    let (key, mut items) = (row_key(spec.identity, key)?, loose.iter());
+    // Several amounts are forgotten together, which their entry sees when it is back.
+    let is_forgettable = matches!((items.next(), items.next()), (Some((_, only)), None)
+        if spec.forget.amount > 0 && (1..=spec.forget.amount).contains(&amount_of(only.bytes())));
+    let lifetime = if is_forgettable { spec.shortest_life() } else { spec.lifetime_ns };
+    Some(loose.iter().map(move |(time, item)| seine_rows::Entry {
+        key,
+        item: item.bytes(),
+        time,
+        lifetime,
     }))
 }

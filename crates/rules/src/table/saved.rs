@@ -1,235 +1,255 @@
-//! Tables as bytes, and their way to other owners.
+//! Tables as bytes.
 //!
-//! A saved table is its chunks, each with its start, its end, its records as they lie in memory, and
-//! then the items of its long records. Damaged bytes can give wrong items, but no unsound table.
+//! A saved family is the identity and width of each table, and then its chunks. Each has its epoch, its
+//! end, and its records as they lie in memory, but with only the kind in a word that points. What those
+//! words own follows. Damaged bytes can give wrong items, but no unsound table.
 
-use seine_model::{Addr, Time, put_varint};
+use seine_model::{Time, put_varint};
 
-use super::key::may_be_digest;
+use super::block::{Amounts, Block, Header, KIND_MASK, Members, Single};
+use super::change::{Stored, StoredTable};
+use super::entry::{Owned, points, word_of_long};
 use super::log::{Chunk, MAX_CHUNK_BYTES, PADDING};
 use super::long::Long;
-use super::record::{Amount, Head, Record};
-use super::{Entry, KeyHasher, Spec, Table};
-use crate::subscriber::host;
-use crate::wire::{Buffer, Decoder, Padded, Repr, StateError, Texts, Word, put_bytes};
+use super::record::{Head, MAX_WORDS, WORD_BYTES};
+use super::{Entry, Family, KeyHasher, Schema, Tables, bits};
+use crate::wire::{Buffer, Decoder, Padded, StateError, load, put_bytes, store};
+
+/// A long collection's word has no kind, so these stand for one.
+const LONG_AMOUNTS: u64 = 8;
+const LONG_MEMBERS: u64 = 16;
 
 /// An entry's items, on their way into a table.
 #[derive(Default)]
 pub(super) struct Loose {
     bytes: Buffer,
     /// Each one's time, start and length.
-    items: Vec<(Time, usize, usize)>,
+    pub items: Vec<(Time, usize, usize)>,
 }
 
 impl Loose {
+    pub fn of(entry: &Entry) -> Self {
+        let mut loose = Self::default();
+        loose.read(entry);
+        loose
+    }
+
+    #[inline]
+    pub fn read(&mut self, entry: &Entry) {
+        self.clear();
+        entry.for_each(|time, item| self.push(time, item));
+    }
+
     pub fn clear(&mut self) {
         self.bytes.truncate(0);
         self.items.clear();
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.items.is_empty()
+    }
+
+    #[inline]
     pub fn push(&mut self, time: Time, item: &[u8]) {
         self.items.push((time, self.bytes.len(), item.len()));
         self.bytes.extend(item);
     }
 
-    fn iter(&self) -> impl Iterator<Item = (Time, Padded<'_>)> + Clone {
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = (Time, Padded<'_>)> + Clone {
         self.items.iter().map(|&(time, at, len)| (time, Padded { len, ..self.bytes.since(at) }))
+    }
+
+    /// Replaces all that it holds.
+    pub fn restore(&self, mut entry: Entry) {
+        entry.clear();
+        self.iter().for_each(|(time, item)| entry.restore(time, item));
     }
 }
 
-impl Table {
-    /// Leaves out spare room, and what has expired at `now`.
-    pub fn save(&self, spec: &Spec, now: Time, out: &mut Vec<u8>) {
-        let (window, mut longs) = (spec.window(now), Vec::new());
-        for (_, chunk) in self.log.walk(0..self.log.chunks.len()) {
-            out.extend([chunk.start, chunk.end, 0].map(u64::to_le_bytes).as_flattened());
-            let (start, mut copied) = (out.len(), 0);
-            // Brief records are copied in runs.
-            for (offset, record) in chunk.records().filter(|(_, record)| !record.head.is_brief()) {
-                out.extend_from_slice(&chunk.bytes[copied..offset]);
-                copied = offset + record.head.record_bytes();
-                if record.newest().is_some_and(|newest| window.holds(newest)) {
-                    let (head, at) = (record.head.with_room(record.head.item_bytes()), out.len());
-                    out.extend_from_slice(&record.bytes[..head.record_bytes()]);
-                    head.write(&mut out[at..]);
-                    longs.extend(head.is_long().then(|| record.number(0)));
-                }
+impl Tables {
+    /// The count of families, each of those after its length, and the rows.
+    pub fn save(&self, schema: &Schema, out: &mut Vec<u8>) {
+        put_varint(out, self.iter().count() as u64);
+        for family in self.iter() {
+            out.push(family.usage.len() as u8);
+            for spec in schema.specs_of(family.number) {
+                out.extend(spec.identity.to_le_bytes());
+                out.push(spec.column.width);
             }
-            out.extend_from_slice(&chunk.bytes[copied..chunk.top]);
-            let len = (out.len() - start) as u64;
-            out[start - 8..start].copy_from_slice(&len.to_le_bytes());
-            longs.drain(..).for_each(|number| save_long(self.longs.get(number), out));
+            put_varint(out, family.log.chunks.len() as u64);
+            family.save_chunks(out);
         }
+        self.rows.save(out);
     }
 
-    pub fn load(spec: &Spec, hasher: KeyHasher, saved: &[u8]) -> Result<Self, StateError> {
-        let (mut table, saved) = (Self::new(hasher), &mut Decoder(saved));
-        while !saved.0.is_empty() {
-            let [start, end, len] = [saved.array()?, saved.array()?, saved.array()?];
-            let [start, end, len] = [start, end, len].map(u64::from_le_bytes);
-            let records = saved.0.split_off(..len as usize);
-            let records = records.filter(|records| records.len() <= MAX_CHUNK_BYTES - PADDING);
-            let records = records.ok_or(StateError::Malformed)?;
-            let mut chunk = Chunk { end, ..Chunk::new(records.len(), start) };
-            chunk.bytes[..records.len()].copy_from_slice(records);
-            while chunk.top < records.len() {
-                let record = &mut chunk.bytes[chunk.top..];
-                let head = Head::read(record);
-                (chunk.top, chunk.records) = (chunk.top + head.record_bytes(), chunk.records + 1);
-                if !head.is_sound() || chunk.top > records.len() {
-                    return Err(StateError::Malformed);
-                }
-                if head.is_long() {
-                    let newest = Record::at(record).time(0);
-                    let number = table.longs.add(load_long(spec, saved)?);
-                    head.write_item(record, 0, Amount::new(number).item(), newest);
-                }
-            }
-            if chunk.records > 0 {
-                table.log.push(chunk);
-            }
-        }
-        table.index_anew();
-        Ok(table)
-    }
-
-    /// Reads one as versions up to 0.3.0 saved it. With no `spec` it is only skipped.
-    pub fn load_version_1(
-        spec: Option<&Spec>,
+    /// Reads all of the bytes. Tables that the schema lacks are dropped.
+    pub fn load(
+        schema: &Schema,
         hasher: KeyHasher,
         saved: &mut Decoder,
     ) -> Result<Self, StateError> {
-        let (mut table, mut key, mut loose) =
-            (Self::new(hasher), Buffer::default(), Loose::default());
-        let newest = saved.varint()?;
+        let (mut tables, mut families) = (Self::new(hasher), Vec::new());
         for _ in 0..saved.varint()? {
-            let time = newest.wrapping_sub(saved.varint()?);
-            key.truncate(0);
-            key.extend(saved.bytes()?);
-            hasher.finish(&mut key, 0);
-            loose.clear();
-            match saved.array()? {
-                [0] if spec.is_some_and(|spec| spec.kind.holds_amounts()) => {
-                    let amount = Decoder(saved.bytes()?).int()?.max(0) as u64;
-                    loose.push(time, Amount::new(amount).item().bytes());
+            let (mut own, mut words, mut starts) = (Vec::new(), 0, 0);
+            for _ in 0..saved.array::<1>()?[0] {
+                let (identity, [width]) = (u64::from_le_bytes(saved.array()?), saved.array()?);
+                if width == 0 || words + usize::from(width) > MAX_WORDS {
+                    return Err(StateError::Malformed);
                 }
-                [0] => loose.push(time, saved.bytes()?),
-                [form @ (1 | 2)] => {
-                    for _ in 0..saved.varint()? {
-                        let time = time.wrapping_sub(saved.varint()?);
-                        match form {
-                            1 => loose.push(time, saved.bytes()?),
-                            _ => loose.push(time, Amount::new(saved.varint()?).item().bytes()),
-                        }
+                own.push(StoredTable { identity, word: words as u8, width });
+                (starts, words) = (starts | 1 << words, words + usize::from(width));
+            }
+            let mut family = Family::new(0, starts, hasher);
+            for _ in 0..saved.varint()? {
+                family.load_chunk(u128::from(starts) | 1 << words, saved)?;
+            }
+            family.index_anew();
+            families.push(Stored { tables: own, family });
+        }
+        saved.0 = tables.rows.load(saved.0).map_err(|_| StateError::Malformed)?;
+        tables.adopt(schema, families, |_| true);
+        Ok(tables)
+    }
+}
+
+impl Family {
+    fn save_chunks(&self, out: &mut Vec<u8>) {
+        let (has_blocks, mut owners) = (self.usage.iter().any(|it| it.heap_bytes > 0), Vec::new());
+        for (_, chunk) in self.log.walk(0..self.log.chunks.len()) {
+            out.extend([chunk.epoch, chunk.end].map(u64::to_le_bytes).as_flattened());
+            out.extend([0; 2]);
+            // Records are copied in runs, up to one that has moved.
+            let (start, mut run) = (out.len(), 0..0);
+            for offset in chunk.offsets() {
+                let (record, offset) = (chunk.record(offset), offset as usize);
+                if offset != run.end {
+                    out.extend_from_slice(
+                        &chunk.bytes()[std::mem::replace(&mut run, offset..offset)],
+                    );
+                }
+                for word in bits(if has_blocks { self.starts & record.head.word_set() } else { 0 })
+                {
+                    let (at, word) = (record.head.offset_of(word), record.word(word));
+                    if points(word) {
+                        seine_model::prefetch(std::ptr::without_provenance::<u8>(word as usize));
+                        owners.push((out.len() + run.len() + at, word));
                     }
                 }
-                _ => return Err(StateError::Malformed),
+                run.end += record.head.record_bytes();
             }
-            spec.inspect(|spec| table.insert(spec, key.since(0), &loose, newest));
+            out.extend_from_slice(&chunk.bytes()[run]);
+            let len = (out.len() - start) as u16;
+            store(&mut out[start - size_of::<u16>()..], len.to_le_bytes());
+            for (at, word) in owners.drain(..) {
+                // SAFETY: it is the first word of an entry, and what it owns is only read.
+                let kind = save_owned(&unsafe { Owned::by(word) }, out);
+                store(&mut out[at..], kind.unwrap_or(word & KIND_MASK).to_le_bytes());
+            }
         }
-        Ok(table)
     }
 
-    /// Hands each entry to the part that `part_of` picks for the word that routes its key. Where that
-    /// is not known, all parts get it, and those that are never asked for it let it expire.
-    pub fn split(
-        &self,
-        spec: &Spec,
-        parts: usize,
-        part_of: impl Fn((Repr, Word), bool, &Texts) -> usize,
-    ) -> Vec<Self> {
-        let mut parts = Vec::from_iter((0..parts).map(|_| Self::new(self.hasher)));
-        let (mut loose, mut texts) = (Loose::default(), Texts::default());
-        for chunk in &self.log.chunks {
-            for (_, record) in chunk.records() {
-                texts.clear();
-                self.loosen(chunk, record, &mut loose);
-                let route = route_of(record.key().bytes(), spec, &mut texts);
-                let chosen = route.map(|value| part_of(value, spec.spreads_hosts, &texts));
-                for part in chosen.map_or(0..parts.len(), |part| part..part + 1) {
-                    parts[part].insert(spec, record.key(), &loose, chunk.end);
+    /// `edges` are as for [`Head::is_sound`].
+    fn load_chunk(&mut self, edges: u128, saved: &mut Decoder) -> Result<(), StateError> {
+        let [epoch, end] = [saved.array()?, saved.array()?].map(u64::from_le_bytes);
+        let len = usize::from(u16::from_le_bytes(saved.array()?));
+        let records = Some(saved.take(len)?).filter(|_| len <= MAX_CHUNK_BYTES - PADDING);
+        let records = records.ok_or(StateError::Malformed)?;
+        let (mut chunk, mut outcome) = (Chunk::new(len, end), Ok(()));
+        chunk.epoch = epoch;
+        chunk.bytes_mut()[..len].copy_from_slice(records);
+        // A record joins its chunk whole, so that each of its blocks is freed whatever follows.
+        while (chunk.top as usize) < len && outcome.is_ok() {
+            let (top, rest) = (chunk.top as usize, len - chunk.top as usize);
+            let record = &mut chunk.bytes_mut()[top..];
+            let head = Head::read(record);
+            if !head.is_sound(edges) || head.record_bytes() > rest {
+                outcome = Err(StateError::Malformed);
+                break;
+            }
+            let mut nth = (self.starts & !(u64::MAX << head.first)).count_ones() as usize;
+            for word in bits(self.starts & head.word_set()) {
+                let (place, usage) =
+                    (&mut record[head.offset_of(word)..][..WORD_BYTES], &mut self.usage[nth]);
+                let mut word = u64::from_le_bytes(load(place));
+                if points(word) {
+                    let (owner, bytes) = load_owned(word, saved).unwrap_or_else(|error| {
+                        outcome = Err(error);
+                        (0, 0)
+                    });
+                    (word, usage.heap_bytes) = (owner, usage.heap_bytes + bytes);
+                    store(place, word.to_le_bytes());
                 }
+                (nth, usage.entries) = (nth + 1, usage.entries + usize::from(word != 0));
             }
+            (chunk.top, chunk.records) =
+                (chunk.top + head.record_bytes() as u32, chunk.records + 1);
         }
-        parts
-    }
-
-    /// What it holds at `now` under `old`, as a table of `new`. What has expired by then must not
-    /// come back in a wider window, or answers would depend on when memory was freed. A key that now belongs
-    /// to another partition starts afresh there, and so it must in the reference.
-    pub fn carried_over(&self, old: &Spec, new: &Spec, now: Time) -> Self {
-        let stays = |(_, record): &(usize, Record)| {
-            let route = || route_of(record.key().bytes(), old, &mut Texts::default());
-            old.spreads_hosts == new.spreads_hosts
-                || route().is_some_and(|(_, word)| Addr(host(word)).is_v4())
-        };
-        let (mut table, mut loose) = (Self::new(self.hasher), Loose::default());
-        for chunk in &self.log.chunks {
-            for (_, record) in chunk.records().filter(stays) {
-                self.loosen(chunk, record, &mut loose);
-                loose.items.retain(|&(time, ..)| old.window(now).holds(time));
-                let sum = || loose.iter().map(|(_, item)| u128::from(item.number())).sum();
-                if loose.items.last().is_some_and(|newest| !old.forgets(newest.0, sum, now)) {
-                    table.insert(new, record.key(), &loose, now);
-                }
-            }
+        if chunk.records > 0 {
+            self.log.push(chunk);
         }
-        table
-    }
-
-    fn loosen(&self, chunk: &Chunk, record: Record, loose: &mut Loose) {
-        loose.clear();
-        match record.head {
-            head if head.is_brief() => {
-                loose.push(record.brief_time(chunk.start), Amount::of_brief(head).item().bytes());
-            }
-            head if head.is_long() => {
-                self.longs.get(record.number(0)).for_each(|time, it| loose.push(time, it));
-            }
-            head => (0..head.count())
-                .for_each(|nth| loose.push(record.time(nth), record.item(nth).bytes())),
-        }
-    }
-
-    pub(super) fn insert(&mut self, spec: &Spec, key: Padded, loose: &Loose, now: Time) {
-        let (key, mut items) = (self.hasher.key(key), loose.iter());
-        match (Entry::new(self, &key, spec, now), items.next(), items.next()) {
-            (_, None, _) => {}
-            (entry, Some((time, only)), None) => entry.put_at(only, time),
-            (entry, ..) => entry.fill(loose.iter()),
-        }
+        outcome
     }
 }
 
-/// The count of its items, and for each a step in time and its bytes.
-fn save_long(long: &Long, out: &mut Vec<u8>) {
-    let (count_at, mut count, mut previous) = (out.len(), 0_u64, 0);
-    out.extend([0; 8]);
-    long.for_each(|time, item| {
-        put_varint(out, time.wrapping_sub(std::mem::replace(&mut previous, time)));
-        put_bytes(out, item);
-        count += 1;
-    });
-    out[count_at..][..8].copy_from_slice(&count.to_le_bytes());
+/// Gives the kind of a long collection. That is the count of its items, and for each a step in time and its bytes.
+#[inline]
+fn save_owned(owned: &Owned, out: &mut Vec<u8>) -> Option<u64> {
+    match owned {
+        Owned::Amounts(block) => block.save(out),
+        Owned::Members(block) => block.save(out),
+        Owned::Single(block) => {
+            out.extend(block.get().0.to_le_bytes());
+            put_bytes(out, block.get().1);
+        }
+        Owned::Long(long) => {
+            let (count_at, mut count, mut previous) = (out.len(), 0_u64, 0);
+            out.extend([0; 8]);
+            long.for_each(|time, item| {
+                put_varint(out, time.wrapping_sub(std::mem::replace(&mut previous, time)));
+                put_bytes(out, item);
+                count += 1;
+            });
+            store(&mut out[count_at..], count.to_le_bytes());
+            return Some(if matches!(long, Long::Counter(_)) {
+                LONG_AMOUNTS
+            } else {
+                LONG_MEMBERS
+            });
+        }
+    }
+    None
 }
 
-fn load_long(spec: &Spec, saved: &mut Decoder) -> Result<Long, StateError> {
+/// Gives the word that owns it, and its bytes of memory.
+#[inline]
+fn load_owned(kind: u64, saved: &mut Decoder) -> Result<(u64, usize), StateError> {
+    fn owner<H: Header>(block: Block<H>) -> (u64, usize) {
+        let bytes = block.memory_bytes();
+        (block.into_word(), bytes)
+    }
+    match kind {
+        Amounts::KIND => Block::<Amounts>::load(saved).map(owner),
+        Members::KIND => Block::<Members>::load(saved).map(owner),
+        Single::KIND => Ok(owner(Block::new(Time::from_le_bytes(saved.array()?), saved.bytes()?))),
+        LONG_AMOUNTS | LONG_MEMBERS => {
+            let mut long = Long::new(kind == LONG_AMOUNTS);
+            read_long(saved, |time, item| long.restore(time, item))?;
+            let bytes = long.memory_bytes();
+            Ok((word_of_long(long), bytes))
+        }
+        _ => Err(StateError::Malformed),
+    }
+}
+
+pub(super) fn read_long(
+    saved: &mut Decoder,
+    mut visit: impl FnMut(Time, &[u8]),
+) -> Result<(), StateError> {
     let mut time: Time = 0;
-    let items = (0..u64::from_le_bytes(saved.array()?)).map(|_| {
+    for _ in 0..u64::from_le_bytes(saved.array()?) {
         time = time.wrapping_add(saved.varint()?);
-        Ok((time, saved.bytes()?))
-    });
-    match spec.kind.holds_amounts() {
-        true => {
-            let amounts = items.map(|item| item.map(|(time, item)| (time, Amount::read(item))));
-            amounts.collect::<Result<_, _>>().map(Long::Counter)
-        }
-        false => items.collect::<Result<_, _>>().map(Long::Members),
+        visit(time, saved.bytes()?);
     }
-}
-
-fn route_of(key: &[u8], spec: &Spec, texts: &mut Texts) -> Option<(Repr, Word)> {
-    let (route, mut rest) = (spec.route.filter(|_| !may_be_digest(key))?, Decoder(key));
-    spec.key[..route].iter().try_for_each(|&repr| rest.word(repr).map(drop)).ok()?;
-    Some((spec.key[route], rest.value(spec.key[route], texts).ok()?))
+    Ok(())
 }

@@ -5,35 +5,63 @@ use std::collections::BTreeSet;
 use fastrand::Rng;
 use seine_model::SECOND;
 
-use super::{Entry, Forget, KeyHasher, Kind, Spec, Table};
+use super::{Entry, Family, Forget, KeyHasher, Kind, Schema, Spec, Tables};
 use crate::types::Type;
-use crate::wire::{Buffer, Padded};
+use crate::wire::{Buffer, Decoder, Padded};
 
 struct Tested {
-    table: Table,
-    spec: Spec,
+    tables: Tables,
+    schema: Schema,
 }
 
 impl Tested {
     fn new(kind: Kind, window_ns: u64, keep: u64) -> Self {
-        let spec = Spec { keep, ..Spec::new(kind, &[], &Type::Text, window_ns) };
-        Self { table: Table::new(KeyHasher::new(1)), spec }
+        let mut schema = Schema::default();
+        schema.push(Spec { keep, ..Spec::new(kind, &[], &Type::Text, window_ns) });
+        schema.arrange(|_| None);
+        Self { tables: Tables::new(KeyHasher::new(1)), schema }
     }
 
-    fn at<T>(&mut self, key: &[u8], now: u64, work: impl FnOnce(Entry) -> T) -> T {
+    /// Does work that only reads or takes.
+    fn at<T: Default>(&mut self, key: &[u8], now: u64, work: impl FnOnce(Entry) -> T) -> T {
+        self.reach((key, false), now, work)
+    }
+
+    fn add<T: Default>(&mut self, key: &[u8], now: u64, work: impl FnOnce(Entry) -> T) -> T {
+        self.reach((key, true), now, work)
+    }
+
+    fn reach<T: Default>(
+        &mut self,
+        (key, adds): (&[u8], bool),
+        now: u64,
+        work: impl FnOnce(Entry) -> T,
+    ) -> T {
         let bytes = padded(key, now);
-        let key = self.table.hasher.key(Padded { len: key.len(), ..bytes.since(0) });
-        work(Entry::new(&mut self.table, &key, &self.spec, now))
+        let key = self.tables.hasher.key(Padded { len: key.len(), ..bytes.since(0) });
+        self.tables.with_entry((&self.schema, 0), (&key, adds), now, work).unwrap_or_default()
+    }
+
+    fn raise(&mut self, key: &[u8], now: u64, amount: u64) -> u64 {
+        self.add(key, now, |entry| if amount > 0 { entry.raise(amount) } else { entry.count() })
     }
 
     fn sweep(&mut self, now: u64) {
-        assert!(self.table.sweep(&self.spec, now));
+        assert!(self.tables.families.iter_mut().flatten().all(|it| it.sweep(&self.schema, now)));
     }
 
-    fn reload(&mut self, now: u64) {
+    fn reload(&mut self) {
         let mut saved = Vec::new();
-        self.table.save(&self.spec, now, &mut saved);
-        self.table = Table::load(&self.spec, self.table.hasher, &saved).unwrap();
+        self.tables.save(&self.schema, &mut saved);
+        self.tables = Tables::load(&self.schema, self.tables.hasher, &mut Decoder(&saved)).unwrap();
+    }
+
+    fn is_empty(&self) -> bool {
+        self.tables.iter().all(Family::is_empty)
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.tables.iter().map(|family| family.usage[0].heap_bytes).sum()
     }
 }
 
@@ -67,24 +95,25 @@ fn sets_and_counters_equal_the_model() {
             let item = text(byte, lengths[usize::from(byte) % (seed as usize % 5 + 2)], now);
             let add = |entry: Entry| match kind {
                 Kind::Set => entry.add(item.since(0)),
+                _ if byte == 0 => entry.count(),
                 _ => entry.raise(amount(byte)),
             };
             match rng.u8(..100) {
-                0 => table.reload(now),
+                0 => table.reload(),
                 90.. => table.sweep(now),
                 2 => {
-                    table.at(&key, now, |entry| entry.clear());
+                    table.at(&key, now, |mut entry| entry.clear());
                     model.retain(|added| added.1 != key);
                 }
                 3..15 if kind == Kind::Set && keep == u64::MAX => {
                     let held = model.iter().any(|added| added.1 == key && added.2 == byte);
-                    assert_eq!(table.at(&key, now, |it| it.contains(item.since(0))), held);
-                    table.at(&key, now, |entry| entry.remove(item.since(0)));
+                    assert_eq!(table.at(&key, now, |it| it.contains(item.since(0).bytes())), held);
+                    table.at(&key, now, |entry| entry.remove(item.since(0).bytes()));
                     model.retain(|added| added.1 != key || added.2 != byte);
                 }
-                15..30 => _ = table.at(&[byte, now as u8], now, add),
+                15..30 => _ = table.add(&[byte, now as u8], now, add),
                 _ => {
-                    let count = table.at(&key, now, add);
+                    let count = table.add(&key, now, add);
                     assert_eq!(count, table.at(&key, now, |it| it.count()), "seed {seed}");
                     model.push((now, key.clone(), byte));
                 }
@@ -104,10 +133,10 @@ fn a_large_table_keeps_exactly_its_window_and_little_else() {
     const GAP: u64 = SECOND / 1000;
     let mut table = Tested::new(Kind::Set, 50_000 * GAP, 5);
     for nth in 0..400_000_u64 {
-        table.at(&nth.to_le_bytes(), nth * GAP, |entry| entry.add(text(1, 5, 0).since(0)));
+        table.add(&nth.to_le_bytes(), nth * GAP, |entry| entry.add(text(1, 5, 0).since(0)));
         if nth % 1000 == 0 {
             table.sweep(nth * GAP);
-            assert!(table.table.memory_bytes() < 50_000 * 64);
+            assert!(table.tables.memory_bytes() < 50_000 * 64);
         }
     }
     for _ in 0..2 {
@@ -115,10 +144,10 @@ fn a_large_table_keeps_exactly_its_window_and_little_else() {
             let count = table.at(&key.to_le_bytes(), 399_999 * GAP, |entry| entry.count());
             assert_eq!(count, u64::from(key >= 350_000));
         }
-        table.reload(399_999 * GAP);
+        table.reload();
     }
     table.sweep(450 * SECOND);
-    assert!(table.table.is_empty());
+    assert!(table.is_empty());
 }
 
 #[test]
@@ -133,10 +162,10 @@ fn a_score_is_the_greatest_sum_of_a_span_that_ends_now() {
             now += rng.u64(..5);
             let amount = rng.u64(..7) * 50;
             match rng.u8(..100) {
-                0 => table.reload(now),
+                0 => table.reload(),
                 1..5 => table.sweep(now),
                 draw if draw < raises => {
-                    table.at(b"key", now, |entry| entry.raise(amount));
+                    table.raise(b"key", now, amount);
                     changes.push((now, amount as i64));
                 }
                 _ => {
@@ -156,8 +185,8 @@ fn a_score_is_the_greatest_sum_of_a_span_that_ends_now() {
 
 /// A packed amount takes a byte and its gap, in a queue that doubles.
 #[track_caller]
-fn assert_charges_for(table: &Table, amounts: usize, bytes_each: usize) {
-    let (queue, all) = (table.longs.memory_bytes(), table.memory_bytes());
+fn assert_charges_for(table: &Tested, amounts: usize, bytes_each: usize) {
+    let (queue, all) = (table.heap_bytes(), table.tables.memory_bytes());
     let fitting = amounts * bytes_each..=2 * amounts * bytes_each;
     assert!(fitting.contains(&queue) && all - queue < 2_048, "{queue} of {all}");
 }
@@ -166,15 +195,15 @@ fn assert_charges_for(table: &Table, amounts: usize, bytes_each: usize) {
 fn a_score_has_no_cap_and_leaves_nothing_at_zero() {
     let mut table = Tested::new(Kind::Score, 1_000_000 * SECOND, u64::MAX);
     table.at(b"key", 0, |entry| entry.lower(1));
-    assert!(table.table.is_empty());
+    assert!(table.is_empty());
     for nth in 0..1_000_000 {
-        assert_eq!(table.at(b"key", nth * SECOND, |entry| entry.raise(1)), nth + 1);
+        assert_eq!(table.raise(b"key", nth * SECOND, 1), nth + 1);
     }
-    assert_charges_for(&table.table, 1_000_000, 4);
+    assert_charges_for(&table, 1_000_000, 4);
     (0..1_000_000).for_each(|_| table.at(b"key", 999_999 * SECOND, |entry| entry.lower(1)));
-    assert!(table.table.memory_bytes() < 4096 && table.table.longs.memory_bytes() == 0);
+    assert!(table.tables.memory_bytes() < 4096 && table.heap_bytes() == 0);
     table.sweep(2_000_000 * SECOND);
-    assert!(table.table.is_empty());
+    assert!(table.is_empty());
 }
 
 #[test]
@@ -183,7 +212,9 @@ fn a_small_sum_is_forgotten_once_its_newest_amount_is_old() {
         let rng = &mut Rng::with_seed(seed);
         let (window_ns, amount, after_ns) = (rng.u64(1..900), rng.u64(1..60), rng.u64(1..60));
         let mut table = Tested::new(Kind::Counter, window_ns, 0);
-        table.spec = table.spec.bounded(Some(rng.u64(1..80)), Some(Forget { amount, after_ns }));
+        table.schema[0] = table.schema[0]
+            .clone()
+            .bounded(Some(rng.u64(1..80)), Some(Forget { amount, after_ns }));
         let (mut model, mut now) = (Vec::<(u64, u64)>::new(), 0);
         let sum = |model: &[(u64, u64)]| model.iter().map(|added| added.1).sum::<u64>();
         for _ in 0..1500 {
@@ -193,16 +224,16 @@ fn a_small_sum_is_forgotten_once_its_newest_amount_is_old() {
                 model.clear();
             }
             match rng.u8(..20) {
-                0 => table.reload(now),
+                0 => table.reload(),
                 1..5 => table.sweep(now),
                 5..10 => {
                     model.push((now, [1, 1, 2, 70][rng.usize(..3 + seed as usize % 2)]));
-                    table.at(b"key", now, |entry| entry.raise(model[model.len() - 1].1));
+                    table.raise(b"key", now, model[model.len() - 1].1);
                 }
                 _ => {}
             }
             let count = table.at(b"key", now, |entry| entry.count());
-            assert_eq!(count, sum(&model).min(table.spec.keep), "seed {seed}");
+            assert_eq!(count, sum(&model).min(table.schema[0].keep), "seed {seed}");
         }
     }
 }
@@ -211,12 +242,12 @@ fn a_small_sum_is_forgotten_once_its_newest_amount_is_old() {
 fn a_busy_sum_is_exact_and_its_memory_is_counted() {
     const WINDOW: u64 = 128_000;
     let mut table = Tested::new(Kind::Counter, WINDOW, 0);
-    table.spec = table.spec.bounded(Some(1 << 30), None);
+    table.schema[0] = table.schema[0].clone().bounded(Some(1 << 30), None);
     for now in 0..3 * WINDOW {
-        let (sum, exact) = (table.at(b"key", now, |entry| entry.raise(1)), WINDOW.min(now + 1));
+        let (sum, exact) = (table.raise(b"key", now, 1), WINDOW.min(now + 1));
         assert_eq!(sum, exact, "at {now}");
     }
-    assert_charges_for(&table.table, WINDOW as usize, 2);
+    assert_charges_for(&table, WINDOW as usize, 2);
 }
 
 #[test]
@@ -230,10 +261,10 @@ fn keys_may_move_and_be_emptied_while_the_next_index_is_built() {
         assert_eq!(table.at(&key, now, |it| it.count()), counts[nth]);
         counts[nth] = if rng.u8(..3) == 0 { 0 } else { counts[nth] + 1 };
         match counts[nth] {
-            0 => table.at(&key, now, |it| it.clear()),
-            _ => _ = table.at(&key, now, |it| it.raise(1)),
+            0 => table.at(&key, now, |mut it| it.clear()),
+            _ => _ = table.raise(&key, now, 1),
         }
-        steps_with_two += u32::from(table.table.next_index.is_some());
+        steps_with_two += u32::from(table.tables.iter().any(|it| it.next_index.is_some()));
     }
     assert!(steps_with_two > 10_000, "{steps_with_two}");
 }

@@ -37,11 +37,11 @@ pub enum StateError {
 
 /// The bytes of all texts that the handlers of one batch use.
 #[derive(Default)]
-pub struct Texts(Vec<u8>);
+pub struct Texts(Buffer);
 
 impl Texts {
     pub fn clear(&mut self) {
-        self.0.clear();
+        self.0.truncate(0);
     }
 
     #[inline]
@@ -60,13 +60,18 @@ impl Texts {
             return 0;
         }
         let start = self.0.len();
-        self.0.extend_from_slice(text);
+        self.0.extend(text);
         Self::range(start, self.0.len())
     }
 
     #[inline]
     pub fn get(&self, text: Word) -> &[u8] {
-        &self.0[text as usize..(text >> 64) as usize]
+        self.padded(text).bytes()
+    }
+
+    #[inline(always)]
+    pub fn padded(&self, text: Word) -> Padded<'_> {
+        Padded { len: (text >> 64) as usize - text as usize, ..self.0.since(text as usize) }
     }
 
     /// The first `len` bytes of `text`.
@@ -82,8 +87,7 @@ impl Texts {
 
     pub fn lowercase(&mut self, text: Word) -> Word {
         let start = self.0.len();
-        self.0.extend_from_within(text as usize..(text >> 64) as usize);
-        self.0[start..].make_ascii_lowercase();
+        self.0.repeat(text as usize..(text >> 64) as usize).make_ascii_lowercase();
         Self::range(start, self.0.len())
     }
 
@@ -92,6 +96,7 @@ impl Texts {
     }
 }
 
+const NO_ADDR: u8 = 0;
 pub const IPV4: u8 = 4;
 pub const IPV6: u8 = 6;
 
@@ -115,11 +120,13 @@ impl<'a> Decoder<'a> {
 
     #[inline(always)]
     pub fn addr(&mut self) -> Result<Word, StateError> {
+        if let [IPV4, a, b, c, d, ref rest @ ..] = *self.0 {
+            self.0 = rest;
+            return Ok(Addr::v4(u32::from_be_bytes([a, b, c, d])).0);
+        }
         let (addr, len) = match self.0 {
-            [IPV4, rest @ ..] => {
-                (rest.first_chunk().map(|it| Addr::v4(u32::from_be_bytes(*it)).0), 5)
-            }
             [IPV6, rest @ ..] => (rest.first_chunk().map(|it| Word::from_be_bytes(*it)), 17),
+            [NO_ADDR, ..] => (Some(0), 1),
             _ => (None, 0),
         };
         addr.inspect(|_| self.0 = &self.0[len..]).ok_or(StateError::Malformed)
@@ -148,7 +155,12 @@ impl<'a> Decoder<'a> {
     #[inline(always)]
     pub fn bytes(&mut self) -> Result<&'a [u8], StateError> {
         let len = self.varint()?;
-        self.0.split_off(..len as usize).ok_or(StateError::Malformed)
+        self.take(len as usize)
+    }
+
+    #[inline(always)]
+    pub fn take(&mut self, len: usize) -> Result<&'a [u8], StateError> {
+        self.0.split_off(..len).ok_or(StateError::Malformed)
     }
 
     #[inline]

@@ -45,6 +45,11 @@ impl Counter {
         }
     }
 
+    pub fn restore(&mut self, time: Time, amount: u64) {
+        self.sum += u128::from(amount);
+        self.push((time, amount));
+    }
+
     /// Takes from the newest amounts, so that what is left is the greatest sum of any span that
     /// ends now.
     pub fn lower(&mut self, mut amount: u64) {
@@ -61,8 +66,11 @@ impl Counter {
 
     #[inline]
     pub fn trim(&mut self, spec: &Spec, now: Time) {
-        self.drop_while(|time, _| !spec.window(now).holds(time));
-        if self.amounts.back().is_some_and(|newest| spec.forgets(newest.0, || self.sum, now)) {
+        let (window, newest) = (spec.window(now), self.amounts.back().map_or(0, |it| it.0));
+        if window.holds(newest) {
+            self.drop_while(|time, _| !window.holds(time));
+        }
+        if !window.holds(newest) || spec.forgets(newest, || self.sum, now) {
             *self = Self::default();
         }
     }
@@ -105,20 +113,17 @@ impl Counter {
     }
 }
 
-impl FromIterator<(Time, u64)> for Counter {
-    fn from_iter<I: IntoIterator<Item = (Time, u64)>>(oldest_first: I) -> Self {
-        let mut rest = oldest_first.into_iter().fuse();
-        let amounts = rest.by_ref().take(MOST_UNPACKED).collect();
-        let mut counter = Self { amounts, ..Self::default() };
-        rest.for_each(|amount| counter.push(amount));
-        counter.sum = counter.iter().map(|(_, amount)| u128::from(amount)).sum();
-        counter
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl FromIterator<(Time, u64)> for Counter {
+        fn from_iter<I: IntoIterator<Item = (Time, u64)>>(oldest_first: I) -> Self {
+            let mut counter = Self::default();
+            oldest_first.into_iter().for_each(|(time, amount)| counter.restore(time, amount));
+            counter
+        }
+    }
 
     #[test]
     fn a_flooded_key_takes_a_few_bytes_for_each_amount() {

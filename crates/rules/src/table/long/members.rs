@@ -70,6 +70,9 @@ impl Members {
 
     #[inline]
     pub(in crate::table) fn trim(&mut self, window: Window) {
+        if self.log.back().is_some_and(|(time, _)| !window.holds(*time)) {
+            *self = Self::default();
+        }
         while self.log.front().is_some_and(|(time, _)| !window.holds(*time)) {
             self.take(0);
         }
@@ -138,14 +141,6 @@ impl Members {
             index.push(hash(member), serial);
         }
         self.index = index;
-    }
-}
-
-impl<'a> FromIterator<(Time, &'a [u8])> for Members {
-    fn from_iter<I: IntoIterator<Item = (Time, &'a [u8])>>(oldest_first: I) -> Self {
-        let mut members = Self::default();
-        oldest_first.into_iter().for_each(|(time, member)| _ = members.add(time, member, u64::MAX));
-        members
     }
 }
 
