@@ -306,6 +306,36 @@ fn batches_of_planned_code_equal_a_plain_reading_of_the_rules() {
     }
 }
 
+/// Their plans expect short-lived values to be absent, and here copies, twins and mended typos abound.
+#[test]
+fn the_built_in_rules_on_logins_equal_a_plain_reading_of_them() {
+    let rules =
+        RuleSet { settings: vec![("all.threshold".into(), "3".into())], ..RuleSet::builtin() };
+    let (program, mut alerts) = (Arc::new(Program::compile(&rules).unwrap()), 0);
+    for seed in 0..20 {
+        let rng = &mut Rng::with_seed(seed);
+        let mut events = events(rng, 1_000, &mut Moment::default());
+        for event in &mut events {
+            let user = event.data.field("user").unwrap_or(Value::Number(0));
+            let mut fields = Vec::from(
+                ["password", "reply_seq", "reply_mark"].map(|it| (it, Value::Number(rng.u64(..3)))),
+            );
+            fields.extend([("user", user), ("spoofable", Value::Number(rng.u64(..2)))]);
+            event.data = EventData::with_fields(event.kind(), &fields);
+        }
+        let (mut plain, mut cluster) = (Plain::new(program.clone()), Cluster::new(&program, rng));
+        let (mut expected, mut found) = (Vec::new(), Vec::new());
+        events.iter().for_each(|event| plain.event(event, &mut expected));
+        cluster.run(&events, &mut found);
+        [&mut expected, &mut found]
+            .into_iter()
+            .for_each(|all| all.sort_by(|a, b| a.rule.cmp(&b.rule)));
+        assert!(expected == found, "seed {seed}");
+        alerts += found.len();
+    }
+    assert!(alerts > 500, "too few alerts to prove much: {alerts}");
+}
+
 #[test]
 fn keeping_only_the_newest_values_changes_nothing_but_evidence() {
     for seed in seeds() {

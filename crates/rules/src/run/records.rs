@@ -50,7 +50,9 @@ impl Records {
     pub fn encode(&mut self, pieces: &[Piece], registers: &Registers, hasher: &KeyHasher) -> &Key {
         self.scratch.truncate(0);
         registers.encode(pieces, &mut self.scratch);
-        self.keys.push_mut(hasher.key(self.scratch.since(0)))
+        let key = self.keys.push_mut(Key::EMPTY);
+        hasher.fill(key, self.scratch.since(0));
+        key
     }
 
     /// `None` if the key lacks it, unless the access `adds`.

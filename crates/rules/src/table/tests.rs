@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use fastrand::Rng;
 use seine_model::SECOND;
 
-use super::{Entry, Family, Forget, KeyHasher, Kind, Schema, Spec, Tables};
+use super::{Entry, Family, Forget, KeyHasher, Kind, Schema, Spec, Tables, Writers};
+use crate::Tier;
 use crate::types::Type;
-use crate::wire::{Buffer, Decoder, Padded};
+use crate::wire::{Buffer, Decoder, IPV4, Padded};
 
 struct Tested {
     tables: Tables,
@@ -267,4 +268,88 @@ fn keys_may_move_and_be_emptied_while_the_next_index_is_built() {
         steps_with_two += u32::from(table.tables.iter().any(|it| it.next_index.is_some()));
     }
     assert!(steps_with_two > 10_000, "{steps_with_two}");
+}
+
+/// Six tables of each kind, in one family or each in its own. They keep their identities, in either order.
+fn mixed_schema(window_ns: u64, is_shared: bool, is_reversed: bool) -> Schema {
+    let mut schema = Schema::default();
+    let kinds = [Kind::Score, Kind::Set, Kind::Value].into_iter().cycle();
+    schema.extend((0..6).zip(kinds).map(|(identity, kind)| Spec {
+        identity,
+        lineage: identity,
+        ..Spec::new(kind, &[], &Type::Text, window_ns)
+    }));
+    if is_reversed {
+        schema.reverse();
+    }
+    schema.arrange(|_| is_shared.then(|| Writers { tier: Tier::Shard, events: [None].into() }));
+    schema
+}
+
+#[test]
+fn tables_answer_alike_whatever_records_they_share() {
+    const HOUR: u64 = 3_600 * SECOND;
+    let mut packed = 0;
+    for seed in 0..100 {
+        let rng = &mut Rng::with_seed(seed);
+        // Words hold the times of some hours, and blocks those of three days.
+        let window_ns = [SECOND, HOUR, 200 * HOUR][rng.usize(..3)];
+        let (alone, mut schema) =
+            (mixed_schema(window_ns, false, false), mixed_schema(window_ns, true, false));
+        let ([mut expected, mut found], mut now) =
+            ([1, 2].map(|it| Tables::new(KeyHasher::new(it))), 0);
+        for _ in 0..3_000 {
+            now += rng.u64(..window_ns / if rng.u8(..50) == 0 { 1 } else { 200 });
+            match rng.u16(..300) {
+                0 => {
+                    let next = mixed_schema(window_ns, rng.bool(), rng.bool());
+                    found.change(&std::mem::replace(&mut schema, next), &schema, now);
+                }
+                1 => {
+                    let mut saved = Vec::new();
+                    found.save(&schema, &mut saved);
+                    schema = mixed_schema(window_ns, rng.bool(), rng.bool());
+                    found = Tables::load(&schema, found.hasher, &mut Decoder(&saved)).unwrap();
+                }
+                2..10 => _ = found.sweep(&schema, now),
+                _ => {}
+            }
+            packed += usize::from(!found.rows.is_empty());
+            let host = if rng.bool() { rng.u8(..3) } else { rng.u8(..) };
+            let (key, identity, op) =
+                (padded(&[IPV4, 10, 0, host, 1], now), rng.u64(..6), rng.u8(..10));
+            let (item, amount) = (
+                text(rng.u8(..9), [1, 1, 9, 40][rng.usize(..4)], now),
+                1 << [0, 0, 3, 20][rng.usize(..4)],
+            );
+            let answer = |(tables, schema): (&mut Tables, &Schema)| {
+                let (key, item) = (tables.hasher.key(key.since(0)), item.since(0));
+                let table = schema.iter().position(|it| it.identity == identity).unwrap();
+                let answer =
+                    tables.with_entry((schema, table), (&key, op < 5), now, |mut entry| {
+                        match (entry.spec.kind, op) {
+                            (Kind::Score, ..5) => entry.raise(amount),
+                            (Kind::Set, ..5) => entry.add(item),
+                            (_, ..5) => (entry.put(item), 1).1,
+                            (Kind::Score, 5) => (entry.lower(amount), 0).1,
+                            (Kind::Set, 5) => (entry.remove(item.bytes()), 0).1,
+                            (_, 5) => (entry.clear(), 0).1,
+                            (Kind::Value, 6) => {
+                                entry.value().is_some_and(|it| it.starts_with(item.bytes())).into()
+                            }
+                            (_, 7) => entry.first_seen(),
+                            _ => entry.count(),
+                        }
+                    });
+                answer.unwrap_or(0)
+            };
+            let [expected, found] = [(&mut expected, &alone), (&mut found, &schema)].map(answer);
+            assert_eq!(expected, found, "seed {seed}");
+        }
+        for lap in 1..=3 {
+            while !found.sweep(&schema, now + lap * (window_ns + HOUR)) {}
+        }
+        assert_eq!(found.memory_bytes(), 0, "seed {seed}");
+    }
+    assert!(packed > 10_000, "too few keys were packed to prove much: {packed}");
 }

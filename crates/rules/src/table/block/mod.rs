@@ -42,13 +42,18 @@ impl<H: Header> Block<H> {
     #[inline(always)]
     fn layout(header: &H) -> Layout {
         const { assert!(align_of::<H>() as u64 > KIND_MASK) };
-        Layout::from_size_align(size_of::<H>() + header.tail_bytes(), align_of::<H>())
-            .expect("a block is small")
+        Layout::from_size_align(Self::bytes_for(header), align_of::<H>()).expect("a block is small")
     }
 
     #[inline(always)]
     pub fn memory_bytes(&self) -> usize {
-        size_of::<H>() + self.header().tail_bytes()
+        Self::bytes_for(self.header())
+    }
+
+    /// The allocator has a quick way for such sizes.
+    #[inline(always)]
+    fn bytes_for(header: &H) -> usize {
+        (size_of::<H>() + header.tail_bytes()).next_multiple_of(16)
     }
 
     #[inline(always)]
@@ -118,8 +123,8 @@ unsafe impl Header for Single {
 impl Block<Single> {
     #[inline]
     pub fn new(time: Time, item: &[u8]) -> Self {
-        let mut block = Self::with(Single { time, len: item.len() });
-        block.parts().1.copy_from_slice(item);
+        let mut block = Self::with(Single { time, len: item.len().next_multiple_of(16) });
+        block.parts().1[..item.len()].copy_from_slice(item);
         block
     }
 
@@ -133,7 +138,7 @@ impl Block<Single> {
     #[inline]
     pub fn replace(&mut self, time: Time, item: &[u8]) -> bool {
         let (header, tail) = self.parts();
-        let fits = (item.len()..=2 * item.len()).contains(&tail.len());
+        let fits = (item.len()..=2 * item.len() + 16).contains(&tail.len());
         if fits {
             let (own, rest) = tail.split_at_mut(item.len());
             (header.time, (), ()) = (time, own.copy_from_slice(item), rest.fill(0));
