@@ -1,4 +1,5 @@
 # Flat rule state, and one plan for an event
+Its log for each table was replaced by [one for each family of tables](families-of-tables.md).
 
 ## The problem
 With aged state, rules took about a third of what workers and keepers spent on the carrier mix. Tables were generic and boxed, each handler

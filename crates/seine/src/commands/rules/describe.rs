@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use seine_rules::{Placement, Program, RuleSet};
+use seine_rules::{Placement, Price, Program, RuleSet};
 
 use crate::exit::usage;
 
@@ -48,6 +48,14 @@ pub fn explain(
             writeln!(out, "      ^ {}", line.note)?;
         }
         writeln!(out)?;
+    }
+    let prices = Vec::from_iter(program.prices().into_iter().filter(|it| selected(&it.rule)));
+    if !prices.is_empty() {
+        writeln!(out, "The most that one event costs. Rules with equal keys share their look-ups.")?;
+    }
+    for Price { rule, trigger, worker, store } in prices {
+        let store = store.map_or("nothing".into(), |work| format!("an update, {work}"));
+        writeln!(out, "  {rule} on {trigger}\n    worker: {worker}\n    store: {store}")?;
     }
     Ok(())
 }

@@ -49,7 +49,7 @@ pub struct Args {
 enum Action {
     /// Compile the rules, and print what is wrong with them
     Check,
-    /// Say for each piece of state its scope, where it lives, and which lines decide that
+    /// Say where each piece of state lives and why, and what an event costs each rule
     Explain {
         /// Only these rules
         #[arg(value_name = "RULE")]
