@@ -71,7 +71,7 @@ fn a_price_counts_each_record_once_and_no_read_that_nothing_uses() {
         on attempt_answered { let unused = scores[client].level  tries[client, server].clear() }
         on attempt_failed {
             tries[client, server].add()  scores[client].raise()  servers[client].add(server)
-            if scores[client].level > 9 { alert client }
+            if time - scores[client].first_seen > 9s { alert client }
         }
     }";
     let rules = crate::RuleSet::from_files(vec![("test.seine".into(), text.into())]);

@@ -62,5 +62,6 @@ pub(super) fn write(
     code.extend(usual.code);
     code.push(Op::Guard { skip: other.code.len() as u32, test: never });
     code.extend(other.code);
-    Some((Written { code, sends: usual.sends.or(other.sends).map(|_| false) }, steps + more_steps))
+    let sends = usual.sends.or(other.sends).map(|_| false);
+    Some((Written { code, sends, loaded: other.loaded }, steps + more_steps))
 }

@@ -252,6 +252,13 @@ pub struct Facts {
 }
 
 impl Facts {
+    /// Those that still hold where other fields may have been left out.
+    pub fn of_endpoints(&self) -> Self {
+        let examples =
+            self.examples.range(..field::TIME).map(|(field, example)| (*field, *example));
+        Self { is_v6: self.is_v6, examples: examples.collect(), given: BTreeMap::new() }
+    }
+
     pub fn is_v6(&self, addr: Value) -> Option<bool> {
         let side = [field::CLIENT, field::SERVER].iter().position(|&field| field == addr)?;
         Some(self.is_v6?[side])

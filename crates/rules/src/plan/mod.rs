@@ -5,6 +5,7 @@ mod absence;
 mod cases;
 mod fold;
 mod inputs;
+mod needs;
 
 use std::collections::{BTreeSet, HashMap};
 use std::mem::take;
@@ -27,7 +28,7 @@ const STEPS_PER_VALUE: usize = 4;
 /// A plan that is being written.
 #[derive(Default)]
 pub struct Draft {
-    pub plan: Plan,
+    plan: Plan,
     /// The last op that sends, if it always runs.
     sure_send: Option<usize>,
     handlers: usize,
@@ -49,7 +50,7 @@ pub fn write(
 ) -> usize {
     let folding = &Folding::new(&program.handlers[index], tier, facts);
     let part = (program, index as u32, inputs);
-    let (Written { code, sends }, steps) = absence::write(part, folding, draft)
+    let (Written { code, sends, .. }, steps) = absence::write(part, folding, draft)
         .unwrap_or_else(|| Writer::for_part(part, folding, draft).write(program));
     draft.handlers += 1;
     let plan = &mut draft.plan;
@@ -73,6 +74,8 @@ struct Written {
     code: Vec<Op>,
     /// If it may send, whether its last op always does.
     sends: Option<bool>,
+    /// The fields and inputs that it reads.
+    loaded: BTreeSet<Value>,
 }
 
 struct Writer<'a> {
@@ -94,11 +97,14 @@ struct Writer<'a> {
     ran: Vec<(usize, Vec<Condition>)>,
     /// Results that are used where their effect may not have run.
     zeroed: BTreeSet<Value>,
+    loaded: BTreeSet<Value>,
+    /// While it writes a shard's sends: what the store will read.
+    needed: Option<BTreeSet<Value>>,
 }
 
 impl<'a> Writer<'a> {
     fn new(folding: &'a Folding, handler: u32, draft: &'a mut Draft) -> Self {
-        let (homes, code, open, ready, counts, ran, zeroed) = Default::default();
+        let (homes, code, open, ready, counts, ran, zeroed, loaded) = Default::default();
         Self {
             folding,
             handler,
@@ -111,6 +117,8 @@ impl<'a> Writer<'a> {
             counts,
             ran,
             zeroed,
+            loaded,
+            needed: None,
         }
     }
 
@@ -131,6 +139,11 @@ impl<'a> Writer<'a> {
             self.ran.push((effect, guard));
         }
         let sure = self.open.first().map_or(self.ready.len(), |outermost| outermost.2);
+        let mut steps_for_store = 0;
+        if folding.tier == Some(Tier::Shard) && !sends.is_empty() {
+            let (needed, steps) = needs::of_store(program, self.handler, folding);
+            (self.needed, steps_for_store) = (Some(needed), steps);
+        }
         for guard in &sends {
             self.enter(guard);
             let part = Box::new(self.part());
@@ -140,8 +153,10 @@ impl<'a> Writer<'a> {
         let steps = guards.map(|guard| guard.len().pow(2)).sum::<usize>()
             + (self.ran.len() + sends.len()).pow(2)
             + folding.compared.get()
+            + steps_for_store
             + STEPS_PER_VALUE * folding.handler.source.graph.values().count();
-        (Written { code: self.finish(sure), sends: sends.first().map(Vec::is_empty) }, steps)
+        let (loaded, sends) = (take(&mut self.loaded), sends.first().map(Vec::is_empty));
+        (Written { code: self.finish(sure), sends, loaded }, steps)
     }
 
     fn effect(&mut self, index: usize, program: &Program) {
@@ -303,11 +318,19 @@ impl<'a> Writer<'a> {
         route.inspect(|route| self.put_in_place(route.register));
         let all = Vec::from_iter(carried.registers());
         let (fields, inputs) = all.split_at(all.len() - carried.inputs.len());
-        let fields = fields
-            .iter()
-            .flat_map(|&it| self.pieces(None, &[it]).into_iter().map(move |piece| (it, piece)));
+        // An input can be a field by another name.
+        let needed = self.needed.iter().flatten().map(|&it| match self.folding.of(it) {
+            Folded::Value(it @ ..field::COUNT) => 1 << it,
+            _ => 0,
+        });
+        let needed = needed.fold(0, |all, one| all | one);
+        let fields =
+            Vec::from_iter(fields.iter().flat_map(|&it| {
+                self.pieces(None, &[it]).into_iter().map(move |piece| (it, piece))
+            }));
         Part {
-            fields: fields.collect(),
+            needed,
+            fields: fields.into(),
             route,
             in_order: sliced.context.in_order,
             spreads_hosts: route.is_some() && sliced.context.spreads_hosts,
@@ -336,7 +359,10 @@ impl<'a> Writer<'a> {
     fn piece(&mut self, word: Value, constant: &mut Buffer) -> Option<Piece> {
         let (repr, facts) = (self.folding.handler.slot(word).repr, self.folding.facts);
         let is_v4 = |addr| facts.is_v6(addr) == Some(false);
+        let is_unread =
+            word >= field::COUNT && self.needed.as_ref().is_some_and(|it| !it.contains(&word));
         match self.folding.of(word) {
+            Folded::Value(_) if is_unread && repr != Repr::Addr => constant.varint(0),
             Folded::Constant(word) => constant.value(repr, word, &Texts::default()),
             Folded::Value(value) => match (self.folding.node(value), repr) {
                 (Some(Node::Text(text)), _) => constant.text(text),
@@ -422,6 +448,7 @@ impl<'a> Writer<'a> {
         let (node, handler) = (self.folding.node(to).filter(|_| to >= field::COUNT), self.handler);
         let home = self.homes.get(&to).copied();
         let is_loaded = node.is_none() && !self.folding.facts.given.contains_key(&to);
+        self.loaded.extend(is_loaded.then_some(to));
         if is_loaded || home.is_some_and(|home| self.ready.contains(&home)) {
             return home.unwrap_or(to);
         }

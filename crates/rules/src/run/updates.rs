@@ -40,10 +40,11 @@ pub fn form(
     }
     read!(field::CLIENT_PORT, field::SERVER_PORT, field::PROTO, field::ZONE);
     let len = unread.0.len();
-    let rest = match bytes.last_chunk() {
-        _ if len >= size_of::<u128>() => return None,
-        Some(last) => u128::from_be_bytes(*last) & ((1 << (8 * len)) - 1),
-        None => unread.0.iter().fold(0, |rest, &byte| rest << 8 | u128::from(byte)),
+    let rest = match (unread.0.first_chunk(), bytes.last_chunk()) {
+        _ if len > 2 * size_of::<u128>() => return None,
+        (Some(first), Some(last)) => [*first, *last].map(u128::from_be_bytes),
+        (_, Some(last)) => [0, u128::from_be_bytes(*last) & ((1 << (8 * len)) - 1)],
+        _ => [0, unread.0.iter().fold(0, |rest, &byte| rest << 8 | u128::from(byte))],
     };
     let case = program.cases(first.event?)?.number(tier, registers.fields());
     Some(Form { case, handler, len: len as u32, rest })
@@ -98,8 +99,10 @@ impl Parts {
             let sequence = &self.sequences.all[id as usize];
             inputs.resize(start + sequence.inputs, 0);
             for &Slot { register, repr } in &sequence.slots {
-                inputs[start + usize::from(register - register::INPUTS.start)] =
-                    unread.value(repr, &mut registers.texts)?;
+                // Parts that share an input send it alike, or as 0 where they will not read it.
+                if let word @ 1.. = unread.value(repr, &mut registers.texts)? {
+                    inputs[start + usize::from(register - register::INPUTS.start)] = word;
+                }
             }
             self.read.push((id, start));
             parts += 1;

@@ -129,7 +129,7 @@ fn width_of(spec: &Spec) -> usize {
 fn usual_bytes(ty: &Type) -> usize {
     match ty {
         Type::Bool => 1,
-        Type::Int => 2,
+        Type::Int => 3,
         Type::Addr | Type::Duration => 5,
         Type::Prefix => 6,
         Type::Time | Type::Digest => 9,

@@ -299,7 +299,8 @@ fn tables_answer_alike_whatever_records_they_share() {
         let ([mut expected, mut found], mut now) =
             ([1, 2].map(|it| Tables::new(KeyHasher::new(it))), 0);
         for _ in 0..3_000 {
-            now += rng.u64(..window_ns / if rng.u8(..50) == 0 { 1 } else { 200 });
+            let longest_step = window_ns / if rng.u8(..50) == 0 { 1 } else { 200 };
+            now += rng.u64(..longest_step);
             match rng.u16(..300) {
                 0 => {
                     let next = mixed_schema(window_ns, rng.bool(), rng.bool());
