@@ -21,7 +21,8 @@ fn explain_gives_scope_and_placement() {
     }
     let text = Dir::new().seine("rules explain port_scan").exits(0).stdout;
     assert!(text.contains("scope pair") && !text.contains("address_scan."), "{text}");
-    let price = "port_scan on contact_made\n    worker: look-ups 1, reads 0, writes 1\n    store: nothing";
+    let price =
+        "port_scan on contact_made\n    worker: look-ups 1, reads 0, writes 1\n    store: nothing";
     assert!(text.contains(price), "{text}");
 }
 

@@ -50,7 +50,8 @@ impl Records {
     pub fn encode(&mut self, pieces: &[Piece], registers: &Registers, hasher: &KeyHasher) -> &Key {
         self.scratch.truncate(0);
         registers.encode(pieces, &mut self.scratch);
-        let key = self.keys.push_mut(Key::EMPTY);
+        self.keys.push(Key::EMPTY);
+        let key = self.keys.last_mut().expect("it was just added");
         hasher.fill(key, self.scratch.since(0));
         key
     }

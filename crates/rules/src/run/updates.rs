@@ -4,11 +4,10 @@
 //! not decoded: it chooses a plan for all of the parts, in which the inputs are constants.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use super::plans::{Form, PlanId, Plans};
 use super::registers::Registers;
-use super::sequences::{SequenceId, Sequences};
+use super::sequences::{Sequence, SequenceId, Sequences};
 use crate::code::{Slot, register};
 use crate::graph::{Value, field};
 use crate::plan::{self, Inputs};
@@ -113,12 +112,12 @@ impl Parts {
         Ok(())
     }
 
-    /// The sequence at this place in the update, its handlers, and where its inputs lie.
+    /// The sequence at this place in the update, and where its inputs lie.
     #[inline(always)]
-    pub fn get(&self, nth: usize) -> Option<(SequenceId, &Arc<[u32]>, Range<usize>)> {
+    pub fn get(&self, nth: usize) -> Option<(SequenceId, &Sequence, Range<usize>)> {
         let &(id, start) = self.read.get(nth)?;
         let sequence = &self.sequences.all[id as usize];
-        Some((id, &sequence.handlers, start..start + sequence.inputs))
+        Some((id, sequence, start..start + sequence.inputs))
     }
 
     /// One plan for all, if the form is worth one and tells all about them.
@@ -136,7 +135,7 @@ impl Parts {
         let fields = (field::TIME + 1..field::COUNT).filter(|field| self.given >> field & 1 != 0);
         let fields = Vec::from_iter(fields.map(|it| (first.slot(it), registers.get(it))));
         let mut parts = Vec::new();
-        for (_, handlers, own) in (0..).map_while(|nth| self.get(nth)) {
+        for (_, Sequence { handlers, .. }, own) in (0..).map_while(|nth| self.get(nth)) {
             let (mut homes, own) = (Inputs::new(), &inputs[own]);
             for &index in handlers.iter() {
                 let handler = &program.handlers[index as usize];

@@ -558,7 +558,7 @@ impl<'a> Entry<'a> {
     #[inline(always)]
     fn inline_word(&self, time: Time) -> Option<u64> {
         let since = time.wrapping_sub(self.cursor.epoch);
-        (since >> TIME_BITS == 0).then(|| since << 1 | INLINE)
+        (since >> TIME_BITS == 0).then_some(since << 1 | INLINE)
     }
 
     #[inline(always)]

@@ -320,8 +320,10 @@ impl Family {
             self.prefetch_all_blocks(chunk);
         }
         for offset in chunk.offsets() {
-            let (old, mut living) =
-                (Cursor::at(chunk, offset, self.usage.as_mut_ptr()), u8::MAX..0);
+            let (old, mut living) = (
+                Cursor::at(chunk, offset, self.usage.as_mut_ptr()),
+                Range { start: u8::MAX, end: 0 },
+            );
             for spec in schema.specs_at(self.number, old.word_set()) {
                 // SAFETY: the record has the entry.
                 if unsafe { Entry::new(&old, spec, now) }.trim() {

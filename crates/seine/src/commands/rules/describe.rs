@@ -51,7 +51,10 @@ pub fn explain(
     }
     let prices = Vec::from_iter(program.prices().into_iter().filter(|it| selected(&it.rule)));
     if !prices.is_empty() {
-        writeln!(out, "The most that one event costs. Rules with equal keys share their look-ups.")?;
+        writeln!(
+            out,
+            "The most that one event costs. Rules with equal keys share their look-ups."
+        )?;
     }
     for Price { rule, trigger, worker, store } in prices {
         let store = store.map_or("nothing".into(), |work| format!("an update, {work}"));
