@@ -3,6 +3,7 @@
 pub mod builder;
 pub mod calls;
 pub mod pulse;
+pub mod runners;
 pub mod subscription;
 pub mod vitals;
 
@@ -69,6 +70,8 @@ pub enum Input {
     Time(Now),
     /// Where else keepers may be, for an actor that hears from none.
     Seeds(Vec<Address>),
+    /// A job that it gave to another thread has ended.
+    JobDone,
     /// Finish in good order, as on SIGTERM.
     Stop,
 }

@@ -267,6 +267,7 @@ impl StateMachine for Control {
             Command::Wait(wait) => self.wait = wait,
             Command::Reshape(tier, transition) => self.reshape(tier, transition)?,
             Command::Warn(warnings) => self.warnings = warnings,
+            Command::Bands(bands) => self.edit_map().bands = bands,
             Command::Doubled(doubled) => self.doubled = doubled,
             Command::DoubtAnswers(doubts) => self.doubt_answers(doubts),
             Command::Target(workers) => self.pool.aim_at(workers),
@@ -494,7 +495,7 @@ impl StateMachine for Control {
             due.min(scaler.plan(self, (sources, scheduler, &gauge.pressure), all_led, context));
         let due = due.min(scheduler.plan(
             self,
-            &sources.latest_saved(self).tally,
+            sources.latest_saved(self),
             &gauge.pressure,
             all_led,
             context,

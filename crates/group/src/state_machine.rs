@@ -237,6 +237,7 @@ pub struct Context<'a> {
     pub run: u64,
     /// Whether all that this leader has proposed is applied.
     pub settled: bool,
+    pub background: &'a Background,
     pub forwarded: &'a Bytes,
     pub proposed: &'a mut u64,
     pub replica: &'a mut Replica,

@@ -66,6 +66,7 @@ impl<M: StateMachine> Term<M> {
             seat: (env.group, env.keeper),
             since: self.since,
             run: env.seed,
+            background: &env.background,
             forwarded: &self.forwarded,
             settled: self.proposed <= applied,
             proposed: &mut self.proposed,

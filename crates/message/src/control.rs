@@ -185,6 +185,8 @@ pub enum Command {
     Resume {
         build: String,
     },
+    /// Replaces [`Map::bands`](crate::map::Map::bands).
+    Bands(BTreeMap<crate::band::Band, NodeId>),
 }
 
 /// Only in format 5.

@@ -3,6 +3,7 @@
 
 pub mod alert_log;
 pub mod backup;
+pub mod band;
 mod blind_spots;
 pub mod checkpoint;
 pub mod control;

@@ -15,12 +15,14 @@ use seine_replica::GroupState;
 use seine_rules::{Networks, RuleSet};
 use serde::{Deserialize, Serialize};
 
+use crate::band::Band;
 use crate::history::{History, Moment};
 use crate::layout::{Layout, Tier};
 use crate::ledger::Totals;
 use crate::scout::{Holes, Previews, Scout};
 use crate::tap::TimeReading;
 use crate::tuning::Tuning;
+use crate::watch::NodeId;
 
 /// A keeper's `host:port`. Only keepers listen.
 pub type Address = Arc<str>;
@@ -341,6 +343,9 @@ pub struct Map {
     /// While journals retire: how many of each source's first batches are pulled from them.
     #[serde(default)]
     pub former_batches: BTreeMap<SourceId, u64>,
+    /// The worker node that runs each band of the keyed partitions. The rest run beside their leaders.
+    #[serde(default)]
+    pub bands: BTreeMap<Band, NodeId>,
 }
 
 impl Map {
@@ -378,6 +383,7 @@ impl Map {
             upgraded_at: 0,
             layouts: BTreeMap::new(),
             former_batches: BTreeMap::new(),
+            bands: BTreeMap::new(),
         }
     }
 

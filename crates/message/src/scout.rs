@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::journal::PulledBatch;
 use crate::map::{Map, SourceId};
+use crate::store::Query;
 use crate::tap::CaptureId;
 use crate::tuning::ms;
 use crate::wire::pack;
@@ -84,7 +85,7 @@ pub struct Wait {
     pub holes: Holes,
     /// With the newest rules that had a start when it began.
     pub scout: Option<(ScoutId, u32)>,
-    /// The sum of the stores' terms while it runs. Each of their elections loses a part of it.
+    /// A digest of the stores' terms and their bands' nodes. Each election or move loses a part of it.
     pub store_terms: u64,
     /// A scout that filled the memory has no successor until the exact run has come this far.
     pub barred_until: Time,
@@ -132,6 +133,6 @@ pub struct ScoutReport {
 
 impl ScoutReport {
     pub fn pack(id: ScoutId, command: &[Bytes]) -> Bytes {
-        pack(&Self { id, command: command.concat().into() })
+        pack(&Query::Scout(Self { id, command: command.concat().into() }))
     }
 }

@@ -6,7 +6,9 @@ use seine_model::{Moment, Order, SECOND, Stamp, Time, put_varint, take_varint};
 use seine_rules::{Hoard, RuleSet};
 use serde::{Deserialize, Serialize};
 
+use crate::band::Poll;
 use crate::layout::Generation;
+use crate::scout::ScoutReport;
 
 /// The cluster has so many cells for each partition that it was founded with.
 pub const CELLS: usize = 32;
@@ -23,6 +25,12 @@ pub enum Command {
     /// The same from the cell's former partition, with a checksum of the whole image. Answered with
     /// [`Copied`].
     Copy { piece: ImagePiece, checksum: u32 },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Query {
+    Scout(ScoutReport),
+    Poll(Box<Poll>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use seine_model::Time;
 use seine_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
+use crate::band::BandLoad;
 use crate::history::{Moment, Stranger};
 use crate::map::{Clock, KeeperId, KeeperInfo, Map, Session, ShardId};
 use crate::memory::MemoryLimit;
@@ -145,8 +146,20 @@ pub struct Heartbeat {
     pub slow_shard: Option<ShardId>,
     /// Those that it holds.
     pub lists: Vec<seine_lists::ListHash>,
+    /// Its runners, or `None` if it can have none.
+    pub bands: Option<Vec<BandLoad>>,
     /// Sent about twice a second.
     pub load: Option<Box<Load>>,
+}
+
+impl Heartbeat {
+    pub fn bands(&self) -> &[BandLoad] {
+        self.bands.as_deref().unwrap_or_default()
+    }
+
+    pub fn band_bytes(&self) -> u64 {
+        self.bands().iter().fold(0, |sum, it| it.bytes.saturating_add(sum))
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -175,6 +188,8 @@ pub struct Assignment {
     pub leaving: Vec<ShardId>,
     /// A draining node may stop.
     pub dismissed: bool,
+    /// No node stays that could take over.
+    pub is_last: bool,
     /// The node is about to be let in. One that was wrongly thought dead keeps its shards until
     /// then, since it may well get them back.
     pub is_undecided: bool,

@@ -73,6 +73,8 @@ pub enum Port {
     Group(GroupId),
     /// One of the sources that share a connection.
     Source(u32),
+    /// Those of a worker node.
+    Runners,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

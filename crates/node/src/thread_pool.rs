@@ -1,7 +1,9 @@
-//! The threads of a worker node's workers, and those of a busy tap.
+//! The threads of a worker node's workers, of a busy tap, and of the store's jobs.
+
+use std::sync::{Arc, OnceLock};
 
 use rayon::prelude::*;
-use seine_cluster::{Executor, Job};
+use seine_cluster::{Executor, Job, LongJob};
 
 /// It starts when it is first needed, and again whenever the number of workers changes.
 #[derive(Default)]
@@ -18,5 +20,25 @@ impl Executor for ThreadPool {
                 .map_err(|error| error.to_string())?,
         };
         self.0.insert(pool).install(|| jobs.into_par_iter().try_for_each(|job| job()))
+    }
+}
+
+/// They start with the first job.
+#[derive(Clone, Default)]
+pub(crate) struct JobThreads(Arc<OnceLock<rayon::ThreadPool>>);
+
+impl JobThreads {
+    pub fn start(&self, job: LongJob, then: impl FnOnce() + Send + 'static) {
+        let start = || {
+            // With fewer, long jobs would hold all short ones up. Eight cells make a band.
+            let threads = std::thread::available_parallelism().map_or(1, usize::from).clamp(4, 8);
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
+            let pool = pool.thread_name(|index| format!("store-{index}")).build();
+            pool.expect("a node cannot run without threads")
+        };
+        self.0.get_or_init(start).spawn(move || {
+            job();
+            then();
+        });
     }
 }

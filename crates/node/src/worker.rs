@@ -6,11 +6,15 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 use seine_cluster::timing;
-use seine_cluster::{Clocks, EARLY, MemoryLimit, WorkerNode, WorkerOptions};
+use seine_cluster::{
+    BandLoads, Clocks, EARLY, Input, MemoryLimit, Port, Runners, RunnersLink, RunnersOptions,
+    WorkerNode, WorkerOptions,
+};
 use seine_net::Task;
 
-use crate::driver::{Driver, random, uptime};
-use crate::thread_pool::ThreadPool;
+use crate::driver::{Driver, Wire, random, uptime};
+use crate::inbox::Inbox;
+use crate::thread_pool::{JobThreads, ThreadPool};
 use crate::{Access, Error};
 
 /// After this, a stopping node leaves its shards to be recovered like those of a lost one.
@@ -20,6 +24,16 @@ const LOOK_EVERY: Duration = Duration::from_millis(timing::POLL + 20);
 
 fn cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}
+
+fn runners_options(node: u64, inbox: Inbox) -> RunnersOptions {
+    let threads = JobThreads::default();
+    let background = move |job| {
+        let inbox = inbox.clone();
+        threads.start(job, move || inbox.put(Input::JobDone));
+    };
+    let thread_cpu = || clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
+    RunnersOptions { node, background: Arc::new(background), thread_cpu }
 }
 
 /// Lets the watchdog look from a task of its own.
@@ -49,19 +63,30 @@ pub fn run_worker(
         memory_bytes = memory.bytes,
         "worker node started"
     );
+    let (nonce, loads) = (random(), BandLoads::default());
+    let ((inbox, inputs), (runners_inbox, runners_inputs)) = (Inbox::new(), Inbox::new());
+    let to_runners = runners_inbox.clone();
+    let wire = Wire::start(access, &name, None, move |input| match &input {
+        Input::Message { message, .. } if message.to == Port::Runners => to_runners.put(input),
+        _ => inbox.put(input),
+    })?;
+    let runners = Runners::new(runners_options(nonce, runners_inbox.clone()), loads.clone());
+    let runners = Driver::new(Box::new(runners), wire.clone(), runners_inputs);
+    let runners = runners.spawn(Duration::from_secs(60), |_| true);
     let options = WorkerOptions {
-        name: name.clone(),
+        name,
         capacity,
         seeds: access.seeds.clone(),
-        nonce: random(),
+        nonce,
         executor: Some(Box::new(ThreadPool::default())),
     };
     let clocks = Clocks { uptime, cpu: cpu_time, applied: |_, _| () };
     let node = WorkerNode::new(options)
         .with_memory(memory)
         .with_clocks(clocks)
+        .with_runners(RunnersLink { tell: Box::new(move |input| runners_inbox.put(input)), loads })
         .with_resident_bytes(crate::memory::resident_bytes);
-    let driver = Driver::dialing_as(&name, Box::new(node), access)?;
+    let driver = Driver::new(Box::new(node), wire, inputs);
     let (watch, mut stopping_since) = (keep_watch(&driver), None::<Instant>);
     let outcome = driver.run(move |driver| {
         if let Some(began) = stopping_since {
@@ -78,5 +103,6 @@ pub fn run_worker(
         driver.check_build().err().map(Err)
     });
     watch.end();
+    runners.end();
     outcome
 }

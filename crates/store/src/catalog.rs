@@ -15,9 +15,9 @@ use crate::group::state_machine::Rejection;
 use crate::message::layout::Generation;
 use crate::message::map::{Pressure, in_force};
 use crate::message::store::{
-    Copied, ImageHead, ImagePiece, Report, Skipped, Span, Tally, start_of,
+    Command, Copied, ImageHead, ImagePiece, Report, Skipped, Span, Tally, start_of,
 };
-use crate::message::wire::WireError;
+use crate::message::wire::{WireError, pack};
 use crate::stored;
 
 /// Bytes of reports for each byte of image. More would write less, and make a takeover replay more.
@@ -57,6 +57,8 @@ pub struct LoggedReport {
     pub spans: usize,
     to: Time,
     bytes: u64,
+    /// Of all reports before it.
+    bytes_before: u64,
 }
 
 #[derive(Clone)]
@@ -73,6 +75,10 @@ pub struct Catalog {
     logged_from: Time,
     reports: VecDeque<LoggedReport>,
     report_bytes: u64,
+    /// Of all that there have been.
+    all_report_bytes: u64,
+    /// The reports and rules that a cell before this time would need may have been dropped.
+    pub(super) kept_from: Time,
     /// By cell. One without an image is empty at time 0.
     pub(super) images: Vec<Option<LoggedImage>>,
     arriving: Option<LoggedImage>,
@@ -100,6 +106,8 @@ impl Catalog {
             logged_from: 0,
             reports: VecDeque::new(),
             report_bytes: 0,
+            all_report_bytes: 0,
+            kept_from: 0,
             images: vec![None; cells],
             arriving: None,
             inherits: false,
@@ -121,14 +129,28 @@ impl Catalog {
             && report.generation.is_some_and(|next| self.reached() < next.serves_from)
     }
 
-    /// Returns the place that the report's last input has reached. After an error, the spans
-    /// before the faulty one are taken.
-    pub(super) fn take(
+    /// Returns the packed answer.
+    pub(super) fn apply(
         &mut self,
         index: u64,
-        report: Report,
+        command: Command,
         bulk: &[u8],
-    ) -> Result<Order, Rejection> {
+    ) -> Result<Bytes, Rejection> {
+        match command {
+            Command::Report(report) if self.is_early(&report) => {}
+            Command::Report(report) => return Ok(pack(&self.take(index, report, bulk)?)),
+            Command::Image(piece) => self.add_piece(index, piece, bulk.len()),
+            Command::Copy { piece, checksum } => {
+                return Ok(pack(&self.add_copy(index, (piece, checksum), bulk.len())?));
+            }
+            Command::Forwarded(_) => {}
+        }
+        Ok(pack(&()))
+    }
+
+    /// Returns the place that the report's last input has reached. After an error, the spans
+    /// before the faulty one are taken.
+    fn take(&mut self, index: u64, report: Report, bulk: &[u8]) -> Result<Order, Rejection> {
         if rank(report.generation) < rank(self.inputs.generation) {
             return Ok(report.spans.last().map(Span::end).unwrap_or_default());
         } else if let Some(next) =
@@ -136,8 +158,9 @@ impl Catalog {
         {
             self.inputs.switch_to(next)?;
         }
-        let (mut logged, mut unclaimed) = (LoggedReport { index, spans: 0, to: 0, bytes: 0 }, bulk);
-        let mut reached = Order::default();
+        let bytes_before = self.all_report_bytes;
+        let mut logged = LoggedReport { index, spans: 0, to: 0, bytes: 0, bytes_before };
+        let (mut reached, mut unclaimed) = (Order::default(), bulk);
         let taken = report.spans.into_iter().try_for_each(|span| {
             let bytes = self.screen(&span, &mut unclaimed)?;
             logged.spans += 1;
@@ -151,6 +174,7 @@ impl Catalog {
         }
         self.reports.push_back(logged);
         self.report_bytes += logged.bytes;
+        self.all_report_bytes += logged.bytes;
         self.credit_bytes = (self.credit_bytes + logged.bytes as i64).min(self.report_bytes as i64);
         taken.map(|()| reached)
     }
@@ -182,7 +206,7 @@ impl Catalog {
     }
 
     /// Only a leader logs images, one at a time, so a first piece ends any that is unfinished.
-    pub(super) fn add_piece(&mut self, index: u64, piece: ImagePiece, bytes: usize) {
+    fn add_piece(&mut self, index: u64, piece: ImagePiece, bytes: usize) {
         let ImagePiece { head, before, is_last } = piece;
         let price = REPORTS_PER_IMAGE * bytes as u64;
         let price = price.max(self.least_image_price * u64::from(before == 0));
@@ -207,7 +231,7 @@ impl Catalog {
     }
 
     /// Many partitions send cells at once, and any piece may come twice.
-    pub(super) fn add_copy(
+    fn add_copy(
         &mut self,
         index: u64,
         (ImagePiece { head, before, is_last }, checksum): (ImagePiece, u32),
@@ -261,7 +285,7 @@ impl Catalog {
         self.inputs.cells_from > 0 && self.images.iter().any(Option::is_none)
     }
 
-    /// The time from which a new engine replays.
+    /// The time from which a new runner replays.
     pub(super) fn start(&self) -> Time {
         match &self.earlier {
             Some(earlier) => earlier.applied,
@@ -287,7 +311,7 @@ impl Catalog {
         self.inputs.frontiers.iter().copied().min().unwrap_or(0)
     }
 
-    /// What a new engine has to read.
+    /// What a new runner has to read.
     pub(super) fn bytes(&self) -> u64 {
         let images: u64 = self.images.iter().flatten().map(|image| image.bytes).sum();
         self.report_bytes + images + self.earlier.as_ref().map_or(0, Earlier::bytes)
@@ -297,9 +321,30 @@ impl Catalog {
         self.reports.get(self.reports.partition_point(|report| report.index < index)).copied()
     }
 
-    /// Drops what neither a new engine needs, nor one that has applied all before this time.
+    /// Of the reports from this index on.
+    pub(super) fn bytes_from(&self, index: u64) -> u64 {
+        self.report_from(index).map_or(0, |first| self.all_report_bytes - first.bytes_before)
+    }
+
+    /// The totals of a store whose cells have these, and of all before it.
+    pub(super) fn tally_with(&self, own: Tally) -> Tally {
+        let own = Tally { skipped: own.skipped.latest(self.inputs.skipped), ..own };
+        self.inputs.tallies.iter().copied().chain([own]).sum()
+    }
+
+    /// Each replica forgets earlier rules as its own runners pass them.
+    #[cfg(feature = "planted-bugs")]
+    pub(super) fn agreed_state(&self) -> Option<Bytes> {
+        let (mut inputs, _): (Inputs, _) =
+            crate::message::wire::unpack(&pack(&self.inputs)).ok()?;
+        inputs.schedule = inputs.schedule.pop_last().into_iter().collect();
+        Some(pack(&inputs))
+    }
+
+    /// Drops what neither a new runner needs, nor one that has applied all before this time.
     pub(super) fn forget(&mut self, applied: Time) {
         let before = self.start().min(applied);
+        self.kept_from = self.kept_from.max(before);
         while let Some(report) = self.reports.pop_front_if(|report| report.to <= before) {
             self.report_bytes -= report.bytes;
         }
@@ -330,6 +375,7 @@ impl Catalog {
         (self.inputs, self.earlier) = (inputs, earlier);
         (self.reports, self.report_bytes, self.arriving, self.copies) = Default::default();
         self.images.fill(None);
+        self.kept_from = if self.earlier.is_some() { 0 } else { self.logged_from };
         Ok(())
     }
 }

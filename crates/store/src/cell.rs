@@ -8,7 +8,6 @@ use bytes::Bytes;
 use seine_model::{Order, Time};
 use seine_rules::{Hoard, Program, RuleSet, StateError};
 
-use super::catalog::Schedule;
 use super::pending::Pending;
 use crate::group::state_machine::Rejection;
 use crate::message::map::in_force;
@@ -56,7 +55,7 @@ pub trait Tier: Send + Sized + 'static {
 #[derive(Clone, Default)]
 pub struct Rules {
     programs: Arc<BTreeMap<Time, Arc<Program>>>,
-    secret: u64,
+    pub secret: u64,
 }
 
 impl Rules {
@@ -64,14 +63,23 @@ impl Rules {
         Self { secret, ..Self::default() }
     }
 
-    pub fn follow(&mut self, schedule: &Schedule) -> Result<(), Rejection> {
-        if !self.programs.keys().eq(schedule.keys()) {
-            let programs = schedule.iter().map(|(&from, rules)| {
-                Ok((from, self.programs.get(&from).cloned().map_or_else(|| compile(rules), Ok)?))
-            });
-            self.programs = Arc::new(programs.collect::<Result<_, Rejection>>()?);
+    pub fn add(&mut self, from: Time, rules: &RuleSet) -> Result<(), Rejection> {
+        if !self.programs.contains_key(&from) {
+            Arc::make_mut(&mut self.programs).insert(from, compile(rules)?);
         }
         Ok(())
+    }
+
+    /// The start of the newest.
+    pub fn last(&self) -> Option<Time> {
+        self.programs.keys().next_back().copied()
+    }
+
+    /// Drops those that no state at this time or later needs.
+    pub fn forget(&mut self, time: Time) {
+        while self.programs.keys().nth(1).is_some_and(|next| *next < time) {
+            Arc::make_mut(&mut self.programs).pop_first();
+        }
     }
 
     /// The program that a state has once all before this time is applied.
@@ -100,11 +108,6 @@ impl<T: Tier> Cell<T> {
 
     pub fn waiting(&self) -> usize {
         self.pending.count()
-    }
-
-    /// How many of those [`Self::advance`] would apply.
-    pub fn next_step(&self, until: Time, most: usize) -> usize {
-        self.pending.count_before(self.pending.stop(until, most))
     }
 
     pub fn memory_bytes(&self) -> usize {

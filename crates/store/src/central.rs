@@ -1,24 +1,32 @@
 //! The central partition: rule state that no one key can place, and the source of all alerts.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use seine_incidents::Attempts;
 use seine_model::{Alert, Order, Role, Time};
+use seine_replica::Replica;
 use seine_rules::{Program, StateError};
 
 use super::attempts::Outgoing;
 use super::catalog::Catalog;
 use super::cell::{Tier, upkeep};
-use super::engine::Engine;
+use super::home::{Home, keeping_a_catalog};
+use super::runner::{Image, Runner};
 use super::scout::Scout;
-use super::{Central, Stage};
-use crate::group::state_machine::{Context, LeaderTag, Notifier};
+use super::upload::{Imager, Uploader};
+use crate::group::Background;
+use crate::group::state_machine::{Caller, Context, LeaderTag, Notifier, Rejection, StateMachine};
 use crate::message::alert_log::{Offer, OfferMark, Query, Taken};
 use crate::message::control::{Note, Saved};
-use crate::message::map::{GroupId, Map, Shape, View};
-use crate::message::size::packed_bytes;
-use crate::message::wire::pack;
+use crate::message::map::{GroupId, Shape, View};
+use crate::message::provisional::{Provisional, ProvisionalQuery};
+use crate::message::scout::{LONGEST_REPLAY, ScoutId, Scouted};
+use crate::message::size::{first_bytes, packed_bytes};
+use crate::message::store::{self, Command, Tally};
+use crate::message::wire::{WireError, pack};
 
 const OFFER_ALERTS: usize = 2_048;
 
@@ -81,10 +89,9 @@ impl Tier for seine_rules::Central {
     }
 }
 
-pub struct ToAlertLog;
-
+/// What its leader remembers of its output's way.
 #[derive(Default)]
-pub struct Progress {
+struct Progress {
     /// How much of its output this leader has dropped from that held, and how much it is done with.
     dropped: u64,
     passed: u64,
@@ -102,7 +109,7 @@ impl Progress {
         held.get(self.passed.saturating_sub(self.dropped) as usize..).unwrap_or_default()
     }
 
-    /// Tallies that the log lacks stay, since the engine can outlive this term and lead another.
+    /// Tallies that the log lacks stay, since the runner can outlive this term and lead another.
     fn drop_saved(&mut self, held: &mut Vec<Output>) {
         let passed = &held[..held.len() - self.unsaved(held).len()];
         let until = self.attempts.unsaved_since().unwrap_or(Time::MAX);
@@ -147,64 +154,196 @@ impl Progress {
         context.calls.query(GroupId::AlertLog, pack(&Query::Offer(offer)), LeaderTag::Forward);
         Duration::MAX
     }
-}
 
-impl Central {
-    pub fn new(shape: &Shape) -> Self {
-        Self::with(ToAlertLog, shape.partitions, 1, shape)
-    }
-}
-
-impl Stage for ToAlertLog {
-    type Tier = seine_rules::Central;
-    type Progress = Progress;
-
-    const REPORTER: Role = Role::Keeper;
-
-    fn scout_inputs(&self, map: &Map) -> Option<u16> {
-        Some(map.partitions().serving.count)
-    }
-
-    fn forward_scouted(&self, scout: &mut Scout<Self::Tier>, context: &mut Context) -> Duration {
-        scout.offer(context)
-    }
-
+    /// Sends on what the runner holds, and releases what is safe. Returns when more is due.
     fn forward(
-        &self,
-        progress: &mut Progress,
+        &mut self,
         catalog: &Catalog,
-        engine: &mut Engine<Self::Tier>,
+        runner: &mut Runner<seine_rules::Central>,
         context: &mut Context,
     ) -> Duration {
+        let Some(tally) = runner.tally() else { return Duration::MAX };
         let answer: Option<Taken> = context.forwarded();
-        if let Some(taken) = answer.filter(|taken| taken.mark.serial == progress.offers) {
-            progress.passed = progress.passed.max(taken.mark.output);
-            progress.attempts.confirm();
+        if let Some(taken) = answer.filter(|taken| taken.mark.serial == self.offers) {
+            self.passed = self.passed.max(taken.mark.output);
+            self.attempts.confirm();
         }
         // With files alone, whoever waits for the alerts gets their tallies too.
         let may_rest = context.view.map.sources.values().any(|source| source.live)
             && !context.view.clock.is_draining;
         let due = match context.is_running(LeaderTag::Forward) {
             true => Duration::MAX,
-            false => progress.offer(&engine.held, may_rest, context),
+            false => self.offer(&runner.held, may_rest, context),
         };
-        let unsaved = progress.unsaved(&engine.held);
-        let alerts_until = unsaved.first().map_or(engine.applied(), Output::time);
-        let was_backed_up =
-            std::mem::replace(&mut engine.is_backed_up, unsaved.len() >= Self::Tier::MOST_OUTPUT);
-        let due = if was_backed_up && !engine.is_backed_up { Duration::ZERO } else { due };
-        let all_until = progress.attempts.unsaved_since().unwrap_or(Time::MAX).min(alerts_until);
+        let unsaved = self.unsaved(&runner.held);
+        let alerts_until = unsaved.first().map_or(runner.applied(), Output::time);
+        let was_backed_up = std::mem::replace(
+            &mut runner.is_backed_up,
+            unsaved.len() >= seine_rules::Central::MOST_OUTPUT,
+        );
+        let due = if was_backed_up && !runner.is_backed_up { Duration::ZERO } else { due };
+        let all_until = self.attempts.unsaved_since().unwrap_or(Time::MAX).min(alerts_until);
         let until = if may_rest { alerts_until } else { all_until };
-        engine.held_from = engine.held_from.max(all_until);
-        progress.drop_saved(&mut engine.held);
-        let is_news = until >= *progress.began_at.get_or_insert(catalog.reached());
+        runner.held_from = runner.held_from.max(all_until);
+        self.drop_saved(&mut runner.held);
+        let is_news = until >= *self.began_at.get_or_insert(catalog.reached());
         let has_totals = catalog.inputs.unheard.is_empty();
         let Some(Taken { len: alerts, .. }) = answer.filter(|_| is_news && has_totals) else {
             return due;
         };
         let partition_bytes = catalog.inputs.tallies.iter().map(|it| it.store_bytes).collect();
-        let saved = Saved { until, alerts, tally: engine.tally(catalog), partition_bytes };
-        progress.notifier.tell(context, Note::Saved(saved)).min(due)
+        let saved = Saved { until, alerts, tally: catalog.tally_with(tally), partition_bytes };
+        self.notifier.tell(context, Note::Saved(saved)).min(due)
+    }
+}
+
+/// What the leader remembers of the scout's output.
+struct Scouting {
+    id: ScoutId,
+    /// Earlier frames are replayed only for their counts.
+    alerts_from: Time,
+    notifier: Notifier,
+}
+
+impl Scouting {
+    fn offer(
+        &mut self,
+        scout: &mut Scout<seine_rules::Central>,
+        context: &mut Context,
+    ) -> Duration {
+        let (map, holes, output) =
+            (&context.view.map, &context.view.clock.holes, &mut scout.output);
+        output.retain(|output| output.alert().is_some_and(|alert| alert.time >= self.alerts_from));
+        // Until this keeper has heard of the hole, it could not name the tap.
+        if !(output.is_empty() || holes.0.is_empty() || context.is_running(LeaderTag::Scout)) {
+            let raised = output.iter().filter_map(Output::alert).map(|alert| Provisional {
+                alert: alert.clone(),
+                missing: holes.names_at(alert.time, map),
+                withdrawn_at: None,
+            });
+            let mut raised = Vec::from_iter(first_bytes(raised, map.shape.tuning.message_bytes()));
+            raised.iter_mut().for_each(|it| it.alert.name_tap(|cause| map.source_of(cause)));
+            output.drain(..raised.len());
+            let offer = pack(&Query::Provisional(ProvisionalQuery::Offer(raised)));
+            context.calls.query(GroupId::AlertLog, offer, LeaderTag::Scout);
+        }
+        let passed = scout.output.first().map_or(scout.applied(), Output::time);
+        if passed == 0 {
+            return Duration::MAX;
+        }
+        let Tally { worker_bytes, store_bytes, .. } = scout.tally();
+        let scouted = Scouted { id: self.id, passed, worker_bytes, store_bytes };
+        self.notifier.tell(context, Note::Scouted(scouted))
+    }
+}
+
+/// Its one band always runs at home.
+pub struct Central {
+    pub(super) home: Home<seine_rules::Central>,
+}
+
+#[derive(Default)]
+pub struct Leader {
+    progress: Progress,
+    /// That of the runner whose output `progress` counts.
+    restarts: u64,
+    uploader: Uploader,
+    scouting: Option<Scouting>,
+}
+
+impl Leader {
+    fn lead_scout(
+        &mut self,
+        runner: &mut Runner<seine_rules::Central>,
+        context: &mut Context,
+    ) -> Duration {
+        let View { map, clock } = context.view;
+        if clock.scout.map(|it| it.id) != self.scouting.as_ref().map(|it| it.id) {
+            context.calls.cancel(|tag| *tag == LeaderTag::Scout);
+            self.scouting = clock.scout.map(|scout| {
+                let alerts_from = scout.horizon.saturating_sub(LONGEST_REPLAY);
+                Scouting { id: scout.id, alerts_from, notifier: Notifier::default() }
+            });
+        }
+        let wanted = clock.scout.map(|it| (it.id, map.partitions().serving.count));
+        runner.follow_scout(wanted, map, context.background);
+        let both = self.scouting.as_mut().zip(runner.scout.as_mut());
+        both.map_or(Duration::MAX, |(scouting, scout)| scouting.offer(scout, context))
+    }
+}
+
+impl Imager for Runner<seine_rules::Central> {
+    fn take_image(&mut self, cell: u16, from: Time) -> Option<Image> {
+        let image = self.want_image(Some((cell, from))).cloned()?;
+        self.want_image(None);
+        Some(image)
+    }
+
+    fn progress(&self) -> Range<Time> {
+        self.held_from..self.applied()
+    }
+}
+
+impl Central {
+    pub fn new(shape: &Shape) -> Self {
+        Self { home: Home::new(shape.partitions, 1, shape) }
+    }
+}
+
+impl StateMachine for Central {
+    type Leader = Leader;
+
+    keeping_a_catalog!(Role::Keeper);
+
+    fn work(
+        &mut self,
+        replica: &mut Replica,
+        background: &Background,
+    ) -> Result<Option<Duration>, Rejection> {
+        self.home.work(replica, background)
+    }
+
+    fn query(
+        &mut self,
+        _: &mut Leader,
+        context: &mut Context,
+        caller: Caller,
+        query: store::Query,
+    ) -> Result<(), Rejection> {
+        let store::Query::Scout(report) = query else { return Err(WireError::Malformed.into()) };
+        let scout = self.home.runners.values_mut().find_map(|runner| runner.scout.as_mut());
+        match scout.filter(|scout| scout.id == report.id && scout.is_copied()) {
+            Some(scout) => {
+                scout.take(&report.command)?;
+                context.answer(caller, &(), Vec::new())
+            }
+            None => context.waiting.put_off(caller),
+        }
+        Ok(())
+    }
+
+    fn lead(&mut self, leader: &mut Leader, context: &mut Context) -> Duration {
+        let Home { catalog, runners, .. } = &mut self.home;
+        let Some(runner) = runners.values_mut().next() else { return Duration::MAX };
+        if std::mem::replace(&mut leader.restarts, runner.restarts) != runner.restarts {
+            context.calls.cancel(|tag| *tag == LeaderTag::Forward);
+            leader.progress =
+                Progress { offers: leader.progress.offers + 1, ..Progress::default() };
+        }
+        let due = leader.lead_scout(runner, context);
+        let due = due.min(leader.progress.forward(catalog, runner, context));
+        leader.uploader.propose(catalog, runner, context);
+        runner.make_image(context.background);
+        let trouble = runner.failed_image.as_ref().map(|(_, error)| error);
+        due.min(leader.uploader.tell(catalog, trouble, context))
+    }
+
+    fn observe(&mut self, view: &View) {
+        self.home.observe(view);
+    }
+
+    fn oldest_expected(&self) -> Option<u64> {
+        self.home.oldest_expected(None)
     }
 }
 

@@ -55,32 +55,32 @@ impl Inbox {
 }
 
 pub struct Earlier {
-    snapshot: Bytes,
+    pub snapshot: Bytes,
     pub applied: Time,
 }
 
 impl Earlier {
     /// A store to which nothing was reported leaves no state.
     pub fn open<T: Tier>(snapshot: Bytes) -> Result<(Inputs, Option<Self>), Rejection> {
-        let mut earlier = Self { snapshot, applied: 0 };
         let Inbox { frontiers, tallies, schedule, applied, skipped, .. } =
-            earlier.contents::<T>()?.0;
+            contents::<T>(&snapshot)?.0;
         let cells_from = frontiers.iter().copied().max().unwrap_or(0);
-        earlier.applied = applied;
         let inputs =
             Inputs { frontiers, tallies, schedule, skipped, cells_from, ..Inputs::default() };
-        Ok((inputs, (cells_from > 0).then_some(earlier)))
-    }
-
-    /// The last part is the saved tier.
-    pub fn contents<T: Tier>(&self) -> Result<(Inbox, T::EarlierOutput, Bytes), Rejection> {
-        let ((inbox, held), saved) = stored::load_with(T::READ_EARLIER, &self.snapshot)?;
-        Ok((inbox, held, saved))
+        Ok((inputs, (cells_from > 0).then_some(Self { snapshot, applied })))
     }
 
     pub fn bytes(&self) -> u64 {
         self.snapshot.len() as u64
     }
+}
+
+/// The last part is the saved tier.
+pub(super) fn contents<T: Tier>(
+    snapshot: &Bytes,
+) -> Result<(Inbox, T::EarlierOutput, Bytes), Rejection> {
+    let ((inbox, held), saved) = stored::load_with(T::READ_EARLIER, snapshot)?;
+    Ok((inbox, held, saved))
 }
 
 /// Its head is the time after the span's start, the cause's age, its source and tie, the step, and

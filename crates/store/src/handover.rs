@@ -1,10 +1,7 @@
 //! In a reshape, a partition's leader sends an image of one cell after another to the cells' next
 //! partitions. Those have all updates since the copying began, so any image from then on will do.
 
-use super::catalog::Catalog;
-use super::cell::Tier;
-use super::engine::Engine;
-use super::upload::Upload;
+use super::upload::{Imager, Upload};
 use crate::group::state_machine::{Context, LeaderTag};
 use crate::message::layout::Generation;
 use crate::message::map::GroupId;
@@ -12,7 +9,7 @@ use crate::message::store::{Command, Copied, ImageHead};
 use crate::message::wire::pack;
 
 #[derive(Default)]
-pub struct Handover {
+pub(super) struct Handover {
     to: Option<Generation>,
     /// How many of the partition's cells have arrived.
     done: usize,
@@ -28,26 +25,24 @@ impl Handover {
         }
     }
 
-    /// `cells` are the partition's. Returns whether it waits for the engine to make an image.
-    pub fn tend<T: Tier>(
+    /// `cells` are the partition's. Returns whether it waits for an image.
+    pub fn tend(
         &mut self,
         mut cells: impl Iterator<Item = u16>,
-        catalog: &Catalog,
-        engine: &mut Engine<T>,
+        imager: &mut dyn Imager,
         context: &mut Context,
     ) -> bool {
         let Some((to, cell)) = self.to.zip(cells.nth(self.done)) else { return false };
         let (nth, cell) = to.place_of(cell);
         if self.upload.is_none() {
+            let image = imager.take_image(self.done as u16, to.fed_from);
             self.upload =
-                engine.take_image(catalog, self.done, to.fed_from).map(|(head, image)| {
-                    let checksum = crc32fast::hash(&image);
-                    (Upload::new(ImageHead { cell, ..head }, image), checksum)
-                });
+                image.map(|it| (Upload::new(ImageHead { cell, ..it.head }, it.bytes), it.checksum));
         }
         let Some((upload, checksum)) = &mut self.upload else { return true };
         if !context.is_running(LeaderTag::Handover) {
-            let (piece, bytes) = upload.next_piece(engine.piece_bytes);
+            let most = context.view.map.shape.tuning.transfer_piece_bytes as usize;
+            let (piece, bytes) = upload.next_piece(most);
             let body = vec![pack(&Command::Copy { piece, checksum: *checksum }), bytes];
             context.calls.command(GroupId::Partition(to.first + nth), body, LeaderTag::Handover);
         }

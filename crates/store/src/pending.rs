@@ -57,7 +57,7 @@ impl Pending {
         last.map_or(until, |last| until.min(last.order.moment.time.saturating_add(1)))
     }
 
-    pub fn count_before(&self, until: Time) -> usize {
+    fn count_before(&self, until: Time) -> usize {
         self.updates[self.done..].partition_point(|it| it.order.moment.time < until)
     }
 

@@ -1,111 +1,86 @@
-//! A store leader's part of the scout: a copy of its cells, fed by reports that no log holds.
+//! A runner's part of the scout: a copy of its cells, fed by reports that no log holds.
 
-use std::time::Duration;
-
+use bytes::Bytes;
 use seine_model::{Order, Time};
-use seine_rules::Keyed;
 
-use super::catalog::{Catalog, Schedule};
-use super::cell::{Cell, Rules, Tier};
-use super::central::Output;
-use super::engine::{Engine, UPDATE_BYTES};
-use super::pending::Pending;
+use super::cell::{Rules, Tier};
+use super::cells::{Cells, Saved};
 use crate::group::Background;
-use crate::group::background::{Loan, POLL_EVERY, share};
-use crate::group::state_machine::{Context, LeaderTag, Notifier, Rejection};
-use crate::message::alert_log::Query;
-use crate::message::control::Note;
-use crate::message::map::{GroupId, Map};
-use crate::message::provisional::{Provisional, ProvisionalQuery};
-use crate::message::scout::{LONGEST_REPLAY, REMIND_EVERY, ScoutId, ScoutReport, Scouted};
-use crate::message::size::first_bytes;
-use crate::message::store::{Command, Report, Span, Tally, read_update, write_update};
-use crate::message::wire::{self, WireError, pack};
+use crate::group::state_machine::Rejection;
+use crate::message::map::Map;
+use crate::message::scout::ScoutId;
+use crate::message::store::{Command, Report, Tally, read_update};
+use crate::message::wire::{self, WireError};
 
-const MOST_THREADS: usize = 8;
+/// Each takes memory for its image until it has loaded.
+const COPIED_AT_ONCE: usize = 2;
 
-pub struct Scout<T: Tier> {
-    pub(super) id: ScoutId,
+pub(super) struct Scout<T: Tier> {
+    pub id: ScoutId,
     rules: Rules,
-    /// Those that have been copied, each with its fresh updates, and those that come next.
-    cells: Vec<(Cell<T>, Pending)>,
-    copying: Vec<Loan<Result<Cell<T>, Rejection>>>,
-    cell_count: usize,
+    cells: Cells<T>,
+    /// How many of the exact run's have been given to be saved.
+    asked: usize,
     /// How far each input has reported, and its totals there.
     inputs: Vec<(Order, Tally)>,
-    output: Vec<T::Output>,
-    /// How many updates take one turn.
-    turn_updates: usize,
-    /// The time that was last passed on, and when to do that again.
-    sent: (Time, Duration),
-    /// Earlier frames are replayed only for their counts.
-    alerts_from: Option<Time>,
-    notifier: Notifier,
+    pub output: Vec<T::Output>,
 }
 
 impl<T: Tier> Scout<T> {
-    pub(super) fn new(
-        id: ScoutId,
-        inputs: u16,
-        catalog: &Catalog,
+    /// `rules` are the exact run's, which may lack the newest.
+    pub fn new(
+        (id, inputs): (ScoutId, u16),
+        cells: Cells<T>,
+        mut rules: Rules,
         map: &Map,
     ) -> Result<Self, Rejection> {
-        let coming = map.rules.iter().map(|(from, version)| (*from, version.rules.clone()));
-        let schedule: Schedule =
-            catalog.inputs.schedule.clone().into_iter().chain(coming).collect();
-        let mut rules = Rules::new(map.shape.secret);
-        rules.follow(&schedule)?;
-        Ok(Self {
-            id,
-            rules,
-            cells: Vec::new(),
-            copying: Vec::new(),
-            cell_count: catalog.images.len(),
-            inputs: vec![Default::default(); inputs.into()],
-            output: Vec::new(),
-            turn_updates: (map.shape.tuning.update_piece_bytes() as usize).div_ceil(UPDATE_BYTES),
-            sent: Default::default(),
-            alerts_from: None,
-            notifier: Notifier::default(),
-        })
+        for (from, version) in &map.rules {
+            rules.add(*from, &version.rules)?;
+        }
+        let inputs = vec![Default::default(); inputs.into()];
+        Ok(Self { id, rules, cells, asked: 0, inputs, output: Vec::new() })
     }
 
-    fn is_copied(&self) -> bool {
-        self.cells.len() == self.cell_count
+    pub fn is_copied(&self) -> bool {
+        self.cells.is_loaded()
     }
 
     fn reached(&self) -> Time {
         self.inputs.iter().map(|(frontier, _)| frontier.moment.time).min().unwrap_or(0)
     }
 
-    fn applied(&self) -> Time {
-        self.cells.iter().map(|(cell, _)| cell.time).fold(self.reached(), Time::min)
+    pub fn applied(&self) -> Time {
+        self.cells.applied().min(self.reached())
     }
 
-    fn tally(&self) -> Tally {
-        let store_bytes = self.cells.iter().map(|(cell, _)| cell.memory_bytes() as u64).sum();
-        self.inputs.iter().map(|it| it.1).chain([Tally { store_bytes, ..Tally::default() }]).sum()
+    /// Otherwise they wait where they are, so that it holds few.
+    pub fn takes_reports(&self) -> bool {
+        self.is_copied() && self.cells.is_idle()
     }
 
-    /// Says whether it was ready for the report. Unlike the exact run's, an input may skip time.
-    pub(super) fn take(&mut self, report: &ScoutReport) -> Result<bool, WireError> {
-        if report.id != self.id || !self.is_copied() {
-            return Ok(false);
+    pub fn tally(&self) -> Tally {
+        let own = Tally { store_bytes: self.cells.tally().store_bytes, ..Tally::default() };
+        self.inputs.iter().map(|it| it.1).chain([own]).sum()
+    }
+
+    pub fn take_copy(&mut self, Saved { head, bytes, .. }: Saved, background: &Background) {
+        if let Some(nth) = self.cells.slot_of(head.cell) {
+            self.cells.load(nth, (head, vec![bytes]), &self.rules, background);
         }
-        let (Command::Report(report), mut bulk) = wire::unpack(&report.command)? else {
-            return Err(WireError::Malformed);
-        };
-        report.is_readable(&bulk).then_some(()).ok_or(WireError::Malformed)?;
+    }
+
+    /// Unlike the exact run's, an input may skip time.
+    pub fn take(&mut self, command: &Bytes) -> Result<(), WireError> {
+        let (report, mut bulk) = read_report(command)?;
         for span in report.spans {
             for &(input, len) in &span.inputs {
                 let known = self.inputs.get_mut(usize::from(input)).ok_or(WireError::Malformed)?;
                 let (first, run) = (known.0, wire::take(&mut bulk, len as usize)?);
                 known.0 = first.max(span.end());
                 let mut unread = &run[..];
-                while let Some((nth, order, update)) = read_update(&mut unread, span.from) {
-                    let (cell, fresh) = &mut self.cells[usize::from(nth) % self.cell_count];
-                    if order >= first && order.moment.time >= cell.time {
-                        fresh.push(nth, order, update);
+                while let Some((cell, order, update)) = read_update(&mut unread, span.from) {
+                    if order >= first {
+                        self.cells.push(cell, order, update);
                     }
                 }
             }
@@ -113,116 +88,33 @@ impl<T: Tier> Scout<T> {
                 self.inputs.get_mut(usize::from(input)).ok_or(WireError::Malformed)?.1 = tally;
             }
         }
-        Ok(true)
+        Ok(())
     }
 
-    /// Returns how soon there is more to do.
-    pub(super) fn work(
+    pub fn work(
         &mut self,
-        exact: &Engine<T>,
+        exact: &mut Cells<T>,
+        step_updates: usize,
         background: &Background,
-    ) -> Result<Option<Duration>, Rejection> {
-        if !self.is_copied() {
-            return self.copy(exact, background).map(Some);
+    ) -> Result<(), Rejection> {
+        self.cells.collect(&mut self.output)?;
+        while self.asked < self.cells.count().min(self.cells.loaded() + COPIED_AT_ONCE)
+            && exact.save(self.asked, Some(self.id), background)
+        {
+            self.asked += 1;
         }
-        let until = self.reached();
-        if self.applied() < until {
-            let waiting: usize = self.cells.iter().map(|it| it.0.waiting() + it.1.count()).sum();
-            let threads = MOST_THREADS.min(self.cell_count);
-            let helpers = if waiting > self.turn_updates { threads - 1 } else { 0 };
-            let (rules, most) = (self.rules.clone(), self.turn_updates / threads);
-            let cells = Vec::from_iter(self.cells.drain(..).enumerate());
-            let mut done =
-                share((background, helpers), cells, move |(nth, (mut cell, mut fresh))| {
-                    let mut output = Vec::new();
-                    let result = cell.advance(&rules, &mut fresh, (until, most), &mut output);
-                    (nth, (cell, fresh), result.map(|()| output))
-                });
-            done.sort_by_key(|(nth, ..)| *nth);
-            for (_, cell, output) in done {
-                self.cells.push(cell);
-                self.output.extend(output?);
-            }
-        }
-        Ok((self.applied() < until).then_some(Duration::ZERO))
+        self.cells.advance(&self.rules, (self.reached(), step_updates), background);
+        Ok(())
     }
 
-    /// Saves one cell in each turn, and loads the copies on other threads.
-    fn copy(&mut self, exact: &Engine<T>, background: &Background) -> Result<Duration, Rejection> {
-        while let Some(copy) = self.copying.first().map(Loan::poll).transpose()?.flatten() {
-            self.cells.push((copy?, Pending::default()));
-            self.copying.remove(0);
-        }
-        let next = exact.cell(self.cells.len() + self.copying.len(), self.cell_count);
-        let Some(cell) = next.filter(|_| self.copying.len() < MOST_THREADS) else {
-            return Ok(POLL_EVERY);
-        };
-        let (rules, time, saved) = (self.rules.clone(), cell.time, cell.save());
-        self.copying.push(Loan::start(background, move || Cell::load(&rules, time, 0, &saved)));
-        Ok(Duration::ZERO)
+    pub fn discard(self, background: &Background) {
+        self.cells.discard(background);
     }
 }
 
-impl Scout<Keyed> {
-    pub(super) fn report(&mut self, partition: u16, context: &mut Context) -> Duration {
-        let (to, now) = (self.applied(), context.now.uptime);
-        if context.is_running(LeaderTag::Scout) || to == 0 {
-            return Duration::MAX;
-        } else if to == self.sent.0 && now < self.sent.1 {
-            return self.sent.1;
-        }
-        self.output.sort_by_key(|(order, _)| *order);
-        let from = self.output.first().map_or(to, Keyed::time_of).min(to);
-        let mut span =
-            Span { from, to, tallies: vec![(partition, self.tally())], ..Span::default() };
-        let (most, mut updates, mut count) =
-            (context.view.map.shape.tuning.message_bytes(), Vec::new(), 0);
-        for (order, update) in self.output.iter().take_while(|it| Keyed::time_of(it) < to) {
-            if updates.len() >= most && *order > self.output[count - 1].0 {
-                span = span.cut_at(*order);
-                break;
-            }
-            write_update(&mut updates, from, (0, *order, update));
-            count += 1;
-        }
-        self.output.drain(..count);
-        span.inputs.push((partition, updates.len() as u32));
-        self.sent = (span.to, now + REMIND_EVERY);
-        let command = [pack(&Command::Report(Report::new(vec![span]))), updates.into()];
-        context.calls.query(
-            GroupId::Central,
-            ScoutReport::pack(self.id, &command),
-            LeaderTag::Scout,
-        );
-        Duration::MAX
-    }
-}
-
-impl Scout<seine_rules::Central> {
-    pub(super) fn offer(&mut self, context: &mut Context) -> Duration {
-        let (map, holes) = (&context.view.map, &context.view.clock.holes);
-        let horizon = context.view.clock.scout.map_or(0, |scout| scout.horizon);
-        let from = *self.alerts_from.get_or_insert(horizon.saturating_sub(LONGEST_REPLAY));
-        self.output.retain(|output| output.alert().is_some_and(|alert| alert.time >= from));
-        // Until this keeper has heard of the hole, it could not name the tap.
-        if !(self.output.is_empty() || holes.0.is_empty() || context.is_running(LeaderTag::Scout)) {
-            let raised = self.output.iter().filter_map(Output::alert).map(|alert| Provisional {
-                alert: alert.clone(),
-                missing: holes.names_at(alert.time, map),
-                withdrawn_at: None,
-            });
-            let mut raised = Vec::from_iter(first_bytes(raised, map.shape.tuning.message_bytes()));
-            raised.iter_mut().for_each(|it| it.alert.name_tap(|cause| map.source_of(cause)));
-            self.output.drain(..raised.len());
-            let offer = pack(&Query::Provisional(ProvisionalQuery::Offer(raised)));
-            context.calls.query(GroupId::AlertLog, offer, LeaderTag::Scout);
-        }
-        let passed = self.output.first().map_or(self.applied(), Output::time);
-        if passed == 0 {
-            return Duration::MAX;
-        }
-        let Tally { worker_bytes, store_bytes, .. } = self.tally();
-        let scouted = Scouted { id: self.id, passed, worker_bytes, store_bytes };
-        self.notifier.tell(context, Note::Scouted(scouted))
+pub(super) fn read_report(command: &Bytes) -> Result<(Report, Bytes), WireError> {
+    match wire::unpack(command)? {
+        (Command::Report(report), bulk) if report.is_readable(&bulk) => Ok((report, bulk)),
+        _ => Err(WireError::Malformed),
     }
 }

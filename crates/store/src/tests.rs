@@ -1,16 +1,28 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use fastrand::Rng;
-use seine_model::{Moment, Order, Stamp};
-use seine_rules::RuleSet;
+use seine_model::{Moment, Order, Stamp, Time};
+use seine_rules::{Keyed, RuleSet};
 
-use super::*;
+use super::bands::{Bands, Intake};
+use super::cell::Tier;
+use super::home::Home;
+use super::runner::Runner;
+use super::supply::Customer;
+use super::upload::Uploader;
+use super::{Central, Partition};
+use crate::group::Background;
 use crate::group::damage::survives_damage;
+use crate::group::state_machine::{Rejection, StateMachine};
+use crate::message::band::{Output, Supply, Want};
 use crate::message::layout::Generation;
+use crate::message::map::{Map, Shape, View};
 use crate::message::store::{
-    Copied, ImageHead, ImagePiece, Report, Skipped, Span, Tally, start_of, write_update,
+    Command, Copied, ImageHead, ImagePiece, Report, Skipped, Span, Tally, start_of, write_update,
 };
+use crate::message::wire::pack;
 use crate::stored;
 
 type Log = BTreeMap<u64, Bytes>;
@@ -35,40 +47,64 @@ fn report((input, from, to): (u16, Time, Time), rules: Option<RuleSet>, times: &
     [&pack(&Command::Report(Report::new(vec![span]))), &bulk[..]].concat().into()
 }
 
-fn apply<S: Stage>(store: &mut Store<S>, index: u64, entry: &Bytes) -> bool {
+fn apply(store: &mut impl StateMachine<Command = Command>, index: u64, entry: &Bytes) -> bool {
     let (command, bulk) = stored::load(entry).unwrap();
     store.apply(index, command, bulk).is_ok()
 }
 
-fn append<S: Stage>(store: &mut Store<S>, log: &mut Log, entry: Bytes) -> bool {
+fn append(store: &mut impl StateMachine<Command = Command>, log: &mut Log, entry: Bytes) -> bool {
     let index = log.keys().next_back().map_or(1, |last| last + 1);
     apply(store, index, log.entry(index).or_insert(entry))
 }
 
-/// Works as a leader does, and returns its totals.
-fn catch_up<S: Stage>(store: &mut Store<S>, log: &Log) -> Result<Option<Tally>, Rejection> {
-    let background: Background = Box::new(|job| job());
+fn at_once() -> Background {
+    Box::new(|job| job())
+}
+
+fn turn<T: Tier>(
+    home: &mut Home<T>,
+    log: &Log,
+    background: &Background,
+) -> Result<bool, Rejection> {
+    home.run((true, true), &mut |index| Ok(log[&index].clone()), background)
+}
+
+/// Works as a leader does with all bands at home, and returns its totals.
+fn catch_up<T: Tier>(home: &mut Home<T>, log: &Log) -> Result<Option<Tally>, Rejection> {
     for _ in 0..10_000 {
-        if store.run(true, &mut |index| Ok(log[&index].clone()), &background)?.is_none() {
-            return Ok(store.engine.as_ref().map(|engine| engine.tally(&store.catalog)));
+        if !turn(home, log, &at_once())? && home.runners.values().all(Runner::is_idle) {
+            let own: Option<Tally> = home.runners.values().map(Runner::tally).sum();
+            return Ok(own.map(|own| home.catalog.tally_with(own)));
         }
     }
     panic!("the work never ends")
 }
 
-fn report_both<S: Stage>(store: &mut Store<S>, round: u64) {
-    let (at, log) = (20 * round, &mut Log::new());
+fn report_both(store: &mut impl StateMachine<Command = Command>, round: u64) -> Log {
+    let (at, mut log) = (20 * round, Log::new());
     let rules = (round == 0).then(RuleSet::default);
-    append(store, log, report((0, at, at + 20), rules, &[at + 3, at + 15]));
-    append(store, log, report((1, at.saturating_sub(10), at + 10), None, &[at + 4]));
-    let _ = catch_up(store, log);
+    append(store, &mut log, report((0, at, at + 20), rules, &[at + 3, at + 15]));
+    append(store, &mut log, report((1, at.saturating_sub(10), at + 10), None, &[at + 4]));
+    log
 }
 
 #[test]
 fn a_damaged_snapshot_is_an_error_or_harmless() {
     let shape = Shape { shards: 2, partitions: 2, ..Shape::smallest() };
-    survives_damage(|| Partition::new(FIRST, 0, &shape), report_both);
-    survives_damage(|| Central::new(&shape), report_both);
+    survives_damage(
+        || Partition::new(FIRST, 0, &shape),
+        |store, round| {
+            let log = report_both(store, round);
+            _ = catch_up(&mut store.home, &log);
+        },
+    );
+    survives_damage(
+        || Central::new(&shape),
+        |store, round| {
+            let log = report_both(store, round);
+            _ = catch_up(&mut store.home, &log);
+        },
+    );
 }
 
 #[test]
@@ -84,7 +120,7 @@ fn a_span_that_would_stop_the_store_is_refused_and_the_next_is_taken() {
     assert_eq!(store.snapshot(), before);
     assert!(append(store, log, report((0, 0, 10), Some(rules()), &[5, 9])));
     assert!(append(store, log, report((1, 0, 10), None, &[])));
-    assert_eq!(catch_up(store, log).unwrap().unwrap().updates, 2);
+    assert_eq!(catch_up(&mut store.home, log).unwrap().unwrap().updates, 2);
 }
 
 #[test]
@@ -93,48 +129,24 @@ fn an_update_beyond_its_span_is_left_out_and_named() {
     append(store, log, report((0, 0, 10), Some(RuleSet::default()), &[10]));
     append(store, log, report((1, 0, 20), None, &[]));
     append(store, log, report((0, 10, 20), None, &[]));
-    let tally = catch_up(store, log).unwrap().unwrap();
+    let tally = catch_up(&mut store.home, log).unwrap().unwrap();
     assert_eq!((tally.updates, tally.skipped.update_ns), (0, Some(9)));
 }
 
 #[test]
-fn a_turn_applies_one_cells_part_of_many_updates_whether_or_not_other_threads_help() {
-    const UPDATES: u64 = 100_000;
-    let backgrounds: [Background; 2] = [Box::new(|job| job()), Box::new(drop)];
-    let turns = backgrounds.map(|background| {
-        let (store, log) = (&mut Partition::new(FIRST, 0, &shape(1 << 20)), &mut Log::new());
-        append(store, log, report((0, 0, UPDATES), Some(RuleSet::default()), &[]));
-        append(store, log, report((1, 0, UPDATES), None, &Vec::from_iter(0..UPDATES)));
-        (0..100).position(|_| {
-            store.run(true, &mut |index| Ok(log[&index].clone()), &background).unwrap();
-            store.engine.as_ref().is_some_and(|it| it.has_all_cells() && it.applied() == UPDATES)
-        })
-    });
-    assert_eq!(turns, [Some(1), Some(32)]);
-}
-
-#[test]
-fn an_instant_of_very_many_updates_is_never_applied_in_the_replicas_turn() {
-    const UPDATES: usize = 300_000;
+fn no_turn_loads_or_applies_a_cell_however_little_there_is_to_do() {
     let (sender, jobs) = std::sync::mpsc::channel();
     let background: Background = Box::new(move |job| sender.send(job).unwrap());
-    // The second has been sorted in with an earlier step.
-    for first_until in [9, 5] {
+    for updates in [1, 300_000] {
         let (store, log) = (&mut Partition::new(FIRST, 0, &shape(1 << 20)), &mut Log::new());
-        append(store, log, report((0, 0, first_until), Some(RuleSet::default()), &[]));
-        append(store, log, report((1, 0, 4), None, &[]));
-        catch_up(store, log).unwrap();
-        append(store, log, report((1, 4, 9), None, &vec![5; UPDATES]));
-        if first_until < 9 {
-            catch_up(store, log).unwrap();
-            append(store, log, report((0, first_until, 9), None, &[]));
+        append(store, log, report((0, 0, 9), Some(RuleSet::default()), &[]));
+        append(store, log, report((1, 0, 9), None, &vec![5; updates]));
+        for expected in [None, Some(0), Some(updates as u64)] {
+            (0..100).for_each(|_| _ = turn(&mut store.home, log, &background).unwrap());
+            let tally: Option<Tally> = store.home.runners.values().map(Runner::tally).sum();
+            assert_eq!(tally.map(|tally| tally.updates), expected);
+            jobs.try_iter().for_each(|job| job());
         }
-        for _ in 0..100 {
-            store.run(true, &mut |index| Ok(log[&index].clone()), &background).unwrap();
-        }
-        assert!(store.engine.as_ref().unwrap().applied() <= 5, "it was applied in a turn");
-        jobs.try_iter().for_each(|job| job());
-        assert_eq!(catch_up(store, log).unwrap().unwrap().updates, UPDATES as u64);
     }
 }
 
@@ -149,7 +161,7 @@ fn a_skip_outlasts_a_shard_that_forgets_it_and_a_snapshot() {
     }
     let mut restored = new();
     restored.restore(store.snapshot()).unwrap();
-    assert_eq!(catch_up(&mut restored, &Log::new()).unwrap().unwrap().skipped, skipped);
+    assert_eq!(catch_up(&mut restored.home, &Log::new()).unwrap().unwrap().skipped, skipped);
 }
 
 /// These steps of input 0's one moment at time 5, in a span that is cut after them.
@@ -176,31 +188,65 @@ fn an_instant_that_two_owners_cut_differently_is_applied_once_and_outlasts_image
     let mut restored = new();
     restored.restore(store.snapshot()).unwrap();
     images.clone().for_each(|image| assert!(apply(&mut restored, 4, &image)));
-    assert!(!restored.catalog.is_complete());
+    assert!(!restored.home.catalog.is_complete());
     let mut follower = new();
     log.values()
         .cloned()
         .chain(images)
         .zip(1..)
         .for_each(|(it, at)| _ = apply(&mut follower, at, &it));
-    follower.catalog.forget(Time::MAX);
+    follower.home.catalog.forget(Time::MAX);
     assert_eq!(follower.oldest_needed(), Some(3));
 
     for entry in [steps(0..3), steps(3..6), steps(4..8), report((1, 5, 9), None, &[])] {
         assert!(append(store, log, entry));
-        assert_eq!(catch_up(store, log).unwrap().unwrap().updates, 0);
+        assert_eq!(catch_up(&mut store.home, log).unwrap().unwrap().updates, 0);
     }
     append(store, log, report((0, 5, 9), None, &[6]));
-    assert_eq!(catch_up(store, log).unwrap().unwrap().updates, 8 + 1);
+    assert_eq!(catch_up(&mut store.home, log).unwrap().unwrap().updates, 8 + 1);
 }
 
-/// Each input has one update at each time. Spans overlap, and leaders come and go in mid-image.
+/// A runner on a worker node, and whether its band belongs to it.
+struct Remote {
+    band: usize,
+    is_owner: bool,
+    runner: Runner<Keyed>,
+}
+
+impl Remote {
+    /// One poll. Returns whether anything has come of it.
+    fn poll(&mut self, store: &Partition, bands: &mut Bands, log: &Log, view: &View) -> bool {
+        let (catalog, seat, background) =
+            (&store.home.catalog, (self.band, self.is_owner), at_once());
+        let (need, news, mut results) =
+            (self.runner.need(), self.runner.news(), self.runner.results(7));
+        bands.hear(seat, &mut results, catalog.reached()).unwrap();
+        let cells = catalog.bands().swap_remove(self.band);
+        let customer = Customer { cells, need: &need, is_at_home: false, most_bytes: 200 };
+        let supply = catalog.supply(customer, &mut |index| Ok(log[&index].clone())).unwrap();
+        assert!(!(self.is_owner && matches!(supply, Some(Supply::Gone))), "the log is kept for it");
+        let orders = bands.orders(seat, &results);
+        let has_come = supply.is_some() || super::bands::are_urgent(&orders, &results);
+        supply.into_iter().for_each(|supply| self.runner.take(supply, &background).unwrap());
+        self.runner.obey((orders, Vec::new()), view, &background).unwrap();
+        (0..3).for_each(|_| self.runner.work(&background).unwrap());
+        has_come || news != self.runner.news() || !self.runner.is_idle()
+    }
+}
+
+/// Each input has one update at each time. Spans overlap, and leaders and runners come and go in
+/// mid-image. A runner that has lost its band goes on beside the next, now and then.
 #[test]
-fn a_new_leader_applies_each_update_once_from_a_log_that_stays_short() {
+fn each_update_is_applied_once_from_a_log_that_stays_short() {
+    let view = View { map: Map::guessed().into(), clock: Default::default() };
     for seed in 0..20 {
-        let rng = &mut Rng::with_seed(seed);
-        let new = || Partition::new(FIRST, 0, &shape([3, 50, 1 << 20][seed as usize % 3]));
-        let (mut store, mut log, mut upload) = (new(), Log::new(), None);
+        let (rng, piece_bytes) = (&mut Rng::with_seed(seed), [3, 50, 1 << 20][seed as usize % 3]);
+        let new = || Partition::new(FIRST, 0, &shape(piece_bytes));
+        let owner =
+            |band| Remote { band, is_owner: true, runner: Runner::new(&shape(piece_bytes)) };
+        let (mut store, mut log, mut remotes) =
+            (new(), Log::new(), Vec::from_iter((0..4).map(owner)));
+        let (mut bands, mut uploader) = (Bands::default(), Uploader::default());
         let (mut frontiers, mut base, mut snapshots) = ([0; 2], None, BTreeMap::new());
         for _ in 0..1_000 {
             let input = rng.usize(..2);
@@ -212,21 +258,35 @@ fn a_new_leader_applies_each_update_once_from_a_log_that_stays_short() {
             frontiers[input] = to.max(frontiers[input]);
             snapshots.insert(*log.keys().next_back().unwrap(), store.snapshot());
             if rng.u8(..40) == 0 {
-                (store, upload) = (new(), None);
+                (store, bands, uploader) = (new(), Bands::default(), Uploader::default());
                 base.clone().into_iter().for_each(|snapshot| store.restore(snapshot).unwrap());
                 log.iter().for_each(|(&index, entry)| assert!(apply(&mut store, index, entry)));
             }
-            let updates = catch_up(&mut store, &log).unwrap().unwrap().updates;
-            assert_eq!(updates, 2 * frontiers[0].min(frontiers[1]));
-            loop {
-                let engine = store.engine.as_mut().unwrap();
-                engine.release(engine.applied());
-                match upload::next_piece(&mut upload, &store.catalog, engine, &Default::default()) {
-                    Some(piece) => _ = append(&mut store, &mut log, piece),
-                    None if engine.has_image_to_make() => _ = catch_up(&mut store, &log),
-                    None => break,
+            bands.divide(store.home.catalog.bands());
+            if rng.u8(..20) == 0 {
+                let band = rng.usize(..4);
+                let former = std::mem::replace(&mut remotes[band], owner(band));
+                remotes.truncate(6);
+                remotes.extend(rng.bool().then_some(Remote { is_owner: false, ..former }));
+            }
+            let mut quiet_turns = 0;
+            while quiet_turns < 2 {
+                quiet_turns += 1;
+                for remote in remotes.iter_mut().rev().filter(|it| it.is_owner || rng.u8(..9) == 0)
+                {
+                    if remote.poll(&store, &mut bands, &log, &view) && remote.is_owner {
+                        quiet_turns = 0;
+                    }
+                }
+                bands.release(bands.applied());
+                let (catalog, most) = (&store.home.catalog, piece_bytes as usize);
+                if let Some(piece) = uploader.next_piece(catalog, &mut bands, &view.clock, most) {
+                    quiet_turns = 0;
+                    append(&mut store, &mut log, piece);
                 }
             }
+            assert_eq!(bands.tally().unwrap().updates, 2 * frontiers[0].min(frontiers[1]));
+            store.home.catalog.forget(Time::MAX);
             if let Some((&index, snapshot)) =
                 snapshots.range(..store.oldest_needed().unwrap()).next_back()
             {
@@ -234,6 +294,40 @@ fn a_new_leader_applies_each_update_once_from_a_log_that_stays_short() {
             }
         }
         assert!(*log.keys().next().unwrap() > 300, "seed {seed}");
+    }
+}
+
+#[test]
+fn output_is_taken_once_and_never_across_a_gap() {
+    let (mut intake, mut held) = (Intake::default(), Vec::new());
+    for (range, expected) in [(0..3, 3), (1..5, 5), (2..4, 5), (6..9, 5), (5..7, 7)] {
+        let mut updates = Vec::new();
+        range.clone().for_each(|time| write_update(&mut updates, 0, (0, start_of(time), &[1])));
+        let (applied, range) = (range.end, start_of(range.start)..start_of(range.end));
+        let mut output =
+            Output { from: 0, range, updates: updates.into(), applied, tally: Tally::default() };
+        intake.take(&mut output, &mut held).unwrap();
+        assert!(held.iter().map(|(order, _)| order.moment.time).eq(0..expected));
+    }
+}
+
+#[test]
+fn a_runner_that_has_read_a_lost_log_starts_again() {
+    let new = || Partition::new(FIRST, 0, &shape(99));
+    for later in [&[(10, 40)][..], &[(10, 30), (30, 35), (35, 40)]] {
+        let (lost, other, mut logs) = (&mut new(), &mut new(), [Log::new(), Log::new()]);
+        for (store, log) in [&mut *lost, &mut *other].into_iter().zip(&mut logs) {
+            append(store, log, report((0, 0, 99), Some(RuleSet::default()), &[]));
+            append(store, log, report((1, 0, 10), None, &[]));
+        }
+        append(lost, &mut logs[0], report((1, 10, 20), None, &[]));
+        catch_up(&mut lost.home, &logs[0]).unwrap();
+        for &(from, to) in later {
+            append(other, &mut logs[1], report((1, from, to), None, &Vec::from_iter(from..to)));
+        }
+        std::mem::swap(&mut lost.home.catalog, &mut other.home.catalog);
+        assert_eq!(catch_up(&mut lost.home, &logs[1]).unwrap().unwrap().updates, 30);
+        assert!(lost.home.runners.values().all(|it| it.need().want != Want::Start));
     }
 }
 
@@ -254,18 +348,18 @@ fn pieces_of_two_images_of_one_cell_and_time_are_never_joined() {
         let copy = Command::Copy { piece, checksum };
         assert_eq!(store.apply(index, copy, Bytes::new()).unwrap(), pack(&answer));
     }
-    assert_eq!(store.catalog.images[0].as_ref().unwrap().indexes, [2, 4, 6]);
+    assert_eq!(store.home.catalog.images[0].as_ref().unwrap().indexes, [2, 4, 6]);
 }
 
 #[test]
 fn a_leader_with_too_much_unsaved_output_applies_nothing_until_that_has_gone() {
     let (store, log) = (&mut Partition::new(FIRST, 0, &shape(99)), &mut Log::new());
-    catch_up(store, log).unwrap();
+    catch_up(&mut store.home, log).unwrap();
     append(store, log, report((0, 0, 10), Some(RuleSet::default()), &[5, 9]));
     append(store, log, report((1, 0, 10), None, &[]));
     let updates = [true, false].map(|is_backed_up| {
-        store.engine.as_mut().unwrap().is_backed_up = is_backed_up;
-        catch_up(store, log).unwrap().unwrap().updates
+        store.home.runners.values_mut().for_each(|it| it.is_backed_up = is_backed_up);
+        catch_up(&mut store.home, log).unwrap().unwrap().updates
     });
     assert_eq!(updates, [0, 2]);
 }

@@ -40,6 +40,7 @@ use self::shifts::Shifts;
 use self::slot::Slot;
 pub use self::watchdog::Watchdog;
 use crate::actor::calls::{Answer, Calls};
+use crate::actor::runners::RunnersLink;
 use crate::actor::subscription::{NewsError, Subscription};
 use crate::actor::vitals::{Vitals, WorkerVitals};
 use crate::actor::{Actor, Executor, Input, Now, Outbox};
@@ -97,6 +98,7 @@ pub struct WorkerNode {
     fault: Fault,
     resting_until: Duration,
     resident_bytes: fn() -> u64,
+    runners: Option<RunnersLink>,
 }
 
 impl WorkerNode {
@@ -118,6 +120,7 @@ impl WorkerNode {
             fault: Fault::default(),
             resting_until: Duration::ZERO,
             resident_bytes: || 0,
+            runners: None,
         }
     }
 
@@ -128,6 +131,25 @@ impl WorkerNode {
 
     pub fn with_resident_bytes(self, resident_bytes: fn() -> u64) -> Self {
         Self { resident_bytes, ..self }
+    }
+
+    /// Without them, it is given no bands of the store.
+    pub fn with_runners(self, runners: RunnersLink) -> Self {
+        Self { runners: Some(runners), ..self }
+    }
+
+    fn has_bands(&self) -> bool {
+        let mut owners = self.control.view.iter().flat_map(|view| view.map.bands.values());
+        owners.any(|node| *node == self.told.id)
+            || self.runners.as_ref().is_some_and(|it| !it.loads.get().is_empty())
+    }
+
+    fn tell_runners(&self, input: impl FnOnce() -> Option<Input>) {
+        if let Some(runners) = &self.runners
+            && self.has_bands()
+        {
+            input().into_iter().for_each(&runners.tell);
+        }
     }
 
     pub fn with_clocks(mut self, clocks: Clocks) -> Self {
@@ -144,9 +166,11 @@ impl WorkerNode {
         self.exact.slots.contains_key(&shard)
     }
 
-    /// After [`Input::Stop`]: whether its shards have been handed over.
+    /// After [`Input::Stop`]: whether its shards and bands have been handed over.
     pub fn may_stop(&self) -> bool {
-        self.draining && (self.assignment.dismissed || self.control.view.is_none())
+        let Assignment { dismissed, is_last, .. } = self.assignment;
+        self.draining
+            && (dismissed && (is_last || !self.has_bands()) || self.control.view.is_none())
     }
 
     fn take_answer(&mut self, tag: WorkerTag, answer: Answer) -> Result<(), Rejection> {
@@ -244,6 +268,7 @@ impl WorkerNode {
             return missing;
         };
         ledger.charge(view.clock.pressure.worker_lasting_bytes);
+        ledger.charge(self.told.band_bytes());
         let is_held = !missing.is_empty()
             && self.exact.time().is_some_and(|from| self.exact.lacks_credit(from, view));
         let (slots, horizon) = (&mut self.exact.slots, view.clock.horizon);
@@ -300,8 +325,15 @@ impl WorkerNode {
         if loaded {
             self.fault.pass(time);
         }
-        self.told =
-            Heartbeat { released, settled_at, time, draining: self.draining, ..told.clone() };
+        let bands = self.runners.as_ref().map(|runners| runners.loads.get());
+        self.told = Heartbeat {
+            released,
+            settled_at,
+            time,
+            bands,
+            draining: self.draining,
+            ..told.clone()
+        };
         let load = self.crew.meter.measure(now.uptime, &mut self.exact.slots).map(Box::new);
         let beat = Heartbeat {
             committed: time.min(Some(self.exact.reports.committed_until())),
@@ -369,6 +401,9 @@ impl Actor for WorkerNode {
 
     fn handle(&mut self, now: Now, input: Input, _: &mut dyn Outbox) {
         self.draining |= matches!(input, Input::Stop);
+        if let Input::Lost(peer) = &input {
+            self.tell_runners(|| Some(Input::Lost(peer.clone())));
+        }
         self.calls.handle(now, input);
     }
 
@@ -377,6 +412,9 @@ impl Actor for WorkerNode {
         while let Some((tag, answer)) = self.calls.poll_answer() {
             if let Err(rejection) = self.take_answer(tag, answer) {
                 self.start_over(now, rejection);
+            }
+            if tag == WorkerTag::Watch {
+                self.tell_runners(|| Some(Input::View(self.control.view.clone()?.into())));
             }
         }
         if now.uptime < self.resting_until {

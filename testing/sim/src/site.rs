@@ -17,7 +17,9 @@ use crate::users::{
     Administrator, AlertPrinter, ClientEnv, Feeder, Ingested, ProvisionalPrinter, Record, Startup,
     TapFeeder, TapMachine,
 };
-use crate::world::{Hardware, Limits, Links, ProcessId, Program, SpoolState, World};
+use crate::world::{
+    Hardware, Limits, Links, ProcessId, Program, RunnersPanel, SimulatedRunners, SpoolState, World,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Job {
@@ -49,6 +51,8 @@ pub struct Site {
     /// Of keepers whose folders were made for another cluster.
     pub other_charters: BTreeMap<ProcessId, Charter>,
     pub other_memory: BTreeMap<ProcessId, seine_cluster::MemoryLimit>,
+    /// By worker node.
+    pub runners: BTreeMap<ProcessId, RunnersPanel>,
     pub slow_shard: Arc<Mutex<SlowShard>>,
     /// The most state that any worker node has held.
     pub peak_state_bytes: Arc<Mutex<u64>>,
@@ -88,6 +92,7 @@ impl Site {
             down_until: Vec::new(),
             other_charters: BTreeMap::new(),
             other_memory: BTreeMap::new(),
+            runners: BTreeMap::new(),
             slow_shard: Arc::default(),
             peak_state_bytes: Arc::default(),
         };
@@ -277,11 +282,13 @@ impl Site {
                     cpu: Duration::default,
                     applied: bill_packets,
                 };
-                let node = WorkerNode::new(options).with_clocks(clocks);
+                let panel = self.runners.entry(id).or_default().clone();
+                let (runners, link) = SimulatedRunners::new(nonce, panel, self.world.now);
+                let node = WorkerNode::new(options).with_clocks(clocks).with_runners(link);
                 let node = memory.into_iter().fold(node, WorkerNode::with_memory);
                 let overload = self.scenario.overload.clone().unwrap_or_default();
                 Box::new(WatchedWorker::new(
-                    node,
+                    (node, runners),
                     self.slow_shard.clone(),
                     self.peak_state_bytes.clone(),
                     overload,

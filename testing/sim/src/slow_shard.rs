@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use seine_cluster::{Actor, Input, Now, Outbox, Vitals, Watchdog, WorkerNode};
+use seine_cluster::{Actor, Input, Now, Outbox, Port, Vitals, Watchdog, WorkerNode};
 
-use crate::world::Program;
+use crate::world::{Program, SimulatedRunners};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
@@ -51,6 +51,7 @@ pub fn billed() -> Duration {
 
 pub struct WatchedWorker {
     node: WorkerNode,
+    runners: SimulatedRunners,
     watchdog: Watchdog,
     fault: Arc<Mutex<SlowShard>>,
     peak_state_bytes: Arc<Mutex<u64>>,
@@ -64,7 +65,7 @@ pub struct WatchedWorker {
 
 impl WatchedWorker {
     pub fn new(
-        node: WorkerNode,
+        (node, runners): (WorkerNode, SimulatedRunners),
         fault: Arc<Mutex<SlowShard>>,
         peak_state_bytes: Arc<Mutex<u64>>,
         overload: Overload,
@@ -73,6 +74,7 @@ impl WatchedWorker {
         Self {
             watchdog: node.watchdog(),
             node,
+            runners,
             fault,
             peak_state_bytes,
             overload,
@@ -82,14 +84,8 @@ impl WatchedWorker {
             unread: Vec::new(),
         }
     }
-}
 
-impl Actor for WatchedWorker {
-    fn handle(&mut self, _: Now, input: Input, _: &mut dyn Outbox) {
-        self.unread.push(input);
-    }
-
-    fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
+    fn drive_shards(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
         if let Some((shard, _)) = self.stall.take_if(|(_, until)| *until <= now.uptime) {
             self.watchdog.end(shard, now.uptime);
         }
@@ -119,6 +115,21 @@ impl Actor for WatchedWorker {
             self.look_at = now.uptime + LOOK_EVERY;
         }
         self.stall.map_or(self.look_at, |(_, until)| until.min(self.look_at))
+    }
+}
+
+impl Actor for WatchedWorker {
+    fn handle(&mut self, now: Now, input: Input, out: &mut dyn Outbox) {
+        match &input {
+            Input::Message { message, .. } if message.to == Port::Runners => {
+                self.runners.handle(now, input, out)
+            }
+            _ => self.unread.push(input),
+        }
+    }
+
+    fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
+        self.drive_shards(now, out).min(self.runners.drive(now, out))
     }
 }
 

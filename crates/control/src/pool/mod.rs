@@ -1,6 +1,7 @@
 //! The worker nodes: who is in the pool, how many workers each runs, and who owns which shard.
 
 pub(crate) mod balance;
+mod bands;
 pub(crate) mod quarantine;
 pub(crate) mod scaler;
 pub(crate) mod scheduler;

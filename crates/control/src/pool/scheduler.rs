@@ -7,12 +7,15 @@ use seine_model::ConnectionId;
 
 use super::Pool;
 use super::balance;
+use super::bands::{self, Cost, Host};
 use super::quarantine::{Quarantine, Spinning};
 use super::stragglers::{Effort, Stragglers};
 use crate::Control;
 use crate::group::state_machine::Context;
-use crate::message::control::{Change, Command, Node};
+use crate::message::band::{BANDS, Band, BandLoad};
+use crate::message::control::{Change, Command, Node, Saved};
 use crate::message::map::{Pressure, ShardId};
+use crate::message::memory::MemoryLimit;
 use crate::message::store::Tally;
 use crate::message::tuning::ms;
 use crate::message::watch::{Assignment, Heartbeat, NodeId};
@@ -153,15 +156,16 @@ impl Scheduler {
     }
 
     fn all_assignments(&self, pool: &Pool) -> BTreeMap<NodeId, Assignment> {
+        let has_successor = pool.workers() > 0;
         let assignment = |node: &Node| Assignment {
             given_at: pool.changed_at,
             workers: node.workers,
             dismissed: node.draining,
+            is_last: !has_successor,
             ..Assignment::default()
         };
         let mut assignments: BTreeMap<_, _> =
             pool.nodes.iter().map(|(id, node)| (*id, assignment(node))).collect();
-        let has_successor = pool.workers() > 0;
         for (shard, owner) in (0..).zip(&pool.owners) {
             if let Some(assignment) = owner.and_then(|owner| assignments.get_mut(&owner)) {
                 assignment.shards.push(shard);
@@ -210,12 +214,12 @@ impl Scheduler {
     pub fn plan(
         &mut self,
         control: &Control,
-        tally: &Tally,
+        saved: &Saved,
         pressure: &Pressure,
         all_groups_led: bool,
         context: &mut Context,
     ) -> Duration {
-        let (pool, now) = (&control.pool, context.now.uptime);
+        let (pool, tally, now) = (&control.pool, &saved.tally, context.now.uptime);
         self.is_committing = false;
         if now < self.plan_at {
             return self.plan_at.max(self.calm_until);
@@ -223,9 +227,8 @@ impl Scheduler {
         self.plan_at = now + PLAN_EVERY;
         let is_strained = self.review(control, pressure, all_groups_led, now);
         let nodes = self.members(control, tally, pressure, context);
-        let weight = |id, node: &Node| f64::from(node.workers) * self.stragglers.speed(id);
-        let mut weights: BTreeMap<_, _> =
-            nodes.iter().map(|(&id, node)| (id, weight(id, node))).collect();
+        self.place_bands(control, &nodes, saved, context);
+        let mut weights = self.weights_for_shards(&nodes);
         let room =
             |id| FILLED_UP_TO * self.room_bytes(id) as f64 / tally.worker_bytes.max(1) as f64;
         let is_crowded = balance::fit_weights(&mut weights, room)
@@ -296,6 +299,90 @@ impl Scheduler {
         self.plan_at.max(self.calm_until).max(now + ms(1))
     }
 
+    fn weight(&self, id: NodeId, node: &Node) -> f64 {
+        f64::from(node.workers) * self.stragglers.speed(id)
+    }
+
+    fn band_cores(&self, id: NodeId) -> f64 {
+        let bands = self.heard.get(&id).into_iter().flat_map(|heard| heard.beat.bands());
+        bands.map(|band| f64::from(band.cores())).sum()
+    }
+
+    /// What a node's bands take of an even share of all work is not there for shards.
+    fn weights_for_shards(&self, nodes: &BTreeMap<NodeId, Node>) -> BTreeMap<NodeId, f64> {
+        let all_weight: f64 = nodes.iter().map(|(id, node)| self.weight(*id, node)).sum();
+        let all_cores: f64 = self.heard.values().map(|heard| f64::from(heard.cores)).sum();
+        let weight_per_core =
+            all_weight / all_cores.max(f64::from(MEASURED_FROM) * all_weight).max(1.0);
+        let left =
+            |id, whole: f64| (whole - self.band_cores(id) * weight_per_core).max(whole / 4.0);
+        nodes.iter().map(|(&id, node)| (id, left(id, self.weight(id, node)))).collect()
+    }
+
+    fn place_bands(
+        &self,
+        control: &Control,
+        nodes: &BTreeMap<NodeId, Node>,
+        saved: &Saved,
+        context: &mut Context,
+    ) {
+        let (map, now) = (&control.map, context.now.uptime);
+        let working = || nodes.iter().filter(|(_, node)| node.workers > 0);
+        // With no node at all, they wait for one as the shards do. A new leader has yet to hear some.
+        if working().next().is_none() || self.awaits_more_nodes(nodes, &saved.tally, now) {
+            return;
+        }
+        let beats = working().map(|(id, node)| Some((&self.heard.get(id)?.beat, node)));
+        let Some(beats) = beats.collect::<Option<Vec<_>>>() else { return };
+        let shard_bytes = |node: &Node| {
+            let workers = crate::total(nodes.values().map(|it| it.workers.into()));
+            (saved.tally.worker_bytes / workers).saturating_mul(node.workers.into())
+        };
+        let hosts = beats.iter().filter(|(beat, _)| beat.bands.is_some()).map(|(beat, node)| {
+            let sharers = |it: MemoryLimit| if it.shared { beats.len() as u64 } else { 1 };
+            let room =
+                beat.memory.map(|it| it.ledger(sharers(it)).worker_state_bytes() / sharers(it));
+            let host = Host {
+                weight: self.weight(beat.id, node),
+                room_bytes: room.unwrap_or(u64::MAX),
+                shard_bytes: beat.state_bytes.max(shard_bytes(node)),
+            };
+            (beat.id, host)
+        });
+
+        let all = map.all_bands();
+        let serving = map.partitions().serving;
+        let even = crate::total(saved.partition_bytes.iter().copied()) / u64::from(serving.count);
+        let unmeasured = |band: &Band| {
+            let nth = band.partition.checked_sub(serving.first);
+            let bytes = nth.and_then(|nth| saved.partition_bytes.get(usize::from(nth)));
+            (*band, Cost { cores: 0.0, bytes: bytes.unwrap_or(&even) / BANDS as u64 })
+        };
+        let mut costs = BTreeMap::from_iter(all.iter().map(unmeasured));
+        let (mut settled, mut is_moving) = (0, false);
+        for beat in self.heard.values().map(|heard| &heard.beat) {
+            for load @ BandLoad { band, is_ready, bytes, .. } in beat.bands() {
+                let is_own = map.bands.get(band) == Some(&beat.id);
+                (settled, is_moving) =
+                    (settled + usize::from(is_own && *is_ready), is_moving || !is_own);
+                if let Some(cost) = costs.get_mut(band).filter(|_| *is_ready) {
+                    *cost = Cost { cores: load.cores(), bytes: *bytes };
+                }
+            }
+        }
+        // A move discards the band's part of a scout.
+        let may_improve = settled == map.bands.len()
+            && !is_moving
+            && control.wait.scout.is_none()
+            && *nodes == control.pool.nodes
+            && self.balanced_for == *nodes;
+        let next = bands::place(&map.bands, &costs, &hosts.collect(), may_improve);
+        if next != map.bands {
+            tracing::debug!(on_nodes = next.len(), of = all.len(), "bands move");
+            context.propose(&Command::Bands(next));
+        }
+    }
+
     /// The first nodes to return must not load shards that they have no room for.
     fn awaits_more_nodes(
         &self,
@@ -346,6 +433,11 @@ impl Scheduler {
             let workers = control.pool.nodes.get(&id).map_or(0, |node| node.workers);
             own.map(|(cost, _)| cost).sum::<f64>() > per_worker * f64::from(workers)
         };
+        let band_cores: f64 = working.iter().map(|id| self.band_cores(**id)).sum();
+        let has_hot_bands = |id| {
+            let usual = band_cores / working.len() as f64;
+            self.band_cores(id) > 1.5 * usual + f64::from(MEASURED_FROM) / 2.0
+        };
         let is_steady = !self.is_recovering(control, now);
         // Balance goes by packets, so it would move a shard that is slow with few of them.
         let is_weighed = |shard| pressure.hot_shards.contains(&shard);
@@ -356,8 +448,8 @@ impl Scheduler {
                 // Its handover will be slow too, so the first sign counts.
                 busy: if beat.stutters { 1.0 } else { beat.busy },
                 has_hot_shard: !beat.is_starved
-                    && hot().any(|owner| owner == beat.id)
-                    && has_more_than_its_share(beat.id),
+                    && (hot().any(|owner| owner == beat.id) && has_more_than_its_share(beat.id)
+                        || has_hot_bands(beat.id)),
             });
         self.stragglers.review(now, &efforts.collect::<Vec<_>>())
     }

@@ -21,7 +21,7 @@ const FORGIVEN_AFTER: Duration = ms(300_000);
 pub(crate) struct Effort {
     pub node: NodeId,
     pub busy: f32,
-    /// Its load comes from a hot shard, and says nothing about the machine.
+    /// Its load comes from a hot shard or band, and says nothing about the machine.
     pub has_hot_shard: bool,
 }
 

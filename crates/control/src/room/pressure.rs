@@ -269,7 +269,7 @@ fn worker_fills(control: &Control, scheduler: &Scheduler, lasting: u64) -> Vec<F
         let resident = total(beats.iter().map(|it| it.resident_bytes));
         let mut ledger = limit.ledger(beats.len() as u64).measured(resident);
         ledger.charge(lasting);
-        let state_bytes = total(beats.iter().map(|it| it.state_bytes));
+        let state_bytes = total(beats.iter().flat_map(|it| [it.state_bytes, it.band_bytes()]));
         let memory = Memory {
             node: node.into(),
             state_bytes,

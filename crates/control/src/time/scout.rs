@@ -317,8 +317,7 @@ impl Lookout {
 fn store_terms(control: &Control, placer: &Placer) -> Option<u64> {
     let groups = control.map.groups.keys();
     let stores = groups.filter(|it| matches!(it, GroupId::Partition(_) | GroupId::Central));
-    stores
-        .map(|it| Some(placer.health.get(it)?.replica.term))
-        .collect::<Option<Vec<_>>>()
-        .map(total)
+    stores.map(|it| Some(placer.health.get(it)?.replica.term)).collect::<Option<Vec<_>>>().map(
+        |terms| control.map.bands.values().fold(total(terms), |sum, it| sum.rotate_left(1) ^ it),
+    )
 }

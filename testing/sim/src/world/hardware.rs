@@ -10,7 +10,7 @@ use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
 use seine_cluster::status::Builds;
 use seine_cluster::{
-    Actor, Background, CopyMark, DiskOpener, DiskSpace, GroupId, Input, KeeperHost,
+    Actor, Background, CopyMark, DiskOpener, DiskSpace, GroupId, Input, KeeperHost, LongJob,
 };
 use seine_encryption::Keyring;
 use seine_replica::{Disk, MemoryDisk, Part, Position};
@@ -79,8 +79,8 @@ pub struct State {
     pub read_bytes: BTreeMap<GroupId, usize>,
     /// How long it takes to run a job in the background.
     pub job_time: Duration,
-    /// Each with the time at which it is done.
-    jobs: Vec<(Duration, Box<dyn FnOnce() + Send>)>,
+    /// Each with the time at which it is done, and whose it is.
+    jobs: Vec<(Duration, GroupId, LongJob)>,
     /// The disk operations that are left before the power fails, in the middle of an actor's turn.
     pub fuse: Option<u32>,
 }
@@ -111,7 +111,13 @@ impl Hardware {
     pub fn begin_turn(&self, now: Duration) {
         let mut state = self.state();
         state.now = now;
-        state.jobs.extract_if(.., |(done_at, _)| *done_at <= now).for_each(|(_, job)| job());
+        state.jobs.extract_if(.., |(done_at, ..)| *done_at <= now).for_each(|(.., job)| job());
+    }
+
+    /// When the first of that group's jobs is done.
+    pub fn job_due(&self, group: GroupId) -> Duration {
+        let state = self.state();
+        state.jobs.iter().filter(|it| it.1 == group).map(|it| it.0).min().unwrap_or(Duration::MAX)
     }
 
     fn operate(&self) -> io::Result<MutexGuard<'_, State>> {
@@ -138,13 +144,13 @@ impl KeeperHost for Hardware {
         self.state().storage.disks.contains_key(&group)
     }
 
-    fn background(&mut self, _: GroupId) -> Background {
+    fn background(&mut self, group: GroupId) -> Background {
         let hardware = self.clone();
         Box::new(move |job| {
             let mut state = hardware.state();
             let slowness = state.slow_sync_time * u32::from(state.now < state.slow_until);
             let done_at = state.now + state.job_time + slowness;
-            state.jobs.push((done_at, job));
+            state.jobs.push((done_at, group, job));
         })
     }
 

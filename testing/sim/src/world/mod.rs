@@ -4,6 +4,7 @@ mod hardware;
 mod limits;
 mod links;
 mod network;
+mod runners;
 mod spool;
 mod turns;
 
@@ -22,6 +23,7 @@ pub use self::hardware::{Hardware, Storage};
 pub use self::limits::Limits;
 pub use self::links::{LinkFault, Links, Side, up_to};
 use self::network::{Connection, Delivery, Incarnation};
+pub use self::runners::{RunnersPanel, SimulatedRunners};
 pub use self::spool::{SpoolFolder, SpoolState};
 #[cfg(test)]
 pub use self::turns::slow_clock;

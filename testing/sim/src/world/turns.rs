@@ -125,6 +125,9 @@ impl World {
         };
         task.inbox.drain(..).for_each(|input| actor.handle(now, input, &mut sent));
         task.due = actor.drive(now, &mut sent).saturating_add(process.started);
+        if let (Some(hardware), Port::Group(group)) = (hardware, port) {
+            task.due = task.due.min(hardware.job_due(group));
+        }
 
         let has_exited = matches!(&task.body, Body::Main(program) if program.has_exited());
         let (done_at, has_blown, requests) = match hardware.map(Hardware::state) {
