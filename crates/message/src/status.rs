@@ -329,6 +329,11 @@ pub struct WorkerNode {
     pub capacity: u32,
     pub draining: bool,
     pub shards: Vec<u16>,
+    /// How many bands of the keyed partitions it runs, and the cores that they take.
+    #[serde(default)]
+    pub bands: u32,
+    #[serde(default)]
+    pub band_cores: f32,
     /// The share of the time that it spends on packets.
     pub busy: f32,
     pub packets_per_s: u64,

@@ -129,7 +129,9 @@ impl Actor for WatchedWorker {
     }
 
     fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
-        self.drive_shards(now, out).min(self.runners.drive(now, out))
+        let resumes = self.runners.alone_until();
+        let due = if now.uptime < resumes { resumes } else { self.drive_shards(now, out) };
+        due.min(self.runners.drive(now, out))
     }
 }
 

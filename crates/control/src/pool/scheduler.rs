@@ -303,7 +303,7 @@ impl Scheduler {
         f64::from(node.workers) * self.stragglers.speed(id)
     }
 
-    fn band_cores(&self, id: NodeId) -> f64 {
+    pub fn band_cores(&self, id: NodeId) -> f64 {
         let bands = self.heard.get(&id).into_iter().flat_map(|heard| heard.beat.bands());
         bands.map(|band| f64::from(band.cores())).sum()
     }

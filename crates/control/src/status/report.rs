@@ -161,6 +161,8 @@ fn worker_nodes(control: &Control, leader: &Leader) -> Vec<WorkerNode> {
             packets_per_s: rates.map(|&rate| u64::from(rate)).sum(),
             time_ns: heard.and_then(|heard| heard.beat.time),
             shards,
+            bands: control.map.bands.values().filter(|owner| *owner == id).count() as u32,
+            band_cores: leader.scheduler.band_cores(*id) as f32,
         }
     });
     let mut nodes: Vec<_> = nodes.collect();

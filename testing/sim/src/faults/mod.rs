@@ -28,6 +28,7 @@ pub const FAULTS: &[Action] = &[
     Nemesis::pause,
     Nemesis::starve,
     Nemesis::slow_shard,
+    Nemesis::part_runners,
     Nemesis::blackout,
     Nemesis::isolate,
     Nemesis::split,
@@ -162,6 +163,18 @@ impl Nemesis {
         let until = self.soon(site);
         *site.slow_shard.lock() = SlowShard { shard, turn, until };
         Some(format!("shard {shard} takes {turn:?} a turn until {until:.3?}"))
+    }
+
+    /// A node's runners stand still beside its shards, or go on beside those that replace them.
+    fn part_runners(&mut self, site: &mut Site) -> Option<String> {
+        let id = site.any(|job| matches!(job, Job::Worker(_)))?;
+        let (until, panel) = (self.soon(site), site.runners[&id].clone());
+        let (what, time) = match site.world.rng.bool() {
+            true => ("runners", panel.paused_until),
+            false => ("shards", panel.alone_until),
+        };
+        *time.lock() = until;
+        Some(format!("only the {what} of {} are paused until {until:.3?}", site.name(id)))
     }
 
     pub fn blackout(&mut self, site: &mut Site) -> Option<String> {

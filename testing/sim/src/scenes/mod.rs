@@ -14,6 +14,7 @@ mod mirrors;
 mod pairs;
 mod restarts;
 mod rules;
+mod runners;
 mod standbys;
 mod tunnels;
 mod waits;

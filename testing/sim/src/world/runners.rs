@@ -16,6 +16,8 @@ const LONGEST_JOB_MICROS: u64 = 3_000;
 pub struct RunnersPanel {
     /// They take no turn before this time of the world's, though the node's shards do.
     pub paused_until: Arc<Mutex<Duration>>,
+    /// The other way round. Control then gives their bands to other runners as well.
+    pub alone_until: Arc<Mutex<Duration>>,
     pub loads: BandLoads,
 }
 
@@ -41,6 +43,11 @@ impl SimulatedRunners {
         let (runners, rng) = (Runners::new(options, loads.clone()), Rng::with_seed(node));
         let link = RunnersLink { tell: Box::new(move |input| inbox.lock().push(input)), loads };
         (Self { runners, unread, started_jobs, jobs: Vec::new(), rng, panel, started }, link)
+    }
+
+    /// The uptime before which the node's shards take no turn.
+    pub fn alone_until(&self) -> Duration {
+        self.panel.alone_until.lock().saturating_sub(self.started)
     }
 }
 
