@@ -14,6 +14,8 @@ use crate::message::wire::WireError;
 
 /// Fewer take less time than it takes to wake another thread.
 const LEAST_JOB_UPDATES: usize = 4_096;
+/// For one cell in one job. They take some tens of milliseconds, so output flows in a backlog too.
+const MOST_STEP_UPDATES: usize = 32_768;
 
 /// A cell's state at one time.
 pub(super) struct Saved {
@@ -147,13 +149,8 @@ impl<T: Tier> Cells<T> {
         true
     }
 
-    /// Takes each cell towards `until`, by about `most` updates at most.
-    pub fn advance(
-        &mut self,
-        rules: &Rules,
-        (until, most): (Time, usize),
-        background: &Background,
-    ) {
+    /// Takes each cell towards `until`.
+    pub fn advance(&mut self, rules: &Rules, until: Time, background: &Background) {
         let (mut jobs, mut updates) = (Vec::new(), LEAST_JOB_UPDATES);
         for (nth, slot) in self.slots.iter_mut().enumerate().filter(|(_, it)| it.time < until) {
             let Some(cell) = slot.cell.take() else { continue };
@@ -170,7 +167,7 @@ impl<T: Tier> Cells<T> {
             self.jobs.push(Loan::start(background, move || {
                 let mut output = Vec::new();
                 for (_, cell, fresh) in &mut cells {
-                    cell.advance(&rules, fresh, (until, most), &mut output)?;
+                    cell.advance(&rules, fresh, (until, MOST_STEP_UPDATES), &mut output)?;
                 }
                 Ok(Done { cells, output, saved: None })
             }));

@@ -21,8 +21,6 @@ use crate::message::scout::ScoutId;
 use crate::message::store::{ImageHead, Tally, Update, read_update, start_of};
 use crate::message::wire::{self, WireError};
 
-/// About what an update takes in the log.
-const UPDATE_BYTES: usize = 32;
 const MOST_PIECES_ASKED: usize = 512;
 /// The packet time between tries to make an image that loads.
 const RETRY_IMAGE_AFTER: Time = 5 * SECOND;
@@ -59,8 +57,10 @@ struct Reading {
     generation: Option<Generation>,
     first_inputs: u16,
     is_level: bool,
-    /// What the inputs had reached before the last supply. It asks for no more until that is applied.
-    earlier_until: Time,
+    /// What the inputs had reached after each of the last two stretches, and the bytes since. It reads
+    /// on only once the first is applied.
+    stretches: [Time; 2],
+    stretch_bytes: usize,
     skipped: Option<Time>,
 }
 
@@ -73,7 +73,7 @@ pub(super) struct Runner<T: Tier> {
     /// Into how many its one cell is still to be divided.
     undivided: Option<usize>,
     rules: Rules,
-    step_updates: usize,
+    stretch_bytes: usize,
     is_ready: bool,
     /// How often it has begun again, each time with an empty `held`.
     pub restarts: u64,
@@ -103,11 +103,10 @@ pub(super) struct Runner<T: Tier> {
 
 impl<T: Tier> Runner<T> {
     pub fn new(shape: &Shape) -> Self {
-        let step_updates = (shape.tuning.update_piece_bytes() as usize).div_ceil(UPDATE_BYTES);
-        Self::blank(shape.secret, step_updates)
+        Self::blank(shape.secret, shape.tuning.message_bytes() / 2)
     }
 
-    fn blank(secret: u64, step_updates: usize) -> Self {
+    fn blank(secret: u64, stretch_bytes: usize) -> Self {
         Self {
             cells: Cells::new((0, 0), []),
             unloaded: VecDeque::new(),
@@ -115,7 +114,7 @@ impl<T: Tier> Runner<T> {
             cells_from: 0,
             undivided: None,
             rules: Rules::new(secret),
-            step_updates,
+            stretch_bytes,
             is_ready: false,
             restarts: 0,
             held_from: 0,
@@ -134,7 +133,7 @@ impl<T: Tier> Runner<T> {
     /// Begins again from the images, which is always safe.
     pub fn restart(&mut self, background: &Background) {
         let Self { restarts, saved, is_rebuilt, .. } = *self;
-        let blank = Self::blank(self.rules.secret, self.step_updates);
+        let blank = Self::blank(self.rules.secret, self.stretch_bytes);
         let next = Self { restarts: restarts + 1, saved, is_rebuilt, ..blank };
         std::mem::replace(self, next).discard(background);
     }
@@ -151,7 +150,7 @@ impl<T: Tier> Runner<T> {
         } else if !self.unloaded.is_empty() {
             let unread = self.unloaded.iter().flat_map(|it| &it.unread);
             Want::Pieces(unread.take(MOST_PIECES_ASKED).copied().collect())
-        } else if applied < reading.earlier_until {
+        } else if applied < reading.stretches[0].min(reading.until()) {
             Want::Nothing
         } else {
             let until = reading.until().max(applied);
@@ -166,7 +165,8 @@ impl<T: Tier> Runner<T> {
             Supply::Rules(from, rules) => self.rules.add(from, &rules)?,
             Supply::Pieces(pieces) => self.take_pieces(pieces, background),
             Supply::Reports { entries, has_more } => {
-                self.reading.earlier_until = self.reading.until();
+                self.reading.stretch_bytes +=
+                    entries.iter().map(|it| it.bytes.len()).sum::<usize>();
                 self.reading.is_level = !has_more;
                 for entry in entries {
                     if !self.reading.take(&entry, &mut self.cells)? {
@@ -175,7 +175,10 @@ impl<T: Tier> Runner<T> {
                         break;
                     }
                 }
-                self.reading.earlier_until = self.reading.earlier_until.min(self.reading.until());
+                if self.reading.stretch_bytes >= self.stretch_bytes {
+                    self.reading.stretches = [self.reading.stretches[1], self.reading.until()];
+                    self.reading.stretch_bytes = 0;
+                }
             }
             Supply::Gone => self.restart(background),
         }
@@ -262,7 +265,7 @@ impl<T: Tier> Runner<T> {
         self.make_image(background);
         self.work_on_scout(background);
         if !self.is_backed_up {
-            self.cells.advance(&self.rules, (until, self.step_updates), background);
+            self.cells.advance(&self.rules, until, background);
         }
         Ok(())
     }
@@ -413,7 +416,7 @@ impl<T: Tier> Runner<T> {
 
     fn work_on_scout(&mut self, background: &Background) {
         let Some(scout) = &mut self.scout else { return };
-        if let Err(Rejection(error)) = scout.work(&mut self.cells, self.step_updates, background) {
+        if let Err(Rejection(error)) = scout.work(&mut self.cells, background) {
             tracing::warn!(error, "the scout's rule state is copied again");
             self.drop_scout(background);
         }

@@ -91,19 +91,14 @@ impl<T: Tier> Scout<T> {
         Ok(())
     }
 
-    pub fn work(
-        &mut self,
-        exact: &mut Cells<T>,
-        step_updates: usize,
-        background: &Background,
-    ) -> Result<(), Rejection> {
+    pub fn work(&mut self, exact: &mut Cells<T>, background: &Background) -> Result<(), Rejection> {
         self.cells.collect(&mut self.output)?;
         while self.asked < self.cells.count().min(self.cells.loaded() + COPIED_AT_ONCE)
             && exact.save(self.asked, Some(self.id), background)
         {
             self.asked += 1;
         }
-        self.cells.advance(&self.rules, (self.reached(), step_updates), background);
+        self.cells.advance(&self.rules, self.reached(), background);
         Ok(())
     }
 

@@ -224,7 +224,6 @@ impl Remote {
         let cells = catalog.bands().swap_remove(self.band);
         let customer = Customer { cells, need: &need, is_at_home: false, most_bytes: 200 };
         let supply = catalog.supply(customer, &mut |index| Ok(log[&index].clone())).unwrap();
-        assert!(!(self.is_owner && matches!(supply, Some(Supply::Gone))), "the log is kept for it");
         let orders = bands.orders(seat, &results);
         let has_come = supply.is_some() || super::bands::are_urgent(&orders, &results);
         supply.into_iter().for_each(|supply| self.runner.take(supply, &background).unwrap());

@@ -79,6 +79,8 @@ pub struct State {
     pub read_bytes: BTreeMap<GroupId, usize>,
     /// How long it takes to run a job in the background.
     pub job_time: Duration,
+    /// Those whose jobs take no time all the same.
+    pub quick_groups: Vec<GroupId>,
     /// Each with the time at which it is done, and whose it is.
     jobs: Vec<(Duration, GroupId, LongJob)>,
     /// The disk operations that are left before the power fails, in the middle of an actor's turn.
@@ -149,7 +151,9 @@ impl KeeperHost for Hardware {
         Box::new(move |job| {
             let mut state = hardware.state();
             let slowness = state.slow_sync_time * u32::from(state.now < state.slow_until);
-            let done_at = state.now + state.job_time + slowness;
+            let done_at = state.now
+                + state.job_time * u32::from(!state.quick_groups.contains(&group))
+                + slowness;
             state.jobs.push((done_at, group, job));
         })
     }
