@@ -97,7 +97,7 @@ impl<M: StateMachine> LoneReplica<M> {
             resident_bytes: Default::default(),
             view,
             disk,
-            background: Box::new(|job| job()),
+            background: Box::new(|_, job| job()),
             seed: 1,
         };
         let now = Now { uptime: ms(0), wall: 0 };

@@ -270,7 +270,7 @@ fn a_journals_cache_follows_the_number_of_journals_on_its_keeper() {
             time: None,
             placed_before_upgrade: None,
             disk: Box::new(|| Ok(Box::new(seine_replica::MemoryDisk::new()))),
-            background: Box::new(|job| job()),
+            background: Box::new(|_, job| job()),
             seed: 1,
         };
         let mut group = Group::new(env, |_| Idle);

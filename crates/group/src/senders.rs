@@ -65,7 +65,7 @@ mod tests {
             resident_bytes: Default::default(),
             view: View { map: Arc::new(Map::guessed()), clock: Default::default() },
             disk: Box::new(|| unreachable!()),
-            background: Box::new(|job| job()),
+            background: Box::new(|_, job| job()),
             seed: 1,
         };
         let admits = |route| Senders::default().admit(&env, route, &mut 0_usize);

@@ -151,7 +151,7 @@ mod tests {
             resident_bytes: Default::default(),
             view: View { map: map.into(), clock: Default::default() },
             disk: Box::new(|| unreachable!()),
-            background: Box::new(|_| {}),
+            background: Box::new(|_, _| {}),
             seed: 1,
         };
         let mut sent = Sent(Vec::new());

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use rayon::prelude::*;
-use seine_cluster::{Executor, Job, LongJob};
+use seine_cluster::{Executor, Job, JobKind, LentJob};
 
 /// It starts when it is first needed, and again whenever the number of workers changes.
 #[derive(Default)]
@@ -23,20 +23,21 @@ impl Executor for ThreadPool {
     }
 }
 
-/// They start with the first job.
+/// Those of each kind start with its first job.
 #[derive(Clone, Default)]
-pub(crate) struct JobThreads(Arc<OnceLock<rayon::ThreadPool>>);
+pub(crate) struct JobThreads(Arc<[OnceLock<rayon::ThreadPool>; 2]>);
 
 impl JobThreads {
-    pub fn start(&self, job: LongJob, then: impl FnOnce() + Send + 'static) {
+    pub fn start(&self, kind: JobKind, job: LentJob, then: impl FnOnce() + Send + 'static) {
         let start = || {
-            // With fewer, long jobs would hold all short ones up. Eight cells make a band.
-            let threads = std::thread::available_parallelism().map_or(1, usize::from).clamp(4, 8);
+            // Eight cells make a band.
+            let threads = std::thread::available_parallelism().map_or(1, usize::from).clamp(2, 8);
+            let name = if kind == JobKind::Step { "cells" } else { "images" };
             let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
-            let pool = pool.thread_name(|index| format!("store-{index}")).build();
+            let pool = pool.thread_name(move |index| format!("{name}-{index}")).build();
             pool.expect("a node cannot run without threads")
         };
-        self.0.get_or_init(start).spawn(move || {
+        self.0[kind as usize].get_or_init(start).spawn(move || {
             job();
             then();
         });

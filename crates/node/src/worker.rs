@@ -28,9 +28,9 @@ fn cpu_time() -> Duration {
 
 fn runners_options(node: u64, inbox: Inbox) -> RunnersOptions {
     let threads = JobThreads::default();
-    let background = move |job| {
+    let background = move |kind, job| {
         let inbox = inbox.clone();
-        threads.start(job, move || inbox.put(Input::JobDone));
+        threads.start(kind, job, move || inbox.put(Input::JobDone));
     };
     let thread_cpu = || clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
     RunnersOptions { node, background: Arc::new(background), thread_cpu }

@@ -6,7 +6,7 @@ use seine_model::{Order, Time};
 use super::cell::{Cell, Rules, Tier};
 use super::pending::Pending;
 use crate::group::Background;
-use crate::group::background::Loan;
+use crate::group::background::{JobKind, Loan};
 use crate::group::state_machine::Rejection;
 use crate::message::scout::ScoutId;
 use crate::message::store::{ImageHead, Skipped, Tally};
@@ -122,8 +122,9 @@ impl<T: Tier> Cells<T> {
         background: &Background,
     ) {
         self.slots[nth].time = head.time;
-        let rules = rules.clone();
-        self.jobs.push(Loan::start(background, move || {
+        let (rules, kind) =
+            (rules.clone(), if head.time == 0 { JobKind::Step } else { JobKind::Long });
+        self.jobs.push(Loan::start(background, kind, move || {
             let saved = if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() };
             drop(pieces);
             let mut cell = Cell::load(&rules, head.time, head.updates, &saved)?;
@@ -142,7 +143,7 @@ impl<T: Tier> Cells<T> {
         let Some(cell) = self.slots[nth].cell.take() else { return false };
         let (number, Cell { time, updates, skipped, .. }) = ((self.first + nth) as u16, &cell);
         let head = ImageHead { cell: number, time: *time, updates: *updates, skipped: *skipped };
-        self.jobs.push(Loan::start(background, move || {
+        self.jobs.push(Loan::start(background, JobKind::Step, move || {
             let saved = Some(Saved { head, bytes: cell.save(), for_scout });
             Ok(Done { saved, ..Done::of([(nth, cell)]) })
         }));
@@ -164,7 +165,7 @@ impl<T: Tier> Cells<T> {
         }
         for mut cells in jobs {
             let rules = rules.clone();
-            self.jobs.push(Loan::start(background, move || {
+            self.jobs.push(Loan::start(background, JobKind::Step, move || {
                 let mut output = Vec::new();
                 for (_, cell, fresh) in &mut cells {
                     cell.advance(&rules, fresh, (until, MOST_STEP_UPDATES), &mut output)?;
@@ -182,7 +183,7 @@ impl<T: Tier> Cells<T> {
         fresh.iter().for_each(|(cell, order, update)| self.push(cell, order, update));
         let rules = rules.clone();
         let job = move || Ok(Done::of(cell.divide(&rules)?.into_iter().enumerate()));
-        self.jobs.push(Loan::start(background, job));
+        self.jobs.push(Loan::start(background, JobKind::Long, job));
     }
 
     /// Takes the cells back from the jobs that have ended.
@@ -205,7 +206,7 @@ impl<T: Tier> Cells<T> {
     /// To free a large state takes long too.
     pub fn discard(self, background: &Background) {
         if !self.slots.is_empty() {
-            background(Box::new(move || drop(self)));
+            background(JobKind::Long, Box::new(move || drop(self)));
         }
     }
 }

@@ -12,7 +12,7 @@ use super::earlier;
 use super::scout::Scout;
 use super::supply::load_report;
 use crate::group::Background;
-use crate::group::background::Loan;
+use crate::group::background::{JobKind, Loan};
 use crate::group::state_machine::Rejection;
 use crate::message::band::{Entry, Need, Orders, Start, Supply, Want};
 use crate::message::layout::Generation;
@@ -372,7 +372,7 @@ impl<T: Tier> Runner<T> {
         };
         head.skipped = head.skipped.max(self.reading.skipped);
         let rules = self.rules.clone();
-        Making::Trying(Loan::start(background, move || {
+        Making::Trying(Loan::start(background, JobKind::Long, move || {
             let loaded = Cell::<T>::load(&rules, head.time, head.updates, &bytes).map(drop);
             (Image { head, checksum: crc32fast::hash(&bytes), bytes }, loaded)
         }))

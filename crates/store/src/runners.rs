@@ -14,7 +14,7 @@ use crate::actor::calls::{Answer, Calls};
 use crate::actor::runners::BandLoads;
 use crate::actor::{Actor, Input, Now, Outbox};
 use crate::group::Background;
-use crate::group::background::LongJob;
+use crate::group::background::{JobKind, LentJob};
 use crate::group::state_machine::Rejection;
 use crate::message::band::{Band, BandLoad, Feed, Poll, Want};
 use crate::message::map::{GroupId, View};
@@ -28,7 +28,7 @@ const LOAD_OVER: Duration = Duration::from_secs(2);
 pub struct RunnersOptions {
     pub node: NodeId,
     /// Each job must end with an [`Input::JobDone`].
-    pub background: Arc<dyn Fn(LongJob) + Send + Sync>,
+    pub background: Arc<dyn Fn(JobKind, LentJob) + Send + Sync>,
     /// The processor time that the calling thread has used.
     pub thread_cpu: fn() -> Duration,
 }
@@ -116,13 +116,16 @@ impl Hosted {
         let used_ns = Arc::new(AtomicU64::new(0));
         let (start, cpu, counter) =
             (options.background.clone(), options.thread_cpu, used_ns.clone());
-        let background: Background = Box::new(move |job| {
+        let background: Background = Box::new(move |kind, job| {
             let counter = counter.clone();
-            start(Box::new(move || {
-                let before = cpu();
-                job();
-                counter.fetch_add((cpu() - before).as_nanos() as u64, Relaxed);
-            }))
+            start(
+                kind,
+                Box::new(move || {
+                    let before = cpu();
+                    job();
+                    counter.fetch_add((cpu() - before).as_nanos() as u64, Relaxed);
+                }),
+            )
         });
         let runner = Runner::new(&view.map.shape);
         Self {

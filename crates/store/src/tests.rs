@@ -16,7 +16,7 @@ use super::{Central, Partition};
 use crate::group::Background;
 use crate::group::damage::survives_damage;
 use crate::group::state_machine::{Rejection, StateMachine};
-use crate::message::band::{Output, Supply, Want};
+use crate::message::band::{Output, Want};
 use crate::message::layout::Generation;
 use crate::message::map::{Map, Shape, View};
 use crate::message::store::{
@@ -58,7 +58,7 @@ fn append(store: &mut impl StateMachine<Command = Command>, log: &mut Log, entry
 }
 
 fn at_once() -> Background {
-    Box::new(|job| job())
+    Box::new(|_, job| job())
 }
 
 fn turn<T: Tier>(
@@ -136,7 +136,7 @@ fn an_update_beyond_its_span_is_left_out_and_named() {
 #[test]
 fn no_turn_loads_or_applies_a_cell_however_little_there_is_to_do() {
     let (sender, jobs) = std::sync::mpsc::channel();
-    let background: Background = Box::new(move |job| sender.send(job).unwrap());
+    let background: Background = Box::new(move |_, job| sender.send(job).unwrap());
     for updates in [1, 300_000] {
         let (store, log) = (&mut Partition::new(FIRST, 0, &shape(1 << 20)), &mut Log::new());
         append(store, log, report((0, 0, 9), Some(RuleSet::default()), &[]));

@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
-use seine_cluster::Map;
-
 use crate::check::{check, slowest_alert};
 use crate::run::Run;
-use crate::scenario::{FaultLevel, Scenario, WARM_UP, keeper};
+use crate::scenario::{FaultLevel, Scenario, WARM_UP};
 use crate::site::{Job, Site};
 
 /// Three keepers, and pieces so small that every state is soon large.
@@ -19,12 +17,7 @@ fn start(slow_keeper: usize) -> Run {
     (tuning.transfer_piece_bytes, tuning.snapshot_after_bytes) = (30, 5_000);
     let run = Run::new(Site::new(scenario, rng));
     let slow = run.site.the(Job::Keeper(slow_keeper));
-    // Those that it leads from the start have no takeover.
-    let groups = Map::founding(&run.site.scenario.charter).groups.into_iter();
-    let led = groups.filter(|(_, placement)| placement.wanted[0] == keeper(slow_keeper).id());
-    let hardware = run.site.hardware(slow);
-    hardware.state().job_time = Duration::from_secs(6);
-    hardware.state().quick_groups = led.map(|(group, _)| group).collect();
+    run.site.hardware(slow).state().job_time = Duration::from_secs(6);
     run
 }
 

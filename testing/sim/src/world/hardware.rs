@@ -10,7 +10,8 @@ use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
 use seine_cluster::status::Builds;
 use seine_cluster::{
-    Actor, Background, CopyMark, DiskOpener, DiskSpace, GroupId, Input, KeeperHost, LongJob,
+    Actor, Background, CopyMark, DiskOpener, DiskSpace, GroupId, Input, JobKind, KeeperHost,
+    LentJob,
 };
 use seine_encryption::Keyring;
 use seine_replica::{Disk, MemoryDisk, Part, Position};
@@ -19,6 +20,9 @@ use seine_replica::{Disk, MemoryDisk, Part, Position};
 const FULL_ROOM_BYTES: u64 = 11;
 
 /// All that outlives a keeper's process.
+/// What a job takes that alerts wait for.
+const STEP_TIME: Duration = Duration::from_micros(500);
+
 #[derive(Default)]
 pub struct Storage {
     pub disks: BTreeMap<GroupId, MemoryDisk>,
@@ -77,12 +81,10 @@ pub struct State {
     pub size_bytes: Option<u64>,
     pub has_overflowed: bool,
     pub read_bytes: BTreeMap<GroupId, usize>,
-    /// How long it takes to run a job in the background.
+    /// How long it takes to run a long job in the background.
     pub job_time: Duration,
-    /// Those whose jobs take no time all the same.
-    pub quick_groups: Vec<GroupId>,
     /// Each with the time at which it is done, and whose it is.
-    jobs: Vec<(Duration, GroupId, LongJob)>,
+    jobs: Vec<(Duration, GroupId, LentJob)>,
     /// The disk operations that are left before the power fails, in the middle of an actor's turn.
     pub fuse: Option<u32>,
 }
@@ -148,12 +150,11 @@ impl KeeperHost for Hardware {
 
     fn background(&mut self, group: GroupId) -> Background {
         let hardware = self.clone();
-        Box::new(move |job| {
+        Box::new(move |kind, job| {
             let mut state = hardware.state();
             let slowness = state.slow_sync_time * u32::from(state.now < state.slow_until);
-            let done_at = state.now
-                + state.job_time * u32::from(!state.quick_groups.contains(&group))
-                + slowness;
+            let takes = if kind == JobKind::Long { state.job_time + slowness } else { STEP_TIME };
+            let done_at = state.now + takes;
             state.jobs.push((done_at, group, job));
         })
     }

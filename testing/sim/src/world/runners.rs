@@ -6,10 +6,13 @@ use std::time::Duration;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use seine_cluster::{
-    Actor, BandLoads, Input, LongJob, Now, Outbox, Runners, RunnersLink, RunnersOptions,
+    Actor, BandLoads, Input, JobKind, LentJob, Now, Outbox, Runners, RunnersLink, RunnersOptions,
 };
 
-const LONGEST_JOB_MICROS: u64 = 3_000;
+/// For a step, and for a long job.
+const LONGEST_MICROS: [u64; 2] = [2_000, 60_000];
+
+type KindOfJob = (JobKind, LentJob);
 
 /// What a test or a fault can do to one node's runners, and see of them.
 #[derive(Clone, Default)]
@@ -24,9 +27,9 @@ pub struct RunnersPanel {
 pub struct SimulatedRunners {
     runners: Runners,
     unread: Arc<Mutex<Vec<Input>>>,
-    started_jobs: Arc<Mutex<Vec<LongJob>>>,
+    started_jobs: Arc<Mutex<Vec<KindOfJob>>>,
     /// Each with the uptime at which it is done.
-    jobs: Vec<(Duration, LongJob)>,
+    jobs: Vec<(Duration, LentJob)>,
     rng: Rng,
     panel: RunnersPanel,
     started: Duration,
@@ -38,7 +41,7 @@ impl SimulatedRunners {
             (Arc::<Mutex<Vec<_>>>::default(), Arc::<Mutex<Vec<_>>>::default());
         let (inbox, queue, loads) = (unread.clone(), started_jobs.clone(), panel.loads.clone());
         loads.set(Vec::new());
-        let background = Arc::new(move |job| queue.lock().push(job));
+        let background = Arc::new(move |kind, job| queue.lock().push((kind, job)));
         let options = RunnersOptions { node, background, thread_cpu: Duration::default };
         let (runners, rng) = (Runners::new(options, loads.clone()), Rng::with_seed(node));
         let link = RunnersLink { tell: Box::new(move |input| inbox.lock().push(input)), loads };
@@ -64,8 +67,8 @@ impl Actor for SimulatedRunners {
         self.jobs.extract_if(.., |(done_at, _)| *done_at <= now.uptime).for_each(|(_, job)| job());
         self.unread.lock().drain(..).for_each(|input| self.runners.handle(now, input, out));
         let due = self.runners.drive(now, out);
-        for job in self.started_jobs.lock().drain(..) {
-            let takes = Duration::from_micros(self.rng.u64(..LONGEST_JOB_MICROS));
+        for (kind, job) in self.started_jobs.lock().drain(..) {
+            let takes = Duration::from_micros(self.rng.u64(..LONGEST_MICROS[kind as usize]));
             self.jobs.push((now.uptime + takes, job));
         }
         self.jobs.iter().map(|(done_at, _)| *done_at).fold(due, Duration::min)
