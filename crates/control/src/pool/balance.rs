@@ -7,6 +7,8 @@ use crate::message::watch::NodeId;
 
 /// A node that would have so little more than its room is not worth any move.
 const FIT_WITHIN: f64 = 1.05;
+/// Of its share, while a lost node's shards are recovered.
+const SPREAD_UP_TO: f64 = 1.25;
 
 /// New owners for the shards that have none and, with `even_out`, for as few others as balance
 /// needs. Shards go out in runs, which a journal serves as one piece.
@@ -64,6 +66,28 @@ pub(crate) fn moves(
     }
     let changed = (0..).zip(next).zip(owners).filter(|((_, next), owner)| next != *owner);
     changed.filter_map(|((shard, node), _)| Some((shard, node?))).collect()
+}
+
+/// Deals the shards that have no owner out to all nodes by weight, so that all load and replay them
+/// at once. None gets far beyond its share of all shards. Returns those that it has placed.
+pub(crate) fn spread(
+    owners: &[Option<NodeId>],
+    weights: &BTreeMap<NodeId, f64>,
+) -> Vec<(ShardId, NodeId)> {
+    let is_lost = |owner: &Option<NodeId>| owner.is_none_or(|id| !weights.contains_key(&id));
+    let mut lost = (0..).zip(owners).filter(|(_, owner)| is_lost(owner)).map(|(shard, _)| shard);
+    let (count, all_weight) = (lost.clone().count() as f64, weights.values().sum::<f64>());
+    let mut held = BTreeMap::<_, f64>::new();
+    owners.iter().flatten().for_each(|&owner| *held.entry(owner).or_default() += 1.0);
+    let (mut moves, mut owed) = (Vec::new(), 0.0);
+    for (&node, weight) in weights {
+        let most = SPREAD_UP_TO * owners.len() as f64 * weight / all_weight;
+        let room = most - held.get(&node).copied().unwrap_or(0.0);
+        owed += (count * weight / all_weight).min(room.max(0.0));
+        let taken = lost.by_ref().take((owed.round() as usize).saturating_sub(moves.len()));
+        moves.extend(taken.map(|shard| (shard, node)));
+    }
+    moves
 }
 
 /// With about as many nodes as shards, one burst in the measured costs would leave some nodes with
@@ -149,6 +173,20 @@ mod tests {
         settle(&mut owners, &costs, &[1.0; 4], false);
         assert_eq!(settle(&mut owners, &costs, &[1.0; 3], false), 30);
         assert!((0..3).all(|node| held(&owners, node) == 40));
+    }
+
+    #[test]
+    fn a_spare_node_is_not_left_alone_with_a_recovery_but_no_other_is_crowded() {
+        for (nodes, survivors_get, spare_gets) in [(12, 1, 1), (2, 18, 36)] {
+            let (mut owners, mut weights) = ([None; 144], vec![1.0; nodes]);
+            settle(&mut owners, &[1.0; 144], &weights, false);
+            weights.push(1.0);
+            let moves = spread(&owners, &(0..).zip(weights).skip(1).collect());
+            let gets = |node| moves.iter().filter(|(_, to)| *to == node as NodeId).count();
+            assert!((1..nodes).all(|node| gets(node) == survivors_get));
+            assert_eq!(gets(nodes), spare_gets);
+            assert!(moves.iter().all(|(shard, _)| owners[usize::from(*shard)] == Some(0)));
+        }
     }
 
     #[test]

@@ -256,7 +256,17 @@ impl Scheduler {
         let knows_rates = control.horizon == 0 || context.since + REPLAYS_FOR <= now;
         if !pool.owners.iter().all(owned) {
             if !self.awaits_more_nodes(&nodes, tally, now) {
-                moves = balance::moves(&pool.owners, &self.costs(pool), &weights, false);
+                let (mut owners, lost) =
+                    (pool.owners.clone(), pool.owners.iter().filter(|it| !owned(it)));
+                let lost_flows =
+                    (tally.flows / owners.len() as u64).saturating_mul(lost.count() as u64);
+                // Where a spare node takes a lost one's place, it would take seconds over so many.
+                if lost_flows > MOVING_FLOWS && self.balanced_for != nodes {
+                    moves = balance::spread(&owners, &weights);
+                    moves.iter().for_each(|&(shard, node)| owners[usize::from(shard)] = Some(node));
+                    self.balance_at = now + REPLAYS_FOR;
+                }
+                moves.extend(balance::moves(&owners, &self.costs(pool), &weights, false));
             }
         } else if (is_strained || is_crowded) && nodes == pool.nodes
             || self.balanced_for != nodes && self.balance_at <= now && knows_rates
