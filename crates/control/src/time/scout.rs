@@ -29,8 +29,9 @@ const COPY_AFTER: Time = timing::span(timing::TAP_MISSING - 3_000);
 const LEAST_STAND: Duration = ms(1_000);
 /// A scout waits this long for a preview that has stopped.
 const PREVIEW_PAUSE: Duration = ms(2_000);
-/// A repair on busy workers must be this much faster than the traffic.
-const LEAST_REPAIR_SPEED: f64 = 1.25;
+/// Beside a scout, a repair must be this much faster than the traffic. That takes a load of under a
+/// third, in whichever tier is the busiest.
+const LEAST_REPAIR_SPEED: f64 = 2.0;
 /// It may fall short of that by half the ground whose loss makes ingress refuse frames.
 const MOST_SHORTFALL: Duration = ms(5_000);
 /// A longer pause in a repair is a fault, and not the scout's doing.
@@ -289,7 +290,9 @@ impl Lookout {
         if is_idle || !runs {
             self.repair = (saved.until, now, Duration::ZERO);
         } else if saved.until > time {
-            let took = if spare.has_time { Duration::ZERO } else { (now - at).min(LONGEST_STEP) };
+            // Otherwise it waits for the returned tap, and the scout costs it nothing.
+            let is_behind = !spare.has_time || control.horizon - saved.until > FAR;
+            let took = if is_behind { (now - at).min(LONGEST_STEP) } else { Duration::ZERO };
             let owed = shortfall + took.mul_f64(LEAST_REPAIR_SPEED);
             let gained = Duration::from_nanos(saved.until - time);
             self.repair = (saved.until, now, owed.saturating_sub(gained));
