@@ -60,6 +60,7 @@ impl Run {
             _ => None,
         };
         scenario.sources.iter_mut().for_each(|it| it.are_neighbours = (75..85).contains(&kind));
+        scenario.has_runners = seed % 7 != 6;
         let opening = has_wait.then_some(Nemesis::cut_tap_for_long as Action);
         let reshapes = seed >= RESHAPING_SEEDS;
         let run = Self { favoured, opening, reshapes, ..Self::new(Site::new(scenario, rng)) };

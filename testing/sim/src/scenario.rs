@@ -89,6 +89,8 @@ pub struct Scenario {
     pub latency: Duration,
     pub sync_time: Duration,
     /// What worker nodes read between shards.
+    /// Otherwise worker nodes take no bands, which then run at home.
+    pub has_runners: bool,
     pub worker_clock: fn() -> Duration,
     /// It is then the run's only fault.
     pub overload: Option<Overload>,
@@ -164,6 +166,7 @@ impl Scenario {
             trace,
             latency: Duration::from_micros(pick(rng, &[50, 300, 2_000])),
             sync_time: Duration::from_micros(pick(rng, &[100, 1_000, 8_000])),
+            has_runners: true,
             worker_clock: Duration::default,
             overload: None,
             flood: None,

@@ -284,7 +284,8 @@ impl Site {
                 };
                 let panel = self.runners.entry(id).or_default().clone();
                 let (runners, link) = SimulatedRunners::new(nonce, panel, self.world.now);
-                let node = WorkerNode::new(options).with_clocks(clocks).with_runners(link);
+                let node = WorkerNode::new(options).with_clocks(clocks);
+                let node = if self.scenario.has_runners { node.with_runners(link) } else { node };
                 let node = memory.into_iter().fold(node, WorkerNode::with_memory);
                 let overload = self.scenario.overload.clone().unwrap_or_default();
                 Box::new(WatchedWorker::new(

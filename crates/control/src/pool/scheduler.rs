@@ -348,7 +348,9 @@ impl Scheduler {
             let workers = crate::total(nodes.values().map(|it| it.workers.into()));
             (saved.tally.worker_bytes / workers).saturating_mul(node.workers.into())
         };
-        let hosts = beats.iter().filter(|(beat, _)| beat.bands.is_some()).map(|(beat, node)| {
+        // Each round of a band takes a few turns of its node.
+        let is_fit = |beat: &Heartbeat| beat.bands.is_some() && beat.lateness < FITS_APART;
+        let hosts = beats.iter().filter(|(beat, _)| is_fit(beat)).map(|(beat, node)| {
             let sharers = |it: MemoryLimit| if it.shared { beats.len() as u64 } else { 1 };
             let room =
                 beat.memory.map(|it| it.ledger(sharers(it)).worker_state_bytes() / sharers(it));

@@ -287,7 +287,9 @@ fn only_its_leader_builds_a_new_partition() {
 #[test]
 fn a_follower_that_is_cut_off_builds_the_state_only_with_memory_to_spare() {
     let builders = [1 << 30, 16 << 20].map(|bytes| {
-        let mut run = three_taps(20, |it| it.memory = Some(MemoryLimit { bytes, shared: false }));
+        let mut run = three_taps(20, |it| {
+            (it.memory, it.has_runners) = (Some(MemoryLimit { bytes, shared: false }), false);
+        });
         after(&mut run, 8.0);
         let keepers = run.site.all(|job| matches!(job, Job::Keeper(_)));
         keepers.iter().for_each(|&id| run.site.hardware(id).state().read_bytes.clear());
