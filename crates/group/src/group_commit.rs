@@ -8,11 +8,8 @@ use seine_model::ConnectionId;
 
 use crate::message::tuning::ms;
 use crate::message::wire::Port;
+use crate::timers::EXPECTED_FOR;
 use crate::timing;
-
-const LONGEST_WAIT: Duration = ms(timing::GROUP_COMMIT);
-/// A caller is waited for if it has sent a command this lately.
-const EXPECTED_FOR: Duration = ms(500);
 
 type Sender = (ConnectionId, Port);
 
@@ -27,7 +24,7 @@ impl GroupCommit {
     pub fn add(&mut self, now: Duration, sender: Sender) {
         let (_, missing) = self.wait.get_or_insert_with(|| {
             self.heard_at.retain(|_, at| now < *at + EXPECTED_FOR);
-            (now + LONGEST_WAIT, self.heard_at.keys().copied().collect())
+            (now + ms(timing::GROUP_COMMIT), self.heard_at.keys().copied().collect())
         });
         missing.remove(&sender);
         self.heard_at.insert(sender, now);

@@ -11,6 +11,7 @@ mod requests;
 mod senders;
 pub mod state_machine;
 mod term;
+mod timers;
 
 use std::collections::VecDeque;
 use std::io;
@@ -39,10 +40,10 @@ use crate::message::memory::MemoryLimit;
 use crate::message::tuning::ms;
 use crate::message::wire::{self, CallId, Kind, Port, Verb};
 use crate::state_machine::{Rejection, StateMachine};
+use crate::timers::REOPEN_AFTER;
 
 /// A store builds its state from so many transfer pieces of log in less time than an election takes.
 pub const QUICK_PIECES: u64 = 16;
-const REOPEN_AFTER: Duration = ms(1_000);
 
 /// Whether a leader should do a chore that is due at this uptime. It does so in the last turn that
 /// it is sure to have before then, so chores cost no wake-up.

@@ -11,12 +11,11 @@ use super::{ReplicaEnv, is_near};
 use crate::actor::{Now, Outbox, Peer};
 use crate::message::control::{Note, Query};
 use crate::message::map::{GroupId, KeeperId, Placement};
-use crate::message::tuning::ms;
 use crate::message::wire::{self, Kind, Port, Response};
 use crate::state_machine::{LeaderTag, PUT_OFF, Rejection, StateMachine};
 use crate::stored;
+use crate::timers::HEALTH_EVERY;
 
-const HEALTH_EVERY: Duration = ms(1_000);
 /// What an entry costs in the log beyond its bytes.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
 const WAITING_SNAPSHOT_BYTES: u64 = 16 << 20;

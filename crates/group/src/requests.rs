@@ -1,7 +1,5 @@
 //! What a replica does with its input: Raft's messages, and callers' requests.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use seine_model::Role;
 
@@ -10,12 +8,9 @@ use super::open::Open;
 use crate::actor::{Handicaps, Input, Now, Outbox, Peer};
 use crate::message::map::{Address, GroupId, KeeperId};
 use crate::message::survey::Inspection;
-use crate::message::tuning::ms;
 use crate::message::wire::{self, Kind, Message, Path, Response, Route, Verb, WireError};
 use crate::state_machine::{Caller, PUT_OFF, Rejection, StateMachine};
-
-/// An operator's word that keepers are lost lapses, so that it cannot excuse a later silence.
-const PRESUMED_FOR: Duration = ms(10_000);
+use crate::timers::PRESUMED_FOR;
 
 impl<M: StateMachine> Open<M> {
     pub fn handle(&mut self, env: &ReplicaEnv, now: Now, input: Input, out: &mut dyn Outbox) {

@@ -17,7 +17,7 @@ use crate::message::control::{Note, Query};
 use crate::message::map::{GroupId, KeeperId, Shape, View};
 use crate::message::wire::{self, CallId, Response, WireError};
 use crate::stored::{self, Stored};
-use crate::timing;
+use crate::timers::{NEWS_AGAIN_AFTER, NOTE_AGAIN_AFTER};
 use crate::{Background, is_near};
 
 /// In the place of a packed answer, it leaves the call [unanswered](Waiting::put_off).
@@ -315,11 +315,6 @@ pub struct Notifier {
 }
 
 impl Notifier {
-    const AGAIN_AFTER: Duration = Duration::from_millis(650);
-    /// A leader that hands over takes with it what it has heard and not committed. This is just
-    /// longer than a batch, so steady traffic causes no repeats.
-    const NEWS_AGAIN_AFTER: Duration = Duration::from_millis(timing::BATCH + 30);
-
     pub fn tell(&mut self, context: &mut Context, note: Note) -> Duration {
         self.tell_lazily(context, |last| *last == note, || note.clone())
     }
@@ -338,7 +333,7 @@ impl Notifier {
         let may_ride = self.is_repeated && is_near(self.again_at, context.now);
         if is_news || may_ride || self.again_at <= context.now.uptime {
             self.is_repeated = !is_news;
-            let again_after = if is_news { Self::NEWS_AGAIN_AFTER } else { Self::AGAIN_AFTER };
+            let again_after = if is_news { NEWS_AGAIN_AFTER } else { NOTE_AGAIN_AFTER };
             let note = make();
             let query = wire::pack(&Query::Note(note.clone()));
             context.calls.query(GroupId::Control, query, LeaderTag::Note);

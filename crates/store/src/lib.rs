@@ -40,6 +40,8 @@ mod partition;
 mod relay;
 mod upload;
 
+mod timers;
+
 #[cfg(test)]
 mod tests;
 

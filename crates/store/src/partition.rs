@@ -27,6 +27,7 @@ use crate::message::map::{GroupId, Map, Shape, View};
 use crate::message::store::{Command, Query, Report, Span, Tally};
 use crate::message::watch::{NodeId, POLL_FOR};
 use crate::message::wire::{WireError, pack};
+use crate::timers::OFFER_AGAIN_AFTER;
 
 pub struct Partition {
     /// Its generation, but for the times, and its place there.
@@ -269,9 +270,6 @@ impl Partition {
         leader.handover.tend(self.among.cells_of(self.nth, &map.shape), &mut leader.bands, context)
     }
 }
-
-/// After a switch, until the former partitions have reported all that came before it.
-const OFFER_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 impl StateMachine for Partition {
     type Leader = Leader;

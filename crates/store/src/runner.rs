@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use seine_model::{Order, SECOND, Time};
+use seine_model::{Order, Time};
 
 use super::cell::{Cell, Rules, Tier};
 use super::cells::{Cells, Saved};
@@ -20,10 +20,9 @@ use crate::message::map::{Map, Shape};
 use crate::message::scout::ScoutId;
 use crate::message::store::{ImageHead, Tally, Update, read_update, start_of};
 use crate::message::wire::{self, WireError};
+use crate::timers::RETRY_IMAGE_AFTER;
 
 const MOST_PIECES_ASKED: usize = 512;
-/// The packet time between tries to make an image that loads.
-const RETRY_IMAGE_AFTER: Time = 5 * SECOND;
 
 #[derive(Clone)]
 pub(super) struct Image {

@@ -21,9 +21,7 @@ use crate::message::map::{GroupId, View};
 use crate::message::store::Query;
 use crate::message::watch::{NodeId, POLL_FOR};
 use crate::message::wire::{Port, pack};
-
-/// How quickly a band's load forgets.
-const LOAD_OVER: Duration = Duration::from_secs(2);
+use crate::timers::LOAD_OVER;
 
 pub struct RunnersOptions {
     pub node: NodeId,

@@ -7,14 +7,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::keeper::timers::{BELIEVED_AFTER, KEEPERS_GATHER_WITHIN};
 use crate::message::map::{Address, KeeperId, KeeperInfo, Map};
+#[cfg(test)]
 use crate::message::tuning::ms;
-
-/// A keeper says where it is for as long as control is silent, and control then needs a few seconds.
-const BELIEVED_FOR: Duration = ms(10_000);
-
-/// By then a keeper of that name at the map's address would have spoken too.
-const BELIEVED_AFTER: Duration = ms(1_300);
 
 /// A keeper's word that it has moved, and how long that has stood unopposed.
 struct Move {
@@ -54,7 +50,7 @@ impl Addresses {
 
     pub fn correct(&mut self, mut map: Arc<Map>, me: &KeeperInfo, now: Duration) -> Arc<Map> {
         self.0.retain(|id, it| {
-            now - it.heard.end < BELIEVED_FOR && map.address(*id) == it.listed.as_ref()
+            now - it.heard.end < KEEPERS_GATHER_WITHIN && map.address(*id) == it.listed.as_ref()
         });
         let believed = self.0.values().filter(|it| it.is_believed());
         for keeper in believed.map(|it| &it.keeper).chain([me]) {

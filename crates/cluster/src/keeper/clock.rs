@@ -5,16 +5,9 @@ use std::time::Duration;
 use seine_model::{SECOND, Time};
 
 use crate::actor::Now;
-use crate::message::tuning::ms;
-use crate::timing;
-
-const JUMP: Time = SECOND / 10;
-const JUMP_BELIEVED_AFTER: Duration = ms(60_000);
-/// This near the agreed time, its own clock is the better one, since it needs no message.
-const AGREES_WITHIN: Time = SECOND / 8;
-/// An answer that took longer says little of when it was sent.
-const PROMPT_WITHIN: Duration = ms(timing::SECOND_POLL_ANSWERED);
-const LEAST_CORRECTION: Time = SECOND / 1_000;
+use crate::keeper::timers::{
+    AGREES_WITHIN, CONTROL_ANSWERS_WITHIN, JUMP, JUMP_BELIEVED_AFTER, LEAST_CORRECTION,
+};
 
 /// Its vote: its wall clock, less any jump that does not last.
 #[derive(Default)]
@@ -62,7 +55,8 @@ impl AgreedClock {
             (now.uptime - self.asked_at, self.reading.map(|it| it.wall_at(now.uptime)));
         let latest = sent.saturating_add(took.as_nanos() as Time + AGREES_WITHIN);
         let fits = |time: &Time| (sent.saturating_sub(AGREES_WITHIN)..=latest).contains(time);
-        let own = Some(now.wall).filter(|own| took < PROMPT_WITHIN || own.abs_diff(sent) < SECOND);
+        let own = Some(now.wall)
+            .filter(|own| took < CONTROL_ANSWERS_WITHIN || own.abs_diff(sent) < SECOND);
         let wall = own.filter(fits).or(known.filter(fits)).unwrap_or(sent);
         let is_news = known.is_none_or(|known| known.abs_diff(wall) >= LEAST_CORRECTION);
         is_news.then(|| *self.reading.insert(Now { wall, ..now }))
@@ -72,6 +66,7 @@ impl AgreedClock {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::message::tuning::ms;
 
     #[test]
     fn neither_a_wrong_clock_nor_an_answer_that_was_held_up_moves_the_agreed_time() {

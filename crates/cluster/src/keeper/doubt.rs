@@ -10,14 +10,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use crate::keeper::timers::{KEEPERS_GATHER_WITHIN, UNHEARD_AFTER};
 use crate::message::map::{GroupId, KeeperId, KeeperInfo, Map, Placement, View};
-use crate::message::tuning::ms;
 use crate::message::wire::Introduction;
-
-/// How long restored keepers have to start, before a lone one passes for an old disk.
-const BELIEVE_NEWCOMER_AFTER: Duration = ms(10_000);
-/// By then each keeper that is up has been asked a few times.
-const SHOWS_AFTER: Duration = ms(2_000);
 
 pub(super) struct Doubt {
     me: KeeperId,
@@ -58,7 +53,7 @@ impl Doubt {
     ) -> bool {
         let (mine, since) = (&*view.map, *self.since.get_or_insert(now));
         let has_waited =
-            !self.is_restored && now >= since.max(self.peer_heard_at) + BELIEVE_NEWCOMER_AFTER;
+            !self.is_restored && now >= since.max(self.peer_heard_at) + KEEPERS_GATHER_WITHIN;
         let is_believed = if view.clock.index > 0 || mine.is_holder(sender.keeper.id()) {
             true
         } else if mine.has_data_on(self.me) {
@@ -93,7 +88,7 @@ impl Doubt {
 
     /// Whether it has refused a map for so long that an operator has to choose.
     pub fn is_lasting(&self, now: Duration) -> bool {
-        self.since.is_some_and(|since| now >= since + BELIEVE_NEWCOMER_AFTER)
+        self.since.is_some_and(|since| now >= since + KEEPERS_GATHER_WITHIN)
     }
 
     pub fn allows_founding(&self) -> bool {
@@ -103,7 +98,7 @@ impl Doubt {
     /// The keepers whose word would end it.
     pub fn awaited(&self, now: Duration, view: &View) -> Vec<KeeperInfo> {
         let mine = &*view.map;
-        let shows = self.since.is_some_and(|since| now >= since + SHOWS_AFTER);
+        let shows = self.since.is_some_and(|since| now >= since + UNHEARD_AFTER);
         if mine.version == 0 {
             self.later.values().cloned().collect()
         } else if shows && view.clock.index == 0 && mine.has_data_on(self.me) {

@@ -5,12 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::actor::{Outbox, Peer};
+use crate::keeper::timers::{GREET_EVERY, UNHEARD_AFTER};
 use crate::message::map::{KeeperId, View};
-use crate::message::tuning::ms;
 use crate::message::wire::{self, Kind, Port};
-
-const GREET_EVERY: Duration = ms(500);
-const UNHEARD_AFTER: Duration = ms(2_000);
 
 #[derive(Default)]
 pub(super) struct Fellows {

@@ -16,15 +16,10 @@ use bytes::Bytes;
 
 use super::doubt::Doubt;
 use crate::actor::{Now, Outbox, Peer};
+use crate::keeper::timers::{CALL_FOUNDERS_EVERY, CONTROL_ANSWERS_WITHIN};
 use crate::message::history::{Stranger, Strangers};
 use crate::message::map::{Address, Charter, GroupId, KeeperId, KeeperInfo, Map, View};
-use crate::message::tuning::ms;
 use crate::message::wire::{self, Introduction, Kind, Port};
-use crate::timing;
-
-/// Longer than control holds a watch.
-const ASK_AFTER: Duration = ms(timing::SECOND_POLL_ANSWERED);
-const CALL_FOUNDERS_EVERY: Duration = ms(300);
 
 pub(crate) struct Gossip {
     me: KeeperInfo,
@@ -77,9 +72,9 @@ impl Gossip {
     }
 
     pub fn drive(&mut self, now: Now, map: &Map, out: &mut dyn Outbox) -> Duration {
-        let mut ask_at = *self.ask_at.get_or_insert(now.uptime + ASK_AFTER);
+        let mut ask_at = *self.ask_at.get_or_insert(now.uptime + CONTROL_ANSWERS_WITHIN);
         if ask_at <= now.uptime {
-            ask_at = *self.ask_at.insert(now.uptime + ASK_AFTER);
+            ask_at = *self.ask_at.insert(now.uptime + CONTROL_ANSWERS_WITHIN);
             self.is_asking = true;
             let known = map.keepers.values().map(|keeper| &keeper.address).chain(&self.seeds);
             let rumours = std::mem::take(&mut self.rumours);

@@ -7,6 +7,7 @@ mod fellows;
 mod gossip;
 mod legacy;
 mod relay;
+mod timers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -35,6 +36,7 @@ use crate::group::bystander::Bystander;
 use crate::group::state_machine::Caller;
 use crate::group::{Background, DiskOpener, Group, ReplicaEnv};
 use crate::journal::Journal;
+use crate::keeper::timers::EACH_HINT_FOR;
 use crate::message::history::Moment;
 use crate::message::map::{Address, Charter, GroupId, KeeperInfo, Map, View};
 use crate::message::memory::MemoryLimit;
@@ -45,8 +47,6 @@ use crate::message::wire::{self, Introduction, Kind, Message, Path, Port, Respon
 use crate::store::{Central, Partition};
 use crate::stored;
 
-/// Longer than a caller waits between two probes.
-const EACH_HINT_FOR: Duration = Duration::from_millis(250);
 const LEAST_FREE_BYTES: u64 = 4 << 20;
 
 /// The operator's word that all data folders were put back from a copy.

@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::placement::Placer;
+use super::placement::{PLAN_EVERY, Placer};
 use crate::Control;
 use crate::message::layout::{Step, Tier};
 use crate::message::map::{Placement, Shape};
 
 /// Keepers and taps are often added one by one, and each reshape copies all state.
 const STEADY_FOR: Duration = Duration::from_secs(30);
-const READ_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Following {
@@ -24,7 +23,7 @@ impl Following {
         if now < self.read_at && !control.map.is_reshaping() {
             return;
         }
-        self.read_at = now + READ_EVERY;
+        self.read_at = now + PLAN_EVERY;
         for tier in Tier::ALL {
             let known = self.better.remove(&tier);
             if let Some(count) = better_count(tier, control, placer, now) {

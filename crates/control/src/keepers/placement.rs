@@ -16,7 +16,7 @@ use crate::room::disks::Disks;
 use crate::room::pressure::PressureGauge;
 use crate::{Control, total};
 
-const PLAN_EVERY: Duration = ms(250);
+pub(super) const PLAN_EVERY: Duration = ms(250);
 /// A keeper or a group's leader that is unheard for this long is shown as down.
 pub(crate) const DOWN_AFTER: Duration = ms(2_500);
 /// Longer than the last word of a keeper that has stopped is on its way.

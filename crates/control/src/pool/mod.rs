@@ -7,6 +7,7 @@ pub(crate) mod scaler;
 pub(crate) mod scheduler;
 pub(crate) mod sizing;
 pub(crate) mod stragglers;
+mod timers;
 
 use std::collections::{BTreeMap, BTreeSet};
 

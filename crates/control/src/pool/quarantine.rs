@@ -10,14 +10,8 @@ use super::scheduler::HeardNode;
 use crate::message::map::ShardId;
 use crate::message::tuning::ms;
 use crate::message::watch::NodeId;
+use crate::pool::timers::{QUARANTINED_FOR, STUCK_AFTER, STUCK_LOADING_AFTER};
 use crate::timing;
-
-const STUCK_AFTER: Duration = ms(4_000);
-/// Loading many checkpoints shows no progress until it is done.
-const STUCK_LOADING_AFTER: Duration = ms(10_000);
-const QUARANTINED_FOR: Duration = ms(30_000);
-/// For one turn. It leaves time for a replay within the promised delay.
-const SPINS_AFTER: Duration = ms(timing::WORKER_SPINS);
 
 #[derive(Default)]
 pub(crate) struct Quarantine {
@@ -94,7 +88,7 @@ impl Spinning {
             let goes_out = if pool.nodes.contains_key(id) {
                 let can_take_over =
                     |it: &HeardNode| it.beat.slow_shard.is_none() && !it.beat.draining;
-                now - turned_at.unwrap_or(*slow_since) >= SPINS_AFTER
+                now - turned_at.unwrap_or(*slow_since) >= ms(timing::WORKER_SPINS)
                     && self.replaced.get(&shard).is_none_or(|at| beat.time > Some(*at))
                     && heard.values().any(can_take_over)
             } else {

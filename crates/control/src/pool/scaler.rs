@@ -11,11 +11,9 @@ use crate::group::state_machine::Context;
 use crate::message::control::Command;
 use crate::message::map::{Pressure, SourceId};
 use crate::message::tuning::ms;
+use crate::pool::timers::{BACKLOG_FROM, SIZE_EVERY};
 use crate::time::sources::SourceTracker;
 use crate::{Control, total};
-
-const PLAN_EVERY: Duration = ms(500);
-const BACKLOG_FROM: Duration = ms(400);
 
 #[derive(Default)]
 pub(crate) struct Scaler {
@@ -40,7 +38,7 @@ impl Scaler {
             return Duration::MAX;
         };
         if self.plan_at <= now {
-            self.plan_at = now + PLAN_EVERY;
+            self.plan_at = now + SIZE_EVERY;
             let is_waiting = !control.wait.holes.0.is_empty();
             let for_repair = room_for_repair(control, sources);
             let demand = Demand {
@@ -79,7 +77,7 @@ impl Scaler {
             let frames =
                 total(latest.totals.refused.values().copied().chain([latest.totals.accepted]));
             let (before, since) = self.offered.insert(source, (frames, latest.promised))?;
-            let span = latest.promised.saturating_sub(since).max(PLAN_EVERY.as_nanos() as u64 / 2);
+            let span = latest.promised.saturating_sub(since).max(SIZE_EVERY.as_nanos() as u64 / 2);
             Some(frames.saturating_sub(before) as f64 * SECOND as f64 / span as f64)
         });
         rates.sum()

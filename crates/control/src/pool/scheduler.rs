@@ -19,24 +19,19 @@ use crate::message::memory::MemoryLimit;
 use crate::message::store::Tally;
 use crate::message::tuning::ms;
 use crate::message::watch::{Assignment, Heartbeat, NodeId};
+use crate::pool::timers::{
+    FITS_APART, JOINS_SETTLE_FOR, NEXT_JOINS_WITHIN, PLAN_EVERY, REPLAYS_FOR,
+};
 use crate::room::pressure::SATURATED;
 use crate::timing;
 
-const PLAN_EVERY: Duration = ms(100);
-/// Nodes that start together are waited for, so that shards move once.
-const JOINS_SETTLE_FOR: Duration = ms(150);
-/// After a power loss, machines come back a few seconds apart.
-const NEXT_JOINS_WITHIN: Duration = ms(5_000);
 /// The share of its room for state that a node is given while others have more, and from which it
 /// gives shards up to them. Floods are refused only later.
 const FILLED_UP_TO: f64 = 0.6;
 const RELIEVED_FROM: f64 = 0.75;
 /// On nodes that are less busy, the shards' few packets say nothing of the load that may come.
 const MEASURED_FROM: f32 = 0.25;
-/// How long moved shards are given to catch up.
-const REPLAYS_FOR: Duration = ms(timing::REPLAY);
-/// A node whose turns come this late, and that has less than this of a core, runs only in fits.
-const FITS_APART: Duration = ms(500);
+/// One that runs in fits has less than this of a core.
 const CORES_IN_FITS: f32 = 0.1;
 /// The flows that may be on their way from or to one node, which bounds the pause of a move.
 const MOVING_FLOWS: u64 = 200_000;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use crate::message::map::PoolSize;
 use crate::message::tuning::{Tuning, ms};
+use crate::pool::timers::LASTING;
 
 /// The share of a core that a worker should use, and of its memory for state.
 const PLANNED_CPU: f64 = 0.5;
@@ -15,8 +16,6 @@ const HEADROOM: f64 = 1.15;
 /// The pool shrinks once this share of it would have done for a while.
 const SHRINK_BELOW: f64 = 0.8;
 const BACKLOG_GROWTH: f64 = 1.5;
-/// Checkpoints and replays come in bursts, so processor time and backlog must last this long.
-const LASTING: Duration = ms(1_500);
 
 /// The load on the pool at one moment.
 #[derive(Clone, Copy, Debug, Default)]

@@ -4,18 +4,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::message::tuning::ms;
 use crate::message::watch::NodeId;
+use crate::pool::timers::{FORGIVEN_AFTER, LASTING};
 use crate::room::pressure::SATURATED;
 
 /// A saturated node is strained if it is this many times as busy as the others.
 const UNEVEN: f32 = 1.5;
-const LASTING: Duration = ms(1_500);
 /// The most that one finding lowers a node's weight, and the least weight that it can have.
 const STEEPEST_CUT: f64 = 0.25;
 const LEAST_SPEED: f64 = 1.0 / 64.0;
-/// After this, the next change to the pool gives a slow node its full share again.
-const FORGIVEN_AFTER: Duration = ms(300_000);
 
 /// A node that has shards.
 pub(crate) struct Effort {
@@ -66,6 +63,7 @@ impl Stragglers {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::message::tuning::ms;
 
     /// Spreads `work` by weight over nodes of these true speeds, for a minute. Returns how busy
     /// each ends up, and how often they were balanced.
