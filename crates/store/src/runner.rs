@@ -370,8 +370,10 @@ impl<T: Tier> Runner<T> {
             false => bytes,
         };
         head.skipped = head.skipped.max(self.reading.skipped);
+        // A reshape or a drain waits for one image after another.
+        let kind = if bytes.len() < self.stretch_bytes { JobKind::Step } else { JobKind::Long };
         let rules = self.rules.clone();
-        Making::Trying(Loan::start(background, JobKind::Long, move || {
+        Making::Trying(Loan::start(background, kind, move || {
             let loaded = Cell::<T>::load(&rules, head.time, head.updates, &bytes).map(drop);
             (Image { head, checksum: crc32fast::hash(&bytes), bytes }, loaded)
         }))
