@@ -120,6 +120,8 @@ impl DerefMut for Schema {
 fn width_of(spec: &Spec) -> usize {
     let words = (INLINE_HEAD_BYTES + usual_bytes(&spec.item_type)).div_ceil(WORD_BYTES);
     match spec.kind {
+        // Several names seldom fit, and would only leave the words unused.
+        _ if spec.item.iter().filter(|&&repr| repr == Repr::Text).count() > 1 => 1,
         Kind::Set if words <= WIDEST_SET => words,
         Kind::Value => words.min(WIDEST_VALUE),
         _ => 1,
