@@ -62,6 +62,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [No omitted byte is guessed at](omitted-bytes.md)
 - [A tunnel's fragments, with no guess](tunnels-fragments-with-no-guess.md)
 - [Standbys cut in time, and subtract one edge](cutting-in-time.md)
+- [Proofs at the seam](proofs-at-the-seam.md)
 - [A pipe is a file, and files wait for the present](a-pipe-is-a-file.md)
 - [Never guess a boot](never-guess-a-boot.md)
 - [Packet time never leaps](never-leap.md)

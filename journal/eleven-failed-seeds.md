@@ -24,7 +24,7 @@ With only the first fix switched on in fa3be70e, those eight seeds pass and the 
 Each of thirteen excuses of the checkers was switched off in these sweeps, to see which are still used. Most were added for one seed in many thousands, so a sweep of this size cannot show that they are needless, and none was taken out.
 
 ## The sweep of 9e6bf6eb
-It was ended early, for want of cores. Of the 6,000 seeds from 5,200,000,000, two failed. A third did in the unfinished 500 after them. None is fixed.
+It was ended early, for want of cores. Of the 6,000 seeds from 5,200,000,000, two failed. A third did in the unfinished 500 after them. [They were traced later](proofs-at-the-seam.md#the-seeds).
 
 | Seed | Checker | What is known |
 |---|---|---|

@@ -20,4 +20,4 @@ So an hour is in doubt only after 1,000 frames, and otherwise it takes 30 days.
 
 Refusing the frames as `future` would have needed no flag, but a refused frame is never offered again.
 
-**Left:** eight or more close wild stamps at a file's end, two on a pipe, or two within 30 days of a small file, still move time.
+**Left:** eight or more close wild stamps at a file's end, two on a pipe, or two within 30 days of a small file, still moved time. [The bound now grows with the file](proofs-at-the-seam.md#the-rows).

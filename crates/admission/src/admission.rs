@@ -512,6 +512,11 @@ pub fn may_send(view: &View, outgoing: &Outgoing) -> bool {
         && !(outgoing.is_closed() || lacks_disk(view, outgoing) || lacks_memory(view, outgoing))
 }
 
+/// The same if no frame is left to send. Time alone takes no memory, and lets state expire.
+pub fn may_send_silence(view: &View, outgoing: &Outgoing) -> bool {
+    outgoing.keeps_up() && !(outgoing.is_closed() || lacks_disk(view, outgoing))
+}
+
 /// Whether a full spool's oldest chunk is to be refused in place of new frames. Time then goes on, and
 /// the state that fills the disks expires.
 pub fn must_make_way(view: &View, outgoing: &Outgoing) -> bool {

@@ -1,6 +1,6 @@
 use std::fmt;
 use std::hint::select_unpredictable;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use seine_model::{SECOND, Stamp, Time};
 use serde::{Deserialize, Serialize};
@@ -13,10 +13,9 @@ pub const MAX_STEP_BACK: Time = SECOND;
 const MAX_JUMP: Time = 60 * SECOND;
 /// A longer silence is more likely a wild stamp than a quiet link, and would end all detection.
 const MAX_LEAP: Time = 30 * 86_400 * SECOND;
-/// So many frames bear any jump out.
-const CONFIRMING_FRAMES: usize = 8;
-/// After so many frames a link is known to be busy, and so long a silence is in doubt too.
-const BUSY_FRAMES: usize = 1_000;
+/// A jump is borne out by a quarter as many frames as came before it, within these bounds.
+const CONFIRMING_FRAMES: RangeInclusive<usize> = 8..=4_096;
+/// The more frames a link has shown, the shorter is a silence that is in doubt, down to this.
 const BUSY_LINKS_SILENCE: Time = 3_600 * SECOND;
 
 /// No stage can stop within an instant, so each holds all that so many frames cause.
@@ -68,11 +67,12 @@ pub fn is_leap(from: Time, to: Time) -> bool {
 /// Whether so few frames are left to bear a jump out that wild stamps may have made it. A leap
 /// beyond the present needs no such doubt, since a cluster refuses it.
 pub fn is_unconfirmed(jump: Range<Time>, [before, left]: [usize; 2], present: Time) -> bool {
+    let usual = (MAX_LEAP / before.max(1) as Time).max(BUSY_LINKS_SILENCE);
     let is_doubted = match is_leap(jump.start, jump.end) {
         true => !is_jump(present, jump.end),
-        false => before >= BUSY_FRAMES && jump.end.saturating_sub(jump.start) > BUSY_LINKS_SILENCE,
+        false => jump.end.saturating_sub(jump.start) > usual,
     };
-    is_doubted && left < CONFIRMING_FRAMES
+    is_doubted && left < (before / 4).clamp(*CONFIRMING_FRAMES.start(), *CONFIRMING_FRAMES.end())
 }
 
 /// The `next_time` of an input's last frame. The one before bears it out, even if that was late.

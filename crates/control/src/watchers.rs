@@ -197,7 +197,11 @@ impl Watchers {
                 Interest::Work(_) => None,
             });
             let mut clock = Clock {
-                time: sent.map(|sent| TimeReading { sent, held: now - poll.since }),
+                time: sent.zip(time).map(|(sent, it)| TimeReading {
+                    sent,
+                    held: now - poll.since,
+                    blur: it.blur,
+                }),
                 wall: time
                     .map(|it| (it.wall, it.is_agreed))
                     .filter(|_| matches!(poll.interest, Interest::Map(Some(_)))),

@@ -86,6 +86,7 @@ impl LiveTap {
         let spool = Box::new(SpoolThread::new(Box::new(folder()), Box::new(folder())));
         let standby = self.options.standby;
         let options = TapOptions {
+            batch_bytes: None,
             source: self.source().into(),
             seeds: access.seeds.clone(),
             nonce: random(),

@@ -79,6 +79,29 @@ pub struct Sighting {
     pub recurs: bool,
 }
 
+/// A mirror keeps a pace once it has gone for a second with no longer pause than that allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Pace {
+    Brisk,
+    Steady,
+}
+
+impl Pace {
+    pub const ALL: [Self; 2] = [Self::Brisk, Self::Steady];
+
+    pub const fn longest_pause(self) -> Time {
+        match self {
+            Self::Brisk => NEAR / 2,
+            Self::Steady => 3 * NEAR,
+        }
+    }
+
+    /// A pause so long shows in any other capture of the same frames too.
+    pub const fn least_silence(self) -> Time {
+        self.longest_pause() + NEAR
+    }
+}
+
 /// The last frames before a mark, in no order.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Edge {
@@ -160,9 +183,9 @@ pub struct TapMark {
     /// How much later other ports were last found to get a frame.
     #[serde(default)]
     pub lags: Vec<(u64, i64)>,
-    /// Its last chunk was the first in which a busy mirror had no frame.
+    /// Its last chunk has the start or the end of a silence, in a mirror that had kept this pace.
     #[serde(default)]
-    pub fell_silent: bool,
+    pub silence: Option<Pace>,
 }
 
 impl TapMark {
@@ -295,17 +318,17 @@ pub struct Glimpse {
     pub newest: Time,
     /// From this time on it has had more frames than a port's own chatter explains.
     pub burst_from: Option<Time>,
-    /// It has dropped no frame since.
+    /// It has had every frame since.
     pub lossless_since: Time,
-    /// If its mirror is busy, since when that has not paused.
-    pub busy_since: Option<Time>,
+    /// Since when its mirror has kept each [`Pace`].
+    pub busy_since: [Option<Time>; 2],
 }
 
 impl Stance {
     /// Whether the others should hear of it at once.
     pub fn is_news_after(&self, earlier: &Self) -> bool {
         let gist = |it: &Self| {
-            let is_busy = it.glimpse.busy_since.is_some();
+            let is_busy = it.glimpse.busy_since.map(|since| since.is_some());
             (it.is_leaving, it.whole_since.is_some(), it.makes_way_for, is_busy)
         };
         gist(self) != gist(earlier)
@@ -367,4 +390,6 @@ pub struct Lead {
 pub struct TimeReading {
     pub sent: Time,
     pub held: Duration,
+    /// The keepers' clocks may be so much later, if the leader cannot go by its own.
+    pub blur: Time,
 }

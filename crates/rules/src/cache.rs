@@ -1,6 +1,7 @@
 //! The programs that this process compiled last. A keeper's replicas and an ingress's sources all
 //! need the same one, and it takes milliseconds to compile.
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
@@ -14,7 +15,13 @@ const KEPT: usize = 4;
 const KEPT_TEXT_BYTES: usize = 1 << 20;
 
 /// Oldest first.
-static PROGRAMS: Mutex<VecDeque<(RuleSet, Slot)>> = Mutex::new(VecDeque::new());
+type Programs = Mutex<VecDeque<(RuleSet, Slot)>>;
+
+static PROGRAMS: Programs = Mutex::new(VecDeque::new());
+
+thread_local! {
+    static OWN_PROGRAMS: OnceCell<Programs> = const { OnceCell::new() };
+}
 
 /// `None` for rules that do not compile.
 type Slot = Arc<OnceLock<Option<Arc<Program>>>>;
@@ -24,22 +31,31 @@ impl Program {
     /// for the first.
     pub fn shared(rules: &RuleSet) -> Result<Arc<Self>, Diagnostics> {
         let rules = &essentials(rules);
-        let mut programs = PROGRAMS.lock().unwrap_or_else(PoisonError::into_inner);
-        let known = programs.iter().find(|(known, _)| known == rules).map(|(_, it)| it.clone());
-        let slot = known.unwrap_or_else(|| {
-            let slot = Slot::default();
-            programs.retain(|(rules, _)| rules.text_bytes() <= KEPT_TEXT_BYTES);
-            if programs.len() == KEPT {
-                programs.pop_front();
-            }
-            programs.push_back((rules.clone(), slot.clone()));
-            slot
-        });
-        // Callers with other rules must not wait.
-        drop(programs);
+        let slot = OWN_PROGRAMS.with(|own| slot_of(own.get().unwrap_or(&PROGRAMS), rules));
         let compile = || Self::compile(rules).map(Arc::new);
         slot.get_or_init(|| compile().ok()).clone().map_or_else(compile, Ok)
     }
+
+    /// From now on this thread shares programs with no other. It is for one that runs a whole
+    /// cluster, beside others whose rules would push its own out.
+    pub fn keep_apart_on_this_thread() {
+        OWN_PROGRAMS.with(|own| _ = own.get_or_init(Programs::default));
+    }
+}
+
+/// The lock is free again before anything is compiled, so callers with other rules do not wait.
+fn slot_of(programs: &Programs, rules: &RuleSet) -> Slot {
+    let mut programs = programs.lock().unwrap_or_else(PoisonError::into_inner);
+    let known = programs.iter().find(|(known, _)| known == rules).map(|(_, it)| it.clone());
+    known.unwrap_or_else(|| {
+        let slot = Slot::default();
+        programs.retain(|(rules, _)| rules.text_bytes() <= KEPT_TEXT_BYTES);
+        if programs.len() == KEPT {
+            programs.pop_front();
+        }
+        programs.push_back((rules.clone(), slot.clone()));
+        slot
+    })
 }
 
 /// Of a list without its entries, a program knows only which kinds it has. So a new version of one

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::message::ledger::{Batch, RefusedRun};
 use crate::message::map::Shape;
 use crate::message::streams::Gap;
-use crate::message::tap::{Boot, InterfaceCount, TapBatch, TapMark};
+use crate::message::tap::{Boot, InterfaceCount, Pace, TapBatch, TapMark};
 
 /// Reaches to the TCP checksum of IPv6 in a tunnel over IPv6. No capture may cut a frame shorter.
 const HASHED_BYTES: usize = 152;
@@ -123,8 +123,8 @@ pub enum Fate {
 #[derive(Clone, Copy, Debug)]
 pub struct Flaw {
     pub until: Time,
-    /// If not, it has dropped frames.
-    pub is_silence: bool,
+    /// The pace that a silence has broken. With none, it has dropped frames.
+    pub silence: Option<Pace>,
 }
 
 impl Chunk {
@@ -158,9 +158,10 @@ impl Chunk {
     }
 
     pub fn flaw(&self) -> Option<Flaw> {
-        let TapMark { until, unlisted_from, fell_silent, .. } = self.tap.mark;
+        let TapMark { until, unlisted_from, silence, .. } = self.tap.mark;
         let has_drops = unlisted_from.is_some() || self.tap.lost(Blindness::KernelDrops) > 0;
-        (has_drops || fell_silent).then_some(Flaw { until, is_silence: !has_drops })
+        (has_drops || silence.is_some())
+            .then_some(Flaw { until, silence: silence.filter(|_| !has_drops) })
     }
 
     /// How many frames of the interface's count it accounts for.

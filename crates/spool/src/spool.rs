@@ -28,7 +28,7 @@ use self::reserve::Reserve;
 use self::scribe::Scribe;
 pub use self::size::SpoolSize;
 use super::chunk::{Chunk, Outline};
-use super::dating::{Calibration, Dating};
+use super::dating::{Calibration, Dating, LONGEST_LEAD};
 use super::segment::{
     self, Appender, CHUNKS, Extent, HUNG_AFTER, Segment, SpoolDisk, is_disk_fault,
 };
@@ -391,6 +391,12 @@ impl Spool {
 
     pub fn note_boot(&mut self, boot: Boot, witness: Witness) {
         self.boots.note(&mut *self.disk, boot, witness);
+    }
+
+    /// How much later a chunk of this boot is dated than the cluster would date it now.
+    pub fn lead_of(&self, chunk: &Outline) -> Time {
+        let present = self.dating.as_ref().map(|dating| dating.clock.boot);
+        Boot::step_from(chunk.boot, present).clamp(0, LONGEST_LEAD as i64) as Time
     }
 
     /// The frames that it has given up because their boot cannot be dated.

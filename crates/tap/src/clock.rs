@@ -225,8 +225,9 @@ impl TapClock {
         let most = offset_of(reading.sent, asked_at.saturating_add(reading.held)).max(least);
         self.readings.truncate(READINGS_KEPT - 1);
         self.readings.push_front(least..=most);
+        let latest = most.saturating_add_unsigned(reading.blur);
         let is_right = (!self.is_estimated || self.error() == 0)
-            && self.offset.clamp(least, most).abs_diff(self.offset) <= TOLERANCE as u64;
+            && self.offset.clamp(least, latest).abs_diff(self.offset) <= TOLERANCE as u64;
         #[cfg(feature = "planted-bugs")]
         let is_right = is_right || crate::planted::Bug::TrustOwnClock.is_planted();
         let step = if is_right { 0 } else { self.likeliest_offset().saturating_sub(self.offset) };

@@ -94,6 +94,8 @@ pub struct TapOptions {
     /// Once told to stop, wait for the cluster to take all, however long it is away.
     pub patient: bool,
     pub spool_size: SpoolSize,
+    /// The size of its batches until it has heard the cluster's, if that is not the default.
+    pub batch_bytes: Option<u64>,
     pub machine: Machine,
     /// Tells this machine from any other that its spool folder is copied to.
     pub machine_id: u32,
@@ -150,8 +152,10 @@ impl TapIngress {
         // Time does not wait for a tap that control has yet to hear of.
         calls.is_in_a_hurry = true;
         saved.iter().for_each(|map| calls.set_map(map.clone().into()));
-        let (map, clock) =
-            (saved.unwrap_or_else(Map::guessed), TapClock::new(now, options.machine));
+        let mut guess = Map::guessed();
+        let tuning = &mut guess.shape.tuning;
+        tuning.batch_bytes = options.batch_bytes.unwrap_or(tuning.batch_bytes);
+        let (map, clock) = (saved.unwrap_or(guess), TapClock::new(now, options.machine));
         let threads = std::mem::take(&mut options.threads);
         let recorder = Recorder::new(id, frames, &map, &clock, now.uptime, threads);
         let recorder = recorder.map_err(|error| error.to_string())?;

@@ -10,17 +10,17 @@ use seine_model::Time;
 
 use super::TapIngress;
 use super::chunk::Flaw;
-use super::sightings::Finding;
+use super::sightings::{Finding, Witness};
 use super::takeover::LONGEST_REACH;
 use crate::actor::Now;
 use crate::message::streams::Stream;
-use crate::message::tap::{FAR, Glimpse, NEAR, Sighting, Stance};
+use crate::message::tap::{FAR, Glimpse, NEAR, OVERLAP, Sighting, Stance, TapMark};
 
 /// A mirror differs once it lacks so many of another's last eight probes.
 const MISSES: u32 = 4;
 /// A lag is the median of so many, since either mirror can hold a frame up.
 const LAGS_KEPT: usize = 5;
-const MOST_AWAITED: usize = 16;
+const MOST_AWAITED: usize = 64;
 /// Beyond so many ports, it forgets those that no open stream is on.
 const PORTS_KEPT: usize = 8;
 /// Alerts wait for the mirror that writes, so one that is later by this much makes way.
@@ -33,7 +33,7 @@ pub(super) struct Mirrors(BTreeMap<u64, Mirror>);
 /// Another port's, as this capture finds it.
 #[derive(Default)]
 struct Mirror {
-    awaited: VecDeque<Sighting>,
+    awaited: VecDeque<Witness>,
     last_probe: Option<Sighting>,
     /// A bit for each of its last probes, set if this capture lacks it or got it at another lag.
     misses: u8,
@@ -50,14 +50,21 @@ impl Mirror {
         lags.get(lags.len() / 2).copied()
     }
 
-    fn hear(&mut self, theirs: &Glimpse, own: &Glimpse, find: impl Fn(Sighting) -> Finding) {
-        if theirs.probe != self.last_probe && self.awaited.len() < MOST_AWAITED {
-            self.last_probe = theirs.probe;
-            self.awaited.extend(theirs.probe);
+    fn hear(&mut self, theirs: &Glimpse, own: &Glimpse, find: impl Fn(&Witness) -> Finding) {
+        let told =
+            theirs.probe.map(|it| Witness::told(it, theirs.lossless_since..theirs.read_until));
+        let has_room = self.awaited.len() < MOST_AWAITED;
+        match self.awaited.back_mut().zip(told.as_ref()) {
+            Some((last, told)) if last.saw == told.saw => last.clone_from(told),
+            _ if theirs.probe != self.last_probe && has_room => {
+                self.last_probe = theirs.probe;
+                self.awaited.extend(told);
+            }
+            _ => {}
         }
         let known = self.lag();
         self.awaited.retain(|probe| {
-            match find(*probe) {
+            match find(probe) {
                 Finding::Awaited => return true,
                 Finding::Unknown => {}
                 Finding::Missing => self.misses = self.misses << 1 | 1,
@@ -78,7 +85,15 @@ impl Mirror {
 }
 
 impl Mirrors {
-    /// See [`TapMark::lags`](crate::message::tap::TapMark::lags).
+    /// Until it has measured them itself, it goes by the lags that a capture of its port has left.
+    pub fn inherit(&mut self, mark: &TapMark) {
+        for &(port, lag) in &mark.lags {
+            let lags = &mut self.0.entry(port).or_default().lags;
+            lags.extend(lags.is_empty().then_some(lag.saturating_neg()));
+        }
+    }
+
+    /// See [`TapMark::lags`].
     pub fn lags(&self) -> Vec<(u64, i64)> {
         self.0.iter().filter_map(|(port, mirror)| Some((*port, -mirror.lag()?))).collect()
     }
@@ -90,15 +105,15 @@ struct Filler {
     whole_since: Time,
     lossless_since: Time,
     /// `None` for one that cannot have frames while this mirror is silent.
-    busy_since: Option<Time>,
+    busy_since: [Option<Time>; 2],
     read_until: Time,
 }
 
 impl Filler {
     /// As far as it has said.
     fn may_fill(&self, from: Time, flaw: Flaw) -> bool {
-        self.whole_since.max(self.lossless_since) <= from
-            && (!flaw.is_silence || self.busy_since.is_some_and(|since| since <= from))
+        let kept = |pace| self.busy_since[pace as usize].is_some_and(|since| since <= from);
+        self.whole_since.max(self.lossless_since) <= from && flaw.silence.is_none_or(kept)
     }
 }
 
@@ -136,6 +151,10 @@ impl TapIngress {
         }
     }
 
+    fn glimpse(&self) -> Option<Glimpse> {
+        self.recorder.as_ref().map(|it| it.trail().glimpse(it.losses()))
+    }
+
     fn mirror_of(&self, stream: &Stream) -> Option<&Mirror> {
         self.mirrors.0.get(&stream.seat.port?)
     }
@@ -169,7 +188,9 @@ impl TapIngress {
         Some(Filler {
             whole_since: whole_since.max(stream.lacks_until),
             lossless_since: since(glimpse.lossless_since),
-            busy_since: glimpse.busy_since.filter(|_| !shares_port && lag.is_some()).map(since),
+            busy_since: glimpse
+                .busy_since
+                .map(|it| it.filter(|_| !shares_port && lag.is_some()).map(since)),
             read_until: glimpse.read_until.saturating_add_signed(lag.unwrap_or(0)),
         })
     }
@@ -183,6 +204,20 @@ impl TapIngress {
         Fillers(has_heard_all.then(|| all.collect()))
     }
 
+    /// Whether that stream has every frame that is yet to be sent, and can find its place there.
+    pub(super) fn can_go_on(&self, stream: &Stream, stance: &Stance) -> bool {
+        let Some((filler, writer)) = self.filler(stream, stance).zip(self.writer.as_ref()) else {
+            return false;
+        };
+        // Unless the mark tells its lag, it needs an overlap in which a frame can.
+        let port = stream.seat.port;
+        let is_told =
+            port == self.stream.seat().port || port.is_some_and(|it| writer.has_told_lag(it));
+        let overlapped =
+            stance.whole_since.is_some_and(|it| it.saturating_add(OVERLAP) <= writer.until());
+        filler.whole_since <= writer.until() && (is_told || overlapped)
+    }
+
     /// Whether that stream has frames that this one, which appends, has dropped or never got.
     pub(super) fn fills_in(&self, stream: &Stream, stance: &Stance) -> bool {
         let Some((filler, writer)) = self.filler(stream, stance).zip(self.writer.as_ref()) else {
@@ -190,8 +225,13 @@ impl TapIngress {
         };
         let (sent, burst) = (writer.until(), self.mirror_of(stream).and_then(|it| it.lone_burst));
         let fills = |flaw: Flaw| filler.may_fill(sent, flaw) && flaw.until <= filler.read_until;
+        // With no lag, it would give up the frames that may be copies of this one's last.
+        let has_seam = self.lag_after(stream).is_some()
+            || self.glimpse().is_some_and(|own| own.newest + OVERLAP <= sent);
         writer.holds_back().is_some_and(fills)
-            || filler.whole_since <= sent && burst.is_some_and(|from| from + NEAR <= sent)
+            || has_seam
+                && filler.whole_since <= sent
+                && burst.is_some_and(|from| from + NEAR <= sent)
     }
 
     /// Whether that stream should write if both are sound. It is much the earlier, or else no standby.
@@ -202,7 +242,11 @@ impl TapIngress {
         let lag = self.lag_after(stream);
         let newest = stance.glimpse.newest.saturating_add_signed(lag.unwrap_or(FAR as i64));
         // Its last word may be a little older than this one's last batch.
-        let keeps_up = writer.newest() <= newest + NEAR || stance.glimpse.busy_since.is_some();
+        let (ours, theirs) =
+            (self.glimpse().unwrap_or_default().busy_since, stance.glimpse.busy_since);
+        let keeps_pace =
+            ours.iter().zip(theirs).all(|(ours, theirs)| ours.is_none() || theirs.is_some());
+        let keeps_up = keeps_pace && (writer.newest() <= newest + NEAR || theirs != [None; 2]);
         let is_sound = keeps_up && filler.lossless_since <= writer.until();
         // One that is later by half as much would soon be found late.
         let is_first = self.options.standby && !stance.is_standby && lag.unwrap_or(0) > -LATE / 2;

@@ -152,7 +152,10 @@ impl TapIngress {
             // Memory that was full at control's last word may not be by now.
             && (is_in_touch || !view.clock.pressure.is_memory_full())
             && let gives_way = (is_full && admission::must_make_way(view, &writer.outgoing))
-            && (gives_way || admission::may_send(view, &writer.outgoing))
+            && (gives_way
+                || admission::may_send(view, &writer.outgoing)
+                || admission::may_send_silence(view, &writer.outgoing)
+                    && held.spool.after(writer.until()).all(|chunk| chunk.accepted == 0))
             && !holds_back(&mut self.shipping.admission, &self.shipping.culler, writer)
             && let Some(chunk) =
                 writer.next(&mut held, others).map_err(|error| error.to_string())?

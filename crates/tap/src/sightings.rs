@@ -2,11 +2,12 @@
 //! frames can tell by those how late its mirror is.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
 use foldhash::HashMap;
 use seine_model::{SECOND, Time};
 
-use crate::message::tap::{FAR, NEAR, OVERLAP, Sighting};
+use crate::message::tap::{FAR, OVERLAP, Sighting};
 
 /// It follows only the hashes under a limit, which it moves to keep about this many. So a busy
 /// tap pays a comparison for each frame, and a rare frame among repeated ones is still found.
@@ -29,6 +30,31 @@ impl Seen {
     fn sighting(&self, hash: u32) -> Option<Sighting> {
         let Self { first: time, recurs, is_watched, .. } = *self;
         (is_watched || !recurs).then_some(Sighting { hash, time, recurs })
+    }
+}
+
+/// A capture's first sighting of a frame, and the time in which it has had every frame.
+#[derive(Clone)]
+pub(super) struct Witness {
+    pub saw: Sighting,
+    pub watched: Range<Time>,
+}
+
+impl Witness {
+    /// A capture tells of a frame that recurs only if it saw it begin.
+    pub fn told(saw: Sighting, Range { start, end }: Range<Time>) -> Self {
+        Self { saw, watched: if saw.recurs { 0 } else { start }..end }
+    }
+
+    /// Whether the other's frame cannot be an earlier twin of this one's. This one would have seen
+    /// that too, or else the other would have seen this one's come after it.
+    ///
+    /// Two sightings are of one frame on the wire, and so tell a lag, only if this holds both ways.
+    pub fn is_no_later_twin_of(&self, other: &Self) -> bool {
+        self.watched.start.saturating_add(FAR) <= other.saw.time
+            || !other.saw.recurs
+                && other.watched.start <= other.saw.time
+                && self.saw.time.saturating_add(FAR) <= other.watched.end
     }
 }
 
@@ -116,23 +142,24 @@ impl Sightings {
     }
 
     /// The capture has had every frame of the span.
-    pub fn find(&self, theirs: Sighting, whole: std::ops::Range<Time>) -> Finding {
-        let [from, until] = [theirs.time.saturating_sub(FAR), theirs.time.saturating_add(FAR)];
-        match self.by_hash.get(&theirs.hash).filter(|it| it.first <= until && from <= it.last) {
-            // A young capture has yet to see whether the two saw different rounds of a loop.
-            Some(seen) if !seen.is_watched && whole.end <= until => Finding::Awaited,
-            Some(seen) => {
-                // The true copy of their frame may have come before this capture, and this be its twin.
-                let has_watched = whole.start.saturating_add(NEAR) <= theirs.time
-                    || seen.first.abs_diff(theirs.time) <= NEAR;
-                let is_same = has_watched
-                    && seen.recurs == theirs.recurs
-                    && seen.sighting(0).is_some()
-                    && from <= seen.first;
-                Finding::Seen(seen.first.checked_signed_diff(theirs.time).filter(|_| is_same))
+    pub fn find(&self, theirs: &Witness, whole: Range<Time>) -> Finding {
+        let Sighting { hash, time: at, .. } = theirs.saw;
+        let [from, until] = [at.saturating_sub(FAR), at.saturating_add(FAR)];
+        match self.by_hash.get(&hash).filter(|it| it.first <= until && from <= it.last) {
+            Some(&Seen { first: time, recurs, is_watched, .. }) => {
+                let start = if is_watched { 0 } else { whole.start.max(self.raised_at) };
+                let ours =
+                    Witness { saw: Sighting { hash, time, recurs }, watched: start..whole.end };
+                if ours.is_no_later_twin_of(theirs) && theirs.is_no_later_twin_of(&ours) {
+                    Finding::Seen(time.checked_signed_diff(at).filter(|_| from <= time))
+                } else if whole.end <= until.max(time + OVERLAP) && !recurs && !theirs.saw.recurs {
+                    Finding::Awaited
+                } else {
+                    Finding::Seen(None)
+                }
             }
             None if whole.end <= until => Finding::Awaited,
-            None if theirs.hash <= self.low_limit
+            None if hash <= self.low_limit
                 && whole.start.max(whole.end.saturating_sub(KEPT_FOR)) <= from =>
             {
                 Finding::Missing
@@ -142,22 +169,44 @@ impl Sightings {
     }
 }
 
-#[test]
-fn two_young_captures_take_no_lag_from_different_rounds_of_a_loop() {
-    let (mut sightings, start) = (Sightings::new(), 100 * SECOND);
-    let theirs = Sighting { hash: 7, time: start + SECOND, recurs: false };
-    sightings.note(&[7], &[start + SECOND / 2], start);
-    assert_eq!(sightings.find(theirs, start..start + SECOND), Finding::Awaited);
-    sightings.note(&[7], &[start + 2 * SECOND], start);
-    assert_eq!(sightings.find(theirs, start..start + 4 * SECOND), Finding::Seen(None));
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-#[test]
-fn a_young_capture_takes_no_twin_for_a_late_copy() {
-    let (mut sightings, at) = (Sightings::new(), 100 * SECOND);
-    let theirs = Sighting { hash: 7, time: at - 3 * SECOND / 10, recurs: false };
-    sightings.note(&[7], &[at], 0);
-    let find = |began| sightings.find(theirs, began..at + 3 * SECOND);
-    assert_eq!(find(at - SECOND / 10), Finding::Seen(None));
-    assert_eq!(find(0), Finding::Seen(Some(300_000_000)));
+    const AT: Time = 100 * SECOND;
+
+    /// Their frame comes at [`AT`], and they have watched for so many seconds before and after.
+    fn theirs([before, after]: [Time; 2]) -> Witness {
+        let saw = Sighting { hash: 7, time: AT, recurs: false };
+        Witness::told(saw, AT - before * SECOND..AT + after * SECOND)
+    }
+
+    #[test]
+    fn a_young_peer_gives_no_lag_from_another_round_of_a_loop() {
+        for start in [AT - SECOND, 0] {
+            let mut sightings = Sightings::new();
+            sightings.note(&[7], &[AT - SECOND / 2], start);
+            assert_eq!(sightings.find(&theirs([1, 0]), start..AT), Finding::Awaited);
+            sightings.note(&[7], &[AT + SECOND], start);
+            assert_eq!(
+                sightings.find(&theirs([1, 3]), start..AT + 3 * SECOND),
+                Finding::Seen(None)
+            );
+        }
+    }
+
+    #[test]
+    fn a_young_capture_takes_no_twin_for_a_late_copy() {
+        let find = |began, theirs| {
+            let mut sightings = Sightings::new();
+            sightings.note(&[7], &[AT + 3 * SECOND / 10], began);
+            sightings.find(&theirs, began..AT + 5 * SECOND)
+        };
+        for began in [AT + SECOND / 5, AT - SECOND] {
+            assert_eq!(find(began, theirs([9, 0])), Finding::Seen(None));
+        }
+        assert_eq!(find(0, theirs([9, 0])), Finding::Seen(Some(300_000_000)));
+        // A twin would have come to them too.
+        assert_eq!(find(AT - SECOND, theirs([9, 3])), Finding::Seen(Some(300_000_000)));
+    }
 }

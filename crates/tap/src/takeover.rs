@@ -26,8 +26,7 @@ use self::lag::Lag;
 use self::sums::Balance;
 pub(super) use self::window::Window;
 use super::chunk::Chunk;
-use super::trail::SILENCE;
-use crate::message::tap::{FAR, NEAR, TapMark};
+use crate::message::tap::{FAR, NEAR, Pace, TapMark};
 
 /// No mirror leaves out so many frames in a row unnoticed.
 const SURELY_SEEN: usize = 16;
@@ -92,7 +91,7 @@ impl Window {
             };
             return Ok((seam, Some(skew)));
         }
-        Ok(match self.lag(mark)? {
+        let (seam, lag) = match self.lag(mark)? {
             Lag::Awaited => (WAIT, None),
             Lag::Unknown => (self.without_lag(mark)?, None),
             Lag::Known(lag) => match self.cut(mark, lag)? {
@@ -107,7 +106,18 @@ impl Window {
                 Some(seam) => (seam, None),
                 None => (self.without_lag(mark)?, None),
             },
-        })
+        };
+        Ok(self.dated_apart(&seam, mark)?.map_or((seam, lag), |gap| (gap, None)))
+    }
+
+    /// If the cluster's time has stepped, two captures can be dated further apart than any mirrors
+    /// are. The mark's whole edge then lies after a gap, as would the next round of a loop.
+    fn dated_apart(&self, seam: &Seam, mark: &TapMark) -> Result<Option<Seam>, SliceError> {
+        let Seam::Gap(settled, _) = seam else { return Ok(None) };
+        let Some(lag) = self.lag_beyond(mark, settled.end)? else { return Ok(None) };
+        let Subtracted { settled, struck, missing, .. } = self.subtract(mark, lag)?;
+        let end = mark.until.saturating_add_signed(lag).min(self.span.end);
+        Ok((struck >= SURELY_SEEN && missing == 0).then_some(Seam::Gap(settled, end)))
     }
 
     /// `None` if the edge does not fit.
@@ -123,7 +133,8 @@ impl Window {
         } else if is_one_interface && self.span.start > seam {
             return self.gap_until(seam).map(Some);
         }
-        let Subtracted { mut settled, from, struck, missing, alike } = self.subtract(mark, lag)?;
+        let Subtracted { mut settled, from, struck, missing, alike, is_unsteady } =
+            self.subtract(mark, lag)?;
         let began = if struck > 0 { self.span.start } else { self.began()? + margin };
         // What the mark's capture dropped after its last frame is counted, so it is not sent too.
         let dropped = mark.last_drop.filter(|time| *time > mark.tail_time);
@@ -150,8 +161,9 @@ impl Window {
             Balance::Even => true,
             Balance::Has(place) => (settled.insert(place), true).1,
             Balance::Lacks(place) => (settled.remove(place), true).1,
-            // Another mirror may have left frames out, at no cost.
-            Balance::Uneven if !is_one_interface => true,
+            Balance::Unknown => is_one_interface || !is_unsteady || mark.unlisted_from.is_some(),
+            // The frames in doubt are why.
+            Balance::Uneven if !is_one_interface && doubtful > 0 => true,
             Balance::Uneven if awaits(seam.saturating_add(FAR)) => return Ok(Some(WAIT)),
             Balance::Uneven => false,
         };
@@ -176,7 +188,7 @@ impl Window {
     /// The time of its first new frame, if the mark's mirror had fallen silent before that.
     pub fn overdue_from(&self, settled: &Settled, mark: &TapMark, lag: i64) -> Option<Time> {
         let first = self.time_at(settled.end).ok()??;
-        let was_silent = mark.tail_time.saturating_add(SILENCE) <= mark.until;
+        let was_silent = mark.tail_time.saturating_add(Pace::Steady.least_silence()) <= mark.until;
         (was_silent && first + NEAR < mark.until.saturating_add_signed(lag)).then_some(first)
     }
 
@@ -184,7 +196,8 @@ impl Window {
         // A frame is surely new from `later` on, and surely settled before `earlier`.
         let later = mark.tail_time.max(mark.since).saturating_add(FAR);
         let earlier = mark.until.saturating_sub(FAR);
-        let is_in_doubt = |chunk: &&Chunk| chunk.reaches_into(earlier..later);
+        // An earlier mirror may have lost frames just before the mark, which came to the other after it.
+        let is_in_doubt = |chunk: &&Chunk| chunk.reaches_into(earlier..later.max(mark.until));
         let is_silent = self.frames_before(later)? <= self.frames_before(earlier)?
             && !self.chunks.iter().filter(is_in_doubt).any(Chunk::has_lost_frames);
         // A mirror that has stopped is silent too, but lacks the mark's last frame.

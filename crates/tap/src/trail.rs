@@ -1,13 +1,13 @@
 //! What a capture keeps of its last frames, for its marks and for the other streams.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use seine_model::{SECOND, Time};
 
 use super::losses::Losses;
-use super::sightings::{Finding, Sightings};
-use crate::message::tap::{Edge, FAR, Glimpse, NEAR, Sighting, TapMark};
+use super::sightings::{Finding, Sightings, Witness};
+use crate::message::tap::{Edge, FAR, Glimpse, NEAR, Pace, Sighting, TapMark};
 
 /// An edge has the frames of the last [`NEAR`], but no fewer or more than these.
 const LEAST_IN_EDGE: usize = 32;
@@ -19,11 +19,6 @@ const LONE_EDGE: RangeInclusive<usize> = 16..=512;
 const SUMS_APART: Time = SECOND / 5;
 /// So many frames are more than a port's own chatter.
 const BURST: usize = 16;
-/// A mirror is busy once it has not paused for a while. A silence is longer than a pause, so that
-/// another capture of the same frames surely sees the pause.
-const BUSY_AFTER: Time = SECOND;
-const PAUSE: Time = SECOND * 3 / 20;
-pub(super) const SILENCE: Time = PAUSE + NEAR;
 
 pub(super) struct Trail {
     pub is_paired: bool,
@@ -37,8 +32,8 @@ pub(super) struct Trail {
     sums: VecDeque<(Time, u32)>,
     sightings: Sightings,
     probe: Option<Sighting>,
-    /// The first frame after the last pause, unless a silence has followed.
-    steady_from: Option<Time>,
+    /// The first frame after the last pause that broke each pace.
+    steady_from: [Option<Time>; 2],
 }
 
 impl Trail {
@@ -53,7 +48,7 @@ impl Trail {
             sums: VecDeque::new(),
             sightings: Sightings::new(),
             probe: None,
-            steady_from: None,
+            steady_from: [None; 2],
         }
     }
 
@@ -65,8 +60,8 @@ impl Trail {
         lossless_since: Time,
         mark: &mut TapMark,
     ) {
+        mark.silence = self.follow_pace(times, mark.until);
         self.until = mark.until;
-        mark.fell_silent = self.follow_pace(times);
         if let Some(&newest) = times.last() {
             self.move_edge(hashes, times, newest);
             mark.edge = Edge::new(self.edge_from..newest, self.edge.iter().copied());
@@ -78,17 +73,32 @@ impl Trail {
         mark.sums = self.sum_up(hashes);
     }
 
-    /// Says whether a busy mirror has just fallen silent.
-    fn follow_pace(&mut self, times: &[Time]) -> bool {
-        let mut last = self.edge.back().map_or(0, |(_, time)| *time);
+    /// The slowest pace that was broken by a silence which shows or ends in this chunk.
+    fn follow_pace(&mut self, times: &[Time], until: Time) -> Option<Pace> {
+        let (mut last, mut broken) = (self.edge.back().map_or(0, |(_, time)| *time), None);
         for &time in times {
-            if time > last + PAUSE {
-                self.steady_from = Some(time);
+            if time > last + Pace::Brisk.longest_pause() {
+                broken = broken.max(self.broken_by(last..time));
+                for pace in Pace::ALL.into_iter().filter(|it| time > last + it.longest_pause()) {
+                    self.steady_from[pace as usize] = Some(time);
+                }
             }
             last = time;
         }
-        let is_silent = times.is_empty() && last + SILENCE <= self.until;
-        self.steady_from.take_if(|_| is_silent).is_some_and(|from| from + BUSY_AFTER <= last)
+        let shown = self.broken_by(last..self.until);
+        broken.max(self.broken_by(last..until).filter(|pace| Some(*pace) > shown))
+    }
+
+    fn broken_by(&self, pause: Range<Time>) -> Option<Pace> {
+        Pace::ALL.into_iter().rfind(|&pace| {
+            pause.start + pace.least_silence() <= pause.end
+                && self.kept_since(pace, pause.start).is_some()
+        })
+    }
+
+    /// `last` is the newest frame.
+    fn kept_since(&self, pace: Pace, last: Time) -> Option<Time> {
+        self.steady_from[pace as usize].filter(|from| from + SECOND <= last)
     }
 
     fn move_edge(&mut self, hashes: &[u32], times: &[Time], newest: Time) {
@@ -125,7 +135,8 @@ impl Trail {
         let sums = self.sums.iter_mut().map(|(time, _)| time);
         let own = [&mut self.since, &mut self.until, &mut self.edge_from];
         let probe = self.probe.iter_mut().map(|probe| &mut probe.time);
-        for time in edge.chain(sums).chain(own).chain(probe).chain(&mut self.steady_from) {
+        let paces = self.steady_from.iter_mut().flatten();
+        for time in edge.chain(sums).chain(own).chain(probe).chain(paces) {
             *time = time.saturating_add_signed(shift);
         }
         self.sightings.shift(shift);
@@ -133,18 +144,20 @@ impl Trail {
 
     pub fn glimpse(&self, losses: &Losses) -> Glimpse {
         let newest = self.edge.back().map_or(self.since, |(_, time)| *time);
-        let is_busy = |from: &Time| from + BUSY_AFTER <= newest && self.until < newest + PAUSE;
+        let busy_since = |pace: Pace| {
+            self.kept_since(pace, newest).filter(|_| self.until < newest + pace.longest_pause())
+        };
         Glimpse {
             read_until: self.until,
             probe: self.probe,
             newest,
             burst_from: self.edge.iter().nth_back(BURST - 1).map(|(_, time)| *time),
-            lossless_since: losses.lossless_since(),
-            busy_since: self.steady_from.filter(is_busy),
+            lossless_since: self.since.max(losses.lossless_since()),
+            busy_since: Pace::ALL.map(busy_since),
         }
     }
 
-    pub fn find(&self, theirs: Sighting, losses: &Losses) -> Finding {
+    pub fn find(&self, theirs: &Witness, losses: &Losses) -> Finding {
         self.sightings.find(theirs, self.since.max(losses.lossless_since())..self.until)
     }
 }

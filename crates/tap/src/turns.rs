@@ -15,7 +15,7 @@ use crate::admission;
 use crate::message::journal::Query;
 use crate::message::ledger::{Ledger, Line, Verdict};
 use crate::message::streams::{Stream, Turn};
-use crate::message::tap::{CaptureId, NEAR, OVERLAP, Stance, TAPS_RETURN_WITHIN};
+use crate::message::tap::{CaptureId, NEAR, Stance, TAPS_RETURN_WITHIN};
 use crate::message::tuning::ms;
 use crate::message::watch::Arrears;
 use crate::message::wire::pack;
@@ -31,7 +31,7 @@ pub(super) struct Turns {
     /// Since when calls to the journal have been open with none answered.
     journal_silent_since: Option<Duration>,
     asked_at: Duration,
-    /// The stream for which it sends nothing more, and until when.
+    /// The stream for which it sends nothing more, and since when.
     makes_way: Option<(CaptureId, Duration)>,
     offers_from: Duration,
     /// The last that control told of, and when. Its leader may die with the ingress that had them.
@@ -218,11 +218,7 @@ impl TapIngress {
     fn consider_making_way(&mut self, now: Now) {
         let sent = self.writer.as_ref().map_or(0, Writer::until);
         let is_ready = |stream: &Stream, stance: &Stance| {
-            // Another copy of the mirror may be earlier or later, and no frame tells which until then.
-            let overlap = if stream.seat.port == self.stream.seat().port { 0 } else { OVERLAP };
-            stream.lacks_until <= sent
-                && stance.whole_since.is_some_and(|since| since.saturating_add(overlap) <= sent)
-                || self.shares_dead_link(stream, stance, sent)
+            self.can_go_on(stream, stance) || self.shares_dead_link(stream, stance, sent)
         };
         let is_better = |stream: &Stream, stance: &Stance| {
             self.departure.is_meant()
@@ -238,13 +234,12 @@ impl TapIngress {
         });
         let (best, turns) = (best.map(|(id, ..)| id), &mut self.turns);
         match turns.makes_way {
-            Some((_, until)) if best.is_none() || now.uptime >= until => {
-                let later = now.uptime + Duration::from_nanos(OVERLAP);
-                (turns.makes_way, turns.offers_from) = (None, later);
+            // The longer an offer has held alerts up in vain, the later comes the next.
+            Some((_, since)) if best.is_none() || now.uptime >= since + MAKES_WAY_FOR => {
+                (turns.makes_way, turns.offers_from) =
+                    (None, now.uptime + 2 * (now.uptime - since));
             }
-            None if turns.may_offer(now) => {
-                turns.makes_way = best.map(|id| (id, now.uptime + MAKES_WAY_FOR));
-            }
+            None if turns.may_offer(now) => turns.makes_way = best.map(|id| (id, now.uptime)),
             _ => {}
         }
     }
@@ -273,6 +268,8 @@ impl TapIngress {
             let turn = Turn { stream: self.id, number: self.turns.taken, first_batch };
             let recent =
                 self.turns.arrears.filter(|(_, at)| now.uptime - *at < ms(timing::TAP_MISSING));
+            let own = ledger.tap.iter().filter(|mark| mark.port == self.stream.seat().port);
+            own.for_each(|mark| self.mirrors.inherit(mark));
             self.shipping.begin_turn(now, recent.map(|it| it.0));
             self.writer = self.sessions.own().map(|session| Writer::new(session, turn, ledger));
             self.count_unsent();

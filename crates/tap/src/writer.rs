@@ -137,6 +137,11 @@ impl Writer {
         self.mark.tail_time
     }
 
+    /// Whether its mark says how late the mirror on this port is.
+    pub fn has_told_lag(&self, port: u64) -> bool {
+        self.mark.lags.iter().any(|(its, _)| *its == port)
+    }
+
     /// The spool has gained chunks of another capture.
     pub fn look_again(&mut self) {
         (self.gap, self.sought) = (None, None);
@@ -211,10 +216,11 @@ impl Writer {
     /// The chunks of a run in which the seam can lie. `None` if one could not be read.
     fn load(&self, spool: &mut Spool, run: &(CaptureId, Range<Time>)) -> Option<Vec<Chunk>> {
         let is_it = |it: &&Run| (it.capture, it.span()) == *run;
-        let outlines = spool.runs().iter().find(is_it)?.outlines();
-        let mut spans = outlines.map(|it| (it.number, it.span_for(&self.mark))).peekable();
+        let found = spool.runs().iter().find(is_it)?;
+        let lead = spool.lead_of(found.outlines().next()?);
+        let mut spans = found.outlines().map(|it| (it.number, it.span_for(&self.mark))).peekable();
         let from = self.mark.until.min(self.until).saturating_sub(OVERLAP);
-        let until = self.until.max(spans.peek()?.1.start) + OVERLAP;
+        let until = self.until.max(spans.peek()?.1.start) + OVERLAP + lead;
         let near = spans.skip_while(|it| it.1.end <= from).take_while(|it| it.1.start < until);
         let numbers = Vec::from_iter(near.map(|(number, _)| number));
         // All are tried, so that the spool gives up a harmed stretch in few looks.
@@ -283,7 +289,13 @@ impl Writer {
             }
             Seam::Whole(settled) | Seam::Doubtful(settled, _) => {
                 let seam = lag.map_or(self.until, |lag| mark.until.saturating_add_signed(lag));
-                let gap = mark.unlisted_from.map(|_| uncounted(from..from, Blindness::KernelDrops));
+                // On one interface, its count settles them.
+                let is_made_up = match lag.filter(|_| window.skew(mark).is_none()) {
+                    Some(lag) => window.makes_up_drops(&settled, mark, lag)?,
+                    None => false,
+                };
+                let drops = mark.unlisted_from.filter(|_| !is_made_up);
+                let gap = drops.map(|_| uncounted(from..from, Blindness::KernelDrops));
                 (settled, seam, gap, None)
             }
             Seam::Gap(settled, end) => (

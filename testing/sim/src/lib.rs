@@ -62,7 +62,7 @@ pub use self::check::{Promise, Violation};
 pub use self::run::RESHAPING_SEEDS;
 use self::run::Run;
 pub use self::scenario::FaultLevel;
-use self::scenario::Scenario;
+use self::scenario::{Feed, Scenario};
 use self::site::Site;
 pub use self::world::whose_turn;
 
@@ -83,7 +83,18 @@ pub struct Outcome {
 }
 
 pub fn simulate(seed: u64) -> Outcome {
-    let mut run = Run::of_seed(seed);
+    judge(seed, Run::of_seed(seed))
+}
+
+/// With `only_taps`, it skips a seed that has no live tap, or an overload.
+pub fn simulate_if(seed: u64, only_taps: bool) -> Option<Outcome> {
+    let run = Run::of_seed(seed);
+    let Scenario { sources, overload, .. } = &*run.site.scenario;
+    let has_taps = overload.is_none() && sources.iter().any(|it| it.feed == Feed::Live);
+    (has_taps || !only_taps).then(|| judge(seed, run))
+}
+
+fn judge(seed: u64, mut run: Run) -> Outcome {
     let verdict = catch_unwind(AssertUnwindSafe(|| {
         let (played, difference) = seine_cluster::comparing_replicas(|| run.play());
         Promise::Alike.holds(difference.is_none(), || format!("they differ at {difference:?}"))?;

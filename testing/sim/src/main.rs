@@ -6,7 +6,7 @@ use std::{fmt, iter};
 
 use clap::Parser;
 use rayon::prelude::*;
-use seine_sim::{FaultLevel, Outcome, simulate, whose_turn};
+use seine_sim::{FaultLevel, Outcome, simulate, simulate_if, whose_turn};
 use tracing::Level;
 use tracing_subscriber::fmt::format::Writer;
 
@@ -23,18 +23,21 @@ struct Args {
     /// Log every frame of the one seed too
     #[arg(long, conflicts_with = "count")]
     frames: bool,
+    /// Skip the seeds that have no live tap, or an overload
+    #[arg(long, requires = "count")]
+    taps: bool,
     /// How many run at once [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, frames, threads } = Args::parse();
+    let Args { seed, count, frames, taps, threads } = Args::parse();
     let kept = match count {
         None => tell(seed, if frames { Level::TRACE } else { Level::DEBUG }),
         Some(count) => {
             let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build();
-            pool.expect("threads can be started").install(|| sweep(seed, count))
+            pool.expect("threads can be started").install(|| sweep(seed, count, taps))
         }
     };
     if kept { ExitCode::SUCCESS } else { ExitCode::FAILURE }
@@ -55,6 +58,7 @@ fn tell(seed: u64, level: Level) -> bool {
 
 #[derive(Clone, Default)]
 struct Totals {
+    ran: u64,
     failed: u64,
     packets: u64,
     refused: u64,
@@ -73,6 +77,7 @@ impl Totals {
             false => Default::default(),
         };
         Self {
+            ran: 1,
             failed: outcome.violation.is_some().into(),
             packets: packets.map_or(0, |packets| packets.accepted),
             refused: packets.map_or(0, |packets| packets.refused),
@@ -84,6 +89,7 @@ impl Totals {
     }
 
     fn add(mut self, other: Self) -> Self {
+        self.ran += other.ran;
         self.failed += other.failed;
         self.packets += other.packets;
         self.refused += other.refused;
@@ -95,16 +101,18 @@ impl Totals {
     }
 }
 
-fn sweep(first: u64, count: u64) -> bool {
+fn sweep(first: u64, count: u64, only_taps: bool) -> bool {
     let began = Instant::now();
-    let outcomes = (first..first.saturating_add(count)).into_par_iter().map(simulate);
+    // One by one, so that no thread is left with a long stretch at the end.
+    let seeds = (first..first.saturating_add(count)).par_bridge();
+    let outcomes = seeds.filter_map(|seed| simulate_if(seed, only_taps));
     let outcomes = outcomes.inspect(|outcome| {
         outcome.violation.iter().for_each(|_| println!("{outcome}\n"));
     });
     let totals = outcomes.map(Totals::of).reduce(Totals::default, Totals::add);
-    let Totals { failed, packets, refused, alerts, turns, virtual_time, slowest } = totals;
+    let Totals { ran, failed, packets, refused, alerts, turns, virtual_time, slowest } = totals;
     let [(calm, calm_seed), (faulty, faulty_seed)] = slowest;
-    println!("{count} seeds from {first} in {:.1?}: {failed} failed", began.elapsed());
+    println!("{ran} seeds from {first} in {:.1?}: {failed} failed", began.elapsed());
     println!("{virtual_time:.0?} of virtual time, {turns} turns");
     println!("{packets} packets accepted, {refused} refused, {alerts} alerts");
     println!("slowest alert: {calm:.3?} when calm (seed {calm_seed})");

@@ -66,6 +66,7 @@ impl Run {
         let run = Self { favoured, opening, reshapes, ..Self::new(Site::new(scenario, rng)) };
         for source in &mut run.site.record.lock().sources {
             source.tap.lacks_time_service = seed.is_multiple_of(3);
+            source.tap.first_batch_bytes = Some(run.site.scenario.charter.shape.tuning.batch_bytes);
         }
         if (85..90).contains(&kind) { run.with_late_copies_and_a_wrong_clock() } else { run }
     }

@@ -66,6 +66,7 @@ fn redrawn(mut rng: fastrand::Rng) -> fastrand::Rng {
 
 impl Site {
     pub fn new(scenario: Scenario, rng: fastrand::Rng) -> Self {
+        seine_rules::Program::keep_apart_on_this_thread();
         let claim = |source: &scenario::Source| Claim {
             name: source.name.clone(),
             live: false,

@@ -158,8 +158,10 @@ fn sorting_does_not_believe_a_leap_that_its_capture_comes_back_from() {
 /// give that were merged in the wrong order.
 #[test]
 fn close_wild_stamps_that_end_an_input_or_begin_a_sorted_one_do_not_move_time() {
-    for (at, frames) in [(YEAR, 3), (3_700, 1_000)] {
-        let (sound, wild) = (vec![3; frames], [at, at + 1]);
+    let cases = [(YEAR, 3, 2), (3_700, 1_000, 2), (86_400, 40, 2), (YEAR, 1_000, 240)];
+    for (at, frames, wild_frames) in cases {
+        let (sound, mut wild) = (vec![3; frames], vec![at + 1; wild_frames]);
+        wild[0] = at;
         let inputs = || {
             [
                 file(&[&sound[..], &wild].concat()),
@@ -172,7 +174,8 @@ fn close_wild_stamps_that_end_an_input_or_begin_a_sorted_one_do_not_move_time() 
         }
         for mut wild in inputs().map(wary) {
             let stop = seine_capture::offer(&mut *wild, 9_999, |_| None::<()>).unwrap_err();
-            assert!(stop.is_cut() && stop.to_string().contains("last 2 frames"), "{stop}");
+            let named = format!("last {wild_frames} frames");
+            assert!(stop.is_cut() && stop.to_string().contains(&named), "{stop}");
             assert_eq!(wild.next().unwrap(), Next::End);
         }
     }
@@ -187,7 +190,7 @@ fn wary(mut frames: Box<dyn Frames>) -> Box<dyn Frames> {
 fn a_jump_stops_nothing_if_it_suits_a_quiet_link_or_is_confirmed_or_known_or_begins_a_capture() {
     let joined = [&[1, 2][..], &[YEAR, YEAR + 1]].map(|it| pcap(&at_seconds(it))).concat();
     let confirmed = pcap(&at_seconds(&[&[1, 2][..], &[YEAR; 8]].concat()));
-    let [short, known] = [29 * 86_400, YEAR].map(|it| pcap(&at_seconds(&[1, 2, it, it + 1])));
+    let [short, known] = [14 * 86_400, YEAR].map(|it| pcap(&at_seconds(&[1, 2, it, it + 1])));
     for (bytes, frames, latest) in
         [(joined, 4, 0), (confirmed, 10, 0), (short, 4, 0), (known, 4, YEAR)]
     {

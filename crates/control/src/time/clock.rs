@@ -13,7 +13,7 @@ use crate::actor::Now;
 use crate::group::state_machine::Context;
 use crate::message::control::Command;
 use crate::message::map::KeeperId;
-use crate::message::tap::FAR;
+use crate::message::tap::{FAR, NEAR};
 use crate::message::tuning::ms;
 use crate::timing;
 
@@ -39,6 +39,8 @@ pub(crate) struct ClusterTime {
     pub wall: Time,
     /// Whether most of the clocks that have been heard are near that.
     pub is_agreed: bool,
+    /// See [`TimeReading::blur`](crate::message::tap::TimeReading::blur).
+    pub blur: Time,
 }
 
 /// What a keeper's or tap's clock said, at some moment between two uptimes of this leader's.
@@ -73,6 +75,7 @@ pub(crate) struct ClusterClock {
     pub packet_time: PacketTime,
     /// How far that was last ahead of the clocks, while taps followed it.
     pub lead: i64,
+    blur: Time,
 }
 
 impl ClusterClock {
@@ -112,7 +115,14 @@ impl ClusterClock {
             context.propose(&Command::Clocks(verdict));
         }
         let taps = time.max(reached(control));
-        Some(ClusterTime { keepers: time, taps, is_in_doubt, wall: clock, is_agreed })
+        Some(ClusterTime {
+            keepers: time,
+            taps,
+            is_in_doubt,
+            wall: clock,
+            is_agreed,
+            blur: self.blur,
+        })
     }
 
     fn most_are_near(&self, time: Time, now: Duration) -> bool {
@@ -153,6 +163,7 @@ impl ClusterClock {
             (keeper, least.saturating_sub(latest).wrapping_sub(time.saturating_sub(most)) as i64)
         };
         self.trust.offsets.extend(all.iter().map(offset));
+        self.blur = (latest - time).min(NEAR / 2);
         self.trust.has_decided = trusted.is_some();
         Some(time)
     }

@@ -195,12 +195,16 @@ fn witnessed(control: &Control, taps: &Taps, start: Start, clock: Time, now: Dur
         .iter()
         .filter(|(_, it)| it.observed() <= start.reached.saturating_add(FAR));
     let counts = standing.filter_map(|(id, progress)| {
-        let ingresses = taps.of(&control.map.sources[id].name);
-        let counted =
-            ingresses.counted_since(start.reached, progress, clock.saturating_add(LEAST_LEAD))?;
+        let info = &control.map.sources[id];
+        let counted = taps.of(&info.name).counted_since(
+            start.reached,
+            progress,
+            clock.saturating_add(LEAST_LEAD),
+        )?;
         // While the cluster ran without it, it may have counted faster than the others.
+        let in_step_until = progress.observed().max(info.start);
         let apart =
-            start.reached.saturating_sub(progress.observed()).saturating_add(nanos(now - start.at));
+            start.reached.saturating_sub(in_step_until).saturating_add(nanos(now - start.at));
         Some(counted.saturating_sub(apart / NEARS_BY))
     });
     // No one tap throws time far ahead, unless the clocks themselves show that they have gone back.

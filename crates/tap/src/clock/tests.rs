@@ -33,7 +33,7 @@ impl Machine {
         self.wait(there + held);
         let sent = self.truth().saturating_add_signed(cluster_error);
         self.wait(back);
-        self.clock.hear(TimeReading { sent, held }, asked_at, self.uptime)
+        self.clock.hear(TimeReading { sent, held, blur: 0 }, asked_at, self.uptime)
     }
 
     fn exchange_quickly(&mut self) -> Option<i64> {

@@ -19,6 +19,9 @@ pub(crate) const LONGEST_REACH: Time = 5 * NEAR;
 /// No two captures are taken to agree more closely.
 const LEAST_JITTER: Time = NEAR / 100;
 
+/// So many frames that fit badly show a stalled queue. Fewer may have wrong stamps.
+const STALLED: usize = 3;
+
 pub(super) struct Subtracted {
     pub settled: Settled,
     /// From this time on, only the struck frames are settled.
@@ -28,6 +31,8 @@ pub(super) struct Subtracted {
     pub missing: usize,
     /// The places of new frames that, for all that their times show, may be the edge's equal ones.
     pub alike: Vec<usize>,
+    /// One of the mirrors holds frames up for longer than the edge reaches.
+    pub is_unsteady: bool,
 }
 
 /// How the frames of one hash have fitted.
@@ -55,6 +60,7 @@ impl Window {
             BTreeSet::from_iter(self.frames_in(near, |hash| counts.contains_key(&hash))?);
         let (mut struck, mut unmatched) = (Vec::new(), Vec::new());
         let (mut fits, mut jitter) = (BTreeMap::<u32, Fit>::new(), LEAST_JITTER);
+        let (mut misfits, mut last_theirs) = (Vec::new(), None);
         let is_one_interface = self.skew(mark).is_some();
         let around = |time: Time| time.saturating_sub(NEAR)..time + NEAR;
         let held = self.chunks[0].outline.from.saturating_sub(NEAR)..self.span.end + NEAR;
@@ -81,6 +87,8 @@ impl Window {
             };
             left.remove(&copy);
             struck.push(copy);
+            misfits.extend((counts[&hash] == 1).then(|| copy.time.saturating_sub(time)));
+            last_theirs = last_theirs.max((copy.time <= newest).then_some(copy.place));
             let fit = fits.entry(hash).or_default();
             let [first, last] = fit.struck.unwrap_or([copy.time; 2]);
             fit.struck = Some([first.min(copy.time), last.max(copy.time)]);
@@ -99,7 +107,25 @@ impl Window {
         let counted = mark.last_drop.filter(|time| *time <= mark.tail_time).unwrap_or(0);
         let from = middle.max(ours(counted.max(mark.seam)).min(seam));
         let mut settled = self.before(from)?;
+        // Nor are those made up that it dropped before its last frame, since time has passed them.
+        if let Some(last) =
+            last_theirs.filter(|last| mark.unlisted_from.is_some() && *last > settled.end)
+        {
+            settled = Settled::before(last);
+        }
         struck.iter().for_each(|copy| settled.insert(copy.place));
+
+        // A stall here brings frames from before the edge after its middle. One there leaves frames
+        // out of its older half.
+        let older = oldest
+            .saturating_add(2 * jitter)
+            .max(ours(counted.max(mark.seam)).saturating_add(NEAR))..middle;
+        let all = self.frames_before(older.end)?.saturating_sub(self.frames_before(older.start)?);
+        let left_out =
+            all.saturating_sub(struck.iter().filter(|it| older.contains(&it.time)).count());
+        let late =
+            misfits.iter().filter(|it| **it > middle.saturating_sub(oldest).max(LEAST_JITTER));
+        let is_unsteady = span > 0 && left_out.max(late.count()) >= STALLED;
 
         let is_due = |time: Time| {
             (from <= time || struck.is_empty())
@@ -117,7 +143,7 @@ impl Window {
         };
         let alike = left.iter().filter(is_alike).map(|it| it.place).collect();
         let missing = unmatched.into_iter().filter(|time| is_due(*time)).count();
-        Ok(Subtracted { settled, from, struck: struck.len(), missing, alike })
+        Ok(Subtracted { settled, from, struck: struck.len(), missing, alike, is_unsteady })
     }
 
     /// A mark of an earlier format has no times but its last frame's, so its frames get those of this

@@ -5,6 +5,7 @@ use seine_model::Time;
 
 use super::Window;
 use crate::message::tap::{FAR, NEAR, OVERLAP, Sighting, TapMark};
+use crate::sightings::Witness;
 
 /// Either mirror can hold a frame up, so the lag is the median of so many.
 const VOTES: usize = 5;
@@ -13,7 +14,7 @@ pub(super) enum Lag {
     Known(i64),
     /// The capture began too late to rule out that the wire has repeated the mark's last frames.
     OrNextRound(i64),
-    /// Two young captures have yet to see whether their frames recur.
+    /// The mark's capture was young, and this one has yet to see whether its frames recur.
     Awaited,
     Unknown,
 }
@@ -21,8 +22,9 @@ pub(super) enum Lag {
 struct Vote {
     at: Time,
     lag: i64,
-    /// It saw all the time in which the frame's true copy can lie.
-    is_sure: bool,
+    /// Its frame may be an earlier twin of theirs, so that the lag is greater, or a later one.
+    may_be_earlier: bool,
+    may_be_later: bool,
 }
 
 impl Window {
@@ -32,7 +34,9 @@ impl Window {
         let mut votes = Vec::<Vote>::new();
         for theirs in mark.sample() {
             // An old one tells of a lag that may have changed.
-            if votes.len() < VOTES && votes.first().is_none_or(|it| it.at <= theirs.time + FAR) {
+            if votes.len() < VOTES
+                && votes.first().is_none_or(|it| it.at <= theirs.time.saturating_add(FAR))
+            {
                 votes.extend(self.vote(theirs, mark)?);
             }
         }
@@ -41,34 +45,62 @@ impl Window {
             return Ok(told.map_or(Lag::Unknown, Lag::Known));
         };
         let agrees = |other: i64| other.abs_diff(lag) <= NEAR;
-        let is_young =
-            (self.span.end - self.span.start).max(mark.until.saturating_sub(mark.since)) < FAR;
+        let agreeing = || votes.iter().filter(|vote| agrees(vote.lag));
+        let may_double = agreeing().all(|vote| vote.may_be_earlier);
+        let may_skip = agreeing().all(|vote| vote.may_be_later);
         Ok(match told {
-            _ if votes.iter().any(|vote| vote.is_sure && agrees(vote.lag)) => Lag::Known(lag),
+            _ if !(may_double || may_skip) => Lag::Known(lag),
             Some(told) => Lag::Known(if agrees(told) { lag } else { told }),
-            None if is_young && self.grows => Lag::Awaited,
+            None if may_double && self.grows && self.span.end < mark.until.saturating_add(FAR) => {
+                Lag::Awaited
+            }
+            // A twin would have had to come just where a mirror with no lag has the frame.
             None if agrees(0) => Lag::Known(lag),
+            None if may_double => Lag::Unknown,
             None => Lag::OrNextRound(lag),
         })
     }
 
     /// `None` unless it saw the frame just once, or both captures saw it begin to recur.
     fn vote(&self, theirs: &Sighting, mark: &TapMark) -> Result<Option<Vote>, SliceError> {
-        let Sighting { hash, time: at, recurs } = *theirs;
-        let (own, earliest) = (&self.chunks[0].tap.mark, at.saturating_sub(FAR));
+        let Sighting { hash, time: at, .. } = *theirs;
+        let own = &self.chunks[0].tap.mark;
         let around = at.saturating_sub(OVERLAP)..at.saturating_add(OVERLAP);
         let mut copies = self.hashes_around(around).filter(|(_, its)| *its == hash);
         let first = copies.next().map(|(place, _)| self.time_at(place)).transpose()?.flatten();
         // Its own sample knows of frames from before the window.
         let listed = own.sample().iter().find(|it| it.hash == hash && it.time.abs_diff(at) <= FAR);
-        let (time, is_sure, recurs_here) = match (listed, first) {
-            (Some(it), _) => (it.time, it.recurs || own.since <= earliest, it.recurs),
-            (None, Some(time)) => (time, self.is_whole_in(earliest..time), copies.next().is_some()),
-            (None, None) => return Ok(None),
+        let Some(time) = listed.map(|it| it.time).or(first) else { return Ok(None) };
+        let mut ours = match listed {
+            Some(it) => Witness::told(*it, own.since..self.whole_around(time).end),
+            None => Witness {
+                saw: Sighting { hash, time, recurs: false },
+                watched: self.whole_around(time),
+            },
         };
-        let they_watched = recurs || mark.since.max(mark.last_drop.unwrap_or(0)) + FAR <= time;
-        let is_same = !(recurs || recurs_here) || is_sure && they_watched;
+        ours.saw.recurs |= copies.next().is_some() || first > Some(time);
+        let watched =
+            mark.since.max(mark.last_drop.unwrap_or(0))..mark.unlisted_from.unwrap_or(mark.until);
+        let theirs = Witness::told(*theirs, watched);
+        let (may_be_earlier, may_be_later) =
+            (!theirs.is_no_later_twin_of(&ours), !ours.is_no_later_twin_of(&theirs));
+        let is_same = !(theirs.saw.recurs || ours.saw.recurs) || !(may_be_earlier || may_be_later);
         let lag = time.checked_signed_diff(at).filter(|lag| is_same && lag.unsigned_abs() <= FAR);
-        Ok(lag.map(|lag| Vote { at, lag, is_sure }))
+        Ok(lag.map(|lag| Vote { at, lag, may_be_earlier, may_be_later }))
+    }
+
+    /// How much later than any mirror it has the mark's newest sampled frame, among those that it would send.
+    pub(super) fn lag_beyond(
+        &self,
+        mark: &TapMark,
+        from: usize,
+    ) -> Result<Option<i64>, SliceError> {
+        let Some(theirs) = mark.sample().iter().find(|it| !it.recurs) else { return Ok(None) };
+        let mut later = self.hashes_around(theirs.time.saturating_add(FAR)..Time::MAX);
+        let copy = later.find(|&(place, hash)| hash == theirs.hash && place >= from);
+        let time = copy.map(|(place, _)| self.time_at(place)).transpose()?.flatten();
+        Ok(time
+            .and_then(|time| time.checked_signed_diff(theirs.time))
+            .filter(|lag| *lag > FAR as i64))
     }
 }

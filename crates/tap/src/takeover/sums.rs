@@ -4,19 +4,20 @@
 use std::collections::BTreeSet;
 
 use seine_batch::SliceError;
-use seine_model::{SECOND, Time};
+use seine_model::Time;
 
 use super::{Settled, Window};
-use crate::message::tap::{FAR, TapMark};
+use crate::chunk::Chunk;
+use crate::message::tap::{FAR, NEAR, TapMark};
 
-/// Frames this near to the start of a sum may be on either side of it.
-const BLUR: Time = SECOND / 1_000;
-/// With more on either side, the surpluses of two sums would meet by chance.
+/// Frames near the start of a sum may be on either side of it. With more than these, the surpluses
+/// of two sums would meet by chance.
 const MOST_BLURRED: usize = 128;
 
 pub(super) enum Balance {
-    /// The sums agree, or tell nothing.
     Even,
+    /// The sums tell nothing.
+    Unknown,
     /// The journal has or lacks the frame at this place, against what the edge shows.
     Has(usize),
     Lacks(usize),
@@ -31,21 +32,18 @@ impl Window {
         lag: i64,
     ) -> Result<Balance, SliceError> {
         let ours = |time: Time| time.saturating_add_signed(lag);
-        let (seam, own_from) = (ours(mark.until), mark.seam.max(mark.last_drop.unwrap_or(0)));
-        let is_comparable = |(time, _): &&(Time, u32)| {
-            own_from < *time
-                && mark.unlisted_from.is_none()
-                && self.is_whole_in(ours(*time).saturating_sub(BLUR)..seam)
-        };
-        let mut oldest = mark.sums.iter().filter(is_comparable);
+        let seam = ours(mark.until);
+        let mut oldest = self.comparable(mark, lag).filter(|_| mark.unlisted_from.is_none());
         let Some((older, newer)) = oldest.next().zip(oldest.next()) else {
-            return Ok(Balance::Even);
+            return Ok(Balance::Unknown);
         };
         // A frame that is held up across the start of one sum looks the same, but only in that one.
         let [first, second] = [older, newer].map(|it| self.surpluses(settled, ours(it.0), it.1));
         let (first, second) = (first?, second?);
-        if first.contains(&0) || second.contains(&0) || first.is_disjoint(&second) {
+        if first.contains(&0) || second.contains(&0) {
             return Ok(Balance::Even);
+        } else if first.is_disjoint(&second) {
+            return Ok(Balance::Unknown);
         }
         let surpluses = &first & &second;
         let frames = || self.hashes_around(ours(newer.0)..seam.saturating_add(FAR));
@@ -64,6 +62,40 @@ impl Window {
         })
     }
 
+    /// Whether the mark's capture has every frame since its unlisted drops began, but for those that
+    /// this one will send. So it is if they all came after its last frame.
+    pub fn makes_up_drops(
+        &self,
+        settled: &Settled,
+        mark: &TapMark,
+        lag: i64,
+    ) -> Result<bool, SliceError> {
+        let is_before =
+            |(time, _): &(Time, u32)| Some(time.saturating_add(NEAR / 2)) <= mark.unlisted_from;
+        for (time, sum) in self.comparable(mark, lag).take_while(is_before) {
+            if self.surpluses(settled, time.saturating_add_signed(lag), sum)?.contains(&0) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The sums of a time in which neither capture is known to lack frames, oldest first.
+    fn comparable(&self, mark: &TapMark, lag: i64) -> impl Iterator<Item = (Time, u32)> {
+        let ours = move |time: Time| time.saturating_add_signed(lag);
+        let (seam, own_from) = (ours(mark.until), mark.seam.max(mark.last_drop.unwrap_or(0)));
+        // A silence of its own mirror, which the other need not have had
+        let is_hole =
+            |it: &&Chunk| it.tap.mark.silence.is_some() && it.outline.from < ours(mark.tail_time);
+        let mut holes = self.chunks.iter().filter(|_| self.skew(mark).is_none());
+        let hole_end = holes.rfind(is_hole).map_or(0, |it| it.outline.until);
+        mark.sums.iter().copied().filter(move |&(time, _)| {
+            own_from < time
+                && hole_end <= ours(time)
+                && self.is_whole_in(ours(time).saturating_sub(NEAR / 2)..seam)
+        })
+    }
+
     /// What their sum since this time has beyond that of the settled frames, wherever it begins.
     fn surpluses(
         &self,
@@ -71,9 +103,9 @@ impl Window {
         from: Time,
         theirs: u32,
     ) -> Result<BTreeSet<u32>, SliceError> {
-        let (start, from) = (self.frames_before(from)?, from.saturating_sub(BLUR));
+        let (start, from) = (self.frames_before(from)?, from.saturating_sub(NEAR / 2));
         let starts = self.frames_before(from)?.max(start.saturating_sub(MOST_BLURRED))
-            ..self.frames_before(from + 2 * BLUR)?.min(start + MOST_BLURRED);
+            ..self.frames_before(from + NEAR)?.min(start + MOST_BLURRED);
         let since = self.hashes_around(from..Time::MAX).skip_while(|it| it.0 < starts.start);
         let (end, mut sum, mut skipped) = (settled.edge().end, 0u32, vec![0]);
         for (place, hash) in since.take_while(|it| it.0 < end).filter(|it| settled.has(it.0)) {

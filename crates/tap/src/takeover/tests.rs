@@ -362,11 +362,78 @@ fn frames_that_are_held_up_for_longer_or_two_at_once_are_listed() {
         stalls.iter().for_each(|&(from, until)| order[from..until].rotate_left(1));
         let stalled = wire(MS, |n| order[n as usize]);
         for (theirs, ours) in [(&stalled, &prompt), (&prompt, &stalled)] {
-            if !matches!(seam(theirs, ours, 0, 0..16 * SECOND).0, Seam::Doubtful(..)) {
-                assert_whole(theirs, ours, 0);
-            }
+            (0..2).for_each(|series| assert_whole_or_listed(theirs, ours, series));
         }
     }
+}
+
+#[track_caller]
+fn assert_whole_or_listed(theirs: &Wire, ours: &Wire, series: u64) {
+    if !matches!(seam(theirs, ours, series, 0..16 * SECOND).0, Seam::Doubtful(..) | Seam::Gap(..)) {
+        assert_whole(theirs, ours, series);
+    }
+}
+
+/// With jitter, the sums tell nothing.
+#[test]
+fn a_queue_that_stalls_in_one_of_two_mirrors_across_the_mark_is_listed() {
+    let (prompt, rng) = (wire(MS / 5, |n| n), &mut fastrand::Rng::with_seed(1));
+    for round in 0..24 {
+        let stall = MARK_AT - rng.u64(30 * MS..900 * MS)..MARK_AT - 20 * MS + rng.u64(..400 * MS);
+        let mut stalled = prompt.clone();
+        for (time, content) in &mut stalled {
+            *time += rng.u64(..=[0, 5 * MS][round % 2]);
+            if *content % 8 == 0 && stall.contains(time) {
+                *time = stall.end;
+            }
+        }
+        stalled.sort_unstable();
+        assert_whole_or_listed(&stalled, &prompt, 1);
+        assert_whole_or_listed(&prompt, &stalled, 1);
+    }
+}
+
+#[test]
+fn a_capture_that_is_dated_further_apart_than_any_mirror_doubles_no_frame() {
+    let theirs = wire(5 * MS, |n| n);
+    for apart in [2_600 * MS, 3_500 * MS, 7 * SECOND] {
+        let (seam, had) = seam(&theirs, &delayed(&theirs, apart), 1, 0..22 * SECOND);
+        assert_eq!(seam, Seam::Gap(Settled::before(had), EPOCH + MARK_AT + apart));
+    }
+}
+
+/// The mark's capture began amid a loop, so the round before its first is in the other's mirror then.
+#[test]
+fn an_old_capture_waits_to_see_whether_a_young_ones_frames_recur() {
+    let wire = Wire::from_iter(wire(10 * MS, |n| n % 130).split_off(600));
+    let mark = capture(&wire, 0, 7_300 * MS..MARK_AT).pop().unwrap().tap.mark;
+    let seam = |end| {
+        let chunks = capture(&delayed(&wire, 1_100 * MS), 1, 0..end);
+        Window::new(chunks, EPOCH..EPOCH + end, true).seam(&mark).unwrap().0
+    };
+    assert_eq!(seam(MARK_AT + 200 * MS), WAIT);
+    let Seam::Gap(settled, _) = seam(14 * SECOND) else { panic!("it has no lag") };
+    assert!(settled.end >= 200, "{settled:?}");
+}
+
+/// The mark's ring has dropped these frames, and has yet to list them.
+fn after_unlisted_drops(dropped: Range<usize>) -> (Seam, bool) {
+    let ours = wire(MS, |n| n);
+    let mut theirs = ours.clone();
+    theirs.drain(dropped);
+    let mut mark = capture(&theirs, 0, 0..MARK_AT).pop().unwrap().tap.mark;
+    mark.unlisted_from = Some(EPOCH + MARK_AT - 100 * MS);
+    let window = Window::new(capture(&ours, 1, 0..14 * SECOND), EPOCH..EPOCH + 14 * SECOND, true);
+    let seam = window.seam(&mark).unwrap().0;
+    let Seam::Whole(settled) = &seam else { panic!("{seam:?}") };
+    let is_made_up = window.makes_up_drops(settled, &mark, 0).unwrap();
+    (seam, is_made_up)
+}
+
+#[test]
+fn drops_are_made_up_only_if_they_came_after_the_marks_last_frame() {
+    assert_eq!(after_unlisted_drops(7_983..7_985), (Seam::Whole(Settled::before(8_000)), false));
+    assert_eq!(after_unlisted_drops(7_950..8_000), (Seam::Whole(Settled::before(7_950)), true));
 }
 
 #[test]
@@ -537,4 +604,16 @@ fn deferred_originals_make_no_more_chunks() {
         recorder.take_chunks(0).len()
     });
     assert_eq!(chunks[0], chunks[1]);
+}
+
+/// Its mirror may be the earlier, so that the mark's capture never got those frames.
+#[test]
+fn a_loss_just_before_a_silent_mark_is_listed_if_no_lag_is_known() {
+    let mark = capture(&Wire::new(), 0, 0..MARK_AT).pop().unwrap().tap.mark;
+    let mut chunks = capture(&vec![(MARK_AT - 300 * MS, 7)], 1, 0..14 * SECOND);
+    let seam =
+        |chunks| Window::new(chunks, EPOCH..EPOCH + 14 * SECOND, true).seam(&mark).unwrap().0;
+    assert_eq!(seam(chunks.clone()), Seam::Whole(Settled::default()));
+    chunks.iter_mut().find(|it| it.offered > 0).unwrap().offered += 1;
+    assert_eq!(seam(chunks), Seam::Gap(Settled::default(), EPOCH + FAR));
 }

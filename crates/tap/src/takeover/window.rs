@@ -52,16 +52,33 @@ impl Window {
         Ok(self.span.start.max(second.map_or(since, |time| time.min(since))))
     }
 
+    /// The times in which it may have lost frames.
+    fn losses(&self) -> impl Iterator<Item = Range<Time>> {
+        self.chunks.iter().filter(|it| it.has_lost_frames()).map(
+            |Chunk { outline, tap, .. }| {
+                let listed = tap.blind_spans.iter().map(|span| span.from_ns);
+                listed.chain(tap.mark.unlisted_from).fold(outline.from, Time::min)..outline.until
+            },
+        )
+    }
+
+    fn start(&self) -> Time {
+        self.chunks[0].outline.from.max(self.chunks[0].tap.mark.since)
+    }
+
     /// Whether it has every frame of this time.
     pub(super) fn is_whole_in(&self, span: Range<Time>) -> bool {
-        let first = &self.chunks[0];
-        let may_lose = |Chunk { outline, tap, .. }: &&Chunk| {
-            let listed = tap.blind_spans.iter().map(|span| span.from_ns);
-            let from = listed.chain(tap.mark.unlisted_from).fold(outline.from, Time::min);
-            from <= span.end && span.start < outline.until
-        };
-        first.outline.from.max(first.tap.mark.since) <= span.start
-            && !self.chunks.iter().filter(may_lose).any(Chunk::has_lost_frames)
+        self.start() <= span.start
+            && !self.losses().any(|loss| loss.start <= span.end && span.start < loss.end)
+    }
+
+    /// From its last loss before this time to its next.
+    pub(super) fn whole_around(&self, time: Time) -> Range<Time> {
+        let end = self.chunks.last().map_or(0, |chunk| chunk.outline.until);
+        self.losses().fold(self.start()..end, |whole, loss| match loss.start <= time {
+            true => whole.start.max(loss.end)..whole.end,
+            false => whole.start..whole.end.min(loss.start),
+        })
     }
 
     /// Each chunk, with the places of its frames.

@@ -10,6 +10,7 @@ use seine_model::{Alert, Packet, SECOND, Time, proto, tcp};
 use seine_rules::RuleSet;
 
 use super::account::{Account, Input};
+use super::tap::has_no_lag_yet;
 use super::{Promise, Violation, reference};
 use crate::scenario::{FaultLevel, Feed, Scenario, Source};
 use crate::traffic::Captured;
@@ -113,7 +114,11 @@ impl Wire {
 
 /// When a tap was stopped, sealed, between two writers, or long out of touch, by the run's own record.
 /// Without `with_cuts`, it leaves out the times in which one writer captured on, and was only unheard.
-fn times_away(scenario: &Scenario, ingested: &Ingested, with_cuts: bool) -> Vec<Range<Time>> {
+fn times_away(
+    scenario: &Scenario,
+    (source, ingested): (&Source, &Ingested),
+    with_cuts: bool,
+) -> Vec<Range<Time>> {
     let patience = scenario.charter.shape.tuning.patience().as_nanos() as Time;
     // Packet time stood at the end of the last batch, however much later its writer heard of that.
     let batches = &ingested.tap.batches;
@@ -123,14 +128,25 @@ fn times_away(scenario: &Scenario, ingested: &Ingested, with_cuts: bool) -> Vec<
         (writer != next || with_cuts && until - from + SLACK > patience).then_some(reached..until)
     });
     let sessions = batches.values().zip(batches.values().skip(1));
-    let seals = sessions.filter(|(last, next)| ingested.was_sealed && last.session != next.session);
+    // Time goes on without a tap that is unheard for too long, and it returns in a new session.
+    let was_unheard = |time: Time| {
+        let mut spans = unheard.clone().filter(|span| span.end - span.start + SLACK > patience);
+        spans.any(|span| span.contains(&time))
+    };
+    let seals = sessions.filter(|(last, next)| {
+        last.session != next.session && (ingested.was_sealed || was_unheard(last.until))
+    });
+    let gaps = ingested.tap.receipt.iter().flat_map(|it| &it.blind_spans);
+    let young = gaps.filter(|gap| with_cuts && has_no_lag_yet(gap, source, &ingested.tap));
     let stops = ingested.tap.pauses.iter();
     // However soon it is back, it could not know that when it ended.
     let away = |&(from, until): &(Time, Option<Time>)| {
         [from..from, from..until.unwrap_or(Time::MAX).max(from)]
     };
     unheard
+        .clone()
         .chain(stops.flat_map(away))
+        .chain(young.map(|gap| gap.from_ns..gap.from_ns))
         .chain(seals.map(|(last, _)| last.until..last.until))
         .collect()
 }
@@ -215,10 +231,9 @@ pub(super) fn blind_spots_fit_the_losses(
     receipt: &Receipt,
 ) -> Result<(), Violation> {
     let wire = |((source, ingested), account): ((&Source, _), _)| {
-        let away = (source.feed == Feed::Live).then(|| times_away(scenario, ingested, true));
-        let may_leap = record.clocks_were_set
-            || scenario.has_unpaced_file()
-            || scenario.fault_level == FaultLevel::Storm;
+        let away =
+            (source.feed == Feed::Live).then(|| times_away(scenario, (source, ingested), true));
+        let may_leap = record.clocks_were_set || scenario.has_unpaced_file();
         Wire::of(source, account, away.unwrap_or_default(), may_leap)
     };
     let wires: Vec<_> =
@@ -417,8 +432,8 @@ fn no_loss_accuses(
             let has_own_loss = || {
                 let sources = scenario.sources.iter().zip(&record.sources).zip(accounts);
                 let wire = |((source, ingested), account): ((&Source, _), _)| {
-                    let away =
-                        (source.feed == Feed::Live).then(|| times_away(scenario, ingested, false));
+                    let away = (source.feed == Feed::Live)
+                        .then(|| times_away(scenario, (source, ingested), false));
                     Wire::of(source, account, away.unwrap_or_default(), true)
                 };
                 let wires = Vec::from_iter(sources.map(wire));

@@ -1,6 +1,6 @@
 //! Holds what the journal took of a live tap against what its wire carried.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use seine_capture::Refusal;
@@ -18,9 +18,6 @@ const CLOCK_ERROR: Time = SECOND * 3 / 10;
 
 /// How far apart two copies of a mirror may be, with room for their clocks.
 const LONGEST_SEAM: Time = 2 * SECOND + CLOCK_ERROR;
-
-/// How far before a mark a takeover compares single frames.
-const LONGEST_REACH: Time = SECOND / 4;
 
 /// How long a tap may go on shedding once an overload is over.
 const DRAINS_IN: Time = 5 * SECOND;
@@ -40,6 +37,23 @@ fn is_unprovable(gap: &BlindSpan, source: &Source, tap: &TapRecord) -> bool {
     (tap.series.len() > 1 && gap.frames.is_none() || ends_at_restart)
         && gap.length() <= LONGEST_SEAM
         && !sightings.values().any(is_landmark)
+}
+
+/// Whether a gap is that of a takeover between mirrors that are apart, before any frame could tell
+/// by how much. Until the longest lag has passed, a frame may be the twin of one that a capture missed.
+pub(super) fn has_no_lag_yet(gap: &BlindSpan, source: &Source, tap: &TapRecord) -> bool {
+    let both_ran = tap.starts.iter().copied().filter(|&start| start <= gap.from_ns).max();
+    let (both_ran, [first, second]) = (both_ran.unwrap_or(0), source.mirror_delays);
+    let tells = |time: Time| {
+        (both_ran..gap.from_ns.saturating_sub(source.longest_delay())).contains(&time)
+            && (both_ran + LONGEST_SEAM <= time
+                || time + source.longest_delay() + LONGEST_SEAM <= gap.from_ns)
+    };
+    first.abs_diff(second) > SECOND / 20
+        && tap.series.len() > 1
+        && gap.frames.is_none()
+        && gap.length() <= source.longest_delay()
+        && !source.files[0].iter().map(Captured::due).any(tells)
 }
 
 /// Whether an ingress began in the gap while any others that still ran had ended their captures.
@@ -67,27 +81,15 @@ pub(super) fn accepted_frames(
 ) -> Result<(Vec<Captured>, SourceReceipt), Violation> {
     let (wire, name, tap) = (&source.files[0], &source.name, &ingested.tap);
     let receipt = tap.receipt.clone().expect("the run has converged");
-    let (mut passed, mut next) = (BTreeSet::<usize>::new(), 0);
+    let mut unmatched = wire.iter();
     let mut accepted = Vec::new();
     for &(time, hash) in tap.batches.values().flat_map(|batch| &batch.frames) {
-        let is_it = |place: &usize| frame_hash(&wire[*place].frame()) == hash;
-        // A successor may bring what the last writer's ring dropped just before its mark.
-        let is_made_up = |place: &usize| {
-            source.ring_frames < usize::MAX
-                && tap.series.len() > 1
-                && wire[*place].due() + LONGEST_REACH >= wire[next - 1].due()
-        };
-        let place = (next..wire.len()).find(is_it);
-        let Some(place) = place.or_else(|| passed.iter().copied().filter(is_made_up).find(is_it))
-        else {
+        let Some(frame) = unmatched.find(|frame| frame_hash(&frame.frame()) == hash) else {
             let detail =
                 format!("frame {} of {name} is taken twice or out of order", accepted.len() + 1);
             return Err(Promise::AppliedOnce.broken(detail));
         };
-        passed.extend(next..place);
-        passed.remove(&place);
-        next = next.max(place + 1);
-        accepted.push((&wire[place], time));
+        accepted.push((frame, time));
     }
 
     let SourceReceipt { refused, kernel_drops, missed, blind_spans, .. } = &receipt;
@@ -108,10 +110,7 @@ pub(super) fn accepted_frames(
         gaps.iter().map(|gap| match record.clocks_were_set || scenario.has_unpaced_file() {
             true => seen,
             false => {
-                // A capture whose first frame is stamped too early seems to have begun then.
-                let first = wire.iter().find(|it| it.frame().time + delay == gap.until_ns);
-                let until = first.map_or(0, Captured::due).max(gap.until_ns);
-                due_in(gap.from_ns.saturating_sub(delay + CLOCK_ERROR)..until + CLOCK_ERROR)
+                due_in(gap.from_ns.saturating_sub(delay + CLOCK_ERROR)..gap.until_ns + CLOCK_ERROR)
             }
         });
     let in_gaps = in_gaps.zip(&gaps).map(|(due, gap)| due.min(gap.at_most.unwrap_or(due)));
@@ -147,9 +146,11 @@ pub(super) fn accepted_frames(
             let is_its = |pause: &(Time, _)| pause.0.abs_diff(gap.from_ns) <= delay;
             tap.was_deserted && gap.length() <= LONGEST_SEAM && tap.pauses.iter().any(is_its)
         };
+        let has_every_frame = receipt.accepted == seen - tap.seen_before;
         let (after_ends, others): (Vec<&BlindSpan>, Vec<&BlindSpan>) = blind_spans
             .iter()
             .filter(|gap| !is_unprovable(gap, source, tap))
+            .filter(|gap| !(has_every_frame && has_no_lag_yet(gap, source, tap)))
             .filter(|gap| gap.from_ns <= wire_end || !had_no_capture(gap, tap))
             .partition(follows_an_end);
         // So may its successor on the same interface, by that one's counter.

@@ -1,11 +1,13 @@
 //! Keepers whose clocks are wrong, and are set while they are down.
 
+use std::time::Duration;
+
 use rayon::prelude::*;
 use seine_cluster::status::{ProblemKind, Status};
 use seine_model::{SECOND, Time};
 
 use super::wires::{QUIET, Wire, honest_clients, honest_halves, scan, scanners};
-use super::{EAST, Mirror, Scene, WEST, stage};
+use super::{EAST, Mirror, Scene, Stage, WEST, stage};
 use crate::world::ProcessId;
 
 const DAY: f64 = 86_400.0;
@@ -405,5 +407,38 @@ fn an_ingress_that_took_over_in_an_outage_goes_on_by_its_spool_though_the_clocks
         scene.at(26.0);
         scene.assert_accepts_every_frame();
         scene.assert_alerts_keep_their_times(1.0);
+    });
+}
+
+#[test]
+fn a_tap_carries_the_time_through_an_outage_that_came_before_its_first_batch() {
+    stage(3, 1, [scanners(1, 0.5, 0.3..14.0)]).play(|scene| {
+        let old = scene.ingress(EAST, Mirror::First, false);
+        let new = scene.ingress_beside(old, false);
+        scene.at(0.0);
+        scene.start(&[old]);
+        scene.pass(0.15);
+        scene.kill(&scene.keepers());
+        scene.at(2.0);
+        scene.start(&[new]);
+        scene.at(4.0);
+        scene.kill(&[old]);
+        scene.reboot(&scene.keepers(), 4.0, -4.0);
+        scene.catch_up(5.0);
+        scene.assert_accepts_every_frame();
+        scene.assert_alerts_keep_their_times(0.3);
+    });
+}
+
+#[test]
+fn a_right_clock_keeps_its_stamps_under_a_leader_that_must_go_by_the_others() {
+    let slow = |it: &mut crate::scenario::Scenario| {
+        (it.latency, it.sync_time) = (Duration::from_millis(2), Duration::from_millis(8));
+    };
+    Stage { equip: slow, ..stage(3, 1, [scanners(1, 0.5, 0.0..9.0)]) }.play(|scene| {
+        scene.set_clocks(&[scene.leader("control")], 7_200.0);
+        scene.at(-3.0);
+        scene.writer(EAST);
+        scene.assert_is_whole();
     });
 }

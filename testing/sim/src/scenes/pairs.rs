@@ -95,9 +95,20 @@ fn a_standby_fills_in_for_a_busy_mirror_that_stops_with_its_link_up() {
     }
 }
 
+#[test]
+fn so_it_does_for_a_hole_that_is_shorter_than_a_batch() {
+    for (lag, from) in [(0.0, 6.01), (0.0, 6.08), (0.0, 6.15), (0.7, 6.03), (2.0, 6.17)] {
+        println!("{lag} s late, from {from}");
+        stage(3, 1, traffic(16.0)).play(|scene| {
+            scene.pair([Copy { silent: from..from + 0.08, ..Copy::default() }, late_by(lag)]);
+            scene.assert_counts_each_frame_once();
+        });
+    }
+}
+
 /// Nothing waits for a standby at each pause of such a tap, so its first frames are dated late.
 #[test]
-fn so_it_does_for_a_quiet_one() {
+fn so_it_does_for_a_quiet_mirror() {
     stage(3, 1, [scanners(1, 0.7, 0.0..14.0)]).play(|scene| {
         scene.pair([Copy { silent: 6.0..99.0, ..Copy::default() }, Copy::default()]);
         scene.at(6.0);
@@ -211,4 +222,51 @@ fn takeovers_between_mirrors_that_reorder_count_each_frame_once() {
             scene.assert_counts_each_frame_once();
         });
     }
+}
+
+/// The frames that both have had could as well be two rounds of a loop.
+#[test]
+fn a_takeover_before_any_frame_has_told_the_lag_keeps_every_frame_and_lists_a_gap() {
+    stage(3, 1, traffic(6.0)).play(|scene| {
+        scene.at(-0.6);
+        let [writer, _] = scene.pair([late_by(0.3), Copy::default()]);
+        scene.at(1.0);
+        scene.restart(&[writer], 1.5);
+        scene.catch_up(5.0);
+        scene.assert_accepts_every_frame();
+        assert_eq!(source(&scene.run.status(), EAST).unwrap().blind_spans.len(), 1);
+    });
+}
+
+/// No alert is later than the writer's mirror makes it, and no frame is given up for haste.
+#[test]
+fn a_young_pair_changes_to_its_earlier_mirror_once_a_frame_has_told_the_lag() {
+    for age in [0.4, 1.0, 1.8, 2.6, 3.5] {
+        println!("{age} s old");
+        stage(3, 1, [scanners(1, 0.2, 0.0..9.0)]).play(|scene| {
+            scene.at(-age);
+            scene.pair([late_by(1.5), Copy::default()]);
+            scene.catch_up(5.0);
+            scene.assert_accepts_every_frame();
+            assert_eq!(source(&scene.run.status(), EAST).unwrap().blind_spans, []);
+            for named in scene.named() {
+                let most = if named.scanned < 4.5 - age.min(2.0) { 1.5 + 1.5 } else { 2.0 };
+                assert!(named.read - named.scanned < most, "{named:?}");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_writer_that_has_just_succeeded_another_hands_over_with_no_wait() {
+    stage(3, 1, traffic(12.0)).play(|scene| {
+        let [old, _] = scene.pair(Default::default());
+        let new = scene.ingress_beside(old, false);
+        scene.at(5.0);
+        scene.start(&[new]);
+        scene.wait_for_exit(old, 1.0);
+        scene.stop(new);
+        scene.assert_counts_each_frame_once();
+        assert!(scene.slowest_alert() < std::time::Duration::from_secs(1));
+    });
 }

@@ -7,7 +7,8 @@ use seine_cluster::{MemoryLimit, PoolSize, Request};
 use seine_model::SECOND;
 
 use super::wires::{Wire, filler, honest_clients, scanners, udp_scan};
-use super::{EAST, stage};
+use super::{EAST, Scene, stage};
+use crate::world::ProcessId;
 
 #[test]
 fn a_node_that_stutters_for_100_seconds_costs_no_frame() {
@@ -80,15 +81,20 @@ fn a_pool_shrinks_onto_its_larger_nodes_whatever_their_names() {
 }
 
 /// Once the traffic has passed, the only node comes back with room for a sixth of its state.
+fn go_into_shifts(scene: &mut Scene) -> ProcessId {
+    let writer = scene.writer(EAST);
+    scene.at(4.0);
+    let (node, state_bytes) = (scene.worker_nodes()[0], scene.run.status().worker_state_bytes);
+    // So small a node has 15% of its limit for a shift.
+    let limit = MemoryLimit { bytes: state_bytes / 6 * 100 / 15, shared: false };
+    scene.run.site.other_memory.insert(node, limit);
+    scene.restart(&[node], 0.0);
+    writer
+}
+
 fn assert_time_goes_on_in_shifts(wire: Wire) {
     stage(3, 1, [wire]).play(|scene| {
-        scene.writer(EAST);
-        scene.at(4.0);
-        let (node, state_bytes) = (scene.worker_nodes()[0], scene.run.status().worker_state_bytes);
-        // So small a node has 15% of its limit for a shift.
-        let limit = MemoryLimit { bytes: state_bytes / 6 * 100 / 15, shared: false };
-        scene.run.site.other_memory.insert(node, limit);
-        scene.restart(&[node], 0.0);
+        go_into_shifts(scene);
         scene.at(25.0);
         let behind = scene.wall() - scene.run.status().saved_ns;
         assert!(behind < 3 * SECOND, "{behind} ns");
@@ -107,4 +113,16 @@ fn a_node_that_needs_many_shifts_keeps_up() {
 #[test]
 fn a_shard_that_is_larger_than_a_shift_gets_its_turn_among_empty_ones() {
     assert_time_goes_on_in_shifts(vec![(0.0, udp_scan(0))]);
+}
+
+#[test]
+fn a_silent_backlog_waits_for_no_memory() {
+    stage(3, 1, [honest_clients(0.02, 0.0..1.0)]).play(|scene| {
+        let writer = go_into_shifts(scene);
+        scene.at(10.0);
+        scene.cut_off(writer, 25.0);
+        scene.at(35.0);
+        let returned = scene.wall();
+        scene.until(3.0, |status| status.horizon_ns >= returned);
+    });
 }

@@ -61,6 +61,8 @@ pub struct TapRecord {
     pub links_down: BTreeMap<u64, Range<Time>>,
     /// No kernel of its machines calls its clock synchronised. Otherwise each does while that is right.
     pub lacks_time_service: bool,
+    /// The limits on frames follow the small tuning, also before an ingress has heard that.
+    pub first_batch_bytes: Option<u64>,
 }
 
 /// The batches of one turn, with its interface's series and the frames before its capture.
@@ -145,7 +147,9 @@ impl TapFeeder {
             !record.lock().sources[number].tap.lacks_time_service
                 && surroundings.lock().wall_error_ns == 0
         };
+        let batch_bytes = env.record.lock().sources[number].tap.first_batch_bytes;
         let options = TapOptions {
+            batch_bytes,
             is_synchronised: Box::new(is_synchronised),
             source: source.name.clone(),
             seeds: env.seeds(),

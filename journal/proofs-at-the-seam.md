@@ -1,0 +1,54 @@
+# Proofs at the seam
+It follows [the cut in time](cutting-in-time.md), and ends [the seeds that failed](eleven-failed-seeds.md) after it.
+
+## The problem
+About one fresh seed in 2,000 failed, and the README had three rows on takeovers. I first looked for one simpler design, and found none:
+
+| Idea | Why not |
+|---|---|
+| The journal keeps every hash of the last 2.25 s | It takes 4 to 8 bytes a frame, and 180 MB of ledger at 10 Mpps. |
+| An invertible sketch in place of edge and sums | Its start is as blurred as a sum's, and it measures no lag. |
+| Sums that are weighted by a ramp in time, which jitter hardly moves | By arithmetic they find a held frame amid any order. They need 32 sums for each frame. Not built. |
+| Search 30 s of the spool for a mark that is dated apart | That is 2 s of reading at 3 Mpps, after each reboot in an outage, while the ring fills. |
+
+So the cut stays, and each of its guesses became a proof or a listed gap. The code grew again.
+
+## The seeds
+Each was traced on the commit where it failed. The first five are those of 9e6bf6eb, and still failed on faf34aa5.
+
+| Seed | Checker | Cause | Cure | Pinned by |
+|---|---|---|---|---|
+| 5200006247, 5100040552, 6100003768 | `AppliedOnce`, `Vigilant` | The mark's ring had drops that it had yet to list. The heir sent those of the last 25 ms after later frames, with false times, and listed a gap even if it had made up all. | Drops before the mark's last frame stay lost, so `AppliedOnce` is as strict as before 9e6bf6eb. If a sum from before the drops agrees, there is no gap. | `drops_are_made_up_only_if_…` |
+| 7200000179 | `RefusalsCounted` | A new leader discounts a tap's count by 4% of the time since its last batch. With no batch that was 4% of 57 years, so time stepped back by 3.5 s. | The session's start counts as a batch. An heir also looks for the whole edge further on than any mirror is late. | `a_tap_carries_the_time_through_…`, `a_capture_that_is_dated_further_apart_…` |
+| 5200000801 | `Whole` | The checker's. Both captures were 1.6 s old, and 0.3 s apart. A burst that is replayed once leaves the same captures, so the gap is right. | The checker allows it only while no frame can have told the lag, and only if every frame is accepted. | `a_takeover_before_any_frame_has_told_…` |
+| 5200005631 | `Vigilant` | The checker's, by my reading. Time had gone on without an unheard tap, but its frames came 0.3 s apart, which the checker took for no absence. | A new session after such a silence counts as time away. | None |
+| 6100005488 | `Whole` | A leader whose own clock is wrong goes by readings that are some milliseconds old. It moved a right clock by 4 ms. | Its answer says how old they may be. | `a_right_clock_keeps_its_stamps_…` |
+| 6300001450 | `Converges` | Beside full memory, a backlog of empty chunks was sent at 1.3 times real time. | Silence waits for no memory. | `a_silent_backlog_waits_…` |
+| 6310001322 | `OnTime` | My own: a young successor had measured no lag, so its heir waited for a proof. | It inherits the lags of its port. | `a_writer_that_has_just_succeeded_…` |
+| 6330003116 | `RefusalsCounted` | With no lag known, an earlier mirror's refusals just before a silent mark were in no count. | They count, beside a gap. | `a_loss_just_before_a_silent_mark_…` |
+| 6330000234 | `Bounded` | The simulator's. A tap that has never heard its cluster cuts batches of the default size, and the limit follows the small tuning. | A seed's taps start with that size. | None |
+| 6330003627 | `OnTime` | A calm alert took 1.02 s, as partitions and journals were reshaped just before the taps ended. | **Not traced** | None |
+
+## The rows
+| Row | Change | What is left |
+|---|---|---|
+| A loop at a takeover by a young capture | Two places decided whether two sightings are of one frame, each with its own hole. Both now ask `Witness::is_no_later_twin_of`, both ways. | A lag under 50 ms is believed with no proof. |
+| A short hole in the writer's mirror | A second pace: after a second with no pause of 25 ms, one of 75 ms waits for the standby's word, wherever it lies in a batch. | Shorter holes. A machine's stall looks the same, and would cost a takeover each time. |
+| A frame that is held up between two mirrors | Sums that differ now list a gap there too. Where they tell nothing, three frames of the edge that fit badly do. | One or two frames, if the mirrors swap frames just where the sums begin. A mirror that loses frames now costs a gap at a takeover. |
+| A pair's first alerts took 4 s | A writer makes way once its mark tells the lag, not after 4.5 s. With a writer 1.5 s late, no simulated alert takes over 2.81 s at any age of the pair, which is that mirror's own delay. | |
+| `late-mirror-*` failed under load | An offer that was withdrawn at once barred the next for 4.5 s, which fits the one failure whose delays were printed. The bar is now twice as long as the offer lasted. | That failure was not reproduced. |
+| Close wild stamps | A quarter as many frames as came before must bear a jump out, and the silence in doubt shrinks as the file grows. The public captures' last jumps have 0.42 to 5.6 times as many. | Pipes, and files that are a fifth wild |
+
+**What failed.** The scene of young pairs showed a loss that I had not looked for: a writer made way for a burst before any lag was known, and its heir gave the first scan up. It now waits until the seam is clear.
+With the faster pace, a standby gave the tap back to a mirror that was still silent. It now requires each pace that it keeps itself.
+
+## The checkers' excuses
+Nineteen were switched off in turn, on the 4,000 or so seeds with live taps of one sweep. Only one was used, once. That shows little, since each was added for one seed in many thousands.
+Two went because their causes are gone: a first frame that is stamped too early, and a leap of time in any storm.
+
+## The simulator's cost
+A process keeps its last four programs, so ten simulators pushed each other's out, and compiled all the time. Each thread now keeps its own.
+The same 100 seeds on ten threads took 100 and 112 s of CPU before, and 45 and 46 s after. The rest of its profile is flat.
+
+## The tap's state
+`TapIngress` had 59 fields, which eight files changed. It has 22, and nine of them keep their own private. Sixty seeds took the same 2,017,763 turns before and after.
