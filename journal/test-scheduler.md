@@ -59,3 +59,28 @@ at its first write and closes it, once a second. The other two never get its ans
 The first guess was that their requests miss its short moments. Asking it back before answering it changed nothing: 10 of 200 runs failed, and that was undone.
 The cause was the memo, with which it settles on one peer's word, before the other has asked. A replica that stops on a disk error now drops its memo, and 200 of 200 runs held.
 CI runs the race, and both orders of the start.
+
+## Overlapping the builds
+**Problem.** CI took 23 minutes. By the durations, the tests needed 7,700 s of CPU. Measured by a wrapper around the compiler, the tests' build takes 2,100 s and the release 1,000 s, half of that at its link.
+So 32 cores need at least 6 minutes. The rest was waiting: for the lints, for the release, and for each company's longest test.
+
+| Change | Expected gain, from the durations |
+|---|---|
+| Lints in a target folder of their own, and the release, run beside the tests' build and the `any` company | The lints' time, and the release's tail |
+| No increments, and no examples, which the lints check | Not measured |
+| `known` runs beside `any`, and `crowd` starts beside the last of `any` | About 70 s of the longest seeds, and all of `known` |
+| A syslog test that sleeps for 323 s starts with `any` | It had set the length of `crowd`. |
+| A test of the crowd gets at least 0.6 cores, and not 1. Most use 0.15. | About 80 s |
+| 190 scripts got their durations | They had started last. |
+
+Cutting the longest tests into parts was not needed: they now end while the crowd runs. Letting `any` fill the crowd's idle cycles without counting its cores would save another two minutes, and was rejected as less steady.
+
+To try the closer packing, all 621 scripts ran on 4 cores as if those were 7, beside builds that kept the machine's load at 50 to 140. 620 held.
+
+| Case | Cause | Since then |
+|---|---|---|
+| `overload/many-alerts-* incidents small` | [A real bug](bugs/many-alerts-take-a-keeper-past-its-memory.md#the-workers-blind-spots) | Fixed |
+| The double click on a row | [A real bug](bugs/dialog-closes-its-successor.md) | Fixed |
+| `a_takeover_does_not_begin_an_overload_anew` | Not traced. Its ten cases give the same frames on 2 and 4 threads, and have 3 s to spare, so it cannot fail by chance. The one failure was probably on other code. | |
+| `overload/quiet-tap-sheds-*` ran out of time | Not traced | 11 of 11 held, 8 of them four at a time on one core |
+| `delay/late-mirror-*`, in that run of 621 | Not traced. The late mirror wrote for 6 s instead of making way after 2.6 s. Jitter of 80 ms in its frames does not cause that. | 28 more runs held |

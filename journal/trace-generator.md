@@ -88,3 +88,16 @@ alive then takes about 5%, or 9% for 40M. Other traffic gives way, so the rate s
 One in eight shows its handshake, and the rest are met in mid-stream. One in 256 is always waiting
 for the verdict on an FTP password. Another one in 256 has a hole in its HTTP stream for 4 s at each
 visit.
+
+## Today's traffic
+**Problem.** Speed work had been tuned to two mixes with 20% IPv6, little QUIC, hellos of one segment, and no scanners but the planted ones.
+
+**Design.** `today` is only a name for five settings, so that each can be varied, and a spec prints them all. A draw is made only where a setting is on, so three earlier specs give the same bytes as before.
+
+| Aim | Setting | Measured at `rate=500k,seconds=14` |
+|---|---|---|
+| 40% of packets are QUIC | 37% of the encrypted flows. The first guess, 43%, gave 44%. | Within 38 to 42% |
+| A third are IPv6 | `ipv6=33%` | Within 30 to 35% |
+| The busiest 1% of scanners send 81% of probes | 30,000, each in a /24 of its own | Within 79 to 83% |
+
+The scanners' rate, one probe for two passing flows, and the half of the hellos with a post-quantum key are assumptions. The scanners have no exact plan: the busiest must be named, and the rest may be.

@@ -42,6 +42,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [In an upgrade the old ingress and its successor both left](both-ingresses-left-in-an-upgrade.md)
 - [Cases of live taps failed beside others](cases-that-delay-each-other.md)
 - [The console kept undone alerts after a restore](console-outlives-a-restore.md)
+- [A dialog's close undid the next opening](dialog-closes-its-successor.md)
 - [A crash in an outage withheld a scan of seconds before](crash-dated-its-blind-spot-early.md)
 - [A definition with the name of a new field barred the upgrade](definition-barred-the-upgrade.md)
 - [Detours made a tap resend its batches until its uplink was clogged](detours-clog-a-narrow-uplink.md)
@@ -291,3 +292,10 @@ fix the log ended with 0 of 420 alerts. On e8cf54c it had the reference's 422, `
 `testing/bugs/load/load.py` held in 13 of 14 runs on 0.4.0, and in 4 of 7 on 09d71cd, on four cores of a busy machine. Every failure was of frames refused as
 `overload` (seeds 96101, 96103 and 96104), which looks like K15. Whether the fixes made that more likely was not measured.
 With K15 mended, 96101 and 96104 each held once, and 96103 was not run again.
+
+## The package in an emulated machine
+Debian 12 under QEMU's emulation ran the package with systemd 252, one keeper and a tap of 30 frames a second, at 79953ad9. The steps were 0.6.0's package, the new one over it, a reload, `seine drain --with`, the keeper's restart,
+a restart of the ingress, SIGKILL, a reload, SIGKILL again, a stop, a removal, and a new install with `seine keepers found`.
+
+Of 4,230 frames, 4,160 were accepted. The other 70 passed during the plain restart, and were counted. The upgrade and both kills lost none, and no holder was left after the stop.
+The one fault was that an install after a removal printed the steps of an upgrade. The packaged manual had 64 dead links of 450, and now has none.
