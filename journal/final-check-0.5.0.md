@@ -1,5 +1,5 @@
 # The final check of 0.5.0
-**No saved alert was lost or doubled, and no accepted packet was applied twice. Six of 25,000 fresh seeds fail, and five of 70 outside cases broke.** [The README](../README.md#known-issues) lists what is open.
+**No saved alert was lost or doubled, and no accepted packet was applied twice. Six of 25,000 fresh seeds fail, and five of 70 outside cases broke.** [The README](../docs/known-issues.md) lists what is open.
 
 All ran on one shared machine of 32 cores, with nodes in namespaces. The figures are of 66fd3f4a. [One condition in control's hold](bugs/restarted-taps-passed-for-an-outage.md) was undone afterwards.
 

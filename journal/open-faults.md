@@ -1,4 +1,4 @@
-Replaced by the README's [known issues](../README.md#known-issues), and [the table of bugs](bugs/README.md).
+Replaced by the [known issues](../docs/known-issues.md), and [the table of bugs](bugs/README.md).
 
 # What the checks of 0.4.0 still find
 No run of [the final check](final-check.md) lost or doubled a saved alert, or applied a packet twice. These faults are open. A seed replays only on its own commit.

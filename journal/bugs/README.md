@@ -1,6 +1,6 @@
 # The bugs of 0.4.0
 Outside checks of 0.4.0 numbered its bugs: K for those shown on real processes, J for those that this journal had recorded, and N for what the manual
-excused. Each fix has a file here. The README lists what is [open](../../README.md#known-issues), and [`testing/bugs`](../../testing/bugs/README.md) has the scripts. Later bugs have [a table of their own](../known-bugs-of-6cdc6deb.md).
+excused. Each fix has a file here. The manual lists what is [open](../../docs/known-issues.md), and [`testing/bugs`](../../testing/bugs/README.md) has the scripts. Later bugs have [a table of their own](../known-bugs-of-6cdc6deb.md).
 
 | Rows | State |
 |---|---|
