@@ -25,6 +25,11 @@ pub trait Inlet: Send {
     /// It is called at each look. Frames for other hosts that are unwanted need go no further.
     fn tend(&mut self, _are_frames_unwanted: bool) {}
 
+    /// Takes no more frames. Says whether a holder goes on keeping those that it has.
+    fn stop(&mut self) -> bool {
+        false
+    }
+
     /// Says that the capture ends with no frame read, so what it has adopted is left to the next.
     fn spare(&mut self) {}
 }

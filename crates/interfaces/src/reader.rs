@@ -178,6 +178,12 @@ impl Frames for Reader {
         if let Some(ring) = self.rings.front_mut() {
             ring.release(frames.saturating_sub(self.given[0]), untold_drops);
         }
+        let mut books = self.watcher.books();
+        if frames >= self.given[0] && books.ends.is_empty() && !books.stopped.is_empty() {
+            // Closing a feed waits for the kernel.
+            let spent = mem::take(&mut books.stopped);
+            let _ = thread::Builder::new().name("ring".into()).spawn(|| drop(spent));
+        }
     }
 
     fn counters(&mut self) -> Option<Counters> {

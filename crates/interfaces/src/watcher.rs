@@ -41,6 +41,8 @@ pub struct Books {
     pub has_been_down: bool,
     pub failure: Option<io::Error>,
     pub adopted_since: Option<Time>,
+    /// Replaced ones, whose holders stay until their frames are spooled.
+    pub stopped: Vec<Box<dyn Inlet>>,
     inlet: Option<Box<dyn Inlet>>,
     replaced: Totals,
 }
@@ -75,10 +77,11 @@ impl Books {
         self.totals().drops + self.counters.kernel_drops
     }
 
-    /// Returns the old inlet.
+    /// Returns the old inlet, unless that has to stay.
     fn replace(&mut self, feed: Option<Feed>) -> Option<Box<dyn Inlet>> {
         let (inlet, ring) = feed.map(|feed| (feed.inlet, feed.ring)).unzip();
         let mut old = mem::replace(&mut self.inlet, inlet);
+        let stays = self.inlet.is_some() && old.as_mut().is_some_and(|old| old.stop());
         if let Some(totals) = old.as_mut().map(|old| old.totals()) {
             let both = self.inlet.as_mut().map(|new| new.totals().frames + OVERLAP_MARGIN_FRAMES);
             let end = End { frames: totals.frames - totals.drops, overlap: both.unwrap_or(0) };
@@ -86,6 +89,7 @@ impl Books {
             self.replaced = self.replaced + totals;
         }
         self.new_rings.extend(ring);
+        self.stopped.extend(old.take_if(|_| stays));
         old
     }
 
@@ -128,7 +132,8 @@ impl Drop for Watching {
         }
         let mut books = self.books();
         if books.read.received + books.read.sent == 0 && books.totals().frames > 0 {
-            books.inlet.iter_mut().for_each(|inlet| inlet.spare());
+            let Books { inlet, stopped, .. } = &mut *books;
+            inlet.iter_mut().chain(stopped).for_each(|inlet| inlet.spare());
         }
     }
 }
@@ -269,7 +274,8 @@ impl Watcher {
         let plan = Plan { interface: self.device.index(), is_hooked, bytes: self.ring_bytes };
         let keeping = self.keeping()?.filter(|_| self.counters.series == 0);
         let outcome = match keeping.and_then(|it| it.adopt(plan.interface, self.warn)) {
-            Some(Adopted { feed, is_hooked, bytes, since }) => {
+            Some(Adopted { feed, replaced, is_hooked, bytes, since }) => {
+                lock(&self.books).replace(replaced);
                 self.replace_feed(Some(feed))?;
                 self.plan = Some(Plan { is_hooked, bytes, ..plan });
                 lock(&self.books).adopted_since = Some(since);

@@ -52,7 +52,7 @@ pub fn reopen(mut links: Vec<OwnedFd>, bytes: u64, interface: u32, warn: Warn) -
         let attached = Attached { pool, bytes, links: links.into(), held: Some(held) };
         run(interface, Vec::new(), attached, warn)
     });
-    Some(Left { since, resume })
+    Some(Left { since, is_whole: false, resume })
 }
 
 fn run(interface: u32, programs: Vec<OwnedFd>, attached: Attached, warn: Warn) -> io::Result<Feed> {

@@ -33,12 +33,16 @@ pub fn feed(interface: u32, bytes: u64, keeping: Option<Keeping>, warn: Warn) ->
     run(socket, bytes, ledger, keeping.and_then(|it| it.hold(interface, warn)), false)
 }
 
-/// Takes the socket and the ledger, as [`Inlet::start`] gave them.
+/// Takes the socket and the ledger, as [`Filler::keep_as`] gave them.
 pub fn reopen(descriptors: Vec<OwnedFd>, bytes: u64) -> Option<Left> {
     let [socket, ledger] = descriptors.try_into().ok()?;
     let (socket, ledger) = (PacketSocket { socket: socket.into() }, Ledger::open(ledger).ok()?);
-    let since = ledger.bookmark().time;
-    Some(Left { since, resume: Box::new(move |held| run(socket, bytes, ledger, Some(held), true)) })
+    let Place { time: since, blocks, .. } = ledger.bookmark();
+    Some(Left {
+        since,
+        is_whole: blocks == 0,
+        resume: Box::new(move |held| run(socket, bytes, ledger, Some(held), true)),
+    })
 }
 
 fn run(
@@ -86,6 +90,13 @@ struct Filler {
     is_spared: bool,
 }
 
+impl Filler {
+    fn keep_as(&self, layout: Layout) {
+        let own = [self.socket.socket.as_fd(), self.ledger.descriptor()];
+        self.held.iter().for_each(|held| held.keep(layout, self.bytes, own));
+    }
+}
+
 impl Drop for Filler {
     fn drop(&mut self) {
         self.held.iter().filter(|_| !self.is_spared).for_each(Held::dismiss);
@@ -99,9 +110,14 @@ impl Inlet for Filler {
             let time = clock(libc::CLOCK_REALTIME);
             self.ledger.set_bookmark(Place { time, ..Place::default() });
         }
-        let own = [self.socket.socket.as_fd(), self.ledger.descriptor()];
-        self.held.iter().for_each(|held| held.keep(Layout::Socket, self.bytes, own));
+        self.keep_as(Layout::Socket);
         Ok(())
+    }
+
+    fn stop(&mut self) -> bool {
+        // First, so that it is never taken for one that captures.
+        self.keep_as(Layout::StoppedSocket);
+        self.held.is_some() && self.socket.stop().is_ok()
     }
 
     fn totals(&mut self) -> Totals {

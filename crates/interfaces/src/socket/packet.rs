@@ -16,11 +16,11 @@ pub struct PacketSocket {
 impl PacketSocket {
     /// It receives nothing until it is bound and [started](Self::start).
     pub fn open() -> io::Result<Self> {
-        let socket = Socket::new(Domain::PACKET, Type::RAW, None)?;
-        socket.attach_filter(&[SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)])?;
+        let socket = Self { socket: Socket::new(Domain::PACKET, Type::RAW, None)? };
+        socket.stop()?;
         // The kernel then stamps a frame once, on receipt, and every socket sees that stamp.
-        set_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMP, &(1 as c_int))?;
-        Ok(Self { socket })
+        set_option(&socket.socket, libc::SOL_SOCKET, libc::SO_TIMESTAMP, &(1 as c_int))?;
+        Ok(socket)
     }
 
     /// Makes it only learn when it [is an orphan](Self::is_orphan), at no cost to any frame.
@@ -76,6 +76,10 @@ impl PacketSocket {
 
     pub fn start(&self) -> io::Result<()> {
         self.socket.attach_filter(&loopback_once())
+    }
+
+    pub fn stop(&self) -> io::Result<()> {
+        self.socket.attach_filter(&[SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)])
     }
 
     /// What it has counted since the last call, by any process.

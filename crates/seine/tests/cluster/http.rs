@@ -146,6 +146,17 @@ fn every_node_reports_its_own_figures_and_its_readiness() {
 }
 
 #[test]
+fn no_keeper_gives_a_status_from_before_the_request() {
+    let lab = Lab::up(Dir::new(), "--keepers 1 --workers 1");
+    let url = url(&lab, &lab.nodes("keeper")[0], "/api/status");
+    for _ in 0..5 {
+        let asked_ms = seine_detect::wall_clock() / 1_000_000;
+        let status: Value = serde_json::from_str(&get(&url, &[]).body).unwrap();
+        assert!(status["sampled_unix_ms"].as_u64().unwrap() >= asked_ms);
+    }
+}
+
+#[test]
 #[ignore = "needs root"]
 fn without_tokens_another_user_gets_only_metrics_and_health() {
     let lab = Lab::up(Dir::new(), "--workers 1 --keepers 1");
