@@ -26,7 +26,43 @@ struct Span {
     earliest: u64,
     latest: u64,
     /// Sorted, once their file is an earlier one.
+    #[serde(with = "words")]
     digests: Vec<u64>,
+}
+
+/// Each replica of a journal reads every digest, and random numbers make slow and long varints.
+mod words {
+    use serde::de::{Deserializer, Error, SeqAccess, Visitor};
+
+    pub fn serialize<S: serde::Serializer>(words: &[u64], to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(Vec::from_iter(words.iter().map(|it| it.to_le_bytes())).as_flattened())
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Vec<u64>, D::Error> {
+        from.deserialize_bytes(Words)
+    }
+
+    struct Words;
+
+    impl<'a> Visitor<'a> for Words {
+        type Value = Vec<u64>;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+            f.write_str("words of 8 bytes")
+        }
+
+        fn visit_bytes<E: Error>(self, bytes: &[u8]) -> Result<Self::Value, E> {
+            match bytes.as_chunks() {
+                (words, []) => Ok(words.iter().copied().map(u64::from_le_bytes).collect()),
+                _ => Err(E::invalid_length(bytes.len(), &self)),
+            }
+        }
+
+        /// Up to format 7 they were numbers.
+        fn visit_seq<A: SeqAccess<'a>>(self, mut words: A) -> Result<Self::Value, A::Error> {
+            std::iter::from_fn(|| words.next_element().transpose()).collect()
+        }
+    }
 }
 
 impl Span {
