@@ -70,6 +70,8 @@ pub struct Leader {
     askers: Vec<(Caller, Duration)>,
     /// The horizon when this leader began. No earlier one can have shown totals beyond it.
     first_horizon: Option<Time>,
+    /// When it last weighed all that it had heard.
+    ticked_at: Duration,
 }
 
 impl Leader {
@@ -120,6 +122,18 @@ impl Leader {
             self.askers.remove(0);
         }
         Duration::MAX
+    }
+}
+
+impl Control {
+    /// Each member sends a few messages in a round, and each plan looks at all members. So a large
+    /// cluster's leader plans only this often, and its work grows no faster than the cluster.
+    fn tick(&self) -> Duration {
+        const FREE_MEMBERS: usize = 64;
+        const PER_MEMBER: Duration = Duration::from_micros(25);
+        let members = self.pool.nodes.len() + self.progress.len() + self.map.groups.len();
+        let tick = PER_MEMBER * members.saturating_sub(FREE_MEMBERS) as u32;
+        tick.min(Duration::from_millis(timing::CONTROL_TICK))
     }
 }
 
@@ -434,6 +448,11 @@ impl StateMachine for Control {
             }
             return Duration::MAX;
         }
+        let next_tick = leader.ticked_at + self.tick();
+        if context.now.uptime < next_tick {
+            return next_tick;
+        }
+        leader.ticked_at = context.now.uptime;
         leader.sources.steps.inherit(
             &context.view.clock,
             self.activities.saved.until,

@@ -18,6 +18,8 @@ pub const CAPTURE: u64 = 100;
 pub const GROUP_COMMIT: u64 = 16;
 /// Between two steps of the horizon, in a small pool.
 pub const HORIZON_STEP: u64 = 20;
+/// The longest that control's leader waits before it acts on what it has heard.
+pub const CONTROL_TICK: u64 = 10;
 /// A worker node's round begins no shard after this.
 pub const LONGEST_ROUND: u64 = 300;
 
@@ -54,7 +56,8 @@ pub const fn span(millis: u64) -> seine_model::Time {
 const _: () = {
     // The journal, control, a keyed partition, the central one and the alert log.
     let commits = 5 * GROUP_COMMIT;
-    let healthy = VERDICT + CAPTURE + BATCH + HORIZON_STEP + LONGEST_ROUND + commits;
+    let healthy =
+        VERDICT + CAPTURE + BATCH + HORIZON_STEP + LONGEST_ROUND + commits + 2 * CONTROL_TICK;
     assert!(healthy + 250 <= HEALTHY_DELAY, "syncs and the network need a quarter of a second");
 
     assert!(
