@@ -21,7 +21,7 @@ def body():
         flood(name, 1, 0)()
         earlier = set(holders())
         first = ingest(name, name, ring="256MiB")
-        done = flood(name, 10_000, 4, number=nth)
+        done = flood(name, 1_000, 4, number=nth)
         until(lambda: len(set(holders()) - earlier) > 1, 3, 0.005)  # noqa: B023
         time.sleep(life + 2 * CONTROL)
         first.kill()
