@@ -54,6 +54,7 @@ fn start_on_small_pages() {
 pub fn fit_node(limit_bytes: u64) {
     const ROOMY_BYTES: u64 = 1 << 30;
     if limit_bytes >= ROOMY_BYTES {
+        allocator::share_middling_blocks();
         give_back_near(limit_bytes);
         return settle_on_huge_pages();
     }
@@ -102,6 +103,9 @@ pub fn settle_on_huge_pages() {
             let page_map = File::open("/proc/self/pagemap")?;
             loop {
                 std::thread::sleep(EVERY);
+                if allocator::is_shared_heap_sparse() {
+                    allocator::trim_shared_blocks();
+                }
                 let stretches = (start..start + FIRST_ARENA_BYTES).step_by(HUGE_PAGE_BYTES);
                 for at in stretches.filter(|&at| is_mostly_used(&page_map, at)) {
                     advise(at, HUGE_PAGE_BYTES, libc::MADV_HUGEPAGE);

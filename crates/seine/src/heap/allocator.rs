@@ -1,10 +1,12 @@
-//! mimalloc, but a small node takes its large blocks from the C library.
+//! mimalloc, but a node takes its large blocks from the C library.
 //!
 //! mimalloc gives each thread a page for each size, of up to 4 MiB for large blocks, and one block keeps
-//! its page resident. So the threads of a keeper with many replicas held 284 MiB for a heap of 100.
+//! its page resident. So a node's threads touch several times the memory that they hold, and fresh pages
+//! are dear. The C library has one heap for all sizes, in which free neighbours join.
 
 use std::alloc::{GlobalAlloc, Layout, System};
-use std::sync::atomic::AtomicBool;
+use std::ops::Range;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use mimalloc::MiMalloc;
@@ -13,18 +15,73 @@ use mimalloc::MiMalloc;
 static ALLOCATOR: Allocator = Allocator;
 
 const LARGE_BYTES: usize = 1 << 10;
-static SHARES_LARGE_BLOCKS: AtomicBool = AtomicBool::new(false);
+/// Smaller ones are too frequent for a lock. Larger ones share no page in mimalloc, and would be copied under that lock.
+const MIDDLING_BYTES: Range<usize> = 8 << 10..(512 << 10) + 1;
+/// mimalloc aligns every block so.
+const LEAST_ALIGNMENT: usize = 8;
 
-/// From now on, all threads take their large blocks from one heap.
+/// The sizes that the shared heap gives.
+static SHARED_FROM: AtomicUsize = AtomicUsize::new(usize::MAX);
+static SHARED_UNTIL: AtomicUsize = AtomicUsize::new(0);
+/// Where that heap starts, if it is to lie on huge pages, and where it ended when it last asked for them.
+static DENSE_FROM: AtomicUsize = AtomicUsize::new(0);
+static DENSE_UNTIL: AtomicUsize = AtomicUsize::new(0);
+
+/// From now on, all threads take their large blocks from one heap, which keeps little that is free.
+/// A process may share its blocks in one way only.
 pub fn share_large_blocks() {
+    share(LARGE_BYTES..usize::MAX, 256 << 10, 128 << 10);
+}
+
+/// The same for a node with room, whose heap is kept for speed.
+pub fn share_middling_blocks() {
+    if cfg!(target_env = "gnu") {
+        share(MIDDLING_BYTES, 32 << 20, 16 << 20);
+        DENSE_FROM.store(end_of_shared_heap().next_multiple_of(super::HUGE_PAGE_BYTES), Relaxed);
+    }
+}
+
+/// The heap has no block of `mapped_from` bytes or more, and grows and shrinks in steps of `step_bytes`.
+fn share(sizes: Range<usize>, mapped_from: libc::c_int, step_bytes: libc::c_int) {
     #[cfg(target_env = "gnu")]
     // SAFETY: the calls take no pointer.
     unsafe {
         libc::mallopt(libc::M_ARENA_MAX, 1);
         // Unless it is set, it rises with each large block that is freed.
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 256 << 10);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, mapped_from);
+        libc::mallopt(libc::M_TOP_PAD, step_bytes);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, step_bytes);
     }
-    SHARES_LARGE_BLOCKS.store(true, Relaxed);
+    SHARED_UNTIL.store(sizes.end, Relaxed);
+    SHARED_FROM.store(sizes.start, Relaxed);
+}
+
+fn end_of_shared_heap() -> usize {
+    // SAFETY: with 0 it only reads.
+    unsafe { libc::sbrk(0) }.expose_provenance()
+}
+
+/// Takes each block of the shared heap, which may have grown for it. That heap is dense, so huge pages waste nothing.
+#[inline]
+fn keep_on_huge_pages(block: *mut u8) -> *mut u8 {
+    if let from @ 1.. = DENSE_FROM.load(Relaxed)
+        && let end = end_of_shared_heap()
+        && end != DENSE_UNTIL.load(Relaxed)
+    {
+        DENSE_UNTIL.store(end, Relaxed);
+        super::advise(from, end.saturating_sub(from), libc::MADV_HUGEPAGE);
+    }
+    block
+}
+
+/// Whether most of the shared heap is free, as after a flood.
+pub fn is_shared_heap_sparse() -> bool {
+    const NEGLIGIBLE_BYTES: usize = 64 << 20;
+    #[cfg(target_env = "gnu")]
+    // SAFETY: the call takes no pointer, and any thread may make it.
+    return matches!(unsafe { libc::mallinfo2() }, it if it.fordblks > it.uordblks.max(NEGLIGIBLE_BYTES));
+    #[cfg(not(target_env = "gnu"))]
+    false
 }
 
 /// By itself, that heap gives back only its end.
@@ -40,7 +97,7 @@ struct Allocator;
 
 #[inline(always)]
 fn is_shared(bytes: usize) -> bool {
-    bytes >= LARGE_BYTES && SHARES_LARGE_BLOCKS.load(Relaxed)
+    bytes >= SHARED_FROM.load(Relaxed) && bytes < SHARED_UNTIL.load(Relaxed)
 }
 
 /// A large block may be older than the sharing.
@@ -54,9 +111,13 @@ fn was_shared(block: *mut u8, layout: Layout) -> bool {
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: both have the caller's contract.
+        // SAFETY: all have the caller's contract.
         unsafe {
-            if is_shared(layout.size()) { System.alloc(layout) } else { MiMalloc.alloc(layout) }
+            match layout.align() {
+                _ if is_shared(layout.size()) => keep_on_huge_pages(System.alloc(layout)),
+                ..=LEAST_ALIGNMENT => libmimalloc_sys::mi_malloc(layout.size()).cast(),
+                _ => MiMalloc.alloc(layout),
+            }
         }
     }
 
@@ -65,7 +126,7 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: as above.
         unsafe {
             match is_shared(layout.size()) {
-                true => System.alloc_zeroed(layout),
+                true => keep_on_huge_pages(System.alloc_zeroed(layout)),
                 false => MiMalloc.alloc_zeroed(layout),
             }
         }
@@ -86,10 +147,10 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
         // SAFETY: the caller vouches for the new layout, and both blocks hold what is copied.
         unsafe {
-            if !is_shared(layout.size().max(bytes)) {
+            if !is_shared(layout.size()) && !is_shared(bytes) {
                 return MiMalloc.realloc(block, layout, bytes);
             } else if is_shared(bytes) && was_shared(block, layout) {
-                return System.realloc(block, layout, bytes);
+                return keep_on_huge_pages(System.realloc(block, layout, bytes));
             }
             let moved = self.alloc(Layout::from_size_align_unchecked(bytes, layout.align()));
             if !moved.is_null() {
