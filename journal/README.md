@@ -85,6 +85,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Why alerts were late](late-alerts.md)
 - [Sealing a batch once](sealing-once.md)
 - [What a round costs the keepers](rounds.md)
+- [Fresh memory, and control's tick](fresh-memory-and-ticks.md)
 - [What the rewrites had cost small loads](small-loads.md)
 - [Founding by a command](founding-by-command.md)
 - [A restore does not reopen the past](restore-keeps-the-time.md)

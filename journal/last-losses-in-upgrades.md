@@ -40,3 +40,17 @@ A folder's identity names the last build, so an ordinary start reads nothing. Th
 
 ## `/api/status` between two keepers
 Each keeper kept its answer for 400 ms. It now shares only an answer that was asked for after the request came, and asks at most ten times a second. The metrics and the probes still take the kept one.
+
+## Not ended: a crash of a pipe's ingress
+What ingress has read from a pipe and not yet spooled is lost with it. Two cures were tried.
+
+| Attempt | Result |
+|---|---|
+| Shorter batches | Of 2,970 frames, 200 ms lost 390, 360 and 60. 10 ms lost none in three runs, but 1 ms lost 30, which were still in the pipe. It narrows the window and costs a sync for each batch. |
+| Peek with `tee(2)`, and read only what is spooled | A prototype in Python. The pipe's 1 MiB then bounds what is in flight: 4.9 MB/s with batches of 200 ms, and 71 MB/s with 10 ms. |
+
+Neither helps once the writer dies of the closed pipe, and a new writer starts a new stream. A holder, as rings have, would keep it alive, but a shell's pipeline has no next ingress to adopt it.
+
+## Not ended: two links under one name
+A standby whose mirror shows other traffic is named by `standby_differs`, and its frames are not judged. Two cures were weighed, and neither was built.
+To give it a name of its own would count twice what a late or rewriting mirror shows. To end it gains no frame, and loses a standby whose mirror may only be faulty for a while.
