@@ -30,7 +30,9 @@ a block is known by the kernel's number for it, since a kept block and a new one
 With a ring of 1 MiB, 20 runs of 20 counted 800 to 2,700 frames of 61,000 as missed. A socket uses a block every 20 ms, so its quarter held 40 ms, where a batch takes up to 0.32 s. It needs 8 MiB.
 
 A socket's first ring is replaced by a larger one. Its holder went with it, so a crash in the next 0.3 s cost 384 and 704 frames of 40,000. The first ring now takes no more frames, but is held until all that it has is spooled.
-The next process reads both, if one process made them and the second still has its first frame. A hook that gives way to a socket is not kept so: a crash just then still costs frames, which are counted.
+The next process reads both, if one process made them and the second still has its first frame.
+At first it took only a stopped ring for the earlier one, and 4 runs of 11 still lost frames: both rings run for 20 ms. With that mended, 30 runs of 30 lost none, where the old build failed 4 of 5.
+A hook that gives way to a socket is not kept so: a crash just then still costs frames, which are counted.
 
 ## A wrong guess: that any overlap will do
 [The check of the promises](promise-check-of-format-8.md) found frames lost with no count: 60 of 32,602 in ten crashes, where half of the frames had a twin 25 ms later. All tests here had sent frames that differ.

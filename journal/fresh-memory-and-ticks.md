@@ -3,7 +3,7 @@ The aim was a cluster that takes under 300 ns a packet. It was missed: the keepe
 So only pairs that ran side by side are compared.
 
 ## Where the time goes
-In a release build of faf34aa5, `seine bench` on a carrier's mix took 236 ns a packet in ingress, 461 in the keepers and 617 in the workers. With scans it took 403, 2,452 and 2,310.
+In a release build of faf34aa5, `seine bench` on a carrier's mix took 236 ns a packet in ingress, 461 in the keepers and 617 in the workers. With 3,000 alerts and an outbreak of scanners it took 403, 2,452 and 2,310.
 
 | The keepers' part, on the carrier's mix | ns a packet |
 |---|---|
@@ -26,7 +26,7 @@ A node with 1 GiB or more now takes blocks of 8 to 512 KiB from the C library's 
 |---|---|---|---|---|---|
 | Carrier | Before | 455, 432, 384 | 553, 569, 477 | 869 to 887 | 959 to 972 |
 | | After | 439, 437, 370 | 522, 522, 463 | 564 to 580 | 543 to 611 |
-| Scans | Before | 2,413, 2,408 | 2,149, 2,259 | 1,660, 1,903 | 1,594, 1,645 |
+| Outbreak | Before | 2,413, 2,408 | 2,149, 2,259 | 1,660, 1,903 | 1,594, 1,645 |
 | | After | 2,206, 2,201 | 1,956, 2,010 | 1,238, 1,325 | 1,077 |
 
 The alerts were the same. That heap has one lock, and no node here had more than four cores. If a large node's profile shows `__lll_lock_wait`, raise the least size.
@@ -41,7 +41,7 @@ A file's batch has a digest for each frame of its last second, and each replica 
 ## Tried, and not kept
 | Change | Result |
 |---|---|
-| The C library's heap on small pages | The same memory, and no less CPU. |
+| The C library's heap on small pages | It saves the same memory, but no CPU. |
 | No huge pages at all | The keepers took 7 to 9% less, and the workers -4 to 7%. But large tables need them. |
 | mimalloc's options for reclaiming pages | No gain. |
 | Pulls of 256 KiB | No gain. |

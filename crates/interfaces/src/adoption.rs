@@ -70,12 +70,12 @@ impl Keeping {
         }
         found.sort_by_key(|(label, left, _)| (label.layout != Layout::StoppedSocket, left.since));
         let newest = found.pop_if(|(label, ..)| label.layout != Layout::StoppedSocket);
-        // No frame lies between the two.
+        // No frame lies between the two. The earlier one still runs if the crash came as the later one began.
         let precedes = |(its, ..): &mut (Label, Left, Holder)| {
             let follows = |(label, left, _): &(Label, Left, Holder)| {
                 label.owner == its.owner && left.is_whole
             };
-            its.layout == Layout::StoppedSocket && newest.as_ref().is_some_and(follows)
+            its.layout != Layout::Hook && newest.as_ref().is_some_and(follows)
         };
         let replaced = found.extract_if(.., precedes).next();
         found.into_iter().for_each(|(.., holder)| holder.dismiss());
