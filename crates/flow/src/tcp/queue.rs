@@ -99,7 +99,8 @@ impl Queue {
 
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.0.iter().map(|each| size_of::<Held>() + each.captured.len()).sum()
+        let list = usize::from(!self.is_empty()) * size_of::<Vec<Held>>();
+        self.0.iter().fold(list, |bytes, each| bytes + size_of::<Held>() + each.captured.len())
     }
 
     pub fn is_sound(&self) -> bool {

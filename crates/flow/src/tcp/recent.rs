@@ -6,7 +6,6 @@ use seine_model::Time;
 use seine_protocols::{FILLER, fill_in_request};
 use serde::{Deserialize, Serialize};
 
-use super::few::Few;
 use super::segment::{distance, overlap};
 
 /// Of each direction. Every segment may have to look at each of these.
@@ -101,12 +100,19 @@ fn laid_over<'a>(
 
 /// Those of both directions, the oldest first.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Recent(Few<Sent>);
+pub struct Recent(Box<[Sent]>);
 
 impl Recent {
     #[inline]
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Sent> {
         self.0.iter()
+    }
+
+    #[inline]
+    fn change(&mut self, change: impl FnOnce(&mut Vec<Sent>)) {
+        let mut all = Vec::from(std::mem::take(&mut self.0));
+        change(&mut all);
+        self.0 = all.into();
     }
 
     fn of(&self, from_client: bool) -> impl DoubleEndedIterator<Item = &Sent> + Clone {
@@ -118,7 +124,7 @@ impl Recent {
         let bytes = &bytes[..bytes.len().min(MAX_BYTES)];
         let said = |it: &Sent| (it.role, it.from_client, it.seq, it.len, it.sum, it.is_named);
         let is_repeat = self.0.last().is_some_and(|last| said(last) == said(&new));
-        self.0.change(|all| {
+        self.change(|all| {
             all.truncate(all.len() - usize::from(is_repeat));
             let (mut segments, mut held) = load(all, from_client);
             while segments >= MAX_SEGMENTS || held + bytes.len() > MAX_BYTES {
@@ -163,7 +169,7 @@ impl Recent {
             }
             true
         };
-        self.0.change(|all| all.retain_mut(stays));
+        self.change(|all| all.retain_mut(stays));
     }
 
     /// What the oldest that has the byte at `seq` holds from there on.
