@@ -276,14 +276,15 @@ fn nor_does_short_junk_over_the_zeros_that_start_a_stream() {
 /// The server takes the zeros, and never sees the line in their place. Its one reply is an earlier command's.
 #[test]
 fn a_line_over_zeros_behind_another_command_hides_no_guess() {
-    let mut talk = Talk::ftp();
-    talk.say(UP, "SYST\r\n");
+    // Unlike FTP's, these replies do not say which kind of command they are for.
+    let mut talk = Talk::tcp(110);
+    talk.flags(UP, SYN).flags(DOWN, SYN | ACK).say(DOWN, "+OK ready\r\n").say(UP, "NOOP\r\n");
     let seq = talk.seq[1];
-    talk.send(UP, ACK, seq, &[0; 6]).say(UP, "NOOP\r\n").say(DOWN, "215 UNIX\r\n");
-    talk.say(UP, "\r\nNOOP\r\n").say(DOWN, "500 what\r\n200 ok\r\n");
+    talk.send(UP, ACK, seq, &[0; 6]).say(UP, "NOOP\r\n").say(DOWN, "+OK\r\n");
+    talk.say(UP, "NOOP\r\n").say(DOWN, "-ERR what\r\n");
     for user in ["ann", "bob", "eve"] {
-        talk.say(UP, format!("USER {user}\r\n")).say(DOWN, "331 go on\r\n");
-        talk.say(UP, "PASS x\r\n").say(DOWN, "530 no\r\n");
+        talk.say(UP, format!("USER {user}\r\n")).say(DOWN, "+OK\r\n");
+        talk.say(UP, "PASS x\r\n").say(DOWN, "-ERR no\r\n");
     }
     let refused = ["ann", "bob", "eve"].map(|user| format!("LoginFailed {user}"));
     assert_eq!(findings(talk.trace), refused);
