@@ -152,6 +152,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Hot keys, and the other hard cases](hot-keys.md)
 - [Followers that only log](followers-that-only-log.md)
 - [The store in cells, on its leader alone](store-cells.md)
+- [Runners: the store on worker nodes](runners.md)
 - [New journals and partitions under load](reshaping.md)
 - [A rule's samples and counts decide its layout too](evidence-and-counts-are-placed-whole.md)
 - [Lists behind NAT64](nat64-and-lists.md)

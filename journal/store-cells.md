@@ -1,3 +1,5 @@
+The cells and their images stay, but [runners](runners.md) now compute them, and not the leader.
+
 # The store in cells, on its leader alone
 
 ## The problem

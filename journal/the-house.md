@@ -32,3 +32,11 @@ now also wants each row to name a shipped alert, which `flood_refused` did not.
 
 A search for six or more repeated lines among those added since 0.5.0 gave 85 pairs, 70 of them alike only in shape. Those that were read are frozen formats,
 signatures, lists of fields or options, and one three-line `gap` in two readers. None was folded.
+
+## The cluster's crates (fa2f893f)
+`cluster` had 31,000 lines, and any edit compiled them all, and then ingress. Its messages, stored forms, actors, groups and six stages are now crates, and ingress depends only on the first three.
+Each upper crate names the lower ones `crate::message` and so on, which kept the move to few lines.
+
+The readers of earlier formats were generic, so every caller compiled up to seven frozen shapes again. Now each kind of value has one plain function in `stored`, which is built at `opt-level = 1`.
+Writing that table by hand gave central's snapshots of formats 1 to 3 the wrong shape, and the crates' own tests did not open one. The saved clusters did (84efbc69).
+No build was timed on a quiet machine.
