@@ -310,7 +310,7 @@ impl Scheduler {
 
     pub fn band_cores(&self, id: NodeId) -> f64 {
         let bands = self.heard.get(&id).into_iter().flat_map(|heard| heard.beat.bands());
-        bands.map(|band| f64::from(band.cores())).sum()
+        bands.fold(0.0, |sum, band| sum + f64::from(band.cores()))
     }
 
     /// What a node's bands take of an even share of all work is not there for shards.
@@ -343,8 +343,9 @@ impl Scheduler {
             let workers = crate::total(nodes.values().map(|it| it.workers.into()));
             (saved.tally.worker_bytes / workers).saturating_mul(node.workers.into())
         };
-        // Each round of a band takes a few turns of its node.
-        let is_fit = |beat: &Heartbeat| beat.bands.is_some() && beat.lateness < FITS_APART;
+        // Each round of a band takes a few turns of its node. One that is merely busy keeps its bands.
+        let is_fit =
+            |beat: &Heartbeat| beat.bands.is_some() && !self.heard[&beat.id].runs_in_fits();
         let hosts = beats.iter().filter(|(beat, _)| is_fit(beat)).map(|(beat, node)| {
             let sharers = |it: MemoryLimit| if it.shared { beats.len() as u64 } else { 1 };
             let room =
