@@ -78,33 +78,36 @@ impl Encoder {
         self.write_earlier(&[]);
     }
 
-    /// Gives the frames that must be taken one by one.
-    fn draft_bare(&mut self, frames: &[Frame]) -> Places {
+    /// Gives the plain frames that must be taken one by one. Those of a kind take the same branches, so they go together.
+    fn draft_bare(&mut self, frames: &[Frame]) -> [Places; 3] {
         let Self { drafter, headers, sieve, drafts: [drafts, _], open } = self;
         with_wide_vectors(
             #[inline(always)]
             || {
                 let with_tails = drafter.draft_bare(headers, frames.len(), drafts);
-                let read = sieve.sift(drafter.readers(), headers, frames);
+                let [with_data, without, datagrams] =
+                    sieve.sift(drafter.readers(), headers, frames);
                 open.prefetch(drafts);
-                read | with_tails | (Places::all(frames.len()) - headers.plain)
+                [
+                    without,
+                    datagrams | ((with_tails & headers.plain) - with_data - without),
+                    with_data,
+                ]
             },
         )
     }
 
     #[inline(never)]
-    fn complete(&mut self, caught: Places, source: &mut Source, frames: &[Frame]) {
+    fn complete(&mut self, caught: [Places; 3], source: &mut Source, frames: &[Frame]) {
         let Self { drafter, headers, drafts: [drafts, _], .. } = self;
-        for place in caught {
-            let (frame, spill) = (&frames[place], &mut drafts.spill);
-            if headers.plain.has(place) {
-                let tail = drafter.tail(&headers.packet(place, frame), spill);
-                drafts.set_tail(place, tail);
-            } else {
-                let draft =
-                    drafter.draft(source.decode(frame, headers.stamp(place)).as_ref(), spill);
-                drafts.set(place, &draft);
-            }
+        for place in caught.into_iter().flatten() {
+            let tail = drafter.tail(&headers.packet(place, &frames[place]), &mut drafts.spill);
+            drafts.set_tail(place, tail);
+        }
+        for place in Places::all(frames.len()) - headers.plain {
+            let packet = source.decode(&frames[place], headers.stamp(place));
+            let draft = drafter.draft(packet.as_ref(), &mut drafts.spill);
+            drafts.set(place, &draft);
         }
         drafts.spill.extend([0; SHORT_TAIL_BYTES]);
     }

@@ -51,6 +51,7 @@ impl Slices {
         for place in places(drafts.len) {
             let draft = drafts.get(place);
             let hash = usize::from(draft.tuple_hash);
+            prefetch(self.by_shard.as_ptr().wrapping_add(draft.shard.into()));
             let narrow = std::ptr::from_ref(&self.narrow[hash % NARROW_TUPLES]).cast::<u8>();
             let wide = std::ptr::from_ref(&self.wide[hash % WIDE_TUPLES]).cast::<u8>();
             prefetch(select_unpredictable(draft.tuple.is_wide, wide, narrow));
@@ -79,6 +80,13 @@ impl Slices {
             let ends = drafts.get(place).tuple.ends();
             let part = ends.checksum_by(drafts.stamp(place), folded_multiply_in_vectors);
             checksum = checksum.wrapping_add(part);
+        }
+        // A tap that has rested finds them all cold.
+        for place in places(len) {
+            self.by_shard
+                .get(usize::from(drafts.get(place).shard))
+                .into_iter()
+                .for_each(Writer::prefetch);
         }
         for place in places(len) {
             if let Some(frame) = later.get(place) {

@@ -124,7 +124,19 @@ impl Clock {
         if time < promised { Err(Refusal::Late) } else { Ok(time) }
     }
 
-    /// The same for a file or a pipe, whose time moves on by a nanosecond once an instant is full.
+    /// Whether [`Self::admit_spread`] gives each of these frames its own time, if all are accepted.
+    #[inline]
+    pub fn admits_all(&self, promised: Time, frames: &[Frame]) -> bool {
+        let (mut latest, mut all_follow) = (self.latest, true);
+        for frame in frames {
+            all_follow &= follows(std::mem::replace(&mut latest, frame.time), frame.time);
+        }
+        all_follow
+            && (1..MOST_TIES.saturating_sub(frames.len() as u32)).contains(&self.ties)
+            && frames.first().is_some_and(|first| first.time >= promised)
+    }
+
+    /// As [`Self::admit_from`], for a file or a pipe, whose time moves on by a nanosecond once an instant is full.
     #[inline]
     pub fn admit_spread(&self, promised: Time, frame: &Frame) -> Result<Time, Refusal> {
         let latest = self.latest.saturating_add((self.ties >= MOST_TIES).into());

@@ -18,8 +18,11 @@ use crate::{Frame, Zones};
 const ETHERNET_BYTES: usize = 14;
 /// The most tags and labels, which have four bytes each.
 const SHIMS: usize = 4;
-/// As much of a transport header as is read. Shorter datagrams take the long way.
+/// As much of a transport header as is read, and as must have been captured. Zeros stand for the rest of a datagram's.
 const TRANSPORT_BYTES: usize = 14;
+const UDP_HEADER_BYTES: usize = 8;
+/// Beside an EtherType: the frame is too short for TCP's flags.
+const SHORT: u64 = 1 << 17;
 /// In place of an EtherType: after the last label.
 const LABELLED: u64 = 1 << 16;
 
@@ -247,7 +250,8 @@ impl Headers {
     #[inline(always)]
     fn copy_headers(&mut self, frames: &[Frame]) {
         for (place, frame) in places(frames.len()).zip(frames) {
-            let Some((first, last)) = header_ends(frame.data, (self.ip_at[place] as u8).into())
+            let Some((first, last, end)) =
+                header_ends(frame.data, (self.ip_at[place] as u8).into())
             else {
                 self.kind[place] = 0;
                 continue;
@@ -257,7 +261,14 @@ impl Headers {
             }
             (self.dst[0][place], self.dst[1][place]) = (be64(last, 0), be64(last, 8));
             self.ports_and_seq[place] = be64(last, 16);
-            self.transport_end[place] = be64(last, 16 + TRANSPORT_BYTES - 8);
+            let lacking = TRANSPORT_BYTES
+                - UDP_HEADER_BYTES
+                - (end.len() - 8).min(TRANSPORT_BYTES - UDP_HEADER_BYTES);
+            let word = end[TRANSPORT_BYTES - UDP_HEADER_BYTES - lacking..]
+                .first_chunk()
+                .map_or(0, |&it| u64::from_be_bytes(it));
+            self.transport_end[place] = word << (8 * lacking);
+            self.kind[place] |= select(lacking > 0, SHORT, 0);
         }
     }
 
@@ -269,7 +280,7 @@ impl Headers {
             |place| {
                 let (first, second, third) =
                     (self.ip[0][place], self.ip[1][place], self.ip[2][place]);
-                let (kind, is_v6) = (self.kind[place], first >> 60 == 6);
+                let (kind, is_v6) = (self.kind[place] & !SHORT, first >> 60 == 6);
                 let is_v4 = first & 0xff00_0000_0000_3fff == 0x45 << 56;
                 let is_named = kind == select(is_v6, ether::IPV6, ether::IPV4).into();
                 let is_guessed = (kind == LABELLED) & !guess::is_known((second >> 16) as u16);
@@ -291,7 +302,8 @@ impl Headers {
                 let is_tcp = proto == proto::TCP;
                 let header_len = select(is_tcp, (end >> 12 & 0xf) as i32 * 4, 8);
                 let is_udp = (proto == proto::UDP) & (i32::from((start >> 16) as u16) == ip_len);
-                let is_sound = (is_tcp & (header_len >= 20) | is_udp) & (ip_len >= header_len);
+                let is_segment = is_tcp & (header_len >= 20) & (self.kind[place] & SHORT == 0);
+                let is_sound = (is_segment | is_udp) & (ip_len >= header_len);
                 let transport_at = self.ip_at[place] as u8 + select(is_v6, 40, 20);
                 let ttl = select(is_v6, first, second >> 56) as u8;
                 let of_ip = Fingerprint::of_ip(ip_id(first), ttl);
@@ -323,14 +335,13 @@ fn ip_id(first: u64) -> u16 {
     select(first >> 60 == 6, 0, first >> 16) as u16
 }
 
-/// The first three words of an IP header, and its last two with what is read after it.
+/// The first three words of an IP header, its last two with the word after it, and all from that word on.
 #[inline(always)]
-fn header_ends(data: &[u8], ip_at: usize) -> Option<(&[u8; 24], &[u8; 16 + TRANSPORT_BYTES])> {
-    let first = data.get(ip_at..ip_at + 24)?;
+fn header_ends(data: &[u8], ip_at: usize) -> Option<(&[u8; 24], &[u8; 24], &[u8])> {
+    let first = data.get(ip_at..)?.first_chunk::<24>()?;
     // Of the two versions only 6 has this bit.
-    let last_at = ip_at + 20 + 20 * usize::from(first[0] >> 5 & 1) - 16;
-    let last = data.get(last_at..last_at + 16 + TRANSPORT_BYTES)?;
-    Some((first.try_into().ok()?, last.try_into().ok()?))
+    let last = data.get(ip_at + 20 + 20 * usize::from(first[0] >> 5 & 1) - 16..)?;
+    Some((first, last.first_chunk()?, &last[16..]))
 }
 
 #[inline(always)]

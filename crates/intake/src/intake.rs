@@ -151,6 +151,13 @@ impl Intake {
         })
     }
 
+    /// Whether each of these frames is admitted at its own time, if all are accepted.
+    #[inline]
+    pub fn admits_all(&self, frames: &[Frame]) -> bool {
+        self.clock().admits_all(self.promised, frames)
+            && frames.last().is_some_and(|last| last.time <= self.not_after)
+    }
+
     /// Their times must be those at which they were admitted.
     pub fn accept(&mut self, frames: &[Frame], routes: &[Route]) {
         self.lanes.accept(&mut self.source, frames, routes);

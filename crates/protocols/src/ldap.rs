@@ -8,6 +8,7 @@ use crate::credentials::{Credentials, Password, extend_user};
 use crate::lines::is_one_of;
 use crate::ntlm::Ntlm;
 use crate::protocol::{Context, Emit, LOGINS, Need, Protocol, Registration, Segment, Tcp, take};
+use crate::thinning::Scan;
 use crate::waiting::{Answer, Pairing, Waiting};
 use crate::{PasswordKey, Probe, Service};
 
@@ -77,12 +78,13 @@ impl Ldap {
         tcp: Some(Tcp {
             usual_ports: &[389],
             probe,
-            keep_text: Some(|segment, kept| {
-                if holds(segment, &[BIND_REQUEST, BIND_RESPONSE]) {
+            keep_text: Some(|scan, kept| {
+                if holds(scan, &[BIND_REQUEST, BIND_RESPONSE]) {
                     kept.all();
                 }
             }),
-            shows_verdict: |segment| holds(segment, &[BIND_RESPONSE]),
+            marks: &[[&[INTEGER, ENUMERATED], &[1], &[], &[OCTETS]]],
+            shows_verdict: |scan| holds(scan, &[BIND_RESPONSE]),
             ..Tcp::DEFAULT
         }),
         udp: None,
@@ -229,11 +231,10 @@ fn probe(Segment { mut bytes, from_client, .. }: Segment) -> Probe {
 }
 
 /// Whether one of these operations starts anywhere in a segment, as a bind and its result do: with a small number, and a string.
-fn holds(segment: &[u8], operations: &[u8]) -> bool {
+#[inline]
+fn holds(scan: &Scan, operations: &[u8]) -> bool {
     const MAX_HEADER_BYTES: usize = 10;
-    let is_number = |[tag, len, _, next]: [u8; 4]| {
-        ((tag == INTEGER) | (tag == ENUMERATED)) & (len == 1) & (next == OCTETS)
-    };
+    let segment = scan.bytes;
     let is_first = |at: usize| {
         (at.saturating_sub(MAX_HEADER_BYTES)..at).any(|start| {
             let mut header = &segment[start..at];
@@ -242,7 +243,8 @@ fn holds(segment: &[u8], operations: &[u8]) -> bool {
                 && header.is_empty()
         })
     };
-    crate::windows::find_window(segment, is_number, is_first).is_some()
+    scan.marked()
+        .any(|(at, mark)| matches!(mark, [INTEGER | ENUMERATED, 1, _, OCTETS]) && is_first(at))
 }
 
 impl Protocol for Ldap {

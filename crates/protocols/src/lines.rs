@@ -187,7 +187,9 @@ impl LaterLines {
         find_window(bytes, may_start, fits).map(|end| end + 1)
     }
 
-    fn fits(&self, line: &[u8]) -> bool {
+    /// Whether a line starts so.
+    #[inline]
+    pub fn fits(&self, line: &[u8]) -> bool {
         let mut state = self.first_state;
         for &byte in line {
             state = self.starts.next_state(state, byte);

@@ -1,14 +1,12 @@
 //! The user of an NTLM AUTHENTICATE message (MS-NLMP, 2.2.1.3), whatever it is wrapped in.
 
 use std::ops::Range;
-use std::sync::LazyLock;
 
-use memchr::memmem::Finder;
 use serde::{Deserialize, Serialize};
 
 use crate::excerpt::{copy, from_utf16, little_endian};
 use crate::protocol::{MAX_USER_BYTES, cut_user};
-use crate::thinning::Kept;
+use crate::thinning::Scan;
 
 const SIGNATURE_AND_TYPE: &[u8] = b"NTLMSSP\0\x03\0\0\0";
 /// The length and place of the user name, and the first byte of the flags.
@@ -16,12 +14,10 @@ const USER_FIELD: Range<usize> = 36..44;
 const FLAGS: Range<usize> = 60..61;
 const UNICODE_FLAG: u8 = 1;
 
-/// Keeps all of a segment with such a message, wherever its own protocol's began.
-pub(crate) fn keep(segment: &[u8], kept: &mut Kept) {
-    static SIGNATURE: LazyLock<Finder> = LazyLock::new(|| Finder::new(SIGNATURE_AND_TYPE));
-    if SIGNATURE.find(segment).is_some() {
-        kept.all();
-    }
+/// Whether such a message starts anywhere in a segment.
+#[inline]
+pub(crate) fn is_in(scan: &Scan) -> bool {
+    scan.marked().any(|(at, _)| scan.bytes[at..].starts_with(SIGNATURE_AND_TYPE))
 }
 
 /// How many of a segment's last bytes could begin such a message.

@@ -2,7 +2,7 @@
 
 use seine_model::{Digest, EventData, EventKind, EventSet, Time};
 
-use crate::thinning::Kept;
+use crate::thinning::{Kept, Mark, Scan};
 use crate::waiting::Pairing;
 use crate::{PasswordKey, Probe, Service};
 
@@ -46,11 +46,13 @@ pub(crate) struct Tcp {
     pub keep: Pick,
     /// The same of any other segment, wherever in a stream that lies. Most are of transfers, so it must be quick
     /// and pick next to nothing of those.
-    pub keep_text: Option<Pick>,
+    pub keep_text: Option<fn(&Scan, &mut Kept)>,
+    /// Where that looks, beside the segment's line ends.
+    pub marks: &'static [Mark],
     /// As that, but only of the segments that have two zeros in a row. Few of ciphertext have.
     pub keep_headers: Option<Pick>,
     /// Whether a segment holds a verdict anywhere, where replies name their requests. Its picks keep all of those.
-    pub shows_verdict: fn(&[u8]) -> bool,
+    pub shows_verdict: fn(&Scan) -> bool,
     /// Whether its fields hold runs of [`FILLER`](crate::FILLER), so that only a long one shows omitted bytes.
     pub sends_filler: bool,
 }
@@ -69,6 +71,7 @@ impl Tcp {
         serves_files: false,
         keep: |_, kept| kept.all(),
         keep_text: None,
+        marks: &[],
         keep_headers: None,
         shows_verdict: |_| false,
         sends_filler: false,

@@ -6,6 +6,7 @@ use seine_model::ServiceId;
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::{Protocol, Reads, Registration};
+use crate::thinning::Scanner;
 
 macro_rules! register {
     ($($number:literal $module:ident::$name:ident),* $(,)?) => {
@@ -111,7 +112,10 @@ impl Service {
     }
 
     pub(crate) fn shows_verdict(self, segment: &[u8]) -> bool {
-        self.registration().tcp.as_ref().is_some_and(|tcp| (tcp.shows_verdict)(segment))
+        self.registration()
+            .tcp
+            .as_ref()
+            .is_some_and(|tcp| (tcp.shows_verdict)(&Scanner::default().scan(segment)))
     }
 
     /// Whether what it finds in one direction depends on what came before in the other.

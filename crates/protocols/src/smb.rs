@@ -13,6 +13,7 @@ use crate::protocol::{
     Context, Emit, LOGINS, MAX_USER_BYTES, Need, Protocol, Registration, Segment, Tcp, cut_user,
     take,
 };
+use crate::thinning::Scan;
 use crate::waiting::{Alike, Answer, Pairing, Waiting};
 use crate::{Probe, Service};
 
@@ -87,14 +88,15 @@ impl Smb {
         tcp: Some(Tcp {
             usual_ports: &[139, 445],
             probe,
-            keep_headers: Some(|segment, kept| {
-                crate::ntlm::keep(segment, kept);
-                if holds_session_setup(segment, true) {
+            keep_text: Some(|scan, kept| {
+                if crate::ntlm::is_in(scan) || holds_session_setup(scan, true) {
                     kept.all();
                 }
             }),
+            // Its own magic, and NTLM's.
+            marks: &[[&[SMB1, SMB2, b'N'], b"ST", b"ML", b"BM"]],
             sends_filler: true,
-            shows_verdict: |segment| holds_session_setup(segment, false),
+            shows_verdict: |scan| holds_session_setup(scan, false),
             ..Tcp::DEFAULT
         }),
         udp: None,
@@ -174,14 +176,14 @@ fn probe(Segment { bytes, from_client, is_start }: Segment) -> Probe {
 }
 
 /// Whether the header of one lies anywhere in a segment, or with `may_be_cut` the start of any header at its end.
-fn holds_session_setup(segment: &[u8], may_be_cut: bool) -> bool {
-    let is_magic =
-        |[version, s, m, b]: [u8; 4]| (version >= SMB2) & (s == b'S') & (m == b'M') & (b == b'B');
+#[inline]
+fn holds_session_setup(scan: &Scan, may_be_cut: bool) -> bool {
+    let segment = scan.bytes;
     let is_setup = |at: usize| match segment[at] {
         SMB1 => segment.get(at + 4).map_or(may_be_cut, |&it| it == SMB1_SESSION_SETUP),
         _ => segment.get(at + 12).map_or(may_be_cut, |&it| it == SMB2_SESSION_SETUP),
     };
-    crate::windows::find_window(segment, is_magic, is_setup).is_some()
+    scan.marked().any(|(at, mark)| matches!(mark, [SMB1 | SMB2, b'S', b'M', b'B']) && is_setup(at))
 }
 
 impl Stream {

@@ -84,8 +84,9 @@ impl Protocol for Vnc {
         }
     }
 
-    fn has_stake(&self, _: bool) -> bool {
-        true
+    /// A server sends much only for the kinds of security that are not read.
+    fn has_stake(&self, from_client: bool) -> bool {
+        from_client
     }
 
     fn content_bytes(&self, from_client: bool) -> u64 {

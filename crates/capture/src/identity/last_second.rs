@@ -99,15 +99,17 @@ impl Tail {
                 (span.earliest, span.latest) = (span.earliest.min(stamp), span.latest.max(stamp));
                 span.digests.push(coarse);
             }
-            _ => {
-                self.forget_before(stamp);
-                self.spans.push_back(Span {
-                    earliest: stamp,
-                    latest: stamp,
-                    digests: vec![coarse],
-                });
-            }
+            _ => self.begin_span(stamp, coarse),
         }
+    }
+
+    #[cold]
+    fn begin_span(&mut self, stamp: u64, digest: u64) {
+        let likely = self.spans.back().map_or(0, |span| span.digests.len().min(SPAN_FRAMES));
+        self.forget_before(stamp);
+        let mut digests = Vec::with_capacity(likely);
+        digests.push(digest);
+        self.spans.push_back(Span { earliest: stamp, latest: stamp, digests });
     }
 
     /// Those frames as far as it has them, unless they are too many.
@@ -175,6 +177,12 @@ impl LastSecond {
     /// Of a source whose frames up to its latest time are all to be refused.
     pub fn forgotten(latest: Option<Time>) -> Self {
         Self { own: Tail::unknown(latest), ..Self::default() }
+    }
+
+    /// Whether no earlier file has brought a frame of this time, or of a later one.
+    #[inline]
+    pub fn is_past(&self, time: Time) -> bool {
+        micros(time) >= self.until
     }
 
     /// Whether an earlier file may have brought this frame.

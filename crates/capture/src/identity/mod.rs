@@ -5,10 +5,10 @@ mod nh;
 
 use std::ops::RangeInclusive;
 
-use seine_model::{GOLDEN_RATIO, Time};
+use seine_model::{GOLDEN_RATIO, Time, with_wide_vectors};
 
 pub use self::last_second::{LastSecond, Tail};
-use self::nh::{BLOCK_BYTES, nh};
+use self::nh::{BLOCK_BYTES, KEYS, Keys, nh};
 use crate::Frame;
 
 const NANOS_MASK: u64 = 1_023;
@@ -24,13 +24,36 @@ pub struct Digests {
 }
 
 impl Digests {
-    #[inline(always)]
+    #[inline]
     pub fn of(frame: &Frame) -> Self {
+        with_wide_vectors(
+            #[inline(always)]
+            || Self::by(&KEYS, frame),
+        )
+    }
+
+    /// Visits those of each frame, in order.
+    #[inline(always)]
+    pub fn of_each(frames: &[Frame], mut visit: impl FnMut(Self)) {
+        with_wide_vectors(
+            #[inline(always)]
+            || {
+                let keys = &*KEYS;
+                for frame in frames {
+                    visit(Self::by(keys, frame));
+                }
+            },
+        );
+    }
+
+    #[inline(always)]
+    fn by(keys: &Keys, frame: &Frame) -> Self {
         let (shape, micros) =
             (u64::from(frame.link) << 32 | u64::from(frame.wire_len), micros(frame.time));
         let head = |time| [time, shape, frame.data.len() as u64].into_iter().fold(0, fold_digest);
         let mut digests = [frame.time, micros].map(head);
-        for block in frame.data.chunks(BLOCK_BYTES).map(nh) {
+        for block in frame.data.chunks(BLOCK_BYTES) {
+            let block = nh(keys, block);
             digests = digests.map(|digest| fold_digest(digest, block));
         }
         let [exact, coarse] = digests;
@@ -73,4 +96,20 @@ fn no_two_lengths_or_changed_bits_share_a_digest() {
             data[bit / 8] = 0;
         }
     }
+}
+
+/// They are stored. This sum was worked out apart from this code.
+#[test]
+fn the_digests_of_all_lengths_are_as_they_were() {
+    let data = Vec::from_iter((0..5000_u32).map(|nth| (nth * nth / 7) as u8));
+    let frame = |len| Frame {
+        time: 1_234_567,
+        link: 1,
+        data: &data[..len],
+        wire_len: 300,
+        next_time: None,
+    };
+    let (frames, mut sum) = (Vec::from_iter((0..data.len()).map(frame)), 0);
+    Digests::of_each(&frames, |digests| sum = fold_digest(sum, digests.exact));
+    assert_eq!(sum, 0x486e_2280_ec7e_b5fd);
 }

@@ -178,6 +178,25 @@ impl Reading {
         let mut last_second = std::mem::take(&mut self.last_second);
         let mut before_doubted = self.before_doubted.take();
         let stop = self.each_burst(|burst, mark| {
+            let is_plain = permit.takes_all()
+                && intake.admits_all(burst)
+                && last_second.is_past(burst[0].time)
+                && burst[burst.len() - 1].time < permit.gate
+                && burst.iter().map(|it| it.data.len()).sum::<usize>() + intake.bytes()
+                    < permit.batch_bytes;
+            if is_plain {
+                Digests::of_each(
+                    burst,
+                    #[inline(always)]
+                    |digests| {
+                        last_second.own.add(digests);
+                        mark.add_digest(digests.exact);
+                    },
+                );
+                intake.accept(burst, &[]);
+                let is_full = intake.bytes() >= permit.batch_bytes;
+                return is_full.then_some((burst.len() - 1, (Stop::Full, true)));
+            }
             // The frames to accept gather at the front.
             let (mut clock, mut accepted, mut early) = (intake.clock(), 0, None);
             let mut room = permit.batch_bytes.saturating_sub(intake.bytes());

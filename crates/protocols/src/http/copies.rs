@@ -4,7 +4,7 @@
 //! however they are cut and whatever their sums.
 
 use super::thinning::keep;
-use crate::thinning::{FILLER, Kept};
+use crate::thinning::{FILLER, Kept, Scanner};
 
 /// More than the longest name or method that makes a line matter.
 const CONTEXT_BYTES: usize = 32;
@@ -20,7 +20,7 @@ pub fn fill_in_request(own: &mut [u8], at: usize, other: &[u8]) -> bool {
     let picks = |own: &[u8]| {
         let (padded, mut ranges) =
             ([&[b'\n', FILLER], &own[around.clone()], &[FILLER]].concat(), Vec::new());
-        keep(&padded, &mut Kept::new(&mut ranges, padded.len()));
+        keep(&Scanner::default().scan(&padded), &mut Kept::new(&mut ranges, padded.len()));
         let bytes = ranges.into_iter().flatten().map(|at| (at, padded[at as usize]));
         Vec::from_iter(bytes.filter(|&(_, byte)| byte != FILLER))
     };

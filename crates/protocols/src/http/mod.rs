@@ -39,6 +39,7 @@ impl Http {
             from_server: Reads::Picked,
             keep: |_, _| {},
             keep_text: Some(thinning::keep),
+            marks: thinning::MARKS,
             ..Tcp::TEXT
         }),
         udp: None,

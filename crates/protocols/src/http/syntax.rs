@@ -86,6 +86,23 @@ pub(super) fn is_known_method(word: &[u8]) -> bool {
     METHODS.iter().any(|method| word.eq_ignore_ascii_case(method.as_bytes()))
 }
 
+/// Most words of a text are turned down by their last three letters.
+#[inline]
+pub(super) fn ends_with_method(word: &[u8]) -> bool {
+    const fn ending(word: &[u8]) -> u32 {
+        let [.., a, b, c] = *word else { return 0 };
+        u32::from_le_bytes([a, b, c, 0]) | 0x20_2020
+    }
+    const ENDINGS: [u32; METHODS.len()] = {
+        let (mut all, mut at) = ([0; _], 0);
+        while at < METHODS.len() {
+            (all[at], at) = (ending(METHODS[at].as_bytes()), at + 1);
+        }
+        all
+    };
+    ENDINGS.contains(&ending(word)) && (0..word.len()).any(|at| is_known_method(&word[at..]))
+}
+
 /// The status code, if `line` starts a response.
 pub(super) fn status(line: &[u8]) -> Option<u16> {
     match line.get(..STATUS_BYTES)?.strip_prefix(VERSION)? {

@@ -9,56 +9,71 @@ use memchr::memchr;
 
 use super::syntax::{
     Header, MAX_CHUNK_DIGITS, MAX_METHOD_BYTES, STALE, STALE_NAME_BYTES, STATUS_BYTES, VERSION,
-    is_blank, is_known_method, is_line_end, starts_target,
+    ends_with_method, is_blank, is_line_end, starts_target,
 };
 use crate::lines::run_of;
-use crate::thinning::{Kept, LINE_START_BYTES, capped, is_control, run};
-use crate::windows::for_each_window;
+use crate::thinning::{Kept, LINE_START_BYTES, Mark, Scan, capped, is_control, run};
 
 /// The bit that puts a letter in lower case.
 const LOWER_CASE: u8 = 0x20;
 
-pub(super) fn keep(segment: &[u8], kept: &mut Kept) {
-    let could_matter = |[before, byte, next]: [u8; 3]| {
-        let (earlier, letter) = (before | LOWER_CASE, byte | LOWER_CASE);
-        // Any target can follow HEAD and CONNECT, which are found by their last letters.
-        let takes_any = (earlier == b'a') & (letter == b'd') | (earlier == b'c') & (letter == b't');
-        could_begin_line(before, byte)
-            | is_blank(byte) & starts_target(next)
-            | takes_any & is_blank(next)
-            | (before == b'H') & (byte == b'T') & (next == b'T')
-            | (earlier == b'l') & (letter == b'e') & (next == b'=')
-    };
-    let mut from = keep_first_folds(segment, kept);
-    let mut visit = |at: usize| match segment[at..] {
-        [b'\n', ..] if at < from => {}
-        [b'\n', ..] => from = keep_lines_after(segment, at, kept),
-        [b'H', ..] if could_be(segment[at..].iter().copied(), VERSION) => {
-            kept.add(with_line_ends_before(segment, at)..at + STATUS_BYTES);
+pub(super) const MARKS: &[Mark] = &[
+    [b"H", b"T", b"T", b"P"],
+    // The last letter of a method, or one of the blanks after it, and the start of a target.
+    [b"", b"tdeshlyk \t", b" \t", b"/*h"],
+    // Any target can follow HEAD and CONNECT. The last is the end of `stale=`.
+    [b"ea", b"acl", b"dte", b" \t="],
+];
+
+#[inline]
+pub(super) fn keep(scan: &Scan, kept: &mut Kept) {
+    let (segment, end) = (scan.bytes, scan.bytes.len());
+    let mut from =
+        scan.line_ends().next().map_or(0, |first| keep_first_folds(segment, first, kept));
+    for at in scan.line_ends() {
+        if at >= from && (at + 2 >= end || could_begin_line(segment[at + 1])) {
+            from = keep_lines_after(segment, at, kept);
         }
-        [_, _, b'=', ..] => keep_stale_at(segment, at.saturating_sub(STALE_NAME_BYTES - 3), kept),
-        [_, _, _, ..] => keep_method_before(segment, at + 2, kept),
-        _ => {}
-    };
-    for_each_window(segment, could_matter, &mut visit);
-    let end = segment.len();
-    (end.saturating_sub(2)..end).for_each(visit);
-    (end.saturating_sub(STALE_NAME_BYTES)..end).for_each(|at| keep_stale_at(segment, at, kept));
+    }
+    for (at, [_, letter, before, last]) in scan.marked() {
+        // Any target can follow HEAD and CONNECT.
+        let takes_any =
+            matches!([letter, before].map(|it| it | LOWER_CASE), [b'a', b'd'] | [b'c', b't']);
+        match last {
+            b'=' => keep_stale_at(segment, (at + 4).saturating_sub(STALE_NAME_BYTES), kept),
+            b'P' | b'p' => keep_status_at(segment, at, kept),
+            _ if is_blank(before) && starts_target(last) || takes_any && is_blank(last) => {
+                keep_method_before(segment, at + 3, kept)
+            }
+            _ => {}
+        }
+    }
+    for at in end.saturating_sub(STALE_NAME_BYTES)..end {
+        keep_status_at(segment, at, kept);
+        keep_stale_at(segment, at, kept);
+    }
     keep_last_word(segment, kept);
 }
 
-/// Whether these bytes could be a line end and the first byte of a line that matters.
 #[inline(always)]
-fn could_begin_line(byte: u8, next: u8) -> bool {
+fn keep_status_at(segment: &[u8], at: usize, kept: &mut Kept) {
+    if segment[at] == VERSION[0] && could_be(segment[at..].iter().copied(), VERSION) {
+        kept.add(with_line_ends_before(segment, at)..at + STATUS_BYTES);
+    }
+}
+
+/// Whether this could be the first byte of a line that matters.
+#[inline(always)]
+fn could_begin_line(next: u8) -> bool {
     let letter = next | LOWER_CASE;
     let is_hex = (next.wrapping_sub(b'0') < 10) | (letter.wrapping_sub(b'a') < 6);
-    (byte == b'\n') & (is_hex | (letter == b't') | (letter == b'p') | is_line_end(next))
+    is_hex | (letter == b't') | (letter == b'p') | is_line_end(next)
 }
 
 /// Keeps a known method and the blanks before `end`, and the byte there.
 fn keep_method_before(segment: &[u8], end: usize, kept: &mut Kept) {
     let (start, word_end) = word_before(segment, end);
-    if (start..word_end.saturating_sub(2)).any(|at| is_known_method(&segment[at..word_end])) {
+    if ends_with_method(&segment[start..word_end]) {
         kept.add(with_line_ends_before(segment, start)..end + 1);
     }
 }
@@ -115,8 +130,8 @@ fn keep_lines_after(segment: &[u8], line_end: usize, kept: &mut Kept) -> usize {
 
 /// The first line may finish a header that matters, which those after it then go on with. Most are only
 /// indented text. Gives the first place that it has not dealt with.
-fn keep_first_folds(segment: &[u8], kept: &mut Kept) -> usize {
-    let Some(first_end) = memchr(b'\n', segment) else { return 0 };
+#[inline]
+fn keep_first_folds(segment: &[u8], first_end: usize, kept: &mut Kept) -> usize {
     if is_fold(&segment[first_end + 1..]) {
         let start = with_returns_before(segment, first_end);
         keep_text(segment, start..end_of_folds(segment, first_end + 1), LINE_START_BYTES, kept);
@@ -153,8 +168,11 @@ fn chunk_size(rest: &[u8]) -> Option<usize> {
     (digits > 0 && ends).then_some(digits + 1)
 }
 
+#[inline(always)]
 fn keep_stale_at(segment: &[u8], start: usize, kept: &mut Kept) {
-    if could_be(segment[start..].iter().copied(), &STALE[..STALE_NAME_BYTES]) {
+    if segment[start] | LOWER_CASE == STALE[0]
+        && could_be(segment[start..].iter().copied(), &STALE[..STALE_NAME_BYTES])
+    {
         kept.add(start..start + STALE.len() + 1);
     }
 }

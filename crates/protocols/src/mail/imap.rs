@@ -30,6 +30,7 @@ impl Imap {
             probe,
             serves_files: true,
             keep_text: Some(super::thinning::keep),
+            marks: super::thinning::MARKS,
             ..Tcp::TEXT
         }),
         udp: None,

@@ -2,35 +2,45 @@
 
 use crate::lines::{after, is_blank};
 use crate::sasl::is_mechanism;
-use crate::thinning::Kept;
-use crate::windows::for_each_window;
+use crate::thinning::{Kept, Mark, Scan};
 
-const LOWER_CASE: u8 = 0x20;
 /// Enough for a mechanism's name.
 const MAX_WORD_BYTES: usize = 32;
 
+pub(super) const MARKS: &[Mark] = &[
+    [b"a", b"u", b"t", b"h"],
+    [b" \t", b"lb", b"oa", b"gd"],
+    [b" \t", b"on", b"ko", b" \t\r\n\x0b\x0c"],
+];
+
 /// Keeps what announces a literal, and all of a segment with a login or a status of IMAP, whatever its tag, or with
 /// an AUTH, which may follow a chunk at once.
-pub(super) fn keep(segment: &[u8], kept: &mut Kept) {
-    let could_matter = |[first, a, b, c]: [u8; 4]| {
-        let is = |byte: u8, letter: u8| byte | LOWER_CASE == letter;
-        let is_status = ((a == b'O') & (b == b'K') | (a == b'N') & (b == b'O')) & (c <= b' ')
-            | (a == b'B') & (b == b'A');
-        ((first == b' ') | (first == b'\t')) & (is_status | is(a, b'l') & is(b, b'o') & is(c, b'g'))
-            | is(a, b'a') & is(b, b'u') & is(c, b't')
-            | (a == b'}') & ((b == b'\r') & ((c == b'\n') | (c == b'\r')) | (b == b'\n'))
-    };
-    for_each_window(segment, could_matter, |at| {
-        let (before, rest) = segment.split_at(at + 1);
-        if rest[0] == b'}' {
-            let open = before.iter().rposition(|byte| !matches!(byte, b'0'..=b'9' | b'+'));
-            if let Some(open) = open.filter(|&open| before[open] == b'{') {
-                kept.add(open..at + 4);
-            }
-        } else if is_tagged_word(before, rest) || is_auth(rest) {
-            kept.all();
+#[inline]
+pub(super) fn keep(scan: &Scan, kept: &mut Kept) {
+    let segment = scan.bytes;
+    for (at, mark) in scan.marked() {
+        let word = match mark {
+            [b' ' | b'\t', b'O', b'K', _]
+            | [b' ' | b'\t', b'N', b'O', _]
+            | [b' ' | b'\t', b'B', b'A', _] => at + 1,
+            [b' ' | b'\t', b'L' | b'l', ..] => at + 1,
+            [b'A' | b'a', b'U' | b'u', ..] => at,
+            _ => continue,
+        };
+        let (before, rest) = segment.split_at(word);
+        if is_tagged_word(before, rest) || is_auth(rest) {
+            return kept.all();
         }
-    });
+    }
+    for end in scan.line_ends() {
+        let returns = segment[..end].iter().rev().take_while(|&&byte| byte == b'\r').count();
+        if let [before @ .., b'}'] = &segment[..end - returns]
+            && let Some(open) = before.iter().rposition(|byte| !matches!(byte, b'0'..=b'9' | b'+'))
+            && before[open] == b'{'
+        {
+            kept.add(open..end + 1);
+        }
+    }
 }
 
 fn is_tagged_word(before: &[u8], rest: &[u8]) -> bool {

@@ -1,8 +1,6 @@
 //! A segment's start may finish a header or a line that matters, and its end may begin one.
 
-use memchr::memrchr;
-
-use super::{Kept, is_control};
+use super::{Kept, Scan, is_control};
 use crate::commands::FIRST_TELNET_COMMAND;
 use crate::lines::{is_blank, is_graphic, run_of};
 use crate::probe::PROBE_BYTES;
@@ -37,12 +35,8 @@ pub(super) fn keep_headers(payload: &[u8], is_known: bool, kept: &mut Kept) {
 
 /// Keeps the first and the last line end, and the text that the edges cut. A start that `is_known` finishes no line.
 #[inline]
-pub(super) fn keep_lines(
-    payload: &[u8],
-    first_end: Option<usize>,
-    is_known: bool,
-    kept: &mut Kept,
-) {
+pub(super) fn keep_lines(scan: &Scan, is_known: bool, kept: &mut Kept) {
+    let (payload, first_end) = (scan.bytes, scan.line_ends().next());
     let line = &payload[..first_end.unwrap_or(payload.len())];
     // Lines of text in a transfer seldom end as those of a head do, and are long too.
     let is_whole = first_end.is_some()
@@ -54,7 +48,7 @@ pub(super) fn keep_lines(
         false => 0..capped(line, LINE_START_BYTES),
     });
     let Some(first_end) = first_end else { return };
-    let last_end = memrchr(b'\n', payload).unwrap_or(first_end);
+    let last_end = scan.line_ends().next_back().unwrap_or(first_end);
     kept.add(first_end - usize::from(line.ends_with(b"\r"))..first_end + 1);
     let line = &payload[last_end + 1..];
     let is_prompt = matches!(line.trim_ascii_end().last(), Some(b':' | b'>' | b'#' | b'$'));
@@ -65,9 +59,10 @@ pub(super) fn keep_lines(
 
 /// Of ciphertext, keeps an edge only if it is such text as could be part of a command.
 #[inline]
-pub(super) fn keep_cut_words(payload: &[u8], kept: &mut Kept) {
+pub(super) fn keep_cut_words(scan: &Scan, kept: &mut Kept) {
+    let payload = scan.bytes;
     kept.add(0..capped(payload, LINE_START_BYTES));
-    let Some(last_end) = memrchr(b'\n', payload) else { return };
+    let Some(last_end) = scan.line_ends().next_back() else { return };
     let line = &payload[last_end + 1..];
     let start = &line[..capped(line, NAME_BYTES)];
     if start.last().is_none_or(|&byte| !ends_text(byte)) {

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use seine_decode::{Zones, tunnel};
 use seine_model::{EventKind, Fragment, Needs, Packet, proto};
 
-use super::{Kept, segment};
+use super::{Kept, Scanner, segment};
 use crate::Readers;
 use crate::protocol::DATAGRAM_HEAD_BYTES;
 
@@ -17,7 +17,12 @@ const HEAD_BYTES: usize = UDP_HEADER_BYTES + DATAGRAM_HEAD_BYTES;
 const ICMP_BYTES: usize = 8 + crate::unreachable::QUOTE_BYTES;
 const ESP: u8 = 50;
 
-pub(super) fn keep(readers: &Readers, packet: &Packet, fragment: Fragment, kept: &mut Kept) {
+pub(super) fn keep(
+    readers: &Readers,
+    (packet, fragment): (&Packet, Fragment),
+    scanner: &mut Scanner,
+    kept: &mut Kept,
+) {
     let (offset, payload) = (usize::from(fragment.offset_bytes), packet.payload);
     match (packet.proto, offset) {
         (proto::ICMP | ESP, _) if packet.src.is_v4() => {
@@ -29,7 +34,7 @@ pub(super) fn keep(readers: &Readers, packet: &Packet, fragment: Fragment, kept:
             crate::sip::keep_of_piece(payload, kept);
             // The first fragment of an IPv6 datagram may name another protocol, and that counts.
             if !packet.src.is_v4() {
-                segment::keep_anywhere(payload, kept);
+                segment::keep_anywhere(&scanner.scan(payload), kept);
             }
         }
         _ => kept.all(),

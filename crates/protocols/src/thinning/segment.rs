@@ -5,7 +5,7 @@
 //! | [Ciphertext on a port of TLS](is_bulk) | Nothing, not even its numbers |
 //! | It may [go on with a hello](may_go_on_with_hello), and rules read names | Everything |
 //! | Its port's protocol, or one that knows its start, needs every byte | Everything |
-//! | It is short, and [no ciphertext](is_short_message) | Everything |
+//! | It is short, and no ciphertext | Everything |
 //! | One of its later lines is [part of a login](has_login_line), or it [starts a reply](starts_reply) | Everything |
 //! | Any other | Its [edges], what those protocols keep, and what any keeps of every segment |
 //!
@@ -16,7 +16,7 @@ use std::sync::LazyLock;
 use seine_model::Packet;
 
 use super::ports::Ports;
-use super::{FILLER, Kept, edges, is_control};
+use super::{FILLER, Kept, Scan, Scanner, edges, is_control};
 use crate::lines::LaterLines;
 use crate::probe::PROBE_BYTES;
 use crate::registry::Sides;
@@ -115,7 +115,7 @@ pub(super) fn may_go_on_with_hello(ports: Ports, payload: &[u8]) -> bool {
 
 /// Says whether it may be the first that a server with logins sends.
 #[inline]
-pub(super) fn keep(ports: Ports, payload: &[u8], kept: &mut Kept) -> bool {
+pub(super) fn keep(ports: Ports, payload: &[u8], scanner: &mut Scanner, kept: &mut Kept) -> bool {
     let keep_for = |service: Service, kept: &mut Kept| {
         service.registration().tcp.iter().for_each(|tcp| (tcp.keep)(payload, kept));
     };
@@ -132,13 +132,19 @@ pub(super) fn keep(ports: Ports, payload: &[u8], kept: &mut Kept) -> bool {
         || ports.is_only_tls()
             && !is_known
             && payload.first_chunk().is_some_and(|&it| is_record(it));
-    let first_line_end = memchr::memchr(b'\n', payload);
     let is_ciphertext = is_record || ports.is_encrypted() && !is_text(payload);
     if kept.has_all()
         || payload.len() <= TINY_BYTES && !(is_record || is_ciphertext && !ports.is_only_tls())
-        || !is_known && !is_record && is_short_message(payload)
+        || !is_known && !is_record && payload.len() <= SHORT_BYTES && is_text(payload)
         || !is_full && starts_reply(payload)
-        || first_line_end.is_some_and(|end| has_login_line(&payload[end..]))
+    {
+        kept.all();
+        return true;
+    }
+    let scan = &scanner.scan(payload);
+    // Small numbers are another sign of cleartext.
+    if !is_known && !is_record && payload.len() <= SHORT_BYTES && scan.has_small_number
+        || has_login_line(scan)
     {
         kept.all();
         return true;
@@ -149,8 +155,8 @@ pub(super) fn keep(ports: Ports, payload: &[u8], kept: &mut Kept) -> bool {
         edges::keep_headers(payload, is_known, kept);
     }
     match is_ciphertext {
-        true => edges::keep_cut_words(payload, kept),
-        false => edges::keep_lines(payload, first_line_end, is_known, kept),
+        true => edges::keep_cut_words(scan, kept),
+        false => edges::keep_lines(scan, is_known, kept),
     }
     edges::keep_last_words(payload, kept);
     kept.add(payload.len() - crate::ntlm::begun_bytes(payload)..payload.len());
@@ -158,7 +164,7 @@ pub(super) fn keep(ports: Ports, payload: &[u8], kept: &mut Kept) -> bool {
     if signature.wants_more != Sides::NONE {
         kept.add(0..PROBE_BYTES);
     }
-    keep_anywhere(payload, kept);
+    keep_anywhere(scan, kept);
     // Joined ranges widen over each byte once.
     kept.finish();
     kept.mark_bounds(payload);
@@ -167,14 +173,16 @@ pub(super) fn keep(ports: Ports, payload: &[u8], kept: &mut Kept) -> bool {
 
 /// What protocols keep of any bytes that may lie in a stream.
 #[inline]
-pub(super) fn keep_anywhere(payload: &[u8], kept: &mut Kept) {
-    let has_headers = has_small_number(payload);
+pub(super) fn keep_anywhere(scan: &Scan, kept: &mut Kept) {
     Service::for_each(
         #[inline(always)]
         |service| {
             let Some(tcp) = &service.registration().tcp else { return };
-            let picks = [tcp.keep_text, tcp.keep_headers.filter(|_| has_headers)];
-            picks.into_iter().flatten().for_each(|keep| keep(payload, kept));
+            tcp.keep_text.into_iter().for_each(|keep| keep(scan, kept));
+            tcp.keep_headers
+                .filter(|_| scan.has_small_number)
+                .into_iter()
+                .for_each(|keep| keep(scan.bytes, kept));
         },
     );
 }
@@ -201,12 +209,6 @@ fn is_text(payload: &[u8]) -> bool {
     }
 }
 
-/// Text and small numbers are signs of cleartext.
-#[inline]
-fn is_short_message(payload: &[u8]) -> bool {
-    payload.len() <= SHORT_BYTES && (is_text(payload) || has_small_number(payload))
-}
-
 /// Whether it starts as a reply of FTP or SMTP with several lines does.
 #[inline]
 fn starts_reply(payload: &[u8]) -> bool {
@@ -215,7 +217,7 @@ fn starts_reply(payload: &[u8]) -> bool {
 
 /// Whether a line after its first starts as one does in or around a login, in a protocol that needs every byte.
 #[inline]
-fn has_login_line(payload: &[u8]) -> bool {
+fn has_login_line(scan: &Scan) -> bool {
     const COMMANDS: &str = r"%(_%)*(U%S%E%R|P%A%S%S|A%P%O%P|A%U%T%H|BDAT|EHLO|HELO|STARTTLS|STLS|NOOP|CAPA)%\s|DATA\r?\n";
     const REPLIES: &str = r"(2[1235]|33|53)\d[ -]|\+OK|-ERR|-WRONGPASS|-NOAUTH";
     const SIP: &str = r"CSEQ_*:|CALL-ID_*:|(WWW-|PROXY-)?AUTH(ORIZATION|ENTICATE)_*:_*DIGEST";
@@ -224,5 +226,5 @@ fn has_login_line(payload: &[u8]) -> bool {
     static LINE: LazyLock<LaterLines> = LazyLock::new(|| {
         LaterLines::new(&[COMMANDS, REPLIES, SIP, TELNET, END_OF_MAIL, crate::redis::LOGIN_LINE])
     });
-    LINE.find(payload, |_| true).is_some()
+    scan.line_ends().any(|end| LINE.fits(&scan.bytes[end + 1..]))
 }
