@@ -153,6 +153,12 @@ impl Clock {
         } else if let Some((next, width)) = self.after_common_stamp(word) {
             *self = next;
             fields.bytes(width)?;
+        } else if let laps @ 1.. = word >> 2 & 3
+            && word & 3 == 3
+        {
+            fields.bytes(3)?;
+            let ticks = laps << format::LAP_BITS | (word & 0xff_ffff) >> 4;
+            (self.time, self.tie) = (self.time.checked_add(ticks * self.tick_ns)?, 0);
         } else if word as u8 & 3 == format::FULL_STAMP {
             fields.byte()?;
             let time = u64::from_le_bytes(fields.array()?);

@@ -4,6 +4,7 @@
 //! slice  = VERSION record*
 //! record = stamp kind [tuple | distance:u16] [proto flags [extras]] [body] [fingerprint:u16]
 //! stamp  = 2 to 4 bytes: ticks << 4 | tie << 2 | (width - 2), then [varint tie]
+//!        | 3 bytes, from version 6 on: (ticks % LAP) << 4 | (ticks / LAP) << 2 | 3, for 1 to 3 laps and no tie
 //!        | FULL_STAMP time:u64 varint tie
 //! tuple  = low address, high address, their ports: 12 bytes, or 36 with WIDE
 //! extras = bits [varint zone] [id:u32 offset:u16] [varint len] [seen:u16] [wrapper]
@@ -24,6 +25,8 @@ pub(crate) const VERSION: u8 = 6;
 pub(crate) const FULL_STAMP: u8 = 3;
 /// In a short stamp: the tie follows as a varint.
 pub(crate) const LONG_TIE: u32 = 3;
+/// A lap has 2 to this power of ticks. A shard of a busy tap gets a packet about every millisecond, which is one lap of nanoseconds.
+pub(crate) const LAP_BITS: u32 = 20;
 pub(crate) const MAX_TICKS: u64 = (1 << 28) - 1;
 
 pub(crate) const NARROW_TUPLE_BYTES: usize = 12;

@@ -86,6 +86,7 @@ struct StampForm {
     tie: u8,
     long_tie_mask: u8,
     long_tie_at: u8,
+    laps: u8,
 }
 
 /// All in one place, so that the loop needs one register for it.
@@ -110,7 +111,8 @@ fn tuple_end(kind: u8) -> u8 {
 /// Of a short stamp that starts with this byte, with any tie of one byte.
 #[inline(always)]
 fn stamp_bytes(stamp: u8) -> u8 {
-    2 + (stamp & 3) + u8::from(stamp >> 2 & 3 == format::LONG_TIE as u8)
+    let plain = 2 + (stamp & 3) + u8::from(stamp >> 2 & 3 == format::LONG_TIE as u8);
+    select_unpredictable(stamp & 3 == 3, 3, plain)
 }
 
 #[inline(always)]
@@ -148,13 +150,16 @@ impl Walker {
             })
         };
         let stamp = |bits: u32| match (bits & 3, bits >> 2) {
-            (3, _) => StampForm { tie: u8::MAX, ..StampForm::default() },
+            (3, 0) => StampForm { tie: u8::MAX, ..StampForm::default() },
+            (3, laps) => {
+                StampForm { ticks_mask: 0xff_ffff, laps: laps as u8, ..StampForm::default() }
+            }
             (extra, tie) => {
                 let (tie, long_tie_mask) =
                     if tie == format::LONG_TIE { (0, u8::MAX) } else { (tie as u8, 0) };
                 let (ticks_mask, long_tie_at) =
                     (u32::MAX >> (16 - 8 * extra), 16 + 8 * extra as u8);
-                StampForm { ticks_mask, tie, long_tie_mask, long_tie_at }
+                StampForm { ticks_mask, tie, long_tie_mask, long_tie_at, laps: 0 }
             }
         };
         Box::new(Self {
@@ -244,7 +249,7 @@ impl Walker {
                     (number, fields.peek(), stamp_at - start + usize::from(stamp_bytes(stamp)));
             }
             let stamp = tail >> (form.fingerprint_bits % 64);
-            let StampForm { ticks_mask, tie: short_tie, long_tie_mask, long_tie_at } =
+            let StampForm { ticks_mask, tie: short_tie, long_tie_mask, long_tie_at, laps } =
                 self.stamps[stamp as usize % 16];
             let next_tie = short_tie | (stamp >> (long_tie_at % 64)) as u8 & long_tie_mask;
             if next_tie >= 0x80 {
@@ -264,7 +269,8 @@ impl Walker {
                 arrivals.get_unchecked_mut(written).write(arrival);
             }
             (written, count) = (written + 1, count + usize::from(is_new));
-            let elapsed = u64::from((stamp as u32 & ticks_mask) >> 4) * tick_ns;
+            let ticks = u32::from(laps) << format::LAP_BITS | (stamp as u32 & ticks_mask) >> 4;
+            let elapsed = u64::from(ticks) * tick_ns;
             (at, time, tie) = (end, time + elapsed, next_tie.into());
         }
         (place.at, place.tuple_at) = (start + at, tuple_at.wrapping_sub(base) as usize);
