@@ -12,7 +12,8 @@ use crate::thinning::{Script, hello, noise};
 const KINDS: [EventKind; 7] =
     [TlsHello, LoginFailed, LoginSucceeded, ShortSession, LongSession, DnsQuery, StreamAnomaly];
 const OMITTED: &str = "StreamAnomaly omitted";
-const RECORD: &[u8] = b"\x17\x03\x03\x05\0";
+/// It ends within all but the shortest segments.
+const RECORD: &[u8] = b"\x17\x03\x03\0\x40";
 
 /// The client's and the server's. Neither of the first is any protocol's.
 const PORTS: [[u16; 2]; 5] = [[40_000, 7777], [40_000, 443], [443, 7777], [22, 7777], [443, 8443]];
@@ -350,7 +351,7 @@ fn whatever_a_client_pads_and_cuts_each_verdict_is_found_or_an_anomaly_is() {
         };
         let talk = played(&script, cut);
         // Only a later segment can show that a server's last was bulk.
-        let may_end_in_bulk = ports.contains(&443) && script.last().unwrap().1.len() > 128;
+        let may_end_in_bulk = ports.contains(&443) && script.last().unwrap().1.len() > 32;
         let talk = if seed % 2 == 0 || may_end_in_bulk { closed(talk) } else { talk };
         let [thinned, whole] = thinned_and_whole(&talk, ports, seed % 3 > 0);
         let is_named = thinned.iter().any(|it| it == OMITTED);

@@ -26,6 +26,7 @@ use crate::{Service, ssh, tls};
 
 /// The last of the four kinds of TLS's records.
 const DATA_RECORD: u8 = 23;
+const RECORD_HEADER_BYTES: usize = 5;
 /// A download fills its segments, and no path makes them shorter.
 const FULL_BYTES: u32 = 1200;
 /// Nearly every message of a login is as short as this.
@@ -56,6 +57,13 @@ fn is_measured(ports: Ports, len: u32) -> bool {
     len < if ports.is_download() { SHORT_BYTES as u32 } else { FULL_BYTES }
 }
 
+/// Whether the record that it starts with ends in a later segment, so that it ends no turn.
+#[inline]
+fn record_goes_on(payload: &[u8], len: u32) -> bool {
+    let [_, _, _, high, low, ..] = *payload else { return true };
+    RECORD_HEADER_BYTES as u32 + u32::from(u16::from_be_bytes([high, low])) > len
+}
+
 /// Whether it is ciphertext on a port of TLS, which is neither searched nor shipped.
 #[inline]
 pub(super) fn is_bulk(ports: Ports, segment: &Packet, wants_names: bool) -> bool {
@@ -66,7 +74,8 @@ pub(super) fn is_bulk(ports: Ports, segment: &Packet, wants_names: bool) -> bool
         len > 0
     } else if payload.first_chunk().is_some_and(|&start| is_record(start)) {
         // The server's hello shows where the client's ended.
-        tls::starts_hello(payload).unwrap_or(!is_measured(ports, len))
+        tls::starts_hello(payload)
+            .unwrap_or(!is_measured(ports, len) || record_goes_on(payload, len))
             && !(wants_names && may_hold_name(ports, segment))
     } else if is_thinned || !ports.is_download() {
         false
@@ -150,7 +159,7 @@ pub(super) fn keep(ports: Ports, payload: &[u8], scanner: &mut Scanner, kept: &m
         return true;
     }
     if is_data {
-        kept.add(0..if ports.is_upload() { 4 } else { 1 });
+        kept.add(0..if ports.is_upload() { RECORD_HEADER_BYTES } else { 1 });
     } else {
         edges::keep_headers(payload, is_known, kept);
     }
