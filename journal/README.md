@@ -60,6 +60,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [One law for shedding](shedding-law.md)
 - [Thinning with no memory, which the reference applies too](thinning-with-no-memory.md)
 - [No omitted byte is guessed at](omitted-bytes.md)
+- [Ingress: one scan of a segment, and short paths for the rest](one-scan-of-a-segment.md)
 - [A tunnel's fragments, with no guess](tunnels-fragments-with-no-guess.md)
 - [Standbys cut in time, and subtract one edge](cutting-in-time.md)
 - [Proofs at the seam](proofs-at-the-seam.md)

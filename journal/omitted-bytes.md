@@ -16,7 +16,7 @@ It rests on three things.
 - Bulk becomes an omitted span by the acknowledgements around it. Before, the last hole of a connection was never read at all, which is what a request that closes used.
 
 ## Sessions on ports of TLS
-Short records now keep their numbers: all of a client's that are not full, and a server's under 256 bytes. One end's turns give the other's by what they acknowledge.
+Short records now keep their numbers: all of a client's that are not full, and a server's under 256 bytes. A segment whose record goes on ends no turn, and stays bulk. One end's turns give the other's by what they acknowledge.
 A flow with no dialogue drops them before it opens a connection.
 
 The first build left both hellos as bulk, and took the ends to speak in turns. MySQL's client speaks twice in a row, and PostgreSQL's `S` is known only by the hello after it.
@@ -41,4 +41,4 @@ A reader of lines that knows only one direction now counts for nothing beside on
 
 ## Bytes
 `seine bench` on `seed=5,rate=1M,seconds=20,taps=4,cut,carrier`, paced. Short records and the server's hello took it from 17.6 to 17.9 bytes a packet, with bulk for segments whose payload was not captured.
-The table of tuples had 16,384 slots for some 25,000 flows of a batch, so many repeats were spelled out again. It now has four times as many, and the format is unchanged.
+The table of tuples had 16,384 slots for some 25,000 flows of a batch, so many repeats were spelled out again. [The next steps](one-scan-of-a-segment.md#bytes) have their figures.

@@ -9,7 +9,7 @@
 //! | One of its later lines is [part of a login](has_login_line), or it [starts a reply](starts_reply) | Everything |
 //! | Any other | Its [edges], what those protocols keep, and what any keeps of every segment |
 //!
-//! A new pick is one of the three functions of a protocol's [`Tcp`](crate::protocol::Tcp).
+//! A new pick is one of the three functions of a protocol's [`Tcp`](crate::protocol::Tcp), with its marks.
 
 use std::sync::LazyLock;
 
@@ -93,7 +93,7 @@ pub(super) fn is_bulk(ports: Ports, segment: &Packet, wants_names: bool) -> bool
 #[inline]
 fn may_hold_name(ports: Ports, record: &Packet) -> bool {
     match ports.is_download() {
-        true => tls::starts_hello(record.payload) == Some(true),
+        true => tls::may_start_hello(record.payload),
         false => record.is_thinned || tls::may_hold_name(record.payload),
     }
 }
