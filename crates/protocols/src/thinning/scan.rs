@@ -162,7 +162,7 @@ impl Tables {
 
 fn find_plainly(tables: &Tables, block: &Reach) -> Found {
     let mut found = Found::default();
-    for (at, bytes) in block.array_windows().enumerate() {
+    for (at, bytes) in block.windows(MARK_BYTES).filter_map(<[u8]>::first_chunk).enumerate() {
         found.line_ends |= u64::from(bytes[0] == b'\n') << at;
         found.zeros |= u64::from(bytes[0] == 0) << at;
         found.marks |= u64::from(tables.has(bytes)) << at;
