@@ -84,3 +84,6 @@ To try the closer packing, all 621 scripts ran on 4 cores as if those were 7, be
 | `a_takeover_does_not_begin_an_overload_anew` | Not traced. Its ten cases give the same frames on 2 and 4 threads, and have 3 s to spare, so it cannot fail by chance. The one failure was probably on other code. | |
 | `overload/quiet-tap-sheds-*` ran out of time | Not traced | 11 of 11 held, 8 of them four at a time on one core |
 | `delay/late-mirror-*`, in that run of 621 | Not traced. The late mirror wrote for 6 s instead of making way after 2.6 s. Jitter of 80 ms in its frames does not cause that. | 28 more runs held |
+
+The first whole run, of c92d4d26, took 31 minutes beside other work that kept the load at 100 to 200, so its time says nothing. It used 14,000 s of CPU. Of 2,977 tests two failed, both in the simulator and not by chance.
+On two cores at such a load, the 561 Rust tests outside `any` passed, but for one whose page had been replaced during the run. Those of `any` were not run on two cores.
