@@ -425,6 +425,12 @@ impl<'a> Entry<'a> {
         }
     }
 
+    /// Its item, if it has just one.
+    #[inline(always)]
+    pub(super) fn lone_item(&self) -> Option<(Time, &[u8])> {
+        self.only().map(|(time, item)| (time, self.unpadded(item)))
+    }
+
     /// Visits them, oldest first.
     pub(super) fn for_each(&self, mut visit: impl FnMut(Time, &[u8])) {
         match self.owned() {
@@ -435,7 +441,7 @@ impl<'a> Entry<'a> {
                 block.iter().for_each(|(time, it)| visit(time, self.unpadded(it)));
             }
             Some(Owned::Long(long)) => long.for_each(visit),
-            _ => self.only().into_iter().for_each(|(time, it)| visit(time, self.unpadded(it))),
+            _ => self.lone_item().into_iter().for_each(|(time, item)| visit(time, item)),
         }
     }
 
@@ -516,13 +522,16 @@ impl<'a> Entry<'a> {
         Tagged::new(member, self.cursor.hash)
     }
 
+    #[inline]
     fn unpadded<'i>(&self, item: &'i [u8]) -> &'i [u8] {
-        let (mut rest, spec) = (Decoder(item), self.spec);
-        let words = spec.item.iter().try_for_each(|&repr| rest.word(repr).map(drop));
-        match words {
-            _ if spec.kind == Kind::Fired => &[],
-            Ok(()) if !spec.kind.holds_amounts() => &item[..item.len() - rest.0.len()],
-            _ => item,
+        let mut rest = Decoder(item);
+        match self.spec.kind {
+            Kind::Counter | Kind::Score => item,
+            Kind::Fired => &[],
+            Kind::Set | Kind::Value => {
+                let words = self.spec.item.iter().try_for_each(|&repr| rest.word(repr).map(drop));
+                &item[..item.len() - words.map_or(0, |()| rest.0.len())]
+            }
         }
     }
 

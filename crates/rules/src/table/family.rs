@@ -314,7 +314,7 @@ impl Family {
         chunk: &Chunk,
         schema: &Schema,
         now: Time,
-        mut is_taken: impl FnMut(&Key, &Cursor) -> bool,
+        mut is_taken: impl FnMut(&[u8], &Cursor) -> bool,
     ) {
         if self.usage.iter().any(|usage| usage.heap_bytes > 0) {
             self.prefetch_all_blocks(chunk);
@@ -331,11 +331,9 @@ impl Family {
                         living.start.min(spec.column.word)..spec.column.word + spec.column.width;
                 }
             }
-            if !living.is_empty()
-                && let key = self.hasher.key(chunk.record(offset).key())
-                && !is_taken(&key, &old)
-            {
-                let new = self.append(&key, living.clone(), now);
+            let key = chunk.record(offset).key();
+            if !living.is_empty() && !is_taken(key.bytes(), &old) {
+                let new = self.append(&self.hasher.key(key), living.clone(), now);
                 // SAFETY: the old record goes with its chunk.
                 unsafe { self.copy(&old, &new, living, schema, now) };
             }

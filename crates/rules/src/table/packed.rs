@@ -7,7 +7,7 @@ use super::entry::amount_of;
 use super::record::Cursor;
 use super::saved::Loose;
 use super::shelves::{Shelves, Stems, row_key};
-use super::{Entry, Family, Key, Schema, Spec};
+use super::{Entry, Family, Schema, Spec};
 
 /// Few in tests, so that they meet it.
 const LEAST_KEYS: usize = if cfg!(test) { 2 } else { Packing::LEAST_KEYS };
@@ -78,8 +78,10 @@ impl Family {
                     );
                 }
             }
-            let sample =
-                items.iter().filter_map(|(key, loose)| row_entries(key, loose, spec)?.next());
+            let sample = items.iter().filter_map(|(key, loose)| {
+                let (key, (time, item)) = (row_key(spec.identity, key)?, loose.iter().next()?);
+                Some(row_entry(key, (time, item.bytes()), loose.items.len() == 1, spec))
+            });
             let is_rare = held * RARE < records.len();
             let sampled = if is_rare { records.len() } else { held };
             is_alike |= rows.learn(spec.identity, sample.collect(), sampled) && !is_rare;
@@ -93,48 +95,51 @@ fn is_short(entry: &Entry) -> bool {
 }
 
 /// Packs and empties all of a record's entries, or else none.
-#[inline]
+#[inline(always)]
 fn put_all<'a, I: Iterator<Item = &'a Spec>>(
     rows: &mut Shelves,
-    (key, cursor): (&Key, &Cursor),
+    (key, cursor): (&[u8], &Cursor),
     specs: impl Fn() -> I,
     (loose, now): (&mut Loose, Time),
 ) -> bool {
     // SAFETY: the record has these entries, and each is used alone.
     let entries = || specs().map(|spec| unsafe { Entry::new(cursor, spec, now) });
-    let held = || entries().filter(|entry| entry.items() != Some(0));
-    if !held().all(|entry| is_short(&entry)) {
-        return false;
-    }
-    let refused = held().position(|entry| {
-        loose.read(&entry);
-        !row_entries(key.bytes(), loose, entry.spec).is_some_and(|all| rows.put(all))
-    });
-    for mut entry in held().take(refused.unwrap_or(usize::MAX)) {
-        match refused.and(row_key(entry.spec.identity, key.bytes())) {
-            Some(key) => rows.take(key, |_| {}),
-            None => entry.clear(),
+    let Some(stemmed) = row_key(0, key) else { return false };
+    let key_in = |spec: &Spec| seine_rows::Key { table: spec.identity, ..stemmed };
+    for (nth, entry) in entries().enumerate() {
+        let (key, spec) = (key_in(entry.spec), entry.spec);
+        let is_put = match (entry.lone_item(), entry.items()) {
+            (Some(item), _) => rows.put(std::iter::once(row_entry(key, item, true, spec))),
+            (_, Some(0)) => true,
+            (_, Some(items @ ..=MOST_ITEMS)) => {
+                loose.read(&entry);
+                rows.put(
+                    loose
+                        .iter()
+                        .map(|(time, it)| row_entry(key, (time, it.bytes()), items == 1, spec)),
+                )
+            }
+            _ => false,
+        };
+        if !is_put {
+            specs().take(nth).for_each(|spec| rows.take(key_in(spec), |_| {}));
+            return false;
         }
     }
-    refused.is_none()
+    entries().for_each(|mut entry| entry.clear());
+    true
 }
 
-/// `None` if the key has no stem.
-#[inline]
-fn row_entries<'a>(
-    key: &'a [u8],
-    loose: &'a Loose,
+#[inline(always)]
+fn row_entry<'a>(
+    key: seine_rows::Key<'a>,
+    (time, item): (Time, &'a [u8]),
+    is_alone: bool,
     spec: &Spec,
-) -> Option<impl Iterator<Item = seine_rows::Entry<'a>> + Clone + use<'a>> {
-    let (key, mut items) = (row_key(spec.identity, key)?, loose.iter());
+) -> seine_rows::Entry<'a> {
     // Several amounts are forgotten together, which their entry sees when it is back.
-    let is_forgettable = matches!((items.next(), items.next()), (Some((_, only)), None)
-        if spec.forget.amount > 0 && (1..=spec.forget.amount).contains(&amount_of(only.bytes())));
+    let most = spec.forget.amount;
+    let is_forgettable = is_alone && most > 0 && (1..=most).contains(&amount_of(item));
     let lifetime = if is_forgettable { spec.shortest_life() } else { spec.lifetime_ns };
-    Some(loose.iter().map(move |(time, item)| seine_rows::Entry {
-        key,
-        item: item.bytes(),
-        time,
-        lifetime,
-    }))
+    seine_rows::Entry { key, item, time, lifetime }
 }
