@@ -38,5 +38,16 @@ They were only timed together.
 - **`rules apply` built its patterns three times**, at 4.5 s of CPU each, since it dropped them between its checks. It builds them once.
 - **A text constant was copied at each stage**, and a quarter of all samples were the kernel zeroing pages for the builders. Copies now share their bytes.
 
+The three cases then ran side by side on four cores, 30 times each and twice over, at a load of 100 to 200. These are the slowest alerts.
+
+| Case | First 30 | Second 30, on a later build |
+|---|---|---|
+| Patterns | 1.2 to 1.62 s, and **2.03 s** once | 1.19 to 1.42 s |
+| `lists` | 1.2 to 1.62 s, and **2.25 s** once | 1.15 to 1.78 s |
+| `text` | 1.3 to 1.92 s | **Over 2 s in 4 of the first 7**, up to 2.76 s. It was then stopped. |
+
+The two single failures came in the same half minute, as other timed runs and Valgrind were pinned to those cores. I take them for keepers that were all starved, which is another row, but ran no control beside them.
+Patterns and `lists` have moved to `fixed.txt`, and `text` stays open.
+
 What is left for megabytes of text is not the build. Each map carries the whole text to every node, and keepers write it as JSON, which takes about 2 s of CPU in all, in the nodes' own threads.
 Maps would have to name the text by its hash, as they do lists.
