@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use seine_capture::Frame;
+use seine_capture::{Frame, MAX_STEP_BACK};
 use seine_model::{SECOND, Time};
 
 use super::dating::{Calibration, JUMP, NEGLIGIBLE};
@@ -23,8 +23,6 @@ const TOLERANCE: i64 = 2 * MILLISECOND;
 const PRECISION: u64 = 5_000;
 /// Frames from before a jump are read within this time of catching up.
 const JUMP_SETTLES_IN: Duration = ms(100);
-/// A frame at most this far behind its source takes the source's time, as in a file.
-const STEP_BACK: Time = SECOND;
 /// So many wrong stamps in a row may be strays, which say nothing about the next.
 const STRAYS: u32 = 2;
 /// Frames that are yet to be read can be this much earlier than the latest possible time.
@@ -93,7 +91,7 @@ fn offset_of(time: Time, uptime: Duration) -> i64 {
 #[inline(always)]
 fn corrected(stamp: Time, correction: i64, possible: &RangeInclusive<Time>) -> Option<Time> {
     let time = stamp.saturating_add_signed(correction);
-    (time <= *possible.end() && time.saturating_add(STEP_BACK) >= *possible.start())
+    (time <= *possible.end() && time.saturating_add(MAX_STEP_BACK) >= *possible.start())
         .then_some(time.max(*possible.start()))
 }
 

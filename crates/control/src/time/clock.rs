@@ -19,7 +19,8 @@ use crate::timing;
 
 /// A reading is old when it arrives, so the latest time among recent ones is nearest the truth.
 const READINGS_LAST: Duration = ms(2_000);
-const OVERDUE_AFTER: Duration = ms(timing::POLL_ANSWERED);
+/// A keeper's or tap's next watch has come by then.
+pub(super) const OVERDUE_AFTER: Duration = ms(timing::POLL_ANSWERED);
 /// So many are kept however old, so that one stall leaves an earlier reading.
 const LEAST_READINGS: usize = 2;
 /// How long a new leader waits for all keepers before a majority will do.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use seine_model::{SECOND, Time};
 
-use super::clock::Reading;
+use super::clock::{OVERDUE_AFTER, Reading};
 use super::taps::{HEARD_WITHIN, Taps};
 use crate::Control;
 use crate::group::state_machine::Context;
@@ -21,7 +21,6 @@ use crate::message::tap::{
     CaptureId, FAR, LONGEST_ABSENCE, Lead, MOST_AHEAD, NEAR, TAPS_RETURN_WITHIN, TapReport,
 };
 use crate::message::tuning::ms;
-use crate::timing;
 
 /// Its distance from the clocks shrinks by one part in this many of the time that passes.
 const NEARS_BY: Time = 25;
@@ -29,7 +28,6 @@ const NEARS_BY: Time = 25;
 const LEAST_LEAD: Time = MOST_AHEAD + SECOND / 10;
 /// A tap's count shows where it stands if the round trip took no longer.
 const NARROW_COUNT: Time = SECOND / 5;
-const OVERDUE_AFTER: Duration = ms(timing::POLL_ANSWERED);
 /// After a tap's return it keeps its pace for this long, so that one whose link flaps stays in step.
 const STEADY_FOR: Duration = ms(7_000);
 

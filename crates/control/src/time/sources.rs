@@ -7,7 +7,7 @@ use seine_model::Time;
 
 use super::answers;
 use super::hold::Hold;
-use super::taps::{Ingresses, Taps};
+use super::taps::{HEARD_WITHIN, Ingresses, Taps};
 use crate::group::state_machine::Context;
 use crate::message::control::{Command, Saved, Witness};
 use crate::message::ledger::{Progress, Standing};
@@ -25,7 +25,6 @@ use crate::{Control, total};
 /// as the pool grows.
 const STEP_EVERY: Duration = ms(timing::HORIZON_STEP);
 const STEP_PER_NODE: Duration = Duration::from_micros(120);
-const UNATTENDED_AFTER: Duration = ms(timing::INGRESS_SILENT);
 /// Journal bytes between two checkpoints of a shard, for each byte that all checkpoints have.
 const JOURNAL_PER_CHECKPOINT: u64 = 3;
 const SOONER_WHEN_TIGHT: u64 = 8;
@@ -106,7 +105,7 @@ impl SourceTracker {
     /// Where a paced source should be by now, unless its ingress has gone.
     pub fn schedule(&self, source: SourceId, now: Duration) -> Option<Schedule> {
         let &(at, schedule, _) = self.writers.get(&source)?;
-        let Schedule { start, due } = schedule.filter(|_| now - at < UNATTENDED_AFTER)?;
+        let Schedule { start, due } = schedule.filter(|_| now - at < HEARD_WITHIN)?;
         Some(Schedule { start, due: due.saturating_add((now - at).as_nanos() as Time) })
     }
 
@@ -168,7 +167,7 @@ impl SourceTracker {
     pub fn is_attended(&self, control: &Control, source: SourceId, context: &Context) -> bool {
         let now = context.now.uptime;
         let heard_at = self.writers.get(&source).map_or(context.since, |(at, ..)| *at);
-        now - heard_at < UNATTENDED_AFTER || self.is_heard(control, source, now)
+        now - heard_at < HEARD_WITHIN || self.is_heard(control, source, now)
     }
 
     fn ingresses(&self, control: &Control, source: SourceId) -> Option<&Ingresses> {
@@ -193,7 +192,7 @@ impl SourceTracker {
 
     /// Whether it will lose frames unless time goes on soon.
     pub fn is_pressed(&self, control: &Control, source: SourceId, now: Duration) -> bool {
-        let file = self.writers.get(&source).filter(|(at, ..)| now - *at < UNATTENDED_AFTER);
+        let file = self.writers.get(&source).filter(|(at, ..)| now - *at < HEARD_WITHIN);
         file.is_some_and(|&(.., is_pressed)| is_pressed)
             || self.ingresses(control, source).is_some_and(|taps| taps.is_pressed(now))
     }
@@ -211,7 +210,7 @@ impl SourceTracker {
             let standing = self.latest(control, source).standing;
             let opened = self.opened.get(&source).filter(|(session, _)| *session == info.session);
             let heard_at = self.writers.get(&source).map(|it| it.0).max(opened.map(|it| it.1));
-            let is_read = heard_at.is_none_or(|at| now - at < UNATTENDED_AFTER);
+            let is_read = heard_at.is_none_or(|at| now - at < HEARD_WITHIN);
             standing != Standing::Open || !info.live && !is_read
         });
         let taps = self.taps.of(name);

@@ -16,9 +16,8 @@ use crate::timing;
 
 /// An ingress that is unheard for this long is silent.
 pub(crate) const HEARD_WITHIN: Duration = ms(timing::INGRESS_SILENT);
+/// How long an ingress is remembered, and so is its clock's largest error.
 const REMEMBERED_FOR: Duration = ms(60_000);
-/// How long the status remembers a clock's error.
-const OFFSET_SHOWS_FOR: Duration = ms(60_000);
 
 struct Heard {
     report: TapReport,
@@ -106,7 +105,7 @@ impl Ingresses {
         let (known, offset) =
             (self.by_capture.remove(&report.capture), report.health.clock_offset_ns);
         let worse = known.map(|known| known.worst_offset).filter(|&(worst, at)| {
-            worst.unsigned_abs() > offset.unsigned_abs() && now - at < OFFSET_SHOWS_FOR
+            worst.unsigned_abs() > offset.unsigned_abs() && now - at < REMEMBERED_FOR
         });
         if self.by_capture.len() >= MAX_STREAMS {
             let longest_unheard = self.by_capture.iter().min_by_key(|(_, other)| other.at);
