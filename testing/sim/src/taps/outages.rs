@@ -77,7 +77,8 @@ fn a_reboot_under_slow_clocks_lists_its_whole_gap() {
     }
 }
 
-/// How often a tap was blind, and how far their time has gained on the wire's.
+/// How often a tap was blind until it had ended, and how far their time has gained on the wire's.
+/// After the traffic, a status that has yet to show that end can have an ingress started again.
 fn leap_forward(error_s: i64) -> (usize, u64) {
     let mut run = outage_that_sets_clocks(2, error_s);
     after(&mut run, 13.5);
@@ -85,7 +86,14 @@ fn leap_forward(error_s: i64) -> (usize, u64) {
         (run.status().sources[0].promised_ns + SECOND).saturating_sub(run.site.world.wall());
     run.site.record.lock().keeper_clocks_were_set = true;
     run.site.record.lock().clocks_were_set = true;
-    (receipts(run).iter().map(|it| it.blind_spots.len()).sum(), gained / SECOND)
+    let (record, wire_end) = (run.site.record.clone(), run.site.scenario.traffic_end());
+    let (wire_end, receipts) = (run.site.scenario.wall(wire_end), receipts(run));
+    let record = record.lock();
+    let blind = receipts.iter().zip(&record.sources).map(|(receipt, source)| {
+        let ended = source.tap.stopped_at.unwrap().max(wire_end);
+        receipt.blind_spots.iter().filter(|spot| spot.from_ns < ended).count()
+    });
+    (blind.sum(), gained / SECOND)
 }
 
 #[test]
