@@ -102,4 +102,74 @@ The first run of all tests then showed two more that the designs had outdated:
 | The tap drill's `crash-alone` | It requires a counted loss, and failed when there was none. It kills the ring's holder too. |
 | `AppliedOnce`, in 9e6bf6eb | A successor may bring frames up to 0.25 s out of order, if the last writer's ring dropped them. Each still counts once. |
 
-None of this last table has had a second reader.
+## A second reading, from faf34aa5 on
+Another reader, who wrote none of the changes, judged these by their diffs, and the last table too. Nothing was compiled. Trials ran `seine detect` of c92d4d26 and of 0.6.0 on made-up captures.
+
+### The last table, and two replacements
+| Check | Commit | Verdict |
+|---|---|---|
+| `AppliedOnce` | 9e6bf6eb | **Laxer, and it excused a bug:** those frames were sent with false times. c68ea4a5 mended that and restored the checker. |
+| `an_interface_that_is_down_…` | e9922de4, 4f110243 | As strict. The count must still be exactly 100. |
+| `late-mirror-*` | 4f110243 | **Laxer in its conditions.** It got spare cores after it had failed, on the guess of a shared stall. [A later failure](proofs-at-the-seam.md#the-rows) fits a bug. Its limit is unchanged. |
+| `crash-alone` | 8a483273 | As strict. A crash that spares the ring must lose nothing, in `crashes-lose-captured-frames`. |
+| `streams_with_no_start_in_view_…` | e9922de4 | Another requirement, as tight on both sides. It no longer shows that a restart hides no login, which a function of one packet cannot do. |
+| `one-answer-excuses-a-flood` | 127d7630 | Its plain form is as strict, and the old input still holds. **`lossy` has another workload:** the old one was run, and now names the honest clients. Their answers were all empty, which the rules take for a flood on purpose. |
+| `restore-finished-*`, now `emptied-restore-waits-*` | c2da92d7 | As strict. Only the edit of a file that no longer exists is gone. |
+| `upgrade-loses-a-success-* 0.4` | 2407e060 | The same case, with no argument. The form from 0.5.0 was in neither list. |
+
+### Laxer or narrower
+| Check | Commit | What changed | Verdict |
+|---|---|---|---|
+| `Whole` and `Vigilant`, by `has_no_lag_yet` | c68ea4a5 | A takeover may list a gap while no frame can have told the lag. | **Laxer, and sound.** `Whole` then requires every frame, and a scene pins it. It is now a limit. |
+| `Vigilant`, by `was_unheard` | c68ea4a5 | A new session after a silence beyond the patience counts as time away. | **Laxer.** It is plausible, since time went on without that tap, but no scene pins it. |
+| `Bounded`, by `first_batch_bytes` | c68ea4a5 | A seed's taps know the run's batch size from their start. | **Its workload changed after it failed.** No seed then plays a tap whose first batches are larger than its cluster's. |
+| `taps_catch_up_with_clocks_…` | 9138a342 | Blind spots count only until the tap has ended and the traffic is over. | Laxer, and sound: no frame can lie in a later one. |
+| `frames_that_are_held_up_…` | c68ea4a5 | A gap counts as listed. It also plays two mirrors. | Slightly laxer for one interface, and wider. |
+| `a_follower_that_is_cut_off_builds_…` | 335e8a1b | It runs with no runners. | Narrower: it no longer covers the default. |
+| `noise_around_its_commands_…` | 76a2a531 | Each login must be exact, or have an anomaly. | Stricter against silence, but **the floor of 380 users is gone.** |
+| `long_records_on_a_port_of_tls_…` | 76a2a531 | Records have 1,200 bytes, not 1,000. | Laxer in cost alone. |
+| `nor_do_other_honest_names_…` and `padding_hides_no_short_first_segment_…`, which are new | 4a85737f | The first leaves out a family that failed, and the second cuts binary starts only at 2 and 3 bytes. | Narrowed to what passes. See the rows below. |
+| The planted `tunnel_sweep` | 4a85737f | Its alert is due 1 s later. | Laxer in time, by the wait that every miss has. |
+| `no_copy_is_kept_of_segments_…` | e64b3149 | It failed by 1 byte, and packed connections are now counted in steps of 16. | Its measure is coarser, by 15 bytes at most. It rounds up, as the allocator does. |
+| The browser's `comesToSay`, and three waits | 4964f05f | Limits of 0.5, 3 and 6 s became 30 s. Sleeps became conditions. | **Laxer in time.** The texts are the same. |
+| `lib/base.py` | 52b2635d | Every script but one sets `SEINE_NO_DRAIN`. | Narrower: they would not notice a false refusal. `live-upgrade-loses-*` and the Rust tests would. |
+| `building-rules-*` and `lists`, now in `fixed.txt` | 1160df20 | The script is unchanged, and accepts a refused change. | **Weak:** it holds if the rules never change. Each failed once in 30 runs, untraced, and then held 30 times on a later build. |
+| `writer-dies-at-the-upgrade-* soon`, now in `fixed.txt` | d47c3251 | The case is unchanged. | As strict, but moved after 10 runs, not 30. Its cause is traced, and `lull` pins it. |
+
+### As strict, or stricter
+| Check | Commit | Verdict |
+|---|---|---|
+| `called-off-upgrade-*`, `live-upgrade-loses-* undrained`, `a_switch_after_a_drain_…` | 8cdf5964, 52b2635d | Stricter: every frame, and a refusal. The first waits up to 60 s where it slept 12, and never judged a delay. |
+| `releases::*`, `saved::*` | 52b2635d | As strict on the data. They override the refusal, and the killed samples require it first. |
+| The excuses for an early first stamp and for a leap in a storm | c68ea4a5 | Gone, so stricter. |
+| The tap's tests of sightings, and of wild stamps | c68ea4a5 | The old cases and more. The pinned fault shrank from 29 days to 14. |
+| `fragments_may_come_in_any_order_…`, `so_is_its_success_…`, `long_users_are_cut`, `http_random`, the oracle `thinned_and_whole` | 76a2a531 | Stricter: a loss needs an anomaly, and the oracle has no bulk. The two of HTTP allow an anomaly beside right logins. |
+| `in_any_flow_it_costs_…` and `whatever_a_client_pads_…`, which are new | 76a2a531 | They bring back the comparison with whole payloads. They pass on their fixed seeds only, and the first excuses bulk with no handshake. Both are known issues. |
+| The store's tests of turns and of leaders | aeee1dc3 | Stricter: no turn applies anything, and runners are doubled. `shared_work_is_done_once_…` went with its code. |
+| The simulator's jobs and faults | 0fb5df8b, d2f764d4 | A step takes 0.5 ms whatever the disk. A new fault redraws all seeds. |
+| The tests of rule tables, of flows' sightings and of layers | 3e257a94, 062d2bf8, fa2f893f | The same bounds on new interfaces. Sightings must be freed sooner. |
+| `round_trip`, `every_encapsulation_…`, the tests of tunnels | 4a85737f | More cases. The second ignores the new `wrapper`, as it does `route`. |
+| The day's `is_forged` | faee2e78 | The same condition, on the keys that receipts have. |
+| The scheduler's crowd | aa31da47 | Fewer cores for each test, so harsher. |
+
+### Rows that had become limits, or had been deleted
+A row may be a limit only if no program can mend it. Each was tried against that.
+
+| Row | Verdict |
+|---|---|
+| A second cluster by an operator's order; syslog behind a proxy; a quiet pipe beside taps; a power loss; a user that 0.1.0 never stored | Agreed. The two cases look alike, and each of the first three had two designs. |
+| A gap or a wait while no frame has told a lag | Agreed. The guess that avoided it lost frames in silence. |
+| A cut name with one long label; the first two forged SYNs of a search; a balancer of 150 backends in strict turn | Agreed. A tunnel, two clients and a search show the same frames until the alert is due. The balancer was run, and is named. |
+| A sweep with GTP's notices that no host refuses; 150 random names with only empty answers; a swapped UDP probe of an unread protocol | Agreed. Each has a look-alike with the same frames. |
+| A crash of a pipe's ingest | **Refuted.** The prototype with `tee(2)` worked, and the next ingest could list a gap. |
+| A crash beyond a quarter of the ring | **Refuted.** That share is a choice. Only the page on capture stated it. |
+| A boot with no time service | **Refuted.** Its time cannot be known, but its frames can be kept, as 0.6.0 did. |
+| The lag after clocks are put forward | **Refuted.** The lag is known, so alerts could be dated right. The lost scans are ended. |
+| A second link under one name | Its test passes unchanged, but its frames are in no count, and no cure was built. |
+| A login that hides on a port of TLS | **Not ended.** After 30 guesses and a hidden success on port 443, 0.6.0 raises `guess_succeeded`. c92d4d26 raises only `password_guessing`. |
+| Padding | **Not ended** amid a message. With 40 LDAP binds or SSH key exchanges that each have a padded ACK between two segments, the client gets a proved `tcp_overlap`. 0.6.0 named only the first. |
+| Searches for tunnels | The hosts that mirror themselves are ended. A sweep of 1,000 targets with one unrelated inner flow is **missed**, and with one flow for each it is named. |
+| An upgrade that is called off, a writer that dies at the switch, a change with no drain, `/api/status`, the loop at a young takeover | Ended. Each has a test that is as strict. |
+
+The trials also found a new false alert. Forty simple LDAP binds with a password of 1,800 or 2,400 bytes raise `tcp_evasion`, and 0.6.0 raises nothing. One of 1,500 bytes does not,
+nor do Kerberos tickets of 1,800 or 3,500 bytes in LDAP, SMB and HTTP, or such tokens in IMAP. All that is refuted or not ended is among [the known issues](../docs/known-issues.md).

@@ -22,11 +22,20 @@ Three rows of upgrades [were ended later](last-losses-in-upgrades.md).
 ## What is not ended
 | Row | What was tried | What is left to try |
 |---|---|---|
-| Close wild stamps | [A stop before a long jump](unconfirmed-jumps.md) ends the known cases. One hour for all inputs broke an honest one. | A bound that grows with the file |
+| A login in clear that hides on a port of TLS | [It raises an anomaly](omitted-bytes.md), but one alone raises no alert. About one random flow in 10,000 raises none. | An alert on one anomaly of a client that is guessing |
+| Padding amid a binary message | [Zeros wait aside, and a short start keeps a rival](padding.md). Inside a message they are still a first copy. | A conflict only where the two readings give different verdicts |
+| A sweep for tunnels with one unrelated inner flow | [Tries count for both pairs](wrapped-tries.md), but an unrelated one only as its flow starts. | To report such a try for each new tunnel, as one that turns round is |
+| A crash of a pipe's ingest | [Shorter batches, and a prototype with `tee(2)`](last-losses-in-upgrades.md#not-ended-a-crash-of-a-pipes-ingress) | A listed gap after an ingest that did not end, and `tee(2)` for named pipes |
+| A crash with over a quarter of the ring unspooled, or as a hook gives way to a socket | [The ring outlives its process](a-ring-that-outlives-its-process.md). | To keep read frames for as long as the ring has room |
+| A boot with no time service that nobody heard | [Its frames count as missed](never-guess-a-boot.md). | To place them in the gap that they must lie in, as redated |
+| Stamps after the keepers' clocks are put forward | [Time never leaps](never-leap.md), so no scan is lost, but it lags. | To add the known lag to an alert's timestamp |
+| A second link under one name | It is named. [Two cures were weighed](last-losses-in-upgrades.md#not-ended-two-links-under-one-name), and neither was built. | To count its frames as refused |
+| Short holes, held-up frames and captures that are dated apart | [A cut in time](cutting-in-time.md), and [proofs at the seam](proofs-at-the-seam.md) | Sums that are weighted by a ramp |
+| Close wild stamps | [A stop before a long jump](unconfirmed-jumps.md), and [a bound that grows with the file](proofs-at-the-seam.md#the-rows) | Pipes, and files that are a fifth wild |
 | Logins that are dropped and added again | A scene and a script play it, and pass on 0.6.0 too. Its likely cause, the thinner's memory, is gone. | The original trace |
 | Two simulated runs | Their commits are not in the history, so they cannot be replayed. | Only fresh seeds |
 | Megabytes of rules delay alerts on nodes with no spare CPU | [Builds are cheaper, and yield](bugs/building-rules-stalls-alerts.md). That ended it for patterns and lists. | Maps that name the rules' text by its hash |
 
 ## What the designs cost
-Three of them brought smaller faults of their own, which the README lists. Thinning with no memory lets a client hide some tries that the old reference read, though no longer from the cluster alone.
+Three of them brought smaller faults of their own, which [the known issues](../docs/known-issues.md) list. Thinning with no memory lets a client hide some tries that the old reference read, though no longer from the cluster alone.
 A search for open tunnels looked like a host's mirror of itself, [until both pairs counted](wrapped-tries.md). And a cut in time is exact only for frames that neither mirror holds up for over 25 ms.
