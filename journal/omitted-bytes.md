@@ -39,6 +39,9 @@ In 20,000 honest ones with cut copies, one lost a login and two raised an anomal
 **Wrong guess: that an anomaly could wait for any reader to hear the server.** POP3 takes up SMTP's AUTH and waits for ever, so 411 of 1,500 honest sessions raised one.
 A reader of lines that knows only one direction now counts for nothing beside one that knows both.
 
+Of the 1,298 logins, sessions, names and anomalies that 0.6.0 finds in 1,162 public captures of nDPI and Zeek, all stay but those of one capture with padded ACKs, and no `omitted` comes.
+The first build raised two on Apple's screen sharing, whose server sends a long key in VNC's handshake.
+
 ## Bytes
 `seine bench` on `seed=5,rate=1M,seconds=20,taps=4,cut,carrier`, paced. Short records and the server's hello took it from 17.6 to 17.9 bytes a packet, with bulk for segments whose payload was not captured.
 The table of tuples had 16,384 slots for some 25,000 flows of a batch, so many repeats were spelled out again. [The next steps](one-scan-of-a-segment.md#bytes) have their figures.

@@ -25,6 +25,9 @@ Carrier is `seed=5,rate=1M,seconds=20,taps=4,cut,carrier`. Real is 1.07M packets
 
 Under Valgrind, with AVX2, the first four took ingress from 2,098 to 1,365 instructions a frame on `campus`, from 2,176 to 1,443 on `today` and from 2,255 to 1,865 on `attacks`.
 
+With all changes, in three alternating runs against faf34aa5: the carrier mix took 170, 182 and 198 against 231, 241 and 227, and real flows 685, 572 and 563 against 788, 647 and 657.
+Real flows gain less than the scan did, since their short records are now searched and shipped. Their journal grew from 29.2 to 30.2 bytes a packet.
+
 **Live there is no gain.** At 150 kpps, side by side, the old build took 410, 393 and 341, and the new one 419, 393 and 376. A tap that rests for 20 ms on so loaded a machine finds every line cold, and the table of tuples is now four times as large.
 That rate was all that the sender could reach. A busy tap on a quiet machine was not measured.
 
@@ -42,9 +45,9 @@ Under 100 needs fewer steps, such as one loop that parses, digests and copies he
 ## Bytes
 | Step | Paced | At full speed |
 |---|---|---|
-| faf34aa5 | 17.6, by an earlier run | 16.3 |
+| faf34aa5 | 17.6 | 16.3 |
 | Short records and the server's hello have bodies | 17.9 | 16.5 |
 | 65,536 slots for tuples | 17.5 | 15.1 |
-| A stamp of up to 4 ms in three bytes, and no body for a segment whose record goes on | Not measured | |
+| A stamp of up to 4 ms in three bytes, and no body for a segment whose record goes on | 17.2 | 14.8 |
 
-Thinning the full segments that go to SMTP's ports would save 0.27 more. It was built and undone: a padded AUTH on port 25 became an anomaly, where it is a login.
+**The aim of under 17 is missed when paced.** Thinning the full segments that go to SMTP's ports would save 0.27 more. It was built and undone: a padded AUTH on port 25 became an anomaly, where it is a login.
