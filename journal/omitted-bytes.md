@@ -34,7 +34,7 @@ So the server's hello is shipped. The client's would cost 1.3 bytes a packet.
 | The last | 4 of 100,000 | Not traced but one: a client that is not yet proven, with bulk both ways |
 
 In the last three rows the oracle may know less than the thinned run, since an omission can spare a reader its depth. With junk and forged segments, 3 of 20,000 flows still lose a verdict or a user in silence.
-In 20,000 honest ones with cut copies, one lost a login and two raised an anomaly. None of these is traced, and the README lists them.
+In 20,000 with only cut copies, one lost an AUTH that followed a chunk and whose mechanism the segment cut, which is mended. Two raised an anomaly and kept their verdicts. The others are not traced, and are a known issue.
 
 **Wrong guess: that an anomaly could wait for any reader to hear the server.** POP3 takes up SMTP's AUTH and waits for ever, so 411 of 1,500 honest sessions raised one.
 A reader of lines that knows only one direction now counts for nothing beside one that knows both.

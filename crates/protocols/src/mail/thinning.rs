@@ -1,6 +1,6 @@
 //! What the mail protocols need of any segment, where the starts of its lines do not show that.
 
-use crate::lines::{after, is_blank};
+use crate::lines::{after, is_blank, run_of};
 use crate::sasl::is_mechanism;
 use crate::thinning::{Kept, Mark, Scan};
 
@@ -59,7 +59,10 @@ fn is_tagged_word(before: &[u8], rest: &[u8]) -> bool {
         && starts_line()
 }
 
+/// The segment's end may cut its mechanism.
 fn is_auth(rest: &[u8]) -> bool {
-    let words = after(rest, "AUTH ").map(|it| &it[..it.len().min(MAX_WORD_BYTES)]);
-    words.and_then(|it| it.split(|&byte| is_blank(byte)).next()).is_some_and(is_mechanism)
+    let Some(rest) = after(rest, "AUTH") else { return false };
+    let words = &rest[run_of(rest, is_blank)..];
+    let word = words[..words.len().min(MAX_WORD_BYTES)].split(|&byte| is_blank(byte)).next();
+    words.len() < rest.len() && word.is_some_and(|it| it.len() == words.len() || is_mechanism(it))
 }
