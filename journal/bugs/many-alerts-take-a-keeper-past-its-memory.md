@@ -58,3 +58,4 @@ The same file now leaves the worker nodes at 38 MiB.
 **Tests.** `overload/sparse-refusals-*`, which fails every time without the fix, and `scattered_refusals_leave_few_spots_…`.
 
 With files that come faster, the keeper that leads the log peaked at 115 to 126 MiB of 128 in 20 runs, which is too close. The incidents now get an eighth of a small keeper instead of a sixth.
+That alone gave 104 to 119 MiB, since control heard of the incidents only once a second, and one or two more files got in. The log now also tells of each further MiB at once: 107 to 112 MiB in 20 runs.

@@ -16,6 +16,8 @@ use crate::state_machine::{LeaderTag, PUT_OFF, Rejection, StateMachine};
 use crate::stored;
 use crate::timers::HEALTH_EVERY;
 
+/// What lasts is told as soon as it has grown by this much, since a file can add megabytes in a second.
+const TOLD_WITHIN_BYTES: u64 = 1 << 20;
 /// What an entry costs in the log beyond its bytes.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
 const WAITING_SNAPSHOT_BYTES: u64 = 16 << 20;
@@ -187,15 +189,16 @@ impl<M: StateMachine> Open<M> {
                 term.waiting.answer(caller, Err(rejection), out);
             }
         }
-        if is_near(term.health_at, now) {
-            term.health_at = now.uptime + HEALTH_EVERY;
+        let lasting_bytes = self.machine.lasting_bytes();
+        if is_near(term.health_at, now) || lasting_bytes > term.told_bytes + TOLD_WITHIN_BYTES {
+            (term.health_at, term.told_bytes) = (now.uptime + HEALTH_EVERY, lasting_bytes);
             let note = Note::Health {
                 group: env.group,
                 leader: env.keeper,
                 placed_since: env.view.map.groups[&env.group].since,
                 replica: self.replica.status(),
                 snapshot_bytes: self.snapshot_bytes,
-                lasting_bytes: self.machine.lasting_bytes(),
+                lasting_bytes,
             };
             term.calls.cancel(|tag| *tag == LeaderTag::Health);
             term.calls.query(GroupId::Control, wire::pack(&Query::Note(note)), LeaderTag::Health);

@@ -28,6 +28,8 @@ pub(super) struct Term<M: StateMachine> {
     pub forwarded: Bytes,
     pub calls: Calls<LeaderTag>,
     pub health_at: Duration,
+    /// The lasting bytes that control was last told of.
+    pub told_bytes: u64,
 }
 
 impl<M: StateMachine> Term<M> {
@@ -48,6 +50,7 @@ impl<M: StateMachine> Term<M> {
             forwarded: Bytes::new(),
             calls,
             health_at: now.uptime,
+            told_bytes: 0,
         }
     }
 
