@@ -20,3 +20,5 @@ Three runs of 79953ad9's code, on a busy machine, in instructions a frame:
 
 `detect` varies by 0.2%. Ingress varies by 3%, probably because it takes a turn for each answer of the cluster. Hence margins of 10% and 20%. No second compiler or processor was tried.
 A count far under its budget fails nothing, since a gain must not break CI. So somebody has to renew the budgets to keep it.
+
+The first budgets were taken an hour of speed work later. `detect` then took 2,661, 4,265 and 9,264, and ingress 1,420, 1,531 and 1,978.
