@@ -34,7 +34,7 @@ Three rows of upgrades [were ended later](last-losses-in-upgrades.md).
 | Close wild stamps | [A stop before a long jump](unconfirmed-jumps.md), and [a bound that grows with the file](proofs-at-the-seam.md#the-rows) | Pipes, and files that are a fifth wild |
 | Logins that are dropped and added again | A scene and a script play it, and pass on 0.6.0 too. Its likely cause, the thinner's memory, is gone. | The original trace |
 | Two simulated runs | Their commits are not in the history, so they cannot be replayed. | Only fresh seeds |
-| Megabytes of rules delay alerts on nodes with no spare CPU | [Builds are cheaper, and yield](bugs/building-rules-stalls-alerts.md). That ended it for patterns and lists. | Maps that name the rules' text by its hash |
+| Megabytes of rules delay alerts on nodes with no spare CPU | [Builds are cheaper, and yield](bugs/building-rules-stalls-alerts.md). Patterns and lists then failed once in 60 runs each. | Maps that name the rules' text by its hash |
 
 ## What the designs cost
 Three of them brought smaller faults of their own, which [the known issues](../docs/known-issues.md) list. Thinning with no memory lets a client hide some tries that the old reference read, though no longer from the cluster alone.

@@ -47,7 +47,7 @@ The three cases then ran side by side on four cores, 30 times each and twice ove
 | `text` | 1.3 to 1.92 s | **Over 2 s in 4 of the first 7**, up to 2.76 s. It was then stopped. |
 
 The two single failures came in the same half minute, as other timed runs and Valgrind were pinned to those cores. I take them for keepers that were all starved, which is another row, but ran no control beside them.
-Patterns and `lists` have moved to `fixed.txt`, and `text` stays open.
+So all three stay in `open.txt`: a second series that holds does not explain the first.
 
 What is left for megabytes of text is not the build. Each map carries the whole text to every node, and keepers write it as JSON, which takes about 2 s of CPU in all, in the nodes' own threads.
 Maps would have to name the text by its hash, as they do lists.
