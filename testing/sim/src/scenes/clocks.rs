@@ -7,8 +7,8 @@ use seine_cluster::status::{ProblemKind, Status};
 use seine_model::{SECOND, Time};
 
 use super::wires::{QUIET, Wire, honest_clients, honest_halves, scan, scanners};
-use super::{EAST, Mirror, Scene, Stage, WEST, stage};
-use crate::world::ProcessId;
+use super::{EAST, Mirror, Scene, WEST, stage};
+use crate::world::{LinkFault, ProcessId, Side};
 
 const DAY: f64 = 86_400.0;
 
@@ -412,7 +412,10 @@ fn an_ingress_that_took_over_in_an_outage_goes_on_by_its_spool_though_the_clocks
 
 #[test]
 fn a_tap_carries_the_time_through_an_outage_that_came_before_its_first_batch() {
-    stage(3, 1, [scanners(1, 0.5, 0.3..14.0)]).play(|scene| {
+    stage(3, 1, [scanners(1, 0.5, 0.3..14.0), QUIET]).play(|scene| {
+        let earlier = scene.writer(WEST);
+        scene.at(-5.0);
+        scene.stop(earlier);
         let old = scene.ingress(EAST, Mirror::First, false);
         let new = scene.ingress_beside(old, false);
         scene.at(0.0);
@@ -424,7 +427,7 @@ fn a_tap_carries_the_time_through_an_outage_that_came_before_its_first_batch() {
         scene.at(4.0);
         scene.kill(&[old]);
         scene.reboot(&scene.keepers(), 4.0, -4.0);
-        scene.catch_up(5.0);
+        scene.catch_up(15.0);
         scene.assert_accepts_every_frame();
         scene.assert_alerts_keep_their_times(0.3);
     });
@@ -432,10 +435,10 @@ fn a_tap_carries_the_time_through_an_outage_that_came_before_its_first_batch() {
 
 #[test]
 fn a_right_clock_keeps_its_stamps_under_a_leader_that_must_go_by_the_others() {
-    let slow = |it: &mut crate::scenario::Scenario| {
-        (it.latency, it.sync_time) = (Duration::from_millis(2), Duration::from_millis(8));
-    };
-    Stage { equip: slow, ..stage(3, 1, [scanners(1, 0.5, 0.0..9.0)]) }.play(|scene| {
+    stage(3, 1, [scanners(1, 0.5, 0.0..9.0)]).play(|scene| {
+        let (keepers, until) = (Side::from_iter(scene.keepers()), scene.after(60.0));
+        let slow = LinkFault::Flaky { delay: Duration::from_millis(20), percent: 0 };
+        scene.run.site.world.links.add_fault(keepers, keepers, slow, until);
         scene.set_clocks(&[scene.leader("control")], 7_200.0);
         scene.at(-3.0);
         scene.writer(EAST);
