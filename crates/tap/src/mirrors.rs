@@ -87,10 +87,13 @@ impl Mirror {
 impl Mirrors {
     /// Until it has measured them itself, it goes by the lags that a capture of its port has left.
     pub fn inherit(&mut self, mark: &TapMark) {
-        for &(port, lag) in &mark.lags {
-            let lags = &mut self.0.entry(port).or_default().lags;
-            lags.extend(lags.is_empty().then_some(lag.saturating_neg()));
-        }
+        mark.lags.iter().for_each(|&(port, lag)| self.assume(port, lag.saturating_neg()));
+    }
+
+    /// The same for how much later than that port it gets a frame.
+    pub fn assume(&mut self, port: u64, lag: i64) {
+        let lags = &mut self.0.entry(port).or_default().lags;
+        lags.extend(lags.is_empty().then_some(lag));
     }
 
     /// See [`TapMark::lags`].

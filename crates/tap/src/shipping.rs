@@ -173,7 +173,9 @@ impl TapIngress {
             let mut chunk =
                 if lacks_memory || gives_way { chunk.refuse_all_for_memory() } else { chunk };
             self.shipping.undated.count(held.spool, streams.home, self.clock.boot(), &mut chunk);
+            let crossed = writer.crossed.take();
             if chunk.tap.mark.port == self.stream.seat().port {
+                crossed.into_iter().for_each(|(port, lag)| self.mirrors.assume(port, lag));
                 chunk.tap.mark.lags = self.mirrors.lags();
             }
             let shown = self.shipping.observer.as_ref().map(|_| chunk.clone());

@@ -49,6 +49,8 @@ pub(super) struct Writer {
     pub useless: Vec<(CaptureId, Time)>,
     /// The frames after the mark that the bounds of its gaps have covered so far.
     bounded: u64,
+    /// The port that it has just taken over from, and how much later the next chunk's mirror is.
+    pub crossed: Option<(u64, i64)>,
     reencoder: Reencoder,
 }
 
@@ -99,6 +101,7 @@ impl Writer {
             sought: None,
             useless: Vec::new(),
             bounded: 0,
+            crossed: None,
             reencoder: Reencoder::default(),
             outgoing: Outgoing::new(session, ledger),
         }
@@ -266,6 +269,8 @@ impl Writer {
             let known = self.until.saturating_add(if has_dropped { NEAR } else { 0 });
             (until > known).then_some(Gap::until(until))
         };
+        let is_proved = matches!(seam, Seam::Whole(_)) && window.skew(mark).is_none();
+        self.crossed = mark.port.zip(lag).filter(|_| is_proved);
         let mut doubt = None;
         if let Seam::Doubtful(_, at_most) = seam {
             doubt = Some(BlindSpan { at_most, ..uncounted(from..from, Blindness::NoCapture) });

@@ -5,11 +5,12 @@ mod growth;
 use std::time::Duration;
 
 use fastrand::Rng;
+use seine_cluster::Tuning;
 use seine_cluster::status::{Reshape, ReshapeStep, Standing, Status};
 
 use crate::check::{Promise, Violation};
 use crate::faults::{Action, FAULTS, Nemesis, OPERATIONS, is_whole};
-use crate::scenario::{FaultLevel, Scenario, WARM_UP};
+use crate::scenario::{FaultLevel, Feed, Scenario, WARM_UP};
 use crate::site::{Job, Site};
 use crate::world::up_to;
 
@@ -63,10 +64,16 @@ impl Run {
         scenario.has_runners = seed % 7 != 6;
         let opening = has_wait.then_some(Nemesis::cut_tap_for_long as Action);
         let reshapes = seed >= RESHAPING_SEEDS;
-        let run = Self { favoured, opening, reshapes, ..Self::new(Site::new(scenario, rng)) };
-        for source in &mut run.site.record.lock().sources {
+        let mut run = Self { favoured, opening, reshapes, ..Self::new(Site::new(scenario, rng)) };
+        let Site { world, scenario, record, .. } = &mut run.site;
+        let guesses_size = seed % 4 == 1 && scenario.sources.iter().any(|it| it.feed == Feed::Live);
+        if guesses_size {
+            world.limits.allow_batches_of(&Tuning::default());
+        }
+        for source in &mut record.lock().sources {
             source.tap.lacks_time_service = seed.is_multiple_of(3);
-            source.tap.first_batch_bytes = Some(run.site.scenario.charter.shape.tuning.batch_bytes);
+            source.tap.first_batch_bytes =
+                (!guesses_size).then_some(scenario.charter.shape.tuning.batch_bytes);
         }
         if (85..90).contains(&kind) { run.with_late_copies_and_a_wrong_clock() } else { run }
     }

@@ -270,3 +270,18 @@ fn a_writer_that_has_just_succeeded_another_hands_over_with_no_wait() {
         assert!(scene.slowest_alert() < std::time::Duration::from_secs(1));
     });
 }
+
+#[test]
+fn so_does_one_that_has_just_taken_the_tap_back() {
+    for runs_for in [0.7, 1.0, 1.5] {
+        stage(3, 1, traffic(12.0)).play(|scene| {
+            let [writer, _] = scene.pair(Default::default());
+            scene.at(5.0);
+            scene.stop_and_start(writer);
+            scene.pass(runs_for);
+            scene.stop(writer);
+            scene.assert_counts_each_frame_once();
+            assert!(scene.slowest_alert() < std::time::Duration::from_secs(1));
+        });
+    }
+}

@@ -25,6 +25,11 @@ impl Limits {
         }
     }
 
+    /// A tap that has yet to hear its cluster cuts its batches by another tuning.
+    pub fn allow_batches_of(&mut self, tuning: &Tuning) {
+        self.packets_bytes += 4 * tuning.batch_bytes as usize;
+    }
+
     /// The frame's length, if that is too much from this actor.
     pub(super) fn excess(&self, sender: (Role, Port), parts: &[Bytes]) -> Option<usize> {
         let most = match sender {

@@ -86,7 +86,7 @@ pub struct World {
     pub turns: u64,
     /// A frame that was dropped for its size.
     pub oversized: Option<String>,
-    limits: Limits,
+    pub limits: Limits,
     /// The true wall clock at the start.
     epoch: Time,
     connections: Vec<Connection>,
