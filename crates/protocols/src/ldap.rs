@@ -289,9 +289,18 @@ impl Protocol for Ldap {
             {
                 0
             }
-            Message { field: Field::Id | Field::Code | Field::Name | Field::Simple, .. } => 0,
+            Message { field: Field::Id | Field::Code | Field::Name, .. } => 0,
             message => message.left,
         }
+    }
+
+    fn omitted(&mut self, from_client: bool, len: u32, context: Context, emit: Emit) -> bool {
+        if let Message { field: Field::Simple, password, left: 1.., .. } =
+            &mut self.messages[usize::from(from_client)]
+        {
+            *password = Password::unknown();
+        }
+        self.pass_content(from_client, len, context, emit)
     }
 
     fn need(&self, from_client: bool, len: u32) -> Need {

@@ -214,7 +214,18 @@ pub(crate) trait Protocol {
 
     /// Takes a part of a segment that thinning has omitted, and says whether it needed that.
     /// It keeps its place in content. The rest is a gap, so no length or tag is ever read from filler.
-    fn omitted(&mut self, from_client: bool, mut len: u32, context: Context, emit: Emit) -> bool {
+    fn omitted(&mut self, from_client: bool, len: u32, context: Context, emit: Emit) -> bool {
+        self.pass_content(from_client, len, context, emit)
+    }
+
+    /// What most readers make of such a part.
+    fn pass_content(
+        &mut self,
+        from_client: bool,
+        mut len: u32,
+        context: Context,
+        emit: Emit,
+    ) -> bool {
         // It is no text, and no command of Telnet.
         static CONTENT: [u8; 2048] = [0x80; _];
         while let passed @ 1.. =

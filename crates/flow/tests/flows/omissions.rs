@@ -247,11 +247,15 @@ fn padded_http(rng: &mut Rng) -> Script {
     pipelined(rng, exchanges)
 }
 
-fn padded_ldap(rng: &mut Rng) -> Script {
-    let field = |tag: u8, bytes: &[u8]| match u8::try_from(bytes.len()) {
+/// One of LDAP.
+fn field(tag: u8, bytes: &[u8]) -> Vec<u8> {
+    match u8::try_from(bytes.len()) {
         Ok(len @ ..0x80) => [&[tag, len], bytes].concat(),
         _ => [&[tag, 0x82][..], &(bytes.len() as u16).to_be_bytes(), bytes].concat(),
-    };
+    }
+}
+
+fn padded_ldap(rng: &mut Rng) -> Script {
     let exchange = |rng: &mut Rng, id: u8| {
         let operations = match id > 1 && rng.bool() {
             true => [0x63, 0x64].map(|tag| field(tag, &padding(rng))),
@@ -501,6 +505,18 @@ fn an_honest_session_keeps_its_verdicts_on_any_servers_port_and_raises_no_anomal
         wrong.len(),
         wrong[..wrong.len().min(20)].join("\n")
     );
+}
+
+#[test]
+fn nor_does_a_bind_whose_password_is_a_long_token() {
+    for len in (100..6000).step_by(7) {
+        let token = field(0x80, &b"eyJhbGciOi.".repeat(len / 11));
+        let bind = field(0x60, &[&b"\x02\x01\x03"[..], &field(4, b"ann"), &token].concat());
+        let message = |operation: &[u8]| field(0x30, &[&[2, 1, 1], operation].concat());
+        let script = vec![(UP, message(&bind)), (DOWN, message(b"\x61\x07\x0a\x01\0\x04\0\x04\0"))];
+        let found = thinned_and_whole(&closed(played(&script, |_| 1448)), [40_000, 389], false);
+        assert_eq!(found, [["LoginSucceeded ann"]; 2], "{len}");
+    }
 }
 
 /// The sessions that real clients and servers had, RDP and STARTTLS among them.
