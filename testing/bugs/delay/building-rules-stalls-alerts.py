@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Alerts wait while the nodes build new rules. There is no fault, so every scanner must be named within 2 s. The change may be refused.
+"""Alerts wait while the nodes build new rules. There is no fault, so every scanner must be named within 2 s. With `text`, the change may be refused.
 
 `rules apply` adds 900 patterns. With `text` it adds a million names in mixed case, which cannot be held as a list. With `lists`,
 a list of two million addresses is loaded three times. `control` does the same with a thousandth of each.
@@ -55,7 +55,7 @@ def body():
     at(3)
     for command in commands:
         done = cli(*command)
-        (not CONTROL and "has not built the new ones" in done.stderr) or must(done)
+        ("text" in sys.argv and not CONTROL and "has not built the new ones" in done.stderr) or must(done)
     time.sleep(3)
     stop.set()
     assert until(lambda: len(delays()) >= len(scans), 30, 0.5)
