@@ -167,12 +167,20 @@ impl Window {
             Balance::Uneven if awaits(seam.saturating_add(FAR)) => return Ok(Some(WAIT)),
             Balance::Uneven => false,
         };
-        let has_lost_more = self.overdue_from(&settled, mark, lag).is_some() && from < began;
+        let has_lost_more = self.overdue_from(&settled, mark, lag).is_some() && from < began
+            || !is_one_interface && self.has_refused_just_before(seam);
         Ok(Some(match doubtful {
             _ if has_lost_more || !is_balanced => Seam::Doubtful(settled, None),
             0 => Seam::Whole(settled),
             _ => Seam::Doubtful(settled, Some(doubtful)),
         }))
+    }
+
+    /// A refused frame leaves no hash, so nothing tells on which side of the seam it lies.
+    fn has_refused_just_before(&self, seam: Time) -> bool {
+        let refusing = self.chunks.iter().filter(|chunk| !chunk.batch.refusals.is_empty());
+        let mut ends = refusing.flat_map(|chunk| &chunk.batch.blind_spots).map(|it| it.until_ns);
+        ends.any(|end| (seam.saturating_sub(NEAR / 2)..=seam).contains(&end))
     }
 
     /// Each capture finds an interface that is made anew at a time of its own.

@@ -1,7 +1,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use seine_capture::{Counters, Frame, Frames, Next, ReadError};
+use seine_capture::{Counters, Frame, Frames, Next, ReadError, Refusal};
+use seine_detect::BlindSpot;
 use seine_model::SECOND;
 
 use super::*;
@@ -9,6 +10,7 @@ use crate::actor::Now;
 use crate::admission::Permit;
 use crate::chunk::frame_hash;
 use crate::clock::{Machine, TapClock};
+use crate::message::ledger::RefusedRun;
 use crate::message::map::Map;
 use crate::message::tap::Boot;
 use crate::recorder::Recorder;
@@ -616,4 +618,19 @@ fn a_loss_just_before_a_silent_mark_is_listed_if_no_lag_is_known() {
     assert_eq!(seam(chunks.clone()), Seam::Whole(Settled::default()));
     chunks.iter_mut().find(|it| it.offered > 0).unwrap().offered += 1;
     assert_eq!(seam(chunks), Seam::Gap(Settled::default(), EPOCH + FAR));
+}
+
+#[test]
+fn refusals_that_end_just_before_the_seam_may_lie_after_the_mark() {
+    let wire = vec![(5 * SECOND, 7)];
+    let mark = capture(&wire, 0, 0..MARK_AT).pop().unwrap().tap.mark;
+    let seams = [100 * MS, MS].map(|before| {
+        let (mut chunks, at) = (capture(&wire, 1, 0..14 * SECOND), mark.until - before);
+        let chunk = chunks.iter_mut().find(|it| it.reaches_into(at..at + 1)).unwrap();
+        chunk.offered += 1;
+        chunk.batch.refusals.push(RefusedRun::whole(1, 1, Refusal::Overload));
+        chunk.batch.blind_spots.push(BlindSpot::of_all(at..at + 1));
+        Window::new(chunks, EPOCH..EPOCH + 14 * SECOND, true).seam(&mark).unwrap().0
+    });
+    assert_eq!(seams, [Seam::Whole(Settled::before(1)), Seam::Doubtful(Settled::before(1), None)]);
 }
