@@ -26,8 +26,19 @@ Each was traced on the commit where it failed. The first five are those of 9e6bf
 | 6300001450 | `Converges` | Beside full memory, a backlog of empty chunks was sent at 1.3 times real time. | Silence waits for no memory. | `a_silent_backlog_waits_…` |
 | 6310001322 | `OnTime` | My own: a young successor had measured no lag, so its heir waited for a proof. | It inherits the lags of its port. | `a_writer_that_has_just_succeeded_…` |
 | 6330003116 | `RefusalsCounted` | With no lag known, an earlier mirror's refusals just before a silent mark were in no count. | They count, beside a gap. | `a_loss_just_before_a_silent_mark_…` |
-| 6330000234 | `Bounded` | The simulator's. A tap that has never heard its cluster cuts batches of the default size, and the limit follows the small tuning. | A seed's taps start with that size. | None |
+| 6330000234 | `Bounded` | The simulator's. A tap that has never heard its cluster cuts batches of the default size, and the limit follows the small tuning. | Three seeds in four start their taps with that size. The fourth allows the default. | None |
+| 6500005909 | `OnTime` | My own again: the young writer had taken over from another port. | Its marks tell the lag by which it did. | `so_does_one_that_has_just_taken_…` |
+| 6500006750 | `RefusalsCounted` | An heir's refusals were dated microseconds before the mark, and the other mirror got them after it. 102 frames were in no count. | Refusals in the last 25 ms list a gap. | `refusals_that_end_just_before_…` |
 | 6330003627 | `OnTime` | A calm alert took 1.02 s, as partitions and journals were reshaped just before the taps ended. | **Not traced** | None |
+
+| Sweep | Seeds | Failed |
+|---|---|---|
+| faf34aa5, ended early | Most of 10,000 from 6,100,000,000 | 2 |
+| Four drafts, each ended early | Several thousand with live taps | 5 |
+| c68ea4a5 | 10,000 from 6,500,000,000 | 2 |
+
+`taps_catch_up_with_clocks_that_have_leapt_…` failed in 2 draws of 24. After the traffic, a status that did not yet show a tap's end had the simulator start it again, and that gap was rightly listed.
+The test now counts blindness until the tap has ended, and passed in all 24.
 
 ## The rows
 | Row | Change | What is left |
@@ -36,7 +47,7 @@ Each was traced on the commit where it failed. The first five are those of 9e6bf
 | A short hole in the writer's mirror | A second pace: after a second with no pause of 25 ms, one of 75 ms waits for the standby's word, wherever it lies in a batch. | Shorter holes. A machine's stall looks the same, and would cost a takeover each time. |
 | A frame that is held up between two mirrors | Sums that differ now list a gap there too. Where they tell nothing, three frames of the edge that fit badly do. | One or two frames, if the mirrors swap frames just where the sums begin. A mirror that loses frames now costs a gap at a takeover. |
 | A pair's first alerts took 4 s | A writer makes way once its mark tells the lag, not after 4.5 s. With a writer 1.5 s late, no simulated alert takes over 2.81 s at any age of the pair, which is that mirror's own delay. | |
-| `late-mirror-*` failed under load | An offer that was withdrawn at once barred the next for 4.5 s, which fits the one failure whose delays were printed. The bar is now twice as long as the offer lasted. | That failure was not reproduced. |
+| `late-mirror-*` failed under load | An offer that was withdrawn at once barred the next for 4.5 s, which fits the one failure whose delays were printed. The bar is now twice as long as the offer lasted. | That failure was not reproduced. The script held in 11 runs of 11 beside a load of 50 to 100. |
 | Close wild stamps | A quarter as many frames as came before must bear a jump out, and the silence in doubt shrinks as the file grows. The public captures' last jumps have 0.42 to 5.6 times as many. | Pipes, and files that are a fifth wild |
 
 **What failed.** The scene of young pairs showed a loss that I had not looked for: a writer made way for a burst before any lag was known, and its heir gave the first scan up. It now waits until the seam is clear.
