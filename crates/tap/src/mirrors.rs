@@ -234,7 +234,7 @@ impl TapIngress {
         writer.holds_back().is_some_and(fills)
             || has_seam
                 && filler.whole_since <= sent
-                && burst.is_some_and(|from| from + NEAR <= sent)
+                && burst.is_some_and(|from| from.saturating_add(NEAR) <= sent)
     }
 
     /// Whether that stream should write if both are sound. It is much the earlier, or else no standby.
@@ -249,7 +249,8 @@ impl TapIngress {
             (self.glimpse().unwrap_or_default().busy_since, stance.glimpse.busy_since);
         let keeps_pace =
             ours.iter().zip(theirs).all(|(ours, theirs)| ours.is_none() || theirs.is_some());
-        let keeps_up = keeps_pace && (writer.newest() <= newest + NEAR || theirs != [None; 2]);
+        let keeps_up =
+            keeps_pace && (writer.newest() <= newest.saturating_add(NEAR) || theirs != [None; 2]);
         let is_sound = keeps_up && filler.lossless_since <= writer.until();
         // One that is later by half as much would soon be found late.
         let is_first = self.options.standby && !stance.is_standby && lag.unwrap_or(0) > -LATE / 2;

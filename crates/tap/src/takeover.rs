@@ -87,7 +87,9 @@ impl Window {
         if let Some(skew) = self.skew(mark) {
             let seam = match self.cut(mark, skew)? {
                 Some(seam) => seam,
-                None => self.gap_until(mark.until.saturating_add_signed(skew) + NEAR)?,
+                None => {
+                    self.gap_until(mark.until.saturating_add_signed(skew).saturating_add(NEAR))?
+                }
             };
             return Ok((seam, Some(skew)));
         }
@@ -138,7 +140,7 @@ impl Window {
         let began = if struck > 0 { self.span.start } else { self.began()? + margin };
         // What the mark's capture dropped after its last frame is counted, so it is not sent too.
         let dropped = mark.last_drop.filter(|time| *time > mark.tail_time);
-        let dropped = dropped.map_or(0, |time| ours(time.min(mark.until)) + margin);
+        let dropped = dropped.map_or(0, |time| ours(time.min(mark.until)).saturating_add(margin));
         if missing > 0 && awaits(seam.saturating_add(LONGEST_REACH)) {
             return Ok(Some(WAIT));
         } else if 3 * missing > struck {

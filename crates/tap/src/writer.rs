@@ -223,7 +223,7 @@ impl Writer {
         let lead = spool.lead_of(found.outlines().next()?);
         let mut spans = found.outlines().map(|it| (it.number, it.span_for(&self.mark))).peekable();
         let from = self.mark.until.min(self.until).saturating_sub(OVERLAP);
-        let until = self.until.max(spans.peek()?.1.start) + OVERLAP + lead;
+        let until = self.until.max(spans.peek()?.1.start).saturating_add(OVERLAP + lead);
         let near = spans.skip_while(|it| it.1.end <= from).take_while(|it| it.1.start < until);
         let numbers = Vec::from_iter(near.map(|(number, _)| number));
         // All are tried, so that the spool gives up a harmed stretch in few looks.

@@ -62,7 +62,7 @@ impl Window {
         let (mut fits, mut jitter) = (BTreeMap::<u32, Fit>::new(), LEAST_JITTER);
         let (mut misfits, mut last_theirs) = (Vec::new(), None);
         let is_one_interface = self.skew(mark).is_some();
-        let around = |time: Time| time.saturating_sub(NEAR)..time + NEAR;
+        let around = |time: Time| time.saturating_sub(NEAR)..time.saturating_add(NEAR);
         let held = self.chunks[0].outline.from.saturating_sub(NEAR)..self.span.end + NEAR;
         // The newest go first, so that one whose copy is missing takes an older frame instead.
         for (hash, time) in edge.into_iter().rev().filter(|(_, time)| held.contains(time)) {
@@ -138,8 +138,8 @@ impl Window {
                 return false;
             };
             !settled.has(it.place)
-                && first < oldest + 2 * worst
-                && it.time < last.max(seam) + 2 * worst
+                && first < oldest.saturating_add(2 * worst)
+                && it.time < last.max(seam).saturating_add(2 * worst)
         };
         let alike = left.iter().filter(is_alike).map(|it| it.place).collect();
         let missing = unmatched.into_iter().filter(|time| is_due(*time)).count();

@@ -105,7 +105,7 @@ impl Window {
     ) -> Result<BTreeSet<u32>, SliceError> {
         let (start, from) = (self.frames_before(from)?, from.saturating_sub(NEAR / 2));
         let starts = self.frames_before(from)?.max(start.saturating_sub(MOST_BLURRED))
-            ..self.frames_before(from + NEAR)?.min(start + MOST_BLURRED);
+            ..self.frames_before(from.saturating_add(NEAR))?.min(start + MOST_BLURRED);
         let since = self.hashes_around(from..Time::MAX).skip_while(|it| it.0 < starts.start);
         let (end, mut sum, mut skipped) = (settled.edge().end, 0u32, vec![0]);
         for (place, hash) in since.take_while(|it| it.0 < end).filter(|it| settled.has(it.0)) {
