@@ -122,19 +122,19 @@ Another reader, who wrote none of the changes, judged these by their diffs, and 
 |---|---|---|---|
 | `Whole` and `Vigilant`, by `has_no_lag_yet` | c68ea4a5 | A takeover may list a gap while no frame can have told the lag. | **Laxer, and sound.** `Whole` then requires every frame, and a scene pins it. It is now a limit. |
 | `Vigilant`, by `was_unheard` | c68ea4a5 | A new session after a silence beyond the patience counts as time away. | **Laxer.** It is plausible, since time went on without that tap, but no scene pins it. |
-| `Bounded`, by `first_batch_bytes` | c68ea4a5 | A seed's taps know the run's batch size from their start. | **Its workload changed after it failed.** No seed then plays a tap whose first batches are larger than its cluster's. |
+| `Bounded`, by `first_batch_bytes` | c68ea4a5 | A seed's taps know the run's batch size from their start. | **Its workload changed after it failed.** Since f703a312 a quarter of the seeds play the old case again, with a bound that allows those batches. |
 | `taps_catch_up_with_clocks_…` | 9138a342 | Blind spots count only until the tap has ended and the traffic is over. | Laxer, and sound: no frame can lie in a later one. |
 | `frames_that_are_held_up_…` | c68ea4a5 | A gap counts as listed. It also plays two mirrors. | Slightly laxer for one interface, and wider. |
 | `a_follower_that_is_cut_off_builds_…` | 335e8a1b | It runs with no runners. | Narrower: it no longer covers the default. |
-| `noise_around_its_commands_…` | 76a2a531 | Each login must be exact, or have an anomaly. | Stricter against silence, but **the floor of 380 users is gone.** |
+| `noise_around_its_commands_…` | 76a2a531 | Each login must be exact, or have an anomaly. | Stricter against silence, but it dropped the floor of 380 users. That is back since 01f048b0. |
 | `long_records_on_a_port_of_tls_…` | 76a2a531 | Records have 1,200 bytes, not 1,000. | Laxer in cost alone. |
 | `nor_do_other_honest_names_…` and `padding_hides_no_short_first_segment_…`, which are new | 4a85737f | The first leaves out a family that failed, and the second cuts binary starts only at 2 and 3 bytes. | Narrowed to what passes. See the rows below. |
 | The planted `tunnel_sweep` | 4a85737f | Its alert is due 1 s later. | Laxer in time, by the wait that every miss has. |
 | `no_copy_is_kept_of_segments_…` | e64b3149 | It failed by 1 byte, and packed connections are now counted in steps of 16. | Its measure is coarser, by 15 bytes at most. It rounds up, as the allocator does. |
 | The browser's `comesToSay`, and three waits | 4964f05f | Limits of 0.5, 3 and 6 s became 30 s. Sleeps became conditions. | **Laxer in time.** The texts are the same. |
 | `lib/base.py` | 52b2635d | Every script but one sets `SEINE_NO_DRAIN`. | Narrower: they would not notice a false refusal. `live-upgrade-loses-*` and the Rust tests would. |
-| `building-rules-*` and `lists`, now in `fixed.txt` | 1160df20 | The script is unchanged, and accepts a refused change. | **Weak:** it holds if the rules never change. Each failed once in 30 runs, untraced, and then held 30 times on a later build. |
-| `writer-dies-at-the-upgrade-* soon`, now in `fixed.txt` | d47c3251 | The case is unchanged. | As strict, but moved after 10 runs, not 30. Its cause is traced, and `lull` pins it. |
+| `building-rules-*` and `lists` | 1160df20 | They moved to `fixed.txt`, though they accepted a refused change and had each failed once. | Mended: they accept none since 6a94a00e, and 3b742a42 put them back in `open.txt`. |
+| `writer-dies-at-the-upgrade-* soon`, now in `fixed.txt` | d47c3251 | The case is unchanged. | As strict. It moved after 10 runs, and then held in 20 more. Its cause is traced, and `lull` pins it. |
 
 ### As strict, or stricter
 | Check | Commit | Verdict |
@@ -145,6 +145,7 @@ Another reader, who wrote none of the changes, judged these by their diffs, and 
 | The tap's tests of sightings, and of wild stamps | c68ea4a5 | The old cases and more. The pinned fault shrank from 29 days to 14. |
 | `fragments_may_come_in_any_order_…`, `so_is_its_success_…`, `long_users_are_cut`, `http_random`, the oracle `thinned_and_whole` | 76a2a531 | Stricter: a loss needs an anomaly, and the oracle has no bulk. The two of HTTP allow an anomaly beside right logins. |
 | `in_any_flow_it_costs_…` and `whatever_a_client_pads_…`, which are new | 76a2a531 | They bring back the comparison with whole payloads. They pass on their fixed seeds only, and the first excuses bulk with no handshake. Both are known issues. |
+| `a_tap_carries_the_time_…` and `a_right_clock_keeps_its_stamps_…`, which are new | edbfa41f | Their set-ups changed so that they fail without their fixes. The first may catch up in 15 s, not 5, which is the promise. |
 | The store's tests of turns and of leaders | aeee1dc3 | Stricter: no turn applies anything, and runners are doubled. `shared_work_is_done_once_…` went with its code. |
 | The simulator's jobs and faults | 0fb5df8b, d2f764d4 | A step takes 0.5 ms whatever the disk. A new fault redraws all seeds. |
 | The tests of rule tables, of flows' sightings and of layers | 3e257a94, 062d2bf8, fa2f893f | The same bounds on new interfaces. Sightings must be freed sooner. |
@@ -170,6 +171,9 @@ A row may be a limit only if no program can mend it. Each was tried against that
 | Padding | **Not ended** amid a message. With 40 LDAP binds or SSH key exchanges that each have a padded ACK between two segments, the client gets a proved `tcp_overlap`. 0.6.0 named only the first. |
 | Searches for tunnels | The hosts that mirror themselves are ended. A sweep of 1,000 targets with one unrelated inner flow is **missed**, and with one flow for each it is named. |
 | An upgrade that is called off, a writer that dies at the switch, a change with no drain, `/api/status`, the loop at a young takeover | Ended. Each has a test that is as strict. |
+| One fresh seed in 2,000 fails | The known seeds are traced, but for one late alert. Two of 10,000 more failed, and were mended, so others are likely. |
 
 The trials also found a new false alert. Forty simple LDAP binds with a password of 1,800 or 2,400 bytes raise `tcp_evasion`, and 0.6.0 raises nothing. One of 1,500 bytes does not,
-nor do Kerberos tickets of 1,800 or 3,500 bytes in LDAP, SMB and HTTP, or such tokens in IMAP. All that is refuted or not ended is among [the known issues](../docs/known-issues.md).
+nor do Kerberos tickets of 1,800 or 3,500 bytes in LDAP, SMB and HTTP, or such tokens in IMAP. 01f048b0 mended it, and the same captures now raise nothing.
+
+The other trials gave the same on 56d0cee3. All that is refuted or not ended is among [the known issues](../docs/known-issues.md).
