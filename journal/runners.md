@@ -28,7 +28,7 @@ a worker node that is made without `with_runners` gives that, and every seventh 
 | Standbys of keyed partitions | None for a band on a worker node. A large band at home still gets one, by the code that central needs anyway. It is at home because it is large, which is when a replay is too slow. |
 
 ## What failed
-The simulator found each of these before the change was merged.
+The simulator found those in the table before the change was merged.
 
 | Guess | What happened | Now |
 |---|---|---|
@@ -36,6 +36,9 @@ The simulator found each of these before the change was merged.
 | One pool of threads does for all jobs. | Each step took as long as a load. Three tests of cuts missed their second, a flood was refused after an outage, and a small state took 16.4 s to recover. | Steps and long jobs have threads of their own (0fb5df8b). |
 | Every trial of an image is a long job. | A reshape of 64 cells no longer ended within 4 s. | Small images are tried as steps (70964ad4). |
 | Any node that may have shards may have bands. | A round needs a few turns of the runner's node. With all nodes running 2 ms in every 1.2 s, alerts passed 15 s. | Bands leave a node whose turns are 0.5 s late (335e8a1b). |
+
+One showed only in CI, after a redraw. With `journal_cache_bytes` near zero, each band read every entry from the disk again, and on a disk of 140 kB/s alerts took 15.9 s after a restart. A partition now has a cache of four messages
+whatever that setting, within its usual 4 MiB and its keeper's memory. The same run takes 2.6 s.
 
 Real processes found one more. While they copied cells for a scout on a crowded machine, two of three nodes were late once, and lost all their bands to the third. That restarted the scout twice,
 and provisional alerts took 15.9 s. Now only a node that also has under a tenth of a core loses them (70a4eee1). No test pins that, since simulated nodes have no processor time.

@@ -34,6 +34,7 @@ use self::open::Open;
 use self::senders::Senders;
 use crate::actor::vitals::Vitals;
 use crate::actor::{Actor, Input, Now, Outbox, Peer};
+use crate::message::band::BANDS;
 use crate::message::control::{Note, Query};
 use crate::message::map::{GroupId, KeeperId, View};
 use crate::message::memory::MemoryLimit;
@@ -91,7 +92,12 @@ impl ReplicaEnv {
         let ledger = self.memory.map(|it| it.ledger(1).measured(self.resident_bytes.load(Relaxed)));
         let all = ledger.map_or(u64::MAX, |ledger| ledger.keeper_cache_bytes());
         let share = all / here.count().max(1) as u64;
-        let bytes = share.min(self.view.map.shape.tuning.journal_cache_bytes) as usize;
+        let tuning = &self.view.map.shape.tuning;
+        // A partition's bands all read each entry, and are some messages apart.
+        let for_bands =
+            matches!(self.group, GroupId::Partition(_)).then(|| BANDS * tuning.message_bytes());
+        let wanted = tuning.journal_cache_bytes.max(for_bands.unwrap_or(0) as u64);
+        let bytes = share.min(wanted) as usize;
         if matches!(self.group, GroupId::Journal(_)) {
             bytes
         } else {
