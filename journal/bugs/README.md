@@ -43,6 +43,7 @@ Later checks found more. [Those that are open](open-finds.md) share a file. Thes
 - [Cases of live taps failed beside others](cases-that-delay-each-other.md)
 - [The console kept undone alerts after a restore](console-outlives-a-restore.md)
 - [A dialog's close undid the next opening](dialog-closes-its-successor.md)
+- [Waiting commands were searched at each omitted part](waiting-commands-were-searched-at-each-segment.md)
 - [A crash in an outage withheld a scan of seconds before](crash-dated-its-blind-spot-early.md)
 - [A definition with the name of a new field barred the upgrade](definition-barred-the-upgrade.md)
 - [Detours made a tap resend its batches until its uplink was clogged](detours-clog-a-narrow-uplink.md)

@@ -9,7 +9,7 @@ use crate::lines::is_one_of;
 use crate::ntlm::Ntlm;
 use crate::protocol::{Context, Emit, LOGINS, Need, Protocol, Registration, Segment, Tcp, take};
 use crate::thinning::Scan;
-use crate::waiting::{Answer, Pairing, Waiting};
+use crate::waiting::{Answer, Pairing, Sought, Waiting};
 use crate::{PasswordKey, Probe, Service};
 
 /// From each segment that starts with a result, and with a bind, which may hold a ticket.
@@ -334,7 +334,7 @@ impl Protocol for Ldap {
     }
 
     fn has_try(&self) -> bool {
-        self.waiting.any(|bind| bind.1.is_some())
+        self.waiting.any(Sought::Try, |bind| bind.1.is_some())
     }
 
     fn heap_bytes(&self) -> usize {

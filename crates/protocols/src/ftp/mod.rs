@@ -19,7 +19,7 @@ use crate::protocol::{Context, Emit, Finding, Need, Registration, Segment, Tcp};
 use crate::refusals::is_turned_away;
 use crate::replies::{self, Replies, Reply};
 use crate::starttls::{Cleartext, Next, StartTls};
-use crate::waiting::{Alike, Answer, Missed, Pairing, Waiting};
+use crate::waiting::{Alike, Answer, Missed, Pairing, Sought, Waiting};
 use crate::{Probe, Service};
 
 const GRAMMAR: &Grammar = grammar!(
@@ -262,7 +262,9 @@ impl Cleartext for Control {
 
     fn is_logging_in(&self) -> bool {
         self.commands.is_in(GRAMMAR, &["USER", "PASS"])
-            || self.waiting.any(|sent| matches!(sent, Sent::User(_) | Sent::Auth))
+            || self
+                .waiting
+                .any(Sought::LoggingIn, |sent| matches!(sent, Sent::User(_) | Sent::Auth))
     }
 
     fn drop_commands(&mut self) {
@@ -278,7 +280,7 @@ impl Cleartext for Control {
     }
 
     fn has_try(&self) -> bool {
-        self.waiting.any(|sent| matches!(sent, Sent::Pass(_)))
+        self.waiting.any(Sought::Try, |sent| matches!(sent, Sent::Pass(_)))
     }
 
     fn heap_bytes(&self) -> usize {

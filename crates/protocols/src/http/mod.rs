@@ -16,7 +16,7 @@ use self::head::{Framing, Head, Request};
 use self::message::{Messages, Part};
 use crate::Service;
 use crate::protocol::{Context, Emit, Finding, Outcome, Protocol, Reads, Registration, Tcp};
-use crate::waiting::{Answer, Missed, Pairing, Waiting};
+use crate::waiting::{Answer, Missed, Pairing, Sought, Waiting};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Http {
@@ -186,7 +186,7 @@ impl Protocol for Http {
     }
 
     fn has_try(&self) -> bool {
-        self.waiting.any(Request::has_try)
+        self.waiting.any(Sought::Try, Request::has_try)
     }
 
     fn heap_bytes(&self) -> usize {

@@ -13,7 +13,7 @@ use crate::encrypted::{LOGINS_AND_SESSIONS, Limits};
 use crate::lines::{Lines, after, contains, is_one_of, run_of, split_word};
 use crate::protocol::{Context, Emit, Need, Registration, Segment, Tcp};
 use crate::starttls::{Cleartext, Next, StartTls};
-use crate::waiting::{Alike, Answer, Missed, Pairing, Waiting};
+use crate::waiting::{Alike, Answer, Missed, Pairing, Sought, Waiting};
 use crate::{Probe, Service};
 
 /// Beyond this many commands, only the first of a run of others is remembered.
@@ -205,11 +205,12 @@ impl Cleartext for Session {
     }
 
     fn is_logging_in(&self) -> bool {
-        self.commands.is_in_login() || self.waiting.any(|(_, it)| !matches!(it, Command::Other))
+        self.commands.is_in_login()
+            || self.waiting.any(Sought::LoggingIn, |(_, it)| !matches!(it, Command::Other))
     }
 
     fn has_try(&self) -> bool {
-        self.waiting.any(|(_, command)| matches!(command, Command::Login(_)))
+        self.waiting.any(Sought::Try, |(_, command)| matches!(command, Command::Login(_)))
     }
 
     fn heap_bytes(&self) -> usize {

@@ -14,7 +14,7 @@ use crate::protocol::{Context, Emit, Need, Registration, Segment, Tcp};
 use crate::refusals::is_turned_away;
 use crate::sasl::Sasl;
 use crate::starttls::{Cleartext, Next, StartTls};
-use crate::waiting::{Alike, Answer, Missed, Pairing, Waiting};
+use crate::waiting::{Alike, Answer, Missed, Pairing, Sought, Waiting};
 use crate::{Probe, Service};
 
 pub(super) const GRAMMAR: &Grammar = grammar!(
@@ -270,11 +270,11 @@ impl Cleartext for Session {
     fn is_logging_in(&self) -> bool {
         self.sasl.is_some()
             || self.commands.is_in(GRAMMAR, &["USER", "PASS", "APOP", "AUTH"])
-            || self.waiting.any(|sent| matches!(sent, Sent::StartTls))
+            || self.waiting.any(Sought::LoggingIn, |sent| matches!(sent, Sent::StartTls))
     }
 
     fn has_try(&self) -> bool {
-        self.waiting.any(|sent| matches!(sent, Sent::Pass(_) | Sent::Login(_)))
+        self.waiting.any(Sought::Try, |sent| matches!(sent, Sent::Pass(_) | Sent::Login(_)))
     }
 
     fn heap_bytes(&self) -> usize {

@@ -14,7 +14,7 @@ use crate::protocol::{Context, Emit, Need, Registration, Segment, Tcp, take};
 use crate::replies::{self, Replies, Reply};
 use crate::sasl::Sasl;
 use crate::starttls::{Cleartext, Next, StartTls};
-use crate::waiting::{Alike, Answer, Missed, Pairing, Waiting};
+use crate::waiting::{Alike, Answer, Missed, Pairing, Sought, Waiting};
 use crate::{Probe, Service};
 
 pub(super) const GRAMMAR: &Grammar = grammar!(
@@ -222,7 +222,7 @@ impl Cleartext for Session {
     }
 
     fn has_try(&self) -> bool {
-        self.waiting.any(|sent| matches!(sent, Sent::Auth(_)))
+        self.waiting.any(Sought::Try, |sent| matches!(sent, Sent::Auth(_)))
     }
 
     fn heap_bytes(&self) -> usize {

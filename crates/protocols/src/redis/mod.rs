@@ -17,7 +17,7 @@ use crate::lines::{LaterLines, contains, split_word};
 use crate::probe::PROBE_BYTES;
 use crate::protocol::{Context, Emit, LOGINS, Need, Protocol, Registration, Segment, Tcp};
 use crate::sasl::is_mechanism;
-use crate::waiting::{Missed, Pairing, saved};
+use crate::waiting::{Missed, Pairing, Sought, saved};
 
 /// How far a direction is read after a try or an error, after what may come just before a try, and after
 /// a sign of success, which a refusal may follow in the same segment.
@@ -136,7 +136,7 @@ impl Protocol for Redis {
     }
 
     fn has_stake(&self, _: bool) -> bool {
-        self.requests.is_in_login() || self.turns.waiting.any(|_| true)
+        self.requests.is_in_login() || self.turns.waiting.any(Sought::LoggingIn, |_| true)
     }
 
     fn takes_login_anywhere(&self) -> bool {

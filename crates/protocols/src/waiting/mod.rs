@@ -5,6 +5,7 @@ mod overflow;
 mod pairing;
 pub(crate) mod saved;
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,13 @@ const MAX_TAGGED: usize = 2048;
 const SEARCHED: usize = 32;
 const LARGEST_PRIME: u32 = u32::MAX - 4;
 
+/// What a reader asks of its commands, perhaps at each segment. It must use one test for each.
+#[derive(Clone, Copy)]
+pub(crate) enum Sought {
+    Try,
+    LoggingIn,
+}
+
 /// Plain commands are only counted, so a flow without logins holds no memory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Waiting<T> {
@@ -38,11 +46,20 @@ pub(crate) struct Waiting<T> {
     /// The plain commands after the last notable one.
     plain: u32,
     pub pairing: Pairing,
+    /// For each thing sought, how many of the oldest are known not to be it. It changes speed only.
+    #[serde(skip)]
+    searched: [Cell<u16>; 2],
 }
 
 impl<T> Default for Waiting<T> {
     fn default() -> Self {
-        Self { notable: VecDeque::new(), overflow: None, plain: 0, pairing: Pairing::default() }
+        Self {
+            notable: VecDeque::new(),
+            overflow: None,
+            plain: 0,
+            pairing: Pairing::default(),
+            searched: Default::default(),
+        }
     }
 }
 
@@ -88,6 +105,7 @@ impl<K: Tag + Clone, T: Alike> Waiting<(K, T)> {
         if self.notable.len() >= MAX_TAGGED
             && let Some((_, oldest)) = self.notable.pop_front()
         {
+            self.note_removed(1);
             let overflow = self.overflow.get_or_insert_default();
             if overflow.is_full() {
                 overflow.remove(0);
@@ -125,6 +143,7 @@ impl<K: Tag + Clone, T: Alike> Waiting<(K, T)> {
             let has_tag = |&at: &usize| self.notable[at].1.0.borrow() == tag;
             let Some(at) = (0..len.min(SEARCHED)).chain(newest).find(has_tag) else { break };
             found = self.notable.remove(at).map(|(_, (_, command))| (command, at + 1 == len));
+            self.note_removed(1);
         }
         let Some((command, is_newest)) = found else {
             self.pairing.stray_with(tag.number());
@@ -184,7 +203,7 @@ impl<T: Alike> Waiting<T> {
 
     /// Takes all commands, since they get no replies.
     pub fn clear(&mut self) -> Vec<T> {
-        self.plain = 0;
+        (self.plain, self.searched) = Default::default();
         let kinds = self.overflow.take().into_iter().flat_map(|overflow| overflow.kinds);
         std::mem::take(&mut self.notable).into_iter().map(|it| it.1).chain(kinds).collect()
     }
@@ -219,6 +238,7 @@ impl<T: Alike> Waiting<T> {
         match self.notable.front_mut() {
             Some((0, _)) => {
                 let (_, command) = self.notable.pop_front()?;
+                self.note_removed(1);
                 while self.notable.len() < SEARCHED
                     && let Some(next) = self.take_overflowed(0)
                 {
@@ -269,6 +289,7 @@ impl<T: Alike> Waiting<T> {
         let index = self.notable.iter().take(within).position(|(_, command)| test(command));
         if let Some(index) = index {
             self.notable.drain(..index);
+            self.note_removed(index);
             if std::mem::take(&mut self.notable[0].0) > 0 || index > 0 {
                 self.pairing.skip_commands();
             }
@@ -292,8 +313,23 @@ impl<T: Alike> Waiting<T> {
         all
     }
 
-    pub fn any(&self, test: impl Fn(&T) -> bool) -> bool {
-        self.notable.iter().any(|(_, command)| test(command))
+    /// It goes on where the last search ended. Only the oldest and the newest can change in their places,
+    /// so it always looks at those.
+    pub fn any(&self, sought: Sought, test: impl Fn(&T) -> bool) -> bool {
+        let (searched, is_it) = (&self.searched[sought as usize], |it: &(u32, T)| test(&it.1));
+        let Some(oldest) = self.notable.front() else { return false };
+        let from = usize::from(searched.get());
+        let found = self.notable.range(from..).position(is_it);
+        searched.set(found.map_or(self.notable.len() - 1, |at| from + at) as u16);
+        let has_any = found.is_some() || is_it(oldest);
+        debug_assert!(self.notable.len() > SEARCHED || has_any == self.notable.iter().any(is_it));
+        has_any
+    }
+
+    fn note_removed(&mut self, count: usize) {
+        for searched in self.searched.iter_mut().map(Cell::get_mut) {
+            *searched = usize::from(*searched).saturating_sub(count) as u16;
+        }
     }
 
     pub fn notable_count(&self) -> usize {
@@ -309,4 +345,34 @@ impl<T: Alike> Waiting<T> {
         let overflowed = self.overflow.as_ref().map_or(0, |it| it.heap_bytes(bytes_of));
         held + overflowed + self.notable.len() * size_of::<(u32, T)>() + self.pairing.heap_bytes()
     }
+}
+
+#[test]
+fn a_search_looks_at_each_command_once_and_misses_no_change() {
+    #[derive(Clone, Copy, PartialEq)]
+    struct IsTry(bool);
+    impl Alike for IsTry {
+        fn absorb(&mut self, other: &Self) -> bool {
+            self == other
+        }
+    }
+    let looks = Cell::new(0);
+    let has_try = |waiting: &Waiting<IsTry>| {
+        waiting.any(Sought::Try, |it| {
+            looks.set(looks.get() + 1);
+            it.0
+        })
+    };
+    let mut waiting = Waiting::from_iter([Some(IsTry(false)); 500]);
+    assert!(!(0..500).any(|_| has_try(&waiting)) && looks.get() < 4 * 500);
+    waiting.back_mut().unwrap().0 = true;
+    waiting.push(Some(IsTry(false)));
+    for _ in 0..500 {
+        assert!(has_try(&waiting));
+        waiting.take_oldest();
+    }
+    waiting.push(Some(IsTry(false)));
+    assert!(!has_try(&waiting));
+    waiting.front_mut().unwrap().0 = true;
+    assert!(has_try(&waiting));
 }

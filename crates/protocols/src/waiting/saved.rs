@@ -79,7 +79,13 @@ impl<T: DeserializeOwned> Waiting<T> {
             } else if gaps > 0 {
                 pairing.doubt();
             }
-            Self { notable: notable.into(), overflow: None, plain: tail as u32, pairing }
+            Self {
+                notable: notable.into(),
+                overflow: None,
+                plain: tail as u32,
+                pairing,
+                searched: Default::default(),
+            }
         })
     }
 
@@ -99,6 +105,7 @@ impl<T: DeserializeOwned> Waiting<T> {
             overflow: None,
             plain: self.plain,
             pairing: self.pairing,
+            searched: Default::default(),
         }
     }
 }
