@@ -114,6 +114,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Keeping a memory limit without evicting](memory-limits.md)
 - [Refusing a flood and nothing else](refusing-floods.md)
 - [Refusing at the head of a backlog](refusing-at-the-head.md)
+- [A grant of work for floods](a-grant-for-floods.md)
 - [Typed rows for the keys of a flood](typed-rows.md)
 - [Checkpoints that are even, and in layers](even-checkpoints.md)
 - [Loading checkpoints on all threads](loading-on-all-threads.md)

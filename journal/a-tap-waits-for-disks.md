@@ -1,3 +1,5 @@
+Partly replaced: [a surge now pays for the disks at once](a-grant-for-floods.md#disks).
+
 # A tap waits for the keepers' disks
 **Problem.** A check of the promises found two losses beside an empty spool. A disk that another program filled for 5 s had 30 s of honest DNS refused as a flood:
 67,280 to 73,830 of 107,000 frames. After 5 minutes of tight disks a tap refused every frame so that state could expire, while its spool held time still, so that none did.

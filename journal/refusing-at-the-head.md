@@ -1,3 +1,5 @@
+How a flood is refused for lack of time was replaced by [a grant](a-grant-for-floods.md).
+
 These three attempts were undone. [The fourth](bugs/starved-worker-makes-alerts-late.md) is in the product.
 
 # Refusing at the head of a backlog

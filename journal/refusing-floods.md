@@ -1,3 +1,5 @@
+How a flood is refused for lack of time was replaced by [a grant](a-grant-for-floods.md).
+
 # Refusing a flood and nothing else
 
 ## The problem

@@ -128,9 +128,9 @@ def check_reference(program: str, day: Day, saved: list[Alert]) -> Iterator[str]
 
 
 def is_forged(refusal: Json) -> bool:
-    """No honest frame goes to the flood's victim."""
-    floods = refusal.get("floods", [])
-    return bool(floods) and not int(refusal["groups"], 16) and all(it["to"] == FLOOD_VICTIM for it in floods)
+    """No honest frame goes to or comes from the flood's victim."""
+    ends = [(it["from"], it["to"]) for it in refusal.get("floods", [])]
+    return bool(ends) and not int(refusal["groups"], 16) and all(FLOOD_VICTIM in it for it in ends)
 
 
 def check_frames(day: Day, record: Path) -> Iterator[str]:

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use seine_capture::{Frame, Refusal};
+use seine_capture::{Frame, Headers, Refusal};
 use seine_detect::{Groups, Reassembly};
-use seine_model::{SECOND, Time};
+use seine_model::{BURST, Places, SECOND, Time};
 
 use super::backlog::Sample;
-use super::flood::{Floodgate, LASTS_S, Means};
+use super::flood::{Floodgate, Means, Touch};
 use super::intake::Intake;
 use super::lanes::Route;
 use super::outgoing::Outgoing;
@@ -15,10 +15,12 @@ use super::ration::{Budget, Quota, Ration};
 use super::refusals::{Terms, Verdict};
 use super::shedding::{Head, Position, Shedder, Spooled};
 use crate::actor::Now;
+use crate::message::grant::Demand;
 use crate::message::map::{Pressure, View};
-use crate::message::tap::{FAR, TAPS_RETURN_WITHIN};
+use crate::message::tap::FAR;
 use crate::message::tuning::ms;
 use crate::message::watch::Arrears;
+use crate::timers::{A_WHILE, AT_WORK_WITHIN, FLOW_LASTS_S};
 
 /// State that one byte of journal can cause: a spoofed SYN is about 20 bytes.
 const STATE_PER_JOURNAL_BYTE: u64 = 16;
@@ -26,17 +28,6 @@ const LEAST_CREDIT_BYTES: u64 = 64 << 10;
 /// A paced file reads on through a fault, with this many times the credit. Work that it put off
 /// would compete with the recovery.
 const PACED_CREDITS: u64 = 8;
-/// While memory is full, a file or a spool is rationed this far at a time, and a file then gives the
-/// state this long to expire. Otherwise all of it would be gone before the first flow had.
-const EXPIRY_STEP: Time = SECOND;
-const EXPIRY_WAIT: Duration = ms(1_000);
-/// A shedding file with no schedule waits for a cluster that is less behind than this.
-const UNPACED_PATIENCE: Duration = ms(1_000);
-const AWAY_FROM: Duration = ms(1_000);
-/// After an outage, control first elects a leader and waits for the other taps.
-const AT_WORK_WITHIN: Duration = TAPS_RETURN_WITHIN.saturating_add(ms(5_000));
-/// A cluster that has had no work for this long waits for another source.
-pub const HELD_AFTER: Duration = ms(1_000);
 
 /// What a source does when the cluster is behind.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -86,11 +77,6 @@ impl Permit<'_> {
         Self { gate: Time::MAX, batch_bytes, taken: Taken::All }
     }
 
-    /// Whether it refuses some frames by their addresses.
-    pub fn sifts(&self) -> bool {
-        matches!(&self.taken, Taken::Part(it) if it.ration.is_some() || !it.floodgate.refused.is_empty())
-    }
-
     pub fn takes_all(&self) -> bool {
         matches!(self.taken, Taken::All)
     }
@@ -99,7 +85,7 @@ impl Permit<'_> {
     #[inline(always)]
     pub fn takes(&mut self, intake: &mut Intake, frame: &Frame, number: u64, time: Time) -> bool {
         // A copy, so that the caller's frame can stay in registers on the common path.
-        self.takes_all() || self.judge(intake, Frame { time, ..*frame }, None, number)
+        self.takes_all() || self.judge_one(intake, Frame { time, ..*frame }, number)
     }
 
     /// Keeps the frames to be accepted, with their routes, and gives the places of the others.
@@ -111,11 +97,15 @@ impl Permit<'_> {
         first: usize,
     ) -> Vec<usize> {
         let mut refused = Vec::new();
-        for place in 0..frames.len() {
-            let (frame, route) = (frames[place], routes[place]);
-            (frames[place - refused.len()], routes[place - refused.len()]) = (frame, route);
-            if !self.judge(intake, frame, Some(route), (first + place) as u64 + 1) {
-                refused.push(first + place);
+        for start in (0..frames.len()).step_by(BURST) {
+            let burst = start..frames.len().min(start + BURST);
+            let number = (first + start) as u64 + 1;
+            let are_taken =
+                self.judge(intake, &frames[burst.clone()], &routes[burst.clone()], number);
+            for place in burst {
+                let to = place - refused.len();
+                (frames[to], routes[to]) = (frames[place], routes[place]);
+                refused.extend((!are_taken.has(place - start)).then_some(first + place));
             }
         }
         routes.truncate(frames.len() - refused.len());
@@ -123,25 +113,31 @@ impl Permit<'_> {
     }
 
     #[inline(never)]
+    fn judge_one(&mut self, intake: &mut Intake, frame: Frame, number: u64) -> bool {
+        match &mut self.taken {
+            Taken::Part(sieve) => {
+                let (route, shown) = intake.lanes.peek(&frame);
+                let touch = shown.and_then(|it| sieve.floodgate.screen.look(&it, route.group));
+                sieve.judge(intake, &frame, route, touch, number)
+            }
+            _ => self.judge(intake, &[frame], &[], number).has(0),
+        }
+    }
+
+    /// Gives the places of a burst that are accepted. Its first frame has this number.
     fn judge(
         &mut self,
         intake: &mut Intake,
-        frame: Frame,
-        route: Option<Route>,
+        burst: &[Frame],
+        routes: &[Route],
         number: u64,
-    ) -> bool {
+    ) -> Places {
         match &mut self.taken {
-            Taken::All => true,
-            Taken::Part(sieve) => {
-                let verdict = sieve.judge(intake, &frame, route, number);
-                if verdict.is_refusal() {
-                    intake.pass(frame.time);
-                }
-                !verdict.is_refusal()
-            }
+            Taken::All => Places::all(burst.len()),
+            Taken::Part(sieve) => sieve.judge_burst(intake, burst, routes, number),
             Taken::Nothing(reason) => {
-                intake.shed(number, frame.time, *reason);
-                false
+                (number..).zip(burst).for_each(|(nth, it)| intake.shed(nth, it.time, *reason));
+                Places::default()
             }
         }
     }
@@ -152,11 +148,12 @@ impl Permit<'_> {
 struct Sieve {
     floodgate: Floodgate,
     ration: Option<(Box<Ration>, Quota)>,
+    headers: Option<Box<Headers>>,
 }
 
 impl Sieve {
     fn taken(&mut self) -> Taken<'_> {
-        if self.floodgate.is_open() && self.ration.is_none() {
+        if self.floodgate.screen.is_open() && self.ration.is_none() {
             Taken::All
         } else {
             Taken::Part(self)
@@ -173,22 +170,51 @@ impl Sieve {
         }
     }
 
-    /// Notes its verdict for the receipt.
-    #[inline]
+    /// It looks at all frames first, so that their flows are at hand when it judges them.
+    fn judge_burst(
+        &mut self,
+        intake: &mut Intake,
+        burst: &[Frame],
+        routes: &[Route],
+        number: u64,
+    ) -> Places {
+        let (mut touches, screen) = ([None; BURST], &self.floodgate.screen);
+        if !screen.is_open() {
+            let headers = self.headers.get_or_insert_with(Headers::new);
+            headers.decode(burst, intake.zones());
+            for (place, (frame, route)) in burst.iter().zip(routes).enumerate() {
+                touches[place] = match headers.plain.has(place) {
+                    true => screen.look(&headers.packet(place, frame), route.group),
+                    false => intake.peek(frame).and_then(|it| screen.look(&it, route.group)),
+                };
+            }
+        }
+        let mut taken = Places::default();
+        for (place, (frame, route)) in burst.iter().zip(routes).enumerate() {
+            taken.add_if(
+                place,
+                self.judge(intake, frame, *route, touches[place], number + place as u64),
+            );
+        }
+        taken
+    }
+
+    /// Says whether the frame is accepted, and notes that for the receipt.
+    #[inline(always)]
     fn judge(
         &mut self,
         intake: &mut Intake,
         frame: &Frame,
-        route: Option<Route>,
+        route: Route,
+        touch: Option<Touch>,
         number: u64,
-    ) -> Verdict {
-        let packet = if self.floodgate.is_open() { None } else { intake.peek(frame) };
-        let mut verdict =
-            packet.map_or(Verdict::Accepted, |it| self.floodgate.judge(&it, frame.time));
+    ) -> bool {
+        let (reason, screen) = (self.floodgate.reason(), &mut self.floodgate.screen);
+        let mut verdict = touch.map_or(Verdict::Accepted, |it| screen.decide(it, frame.time));
         let mut terms = Terms {
-            reason: self.floodgate.reason(),
+            reason,
             groups: &Groups::NONE,
-            floods: &self.floodgate.refused,
+            floods: screen.floods(),
             reassembly: Reassembly::BeforeGroups,
         };
         if let Some((ration, quota)) = &mut self.ration {
@@ -199,7 +225,7 @@ impl Sieve {
                 }
                 !verdict.is_refusal()
             };
-            match route.unwrap_or_else(|| intake.route(frame)) {
+            match route {
                 _ if is_of_flood => {}
                 Route { is_fragment: true, .. } => intake.sift(frame, keeps),
                 shown => _ = keeps(shown),
@@ -207,7 +233,10 @@ impl Sieve {
             (terms.reason, terms.groups) = (quota.reason(), &ration.shed);
         }
         intake.refusals.note(number, frame.time, &terms, verdict);
-        verdict
+        if verdict.is_refusal() {
+            intake.pass(frame.time);
+        }
+        !verdict.is_refusal()
     }
 }
 
@@ -262,8 +291,8 @@ impl Admission {
         may_be_flood: bool,
     ) -> bool {
         let was_away =
-            self.asked_at.replace(now.uptime).is_none_or(|at| now.uptime - at >= AWAY_FROM);
-        if was_away || outgoing.waited(now) >= AWAY_FROM {
+            self.asked_at.replace(now.uptime).is_none_or(|at| now.uptime - at >= A_WHILE);
+        if was_away || outgoing.waited(now) >= A_WHILE {
             self.away_at = now.uptime;
         }
         let head = Head {
@@ -281,10 +310,8 @@ impl Admission {
             && self.shedder.holds_back(now.uptime, head)
     }
 
-    fn lacks_time_for_flood(&self, view: &View, time: Option<Time>) -> bool {
-        let will_catch_up = view.clock.pressure.has_straggler && !self.shedder.is_overloaded();
-        self.shedder.lacks_time_for_flood(time) && !will_catch_up
-            || self.has_outwaited_disks && view.clock.pressure.state_outgrows_disks
+    pub fn demand(&self) -> Demand {
+        self.sieve.floodgate.demand()
     }
 
     pub fn follow_spool(&mut self, is_full: bool, is_filling: bool) {
@@ -300,22 +327,23 @@ impl Admission {
     /// As for frames that leave a spool.
     pub fn means(&self, view: &View) -> Means {
         let pressure = &view.clock.pressure;
+        let will_catch_up = pressure.has_straggler && !self.shedder.is_overloaded();
         Means {
             room_bytes: pressure.room_bytes_per_source,
             spare_bytes: pressure.spare_bytes.unwrap_or(u64::MAX),
             disk_room_bytes: None,
             unapplied: 0,
-            can_wait: true,
-            is_short_of_time: self.lacks_time_for_flood(view, None),
-            is_behind: self.shedder.is_behind(),
-            is_losing_ground: self.lacks_time_for_flood(view, Some(Time::MAX)),
-            quiet_frames_per_s: pressure.quiet_frames_per_s,
+            lacks_disk: pressure.state_outgrows_disks,
+            can_wait: false,
+            grant: pressure.grant,
+            has_lost_ground: self.shedder.is_losing_ground() && !will_catch_up
+                || self.has_outwaited_disks && pressure.state_outgrows_disks,
         }
     }
 
     /// What it has found says nothing of a cluster that it has not heard since.
     pub fn is_stale(&self, now: Now) -> bool {
-        now.uptime - self.judged_at >= AWAY_FROM
+        now.uptime - self.judged_at >= A_WHILE
     }
 
     pub fn quota(&self) -> Option<&Quota> {
@@ -334,7 +362,7 @@ impl Admission {
         #[cfg(feature = "planted-bugs")]
         let budget = budget.filter(|_| !crate::planted::Bug::NeverShed.is_planted());
         let passed = source.intake.passed();
-        let lasting_bytes = source.intake.census.state_bytes_per_s() * LASTS_S;
+        let lasting_bytes = source.intake.census.state_bytes_per_s() * FLOW_LASTS_S;
         let is_tap = manner == Manner::Live;
         let share = if is_tap { pressure.memory_share } else { pressure.state_share() };
         self.is_blamed =
@@ -349,8 +377,8 @@ impl Admission {
             _ => outgoing.first_unsaved_end().unwrap_or(passed),
         };
         let unapplied = passed.saturating_sub(applied);
-        let is_short_of_time = self.lacks_time_for_flood(view, Some(passed));
-        let mut means = Means { can_wait: !sheds, unapplied, is_short_of_time, ..self.means(view) };
+        let mut means = Means { can_wait: !sheds, unapplied, ..self.means(view) };
+        means.lacks_disk &= is_tap;
         // A file loses nothing while it waits for full disks.
         if !is_tap && pressure.state_outgrows_disks && !pressure.disks_are_full {
             let least = super::flood::room_for(pressure.least_flood_share, &source.intake.census);
@@ -398,7 +426,7 @@ impl Admission {
                 && outgoing.is_settled();
             if matches!(manner, Manner::Waits { more: true, .. })
                 && is_held
-                && source.blocked >= HELD_AFTER
+                && source.blocked >= A_WHILE
             {
                 self.held_at = Some(view.clock.horizon);
             }
@@ -416,7 +444,7 @@ impl Admission {
             {
                 permit.taken = self.sieve.taken();
             } else if manner != Manner::ShedsUnpaced
-                || pressure.lag.max(outgoing.waited(now)).max(source.blocked) < UNPACED_PATIENCE
+                || pressure.lag.max(outgoing.waited(now)).max(source.blocked) < A_WHILE
             {
                 return None;
             }
@@ -424,17 +452,19 @@ impl Admission {
         Some(permit)
     }
 
+    /// While memory is full, a file is rationed a second at a time, and then gives the state a while to
+    /// expire. Otherwise all of it would be gone before the first flow had.
     fn expiry_gate(&mut self, now: Now, view: &View, source: &Applicant) -> Option<Time> {
         let (until, since) = self.expiry;
         let passed = source.intake.passed();
         if passed >= until {
             let expired = view.clock.saved >= source.intake.promised();
-            if !source.outgoing.keeps_up() || !expired && now.uptime - since < EXPIRY_WAIT {
+            if !source.outgoing.keeps_up() || !expired && now.uptime - since < A_WHILE {
                 return None;
             }
             // Time with no frames costs no refusal, so it is passed before the next frame is judged.
-            let next = source.next_frame.filter(|&next| next > passed + EXPIRY_STEP);
-            let until = next.unwrap_or(passed + EXPIRY_STEP);
+            let next = source.next_frame.filter(|&next| next > passed + SECOND);
+            let until = next.unwrap_or(passed + SECOND);
             self.expiry = (until, now.uptime);
         }
         Some(self.expiry.0)
@@ -472,7 +502,7 @@ fn may_fill_memory(view: &View, outgoing: &Outgoing) -> bool {
 }
 
 fn is_ahead(view: &View, outgoing: &Outgoing) -> bool {
-    outgoing.ledger().progress.promised > view.clock.saved.saturating_add(EXPIRY_STEP)
+    outgoing.ledger().progress.promised > view.clock.saved.saturating_add(SECOND)
 }
 
 fn disk_credit_bytes(view: &View) -> u64 {
@@ -552,7 +582,7 @@ fn position<'a>(now: Now, view: &'a View, source: &Applicant, gate: &Floodgate) 
         is_saturated: pressure.saturated,
         is_idle: !(pressure.saturated || pressure.is_room_unknown),
         used_share: pressure.used_share,
-        flood: gate.state(),
+        refuses_flood: gate.refuses(),
         batch_frames: outgoing.last_frames,
         quiet_frames_per_s: pressure.quiet_frames_per_s,
     }

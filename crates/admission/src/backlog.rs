@@ -5,18 +5,8 @@ use std::time::Duration;
 
 use seine_model::Time;
 
-use crate::message::tuning::ms;
 use crate::message::watch::{Arrears, Rates};
-use crate::timing;
-
-/// A cluster that is less behind than this has no backlog.
-pub const ON_TIME: Duration = ms(500);
-/// Rates are measured over this long, and a longer stall is a fault.
-const MEASURED_OVER: Duration = ms(2_000);
-/// Saves come in bursts, so no less than this shows a trend.
-const STRETCH: Duration = ms(1_000);
-/// No fault that the cluster mends by itself takes longer.
-const LONGEST_FAULT: Duration = ms(timing::RECOVERY_DELAY - timing::VERDICT);
+use crate::timers::{A_WHILE, LONGEST_FAULT, MEASURED_OVER, ON_TIME};
 
 /// A source's counts at one moment.
 #[derive(Clone, Copy, Debug, Default)]
@@ -82,7 +72,7 @@ impl Backlog {
         let from = *self.counted.get_or_insert(sample);
         let took = sample.at - from.at;
         let saved = Duration::from_nanos(sample.saved - from.saved);
-        if took >= STRETCH || took > saved && self.ground_lost > MEASURED_OVER {
+        if took >= A_WHILE || took > saved && self.ground_lost > MEASURED_OVER {
             let lost = (self.ground_lost + took).saturating_sub(saved);
             self.ground_lost = lost.min(self.ground_lost + MEASURED_OVER);
             self.counted = Some(sample);
@@ -109,7 +99,7 @@ impl Backlog {
         ends.map_or(0.0, |(last, (second, first))| {
             let frames = last.saved_frames.saturating_sub(first.saved_frames);
             frames as f64
-                / (now - first.at).min(now - second.at + MEASURED_OVER).max(STRETCH).as_secs_f64()
+                / (now - first.at).min(now - second.at + MEASURED_OVER).max(A_WHILE).as_secs_f64()
         })
     }
 
@@ -119,7 +109,7 @@ impl Backlog {
 
     /// A rise is believed sooner than a fall.
     pub fn rates(&self, now: Duration) -> Option<Rates> {
-        let newest = self.rates_over(STRETCH).filter(|_| self.stalled_for(now) < ON_TIME);
+        let newest = self.rates_over(A_WHILE).filter(|_| self.stalled_for(now) < ON_TIME);
         let rising = newest.filter(|it| it.saved >= it.offered);
         rising.or_else(|| self.rates_over(MEASURED_OVER)).or(self.inherited)
     }

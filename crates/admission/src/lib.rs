@@ -5,6 +5,7 @@ mod backlog;
 pub mod flood;
 pub mod ration;
 pub mod shedding;
+pub mod timers;
 
 use seine_intake::{intake, lanes, outgoing, refusals};
 #[cfg(feature = "planted-bugs")]

@@ -119,12 +119,20 @@ impl Ration {
         self.shed = unfitting.collect();
     }
 
-    /// The groups that do not fit, of frames that are all known.
-    pub fn shed_of(frames: impl Iterator<Item = (Group, ShardId)>, budget: &Budget) -> Groups {
-        let mut ration = Self { batch: Some(0), ..Self::default() };
-        frames.for_each(|(group, shard)| _ = ration.shed_at(group, shard));
-        ration.plan(1, budget, 1.0);
-        ration.shed.with(&ration.marginal.iter().map(|(group, _)| *group).collect())
+    /// The groups that do not fit, of a next batch whose frames are all known.
+    pub fn shed_of(
+        &mut self,
+        frames: impl Iterator<Item = (Group, ShardId)>,
+        budget: &Budget,
+    ) -> Groups {
+        let mut counts = [0; GROUPS];
+        for (group, shard) in frames {
+            counts[usize::from(group)] += 1;
+            self.shards[usize::from(group)] = shard;
+        }
+        (self.batch, self.counts) = (Some(0), counts);
+        self.plan(1, budget, 1.0);
+        self.shed.with(&self.marginal.iter().map(|(group, _)| *group).collect())
     }
 
     /// Counts a frame, and gives the groups that are shed as it comes.

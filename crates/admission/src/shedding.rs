@@ -17,46 +17,22 @@ use std::time::Duration;
 use seine_detect::GROUPS;
 use seine_model::Time;
 
-use super::backlog::{Backlog, ON_TIME, Sample};
-use super::flood::FloodState;
+use super::backlog::{Backlog, Sample};
 use super::ration::Budget;
 use crate::message::map::ShardId;
 use crate::message::tuning::ms;
 use crate::message::watch::{Arrears, Rates};
+use crate::timers::{
+    AIM, DOUBLES_IN, LAST_MOMENT, LONGEST_HOLD, LOSING_FROM, MEASURED_OVER, ON_TIME, OVERDUE,
+    QUEUED_FROM, RELIEVED, SAVED_WITHIN, TOO_LATE, UNCOUNTED,
+};
 use crate::timing;
 
-/// More than any one stall counts for. A flood is refused from here on, before anything else is.
-const LOSING_FROM: Duration = ms(3_000);
-const TOO_LATE: Duration = ms(10_000);
-const UNCOUNTED: Duration = ms(1_500);
-/// Up to this delay, a flood that goes on keeps the frames from before it was refused.
-const TOO_LATE_FOR_FLOODS: Duration = ms(9_000);
-/// A burst that may have ended is kept for as long as its next batch can be saved within this.
-const LAST_MOMENT: Duration = ms(12_500);
-/// The same for one of new flows, whose refusal brings relief at once.
-const LAST_MOMENT_FOR_FLOODS: Duration = ms(13_200);
-/// Where shards are hot, only their elephants pay, as long as that brings the delay from under the
-/// first of these to the second, by half a second in each.
-const OVERDUE: Duration = ms(12_000);
-const RELIEVED: Duration = ms(8_000);
-/// The journal takes a frame once it can be saved this long after its time, or its queue is the shortest.
-const SAVED_WITHIN: Duration = ms(9_000);
-const SHORTEST_QUEUE: Duration = ms(2_000);
 /// Busy workers may get slower still, so they get no longer queue than their latency needs. A frame
 /// waits for about this many pauses of a node that stutters.
 const PAUSES_IN_LATENCY: u32 = 7;
 /// It also waits for so many commits, which count on slow disks.
 const COMMITS_IN_LATENCY: u32 = 6;
-/// The least queue doubles in the first time while workers are idle for want of frames, and else halves in the second.
-const DOUBLES_IN: Duration = ms(300);
-const HALVES_IN: Duration = ms(2_000);
-/// Nothing is kept back for longer from a cluster that has stalled, or that waits for another source.
-const LONGEST_HOLD: Duration = ms(6_000);
-const AIM: Duration = ms(5_500);
-/// A shorter wait may be all latency. The save rate then only reflects what the cluster was given.
-const QUEUED_FROM: Duration = ms(4_000);
-/// The slowest recent rate is at least half of the present one, and doubles in this time.
-const FORGOTTEN_IN: Duration = ms(15_000);
 /// Taken on top, so that there is always a rate to measure.
 const FREE_FRAMES_PER_S: f64 = 20.0;
 
@@ -104,7 +80,7 @@ pub struct Position<'a> {
     pub used_share: f64,
     /// So few are no burden to the cluster, whoever keeps it busy.
     pub quiet_frames_per_s: u64,
-    pub flood: FloodState,
+    pub refuses_flood: bool,
 }
 
 #[derive(Default)]
@@ -116,8 +92,6 @@ pub struct Shedder {
     quiet_at: Option<Duration>,
     /// While ground is being lost: the packet time from which a flood is left out of the backlog.
     relieved_from: Option<Time>,
-    /// The packet time at which ground began to be lost.
-    losing_from: Option<Time>,
     /// When the cluster last had a queue, unless it has since been waiting for some source.
     queued_at: Option<Duration>,
     /// Whether frames have been kept back since that began.
@@ -130,9 +104,6 @@ pub struct Shedder {
     held_at_frames: Option<u64>,
     is_saturated: bool,
     lag: Duration,
-    /// What the next batch can expect.
-    delay: Duration,
-    flood: FloodState,
 }
 
 struct Overload {
@@ -151,9 +122,12 @@ impl Overload {
         Self { hot_shards: hot_shards.to_vec(), began: at, felt_at: at, slowest: None }
     }
 
+    /// It is at least half of the present one, and doubles in the time that a recovery may take.
     fn slowest_rate(&mut self, rate: f64, at: Duration) -> f64 {
         let (before, since) = self.slowest.unwrap_or((rate, at));
-        let ages = (at - since).min(FORGOTTEN_IN).div_duration_f64(FORGOTTEN_IN);
+        let ages = (at - since)
+            .min(ms(timing::RECOVERY_DELAY))
+            .div_duration_f64(ms(timing::RECOVERY_DELAY));
         self.slowest.insert(((before * ages.exp2()).max(rate / 2.0).min(rate), at)).0
     }
 }
@@ -207,7 +181,7 @@ impl Shedder {
             queue = queue.min(self.backlog.longest_pause(now) * PAUSES_IN_LATENCY);
         }
         let rate = self.backlog.proven_rate(now).max(quiet_frames_per_s as f64) + FREE_FRAMES_PER_S;
-        let queue = queue.max(SHORTEST_QUEUE) + commit * COMMITS_IN_LATENCY;
+        let queue = queue.max(MEASURED_OVER) + commit * COMMITS_IN_LATENCY;
         let most = (rate * queue.as_secs_f64()).max(self.least_queue) as u64;
         // The workers must not run dry, however large a batch is.
         let holds_back = unsaved + next > most && unsaved > most / 2;
@@ -217,27 +191,19 @@ impl Shedder {
         holds_back
     }
 
-    /// Whether a flood's frames of this time are to be refused. `None` stands for any in a backlog.
-    pub fn lacks_time_for_flood(&self, time: Option<Time>) -> bool {
-        let is_late = self.flood == FloodState::GoesOn && self.delay >= TOO_LATE_FOR_FLOODS
-            || self.backlog.ground_lost >= 2 * LOSING_FROM && self.delay >= LAST_MOMENT_FOR_FLOODS
-            || self.budget.is_some();
-        self.is_losing_ground() && (is_late || time >= self.losing_from)
-    }
-
     /// Whether the cluster is away, or works off what it missed.
     pub fn awaits_recovery(&self, now: Duration) -> bool {
         self.budget.is_none() && self.backlog.follows_fault(now)
     }
 
     /// Not if the workers spend their time on other sources' frames.
-    fn is_losing_ground(&self) -> bool {
-        let own_doing = SHORTEST_QUEUE * self.meters_backlog.into();
+    pub fn is_losing_ground(&self) -> bool {
+        let own_doing = MEASURED_OVER * self.meters_backlog.into();
         self.backlog.ground_lost >= LOSING_FROM + own_doing && self.quiet_at.is_none()
     }
 
     /// Only on busy workers is a short lag sure to be more than latency.
-    pub fn is_behind(&self) -> bool {
+    fn is_behind(&self) -> bool {
         self.is_saturated && self.lag >= ON_TIME
             || self.has_held_back && self.backlog.ground_lost >= ON_TIME
     }
@@ -261,16 +227,14 @@ impl Shedder {
         let frames = (position.unsaved_frames + position.batch_frames) as f64;
         let queue = self.backlog.rates(at).map_or(0.0, |it| frames / it.saved.max(1.0));
         let waited = position.spooled.unwrap_or_default().waited;
-        (self.delay, self.flood) = (waited + Duration::from_secs_f64(queue), position.flood);
-        let may_have_ended = position.sample.read < position.present && self.delay < LAST_MOMENT;
+        let delay = waited + Duration::from_secs_f64(queue);
+        let may_have_ended = position.sample.read < position.present && delay < LAST_MOMENT;
         let has_passed = self.overload.as_ref().is_some_and(|it| at - it.felt_at >= TOO_LATE);
         if has_passed || lag < ON_TIME || self.backlog.is_in_outage(at) {
             (self.overload, self.backlog.ground_lost) = (None, Duration::ZERO);
         } else if self.is_too_late() && self.overload.is_none() && !may_have_ended {
             self.overload = Some(Overload::new(hot_shards, at));
         }
-        self.losing_from =
-            self.losing_from.or(Some(position.present)).filter(|_| self.is_losing_ground());
         self.budget = self.plan(position);
         self.budget.as_ref()
     }
@@ -280,7 +244,7 @@ impl Shedder {
             let pause = self.backlog.stalled_for(position.sample.at);
             self.least_queue = match self.held_at_frames.take().filter(|_| position.is_idle) {
                 Some(frames) => frames as f64 * pause.div_duration_f64(DOUBLES_IN).min(1.0).exp2(),
-                None => self.least_queue / pause.div_duration_f64(HALVES_IN).exp2(),
+                None => self.least_queue / pause.div_duration_f64(MEASURED_OVER).exp2(),
             };
         }
     }
@@ -296,7 +260,7 @@ impl Shedder {
     fn note_lag(&mut self, position: &Position) -> Duration {
         let Position { sample: Sample { at, saved, .. }, present, queued, .. } = *position;
         // Another source's takeover must not pass for the overload's end.
-        let patience = (self.backlog.ground_lost / 2).clamp(SHORTEST_QUEUE, LONGEST_HOLD);
+        let patience = (self.backlog.ground_lost / 2).clamp(MEASURED_OVER, LONGEST_HOLD);
         let recent = self.queued_at.filter(|&queued_at| at - queued_at < patience);
         self.queued_at = (queued >= ON_TIME).then_some(at).or(recent);
         self.has_held_back &= self.queued_at.is_some();
@@ -308,25 +272,21 @@ impl Shedder {
     }
 
     /// What a flood has cost before it was refused does not show that the rest is too much.
-    fn excuse_flood(&mut self, &Position { sample, flood, spooled, .. }: &Position) {
+    fn excuse_flood(&mut self, &Position { sample, refuses_flood, spooled, .. }: &Position) {
         let lost = &mut self.backlog.ground_lost;
-        let from = match flood {
-            FloodState::None => self.relieved_from,
-            FloodState::Tolerated => Some(sample.read),
-            FloodState::GoesOn | FloodState::Ebbs => self.relieved_from.or(Some(sample.read)),
-        };
+        let from = self.relieved_from.or(refuses_flood.then_some(sample.read));
         self.relieved_from = from.filter(|_| *lost >= LOSING_FROM);
         let judged = sample.saved.saturating_sub(timing::span(timing::VERDICT));
         if self.relieved_from.is_some_and(|from| judged < from) {
-            *lost = if spooled.is_some() { TOO_LATE_FOR_FLOODS } else { LOSING_FROM }.min(*lost);
+            *lost = if spooled.is_some() { SAVED_WITHIN } else { LOSING_FROM }.min(*lost);
         }
     }
 
     fn plan(&mut self, position: &Position) -> Option<Budget> {
         let (overload, at) = (self.overload.as_mut()?, position.sample.at);
         let Spooled { frames, waited } = position.spooled.unwrap_or_default();
-        let delay = self.backlog.ground_lost.max(waited + SHORTEST_QUEUE / 2);
-        let regained = (at - overload.began).saturating_sub(SHORTEST_QUEUE) / 2;
+        let delay = self.backlog.ground_lost.max(waited + MEASURED_OVER / 2);
+        let regained = (at - overload.began).saturating_sub(MEASURED_OVER) / 2;
         if delay >= OVERDUE.saturating_sub(regained).max(RELIEVED) {
             overload.hot_shards.clear();
         } else if !(overload.hot_shards.is_empty() || position.hot_shards.is_empty()) {

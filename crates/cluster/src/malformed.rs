@@ -208,6 +208,7 @@ fn a_reader_learns_no_secret_and_no_nonce() {
         is_pressed: false,
         spool_fails: false,
         arrears: None,
+        demand: None,
     };
     assert_eq!(watch(Role::Ingress, ingress()), Some((7, Some([5, 6]), 9)));
     assert_eq!(watch(Role::Reader, Watcher::Reader), Some((0, None, 0)));

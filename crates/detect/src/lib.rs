@@ -12,8 +12,8 @@ mod slices;
 mod tournament;
 
 pub use blindness::{
-    BlindSpot, Conversations, Flood, FloodKind, GROUPS, Group, Grouper, Groups, Loss, Ranking,
-    Reach, Traits,
+    BlindSpot, Conversations, Flood, FloodKind, FloodTest, Floods, GROUPS, Group, Grouper, Groups,
+    Loss, Ranking, Reach, Traits,
 };
 pub use community_id::community_id;
 pub use detector::{CompileError, Detector};

@@ -6,7 +6,7 @@ use seine_model::{Packet, Time};
 use seine_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlindSpot, Flood, Grouper, Groups, Reach, Traits};
+use crate::{BlindSpot, Flood, Floods, Group, Grouper, Groups, Reach, Traits};
 
 /// What ingress did with each frame. With it, the reference gives the cluster's alerts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -300,11 +300,20 @@ pub struct Share {
     pub count: u64,
     #[serde(default)]
     pub floods: Arc<[Flood]>,
+    /// As [`Floods::first_groups`].
+    #[serde(default)]
+    pub first_groups: Arc<[Group]>,
     /// The frames that match a flood and were accepted, ascending. The range's first frame is 0.
     #[serde(default)]
     pub spared: Vec<u64>,
     #[serde(default)]
     pub reassembly: Reassembly,
+}
+
+impl Share {
+    pub fn floods(&self) -> Floods {
+        Floods { sets: self.floods.clone(), first_groups: self.first_groups.clone() }
+    }
 }
 
 /// Which of a share's refusals came after tunnels' fragments were put together. Those go by the
@@ -331,13 +340,13 @@ impl RefusedRange {
     pub fn has(&self, number: u64, frame: &Frame, source: &mut Source, grouper: &Grouper) -> bool {
         let is_within = (self.first..=self.last).contains(&number);
         let Some(share) = self.share.as_ref().filter(|_| is_within) else { return is_within };
+        let group = |packet: Option<&Packet>| grouper.group(packet.map(|it| (it.src, it.dst)));
+        let floods = share.floods();
         let is_flood = |packet: Option<&Packet>| {
-            packet.is_some_and(|it| share.floods.iter().any(|flood| flood.matches(&Traits::of(it))))
+            packet.is_some_and(|it| floods.have(&Traits::of(it), group(packet)))
                 && share.spared.binary_search(&(number - self.first)).is_err()
         };
-        let is_shed = |packet: Option<&Packet>| {
-            share.groups.has(grouper.group(packet.map(|it| (it.src, it.dst))))
-        };
+        let is_shed = |packet: Option<&Packet>| share.groups.has(group(packet));
         let shown = Source::peek(frame, source.zones());
         match share.reassembly {
             Reassembly::AfterAll => is_flood(shown.as_ref()) || is_shed(shown.as_ref()),
@@ -367,6 +376,8 @@ enum ListedRange {
         groups: Groups,
         #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
         floods: Arc<[Flood]>,
+        #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
+        first_groups: Arc<[Group]>,
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         spared: Vec<u64>,
         #[serde(default)]
@@ -384,6 +395,7 @@ impl From<ListedRange> for RefusedRange {
                 among: [first, last],
                 groups,
                 floods,
+                first_groups,
                 mut spared,
                 reassembly,
                 count,
@@ -394,7 +406,7 @@ impl From<ListedRange> for RefusedRange {
                     first,
                     last,
                     reason,
-                    share: Some(Share { groups, count, floods, spared, reassembly }),
+                    share: Some(Share { groups, count, floods, first_groups, spared, reassembly }),
                 }
             }
         }
@@ -405,15 +417,18 @@ impl From<RefusedRange> for ListedRange {
     fn from(RefusedRange { first, last, reason, share }: RefusedRange) -> Self {
         match share {
             None => Self::Whole { first, last, reason },
-            Some(Share { groups, count, floods, spared, reassembly }) => Self::Share {
-                among: [first, last],
-                groups,
-                floods,
-                spared,
-                reassembly,
-                count,
-                reason,
-            },
+            Some(Share { groups, count, floods, first_groups, spared, reassembly }) => {
+                Self::Share {
+                    among: [first, last],
+                    groups,
+                    floods,
+                    first_groups,
+                    spared,
+                    reassembly,
+                    count,
+                    reason,
+                }
+            }
         }
     }
 }

@@ -163,11 +163,6 @@ impl Intake {
         self.lanes.accept(&mut self.source, frames, routes);
     }
 
-    #[inline(never)]
-    pub fn route(&self, frame: &Frame) -> Route {
-        self.lanes.route(frame)
-    }
-
     /// Those accepted for the next batch.
     pub fn frames(&self) -> u64 {
         self.lanes.frames()
@@ -188,6 +183,10 @@ impl Intake {
     /// As [`Source::sift`], by the route of the frame's packet.
     pub fn sift(&mut self, frame: &Frame, keeps: impl FnOnce(Route) -> bool) {
         self.source.sift(frame, |packet| keeps(self.lanes.route_of(packet)));
+    }
+
+    pub fn zones(&self) -> Zones {
+        self.zones
     }
 
     pub fn peek<'a>(&self, frame: &Frame<'a>) -> Option<Packet<'a>> {

@@ -97,8 +97,10 @@ impl Lanes {
         self.lanes.iter().map(|lane| undecoded(&lane.source)).sum()
     }
 
-    pub fn route(&self, frame: &Frame) -> Route {
-        self.router.route_any(frame)
+    /// A frame's route, and the packet that it shows.
+    pub fn peek<'a>(&self, frame: &Frame<'a>) -> (Route, Option<Packet<'a>>) {
+        let packet = Source::peek(frame, self.router.zones);
+        (self.route_of(packet.as_ref()), packet)
     }
 
     pub fn route_of(&self, packet: Option<&Packet>) -> Route {

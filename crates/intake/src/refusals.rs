@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use seine_capture::Refusal;
-use seine_detect::{BlindSpot, Flood, Group, Groups, Reassembly, Share};
+use seine_detect::{BlindSpot, Flood, Floods, Group, Groups, Reassembly, Share};
 use seine_model::{SECOND, Time};
 
 use crate::message::ledger::RefusedRun;
@@ -25,13 +25,15 @@ pub struct Refusals {
     blind_spots: Vec<BlindSpot>,
     /// The newest of each flood is the last of it.
     flood_spots: Vec<BlindSpot>,
+    /// The floods of the last such refusal, the place of its own among them, and that of its spot.
+    last_flood: Option<(Arc<[Flood]>, usize, usize)>,
 }
 
 /// What is being refused as a frame comes.
 pub struct Terms<'a> {
     pub reason: Refusal,
     pub groups: &'a Groups,
-    pub floods: &'a Arc<[Flood]>,
+    pub floods: &'a Floods,
     pub reassembly: Reassembly,
 }
 
@@ -40,14 +42,17 @@ pub enum Verdict {
     Accepted,
     /// Accepted, although it matches a flood.
     Spared,
-    OfFlood(Flood),
+    /// By its place in the terms.
+    OfFlood(u8),
     OfGroup(Group),
+    /// An earlier gate has refused it, and has listed its blind spot.
+    Earlier,
 }
 
 impl Verdict {
     #[inline]
     pub fn is_refusal(self) -> bool {
-        matches!(self, Self::OfFlood(_) | Self::OfGroup(_))
+        !matches!(self, Self::Accepted | Self::Spared)
     }
 }
 
@@ -70,7 +75,7 @@ impl Refusals {
                 if *first + *frames == number
                     && (*reason, &share.groups, share.reassembly)
                         == (terms.reason, terms.groups, terms.reassembly)
-                    && Arc::ptr_eq(&share.floods, terms.floods) =>
+                    && Arc::ptr_eq(&share.floods, &terms.floods.sets) =>
             {
                 if verdict == Verdict::Spared {
                     share.spared.push(*frames);
@@ -80,11 +85,13 @@ impl Refusals {
                 share.count += u64::from(verdict.is_refusal());
             }
             _ if verdict.is_refusal() => {
-                let (groups, floods) = (*terms.groups, terms.floods.clone());
+                let (groups, Floods { sets: floods, first_groups }) =
+                    (*terms.groups, terms.floods.clone());
                 let share = Some(Box::new(Share {
                     groups,
                     count: 1,
                     floods,
+                    first_groups,
                     spared: Vec::new(),
                     reassembly: terms.reassembly,
                 }));
@@ -93,36 +100,34 @@ impl Refusals {
             }
             _ => {}
         }
-        self.note_spot(time, verdict);
-    }
-
-    /// Takes an earlier run, which now refuses these groups too, and the verdicts on the frames that it had accepted.
-    pub fn widen(
-        &mut self,
-        mut run: RefusedRun,
-        groups: &Groups,
-        verdicts: impl Iterator<Item = (Time, Verdict)>,
-    ) {
-        if let Some(share) = &mut run.share {
-            share.groups = share.groups.with(groups);
-            for (time, verdict) in verdicts.take(run.frames.saturating_sub(share.count) as usize) {
-                share.count += u64::from(verdict.is_refusal());
-                self.note_spot(time, verdict);
-            }
-        }
-        self.runs.push_back(run);
-    }
-
-    #[inline]
-    fn note_spot(&mut self, time: Time, verdict: Verdict) {
         match verdict {
             Verdict::OfGroup(group) => {
                 spot_at(&mut self.blind_spots, time, None).groups.insert(group)
             }
-            Verdict::OfFlood(flood) => {
-                spot_at(&mut self.flood_spots, time, Some(flood)).groups = Groups::ALL
+            Verdict::OfFlood(place) => self.note_flood(time, terms.floods, place.into()),
+            Verdict::Accepted | Verdict::Spared | Verdict::Earlier => {}
+        }
+    }
+
+    #[inline]
+    fn note_flood(&mut self, time: Time, floods: &Floods, place: usize) {
+        if let Some((known, known_place, at)) = &self.last_flood
+            && Arc::ptr_eq(known, &floods.sets)
+            && *known_place == place
+            && let spot = &mut self.flood_spots[*at]
+            && time.wrapping_sub(spot.until_ns - 1) < ONE_SPOT_WITHIN
+        {
+            return spot.until_ns = time.saturating_add(1);
+        }
+        let flood = Some(floods.sets[place]);
+        let spot = spot_at(&mut self.flood_spots, time, flood);
+        spot.groups = spot.groups.with(&Groups::starting_at(floods.first_group(place)));
+        let at = self.flood_spots.iter().rposition(|spot| spot.flood == flood);
+        match (&mut self.last_flood, at) {
+            (Some(last), Some(at)) if Arc::ptr_eq(&last.0, &floods.sets) => {
+                (last.1, last.2) = (place, at)
             }
-            Verdict::Accepted | Verdict::Spared => {}
+            (last, at) => *last = at.map(|at| (floods.sets.clone(), place, at)),
         }
     }
 

@@ -146,7 +146,7 @@ impl RefusedRun {
 
     pub fn join(self, runs: &mut VecDeque<Self>) {
         let kind = |run: &Self| {
-            (run.reason, run.share.as_ref().map(|it| (it.groups, it.floods.clone(), it.reassembly)))
+            (run.reason, run.share.as_ref().map(|it| (it.groups, it.floods(), it.reassembly)))
         };
         match runs.back_mut() {
             Some(last)

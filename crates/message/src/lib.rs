@@ -8,6 +8,7 @@ mod blind_spots;
 pub mod checkpoint;
 pub mod control;
 pub mod file_mark;
+pub mod grant;
 pub mod history;
 pub mod incidents;
 pub mod journal;

@@ -621,6 +621,8 @@ pub struct Pressure {
     /// A source that brings no more than this is not the cause of an overload.
     pub quiet_frames_per_s: u64,
     pub hot_shards: Vec<ShardId>,
+    /// For each source's floods. A new leader has none at first.
+    pub grant: Option<crate::grant::Grant>,
     /// Some open source has a pace of its own, so a lack of time would cost frames or delay.
     pub is_paced: bool,
     /// State over its limit, on the node where that is highest.

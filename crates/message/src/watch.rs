@@ -83,6 +83,7 @@ pub enum Watcher {
         is_pressed: bool,
         spool_fails: bool,
         arrears: Option<Arrears>,
+        demand: Option<crate::grant::Demand>,
     },
     Tap(Box<TapReport>),
     Reader,

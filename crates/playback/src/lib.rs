@@ -341,6 +341,7 @@ impl Ingress {
                 is_pressed: self.is_pressed(),
                 spool_fails: self.spool.as_ref().is_some_and(PipeSpool::fails),
                 arrears: self.admission.arrears(now).filter(|_| is_reading),
+                demand: Some(if is_reading { self.admission.demand() } else { Default::default() }),
             };
             self.control.watch(who, &mut self.calls, IngressTag::Watch);
         }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use seine_admission::timers::A_WHILE;
 use seine_detect::SourceReceipt;
 
-use super::admission::{HELD_AFTER, has_spent_share};
+use super::admission::has_spent_share;
 use super::reading::Recognition;
 use super::{Cut, Ingress, IngressError, Pace, Phase, SourceIngress};
 use crate::actor::Now;
@@ -75,7 +76,7 @@ impl SourceIngress for Ingress {
             self.control.view.as_ref().is_some_and(|view| self.admission.is_held(view));
         (lacks_credit || self.has_spent_its_disk() && self.can_leave_the_rest())
             && self.waited(now).is_zero()
-            && self.blocked(now) >= HELD_AFTER
+            && self.blocked(now) >= A_WHILE
     }
 
     fn receipt(&self) -> SourceReceipt {

@@ -104,6 +104,9 @@ pub struct Chunk {
     pub slices: Bytes,
     /// A [`frame_hash`] for each accepted frame, in little-endian order.
     pub hashes: Bytes,
+    /// If it has refused a share of its frames: a bit for each that was offered, which is set if that was refused.
+    #[serde(default)]
+    pub refused: Bytes,
     /// The accepted frames as they were captured, on their way to the spool's reserve.
     #[serde(skip)]
     pub originals: Bytes,
@@ -129,11 +132,26 @@ pub struct Flaw {
 
 impl Chunk {
     pub fn bytes(&self) -> u64 {
-        (self.slices.len() + self.hashes.len() + size_of::<Self>()) as u64
+        (self.slices.len() + self.hashes.len() + self.refused.len() + size_of::<Self>()) as u64
     }
 
     pub fn hashes(&self) -> impl ExactSizeIterator<Item = u32> {
         self.hashes.as_chunks().0.iter().copied().map(u32::from_le_bytes)
+    }
+
+    /// As [`Self::refused`], from the places of the frames that were refused.
+    pub fn bits_of(batch: &Batch, refused: &[usize]) -> Bytes {
+        let last = refused.last().filter(|_| batch.refusals.iter().any(|run| run.share.is_some()));
+        let Some(last) = last else { return Bytes::new() };
+        let mut bits = vec![0; last / 8 + 1];
+        refused.iter().for_each(|place| bits[place / 8] |= 1 << (place % 8));
+        bits.into()
+    }
+
+    /// By [`Self::refused`]. Its first frame has the number 1.
+    pub fn has_refused(&self, number: u64) -> bool {
+        let place = number.saturating_sub(1) as usize;
+        self.refused.get(place / 8).is_some_and(|bits| bits >> (place % 8) & 1 != 0)
     }
 
     pub fn reaches_into(&self, span: Range<Time>) -> bool {
@@ -246,7 +264,7 @@ impl Chunk {
         later.batch.blind_spots.splice(..0, self.batch.blind_spots);
         later.tap.blind_spans.splice(..0, self.tap.blind_spans);
         later.batch.accepted += self.batch.accepted;
-        Self { offered: self.offered + later.offered, ..later }
+        Self { offered: self.offered + later.offered, refused: Bytes::new(), ..later }
     }
 
     /// Says how many frames stay accepted. Which ones a share refused is not recorded, so all

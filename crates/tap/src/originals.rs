@@ -103,6 +103,7 @@ fn a_chunk_whose_frames_share_one_time_is_encoded_alike_each_time() {
         encoding: Encoding::of(&map.shape, Vec::new()),
         batch,
         tap: Default::default(),
+        refused: Default::default(),
         first: Some(9),
         offered: 2,
         slices,

@@ -252,10 +252,6 @@ impl Recorder {
         }
     }
 
-    pub fn end_chunk(&mut self) {
-        self.builder.cut_now();
-    }
-
     pub fn next_chunk(&self) -> u64 {
         self.builder.mark.next_chunk
     }
@@ -508,6 +504,7 @@ impl Builder {
         };
 
         let rules = std::mem::replace(&mut self.rules, self.intake.rule_digests().to_vec());
+        let refused = Chunk::bits_of(&batch, &self.refused);
         if !self.refused.is_empty() {
             let (mut refused, mut places) = (self.refused.drain(..).peekable(), 0..);
             self.hashes.retain(|_| {
@@ -526,6 +523,7 @@ impl Builder {
             offered,
             slices,
             hashes: hashes.into_flattened().into(),
+            refused,
             originals: originals.into_boxed_slice().into(),
         });
         (self.from, self.floor) = (until, self.floor.max(until));

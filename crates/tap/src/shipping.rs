@@ -15,6 +15,7 @@ use super::{Shipment, TapIngress};
 use crate::IngressError;
 use crate::actor::Now;
 use crate::admission::{self, Admission, Applicant, Manner, Permit};
+use crate::message::grant::Demand;
 use crate::message::ledger::Line;
 use crate::message::map::{Pressure, View};
 use crate::message::watch::Arrears;
@@ -47,6 +48,16 @@ impl Shipping {
         self.admission.arrears(now)
     }
 
+    /// What it takes is known only at the spool's exit, and what is offered mostly before the spool.
+    pub fn demand(&self) -> Demand {
+        let (recorded, sent) = (self.admission.demand(), self.culler.demand());
+        Demand {
+            flood_offered: sent.flood_offered.max(recorded.flood_offered),
+            is_rationed: sent.is_rationed || recorded.is_rationed,
+            ..sent
+        }
+    }
+
     pub fn note_refusals(&mut self, frames: u64) {
         self.refused_frames += frames;
     }
@@ -55,13 +66,13 @@ impl Shipping {
     pub fn permit(
         &mut self,
         (now, time_now): (Now, Time),
-        recorder: &mut Recorder,
+        recorder: &Recorder,
         (spool, writer): (&Spool, Option<&Writer>),
         view: Option<&View>,
         sheds: bool,
     ) -> Permit<'_> {
         let everything = Permit::all(recorder.batch_bytes());
-        let permit = match (writer, view) {
+        match (writer, view) {
             _ if spool.is_full() => Permit::none(recorder.batch_bytes(), Refusal::Overload),
             (Some(writer), Some(view)) => {
                 let oldest = spool.oldest_after(writer.until()).unwrap_or(time_now);
@@ -85,9 +96,7 @@ impl Shipping {
                 self.admission.permit(now, view, &applicant).filter(|_| sheds).unwrap_or(everything)
             }
             _ => everything,
-        };
-        self.culler.follow(recorder, permit.sifts(), writer.map_or(Time::MAX, Writer::until));
-        permit
+        }
     }
 }
 
@@ -129,7 +138,7 @@ impl TapIngress {
                     view,
                     &writer.outgoing,
                     waited,
-                    culler.suspects_flood(),
+                    culler.has_large_flood(),
                 )
         };
         let (spool, known_rules) = (&mut self.spool, self.recording.known_rules());
@@ -163,8 +172,9 @@ impl TapIngress {
             let is_informed = is_in_touch && !self.shipping.admission.is_stale(now);
             let quota = self.shipping.admission.quota().filter(|_| is_informed);
             let mut means = self.shipping.admission.means(view);
-            means.is_short_of_time &= is_informed;
-            let allowance = Allowance { quota, means, shape: &view.map.shape, running };
+            means.has_lost_ground &= is_informed;
+            let recorded_until = running.map(|(_, until)| until);
+            let allowance = Allowance { quota, means, shape: &view.map.shape, recorded_until };
             let accepted = chunk.batch.accepted;
             let chunk = self.shipping.culler.apply(chunk, allowance).map_err(crate::other)?;
             self.shipping.refused_frames += accepted - chunk.batch.accepted;

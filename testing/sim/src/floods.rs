@@ -299,7 +299,7 @@ fn with_default_tuning(feed: Feed, seed: u64) -> Run {
 
 #[test]
 fn so_does_one_that_would_fill_the_disks() {
-    let feeds = [Feed::File, Feed::Paced, Feed::Shedding].map(|feed| (feed, 0));
+    let feeds = [Feed::File, Feed::Paced, Feed::Live, Feed::Shedding].map(|feed| (feed, 0));
     feeds.into_par_iter().chain([(Feed::File, 2), (Feed::File, 8)]).for_each(|(feed, seed)| {
         let mut run = with_default_tuning(feed, seed);
         resize_disks(&run, 10 << 20);
@@ -307,25 +307,6 @@ fn so_does_one_that_would_fill_the_disks() {
         assert!(!resize_disks(&run, 10 << 20), "{feed:?} has filled a disk");
         assert_costs_only_itself(run, &format!("{feed:?}"));
     });
-}
-
-#[test]
-fn a_tap_spools_such_a_flood_until_the_disks_are_given_room() {
-    let mut run = flooded(SYNS, Feed::Live, 0, |scenario| {
-        (scenario.overload, scenario.memory, scenario.has_small_disks) = (None, None, true);
-        scenario.fault_level = FaultLevel::Storm;
-        // All then hold the same. One that is fuller than a majority may fill, as in any fault.
-        scenario.charter.founders.truncate(scenario.charter.shape.replicas.into());
-    });
-    resize_disks(&run, 10 << 20);
-    named_at(&mut run, TRAFFIC_S);
-    let status = run.status();
-    assert!(status.problems.iter().any(|it| it.contains("make room")), "{:?}", status.problems);
-    assert!(!resize_disks(&run, 1 << 30), "it has filled a disk");
-    run.converge().and_then(|()| run.audit()).unwrap();
-    let (packets, scenario) = (run.status().packets, &run.site.scenario);
-    assert_eq!((packets.refused, packets.applied), (0, scenario.sources[0].files[0].len() as u64));
-    check::alerts_are_those_of_the_wires(scenario, &run.site.record.lock()).unwrap();
 }
 
 #[test]
@@ -505,14 +486,24 @@ fn burst(feed: Feed, flows: u32, per_s: u64, seconds: u64) -> (u64, Duration) {
         run.wait_until(run.site.world.now + Duration::from_millis(100), |_| None).unwrap();
     }
     run.converge().and_then(|()| run.audit()).unwrap();
+    check::alerts_are_those_of_the_wires(&run.site.scenario, &run.site.record.lock()).unwrap();
     (run.status().packets.refused, most_behind)
 }
 
-/// It looks like a flood, but has ended by the time that the cluster has lost 3 s.
+/// It has as many frames as a flood, but they are in few flows.
 #[test]
-fn a_burst_of_new_flows_that_the_cluster_makes_up_costs_no_frame() {
+fn a_burst_that_the_cluster_makes_up_costs_no_frame() {
+    [Feed::Live, Feed::Shedding].into_par_iter().for_each(|feed| {
+        let (refused, behind) = burst(feed, 200, 8_000, 2);
+        assert!(refused == 0 && behind > Duration::from_secs(5), "{refused}, {behind:?}");
+    });
+}
+
+/// It cannot be told from a flood's onset, so it loses frames. All other alerts stay as they are.
+#[test]
+fn a_burst_of_new_flows_that_does_not_fit_is_rationed() {
     [Feed::Live, Feed::Shedding].into_par_iter().for_each(|feed| {
         let (refused, behind) = burst(feed, u32::MAX, 8_000, 4);
-        assert!(refused == 0 && behind > Duration::from_secs(5), "{refused}, {behind:?}");
+        assert!(refused > 0 && behind < check::LONGEST_DELAY, "{refused}, {behind:?}");
     });
 }

@@ -1,6 +1,7 @@
 use fastrand::Rng;
 use seine_batch::{Encoder, Sharder};
-use seine_model::{Addr, Fragment, Stamp, proto, tcp};
+use seine_detect::Grouper;
+use seine_model::{Addr, Fragment, Packet, Stamp, proto, tcp};
 use seine_rules::{Program, RuleSet};
 
 use super::*;
@@ -10,12 +11,11 @@ const SHORT: Means = Means {
     room_bytes: Some(20 << 20),
     spare_bytes: 0,
     disk_room_bytes: None,
+    lacks_disk: false,
     unapplied: 0,
-    is_short_of_time: false,
-    is_losing_ground: false,
-    is_behind: false,
+    grant: None,
+    has_lost_ground: false,
     can_wait: false,
-    quiet_frames_per_s: 0,
 };
 
 fn syn(src: Addr, dst: Addr, rng: &mut Rng) -> Packet<'static> {
@@ -42,8 +42,12 @@ fn flood(means: Means, mut forge: impl FnMut(&mut Rng) -> Packet<'static>) -> (V
             } else {
                 forge(rng)
             };
-            if gate.judge(&packet, time).is_refusal() {
-                assert!(!is_honest, "{:?}", gate.refused);
+            if gate
+                .screen
+                .judge(&packet, Grouper::new(1).group(Some((packet.src, packet.dst))), time)
+                .is_refusal()
+            {
+                assert!(!is_honest, "{:?}", gate.screen.floods());
             } else {
                 encoder.push(Stamp { time, source: 0, tie: 0 }, Some(&packet));
                 leaked += usize::from(!is_honest && time >= 3 * SECOND);
@@ -52,7 +56,8 @@ fn flood(means: Means, mut forge: impl FnMut(&mut Rng) -> Packet<'static>) -> (V
         let (frames, batch) = (encoder.frames(), encoder.finish());
         census.add(&batch.slices, &batch.data.into(), frames, start..start + SECOND / 10);
     }
-    let mut named = Vec::from_iter(gate.refused.iter().map(|it| it.prefix().to_string()));
+    let mut named =
+        Vec::from_iter(gate.screen.floods().sets.iter().map(|it| it.prefix().to_string()));
     named.sort();
     (named, leaked)
 }
@@ -125,48 +130,13 @@ fn a_flood_between_two_hosts_is_found_in_any_shard() {
 
 #[test]
 fn so_is_one_from_a_few_dozen_or_hundred_hosts() {
-    let slow = Means { is_short_of_time: true, quiet_frames_per_s: 12_500, ..Means::default() };
+    let slow = Means { has_lost_ground: true, ..Means::default() };
     for hosts in [12, 25, 40, 60, 100, 150, 256, 700] {
         let forge = |rng: &mut Rng| syn(Addr::v4(0x0a62_0000 + rng.u32(..hosts)), VICTIM, rng);
         let (named, leaked) = flood(slow, forge);
         // Ports come again, and such a flow has state.
         assert!(named == ["198.19.0.1/32"] && leaked < 5_000, "{hosts}: {named:?}, {leaked}");
     }
-}
-
-/// The workers fall behind half a second after it is let in, and have lost 3 s after five.
-#[test]
-fn a_flood_that_is_tried_again_goes_at_the_first_sign_of_a_backlog() {
-    let (rng, program) = (&mut Rng::with_seed(1), Program::compile(&RuleSet::builtin()).unwrap());
-    let mut encoder = Encoder::new(Sharder::new(1, 1), program.needs());
-    let (mut census, mut gate) = (Census::new(1, 1), Floodgate::default());
-    let mut spells = vec![0];
-    for start in (0..3_000).map(|batch| batch * SECOND / 10) {
-        let let_in = *spells.last().unwrap();
-        gate.review(
-            &census,
-            Means {
-                spare_bytes: u64::MAX,
-                is_behind: let_in >= 5,
-                is_short_of_time: let_in >= 50,
-                ..Means::default()
-            },
-            start,
-        );
-        for time in start..start + 200 {
-            let packet = syn(anyone(rng), VICTIM, rng);
-            if !gate.judge(&packet, time).is_refusal() {
-                encoder.push(Stamp { time, source: 0, tie: 0 }, Some(&packet));
-            }
-        }
-        let (frames, batch) = (encoder.frames(), encoder.finish());
-        census.add(&batch.slices, &batch.data.into(), frames, start..start + SECOND / 10);
-        match frames {
-            100.. => *spells.last_mut().unwrap() += 1,
-            _ => spells.extend((let_in > 0).then_some(0)),
-        }
-    }
-    assert_eq!(spells, [50, 6, 6, 6, 0]);
 }
 
 #[test]
@@ -226,7 +196,7 @@ fn datagrams_that_are_read_are_a_flood_only_in_many_flows_or_with_no_room() {
         &*[&[0, 1, 1, 0, 0, 1, 0, 0, 0, 0, 0, 0][..], &[[9; 10]; 25].concat(), &[0, 0, 1, 0, 1]]
             .concat()
             .leak();
-    let slow = Means { is_short_of_time: true, quiet_frames_per_s: 12_500, ..Means::default() };
+    let slow = Means { has_lost_ground: true, ..Means::default() };
     for (hosts, ports) in [(1, 1), (1, 50), (9, 1), (50, 1), (1, 30_000), (30_000, 1)] {
         let forge = |rng: &mut Rng| Packet {
             src: Addr::v4(0x0a62_0000 + rng.u32(..hosts)),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use seine_model::{SECOND, Time};
 
 use crate::message::checkpoint::MOST_LAYERS;
-use crate::message::map::{KeeperId, Map, Pressure};
+use crate::message::map::{GroupId, KeeperId, Map, Pressure};
 use crate::message::watch::DiskSpace;
 
 /// Kept free for what is on its way when ingress is told to stop.
@@ -249,11 +249,21 @@ impl Disks {
 
     /// What checkpoints may take, if a whole round would leave the groups nothing to write to.
     pub fn checkpoint_room_bytes(&self, map: &Map) -> Option<u64> {
-        let room = |(space, _): &(DiskSpace, _)| {
-            space.free_bytes.saturating_sub(kept_back_bytes(space) / 8 + TRIMMING_NEEDS_BYTES)
+        let vaults = || map.groups.iter().filter(|(group, _)| matches!(group, GroupId::Vault(_)));
+        let room = |keeper| {
+            let (space, _) = self.heard.get(&keeper)?;
+            let free =
+                space.free_bytes.saturating_sub(kept_back_bytes(space) / 8 + TRIMMING_NEEDS_BYTES);
+            let own = vaults().filter(|(_, it)| it.wanted.contains(&keeper)).count().max(1);
+            Some(free.saturating_mul(vaults().count() as u64) / own as u64)
         };
-        let room = self.least(map, |keeper| self.heard.get(&keeper).map(room))?;
-        Some(room.saturating_mul(map.separate_vaults()))
+        let of_majority = self.least(map, room).filter(|it| it / 2 < self.next_checkpoint_bytes)?;
+        // With so little everywhere, the fullest disk counts too, until that has held a whole round up.
+        let holders = vaults().flat_map(|(_, it)| it.wanted.iter().copied());
+        let has_room = |keeper: &KeeperId| self.free_bytes(*keeper) >= Some(LEAST_TRIM_BYTES);
+        let spared =
+            holders.filter(|it| has_room(it) && !self.down.contains(it) && !self.stays_low);
+        Some(spared.filter_map(room).fold(of_majority, u64::min))
             .filter(|it| *it < self.next_checkpoint_bytes)
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use seine_capture::Refusal;
 use seine_rules::Program;
 
+use super::budget::{Budget, Workers};
 use super::disks::{Disks, Room};
 use super::incidents_room::IncidentsRoom;
 use super::keeper_memory::KeeperMemory;
@@ -27,7 +28,7 @@ const READ_EVERY: Duration = ms(50);
 /// The share of the time on packets from which a worker node is the bottleneck.
 pub(crate) const SATURATED: f32 = 0.7;
 /// A quiet source brings this many times less than an even share of what the workers get through.
-const QUIET: u64 = 8;
+pub(super) const QUIET: u64 = 8;
 /// The reasons for a refusal that say what the cluster lacks.
 const LACKS: [Refusal; 2] = [Refusal::NoMemory, Refusal::Overload];
 /// Floods are accepted up to this share of a limit, which leaves the rest to everything else.
@@ -52,6 +53,7 @@ pub(crate) struct PressureGauge {
     pub pressure: Pressure,
     /// The node whose state is nearest to its limit.
     pub fullest: Option<Memory>,
+    pub budget: Budget,
     pub disks: Disks,
     pub disk_room: Room,
     pub disk_spare_bytes: u64,
@@ -133,9 +135,12 @@ impl PressureGauge {
             .any(|(info, progress)| info.live && !progress.standing.is_sealed());
         let file_credit_bytes = (self.disk_spare_bytes / MOST_DISK_PER_JOURNAL_BYTE)
             .min(unused_bytes / MOST_WAITING_PER_JOURNAL_BYTE);
+        let workers = workers(control, scheduler, now);
+        self.budget.review(sources.steps.last_save, workers, now);
         self.pressure = Pressure {
+            grant: self.budget.grant(open),
             lag: self.pressure.lag,
-            saturated: scheduler.heard.values().any(|heard| heard.beat.busy >= SATURATED),
+            saturated: workers.is_saturated,
             used_share: used_share(control, scheduler),
             is_room_unknown: !control.pool.nodes.keys().all(|id| scheduler.heard.contains_key(id)),
             has_straggler: scheduler.has_straggler(control),
@@ -294,6 +299,21 @@ fn worker_fills(control: &Control, scheduler: &Scheduler, lasting: u64) -> Vec<F
     let shared = sharing.first().and_then(|beat| beat.memory);
     fills.extend(shared.map(|limit| fill("the worker nodes", limit, &sharing, 1.0)));
     fills
+}
+
+fn workers(control: &Control, scheduler: &Scheduler, now: Duration) -> Workers {
+    // A node that is not saturated may be running on fewer threads than it has.
+    let used = control.pool.nodes.iter().filter_map(|(id, node)| {
+        let (heard, workers) = (scheduler.heard.get(id)?, node.workers as f32);
+        let threads = if heard.busy >= SATURATED { heard.busy * workers } else { heard.busy };
+        Some(f64::from(threads.max(heard.cores).min(workers)))
+    });
+    Workers {
+        packets_per_s: scheduler.packets_per_s.values().map(|&rate| f64::from(rate)).sum(),
+        busy: used.sum::<f64>() / f64::from(control.pool.workers().max(1)),
+        is_saturated: scheduler.heard.values().any(|heard| heard.beat.busy >= SATURATED),
+        is_disturbed: scheduler.is_recovering(control, now) || scheduler.has_straggler(control),
+    }
 }
 
 fn used_share(control: &Control, scheduler: &Scheduler) -> f64 {

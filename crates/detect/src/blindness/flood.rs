@@ -2,10 +2,13 @@
 
 use std::fmt;
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use ipnet::IpNet;
 use seine_model::{Addr, Endpoints, Packet, proto, tcp};
 use serde::{Deserialize, Serialize};
+
+use super::Group;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Flood {
@@ -118,6 +121,98 @@ impl Flood {
     }
 }
 
+/// A [`Flood`] as masks, for those who test every packet.
+#[derive(Clone, Copy)]
+pub struct FloodTest {
+    kind: FloodKind,
+    ends: [EndTest; 2],
+}
+
+#[derive(Clone, Copy)]
+struct EndTest {
+    network: u128,
+    mask: u128,
+    is_v4: bool,
+    port: u16,
+    port_mask: u16,
+}
+
+impl EndTest {
+    fn of(prefix: IpNet, port: Option<u16>) -> Self {
+        let host_bits = u32::from(prefix.max_prefix_len() - prefix.prefix_len());
+        Self {
+            network: Addr::from(prefix.network()).0,
+            mask: u128::MAX.checked_shl(host_bits).unwrap_or(0),
+            is_v4: prefix.addr().is_ipv4(),
+            port: port.unwrap_or(0),
+            port_mask: port.map_or(0, |_| u16::MAX),
+        }
+    }
+
+    #[inline(always)]
+    fn has(&self, packet: &Traits, side: usize) -> bool {
+        let address = packet.addresses[side];
+        (address.0 & self.mask == self.network)
+            & (address.is_v4() == self.is_v4)
+            & (packet.ports[side] & self.port_mask == self.port)
+    }
+}
+
+impl FloodTest {
+    pub fn of(&Flood { kind, from, to, from_port, to_port }: &Flood) -> Self {
+        Self { kind, ends: [EndTest::of(from, from_port), EndTest::of(to, to_port)] }
+    }
+
+    #[inline(always)]
+    pub fn matches(&self, packet: &Traits) -> bool {
+        (self.kind == packet.kind) & self.has_ends_of(packet, 0)
+    }
+
+    #[inline(always)]
+    pub fn touches(&self, packet: &Traits) -> bool {
+        (self.has_ends_of(packet, 0) | self.has_ends_of(packet, 1))
+            && self.kind.goes_with(packet.kind)
+    }
+
+    #[inline(always)]
+    fn has_ends_of(&self, packet: &Traits, sender: usize) -> bool {
+        self.ends[0].has(packet, sender) & self.ends[1].has(packet, 1 - sender)
+    }
+}
+
+/// Floods that are refused, each in the groups of address pairs from a first one on.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Floods {
+    pub sets: Arc<[Flood]>,
+    /// Empty if all are refused whole.
+    pub first_groups: Arc<[Group]>,
+}
+
+impl Floods {
+    #[inline]
+    pub fn first_group(&self, place: usize) -> Group {
+        self.first_groups.get(place).copied().unwrap_or(0)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Flood, Group)> + Clone {
+        self.sets.iter().enumerate().map(|(place, flood)| (*flood, self.first_group(place)))
+    }
+
+    pub fn have(&self, packet: &Traits, group: Group) -> bool {
+        self.iter().any(|(flood, first)| group >= first && flood.matches(packet))
+    }
+}
+
+impl FromIterator<(Flood, Group)> for Floods {
+    fn from_iter<I: IntoIterator<Item = (Flood, Group)>>(floods: I) -> Self {
+        let (sets, mut firsts): (Vec<_>, Vec<_>) = floods.into_iter().unzip();
+        if firsts.iter().all(|first| *first == 0) {
+            firsts.clear();
+        }
+        Self { sets: sets.into(), first_groups: firsts.into() }
+    }
+}
+
 impl fmt::Display for Flood {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self.kind {
@@ -136,5 +231,28 @@ impl fmt::Display for Flood {
             port.iter().try_for_each(|port| write!(f, " port {port}"))?;
         }
         Ok(())
+    }
+}
+
+#[test]
+fn masks_match_what_prefixes_do() {
+    let prefixes = ["0.0.0.0/0", "10.1.0.0/16", "10.1.2.3/32", "::/0", "::/64", "2001:db8::/32"];
+    let hosts = ["10.1.2.3", "10.1.9.9", "10.2.2.3", "2001:db8::1", "::1", "fe80::a01:203"];
+    let ends = prefixes.map(|it| [None, Some(53)].map(|port| (it.parse().unwrap(), port)));
+    let hosts =
+        hosts.map(|it| [0, 53].map(|port| (Addr::from(it.parse::<IpAddr>().unwrap()), port)));
+    fn pairs<T: Copy>(all: &[T]) -> impl Iterator<Item = (T, T)> {
+        all.iter().flat_map(move |a| all.iter().map(move |b| (*a, *b)))
+    }
+    for ((from, from_port), (to, to_port)) in pairs(ends.as_flattened()) {
+        let flood = Flood { kind: FloodKind::Syn, from, to, from_port, to_port };
+        let test = FloodTest::of(&flood);
+        for (a, b) in pairs(hosts.as_flattened()) {
+            for kind in [FloodKind::Syn, FloodKind::Segment, FloodKind::Udp] {
+                let it = Traits { kind, addresses: [a.0, b.0], ports: [a.1, b.1] };
+                assert_eq!(test.matches(&it), flood.matches(&it), "{flood}: {it:?}");
+                assert_eq!(test.touches(&it), flood.touches(&it), "{flood}: {it:?}");
+            }
+        }
     }
 }

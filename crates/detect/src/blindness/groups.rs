@@ -43,6 +43,13 @@ impl Groups {
     pub const NONE: Self = Self([0; GROUPS / 64]);
     pub const ALL: Self = Self([u64::MAX; GROUPS / 64]);
 
+    /// This one and all later ones.
+    #[inline]
+    pub fn starting_at(first: Group) -> Self {
+        let from = |word: usize| u32::from(first).saturating_sub(64 * word as u32);
+        Self(std::array::from_fn(|word| u64::MAX.checked_shl(from(word)).unwrap_or(0)))
+    }
+
     #[inline]
     pub fn has(&self, group: Group) -> bool {
         self.0[usize::from(group / 64)] >> (group % 64) & 1 != 0

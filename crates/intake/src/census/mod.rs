@@ -16,12 +16,15 @@ use self::sightings::{Sightings, may_start_flow};
 use self::suspects::{Sample, Suspect};
 use crate::message::map::ShardId;
 
-/// To be blamed for a lack of time, it must start a flow with one in this many of its source's frames.
-pub const FRAMES_PER_BLAMED_FLOW: f64 = 8.0;
 /// Fewer are no flood, however little is left.
 pub const LEAST_FLOWS_PER_S: f64 = 500.0;
 /// The most state that the first packet of a flow causes under the built-in rules, less its payload.
 pub const FLOW_BYTES: f64 = 200.0;
+/// A flow that begins with data gets a reader for that too.
+const STREAM_BYTES: f64 = 650.0;
+/// That packet takes the cluster as long as so many others.
+pub const FLOW_WORK: f64 = 11.0;
+const BYTES_PER_WORK: f64 = FLOW_BYTES / (FLOW_WORK - 1.0);
 /// One shard in this many is followed.
 const SHARDS_PER_FOLLOWED: u16 = 64;
 const FOLLOWED_FLOWS: usize = 256 << 10;
@@ -45,12 +48,43 @@ pub struct Census {
 
 /// What one batch gave.
 struct Round {
+    until: Time,
     span: Time,
     frames: u64,
     bytes: usize,
     samples: Vec<Sample>,
     /// What they stand for.
     state_bytes: f64,
+}
+
+/// Some batches in a row. The samples stand for one second.
+#[derive(Clone)]
+pub struct Excerpt {
+    pub seconds: f64,
+    pub frames_per_s: f64,
+    pub samples: Vec<Sample>,
+}
+
+impl Excerpt {
+    fn of<'a>(rounds: impl Iterator<Item = &'a Round> + Clone, least_span: Time) -> Self {
+        let span = rounds.clone().map(|it| it.span.min(LONGEST_SPAN)).sum::<Time>().max(least_span);
+        let seconds = span as f64 / SECOND as f64;
+        let samples = rounds.clone().flat_map(|it| &it.samples);
+        Self {
+            seconds,
+            frames_per_s: rounds.map(|it| it.frames as f64).sum::<f64>() / seconds,
+            samples: samples.map(|&it| Sample { packets: it.packets / seconds, ..it }).collect(),
+        }
+    }
+
+    pub fn state_bytes_per_s(&self) -> f64 {
+        self.samples.iter().map(Sample::weight).sum()
+    }
+
+    /// The heaviest, of those that start at least this much state.
+    pub fn suspects(self, least_bytes_per_s: f64) -> Vec<Suspect> {
+        suspects::among(self.samples, least_bytes_per_s)
+    }
 }
 
 /// A fragment, with the place of its sample and the bytes that it holds.
@@ -130,7 +164,14 @@ impl Census {
         let first = samples.iter().map(|it| it.time.saturating_sub(SHORTEST_SPAN)).min();
         let span = times.end.saturating_sub(times.start.max(first.unwrap_or(0)));
         let state_bytes = samples.iter().map(Sample::weight).sum();
-        self.rounds.push_back(Round { span, frames, bytes: data.len(), samples, state_bytes });
+        self.rounds.push_back(Round {
+            until: times.end,
+            span,
+            frames,
+            bytes: data.len(),
+            samples,
+            state_bytes,
+        });
 
         let (mut span, mut count) = (0, 0);
         let oldest = self.rounds.iter().rposition(|round| {
@@ -153,7 +194,7 @@ impl Census {
         let (mut samples, mut scratch) = (Vec::new(), Vec::new());
         let (all_bytes, packets, pairs) = (cursor.unread_bytes(), 1.0, 1.0);
         let mut first_flows = BTreeMap::<_, usize>::new();
-        let (mut fragments, mut datagrams_read) = (Vec::new(), Vec::new());
+        let (mut fragments, mut datagrams_read, mut flows) = (Vec::new(), Vec::new(), Vec::new());
         for nth in 0..most_records {
             if cursor.is_empty() || cursor.read(&mut record).is_err() {
                 break;
@@ -169,7 +210,9 @@ impl Census {
             let is_stream = !matches!(traits.kind, FloodKind::Udp | FloodKind::Fragment);
             let stays = is_new || !is_stream;
             let kept = if stays { cursor.payload(&record, &mut scratch).len() } else { 0 };
-            let bytes = kept as f64 + if is_new { FLOW_BYTES } else { 0.0 };
+            let is_read = kept > 0 && traits.kind == FloodKind::Segment;
+            let first_bytes = FLOW_BYTES + if is_read { STREAM_BYTES } else { 0.0 };
+            let bytes = kept as f64 + if is_new { first_bytes } else { 0.0 };
             if bytes > 0.0 && nth < FIRST_RECORDS {
                 *first_flows.entry(traits.addresses).or_default() += 1;
             }
@@ -183,9 +226,23 @@ impl Census {
                 samples.len(),
                 is_new,
             )));
-            let sample =
-                Sample { traits, time, bytes, lasting_bytes: bytes, flows: 1.0, packets, pairs };
+            let sample = Sample {
+                traits,
+                time,
+                bytes,
+                lasting_bytes: bytes,
+                flows: 1.0,
+                flow_packets: 1,
+                packets,
+                pairs,
+            };
             samples.extend((bytes > 0.0).then_some(sample));
+            flows.extend((bytes > 0.0).then_some(flow));
+        }
+        for (sample, flow) in samples.iter_mut().zip(flows) {
+            if sample.traits.kind != FloodKind::Fragment {
+                sample.flow_packets = self.sightings.of(flow, sample.time).packets;
+            }
         }
         fragments.sort_unstable_by_key(|it| (it.flow, it.start, it.sample));
         let datagrams = fragments.chunk_by(|a, b| a.flow == b.flow);
@@ -213,10 +270,29 @@ impl Census {
         self.rounds.iter().map(|round| round.state_bytes).sum::<f64>() / self.seconds()
     }
 
-    /// Whether so many frames start flows that those could be blamed for a lack of time.
-    pub fn may_have_flood(&self) -> bool {
-        let least = (self.frames_per_s() / FRAMES_PER_BLAMED_FLOW).max(LEAST_FLOWS_PER_S);
-        self.state_bytes_per_s() >= least * FLOW_BYTES
+    pub fn work_per_s(&self) -> f64 {
+        self.frames_per_s() + self.state_bytes_per_s() / BYTES_PER_WORK
+    }
+
+    /// The end of the last batch.
+    pub fn until(&self) -> Time {
+        self.rounds.back().map_or(0, |it| it.until)
+    }
+
+    /// The batches that have ended after this time, if any have.
+    pub fn since(&self, time: Time) -> Option<Excerpt> {
+        let rounds = self.rounds.iter().filter(move |it| it.until > time);
+        (self.until() > time).then(|| Excerpt::of(rounds, 1))
+    }
+
+    /// The fewest last batches that have so many samples.
+    pub fn newest(&self, samples: usize) -> Excerpt {
+        let mut count = 0;
+        let oldest = self.rounds.iter().rposition(|round| {
+            count += round.samples.len();
+            count >= samples
+        });
+        Excerpt::of(self.rounds.range(oldest.unwrap_or(0)..), SHORTEST_SPAN / 8)
     }
 
     pub fn journal_bytes_per_s(&self) -> f64 {

@@ -1,7 +1,7 @@
 //! Which flows a source has seen lately, in a fixed room. Those with the fewest packets make way, so
 //! a flood displaces only itself.
 
-use seine_model::{Packet, SECOND, Time, folded_multiply, proto, split_mix, tcp};
+use seine_model::{Packet, SECOND, Time, folded_multiply, prefetch, proto, split_mix, tcp};
 
 const WAYS: usize = 8;
 /// From its low bits up, an entry has its packets, whether it has state, its tick and its tag.
@@ -64,6 +64,11 @@ impl Sightings {
     }
 
     #[inline]
+    pub fn prefetch(&self, hash: u64) {
+        prefetch(&self.buckets[self.home(hash)]);
+    }
+
+    #[inline]
     pub fn of(&self, hash: u64, time: Time) -> Sighting {
         let own = self.buckets[self.home(hash)].iter().find(|&&entry| is_of(entry, hash));
         let entry = own.map_or(0, |&entry| living(entry, time));
@@ -94,19 +99,23 @@ impl Sightings {
     }
 }
 
+#[inline]
 fn tag(hash: u64) -> u32 {
     (hash >> (32 + TAG_AT)) as u32
 }
 
+#[inline]
 fn tick(time: Time) -> u32 {
     (time / TICK) as u32 % TICKS
 }
 
+#[inline]
 fn is_of(entry: u32, hash: u64) -> bool {
     entry != 0 && entry >> TAG_AT == tag(hash)
 }
 
 /// 0 if it is too old.
+#[inline]
 fn living(entry: u32, time: Time) -> u32 {
     if tick(time).wrapping_sub(entry >> TICK_AT) % TICKS <= KEPT_TICKS { entry } else { 0 }
 }

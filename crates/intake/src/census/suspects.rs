@@ -10,8 +10,10 @@ use ipnet::IpNet;
 use seine_detect::{Flood, Traits};
 use seine_model::{Addr, Time};
 
+use super::BYTES_PER_WORK;
+
 /// Fewer say nothing of a rate or a prefix.
-const LEAST_SAMPLES: usize = 16;
+pub const LEAST_SAMPLES: usize = 16;
 /// A suspect waits while another is this many times as heavy, since refusing that may be enough.
 const OVERSHADOWED_FROM: f64 = 4.0;
 /// A description is narrowed further if it keeps this share. The rest can be a suspect of its own.
@@ -29,6 +31,8 @@ pub struct Sample {
     pub lasting_bytes: f64,
     /// Its part of a flow. A flow that is under way adds up to about one in each second.
     pub flows: f64,
+    /// What its flow had by the end of the batch.
+    pub flow_packets: u8,
     /// It stands for so many packets of its pair, and that for so many pairs.
     pub packets: f64,
     pub pairs: f64,
@@ -37,6 +41,11 @@ pub struct Sample {
 impl Sample {
     pub fn weight(&self) -> f64 {
         self.bytes * self.packets * self.pairs
+    }
+
+    /// Beside that of its frames.
+    pub fn state_work(&self) -> f64 {
+        self.weight() / BYTES_PER_WORK
     }
 }
 
@@ -48,6 +57,7 @@ pub struct Suspect {
     pub lasting_share: f64,
     pub packets_per_s: f64,
     pub flows_per_s: f64,
+    pub packets_per_flow: f64,
     pub example: Traits,
 }
 
@@ -61,7 +71,7 @@ pub fn among(mut samples: Vec<Sample>, least_bytes_per_s: f64) -> Vec<Suspect> {
         while rest.len() >= LEAST_SAMPLES && weight(&rest) >= least_bytes_per_s {
             let flood = describe(&mut rest);
             let own = rest.extract_if(.., |it| flood.matches(&it.traits));
-            suspects.push(Suspect::of(flood, own.collect()));
+            suspects.extend(Suspect::of(flood, own.collect()));
         }
     }
     suspects.sort_by(|a, b| b.bytes_per_s.total_cmp(&a.bytes_per_s));
@@ -71,21 +81,28 @@ pub fn among(mut samples: Vec<Sample>, least_bytes_per_s: f64) -> Vec<Suspect> {
 }
 
 impl Suspect {
-    fn of(flood: Flood, mut samples: Vec<Sample>) -> Self {
+    pub fn work_per_s(&self) -> f64 {
+        self.packets_per_s + self.bytes_per_s / BYTES_PER_WORK
+    }
+
+    /// `None` without samples.
+    pub fn of(flood: Flood, mut samples: Vec<Sample>) -> Option<Self> {
         samples.sort_by_key(|it| it.traits.addresses);
         let mut pairs =
             Vec::from_iter(samples.chunk_by_mut(|a, b| a.traits.addresses == b.traits.addresses));
         pairs.sort_by(|a, b| weight(b).total_cmp(&weight(a)));
         pairs.into_iter().take(LONE_PAIRS).flatten().for_each(|it| it.pairs = 1.0);
         let lasting = samples.iter().map(|it| Sample { bytes: it.lasting_bytes, ..*it }.weight());
-        Self {
+        let flow_packets = samples.iter().map(|it| f64::from(it.flow_packets)).sum::<f64>();
+        Some(Self {
             flood,
+            packets_per_flow: flow_packets / samples.len() as f64,
             lasting_share: lasting.sum::<f64>().max(1.0) / weight(&samples),
             bytes_per_s: weight(&samples),
             packets_per_s: samples.iter().map(|it| it.packets * it.pairs).sum(),
             flows_per_s: samples.iter().map(|it| it.flows * it.packets * it.pairs).sum(),
-            example: samples[samples.len() / 2].traits,
-        }
+            example: samples.get(samples.len() / 2)?.traits,
+        })
     }
 }
 

@@ -77,7 +77,7 @@ fn lanes_that_double_in_mid_stream_ship_what_one_lane_does() {
                 && !run.is_empty()
             {
                 let routes = many.survey(run, &mut vec![0; run.len()], |_, _| ());
-                let is_same = |(frame, route): (_, &Route)| one.route(frame) == *route;
+                let is_same = |(frame, route): (_, &Route)| one.peek(frame).0 == *route;
                 assert!(run.iter().zip(&routes).all(is_same));
                 many.accept(&mut source, run, &routes);
             }

@@ -97,6 +97,23 @@ impl Account {
         Ok(account)
     }
 
+    /// The receipt of a tap's only capture picks its accepted frames from the wire.
+    #[cfg(test)]
+    pub fn replays_from(&self, wire: &[Captured]) -> Result<(), Violation> {
+        let mut source = seine_capture::Source::new(Zones::default());
+        let grouper = Grouper::new(self.counted.group_key.unwrap_or(0));
+        let mut ranges = self.counted.refusals.iter().peekable();
+        let kept = (1..).zip(wire).filter(|(number, it)| {
+            while ranges.next_if(|range| range.last < *number).is_some() {}
+            !ranges
+                .peek()
+                .is_some_and(|range| range.has(*number, &it.frame(), &mut source, &grouper))
+        });
+        let is_alike =
+            kept.map(|(_, it)| it.frame().data).eq(self.frames.iter().map(|it| it.frame().data));
+        Promise::RefusalsCounted.holds(is_alike, || "the receipt lists other frames".into())
+    }
+
     pub fn input(&self) -> Input {
         (self.receipt.name.clone(), self.frames.clone())
     }

@@ -246,6 +246,28 @@ fn due_at(time: Time, scenario: &Scenario, record: &Record) -> Time {
     restart.unwrap_or(time).max(time)
 }
 
+/// The receipts replay to the saved alerts, and list nothing but floods. Gives the refused frames.
+#[cfg(test)]
+pub fn only_floods_are_refused(scenario: &Scenario, record: &Record) -> Result<u64, Violation> {
+    let sources = scenario.sources.iter().zip(&record.sources);
+    let accounts = sources.map(|source| Account::settle(scenario, record, source));
+    let accounts = accounts.collect::<Result<Vec<_>, _>>()?;
+    let (_, status) = record.status.as_ref().expect("the run has converged");
+    refusals_are_counted(&accounts, status)?;
+    let mut spots = accounts.iter().flat_map(|account| &account.counted.blind_spots);
+    let stray =
+        spots.find(|it| it.flood.is_none_or(|it| it.prefix().to_string().starts_with("10.")));
+    Promise::Whole.holds(stray.is_none(), || format!("{stray:?} is of no flood"))?;
+    for (account, source) in accounts.iter().zip(&scenario.sources) {
+        account.replays_from(&source.files[0])?;
+    }
+    let sources = accounts.iter().map(|account| account.receipt.clone()).collect();
+    let receipt = Receipt { sources, file_ends: status.file_ends.clone(), ..Receipt::default() };
+    let schedule = record.rules.as_ref().expect("the run has been audited");
+    let (alerts, _) = reference(accounts.iter().map(Account::input).collect(), receipt, schedule);
+    alerts_equal_the_references(record, alerts).map(|()| status.packets.refused)
+}
+
 /// From when an alert's timestamp was due at ingress to when a reader first had it.
 pub fn slowest_alert(scenario: &Scenario, record: &Record) -> Duration {
     let delays = record.alerts.values().map(|(saved, read_at)| {

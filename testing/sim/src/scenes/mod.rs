@@ -8,6 +8,7 @@ mod cuts;
 mod decisions;
 mod disks;
 mod drains;
+mod floods;
 mod health;
 mod keepers;
 mod mirrors;

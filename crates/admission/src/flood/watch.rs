@@ -1,0 +1,201 @@
+//! One set of packets that is watched: what it needs, and how many of its groups are let in.
+
+use std::ops::Range;
+
+use seine_detect::{Flood, FloodKind, GROUPS, Group, Traits};
+use seine_intake::census::suspects::{LEAST_SAMPLES, Sample, Suspect};
+use seine_intake::census::{FLOW_WORK, LEAST_FLOWS_PER_S};
+use seine_model::Time;
+
+use super::screen::{Order, Spared, is_handshake};
+use crate::timers::{CALM_FOR, FLOW_LASTS_S, GIVEN_BACK_IN_S, RATE_OVER_S, seconds_between};
+
+const ALL_GROUPS: f64 = GROUPS as f64;
+/// A smaller cut is noise, and each one begins a new run in the receipt.
+const LEAST_CUT: f64 = 7.0 / 8.0;
+/// A flood gets through as conversations if this share of it is taken beyond twice its groups' share.
+const LEAK: f64 = 1.0 / 16.0;
+
+/// The packets of its flows, if it has replies and no conversations.
+const ANSWERED: Range<f64> = 1.5..2.75;
+
+/// Why a set is refused whole.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Lack {
+    Room,
+    /// It would fill the journal.
+    Bulk,
+}
+
+pub(super) struct Watch {
+    flood: Flood,
+    pub example: Traits,
+    /// It is paid from the grant.
+    pub is_surge: bool,
+    pub is_near_refusal: bool,
+    pub lack: Option<Lack>,
+    spared: Spared,
+    /// Its replies go with it, or they would start the flows instead.
+    is_answered: bool,
+    /// The groups that are let in, from the first on.
+    kept: f64,
+    /// In hindsight, those that the batch still has.
+    sifted: Option<f64>,
+    /// Work a second: what it would take if nothing were refused, and what the last batches have of it.
+    pub offered: f64,
+    pub taken: f64,
+    pub refused_per_s: f64,
+    pub work_per_packet: f64,
+    lasting_bytes_per_work: f64,
+    first_offered: f64,
+    /// When it last had half of that, when it was last cut, and when some of it last had to be refused.
+    strong_at: Time,
+    pub cut_at: Time,
+    needed_at: Time,
+}
+
+impl Watch {
+    pub fn new(suspect: &Suspect, now: Time) -> Self {
+        let work = suspect.work_per_s();
+        Self {
+            flood: suspect.flood,
+            example: suspect.example,
+            is_surge: false,
+            is_near_refusal: false,
+            lack: None,
+            spared: Spared::Regulars,
+            is_answered: ANSWERED.contains(&suspect.packets_per_flow),
+            kept: ALL_GROUPS,
+            sifted: None,
+            offered: work,
+            taken: work,
+            refused_per_s: 0.0,
+            work_per_packet: work / suspect.packets_per_s,
+            lasting_bytes_per_work: suspect.bytes_per_s * suspect.lasting_share / work,
+            first_offered: work,
+            strong_at: now,
+            cut_at: 0,
+            needed_at: now,
+        }
+    }
+
+    pub fn matches(&self, packet: &Traits) -> bool {
+        self.flood.matches(packet)
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.kept < ALL_GROUPS
+    }
+
+    pub fn is_of_handshakes(&self) -> bool {
+        is_handshake(self.flood.kind)
+    }
+
+    pub fn is_from_one_host(&self) -> bool {
+        self.flood.from.prefix_len() == self.flood.from.max_prefix_len()
+    }
+
+    pub fn lasting_bytes_per_s(&self) -> f64 {
+        self.offered * self.lasting_bytes_per_work
+    }
+
+    /// In hindsight, how much of what the batch has of it is to stay.
+    pub fn share_left(&self) -> f64 {
+        self.sifted.filter(|it| self.kept < *it).map_or(1.0, |sifted| self.kept / sifted)
+    }
+
+    /// If it was refused for that already, and is still too much, fewer of its packets are spared.
+    pub fn refuse_for(&mut self, lack: Lack, now: Time) {
+        if self.lack.replace(lack).is_some() && self.kept == 0.0 {
+            self.spared = self.spared.stricter();
+        }
+        (self.kept, self.cut_at, self.needed_at, self.strong_at) = (0.0, now, now, now);
+    }
+
+    /// Takes its samples of so many seconds. In hindsight, `sifted` is the share of its groups that they are from.
+    pub fn measure(&mut self, samples: &[Sample], seconds: f64, sifted: Option<f64>, now: Time) {
+        self.taken = Suspect::of(self.flood, samples.to_vec()).map_or(0.0, |it| it.work_per_s());
+        let newest = self.taken + self.refused_per_s * self.work_per_packet;
+        let is_onset = samples.len() >= LEAST_SAMPLES && newest > 2.0 * self.offered;
+        let weight =
+            if is_onset || sifted.is_some() { 1.0 } else { seconds / (seconds + RATE_OVER_S) };
+        self.offered += (newest - self.offered) * weight;
+        if let Some(share) = sifted {
+            (self.kept, self.sifted) = (share * ALL_GROUPS, Some(share * ALL_GROUPS));
+        }
+        if newest * 2.0 >= self.first_offered || self.sifted.is_some() && self.is_refused() {
+            self.strong_at = now;
+        }
+        let leak = self.taken - 2.0 * self.offered * self.kept / ALL_GROUPS;
+        let is_of_these_terms = samples.iter().all(|it| it.time > self.cut_at);
+        if leak > (LEAK * self.offered).max(LEAST_FLOWS_PER_S * FLOW_WORK)
+            && samples.len() >= LEAST_SAMPLES
+            && is_of_these_terms
+            && self.lack.is_none()
+            && sifted.is_none()
+        {
+            (self.spared, self.cut_at) = (self.spared.stricter(), now);
+        }
+    }
+
+    /// Cuts it at once to a surge's `share` of work, or to nothing, and gives groups back slowly.
+    pub fn allow(&mut self, is_short: bool, lacks_disk: bool, share: f64, seconds: f64, now: Time) {
+        let whole = self.sifted.unwrap_or(ALL_GROUPS);
+        let wanted = match self.is_surge {
+            _ if is_short => 0.0,
+            true if lacks_disk => 0.0,
+            true if share < self.offered => whole * share / self.offered,
+            _ => whole,
+        };
+        if wanted < ALL_GROUPS {
+            self.needed_at = now;
+        }
+        if self.is_surge && share < self.offered {
+            self.strong_at = now;
+        }
+        if wanted < self.kept * LEAST_CUT {
+            (self.kept, self.cut_at) = (wanted.floor(), now);
+        } else if wanted * LEAST_CUT > self.kept || wanted == ALL_GROUPS {
+            let given_back = ALL_GROUPS * seconds / GIVEN_BACK_IN_S;
+            let is_calm = now.saturating_sub(self.cut_at) >= CALM_FOR;
+            self.kept = wanted.min(self.kept + if is_calm { given_back } else { 0.0 });
+        }
+        self.lack = self.lack.filter(|_| self.is_refused());
+    }
+
+    /// One that has fitted for as long as its state lasts is usual from then on.
+    pub fn goes_on(&self, now: Time) -> bool {
+        now.saturating_sub(self.strong_at) < CALM_FOR
+            && seconds_between(self.needed_at, now) < FLOW_LASTS_S
+    }
+
+    pub fn order(&self, has_hindsight: bool) -> Order {
+        // A batch's first frames come before its first refusal, so they seem not to have been sifted.
+        let refuses = match self.sifted {
+            Some(sifted) => {
+                self.kept < sifted && (self.lack.is_none() || sifted > ALL_GROUPS * LEAK)
+            }
+            None => self.is_refused(),
+        };
+        let replies = match self.flood.kind {
+            FloodKind::Syn => Some(FloodKind::SynAck),
+            FloodKind::Udp => Some(FloodKind::Udp),
+            _ => None,
+        };
+        let Flood { from: to, to: from, from_port: to_port, to_port: from_port, .. } = self.flood;
+        Order {
+            flood: self.flood,
+            replies: replies.filter(|_| self.is_answered).map(|kind| Flood {
+                kind,
+                from,
+                to,
+                from_port,
+                to_port,
+            }),
+            first_group: refuses.then_some(self.kept as Group),
+            spared: if has_hindsight { Spared::UnderWay } else { self.spared },
+            is_followed: refuses
+                || self.is_near_refusal && self.sifted.is_none_or(|it| it == ALL_GROUPS),
+        }
+    }
+}

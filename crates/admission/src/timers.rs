@@ -1,0 +1,66 @@
+//! Admission's waits and spans. Those that end in `_S` are seconds of packet time.
+
+use std::time::Duration;
+
+use seine_model::{SECOND, Time};
+
+use crate::message::tap::TAPS_RETURN_WITHIN;
+use crate::message::tuning::ms;
+use crate::timing;
+
+// Floods.
+/// A flood has ended once it has stayed under half of its rate for this long. It gets no group back so soon after a cut.
+pub const CALM_FOR: Time = 5 * SECOND;
+/// It then gets all of them back in this long.
+pub const GIVEN_BACK_IN_S: f64 = 16.0;
+/// Its rate is the mean of about this long.
+pub const RATE_OVER_S: f64 = 0.4;
+/// What is usual is kept in periods of this length, and is known after the first.
+pub const PERIOD_S: f64 = 30.0;
+/// So long does a flow's first packet leave state under the built-in rules.
+pub const FLOW_LASTS_S: f64 = 60.0;
+/// It takes this long for a packet's state to show in control's figures.
+pub const UNSEEN_FOR_S: f64 = 2.0;
+/// Once room is about to be short, a set is refused if it would fill the room in this long.
+pub const REFUSED_WITHIN_S: f64 = 10.0;
+/// From this on it is watched, so that the conversations among it are known by then.
+pub const WATCHED_WITHIN_S: f64 = 3.0 * REFUSED_WITHIN_S;
+
+// Waits of a source.
+/// Saves come in bursts, so nothing shorter shows a trend, and nothing shorter is a wait.
+pub const A_WHILE: Duration = ms(1_000);
+/// After an outage, control first elects a leader and waits for the other taps.
+pub const AT_WORK_WITHIN: Duration = TAPS_RETURN_WITHIN.saturating_add(ms(5_000));
+
+// Backlogs.
+/// A cluster that is less behind than this has no backlog.
+pub const ON_TIME: Duration = ms(500);
+/// Rates are measured over this long, and a longer stall is a fault. It is also the shortest queue.
+pub const MEASURED_OVER: Duration = ms(2_000);
+/// No fault that the cluster mends by itself takes longer.
+pub const LONGEST_FAULT: Duration = ms(timing::RECOVERY_DELAY - timing::VERDICT);
+
+// Overload.
+/// More than any one stall counts for. A large set of new flows is a flood from here on, though it is not new.
+pub const LOSING_FROM: Duration = ms(3_000);
+pub const TOO_LATE: Duration = ms(10_000);
+pub const UNCOUNTED: Duration = ms(1_500);
+/// A burst that may have ended is kept for as long as its next batch can be saved within this.
+pub const LAST_MOMENT: Duration = ms(12_500);
+/// Where shards are hot, only their elephants pay, as long as that brings the delay from under the
+/// first of these to the second, by half a second in each.
+pub const OVERDUE: Duration = ms(12_000);
+pub const RELIEVED: Duration = ms(8_000);
+/// The journal takes a frame once it can be saved this long after its time, or its queue is the shortest.
+pub const SAVED_WITHIN: Duration = ms(9_000);
+/// The least queue doubles in this time while workers are idle for want of frames.
+pub const DOUBLES_IN: Duration = ms(300);
+/// Nothing is kept back for longer from a cluster that has stalled, or that waits for another source.
+pub const LONGEST_HOLD: Duration = ms(6_000);
+pub const AIM: Duration = ms(5_500);
+/// A shorter wait may be all latency. The save rate then only reflects what the cluster was given.
+pub const QUEUED_FROM: Duration = ms(4_000);
+
+pub fn seconds_between(from: Time, until: Time) -> f64 {
+    until.saturating_sub(from) as f64 / SECOND as f64
+}

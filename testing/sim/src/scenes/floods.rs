@@ -1,0 +1,250 @@
+//! Floods and overloads at a cluster that its honest traffic keeps half busy.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use seine_model::tcp;
+
+use super::wires::{Wire, each, scanners};
+use super::{EAST, Mirror, Scene, Stage, WEST, stage};
+use crate::check;
+use crate::floods::{datagram, ip, segment};
+use crate::slow_shard::{Overload, billed};
+
+const VICTIM: u32 = 0xc613_0001;
+const HONEST_PER_S: u32 = 1_000;
+const HEALTHY: Duration = Duration::from_secs(1);
+
+/// Makes a frame of a random word and the second.
+type Forgery = fn(u64, f64) -> Vec<u8>;
+
+fn stranger(word: u64) -> (u32, u16) {
+    (0x2000_0000 | word as u32 >> 3, 1_024 | (word >> 32) as u16)
+}
+
+fn syn(from: (u32, u16), to: u32) -> Vec<u8> {
+    segment([from, (to, 443)], tcp::SYN, [7, 0], b"")
+}
+
+const ON_ONE_HOST: Forgery = |word, _| syn(stranger(word), VICTIM);
+
+fn flood(forge: Forgery, per_s: u32, span: Range<f64>) -> Wire {
+    let (start, count) = (span.start, u64::from(per_s / 200));
+    each(0.005, span, |nth| {
+        let words =
+            (0..count).map(|it| seine_model::split_mix::<1>(u64::from(nth) * count + it)[0]);
+        words.map(|word| forge(word, start + 0.005 * f64::from(nth))).collect()
+    })
+}
+
+/// Calls of 200 pairs, and a scanner in each half second.
+fn honest(span: Range<f64>) -> Wire {
+    let count = HONEST_PER_S / 50;
+    let call = |nth: u32| {
+        let mut ends = [(0x0a64_0000 + nth % 200, 5_004), (0x0a65_0001, 5_004)];
+        ends.rotate_left(nth as usize / 200 % 2);
+        datagram(ends, &nth.to_be_bytes())
+    };
+    let calls =
+        each(0.02, span.clone(), |nth| (nth * count..(nth + 1) * count).map(call).collect());
+    [calls, scanners(1, 0.5, span)].concat()
+}
+
+/// Two workers, each of which takes so long for a packet.
+fn costing<const MICROS: u64>(wires: impl Into<Vec<Wire>>) -> Stage {
+    Stage {
+        equip: |scenario| {
+            let (span, packet_cost) =
+                (Duration::ZERO..Duration::from_secs(999), Duration::from_micros(MICROS));
+            scenario.overload = Some(Overload { span, packet_cost, factor: 0.5 });
+            (scenario.worker_nodes, scenario.worker_clock) = (vec![1; 2], billed);
+        },
+        ..stage(3, 2, wires)
+    }
+    .with(|charter| charter.shape.shards = 8)
+}
+
+fn half_busy(wires: impl Into<Vec<Wire>>) -> Stage {
+    costing::<900>(wires)
+}
+
+impl Scene {
+    /// Gives the share of the forged frames that were refused.
+    #[track_caller]
+    fn assert_costs_only_floods(&mut self, forged: u32) -> f64 {
+        self.pass(2.0);
+        self.audit();
+        self.named();
+        let (scenario, record) = (&self.run.site.scenario, &self.run.site.record.lock());
+        let is_honest = |subject: &str| subject.starts_with("10.") && !subject.starts_with("10.1.");
+        let named = record.alerts.values().find(|(it, _)| is_honest(&it.alert.subject));
+        assert!(named.is_none(), "{named:?}");
+        check::only_floods_are_refused(scenario, record).unwrap() as f64 / f64::from(forged)
+    }
+
+    fn end(&mut self, ingresses: &[usize]) {
+        self.catch_up(check::LONGEST_DELAY.as_secs_f64());
+        for &id in ingresses {
+            self.stop(id);
+            self.wait_for_exit(id, 20.0);
+        }
+    }
+}
+
+fn assert_alerts_do_not_wait_for(forge: Forgery, per_s: u32) {
+    half_busy([[honest(0.0..16.0), flood(forge, per_s, 6.0..13.0)].concat()]).play(|scene| {
+        let tap = scene.writer(EAST);
+        scene.end(&[tap]);
+        let refused = scene.assert_costs_only_floods(7 * per_s);
+        assert!(scene.slowest_alert() <= HEALTHY, "{:?}", scene.slowest_alert());
+        assert!(refused > 0.5, "{refused}");
+    });
+}
+
+#[test]
+fn no_alert_waits_for_a_flood_on_one_host() {
+    assert_alerts_do_not_wait_for(ON_ONE_HOST, 3_000);
+}
+
+#[test]
+fn nor_for_one_of_ten_times_what_the_workers_can_take() {
+    assert_alerts_do_not_wait_for(ON_ONE_HOST, 20_000);
+}
+
+#[test]
+fn nor_for_one_over_a_network() {
+    assert_alerts_do_not_wait_for(
+        |word, _| syn(stranger(word), VICTIM ^ (word >> 48) as u32),
+        5_000,
+    );
+}
+
+#[test]
+fn nor_for_one_that_moves_each_second() {
+    assert_alerts_do_not_wait_for(
+        |word, at| syn(stranger(word), VICTIM + ((at as u32) << 20)),
+        5_000,
+    );
+}
+
+#[test]
+fn nor_for_an_outbound_one() {
+    assert_alerts_do_not_wait_for(
+        |word, _| syn((VICTIM ^ (word >> 48) as u32, 1_024 | word as u16), stranger(word).0),
+        5_000,
+    );
+}
+
+#[test]
+fn nor_for_one_of_queries() {
+    let query: Forgery = |word, _| {
+        let name = format!("\x08{:08x}\x06victim\x03com\0\0\x01\0\x01", word >> 32);
+        let message = [&[0, 1, 1, 0, 0, 1, 0, 0, 0, 0, 0, 0], name.as_bytes()].concat();
+        datagram([stranger(word), (VICTIM, 53)], &message)
+    };
+    assert_alerts_do_not_wait_for(query, 5_000);
+}
+
+#[test]
+fn nor_for_one_of_datagrams_or_fragments() {
+    assert_alerts_do_not_wait_for(
+        |word, _| datagram([stranger(word), (VICTIM, 80)], &[7; 48]),
+        5_000,
+    );
+    assert_alerts_do_not_wait_for(
+        |word, _| ip([stranger(word).0, VICTIM], 17, (word as u32) << 16 | 0x2010, &[7; 48]),
+        5_000,
+    );
+}
+
+#[test]
+fn a_scanner_of_50_000_a_second_that_fits_loses_no_probe() {
+    let probe: Forgery = |word, _| syn((VICTIM, 40_000), stranger(word).0);
+    costing::<10>([[honest(0.0..8.0), flood(probe, 50_000, 4.0..6.0)].concat()]).play(|scene| {
+        scene.writer(EAST);
+        scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn nor_does_a_burst_of_conversations_that_does_not_fit() {
+    let greeting = |nth: u32| {
+        let ends = [(0x0a66_0000 + nth, 40_000), (VICTIM, 443)];
+        let answer = segment([ends[1], ends[0]], tcp::SYN | tcp::ACK, [5, 8], b"");
+        [syn(ends[0], VICTIM), answer, segment(ends, tcp::ACK, [8, 6], b"")]
+    };
+    let burst = each(0.01, 6.0..7.0, |nth| (20 * nth..20 * (nth + 1)).flat_map(greeting).collect());
+    half_busy([[honest(0.0..16.0), burst].concat()]).play(|scene| {
+        scene.writer(EAST);
+        scene.assert_is_whole_and_on_time();
+        assert!(scene.slowest_alert() > 2 * HEALTHY);
+    });
+}
+
+#[test]
+fn a_scanner_that_does_not_fit_is_still_named() {
+    let probe: Forgery = |word, _| syn((VICTIM, 40_000), stranger(word).0);
+    half_busy([[honest(0.0..12.0), flood(probe, 3_000, 6.0..10.0)].concat()]).play(|scene| {
+        let tap = scene.writer(EAST);
+        scene.end(&[tap]);
+        assert!(scene.assert_costs_only_floods(12_000) > 0.5);
+        let record = scene.run.site.record.lock();
+        assert!(record.alerts.values().any(|(it, _)| it.alert.subject.starts_with("198.19.0.1")));
+    });
+}
+
+/// The flood is on a tap of its own, so that its accepted frames show what it is granted.
+fn flooded_through(fault: impl Fn(&mut Scene, usize)) {
+    half_busy([honest(0.0..40.0), flood(ON_ONE_HOST, 3_000, 4.0..40.0)]).play(|scene| {
+        let taps = [EAST, WEST].map(|tap| scene.ingress(tap, Mirror::First, false));
+        scene.start(&taps);
+        scene.at(10.0);
+        fault(scene, taps[WEST]);
+        let mut last = super::source(&scene.run.status(), WEST).unwrap().accepted;
+        for second in 33..40 {
+            scene.at(f64::from(second));
+            let status = scene.run.status();
+            let taken = super::source(&status, WEST).unwrap().accepted;
+            let taken = taken - std::mem::replace(&mut last, taken);
+            assert!(second == 33 || taken < 1_000, "{taken} frames in second {second}");
+            assert!(status.delay_ms < 1_000, "{} ms in second {second}", status.delay_ms);
+        }
+        scene.end(&taps);
+        scene.assert_costs_only_floods(36 * 3_000);
+        assert!(scene.slowest_alert() <= check::LONGEST_DELAY, "{:?}", scene.slowest_alert());
+    });
+}
+
+#[test]
+fn the_grant_does_not_swing_at_an_election() {
+    flooded_through(|scene, _| scene.restart(&[scene.leader("control")], 3.0));
+}
+
+#[test]
+fn nor_when_a_worker_node_stands_still() {
+    flooded_through(|scene, _| scene.pause(&scene.worker_nodes()[..1], 1.2));
+}
+
+#[test]
+fn the_backlog_of_a_tap_that_was_cut_off_costs_only_its_flood() {
+    flooded_through(|scene, tap| scene.cut_off(tap, 6.0));
+}
+
+#[test]
+fn an_overload_costs_at_most_a_tenth_more_than_it_must() {
+    fn assert_refuses_up_to<const MICROS: u64>(factor: f64) {
+        costing::<MICROS>([honest(0.0..100.0)]).play(|scene| {
+            scene.writer(EAST);
+            let [from, until] = [60.0, 98.0].map(|second| {
+                scene.at(second);
+                scene.run.status().packets
+            });
+            let share =
+                (until.refused - from.refused) as f64 / (until.offered - from.offered) as f64;
+            assert!(share <= 1.1 - 1.0 / factor, "{share} at {factor} times");
+            assert!(scene.slowest_alert() <= check::LONGEST_DELAY, "{:?}", scene.slowest_alert());
+        });
+    }
+    assert_refuses_up_to::<2_850>(1.5);
+    assert_refuses_up_to::<5_700>(3.0);
+}
