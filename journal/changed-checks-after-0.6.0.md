@@ -120,6 +120,8 @@ Another reader, who wrote none of the changes, judged these by their diffs, and 
 ### Laxer or narrower
 | Check | Commit | What changed | Verdict |
 |---|---|---|---|
+| `a_burst_of_new_flows_that_the_cluster_makes_up_…` | 11df292d | Its burst must now lose frames. The test that allows no loss has 200 flows, not all new ones, and 2 s, not 4. | **Laxer, and a weaker promise.** The new workload was halved after it failed, untraced. It is a known issue. Both tests gained a comparison with the wire's alerts. |
+| `known_issue_an_overload_costs_alerts`, `known_issue_an_overload_changes_…` | 11df292d | Any random rule may raise alerts that the wire would not. Before, none could name another subject, and only one could differ at all. | **Laxer** for random rules, and more than it needs: one of them fires on a count that is not reached. Built-in rules are held as before. |
 | `Whole` and `Vigilant`, by `has_no_lag_yet` | c68ea4a5 | A takeover may list a gap while no frame can have told the lag. | **Laxer, and sound.** `Whole` then requires every frame, and a scene pins it. It is now a limit. |
 | `Vigilant`, by `was_unheard` | c68ea4a5 | A new session after a silence beyond the patience counts as time away. | **Laxer.** It is plausible, since time went on without that tap, but no scene pins it. |
 | `Bounded`, by `first_batch_bytes` | c68ea4a5 | A seed's taps know the run's batch size from their start. | **Its workload changed after it failed.** Since f703a312 a quarter of the seeds play the old case again, with a bound that allows those batches. |
@@ -150,7 +152,9 @@ Another reader, who wrote none of the changes, judged these by their diffs, and 
 | The simulator's jobs and faults | 0fb5df8b, d2f764d4 | A step takes 0.5 ms whatever the disk. A new fault redraws all seeds. |
 | The tests of rule tables, of flows' sightings and of layers | 3e257a94, 062d2bf8, fa2f893f | The same bounds on new interfaces. Sightings must be freed sooner. |
 | `round_trip`, `every_encapsulation_…`, the tests of tunnels | 4a85737f | More cases. The second ignores the new `wrapper`, as it does `route`. |
-| The day's `is_forged` | faee2e78 | The same condition, on the keys that receipts have. |
+| The day's `is_forged` | faee2e78, 11df292d | It reads the keys that receipts have, and also takes the victim's replies for forged. No honest frame has that address. |
+| `so_does_one_that_would_fill_the_disks`, and `a_tap_spools_such_a_flood_…`, which is gone | 11df292d | Stricter: the live tap is back as in 0.6.0, with spare founders and the full check. So that known issue is ended. |
+| `a_flood_that_is_tried_again_…`, and the other tests of admission | 11df292d | The first went with the trials, and the scenes of the grant cover a lasting flood. The others assert the same. |
 | The scheduler's crowd | aa31da47 | Fewer cores for each test, so harsher. |
 
 ### Rows that had become limits, or had been deleted

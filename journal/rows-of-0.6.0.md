@@ -31,6 +31,7 @@ Three rows of upgrades [were ended later](last-losses-in-upgrades.md).
 | Stamps after the keepers' clocks are put forward | [Time never leaps](never-leap.md), so no scan is lost, but it lags. | To add the known lag to an alert's timestamp |
 | A second link under one name | It is named. [Two cures were weighed](last-losses-in-upgrades.md#not-ended-two-links-under-one-name), and neither was built. | To count its frames as refused |
 | Short holes, held-up frames and captures that are dated apart | [A cut in time](cutting-in-time.md), and [proofs at the seam](proofs-at-the-seam.md) | Sums that are weighted by a ramp |
+| A burst that the cluster could make up | [A grant](a-grant-for-floods.md) rations it from its first batch, which keeps the delay and loses its frames. | To spool it while the spool has room, and to trace the burst in few flows |
 | Close wild stamps | [A stop before a long jump](unconfirmed-jumps.md), and [a bound that grows with the file](proofs-at-the-seam.md#the-rows) | Pipes, and files that are a fifth wild |
 | Logins that are dropped and added again | A scene and a script play it, and pass on 0.6.0 too. Its likely cause, the thinner's memory, is gone. | The original trace |
 | Two simulated runs | Their commits are not in the history, so they cannot be replayed. | Only fresh seeds |
