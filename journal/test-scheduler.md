@@ -87,3 +87,5 @@ To try the closer packing, all 621 scripts ran on 4 cores as if those were 7, be
 
 The first whole run, of c92d4d26, took 31 minutes beside other work that kept the load at 100 to 200, so its time says nothing. It used 14,000 s of CPU. Of 2,977 tests two failed, both in the simulator and not by chance.
 On two cores at such a load, the 561 Rust tests outside `any` passed, but for one whose page had been replaced during the run. Those of `any` were not run on two cores.
+The second, of 56d0cee3, took 17 minutes and 13,300 s of CPU, at a load of 45 to 195 and with its dependencies built. Three of 3,012 tests failed, none by chance: each was a new bug.
+So no test on real processes failed in either run. The aim of 11.5 minutes was not shown.
