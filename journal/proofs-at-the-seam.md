@@ -30,6 +30,7 @@ Each was traced on the commit where it failed. The first five are those of 9e6bf
 | 6500005909 | `OnTime` | My own again: the young writer had taken over from another port. | Its marks tell the lag by which it did. | `so_does_one_that_has_just_taken_…` |
 | 6500006750 | `RefusalsCounted` | An heir's refusals were dated microseconds before the mark, and the other mirror got them after it. 102 frames were in no count. | Refusals in the last 25 ms list a gap. | `refusals_that_end_just_before_…` |
 | 6330003627 | `OnTime` | A calm alert took 1.02 s, as partitions and journals were reshaped just before the taps ended. | **Not traced** | None |
+| 6600005785 | `OnTime` | The same with 1.39 s. A keeper was being retired too, and two partitions changed their leaders twice. | **Not traced** | None |
 
 | Sweep | Seeds | Failed |
 |---|---|---|
