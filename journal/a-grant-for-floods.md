@@ -58,12 +58,15 @@ Single runs of debug builds with optimisation, on four cores of a machine at a l
 | The first grant | 3.3 s | 699,826, all as the taps opened | 0 |
 | With the stricter surge and the smaller first grant | 2.3 s at the onset, and 1.7 s later on | 0 | 0 of 3,071 |
 | With a quarter of the grant at first, news of it at once, and cells on the workers | 2.2 s at the onset, and under 1 s afterwards | 0 | 0 of 3,071 |
+| 11df292d, in which the grant grows more slowly | 1.2 s at the onset, and **10.2 s** from 40 s later | 0 | 0 of 3,070 |
 | 10 Mpps that moves every 3 s, with the second of those | 1.2 s at the onset, and 0.8 s afterwards | 0 | 0 of 3,071 |
 
 In the fourth run the flood's own first batches had raised its grant, so two of three taps refused only after 2 s. That growth now waits for a mean of 2 s.
 
 ## What is missed
 - **The onset in the model** is over its limit. A SYN cost those workers about 25 frames, not 11.
+- **The grant can grow too far.** A throttled worker says 25% at three quarters of its share, so in the last run over half of the groups were let in. One node then passed for a straggler, and shards moved for 50 s, also after the flood had ended.
+  Untried: let the grant grow only while the whole flood would fit twice, and go on measuring while shards move.
 - **A refused frame** cost a captured tap about 600 ns in such a build, at 200,000 a second, where the aim is 50. A third was the gate. A forged SYN has since stopped touching the table of flows. No release build was measured.
 - **A plain overload** of 1.5 times refused 55% in one run and 30% in another, as the machine's speed drifted. The edge between kept and shed groups swung from 30 to 70% within seconds. The workers' profile was flat, with 3.5% in blind spots. Groups are still weighed by frames, not by work.
 - **An idle cluster that is very small** takes a flood whole until it has fallen behind, since it has the least grant. Workers of 2,000 frames a second were 9.6 s late.
