@@ -1,5 +1,5 @@
 # Proofs at the seam
-It follows [the cut in time](cutting-in-time.md), and ends [the seeds that failed](eleven-failed-seeds.md) after it.
+It follows [the cut in time](cutting-in-time.md), and ends [the seeds that failed](eleven-failed-seeds.md) after it. [Fresh ones](#the-last-sweep) still fail.
 
 ## The problem
 About one fresh seed in 2,000 failed, and the README had three rows on takeovers. I first looked for one simpler design, and found none:
@@ -30,16 +30,27 @@ Each was traced on the commit where it failed. The first five are those of 9e6bf
 | 6500005909 | `OnTime` | My own again: the young writer had taken over from another port. | Its marks tell the lag by which it did. | `so_does_one_that_has_just_taken_…` |
 | 6500006750 | `RefusalsCounted` | An heir's refusals were dated microseconds before the mark, and the other mirror got them after it. 102 frames were in no count. | Refusals in the last 25 ms list a gap. | `refusals_that_end_just_before_…` |
 | 6330003627 | `OnTime` | A calm alert took 1.02 s, as partitions and journals were reshaped just before the taps ended. | **Not traced** | None |
-| 6600005785 | `OnTime` | The same with 1.39 s. A keeper was being retired too, and two partitions changed their leaders twice. | **Not traced** | None |
 
 | Sweep | Seeds | Failed |
 |---|---|---|
 | faf34aa5, ended early | Most of 10,000 from 6,100,000,000 | 2 |
 | Four drafts, each ended early | Several thousand with live taps | 5 |
 | c68ea4a5 | 10,000 from 6,500,000,000 | 2 |
+| 75a46ea7 | 10,000 from 6,600,000,000 | 5 |
 
 `taps_catch_up_with_clocks_that_have_leapt_…` failed in 2 draws of 24. After the traffic, a status that did not yet show a tap's end had the simulator start it again, and that gap was rightly listed.
 The test now counts blindness until the tap has ended, and passed in all 24.
+
+## The last sweep
+None of these five is fixed. They fail on 75a46ea7.
+
+| Seed | Checker | What is known |
+|---|---|---|
+| 6600009729 | `Converges` | A file and no tap. Partitions are reshaped three times, all keepers lose power, and then all machines. One partition then finds its state or an update malformed, for good. |
+| 6600007554 | `SameAlerts` | A storm on two taps. One alert of `count_flows` is missing, which is dated about where the taps ended. |
+| 6600008025 | `OnTime` | An overload of a file that sheds, with a reshape. An alert took 14.08 s, where 14 are allowed. |
+| 6600005785 | `OnTime` | Calm, 1.39 s. Partitions are being reshaped as the input ends, a keeper is retired, and two of them change their leaders twice. |
+| 6600008580 | `OnTime` | Calm, 2.01 s. Three writers in a row are too young to measure a lag, so the heir of the last waits for its proof. Such a writer should keep its turn until it has told the lag. |
 
 ## The rows
 | Row | Change | What is left |
