@@ -175,7 +175,7 @@ A row may be a limit only if no program can mend it. Each was tried against that
 | Padding | **Not ended** amid a message. With 40 LDAP binds or SSH key exchanges that each have a padded ACK between two segments, the client gets a proved `tcp_overlap`. 0.6.0 named only the first. |
 | Searches for tunnels | The hosts that mirror themselves are ended. A sweep of 1,000 targets with one unrelated inner flow is **missed**, and with one flow for each it is named. |
 | An upgrade that is called off, a writer that dies at the switch, a change with no drain, `/api/status`, the loop at a young takeover | Ended. Each has a test that is as strict. |
-| One fresh seed in 2,000 fails | The known seeds are traced, but for one late alert. Two of 10,000 more failed, and were mended, so others are likely. |
+| One fresh seed in 2,000 fails | **Not ended.** Those seeds are traced, but five of [the last 10,000](proofs-at-the-seam.md#the-last-sweep) fail, which is the same rate. |
 
 The trials also found a new false alert. Forty simple LDAP binds with a password of 1,800 or 2,400 bytes raise `tcp_evasion`, and 0.6.0 raises nothing. One of 1,500 bytes does not,
 nor do Kerberos tickets of 1,800 or 3,500 bytes in LDAP, SMB and HTTP, or such tokens in IMAP. 01f048b0 mended it, and the same captures now raise nothing.

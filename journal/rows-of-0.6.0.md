@@ -34,6 +34,7 @@ Three rows of upgrades [were ended later](last-losses-in-upgrades.md).
 | A burst that the cluster could make up | [A grant](a-grant-for-floods.md) rations it from its first batch, which keeps the delay and loses its frames. | To spool it while the spool has room, and to trace the burst in few flows |
 | Close wild stamps | [A stop before a long jump](unconfirmed-jumps.md), and [a bound that grows with the file](proofs-at-the-seam.md#the-rows) | Pipes, and files that are a fifth wild |
 | Logins that are dropped and added again | A scene and a script play it, and pass on 0.6.0 too. Its likely cause, the thinner's memory, is gone. | The original trace |
+| Fresh seeds that fail | [The eleven](eleven-failed-seeds.md) are mended, but five of [the last 10,000](proofs-at-the-seam.md#the-last-sweep) fail. | To trace those, and to sweep with the grant |
 | Two simulated runs | Their commits are not in the history, so they cannot be replayed. | Only fresh seeds |
 | Megabytes of rules delay alerts on nodes with no spare CPU | [Builds are cheaper, and yield](bugs/building-rules-stalls-alerts.md). Patterns and lists then failed once in 60 runs each. | Maps that name the rules' text by its hash |
 
