@@ -21,3 +21,16 @@ The reference now thins too. The carrier's journal took 17.6 bytes a packet on t
 ## The build
 A release build took 364 s, and takes 118 s. The three largest crates got 16 units of code generation, and the drill little optimisation. What that alone costs at run time was not measured.
 The first version, the live tap and the ring's bookmark were not timed.
+
+## In sum
+This is the cost of all changes up to 4f110243, timed in turns with 0.6.0 on the same frames. Files are [paced](../docs/performance.md#on-files), the default mix at 2 Mpps for 10 s and the carrier's at 1 Mpps for 20 s.
+The CPU ranges overlap, so those differences are rough. A live tap was not timed.
+
+| | 0.6.0 | Now |
+|---|---|---|
+| CPU, default | 570 (549-672) | 679 (600-686) |
+| CPU, carrier | 1,203 (1,112-1,209) | 1,229 (1,094-1,324) |
+| Journal bytes a packet: default; carrier | 9.2; 25.0 | 9.6; 17.6 |
+| Bytes for each open flow: default; carrier | 252; 176 | 299; 223 |
+| Slowest alert, either mix | 0.40 s | 0.45 s |
+| A release build, once | 364 s | 118 s |

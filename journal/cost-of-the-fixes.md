@@ -1,5 +1,5 @@
 # What the fixes since 6cdc6deb cost
-[Performance](../docs/performance.md#against-6cdc6deb) has the commands. The seed was 70101, and the two builds ran in turns on a machine that ran nothing else.
+[Performance](../docs/performance.md#on-files) has the commands. The seed was 70101, and the two builds ran in turns on a machine that ran nothing else.
 Each cell has the three runs in their order. No frame was lost or refused, and the alerts were the reference's.
 
 | | | 6cdc6deb | d8ad06ec |
@@ -79,3 +79,20 @@ On files the alerts were the reference's. The live runs print no such comparison
 | | Capture, which is noisy | 500, 380, 596 | 248, 164, 435 |
 | | Slowest alert, s | 0.31, 0.34, 0.31 | 0.34, 0.29, 0.32 |
 | | Alerts timed | 474, 474, 474 | 475, 476, 476 |
+
+## In sum
+This is the cost of all up to 9ba59f5b, with the two builds timed in turns on the same frames. Files are [paced](../docs/performance.md#on-files), the default mix at 2 Mpps and the carrier's at 1 Mpps.
+The tap has the carrier mix at 0.5 Mpps, and its figure leaves out the kernel's capture. Memory is the peak of all nodes' resident sizes together, sampled twice a second.
+
+| | 6cdc6deb | 0.6.0 |
+|---|---|---|
+| CPU, files, default | 606 (575-613) | 584 (564-607) |
+| CPU, files, carrier | 1,087 (1,083-1,163) | 1,179 (1,169-1,232) |
+| CPU, tap, carrier | 926 (924-959) | 1,126 (911-1,314) |
+| Journal bytes a packet: default; carrier | 7.9; 17.1 | 9.2; 26.6 |
+| MiB, default | 757 (553-814) | 781 (711-803) |
+| MiB, carrier | 855 (730-891) | 797 (713-893) |
+| Slowest alert, default | 0.43 s (0.39-0.59) | 0.41 s (0.40-0.41) |
+| Slowest alert, carrier | 0.38 s (0.36-0.38) | 0.37 s (0.37-0.39) |
+
+The carrier mix takes 8% more CPU on files, where the ranges do not overlap. The other CPU ranges do, so those differences are rough, above all the tap's 22%. Only the runs on files were compared with the reference.

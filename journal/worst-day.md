@@ -109,8 +109,30 @@ Twice the keepers gained nothing that we could see, and each round has twice the
 The last question is the first, on 40 keepers: how far does the day get with all of these changes? The freeze, the power loss and the last five minutes have not been seen at this size.
 
 ## Fourth run: all 20 minutes, and 72 attacks missed (1b910fae)
-73 machines, with 40 keepers and the clocks kept together, for 161 core-hours. [Performance](../docs/performance.md#the-worst-day) has its figures. The hosts withheld less than in the other runs:
+73 machines, with 40 keepers and the clocks kept together, for 161 core-hours. The hosts withheld less than in the other runs:
 11 cores from the keepers, against 17 in the second. So we cannot say how much of the gain is the changes' and how much the machines'. No login was missed, which speaks for the clocks as the earlier cause.
+
+**The day did not hold.** Of 25,928 attacks, 72 were missed and 2 had another time. All were lost in two seconds after the flood, in which 38M honest frames were refused. No decoy was named,
+nothing was doubled, and each of the 74,500M accepted packets was applied once. Of the flood's 1,800M frames, 70% were refused.
+
+| Alerts | Median | Slowest | Allowed |
+|---|---|---|---|
+| While the flows open | 5.4 s | 7.4 s | 1 s |
+| While the pool doubles in 21 s, and the partitions in 10 s | 1.1 s; 0.7 s | 1.7 s | 1 s |
+| In the flood | 2.4 s | 14.8 s, and 15.1 s just after it | 1 s |
+| Four taps are cut off for 30 s: provisional | 1.7 s | 11.5 s | 14 s |
+| The same: saved, from the taps' return | 14.0 s | 21.0 s | 14 s |
+| A worker machine freezes. | 0.7 s | 5.4 s | 14 s |
+| A keeper loses power. | 0.6 s | 2.0 s | 14 s |
+| The last five minutes | 0.5 s | 1.3 s, and 1% took over 1 s | 1 s |
+
+| In the last five minutes | Seine's cores | Whole machines' cores | Memory | Its growth |
+|---|---|---|---|---|
+| Ingress | 16.8, and 9.4 for the generator | 28.7 | 37 GiB | 1% |
+| Keepers | 7.8 | 33.6, mostly for their virtual networks and disks | 42 GiB, and 111 GiB of disk | None |
+| Workers | 8.5 | 13.4 | 39 GiB | 2% |
+
+Measured from outside, the median machine used 32% of its cores, and 47% in the flood, when the busiest used 73%.
 
 In the flood, Seine took 27.5 cores at ingress, 22.0 on keepers and 15.5 on workers. Their whole machines took 41, 57 and 22.
 
