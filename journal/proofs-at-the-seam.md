@@ -46,7 +46,7 @@ None of these five is fixed. They fail on 75a46ea7.
 
 | Seed | Checker | What is known |
 |---|---|---|
-| 6600009729 | `Converges` | A file and no tap. Partitions are reshaped three times, all keepers lose power, and then all machines. One partition then finds its state or an update malformed, for good. |
+| 6600009729 | `Converges` | A file and no tap. Partitions are reshaped three times, all keepers lose power, and then all machines. One partition then finds its state malformed, for good. The simulator had repeated a frame of `Command::Copy` and cut it short, and `add_copy` took 1,338 of the image's 2,455 bytes. It uses the checksum only to tell images apart. TLS lets no cut frame through, but the check should be there, and in `Bands::take_part` too. |
 | 6600007554 | `SameAlerts` | A storm on two taps. One alert of `count_flows` is missing. It is dated at the very nanosecond at which the last tap ended and the horizon stands, so the reference may go one instant further than the cluster. |
 | 6600008025 | `OnTime` | An overload of a file that sheds, with a reshape. An alert took 14.08 s, where 14 are allowed. |
 | 6600005785 | `OnTime` | Calm, 1.39 s. Partitions are being reshaped as the input ends, a keeper is retired, and two of them change their leaders twice. |
