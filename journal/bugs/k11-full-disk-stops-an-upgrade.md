@@ -9,3 +9,14 @@
 It also missed that the files of 0.1.0, or of an older key, are rewritten at a start (`upgrades/full-disk-stops-an-upgrade-from-0.1.0.py`). A replica with no room for that now opens, answers, and fails at its first write.
 
 **Cost.** None. **Test.** `keeper::tests::a_folder_that_takes_no_write_is_marked_later`, `an_outdated_log_opens_on_a_full_disk_and_takes_entries_once_there_is_room`, and the scripts.
+
+## An entry that only the full disk has
+**How it showed.** The script failed once in CI, and then in 6 of 42 runs, and in 2 of 42 on faf34aa5. Each time `vault-0` had no leader.
+
+**The wrong guess** was that the full keeper's replica, which is open for a millisecond a second, misses the others' questions. Keeping it unsettled for an election's time while a peer is unsettled changed little: 6 of 84 runs failed.
+
+**Cause.** A checkpoint was on its way as the keepers stopped. In 60 runs, the four that failed were just those in which the full keeper's log was longer than both others. Keepers of 0.4.0 leave no memo, so the others take that entry as their floor.
+Only its holder can then lead, and it cannot write a term.
+
+**Not fixed.** A member below its floor would have to fetch entries from a peer that does not lead. The script is unchanged as an open case. Its new form `quiet` waits 1.5 s before the stop, and holds the first fix in CI: 80 of 80 runs held.
+That form is narrower than the old one by just this race. The script for 0.1.0 held in 60 of 60 runs, though it could meet the same.
