@@ -45,3 +45,10 @@ No alert was missing, extra or repeated, and no frame was uncounted. `detect` eq
 - A reshape of partitions copies one cell after another, and gets no precedence. Beside an unpaced file on starved cores it took 54 s and 56 s, the first time until the file ended.
   With pieces of 16 KiB it took 45 s and 72 s.
 - The harness was wrong twice. `detect` takes only one receipt, and exits with 3 when that lists refusals.
+
+## With the grant
+On f7897853, 19 runs with 204 faults, 169M frames and 168,116 alerts equalled `detect`, and named all 102,028 planted attacks. Most ran at half rates, beside other tests. The slowest alert took 0.82 s in calm, and 12.6 s in recovery.
+Floods of up to 1.2M frames a second were replayed from their receipts, and 50,000 a second lost nothing. Reshapes of partitions took up to 94 s amid crashes.
+
+Six more runs were of a draft that differed only in how a replica rejoins. **In one, a fault cost frames.** A worker node was paused or cut off three times in 8 s, on starved cores, and alerts fell 2 to 4 s behind.
+The grant then refused 21,969 frames of a scanner of 3,000 SYNs a second for 24 s. A lag that a fault has caused should lower no grant.
