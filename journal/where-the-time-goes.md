@@ -57,3 +57,7 @@ The machines were two thirds idle in every phase. So at this size **cheaper code
 For its first half minute the status also said `replies_unseen`, though both directions were mirrored.
 
 The rehearsal could not found its cluster, since it put `--dir` before `found`. No test runs it.
+
+## The second question
+Written before the machines were borrowed. Since the first table, rule work has left the keepers' threads and floods have a grant. Neither has run at full size, and one machine cannot make the flood or the repair.
+Do provisional alerts now come in the cut, is the store's tail gone, and what binds at the opening and at the flood's onset? The cluster and the day are those of the first table.
