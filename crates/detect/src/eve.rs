@@ -3,11 +3,9 @@
 use std::borrow::Cow;
 use std::net::IpAddr;
 
-use jiff::Timestamp;
+use seine_history::{community_id, eve_timestamp, protocol_name};
 use seine_model::{Alert, Label, Time, proto};
 use serde::{Serialize, Serializer};
-
-use crate::community_id::community_id;
 
 /// The names in `metadata` that a rule's evidence cannot take.
 const RESERVED: [&str; 9] = [
@@ -21,19 +19,6 @@ const RESERVED: [&str; 9] = [
     "provisional",
     "withdrawn",
 ];
-
-/// IANA's keywords for the IP protocols from number 0 on, spelled as they are in Suricata's logs.
-const PROTOCOL_NAMES: &str = "\
-    HOPOPT ICMP IGMP GGP IP-in-IP ST TCP CBT EGP IGP BBN-RCC-MON NVP-II PUP ARGUS EMCON XNET \
-    CHAOS UDP MUX DCN-MEAS HMP PRM XNS-IDP TRUNK-1 TRUNK-2 LEAF-1 LEAF-2 RDP IRTP ISO-TP4 NETBLT \
-    MFE-NSP MERIT-INP DCCP 3PC IDPR XTP DDP IDPR-CMTP TP++ IL IPv6 SDRP IPv6-Route IPv6-Frag \
-    IDRP RSVP GRE DSR BNA ESP AH I-NLSP SwIPe NARP MOBILE TLSP SKIP IPv6-ICMP IPv6-NoNxt \
-    IPv6-Opts Any CFTP Any SAT-EXPAK KRYPTOLAN RVD IPPC Any SAT-MON VISA IPCU CPNX CPHB WSN PVP \
-    BR-SAT-MON SUN-ND WB-MON WB-EXPAK ISO-IP VMTP SECURE-VMTP VINES TTP NSFNET-IGP DGP TCF EIGRP \
-    OSPF Sprite-RPC LARP MTP AX.25 OS MICP SCC-SP ETHERIP ENCAP Any GMTP IFMP PNNI PIM ARIS SCPS \
-    QNX A/N IPComp SNP Compaq-Peer IPX-in-IP VRRP PGM Any L2TP DDX IATP STP SRP UTI SMP SM PTP \
-    IS-IS FIRE CRTP CRUDP SSCOPMCE IPLT SPS PIPE SCTP FC RSVP-E2E-IGNORE Mobility UDPLite \
-    MPLS-in-IP manet HIP Shim6 WESP ROHC Ethernet";
 
 #[derive(Serialize)]
 struct Record<'a> {
@@ -148,31 +133,11 @@ fn metadata(alert: &Alert, of_cluster: impl Iterator<Item = Field<'static>>) -> 
     Metadata(fields)
 }
 
-/// UTC, cut to microseconds.
-pub fn eve_timestamp(time: Time) -> String {
-    let cut = Timestamp::from_microsecond((time / 1000) as i64).unwrap_or(Timestamp::MAX);
-    cut.strftime("%Y-%m-%dT%H:%M:%S%.6f+0000").to_string()
-}
-
-fn protocol_name(number: u8) -> Cow<'static, str> {
-    let name = PROTOCOL_NAMES.split(' ').nth(number.into());
-    name.map_or_else(|| format!("{number:03}").into(), Cow::from)
-}
-
 #[cfg(test)]
 mod tests {
     use seine_model::{Addr, Endpoints, SECOND};
 
     use super::*;
-
-    #[test]
-    fn protocols_have_names_or_three_digits() {
-        let names = [1, 6, 17, 47, 50, 58, 132, 143, 144].map(protocol_name);
-        assert_eq!(
-            names,
-            ["ICMP", "TCP", "UDP", "GRE", "ESP", "IPv6-ICMP", "SCTP", "Ethernet", "144"]
-        );
-    }
 
     #[test]
     fn a_record_has_the_documented_shape() {

@@ -2,7 +2,6 @@
 //! the whole program on one stream of packets, and a [`Shard`] runs its share on a worker.
 
 mod blindness;
-mod community_id;
 mod detector;
 mod eve;
 mod receipt;
@@ -15,15 +14,15 @@ pub use blindness::{
     BlindSpot, Conversations, Flood, FloodKind, FloodTest, Floods, GROUPS, Group, Grouper, Groups,
     Loss, Ranking, Reach, Traits,
 };
-pub use community_id::community_id;
 pub use detector::{CompileError, Detector};
-pub use eve::{eve_json, eve_timestamp, provisional_eve_json};
+pub use eve::{eve_json, provisional_eve_json};
 pub use receipt::{
     Absence, BlindSpan, Blindness, FileEnd, ListedFile, Pace, Reassembly, Receipt, Redated,
     RefusedRange, ScheduledRules, Share, SourceReceipt,
 };
 pub use reference::{Mismatch, Options, Progress, Reference, Refused, SourceSummary, Summary};
 pub use seine_flow::Handshakes;
+pub use seine_history::{community_id, eve_timestamp};
 pub use shard::{Layered, Shard, ShardError, Tally};
 pub use slices::Slices;
 pub use tournament::Tournament;

@@ -6,8 +6,34 @@ use std::net::IpAddr;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use seine_model::{Endpoints, proto};
 
+use crate::Record;
+
+/// ICMP's requests, each with its answer.
+const ICMP_PAIRS: [[u8; 2]; 5] = [[8, 0], [13, 14], [15, 16], [10, 9], [17, 18]];
+const ICMPV6_PAIRS: [[u8; 2]; 6] =
+    [[128, 129], [130, 131], [133, 134], [135, 136], [139, 140], [144, 145]];
+
 /// `None` where the hash covers what flows are not keyed by: ICMP's type.
 pub fn community_id(flow: &Endpoints) -> Option<String> {
+    (!matches!(flow.proto, proto::ICMP | proto::ICMPV6)).then(|| hash(flow))
+}
+
+impl Record<'_> {
+    /// `None` for an ICMP message that is neither request nor answer, whose code is not kept.
+    pub fn community_id(&self) -> Option<String> {
+        let pairs = match self.ends.proto {
+            proto::ICMP => &ICMP_PAIRS[..],
+            proto::ICMPV6 => &ICMPV6_PAIRS[..],
+            _ => return community_id(&self.ends),
+        };
+        let pair = pairs.iter().find(|pair| pair.contains(&self.icmp_type))?;
+        let (client_port, server_port) = (self.icmp_type, pair[0] ^ pair[1] ^ self.icmp_type);
+        let (client_port, server_port) = (client_port.into(), server_port.into());
+        Some(hash(&Endpoints { client_port, server_port, ..self.ends }))
+    }
+}
+
+fn hash(flow: &Endpoints) -> String {
     let mut ends = [(flow.client, flow.client_port), (flow.server, flow.server_port)];
     ends.sort();
     let mut hash = sha1_smol::Sha1::from(0u16.to_be_bytes());
@@ -18,14 +44,10 @@ pub fn community_id(flow: &Endpoints) -> Option<String> {
         }
     }
     hash.update(&[flow.proto, 0]);
-    match flow.proto {
-        proto::ICMP | proto::ICMPV6 => return None,
-        proto::TCP | proto::UDP | proto::SCTP => {
-            ends.iter().for_each(|end| hash.update(&end.1.to_be_bytes()))
-        }
-        _ => {}
+    if matches!(flow.proto, proto::TCP | proto::UDP | proto::SCTP | proto::ICMP | proto::ICMPV6) {
+        ends.iter().for_each(|end| hash.update(&end.1.to_be_bytes()));
     }
-    Some(format!("1:{}", BASE64_STANDARD.encode(hash.digest().bytes())))
+    format!("1:{}", BASE64_STANDARD.encode(hash.digest().bytes()))
 }
 
 #[cfg(test)]

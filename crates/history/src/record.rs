@@ -1,0 +1,99 @@
+use seine_model::{Endpoints, SECOND, Time};
+
+/// A record is due at most this long after its first packet.
+pub const LONGEST_WAIT: Time = 300 * SECOND;
+
+/// Some packets of one flow. A long flow has several records, whose counts add up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Record<'a> {
+    pub ends: Endpoints,
+    /// The type of an ICMP flow's first message, and otherwise 0.
+    pub icmp_type: u8,
+    /// The times of its first packet and its last.
+    pub start: Time,
+    pub end: Time,
+    /// The packet time at which it was written. Spans of records go by this.
+    pub due: Time,
+    /// That of the whole flow so far.
+    pub outcome: Outcome,
+    pub ending: Ending,
+    /// Whether the flow has had a record before.
+    pub is_continued: bool,
+    pub to_server: Count,
+    pub to_client: Count,
+    /// The source that showed the flow's first packet.
+    pub tap: &'a str,
+    /// The first that the flow showed, in lower case, or `""`. Bytes other than printable ASCII are `\xNN`.
+    pub name: &'a str,
+    pub name_kind: NameKind,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Count {
+    pub packets: u64,
+    /// The sum of their IP lengths.
+    pub bytes: u64,
+}
+
+macro_rules! named {
+    ($(#[$doc:meta])* $name:ident { $($(#[$each:meta])* $variant:ident $text:literal,)* }) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+        #[repr(u8)]
+        pub enum $name { $($(#[$each])* $variant,)* }
+
+        impl $name {
+            /// In the order of their numbers, which are stored.
+            pub const ALL: &[Self] = &[$(Self::$variant,)*];
+
+            pub fn name(self) -> &'static str {
+                match self { $(Self::$variant => $text,)* }
+            }
+
+            pub fn named(text: &str) -> Option<Self> {
+                Self::ALL.iter().copied().find(|it| it.name() == text)
+            }
+        }
+    };
+}
+
+named! {
+    /// What came of a flow.
+    Outcome {
+        /// Only one side was seen, and nothing shows that the other heard it.
+        #[default]
+        Unanswered "unanswered",
+        /// Both sides spoke.
+        Answered "answered",
+        /// One side's only answer was a RST.
+        Refused "refused",
+        /// Only one side of a TCP connection was seen, but it acknowledges the other's bytes.
+        OneWay "one_way",
+    }
+}
+
+named! {
+    /// Why a record was written.
+    Ending {
+        /// The flow has fallen silent.
+        #[default]
+        Idle "timeout",
+        /// By a RST or both FINs, or by a new connection on its ports.
+        Closed "closed",
+        /// The flow goes on.
+        Lasting "active",
+        /// Its tap has stopped, or its files have ended.
+        InputEnded "shutdown",
+    }
+}
+
+named! {
+    /// Where a name was read.
+    NameKind {
+        #[default]
+        None "",
+        Dns "dns",
+        Tls "tls",
+        Http "http",
+    }
+}
