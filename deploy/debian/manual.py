@@ -11,7 +11,7 @@ ROOT = Path(__file__).resolve().parents[2]
 LINK = re.compile(r"(!?)\[([^\]\n]*)\]\(([^)#:\s]+)(#[^)\s]*)?\)")
 AT_THE_TOP = ["README.md", "CHANGELOG.md", "ARCHITECTURE.md", "docs/*"]
 AS_IN_THE_SOURCE = ["crates/*/README.md", "testing/trace/README.md", "testing/drill/README.md"]
-EXAMPLES = ["examples/rules", "deploy/prometheus", "deploy/grafana", "deploy/logrotate"]
+EXAMPLES = ["examples/rules", "deploy/prometheus", "deploy/grafana", "deploy/logrotate", "deploy/autoscale"]
 
 
 def places() -> dict[Path, Path]:

@@ -59,6 +59,10 @@ impl Pool {
         self.nodes.values().map(|node| node.workers).sum()
     }
 
+    pub fn follows_traffic(&self) -> bool {
+        self.size.is_some_and(|size| size.min < size.max)
+    }
+
     pub fn owns(&self, node: NodeId, shard: ShardId) -> bool {
         self.owners.get(usize::from(shard)) == Some(&Some(node))
     }
@@ -101,13 +105,17 @@ impl Pool {
     pub fn allot(&self, nodes: &mut BTreeMap<NodeId, Node>, room: impl Fn(NodeId) -> u64) {
         let largest = nodes.keys().map(|&id| room(id)).filter(|it| *it < u64::MAX).max();
         let halvings = |id| (largest.unwrap_or(0) / room(id).max(1)).checked_ilog2().unwrap_or(0);
+        let mut left = self.target.unwrap_or(u32::MAX);
+        // An autoscaler stops the machines that have no worker, and must leave a spare.
+        let machines = nodes.iter().filter(|(id, node)| !node.draining && room(**id) < u64::MAX);
+        let keeps_spare = self.follows_traffic() && machines.count() > 1 && left > 1;
+        let most_for_one = left - u32::from(keeps_spare);
         let mut in_order = Vec::from_iter(nodes.iter_mut().map(|(&id, node)| (halvings(id), node)));
         in_order
             .sort_by(|(a, x), (b, y)| (a, x.name.len(), &x.name).cmp(&(b, y.name.len(), &y.name)));
-        let mut left = self.target.unwrap_or(u32::MAX);
         for keep_only in [true, false] {
             for (_, node) in &mut in_order {
-                let limit = if node.draining { 0 } else { node.capacity };
+                let limit = if node.draining { 0 } else { node.capacity.min(most_for_one) };
                 let taken = if keep_only {
                     std::mem::take(&mut node.workers).min(limit)
                 } else {
@@ -146,6 +154,28 @@ mod tests {
         assert_eq!(dead_after(&["abc", "ac", "c"]), "ba");
         assert_eq!(dead_after(&["abc", "ac", "c", "ac"]), "b");
         assert_eq!(dead_after(&["abc", "ac", "c", "cd"]), "a");
+    }
+
+    fn allotted(size: PoolSize, room: u64, before: &[u32]) -> Vec<u32> {
+        let (nodes, owners, dead) = Default::default();
+        let pool =
+            Pool { size: Some(size), target: Some(size.min), nodes, owners, changed_at: 0, dead };
+        let node = |(id, &workers): (NodeId, _)| {
+            (id, Node { name: id.to_string(), capacity: 32, draining: false, workers })
+        };
+        let mut nodes = (0..).zip(before).map(node).collect();
+        pool.allot(&mut nodes, |_| room);
+        nodes.values().map(|node| node.workers).collect()
+    }
+
+    #[test]
+    fn a_pool_that_shrinks_by_itself_frees_all_machines_but_a_spare() {
+        let range = PoolSize { min: 20, max: 200 };
+        assert_eq!(allotted(range, 1 << 30, &[32, 32, 32]), [19, 1, 0]);
+        assert_eq!(allotted(range, 1 << 30, &[20, 0]), [19, 1]);
+        assert_eq!(allotted(range, 1 << 30, &[1]), [20]);
+        assert_eq!(allotted(range, u64::MAX, &[32, 32]), [20, 0], "they share one machine");
+        assert_eq!(allotted(PoolSize { min: 20, max: 20 }, 1 << 30, &[32, 32]), [20, 0]);
     }
 
     #[test]

@@ -32,7 +32,7 @@ impl Scaler {
         context: &mut Context,
     ) -> Duration {
         let now = context.now.uptime;
-        let range = control.pool.size.filter(|size| size.min < size.max);
+        let range = control.pool.size.filter(|_| control.pool.follows_traffic());
         let Some((size, target)) = range.zip(control.pool.target) else {
             *self = Self::default();
             return Duration::MAX;

@@ -22,6 +22,18 @@ pub(super) fn find(
         problems.push(Kind::ShortOfWorkers.of_cluster(text));
     }
     let scheduler = &leader.scheduler;
+    let staying = scheduler.heard.values().map(|heard| &heard.beat).filter(|it| !it.draining);
+    if let [only] = Vec::from_iter(staying)[..]
+        && control.pool.follows_traffic()
+        && only.memory.is_some_and(|limit| !limit.shared)
+        && workers >= wanted
+    {
+        let text = format!(
+            "{} is the only worker node, so its loss would stop all alerts: start another",
+            only.name
+        );
+        problems.push(Kind::ShortOfWorkers.of_cluster(text));
+    }
     let is_heard = |name: &String| scheduler.heard.values().any(|heard| heard.beat.name == *name);
     for name in control.pool.dead.iter().filter(|name| !is_heard(name)) {
         let text = format!(
