@@ -113,6 +113,8 @@ pub enum Supply {
     Reports {
         entries: Vec<Entry>,
         has_more: bool,
+        /// The time that all inputs have passed in the whole log.
+        reached: Time,
     },
     /// The log no longer has what it needs, so it must start again.
     Gone,

@@ -611,6 +611,7 @@ pub struct Unheard {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Pressure {
     /// How long the oldest merged packet has waited for its alerts to be saved.
+    #[serde(deserialize_with = "crate::number::capped")]
     pub lag: Duration,
     /// Some worker node works without a break.
     pub saturated: bool,

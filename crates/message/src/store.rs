@@ -39,7 +39,7 @@ pub enum Copied {
     Piece,
     /// It has the cell, perhaps from another image.
     Whole,
-    /// Another leader's image has come between.
+    /// Another leader's image has come between, or the pieces do not have the checksum.
     Interrupted,
 }
 

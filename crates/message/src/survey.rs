@@ -29,6 +29,7 @@ pub enum Inspection {
         /// Of the keepers that share a group with it.
         unheard: Vec<KeeperId>,
         /// Within this time it has heard all the rest.
+        #[serde(deserialize_with = "crate::number::capped")]
         longest_silence: Duration,
     },
     Replica(KeeperId, GroupId, Box<seine_replica::Status>),

@@ -277,6 +277,7 @@ pub struct TapReport {
     /// The cluster's time, if it or an earlier ingress of this boot has known it.
     pub counted: Option<Time>,
     /// The last [`TapNews::stamp`] that it has heard. Any other report may be as old as an outage.
+    #[serde(deserialize_with = "crate::number::capped_beside")]
     pub follows: Option<(u64, Duration)>,
     /// The share of its recent frames that gave no packet, if that is most.
     pub undecoded_percent: Option<u8>,
@@ -347,6 +348,7 @@ pub struct TapHealth {
     /// Half of the room for its waiting frames is used, on the disk or else in memory.
     pub is_pressed: bool,
     /// The age of the oldest frames that wait to be sent.
+    #[serde(deserialize_with = "crate::number::capped")]
     pub spooled_for: Duration,
     /// Its spool has lately refused frames.
     pub was_full: bool,
@@ -374,6 +376,7 @@ pub struct TapNews {
     /// Differs whenever there is news of them or of the streams.
     pub changed: u64,
     /// The run of the keeper that answers, and its uptime.
+    #[serde(deserialize_with = "crate::number::capped_beside")]
     pub stamp: Option<(u64, Duration)>,
     /// The last word of the one that appends, from which its successor goes on.
     pub arrears: Option<Arrears>,
@@ -390,6 +393,7 @@ pub struct Lead {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TimeReading {
     pub sent: Time,
+    #[serde(deserialize_with = "crate::number::capped")]
     pub held: Duration,
     /// The keepers' clocks may be so much later, if the leader cannot go by its own.
     pub blur: Time,

@@ -93,8 +93,10 @@ pub enum Watcher {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Arrears {
     /// The age of its oldest frame whose alerts are not saved.
+    #[serde(deserialize_with = "crate::number::capped")]
     pub lag: Duration,
     /// The part of that which has built up while the cluster worked.
+    #[serde(deserialize_with = "crate::number::capped")]
     pub ground_lost: Duration,
     pub is_overloaded: bool,
     pub rates: Option<Rates>,
@@ -134,6 +136,7 @@ pub struct Heartbeat {
     pub is_starved: bool,
     pub stutters: bool,
     /// How late its turns then come.
+    #[serde(deserialize_with = "crate::number::capped")]
     pub lateness: Duration,
     /// With that of the shards that rest.
     pub state_bytes: u64,

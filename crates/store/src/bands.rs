@@ -161,8 +161,11 @@ impl Bands {
         so_far.extend_from_slice(&bytes);
         if is_last {
             let bytes = Bytes::from(std::mem::take(so_far));
-            (self.wanted, self.arriving) = (None, None);
-            self.image = Some(Image { head, bytes, checksum });
+            self.arriving = None;
+            // Otherwise its runner is told that nothing has arrived.
+            if crc32fast::hash(&bytes) == checksum {
+                (self.wanted, self.image) = (None, Some(Image { head, bytes, checksum }));
+            }
         }
     }
 

@@ -68,6 +68,13 @@ pub struct LoggedImage {
     bytes: u64,
 }
 
+struct PartialCopy {
+    image: LoggedImage,
+    /// That of the whole image, and of its pieces so far.
+    checksum: u32,
+    arrived: crc32fast::Hasher,
+}
+
 pub struct Catalog {
     pub(super) inputs: Inputs,
     pub(super) first_inputs: u16,
@@ -82,10 +89,9 @@ pub struct Catalog {
     /// By cell. One without an image is empty at time 0.
     pub(super) images: Vec<Option<LoggedImage>>,
     arriving: Option<LoggedImage>,
-    /// Whether its cells come from other partitions instead, and those that are on their way, each
-    /// with its checksum.
+    /// Whether its cells come from other partitions instead, and those that are on their way.
     inherits: bool,
-    copies: BTreeMap<u16, (LoggedImage, u32)>,
+    copies: BTreeMap<u16, PartialCopy>,
     /// Until each cell has an image.
     pub(super) earlier: Option<Earlier>,
     /// Reports earn it and images spend it, so images are written as evenly as reports come.
@@ -141,7 +147,7 @@ impl Catalog {
             Command::Report(report) => return Ok(pack(&self.take(index, report, bulk)?)),
             Command::Image(piece) => self.add_piece(index, piece, bulk.len()),
             Command::Copy { piece, checksum } => {
-                return Ok(pack(&self.add_copy(index, (piece, checksum), bulk.len())?));
+                return Ok(pack(&self.add_copy(index, (piece, checksum), bulk)?));
             }
             Command::Forwarded(_) => {}
         }
@@ -235,28 +241,31 @@ impl Catalog {
         &mut self,
         index: u64,
         (ImagePiece { head, before, is_last }, checksum): (ImagePiece, u32),
-        bytes: usize,
+        bytes: &[u8],
     ) -> Result<Copied, WireError> {
         let whole = self.images.get_mut(usize::from(head.cell)).filter(|_| self.inherits);
         let whole @ None = whole.ok_or(WireError::Malformed)? else { return Ok(Copied::Whole) };
-        let is_same = |(image, sum): &(LoggedImage, u32)| (image.head, *sum) == (head, checksum);
+        let is_same = |it: &PartialCopy| (it.image.head, it.checksum) == (head, checksum);
         if before == 0 && !self.copies.get(&head.cell).is_some_and(is_same) {
             let image = LoggedImage { head, indexes: Vec::new(), bytes: 0 };
-            self.copies.insert(head.cell, (image, checksum));
+            let arrived = crc32fast::Hasher::new();
+            self.copies.insert(head.cell, PartialCopy { image, checksum, arrived });
         }
         let copy = self.copies.get_mut(&head.cell);
-        let Some((image, _)) = copy.filter(|it| is_same(it) && before <= it.0.indexes.len()) else {
+        let Some(copy) = copy.filter(|it| is_same(it) && before <= it.image.indexes.len()) else {
             return Ok(Copied::Interrupted);
         };
-        if before == image.indexes.len() {
-            image.indexes.push(index);
-            image.bytes += bytes as u64;
+        if before == copy.image.indexes.len() {
+            copy.image.indexes.push(index);
+            copy.image.bytes += bytes.len() as u64;
+            copy.arrived.update(bytes);
         }
         if !is_last {
             return Ok(Copied::Piece);
         }
-        *whole = self.copies.remove(&head.cell).map(|(image, _)| image);
-        Ok(Copied::Whole)
+        let copy = self.copies.remove(&head.cell);
+        *whole = copy.and_then(|it| (it.arrived.finalize() == checksum).then_some(it.image));
+        Ok(if whole.is_some() { Copied::Whole } else { Copied::Interrupted })
     }
 
     /// Tight disks cannot wait for reports to pay the least price. With no room at all, no report comes,
@@ -355,7 +364,7 @@ impl Catalog {
     }
 
     pub(super) fn oldest_needed(&self) -> Option<u64> {
-        let copies = self.copies.values().map(|(image, _)| image);
+        let copies = self.copies.values().map(|copy| &copy.image);
         let images = self.images.iter().chain([&self.arriving]).flatten().chain(copies);
         let report = self.reports.front().map(|report| report.index);
         let snapshot = self.earlier.as_ref().map(|_| 0);

@@ -151,7 +151,12 @@ impl<T: Tier> Cells<T> {
     }
 
     /// Takes each cell towards `until`.
-    pub fn advance(&mut self, rules: &Rules, until: Time, background: &Background) {
+    pub fn advance(
+        &mut self,
+        rules: &Rules,
+        until: Time,
+        (background, kind): (&Background, JobKind),
+    ) {
         let (mut jobs, mut updates) = (Vec::new(), LEAST_JOB_UPDATES);
         for (nth, slot) in self.slots.iter_mut().enumerate().filter(|(_, it)| it.time < until) {
             let Some(cell) = slot.cell.take() else { continue };
@@ -165,7 +170,7 @@ impl<T: Tier> Cells<T> {
         }
         for mut cells in jobs {
             let rules = rules.clone();
-            self.jobs.push(Loan::start(background, JobKind::Step, move || {
+            self.jobs.push(Loan::start(background, kind, move || {
                 let mut output = Vec::new();
                 for (_, cell, fresh) in &mut cells {
                     cell.advance(&rules, fresh, (until, MOST_STEP_UPDATES), &mut output)?;

@@ -10,7 +10,7 @@ use super::cell::{Tier, upkeep};
 use super::earlier::Unforwarded;
 use super::runner::Runner;
 use crate::group::Background;
-use crate::message::band::{ImagePart, Orders, Output, Results};
+use crate::message::band::{ImagePart, Orders, Output, Results, WantedImage};
 use crate::message::map::View;
 use crate::message::store::{CELLS, Tally, share_of, start_of, write_update};
 use crate::message::wire::WireError;
@@ -90,7 +90,8 @@ pub(super) struct News {
     applied: Option<Time>,
     is_ready: bool,
     scout: Option<(Time, bool)>,
-    has_image: bool,
+    /// The order for the image that it has, which says how much of that has arrived.
+    image: Option<WantedImage>,
     has_trouble: bool,
 }
 
@@ -101,7 +102,7 @@ impl Runner<Keyed> {
             applied: self.tally().map(|_| self.applied()),
             is_ready: self.is_ready(),
             scout: scout.map(|scout| (scout.applied(), scout.takes_reports())),
-            has_image: self.image().is_some(),
+            image: self.image().and(self.orders.image),
             has_trouble: self.failed_image.is_some(),
         }
     }

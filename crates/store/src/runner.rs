@@ -73,6 +73,8 @@ pub(super) struct Runner<T: Tier> {
     undivided: Option<usize>,
     rules: Rules,
     stretch_bytes: usize,
+    /// Until it is ready: from where it was to where the log was then.
+    lap: Option<Range<Time>>,
     is_ready: bool,
     /// How often it has begun again, each time with an empty `held`.
     pub restarts: u64,
@@ -114,6 +116,7 @@ impl<T: Tier> Runner<T> {
             undivided: None,
             rules: Rules::new(secret),
             stretch_bytes,
+            lap: None,
             is_ready: false,
             restarts: 0,
             held_from: 0,
@@ -163,7 +166,8 @@ impl<T: Tier> Runner<T> {
             Supply::Start(start) => self.start(*start)?,
             Supply::Rules(from, rules) => self.rules.add(from, &rules)?,
             Supply::Pieces(pieces) => self.take_pieces(pieces, background),
-            Supply::Reports { entries, has_more } => {
+            Supply::Reports { entries, has_more, reached } => {
+                self.chase(reached);
                 self.reading.stretch_bytes +=
                     entries.iter().map(|it| it.bytes.len()).sum::<usize>();
                 self.reading.is_level = !has_more;
@@ -182,6 +186,20 @@ impl<T: Tier> Runner<T> {
             Supply::Gone => self.restart(background),
         }
         Ok(())
+    }
+
+    /// Under a steady backlog it never has nothing to do. It is then as ready as it will get once a
+    /// lap has gained nothing on the log.
+    fn chase(&mut self, reached: Time) {
+        let next = self.applied()..reached.max(self.applied());
+        if self.is_whole() && self.lap.as_ref().is_none_or(|lap| lap.end <= next.start) {
+            let last = self.lap.replace(next.clone());
+            self.is_ready |= last.is_some_and(|it| it.end - it.start <= next.end - next.start);
+        }
+    }
+
+    fn is_whole(&self) -> bool {
+        self.cells.is_loaded() && self.undivided.is_none()
     }
 
     fn start(&mut self, start: Start) -> Result<(), Rejection> {
@@ -258,13 +276,14 @@ impl<T: Tier> Runner<T> {
             let count = self.undivided.take();
             count.into_iter().for_each(|it| self.cells.divide(it, &self.rules, background));
         }
-        self.is_ready |= self.cells.is_loaded()
-            && self.undivided.is_none()
-            && (self.reading.is_level && applied >= until || self.is_backed_up);
+        self.is_ready |=
+            self.is_whole() && (self.reading.is_level && applied >= until || self.is_backed_up);
         self.make_image(background);
         self.work_on_scout(background);
         if !self.is_backed_up {
-            self.cells.advance(&self.rules, until, background);
+            // The steps of level runners must not queue behind a replay's.
+            let kind = if self.is_ready { JobKind::Step } else { JobKind::Long };
+            self.cells.advance(&self.rules, until, (background, kind));
         }
         Ok(())
     }
@@ -278,7 +297,7 @@ impl<T: Tier> Runner<T> {
         self.cells.is_idle()
     }
 
-    /// Whether it has once had nothing left to do.
+    /// Whether it has once had nothing left to do, or has stopped gaining on the log.
     pub fn is_ready(&self) -> bool {
         self.is_ready
     }

@@ -6,6 +6,7 @@ use seine_model::{Order, Time};
 use super::cell::{Rules, Tier};
 use super::cells::{Cells, Saved};
 use crate::group::Background;
+use crate::group::background::JobKind;
 use crate::group::state_machine::Rejection;
 use crate::message::map::Map;
 use crate::message::scout::ScoutId;
@@ -98,7 +99,7 @@ impl<T: Tier> Scout<T> {
         {
             self.asked += 1;
         }
-        self.cells.advance(&self.rules, self.reached(), background);
+        self.cells.advance(&self.rules, self.reached(), (background, JobKind::Step));
         Ok(())
     }
 

@@ -101,12 +101,12 @@ impl Catalog {
     }
 
     fn reports(&self, mut from: u64, to: &Customer, read: Read) -> Result<Supply, Rejection> {
-        let (mut entries, mut bytes) = (Vec::new(), 0);
+        let (mut entries, mut bytes, reached) = (Vec::new(), 0, self.reached());
         while let Some(logged) = self.report_from(from) {
             let whole = read(logged.index)?;
             bytes += whole.len();
             if bytes > to.most_bytes && !entries.is_empty() {
-                return Ok(Supply::Reports { entries, has_more: true });
+                return Ok(Supply::Reports { entries, has_more: true, reached });
             }
             let bytes = match to.is_at_home {
                 true => whole,
@@ -119,7 +119,7 @@ impl Catalog {
             entries.push(Entry { index: logged.index, spans: logged.spans, bytes });
             from = logged.index + 1;
         }
-        Ok(Supply::Reports { entries, has_more: false })
+        Ok(Supply::Reports { entries, has_more: false, reached })
     }
 }
 

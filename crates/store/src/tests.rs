@@ -11,12 +11,13 @@ use super::cell::Tier;
 use super::home::Home;
 use super::runner::Runner;
 use super::supply::Customer;
-use super::upload::Uploader;
+use super::upload::{Imager, Uploader};
 use super::{Central, Partition};
 use crate::group::Background;
+use crate::group::background::JobKind;
 use crate::group::damage::survives_damage;
 use crate::group::state_machine::{Rejection, StateMachine};
-use crate::message::band::{Output, Want};
+use crate::message::band::{ImagePart, Output, Results, Want};
 use crate::message::layout::Generation;
 use crate::message::map::{Map, Shape, View};
 use crate::message::store::{
@@ -330,24 +331,88 @@ fn a_runner_that_has_read_a_lost_log_starts_again() {
     }
 }
 
+/// Each piece is a byte of an image, unless it is cut.
+fn copy(store: &mut Partition, index: u64, (image, before): (&[u8], usize), is_cut: bool) -> Bytes {
+    let piece = ImagePiece { head: ImageHead::default(), before, is_last: before == 2 };
+    let copy = Command::Copy { piece, checksum: crc32fast::hash(image) };
+    store.apply(index, copy, Vec::from_iter((!is_cut).then_some(image[before])).into()).unwrap()
+}
+
 #[test]
 fn pieces_of_two_images_of_one_cell_and_time_are_never_joined() {
-    let mut store = Partition::new(Generation::new(1, 32), 0, &shape(99));
+    let store = &mut Partition::new(Generation::new(1, 32), 0, &shape(99));
     let pieces = [
-        (1, 0, Copied::Piece),
-        (2, 0, Copied::Piece),
-        (1, 1, Copied::Interrupted),
-        (2, 1, Copied::Piece),
-        (2, 0, Copied::Piece),
-        (2, 2, Copied::Whole),
-        (1, 0, Copied::Whole),
+        (b"one", 0, Copied::Piece),
+        (b"two", 0, Copied::Piece),
+        (b"one", 1, Copied::Interrupted),
+        (b"two", 1, Copied::Piece),
+        (b"two", 0, Copied::Piece),
+        (b"two", 2, Copied::Whole),
+        (b"one", 0, Copied::Whole),
     ];
-    for (index, (checksum, before, answer)) in (1..).zip(pieces) {
-        let piece = ImagePiece { head: ImageHead::default(), before, is_last: before == 2 };
-        let copy = Command::Copy { piece, checksum };
-        assert_eq!(store.apply(index, copy, Bytes::new()).unwrap(), pack(&answer));
+    for (index, (image, before, answer)) in (1..).zip(pieces) {
+        assert_eq!(copy(store, index, (image, before), false), pack(&answer));
     }
     assert_eq!(store.home.catalog.images[0].as_ref().unwrap().indexes, [2, 4, 6]);
+}
+
+#[test]
+fn a_copy_with_a_cut_piece_is_sent_again() {
+    for cut in 0..3 {
+        let store = &mut Partition::new(Generation::new(1, 32), 0, &shape(99));
+        let answers =
+            [0, 1, 2, 3, 4, 5].map(|at| copy(store, at as u64, (b"one", at % 3), at == cut));
+        assert_eq!(
+            [&answers[2], &answers[5]],
+            [&pack(&Copied::Interrupted), &pack(&Copied::Whole)]
+        );
+        assert_eq!(store.home.catalog.images[0].as_ref().unwrap().indexes, [3, 4, 5]);
+    }
+}
+
+#[test]
+fn a_runners_image_is_taken_only_with_its_checksum() {
+    let mut bands = Bands::default();
+    bands.divide(vec![0..1, 1..2]);
+    let taken = [&b"on"[..], b"one"].map(|bytes| {
+        assert!(bands.take_image(0, 0).is_none());
+        let (head, checksum) = (ImageHead::default(), crc32fast::hash(b"one"));
+        let part = ImagePart { head, checksum, offset: 0, bytes: bytes.into(), is_last: true };
+        bands.hear((0, true), &mut Results { image: Some(part), ..Results::default() }, 0).unwrap();
+        bands.take_image(0, 0).map(|image| image.bytes)
+    });
+    assert_eq!(taken, [None, Some("one".into())]);
+}
+
+/// The log gains so many reports while a runner reads and applies two.
+#[test]
+fn a_runner_is_ready_once_it_is_level_or_gains_no_more_and_replays_in_long_jobs() {
+    for (gained, least_turns, most_unapplied) in [(1, 90, 40), (2, 45, 1_100), (3, 45, 2_000)] {
+        let (store, log) = (&mut Partition::new(FIRST, 0, &shape(99)), &mut Log::new());
+        append(store, log, report((0, 0, 1 << 40), Some(RuleSet::default()), &[]));
+        let mut spans = (0..).step_by(10).map(|from| report((1, from, from + 10), None, &[]));
+        spans.by_ref().take(100).for_each(|entry| assert!(append(store, log, entry)));
+        let (kinds, seen) = std::sync::mpsc::channel();
+        let background: Background =
+            Box::new(move |kind, job| (kinds.send(kind).unwrap(), job()).1);
+        let mut runner = Runner::<Keyed>::new(&shape(99));
+        let turns = (0..1_000).position(|_| {
+            spans.by_ref().take(gained).for_each(|entry| assert!(append(store, log, entry)));
+            let has_loaded = runner.tally().is_some();
+            for _ in 0..2 {
+                let need = &runner.need();
+                let customer = Customer { cells: 0..8, need, is_at_home: true, most_bytes: 0 };
+                let supply = store.home.catalog.supply(customer, &mut |at| Ok(log[&at].clone()));
+                supply.unwrap().into_iter().for_each(|it| runner.take(it, &background).unwrap());
+                runner.work(&background).unwrap();
+            }
+            let steps = seen.try_iter().filter(|kind| *kind == JobKind::Step).count();
+            assert!(steps == 0 || !has_loaded || runner.is_ready());
+            runner.is_ready()
+        });
+        assert!(turns >= Some(least_turns), "{turns:?}");
+        assert!(store.home.catalog.reached() - runner.applied() <= most_unapplied);
+    }
 }
 
 #[test]

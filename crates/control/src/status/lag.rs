@@ -78,3 +78,13 @@ impl Lag {
         self.steps.front().map_or(Duration::ZERO, |(_, at, waited)| now - *at + *waited)
     }
 }
+
+#[test]
+fn an_absurd_lag_of_the_last_leaders_overflows_no_sum() {
+    use crate::message::wire::{pack, unpack};
+    let mut sent = Clock { horizon: 1_000, ..Clock::default() };
+    sent.pressure.lag = Duration::MAX;
+    let mut lag = Lag::default();
+    lag.inherit(&unpack(&pack(&sent)).unwrap().0, 0, ms(0));
+    assert!(lag.at(ms(5_000)) > ms(timing::RECOVERY_DELAY));
+}
