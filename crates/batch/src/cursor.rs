@@ -5,6 +5,7 @@ use seine_model::{Addr, Body, Fragment, Packet, Stamp, Time, Wrapper};
 
 use crate::body::{self, StoredPayload};
 use crate::format::{self, CLASSES, CLASSES_V1, Class, Ends, Fields, SliceError, Sum, extra, kind};
+use crate::gauges::GaugeCursor;
 
 const PREFETCH_LINES: usize = 16;
 
@@ -14,6 +15,7 @@ pub struct Cursor {
     pub(crate) slice: Bytes,
     pub(crate) version: u8,
     pub(crate) place: Place,
+    pub(crate) gauges: Option<Box<GaugeCursor>>,
 }
 
 /// How far a cursor has read.
@@ -56,7 +58,12 @@ impl Record {
 
 impl Cursor {
     /// A fault in the slice shows when reading gets to it.
-    pub fn new(slice: Bytes) -> Self {
+    pub fn new(mut slice: Bytes) -> Self {
+        let gauges = GaugeCursor::split_off(&mut slice);
+        Self::gauged(slice, gauges)
+    }
+
+    fn gauged(slice: Bytes, gauges: Option<Box<GaugeCursor>>) -> Self {
         let mut clock = Clock::default();
         let mut fields = Fields { data: &slice, at: 0 };
         let head = match fields.byte() {
@@ -65,12 +72,13 @@ impl Cursor {
             Some(version) => Err(SliceError::Version(version)),
         };
         let version = slice.first().copied().unwrap_or(format::VERSION);
-        Self { place: Place { at: fields.at, clock, tuple_at: 0, head }, version, slice }
+        Self { place: Place { at: fields.at, clock, tuple_at: 0, head }, version, slice, gauges }
     }
 
     /// Goes back to the first frame.
     pub fn rewind(&mut self) {
-        *self = Self::new(std::mem::take(&mut self.slice));
+        self.gauges.iter_mut().for_each(|gauges| gauges.at = 0);
+        *self = Self::gauged(std::mem::take(&mut self.slice), self.gauges.take());
     }
 
     /// Starts loading the next frames.
@@ -104,6 +112,9 @@ impl Cursor {
             .and_then(|()| clock.advance(&mut fields))
             .ok_or(SliceError::Malformed);
         *at = fields.at;
+        if let Some(gauges) = self.gauges.as_mut().filter(|_| record.has_packet) {
+            gauges.skip_one();
+        }
         head.map(drop)
     }
 

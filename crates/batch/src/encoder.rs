@@ -5,6 +5,7 @@ use seine_protocols::Sieve;
 
 use crate::Sharder;
 use crate::draft::{Draft, Drafter, Drafts};
+use crate::gauges::Gauging;
 use crate::slices::Slices;
 use crate::writer::SHORT_TAIL_BYTES;
 
@@ -28,6 +29,7 @@ pub struct Encoder {
     /// The present burst's, and those of the one before, which are yet to be written.
     drafts: [Box<Drafts>; 2],
     open: Slices,
+    gauging: Option<Box<Gauging>>,
 }
 
 impl Encoder {
@@ -38,12 +40,17 @@ impl Encoder {
             sieve: Sieve::default(),
             drafts: Default::default(),
             open: Slices::new(sharder.shards().into()),
+            gauging: needs.records().then(|| Gauging::new(sharder.shards(), false)),
         }
     }
 
     /// Applies from the next frame on, also in the middle of a batch.
     pub fn set_needs(&mut self, needs: &Needs) {
         self.drafter = Drafter::new(self.drafter.sharder, needs);
+        if needs.records() && self.gauging.is_none() {
+            self.gauging = Some(Gauging::new(self.drafter.sharder.shards(), self.frames() > 0));
+        }
+        self.gauging.iter_mut().for_each(|it| it.is_last = !needs.records());
     }
 
     /// Adds an accepted frame. Stamps must ascend.
@@ -53,6 +60,7 @@ impl Encoder {
         let draft = self.drafter.draft(packet, spill);
         spill.extend([0; SHORT_TAIL_BYTES]);
         self.open.put(stamp, &draft, spill);
+        self.gauging.iter_mut().zip(packet).for_each(|(it, packet)| it.put(draft.shard, packet));
     }
 
     /// Has `source` accept the frames at their own times, which must not descend. It writes the
@@ -80,7 +88,7 @@ impl Encoder {
 
     /// Gives the plain frames that must be taken one by one. Those of a kind take the same branches, so they go together.
     fn draft_bare(&mut self, frames: &[Frame]) -> [Places; 3] {
-        let Self { drafter, headers, sieve, drafts: [drafts, _], open } = self;
+        let Self { drafter, headers, sieve, drafts: [drafts, _], open, .. } = self;
         with_wide_vectors(
             #[inline(always)]
             || {
@@ -99,7 +107,8 @@ impl Encoder {
 
     #[inline(never)]
     fn complete(&mut self, caught: [Places; 3], source: &mut Source, frames: &[Frame]) {
-        let Self { drafter, headers, drafts: [drafts, _], .. } = self;
+        let Self { drafter, headers, drafts: [drafts, _], gauging, .. } = self;
+        let mut gauged = 0;
         for place in caught.into_iter().flatten() {
             let tail = drafter.tail(&headers.packet(place, &frames[place]), &mut drafts.spill);
             drafts.set_tail(place, tail);
@@ -108,6 +117,14 @@ impl Encoder {
             let packet = source.decode(&frames[place], headers.stamp(place));
             let draft = drafter.draft(packet.as_ref(), &mut drafts.spill);
             drafts.set(place, &draft);
+            if let Some(gauging) = gauging {
+                gauging.put_plain(gauged..place, (headers, frames), |at| drafts.get(at).shard);
+                packet.iter().for_each(|packet| gauging.put(draft.shard, packet));
+                gauged = place + 1;
+            }
+        }
+        if let Some(gauging) = gauging {
+            gauging.put_plain(gauged..frames.len(), (headers, frames), |at| drafts.get(at).shard);
         }
         drafts.spill.extend([0; SHORT_TAIL_BYTES]);
     }
@@ -134,7 +151,7 @@ impl Encoder {
     /// The size of the batch so far.
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.open.bytes
+        self.open.bytes + self.gauging.as_ref().map_or(0, |it| it.bytes)
     }
 
     /// The frames in the batch so far.
@@ -144,6 +161,9 @@ impl Encoder {
 
     /// Ends the batch and starts the next.
     pub fn finish(&mut self) -> Batch {
-        self.open.finish()
+        let mut batch = self.open.finish();
+        self.gauging.iter_mut().for_each(|it| it.attach_to(&mut batch));
+        self.gauging.take_if(|it| it.is_last);
+        batch
     }
 }

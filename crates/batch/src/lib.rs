@@ -9,6 +9,7 @@ mod cursor;
 mod draft;
 mod encoder;
 mod format;
+mod gauges;
 mod last_release;
 mod sharder;
 mod slices;

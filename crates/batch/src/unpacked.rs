@@ -109,6 +109,7 @@ impl Unpacked {
         self.base += (cursor.slice.len() as u64).next_multiple_of(GAP) + GAP;
         self.count = 0;
         self.odd.clear();
+        let first_gauge = cursor.gauges.as_ref().map_or(0, |gauges| gauges.at);
         self.read_records(cursor, (source, until), base, &mut sum)?;
         let first_series = self.burst.series.len();
         if self.spell_out(&cursor.slice, base).is_none() {
@@ -123,6 +124,10 @@ impl Unpacked {
             sum = self.read_plainly(cursor, source, until)?;
         } else {
             sum += self.finish(first_arrival, first_series);
+        }
+        if let Some(gauges) = &mut cursor.gauges {
+            let arrivals = first_arrival..self.burst.arrivals.len();
+            gauges.read(first_gauge, arrivals, &mut self.burst.gauges);
         }
         if self.bodies.bodies.len() > first_body {
             self.bodies.slices.push(cursor.slice.clone());

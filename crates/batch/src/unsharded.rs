@@ -2,18 +2,22 @@
 //!
 //! A record's bytes after its tuple are copied as they are, so nothing is thinned twice.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use seine_model::{Needs, Packet, Stamp, Time};
 
 use crate::draft::Draft;
+use crate::gauges::Gauging;
 use crate::writer::SHORT_TAIL_BYTES;
 use crate::{Batch, Cursor, Encoder, Record, Sharder, SliceError};
 
 /// The frames of some batches of one source, back in the order of their capture.
 pub struct Unsharded {
     encoder: Encoder,
-    /// Each with whether it was picked.
-    frames: Vec<(Stamp, Draft, bool)>,
+    /// Each with the place of its packet's gauge, and whether it was picked.
+    frames: Vec<(Stamp, Draft, Option<Range<usize>>, bool)>,
+    gauges: Vec<u8>,
     spill: Vec<u8>,
 }
 
@@ -21,7 +25,7 @@ impl Unsharded {
     /// `sharder` is that of the new batch.
     pub fn new(sharder: Sharder) -> Self {
         let encoder = Encoder::new(sharder, &Needs::default());
-        Self { encoder, frames: Vec::new(), spill: Vec::new() }
+        Self { encoder, frames: Vec::new(), gauges: Vec::new(), spill: Vec::new() }
     }
 
     /// Adds the frames of the source's next batch.
@@ -49,7 +53,12 @@ impl Unsharded {
                     true => drafter.copy(packet, kind, tail, &mut self.spill),
                     false => Draft::EMPTY,
                 };
-                self.frames.push((packet.stamp, draft, record.has_packet && pick(packet)));
+                let gauge = record.has_packet.then(|| {
+                    let start = self.gauges.len();
+                    self.gauges.extend(cursor.gauges.iter().flat_map(|it| it.last()));
+                    start..self.gauges.len()
+                });
+                self.frames.push((packet.stamp, draft, gauge, record.has_packet && pick(packet)));
             }
         }
         self.frames[start..].sort_unstable_by_key(|(stamp, ..)| *stamp);
@@ -68,12 +77,19 @@ impl Unsharded {
     pub fn encode(mut self, times: impl Iterator<Item = Option<Time>>) -> Batch {
         self.spill.extend([0; SHORT_TAIL_BYTES]);
         let mut last: Option<Stamp> = None;
-        for ((_, draft, _), time) in self.frames.iter().zip(times) {
+        let shards = self.encoder.drafter().sharder.shards();
+        let mut gauging = (!self.gauges.is_empty()).then(|| Gauging::new(shards, false));
+        for ((_, draft, gauge, _), time) in self.frames.iter().zip(times) {
             let Some(time) = time else { continue };
             let tie = last.filter(|last| last.time == time).map_or(0, |last| last.tie + 1);
             let stamp = *last.insert(Stamp { time, source: 0, tie });
             self.encoder.push_draft(stamp, draft, &self.spill);
+            if let Some((gauging, gauge)) = gauging.as_mut().zip(gauge.clone()) {
+                gauging.copy(draft.shard, &self.gauges[gauge]);
+            }
         }
-        self.encoder.finish()
+        let mut batch = self.encoder.finish();
+        gauging.into_iter().for_each(|mut it| it.attach_to(&mut batch));
+        batch
     }
 }

@@ -414,3 +414,63 @@ fn a_body_keeps_its_route() {
         assert_eq!(decode(&batch.data, &mut 0).unwrap()[0].packet.as_ref().unwrap().0.route, route);
     }
 }
+
+/// The IP lengths and names of a batch's packets, after it has skipped some and read the rest in short spans.
+fn gauges_of(batch: &Batch, skipped: usize) -> Vec<(u16, Vec<u8>)> {
+    let (mut cursor, mut unpacked) = (Cursor::new(batch.data.clone().into()), Unpacked::default());
+    (0..skipped).for_each(|_| cursor.read(&mut Record::default()).unwrap());
+    while let Some(next) = cursor.peek().unwrap() {
+        unpacked.read(&mut cursor, 0, next.time + 3).unwrap();
+    }
+    let gauges = &unpacked.burst.gauges;
+    let name = |gauge| match gauges.note(gauge) {
+        Some(seine_model::Note::HttpName(name)) => name.to_vec(),
+        _ => Vec::new(),
+    };
+    let each = (0..unpacked.burst.arrivals.len()).map(|at| gauges.of(at));
+    each.map(|gauge| (gauge.ip_len(), name(gauge))).collect()
+}
+
+#[test]
+fn gauges_stay_with_their_packets_and_change_no_other_byte() {
+    let sharder = Sharder::new(1, 1);
+    let (plain, gauged) = (needs(false), Needs { history: true, ..needs(false) });
+    let encode = |from: u64| {
+        let mut encoder = Encoder::new(sharder, &plain);
+        for time in 0..9 {
+            if time == from {
+                encoder.set_needs(&gauged);
+            }
+            let stamp = Stamp { time, ..Stamp::default() };
+            let payload = if time == 6 { &b"GET / HTTP/1.1\r\nhost: a.b:80\r\n"[..] } else { &[] };
+            let (src, dst, len, ip_len) =
+                (Addr::v4(1), Addr::v4(2), payload.len() as u32, 100 + time as u32);
+            let packet = Packet {
+                stamp,
+                src,
+                dst,
+                proto: proto::TCP,
+                payload,
+                len,
+                ip_len,
+                ..Packet::default()
+            };
+            encoder.push(stamp, Some(&packet).filter(|_| time != 4));
+        }
+        encoder.finish()
+    };
+    let expected = |lengths: &[u16]| {
+        Vec::from_iter(
+            lengths.iter().map(|&len| (len, Vec::from(if len == 106 { "a.b" } else { "" }))),
+        )
+    };
+    let (without, late) = (encode(99), encode(2));
+    assert!(late.data.ends_with(&without.data));
+    assert_eq!(gauges_of(&without, 0), expected(&[0; 8]));
+    assert_eq!(gauges_of(&late, 0), expected(&[0, 0, 102, 103, 105, 106, 107, 108]));
+    assert_eq!(gauges_of(&late, 7), expected(&[107, 108]));
+    let mut unsharded = seine_batch::Unsharded::new(sharder);
+    unsharded.add(&late.slices, &late.data.clone().into()).unwrap();
+    let odd = unsharded.encode((0..9).map(|time| (time != 3).then_some(time)));
+    assert_eq!(gauges_of(&odd, 0), expected(&[0, 0, 102, 105, 106, 107, 108]));
+}

@@ -212,6 +212,7 @@ impl Headers {
             len,
             payload: self.payload(place, frame),
             fingerprint: self.fingerprint(place),
+            ip_len: len + u32::from(payload_at.wrapping_sub(self.ip_at[place] as u8)),
             ..Packet::default()
         }
     }

@@ -35,6 +35,7 @@ pub fn v4(mut rest: Rest) -> Result<Packet, Undecoded> {
     if header_len < 20 || header_len > rest.len {
         return Err(BadIpHeader);
     }
+    let ip_len = rest.len;
     rest.skip(header_len as usize)?;
     let place = be16(header, 6);
     let fragment = fragment(be16(header, 4).into(), place << 3, place & 0x2000 != 0);
@@ -45,6 +46,7 @@ pub fn v4(mut rest: Rest) -> Result<Packet, Undecoded> {
         fingerprint: Fingerprint::of_ip(be16(header, 4), header[8]),
         birthmark: Birthmark::of_ip(be16(header, 4)),
         ttl: header[8],
+        ip_len,
         ..carrying(header[9], rest)
     })
 }
@@ -62,6 +64,7 @@ pub fn v6(mut rest: Rest) -> Result<Packet, Undecoded> {
         src,
         dst,
         ttl: header[7],
+        ip_len: rest.len.saturating_add(40),
         fingerprint: Fingerprint::of_ip(0, header[7]),
         ..carrying(header[6], rest)
     })

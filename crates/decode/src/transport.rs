@@ -31,6 +31,7 @@ pub fn parse(mut packet: Packet) -> Result<Packet, Undecoded> {
         }
         proto::ICMP | proto::ICMPV6 => {
             packet.flags = rest.peek::<1>()?[0];
+            packet.icmp_sum = rest.peek::<4>().map_or(0, |header| be16(header, 2));
             rest.len.min(8)
         }
         proto::SCTP => rest.peek::<13>().map_or(0, |header| {
@@ -55,4 +56,9 @@ pub fn parse(mut packet: Packet) -> Result<Packet, Undecoded> {
         _ => packet.fingerprint.with_datagram(word(), packet.len),
     };
     Ok(packet)
+}
+
+/// What the first fragment of a datagram shows of it.
+pub fn of_first_fragment<'a>(first: &Packet<'a>) -> Option<Packet<'a>> {
+    crate::ip::skip_extensions(Packet { fragment: None, ..*first }).and_then(parse).ok()
 }

@@ -3,8 +3,8 @@
 use std::hint::select_unpredictable;
 
 use crate::{
-    Addr, Birthmark, Endpoints, Fingerprint, Fragment, Narrow, Packet, Route, Stamp, TcpHeader,
-    Time, Tunnel, Tuple, Wide, Window, Wrapper,
+    Addr, Birthmark, Endpoints, Fingerprint, Fragment, Gauges, Narrow, Packet, Route, Stamp,
+    TcpHeader, Time, Tunnel, Tuple, Wide, Window, Wrapper,
 };
 
 /// The packets of a short span of time. They come source by source, in the order of the sources'
@@ -20,6 +20,7 @@ pub struct Burst {
     pub fragments: Vec<(u32, Fragment)>,
     /// Those of the arrivals with [`mark::WRAPPED`], in their order.
     pub wrappers: Vec<(u32, Wrapper)>,
+    pub gauges: Gauges,
 }
 
 /// Some packets with one tuple. A flow may have several series in a burst.
@@ -215,6 +216,7 @@ impl Arrival {
             fragment: None,
             fingerprint: self.fingerprint,
             seen_bytes: self.seen_bytes,
+            ..Packet::default()
         }
     }
 }
@@ -345,6 +347,7 @@ impl Burst {
         };
         self.fragments.extend(other.fragments.iter().filter_map(|it| Some((moved(it.0)?, it.1))));
         self.wrappers.extend(other.wrappers.iter().filter_map(|it| Some((moved(it.0)?, it.1))));
+        self.gauges.extend(self.arrivals.len(), &other.gauges, arrivals.clone());
         for arrival in &other.arrivals[arrivals] {
             let series = self.series_for(self.series.len(), &other.ends(arrival.series));
             let arrival = self.alone(series, *arrival);
@@ -369,5 +372,6 @@ impl Burst {
         self.wide.clear();
         self.fragments.clear();
         self.wrappers.clear();
+        self.gauges.clear();
     }
 }

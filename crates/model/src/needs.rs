@@ -26,6 +26,8 @@ pub struct Needs {
     /// Whether some rule keeps a score, and so needs contacts in the order of their tries.
     pub scores: bool,
     pub patterns: Vec<Pattern>,
+    /// Whether the records of flows go to a history.
+    pub history: bool,
     pub limits: Limits,
 }
 
@@ -37,11 +39,17 @@ impl Needs {
         self.events.iter().chain(groups.flat_map(|(_, needed)| needed)).copied()
     }
 
-    /// Whether what is shipped for these needs holds all that the others can read.
+    /// Whether flows get records, and so packets their [gauges](crate::Gauge).
+    pub fn records(&self) -> bool {
+        self.history
+    }
+
+    /// Whether what is shipped for these needs holds all that the others' rules can read.
     pub fn covers(&self, other: &Self) -> bool {
         let mut both = self.clone();
         both.extend(other);
         both.patterns.truncate(self.patterns.len());
+        both.history = self.history;
         both == *self && other.patterns.iter().all(|pattern| self.patterns.contains(pattern))
     }
 
@@ -58,6 +66,7 @@ impl Needs {
     pub fn extend(&mut self, other: &Self) {
         self.events.extend(&other.events);
         self.lengths |= other.lengths;
+        self.history |= other.history;
         self.patterns.extend_from_slice(&other.patterns);
     }
 }

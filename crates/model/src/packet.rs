@@ -65,6 +65,9 @@ pub struct Packet<'a> {
     pub fingerprint: Fingerprint,
     /// For one that a tunnel has fragmented: so much of its payload came before, as a cut packet.
     pub seen_bytes: Option<u16>,
+    /// Its length on the wire from its IP header on, and ICMP's checksum. They are shipped only in [gauges](crate::Gauge).
+    pub ip_len: u32,
+    pub icmp_sum: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

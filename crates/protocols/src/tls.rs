@@ -189,6 +189,15 @@ fn for_each_name(segment: &[u8], mut visit: impl FnMut(std::ops::Range<usize>)) 
     });
 }
 
+/// The first name that is whole in a segment.
+pub(crate) fn first_name(segment: &[u8]) -> Option<&[u8]> {
+    let mut first = None;
+    for_each_name(segment, |it| {
+        first = first.or(segment.get(it.start + NAME_HEADER_BYTES..it.end));
+    });
+    first
+}
+
 /// Whether a segment has the small numbers of extensions, or a record of a handshake, whose header may part a name.
 /// One in 300 full segments of ciphertext has either.
 pub(crate) fn may_be_of_hello(segment: &[u8]) -> bool {

@@ -192,6 +192,7 @@ fn every_wrapping_gives_the_same_packet() {
         flags: ACK,
         seq: 7,
         len: 5,
+        ip_len: 45,
         payload: b"hello",
         ..Packet::default()
     };

@@ -10,8 +10,9 @@ use self::message::{
     HEADER_BYTES, MAX_NAME_BYTES, Question, extended_code, number_at, walk_question,
     with_name_ended,
 };
+pub(crate) use self::name::Name;
 pub use self::name::has_public_suffix;
-use self::name::{Name, last_two_labels, registered_domain};
+use self::name::{last_two_labels, registered_domain};
 use crate::Probe;
 use crate::protocol::{
     Context, Datagram, Emit, Finding, Protocol, Registration, Segment, Tcp, Udp, take,
@@ -138,6 +139,12 @@ fn read(message: &[u8], emit: Emit) {
         _ => EventData::Nxdomain { domain, name, registered_domain },
     };
     emit(Finding { data, from_client: is_query });
+}
+
+/// That of a query.
+pub(crate) fn name_asked<'a>(message: &[u8], room: &'a mut Name) -> Option<&'a [u8]> {
+    (kind_by_header(message)? == EventKind::DnsQuery).then_some(())?;
+    room.read(message).map(|(_, name)| name)
 }
 
 fn read_datagram(packet: &Packet, emit: Emit) {

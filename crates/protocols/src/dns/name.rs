@@ -5,7 +5,7 @@ use super::message::{MAX_NAME_BYTES, Question, walk_question};
 const REVERSE_ZONES: [&[u8]; 2] = [b"in-addr.arpa", b"ip6.arpa"];
 
 /// Room for a name in lower case, with its labels joined by dots.
-pub(super) struct Name {
+pub(crate) struct Name {
     bytes: [u8; MAX_NAME_BYTES + 1 + BLOCK_BYTES],
     /// Takes over from `bytes` if a label needs an escape, which is rare.
     escaped: Vec<u8>,
@@ -22,7 +22,7 @@ impl Name {
 
     /// Reads a message's first question.
     #[inline(always)]
-    pub fn read(&mut self, message: &[u8]) -> Option<(Question, &[u8])> {
+    pub(super) fn read(&mut self, message: &[u8]) -> Option<(Question, &[u8])> {
         let mut len = 0;
         let question = walk_question(message, |at, label_bytes| {
             let place = &mut self.bytes[len..];

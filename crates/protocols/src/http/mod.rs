@@ -6,6 +6,8 @@ mod head;
 mod message;
 mod syntax;
 mod thinning;
+
+pub(crate) use syntax::host_asked;
 #[path = "../earlier/http_v1.rs"]
 pub(crate) mod v1;
 

@@ -86,6 +86,21 @@ pub(super) fn is_known_method(word: &[u8]) -> bool {
     METHODS.iter().any(|method| word.eq_ignore_ascii_case(method.as_bytes()))
 }
 
+/// The host, without its port, of a request that starts the segment.
+pub(crate) fn host_asked(segment: &[u8]) -> Option<&[u8]> {
+    let method_end = segment.iter().take(MAX_METHOD_BYTES + 1).position(|&byte| byte == b' ')?;
+    is_known_method(&segment[..method_end]).then_some(())?;
+    let mut ends = memchr::memchr_iter(b'\n', segment);
+    let mut start = ends.next()? + 1;
+    let lines = ends.map(|end| segment[std::mem::replace(&mut start, end + 1)..end].trim_ascii());
+    let host = lines.take_while(|line| !line.is_empty()).find_map(|line| {
+        line.split_at_checked(5).filter(|(name, _)| name.eq_ignore_ascii_case(b"host:"))
+    });
+    let host = host?.1.trim_ascii();
+    let port_at = host.iter().rposition(|byte| !byte.is_ascii_digit());
+    Some(&host[..port_at.filter(|&at| host[at] == b':').unwrap_or(host.len())])
+}
+
 /// Most words of a text are turned down by their last three letters.
 #[inline]
 pub(super) fn ends_with_method(word: &[u8]) -> bool {

@@ -1,0 +1,137 @@
+//! The [gauges](Gauge) of a slice's packets, which go before it while records of flows are wanted.
+//!
+//! ```text
+//! gauged slice = GAUGED varint length, a gauge for each of its first packets, slice
+//! ```
+
+use bytes::Bytes;
+use seine_decode::{Frame, Headers};
+use seine_model::{BURST, Gauge, Gauges, Packet, put_varint, take_varint};
+
+use crate::{Batch, Cursor, Record};
+
+/// In the place of a version.
+const GAUGED: u8 = 0x80;
+/// A shard's buffer is kept for the next batch unless a burst made it larger than this.
+const KEPT_BUFFER_BYTES: usize = 1 << 18;
+
+/// Those of the batch that is being written.
+pub(crate) struct Gauging {
+    by_shard: Vec<Vec<u8>>,
+    pub bytes: usize,
+    /// The batch had packets before the first was gauged.
+    began_late: bool,
+    /// Gauges are no longer wanted after this batch.
+    pub is_last: bool,
+}
+
+impl Gauging {
+    pub fn new(shards: u16, began_late: bool) -> Box<Self> {
+        let by_shard = vec![Vec::new(); shards.into()];
+        Box::new(Self { by_shard, bytes: 0, began_late, is_last: false })
+    }
+
+    #[inline(always)]
+    pub fn put(&mut self, shard: u16, packet: &Packet) {
+        let out = &mut self.by_shard[usize::from(shard)];
+        let before = out.len();
+        seine_protocols::put_gauge(packet, out);
+        self.bytes += out.len() - before;
+    }
+
+    /// Takes some of a burst's plain frames. All of a shard's packets must come in their order.
+    #[inline(never)]
+    pub fn put_plain(
+        &mut self,
+        places: std::ops::Range<usize>,
+        (headers, frames): (&Headers, &[Frame]),
+        shard_at: impl Fn(usize) -> u16,
+    ) {
+        for (frame, place) in frames[places.clone()].iter().zip(places.start..BURST) {
+            self.put(shard_at(place), &headers.packet(place, frame));
+        }
+    }
+
+    /// Takes one as [`GaugeCursor::last`] gave it.
+    pub fn copy(&mut self, shard: u16, gauge: &[u8]) {
+        let gauge = if gauge.is_empty() { &[0; Gauge::LEAST_BYTES] } else { gauge };
+        self.by_shard[usize::from(shard)].extend_from_slice(gauge);
+        self.bytes += gauge.len();
+    }
+
+    /// Puts them before their slices, and starts the next batch.
+    pub fn attach_to(&mut self, batch: &mut Batch) {
+        let mut data = Vec::with_capacity(batch.data.len() + self.bytes + 4 * batch.slices.len());
+        let mut rest = &batch.data[..];
+        for (shard, len) in &mut batch.slices {
+            let (gauges, start, slice) =
+                (&mut self.by_shard[usize::from(*shard)], data.len(), rest);
+            rest = &rest[*len as usize..];
+            let slice = &slice[..*len as usize];
+            if !gauges.is_empty() {
+                let lacking = if self.began_late { lacking(slice, gauges) } else { 0 };
+                data.push(GAUGED);
+                put_varint(&mut data, (lacking * Gauge::LEAST_BYTES + gauges.len()) as u64);
+                data.resize(data.len() + lacking * Gauge::LEAST_BYTES, 0);
+                data.append(gauges);
+                gauges.shrink_to(KEPT_BUFFER_BYTES);
+            }
+            data.extend_from_slice(slice);
+            *len = (data.len() - start) as u32;
+        }
+        (batch.data, self.bytes, self.began_late) = (data, 0, false);
+    }
+}
+
+/// How many more packets a slice has than gauges.
+#[cold]
+fn lacking(slice: &[u8], mut gauges: &[u8]) -> usize {
+    let (mut cursor, mut record) = (Cursor::new(Bytes::copy_from_slice(slice)), Record::default());
+    let mut lacking = 0;
+    while !cursor.is_empty() && cursor.read(&mut record).is_ok() {
+        lacking += usize::from(record.has_packet && Gauge::take(&mut gauges).is_empty());
+    }
+    lacking
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct GaugeCursor {
+    bytes: Bytes,
+    /// Where the last packet's begins, and the next one's.
+    last_at: usize,
+    pub at: usize,
+}
+
+impl GaugeCursor {
+    /// Takes them off a slice that has any.
+    #[inline]
+    pub fn split_off(slice: &mut Bytes) -> Option<Box<Self>> {
+        let mut rest = slice.strip_prefix(&[GAUGED])?;
+        let len = usize::try_from(take_varint(&mut rest)?).ok().filter(|len| *len < rest.len())?;
+        let start = slice.len() - rest.len();
+        Some(Box::new(Self {
+            bytes: slice.split_to(start + len).split_off(start),
+            last_at: 0,
+            at: 0,
+        }))
+    }
+
+    pub fn skip_one(&mut self) {
+        let mut unread = &self.bytes[self.at..];
+        let len = Gauge::take(&mut unread).len();
+        self.at = self.bytes.len() - unread.len();
+        self.last_at = self.at - len;
+    }
+
+    /// That which it has just skipped.
+    pub fn last(&self) -> &[u8] {
+        &self.bytes[self.last_at..self.at]
+    }
+
+    /// Goes back to a place, and reads from there those of some arrivals.
+    pub fn read(&mut self, at: usize, arrivals: std::ops::Range<usize>, into: &mut Gauges) {
+        let mut unread = &self.bytes[at..];
+        into.read(arrivals.start, arrivals.len(), &mut unread);
+        self.at = self.bytes.len() - unread.len();
+    }
+}

@@ -1,0 +1,203 @@
+//! What the records of flows need of a packet, and detection does not. Gauges travel beside their packets,
+//! and only while records are wanted, so they cannot change what flows read.
+//!
+//! ```text
+//! gauge = word:u32 [kind length bytes, if it has a note]
+//! ```
+
+use crate::{Packet, proto};
+
+const HOP_AT: u32 = 16;
+const HASH_AT: u32 = 19;
+const HAS_NOTE: u32 = 1 << 31;
+/// In the place of a length: the packet has come before, cut short.
+const AGAIN: u16 = 1;
+
+/// The default is that of a packet which was not gauged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Gauge {
+    /// From the low end: its IP length, three bits of its TTL, a hash and [`HAS_NOTE`].
+    word: u32,
+    note_at: u32,
+}
+
+/// What only some packets show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Note<'a> {
+    DnsName(&'a [u8]),
+    TlsName(&'a [u8]),
+    HttpName(&'a [u8]),
+    /// What a first fragment says of its datagram.
+    Head {
+        proto: u8,
+        flags: u8,
+        ports: [u16; 2],
+    },
+    /// An IP length that a word cannot hold.
+    Length(u32),
+}
+
+/// Those of a burst's first arrivals. The others have none.
+#[derive(Default)]
+pub struct Gauges {
+    each: Vec<Gauge>,
+    notes: Vec<u8>,
+}
+
+impl Gauge {
+    pub const LEAST_BYTES: usize = 4;
+
+    /// Writes a packet's.
+    #[inline(always)]
+    pub fn put(packet: &Packet, note: Option<Note>, out: &mut Vec<u8>) {
+        let len = if packet.seen_bytes.is_some() { AGAIN } else { packet.ip_len as u16 };
+        let word = u32::from(len) | u32::from(packet.ttl & 7) << HOP_AT | hash(packet) << HASH_AT;
+        let is_long = packet.ip_len > u16::MAX.into() && packet.seen_bytes.is_none();
+        match if is_long { Some(Note::Length(packet.ip_len)) } else { note } {
+            None => out.extend_from_slice(&word.to_le_bytes()),
+            Some(note) => note.put(word | if is_long { u16::MAX.into() } else { 0 }, out),
+        }
+    }
+
+    /// Takes the bytes of one from the front. Where they are cut short it takes all, and gives none.
+    #[inline(always)]
+    pub fn take<'a>(unread: &mut &'a [u8]) -> &'a [u8] {
+        let len = match **unread {
+            [_, _, _, 0x80..=0xff, _, len, ..] => 6 + usize::from(len),
+            [_, _, _, 0x80..=0xff, ..] => usize::MAX,
+            _ => Self::LEAST_BYTES,
+        };
+        let (own, rest) = unread.split_at_checked(len).unwrap_or_default();
+        *unread = rest;
+        own
+    }
+
+    /// Unless its note has it.
+    #[inline(always)]
+    pub fn ip_len(self) -> u16 {
+        self.word as u16
+    }
+
+    /// Whether its packet has been counted already.
+    #[inline(always)]
+    pub fn is_again(self) -> bool {
+        self.ip_len() == AGAIN
+    }
+
+    #[inline(always)]
+    pub fn has_note(self) -> bool {
+        self.word & HAS_NOTE != 0
+    }
+
+    /// Where on its path it was seen.
+    #[inline(always)]
+    pub fn hop(self) -> u8 {
+        (self.word >> HOP_AT & 7) as u8
+    }
+
+    /// What is the same all along its path, however much a tap captures.
+    #[inline(always)]
+    pub fn content(self) -> u32 {
+        self.word & !(HAS_NOTE | 7 << HOP_AT)
+    }
+}
+
+/// Twelve bits. Where there is an ID, nothing else counts that a firewall may rewrite.
+#[inline(always)]
+fn hash(packet: &Packet) -> u32 {
+    let mut said = u32::from(packet.birthmark.ip_id);
+    if said == 0 {
+        said = u32::from(packet.fingerprint.content() >> 4) ^ packet.seq;
+    }
+    if said == 0 && packet.proto != proto::TCP {
+        // ESP numbers its packets there.
+        let start = packet.payload.first_chunk().map_or(0, |&it| u64::from_be_bytes(it));
+        said = start as u32 ^ (start >> 32) as u32 ^ u32::from(packet.icmp_sum);
+    }
+    if let Some(fragment) = packet.fragment {
+        said = fragment.id ^ u32::from(fragment.offset_bytes) << 5;
+    }
+    (said ^ said >> 12 ^ said >> 24 ^ u32::from(packet.flags) << 4) & 0xfff
+}
+
+impl Note<'_> {
+    #[inline(never)]
+    fn put(self, word: u32, out: &mut Vec<u8>) {
+        let mut put = |kind: u8, bytes: &[u8]| {
+            let bytes = &bytes[..bytes.len().min(u8::MAX.into())];
+            out.extend_from_slice(&(word | HAS_NOTE).to_le_bytes());
+            out.extend_from_slice(&[kind, bytes.len() as u8]);
+            out.extend_from_slice(bytes);
+        };
+        match self {
+            Self::DnsName(name) => put(1, name),
+            Self::TlsName(name) => put(2, name),
+            Self::HttpName(name) => put(3, name),
+            Self::Head { proto, flags, ports: [from, to] } => {
+                put(4, [[proto, flags], from.to_le_bytes(), to.to_le_bytes()].as_flattened())
+            }
+            Self::Length(len) => put(5, &len.to_le_bytes()),
+        }
+    }
+}
+
+impl Gauges {
+    /// Takes so many from the front, for the arrivals from this one on.
+    #[inline]
+    pub fn read(&mut self, first: usize, count: usize, unread: &mut &[u8]) {
+        self.each.resize(first, Gauge::default());
+        let notes = &mut self.notes;
+        self.each.extend((0..count).map(|_| {
+            let (word, note) = Gauge::take(unread).split_first_chunk().unwrap_or((&[0; 4], &[]));
+            let note_at = notes.len() as u32;
+            if !note.is_empty() {
+                notes.extend_from_slice(note);
+            }
+            Gauge { word: u32::from_le_bytes(*word), note_at }
+        }));
+    }
+
+    /// Takes those of another burst's arrivals, for the arrivals from this one on.
+    #[inline]
+    pub fn extend(&mut self, first: usize, other: &Self, arrivals: std::ops::Range<usize>) {
+        if other.each.is_empty() {
+            return;
+        }
+        self.each.resize(first, Gauge::default());
+        for gauge in arrivals.map(|at| other.of(at)) {
+            self.each.push(Gauge { note_at: self.notes.len() as u32, ..gauge });
+            self.notes.extend_from_slice(other.bytes_of_note(gauge));
+        }
+    }
+
+    #[inline(always)]
+    pub fn of(&self, arrival: usize) -> Gauge {
+        self.each.get(arrival).copied().unwrap_or_default()
+    }
+
+    fn bytes_of_note(&self, gauge: Gauge) -> &[u8] {
+        match &self.notes[gauge.note_at as usize..] {
+            rest @ [_, len, ..] if gauge.has_note() => &rest[..2 + usize::from(*len)],
+            _ => &[],
+        }
+    }
+
+    pub fn note(&self, gauge: Gauge) -> Option<Note<'_>> {
+        Some(match *self.bytes_of_note(gauge) {
+            [1, _, ref name @ ..] => Note::DnsName(name),
+            [2, _, ref name @ ..] => Note::TlsName(name),
+            [3, _, ref name @ ..] => Note::HttpName(name),
+            [4, _, proto, flags, a, b, c, d] => {
+                Note::Head { proto, flags, ports: [[a, b], [c, d]].map(u16::from_le_bytes) }
+            }
+            [5, _, a, b, c, d] => Note::Length(u32::from_le_bytes([a, b, c, d])),
+            _ => return None,
+        })
+    }
+
+    #[inline]
+    pub fn clear(&mut self) {
+        self.each.clear();
+        self.notes.clear();
+    }
+}
