@@ -1,0 +1,228 @@
+//! The archive's log. Each entry is a whole state, and whoever creates the next number has committed.
+
+use std::collections::BTreeMap;
+
+use seine_history::{Coverage, Origin};
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+use crate::file::Reader;
+use crate::names::{FLOWS, Name, Pending};
+use crate::objects::Objects;
+
+pub(crate) const LOG: &str = "log";
+const FORMAT: u32 = 1;
+/// The others are there for a slow reader, and in case the newest is damaged.
+const KEPT_ENTRIES: usize = 8;
+/// With no log at all, so many files are asked what the archive covers.
+const WITNESSES: usize = 64;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub clusters: Vec<Cluster>,
+    /// The numbers of the files that are kept.
+    pub first_file: u64,
+    pub next_file: u64,
+    /// The first number in each folder.
+    pub days: BTreeMap<String, u64>,
+    /// No pending file with an earlier base may be committed any more, so those can be deleted.
+    pub pending_from: u64,
+    /// While this stays the same, files have only been added at one end and deleted at the other.
+    pub merges: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Cluster {
+    pub origin: Origin,
+    pub coverage: Coverage,
+    /// No earlier one has records of it.
+    pub first_file: u64,
+}
+
+/// What an entry does to the files. Anybody may finish it, and must before making the next entry.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Change {
+    pub parts: Vec<Name>,
+    pub pending: Pending,
+    pub file: Name,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    /// From 1. An empty log has 0.
+    pub number: u64,
+    pub state: State,
+    pub change: Option<Change>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Stored<E> {
+    format: u32,
+    entry: E,
+}
+
+impl State {
+    pub fn coverage(&self, origin: Origin) -> Coverage {
+        let known = self.clusters.iter().find(|cluster| cluster.origin == origin);
+        known.map(|cluster| cluster.coverage.clone()).unwrap_or_default()
+    }
+
+    pub fn set_coverage(&mut self, origin: Origin, coverage: Coverage) {
+        match self.clusters.iter_mut().find(|cluster| cluster.origin == origin) {
+            Some(cluster) => cluster.coverage = coverage,
+            None => self.clusters.push(Cluster { origin, coverage, first_file: self.next_file }),
+        }
+    }
+
+    pub fn add_file(&mut self, file: &Name) {
+        self.days.entry(file.day.clone()).or_insert(file.first);
+        self.next_file = file.last + 1;
+    }
+
+    /// Takes in what a file's writer knew.
+    fn learn(&mut self, clusters: Vec<Cluster>) {
+        for Cluster { origin, coverage: later, .. } in clusters {
+            let mut known = self.coverage(origin);
+            for (shard, span) in later.shards {
+                let reached = &mut known.shards.entry(shard).or_insert(span.clone()).end;
+                *reached = span.end.max(*reached);
+            }
+            let new = Vec::from_iter(later.gaps.into_iter().filter(|it| !known.gaps.contains(it)));
+            new.into_iter().for_each(|gap| known.add_gap(gap));
+            self.set_coverage(origin, known);
+        }
+    }
+}
+
+fn key(number: u64) -> String {
+    format!("{LOG}/{number:020}.json")
+}
+
+/// It begins each entry, and covers the rest.
+fn checksum(rest: &[u8]) -> String {
+    format!("{{\"checksum\":\"{:08x}\",", crc32fast::hash(rest))
+}
+
+#[derive(Clone)]
+pub(crate) struct Log {
+    pub objects: Objects,
+    /// The entry whose change this process has last finished.
+    finished: Option<Entry>,
+}
+
+impl Log {
+    pub fn new(objects: Objects) -> Self {
+        Self { objects, finished: None }
+    }
+
+    fn numbers(&self) -> Result<Vec<u64>, Error> {
+        let number = |name: &str| {
+            let number = name.split(['/', '.']).nth(1)?.parse().ok()?;
+            (key(number) == name).then_some(number)
+        };
+        Ok(self.objects.list(LOG, "")?.iter().filter_map(|(name, _)| number(name)).collect())
+    }
+
+    fn read(&self, number: u64) -> Result<Entry, Error> {
+        let (bytes, file) = (self.objects.get(&key(number))?, self.objects.shown(&key(number)));
+        let parts = bytes.split_at_checked(checksum(b"").len());
+        if parts.is_none_or(|(first, rest)| first != checksum(rest).as_bytes()) {
+            return Err(Error::damaged(file, "its checksum is wrong"));
+        }
+        let damaged = |why| Error::damaged(file.clone(), why);
+        match serde_json::from_slice::<Stored<serde::de::IgnoredAny>>(&bytes)
+            .map_err(damaged)?
+            .format
+        {
+            FORMAT => Ok(serde_json::from_slice::<Stored<_>>(&bytes).map_err(damaged)?.entry),
+            format => Err(Error::Newer { file, format }),
+        }
+    }
+
+    /// Changes nothing, so its change may be unfinished.
+    pub fn newest(&self) -> Result<Entry, Error> {
+        self.newest_of(&self.numbers()?)
+    }
+
+    fn newest_of(&self, numbers: &[u64]) -> Result<Entry, Error> {
+        let number = numbers.last().copied().unwrap_or(0);
+        if let Some(known) = self.finished.as_ref().filter(|it| it.number == number) {
+            return Ok(known.clone());
+        }
+        for &earlier in numbers.iter().rev() {
+            match self.read(earlier) {
+                Ok(entry) if earlier == number => return Ok(entry),
+                Ok(entry) => return self.rebuild(number, Some(entry.state)),
+                Err(error @ Error::Damaged { .. }) => tracing::warn!("{error}"),
+                // The log has gone on since it was listed.
+                Err(Error::Missing(_)) if self.numbers()? != numbers => return self.newest(),
+                Err(error) => return Err(error),
+            }
+        }
+        let rebuilt = self.rebuild(number, None)?;
+        // Those files may be the first commits of another archiver.
+        if self.numbers()? == numbers { Ok(rebuilt) } else { self.newest() }
+    }
+
+    /// The state of a lost entry, from an earlier one and the notes of the files since.
+    fn rebuild(&self, number: u64, earlier: Option<State>) -> Result<Entry, Error> {
+        let files = Name::list(&self.objects, FLOWS, "")?;
+        let first_file = files.first().map_or(0, |file| file.first);
+        let mut state = earlier.unwrap_or(State { first_file, ..State::default() });
+        let later = Vec::from_iter(files.iter().filter(|file| file.last >= state.next_file));
+        for file in &later[later.len().saturating_sub(WITNESSES)..] {
+            match Reader::open(&self.objects, vec![file.key()], file.bytes).and_then(|it| it.note())
+            {
+                Ok(clusters) => state.learn(clusters),
+                Err(error @ Error::Damaged { .. }) => tracing::warn!("{error}"),
+                Err(error) => return Err(error),
+            }
+        }
+        later.into_iter().for_each(|file| state.add_file(file));
+        state.merges += 1;
+        Ok(Entry { number, state, change: None })
+    }
+
+    /// The newest entry, once the files are as it says.
+    pub fn finish_newest(&mut self) -> Result<Entry, Error> {
+        let numbers = self.numbers()?;
+        let entry = self.newest_of(&numbers)?;
+        if self.finished.as_ref().is_none_or(|it| it.number != entry.number) {
+            if let Some(Change { parts, pending, file }) = &entry.change {
+                // In this order, no search of the folder finds a record twice.
+                for part in parts {
+                    self.objects.rename(&part.key(), &part.retired_key())?;
+                }
+                self.objects.rename(&pending.key(), &file.key())?;
+            }
+            for &old in &numbers[..numbers.len().saturating_sub(KEPT_ENTRIES)] {
+                self.objects.delete(&key(old))?;
+            }
+            self.finished = Some(entry.clone());
+        }
+        Ok(entry)
+    }
+
+    /// Tries to make it the entry after `base`. Only the newest entry tells whether that has counted:
+    /// a writer that stood still may fill a number that has been used and deleted since.
+    pub fn offer(&self, base: u64, state: State, change: Option<Change>) -> Result<(), Error> {
+        let entry = Entry { number: base + 1, state, change };
+        let json = serde_json::to_vec(&Stored { format: FORMAT, entry });
+        let rest = &json.expect("our own types serialise")[1..];
+        let bytes = [checksum(rest).as_bytes(), rest].concat();
+        self.objects.create(&key(base + 1), bytes.into()).map(drop)
+    }
+
+    /// Some servers take a conditional write for a plain one, and then nothing would be stored once.
+    pub fn check_creation(&self) -> Result<(), Error> {
+        let probe = format!("{LOG}/probe");
+        let mut created = (0..2).map(|_| self.objects.create(&probe, "seine".into()));
+        match created.try_fold(true, |all, created| created.map(|it| all && it))? {
+            false => Ok(()),
+            true => Err(Error::Storage {
+                file: self.objects.place.to_string(),
+                why: "its server ignores If-None-Match, which an archive needs".into(),
+            }),
+        }
+    }
+}

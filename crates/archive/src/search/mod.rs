@@ -1,0 +1,101 @@
+//! Answers a question from the files that its span needs, on several threads and in bounded memory.
+
+mod plan;
+mod scan;
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
+use std::thread;
+
+use crossbeam_channel::{Receiver, bounded};
+use seine_inquiry::{Contacts, Piece, Progress, Question};
+
+use self::plan::Plan;
+use self::scan::Scan;
+use crate::log::Log;
+use crate::objects::Objects;
+use crate::{Error, Place};
+
+const MOST_THREADS: usize = 16;
+/// These mostly wait.
+const BUCKET_THREADS: usize = 32;
+/// The least priority there is, so that a search takes only what the writer leaves.
+const NICENESS: i32 = 19;
+/// Beyond so many, a hunt hands over those that it has, and the asker adds them up.
+const HELD_CONTACTS: usize = 200_000;
+const PIECE_CONTACTS: usize = 2_000;
+
+/// Reads an archive, and never writes to it.
+#[derive(Clone)]
+pub struct Searcher {
+    log: Log,
+}
+
+impl Searcher {
+    pub(crate) fn new(log: Log) -> Self {
+        Self { log }
+    }
+
+    pub fn open(place: &Place) -> Result<Self, Error> {
+        Ok(Self::new(Log::new(Objects::open(place)?)))
+    }
+
+    /// `take` gets each piece, and `None` after each file. It sets the pace, and may end the search.
+    pub fn search(
+        &self,
+        question: &Question,
+        mut take: impl FnMut(Option<Piece>, Progress) -> ControlFlow<()>,
+    ) -> Result<ControlFlow<()>, Error> {
+        let Plan { covered, mut files } = Plan::new(&self.log, question.filter())?;
+        if matches!(question, Question::Flows { newest_first: true, .. }) {
+            files.reverse();
+        }
+        let mut progress = Progress { done: 0, total: files.iter().map(|it| it.name.bytes).sum() };
+        let (objects, scan) = (&self.log.objects, Scan::new(question));
+        let cores = thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
+        let threads = if objects.is_remote() { BUCKET_THREADS } else { cores }.min(files.len());
+        Ok(thread::scope(|scope| {
+            take(Some(Piece::Covered(covered)), progress)?;
+            // Threads run ahead of `take` by a few files, and by one piece in each.
+            let (jobs, waiting) = bounded(4 * threads);
+            for (waiting, scan) in (0..threads).map(|_| (waiting.clone(), &scan)) {
+                scope.spawn(move || {
+                    _ = rustix::process::nice(NICENESS);
+                    waiting.iter().for_each(|(file, found)| scan.file(objects, file, &found));
+                });
+            }
+            let (mut files, mut contacts) = (files.iter(), Contacts::default());
+            let mut ahead = VecDeque::<(u64, Receiver<Piece>)>::new();
+            loop {
+                for file in files.by_ref().take(4 * threads - ahead.len()) {
+                    let (found, pieces) = bounded(1);
+                    _ = jobs.send((file, found));
+                    ahead.push_back((file.name.bytes, pieces));
+                }
+                let Some((bytes, pieces)) = ahead.pop_front() else { break };
+                for piece in pieces {
+                    match (piece, question) {
+                        (Piece::Flows(records), Question::Hunt { list, .. }) => {
+                            records.iter().for_each(|record| contacts.take(list, &record));
+                        }
+                        (piece, _) => take(Some(piece), progress)?,
+                    }
+                    if contacts.count() > HELD_CONTACTS {
+                        hand_over(&mut contacts, |piece| take(Some(piece), progress))?;
+                    }
+                }
+                progress.done += bytes;
+                take(None, progress)?;
+            }
+            hand_over(&mut contacts, |piece| take(Some(piece), progress))
+        }))
+    }
+}
+
+fn hand_over(
+    contacts: &mut Contacts,
+    take: impl FnMut(Piece) -> ControlFlow<()>,
+) -> ControlFlow<()> {
+    let contacts = std::mem::take(contacts).into_parts();
+    contacts.chunks(PIECE_CONTACTS).map(|some| Piece::Contacts(some.into())).try_for_each(take)
+}

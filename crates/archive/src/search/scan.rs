@@ -1,0 +1,105 @@
+//! Searches one file. Statistics, filters and single columns only narrow the rows down, and
+//! [`Filter::passes`] has the last word.
+
+use crossbeam_channel::{SendError, Sender};
+use seine_history::Packer;
+use seine_inquiry::{Filter, Piece, Question, Unread};
+use seine_lists::{List, ListVersion};
+
+use super::plan::File;
+use crate::Error;
+use crate::file::{End, Group, Reader, Rows};
+use crate::objects::Objects;
+
+const PIECE_BYTES: usize = 512 << 10;
+
+pub(super) struct Scan<'a> {
+    filter: &'a Filter,
+    /// A hunt's list, if it has entries of that kind.
+    prefixes: Option<&'a List>,
+    domains: Option<&'a List>,
+    is_hunt: bool,
+}
+
+impl<'a> Scan<'a> {
+    pub fn new(question: &'a Question) -> Self {
+        let list = if let Question::Hunt { list, .. } = question { Some(list) } else { None };
+        let counts = list.cloned().map(ListVersion::from).unwrap_or_default();
+        Self {
+            filter: question.filter(),
+            prefixes: list.filter(|_| counts.prefixes > 0),
+            domains: list.filter(|_| counts.domains > 0),
+            is_hunt: list.is_some(),
+        }
+    }
+
+    /// It stops once nobody takes its pieces.
+    pub fn file(&self, objects: &Objects, file: &File, found: &Sender<Piece>) {
+        let mut packer = Packer::default();
+        let unread = |error: Error| {
+            found.send(Piece::Unread(Unread { why: error.to_string(), span: file.name.span() }))
+        };
+        let mut search = || -> Result<(), SendError<Piece>> {
+            let reader = match Reader::open(objects, file.keys.clone(), file.name.bytes) {
+                Ok(reader) => reader,
+                Err(error) => return unread(error),
+            };
+            for mut group in reader.groups() {
+                let mut sent = Ok(());
+                let read = self.rows(&mut group).and_then(|rows| {
+                    group.records(&rows, |record| {
+                        if sent.is_ok() && self.filter.passes(&record) {
+                            packer.push(&record);
+                            if packer.bytes() > PIECE_BYTES {
+                                sent = found.send(in_order(std::mem::take(&mut packer)));
+                            }
+                        }
+                    })
+                });
+                sent.and_then(|()| read.or_else(unread))?;
+            }
+            Ok(())
+        };
+        if search().is_ok() && packer.bytes() > 0 {
+            _ = found.send(in_order(packer));
+        }
+    }
+
+    fn rows(&self, group: &mut Group) -> Result<Rows, Error> {
+        let Filter { host, peer, name, .. } = self.filter;
+        let (span, mut rows) = (group.span(), Rows::NONE);
+        if !self.filter.meets(*span.start(), *span.end()) {
+            return Ok(rows);
+        }
+        for [client, server] in [[host, peer], [peer, host]] {
+            let ends = [(End::Client, client), (End::Server, server)];
+            let mut ends = ends.into_iter().filter_map(|(end, hosts)| Some((end, (*hosts)?)));
+            if ends.clone().all(|(end, hosts)| group.may_hold(end, &hosts)) {
+                rows = rows.or(ends.try_fold(Rows::All, |rows, (end, hosts)| {
+                    group.with_address(&rows, end, |addr| hosts.holds(addr))
+                })?);
+            }
+        }
+        if name.is_some() {
+            rows = group.with_name(&rows, |name| self.filter.finds_name(name))?;
+        }
+        if !self.is_hunt {
+            return Ok(rows);
+        }
+        let by_server = self.prefixes.map_or(Ok(Rows::NONE), |list| {
+            group.with_address(&rows, End::Server, |addr| list.prefix_of(addr.into()).is_some())
+        })?;
+        let by_name = self.domains.map_or(Ok(Rows::NONE), |list| {
+            group.with_name(&rows, |name| list.domain_of(name).is_some())
+        })?;
+        Ok(by_server.or(by_name))
+    }
+}
+
+fn in_order(packer: Packer) -> Piece {
+    let (packed, mut sorted) = (packer.finish(), Packer::default());
+    let mut records = Vec::from_iter(packed.iter());
+    records.sort_by_key(|record| record.start);
+    records.iter().for_each(|record| sorted.push(record));
+    Piece::Flows(sorted.finish())
+}

@@ -1,0 +1,126 @@
+//! Each search against a pass over all records.
+
+use std::time::Duration;
+
+use seine_inquiry::{Contacts, Reply, Request, Step};
+use seine_lists::Feed;
+use seine_model::Hosts;
+
+use super::*;
+use crate::Service;
+
+/// Two files, of which the first has several row groups of IPv4.
+fn large() -> (Site, Vec<Delivery>) {
+    let (site, start) = (Site::new(), NOON + HOUR);
+    let many = Synthetic::new(1).delivery(0, start..start + HOUR, 160_000);
+    let deliveries = vec![super::damage::odd_records(), many, minutes(0, 120..121).remove(0)];
+    deliveries.chunks(2).for_each(|some| drop(site.archiver().save(ONE_SHARD, some).unwrap()));
+    (site, deliveries)
+}
+
+#[test]
+fn every_kind_of_filter_finds_what_a_pass_over_all_records_finds() {
+    let (site, deliveries) = large();
+    let records = Vec::from_iter(deliveries.iter().flat_map(|it| it.records.iter()));
+    assert!(site.all().0 == lines(&deliveries));
+    let mut rng = fastrand::Rng::with_seed(1);
+    for nth in 0..60 {
+        let wanted = records[if nth < 9 { nth % 3 } else { rng.usize(..records.len()) }];
+        let ends = wanted.ends;
+        let mut ends = [(ends.client, ends.client_port), (ends.server, ends.server_port)];
+        rng.shuffle(&mut ends);
+        let [host, peer] = ends.map(|(addr, port)| match rng.u8(..5) {
+            0 => None,
+            1 => Hosts::read(&format!("{addr}/{}", if addr.is_v4() { 12 } else { 44 })),
+            2 => Some(Hosts::at(addr, Some(seine_model::PortBlock::only(port)))),
+            _ => Some(Hosts::at(addr, None)),
+        });
+        let by_name = wanted.name.split_once('.').filter(|_| nth % 3 == 0);
+        let filter = Filter {
+            host: host.filter(|_| by_name.is_none() || nth % 2 == 0),
+            peer: peer.filter(|_| host.is_none() || nth % 4 == 0),
+            name: by_name.map(|(_, domain)| domain.into()),
+            community_id: wanted.community_id().filter(|_| nth % 10 == 1),
+            since: Some(wanted.end).filter(|_| rng.bool()),
+            until: Some(wanted.start + 1).filter(|_| rng.bool()),
+            ..Filter::default()
+        };
+        let mut expected =
+            Vec::from_iter(records.iter().copied().filter(|it| filter.passes(it)).map(line));
+        expected.sort();
+        assert!(expected.contains(&line(wanted)), "{filter:?}");
+        assert!(site.search(filter.clone()).0 == expected, "{filter:?}");
+    }
+}
+
+/// Sends each request twice.
+fn ask(service: &Service, inquiry: u128, question: &Question) -> Vec<Piece> {
+    let mut pieces = Vec::new();
+    for number in 0.. {
+        let step =
+            if number == 0 { Step::Ask(question.encode().into()) } else { Step::Fetch(number) };
+        let request = Request { inquiry, step }.encode();
+        service.answer(&request);
+        let reply = Reply::decode(&service.answer(&request)).unwrap();
+        assert_eq!((reply.inquiry, reply.number), (inquiry, number));
+        let page = reply.page.unwrap();
+        pieces.extend(page.pieces);
+        if page.is_last {
+            assert_eq!(page.progress.done, page.progress.total);
+            break;
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    pieces
+}
+
+#[test]
+fn a_hunt_finds_each_host_that_reached_an_entry() {
+    let (site, deliveries) = large();
+    let mut feed = format!(
+        "8.0.0.0/7\n::1\n{}\n{}\n",
+        Synthetic::server(9, true),
+        Synthetic::server(7, false)
+    );
+    Synthetic::name(9, &mut feed);
+    let list = Feed::read((feed + "\nexample.org\n").as_bytes(), None).unwrap().list;
+    let (mut expected, mut found) = (Contacts::default(), Contacts::default());
+    deliveries.iter().flat_map(|it| it.records.iter()).for_each(|it| expected.take(&list, &it));
+    let service = Service::new(site.archiver().searcher());
+    for piece in ask(&service, 1, &Question::Hunt { filter: Filter::default(), list }) {
+        if let Piece::Contacts(contacts) = piece {
+            contacts.into_iter().for_each(|contact| found.add(contact));
+        }
+    }
+    let found = Vec::from_iter(found.finish());
+    assert_eq!(std::collections::BTreeSet::from_iter(found.iter().map(|it| &it.entry)).len(), 6);
+    assert!(found == Vec::from_iter(expected.finish()));
+}
+
+#[test]
+fn an_asker_that_stands_still_holds_up_neither_commits_nor_other_askers() {
+    let (site, deliveries) = large();
+    let mut archive = site.archiver();
+    let service = Service::new(archive.searcher());
+    let all = Question::Flows { filter: Filter::default(), newest_first: true };
+    let send = |inquiry, step| {
+        Reply::decode(&service.answer(&Request { inquiry, step }.encode())).unwrap().page
+    };
+    send(1, Step::Ask(all.encode().into())).unwrap();
+    let more = minutes(0, 121..122);
+    archive.save(ONE_SHARD, &more).unwrap();
+    let flows = |piece| if let Piece::Flows(records) = piece { Some(records) } else { None };
+    let found = Vec::from_iter(ask(&service, 2, &all).into_iter().filter_map(flows));
+    assert_eq!(found[0].len(), more[0].records.len());
+    let mut found = Vec::from_iter(found.iter().flat_map(|records| records.iter().map(line)));
+    found.sort();
+    assert!(found == lines(deliveries.iter().chain(&more)));
+
+    assert_eq!(send(1, Step::Fetch(2)).unwrap_err(), "that page is gone");
+    send(1, Step::Close).unwrap();
+    assert!(send(1, Step::Fetch(1)).unwrap_err().contains("has given this search up"));
+    assert_eq!(
+        Reply::decode(&service.answer(b"")).unwrap().page.unwrap_err(),
+        "that is no request"
+    );
+}

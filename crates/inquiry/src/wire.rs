@@ -1,0 +1,87 @@
+//! What passes between an archiver and whoever asks it. An answer is fetched in numbered pages, and
+//! the last one can be fetched again, so any frame may be lost or repeated.
+
+use bytes::Bytes;
+use seine_history::Packed;
+use seine_lists::List;
+use serde::{Deserialize, Serialize};
+
+use crate::{Contact, Covered, Filter, Unread};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// In the order in which they were stored, or the newest first.
+    Flows { filter: Filter, newest_first: bool },
+    /// Who reached an entry of the list, in the flows that pass the filter.
+    Hunt { filter: Filter, list: List },
+}
+
+/// An answer begins with `Covered`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Piece {
+    Covered(Covered),
+    Unread(Unread),
+    Flows(Packed),
+    /// Those of one host and entry in several pieces add up.
+    Contacts(Vec<Contact>),
+}
+
+/// In bytes of the files that the answer needs.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Progress {
+    pub done: u64,
+    pub total: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Request {
+    /// The asker draws it at random.
+    pub inquiry: u128,
+    pub step: Step,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Step {
+    /// Also fetches page 0. The question stays encoded until it has a thread, since it may be large.
+    Ask(Bytes),
+    Fetch(u32),
+    Close,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Reply {
+    pub inquiry: u128,
+    pub number: u32,
+    pub page: Result<Page, String>,
+}
+
+/// It has no pieces while none is ready.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Page {
+    pub pieces: Vec<Piece>,
+    pub progress: Progress,
+    pub is_last: bool,
+}
+
+impl Question {
+    pub fn filter(&self) -> &Filter {
+        let (Self::Flows { filter, .. } | Self::Hunt { filter, .. }) = self;
+        filter
+    }
+}
+
+macro_rules! encoded {
+    ($($name:ty),*) => {$(
+        impl $name {
+            pub fn encode(&self) -> Vec<u8> {
+                postcard::to_allocvec(self).expect("a Vec grows")
+            }
+
+            pub fn decode(bytes: &[u8]) -> Option<Self> {
+                postcard::from_bytes(bytes).ok()
+            }
+        }
+    )*};
+}
+
+encoded!(Question, Request, Reply);
