@@ -162,6 +162,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 
 ## Alerts and operations
 - [One search, in the alert log](alert-search.md)
+- [An archive of flows that needs no lock](the-archive.md)
 - [Where a forwarder goes on after a crash](forwarding-alerts.md)
 - [A console and metrics that cost nothing while nobody looks](console.md)
 - [A status that tells the truth](named-problems.md)
