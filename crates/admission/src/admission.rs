@@ -9,10 +9,10 @@ use seine_model::{BURST, Places, SECOND, Time};
 use super::backlog::Sample;
 use super::flood::{Floodgate, Means, Touch};
 use super::intake::Intake;
-use super::lanes::Route;
 use super::outgoing::Outgoing;
 use super::ration::{Budget, Quota, Ration};
 use super::refusals::{Terms, Verdict};
+use super::router::Route;
 use super::shedding::{Head, Position, Shedder, Spooled};
 use crate::actor::Now;
 use crate::message::grant::Demand;
@@ -88,27 +88,20 @@ impl Permit<'_> {
         self.takes_all() || self.judge_one(intake, Frame { time, ..*frame }, number)
     }
 
-    /// Keeps the frames to be accepted, with their routes, and gives the places of the others.
+    /// Moves the frames to be accepted to the front, and gives the places of the others.
     /// Those count from `first`, and a frame's number is one more.
-    pub fn sift(
-        &mut self,
-        intake: &mut Intake,
-        (frames, routes): (&mut [Frame], &mut Vec<Route>),
-        first: usize,
-    ) -> Vec<usize> {
+    pub fn sift(&mut self, intake: &mut Intake, frames: &mut [Frame], first: usize) -> Vec<usize> {
         let mut refused = Vec::new();
         for start in (0..frames.len()).step_by(BURST) {
             let burst = start..frames.len().min(start + BURST);
             let number = (first + start) as u64 + 1;
-            let are_taken =
-                self.judge(intake, &frames[burst.clone()], &routes[burst.clone()], number);
+            let routes = intake.router.route(&frames[burst.clone()]);
+            let are_taken = self.judge(intake, &frames[burst.clone()], &routes, number);
             for place in burst {
-                let to = place - refused.len();
-                (frames[to], routes[to]) = (frames[place], routes[place]);
+                frames[place - refused.len()] = frames[place];
                 refused.extend((!are_taken.has(place - start)).then_some(first + place));
             }
         }
-        routes.truncate(frames.len() - refused.len());
         refused
     }
 
@@ -116,7 +109,7 @@ impl Permit<'_> {
     fn judge_one(&mut self, intake: &mut Intake, frame: Frame, number: u64) -> bool {
         match &mut self.taken {
             Taken::Part(sieve) => {
-                let (route, shown) = intake.lanes.peek(&frame);
+                let (route, shown) = intake.router.peek(&frame);
                 let touch = shown.and_then(|it| sieve.floodgate.screen.look(&it, route.group));
                 sieve.judge(intake, &frame, route, touch, number)
             }

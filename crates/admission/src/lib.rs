@@ -7,7 +7,7 @@ pub mod ration;
 pub mod shedding;
 pub mod timers;
 
-use seine_intake::{intake, lanes, outgoing, refusals};
+use seine_intake::{intake, outgoing, refusals, router};
 #[cfg(feature = "planted-bugs")]
 use seine_message::planted;
 use seine_message::timing;

@@ -12,12 +12,13 @@
 //!
 //! Each version from 2 on only adds forms, so a body can be copied into a slice of a later one.
 
-use seine_model::{
-    Birthmark, Body, Checksum, Packet, TcpHeader, Tunnel, Window, proto, put_varint, tcp,
-};
+use std::ops::Range;
+
+use seine_model::{Birthmark, Body, Checksum, Packet, TcpHeader, Tunnel, Window, proto, tcp};
 use seine_protocols::{FILLER, Shipment};
 
 use crate::format::Fields;
+use crate::spill::{Pen, Spill};
 
 /// More than any capture format's largest frame. It bounds what a malformed slice can allocate.
 const MAX_CAPTURED_BYTES: usize = 1 << 24;
@@ -44,36 +45,41 @@ const MAX_PERIOD_BYTES: usize = 32;
 
 static ALL_FILLER: [u8; 1 << 14] = [FILLER; 1 << 14];
 
-#[inline]
-pub(crate) fn write(out: &mut Vec<u8>, packet: &Packet, shipment: Shipment) {
-    let kept = shipment.ranges;
-    if packet.proto == proto::TCP {
-        out.extend_from_slice(&packet.seq.to_le_bytes());
-    }
-    let captured = packet.payload.len() as u32;
+/// All of a body but its pieces.
+#[inline(always)]
+pub(crate) fn put_head(pen: &mut Pen, packet: &Packet, shipment: Shipment) {
+    pen.put_if(packet.proto == proto::TCP, packet.seq.to_le_bytes());
+    let (pieces, captured) = (shipment.ranges.len() as u32, packet.payload.len() as u32);
     let cut = captured != packet.len;
-    put_varint(out, packet.len);
+    pen.put_varint(packet.len);
     let is_bare = packet.proto == proto::TCP && (packet.len, captured) == (0, 0);
-    put_varint(out, if is_bare { BARE } else { (kept.len() as u32) << 1 | u32::from(cut) });
+    pen.put_varint(if is_bare { BARE } else { pieces << 1 | u32::from(cut) });
     if cut {
-        put_varint(out, captured);
+        pen.put_varint(captured);
     }
     if is_bare || has_header(packet.proto, packet.fragment.is_some(), packet.len) {
-        write_header(out, packet, shipment);
+        put_header(pen, packet, shipment);
     }
+}
+
+#[inline(always)]
+pub(crate) fn put_pieces(spill: &mut Spill, payload: &[u8], kept: &[Range<u32>]) {
     let mut end = 0;
     for piece in kept {
-        put_varint(out, piece.start - end);
-        let mut bytes = &packet.payload[piece.start as usize..piece.end as usize];
-        if bytes.len() >= 2 * MAX_PERIOD_BYTES
-            && let Some(period) = period(bytes)
-        {
-            out.push(0);
-            put_varint(out, bytes.len() as u32);
-            bytes = &bytes[..period];
-        }
-        put_varint(out, bytes.len() as u32);
-        out.extend_from_slice(bytes);
+        let bytes = &payload[piece.start as usize..piece.end as usize];
+        let period = if bytes.len() >= 2 * MAX_PERIOD_BYTES { period(bytes) } else { None };
+        spill.write(
+            #[inline(always)]
+            |pen| {
+                pen.put_varint(piece.start - end);
+                if period.is_some() {
+                    pen.put([0]);
+                    pen.put_varint(bytes.len() as u32);
+                }
+                pen.put_varint(period.unwrap_or(bytes.len()) as u32);
+            },
+        );
+        spill.copy(&payload[piece.start as usize..], period.unwrap_or(bytes.len()));
         end = piece.end;
     }
 }
@@ -82,41 +88,32 @@ pub(crate) fn write(out: &mut Vec<u8>, packet: &Packet, shipment: Shipment) {
 #[inline(never)]
 fn period(bytes: &[u8]) -> Option<usize> {
     let word = |at: usize| bytes[at..].first_chunk::<MAX_PERIOD_BYTES>();
+    // Few texts begin with two bytes that come again so soon, and this takes no branch.
+    let pairs = word(1)?.iter().zip(word(2)?);
+    pairs.fold(false, |any, (a, b)| any | (*a == bytes[0]) & (*b == bytes[1])).then_some(())?;
     let period = (1..=MAX_PERIOD_BYTES).find(|&at| bytes[at] == bytes[0] && word(at) == word(0))?;
     bytes.starts_with(&bytes[period..]).then_some(period)
 }
 
 #[inline(always)]
-fn write_header(out: &mut Vec<u8>, packet: &Packet, shipment: Shipment) {
+fn put_header(pen: &mut Pen, packet: &Packet, shipment: Shipment) {
     let Shipment { checksum: (checksum, sum), birthmark, is_spared, .. } = shipment;
     let Window { unscaled, scale } = packet.window();
     let bits = checksum as u8 | scale << bit::WINDOW_SCALE.trailing_zeros() | bit::HAS_WINDOW;
-    let bits = bits | if sum > 0 { bit::HAS_SUM } else { 0 };
-    out.push(packet.ttl);
-    if is_spared {
-        out.push(bit::SPARED);
-    }
+    pen.put([packet.ttl]);
+    pen.put_if(is_spared, [bit::SPARED]);
     for tunnel in packet.route.0.into_iter().take_while(|it| *it != Tunnel::NONE) {
-        out.push(bit::TUNNEL);
-        put_varint(out, tunnel.0);
-        put_varint(out, tunnel.1);
+        pen.put([bit::TUNNEL]);
+        pen.put_varint(tunnel.0);
+        pen.put_varint(tunnel.1);
     }
-    if birthmark == Birthmark::NONE {
-        out.push(bits);
-    } else {
-        let [[a, b], [c, d]] = [birthmark.ip_id, birthmark.clocks].map(u16::to_le_bytes);
-        out.extend_from_slice(&[bit::BIRTHMARK, a, b, c, d, bits]);
-    }
-    if packet.flags & tcp::ACK != 0 {
-        out.extend_from_slice(&packet.ack().unwrap_or(0).to_le_bytes());
-    }
-    out.extend_from_slice(&unscaled.to_le_bytes());
-    if sum > 0 {
-        out.extend_from_slice(&sum.to_le_bytes());
-    }
-    if packet.flags & tcp::URG != 0 {
-        out.extend_from_slice(&packet.urgent().to_le_bytes());
-    }
+    let [[a, b], [c, d]] = [birthmark.ip_id, birthmark.clocks].map(u16::to_le_bytes);
+    pen.put_if(birthmark != Birthmark::NONE, [bit::BIRTHMARK, a, b, c, d]);
+    pen.put([bits | (u8::from(sum > 0) * bit::HAS_SUM)]);
+    pen.put_if(packet.flags & tcp::ACK != 0, packet.ack().unwrap_or(0).to_le_bytes());
+    pen.put(unscaled.to_le_bytes());
+    pen.put_if(sum > 0, sum.to_le_bytes());
+    pen.put_if(packet.flags & tcp::URG != 0, packet.urgent().to_le_bytes());
 }
 
 #[inline(always)]

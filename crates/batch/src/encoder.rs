@@ -1,13 +1,14 @@
-use seine_capture::{Frame, Source};
-use seine_decode::Headers;
-use seine_model::{BURST, Needs, Packet, Places, Stamp, with_wide_vectors};
-use seine_protocols::Sieve;
+use seine_capture::{Frame, Source, frame_hash};
+use seine_model::{BURST, Needs, Packet, Stamp};
 
 use crate::Sharder;
-use crate::draft::{Draft, Drafter, Drafts};
-use crate::gauges::Gauging;
+use crate::crew::{self, Part, Run};
+use crate::desk::{Desk, Drafts};
+use crate::draft::Drafter;
 use crate::slices::Slices;
-use crate::writer::SHORT_TAIL_BYTES;
+
+/// What comes before a slice's gauges, as a rule.
+const GAUGES_HEAD_BYTES: usize = 4;
 
 /// The frames of one source over some span of time, sorted by shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -22,148 +23,136 @@ pub struct Batch {
 
 /// Builds one source's batches.
 pub struct Encoder {
-    drafter: Drafter,
-    sieve: Sieve,
-    /// The present burst's.
-    headers: Box<Headers>,
+    pub(crate) drafter: Drafter,
+    pub(crate) desk: Desk,
     /// The present burst's, and those of the one before, which are yet to be written.
-    drafts: [Box<Drafts>; 2],
-    open: Slices,
-    gauging: Option<Box<Gauging>>,
+    pub(crate) drafts: [Box<Drafts>; 2],
+    /// One for each thread, in the order of their shards.
+    pub(crate) open: Vec<Slices>,
+    /// None, unless it has several threads.
+    pub(crate) parts: Vec<Part>,
+    frames: u64,
+    /// A batch that has begun with gauges keeps them anyway.
+    wants_gauges: bool,
 }
 
 impl Encoder {
     pub fn new(sharder: Sharder, needs: &Needs) -> Self {
-        Self {
+        let mut encoder = Self {
             drafter: Drafter::new(sharder, needs),
-            headers: Headers::new(),
-            sieve: Sieve::default(),
+            desk: Desk::default(),
             drafts: Default::default(),
-            open: Slices::new(sharder.shards().into()),
-            gauging: needs.records().then(|| Gauging::new(sharder.shards(), false)),
-        }
+            open: vec![Slices::new(sharder.shards().into())],
+            parts: Vec::new(),
+            frames: 0,
+            wants_gauges: needs.records(),
+        };
+        encoder.keep_gauges(encoder.wants_gauges);
+        encoder
     }
 
     /// Applies from the next frame on, also in the middle of a batch.
     pub fn set_needs(&mut self, needs: &Needs) {
+        let had_gauges = self.drafter.has_gauges;
         self.drafter = Drafter::new(self.drafter.sharder, needs);
-        if needs.records() && self.gauging.is_none() {
-            self.gauging = Some(Gauging::new(self.drafter.sharder.shards(), self.frames() > 0));
+        self.wants_gauges = needs.records();
+        self.keep_gauges(had_gauges || self.wants_gauges);
+    }
+
+    fn keep_gauges(&mut self, keeps: bool) {
+        self.drafter.has_gauges = keeps;
+        self.open.iter_mut().for_each(|slices| slices.keep_gauges(keeps));
+    }
+
+    /// Gives the threads that [`Self::accept_by`] can now keep busy. Their number changes only while the batch is empty.
+    pub fn want_threads(&mut self, threads: usize) -> usize {
+        if self.frames == 0 && threads != self.open.len() {
+            let shards = self.drafter.sharder.shards().into();
+            self.open.resize_with(threads, || Slices::new(shards));
+            self.parts = if threads > 1 { crew::parts(threads, shards) } else { Vec::new() };
+            // It counts the frames without a packet, in a shard that must still be its own.
+            self.open[0].forget_last_shard();
+            self.keep_gauges(self.drafter.has_gauges);
         }
-        self.gauging.iter_mut().for_each(|it| it.is_last = !needs.records());
+        self.open.len()
     }
 
     /// Adds an accepted frame. Stamps must ascend.
     pub fn push(&mut self, stamp: Stamp, packet: Option<&Packet>) {
-        let spill = &mut self.drafts[0].spill;
-        spill.clear();
-        let draft = self.drafter.draft(packet, spill);
-        spill.extend([0; SHORT_TAIL_BYTES]);
-        self.open.put(stamp, &draft, spill);
-        self.gauging.iter_mut().zip(packet).for_each(|(it, packet)| it.put(draft.shard, packet));
+        let Self { drafter, desk, drafts: [drafts, _], open, parts, .. } = self;
+        drafts.clear();
+        desk.draft(drafter, (stamp, packet), 0, drafts);
+        let range = parts.first().map_or(0, |part| part.range_of(&drafts.all()[0]));
+        open[range].put(drafts.all(), &drafts.spill, &[]);
+        self.frames += 1;
     }
 
     /// Has `source` accept the frames at their own times, which must not descend. It writes the
     /// same bytes as [`Self::push`] would for each, but faster. It is fastest with several bursts at once.
     pub fn accept(&mut self, source: &mut Source, frames: &[Frame]) {
-        self.accept_tied(source, frames, &[]);
+        self.accept_by(&mut crew::alone, source, frames, &mut []);
     }
 
-    /// The same for some of another source's frames, with the ties of the stamps that it gave them.
-    pub fn accept_tied(&mut self, source: &mut Source, frames: &[Frame], ties: &[u32]) {
-        let (mut later, mut ties) = (frames, ties.iter());
-        while !later.is_empty() {
-            let burst;
-            (burst, later) = later.split_at(later.len().min(BURST));
-            source.accept_burst(burst, &mut self.headers);
-            self.headers.tie.iter_mut().zip(&mut ties).for_each(|(own, &tie)| *own = tie.into());
-            let caught = self.draft_bare(burst);
+    /// The same on the threads of `run`. While the frames are in a cache, it gives `hashes` each one's
+    /// [`frame_hash`], unless there is no room for any.
+    pub fn accept_by(
+        &mut self,
+        run: Run,
+        source: &mut Source,
+        frames: &[Frame],
+        hashes: &mut [u32],
+    ) {
+        self.frames += frames.len() as u64;
+        if !self.parts.is_empty() {
+            return self.accept_in_parts(run, source, frames, hashes);
+        }
+        let Self { drafter, desk, drafts: [drafts, earlier], open, .. } = self;
+        let (mut later, mut hashes) = (frames, hashes.chunks_mut(BURST));
+        earlier.clear();
+        while let Some(burst @ [_, ..]) = later.split_off(..later.len().min(BURST)) {
+            hash_all(burst, hashes.next().unwrap_or_default());
+            let caught = desk.begin(drafter, source, burst, drafts);
+            open[0].prefetch(drafts.all());
             // Meanwhile, what the caught frames need is loading.
-            self.write_earlier(later);
-            self.complete(caught, source, burst);
-            self.drafts.swap(0, 1);
-        }
-        self.write_earlier(&[]);
-    }
-
-    /// Gives the plain frames that must be taken one by one. Those of a kind take the same branches, so they go together.
-    fn draft_bare(&mut self, frames: &[Frame]) -> [Places; 3] {
-        let Self { drafter, headers, sieve, drafts: [drafts, _], open, .. } = self;
-        with_wide_vectors(
-            #[inline(always)]
-            || {
-                let with_tails = drafter.draft_bare(headers, frames.len(), drafts);
-                let [with_data, without, datagrams] =
-                    sieve.sift(drafter.readers(), headers, frames);
-                open.prefetch(drafts);
-                [
-                    without,
-                    datagrams | ((with_tails & headers.plain) - with_data - without),
-                    with_data,
-                ]
-            },
-        )
-    }
-
-    #[inline(never)]
-    fn complete(&mut self, caught: [Places; 3], source: &mut Source, frames: &[Frame]) {
-        let Self { drafter, headers, drafts: [drafts, _], gauging, .. } = self;
-        let mut gauged = 0;
-        for place in caught.into_iter().flatten() {
-            let tail = drafter.tail(&headers.packet(place, &frames[place]), &mut drafts.spill);
-            drafts.set_tail(place, tail);
-        }
-        for place in Places::all(frames.len()) - headers.plain {
-            let packet = source.decode(&frames[place], headers.stamp(place));
-            let draft = drafter.draft(packet.as_ref(), &mut drafts.spill);
-            drafts.set(place, &draft);
-            if let Some(gauging) = gauging {
-                gauging.put_plain(gauged..place, (headers, frames), |at| drafts.get(at).shard);
-                packet.iter().for_each(|packet| gauging.put(draft.shard, packet));
-                gauged = place + 1;
+            open[0].put(earlier.all(), &earlier.spill, later);
+            for place in desk.complete(drafter, caught, burst, drafts) {
+                let stamp = desk.headers.stamp(place);
+                let packet = source.decode(&burst[place], stamp);
+                desk.draft(drafter, (stamp, packet.as_ref()), place, drafts);
             }
+            std::mem::swap(drafts, earlier);
         }
-        if let Some(gauging) = gauging {
-            gauging.put_plain(gauged..frames.len(), (headers, frames), |at| drafts.get(at).shard);
-        }
-        drafts.spill.extend([0; SHORT_TAIL_BYTES]);
-    }
-
-    fn write_earlier(&mut self, later: &[Frame]) {
-        let Self { drafts: [_, drafts], open, .. } = self;
-        with_wide_vectors(
-            #[inline(always)]
-            || open.put_burst(drafts, later),
-        );
-        drafts.len = 0;
-    }
-
-    pub(crate) fn drafter(&self) -> &Drafter {
-        &self.drafter
-    }
-
-    /// Adds a packet that [`Self::drafter`] has drafted into this spill, which ends in a short
-    /// tail's worth of padding.
-    pub(crate) fn push_draft(&mut self, stamp: Stamp, draft: &Draft, spill: &[u8]) {
-        self.open.put(stamp, draft, spill);
+        open[0].put(earlier.all(), &earlier.spill, &[]);
     }
 
     /// The size of the batch so far.
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.open.bytes + self.gauging.as_ref().map_or(0, |it| it.bytes)
+        self.open.iter().map(Slices::bytes).sum()
     }
 
     /// The frames in the batch so far.
     pub fn frames(&self) -> u64 {
-        self.open.frames
+        self.frames
     }
 
     /// Ends the batch and starts the next.
     pub fn finish(&mut self) -> Batch {
-        let mut batch = self.open.finish();
-        self.gauging.iter_mut().for_each(|it| it.attach_to(&mut batch));
-        self.gauging.take_if(|it| it.is_last);
+        let shards =
+            usize::from(self.drafter.sharder.shards()) * usize::from(self.drafter.has_gauges);
+        let (data, checksum) = (
+            Vec::with_capacity(self.bytes() + GAUGES_HEAD_BYTES * shards),
+            std::mem::take(&mut self.desk.checksum),
+        );
+        let mut batch = Batch { slices: Vec::new(), data, checksum };
+        self.open.iter_mut().for_each(|slices| slices.finish(&mut batch));
+        self.frames = 0;
+        self.keep_gauges(self.wants_gauges);
         batch
     }
+}
+
+#[inline(never)]
+pub(crate) fn hash_all(frames: &[Frame], hashes: &mut [u32]) {
+    hashes.iter_mut().zip(frames).for_each(|(hash, frame)| *hash = frame_hash(frame));
 }

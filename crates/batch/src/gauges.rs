@@ -5,10 +5,9 @@
 //! ```
 
 use bytes::Bytes;
-use seine_decode::{Frame, Headers};
-use seine_model::{BURST, Gauge, Gauges, Packet, put_varint, take_varint};
+use seine_model::{Gauge, Gauges, put_varint, take_varint};
 
-use crate::{Batch, Cursor, Record};
+use crate::{Cursor, Record};
 
 /// In the place of a version.
 const GAUGED: u8 = 0x80;
@@ -21,65 +20,37 @@ pub(crate) struct Gauging {
     pub bytes: usize,
     /// The batch had packets before the first was gauged.
     began_late: bool,
-    /// Gauges are no longer wanted after this batch.
-    pub is_last: bool,
 }
 
 impl Gauging {
-    pub fn new(shards: u16, began_late: bool) -> Box<Self> {
-        let by_shard = vec![Vec::new(); shards.into()];
-        Box::new(Self { by_shard, bytes: 0, began_late, is_last: false })
+    pub fn new(shards: usize, began_late: bool) -> Box<Self> {
+        let by_shard = vec![Vec::new(); shards];
+        Box::new(Self { by_shard, bytes: 0, began_late })
     }
 
+    /// All of a shard's packets must come in their order. One whose gauge is not known has no bytes.
     #[inline(always)]
-    pub fn put(&mut self, shard: u16, packet: &Packet) {
-        let out = &mut self.by_shard[usize::from(shard)];
-        let before = out.len();
-        seine_protocols::put_gauge(packet, out);
-        self.bytes += out.len() - before;
-    }
-
-    /// Takes some of a burst's plain frames. All of a shard's packets must come in their order.
-    #[inline(never)]
-    pub fn put_plain(
-        &mut self,
-        places: std::ops::Range<usize>,
-        (headers, frames): (&Headers, &[Frame]),
-        shard_at: impl Fn(usize) -> u16,
-    ) {
-        for (frame, place) in frames[places.clone()].iter().zip(places.start..BURST) {
-            self.put(shard_at(place), &headers.packet(place, frame));
-        }
-    }
-
-    /// Takes one as [`GaugeCursor::last`] gave it.
-    pub fn copy(&mut self, shard: u16, gauge: &[u8]) {
+    pub fn put(&mut self, shard: u16, gauge: &[u8]) {
         let gauge = if gauge.is_empty() { &[0; Gauge::LEAST_BYTES] } else { gauge };
         self.by_shard[usize::from(shard)].extend_from_slice(gauge);
         self.bytes += gauge.len();
     }
 
-    /// Puts them before their slices, and starts the next batch.
-    pub fn attach_to(&mut self, batch: &mut Batch) {
-        let mut data = Vec::with_capacity(batch.data.len() + self.bytes + 4 * batch.slices.len());
-        let mut rest = &batch.data[..];
-        for (shard, len) in &mut batch.slices {
-            let (gauges, start, slice) =
-                (&mut self.by_shard[usize::from(*shard)], data.len(), rest);
-            rest = &rest[*len as usize..];
-            let slice = &slice[..*len as usize];
-            if !gauges.is_empty() {
-                let lacking = if self.began_late { lacking(slice, gauges) } else { 0 };
-                data.push(GAUGED);
-                put_varint(&mut data, (lacking * Gauge::LEAST_BYTES + gauges.len()) as u64);
-                data.resize(data.len() + lacking * Gauge::LEAST_BYTES, 0);
-                data.append(gauges);
-                gauges.shrink_to(KEPT_BUFFER_BYTES);
-            }
-            data.extend_from_slice(slice);
-            *len = (data.len() - start) as u32;
+    /// Moves a shard's gauges to where its slice is about to follow.
+    pub fn put_before(&mut self, (shard, slice): (usize, &[u8]), data: &mut Vec<u8>) {
+        let gauges = &mut self.by_shard[shard];
+        if !gauges.is_empty() {
+            let lacking = if self.began_late { lacking(slice, gauges) } else { 0 };
+            data.push(GAUGED);
+            put_varint(data, (lacking * Gauge::LEAST_BYTES + gauges.len()) as u64);
+            data.resize(data.len() + lacking * Gauge::LEAST_BYTES, 0);
+            data.append(gauges);
+            gauges.shrink_to(KEPT_BUFFER_BYTES);
         }
-        (batch.data, self.bytes, self.began_late) = (data, 0, false);
+    }
+
+    pub fn begin_batch(&mut self) {
+        (self.bytes, self.began_late) = (0, false);
     }
 }
 

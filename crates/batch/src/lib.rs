@@ -5,7 +5,9 @@
 //! (see `format.rs`) spends processor time to save bytes.
 
 mod body;
+mod crew;
 mod cursor;
+mod desk;
 mod draft;
 mod encoder;
 mod format;
@@ -13,12 +15,14 @@ mod gauges;
 mod last_release;
 mod sharder;
 mod slices;
+mod spill;
 mod tuple;
 mod unpacked;
 mod unsharded;
 mod walk;
 mod writer;
 
+pub use crew::{Run, Task};
 pub use cursor::{Cursor, Record};
 pub use encoder::{Batch, Encoder};
 pub use format::{SliceError, Sum, checksum};

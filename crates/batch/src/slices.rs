@@ -1,14 +1,17 @@
-//! A batch while it is written.
+//! A batch while it is written, or its share for a range of shards.
 
-use std::hint::select_unpredictable;
+use std::cell::Cell;
+use std::hint::select_unpredictable as select;
 
 use seine_decode::Frame;
-use seine_model::{BURST, Stamp, folded_multiply_in_vectors, places, prefetch};
+use seine_model::{BURST, Column, Places, places, prefetch, with_wide_vectors};
 
 use crate::Batch;
-use crate::draft::{Draft, Drafts};
-use crate::format::kind;
-use crate::writer::{Writer, Written};
+use crate::draft::Draft;
+use crate::format::{NARROW_TUPLE_BYTES, WIDE_TUPLE_BYTES, kind};
+use crate::gauges::Gauging;
+use crate::spill::Spill;
+use crate::writer::{ShortStamp, Writer};
 
 const NARROW_TUPLES: usize = 1 << 16;
 const WIDE_TUPLES: usize = 1 << 14;
@@ -18,125 +21,189 @@ const FORGET_AFTER_BYTES: usize = 1 << 30;
 pub(crate) struct Slices {
     by_shard: Vec<Writer>,
     /// By a tuple's hash.
-    narrow: Box<[Written<1>; NARROW_TUPLES]>,
-    wide: Box<[Written<4>; WIDE_TUPLES]>,
+    narrow: Box<[Written<NARROW_TUPLE_BYTES>; NARROW_TUPLES]>,
+    wide: Box<[Written<WIDE_TUPLE_BYTES>; WIDE_TUPLES]>,
     /// Those of the batches whose tuples the tables can hold.
     earlier_bytes: usize,
     last_shard: u16,
-    pub bytes: usize,
-    pub frames: u64,
-    checksum: u64,
+    bytes: usize,
+    gauging: Option<Box<Gauging>>,
+    stamps: Box<Stamps>,
+}
+
+/// Those of a burst, on their way to their bytes.
+#[repr(C, align(64))]
+struct Stamps {
+    shards: [u16; BURST],
+    ticks: Column,
+    ties: Column,
+    short: Column,
+}
+
+/// A tuple, and where its shard's writer last spelled it out.
+#[derive(Clone)]
+#[repr(C, align(8))]
+struct Written<const BYTES: usize> {
+    tuple: Cell<[u8; BYTES]>,
+    at: Cell<u32>,
+}
+
+impl<const BYTES: usize> Written<BYTES> {
+    fn unused() -> Self {
+        Self { tuple: [0; BYTES].into(), at: 0.into() }
+    }
+
+    /// Takes the tuple that these bytes begin with, and says whether it had that already, and where.
+    #[inline(always)]
+    fn replace(&self, record: &[u8]) -> (bool, &Cell<u32>) {
+        let tuple = *record.first_chunk().expect("a spill is padded");
+        let earlier = self.tuple.replace(tuple);
+        // With no branch, and no call.
+        let ((ours, our_ports), (theirs, their_ports)) = (tuple.as_chunks(), earlier.as_chunks());
+        let ports = |rest: &[u8]| rest.first_chunk().copied().map_or(0, u32::from_ne_bytes);
+        let mut differ = u64::from(ports(our_ports) ^ ports(their_ports));
+        for (ours, theirs) in ours.iter().zip(theirs) {
+            differ |= u64::from_ne_bytes(*ours) ^ u64::from_ne_bytes(*theirs);
+        }
+        (differ == 0, &self.at)
+    }
 }
 
 impl Slices {
     pub fn new(shards: usize) -> Self {
-        fn table<T: Clone, const LEN: usize>(unused: T) -> Box<[T; LEN]> {
-            vec![unused; LEN].try_into().ok().expect("the length is right")
+        fn table<const BYTES: usize, const LEN: usize>() -> Box<[Written<BYTES>; LEN]> {
+            vec![Written::unused(); LEN].try_into().ok().expect("the length is right")
         }
+        let (by_shard, narrow, wide) = (vec![Writer::default(); shards], table(), table());
+        let stamps =
+            Box::new(Stamps { shards: [0; _], ticks: [0; _], ties: [0; _], short: [0; _] });
         Self {
-            by_shard: vec![Writer::default(); shards],
-            narrow: table(Written::UNUSED),
-            wide: table(Written::UNUSED),
+            by_shard,
+            narrow,
+            wide,
             earlier_bytes: 0,
             last_shard: 0,
             bytes: 0,
-            frames: 0,
-            checksum: 0,
+            gauging: None,
+            stamps,
         }
+    }
+
+    /// They may begin in the middle of a batch, but end only with one.
+    pub fn keep_gauges(&mut self, keeps: bool) {
+        let new = || Gauging::new(self.by_shard.len(), self.bytes > 0);
+        self.gauging = keeps.then(|| self.gauging.take().unwrap_or_else(new));
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes + self.gauging.as_ref().map_or(0, |it| it.bytes)
+    }
+
+    pub fn forget_last_shard(&mut self) {
+        self.last_shard = 0;
     }
 
     /// Starts loading what putting these drafts will read.
     #[inline(always)]
-    pub fn prefetch(&self, drafts: &Drafts) {
-        for place in places(drafts.len) {
-            let draft = drafts.get(place);
-            let hash = usize::from(draft.tuple_hash);
-            prefetch(self.by_shard.as_ptr().wrapping_add(draft.shard.into()));
+    pub fn prefetch(&self, drafts: &[Draft]) {
+        for Draft { head, .. } in drafts {
+            let (hash, is_wide) = (usize::from(head.tuple_hash), head.kind & kind::WIDE != 0);
             let narrow = std::ptr::from_ref(&self.narrow[hash % NARROW_TUPLES]).cast::<u8>();
             let wide = std::ptr::from_ref(&self.wide[hash % WIDE_TUPLES]).cast::<u8>();
-            prefetch(select_unpredictable(draft.tuple.is_wide, wide, narrow));
-            prefetch(select_unpredictable(
-                draft.tuple.is_wide,
-                wide.wrapping_add(size_of::<Written<4>>() - 1),
-                narrow,
-            ));
+            prefetch(select(is_wide, wide, narrow));
+            let own = self.by_shard.as_ptr().wrapping_add(head.shard.into()).cast::<u8>();
+            prefetch(own);
+            prefetch(select(is_wide, wide.wrapping_add(WIDE_TUPLE_BYTES), own));
         }
     }
 
-    pub fn put(&mut self, stamp: Stamp, draft: &Draft, spill: &[u8]) {
-        let mut last_shard = self.last_shard;
-        let bytes = self.write(stamp, draft, spill, &mut last_shard);
-        self.count(last_shard, bytes, 1, draft.tuple.ends().checksum(stamp));
+    /// Meanwhile it starts loading a burst of `later` frames, since loads that are asked for all at once
+    /// get dropped.
+    pub fn put(&mut self, drafts: &[Draft], spill: &Spill, later: &[Frame]) {
+        if let Some(gauging) = &mut self.gauging {
+            let with_packets = drafts.iter().filter(|it| it.head.kind != kind::NO_PACKET);
+            with_packets.for_each(|draft| gauging.put(draft.head.shard, draft.gauge(spill)));
+        }
+        later.iter().take(BURST).skip(drafts.len()).for_each(Frame::prefetch);
+        with_wide_vectors(
+            #[inline(always)]
+            || {
+                let mut bursts = drafts.chunks(BURST).peekable();
+                while let Some(burst) = bursts.next() {
+                    self.prefetch(bursts.peek().copied().unwrap_or_default());
+                    self.put_burst(burst, spill.padded(), later);
+                }
+            },
+        );
     }
 
-    /// Meanwhile it starts loading the `later` frames, since loads that are asked for all at once get
-    /// dropped.
     #[inline(always)]
-    pub fn put_burst(&mut self, drafts: &Drafts, later: &[Frame]) {
-        let (len, spill) = (drafts.len, &drafts.spill[..]);
-        later.iter().take(BURST).skip(len).for_each(Frame::prefetch);
-        let (mut last_shard, mut bytes, mut checksum) = (self.last_shard, 0, 0_u64);
-        for place in places(len) {
-            let ends = drafts.get(place).tuple.ends();
-            let part = ends.checksum_by(drafts.stamp(place), folded_multiply_in_vectors);
-            checksum = checksum.wrapping_add(part);
+    fn put_burst(&mut self, drafts: &[Draft], spill: &[u8], later: &[Frame]) {
+        let (by_shard, nowhere) = (&mut self.by_shard[..], Written::unused());
+        let each = || places(drafts.len()).zip(drafts);
+        let Stamps { shards, ticks, ties, short } = &mut *self.stamps;
+        let mut shard = self.last_shard;
+        for (place, draft) in each() {
+            // Any shard can count a frame without a packet. The last one used has a slice open already.
+            shard = select(draft.head.kind == kind::NO_PACKET, shard, draft.head.shard);
+            let writer = &mut by_shard[usize::from(shard)];
+            writer.prefetch();
+            (shards[place], ticks[place], ties[place]) =
+                (shard, writer.pass(draft.time), draft.tie.into());
         }
-        // A tap that has rested finds them all cold.
-        for place in places(len) {
-            self.by_shard
-                .get(usize::from(drafts.get(place).shard))
-                .into_iter()
-                .for_each(Writer::prefetch);
+        self.last_shard = shard;
+        for place in places(drafts.len()) {
+            short[place] = ShortStamp::new(ticks[place], ties[place]).0;
         }
-        for place in places(len) {
+
+        let (mut written, mut wide) = ([(false, &nowhere.at); BURST], Places::default());
+        for (place, Draft { at, head, .. }) in each() {
+            let own = &self.narrow[usize::from(head.tuple_hash) % NARROW_TUPLES];
+            let is_narrow = usize::from(head.tuple_bytes) == NARROW_TUPLE_BYTES;
+            written[place] = select(is_narrow, own, &nowhere).replace(&spill[*at as usize..]);
+            wide.add_if(place, head.kind & kind::WIDE != 0);
+        }
+        for place in wide {
+            let Draft { at, head, .. } = &drafts[place];
+            let own = &self.wide[usize::from(head.tuple_hash) % WIDE_TUPLES];
+            written[place] = own.replace(&spill[*at as usize..]);
+        }
+
+        let mut bytes = self.bytes;
+        for (place, draft) in each() {
             if let Some(frame) = later.get(place) {
                 frame.prefetch();
             }
-            bytes += self.write(drafts.stamp(place), &drafts.get(place), spill, &mut last_shard);
+            let (writer, stamp) =
+                (&mut by_shard[usize::from(shards[place])], ShortStamp(short[place]));
+            if stamp.0 == 0 {
+                bytes += writer.put_stamp(draft.stamp(), ticks[place]);
+            }
+            bytes += match draft.head.kind {
+                kind::NO_PACKET => writer.put_empty(stamp),
+                _ => writer.put((stamp, draft), written[place], spill),
+            };
         }
-        self.count(last_shard, bytes, len as u64, checksum);
+        self.bytes = bytes;
     }
 
-    /// Any shard can count a frame without a packet. The last one used has a slice open already.
-    #[inline(always)]
-    fn write(&mut self, stamp: Stamp, draft: &Draft, spill: &[u8], last_shard: &mut u16) -> usize {
-        if draft.kind == kind::NO_PACKET {
-            return self.by_shard[usize::from(*last_shard)].put_empty(stamp);
-        }
-        *last_shard = draft.shard;
-        let (writer, hash) =
-            (&mut self.by_shard[usize::from(draft.shard)], usize::from(draft.tuple_hash));
-        match draft.tuple.is_wide {
-            false => writer.put(stamp, draft, &mut self.narrow[hash % NARROW_TUPLES], spill),
-            true => writer.put(stamp, draft, &mut self.wide[hash % WIDE_TUPLES], spill),
-        }
-    }
-
-    #[inline(always)]
-    fn count(&mut self, last_shard: u16, bytes: usize, frames: u64, checksum: u64) {
-        self.last_shard = last_shard;
-        self.bytes += bytes;
-        self.frames += frames;
-        self.checksum = self.checksum.wrapping_add(checksum);
-    }
-
-    /// Ends the batch and starts the next.
-    pub fn finish(&mut self) -> Batch {
-        let Self { by_shard, earlier_bytes, bytes, frames, checksum, .. } = self;
-        let data = Vec::with_capacity(*bytes);
-        let mut batch = Batch { slices: Vec::new(), data, checksum: *checksum };
-        for (shard, writer) in by_shard.iter_mut().enumerate() {
+    /// Adds its slices to a batch, and starts the next.
+    pub fn finish(&mut self, batch: &mut Batch) {
+        for (shard, writer) in self.by_shard.iter_mut().enumerate() {
             if !writer.slice().is_empty() {
-                batch.slices.push((shard as u16, writer.slice().len() as u32));
+                let start = batch.data.len();
+                if let Some(gauging) = &mut self.gauging {
+                    gauging.put_before((shard, writer.slice()), &mut batch.data);
+                }
                 batch.data.extend_from_slice(writer.slice());
+                batch.slices.push((shard as u16, (batch.data.len() - start) as u32));
                 writer.clear();
             }
         }
-        *earlier_bytes += *bytes;
-        (*bytes, *frames, *checksum) = (0, 0, 0);
-        if *earlier_bytes > FORGET_AFTER_BYTES {
-            *self = Self::new(self.by_shard.len());
+        self.gauging.iter_mut().for_each(|it| it.begin_batch());
+        self.earlier_bytes += std::mem::take(&mut self.bytes);
+        if self.earlier_bytes > FORGET_AFTER_BYTES {
+            *self = Self { gauging: self.gauging.take(), ..Self::new(self.by_shard.len()) };
         }
-        batch
     }
 }

@@ -4,7 +4,8 @@ use std::hint::select_unpredictable as select;
 
 use seine_model::Addr;
 
-use crate::format::Ends;
+use crate::format::{Ends, NARROW_TUPLE_BYTES, WIDE_TUPLE_BYTES};
+use crate::spill::Pen;
 
 /// The low address and the high one, as a slice holds them.
 #[derive(Clone, Copy, Debug, Default)]
@@ -27,6 +28,20 @@ impl Tuple {
         let first = select(is_wide, low(1), high(1) << 32 | u64::from(low(1) as u32));
         let ports = select(is_reversed, ports, ports.rotate_left(16));
         (Self { addresses: [first, low(0), high(1), high(0)], ports, is_wide }, is_reversed)
+    }
+
+    #[inline(always)]
+    pub fn bytes(&self) -> u8 {
+        select(self.is_wide, WIDE_TUPLE_BYTES, NARROW_TUPLE_BYTES) as u8
+    }
+
+    /// It takes no branch.
+    #[inline(always)]
+    pub fn put(&self, pen: &mut Pen) {
+        let mut addresses = [0; 32];
+        addresses.copy_from_slice(self.addresses.map(u64::to_le_bytes).as_flattened());
+        pen.put_first(addresses, self.bytes() - size_of_val(&self.ports) as u8);
+        pen.put(self.ports.to_le_bytes());
     }
 
     /// The low half of each address, or all of one of IPv4.

@@ -2,30 +2,27 @@
 //!
 //! A record's bytes after its tuple are copied as they are, so nothing is thinned twice.
 
-use std::ops::Range;
-
 use bytes::Bytes;
-use seine_model::{Needs, Packet, Stamp, Time};
+use seine_model::{Packet, Stamp, Time};
 
-use crate::draft::Draft;
-use crate::gauges::Gauging;
-use crate::writer::SHORT_TAIL_BYTES;
-use crate::{Batch, Cursor, Encoder, Record, Sharder, SliceError};
+use crate::draft::{self, Draft};
+use crate::format::Ends;
+use crate::slices::Slices;
+use crate::spill::Spill;
+use crate::{Batch, Cursor, Record, Sharder, SliceError};
 
 /// The frames of some batches of one source, back in the order of their capture.
 pub struct Unsharded {
-    encoder: Encoder,
-    /// Each with the place of its packet's gauge, and whether it was picked.
-    frames: Vec<(Stamp, Draft, Option<Range<usize>>, bool)>,
-    gauges: Vec<u8>,
-    spill: Vec<u8>,
+    sharder: Sharder,
+    /// Each with whether it was picked.
+    frames: Vec<(Draft, Ends, bool)>,
+    spill: Spill,
 }
 
 impl Unsharded {
     /// `sharder` is that of the new batch.
     pub fn new(sharder: Sharder) -> Self {
-        let encoder = Encoder::new(sharder, &Needs::default());
-        Self { encoder, frames: Vec::new(), gauges: Vec::new(), spill: Vec::new() }
+        Self { sharder, frames: Vec::new(), spill: Spill::default() }
     }
 
     /// Adds the frames of the source's next batch.
@@ -48,25 +45,23 @@ impl Unsharded {
             let mut cursor = Cursor::new(rest.split_to(len as usize));
             while !cursor.is_empty() {
                 let (kind, tail) = cursor.read_with_tail(&mut record)?;
-                let (drafter, packet) = (self.encoder.drafter(), &record.packet);
-                let draft = match record.has_packet {
-                    true => drafter.copy(packet, kind, tail, &mut self.spill),
-                    false => Draft::EMPTY,
+                let packet = record.has_packet.then_some(&record.packet);
+                let mut draft = match packet {
+                    Some(it) => draft::copy(&self.sharder, it, (kind, tail), &mut self.spill),
+                    None => Draft::empty(record.packet.stamp),
                 };
-                let gauge = record.has_packet.then(|| {
-                    let start = self.gauges.len();
-                    self.gauges.extend(cursor.gauges.iter().flat_map(|it| it.last()));
-                    start..self.gauges.len()
-                });
-                self.frames.push((packet.stamp, draft, gauge, record.has_packet && pick(packet)));
+                if let Some(gauges) = cursor.gauges.as_ref().filter(|_| record.has_packet) {
+                    draft.set_gauge(&mut self.spill, |out| out.extend_from_slice(gauges.last()));
+                }
+                self.frames.push((draft, Ends::of(packet), packet.is_some_and(&pick)));
             }
         }
-        self.frames[start..].sort_unstable_by_key(|(stamp, ..)| *stamp);
+        self.frames[start..].sort_unstable_by_key(|(draft, ..)| draft.stamp());
         Ok(())
     }
 
     pub fn times(&self) -> impl Iterator<Item = Time> {
-        self.frames.iter().map(|(stamp, ..)| stamp.time)
+        self.frames.iter().map(|(draft, ..)| draft.time)
     }
 
     pub fn picked(&self) -> impl Iterator<Item = bool> {
@@ -74,22 +69,20 @@ impl Unsharded {
     }
 
     /// Gives each frame its time, or leaves it out. The times must not descend.
-    pub fn encode(mut self, times: impl Iterator<Item = Option<Time>>) -> Batch {
-        self.spill.extend([0; SHORT_TAIL_BYTES]);
-        let mut last: Option<Stamp> = None;
-        let shards = self.encoder.drafter().sharder.shards();
-        let mut gauging = (!self.gauges.is_empty()).then(|| Gauging::new(shards, false));
-        for ((_, draft, gauge, _), time) in self.frames.iter().zip(times) {
+    pub fn encode(self, times: impl Iterator<Item = Option<Time>>) -> Batch {
+        let (mut batch, mut drafts) = (Batch::default(), Vec::<Draft>::new());
+        for ((draft, ends, _), time) in self.frames.into_iter().zip(times) {
             let Some(time) = time else { continue };
-            let tie = last.filter(|last| last.time == time).map_or(0, |last| last.tie + 1);
-            let stamp = *last.insert(Stamp { time, source: 0, tie });
-            self.encoder.push_draft(stamp, draft, &self.spill);
-            if let Some((gauging, gauge)) = gauging.as_mut().zip(gauge.clone()) {
-                gauging.copy(draft.shard, &self.gauges[gauge]);
-            }
+            let tie = drafts.last().filter(|last| last.time == time).map_or(0, |last| last.tie + 1);
+            let checksum = ends.checksum(Stamp { time, source: 0, tie });
+            batch.checksum = batch.checksum.wrapping_add(checksum);
+            drafts.push(Draft { time, tie, ..draft });
         }
-        let mut batch = self.encoder.finish();
-        gauging.into_iter().for_each(|mut it| it.attach_to(&mut batch));
+        let mut slices = Slices::new(self.sharder.shards().into());
+        slices.keep_gauges(!self.spill.gauges.is_empty());
+        slices.put(&drafts, &self.spill, &[]);
+        batch.data.reserve_exact(slices.bytes());
+        slices.finish(&mut batch);
         batch
     }
 }

@@ -175,6 +175,15 @@ impl Clock {
         self.latest = self.latest.max(time);
     }
 
+    /// What it will be once it has stamped these frames, whose times must not descend.
+    pub fn after(mut self, frames: &[Frame]) -> Self {
+        if let Some(&Frame { time, .. }) = frames.last() {
+            let tied = frames.len() - frames.partition_point(|frame| frame.time < time);
+            self = Self { latest: time, ties: self.frames_at(time).saturating_add(tied as u32) };
+        }
+        self
+    }
+
     #[inline]
     pub fn stamp(&mut self, time: Time) -> Stamp {
         let tie = select_unpredictable(time == self.latest, self.ties, 0);

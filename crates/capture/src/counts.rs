@@ -17,6 +17,12 @@ impl Counts {
         self.undecoded[reason as usize] += 1;
     }
 
+    /// Takes those of a source that has held no fragment.
+    pub(crate) fn join(&mut self, other: &Self) {
+        self.ip_frames += other.ip_frames;
+        self.undecoded.iter_mut().zip(other.undecoded).for_each(|(own, more)| *own += more);
+    }
+
     pub fn undecoded_frames(&self) -> u64 {
         self.undecoded.iter().sum()
     }

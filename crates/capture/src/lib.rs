@@ -19,6 +19,8 @@ pub use error::{Fault, ReadError, ResumeError};
 pub use frames::{
     Borrower, Frames, HANDOVER_DELAY, Next, Offered, Part, failed, lend, offer, offer_bursts,
 };
-pub use identity::{Digests, LastSecond, Tail, fold_digest, micros};
+pub use identity::{
+    BurstDigests, Digests, LastSecond, Tail, fold_digest, frame_hash, hash_frames, micros,
+};
 pub use seine_decode::{Frame, Headers, Undecoded, UnknownZones, Zones, link};
 pub use source::{DOUBTED_FRAME_KEY, Source};

@@ -41,11 +41,12 @@ impl Frame<'_> {
     /// As `next_time`: the input has nothing that could bear this frame's stamp out.
     pub const NO_NEXT: Time = Time::MAX;
 
-    /// Starts loading its headers and its payload's first bytes.
+    /// Starts loading its headers, its payload's first bytes, and all that its hash covers.
     #[inline(always)]
     pub fn prefetch(&self) {
-        prefetch(self.data.as_ptr());
-        prefetch(self.data.as_ptr().wrapping_add(64));
+        for at in [0, 64, 128] {
+            prefetch(self.data.as_ptr().wrapping_add(at));
+        }
     }
 
     /// Whether it has an IP header, sound or not.

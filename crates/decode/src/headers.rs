@@ -21,8 +21,6 @@ const SHIMS: usize = 4;
 /// As much of a transport header as is read, and as must have been captured. Zeros stand for the rest of a datagram's.
 const TRANSPORT_BYTES: usize = 14;
 const UDP_HEADER_BYTES: usize = 8;
-/// Beside an EtherType: the frame is too short for TCP's flags.
-const SHORT: u64 = 1 << 17;
 /// In place of an EtherType: after the last label.
 const LABELLED: u64 = 1 << 16;
 
@@ -48,6 +46,8 @@ pub struct Headers {
     ip: [Column; 3],
     /// The eight bytes that end with TCP's flags.
     transport_end: Column,
+    /// So many of those were not captured, and the ones before stand in their place.
+    lacking: Column,
     pub plain: Places,
 }
 
@@ -129,6 +129,7 @@ impl Headers {
             ip_at: ZEROS,
             ip: [ZEROS; _],
             transport_end: ZEROS,
+            lacking: ZEROS,
             plain: Places::default(),
         })
     }
@@ -251,7 +252,7 @@ impl Headers {
     #[inline(always)]
     fn copy_headers(&mut self, frames: &[Frame]) {
         for (place, frame) in places(frames.len()).zip(frames) {
-            let Some((first, last, end)) =
+            let Some(([first, last], end, lacking)) =
                 header_ends(frame.data, (self.ip_at[place] as u8).into())
             else {
                 self.kind[place] = 0;
@@ -262,14 +263,7 @@ impl Headers {
             }
             (self.dst[0][place], self.dst[1][place]) = (be64(last, 0), be64(last, 8));
             self.ports_and_seq[place] = be64(last, 16);
-            let lacking = TRANSPORT_BYTES
-                - UDP_HEADER_BYTES
-                - (end.len() - 8).min(TRANSPORT_BYTES - UDP_HEADER_BYTES);
-            let word = end[TRANSPORT_BYTES - UDP_HEADER_BYTES - lacking..]
-                .first_chunk()
-                .map_or(0, |&it| u64::from_be_bytes(it));
-            self.transport_end[place] = word << (8 * lacking);
-            self.kind[place] |= select(lacking > 0, SHORT, 0);
+            (self.transport_end[place], self.lacking[place]) = (end, lacking as u64);
         }
     }
 
@@ -281,7 +275,7 @@ impl Headers {
             |place| {
                 let (first, second, third) =
                     (self.ip[0][place], self.ip[1][place], self.ip[2][place]);
-                let (kind, is_v6) = (self.kind[place] & !SHORT, first >> 60 == 6);
+                let (kind, is_v6) = (self.kind[place], first >> 60 == 6);
                 let is_v4 = first & 0xff00_0000_0000_3fff == 0x45 << 56;
                 let is_named = kind == select(is_v6, ether::IPV6, ether::IPV4).into();
                 let is_guessed = (kind == LABELLED) & !guess::is_known((second >> 16) as u16);
@@ -299,18 +293,18 @@ impl Headers {
                 let ip_len = select(is_v6, first >> 16, first >> 32) as u16;
                 let ip_len = i32::from(ip_len) - select(is_v6, 0, 20);
 
-                let (start, end) = (self.ports_and_seq[place], self.transport_end[place]);
+                let (start, lacking) = (self.ports_and_seq[place], self.lacking[place]);
+                let end = self.transport_end[place] << (8 * lacking % 64);
                 let is_tcp = proto == proto::TCP;
                 let header_len = select(is_tcp, (end >> 12 & 0xf) as i32 * 4, 8);
                 let is_udp = (proto == proto::UDP) & (i32::from((start >> 16) as u16) == ip_len);
-                let is_segment = is_tcp & (header_len >= 20) & (self.kind[place] & SHORT == 0);
+                let is_segment = is_tcp & (header_len >= 20) & (lacking == 0);
                 let is_sound = (is_segment | is_udp) & (ip_len >= header_len);
                 let transport_at = self.ip_at[place] as u8 + select(is_v6, 40, 20);
                 let ttl = select(is_v6, first, second >> 56) as u8;
                 let of_ip = Fingerprint::of_ip(ip_id(first), ttl);
                 let len = (ip_len - header_len) as u32;
-                let Fingerprint(whole) =
-                    select(is_tcp, of_ip.with_segment(end), of_ip.with_datagram(end, len));
+                let Fingerprint(whole) = of_ip.with_transport(is_tcp, end, len);
                 self.fingerprint[place] =
                     select(Fingerprint::is_of(proto, end as u8), whole.into(), 0);
                 self.small[place] = Small::packed(Small {
@@ -336,13 +330,17 @@ fn ip_id(first: u64) -> u16 {
     select(first >> 60 == 6, 0, first >> 16) as u16
 }
 
-/// The first three words of an IP header, its last two with the word after it, and all from that word on.
+/// The first three words of an IP header, and its last two with the word after it. Then the word that ends with
+/// TCP's flags, or so many bytes earlier with the frame.
 #[inline(always)]
-fn header_ends(data: &[u8], ip_at: usize) -> Option<(&[u8; 24], &[u8; 24], &[u8])> {
-    let first = data.get(ip_at..)?.first_chunk::<24>()?;
+fn header_ends(data: &[u8], ip_at: usize) -> Option<([&[u8; 24]; 2], u64, usize)> {
+    let first = data.get(ip_at..ip_at + 24)?.first_chunk()?;
     // Of the two versions only 6 has this bit.
-    let last = data.get(ip_at + 20 + 20 * usize::from(first[0] >> 5 & 1) - 16..)?;
-    Some((first, last.first_chunk()?, &last[16..]))
+    let transport_at = ip_at + select(first[0] >> 5 & 1 == 1, 40, 20);
+    let last = data.get(transport_at - 16..transport_at + UDP_HEADER_BYTES)?.first_chunk()?;
+    let wanted = transport_at + TRANSPORT_BYTES;
+    let end = select(wanted <= data.len(), wanted, data.len());
+    Some(([first, last], u64::from_be_bytes(*data.get(..end)?.last_chunk()?), wanted - end))
 }
 
 #[inline(always)]

@@ -8,7 +8,7 @@ use seine_node::thread_pool::ThreadPool;
 use seine_tap::Machine;
 
 /// With more, the tap's own thread, which puts the frames in order, is the limit.
-const MOST_TAP_THREADS: usize = 8;
+const MOST_TAP_THREADS: usize = 16;
 
 pub(super) fn machine() -> Machine {
     // A time namespace has an uptime of its own.
@@ -41,5 +41,5 @@ pub(super) fn machine_id() -> u32 {
 pub(super) fn tap_threads() -> Threads {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let most_doublings = (cores / 2).clamp(cores.min(2), MOST_TAP_THREADS).ilog2();
-    Threads { executor: Some(Box::new(ThreadPool::default())), first_doublings: 0, most_doublings }
+    Threads { executor: Some(Box::new(ThreadPool::default())), least_doublings: 0, most_doublings }
 }

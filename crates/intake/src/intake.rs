@@ -1,15 +1,16 @@
 //! Turns frames into the next batch.
 
 use bytes::Bytes;
-use seine_batch::Sharder;
+use seine_batch::{Encoder, Sharder};
 use seine_capture::{Clock, Frame, Refusal, Source, Zones};
 use seine_detect::Grouper;
 use seine_model::{Needs, Packet, SECOND, Time};
 use seine_rules::{Program, RuleSet};
 
 use super::census::Census;
-use super::lanes::{Lanes, Route};
 use super::refusals::Refusals;
+use super::router::{Route, Router};
+use super::staffing::Staffing;
 use super::undecoded::Undecoded;
 use super::{IngressError, other};
 use crate::message::ledger::{Batch, Ledger, RefusedRun};
@@ -19,7 +20,8 @@ pub struct Intake {
     source: Source,
     zones: Zones,
     group_key: u64,
-    pub lanes: Lanes,
+    encoder: Encoder,
+    pub router: Router,
     /// The versions of the rules whose needs are shipped, oldest first.
     rules: Vec<u32>,
     digests: Vec<u32>,
@@ -70,7 +72,8 @@ impl Intake {
             source,
             zones: shape.zones,
             group_key,
-            lanes: Lanes::new(sharder, Grouper::new(group_key), shape.zones),
+            encoder: Encoder::new(sharder, &Needs::default()),
+            router: Router::new(sharder, Grouper::new(group_key), shape.zones),
             rules: Vec::new(),
             digests: Vec::new(),
             needs: Vec::new(),
@@ -106,7 +109,7 @@ impl Intake {
             self.digests = versions.clone().map(|version| digest(&version.rules)).collect();
             let mut all = each.first().cloned().unwrap_or_default();
             each.iter().skip(1).for_each(|needs| all.extend(needs));
-            self.lanes.set_needs(all);
+            self.encoder.set_needs(&all);
             self.needs = each;
             self.rules = versions.map(|version| version.number).collect();
         }
@@ -159,13 +162,22 @@ impl Intake {
     }
 
     /// Their times must be those at which they were admitted.
-    pub fn accept(&mut self, frames: &[Frame], routes: &[Route]) {
-        self.lanes.accept(&mut self.source, frames, routes);
+    pub fn accept(&mut self, frames: &[Frame]) {
+        self.source.sample(frames);
+        self.encoder.accept(&mut self.source, frames);
+    }
+
+    /// The same on a tap's threads, as [`Encoder::accept_by`].
+    pub fn accept_by(&mut self, staffing: &mut Staffing, frames: &[Frame], hashes: &mut [u32]) {
+        self.source.sample(frames);
+        let threads = self.encoder.want_threads(staffing.threads());
+        let run = &mut |tasks: Vec<seine_batch::Task>| staffing.run(threads, tasks);
+        self.encoder.accept_by(run, &mut self.source, frames, hashes);
     }
 
     /// Those accepted for the next batch.
     pub fn frames(&self) -> u64 {
-        self.lanes.frames()
+        self.encoder.frames()
     }
 
     pub fn refuse(&mut self, first: u64, frames: u64, reason: Refusal) {
@@ -182,7 +194,7 @@ impl Intake {
 
     /// As [`Source::sift`], by the route of the frame's packet.
     pub fn sift(&mut self, frame: &Frame, keeps: impl FnOnce(Route) -> bool) {
-        self.source.sift(frame, |packet| keeps(self.lanes.route_of(packet)));
+        self.source.sift(frame, |packet| keeps(self.router.route_of(packet)));
     }
 
     pub fn zones(&self) -> Zones {
@@ -213,24 +225,25 @@ impl Intake {
 
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.lanes.bytes() + self.refusals.bytes()
+        self.encoder.bytes() + self.refusals.bytes()
     }
 
     pub fn has_news(&self) -> bool {
-        self.lanes.frames() > 0
+        self.encoder.frames() > 0
             || !self.refusals.runs.is_empty()
             || self.rules.last() != Some(&self.rules_reported)
     }
 
     /// The batch, less its place in the source and the file, and its slices.
     pub fn cut(&mut self, promise: Time) -> (Batch, Bytes) {
-        let accepted = self.lanes.frames();
-        let encoded = self.lanes.finish();
+        let accepted = self.encoder.frames();
+        let encoded = self.encoder.finish();
         let (from, data) = (self.promised, Bytes::from(encoded.data));
         self.promised = self.promised.max(promise);
         self.census.add(&encoded.slices, &data, accepted, from..self.promised);
         let (refusals, blind_spots) = self.refusals.finish(from..self.promised);
-        let undecoded = self.source.counts().undecoded_frames() + self.lanes.undecoded_frames();
+        // A tunnel that is not opened hides as much.
+        let undecoded = self.source.counts().undecoded_frames() + self.source.unopened_frames();
         self.undecoded.add(self.promised, accepted, undecoded);
         self.rules_reported = self.rules.last().copied().unwrap_or(0);
         let batch = Batch {

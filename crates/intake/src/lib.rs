@@ -3,10 +3,10 @@
 
 pub mod census;
 pub mod intake;
-pub mod lanes;
 pub mod outgoing;
 mod read_ahead;
 pub mod refusals;
+pub mod router;
 mod source;
 pub mod staffing;
 mod undecoded;

@@ -33,18 +33,19 @@ impl FileMark {
     #[inline(always)]
     pub fn add(&mut self, frame: &Frame) -> Digests {
         let digests = Digests::of(frame);
-        self.add_digest(digests.exact);
+        self.add_digests(&[digests.exact]);
         digests
     }
 
+    /// Those of the next frames.
     #[inline(always)]
-    pub fn add_digest(&mut self, digest: u64) {
+    pub fn add_digests(&mut self, digests: &[u64]) {
         if self.frames == self.frames_before {
-            self.first_digest = digest;
+            self.first_digest = digests.first().copied().unwrap_or(self.first_digest);
         }
-        self.digest = fold_digest(self.digest, digest);
-        self.last_digest = Some(digest);
-        self.frames += 1;
+        self.digest = digests.iter().copied().fold(self.digest, fold_digest);
+        self.last_digest = digests.last().copied().or(self.last_digest);
+        self.frames += digests.len() as u64;
     }
 }
 

@@ -39,7 +39,14 @@ impl Fingerprint {
     /// Finishes that of a segment. `word` has TCP's eight bytes up to its flags. Some hosts give all one ID.
     #[inline(always)]
     pub fn with_segment(self, word: u64) -> Self {
-        Self(self.0 & !Self::NUMBERED).with_datagram(word >> 16, 6)
+        self.with_transport(true, word, 0)
+    }
+
+    /// Either of those, with no branch.
+    #[inline(always)]
+    pub fn with_transport(self, is_segment: bool, word: u64, len: u32) -> Self {
+        let start = Self(select(is_segment, self.0 & !Self::NUMBERED, self.0));
+        start.with_datagram(select(is_segment, word >> 16, word), select(is_segment, 6, len))
     }
 
     /// Whether a whole packet has one. A segment that opens or closes has none.

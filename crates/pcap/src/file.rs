@@ -9,7 +9,8 @@ use super::pcap::{self, Pcap};
 use super::pcapng::Pcapng;
 use super::raw::RawInput;
 use super::record::{Parsed, Record};
-use seine_capture::{Digests, Fault, ReadError};
+use seine_capture::{Borrower, Digests, Fault, Frame, ReadError, is_jump};
+use seine_model::{BURST, prefetch};
 
 const MAGIC_BYTES: usize = 4;
 /// A disk loses whole sectors.
@@ -91,24 +92,49 @@ impl CaptureFile {
 
     /// Adds the next records up to this many in all, while that takes no reading and all is well.
     pub fn buffered_records(&mut self, most: usize, records: &mut Vec<Record>) {
-        if let Format::Pcap(pcap) = self.format
-            && pcap.is_usual()
-        {
-            let mut in_memory = self.input.in_memory();
-            while records.len() < most
-                && let Parsed::Frame { record, bytes } =
-                    pcap.assume_usual().parse(in_memory.unread())
-                && !Pcap::is_blank(&in_memory.unread()[bytes..])
-            {
-                let data_at = in_memory.take(bytes) + record.data_at;
-                records.push(Record { data_at, joined_after: self.joined_after, ..record });
-            }
-        }
         while records.len() < most
             && let Ok(Some(record)) = self.parse()
         {
             records.push(record);
         }
+    }
+
+    /// Lends the frames from `next` on, which is the last record that it has given. That becomes the first one
+    /// that stays unread. Gives how many were read, and the last of them.
+    pub fn lend_usual(
+        &mut self,
+        next: &mut Record,
+        most: usize,
+        borrower: Borrower,
+    ) -> Option<(usize, Option<Record>)> {
+        let Format::Pcap(pcap) = self.format else { return None };
+        let (pcap, joined_after) =
+            (pcap.is_usual().then(|| pcap.assume_usual())?, self.joined_after);
+        let (buffer, mut at) = self.input.in_memory();
+        (next.end() == at && next.joined_after == joined_after).then_some(())?;
+        let record_at =
+            |at: usize| pcap.parse_ordinary(buffer, at).map(|it| Record { joined_after, ..it });
+
+        let unused = next.frame(&[], None);
+        let (mut frames, mut starts, mut len) = ([unused; BURST], [0; BURST], 0);
+        let (mut frame, most) = (next.frame(next.data(buffer), None), most.min(BURST));
+        while len < most
+            && let Some(following) = record_at(at)
+            && !is_jump(frame.time, following.time)
+        {
+            prefetch_ahead(buffer, at);
+            (frames[len], starts[len]) = (Frame { next_time: Some(following.time), ..frame }, at);
+            (frame, at, len) =
+                (following.frame(following.data(buffer), None), following.end(), len + 1);
+        }
+        // The record before zeros may be torn.
+        len = len.saturating_sub(Pcap::is_blank(&buffer[at..]).into());
+        let read = (len > 0).then(|| borrower(&mut frames[..len]))?;
+        let nth = |nth: usize| nth.checked_sub(1).map_or(Some(*next), |it| record_at(starts[it]));
+        let (last, unread) = (read.checked_sub(1).and_then(nth), nth(read)?);
+        self.input.take(unread.end() - next.end());
+        *next = unread;
+        Some((read, last))
     }
 
     /// Where the records' bytes are, until the next call to [`Self::step`].
@@ -266,5 +292,13 @@ impl CaptureFile {
             Some("-") => fault.of("standard input"),
             _ => fault.of(self.path.display()),
         }
+    }
+}
+
+/// Each record's place depends on the one before, so a load that misses the first cache holds up all.
+#[inline(always)]
+fn prefetch_ahead(buffer: &[u8], at: usize) {
+    for ahead in [1024, 1024 + 64] {
+        prefetch(buffer.as_ptr().wrapping_add(at + ahead));
     }
 }

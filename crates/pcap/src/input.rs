@@ -24,33 +24,6 @@ pub struct Input {
     end_offset: u64,
 }
 
-/// What an input has in memory. What is taken from it is taken from the input, on drop.
-pub struct Unread<'a> {
-    bytes: &'a [u8],
-    start: usize,
-    inputs_start: &'a mut usize,
-}
-
-impl<'a> Unread<'a> {
-    #[inline(always)]
-    pub fn unread(&self) -> &'a [u8] {
-        &self.bytes[self.start..]
-    }
-
-    #[inline(always)]
-    pub fn take(&mut self, bytes: usize) -> usize {
-        self.start += bytes;
-        self.start - bytes
-    }
-}
-
-impl Drop for Unread<'_> {
-    #[inline(always)]
-    fn drop(&mut self) {
-        *self.inputs_start = self.start;
-    }
-}
-
 impl Input {
     pub fn new(stream: impl Read + Send + 'static) -> Self {
         Self {
@@ -78,13 +51,14 @@ impl Input {
     /// Returns where they are in [`Self::bytes`], until the next [`Self::refill`].
     #[inline(always)]
     pub fn take(&mut self, bytes: usize) -> usize {
-        self.in_memory().take(bytes)
+        self.start += bytes;
+        self.start - bytes
     }
 
+    /// What it has read of [`Self::bytes`], and where the unread ones begin.
     #[inline(always)]
-    pub fn in_memory(&mut self) -> Unread<'_> {
-        let bytes = &self.buffer[..self.end];
-        Unread { bytes, start: self.start, inputs_start: &mut self.start }
+    pub fn in_memory(&self) -> (&[u8], usize) {
+        (&self.buffer[..self.end], self.start)
     }
 
     /// The stream's offset at the first unread byte.

@@ -184,17 +184,11 @@ impl<F: Frames> Frames for Jumps<F> {
         let part = input.part();
         input.lend(most, &mut |burst| {
             // The borrower may change the frames, and leave some unread.
-            let (mut times, mut plain, mut after) = ([0; BURST], 0, *clock);
-            for &Frame { time, .. } in &*burst {
-                if after.doubts(time) || sure_time.is_some_and(|it| is_back(&after, it, time)) {
-                    break;
-                }
-                after.pass(time);
-                times[plain] = time;
-                plain += 1;
-            }
+            let mut times = [0; BURST];
+            times.iter_mut().zip(&*burst).for_each(|(time, frame)| *time = frame.time);
+            let plain = count_plain(*clock, *sure_time, &times[..burst.len()]);
             let read = if plain == 0 { 0 } else { borrower(&mut burst[..plain]) };
-            times[..read].iter().max().inspect(|&&latest| clock.pass(latest));
+            times[..read].iter().copied().reduce(Time::max).inspect(|&latest| clock.pass(latest));
             *last_time = times[..read].last().copied().or(*last_time);
             *last_part = (read > 0).then_some(part).or(*last_part);
             *frames += read;
@@ -221,6 +215,23 @@ impl<F: Frames> Frames for Jumps<F> {
     fn may_overlap_itself(&self) -> bool {
         self.input.may_overlap_itself()
     }
+}
+
+/// How many of these times come before one that is in doubt, or that comes back from a leap.
+#[inline]
+fn count_plain(mut clock: Clock, sure_time: Option<Time>, times: &[Time]) -> usize {
+    let near = |latest: Time| times.iter().fold(0, |all, time| all | time.wrapping_sub(latest));
+    // As a rule, all follow its latest time closely.
+    if clock.latest().is_some_and(|latest| !is_jump(0, near(latest))) {
+        return times.len();
+    }
+    let is_plain = |time: &&Time| {
+        let is_odd =
+            clock.doubts(**time) || sure_time.is_some_and(|it| is_back(&clock, it, **time));
+        clock.pass(**time);
+        !is_odd
+    };
+    times.iter().take_while(is_plain).count()
 }
 
 /// Whether a frame goes on from the time before a leap.

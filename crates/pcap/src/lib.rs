@@ -78,6 +78,9 @@ impl Frames for FileFrames {
     }
 
     fn lend(&mut self, most: usize, borrower: Borrower) -> usize {
+        if let Some(read) = self.lend_usual(most, borrower) {
+            return read;
+        }
         self.look_ahead(most.min(BURST));
         let (buffer, pairs) = (self.buffer(), self.ahead.windows(2).take(most));
         let pairs = pairs.take_while(|two| two[0].joined_after == self.ahead[0].joined_after);
@@ -104,6 +107,14 @@ impl Frames for FileFrames {
 }
 
 impl FileFrames {
+    /// A short cut, from a usual file's buffer straight to frames. It finds what the rest of `lend` would, or nothing.
+    fn lend_usual(&mut self, most: usize, borrower: Borrower) -> Option<usize> {
+        let ([next], Some(file)) = (&mut self.ahead[..], &mut self.file) else { return None };
+        let (read, last) = file.lend_usual(next, most, borrower)?;
+        self.given = last.or(self.given);
+        Some(read)
+    }
+
     /// Finds so many frames and the one after them, as far as they are in the buffer.
     fn look_ahead(&mut self, frames: usize) {
         if let Some(file) = self.file.as_mut().filter(|_| !self.ahead.is_empty()) {

@@ -51,11 +51,29 @@ impl Pcap {
         unread.first_chunk() == Some(&[0; RECORD_HEADER_BYTES])
     }
 
+    /// What [`Self::parse`] finds at this place, if that is a frame with a length.
+    #[inline(always)]
+    pub fn parse_ordinary(&self, buffer: &[u8], at: usize) -> Option<Record> {
+        let record = self.record(buffer.get(at..at + RECORD_HEADER_BYTES)?.first_chunk()?);
+        let record = Record { data_at: at + record.data_at, ..record };
+        (record.wire_len != 0
+            && record.data_len <= MAX_RECORD_BYTES
+            && record.end() <= buffer.len())
+        .then_some(record)
+    }
+
+    #[inline(always)]
+    fn record(&self, header: &[u8; RECORD_HEADER_BYTES]) -> Record {
+        let word = |at| self.order.u32(header, at).unwrap_or(0);
+        let time = u64::from(word(0)) * SECOND + u64::from(word(4)) * self.tick_ns;
+        let (link, data_at) = (self.link, self.header_bytes);
+        Record { time, link, wire_len: word(12), data_at, data_len: word(8), joined_after: 0 }
+    }
+
     #[inline(always)]
     pub fn parse(&self, unread: &[u8]) -> Parsed {
         let Some(header) = unread.first_chunk::<16>() else { return Parsed::Incomplete };
-        let word = |at| self.order.u32(header, at).unwrap_or(0);
-        let data_len = word(8);
+        let record @ Record { data_len, wire_len, .. } = self.record(header);
         if data_len > MAX_RECORD_BYTES {
             return match Pcapng::recognise(header) {
                 Some(_) => Parsed::NextCapture,
@@ -63,20 +81,14 @@ impl Pcap {
             };
         }
         // A magic number is also a valid second, but a file header has 0 where a frame has its length.
-        if word(12) == 0 && Self::recognise(header).is_some() {
+        if wire_len == 0 && Self::recognise(header).is_some() {
             return Parsed::NextCapture;
-        } else if word(12) == 0 && Self::is_blank(header) {
+        } else if wire_len == 0 && Self::is_blank(header) {
             return Parsed::Blank(header.len());
         }
-        let bytes = self.header_bytes + data_len as usize;
-        if bytes > unread.len() {
-            return Parsed::Incomplete;
-        }
-        let time = u64::from(word(0)) * SECOND + u64::from(word(4)) * self.tick_ns;
-        let (link, data_at) = (self.link, self.header_bytes);
-        Parsed::Frame {
-            record: Record { time, link, wire_len: word(12), data_at, data_len, joined_after: 0 },
-            bytes,
+        match record.end() {
+            bytes if bytes <= unread.len() => Parsed::Frame { record, bytes },
+            _ => Parsed::Incomplete,
         }
     }
 }

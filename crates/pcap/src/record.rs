@@ -26,6 +26,12 @@ impl Record {
         &buffer[self.data_at..][..self.data_len as usize]
     }
 
+    /// Where its bytes end in the buffer.
+    #[inline(always)]
+    pub fn end(self) -> usize {
+        self.data_at + self.data_len as usize
+    }
+
     #[inline(always)]
     pub fn frame<'a>(self, data: &'a [u8], next_time: Option<Time>) -> Frame<'a> {
         let Self { time, link, wire_len, .. } = self;

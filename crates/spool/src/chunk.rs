@@ -6,43 +6,16 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use seine_batch::{Sharder, SliceError, Unsharded};
-use seine_capture::{Frame, Refusal, Zones};
+pub use seine_capture::frame_hash;
+use seine_capture::{Refusal, Zones};
 use seine_detect::{BlindSpan, BlindSpot, Blindness, Grouper, Groups, Reach};
-use seine_model::{GOLDEN_RATIO, Pattern, Time, folded_multiply, prefetch};
+use seine_model::{Pattern, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::message::ledger::{Batch, RefusedRun};
 use crate::message::map::Shape;
 use crate::message::streams::Gap;
 use crate::message::tap::{Boot, InterfaceCount, Pace, TapBatch, TapMark};
-
-/// Reaches to the TCP checksum of IPv6 in a tunnel over IPv6. No capture may cut a frame shorter.
-const HASHED_BYTES: usize = 152;
-const PREFETCHED_FRAMES: usize = 16;
-
-/// Tells a frame from its neighbours in any capture of one wire. Headers hold checksums and
-/// counters, so its first bytes are enough. The result is stored, so it must never change.
-#[inline(always)]
-pub fn frame_hash(frame: &Frame) -> u32 {
-    let (words, _) = frame.data[..frame.data.len().min(HASHED_BYTES)].as_chunks();
-    let fold =
-        |sum: u64, word: &[u8; 8]| sum.rotate_left(9).wrapping_add(u64::from_le_bytes(*word));
-    let last = frame.data.last_chunk().filter(|_| frame.data.len() < HASHED_BYTES);
-    let sum = words.iter().chain(last).fold(frame.wire_len.into(), fold);
-    folded_multiply(sum, GOLDEN_RATIO) as u32
-}
-
-/// Hashes as many of the first frames as there is room for. It is the first to touch them.
-pub fn hash_frames(frames: &[Frame], hashes: &mut [u32]) {
-    for (place, (hash, frame)) in hashes.iter_mut().zip(frames).enumerate() {
-        if let Some(later) = frames.get(place + PREFETCHED_FRAMES) {
-            (0..HASHED_BYTES)
-                .step_by(64)
-                .for_each(|at| prefetch(later.data.as_ptr().wrapping_add(at)));
-        }
-        *hash = frame_hash(frame);
-    }
-}
 
 /// What the spool keeps in memory of a chunk that is on disk.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

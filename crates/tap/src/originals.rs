@@ -73,7 +73,7 @@ impl Reencoder {
             _ => Intake::new(&map.shape, &Ledger::default()).ok()?.into(),
         };
         intake.follow_rules(map, 0).ok()?;
-        frames.chunks(BURST).for_each(|burst| intake.accept(burst, &[]));
+        frames.chunks(BURST).for_each(|burst| intake.accept(burst));
         let (batch, slices) = intake.cut(0);
         (chunk.batch.slices, chunk.batch.checksum) = (batch.slices, batch.checksum);
         (chunk.slices, chunk.encoding) =
@@ -89,7 +89,7 @@ fn a_chunk_whose_frames_share_one_time_is_encoded_alike_each_time() {
     let frames = [Frame { time: 9, link: 1, data: &[0; 14], wire_len: 14, next_time: None }; 2];
     keep(&frames, &mut originals);
     let mut intake = Intake::new(&map.shape, &Ledger::default()).unwrap();
-    intake.accept(&frames, &[]);
+    intake.accept(&frames);
     let (batch, slices) = intake.cut(10);
     let recorded = Chunk {
         outline: super::chunk::Outline {

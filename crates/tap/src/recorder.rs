@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use seine_capture::{Counters, Frame, Frames, HANDOVER_DELAY, Offered, offer_bursts};
+use seine_capture::{Counters, Frame, Frames, HANDOVER_DELAY, Offered, hash_frames, offer_bursts};
 use seine_detect::{BlindSpan, BlindSpot, Redated};
 use seine_model::{SECOND, Time};
 
-use super::chunk::{Chunk, Encoding, Outline, hash_frames};
+use super::chunk::{Chunk, Encoding, Outline};
 use super::clock::TapClock;
 use super::losses::Losses;
 use super::originals;
@@ -49,12 +49,12 @@ pub(super) struct Recorder {
     /// Whether the last read found the ring empty.
     pub is_idle: bool,
     pub failure: Option<Cut>,
-    staffing: Staffing,
 }
 
 /// The chunk so far.
 struct Builder {
     intake: Intake,
+    staffing: Staffing,
     shape: Shape,
     /// The versions of the rules whose needs have been covered since it began.
     rules: Vec<u32>,
@@ -105,7 +105,8 @@ impl Recorder {
     ) -> Result<Self, IngressError> {
         let adopted_since = frames.adopted_since().map_or(Time::MAX, |stamp| clock.time_of(stamp));
         let since = clock.time_at(now).min(adopted_since);
-        let mut builder = Builder {
+        let builder = Builder {
+            staffing: Staffing::new(threads),
             intake: Intake::new(&map.shape, &Ledger::default())?,
             shape: map.shape.clone(),
             rules: Vec::new(),
@@ -128,9 +129,8 @@ impl Recorder {
             done: Vec::new(),
             in_ring: VecDeque::new(),
         };
-        let staffing = threads.staff(&mut builder.intake.lanes);
         let (early, has_read, is_idle, failure) = Default::default();
-        let mut recorder = Self { frames, early, builder, has_read, is_idle, failure, staffing };
+        let mut recorder = Self { frames, early, builder, has_read, is_idle, failure };
         recorder.count(clock, since);
         recorder.follow(map, None)?;
         Ok(recorder)
@@ -227,9 +227,7 @@ impl Recorder {
                 *time = time.saturating_add_signed(by);
             }
             builder.is_calibrated |= shift.is_some();
-            let executor = builder.intake.lanes.executor.take();
             builder.intake = Intake::new(&map.shape, &Ledger::default())?;
-            builder.intake.lanes.executor = executor;
             builder.ends_at = next_line(&map.shape, builder.from);
             builder.shape = map.shape.clone();
         } else if builder.shape != map.shape {
@@ -308,11 +306,8 @@ impl Recorder {
             builder.redate_last_frames(step);
         }
         let was_idle = self.is_idle;
-        if self.staffing.wanted(now) > builder.intake.lanes.count() {
-            builder.cut_now();
-            builder.intake.lanes.double();
-        }
-        self.frames.set_run_frames(builder.intake.lanes.run_frames(!was_idle));
+        builder.staffing.begin_turn(now);
+        self.frames.set_run_frames(builder.staffing.run_frames().min(FRAMES_AT_ONCE));
         let read_from = builder.floor;
         (builder.mark.boot, self.has_read) = (Some(clock.boot()), true);
         let ceiling = time_now + SLACK;
@@ -333,7 +328,7 @@ impl Recorder {
         match offered {
             Ok(Offered::Stopped(early)) => self.early = Some(early),
             Ok(Offered::Enough) if was_idle => {}
-            Ok(Offered::Enough) => self.staffing.note_full_turn(now, builder.floor - read_from),
+            Ok(Offered::Enough) => builder.staffing.note_full_turn(now, builder.floor - read_from),
             Ok(Offered::Idle) => {
                 clock.catch_up(now);
                 builder.pass(Self::due(clock, now), quiet_span);
@@ -387,19 +382,17 @@ impl Builder {
         (self.floor, self.mark.tail_time) = (last.time, last.time);
         let before = self.hashes.len();
         self.hashes.resize(before + frames.len(), 0);
-        let (hashes, lanes) = (&mut self.hashes[before..], &mut self.intake.lanes);
-        let mut routes = Vec::new();
-        match lanes.count() == 1 && permit.takes_all() {
-            true => hash_frames(frames, hashes),
-            false => routes = lanes.survey(frames, hashes, hash_frames),
-        }
         self.times.extend(frames.iter().map(|frame| frame.time));
+        let mut hashes = &mut self.hashes[before..];
         if !permit.takes_all() {
-            self.refused.extend(permit.sift(&mut self.intake, (frames, &mut routes), before));
-            frames = &mut frames[..routes.len()];
+            hash_frames(frames, std::mem::take(&mut hashes));
+            let refused = permit.sift(&mut self.intake, frames, before);
+            let kept = frames.len() - refused.len();
+            frames = &mut frames[..kept];
+            self.refused.extend(refused);
         }
         self.first = self.first.or(frames.first().map(|frame| frame.time));
-        self.intake.accept(frames, &routes);
+        self.intake.accept_by(&mut self.staffing, frames, hashes);
         self.originals.iter_mut().for_each(|kept| originals::keep(frames, kept));
     }
 

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
-use super::{Digests, micros};
+use super::{BurstDigests, Digests, micros};
 use crate::MAX_STEP_BACK;
 
 /// How many frames are remembered of the present file, and of those before it: a full second of
@@ -100,6 +100,22 @@ impl Tail {
                 span.digests.push(coarse);
             }
             _ => self.begin_span(stamp, coarse),
+        }
+    }
+
+    /// As [`Self::add`] for each. Their stamps must not descend.
+    pub fn add_burst(&mut self, burst: &BurstDigests) {
+        let (digests, stamps) = (&burst.coarse[..burst.len], &burst.micros[..burst.len]);
+        match (self.spans.back_mut(), stamps.first().zip(stamps.last())) {
+            (Some(span), Some((&first, &last)))
+                if span.digests.len() + digests.len() <= SPAN_FRAMES
+                    && last - span.earliest.min(first) < SPAN_MICROS =>
+            {
+                (span.earliest, span.latest) = (span.earliest.min(first), span.latest.max(last));
+                span.digests.extend_from_slice(digests);
+                self.untold += digests.len();
+            }
+            _ => burst.each().for_each(|digests| self.add(digests)),
         }
     }
 

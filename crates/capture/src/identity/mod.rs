@@ -1,14 +1,16 @@
 //! How a frame is known again: by digests of all its bytes.
 
+mod hash;
 mod last_second;
 mod nh;
 
 use std::ops::RangeInclusive;
 
-use seine_model::{GOLDEN_RATIO, Time, with_wide_vectors};
+use seine_model::{BURST, Column, GOLDEN_RATIO, Places, Time, places, with_wide_vectors};
 
+pub use self::hash::{frame_hash, hash_frames};
 pub use self::last_second::{LastSecond, Tail};
-use self::nh::{BLOCK_BYTES, KEYS, Keys, nh};
+use self::nh::{BLOCK_BYTES, KEYS, Keys, SHORT_BYTES, nh};
 use crate::Frame;
 
 const NANOS_MASK: u64 = 1_023;
@@ -32,32 +34,24 @@ impl Digests {
         )
     }
 
-    /// Visits those of each frame, in order.
-    #[inline(always)]
-    pub fn of_each(frames: &[Frame], mut visit: impl FnMut(Self)) {
-        with_wide_vectors(
-            #[inline(always)]
-            || {
-                let keys = &*KEYS;
-                for frame in frames {
-                    visit(Self::by(keys, frame));
-                }
-            },
-        );
-    }
-
     #[inline(always)]
     fn by(keys: &Keys, frame: &Frame) -> Self {
-        let (shape, micros) =
-            (u64::from(frame.link) << 32 | u64::from(frame.wire_len), micros(frame.time));
-        let head = |time| [time, shape, frame.data.len() as u64].into_iter().fold(0, fold_digest);
-        let mut digests = [frame.time, micros].map(head);
+        let micros = micros(frame.time);
+        let mut digests = heads([frame.time, micros], shape(frame), frame.data.len() as u64);
         for block in frame.data.chunks(BLOCK_BYTES) {
             let block = nh(keys, block);
             digests = digests.map(|digest| fold_digest(digest, block));
         }
-        let [exact, coarse] = digests;
-        Self { exact, coarse: coarse & !NANOS_MASK | (frame.time % 1_000), micros }
+        Self::finished(digests, [frame.time, micros])
+    }
+
+    #[inline(always)]
+    fn finished([exact, coarse]: [u64; 2], [time, micros]: [u64; 2]) -> Self {
+        Self {
+            exact,
+            coarse: coarse & !NANOS_MASK | time.wrapping_sub(micros.wrapping_mul(1_000)),
+            micros,
+        }
     }
 
     /// The coarse digests that a copy of this frame can have. Two stamps that differ are of one
@@ -66,6 +60,106 @@ impl Digests {
         let cut = self.coarse & !NANOS_MASK;
         [cut..=cut, self.coarse..=if self.coarse == cut { cut | NANOS_MASK } else { self.coarse }]
     }
+}
+
+/// Those of a burst, in columns.
+#[repr(C, align(64))]
+pub struct BurstDigests {
+    exact: Column,
+    coarse: Column,
+    micros: Column,
+    /// What they are made of.
+    time: Column,
+    shape: Column,
+    bytes: Column,
+    sum: Column,
+    len: usize,
+}
+
+impl BurstDigests {
+    pub fn new() -> Box<Self> {
+        let [exact, coarse, micros, time, shape, bytes, sum] = [[0; BURST]; _];
+        Box::new(Self { exact, coarse, micros, time, shape, bytes, sum, len: 0 })
+    }
+
+    /// Takes at most a burst of frames.
+    pub fn set(&mut self, frames: &[Frame]) {
+        self.len = frames.len();
+        let keys = &*KEYS;
+        with_wide_vectors(
+            #[inline(always)]
+            || {
+                for (place, frame) in places(frames.len()).zip(frames) {
+                    (self.time[place], self.micros[place]) = (frame.time, micros(frame.time));
+                    (self.shape[place], self.bytes[place]) =
+                        (shape(frame), frame.data.len() as u64);
+                }
+                // Frames of like lengths take the same branches, so they go together.
+                let short = self.with_bytes(SHORT_BYTES, frames.len());
+                let of_one_block = self.with_bytes(1..=BLOCK_BYTES, frames.len());
+                for place in short {
+                    if let data = frames[place].data
+                        && SHORT_BYTES.contains(&data.len())
+                    {
+                        self.sum[place] = nh(keys, data);
+                    }
+                }
+                for place in of_one_block - short {
+                    self.sum[place] = nh(keys, frames[place].data);
+                }
+                for place in places(frames.len()) {
+                    let times = [self.time[place], self.micros[place]];
+                    let [exact, coarse] = heads(times, self.shape[place], self.bytes[place]);
+                    let sum = self.sum[place];
+                    let all = Digests::finished(
+                        [fold_digest(exact, sum), fold_digest(coarse, sum)],
+                        times,
+                    );
+                    (self.exact[place], self.coarse[place]) = (all.exact, all.coarse);
+                }
+                for place in Places::all(frames.len()) - of_one_block {
+                    let Digests { exact, coarse, .. } = Digests::by(keys, &frames[place]);
+                    (self.exact[place], self.coarse[place]) = (exact, coarse);
+                }
+            },
+        );
+    }
+
+    #[inline(always)]
+    fn with_bytes(&self, bytes: RangeInclusive<usize>, len: usize) -> Places {
+        let (least, more) = (*bytes.start() as u64, (bytes.end() - bytes.start()) as u64);
+        Places::that(
+            len,
+            #[inline(always)]
+            |place| self.bytes[place].wrapping_sub(least) <= more,
+        )
+    }
+
+    #[inline(always)]
+    pub fn exact(&self) -> &[u64] {
+        &self.exact[..self.len]
+    }
+
+    fn each(&self) -> impl Iterator<Item = Digests> {
+        let get = |at| Digests {
+            exact: self.exact[at],
+            coarse: self.coarse[at],
+            micros: self.micros[at],
+        };
+        places(self.len).map(get)
+    }
+}
+
+#[inline(always)]
+fn shape(frame: &Frame) -> u64 {
+    u64::from(frame.link) << 32 | u64::from(frame.wire_len)
+}
+
+/// How both digests begin, from a frame's exact time and its coarse one.
+#[inline(always)]
+fn heads([exact, coarse]: [u64; 2], shape: u64, bytes: u64) -> [u64; 2] {
+    let head = |time| fold_digest(fold_digest(fold_digest(0, time), shape), bytes);
+    [head(exact), head(coarse)]
 }
 
 /// A stamp as plain pcap keeps it.
@@ -110,6 +204,13 @@ fn the_digests_of_all_lengths_are_as_they_were() {
         next_time: None,
     };
     let (frames, mut sum) = (Vec::from_iter((0..data.len()).map(frame)), 0);
-    Digests::of_each(&frames, |digests| sum = fold_digest(sum, digests.exact));
+    let mut all = BurstDigests::new();
+    for burst in frames.chunks(BURST - 1) {
+        all.set(burst);
+        for (digests, alone) in all.each().zip(burst.iter().map(Digests::of)) {
+            assert_eq!((digests.exact, digests.coarse), (alone.exact, alone.coarse));
+            sum = fold_digest(sum, digests.exact);
+        }
+    }
     assert_eq!(sum, 0x486e_2280_ec7e_b5fd);
 }

@@ -5,6 +5,7 @@
 //! bytes differ. These keys are fixed, so it is no defence against forgery.
 
 use std::hint::select_unpredictable;
+use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
 use seine_model::split_mix;
@@ -13,6 +14,9 @@ const STRIPE_BYTES: usize = 64;
 const WORDS: usize = STRIPE_BYTES / 8;
 /// Each word of so many bytes has a key of its own.
 pub const BLOCK_BYTES: usize = 32 * STRIPE_BYTES;
+
+/// The lengths for which [`nh`] takes no branch.
+pub const SHORT_BYTES: RangeInclusive<usize> = STRIPE_BYTES / 2..=2 * STRIPE_BYTES;
 
 #[repr(align(64))]
 pub struct Keys([[u64; WORDS]; BLOCK_BYTES / STRIPE_BYTES + 1]);

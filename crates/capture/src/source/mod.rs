@@ -133,10 +133,31 @@ impl Source {
         is_kept
     }
 
-    /// Takes the time of a frame that is decoded later, or elsewhere.
-    #[inline]
-    pub fn stamp(&mut self, time: Time) -> Stamp {
-        self.clock.stamp(time)
+    /// A source for another thread, which takes the frames after the `earlier` ones, but for their fragments.
+    pub fn fork(&self, earlier: &[Frame]) -> Self {
+        Self { clock: self.clock.after(earlier), ..Self::new(self.zones) }
+    }
+
+    /// Takes its forks back, in order. Their fragments must then go to [`Self::decode`].
+    pub fn join(&mut self, fork: Self) {
+        self.clock = fork.clock;
+        self.counts.join(&fork.counts);
+    }
+
+    /// As [`Self::decode`]. It gives `None` for a fragment, and does not count that.
+    #[inline(never)]
+    pub fn decode_unless_fragment<'a>(
+        &mut self,
+        frame: &Frame<'a>,
+        stamp: Stamp,
+    ) -> Option<Option<Packet<'a>>> {
+        let mut ip_frames = self.counts.ip_frames;
+        let packet = match decode::any(frame, self.zones, &mut ip_frames, &mut 0) {
+            Ok(Packet { fragment: Some(_), .. }) => return None,
+            decoded => decoded.map_err(|reason| self.counts.add(reason)).ok(),
+        };
+        self.counts.ip_frames = ip_frames;
+        Some(packet.map(|packet| Packet { stamp, ..packet }))
     }
 
     /// The packet of any frame that has its stamp.

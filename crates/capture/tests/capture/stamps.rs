@@ -25,7 +25,7 @@ fn verdicts(files: Vec<Box<dyn Frames>>, joined: u64) -> Vec<Result<u64, Refusal
     for mut frames in files {
         while let Ok(Next::Frame(frame)) = frames.next() {
             let time = source.admit(&frame, joined * SECOND);
-            verdicts.push(time.map(|time| source.stamp(time).time / SECOND));
+            verdicts.push(time.map(|time| source.accept(&frame, time).0.time / SECOND));
         }
     }
     verdicts

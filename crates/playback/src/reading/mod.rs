@@ -7,7 +7,7 @@ mod resuming;
 mod standing_by;
 
 use seine_capture::{
-    Digests, Frame, Frames, LastSecond, Offered, Part, Refusal, Tail, offer_bursts,
+    BurstDigests, Digests, Frame, Frames, LastSecond, Offered, Part, Refusal, Tail, offer_bursts,
 };
 use seine_intake::ReadAhead;
 use seine_model::Time;
@@ -177,23 +177,20 @@ impl Reading {
         }
         let mut last_second = std::mem::take(&mut self.last_second);
         let mut before_doubted = self.before_doubted.take();
+        let mut digests = BurstDigests::new();
         let stop = self.each_burst(|burst, mark| {
-            let is_plain = permit.takes_all()
+            let is_plain = burst.len() <= seine_model::BURST
+                && permit.takes_all()
                 && intake.admits_all(burst)
                 && last_second.is_past(burst[0].time)
                 && burst[burst.len() - 1].time < permit.gate
                 && burst.iter().map(|it| it.data.len()).sum::<usize>() + intake.bytes()
                     < permit.batch_bytes;
             if is_plain {
-                Digests::of_each(
-                    burst,
-                    #[inline(always)]
-                    |digests| {
-                        last_second.own.add(digests);
-                        mark.add_digest(digests.exact);
-                    },
-                );
-                intake.accept(burst, &[]);
+                digests.set(burst);
+                last_second.own.add_burst(&digests);
+                mark.add_digests(digests.exact());
+                intake.accept(burst);
                 let is_full = intake.bytes() >= permit.batch_bytes;
                 return is_full.then_some((burst.len() - 1, (Stop::Full, true)));
             }
@@ -203,7 +200,7 @@ impl Reading {
             for place in 0..burst.len() {
                 // Only the encoding shows how much of the room they really take.
                 if room == 0 && accepted > 0 {
-                    intake.accept(&burst[..std::mem::take(&mut accepted)], &[]);
+                    intake.accept(&burst[..std::mem::take(&mut accepted)]);
                     room = permit.batch_bytes.saturating_sub(intake.bytes());
                     if room == 0 {
                         return Some((place - 1, (Stop::Full, true)));
@@ -229,9 +226,9 @@ impl Reading {
                     Ok(_) => {}
                     Err(reason) => before_doubted = refuse(intake, mark, &frame, reason),
                 }
-                mark.add_digest(digests.exact);
+                mark.add_digests(&[digests.exact]);
             }
-            intake.accept(&burst[..accepted], &[]);
+            intake.accept(&burst[..accepted]);
             let is_full = intake.bytes() >= permit.batch_bytes;
             early.or(is_full.then_some((burst.len() - 1, (Stop::Full, true))))
         });

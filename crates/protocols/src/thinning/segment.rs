@@ -123,7 +123,7 @@ pub(super) fn may_go_on_with_hello(ports: Ports, payload: &[u8]) -> bool {
 }
 
 /// Says whether it may be the first that a server with logins sends.
-#[inline]
+#[inline(never)]
 pub(super) fn keep(ports: Ports, payload: &[u8], scanner: &mut Scanner, kept: &mut Kept) -> bool {
     let keep_for = |service: Service, kept: &mut Kept| {
         service.registration().tcp.iter().for_each(|tcp| (tcp.keep)(payload, kept));

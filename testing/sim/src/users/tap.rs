@@ -161,7 +161,7 @@ impl TapFeeder {
                 shared_by: machine.spool.lock().size_bytes.and(Some(1)),
                 spare_bytes,
             },
-            threads: Threads { first_doublings: (env.nonce / 4 % 3) as u32, ..Threads::default() },
+            threads: Threads { least_doublings: (env.nonce / 4 % 3) as u32, ..Threads::default() },
             neighbours: source.are_neighbours.then(|| self.neighbours()),
             machine_id: machine.host as u32,
             machine: Machine {

@@ -1,19 +1,14 @@
+//! Several threads must ship what one does.
+
 use fastrand::Rng;
-use seine_batch::Unsharded;
-use seine_capture::{Frames, Next};
-use seine_model::Time;
+use seine_batch::{Batch, Encoder, Sharder, Task, Unsharded};
+use seine_capture::{Frame, Frames, Next, Source, Zones, frame_hash};
+use seine_model::{EventKind, Time};
 use seine_rules::{Program, RuleSet};
 use seine_trace::Spec;
 
-use super::*;
-
-struct Scoped;
-
-impl Executor for Scoped {
-    fn run(&mut self, _: usize, jobs: Vec<Job>) -> Result<(), String> {
-        std::thread::scope(|scope| jobs.into_iter().for_each(|job| drop(scope.spawn(job))));
-        Ok(())
-    }
+fn on_threads(tasks: Vec<Task>) {
+    std::thread::scope(|scope| tasks.into_iter().rev().for_each(|task| drop(scope.spawn(task))));
 }
 
 /// Two fragments of a frame that has a plain IPv4 header.
@@ -50,7 +45,7 @@ fn contents(batch: Batch, sharder: Sharder) -> (Batch, u64) {
 }
 
 #[test]
-fn lanes_that_double_in_mid_stream_ship_what_one_lane_does() {
+fn threads_that_come_and_go_in_mid_stream_ship_what_one_does() {
     for (seed, mix) in
         (0..).zip(["carrier,midstream", "read=0.5", "read=0.5,encap=vxlan", "carrier"])
     {
@@ -64,25 +59,28 @@ fn lanes_that_double_in_mid_stream_ship_what_one_lane_does() {
             next_time: None,
         }));
         let sharder = Sharder::new(seed, 7);
-        let [(mut one, mut one_source), (mut many, mut source)] = [(); 2].map(|()| {
-            let mut lanes = Lanes::new(sharder, Grouper::new(seed), Zones::Both);
-            lanes.set_needs(Program::shared(&RuleSet::builtin()).unwrap().needs().clone());
-            (lanes, Source::new(Zones::Both))
-        });
-        many.executor = Some(Box::new(Scoped));
-        for batch in frames.chunks(frames.len().div_ceil(4)) {
-            one.accept(&mut one_source, batch, &[]);
+        let mut needs = Program::shared(&RuleSet::builtin()).unwrap().needs().clone();
+        needs.events.extend((seed % 2 == 1).then_some(EventKind::FlowEnded));
+        assert_eq!(needs.records(), seed % 2 == 1);
+        let [(mut one, mut one_source), (mut many, mut source)] =
+            [(); 2].map(|()| (Encoder::new(sharder, &needs), Source::new(Zones::Both)));
+        for (batch, threads) in frames.chunks(frames.len().div_ceil(6)).zip([1, 2, 16, 4, 1, 8]) {
+            one.accept(&mut one_source, batch);
+            assert_eq!(many.want_threads(threads), threads);
             let mut left = batch;
             while let Some(run) = left.split_off(..rng.usize(1..9_000).min(left.len()))
                 && !run.is_empty()
             {
-                let routes = many.survey(run, &mut vec![0; run.len()], |_, _| ());
-                let is_same = |(frame, route): (_, &Route)| one.peek(frame).0 == *route;
-                assert!(run.iter().zip(&routes).all(is_same));
-                many.accept(&mut source, run, &routes);
+                let mut hashes = vec![0; run.len()];
+                many.accept_by(&mut on_threads, &mut source, run, &mut hashes);
+                assert!(run.iter().map(frame_hash).eq(hashes));
+                assert_eq!(many.want_threads(3), threads, "a slice has one writer");
             }
             assert!(contents(many.finish(), sharder) == contents(one.finish(), sharder), "{mix}");
-            many.double();
+            assert_eq!(
+                (source.counts(), source.clock()),
+                (one_source.counts(), one_source.clock())
+            );
         }
     }
 }
