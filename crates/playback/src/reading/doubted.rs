@@ -50,7 +50,7 @@ impl Reading {
         // An input that begins no later may hold that frame itself.
         let next_time = Some(self.held.as_ref()?.frame().time).filter(|next| *next > time)?;
         let frame = Frame { time, link, wire_len, data: &data, next_time: Some(next_time) };
-        intake.accept(&[Frame { time: intake.admit(&frame).ok()?, ..frame }], &[]);
+        intake.accept(&[Frame { time: intake.admit(&frame).ok()?, ..frame }]);
         self.last_second.own.add(Digests::of(&frame));
         self.last_second.begin_file(intake.clock().latest());
         mark.add(&frame);

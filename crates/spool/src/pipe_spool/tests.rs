@@ -30,7 +30,7 @@ fn inherit_after(change: impl FnOnce(&Path, &mut Map, &mut Ledger)) -> (u64, u64
         let frame = Frame { time, link: 1, data: &[0; 60], wire_len: 60, next_time: None };
         let follows = mark;
         mark.add(&frame);
-        intake.accept(&[frame], &[]);
+        intake.accept(&[frame]);
         let (batch, slices) = intake.cut(time);
         let batch = Batch { number, file: mark, ..batch };
         killed.keep_rules(batch.rules, &map);
