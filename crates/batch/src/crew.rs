@@ -16,9 +16,9 @@ use crate::spill::Spill;
 
 /// One that is held up then leaves some of its share to the others.
 const PARTS_PER_THREAD: usize = 2;
-const LEAST_PART_FRAMES: usize = 512;
+const LEAST_PART_FRAMES: usize = 256;
 /// Fewer frames take less time than waking the threads.
-const SHARED_FROM_FRAMES: usize = 4_096;
+const SHARED_FROM_FRAMES: usize = 2_048;
 
 pub type Task<'a> = Box<dyn FnOnce() + Send + 'a>;
 /// Returns once all the tasks are done, in any order and on any threads.
