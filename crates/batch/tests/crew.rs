@@ -3,7 +3,7 @@
 use fastrand::Rng;
 use seine_batch::{Batch, Encoder, Sharder, Task, Unsharded};
 use seine_capture::{Frame, Frames, Next, Source, Zones, frame_hash};
-use seine_model::{EventKind, Time};
+use seine_model::Time;
 use seine_rules::{Program, RuleSet};
 use seine_trace::Spec;
 
@@ -60,8 +60,7 @@ fn threads_that_come_and_go_in_mid_stream_ship_what_one_does() {
         }));
         let sharder = Sharder::new(seed, 7);
         let mut needs = Program::shared(&RuleSet::builtin()).unwrap().needs().clone();
-        needs.events.extend((seed % 2 == 1).then_some(EventKind::FlowEnded));
-        assert_eq!(needs.records(), seed % 2 == 1);
+        needs.history = seed % 2 == 1;
         let [(mut one, mut one_source), (mut many, mut source)] =
             [(); 2].map(|()| (Encoder::new(sharder, &needs), Source::new(Zones::Both)));
         for (batch, threads) in frames.chunks(frames.len().div_ceil(6)).zip([1, 2, 16, 4, 1, 8]) {
