@@ -1,28 +1,35 @@
 //! A node's workers share its shards round by round, so one busy shard delays no other. Their
 //! threads belong to whoever runs the node.
 
+use std::time::Duration;
+
 use seine_detect::ShardError;
 
 use super::meter::Meter;
 use super::slot::{Round, Slot};
 use crate::actor::{Executor, Job};
 use crate::message::map::ShardId;
+use crate::message::tuning::ms;
 
-/// One thread gets through this much in about 30 ms. Others would save little time, and cost their
-/// wake-ups and their own heaps.
+/// Alerts wait for a round. Below this, more threads would save little time, and cost their wake-ups
+/// and their own heaps.
+const SHARE_FROM_WORK: Duration = ms(50);
+
+/// A backlog is known by its size before any round has measured it.
 const SHARE_FROM_BYTES: usize = 8 << 20;
 
 /// Costly rules or a slow machine can fill a thread with less.
 const SHARE_FROM_BUSY: f32 = 0.5;
 
 /// Whether a round over so many bytes, on a node that is so busy, gains from more threads.
-pub(super) fn is_worth_sharing(workers: u32, bytes: usize, busy: f32) -> bool {
-    workers > 1 && (bytes >= SHARE_FROM_BYTES || busy >= SHARE_FROM_BUSY)
+pub(super) fn is_worth_sharing(workers: u32, bytes: usize, meter: &Meter) -> bool {
+    let is_long = bytes >= SHARE_FROM_BYTES || meter.round_work >= SHARE_FROM_WORK;
+    workers > 1 && (is_long || meter.busy >= SHARE_FROM_BUSY)
 }
 
 /// The same for checkpoints, which also take fresh memory of about twice their size.
 pub(super) fn is_worth_loading(workers: u32, bytes: usize) -> bool {
-    is_worth_sharing(workers, 8 * bytes, 0.0)
+    workers > 1 && 8 * bytes >= SHARE_FROM_BYTES
 }
 
 /// Loads them all, on this thread if there is no executor.
@@ -94,6 +101,16 @@ pub(super) fn run_shards(
     let job = &|slot: &mut Slot| if has_time() { run(slot) } else { Ok(()) };
     let jobs = slots.iter_mut().map(|slot| Box::new(move || job(slot)) as Job);
     executor.run(workers as usize, jobs.collect())
+}
+
+#[test]
+fn long_rounds_are_shared_on_an_idle_node_and_one_short_round_does_not_end_that() {
+    let mut meter = Meter::new();
+    let shared = [10, 150, 1, 1, 1, 1, 1, 1].map(|took| {
+        meter.count_work(ms(took));
+        is_worth_sharing(8, 0, &meter)
+    });
+    assert_eq!(shared, [false, true, true, true, true, false, false, false]);
 }
 
 #[test]

@@ -47,6 +47,8 @@ pub(super) struct Meter {
     pub pulse: Pulse,
     /// The recent share of the time that went to packets. A starved node has none to spare.
     pub busy: f32,
+    /// What its longer recent rounds took, on all threads together.
+    pub round_work: Duration,
     /// The most packet time that the next round should cover.
     stride: Time,
     pub total_busy: Duration,
@@ -77,6 +79,7 @@ impl Meter {
             loading: None,
             pulse: Pulse::default(),
             busy: 0.0,
+            round_work: Duration::ZERO,
             stride: Time::MAX,
             total_busy: Duration::ZERO,
             total_packets: 0,
@@ -112,6 +115,11 @@ impl Meter {
     /// The time until the next tick is that round's.
     pub fn count_round(&mut self, covered: Time, packets: u64) {
         self.round = Some((covered, packets));
+    }
+
+    /// A batch that comes in parts makes short rounds among the long ones.
+    pub fn count_work(&mut self, took: Duration) {
+        self.round_work = took.max(self.round_work * 3 / 4);
     }
 
     pub fn tick(&mut self, now: Duration) {

@@ -83,7 +83,7 @@ impl Crew {
 
     /// How many threads should share work that packets wait for.
     pub fn threads_if_busy(&self) -> usize {
-        let is_shared = executor::is_worth_sharing(self.workers, 0, self.meter.busy);
+        let is_shared = executor::is_worth_sharing(self.workers, 0, &self.meter);
         if is_shared && self.executor.is_some() { self.workers as usize } else { 1 }
     }
 
@@ -251,13 +251,15 @@ impl Run {
         let (rules_from, rules) = in_force(&map.rules, from).ok_or(WireError::Malformed)?;
         let mut due: Vec<_> = self.slots.values_mut().filter(|slot| slot.time < to).collect();
         let (workers, bytes) = (crew.workers, self.feed.bytes_before(to));
-        let is_shared = executor::is_worth_sharing(workers, bytes, crew.meter.busy);
+        let is_shared = executor::is_worth_sharing(workers, bytes, &crew.meter);
         due.sort_by_key(|slot| slot.time);
         let packets =
             |due: &[&mut Slot]| due.iter().map(|it| it.tally.packets).fold(0, u64::wrapping_add);
         let (planned, before) = (due.len(), packets(&due));
         let threads = crew.executor.as_mut().filter(|_| is_shared);
+        let spent = crew.meter.watchdog.spent();
         executor::run_shards(threads, workers, &mut due, &round, &crew.meter).map_err(Rejection)?;
+        crew.meter.count_work(crew.meter.watchdog.spent() - spent);
         let packets = packets(&due).wrapping_sub(before);
         due.retain(|slot| slot.time == to);
         crew.meter.count_round((to - from) / planned as u64 * due.len() as u64, packets);

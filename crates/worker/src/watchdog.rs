@@ -52,6 +52,11 @@ impl Watchdog {
         }
     }
 
+    /// On all shards, since the last measurement.
+    pub(super) fn spent(&self) -> Duration {
+        self.state().spent.iter().sum()
+    }
+
     /// The shard that has taken most of the time since the last call, if one has.
     pub(super) fn take_slow_shard(&self, elapsed: Duration) -> Option<ShardId> {
         let mut state = self.state();
