@@ -23,6 +23,8 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--start", type=int, help="when the first frame is due, in Unix seconds")
     parser.add_argument("--seconds", type=int, default=1200)
     parser.add_argument("--size", type=float, default=1, help="the share of the full rates, flows and workers")
+    parser.add_argument("--scan", type=int, help="the scanner's destinations a second, whatever the size")
+    parser.add_argument("--flood", type=int, help="the flood's SYNs a second, whatever the size")
     parser.add_argument("--taps", type=int, default=64)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--record", type=Path, default=Path("record"), help="the folder of what is measured")
@@ -47,7 +49,8 @@ def arguments() -> argparse.Namespace:
 
 def main() -> None:
     args = arguments()
-    day = Day(args.start or int(time.time()) + FORMING_SECONDS, args.seconds, args.size, args.taps, args.seed)
+    start = args.start or int(time.time()) + FORMING_SECONDS
+    day = Day(start, args.seconds, args.size, args.taps, args.seed, args.scan, args.flood)
     if args.verb == "spec":
         return print(day.spec)
     args.record.mkdir(parents=True, exist_ok=True)

@@ -28,6 +28,9 @@ class Day:
     size: float
     taps: int
     seed: int
+    # Rates a second that do not follow the size.
+    scan: int | None
+    flood: int | None
 
     def at(self, share: float) -> int:
         return self.start + round(share * self.seconds)
@@ -38,10 +41,11 @@ class Day:
     @property
     def spec(self) -> str:
         flood_from, flood_until = (self.at(share) - self.start for share in FLOOD)
+        scan, flood = self.scan or self.scaled(50e3), self.scaled(10e6) if self.flood is None else self.flood
         return (
             f"seed={self.seed},start={self.start},seconds={self.seconds},taps={self.taps},cut,"
-            f"rate={self.scaled(62e6)},flows={self.scaled(40e6)},scan={self.scaled(50e3)},"
-            f"flood={self.scaled(10e6)},flood_from={flood_from},flood_until={flood_until}"
+            f"rate={self.scaled(62e6)},flows={self.scaled(40e6)},scan={scan},"
+            f"flood={flood},flood_from={flood_from},flood_until={flood_until}"
         )
 
 

@@ -44,6 +44,7 @@ def grow(operator: Operator, day: Day, record: Path) -> None:
 def follow_progress(operator: Operator, record: Path) -> None:
     """The packet time that each stage has reached, often enough to tell one round from the next."""
     while True:
+        asked = time.time()
         if status := operator.status():
             progress = {
                 "time": time.time(),
@@ -53,7 +54,8 @@ def follow_progress(operator: Operator, record: Path) -> None:
                 "saved": status["saved_ns"],
             }
             append(record / "progress.jsonl", progress)
-        time.sleep(PROGRESS_EVERY)
+        # A large cluster's status is dear, and must not load what it measures.
+        time.sleep(max(PROGRESS_EVERY, min(STATUS_EVERY, time.time() - asked)))
 
 
 def watch(operator: Operator, day: Day, record: Path) -> None:
