@@ -61,3 +61,26 @@ The rehearsal could not found its cluster, since it put `--dir` before `found`. 
 ## The second question
 Written before the machines were borrowed. Since the first table, rule work has left the keepers' threads and floods have a grant. Neither has run at full size, and one machine cannot make the flood or the repair.
 Do provisional alerts now come in the cut, is the store's tail gone, and what binds at the opening and at the flood's onset? The cluster and the day are those of the first table.
+
+## Second table (a6c39c89)
+One run, with seed 20270111, for 86 core-hours. **It was far worse than the first.** 3,690M frames that may have been honest were refused, 148M were dropped, and 2,623 of 12,980 attacks were missed. Three subjects were named that were not planted.
+
+The machines were worse too. Their hosts withheld 57 cores in the last quarter, against 23 before. One ingress machine took 2.7 cores for what cost the others 1.5, and lost 3 more to its host, so its four taps never kept up after the flood began.
+So the delays cannot be compared with the first table's. What the run shows is how Seine fails beside one slow machine.
+
+| Phase | Taps | Worker nodes | Saved | What the last ones waited for |
+|---|---|---|---|---|
+| 40M flows open, slowest 1% | 3.4 / 7.1 / 11.4 | 14.1 / 14.7 / 17.1 | **17.9** | Half of a worker's samples were the kernel clearing fresh pages. Then workers were under half busy, 8 s behind, and shards moved. |
+| The pool doubles, slowest 1% | 0.6 / 1.5 / 4.4 | 5.1 / 6.0 / 7.2 | **8.0** | The moves took 62 s, against 20. |
+| Flood, typical | 9.5 / 11.0 / 14.9 | 15.1 / 15.4 / 16.0 | **16.1** | The slow ingress machine |
+| Last quarter, typical | 11.4 / 11.8 / 13.9 | 14.1 / 14.3 / 14.8 | **15.3** | The same |
+
+| Found | Evidence |
+|---|---|
+| **One slow tap made all 64 refuse.** | For 50 s the other taps were 0.3 s behind and refused nearly all frames, while workers were a third busy. The lag that the slow tap caused was taken for an overload. |
+| **Partial refusals made blind spots dear.** | Each tap's receipt had about 740 entries. `BlindSpots::advance` took over half of a worker's samples in the flood. |
+| **Refusing doubled the cost of ingress,** which is what pushed the slow machine over. | `Permit::judge`, `Refusals::note` and a second decoding |
+| **An honest opening was refused.** | From second 18, though the backlog had been shrinking |
+| **Shards moved nearly all day.** | A backlog makes nodes unevenly busy, and each then passed for slow. One node ended with a third of another's traffic. |
+| **Runners did what they were for.** | Keepers computed on 3.7 cores, against 7.7, and provisional alerts came in the cut, 2 s later than the taps' own lag. |
+| **A worker node ran its rounds on one of its eight threads.** | It shared them only when half busy. A round of 200 ms of traffic then takes up to 100 ms, and checkpoints come on top. |
