@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use seine_cluster::Bug;
 use seine_cluster::status::ProblemKind;
+use seine_cluster::{Bug, PoolSize};
 use seine_model::SECOND;
 
 use crate::run::Run;
@@ -55,6 +55,26 @@ fn a_loss_moves_only_the_lost_shards() {
     lose_a_worker_node(&mut run);
     hold_until(&mut run, 20, |run| owners(run).is_superset(&kept));
     assert_eq!(owners(&run).len(), 32);
+}
+
+#[test]
+fn no_alert_waits_while_the_new_owner_of_a_shard_fetches_it() {
+    let mut run = start(|it| {
+        it.sources[0].feed = Feed::Paced;
+        it.worker_nodes = vec![1; 2];
+        it.charter.workers = Some(PoolSize { min: 1, max: 1 });
+        it.charter.shape.tuning.transfer_piece_bytes = 100;
+    });
+    hold_until(&mut run, 8, |_| true);
+    assert!(owners(&run).iter().all(|(node, _)| node == "worker1"));
+    let [heir, leaving] = [0, 1].map(|nth| run.site.the(Job::Worker(nth)));
+    // Its checkpoints then take seconds to come, in as many turns as they have pieces.
+    run.site.world.processes[heir].starved =
+        (Duration::from_millis(30), WARM_UP + Duration::from_secs(60));
+    run.site.down_until[leaving] = Duration::MAX;
+    run.site.world.stop(leaving);
+    hold_until(&mut run, 19, |run| run.status().horizon_ns - run.status().saved_ns < SECOND);
+    assert!(owners(&run).iter().all(|(node, _)| node == "worker0"));
 }
 
 /// A fault that lasts is no licence for late alerts: only its start is.

@@ -2,6 +2,7 @@
 
 pub(crate) mod balance;
 mod bands;
+mod overlap;
 pub(crate) mod quarantine;
 pub(crate) mod scaler;
 pub(crate) mod scheduler;

@@ -8,6 +8,7 @@ use seine_model::ConnectionId;
 use super::Pool;
 use super::balance;
 use super::bands::{self, Cost, Host};
+use super::overlap::Overlap;
 use super::quarantine::{Quarantine, Spinning};
 use super::stragglers::{Effort, Stragglers};
 use crate::Control;
@@ -73,6 +74,7 @@ pub(crate) struct Scheduler {
     /// Moves that balance needs, and those of them whose old owner is taking its checkpoint.
     planned: VecDeque<(ShardId, NodeId)>,
     leaving: BTreeMap<ShardId, NodeId>,
+    overlap: Overlap,
     /// The nodes that `planned` was made for.
     balanced_for: BTreeMap<NodeId, Node>,
     /// The earliest uptime for planning them again.
@@ -168,6 +170,14 @@ impl Scheduler {
                 assignment.dismissed &= !has_successor;
             }
         }
+        for (shard, from) in self.overlap.shards(pool) {
+            if let Some(assignment) = assignments.get_mut(&from) {
+                assignment
+                    .shards
+                    .insert(assignment.shards.partition_point(|it| *it < shard), shard);
+                assignment.dismissed = false;
+            }
+        }
         assignments
     }
 
@@ -191,6 +201,7 @@ impl Scheduler {
             |id| self.heard.get(id).is_some_and(|heard| heard.beat.settled_at >= pool.changed_at);
         self.moving_shards() == 0
             && !self.is_committing
+            && self.overlap.shards(pool).next().is_none()
             && (&self.balanced_for, &allotted) == (&pool.nodes, &pool.nodes)
             && pool.owners.iter().all(Option::is_some)
             && pool.nodes.keys().all(at_work)
@@ -220,6 +231,7 @@ impl Scheduler {
             return self.plan_at.max(self.calm_until);
         }
         self.plan_at = now + PLAN_EVERY;
+        self.leaving_revision += u64::from(self.overlap.review(pool, &self.heard, now));
         let is_strained = self.review(control, pressure, all_groups_led, now);
         let nodes = self.members(control, tally, pressure, context);
         self.place_bands(control, &nodes, saved, context);
@@ -281,8 +293,13 @@ impl Scheduler {
         }
         for (id, heard) in &mut self.heard {
             for shard in heard.beat.released.drain(..) {
-                if pool.owns(*id, shard) {
-                    moves.extend(self.leaving.remove_entry(&shard));
+                if pool.owns(*id, shard)
+                    && let Some(to) = self.leaving.remove(&shard)
+                {
+                    moves.push((shard, to));
+                    if !heard.beat.works_in_shifts {
+                        self.overlap.begin(shard, *id, pool);
+                    }
                 }
             }
         }

@@ -1,0 +1,26 @@
+# Moves without a pause
+## The problem
+In a planned move the old owner took a checkpoint and dropped the shard. All alerts then waited while the new owner fetched, loaded and replayed it. At full size a shard has 8 MB, and the doubling of the pool made alerts
+[2.2 s late](where-the-time-goes.md#first-table-faf34aa5), where they may take 1 s.
+
+## The design
+Two nodes may always run one shard, since the store takes each span once. So control leaves the shard in the old owner's assignment until the new one has committed as far, to within a batch. Bands already moved like that.
+Nothing is stored and no message changed. A node that works in shifts needs the room, and drops its shards at once. A new owner that is still behind 2 s after it has loaded is left alone, so that it can be found slow.
+
+The simulator drains a node whose heir takes 30 ms for each turn. The figures are the greatest lag of saved alerts behind the horizon, one run each.
+
+| Bytes in a piece of a checkpoint | Before | After |
+|---|---|---|
+| 2,000 | 0.4 s | 0.2 s |
+| 300 | 1.4 s | 0.4 s |
+| 100 | 4.2 s | 0.4 s |
+
+It does not help the heir's other shards, which still wait while its thread loads and replays.
+
+## Rounds on all threads
+A worker node shared a round among its threads only from 8 MiB of slices, or when it was half busy. The comment said that 8 MiB take 30 ms, but at 7 bytes a packet they take 200 ms on the day's machines. So at 4 Mpps a node hovered around half busy, with
+seven threads idle, and each alert waited about 100 ms for its round. Rounds are now also shared once their measured work passes 50 ms, and so are checkpoints then. This was not timed by itself.
+
+## A spare machine
+A pool with a range filled its first node, so an autoscaler that stops idle machines left one. Wanting a whole node's workers more would have kept `20..200` from ever shrinking to 20. Instead one worker stays on a second machine, and
+a pool with a range and one machine names `short_of_workers`.
