@@ -166,6 +166,7 @@ impl Shard {
         flows.end_sources(&detector.config, now, has_ended, &mut |event| {
             blind.pass(&detector.needs().limits, event, |event| rules.queue(event, out));
         });
+        rules.flush(out);
     }
 
     pub fn tally(&self) -> Tally {

@@ -675,9 +675,15 @@ impl Pressure {
     const OTHERS_PAY: [f64; 2] = [1.1, Self::ALL_PAY];
     pub const ALL_PAY: f64 = 1.125;
 
-    /// What tables are told of the memory. Files at full speed can fill it before they would hear.
+    /// What tables are told of the memory. A file at full speed can fill a small one before they would hear.
     pub fn packing_share(&self) -> f64 {
-        if self.is_paced { self.state_share() } else { 1.0 }
+        /// More than a file fills while control's figures are under way.
+        const AMPLE_BYTES: u64 = 1 << 30;
+        if self.is_paced || self.room_bytes_per_source >= Some(AMPLE_BYTES) {
+            self.state_share()
+        } else {
+            1.0
+        }
     }
 
     /// Whether only what frees room may be written.

@@ -296,6 +296,10 @@ impl Access {
         matches!(self, Self::Add | Self::Put | Self::Claim)
     }
 
+    pub fn has_result(self) -> bool {
+        !matches!(self, Self::Put | Self::Remove | Self::Clear)
+    }
+
     pub fn is_read(self) -> bool {
         !matches!(self, Self::Add | Self::Remove | Self::Clear | Self::Put | Self::Claim)
     }

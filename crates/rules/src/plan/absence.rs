@@ -5,7 +5,7 @@ use seine_model::{SECOND, Time};
 
 use super::fold::Folding;
 use super::{Draft, Whose, Writer, Written};
-use crate::code::{Absence, Op, Test, register};
+use crate::code::{Absence, Op, Test};
 use crate::graph::{Access, Entry};
 
 const SHORT_LIFE: Time = SECOND;
@@ -57,10 +57,9 @@ pub(super) fn write(
     let (other, more_steps) = Writer::for_part(whose, folding, draft).write(program);
     draft.ready = if other.code.contains(&Op::Deliver) { Vec::new() } else { ready };
 
-    let never = Test::between(register::SMALL.start, 1, 1);
     code.push(Op::Expect { skip: usual.code.len() as u32 + 1, absence: absence.into() });
     code.extend(usual.code);
-    code.push(Op::Guard { skip: other.code.len() as u32, test: never });
+    code.push(Op::Guard { skip: other.code.len() as u32, test: Test::NEVER });
     code.extend(other.code);
     let sends = usual.sends.or(other.sends).map(|_| false);
     Some((Written { code, sends, loaded: other.loaded }, steps + more_steps))

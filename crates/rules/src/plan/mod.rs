@@ -282,10 +282,10 @@ impl<'a> Writer<'a> {
                 Op::Access {
                     how,
                     target,
-                    item: self.pieces(None, item).into_iter().map(of_value).collect(),
+                    item: self.pieces(item).into_iter().map(of_value).collect(),
                 }
             }
-            _ => Op::Access { how, target, item: self.pieces(None, item).into() },
+            _ => Op::Access { how, target, item: self.pieces(item).into() },
         }
     }
 
@@ -294,10 +294,10 @@ impl<'a> Writer<'a> {
         let early = words.iter().all(|&word| folding.last_effect(word).is_none()).then(|| {
             let mut ahead = Writer::new(folding, self.handler, self.draft);
             ahead.homes.extend(self.homes.iter().filter(|it| register::INPUTS.contains(it.1)));
-            ahead.pieces(None, words);
+            ahead.pieces(words);
             ahead.code
         });
-        let mut pieces = self.pieces(None, words);
+        let mut pieces = self.pieces(words);
         let is_own = pieces.iter().any(|piece| match *piece {
             Piece::Addr(it)
             | Piece::Network { addr: it, .. }
@@ -324,28 +324,29 @@ impl<'a> Writer<'a> {
             _ => 0,
         });
         let needed = needed.fold(0, |all, one| all | one);
-        let fields =
-            Vec::from_iter(fields.iter().flat_map(|&it| {
-                self.pieces(None, &[it]).into_iter().map(move |piece| (it, piece))
-            }));
+        let fields = Vec::from_iter(
+            fields
+                .iter()
+                .flat_map(|&it| self.pieces(&[it]).into_iter().map(move |piece| (it, piece))),
+        );
+        let mut index = Buffer::default();
+        index.varint(handler.into());
+        let head = constant_pieces(&index).next();
         Part {
             needed,
             fields: fields.into(),
             route,
             in_order: sliced.context.in_order,
             spreads_hosts: route.is_some() && sliced.context.spreads_hosts,
-            handler,
+            head: head.expect("an index is short"),
             field_set: carried.fields,
-            inputs: self.pieces(None, inputs).into(),
-            as_first: self.pieces(Some(handler), &all).into(),
-            without_fields: self.pieces(Some(handler), inputs).into(),
+            inputs: self.pieces(inputs).into(),
         }
     }
 
-    /// What encodes a handler's index, if there is one, and then these words.
-    fn pieces(&mut self, handler: Option<u32>, words: &[Value]) -> Vec<Piece> {
+    /// What encodes these words.
+    fn pieces(&mut self, words: &[Value]) -> Vec<Piece> {
         let (mut pieces, mut constant) = (Vec::new(), Buffer::default());
-        handler.inspect(|&handler| constant.varint(handler.into()));
         for &word in words {
             if let Some(piece) = self.piece(word, &mut constant) {
                 pieces.extend(constant_pieces(&take(&mut constant)).chain([piece]));

@@ -37,7 +37,7 @@ impl Draft {
         for op in self.plan.code.iter_mut().rev().filter(|_| is_whole) {
             let Op::Send { part, .. } = op else { continue };
             needed |= part.needed;
-            for piece in part.fields.iter_mut().map(|it| &mut it.1).chain(&mut part.as_first) {
+            for piece in part.fields.iter_mut().map(|it| &mut it.1) {
                 if let Piece::Text(it) | Piece::Int(it) = *piece
                     && (field::TIME + 1..field::COUNT).contains(&it)
                     && needed >> it & 1 == 0

@@ -1,41 +1,31 @@
-//! Fetches what a batch's look-ups will read, some look-ups before each runs. A family leads to a bucket, that
-//! to a chunk, that to a record, and that to blocks. So each step runs further ahead than the next, and none waits.
+//! Fetches what a batch's look-ups will read. A family leads to a bucket, that to a record, and that to blocks.
+//! Each step takes a group of look-ups in one short loop, and comes to it a turn after the step before. So none waits.
 
-use crate::table::Tables;
+use crate::table::{Key, Stems, Tables};
 
-/// How many look-ups each step is ahead. All at once would stall.
-const BUCKETS_AHEAD: usize = 32;
-const CHUNKS_AHEAD: usize = 20;
-const RECORDS_AHEAD: usize = 12;
-const BLOCKS_AHEAD: usize = 4;
+const GROUP: usize = 16;
 
-/// What a look-up in a family often does. The rest is as in its [probe](crate::code::Probe).
+/// A look-up that will probably be made. The rest is as in its [probe](crate::code::Probe).
 #[derive(Clone, Copy)]
-pub struct Habit {
+pub struct Search {
+    /// Its position among the keys.
+    pub key: u32,
     pub family: u32,
-    pub lines: u8,
-    pub finds: bool,
-    pub appends: bool,
     pub words: u64,
-}
-
-struct Search {
-    hash: u64,
-    habit: Habit,
-}
-
-/// A search that will probably find the record at this place.
-struct Hit {
-    search: usize,
-    place: u32,
+    pub lines: u8,
 }
 
 #[derive(Default)]
 pub struct Lookahead {
     searches: Vec<Search>,
-    hits: Vec<Hit>,
-    /// How many searches the first two steps have had, and how many hits the others.
-    done: [usize; 4],
+    /// How many keys have their hashes, and how many searches each step has had.
+    hashed: usize,
+    done: [usize; 3],
+    /// Of the last group whose records were fetched, each search that will probably find one, with its place.
+    hits: [(u32, u32); GROUP],
+    hit_count: usize,
+    /// Of the keys that were last hashed, if they may be packed.
+    stems: Vec<Stems>,
 }
 
 impl Lookahead {
@@ -44,50 +34,72 @@ impl Lookahead {
         self.searches.len()
     }
 
+    /// Those of one run, whose keys are the last from `first_key` on.
     #[inline(always)]
-    pub fn push(&mut self, habit: Habit, hash: u64, tables: &Tables) {
-        if let Some(family) = tables.family(habit.family) {
-            family.prefetch_root();
-            self.searches.push(Search { hash, habit });
+    pub fn add(
+        &mut self,
+        searches: &[Search],
+        (keys, first_key): (&mut [Key], u32),
+        tables: &Tables,
+    ) {
+        self.searches.extend(searches.iter().map(|search| {
+            tables.family(search.family).inspect(|family| family.prefetch_root());
+            Search { key: first_key + search.key, ..*search }
+        }));
+        while self.searches.len() >= self.done[0] + GROUP + GROUP / 4 {
+            self.turn(keys, tables);
         }
     }
 
     /// Comes before the look-ups up to `end` run.
     #[inline(always)]
-    pub fn fetch(&mut self, end: usize, tables: &Tables) {
-        let Self { searches, hits, done: [buckets, chunks, records, blocks] } = self;
-        let family = |search: &Search| tables.family(search.habit.family);
-        for search in &searches[*buckets..searches.len().min(end + BUCKETS_AHEAD)] {
-            family(search).inspect(|family| family.prefetch_bucket(search.hash));
-            *buckets += 1;
+    pub fn fetch(&mut self, end: usize, keys: &mut [Key], tables: &Tables) {
+        while self.done[2] < self.searches.len().min(end + GROUP / 2) {
+            self.turn(keys, tables);
         }
-        for search @ &Search { hash, habit } in
-            &searches[*chunks..searches.len().min(end + CHUNKS_AHEAD)]
-        {
-            if let Some(family) = family(search) {
-                match habit.finds.then(|| family.prefetch_chunk(hash)).flatten() {
-                    Some(place) => hits.push(Hit { search: *chunks, place }),
-                    None if habit.appends => family.prefetch_end(habit.lines),
-                    None => {}
-                }
+    }
+
+    #[inline(never)]
+    pub fn turn(&mut self, keys: &mut [Key], tables: &Tables) {
+        let new = &mut keys[self.hashed..];
+        new.iter_mut().for_each(|key| tables.hasher.hash_in_place(key));
+        if !tables.rows.is_empty() {
+            self.fetch_rows(new, tables);
+        }
+        self.hashed = keys.len();
+
+        let (searches, [buckets, records, _]) = (&self.searches, self.done);
+        self.done = [searches.len().min(buckets + GROUP), buckets, records];
+        for search in &searches[buckets..self.done[0]] {
+            tables
+                .family(search.family)
+                .inspect(|it| it.prefetch_bucket(keys[search.key as usize].hash));
+        }
+        for &(nth, place) in &self.hits[..self.hit_count] {
+            let search = &searches[nth as usize];
+            tables.family(search.family).and_then(|it| it.prefetch_blocks(place, search.words));
+        }
+        let mut count = 0;
+        for (nth, search) in (records as u32..).zip(&searches[records..buckets]) {
+            if let Some(family) = tables.family(search.family) {
+                let (place, is_hit) =
+                    family.prefetch_record(keys[search.key as usize].hash, search.lines);
+                self.hits[count % GROUP] = (nth, place);
+                count += usize::from(is_hit);
             }
-            *chunks += 1;
         }
-        while let Some(hit) = hits.get(*records).filter(|it| it.search < end + RECORDS_AHEAD) {
-            let search = &searches[hit.search];
-            family(search).inspect(|family| family.prefetch_record(hit.place, search.habit.lines));
-            *records += 1;
-        }
-        while let Some(hit) = hits.get(*blocks).filter(|it| it.search < end + BLOCKS_AHEAD) {
-            let search = &searches[hit.search];
-            family(search).and_then(|family| family.prefetch_blocks(hit.place, search.habit.words));
-            *blocks += 1;
-        }
+        self.hit_count = count;
+    }
+
+    fn fetch_rows(&mut self, keys: &[Key], tables: &Tables) {
+        self.stems.drain(..).for_each(|stem| tables.rows.prefetch(None, Some(stem)));
+        self.stems.extend(keys.iter().filter_map(|key| Stems::of(key.bytes())));
+        self.stems.dedup();
+        self.stems.iter().for_each(|&stem| tables.rows.prefetch(Some(stem), None));
     }
 
     pub fn clear(&mut self) {
         self.searches.clear();
-        self.hits.clear();
-        self.done = [0; _];
+        (self.hashed, self.done, self.hit_count) = Default::default();
     }
 }

@@ -6,35 +6,35 @@
 use std::ops::Range;
 
 use super::plans::{Form, PlanId, Plans};
-use super::registers::Registers;
 use super::sequences::{Sequence, SequenceId, Sequences};
 use crate::code::{Slot, register};
+use crate::graph::field::Fields;
 use crate::graph::{Value, field};
 use crate::plan::{self, Inputs};
-use crate::wire::{Decoder, Word, word};
+use crate::wire::{Decoder, Texts, Word, word};
 use crate::{Program, StateError, Tier};
 
 const ENDPOINTS: field::Set = (1 << field::ENDPOINTS.len()) - 1;
 
-/// Puts the endpoints in their registers. `None` if the update has no form.
+/// Puts the endpoints among the fields. `None` if the update has no form.
 #[inline(always)]
 pub fn form(
     program: &Program,
     tier: Option<Tier>,
     bytes: &[u8],
-    registers: &mut Registers,
+    fields: &mut Fields,
 ) -> Option<Form> {
     let mut unread = Decoder(bytes);
     let handler = u32::try_from(unread.varint().ok()?).ok()?;
     let first = program.handlers.get(handler as usize)?;
     let is_given = |field: Value| first.carried(tier).fields >> field & 1 != 0;
     for addr in [field::CLIENT, field::SERVER] {
-        registers.set(addr, if is_given(addr) { unread.addr().ok()? } else { 0 });
+        fields[usize::from(addr)] = if is_given(addr) { unread.addr().ok()? } else { 0 };
     }
     // Not a loop, so that each has branches of its own.
     macro_rules! read {
         ($($field:expr),*) => {$(
-            registers.set($field, if is_given($field) { word(unread.int().ok()?) } else { 0 });
+            fields[usize::from($field)] = if is_given($field) { word(unread.int().ok()?) } else { 0 };
         )*};
     }
     read!(field::CLIENT_PORT, field::SERVER_PORT, field::PROTO, field::ZONE);
@@ -45,7 +45,7 @@ pub fn form(
         (_, Some(last)) => [0, u128::from_be_bytes(*last) & ((1 << (8 * len)) - 1)],
         _ => [0, unread.0.iter().fold(0, |rest, &byte| rest << 8 | u128::from(byte))],
     };
-    let case = program.cases(first.event?)?.number(tier, registers.fields());
+    let case = program.cases(first.event?)?.number(tier, fields);
     Some(Form { case, handler, len: len as u32, rest })
 }
 
@@ -64,16 +64,16 @@ pub struct Parts {
 }
 
 impl Parts {
-    /// Puts the fields in their registers, and adds to `inputs`.
+    /// Fills in the fields, and adds to `inputs`.
     pub fn read(
         &mut self,
         of @ (program, tier): (&Program, Option<Tier>),
         bytes: &[u8],
-        (registers, inputs): (&mut Registers, &mut Vec<Word>),
+        (fields, inputs, texts): (&mut Fields, &mut Vec<Word>, &mut Texts),
     ) -> Result<(), StateError> {
         self.read.clear();
-        let texts = registers.texts.len();
-        field::ENDPOINTS.into_iter().for_each(|field| registers.set(field, 0));
+        let texts_before = texts.len();
+        field::ENDPOINTS.into_iter().for_each(|field| fields[usize::from(field)] = 0);
         let (mut unread, mut given, mut first, mut parts) = (Decoder(bytes), 0, None, 0);
         while !unread.0.is_empty() {
             let index = unread.varint()? as usize;
@@ -85,8 +85,7 @@ impl Parts {
                 return Err(StateError::Malformed);
             }
             for Slot { register, repr } in handler.carried(tier).fields(&mut given) {
-                let word = unread.value(repr, &mut registers.texts)?;
-                registers.set(register, word);
+                fields[usize::from(register)] = unread.value(repr, texts)?;
             }
             let longer = self.read.pop().and_then(|last @ (id, start)| {
                 let longer = self.sequences.after(of, id, index as u32);
@@ -99,14 +98,14 @@ impl Parts {
             inputs.resize(start + sequence.inputs, 0);
             for &Slot { register, repr } in &sequence.slots {
                 // Parts that share an input send it alike, or as 0 where they will not read it.
-                if let word @ 1.. = unread.value(repr, &mut registers.texts)? {
+                if let word @ 1.. = unread.value(repr, texts)? {
                     inputs[start + usize::from(register - register::INPUTS.start)] = word;
                 }
             }
             self.read.push((id, start));
             parts += 1;
         }
-        (self.given, self.has_text) = (given, registers.texts.len() > texts);
+        (self.given, self.has_text) = (given, texts.len() > texts_before);
         self.has_later_endpoints =
             given & !first.map_or(0, |it| it.carried(tier).fields) & ENDPOINTS != 0;
         Ok(())
@@ -125,15 +124,15 @@ impl Parts {
         &self,
         program: &Program,
         form: Form,
-        (registers, inputs): (&mut Registers, &[Word]),
+        (fields, inputs): (&Fields, &[Word]),
         plans: &mut Plans,
     ) -> Option<PlanId> {
         if self.has_later_endpoints || self.has_text || !plans.is_worth_a_plan(&form) {
             return None;
         }
         let (first, tier) = (&program.handlers[form.handler as usize], plans.tier);
-        let fields = (field::TIME + 1..field::COUNT).filter(|field| self.given >> field & 1 != 0);
-        let fields = Vec::from_iter(fields.map(|it| (first.slot(it), registers.get(it))));
+        let own = (field::TIME + 1..field::COUNT).filter(|field| self.given >> field & 1 != 0);
+        let given = Vec::from_iter(own.map(|it| (first.slot(it), fields[usize::from(it)])));
         let mut parts = Vec::new();
         for (_, Sequence { handlers, .. }, own) in (0..).map_while(|nth| self.get(nth)) {
             let (mut homes, own) = (Inputs::new(), &inputs[own]);
@@ -144,12 +143,12 @@ impl Parts {
                     .into_iter()
                     .map(|it| own[usize::from(it.register - register::INPUTS.start)]);
                 let values = handler.carried(tier).inputs.iter().copied().zip(words);
-                parts.push((index as usize, Vec::from_iter(values.chain(fields.iter().copied()))));
+                parts.push((index as usize, Vec::from_iter(values.chain(given.iter().copied()))));
             }
         }
         let cases = program.cases(first.event?)?;
         Some(plans.add_form(program, (form, parts.len()), |draft| {
-            let mut facts = cases.facts(tier, form.case, registers.fields());
+            let mut facts = cases.facts(tier, form.case, fields);
             let write = |(handler, values): &(usize, Vec<(Slot, Word)>)| {
                 facts.given = values.iter().map(|(slot, word)| (slot.register, *word)).collect();
                 plan::write(program, (*handler, &[]), tier, &facts, draft)

@@ -194,7 +194,7 @@ impl Tables {
             let Some(Some(family)) = self.families.get_mut(spec.column.family as usize) else {
                 continue;
             };
-            for chunk in &family.log.chunks {
+            for chunk in family.log.chunks.iter() {
                 for offset in chunk.offsets() {
                     let cursor = Cursor::at(chunk, offset, family.usage.as_mut_ptr());
                     if cursor.has(spec.column.word) {

@@ -1,5 +1,6 @@
 //! The records of one family of tables: their log, and the index of that.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use seine_model::{Time, prefetch};
@@ -99,24 +100,24 @@ impl Family {
     #[inline(always)]
     pub fn prefetch_bucket(&self, hash: u64) {
         self.index.prefetch(hash);
-        self.log.chunks.back().inspect(|&last| prefetch(last));
+        self.log.chunks.last().inspect(|&last| prefetch(last));
+        prefetch(self.usage.as_ptr());
     }
 
-    /// Gives the place that is probably the key's.
+    /// Of the record that is probably the key's, or else of the room for a new one. Gives the place
+    /// of the first, and whether there is one.
     #[inline(always)]
-    pub fn prefetch_chunk(&self, hash: u64) -> Option<Place> {
-        let place = self.index.find(hash, self.log.floor(), Some)?;
-        prefetch(self.log.chunks.get(self.log.locate(place).chunk as usize)?);
-        Some(place)
-    }
-
-    /// The log may have been numbered anew meanwhile, which only lowers its floor.
-    #[inline(always)]
-    pub fn prefetch_record(&self, place: Place, lines: u8) {
-        let Found { chunk, offset } = self.log.locate(place);
-        if let Some(chunk) = self.log.chunks.get(chunk as usize) {
-            prefetch_lines(chunk.address_of(offset as usize), lines);
-        }
+    pub fn prefetch_record(&self, hash: u64, lines: u8) -> (Place, bool) {
+        let Some(last) = self.log.chunks.last() else { return (0, false) };
+        let (place, floor) = (self.index.guess(hash), self.log.floor());
+        let Found { chunk, offset } = self.log.locate(place.max(floor));
+        let old = self.log.chunks.get(chunk as usize).unwrap_or(last).address_of(offset as usize);
+        // The records before a new one have yet to be appended.
+        let new = last.address_of(last.top as usize + usize::from(lines) * LINE_BYTES);
+        let start = select_unpredictable(place >= floor, old, new);
+        let step = select_unpredictable(lines > 1, LINE_BYTES, LINE_BYTES / 4);
+        (0..3).for_each(|nth| prefetch(start.wrapping_add(nth * step)));
+        (place, place >= floor)
     }
 
     /// Of the entries that start at these words. The place may be any at all by now.
@@ -129,21 +130,9 @@ impl Family {
             let at = head.words_at() + WORD_BYTES * usize::from(word);
             let word = u64::from_le_bytes(*record.get(at..)?.first_chunk()?);
             let block = std::ptr::without_provenance(word as usize);
-            prefetch(std::hint::select_unpredictable(points(word), block, record.as_ptr()));
+            prefetch(select_unpredictable(points(word), block, record.as_ptr()));
         }
         Some(())
-    }
-
-    /// For the place of a new record.
-    #[inline(always)]
-    pub fn prefetch_end(&self, lines: u8) {
-        if let Some(last) = self.log.chunks.back() {
-            // The records before this one have yet to be appended.
-            prefetch_lines(
-                last.address_of(last.top as usize + usize::from(lines) * LINE_BYTES),
-                lines,
-            );
-        }
     }
 
     #[inline(always)]
@@ -170,7 +159,7 @@ impl Family {
     fn append(&mut self, key: &Key, words: Range<u8>, now: Time) -> Cursor {
         let head = Head::new(key.len(), words);
         let bytes = head.record_bytes();
-        if !self.log.chunks.back().is_some_and(|last| last.has_room(bytes)) {
+        if !self.log.chunks.last().is_some_and(|last| last.has_room(bytes)) {
             self.log.add_chunk(bytes, now);
             self.grow_index();
         }
@@ -346,16 +335,6 @@ impl Family {
             let blocks = words.filter(|&word| points(word));
             blocks.for_each(|word| prefetch(std::ptr::without_provenance::<u8>(word as usize)));
         }
-    }
-}
-
-/// The line of this address, and up to so many more. There is no loop, whose end would be guessed wrong.
-#[inline(always)]
-fn prefetch_lines(start: *const u8, more: u8) {
-    prefetch(start);
-    prefetch(start.wrapping_add(if more > 1 { LINE_BYTES } else { LINE_BYTES / 2 }));
-    if more > 1 {
-        prefetch(start.wrapping_add(2 * LINE_BYTES));
     }
 }
 

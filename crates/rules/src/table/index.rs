@@ -76,6 +76,15 @@ impl Index {
         prefetch(self.0.as_ptr().wrapping_add(self.home(hash)));
     }
 
+    /// The first place that may have this hash, or 0. It takes no branch, which would often be guessed wrong.
+    #[inline(always)]
+    pub fn guess(&self, hash: u64) -> Place {
+        let bucket = &self.0[self.home(hash)];
+        let lanes = bucket.lanes_with(Bucket::tag(hash));
+        let place = bucket.places[(lanes | 1 << (LANES - 1)).trailing_zeros() as usize];
+        std::hint::select_unpredictable(lanes != 0, place, 0)
+    }
+
     /// Offers `pick` each place that may have this hash. Those below `floor` have left the log.
     #[inline(always)]
     pub fn find<T>(

@@ -1,8 +1,7 @@
 //! A family's records, in the order in which they were written. New keys are appended, so they cost no
 //! wait for memory, and a whole chunk of them leaves the window at once.
 
-use std::collections::VecDeque;
-use std::ops::Range;
+use std::ops::{Deref, DerefMut, Range};
 use std::ptr::NonNull;
 
 use seine_model::{Time, prefetch};
@@ -113,10 +112,49 @@ impl Chunk {
     }
 }
 
+/// A queue in one piece, so that a place leads to its chunk in one step.
+#[derive(Default)]
+pub struct Chunks {
+    all: Vec<Chunk>,
+    /// So many of the first are empty, and stand for those that have left.
+    gone: usize,
+}
+
+impl Deref for Chunks {
+    type Target = [Chunk];
+
+    #[inline(always)]
+    fn deref(&self) -> &[Chunk] {
+        // SAFETY: no more are gone than there are.
+        unsafe { self.all.get_unchecked(self.gone..) }
+    }
+}
+
+impl DerefMut for Chunks {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut [Chunk] {
+        // SAFETY: as above.
+        unsafe { self.all.get_unchecked_mut(self.gone..) }
+    }
+}
+
+impl Chunks {
+    fn pop_if(&mut self, goes: impl FnOnce(&Chunk) -> bool) -> Option<Chunk> {
+        let first = self.first_mut().filter(|first| goes(first))?;
+        let bytes = NonNull::slice_from_raw_parts(NonNull::dangling(), 0);
+        let chunk = std::mem::replace(first, Chunk { bytes, ..*first });
+        self.gone += 1;
+        if 4 * self.gone > self.all.len() {
+            self.all.drain(..std::mem::take(&mut self.gone));
+        }
+        Some(chunk)
+    }
+}
+
 #[derive(Default)]
 #[repr(C)]
 pub struct Log {
-    pub chunks: VecDeque<Chunk>,
+    pub chunks: Chunks,
     /// How many chunks have left since the serial numbers were given.
     dropped: usize,
     /// Also those that have moved.
@@ -126,7 +164,7 @@ pub struct Log {
 
 impl Log {
     pub fn memory_bytes(&self) -> usize {
-        self.bytes + self.chunks.capacity() * size_of::<Chunk>()
+        self.bytes + self.chunks.all.capacity() * size_of::<Chunk>()
     }
 
     /// These chunks with their positions, each fetched while the one before is read.
@@ -167,11 +205,11 @@ impl Log {
         );
         self.bytes += chunk.bytes.len();
         self.records += chunk.records as usize;
-        self.chunks.push_back(chunk);
+        self.chunks.all.push(chunk);
     }
 
     pub fn pop_if(&mut self, goes: impl FnOnce(&Chunk) -> bool) -> Option<Chunk> {
-        let chunk = self.chunks.pop_front_if(|chunk| goes(chunk))?;
+        let chunk = self.chunks.pop_if(goes)?;
         self.bytes -= chunk.bytes.len();
         self.records -= chunk.records as usize;
         self.dropped += 1;
@@ -186,6 +224,6 @@ impl Log {
     /// This changes every place.
     pub fn renumber(&mut self) {
         self.dropped = 0;
-        self.chunks.shrink_to(2 * self.chunks.len());
+        self.chunks.all.shrink_to(2 * self.chunks.all.len());
     }
 }

@@ -1,6 +1,7 @@
 //! What a family holds for one key: a head, the key, and then words. Each table has some of the words
 //! as its [entry](super::Entry). A record has only the stretch of them that it has needed.
 
+use std::mem::offset_of;
 use std::ops::Range;
 use std::ptr::null_mut;
 
@@ -148,6 +149,11 @@ unsafe impl Send for Cursor {}
 unsafe impl Sync for Cursor {}
 
 impl Cursor {
+    /// For machine code that finds an entry's first word.
+    pub const FIRST_AT: usize = offset_of!(Self, first);
+    pub const WORDS_AT: usize = offset_of!(Self, words);
+    pub const ORIGIN_AT: usize = offset_of!(Self, origin);
+
     pub const NONE: Self = Self {
         first: 0,
         words: 0,

@@ -32,6 +32,12 @@ impl Column {
     pub fn words(self) -> std::ops::Range<u8> {
         self.word..self.word + self.width
     }
+
+    /// From a record's word 0.
+    #[inline(always)]
+    pub fn offset(self) -> usize {
+        WORD_BYTES * usize::from(self.word)
+    }
 }
 
 /// Where a table lives, and the events whose handlers add to it. An alert counts as `None`.

@@ -56,7 +56,7 @@ impl Tables {
         cursor
     }
 
-    /// The same for a cursor that has no record.
+    /// The same for a cursor that has no record. Returns false if the family holds nothing.
     #[inline(always)]
     pub fn open_at(
         &mut self,
@@ -64,13 +64,12 @@ impl Tables {
         (schema, family): (&Schema, u32),
         key: &Key,
         now: Time,
-    ) {
-        if let Some(Some(family)) = self.families.get_mut(family as usize)
-            && !family.find(key, cursor)
-            && family.packed != 0
-        {
+    ) -> bool {
+        let Some(Some(family)) = self.families.get_mut(family as usize) else { return false };
+        if !family.find(key, cursor) && family.packed != 0 {
             *cursor = unpack((family, &mut self.rows), schema, key, now);
         }
+        true
     }
 
     /// Gives the key a record with these words. Any other cursor of that key then no longer holds.

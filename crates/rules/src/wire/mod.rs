@@ -4,7 +4,7 @@ mod buffer;
 
 use seine_model::{Addr, put_varint, take_varint};
 
-pub use self::buffer::{Buffer, Padded, load, load_first, store};
+pub use self::buffer::{Buffer, Padded, Pen, load, load_first, store};
 
 /// An address, an `i64` in the low half, or a range of [`Texts`]. Zero is each type's default.
 pub type Word = u128;

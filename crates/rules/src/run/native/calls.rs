@@ -1,0 +1,143 @@
+//! What the machine code calls. It passes only what these ask for, and the context is that of its run.
+
+use seine_model::Time;
+
+use crate::code::{KeyCode, Op, Part};
+use crate::operators::mask;
+use crate::run::evaluator::Evaluator;
+use crate::run::plans::Planned;
+use crate::run::records::Reach;
+use crate::run::state::State;
+use crate::table::{Cursor, Entry, Key, Spec};
+use crate::wire::{Padded, Pen, Word, int};
+
+impl Evaluator {
+    /// The plan and the state of the run.
+    #[inline(always)]
+    unsafe fn lent<'a>(&self) -> (&'a Planned, &'a mut State) {
+        // SAFETY: the caller of the code has lent them to it.
+        unsafe { (&*self.context.planned, &mut *self.context.state) }
+    }
+}
+
+/// It must be no op that skips others.
+pub unsafe extern "C" fn evaluate(evaluator: &mut Evaluator, op: &Op) {
+    // SAFETY: here and below, as the module says.
+    let (planned, state) = unsafe { evaluator.lent() };
+    evaluator.registers.load_if_lent();
+    evaluator.run(std::slice::from_ref(op), planned, state);
+}
+
+pub unsafe extern "C" fn compute(evaluator: &mut Evaluator, op: &Op, a: &Word, b: &Word) {
+    let (operands, (_, state)) = ([*a, *b], unsafe { evaluator.lent() });
+    evaluator.registers.compute(op, operands, &state.program);
+}
+
+pub extern "C" fn raised(evaluator: &Evaluator) -> usize {
+    evaluator.raised.len()
+}
+
+pub unsafe extern "C" fn encode_key(evaluator: &mut Evaluator, code: &KeyCode) {
+    let ((_, state), mut key) = (unsafe { evaluator.lent() }, Key::EMPTY);
+    let Evaluator { registers, records, context, .. } = evaluator;
+    registers.load_if_lent();
+    state.tables.hasher.fill(&mut key, registers.encoded(&code.pieces, &mut records.scratch));
+    unsafe { context.key.write(key) };
+    context.key = context.key.wrapping_add(1);
+}
+
+pub unsafe extern "C" fn open(evaluator: &mut Evaluator, probe: usize) {
+    let (planned, State { program, tables, .. }) = unsafe { evaluator.lent() };
+    let reach = &Reach { planned, schema: &program.tables };
+    evaluator.records.open(reach, probe, &mut evaluator.registers, tables);
+}
+
+pub unsafe extern "C" fn widen(evaluator: &mut Evaluator, probe: usize, spec: &Spec) {
+    let (planned, State { program, tables, .. }) = unsafe { evaluator.lent() };
+    let reach = &Reach { planned, schema: &program.tables };
+    evaluator.records.widen(reach, (probe, spec), &mut evaluator.registers, tables);
+}
+
+pub unsafe extern "C" fn may_be_equal(evaluator: &mut Evaluator, a: u32, b: u32) -> u64 {
+    let (planned, state) = unsafe { evaluator.lent() };
+    evaluator.records.may_be_equal(planned, [a, b], &mut evaluator.registers, &state.tables).into()
+}
+
+pub extern "C" fn send(evaluator: &mut Evaluator, part: &Part) {
+    evaluator.registers.load_if_lent();
+    evaluator.outbox.add(&evaluator.registers, part);
+}
+
+/// Gives the place for its bytes.
+pub extern "C" fn begin_part(
+    evaluator: &mut Evaluator,
+    part: &Part,
+    route: &Word,
+    room: usize,
+) -> Pen {
+    let Evaluator { registers, outbox, context, .. } = evaluator;
+    let (bytes, pen);
+    (bytes, context.missing) = outbox.begin(part, *route, &registers.texts);
+    (context.update, context.update_len, pen) = bytes.lend(room);
+    pen
+}
+
+macro_rules! on_entry {
+    ($($name:ident($entry:ident $(, $argument:ident: $type:ty)*) $(-> $result:ty)? $body:block)*) => {$(
+        pub unsafe extern "C" fn $name(cursor: &Cursor, spec: &Spec, now: Time $(, $argument: $type)*) $(-> $result)? {
+            // SAFETY: the code has opened the record, and seen that it has the entry.
+            #[allow(unused_mut)]
+            let mut $entry = unsafe { Entry::new(cursor, spec, now) };
+            $body
+        }
+    )*};
+}
+
+on_entry! {
+    count(entry) -> u64 { entry.count() }
+    raise(entry, amount: u64) -> u64 { entry.raise(amount) }
+    lower(entry, amount: i64) { entry.lower(amount.max(0) as u64) }
+    claim(entry) -> u64 { entry.claim().into() }
+    first_seen(entry) -> u64 { entry.first_seen() }
+    clear(entry) { entry.clear() }
+    has_value(entry) -> u64 { entry.value().is_some().into() }
+    add(entry, start: *const u8, end: usize) -> u64 { entry.add(unsafe { item(start, end) }) }
+    put(entry, start: *const u8, end: usize) { entry.put(unsafe { item(start, end) }) }
+    remove(entry, start: *const u8, end: usize) { entry.remove(unsafe { item(start, end) }.bytes()) }
+    contains(entry, start: *const u8, end: usize) -> u64 {
+        entry.contains(unsafe { item(start, end) }.bytes()).into()
+    }
+    get(entry, evaluator: &mut Evaluator, op: &Op) {
+        if let (Op::Get(target, reprs), Some(value)) = (op, entry.value()) {
+            evaluator.registers.decode(value, target.result, reprs);
+        }
+    }
+}
+
+#[inline(always)]
+unsafe fn item<'a>(start: *const u8, end: usize) -> Padded<'a> {
+    // SAFETY: it is the context's.
+    Padded {
+        room: unsafe { std::slice::from_raw_parts(start, super::ITEM_BYTES) },
+        len: end - start.addr(),
+    }
+}
+
+macro_rules! with_pen {
+    ($($name:ident($pen:ident, $word:ident $(, $argument:ident: $type:ty)*) $body:block)*) => {$(
+        pub unsafe extern "C" fn $name(mut $pen: Pen, &$word: &Word $(, $argument: $type)*) -> Pen {
+            $body
+            $pen
+        }
+    )*};
+}
+
+with_pen! {
+    put_addr(pen, addr) { pen.addr(addr) }
+    put_addr_or_none(pen, addr) { pen.addr_or_none(addr) }
+    put_network(pen, addr, v4_bits: u8, v6_bits: u8) { pen.addr(mask(addr, v4_bits, v6_bits)) }
+    put_int(pen, number) { pen.int(int(number)) }
+    put_zone(pen, zone) { pen.zone(zone) }
+    // SAFETY: the code has checked its length.
+    put_text(pen, text, evaluator: &Evaluator) { unsafe { pen.text(evaluator.registers.texts.padded(text)) } }
+}
