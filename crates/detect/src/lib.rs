@@ -5,6 +5,7 @@ mod blindness;
 mod detector;
 mod eve;
 mod receipt;
+mod recording;
 mod reference;
 mod shard;
 mod slices;

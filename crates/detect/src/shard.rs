@@ -4,17 +4,23 @@ use std::sync::Arc;
 
 use seine_batch::{Sum, Unpacked};
 use seine_flow::Flows;
+use seine_history::Backlog;
 use seine_model::{Event, Stamp, Time, prefetch_whole};
+use seine_records::Recorder;
 use seine_rules::{Ignored, Local, Updates};
 use serde::{Deserialize, Serialize};
 
 use crate::blindness::BlindSpots;
+use crate::recording::{Recording, start_of};
 use crate::{Conversations, Detector, Grouper, Loss, Ranking, Slices};
 
 /// Version 1 had no blind spots, version 2 did not know their sources, and version 3 no floods.
 const VERSION: u8 = 4;
 /// In the place of the version, before a layer and its length as a `u64`.
 const LAYER: u8 = 0x80;
+/// The same after the layers, before the backlog and before the recorder, if it has them.
+const BACKLOG: u8 = 0x81;
+const RECORDER: u8 = 0x82;
 
 /// A burst of about this many packets, and its flows, stay in the cache.
 const BURST_PACKETS: u64 = 2048;
@@ -31,6 +37,10 @@ pub struct Shard {
     /// The packet time in which a burst lately came together. It changes speed only.
     pace: Time,
     forgets_until: Time,
+    secret: u64,
+    recording: Option<Box<Recording>>,
+    /// From when a history begins until it has ended and has all.
+    pub backlog: Option<Box<Backlog>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,7 +83,11 @@ impl Shard {
     pub fn new(detector: Arc<Detector>, secret: u64) -> Self {
         let rules = Local::new(detector.program().clone(), secret);
         let blind = BlindSpots::new(Grouper::key_of(secret));
+        let needs = detector.needs();
         Self {
+            secret,
+            recording: needs.records().then(|| Recording::new(Recorder::new(secret), needs)),
+            backlog: None,
             detector,
             flows: Flows::new(secret),
             blind,
@@ -105,7 +119,18 @@ impl Shard {
     pub fn set_detector(&mut self, detector: Arc<Detector>, from: Time) {
         self.rules.set_program(detector.program().clone(), from);
         self.flows.change_config(&detector.config);
+        let needs = (detector.needs(), self.secret);
+        let is_last =
+            self.recording.as_ref().is_some_and(|it| it.has_history) && !needs.0.records();
+        let backlog = &mut self.backlog;
+        Recording::follow(&mut self.recording, needs, from, &mut |it| push(backlog, it));
+        backlog.iter_mut().filter(|_| is_last).for_each(|it| it.pass(from.saturating_add(1)));
         self.detector = detector;
+    }
+
+    /// Names the sources of the next span, by rank. Only records need that.
+    pub fn set_taps(&mut self, names: &[String]) {
+        self.recording.iter_mut().for_each(|it| it.recorder.set_taps(names));
     }
 
     /// A key that fires before this time can fire here again, which raises no alert twice.
@@ -121,9 +146,24 @@ impl Shard {
         self.flows.prefetch_roots();
         slices.prepare();
         self.flows.prefetch_timers();
-        let Self { detector, flows, blind, rules, applied, pace, forgets_until } = self;
+        if self.detector.needs().history {
+            self.backlog.get_or_insert_default().go_on_from(span.start);
+        }
+        let Self {
+            detector,
+            flows,
+            blind,
+            rules,
+            applied,
+            pace,
+            forgets_until,
+            recording,
+            backlog,
+            ..
+        } = self;
         let (config, limits) = (&detector.config, &detector.needs().limits);
-        let mut pass = |rules: &mut Local, out: &mut _, event: &Event| {
+        let mut pass = |rules: &mut Local, recording: &mut _, out: &mut _, event: &Event| {
+            Recording::release(recording, event.moment, |event| rules.queue(event, out));
             blind.pass(limits, event, |event| rules.queue(event, out));
         };
         let mut start = span.start;
@@ -131,7 +171,12 @@ impl Shard {
             let until = span.end.min(first.saturating_add(config.longest_burst().min(*pace)));
             let packets = UNPACKED.with_borrow_mut(|unpacked| {
                 let sum = slices.read(first..until, unpacked);
-                let emit = &mut |event: &Event| pass(rules, out, event);
+                if let Some(recording) = recording {
+                    recording.burst(&unpacked.burst, first..until, &mut |it| push(backlog, it));
+                    let backlog = backlog.iter_mut().filter(|_| recording.has_history);
+                    backlog.for_each(|it| it.hear(first..until));
+                }
+                let emit = &mut |event: &Event| pass(rules, recording, out, event);
                 *applied += sum;
                 flows.burst(config, (&mut unpacked.burst, &unpacked.bodies), first..until, emit);
                 unpacked.clear();
@@ -146,7 +191,10 @@ impl Shard {
             }
             start = until;
         }
-        flows.advance(config, span.end, &mut |event: &Event| pass(rules, out, event));
+        recording.iter_mut().for_each(|it| it.advance(span.end, &mut |it| push(backlog, it)));
+        flows.advance(config, span.end, &mut |event: &Event| pass(rules, recording, out, event));
+        Recording::release(recording, start_of(span.end), |event| rules.queue(event, out));
+        backlog.iter_mut().filter(|_| detector.needs().history).for_each(|it| it.pass(span.end));
         self.rules.flush(out);
         if start < self.forgets_until {
             self.rules.forget_firings();
@@ -162,19 +210,26 @@ impl Shard {
         has_ended: impl Fn(Stamp) -> bool,
         out: &mut impl Updates,
     ) {
-        let Self { detector, flows, blind, rules, .. } = self;
+        let Self { detector, flows, blind, rules, recording, backlog, .. } = self;
+        recording
+            .iter_mut()
+            .for_each(|it| it.end_sources(now, &has_ended, &mut |it| push(backlog, it)));
         flows.end_sources(&detector.config, now, has_ended, &mut |event| {
+            Recording::release(recording, event.moment, |event| rules.queue(event, out));
             blind.pass(&detector.needs().limits, event, |event| rules.queue(event, out));
         });
         rules.flush(out);
     }
 
     pub fn tally(&self) -> Tally {
+        let of_records = self.recording.as_ref().map_or(0, |it| it.recorder.memory_bytes());
         Tally {
             packets: self.applied.frames,
             checksum: self.applied.checksum,
             flows: self.flows.open_flows(),
-            memory_bytes: (self.flows.memory_bytes() + self.rules.recent_memory_bytes()) as u64,
+            memory_bytes: (self.flows.memory_bytes()
+                + of_records
+                + self.rules.recent_memory_bytes()) as u64,
             hoard: self.rules.recent_hoard(),
             ignored: self.ignored().values().sum(),
             withheld: self.blind.withheld(),
@@ -223,7 +278,16 @@ impl Shard {
     }
 
     fn save_head(&self) -> Vec<u8> {
-        let mut out = vec![VERSION];
+        let mut out = Vec::new();
+        let mut part = |mark: u8, save: &dyn Fn(&mut Vec<u8>)| {
+            out.extend([mark; 9]);
+            let start = out.len();
+            save(&mut out);
+            put_length(&mut out, start);
+        };
+        self.backlog.iter().for_each(|it| part(BACKLOG, &|out| it.save(out)));
+        self.recording.iter().for_each(|it| part(RECORDER, &|out| it.recorder.save(out)));
+        out.push(VERSION);
         self.blind.save(&mut out);
         out.extend(
             [self.applied.frames, self.applied.checksum, 0].map(u64::to_le_bytes).as_flattened(),
@@ -242,7 +306,10 @@ impl Shard {
         let mut unread = &saved.layer[..];
         let layers = take_layers(&mut unread)?;
         unread.is_empty().then_some(()).ok_or(ShardError::Malformed)?;
-        Self::load_parts(self.detector.clone(), secret, &layers, &saved.rest).map(drop)
+        let mut rest = &saved.rest[..];
+        take_marked(&mut rest, BACKLOG, |mut part| Backlog::load(&mut part))?;
+        take_marked(&mut rest, RECORDER, Recorder::check)?;
+        Self::load_parts(self.detector.clone(), secret, &layers, rest).map(drop)
     }
 
     pub fn load(
@@ -251,7 +318,12 @@ impl Shard {
         mut bytes: &[u8],
     ) -> Result<Self, ShardError> {
         let layers = take_layers(&mut bytes)?;
-        Self::load_parts(detector, secret, &layers, bytes)
+        let backlog = take_marked(&mut bytes, BACKLOG, |mut part| Backlog::load(&mut part))?;
+        let recorder = take_marked(&mut bytes, RECORDER, |part| Recorder::load(secret, part))?;
+        let mut shard = Self::load_parts(detector, secret, &layers, bytes)?;
+        shard.backlog = backlog.map(Box::new);
+        shard.recording.iter_mut().zip(recorder).for_each(|(it, saved)| it.recorder = saved);
+        Ok(shard)
     }
 
     fn load_parts(
@@ -272,8 +344,37 @@ impl Shard {
         let mut flows = Flows::load(take_part(&mut bytes)?, &detector.needs().limits)?;
         flows.load_layers(layers)?;
         let rules = Local::load(detector.program().clone(), secret, bytes)?;
-        Ok(Self { detector, flows, blind, rules, applied, pace: Time::MAX, forgets_until: 0 })
+        let needs = detector.needs();
+        let recording = needs.records().then(|| Recording::new(Recorder::new(secret), needs));
+        let (pace, forgets_until, backlog) = (Time::MAX, 0, None);
+        Ok(Self {
+            detector,
+            flows,
+            blind,
+            rules,
+            applied,
+            pace,
+            forgets_until,
+            secret,
+            recording,
+            backlog,
+        })
     }
+}
+
+#[inline]
+fn push(backlog: &mut Option<Box<Backlog>>, record: &seine_history::Record) {
+    backlog.iter_mut().for_each(|it| it.push(record));
+}
+
+fn take_marked<T>(
+    bytes: &mut &[u8],
+    mark: u8,
+    load: impl FnOnce(&[u8]) -> Option<T>,
+) -> Result<Option<T>, ShardError> {
+    let Some(rest) = bytes.strip_prefix(&[mark]) else { return Ok(None) };
+    *bytes = rest;
+    load(take_part(bytes)?).map(Some).ok_or(ShardError::Malformed)
 }
 
 /// Puts the length of all from `start` on in the eight bytes before it.

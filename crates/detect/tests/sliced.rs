@@ -33,6 +33,8 @@ struct Journal {
     frames: u64,
     checksum: u64,
     last_time: Time,
+    /// The taps that end at each time.
+    ends: std::collections::BTreeMap<Time, Vec<u16>>,
 }
 
 impl Journal {
@@ -42,12 +44,14 @@ impl Journal {
             frames: 0,
             checksum: 0,
             last_time: 0,
+            ends: Default::default(),
         };
         let mut encoder = Encoder::new(Sharder::new(SECRET, shards), detector.needs());
         for rank in 0..spec.taps {
             let (mut tap, mut source) = (spec.tap(rank), Source::default());
+            let mut time = 0;
             while let Next::Frame(frame) = tap.next().unwrap() {
-                let time = source.admit(&frame, 0).unwrap();
+                time = source.admit(&frame, 0).unwrap();
                 let (stamp, packet) = source.accept(&frame, time);
                 encoder.push(stamp, packet.as_ref());
                 journal.last_time = journal.last_time.max(time);
@@ -56,6 +60,7 @@ impl Journal {
                 }
             }
             journal.append(rank, &mut encoder);
+            journal.ends.entry(time + SECOND).or_default().push(rank);
         }
         journal
     }
@@ -74,6 +79,15 @@ impl Journal {
 /// Runs spans that end off every batch boundary. After each, one shard is moved as a worker would
 /// move it: loaded from its checkpoint, with its slices back at the start of the journal.
 fn sliced(spec: &Spec, schedule: &[(Time, Arc<Detector>)], shards: u16) -> Vec<Alert> {
+    sliced_with_flows(spec, schedule, shards).0
+}
+
+fn sliced_with_flows(
+    spec: &Spec,
+    schedule: &[(Time, Arc<Detector>)],
+    shards: u16,
+) -> (Vec<Alert>, Vec<String>) {
+    let taps = Vec::from_iter(spec.taps().into_iter().map(|tap| tap.0));
     let mut detector = &schedule[0].1;
     let journal = Journal::of(spec, detector, shards);
     let mut slices = journal.slices.clone();
@@ -90,7 +104,13 @@ fn sliced(spec: &Spec, schedule: &[(Time, Arc<Detector>)], shards: u16) -> Vec<A
     for (round, end) in ends.into_iter().enumerate() {
         let mut updates: Vec<(u64, Order, Vec<u8>)> = Vec::new();
         for (shard, slices) in shards.iter_mut().zip(&mut slices) {
-            shard.run(slices, start..end, &mut updates);
+            shard.set_taps(&taps);
+            let mut from = start;
+            for (&at, rank) in journal.ends.iter().filter(|it| (start..end).contains(it.0)) {
+                shard.run(slices, std::mem::replace(&mut from, at)..at, &mut updates);
+                shard.end_sources(at, |stamp| rank.contains(&stamp.source), &mut updates);
+            }
+            shard.run(slices, from..end, &mut updates);
             assert_eq!(slices.last_fault(), None);
         }
         updates.sort_by_key(|update| update.1);
@@ -128,7 +148,16 @@ fn sliced(spec: &Spec, schedule: &[(Time, Arc<Detector>)], shards: u16) -> Vec<A
         (frames + tally.packets, checksum.wrapping_add(tally.checksum))
     });
     assert_eq!(applied, (journal.frames, journal.checksum));
-    alerts
+    let mut flows = Vec::new();
+    for mut backlog in shards.into_iter().filter_map(|shard| shard.backlog) {
+        backlog.close();
+        for delivery in backlog.deliveries_after(0) {
+            assert!(delivery.records.iter().all(|it| delivery.span.contains(&it.due)));
+            flows.extend(delivery.records.iter().map(|record| format!("{record:?}")));
+        }
+    }
+    flows.sort();
+    (alerts, flows)
 }
 
 fn records(alerts: &[Alert]) -> Vec<String> {
@@ -151,6 +180,36 @@ fn shards_and_store_give_the_references_records() {
         assert!(verdict.is_exact() && verdict.raised > 0, "{spec}: {verdict}");
         assert_eq!(records(&sliced(&spec, &schedule, shards)), records(&expected), "{spec}");
     }
+}
+
+#[test]
+fn shards_give_the_references_flow_records_and_their_events() {
+    let rule = "use builtin
+        rule heavy {
+            title \"Heavy\"
+            id 9
+            table sent[addr]: counter within 1m
+            on flow_ended {
+                sent[server].add()
+                if sent[server].count % 2 == 0 { alert server, name, client_bytes }
+            }
+        }";
+    let rules = RuleSet { history: true, ..RuleSet::from_files(vec![("own".into(), rule.into())]) };
+    let schedule = [(0, Arc::new(Detector::compile(&rules).unwrap()))];
+    let spec: Spec = "seed=5,rate=800,seconds=40,taps=3,carrier,attacks=light".parse().unwrap();
+    let (send, flows) = std::sync::mpsc::channel();
+    let mut options = Options::new(schedule[0].1.clone());
+    options.on_record = Box::new(move |record| send.send(format!("{record:?}")).unwrap());
+    let mut alerts = Vec::new();
+    Reference::run(spec.taps(), options, |alert| alerts.push(alert));
+    let mut flows = Vec::from_iter(flows);
+    flows.sort();
+    assert!(alerts.iter().filter(|it| it.rule == "heavy").count() > 20);
+    assert!(flows.iter().any(|it| it.contains("Dns")) && flows.len() > 1000);
+    let (sliced_alerts, sliced_flows) = sliced_with_flows(&spec, &schedule, 5);
+    assert_eq!(sliced_flows.iter().zip(&flows).find(|(a, b)| a != b), None);
+    assert_eq!(sliced_flows.len(), flows.len());
+    assert_eq!(records(&sliced_alerts), records(&alerts));
 }
 
 #[test]

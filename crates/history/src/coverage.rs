@@ -8,6 +8,8 @@ use crate::{Packed, Record};
 
 /// Like gaps that are closer than this are listed as one.
 const JOINED_WITHIN: Time = SECOND;
+/// A silence of all taps that is shorter is no gap.
+const LEAST_SILENCE: Time = 60 * SECOND;
 /// Beyond so many, the closest are joined.
 const MOST_GAPS: usize = 4096;
 
@@ -18,6 +20,8 @@ pub struct Delivery {
     pub span: Range<Time>,
     pub records: Packed,
     pub gaps: Vec<Gap>,
+    /// When the shard had packets, but for short silences.
+    pub heard: Vec<Range<Time>>,
 }
 
 /// A span in which the history may lack something.
@@ -41,7 +45,7 @@ pub enum Cause {
     NotRecorded,
     /// Frames of that time were refused or lost, or a tap was away.
     LostFrames,
-    /// No source was open.
+    /// No frame came on any tap.
     NoInput,
     /// The archive had those records, and has lost them.
     Damaged,
@@ -52,8 +56,11 @@ pub enum Cause {
 pub struct Coverage {
     /// For each shard that has delivered: from its first delivery's start to its last one's end.
     pub shards: BTreeMap<u16, Range<Time>>,
-    /// Of all shards together, by cause, tap and time.
+    /// Of all shards together, by cause, tap and time. Those of no input are only in [`Self::all_gaps`].
     pub gaps: Vec<Gap>,
+    /// When any shard had packets.
+    #[serde(default)]
+    pub heard: Vec<Range<Time>>,
 }
 
 impl Coverage {
@@ -67,6 +74,7 @@ impl Coverage {
         for gap in &new.gaps {
             self.add_gap(Gap { span: gap.span.start.max(from)..gap.span.end, ..gap.clone() });
         }
+        new.heard.iter().for_each(|span| add_heard(&mut self.heard, span.clone()));
         let records = (from < end).then(|| new.records.iter());
         records.into_iter().flatten().filter(move |record| record.due >= from)
     }
@@ -76,11 +84,24 @@ impl Coverage {
         self.shards.get(&shard).map(|span| span.end)
     }
 
-    /// The span that all of so many shards have delivered. It may be empty.
+    /// The span that all of so many shards have delivered, from the first packet on. It may be empty.
     pub fn span(&self, shards: u16) -> Range<Time> {
-        let start = self.shards.values().map(|span| span.start).max().unwrap_or(0);
+        let starts = self.shards.values().chain(self.heard.first()).map(|span| span.start);
+        let start = starts.max().unwrap_or(0);
         let end = (0..shards).map(|shard| self.progress(shard).unwrap_or(0)).min();
         start..end.unwrap_or(0).max(start)
+    }
+
+    /// With the silences within its span.
+    pub fn all_gaps(&self, shards: u16) -> Vec<Gap> {
+        let span = self.span(shards);
+        let next_starts = self.heard.iter().skip(1).map(|it| it.start).chain([span.end]);
+        let silences = self.heard.iter().zip(next_starts).filter_map(|(heard, next)| {
+            let silence = heard.end.max(span.start)..next.min(span.end);
+            (silence.end.saturating_sub(heard.end) > LEAST_SILENCE && !silence.is_empty())
+                .then(|| Gap::of(silence, Cause::NoInput))
+        });
+        self.gaps.iter().cloned().chain(silences).collect()
     }
 
     pub fn add_gap(&mut self, gap: Gap) {
@@ -90,9 +111,27 @@ impl Coverage {
     /// After the records before this time have been deleted.
     pub fn forget_before(&mut self, time: Time) {
         self.gaps.retain(|gap| gap.span.end > time);
+        let past = self.heard.partition_point(|span| span.end <= time);
+        self.heard.drain(..past.saturating_sub(1));
         for span in self.shards.values_mut() {
             span.start = span.start.max(time).min(span.end);
         }
+    }
+}
+
+/// Keeps a list in order and within its bound.
+pub(crate) fn add_heard(heard: &mut Vec<Range<Time>>, mut new: Range<Time>) {
+    let reach = |span: &Range<Time>| span.end.saturating_add(LEAST_SILENCE);
+    let first = heard.partition_point(|it| reach(it) < new.start);
+    let end = heard.partition_point(|it| it.start <= reach(&new));
+    for joined in heard.drain(first..end.max(first)) {
+        new = new.start.min(joined.start)..new.end.max(joined.end);
+    }
+    heard.insert(first, new);
+    if heard.len() > MOST_GAPS
+        && let Some(at) = (1..heard.len()).min_by_key(|&at| heard[at].start - heard[at - 1].end)
+    {
+        heard[at - 1].end = heard.remove(at).end;
     }
 }
 
@@ -146,7 +185,7 @@ mod tests {
             packer.push(&Record { start: due, end: due, due, ..Record::default() });
         }
         let span = seconds.start * SECOND..seconds.end * SECOND;
-        Delivery { shard, span, records: packer.finish(), gaps: Vec::new() }
+        Delivery { shard, span, records: packer.finish(), ..Delivery::default() }
     }
 
     #[test]
@@ -160,6 +199,18 @@ mod tests {
         assert!(coverage.span(2).is_empty());
         assert_eq!(coverage.admit(&delivery(1, 2..6)).count(), 4);
         assert_eq!(coverage.span(2), 2 * SECOND..6 * SECOND);
+    }
+
+    #[test]
+    fn it_begins_with_the_first_packet_and_lists_what_no_shard_has_heard() {
+        let mut coverage = Coverage::default();
+        for (shard, heard) in [(0, [50..60, 400..500]), (1, [100..200, 700..701])] {
+            let heard = heard.map(|it| it.start * SECOND..it.end * SECOND).into();
+            _ = coverage.admit(&Delivery { heard, ..delivery(shard, 0..702) });
+        }
+        assert_eq!(coverage.span(2), 50 * SECOND..702 * SECOND);
+        let silence = |from, until| Gap::of(from * SECOND..until * SECOND, Cause::NoInput);
+        assert_eq!(coverage.all_gaps(2), [silence(200, 400), silence(500, 700)]);
     }
 
     #[test]

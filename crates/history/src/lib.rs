@@ -3,6 +3,7 @@
 //! A shard's records for a span of packet time are a pure function of its packets. So an archive that
 //! remembers how far each shard has come can take any [`Delivery`] any number of times, from anybody.
 
+mod backlog;
 mod community_id;
 mod coverage;
 mod eve;
@@ -10,6 +11,7 @@ mod packed;
 mod record;
 mod storage;
 
+pub use backlog::Backlog;
 pub use community_id::community_id;
 pub use coverage::{Cause, Coverage, Delivery, Gap};
 pub use eve::{eve_timestamp, protocol_name};

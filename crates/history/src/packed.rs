@@ -25,7 +25,7 @@ pub struct Packed {
     bytes: Bytes,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Packer {
     count: u32,
     bytes: Vec<u8>,

@@ -7,7 +7,7 @@ pub const LONGEST_WAIT: Time = 300 * SECOND;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Record<'a> {
     pub ends: Endpoints,
-    /// The type of an ICMP flow's first message, and otherwise 0.
+    /// The type of the first message of an ICMP flow's client, and otherwise 0.
     pub icmp_type: u8,
     /// The times of its first packet and its last.
     pub start: Time,
@@ -21,9 +21,9 @@ pub struct Record<'a> {
     pub is_continued: bool,
     pub to_server: Count,
     pub to_client: Count,
-    /// The source that showed the flow's first packet.
+    /// The source that showed its first packet.
     pub tap: &'a str,
-    /// The first that the flow showed, in lower case, or `""`. Bytes other than printable ASCII are `\xNN`.
+    /// The one that the flow showed, in lower case, or `""`. Bytes other than printable ASCII are `\xNN`.
     pub name: &'a str,
     pub name_kind: NameKind,
 }

@@ -525,11 +525,16 @@ impl Map {
 
     /// The name of the source that carried a packet from before the horizon.
     pub fn source_of(&self, stamp: Stamp) -> Option<&str> {
-        let present = self.sources.values().filter(|it| it.joined <= stamp.time).map(|it| &it.name);
-        let former = self.former_sources.iter().filter(|it| it.ranked.contains(&stamp.time));
-        let mut ranked = Vec::from_iter(present.chain(former.map(|it| &it.name)));
+        self.sources_at(stamp.time).get(usize::from(stamp.source)).copied()
+    }
+
+    /// Their names, by their ranks at a time before the horizon.
+    pub fn sources_at(&self, time: Time) -> Vec<&str> {
+        let present = self.sources.values().filter(|it| it.joined <= time).map(|it| &*it.name);
+        let former = self.former_sources.iter().filter(|it| it.ranked.contains(&time));
+        let mut ranked = Vec::from_iter(present.chain(former.map(|it| &*it.name)));
         ranked.sort();
-        ranked.get(usize::from(stamp.source)).map(|name| name.as_str())
+        ranked
     }
 
     /// Whether this keeper may have to name the taps of alerts, and so follows the horizon.

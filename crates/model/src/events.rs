@@ -176,6 +176,16 @@ declare_events! {
         tunnel_sender: u32 = "a number for that address",
         tunnel_receiver: u32,
     }
+    FlowEnded "flow_ended" "a flow's [record](history.md#records) is written: at its end, and every 5 minutes of a long one" {
+        client_packets: u32 = "those that it has sent since the flow's last record",
+        server_packets: u32,
+        client_bytes: u64 = "their IP lengths",
+        server_bytes: u64,
+        duration_ms: u32,
+        answered: bool,
+        goes_on: bool = "if it is written only since 5 minutes have passed, or another name has come",
+        name: &'a [u8] = "that DNS, TLS or HTTP showed, or `\"\"`",
+    }
 }
 
 impl EventKind {

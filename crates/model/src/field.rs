@@ -109,6 +109,7 @@ numbers! {
     u8: Int, u64::from, |number| number as u8;
     u16: Int, u64::from, |number| number as u16;
     u32: Int, u64::from, |number| number as u32;
+    u64: Int, u64::from, u64::from;
     Ipv4Addr: Addr, |addr: Self| Addr::v4(addr.to_bits()).0 as u64, |number| Self::from_bits(number as u32);
     ServiceId: Service, |id: Self| id.0.into(), |number| Self(number as u8);
     PatternIndex: Pattern, |index: Self| index.0.into(), |number| Self(number as u32);

@@ -41,7 +41,7 @@ impl Needs {
 
     /// Whether flows get records, and so packets their [gauges](crate::Gauge).
     pub fn records(&self) -> bool {
-        self.history
+        self.history || self.events.contains(&EventKind::FlowEnded)
     }
 
     /// Whether what is shipped for these needs holds all that the others' rules can read.

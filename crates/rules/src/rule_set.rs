@@ -71,6 +71,10 @@ pub struct RuleSet {
     /// its alert. That is so only for rules stored up to format 7, whose state is laid out so.
     #[serde(default = "stored_without_this_field")]
     pub skimps_evidence: bool,
+    /// Whether the records of flows go to a history. It is here since it changes what ingress ships, from one
+    /// packet time on.
+    #[serde(default)]
+    pub history: bool,
     /// By name. One that rules name, and that is not here, is empty.
     #[serde(default)]
     pub lists: BTreeMap<String, ListVersion>,

@@ -201,13 +201,16 @@ impl Run {
         });
         let holes = view.clock.holes.losses(&view.clock.previews).filter(|_| self.scout.is_some());
         let fed = self.fed(map).into_iter().filter(|(_, times)| times.contains(&span.start));
+        let detector = crew.detector(view, rules)?;
+        let taps = detector.needs().records().then(|| map.sources_at(span.start));
         Ok(Round {
+            taps: taps.into_iter().flatten().map(String::from).collect(),
             generations: fed.map(|(generation, _)| generation).collect(),
             file_ends: map.file_ends_in(&span),
             to: span.end,
             ranks: self.feed.ranks(ranking),
             rules: rules.number,
-            detector: crew.detector(view, rules)?,
+            detector,
             losses: losses.chain(holes).collect(),
             upgraded_at: map.upgraded_at,
             ranking: map.with_former(ranking).ok_or(WireError::Malformed)?,

@@ -27,6 +27,8 @@ pub(super) struct Round {
     /// Those of missing taps.
     pub losses: Vec<Loss>,
     pub ranking: Ranking,
+    /// The names of the sources, by rank, if flows get records.
+    pub taps: Vec<String>,
     /// The sources whose [ends](seine_detect::FileEnd) are at each time.
     pub file_ends: std::collections::BTreeMap<Time, Vec<u32>>,
     /// Up to this time an earlier release may have reported for the shards.
@@ -163,6 +165,7 @@ impl Slot {
         }
         // The store passes over what a replay fires, which the earlier release may not have fired.
         self.shard.forget_firings_until(round.upgraded_at);
+        self.shard.set_taps(&round.taps);
         self.slices.rank_by(&round.ranks);
         self.output.from = self.time;
         self.output.aim_at(&round.generations);

@@ -8,6 +8,7 @@ use seine_flow::Config;
 use seine_model::{
     Arrival, BURST, Body, Burst, Packet, Places, Stamp, TcpHeader, Time, mark, proto,
 };
+use seine_protocols::put_gauge;
 
 use crate::Detector;
 
@@ -18,6 +19,8 @@ pub(super) struct Ahead {
     rank: u16,
     /// The one that meets every packet, unless the rules change.
     detector: Option<Arc<Detector>>,
+    /// Room for a packet's gauge, if any rules want records.
+    gauge: Option<Vec<u8>>,
     burst: Burst,
     taken: usize,
     /// The first `used` are. Few bodies are ever asked for, so those of plain frames stay in their columns.
@@ -39,7 +42,8 @@ impl Ahead {
     pub fn new(rank: u16, schedule: &[(Time, Arc<Detector>)]) -> Self {
         let detector = (schedule.len() == 1).then(|| schedule[0].1.clone());
         let (burst, taken, decoded, used, others, copies) = Default::default();
-        Self { rank, detector, burst, taken, decoded, used, others, copies }
+        let gauge = schedule.iter().any(|(_, it)| it.needs().records()).then(Vec::new);
+        Self { rank, detector, gauge, burst, taken, decoded, used, others, copies }
     }
 
     pub fn clear(&mut self) {
@@ -84,6 +88,13 @@ impl Ahead {
     #[inline(never)]
     fn push_plain(&mut self, frames: &[Frame], places: Range<usize>) {
         let (headers, first) = (&*self.decoded[self.used].headers, self.used * BURST);
+        if let Some(room) = &mut self.gauge {
+            room.clear();
+            places
+                .clone()
+                .for_each(|place| put_gauge(&headers.packet(place, &frames[place]), room));
+            self.burst.gauges.read(self.burst.arrivals.len(), places.len(), &mut &room[..]);
+        }
         let config = self.detector.as_ref().map(|detector| &detector.config);
         for (frame, place) in frames[places.clone()].iter().zip(places.start..BURST) {
             let mut packet = headers.packet(place, frame);
@@ -94,6 +105,11 @@ impl Ahead {
 
     #[inline(never)]
     fn push_other(&mut self, packet: &Packet) {
+        if let Some(room) = &mut self.gauge {
+            room.clear();
+            put_gauge(packet, room);
+            self.burst.gauges.read(self.burst.arrivals.len(), 1, &mut &room[..]);
+        }
         let config =
             self.detector.as_ref().map(|it| &it.config).filter(|_| packet.fragment.is_none());
         if !push(&mut self.burst, packet, OTHER | self.others.len() as u32, config) {

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use seine_capture::{Frames, Zones};
 use seine_flow::Flows;
+use seine_history::Record;
 use seine_incidents::{Clocks, Incidents, Selection};
 use seine_model::{Alert, Burst, Event, SECOND, Time};
 use seine_rules::Whole;
@@ -20,6 +21,7 @@ pub use self::numbering::Mismatch;
 pub use self::summary::{Refused, SourceSummary, Summary};
 use self::tap::{Tap, Taps};
 use crate::blindness::BlindSpots;
+use crate::recording::{Recording, start_of};
 use crate::{Detector, Loss, Receipt};
 
 /// How often, in packet time, rules free the state that has left their windows.
@@ -40,7 +42,11 @@ pub struct Options {
     /// Setting it ends every source.
     pub stop: Arc<AtomicBool>,
     pub on_progress: Box<dyn FnMut(Progress) + Send>,
+    /// It gets the records of flows, while the rules in force keep a history.
+    pub on_record: OnRecord,
 }
+
+type OnRecord = Box<dyn FnMut(&Record) + Send>;
 
 impl Options {
     pub fn new(detector: Arc<Detector>) -> Self {
@@ -52,6 +58,7 @@ impl Options {
             incidents: false,
             stop: Arc::default(),
             on_progress: Box::new(drop),
+            on_record: Box::new(|_| {}),
         }
     }
 }
@@ -85,6 +92,8 @@ pub struct Reference<F> {
     alerts: u64,
     incidents: Option<Incidents>,
     on_alert: F,
+    recording: Option<Box<Recording>>,
+    on_record: OnRecord,
 }
 
 /// Numbers each source by its rank. One that is only in the receipt has carried no try.
@@ -117,6 +126,8 @@ impl<F: FnMut(Alert)> Reference<F> {
             ranked.map(|(rank, input)| Tap::new(rank, input, &options)).collect();
         let mut reference = Self::new(options.schedule.clone(), blind, on_alert);
         reference.sources = sources;
+        std::mem::swap(&mut reference.on_record, &mut options.on_record);
+        reference.follow_needs(0);
         for end in options.receipt.iter().flat_map(|receipt| &receipt.file_ends) {
             let rank = reference.sources.iter().position(|name| *name == end.source);
             reference.file_ends.extend(rank.map(|rank| (end.at_ns, rank as u16)));
@@ -170,7 +181,26 @@ impl<F: FnMut(Alert)> Reference<F> {
             alerts: 0,
             incidents: None,
             on_alert,
+            recording: None,
+            on_record: Box::new(|_| {}),
         }
+    }
+
+    fn follow_needs(&mut self, now: Time) {
+        let secret = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0);
+        Recording::follow(
+            &mut self.recording,
+            (self.detector.needs(), secret),
+            now,
+            &mut self.on_record,
+        );
+        self.recording.iter_mut().for_each(|it| it.recorder.set_taps(&self.sources));
+    }
+
+    /// Passes on the records' events from before this time, which flows have come to.
+    fn release_records(&mut self, until: Time) {
+        let queue = |event: &Event| self.rules.queue(event, &mut self.raised);
+        Recording::release(&mut self.recording, start_of(until), queue);
     }
 
     /// Always reads the tap that is furthest behind, and waits for it: nothing later is safe to apply.
@@ -217,16 +247,15 @@ impl<F: FnMut(Alert)> Reference<F> {
             tap.take(last, burst);
             latest = burst.arrivals.last().map_or(latest, |arrival| arrival.time.max(latest));
         }
-        let limits = &self.detector.needs().limits;
+        let (limits, span) = (&self.detector.needs().limits, first..latest.saturating_add(1));
+        self.recording.iter_mut().for_each(|it| it.burst(burst, span.clone(), &mut self.on_record));
         let emit = &mut |event: &Event| {
-            self.blind.pass(limits, event, |event| self.rules.queue(event, &mut self.raised));
+            let mut queue = |event: &Event| self.rules.queue(event, &mut self.raised);
+            Recording::release(&mut self.recording, event.moment, &mut queue);
+            self.blind.pass(limits, event, queue);
         };
-        self.flows.burst(
-            &self.detector.config,
-            (burst, &Taps(taps)),
-            first..latest.saturating_add(1),
-            emit,
-        );
+        self.flows.burst(&self.detector.config, (burst, &Taps(taps)), span.clone(), emit);
+        self.release_records(span.end);
         self.hand_over();
         true
     }
@@ -241,6 +270,7 @@ impl<F: FnMut(Alert)> Reference<F> {
             self.rules.set_program(detector.program().clone(), carried_at);
             self.flows.change_config(&detector.config);
             self.detector = detector;
+            self.follow_needs(from);
         }
         self.fire_timers(until);
         if until >= self.next_chore {
@@ -256,25 +286,30 @@ impl<F: FnMut(Alert)> Reference<F> {
             let later = self.file_ends.split_off(&(at + 1, 0));
             let ended = std::mem::replace(&mut self.file_ends, later);
             let limits = &self.detector.needs().limits;
+            let has_ended = |it: seine_model::Stamp| ended.contains(&(at, it.source));
+            self.recording
+                .iter_mut()
+                .for_each(|it| it.end_sources(at, has_ended, &mut self.on_record));
             let emit = &mut |event: &Event| {
-                self.blind.pass(limits, event, |event| self.rules.queue(event, &mut self.raised));
+                let mut queue = |event: &Event| self.rules.queue(event, &mut self.raised);
+                Recording::release(&mut self.recording, event.moment, &mut queue);
+                self.blind.pass(limits, event, queue);
             };
-            self.flows.end_sources(
-                &self.detector.config,
-                at,
-                |it| ended.contains(&(at, it.source)),
-                emit,
-            );
+            self.flows.end_sources(&self.detector.config, at, has_ended, emit);
         }
     }
 
     fn fire_timers(&mut self, until: Time) {
         self.end_files(until);
         let limits = &self.detector.needs().limits;
+        self.recording.iter_mut().for_each(|it| it.advance(until, &mut self.on_record));
         let emit = &mut |event: &Event| {
-            self.blind.pass(limits, event, |event| self.rules.queue(event, &mut self.raised));
+            let mut queue = |event: &Event| self.rules.queue(event, &mut self.raised);
+            Recording::release(&mut self.recording, event.moment, &mut queue);
+            self.blind.pass(limits, event, queue);
         };
         self.flows.advance(&self.detector.config, until, emit);
+        self.release_records(until);
     }
 
     fn flush(&mut self) {

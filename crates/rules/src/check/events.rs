@@ -40,6 +40,12 @@ pub const NAMES_SINCE_0_3: &[&str] = &[
     "ticket",
     "offered",
     "is_answer",
+    "client_packets",
+    "server_packets",
+    "client_bytes",
+    "server_bytes",
+    "duration_ms",
+    "goes_on",
 ];
 
 #[derive(Clone)]

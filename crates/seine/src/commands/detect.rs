@@ -2,6 +2,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use anyhow::Context;
@@ -20,6 +21,7 @@ Examples:
   seine detect -r east.pcap -r west.pcap.zst --summary summary.json
   seine detect -r capture.pcap --set address_scan.threshold=100
   seine detect -r capture.pcap --list threats=feed.txt
+  seine detect -r capture.pcap --flows
   tcpdump -U -w - | seine detect -r -
   seine detect -i eth1";
 
@@ -53,6 +55,10 @@ pub struct Args {
     /// Print the incidents at the end, as `seine incidents --json` does, and no alerts
     #[arg(long)]
     incidents: bool,
+
+    /// Print the records of flows, as `seine flows --json` does, and no alerts
+    #[arg(long, conflicts_with = "incidents")]
+    flows: bool,
 
     /// Keep flows apart by these ids, where addresses are reused: none, vlan, tunnel or both
     #[arg(long)]
@@ -89,9 +95,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (progress, stop) = (Progress::new(&inputs), options.stop.clone());
     let shown = progress.clone();
     options.on_progress = Box::new(move |read| shown.update(read.frames, read.captured_bytes));
+    let flows = args.flows.then(|| print_flows(&mut options));
     let mut printed = Ok(());
     let mut summary = Reference::run(sources, options, |alert| {
-        if printed.is_ok() && !args.incidents {
+        if printed.is_ok() && !args.incidents && !args.flows {
             let line = eve_json(&alert, None) + "\n";
             printed = progress.suspend(|| io::stdout().write_all(line.as_bytes()));
             stop.fetch_or(printed.is_err(), Ordering::Relaxed);
@@ -99,6 +106,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     });
     progress.finish();
     printed.context("cannot print an alert")?;
+    flows.map_or(Ok(()), |finish| finish()).context("cannot print a flow")?;
     if args.incidents {
         super::incidents::print_as_json(std::mem::take(&mut summary.incidents))?;
     }
@@ -116,6 +124,24 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(exit_code(&summary, &doubts))
 }
 
+/// Gives what says, after the run, whether all were printed.
+fn print_flows(options: &mut Options) -> impl FnOnce() -> io::Result<()> + use<> {
+    let shared = Arc::new(Mutex::new((io::BufWriter::new(io::stdout()), Ok(()))));
+    let (own, stop, is_live) = (shared.clone(), options.stop.clone(), !options.live.is_empty());
+    options.on_record = Box::new(move |record| {
+        let (out, printed) = &mut *own.lock().expect("a panic ends the process");
+        if printed.is_ok() {
+            *printed = writeln!(out, "{}", record.eve_json())
+                .and_then(|()| if is_live { out.flush() } else { Ok(()) });
+            stop.fetch_or(printed.is_err(), Ordering::Relaxed);
+        }
+    });
+    move || {
+        let (out, printed) = &mut *shared.lock().expect("a panic ends the process");
+        std::mem::replace(printed, Ok(())).and_then(|()| out.flush())
+    }
+}
+
 /// Beside others, a file that cannot be opened is a source that fails at once.
 fn open(input: &Input, has_others: bool) -> anyhow::Result<(String, Box<dyn Frames>)> {
     input.open_named().or_else(|error| match has_others && !input.live {
@@ -131,8 +157,12 @@ fn options(args: &Args, inputs: &[Input]) -> anyhow::Result<Options> {
     if rules.lists.len() < lists.len() && args.receipt.is_none() {
         return Err(exit::usage("--list gives one name twice; join the files, or use two names"));
     }
-    let mut options =
-        Options::new(if lists.is_empty() { detector } else { args::compile(&rules)? });
+    rules.history = args.flows;
+    let mut options = Options::new(if lists.is_empty() && !args.flows {
+        detector
+    } else {
+        args::compile(&rules)?
+    });
     options.live = inputs.iter().filter(|i| i.live).map(|input| input.name.clone()).collect();
     options.incidents = args.incidents;
     options.zones = Zones::default().with(args.zones, args.mirror_port);
@@ -149,6 +179,9 @@ fn options(args: &Args, inputs: &[Input]) -> anyhow::Result<Options> {
     for (index, scheduled) in receipt.rules.iter().enumerate() {
         let mut rules = scheduled.rules.clone();
         rules.lists.retain(|_, list| list.entries.is_some());
+        // A cluster's records begin and end with its history.
+        rules.history =
+            args.flows && (rules.history || receipt.rules.iter().all(|it| !it.rules.history));
         match index {
             0 if args.rules.given() => {}
             0 => options.schedule[0].1 = args::compile(&rules)?,

@@ -1,0 +1,127 @@
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use seine_model::Time;
+use serde::{Deserialize, Serialize};
+
+use crate::coverage::add_heard;
+use crate::{Cause, Delivery, Gap, Packed, Packer, Record};
+
+/// A delivery is closed at about this size, which is then what is given up at once.
+const FULL_BYTES: usize = 256 << 10;
+
+/// A shard's records that no archive is known to have. It is part of the shard's checkpoint, so it can
+/// outlive a worker that the journal has forgotten the packets of.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Backlog {
+    /// Oldest first. Their shard is 0.
+    closed: VecDeque<Delivery>,
+    /// The next one, and its records so far.
+    open: Delivery,
+    packer: Packer,
+}
+
+impl Backlog {
+    #[inline]
+    pub fn push(&mut self, record: &Record) {
+        self.packer.push(record);
+    }
+
+    /// Some frames came at this time.
+    #[inline]
+    pub fn hear(&mut self, span: Range<Time>) {
+        add_heard(&mut self.open.heard, span);
+    }
+
+    pub fn add_gap(&mut self, gap: Gap) {
+        gap.add_to(&mut self.open.gaps);
+    }
+
+    /// What is pushed next is due at this time or later.
+    pub fn go_on_from(&mut self, time: Time) {
+        if time > self.open.span.end {
+            self.close();
+            self.open.span = time..time;
+        }
+    }
+
+    /// All that was due before this time has been pushed.
+    pub fn pass(&mut self, time: Time) {
+        self.open.span.end = self.open.span.end.max(time);
+        if self.packer.bytes() >= FULL_BYTES {
+            self.close();
+        }
+    }
+
+    /// Makes a delivery of all that it has passed.
+    pub fn close(&mut self) {
+        let end = self.open.span.end;
+        if self.open.span.is_empty() {
+            return;
+        }
+        let next = Delivery { span: end..end, ..Delivery::default() };
+        let records = std::mem::take(&mut self.packer).finish();
+        self.closed.push_back(Delivery { records, ..std::mem::replace(&mut self.open, next) });
+        self.join_empty(self.closed.len() - 1);
+    }
+
+    /// So that they do not pile up, one with no records takes in the next such.
+    fn join_empty(&mut self, later: usize) {
+        let (Some(first), Some(second)) =
+            (self.closed.get(later.wrapping_sub(1)), self.closed.get(later))
+        else {
+            return;
+        };
+        if first.records.is_empty()
+            && second.records.is_empty()
+            && first.span.end == second.span.start
+        {
+            let second = self.closed.remove(later).expect("it was just seen");
+            let first = &mut self.closed[later - 1];
+            first.span.end = second.span.end;
+            second.gaps.into_iter().for_each(|gap| gap.add_to(&mut first.gaps));
+            second.heard.into_iter().for_each(|span| add_heard(&mut first.heard, span));
+        }
+    }
+
+    /// Those that end after this time.
+    pub fn deliveries_after(&self, time: Time) -> impl Iterator<Item = &Delivery> {
+        self.closed.range(self.closed.partition_point(|it| it.span.end <= time)..)
+    }
+
+    /// An archive has all before this time.
+    pub fn acknowledge(&mut self, time: Time) {
+        self.closed.drain(..self.closed.partition_point(|it| it.span.end <= time));
+    }
+
+    /// Leaves a gap in the place of its oldest records, and gives their number and their bytes.
+    pub fn give_up_oldest(&mut self) -> Option<(u64, usize)> {
+        let at = self.closed.iter().position(|it| !it.records.is_empty())?;
+        let oldest = &mut self.closed[at];
+        let records: Packed = std::mem::take(&mut oldest.records);
+        let gap =
+            Gap { records: records.len() as u64, ..Gap::of(oldest.span.clone(), Cause::GivenUp) };
+        gap.add_to(&mut oldest.gaps);
+        self.join_empty(at);
+        Some((records.len() as u64, records.bytes()))
+    }
+
+    /// Of its records.
+    pub fn bytes(&self) -> usize {
+        self.closed.iter().map(|it| it.records.bytes()).sum::<usize>() + self.packer.bytes()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.closed.is_empty() && self.open.span.is_empty()
+    }
+
+    pub fn save(&self, out: &mut Vec<u8>) {
+        postcard::to_io(self, out).expect("a Vec takes any length");
+    }
+
+    pub fn load(bytes: &mut &[u8]) -> Option<Self> {
+        let loaded;
+        (loaded, *bytes) = postcard::take_from_bytes(bytes).ok()?;
+        Some(loaded)
+    }
+}
