@@ -89,6 +89,7 @@ impl State {
             }
             let new = Vec::from_iter(later.gaps.into_iter().filter(|it| !known.gaps.contains(it)));
             new.into_iter().for_each(|gap| known.add_gap(gap));
+            later.heard.into_iter().for_each(|span| known.hear(span));
             self.set_coverage(origin, known);
         }
     }

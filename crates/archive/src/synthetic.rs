@@ -60,7 +60,7 @@ impl Synthetic {
             let due = self.rng.u64(span.clone());
             packer.push(&self.record(due));
         }
-        Delivery { shard, span, records: packer.finish(), gaps: Vec::new() }
+        Delivery { shard, span, records: packer.finish(), ..Delivery::default() }
     }
 
     /// From 1 to `most`, with each order of magnitude as likely as the next.

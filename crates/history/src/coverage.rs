@@ -74,7 +74,7 @@ impl Coverage {
         for gap in &new.gaps {
             self.add_gap(Gap { span: gap.span.start.max(from)..gap.span.end, ..gap.clone() });
         }
-        new.heard.iter().for_each(|span| add_heard(&mut self.heard, span.clone()));
+        new.heard.iter().for_each(|span| self.hear(span.clone()));
         let records = (from < end).then(|| new.records.iter());
         records.into_iter().flatten().filter(move |record| record.due >= from)
     }
@@ -102,6 +102,10 @@ impl Coverage {
                 .then(|| Gap::of(silence, Cause::NoInput))
         });
         self.gaps.iter().cloned().chain(silences).collect()
+    }
+
+    pub fn hear(&mut self, span: Range<Time>) {
+        add_heard(&mut self.heard, span);
     }
 
     pub fn add_gap(&mut self, gap: Gap) {
