@@ -42,7 +42,7 @@ impl Covered {
         let mut spans = Vec::from_iter(spans.filter(|span| !span.is_empty()));
         spans.sort_by_key(|span| span.start);
         let mut held = spans.first().cloned().unwrap_or_default();
-        let mut gaps = Vec::from_iter(clusters.flat_map(|(_, coverage)| coverage.gaps.clone()));
+        let mut gaps = Vec::from_iter(clusters.flat_map(|(origin, it)| it.all_gaps(origin.shards)));
         for span in spans {
             gaps.push(Gap::of(held.end..span.start, Cause::NotRecorded));
             held.end = held.end.max(span.end);
@@ -158,7 +158,7 @@ mod tests {
     const HOUR: Time = 3600 * SECOND;
 
     fn covered(since: Option<Time>, until: Option<Time>) -> Covered {
-        let of = |span, gaps| Coverage { shards: [(0, span)].into(), gaps };
+        let of = |span, gaps| Coverage { shards: [(0, span)].into(), gaps, heard: Vec::new() };
         let lost = Gap { tap: "east".into(), ..Gap::of(3 * HOUR..4 * HOUR, Cause::LostFrames) };
         let clusters = [of(2 * HOUR..6 * HOUR, vec![lost]), of(7 * HOUR..12 * HOUR, vec![])];
         let origin = Origin { cluster: 1, shards: 1 };
