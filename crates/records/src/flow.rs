@@ -147,7 +147,7 @@ impl Flow {
     #[inline(always)]
     pub fn outcome(&self) -> Outcome {
         let spoke = self.state() & bit::both(bit::SPOKE);
-        let reset = self.state() / bit::RESET & bit::both(bit::SPOKE);
+        let reset = (self.state() / bit::RESET) & bit::both(bit::SPOKE);
         if spoke == bit::both(bit::SPOKE) || self.has(bit::SYN_ACK) {
             Outcome::Answered
         } else if spoke != 0 && reset & !spoke != 0 {
