@@ -81,7 +81,7 @@ fn counted_by_tshark(file: &std::path::Path, has_ports: bool) -> Counts {
         };
         let (first, header) = if layers[ip] == "ip" { (1_usize, 0) } else { (4, 40) };
         let [from, to, len] = [0_usize, 1, 2].map(|at| innermost(layers[ip], first + at).unwrap());
-        let transport = [("tcp", 7), ("udp", 9)]
+        let transport = [("tcp", 7_usize), ("udp", 9)]
             .into_iter()
             .find(|it| has_ports && layers[ip..].contains(&it.0));
         let port =
