@@ -70,4 +70,8 @@ impl Attempts {
     pub fn minute_of(time: Time) -> u64 {
         time / (60 * SECOND)
     }
+
+    pub fn end_of_minute(time: Time) -> Time {
+        (Self::minute_of(time) + 1).saturating_mul(60 * SECOND)
+    }
 }

@@ -575,6 +575,8 @@ pub struct Clock {
     pub checkpoint_from: Time,
     /// The horizon stands until all shards and cells are saved there, and the cluster has restarted.
     pub is_draining: bool,
+    /// No source is open, so the horizon may stand for good.
+    pub is_over: bool,
     pub pressure: Pressure,
     /// Only for ingresses, and not just after an election.
     pub time: Option<TimeReading>,

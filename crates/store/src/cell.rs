@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use seine_model::{Order, Time};
-use seine_rules::{Hoard, Program, RuleSet, StateError};
+use seine_rules::{FLUSH, Hoard, Program, RuleSet, StateError};
 
 use super::pending::Pending;
 use crate::group::state_machine::Rejection;
@@ -39,11 +39,15 @@ pub trait Tier: Send + Sized + 'static {
     fn load(program: Arc<Program>, secret: u64, saved: &[u8]) -> Result<Self, StateError>;
     fn save(&self, out: &mut Vec<u8>);
     fn set_program(&mut self, program: Arc<Program>, from: Time);
+    /// As [`seine_rules::Keyed::apply_until`].
     fn apply(
         &mut self,
         updates: &[(Order, &[u8])],
+        until: (Time, usize),
         out: &mut Vec<Self::Output>,
     ) -> Result<(), StateError>;
+    /// Before other rules start at this time.
+    fn close(&mut self, _: Time, _out: &mut Vec<Self::Output>) {}
     fn expire(&mut self, now: Time);
     fn memory_bytes(&self) -> usize;
     fn hoard(&self) -> Hoard;
@@ -56,11 +60,13 @@ pub trait Tier: Send + Sized + 'static {
 pub struct Rules {
     programs: Arc<BTreeMap<Time, Arc<Program>>>,
     pub secret: u64,
+    /// A cell in which no more keys fire reports their attempts in every round.
+    pub prompt_keys: usize,
 }
 
 impl Rules {
-    pub fn new(secret: u64) -> Self {
-        Self { secret, ..Self::default() }
+    pub fn new(secret: u64, prompt_keys: usize) -> Self {
+        Self { secret, prompt_keys, ..Self::default() }
     }
 
     pub fn add(&mut self, from: Time, rules: &RuleSet) -> Result<(), Rejection> {
@@ -137,25 +143,36 @@ impl<T: Tier> Cell<T> {
         let until = self.pending.stop(until, most);
         while self.time < until && out.len() < T::MOST_OUTPUT {
             if let Some(program) = rules.programs.get(&self.time).cloned() {
+                let closing = self.pending.put_closing_first(self.time);
+                self.apply(closing, (self.time, rules), out);
                 match &mut self.tier {
-                    Some(tier) => tier.set_program(program, self.time),
+                    Some(tier) => {
+                        tier.close(self.time, out);
+                        tier.set_program(program, self.time)
+                    }
                     None => self.tier = Some(T::new(program, rules.secret)),
                 }
             }
-            let tier = self.tier.as_mut().ok_or(WireError::Malformed)?;
             let next_rules = rules.programs.range(self.time + 1..until).next();
             let end = self.pending.stop(next_rules.map_or(until, |(from, _)| *from), STEP_UPDATES);
-            self.pending.drain(end, |updates| {
-                self.updates = self.updates.saturating_add(updates.len() as u64);
-                if let Err(error) = tier.apply(updates, out) {
-                    tracing::error!(%error, "a worker sent an update that the rules do not know");
-                    self.skipped = updates.last().map(|(order, _)| order.moment.time);
-                }
-            });
-            tier.expire(end - 1);
+            self.apply(self.pending.count_before(end), (end, rules), out);
+            self.tier.as_mut().ok_or(WireError::Malformed)?.expire(end - 1);
             self.time = end;
         }
         Ok(())
+    }
+
+    /// The first so many updates, which leave none before `until`.
+    fn apply(&mut self, count: usize, (until, rules): (Time, &Rules), out: &mut Vec<T::Output>) {
+        let Some(tier) = &mut self.tier else { return };
+        self.pending.drain(count, |updates| {
+            let of_rules = updates.iter().filter(|(_, update)| *update != FLUSH).count();
+            self.updates = self.updates.saturating_add(of_rules as u64);
+            if let Err(error) = tier.apply(updates, (until, rules.prompt_keys), out) {
+                tracing::error!(%error, "a worker sent an update that the rules do not know");
+                self.skipped = updates.last().map(|(order, _)| order.moment.time);
+            }
+        });
     }
 
     /// The cells that take the place of this one, which has had all keys.

@@ -33,7 +33,8 @@ const OFFER_ALERTS: usize = 2_048;
 pub enum Output {
     /// Boxed, since many more tallies than alerts can be held.
     Alert(Box<Alert>),
-    Attempts(Attempts),
+    /// With the time at which it was made.
+    Attempts(Time, Attempts),
 }
 
 impl Output {
@@ -44,7 +45,7 @@ impl Output {
     pub fn time(&self) -> Time {
         match self {
             Self::Alert(alert) => alert.time,
-            Self::Attempts(tally) => tally.latest,
+            Self::Attempts(time, _) => *time,
         }
     }
 }
@@ -74,12 +75,13 @@ impl Tier for seine_rules::Central {
     fn apply(
         &mut self,
         updates: &[(Order, &[u8])],
+        _: (Time, usize),
         out: &mut Vec<Output>,
     ) -> Result<(), StateError> {
         let (first, mut alerts) = (out.len(), Vec::new());
         let applied = self.apply(updates, &mut alerts);
         out.extend(alerts.into_iter().map(Box::new).map(Output::Alert));
-        out.extend(self.take_attempts().map(Output::Attempts));
+        out.extend(self.take_dated_attempts().map(|(time, tally)| Output::Attempts(time, tally)));
         out[first..].sort_by_key(Output::time);
         applied
     }
@@ -129,7 +131,7 @@ impl Progress {
         let (mut alerts, mut output) = (Vec::new(), self.passed);
         for next in self.unsaved(held) {
             match next {
-                Output::Attempts(tally) => self.attempts.add(tally.clone()),
+                Output::Attempts(time, tally) => self.attempts.add(*time, tally),
                 _ if bytes >= most || alerts.len() == OFFER_ALERTS => break,
                 // Only below the horizon is it sure which sources there are.
                 Output::Alert(it) if it.cause.is_some_and(|it| it.time >= clock.horizon) => break,
@@ -351,8 +353,9 @@ impl StateMachine for Central {
 fn a_tally_is_held_for_the_next_term_until_the_log_has_it() {
     let (actor, rule) = (seine_incidents::Id(1), "scan".into());
     let tally = Attempts { actor, rule, since: 1, count: 5, latest: 2 };
-    let (mut held, mut progress) = (vec![Output::Attempts(tally.clone())], Progress::default());
-    progress.attempts.add(tally);
+    let (mut held, mut progress) =
+        (vec![Output::Attempts(tally.latest, tally.clone())], Progress::default());
+    progress.attempts.add(tally.latest, &tally);
     progress.passed = 1;
     progress.attempts.offer(Duration::ZERO, usize::MAX);
     progress.drop_saved(&mut held);
@@ -366,14 +369,15 @@ fn a_tally_is_held_for_the_next_term_until_the_log_has_it() {
 fn saved_alerts_are_not_held_behind_a_tally_that_waits() {
     let (actor, rule) = (seine_incidents::Id(1), "scan".into());
     let tally = Attempts { actor, rule, since: 0, count: 5, latest: 0 };
-    let (mut held, mut progress) = (vec![Output::Attempts(tally.clone())], Progress::default());
+    let (mut held, mut progress) =
+        (vec![Output::Attempts(tally.latest, tally.clone())], Progress::default());
     let alert = |subject| {
         Output::Alert(crate::message::alert_log::sample_alert("scan", "::1", subject, &[]).into())
     };
     held.extend(["a", "b", "c"].map(alert));
-    progress.attempts.add(tally);
+    progress.attempts.add(tally.latest, &tally);
     progress.passed = 3;
     progress.drop_saved(&mut held);
-    assert!(matches!(&held[..], [Output::Attempts(_), Output::Alert(it)] if it.subject == "c"));
+    assert!(matches!(&held[..], [Output::Attempts(..), Output::Alert(it)] if it.subject == "c"));
     assert_eq!(progress.unsaved(&held).len(), 1);
 }

@@ -41,8 +41,17 @@ impl Tier for Keyed {
         (earlier.from, earlier.updates)
     }
 
-    fn apply(&mut self, updates: &[(Order, &[u8])], out: &mut Held) -> Result<(), StateError> {
-        self.apply(updates, &mut Holder(out))
+    fn apply(
+        &mut self,
+        updates: &[(Order, &[u8])],
+        until: (Time, usize),
+        out: &mut Held,
+    ) -> Result<(), StateError> {
+        self.apply_until(updates, until, &mut Holder(out))
+    }
+
+    fn close(&mut self, time: Time, out: &mut Held) {
+        self.close(time, &mut Holder(out));
     }
 
     fn divide(self, secret: u64) -> Vec<Self> {

@@ -1,6 +1,7 @@
 //! A cell's updates that wait for the slowest input. They are sorted only when some are due.
 
 use seine_model::{Order, Time};
+use seine_rules::is_closing;
 
 /// Buffers beyond this size are left over from a backlog, and are not kept.
 const USUAL_BYTES: usize = 1 << 20;
@@ -57,13 +58,20 @@ impl Pending {
         last.map_or(until, |last| until.min(last.order.moment.time.saturating_add(1)))
     }
 
-    fn count_before(&self, until: Time) -> usize {
+    pub fn count_before(&self, until: Time) -> usize {
         self.updates[self.done..].partition_point(|it| it.order.moment.time < until)
     }
 
-    /// Takes out the updates before `until`, in order.
-    pub fn drain<R>(&mut self, until: Time, apply: impl FnOnce(&[(Order, &[u8])]) -> R) -> R {
-        let count = self.count_before(until);
+    /// Returns how many belong to the rules that end at this time, before which it has none.
+    pub fn put_closing_first(&mut self, time: Time) -> usize {
+        let count = self.count_before(time.saturating_add(1));
+        let instant = &mut self.updates[self.done..][..count];
+        instant.sort_by_key(|it| !is_closing(it.order));
+        instant.partition_point(|it| is_closing(it.order))
+    }
+
+    /// Takes out the first so many, in order.
+    pub fn drain<R>(&mut self, count: usize, apply: impl FnOnce(&[(Order, &[u8])]) -> R) -> R {
         let due = self.iter().take(count).map(|(_, order, update)| (order, update));
         let result = apply(&Vec::from_iter(due));
         self.done += count;
@@ -108,7 +116,7 @@ fn updates_come_out_once_and_in_order_and_no_stop_splits_an_instant() {
             }
             pending.sort_in(&mut fresh);
             let (until, most) = (unsent.first().map_or(99, |nth| nth / 3), rng.usize(..30));
-            pending.drain(pending.stop(until.into(), most), |updates| {
+            pending.drain(pending.count_before(pending.stop(until.into(), most)), |updates| {
                 assert!(updates.len() <= most + 3 && updates.len() % 3 == 0);
                 applied.extend(updates.iter().map(|(_, update)| update[0]));
             });

@@ -23,6 +23,8 @@ use crate::message::wire::{self, WireError};
 use crate::timers::RETRY_IMAGE_AFTER;
 
 const MOST_PIECES_ASKED: usize = 512;
+/// That makes 16 for a cell by default.
+const PIECE_BYTES_PER_PROMPT_KEY: u64 = 64 << 10;
 
 #[derive(Clone)]
 pub(super) struct Image {
@@ -104,17 +106,18 @@ pub(super) struct Runner<T: Tier> {
 
 impl<T: Tier> Runner<T> {
     pub fn new(shape: &Shape) -> Self {
-        Self::blank(shape.secret, shape.tuning.message_bytes() / 2)
+        let prompt_keys = (shape.tuning.transfer_piece_bytes / PIECE_BYTES_PER_PROMPT_KEY) as usize;
+        Self::blank(Rules::new(shape.secret, prompt_keys), shape.tuning.message_bytes() / 2)
     }
 
-    fn blank(secret: u64, stretch_bytes: usize) -> Self {
+    fn blank(rules: Rules, stretch_bytes: usize) -> Self {
         Self {
             cells: Cells::new((0, 0), []),
             unloaded: VecDeque::new(),
             reading: Reading::default(),
             cells_from: 0,
             undivided: None,
-            rules: Rules::new(secret),
+            rules,
             stretch_bytes,
             lap: None,
             is_ready: false,
@@ -135,7 +138,8 @@ impl<T: Tier> Runner<T> {
     /// Begins again from the images, which is always safe.
     pub fn restart(&mut self, background: &Background) {
         let Self { restarts, saved, is_rebuilt, .. } = *self;
-        let blank = Self::blank(self.rules.secret, self.stretch_bytes);
+        let blank =
+            Self::blank(Rules::new(self.rules.secret, self.rules.prompt_keys), self.stretch_bytes);
         let next = Self { restarts: restarts + 1, saved, is_rebuilt, ..blank };
         std::mem::replace(self, next).discard(background);
     }
@@ -283,7 +287,10 @@ impl<T: Tier> Runner<T> {
         if !self.is_backed_up {
             // The steps of level runners must not queue behind a replay's.
             let kind = if self.is_ready { JobKind::Step } else { JobKind::Long };
-            self.cells.advance(&self.rules, until, (background, kind));
+            let mut rules = self.rules.clone();
+            // No firing may wait in a cell that is about to be divided.
+            rules.prompt_keys = self.undivided.map_or(rules.prompt_keys, |_| usize::MAX);
+            self.cells.advance(&rules, until, (background, kind));
         }
         Ok(())
     }

@@ -207,6 +207,9 @@ impl Run {
             taps: taps.into_iter().flatten().map(String::from).collect(),
             generations: fed.map(|(generation, _)| generation).collect(),
             file_ends: map.file_ends_in(&span),
+            flushes: self.scout.is_none()
+                && (view.clock.is_over && view.clock.horizon == span.end
+                    || past_file_ends(map).any(|at| at == span.end)),
             to: span.end,
             ranks: self.feed.ranks(ranking),
             rules: rules.number,
@@ -244,7 +247,7 @@ impl Run {
         let changes = map.rankings.range(after..).map(|(at, _)| *at).take(1);
         let changes = changes.chain(map.rules.range(after..).map(|(at, _)| *at).take(1));
         let reshapes = self.fed(map).into_iter().flat_map(|(_, times)| [times.start, times.end]);
-        let changes = changes.chain(reshapes.filter(|at| *at > from));
+        let changes = changes.chain(reshapes.chain(past_file_ends(map)).filter(|at| *at > from));
         let to = changes.fold(self.feed.covered(&view.clock), Time::min);
         let to = to.min(from.saturating_add(crew.meter.stride_from(from)));
         if to <= from {
@@ -271,4 +274,9 @@ impl Run {
         self.reports.send(self.scout, map, calls);
         Ok(true)
     }
+}
+
+/// Rounds end there, so that a file's tallies are whole with its alerts.
+fn past_file_ends(map: &Map) -> impl Iterator<Item = Time> {
+    map.file_ends.iter().map(|end| end.at_ns.saturating_add(1))
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use seine_detect::{Detector, Loss, Ranking, Shard, ShardError, Slices};
 use seine_model::{Moment, Order, SECOND, Time};
-use seine_rules::Updates;
+use seine_rules::{FLUSH, Updates, end_of_instant};
 
 use super::fetch_progress::Arrival;
 use super::layers::Layers;
@@ -12,7 +12,7 @@ use super::stagger::Turn;
 use crate::message::checkpoint::Piece;
 use crate::message::layout::Generation;
 use crate::message::map::{Shape, ShardId};
-use crate::message::store::{Skipped, Tally, Update, cell_of, write_update};
+use crate::message::store::{CELLS, Skipped, Tally, Update, cell_of, write_update};
 #[cfg(feature = "planted-bugs")]
 use crate::planted::Bug;
 use crate::timing;
@@ -31,6 +31,8 @@ pub(super) struct Round {
     pub taps: Vec<String>,
     /// The sources whose [ends](seine_detect::FileEnd) are at each time.
     pub file_ends: std::collections::BTreeMap<Time, Vec<u32>>,
+    /// Whether somebody may wait for the tallies up to its end, after which time may stand.
+    pub flushes: bool,
     /// Up to this time an earlier release may have reported for the shards.
     pub upgraded_at: Time,
     /// Of the partitions that get its updates.
@@ -53,16 +55,21 @@ pub(super) struct Output {
 
 impl Updates for Output {
     fn push(&mut self, route: u64, order: Order, update: &[u8]) {
-        let (cell, mut first) = (cell_of(route, self.founded), 0);
+        self.push_to(cell_of(route, self.founded), order, update);
+    }
+}
+
+impl Output {
+    #[inline]
+    fn push_to(&mut self, cell: u16, order: Order, update: &[u8]) {
+        let mut first = 0;
         for at in 0..self.generations.len() {
             let (nth, cell) = self.generations[at].place_of(cell);
             self.write(usize::from(first + nth), (cell, order, update));
             first += self.generations[at].count;
         }
     }
-}
 
-impl Output {
     /// It must be empty.
     pub fn aim_at(&mut self, generations: &[Generation]) {
         if self.generations != generations {
@@ -189,6 +196,11 @@ impl Slot {
             self.shard.end_sources(at, has_ended, &mut self.output);
         }
         self.shard.run(&mut self.slices, from..span.end, &mut self.output);
+        if round.flushes && self.id == 0 {
+            let (cells, place) =
+                (0..CELLS as u16 * self.output.founded, end_of_instant(round.to - 1));
+            cells.for_each(|cell| self.output.push_to(cell, place, FLUSH));
+        }
         if self.slices.last_fault() > self.output.skipped.slice_ns {
             self.output.skipped.slice_ns = self.slices.last_fault();
             let (shard, time) = (self.id, self.slices.last_fault());

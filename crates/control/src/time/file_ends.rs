@@ -36,12 +36,15 @@ impl Control {
             .then(|| FileEnd { at_ns, source: info.name.clone() })
     }
 
+    pub(crate) fn is_over(&self) -> bool {
+        self.progress.values().all(|source| source.standing.is_sealed())
+    }
+
     /// The last tap to stop may have been quiet, so that it ends at the horizon itself.
     pub(crate) fn past_ends(&self, merged: Time) -> Time {
-        let is_over = self.progress.values().all(|source| source.standing.is_sealed());
         // The end of a file that broke off lies further on, and waits for its resumption.
         let reached = merged.max(self.horizon);
-        let last = self.map.file_ends.last().filter(|end| is_over && end.at_ns == reached);
+        let last = self.map.file_ends.last().filter(|end| self.is_over() && end.at_ns == reached);
         last.map_or(merged, |end| merged.max(end.at_ns.saturating_add(1)))
     }
 

@@ -235,6 +235,7 @@ impl SourceTracker {
             checkpoint_after_bytes: self.checkpoint_after_bytes(control),
             checkpoint_from: self.checkpoint_from,
             is_draining: control.is_draining(),
+            is_over: control.is_over(),
             pressure,
             ..Clock::default()
         }

@@ -2,18 +2,19 @@
 //! fired before.
 //!
 //! A shard sends each of its firings on. A keyed partition keeps a running count of each key's
-//! firings, and reports it once for all the updates that it is given together, in the place of the
-//! last firing. Which reports are made thus depends on batches, but a key's last firing always makes
-//! one, and that replaces the others. So the totals are exact through any replay, and a busy scanner
-//! costs the central tier one update a round.
+//! firings, and reports it within seconds, and before its window ends. A report replaces those before
+//! it, and acts as of the key's last firing. So the totals are exact through any replay, and a busy
+//! scanner costs the central tier one update in those seconds.
 
+mod counts;
 mod recount;
 
 use seine_incidents::{Actor, Attempts, Id, first_seen};
-use seine_model::{Alert, EventKind, Order, Time, put_varint, take_varint};
+use seine_model::{Alert, EventKind, Order, Time, take_varint};
 
+use self::counts::REPORT_EVERY;
+pub use self::counts::{Counts, end_of_instant, is_closing};
 pub use self::recount::{Recount, recounted_entries};
-use super::Updates;
 use super::outbox::Outbox;
 use super::registers::Registers;
 use super::state::State;
@@ -54,23 +55,18 @@ enum Row {
     Unsettled,
 }
 
-/// What a runtime has yet to hand on. It is empty between calls, but for `tallies`.
+/// What a runtime has yet to hand on.
 #[derive(Default)]
 pub struct Tallying {
     /// Whether firings are left out.
     pub is_off: bool,
-    pub tallies: Vec<Attempts>,
-    /// By key, followed by the window and the minute.
-    unreported: foldhash::HashMap<Vec<u8>, Unreported>,
+    /// Each with the time at which it was made.
+    pub tallies: Vec<(Time, Attempts)>,
+    pub counts: Counts,
     /// On their way to the central tier.
-    recounts: Vec<(Order, Vec<u8>)>,
+    pub recounts: Vec<(Order, Vec<u8>)>,
+    report: Vec<u8>,
     scratch: Buffer,
-}
-
-struct Unreported {
-    count: u64,
-    first: Order,
-    last: Order,
 }
 
 /// The keys that have fired for the event that is under way.
@@ -118,7 +114,8 @@ fn count_lifetime(program: &Program, rule: usize) -> Time {
     longest
 }
 
-/// In the place of a handler's index, it begins an update that is a firing or a report.
+/// In the place of a handler's index, it begins an update that is a firing. Up to format 7 it also
+/// began a report, which came at its last firing.
 fn marker(program: &Program) -> u64 {
     program.handlers.len() as u64
 }
@@ -127,18 +124,31 @@ fn recount_marker(program: &Program) -> u64 {
     marker(program) + 1
 }
 
+/// The age of the last firing follows, and then a report as of format 7.
+fn report_marker(program: &Program) -> u64 {
+    marker(program) + 2
+}
+
 /// What follows a marker.
 pub enum Marked<'a> {
     Firings(&'a [u8]),
     Recount(&'a [u8]),
+    Report(Time, &'a [u8]),
+    /// An empty update.
+    Flush,
 }
 
 #[inline(always)]
 pub fn unmarked<'a>(program: &Program, update: &'a [u8]) -> Option<Marked<'a>> {
     let mut unread = Decoder(update);
-    match unread.varint().ok()? {
-        first if first == marker(program) => Some(Marked::Firings(unread.0)),
-        first if first == recount_marker(program) => Some(Marked::Recount(unread.0)),
+    let Ok(first) = unread.varint() else { return update.is_empty().then_some(Marked::Flush) };
+    match first {
+        _ if first < marker(program) => None,
+        _ if first == marker(program) => Some(Marked::Firings(unread.0)),
+        _ if first == recount_marker(program) => Some(Marked::Recount(unread.0)),
+        _ if first == report_marker(program) => {
+            Some(Marked::Report(unread.varint().ok().filter(|age| *age <= REPORT_EVERY)?, unread.0))
+        }
         _ => None,
     }
 }
@@ -187,7 +197,7 @@ impl State {
             match tier {
                 Some(Tier::Shard) => outbox.add_apart(marker(&self.program), key),
                 Some(Tier::Keyed) => _ = self.count_firing(key, order),
-                _ => _ = self.add_firings(key, 1, order.moment.time),
+                _ => _ = self.add_firings(key, 1, [order.moment.time; 2]),
             }
         }
         firings.bytes.truncate(0);
@@ -199,84 +209,39 @@ impl State {
         }
     }
 
-    /// In a keyed partition.
-    pub fn count_firing(&mut self, key: Key, order: Order) -> Result<(), StateError> {
-        let window = self.window_of(self.rule_of(key)?, order.moment.time);
-        let Tallying { unreported, scratch, .. } = &mut self.tallying;
-        scratch.truncate(0);
-        scratch.extend(key);
-        scratch.extend(&window.to_le_bytes());
-        scratch.extend(&Attempts::minute_of(order.moment.time).to_le_bytes());
-        let key = scratch.since(0).bytes();
-        match unreported.get_mut(key) {
-            Some(Unreported { count, first, last }) => {
-                (*count, *first, *last) = (*count + 1, order.min(*first), order.max(*last));
-            }
-            None => {
-                _ = unreported
-                    .insert(key.into(), Unreported { count: 1, first: order, last: order })
-            }
-        }
-        Ok(())
-    }
-
-    pub fn report_firings(&mut self, out: &mut impl Updates) {
-        let mut reports = std::mem::take(&mut self.tallying.recounts);
-        let mut all = Vec::from_iter(self.tallying.unreported.drain());
-        all.sort_unstable_by(|a, b| (a.1.last, &a.0).cmp(&(b.1.last, &b.0)));
-        for (mut key_and_window, Unreported { count, first, last }) in all {
-            key_and_window.truncate(key_and_window.len() - size_of::<u64>());
-            let key = &key_and_window[..key_and_window.len() - size_of::<Time>()];
-            let rule = self.rule_of(key).expect("it was read when it was counted");
-            let counted = self.update(
-                (rule, last.moment.time),
-                (Row::Counted, &[], &key_and_window),
-                |known| {
-                    let [origin, before] = known.unwrap_or_else(|| [origin_of(first), 0]);
-                    Some([origin, before + count])
-                },
-            );
-            let mut report = Vec::new();
-            let numbers = [marker(&self.program)].into_iter().chain(counted.unwrap_or_default());
-            numbers.for_each(|number| put_varint(&mut report, number));
-            report.extend(key);
-            // It must follow the alert that the same firing may have raised.
-            reports.push((Order { step: u32::MAX, ..last }, report));
-        }
-        reports.sort_by_key(|(order, _)| *order);
-        reports.iter().for_each(|(order, report)| out.push(0, *order, report));
-    }
-
     /// In the central tier.
-    pub fn take_report(&mut self, report: &[u8], now: Time) -> Result<(), StateError> {
+    pub fn take_report(&mut self, report: &[u8], age: Time, now: Time) -> Result<(), StateError> {
         let mut unread = Decoder(report);
         let (origin, count, key) = (unread.varint()?, unread.varint()?, unread.0);
-        let (rule, mut news) = (self.rule_of(key)?, 0);
-        self.update(
-            (rule, now),
-            (Row::Reported, &[self.window_of(rule, now), origin], key),
-            |known| {
-                news = count.saturating_sub(known.map_or(0, |[count, _]| count));
-                (news > 0).then_some([count, 0])
-            },
-        );
-        self.add_firings(key, news, now)
+        let (rule, last, mut news) = (self.rule_of(key)?, now.saturating_sub(age), 0);
+        let row = (Row::Reported, &[self.window_of(rule, last), origin][..], key);
+        self.update_as_of((rule, now), last, row, |known| {
+            news = count.saturating_sub(known.map_or(0, |[count, _]| count));
+            (news > 0).then_some([count, 0])
+        });
+        if news == 0 { Ok(()) } else { self.add_firings(key, news, [last, now]) }
     }
 
     /// Where alerts are raised.
-    fn add_firings(&mut self, key: Key, count: u64, now: Time) -> Result<(), StateError> {
+    fn add_firings(
+        &mut self,
+        key: Key,
+        count: u64,
+        [last, now]: [Time; 2],
+    ) -> Result<(), StateError> {
         let rule = self.rule_of(key)?;
         let (at, mut more) = ((rule, now), 0);
-        let named = self.update(at, (Row::Named, &[], key), |known| {
+        let named = self.update_as_of(at, last, (Row::Named, &[], key), |known| {
             let [actor, ahead] = known?;
             more = count.saturating_sub(ahead);
             Some([actor, ahead.saturating_sub(count)])
         });
-        if let Some([actor, _]) = named {
-            self.add_attempts(rule, Id(actor), more, now);
+        if let Some(([actor, _], _)) = named {
+            self.add_attempts(at, Id(actor), more, last);
             if count_outlasts_window(&self.program, rule) {
-                self.update(at, (Row::Tallied, &[], key), |known| {
-                    Some([known?[0].saturating_add(more), now])
+                self.update_as_of(at, last, (Row::Tallied, &[], key), |known| {
+                    let [tallied, before] = known?;
+                    Some([tallied.saturating_add(more), before.max(last)])
                 });
             }
         }
@@ -302,7 +267,7 @@ impl State {
         // Another statement has raised this key. The name must still last until the window's reports.
         let Some(alert) = alert else {
             let named = self.update(at, (Row::Named, &[], key), |known| known);
-            return named.map(|[actor, _]| self.add_attempts(rule, Id(actor), 0, at.1)).is_some();
+            return named.map(|[actor, _]| self.add_attempts(at, Id(actor), 0, at.1)).is_some();
         };
         let actor = Actor::of(alert).id(alert.endpoints.zone);
         self.update(at, (Row::Named, &[], key), |known| {
@@ -321,26 +286,26 @@ impl State {
             });
         }
         let more = if is_new { count.saturating_sub(tallied).max(1) } else { 0 };
-        self.add_attempts(rule, actor, more, alert.time);
+        self.add_attempts(at, actor, more, alert.time);
         if is_new && more < count {
             self.await_recount(at, statement, key, [count, more]);
         }
         true
     }
 
-    fn add_attempts(&mut self, rule: usize, actor: Id, more: u64, latest: Time) {
-        let (at, window, mut goes_on) = ((rule, latest), self.window_of(rule, latest), true);
-        self.update(at, (Row::Window, &[actor.0], &[]), |known| {
-            goes_on = known.is_none_or(|[last, _]| last == window);
+    fn add_attempts(&mut self, at @ (rule, now): (usize, Time), actor: Id, more: u64, last: Time) {
+        let (window, mut goes_on) = (self.window_of(rule, last), true);
+        self.update_as_of(at, last, (Row::Window, &[actor.0], &[]), |known| {
+            goes_on = known.is_none_or(|[before, _]| before == window);
             Some([window, 0])
         });
-        let total = self.update(at, (Row::Total, &[window, actor.0], &[]), |known| {
-            let [before, since] = known.filter(|_| goes_on).unwrap_or([0, latest]);
+        let total = self.update_as_of(at, last, (Row::Total, &[window, actor.0], &[]), |known| {
+            let [before, since] = known.filter(|_| goes_on).unwrap_or([0, last]);
             Some([before.saturating_add(more), since])
         });
-        let ([count, since], rule) =
+        let (([count, since], latest), rule) =
             (total.unwrap_or_default(), self.program.rules[rule].name.clone());
-        self.tallying.tallies.push(Attempts { actor, rule, since, count, latest });
+        self.tallying.tallies.push((now, Attempts { actor, rule, since, count, latest }));
     }
 
     fn rule_of(&self, key: Key) -> Result<usize, StateError> {
@@ -355,10 +320,22 @@ impl State {
     /// Gives an entry of a rule's table what `change` makes of it, if anything, and returns that.
     fn update(
         &mut self,
-        (rule, now): (usize, Time),
-        (row, numbers, key): (Row, &[u64], Key),
+        at @ (_, now): (usize, Time),
+        entry: (Row, &[u64], Key),
         change: impl FnOnce(Option<[u64; 2]>) -> Option<[u64; 2]>,
     ) -> Option<[u64; 2]> {
+        self.update_as_of(at, now, entry, change).map(|(changed, _)| changed)
+    }
+
+    /// The same for a firing of an earlier time in this window. The entry lasts from its latest such
+    /// time, which is returned too.
+    fn update_as_of(
+        &mut self,
+        (rule, now): (usize, Time),
+        fired: Time,
+        (row, numbers, key): (Row, &[u64], Key),
+        change: impl FnOnce(Option<[u64; 2]>) -> Option<[u64; 2]>,
+    ) -> Option<([u64; 2], Time)> {
         // The rule's index is left out, since it moves as other rules come and go.
         let mut rest = key;
         take_varint(&mut rest);
@@ -372,13 +349,15 @@ impl State {
         let (key, table) = (tables.hasher.key(bytes.since(0)), (&program.tables, index));
         let known = tables.with_entry(table, (&key, false), now, |entry| {
             let mut value = Decoder(entry.value()?);
-            Some([(); 2].map(|()| value.int().unwrap_or(0) as u64))
+            let numbers = [(); 2].map(|()| value.int().unwrap_or(0) as u64);
+            Some((numbers, entry.first_seen()))
         });
-        let changed = change(known.flatten())?;
+        let (known, put_at) = known.flatten().unzip();
+        let (changed, latest) = (change(known)?, fired.max(put_at.unwrap_or(0)));
         bytes.truncate(0);
         changed.iter().for_each(|&number| bytes.int(number as i64));
-        tables.with_entry(table, (&key, true), now, |entry| entry.put(bytes.since(0)));
-        Some(changed)
+        tables.with_entry(table, (&key, true), latest, |entry| entry.put(bytes.since(0)));
+        Some((changed, latest))
     }
 }
 
@@ -390,8 +369,4 @@ pub fn count_outlasts_window(program: &Program, rule: usize) -> bool {
 fn table_of(program: &Program, rule: usize, row: Row) -> usize {
     let passed = if let Row::Tallied | Row::Read = row { program.rules.len() } else { 0 };
     program.first_table_of_attempts() + passed + rule
-}
-
-fn origin_of(first_firing: Order) -> u64 {
-    stable_hash(0, &postcard::to_allocvec(&first_firing).expect("a Vec grows"))
 }

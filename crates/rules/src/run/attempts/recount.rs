@@ -106,7 +106,7 @@ impl State {
         if more > 0
             && let Some([actor, _]) = self.update((rule, now), (Row::Named, &[], key), |it| it)
         {
-            self.add_attempts(rule, Id(actor), more, now);
+            self.add_attempts((rule, now), Id(actor), more, now);
         }
         Ok(())
     }
