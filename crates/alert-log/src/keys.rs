@@ -30,12 +30,12 @@ impl Keys {
         SipHasher13::new_with_keys(self.secret, 1).finish128().h1
     }
 
-    pub fn has(&self, alert: &Alert) -> bool {
-        self.keys.contains(&self.of(alert))
+    pub fn has(&self, key: u128) -> bool {
+        self.keys.contains(&key)
     }
 
-    pub fn add(&mut self, alert: &Alert) {
-        self.keys.insert(self.of(alert));
+    pub fn add(&mut self, key: u128) {
+        self.keys.insert(key);
     }
 
     pub fn clear(&mut self) {

@@ -23,6 +23,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use seine_incidents::{Decision, Incidents, Refusal, earlier};
 use seine_model::{Alert, Role, Time};
+use seine_replica::Replica;
 
 // The lower layers, as `crate::message` and so on.
 #[cfg(feature = "planted-bugs")]
@@ -39,6 +40,7 @@ use self::index::{Index, Slot};
 use self::keys::Keys;
 use self::setbacks::Setbacks;
 use crate::actor::calls::Answer;
+use crate::group::Background;
 use crate::group::state_machine::{Caller, Context, Notifier, Rejection, StateMachine};
 use crate::message::alert_log::{Append, Offer, Page, Query, SavedAlert, Taken};
 use crate::message::backup::BackupQuery;
@@ -136,7 +138,7 @@ impl AlertLog {
     /// The first of each key that the log lacks. What is older than all that retention has left was
     /// saved and dropped, since alerts are raised in order of time. A backup's alerts say nothing of
     /// that, since time started afresh after them up to format 7.
-    fn new_among(&self, alerts: &[Alert]) -> Vec<Alert> {
+    fn new_among<'a>(&self, alerts: impl IntoIterator<Item = &'a Alert>) -> Vec<&'a Alert> {
         let first = self.runs.front().filter(|run| run.offset > self.first_own());
         // A snapshot can have cut the oldest instant in two, but only once a later one had begun.
         let newest = self.runs.back().map_or(0, |run| *run.times.end());
@@ -144,22 +146,27 @@ impl AlertLog {
             first.map(|run| *run.times.start()).map_or(0, |it| it + Time::from(it < newest));
         let mut seen = BTreeSet::new();
         let is_new = |alert: &&Alert| {
+            let key = self.keys.of(alert);
             alert.time >= since
-                && !self.keys.has(alert)
+                && !self.keys.has(key)
                 && !(self.first_own() > 0 && self.incidents.had_before_restore(alert))
-                && seen.insert(self.keys.of(alert))
+                && seen.insert(key)
         };
-        alerts.iter().filter(is_new).cloned().collect()
+        alerts.into_iter().filter(is_new).collect()
     }
 
     fn take_offers(&self, offers: &mut VecDeque<(Caller, Offer)>, context: &mut Context) {
         while let Some((caller, offer)) = offers.front_mut().filter(|_| context.settled) {
-            let alerts = self.new_among(&offer.alerts);
+            let alerts = self.new_among(offer.alerts.iter().map(|alert| &**alert));
             if !alerts.is_empty() || !offer.attempts.is_empty() {
                 if !alerts.is_empty() {
                     let Some(saved_at) = context.time else { return };
-                    context.propose(&Append { offset: self.len, saved_at, alerts });
+                    // A leader whose term ends answers no offer.
+                    if !context.propose_packed(Append::pack(self.len, saved_at, &alerts)) {
+                        return;
+                    }
                 }
+                offer.alerts.clear();
                 let tallies = Annotation::Attempts(offer.attempts.clone());
                 if !offer.attempts.is_empty() && incidents::propose(&tallies, 0, context) {
                     offer.attempts.clear();
@@ -171,16 +178,20 @@ impl AlertLog {
         }
     }
 
-    fn push(&mut self, index: u64, saved_at: Time, alerts: &[Alert]) {
+    fn push(&mut self, index: u64, saved_at: Time, alerts: Vec<Alert>) {
         let (Some(first), Some(last)) = (alerts.first(), alerts.last()) else { return };
         let oldest_window_s = alerts.iter().fold(u64::MAX, |at, it| at.min(it.window_start_s));
         let times = first.time..=last.time;
         self.runs.push_back(Run { offset: self.len, index, saved_at, times, oldest_window_s });
-        self.index.extend(self.len, alerts);
-        alerts.iter().for_each(|alert| self.keys.add(alert));
-        alerts.iter().for_each(|alert| self.provisional.close(self.keys.of(alert)));
-        alerts.iter().for_each(|alert| self.incidents.add_alert(alert, saved_at));
+        for alert in &alerts {
+            let key = self.keys.of(alert);
+            self.keys.add(key);
+            self.provisional.close(key);
+            self.incidents.add_alert(alert, saved_at);
+        }
+        let first = self.len;
         self.len += alerts.len() as u64;
+        self.index.extend(first, alerts);
     }
 
     /// Retention cuts only between two instants, so that a time tells what it has dropped.
@@ -261,12 +272,12 @@ impl AlertLog {
             };
             if *want == Want::Counts
                 && span == block.offsets
-                && let Some(counts) = self.index.counts(block, filter)
+                && let Some(counts) = block.counts(filter)
             {
                 counts.for_each(count);
                 continue;
             }
-            let (mut slots, mut open) = (self.index.candidates(block, filter, &mut work), None);
+            let (mut slots, mut open) = (block.candidates(filter, &mut work), None);
             if !forwards {
                 slots.reverse();
             }
@@ -392,12 +403,21 @@ impl StateMachine for AlertLog {
         }
         // Before format 4, an entry could begin with alerts that the log already had.
         let repeated = self.len.checked_sub(append.offset).map(|count| count as usize);
-        let new = repeated.and_then(|count| append.alerts.get(count..)).unwrap_or(&[]);
-        self.push(index, append.saved_at, new);
+        let Append { saved_at, mut alerts, .. } = append;
+        alerts.drain(..repeated.unwrap_or(usize::MAX).min(alerts.len()));
+        self.push(index, saved_at, alerts);
         if let Some(retain) = self.retain {
             self.drop_oldest(retain);
         }
         Ok(pack(&self.len))
+    }
+
+    fn work(
+        &mut self,
+        _: &mut Replica,
+        background: &Background,
+    ) -> Result<Option<Duration>, Rejection> {
+        self.index.work(background).map(|()| None)
     }
 
     fn query(

@@ -162,7 +162,7 @@ impl Stream {
         let is_new = |Provisional { alert, .. }: &&Provisional| {
             let key = keys.of(alert);
             alert.time >= context.view.clock.saved
-                && !(keys.has(alert) || self.offsets.contains_key(&key))
+                && !(keys.has(key) || self.offsets.contains_key(&key))
                 && seen.insert(key)
         };
         offered.iter().filter(is_new).cloned().collect()
@@ -210,7 +210,8 @@ impl Stream {
             }
             (next, room) = (wanted_from(next + read.len() as u64), room.saturating_sub(bytes));
             let news = read.into_iter().filter(|(offset, record)| {
-                self.open.contains_key(offset) || *offset >= began && !keys.has(&record.alert)
+                self.open.contains_key(offset)
+                    || *offset >= began && !keys.has(keys.of(&record.alert))
             });
             records.extend(news.map(|(_, record)| record));
         }

@@ -5,6 +5,7 @@ use fastrand::Rng;
 use seine_model::{Alert, Endpoints, Hosts, Label, Way};
 
 use super::*;
+use crate::group::background::LentJob;
 use crate::message::alert_log::sample_alert as alert;
 use crate::message::backup::BackupPart;
 use crate::message::search::{Filter, Subject};
@@ -34,6 +35,7 @@ impl Log {
         }
         self.entries.push(entry.into());
         self.machine.apply(self.entries.len() as u64 - 1, append, Bytes::new()).unwrap();
+        self.machine.index.work(&(Box::new(|_, job: LentJob| job()) as Background)).unwrap();
     }
 
     /// The offsets and the counts that it finds, and how many entries it reads.
@@ -288,24 +290,24 @@ fn what_retention_has_dropped_is_not_taken_again_even_after_a_restart() {
         let (kept, mut restarted) = (log.machine.kept(), Log::new(Some(50)).machine);
         assert!(kept.end - kept.start <= 300);
         restarted.restore(pack(&kept.start)).unwrap();
-        restarted.push(0, 0, &log.alerts[kept.start as usize..]);
+        restarted.push(0, 0, log.alerts[kept.start as usize..].to_vec());
         let offered = Vec::from_iter((kept.end.saturating_sub(900)..=kept.end).map(nth));
         for machine in [&log.machine, &restarted] {
-            assert_eq!(machine.new_among(&offered), [nth(kept.end)]);
+            assert_eq!(machine.new_among(&offered), [&nth(kept.end)]);
         }
     }
-    assert!(!log.machine.keys.has(&nth(0)));
+    assert!(!log.machine.keys.has(log.machine.keys.of(&nth(0))));
 }
 
 #[test]
 fn an_instant_that_a_snapshot_has_cut_in_two_is_not_saved_again() {
     let at = |time, subject| Alert { time, ..alert("scan", "192.0.2.1", subject, &[]) };
     let mut log = AlertLog::new(&Shape::smallest());
-    log.push(1, 0, &[at(5, "dropped")]);
+    log.push(1, 0, vec![at(5, "dropped")]);
     log.restore(log.snapshot()).unwrap();
-    log.push(2, 0, &[at(5, "kept")]);
-    log.push(3, 0, &[at(6, "later")]);
-    assert_eq!(log.new_among(&[at(5, "dropped"), at(6, "new")]), [at(6, "new")]);
+    log.push(2, 0, vec![at(5, "kept")]);
+    log.push(3, 0, vec![at(6, "later")]);
+    assert_eq!(log.new_among(&[at(5, "dropped"), at(6, "new")]), [&at(6, "new")]);
 }
 
 fn annotate(log: &mut AlertLog, annotation: Annotation) {
@@ -330,7 +332,7 @@ fn the_log_of_an_earlier_restore_takes_older_alerts() {
     let (mut old, mut new) = (Log::new(Some(2)), Log::new(Some(2)).machine);
     (10..15).for_each(|nth| old.append(0, [scan_at(10 * nth)]));
     annotate(&mut new, Annotation::Restored(BackupPart::Start { offset: 3 }));
-    new.push(1, 0, &old.alerts[3..]);
+    new.push(1, 0, old.alerts[3..].to_vec());
     let pieces = old
         .machine
         .incidents
@@ -339,11 +341,11 @@ fn the_log_of_an_earlier_restore_takes_older_alerts() {
     pieces
         .chain([BackupPart::ReopeningEnd { time: 200 }])
         .for_each(|it| annotate(&mut new, Annotation::Restored(it)));
-    assert_eq!(new.new_among(&[5, 105, 130, 140].map(scan_at)), [5, 105].map(scan_at));
+    assert_eq!(new.new_among(&[5, 105, 130, 140].map(scan_at)), [5, 105].map(scan_at).each_ref());
     for time in 5..9 {
         let append = Append { offset: new.len, saved_at: 0, alerts: vec![scan_at(time)] };
         new.apply(time, append, Bytes::new()).unwrap();
-        assert_eq!(new.new_among(&[5, time + 1].map(scan_at)), [scan_at(time + 1)]);
+        assert_eq!(new.new_among(&[5, time + 1].map(scan_at)), [&scan_at(time + 1)]);
     }
     assert_eq!(new.kept(), 7..9);
 }
@@ -357,7 +359,7 @@ fn a_restored_log_knows_each_dropped_alert_of_an_open_window_also_after_another_
     for _ in 0..2 {
         let mut new = Log::new(Some(2)).machine;
         annotate(&mut new, Annotation::Restored(BackupPart::Start { offset: 8_997 }));
-        new.push(1, 0, &log.alerts[8_997..]);
+        new.push(1, 0, log.alerts[8_997..].to_vec());
         let pieces = log.machine.incidents.pieces(10_000);
         let pieces = pieces.map(|it| BackupPart::Incidents(put_marked(&it, Vec::new())));
         for part in pieces.chain([BackupPart::End { time: 90_000 }]) {

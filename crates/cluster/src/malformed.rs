@@ -145,7 +145,7 @@ fn the_alert_log_takes_each_key_once_and_only_from_a_keeper() {
     let mut log = LoneReplica::new(GroupId::AlertLog, |view| AlertLog::new(&view.map.shape));
     let mark = alert_log::OfferMark { serial: 3, output: 7 };
     let mut offer = |role, subjects: &[&str]| {
-        let alerts = subjects.iter().map(|subject| alert("scan", "10.0.0.1", subject, &[]));
+        let alerts = subjects.iter().map(|subject| alert("scan", "10.0.0.1", subject, &[]).into());
         let offer =
             alert_log::Query::Offer(Offer { mark, alerts: alerts.collect(), attempts: Vec::new() });
         let answer = log.call(role, Path::Direct, Verb::Query, pack(&offer)).ok()?;
@@ -164,7 +164,7 @@ fn the_alert_log_takes_each_key_once_and_only_from_a_keeper() {
 #[test]
 fn a_request_or_an_answer_that_is_too_large_fails_its_call() {
     let mut log = LoneReplica::new(GroupId::AlertLog, |view| AlertLog::new(&view.map.shape));
-    let alerts = vec![alert("scan", "10.0.0.1", &"x".repeat(MAX_FRAME_BYTES), &[])];
+    let alerts = vec![alert("scan", "10.0.0.1", &"x".repeat(MAX_FRAME_BYTES), &[]).into()];
     let offer = pack(&alert_log::Query::Offer(Offer { alerts, ..Offer::default() }));
     let mut calls = Calls::new(Port::Node, vec!["k".into()], 1);
     calls.query(GroupId::Control, offer.clone(), ());

@@ -30,7 +30,8 @@ impl Actor {
 }
 
 pub(crate) fn digest(value: &impl Serialize) -> u64 {
-    SipHasher13::new().hash(&postcard::to_allocvec(value).expect("a Vec grows"))
+    SipHasher13::new()
+        .hash(&postcard::to_extend(value, Vec::with_capacity(128)).expect("a Vec grows"))
 }
 
 /// Of an incident or a silence.

@@ -21,6 +21,10 @@ impl Records {
         self.packed.len()
     }
 
+    pub fn prefetch(&self, id: Id) {
+        self.packed.prefetch(id);
+    }
+
     pub fn get(&self, id: Id) -> Option<Record> {
         self.unpack(self.packed.get(id)?)
     }

@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use bytes::Bytes;
-use seine_model::{put_varint, take_varint};
+use bytes::{Bytes, BytesMut};
+use seine_model::{prefetch, put_varint, take_varint};
 use serde::{Deserialize, Serialize};
 
 use crate::Id;
@@ -48,16 +48,23 @@ impl Shelves {
         self.len
     }
 
+    /// A search walks its shelf, and would wait for one cache line after another.
+    pub fn prefetch(&self, id: Id) {
+        let shelf = self.shelves.get(&shelf_of(id)).map_or(&[][..], |shelf| shelf);
+        shelf.iter().step_by(64).for_each(|byte| prefetch(byte));
+    }
+
     pub fn get(&self, id: Id) -> Option<&[u8]> {
         let shelf = self.shelves.get(&shelf_of(id))?;
         take_value(&mut &shelf[place(shelf, id)]).map(|(_, value)| value)
     }
 
     pub fn put(&mut self, id: Id, value: &impl Serialize) {
-        let (mut head, value) =
-            (id.0.to_le_bytes().to_vec(), postcard::to_allocvec(value).expect("a Vec grows"));
-        put_varint(&mut head, value.len() as u64);
-        self.replace(id, &[head, value].concat());
+        let size = postcard::experimental::serialized_size(value).expect("it can be packed");
+        let mut new = Vec::with_capacity(2 * size_of::<u64>() + size);
+        new.extend(id.0.to_le_bytes());
+        put_varint(&mut new, size as u64);
+        self.replace(id, &postcard::to_extend(value, new).expect("a Vec grows"));
     }
 
     pub fn remove(&mut self, id: Id) {
@@ -68,7 +75,14 @@ impl Shelves {
         let shelf = self.shelves.entry(shelf_of(id)).or_default();
         let old = place(shelf, id);
         self.len = self.len + usize::from(!new.is_empty()) - usize::from(!old.is_empty());
-        *shelf = [&shelf[..old.start], new, &shelf[old.end..]].concat().into();
+        *shelf = if old.len() == new.len() {
+            // This copies it only if it is shared.
+            let mut own = BytesMut::from(std::mem::take(shelf));
+            own[old].copy_from_slice(new);
+            own.freeze()
+        } else {
+            [&shelf[..old.start], new, &shelf[old.end..]].concat().into()
+        };
     }
 
     /// In the order of their ids.

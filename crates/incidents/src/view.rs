@@ -46,12 +46,13 @@ impl Incidents {
     }
 
     pub fn add_alert(&mut self, alert: &Alert, saved_at: Time) {
+        let (actor, zone) = (Actor::of(alert), alert.endpoints.zone);
+        let id = actor.id(zone);
+        self.records.prefetch(id);
         self.keys.add(alert);
         if self.records.len() >= MAX_INCIDENTS {
             self.drop_least();
         }
-        let (actor, zone) = (Actor::of(alert), alert.endpoints.zone);
-        let id = actor.id(zone);
         let mut record = self.records.get(id).unwrap_or_else(|| Record::new(actor, zone));
         record.add_alert(alert, saved_at, |actor, part| {
             self.silences.iter().any(|it| it.expires_at() > saved_at && it.covers(actor, part))

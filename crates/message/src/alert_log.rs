@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
+use bytes::Bytes;
 use seine_incidents::Attempts;
 use seine_model::{Alert, Time};
 use serde::{Deserialize, Serialize};
@@ -78,7 +80,7 @@ pub struct OfferMark {
 pub struct Offer {
     /// The caller's own note of how far it has got.
     pub mark: OfferMark,
-    pub alerts: Vec<Alert>,
+    pub alerts: Vec<Arc<Alert>>,
     /// They are stored after the alerts, which may name their actors.
     pub attempts: Vec<Attempts>,
 }
@@ -97,6 +99,13 @@ pub struct Append {
     pub offset: u64,
     pub saved_at: Time,
     pub alerts: Vec<Alert>,
+}
+
+impl Append {
+    /// The same as to pack one that owns them.
+    pub fn pack(offset: u64, saved_at: Time, alerts: &[&Alert]) -> Bytes {
+        crate::wire::pack(&(offset, saved_at, alerts))
+    }
 }
 
 /// For tests.

@@ -17,6 +17,7 @@ use crate::check::Rule;
 use crate::run::plain::Plain;
 use crate::table::stable_hash;
 use crate::{Central, Ignored, Keyed, Local, Program, RuleSet, Tier, Whole, random_rule};
+use crate::{FLUSH, end_of_instant, is_closing};
 
 const SECRET: u64 = 7;
 const RULES: usize = 4;
@@ -354,4 +355,70 @@ fn keeping_only_the_newest_values_changes_nothing_but_evidence() {
         });
         assert!(pruned == unpruned, "seed {seed}");
     }
+}
+
+/// Partitions report most firings seconds later. They are saved and loaded, and the rules change.
+#[test]
+fn late_reports_give_the_same_tallies() {
+    let (mut reports, mut tallied) = (0, 0);
+    for seed in seeds() {
+        let rng = &mut Rng::with_seed(seed);
+        let compile = |rules: &RuleSet| Arc::new(Program::compile(rules).unwrap());
+        let mut rules = [(); RULES].map(|()| rng.u64(..));
+        let mut program = compile(&rule_set(&rules, None));
+        let (mut whole, mut cluster) = (Whole::new(program.clone()), Cluster::new(&program, rng));
+        let (mut moment, prompt_keys) = (Moment::default(), rng.choice([0, 0, 3]).unwrap());
+        let [mut expected, mut found] = [(); 2].map(|()| BTreeMap::new());
+        let by_window = |it: Attempts| ((it.actor, it.rule, it.since), (it.count, it.latest));
+        let mut pass_on = |central: &mut Central, mut onward: Vec<(u64, Order, Vec<u8>)>| {
+            onward.sort_by_key(|update| update.1);
+            central.apply(&batch(onward.iter()), &mut Vec::new()).unwrap();
+            found.extend(central.take_attempts().map(by_window));
+            reports += onward.len();
+        };
+        whole.tally_attempts();
+        for round in (0..24).rev() {
+            let (count, mut routed, mut onward) = (rng.u32(1..60), Vec::new(), Vec::new());
+            for event in events(rng, count, &mut moment) {
+                whole.event(&event, &mut Vec::new());
+                cluster.shards[0].event(&event, &mut routed);
+            }
+            expected.extend(whole.take_attempts().map(by_window));
+            moment.time += [1, 1, SECOND, 25 * SECOND][rng.usize(..4)];
+            let (now, partitions) = (moment.time, cluster.partitions.len() as u64);
+            for (partition, keyed) in (0..).zip(&mut cluster.partitions) {
+                let mut own = batch(routed.iter().filter(|it| it.0 % partitions == partition));
+                own.extend(
+                    (round == 0 || rng.u8(..9) == 0).then_some((end_of_instant(now - 1), FLUSH)),
+                );
+                keyed.apply_until(&own, (now, prompt_keys), &mut onward).unwrap();
+                let mut saved = Vec::new();
+                keyed.expire(now - 1);
+                keyed.save(&mut saved);
+                *keyed = Keyed::load(program.clone(), SECRET, &saved).unwrap();
+            }
+            pass_on(&mut cluster.central, onward);
+            cluster.central.expire(now - 1);
+            if rng.u8(..5) == 0 {
+                let mut closing = Vec::new();
+                cluster.partitions.iter_mut().for_each(|keyed| keyed.close(now, &mut closing));
+                assert!(closing.iter().all(|update| is_closing(update.1)));
+                pass_on(&mut cluster.central, closing);
+                rules[rng.usize(..RULES)] = rng.u64(..);
+                let mut next = rule_set(&rules, None);
+                let window = rng.choice(["3s", "20s", "60s"]).filter(|_| rng.bool());
+                next.settings.extend(window.map(|it| ("all.window".into(), it.into())));
+                program = compile(&next);
+                whole.set_program(program.clone(), now);
+                cluster.set_program(&program, now);
+            }
+        }
+        tallied += expected.len();
+        // A window that goes on with no alert, after a change back, is dated by its first report.
+        let [found, expected] = [found, expected].map(|all| {
+            Vec::from_iter(all.into_iter().map(|((actor, rule, _), tally)| (actor, rule, tally)))
+        });
+        assert!(found == expected, "seed {seed}");
+    }
+    assert!(reports > 1_000 && tallied > 1_000, "{reports} reports, {tallied} tallies");
 }

@@ -72,6 +72,8 @@ impl Outgoing {
     /// Up to about `most` bytes.
     pub fn offer(&mut self, now: Duration, most: usize) -> Vec<Attempts> {
         if self.round.is_empty() {
+            // The log keeps incidents in this order.
+            self.waiting.sort_by_cached_key(|tally| tally.actor);
             (self.round, self.places) =
                 (std::mem::take(&mut self.waiting).into(), HashTable::new());
             self.round_since = self.waiting_since.take();

@@ -31,8 +31,8 @@ use crate::message::wire::{WireError, pack};
 const OFFER_ALERTS: usize = 2_048;
 
 pub enum Output {
-    /// Boxed, since many more tallies than alerts can be held.
-    Alert(Box<Alert>),
+    /// An offer shares it.
+    Alert(Arc<Alert>),
     /// With the time at which it was made.
     Attempts(Time, Attempts),
 }
@@ -69,7 +69,7 @@ impl Tier for seine_rules::Central {
     }
 
     fn convert((_first_number, alerts): Self::EarlierOutput) -> (Time, Vec<Output>) {
-        (0, alerts.into_iter().map(Box::new).map(Output::Alert).collect())
+        (0, alerts.into_iter().map(Arc::new).map(Output::Alert).collect())
     }
 
     fn apply(
@@ -80,7 +80,7 @@ impl Tier for seine_rules::Central {
     ) -> Result<(), StateError> {
         let (first, mut alerts) = (out.len(), Vec::new());
         let applied = self.apply(updates, &mut alerts);
-        out.extend(alerts.into_iter().map(Box::new).map(Output::Alert));
+        out.extend(alerts.into_iter().map(Arc::new).map(Output::Alert));
         out.extend(self.take_dated_attempts().map(|(time, tally)| Output::Attempts(time, tally)));
         out[first..].sort_by_key(Output::time);
         applied
@@ -136,8 +136,10 @@ impl Progress {
                 // Only below the horizon is it sure which sources there are.
                 Output::Alert(it) if it.cause.is_some_and(|it| it.time >= clock.horizon) => break,
                 Output::Alert(alert) => {
-                    let mut alert = Alert::clone(alert);
-                    alert.name_tap(|cause| map.source_of(cause));
+                    let mut alert = alert.clone();
+                    if alert.cause.is_some() {
+                        Arc::make_mut(&mut alert).name_tap(|cause| map.source_of(cause));
+                    }
                     bytes += packed_bytes(&alert);
                     alerts.push(alert);
                 }
@@ -170,9 +172,7 @@ impl Progress {
             self.passed = self.passed.max(taken.mark.output);
             self.attempts.confirm();
         }
-        // With files alone, whoever waits for the alerts gets their tallies too.
-        let may_rest = context.view.map.sources.values().any(|source| source.live)
-            && !context.view.clock.is_draining;
+        let may_rest = may_rest(context.view, runner.held_from..runner.applied());
         let due = match context.is_running(LeaderTag::Forward) {
             true => Duration::MAX,
             false => self.offer(&runner.held, may_rest, context),
@@ -197,6 +197,14 @@ impl Progress {
         let saved = Saved { until, alerts, tally: catalog.tally_with(tally), partition_bytes };
         self.notifier.tell(context, Note::Saved(saved)).min(due)
     }
+}
+
+/// Whether the tallies of this time may wait. With files alone, whoever waits for a file's alerts gets
+/// its tallies too. This keeper knows the ends of files only up to its horizon.
+fn may_rest(View { map, clock }: &View, unsaved: Range<Time>) -> bool {
+    let is_amid_files = unsaved.end < clock.horizon
+        && map.file_ends.iter().all(|end| !unsaved.contains(&end.at_ns));
+    !clock.is_draining && (is_amid_files || map.sources.values().any(|source| source.live))
 }
 
 /// What the leader remembers of the scout's output.
