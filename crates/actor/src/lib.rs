@@ -81,6 +81,9 @@ pub enum Input {
 pub struct Handicaps {
     pub is_starved: bool,
     pub lateness: Duration,
+    /// How long its input has lately waited for a turn, and whether alerts are behind.
+    pub input_wait: Duration,
+    pub is_behind: bool,
     pub unheard: Vec<KeeperId>,
 }
 

@@ -16,7 +16,14 @@ impl<M: StateMachine> Open<M> {
     pub fn handle(&mut self, env: &ReplicaEnv, now: Now, input: Input, out: &mut dyn Outbox) {
         match input {
             Input::View(_) => return self.observe(env),
-            Input::Handicaps(Handicaps { is_starved, lateness, unheard }) => {
+            Input::Handicaps(Handicaps {
+                is_starved,
+                lateness,
+                input_wait,
+                is_behind,
+                unheard,
+            }) => {
+                self.replica.set_input_wait(now.uptime, input_wait, is_behind);
                 self.replica.set_lateness(lateness);
                 let voters = self.replica.status().voters;
                 let in_reach = voters.iter().filter(|id| !unheard.contains(id)).count();

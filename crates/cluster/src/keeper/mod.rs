@@ -8,6 +8,7 @@ mod gossip;
 mod legacy;
 mod relay;
 mod timers;
+mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use self::fellows::Fellows;
 use self::gossip::Gossip;
 pub use self::legacy::Legacy;
 use self::relay::Relayer;
+use self::waits::Waits;
 use crate::actor::calls::Calls;
 use crate::actor::pulse::Pulse;
 use crate::actor::subscription::{NewsError, Subscription};
@@ -45,7 +47,7 @@ use crate::message::survey::{Founding, Inspection};
 use crate::message::watch::{DiskSpace, Watcher};
 use crate::message::wire::{self, Introduction, Kind, Message, Path, Port, Response, Verb};
 use crate::store::{Central, Partition};
-use crate::stored;
+use crate::{stored, timing};
 
 const LEAST_FREE_BYTES: u64 = 4 << 20;
 
@@ -117,6 +119,7 @@ pub struct Keeper {
     agreed: AgreedClock,
     /// Taken here, since a replica's turns are also late when it is merely busy.
     pulse: Pulse,
+    waits: Waits,
     has_handicaps: bool,
     /// An operator has ordered this run, or an earlier one on this disk, to found the cluster.
     is_ordered: bool,
@@ -182,6 +185,7 @@ impl Keeper {
             clock: SteadyClock::default(),
             agreed: AgreedClock::default(),
             pulse: Pulse::default(),
+            waits: Waits::default(),
             has_handicaps: false,
             is_ordered,
             arranged: None,
@@ -339,6 +343,11 @@ impl Actor for Keeper {
             control_answers: self.control.answers,
             packing_share: self.control.packing_share(),
         })
+    }
+
+    fn handle_queued(&mut self, now: Now, since: Duration, input: Input, out: &mut dyn Outbox) {
+        self.waits.add(now.uptime.saturating_sub(since));
+        self.handle(now, input, out);
     }
 
     fn handle(&mut self, now: Now, input: Input, out: &mut dyn Outbox) {
@@ -515,11 +524,16 @@ impl Actor for Keeper {
                 self.host.tell(group, Input::View(view.clone().into()));
             }
         }
+        let input_wait = self.waits.take_mean();
         if self.pulse.take(now.uptime) {
             let unheard = self.fellows.unheard(now.uptime);
             let (is_starved, lateness) = (self.pulse.is_starved, self.pulse.lateness());
-            let handicaps = Handicaps { is_starved, lateness, unheard };
-            let has_any = self.pulse.stutters() || !handicaps.unheard.is_empty();
+            // Files are always that.
+            let is_behind = now.wall.abs_diff(view.clock.saved)
+                > timing::span(timing::HEALTHY_DELAY - timing::VERDICT);
+            let handicaps = Handicaps { is_starved, lateness, input_wait, is_behind, unheard };
+            let has_any =
+                self.pulse.stutters() || !input_wait.is_zero() || !handicaps.unheard.is_empty();
             // At each beat, for the replicas that have opened since.
             if std::mem::replace(&mut self.has_handicaps, has_any) || has_any {
                 for &group in &self.hosted {

@@ -98,6 +98,10 @@ impl Leader {
         self.handover.is_none() && applied >= self.ready_at
     }
 
+    pub fn is_handing_over(&self) -> bool {
+        self.handover.is_some()
+    }
+
     pub fn next_heartbeat(&self, config: &Config) -> Option<Duration> {
         self.followers.values().map(|follower| follower.sent_at + config.heartbeat).min()
     }

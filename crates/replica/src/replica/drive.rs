@@ -62,6 +62,9 @@ impl Replica {
                 if leader.is_congested(&self.config, self.now) {
                     self.congested_until = self.now + CONGESTED_FOR;
                 }
+                if leader.is_handing_over() {
+                    self.crowding.step_down(&self.config, self.now);
+                }
                 let candidates = if self.wants_standby { &self.wanted[..] } else { &[] };
                 leader.choose_standbys(&self.config, self.now, candidates);
             } else {
@@ -122,8 +125,10 @@ impl Replica {
     fn sync_time(&self) -> Duration {
         let unfit = match () {
             _ if self.is_unfit => self.config.slow_sync * 2,
-            _ if self.now < self.congested_until => self.config.slow_sync * 3 / 4,
-            _ => Duration::ZERO,
+            _ if self.now < self.congested_until || self.crowding.rests(self.now) => {
+                self.config.slow_sync * 3 / 4
+            }
+            _ => self.crowding.as_sync_time(&self.config),
         };
         self.consensus.store().sync_time().max(unfit)
     }

@@ -1,6 +1,7 @@
 //! The replica as its owner sees it.
 
 mod backlog;
+mod crowding;
 mod drive;
 mod receive;
 #[cfg(test)]
@@ -56,6 +57,7 @@ pub struct Replica {
     opened_at: Duration,
     disk_tried_at: Duration,
     lateness: Duration,
+    crowding: crowding::Crowding,
     now: Duration,
     has_input: bool,
     /// Of the message that is being taken.
@@ -115,6 +117,7 @@ impl Replica {
             opened_at: now,
             disk_tried_at: now,
             lateness: Duration::ZERO,
+            crowding: Default::default(),
             now,
             has_input: true,
             senders_sync_time: Duration::ZERO,
@@ -323,6 +326,12 @@ impl Replica {
     /// lead to others.
     pub fn set_unfit(&mut self, is_unfit: bool) {
         self.is_unfit = is_unfit;
+    }
+
+    /// Says how long input has lately waited for a turn on this machine, and whether anybody is the worse
+    /// for it. If so, it hands over to a member whose input waits far less.
+    pub fn set_input_wait(&mut self, now: Duration, wait: Duration, matters: bool) {
+        self.crowding.set(&self.config, now, wait, matters);
     }
 
     /// Says how late this machine's turns have lately come. It waits longer for others accordingly,

@@ -38,7 +38,8 @@ pub(super) enum Body {
 
 pub(super) struct Task {
     body: Body,
-    inbox: Vec<Input>,
+    /// Each with the time at which it came.
+    inbox: Vec<(Duration, Input)>,
     busy_until: Duration,
     due: Duration,
     /// Its earliest event in the queue.
@@ -80,7 +81,7 @@ impl World {
 
     pub(super) fn put(&mut self, process: ProcessId, port: Port, input: Input) {
         if let Some(task) = self.processes[process].tasks.get_mut(&port) {
-            task.inbox.push(input);
+            task.inbox.push((self.now, input));
             task.due = self.now;
             self.attend(process, port);
         }
@@ -123,7 +124,9 @@ impl World {
             Body::Main(program) => program.as_mut(),
             Body::Replica(replica) => replica.as_mut(),
         };
-        task.inbox.drain(..).for_each(|input| actor.handle(now, input, &mut sent));
+        for (at, input) in task.inbox.drain(..) {
+            actor.handle_queued(now, at.saturating_sub(process.started), input, &mut sent);
+        }
         task.due = actor.drive(now, &mut sent).saturating_add(process.started);
         if let (Some(hardware), Port::Group(group)) = (hardware, port) {
             task.due = task.due.min(hardware.job_due(group));
