@@ -8,7 +8,9 @@ use crate::Config;
 const TURNS_PER_SYNC: u32 = 12;
 /// Without its leads the machine may seem well, so it rests. A rest is four times the last, if that
 /// has ended within the longest.
-const FIRST_REST: Duration = Duration::from_secs(15);
+const FIRST_REST: Duration = Duration::from_secs(60);
+/// It goes on until no input has waited long for this long. Alerts count as behind for as long.
+const CALM_FOR: Duration = Duration::from_secs(10);
 const LONGEST_REST: Duration = Duration::from_secs(960);
 
 #[derive(Default)]
@@ -16,25 +18,34 @@ pub struct Crowding {
     /// As a sync would.
     delay: Duration,
     matters: bool,
+    matters_until: Duration,
     rest: Duration,
     rests_until: Duration,
 }
 
 impl Crowding {
     pub fn set(&mut self, config: &Config, now: Duration, wait: Duration, matters: bool) {
-        (self.delay, self.matters) = (wait.saturating_mul(TURNS_PER_SYNC), matters);
+        if matters {
+            self.matters_until = now + CALM_FOR;
+        }
+        // After a rest it does not wait until it has done harm again.
+        self.matters = now < self.matters_until || !self.last_rest(now).is_zero();
+        self.delay = wait.saturating_mul(TURNS_PER_SYNC);
         if now < self.rests_until && self.delay > config.slow_sync / 8 {
-            self.rests_until = self.rests_until.max(now + FIRST_REST);
+            self.rests_until = self.rests_until.max(now + CALM_FOR);
         }
     }
 
     /// It is handing over.
     pub fn step_down(&mut self, config: &Config, now: Duration) {
         if now >= self.rests_until && self.matters && self.delay > config.slow_sync / 4 {
-            let last = self.rest * u32::from(now < self.rests_until + LONGEST_REST);
-            self.rest = (last * 4).clamp(FIRST_REST, LONGEST_REST);
+            self.rest = (self.last_rest(now) * 4).clamp(FIRST_REST, LONGEST_REST);
             self.rests_until = now + self.rest;
         }
+    }
+
+    fn last_rest(&self, now: Duration) -> Duration {
+        self.rest * u32::from(now < self.rests_until + LONGEST_REST)
     }
 
     pub fn rests(&self, now: Duration) -> bool {
@@ -67,5 +78,5 @@ fn each_relapse_lengthens_the_rest_and_long_waits_prolong_it() {
             !crowding.rests(now)
         })
     });
-    assert_eq!(rests, [14, 59, 239, 14, 114].map(Some));
+    assert_eq!(rests, [59, 239, 959, 59, 109].map(Some));
 }

@@ -196,12 +196,12 @@ fn small_pieces_and_a_slightly_starved_leader_make_no_alert_late() {
 /// Its turns are not late enough for it to count as starved.
 #[test]
 fn a_crowded_keeper_gives_up_its_leads_while_alerts_are_behind_and_stays_out() {
-    stage(3, 1, [scanners(1, 0.25, 0.0..50.0)]).play(|scene| {
+    stage(3, 1, [scanners(1, 0.25, 0.0..80.0)]).play(|scene| {
         scene.writer(EAST);
         scene.at(1.0);
         let (slow, worker) =
             (scene.leader("central"), scene.run.site.all(|it| matches!(it, Job::Worker(_)))[0]);
-        let name = scene.run.site.name(slow).to_string();
+        let name = scene.run.site.world.processes[slow].name.to_string();
         let leads = |it: &Status| it.groups.iter().any(|it| it.leader.as_ref() == Some(&name));
         let (until, processes) = (scene.after(12.0), &mut scene.run.site.world.processes);
         processes[slow].starved = (Duration::from_millis(35), Duration::MAX);
@@ -209,7 +209,7 @@ fn a_crowded_keeper_gives_up_its_leads_while_alerts_are_behind_and_stays_out() {
         scene.at(12.0);
         assert!(!scene.shows(25.0, leads));
         scene.run.site.world.processes[slow].starved = Default::default();
-        assert!(scene.shows(25.0, leads));
+        assert!(scene.shows(45.0, leads));
     });
 }
 
