@@ -202,7 +202,11 @@ fn a_crowded_keeper_gives_up_its_leads_while_alerts_are_behind_and_stays_out() {
         let (slow, worker) =
             (scene.leader("central"), scene.run.site.all(|it| matches!(it, Job::Worker(_)))[0]);
         let name = scene.run.site.world.processes[slow].name.to_string();
-        let leads = |it: &Status| it.groups.iter().any(|it| it.leader.as_ref() == Some(&name));
+        // A vault has too few entries to tell.
+        let leads = |status: &Status| {
+            let mut busy = status.groups.iter().filter(|it| !it.name.starts_with("vault"));
+            busy.any(|it| it.leader.as_ref() == Some(&name))
+        };
         let (until, processes) = (scene.after(12.0), &mut scene.run.site.world.processes);
         processes[slow].starved = (Duration::from_millis(35), Duration::MAX);
         processes[worker].starved = (Duration::from_millis(250), until);
