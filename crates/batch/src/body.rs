@@ -12,12 +12,15 @@
 //!
 //! Each version from 2 on only adds forms, so a body can be copied into a slice of a later one.
 
+use std::hint::select_unpredictable as select;
 use std::ops::Range;
 
-use seine_model::{Birthmark, Body, Checksum, Packet, TcpHeader, Tunnel, Window, proto, tcp};
+use seine_model::{
+    Birthmark, Body, Checksum, Numbers, Packet, Route, TcpHeader, Tunnel, Window, proto, tcp,
+};
 use seine_protocols::{FILLER, Shipment};
 
-use crate::format::Fields;
+use crate::format::{Fields, VERSION};
 use crate::spill::{Pen, Spill};
 
 /// More than any capture format's largest frame. It bounds what a malformed slice can allocate.
@@ -122,36 +125,100 @@ fn read_header(fields: &mut Fields, flags: u8, body: &mut Body) -> Option<()> {
     if bits == bit::SPARED {
         (body.is_thinned, bits) = (false, fields.byte()?);
     }
-    for tunnel in &mut body.route.0 {
+    if bits == bit::TUNNEL {
+        (bits, fields.at) = read_route(Fields { ..*fields }, &mut body.route)?;
+    }
+    // Which fields a segment has is hard to foresee, so all are read and some are then left out.
+    let (has_birthmark, word) = (bits == bit::BIRTHMARK, fields.peek());
+    let marks = select(has_birthmark, word as u32, 0);
+    body.birthmark = Birthmark { ip_id: marks as u16, clocks: (marks >> 16) as u16 };
+    bits = select(has_birthmark, (word >> 32) as u8, bits);
+    fields.at += 5 * usize::from(has_birthmark);
+    let checksum = *[Checksum::Wrong, Checksum::Unknown, Checksum::Right]
+        .get(usize::from(bits & bit::CHECKSUM))?;
+    let (has_window, has_sum) = (bits & bit::HAS_WINDOW != 0, bits & bit::HAS_SUM != 0);
+    let (has_ack, mut word) = (!has_window | (flags & tcp::ACK != 0), fields.peek());
+    let ack = select(has_ack, word as u32, 0);
+    word = select(has_ack, word >> 32, word);
+    let mut window = Window::LARGEST;
+    if has_window {
+        let scale = (bits & bit::WINDOW_SCALE) >> bit::WINDOW_SCALE.trailing_zeros();
+        (window, word) = (Window { unscaled: word as u16, scale }, word >> 16);
+    }
+    let sum = select(has_sum, word as u16, 0);
+    fields
+        .bytes(4 * usize::from(has_ack) + 2 * (usize::from(has_window) + usize::from(has_sum)))?;
+    let urgent = if flags & tcp::URG != 0 { u16::from_le_bytes(fields.array()?) } else { 0 };
+    (body.ttl, body.tcp_header) = (ttl, TcpHeader::Decoded { ack, window, urgent, checksum, sum });
+    Some(())
+}
+
+/// Gives the byte after the tunnels, and the place after that.
+#[inline(never)]
+fn read_route(mut fields: Fields, route: &mut Route) -> Option<(u8, usize)> {
+    let mut bits = bit::TUNNEL;
+    for tunnel in &mut route.0 {
         if bits == bit::TUNNEL {
             (*tunnel, bits) =
                 (Tunnel(fields.long_varint()?, fields.long_varint()?), fields.byte()?);
         }
     }
-    if bits == bit::BIRTHMARK {
-        let [ip_id, clocks] = [fields.array()?, fields.array()?].map(u16::from_le_bytes);
-        (body.birthmark, bits) = (Birthmark { ip_id, clocks }, fields.byte()?);
-    }
-    let checksum = *[Checksum::Wrong, Checksum::Unknown, Checksum::Right]
-        .get(usize::from(bits & bit::CHECKSUM))?;
-    let has_window = bits & bit::HAS_WINDOW != 0;
-    let has_ack = !has_window || flags & tcp::ACK != 0;
-    let ack = if has_ack { u32::from_le_bytes(fields.array()?) } else { 0 };
-    let mut window = Window::LARGEST;
-    if has_window {
-        window.unscaled = u16::from_le_bytes(fields.array()?);
-        window.scale = (bits & bit::WINDOW_SCALE) >> bit::WINDOW_SCALE.trailing_zeros();
-    }
-    let sum = if bits & bit::HAS_SUM != 0 { u16::from_le_bytes(fields.array()?) } else { 0 };
-    let urgent = if flags & tcp::URG != 0 { u16::from_le_bytes(fields.array()?) } else { 0 };
-    (body.ttl, body.tcp_header) = (ttl, TcpHeader::Decoded { ack, window, urgent, checksum, sum });
-    Some(())
+    Some((bits, fields.at))
 }
 
 #[inline(always)]
 fn has_header(protocol: u8, is_fragment: bool, len: u32) -> bool {
     // In an IPv6 fragment, TCP may follow another header.
     (protocol == proto::TCP || is_fragment && protocol != proto::UDP) && len > 0
+}
+
+/// The bytes of a usual body of TCP without data, and some after them. Of most, only the numbers are asked for.
+#[derive(Clone, Copy)]
+pub(crate) struct Bare([u8; 24]);
+
+impl Bare {
+    /// Where the bits or the birthmark are.
+    const MARK_AT: usize = 7;
+
+    /// Moves on only if the body is one.
+    #[inline(always)]
+    pub fn read(fields: &mut Fields, protocol: u8, flags: u8) -> Option<Self> {
+        let bytes = fields.data.get(fields.at..)?.first_chunk()?;
+        let (bits_at, bits) = Self::bits(bytes);
+        let is_bare = (protocol == proto::TCP) & (bytes[4..6] == [0, BARE as u8]);
+        let is_usual = (bits & bit::CHECKSUM != bit::CHECKSUM) & (bits & bit::HAS_WINDOW != 0);
+        (is_bare & is_usual & (flags & tcp::URG == 0)).then_some(())?;
+        let (has_ack, has_sum) = (flags & tcp::ACK != 0, bits & bit::HAS_SUM != 0);
+        fields.at += bits_at + 3 + 4 * usize::from(has_ack) + 2 * usize::from(has_sum);
+        Some(Self(*bytes))
+    }
+
+    /// The bits of its header, after their place.
+    #[inline(always)]
+    fn bits(bytes: &[u8; 24]) -> (usize, u8) {
+        let at = Self::MARK_AT + select(bytes[Self::MARK_AT] == bit::BIRTHMARK, 5, 0);
+        (at, bytes[at])
+    }
+
+    #[inline(always)]
+    pub fn numbers(&self, flags: u8) -> Numbers {
+        let ((at, bits), has_ack) = (Self::bits(&self.0), flags & tcp::ACK != 0);
+        let word = |at: usize| self.0[at..].first_chunk().map_or(0, |it| u32::from_le_bytes(*it));
+        let scale = (bits & bit::WINDOW_SCALE) >> bit::WINDOW_SCALE.trailing_zeros();
+        Numbers {
+            seq: word(0),
+            ack: select(has_ack, word(at + 1), 0),
+            window: Window { unscaled: word(at + select(has_ack, 5, 1)) as u16, scale },
+            ip_id: select(at > Self::MARK_AT, word(Self::MARK_AT + 1) as u16, 0),
+            is_direct: true,
+        }
+    }
+
+    pub fn body(&self, flags: u8) -> Body<'static> {
+        let (mut fields, mut body) = (Fields { data: &self.0, at: 0 }, Body::default());
+        read(&mut fields, VERSION, (proto::TCP, flags, false), &mut body);
+        body
+    }
 }
 
 /// Where a checked payload is in its slice.
@@ -221,17 +288,21 @@ impl StoredPayload {
     fn assembled<'a>(self, slice: &'a [u8], scratch: &'a mut Vec<u8>) -> &'a [u8] {
         let captured = self.captured as usize;
         let mut fields = Fields { data: slice, at: self.at };
+        let mut end = 0;
         scratch.clear();
         for (skipped, len, bytes) in (0..self.pieces).map_while(|_| piece(&mut fields)) {
             if bytes.len() == captured {
                 return bytes;
+            } else if scratch.is_empty() {
+                scratch.resize(captured, FILLER);
             }
-            scratch.resize(scratch.len() + skipped, FILLER);
-            let start = scratch.len();
-            scratch.extend_from_slice(bytes);
-            while let missing @ 1.. = start + len - scratch.len() {
-                scratch.extend_from_within(start..scratch.len().min(start + missing));
+            let (place, mut filled) = (&mut scratch[end + skipped..][..len], bytes.len());
+            place[..filled].copy_from_slice(bytes);
+            while filled < len {
+                place.copy_within(..filled.min(len - filled), filled);
+                filled *= 2;
             }
+            end += skipped + len;
         }
         scratch.resize(captured, FILLER);
         scratch

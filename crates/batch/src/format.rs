@@ -36,9 +36,6 @@ pub(crate) const WIDE_TUPLE_BYTES: usize = 36;
 pub(crate) mod kind {
     /// An index into [`CLASSES`](super::CLASSES), or one of the last two values below.
     pub const CLASS: u8 = 0b111;
-    pub const BARE_ACK: u8 = 0;
-    pub const DATA: u8 = 4;
-    pub const UDP: u8 = 5;
     pub const SPELLED_OUT: u8 = 6;
     pub const WITH_EXTRAS: u8 = 7;
     /// The sender is the tuple's high end.
@@ -146,6 +143,12 @@ impl Ends {
         Self(addresses ^ u64::from(ports) << 32)
     }
 
+    /// The same from both ports, as a tuple has them.
+    #[inline(always)]
+    pub fn of_tuple(addresses: u64, ports: u32) -> Self {
+        Self::new(addresses, ports as u16 ^ (ports >> 16) as u16)
+    }
+
     #[inline(always)]
     pub fn checksum(self, stamp: Stamp) -> u64 {
         self.checksum_by(stamp, folded_multiply)
@@ -220,17 +223,28 @@ impl<'a> Fields<'a> {
 
     #[inline(always)]
     pub fn varint(&mut self) -> Option<u32> {
-        match *self.data.get(self.at)? {
-            low @ ..0x80 => self.byte().and(Some(low.into())),
+        match self.data.get(self.at..)?.first_chunk() {
+            // Lengths take one byte or two, by the toss of a coin.
+            Some(&[low, high]) if low & high < 0x80 => {
+                let is_long = low >> 7;
+                self.at += 1 + usize::from(is_long);
+                Some(u32::from(low & 0x7f) | u32::from(high & is_long.wrapping_neg()) << 7)
+            }
             _ => self.long_varint()?.try_into().ok(),
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn long_varint(&mut self) -> Option<u64> {
-        let mut unread = self.data.get(self.at..)?;
-        let value = take_varint(&mut unread)?;
-        self.at = self.data.len() - unread.len();
+        let value;
+        (value, self.at) = long_varint(self.data, self.at)?;
         Some(value)
     }
+}
+
+/// With the place after it. It takes no [`Fields`], so that those can stay in registers.
+#[cold]
+fn long_varint(data: &[u8], at: usize) -> Option<(u64, usize)> {
+    let mut unread = data.get(at..)?;
+    Some((take_varint(&mut unread)?, data.len() - unread.len()))
 }

@@ -3,12 +3,13 @@
 use bytes::Bytes;
 use seine_model::{Arrival, Bodies, Body, Burst, Narrow, Numbers, Packet, Series, Time, Wide};
 
-use crate::body::{self, StoredPayload};
+use crate::body::{self, Bare, StoredPayload};
 use crate::cursor::{Cursor, Record};
 use crate::format::{
     Ends, Fields, NARROW_TUPLE_BYTES, SliceError, Sum, VERSION, WIDE_TUPLE_BYTES, kind,
 };
-use crate::walk::{BodyReader, Id, MOST_RECORDS, Walker};
+use crate::series::{Id, Latest};
+use crate::walk::{BodyReader, Form, MOST_RECORDS, Walked, walk};
 
 /// It gives up its buffers after a burst with more packets than this.
 const KEPT_ARRIVALS: usize = 1 << 16;
@@ -19,14 +20,14 @@ const GAP: u64 = 1 << 17;
 pub struct Unpacked {
     pub burst: Burst,
     pub bodies: StoredBodies,
-    walker: Box<Walker>,
+    latest: Box<Latest>,
     /// The bytes of all slices so far.
     base: u64,
     /// Of the series that are being read. The first `count` are in use.
     ids: Vec<Id>,
     count: usize,
-    /// The narrow ones among them, and the wide.
-    families: [Vec<u32>; 2],
+    /// The wide ones among them.
+    wides: Vec<u32>,
     checks: Vec<Ends>,
     /// The rare packets that get series of their own, each with its arrival.
     odd: Vec<(usize, Record)>,
@@ -37,15 +38,23 @@ pub struct StoredBodies {
     /// Each with its slice.
     bodies: Vec<(Body<'static>, StoredPayload, u32)>,
     slices: Vec<Bytes>,
+    /// Their numbers have [`Self::BARE`].
+    bare: Vec<Bare>,
 }
 
 impl Bodies for StoredBodies {
     fn body(&self, arrival: &Arrival) -> Body<'_> {
-        self.bodies[arrival.detail as usize].0
+        match self.bodies.get(arrival.detail as usize) {
+            Some((body, ..)) => *body,
+            None => self.bare(arrival).body(arrival.marks as u8),
+        }
     }
 
     fn numbers(&self, arrival: &Arrival) -> Option<Numbers> {
-        Numbers::of(arrival, &self.bodies[arrival.detail as usize].0)
+        match self.bodies.get(arrival.detail as usize) {
+            Some((body, ..)) => Numbers::of(arrival, body),
+            None => Some(self.bare(arrival).numbers(arrival.marks as u8)),
+        }
     }
 
     fn complete<'a>(
@@ -54,12 +63,34 @@ impl Bodies for StoredBodies {
         sketch: &mut Packet<'a>,
         scratch: &'a mut Vec<u8>,
     ) {
-        let (_, payload, slice) = &self.bodies[arrival.detail as usize];
-        sketch.payload = payload.bytes(&self.slices[*slice as usize], scratch);
+        if let Some((_, payload, slice)) = self.bodies.get(arrival.detail as usize) {
+            sketch.payload = payload.bytes(&self.slices[*slice as usize], scratch);
+        }
     }
 }
 
 impl StoredBodies {
+    const BARE: u32 = 1 << 31;
+
+    #[inline(always)]
+    fn bare(&self, arrival: &Arrival) -> &Bare {
+        &self.bare[(arrival.detail ^ Self::BARE) as usize]
+    }
+
+    #[inline(never)]
+    fn read_whole(
+        &mut self,
+        mut fields: Fields,
+        proto: u8,
+        flags: u8,
+    ) -> Option<(u32, bool, usize)> {
+        // It is read in its place, since a copy would wait for each of its small writes.
+        let number = self.add(Body::default(), StoredPayload::default());
+        let (body, payload, _) = self.bodies.last_mut()?;
+        *payload = body::read(&mut fields, VERSION, (proto, flags, false), body)?;
+        Some((number, body.len > 0, fields.at))
+    }
+
     /// Takes one of the slice that is being read, and gives its number.
     #[inline(always)]
     fn add(&mut self, body: Body<'static>, payload: StoredPayload) -> u32 {
@@ -69,20 +100,22 @@ impl StoredBodies {
 }
 
 impl BodyReader for StoredBodies {
-    #[inline(never)]
+    #[inline(always)]
     fn read(&mut self, fields: &mut Fields, proto: u8, flags: u8) -> Option<(u32, bool)> {
-        // It is read in its place, since a copy would wait for each of its small writes.
-        let number = self.add(Body::default(), StoredPayload::default());
-        let (body, payload, _) = self.bodies.last_mut()?;
-        *payload = body::read(fields, VERSION, (proto, flags, false), body)?;
-        Some((number, body.len > 0))
+        if let Some(bare) = Bare::read(fields, proto, flags) {
+            self.bare.push(bare);
+            return Some(((self.bare.len() as u32 - 1) | Self::BARE, false));
+        }
+        let (number, has_data, end) = self.read_whole(Fields { ..*fields }, proto, flags)?;
+        fields.at = end;
+        Some((number, has_data))
     }
 }
 
 impl Default for Unpacked {
     fn default() -> Self {
-        let (burst, bodies, ids, count, families, checks, odd) = Default::default();
-        Self { burst, bodies, walker: Walker::new(), base: GAP, ids, count, families, checks, odd }
+        let (burst, bodies, ids, count, wides, checks, odd) = Default::default();
+        Self { burst, bodies, latest: Latest::new(), base: GAP, ids, count, wides, checks, odd }
     }
 }
 
@@ -94,6 +127,7 @@ impl Unpacked {
         self.burst.clear();
         self.bodies.bodies.clear();
         self.bodies.slices.clear();
+        self.bodies.bare.clear();
     }
 
     /// Adds a cursor's frames before `until`, and gives their sum. After an error it must be cleared.
@@ -105,7 +139,7 @@ impl Unpacked {
     ) -> Result<Sum, SliceError> {
         let (first_arrival, first_body) = (self.burst.arrivals.len(), self.bodies.bodies.len());
         let (base, start, mut sum) = (self.base, cursor.place, Sum::default());
-        // Each slice then uses the same few slots of the walker, which stay in the cache.
+        // Each slice then uses the same few slots for its series, which stay in the cache.
         self.base += (cursor.slice.len() as u64).next_multiple_of(GAP) + GAP;
         self.count = 0;
         self.odd.clear();
@@ -175,8 +209,6 @@ impl Unpacked {
             }
             if cursor.version != VERSION || !self.walk(cursor, (source, until), base) {
                 self.read_rare(cursor, source, base, sum)?;
-            } else if cursor.place.at > cursor.slice.len() {
-                cursor.place.head = Err(SliceError::Malformed);
             }
         }
         Ok(())
@@ -185,18 +217,31 @@ impl Unpacked {
     /// Says whether it has read any.
     #[inline(never)]
     fn walk(&mut self, cursor: &mut Cursor, (source, until): (u16, Time), base: u64) -> bool {
-        let (next, arrivals) =
-            ((self.burst.series.len() + self.count) as u32, &mut self.burst.arrivals);
+        let Self { burst: Burst { arrivals, series, .. }, bodies, latest, ids, count, .. } = self;
         arrivals.reserve(MOST_RECORDS);
-        let room = arrivals.spare_capacity_mut().first_chunk_mut();
-        let Some(room) = room.zip(self.ids[self.count..].first_chunk_mut()) else { return false };
-        let slice = (&cursor.slice[..], base, &mut cursor.place);
-        let (written, count) =
-            self.walker.walk(slice, (source, until, next), room, &mut self.bodies);
-        // SAFETY: the walk has written so many.
-        unsafe { arrivals.set_len(arrivals.len() + written) };
-        self.count += count;
-        written > 0
+        let (first, latest) = (series.len(), &mut **latest);
+        let (mut unwritten, mut next) =
+            (arrivals.as_mut_ptr().wrapping_add(arrivals.len()), first + *count);
+        // By series.
+        let ids = ids[..*count + MOST_RECORDS].as_mut_ptr().wrapping_sub(first);
+        let add = |Walked { form, tuple_at, time, tie, fingerprint }: Walked| {
+            let id = Id::new(base.wrapping_add(tuple_at as u64), form.family);
+            let ((series, is_new), &Form { detail, marks, .. }) =
+                (latest.series(id, next as u32), form);
+            let arrival =
+                Arrival { time, tie, series, detail, marks, source, fingerprint, seen_bytes: None };
+            // SAFETY: both have room for the most records of a walk.
+            unsafe {
+                ids.wrapping_add(next).write(id);
+                unwritten.write(arrival);
+            }
+            (unwritten, next) = (unwritten.wrapping_add(1), next + usize::from(is_new));
+        };
+        let has_read = walk((&cursor.slice, &mut cursor.place), until, bodies, add);
+        // SAFETY: the walk has written up to there.
+        unsafe { arrivals.set_len(unwritten.offset_from_unsigned(arrivals.as_ptr())) };
+        *count = next - first;
+        has_read
     }
 
     #[inline(never)]
@@ -219,8 +264,10 @@ impl Unpacked {
             self.odd.push((self.burst.arrivals.len(), record));
             self.burst.arrivals.push(Arrival { series: u32::MAX, ..Arrival::default() });
         } else {
-            let series =
-                self.series(Id::new(base + cursor.place.tuple_at as u64, kind, packet.proto));
+            let series = self.series(Id::new(
+                base + cursor.place.tuple_at as u64,
+                Form::family(kind, packet.proto),
+            ));
             let body = self.body_of(&record);
             self.burst.arrivals.push(Arrival::of(packet, series, kind & kind::REVERSED != 0, body));
         }
@@ -230,61 +277,65 @@ impl Unpacked {
     #[inline(always)]
     fn series(&mut self, id: Id) -> u32 {
         let (series, is_new) =
-            self.walker.series(id, (self.burst.series.len() + self.count) as u32);
+            self.latest.series(id, (self.burst.series.len() + self.count) as u32);
         self.ids[self.count] = id;
         self.count += usize::from(is_new);
         series
     }
 
-    /// Adds the series that have ids, family by family. It gives up at a tuple that is not in order.
+    /// Adds the series that have ids. It gives up at a tuple that is not in order.
     #[inline(never)]
     fn spell_out(&mut self, slice: &[u8], base: u64) -> Option<()> {
-        let (ids, [narrow, wide]) = (&self.ids[..self.count], &mut self.families);
-        if narrow.len() < ids.len() {
-            [&mut *narrow, wide].into_iter().for_each(|own| own.resize(2 * ids.len(), 0));
+        let (ids, burst) = (&self.ids[..self.count], &mut self.burst);
+        let (first, first_place) = (burst.series.len(), burst.narrow.len());
+        if self.checks.len() < ids.len() {
+            self.checks.resize(2 * ids.len(), Ends::default());
+            self.wides.resize(2 * ids.len(), 0);
         }
-        let mut wides = 0;
-        for (index, id) in ids.iter().enumerate() {
-            (narrow[index - wides], wide[wides]) = (index as u32, index as u32);
-            wides += usize::from(id.is_wide());
-        }
-        let (first, burst) = (self.burst.series.len(), &mut self.burst);
-        burst.series.resize(first + ids.len(), Series::default());
-        self.checks.resize(ids.len(), Ends::default());
-        let (series, checks) =
-            (&mut burst.series[first..][..ids.len()], &mut self.checks[..ids.len()]);
-        let bytes = |id: Id| slice.get(id.place().wrapping_sub(base) as usize..);
-        let mut is_ordered = true;
-        let own = (burst.narrow.len()..).zip(&narrow[..ids.len() - wides]);
-        burst.narrow.extend(own.map(|(place, &index)| {
-            let (id, at) = (ids[index as usize], index as usize);
-            let bytes = bytes(id).and_then(<[u8]>::first_chunk).unwrap_or(&[0; NARROW_TUPLE_BYTES]);
+        burst.series.reserve(ids.len());
+        burst.narrow.reserve(ids.len());
+        let (narrow, wides) = (burst.narrow.spare_capacity_mut(), &mut self.wides[..]);
+        let at = |id: Id| id.place().wrapping_sub(base) as usize;
+        let last_at =
+            slice.len().checked_sub(NARROW_TUPLE_BYTES).or(ids.is_empty().then_some(0))?;
+        let (mut narrows, mut is_sound) = (0, true);
+        // Each is taken for narrow, so that no branch asks. The wide ones are then put right.
+        let each = ids.iter().zip(burst.series.spare_capacity_mut()).zip(&mut self.checks);
+        for (index, ((&id, series), checked)) in each.enumerate() {
+            // SAFETY: the slice has a tuple's bytes from `last_at` on.
+            let bytes: [u8; NARROW_TUPLE_BYTES] =
+                unsafe { *slice.as_ptr().add(at(id).min(last_at)).cast() };
             let [low, high, ports] =
                 [0, 1, 2].map(|word| u32::from_le_bytes(bytes.as_chunks().0[word]));
-            is_ordered &= low < high;
-            (series[at], checks[at]) =
-                (Series::new(place, false, ports, id.proto()), check((low ^ high).into(), ports));
-            (
-                Narrow {
-                    addresses: u64::from(high) << 32 | u64::from(low),
-                    ports,
-                    proto: id.proto(),
-                },
-                first as u32 + index,
-            )
-        }));
-        let own = (burst.wide.len()..).zip(&wide[..wides]);
-        burst.wide.extend(own.map(|(place, &index)| {
-            let (id, at) = (ids[index as usize], index as usize);
-            let bytes = bytes(id).and_then(<[u8]>::first_chunk).unwrap_or(&[0; WIDE_TUPLE_BYTES]);
+            is_sound &= (low < high) & (at(id) <= last_at) | id.is_wide();
+            series.write(Series::new(first_place + narrows, false, ports, id.proto()));
+            *checked = Ends::of_tuple((low ^ high).into(), ports);
+            let addresses = u64::from(high) << 32 | u64::from(low);
+            let tuple = (Narrow { addresses, ports, proto: id.proto() }, (first + index) as u32);
+            // SAFETY: both have room for all ids.
+            unsafe {
+                narrow.get_unchecked_mut(narrows).write(tuple);
+                *wides.get_unchecked_mut(index - narrows) = index as u32;
+            }
+            narrows += usize::from(!id.is_wide());
+        }
+        // SAFETY: so many have been written.
+        unsafe {
+            burst.series.set_len(first + ids.len());
+            burst.narrow.set_len(first_place + narrows);
+        }
+        for index in wides[..ids.len() - narrows].iter().map(|&index| index as usize) {
+            let id = ids[index];
+            let bytes: &[u8; WIDE_TUPLE_BYTES] = slice.get(at(id)..)?.first_chunk()?;
             let [low, high] = [0, 1].map(|side| u128::from_le_bytes(bytes.as_chunks().0[side]));
             let ports = u32::from_le_bytes(bytes.as_chunks().0[8]);
-            is_ordered &= (low < high) & ((low >> 32 != 0xffff) | (high >> 32 != 0xffff));
-            (series[at], checks[at]) =
-                (Series::new(place, true, ports, id.proto()), check((low ^ high) as u64, ports));
-            (Wide { low, high, ports, zone: 0, proto: id.proto() }, first as u32 + index)
-        }));
-        is_ordered.then_some(())
+            is_sound &= (low < high) & ((low >> 32 != 0xffff) | (high >> 32 != 0xffff));
+            burst.series[first + index] = Series::new(burst.wide.len(), true, ports, id.proto());
+            self.checks[index] = Ends::of_tuple((low ^ high) as u64, ports);
+            let tuple = Wide { low, high, ports, zone: 0, proto: id.proto() };
+            burst.wide.push((tuple, (first + index) as u32));
+        }
+        is_sound.then_some(())
     }
 
     /// Tells each series of its packets, and gives the sum of all but the odd ones.
@@ -311,9 +362,4 @@ impl Unpacked {
         self.odd = odd;
         sum
     }
-}
-
-#[inline(always)]
-fn check(addresses: u64, ports: u32) -> Ends {
-    Ends::new(addresses, ports as u16 ^ (ports >> 16) as u16)
 }

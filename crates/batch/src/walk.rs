@@ -1,75 +1,71 @@
-//! Walks over the records of a slice that have a common class, with no branch on the kind of a bare one.
+//! Walks over the records of a slice that have no rare fields, with no branch on the kind of a bare one.
 //!
-//! A record's width is known only from its own bytes, which would make each wait for two loads of the
-//! one before. So vectors first work out, for every byte, the width of a record that began there.
+//! Each table is a column of its own, so that one register and a byte address them all.
 
 use std::hint::select_unpredictable;
-use std::mem::MaybeUninit;
+use std::sync::LazyLock;
 
-use seine_model::{Arrival, Fingerprint, Time, mark, with_wide_vectors};
+use seine_model::{Fingerprint, Time, mark, prefetch};
 
 use crate::cursor::Place;
-use crate::format::{self, CLASSES, Fields, NARROW_TUPLE_BYTES, WIDE_TUPLE_BYTES, kind};
+use crate::format::{
+    self, CLASSES, Class, Fields, NARROW_TUPLE_BYTES, SliceError, WIDE_TUPLE_BYTES, kind,
+};
 
-/// The bytes whose widths are worked out at once.
-pub const STRETCH: usize = 1024;
-/// A record has at least a kind and a short stamp.
-pub const MOST_RECORDS: usize = STRETCH / 3 + 1;
-/// From a bare record's kind to the end of the word that holds the next stamp.
-const REACH: usize = 64;
-const _: () = assert!(1 + WIDE_TUPLE_BYTES + 2 + 8 <= REACH);
+/// In one walk.
+pub const MOST_RECORDS: usize = 1024;
+/// A kind and a short stamp.
+const LEAST_RECORD_BYTES: usize = 3;
+const FINGERPRINT_BYTES: usize = 2;
+/// The longest short stamp, and the kind after it.
+const STAMP_REACH: usize = 6;
+const LOADED_AHEAD_BYTES: usize = 768;
 
-/// Two tuples share a slot only if they are 32 KiB apart, and then cost one more series.
-const SLOTS: usize = 1 << 12;
+/// What a record says of its packet.
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(16))]
+pub struct Form {
+    /// An arrival's.
+    pub detail: u32,
+    pub marks: u16,
+    /// Its protocol, and [`Self::WIDE`].
+    pub family: u16,
+    /// From the kind to the next stamp.
+    width: u32,
+    distance_mask: u16,
+    fingerprint_mask: u16,
+}
 
-/// What the packets of a series share. From the low end: the protocol, whether the tuple is wide, and
-/// the tuple's place among the bytes of all slices so far.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Id(u64);
+impl Form {
+    pub const WIDE: u16 = 1 << 8;
 
-impl Id {
-    const WIDE: u16 = 1 << 8;
-    const PLACE_AT: u32 = 9;
-
-    #[inline(always)]
-    pub fn new(place: u64, kind: u8, proto: u8) -> Self {
-        Self(place << Self::PLACE_AT | u64::from(Self::rest(kind, proto)))
+    pub fn family(kind: u8, proto: u8) -> u16 {
+        u16::from(proto) | if kind & kind::WIDE != 0 { Self::WIDE } else { 0 }
     }
 
-    const fn rest(kind: u8, proto: u8) -> u16 {
-        proto as u16 | if kind & kind::WIDE != 0 { Self::WIDE } else { 0 }
-    }
-
-    #[inline(always)]
-    pub fn place(self) -> u64 {
-        self.0 >> Self::PLACE_AT
-    }
-
-    #[inline(always)]
-    pub fn is_wide(self) -> bool {
-        self.0 as u16 & Self::WIDE != 0
-    }
-
-    #[inline(always)]
-    pub fn proto(self) -> u8 {
-        self.0 as u8
+    /// As if it had no body. `width` leaves out the fingerprint.
+    fn new(kind: u8, Class { proto, flags, has_data }: Class, width: usize) -> Self {
+        let sender = mark::FROM_LOW << u8::from(kind & kind::REVERSED != 0);
+        let has_fingerprint = Fingerprint::is_of(proto, flags);
+        Self {
+            detail: has_data.into(),
+            marks: u16::from(flags) | sender | (u16::from(has_data) * mark::DATA),
+            family: Self::family(kind, proto),
+            width: (width + FINGERPRINT_BYTES * usize::from(has_fingerprint)) as u32,
+            distance_mask: u16::from(kind & kind::REPEATED != 0).wrapping_neg(),
+            fingerprint_mask: u16::from(has_fingerprint).wrapping_neg(),
+        }
     }
 }
 
-/// What a kind with a common class says of its packet.
-#[derive(Clone, Copy, Default)]
-#[repr(C, align(16))]
-struct Form {
-    /// An arrival's, if it has no body. No other kind has marks.
-    detail: u32,
-    marks: u16,
-    /// Of its [`Id`].
-    rest: u16,
-    distance_mask: u16,
-    fingerprint_mask: u16,
-    /// Of the kind, and the tuple or its distance.
-    tuple_end: u8,
-    fingerprint_bits: u8,
+/// One that a walk has met.
+pub struct Walked<'a> {
+    pub form: &'a Form,
+    /// In a malformed slice it may be anywhere, and wrap.
+    pub tuple_at: usize,
+    pub time: Time,
+    pub tie: u32,
+    pub fingerprint: Fingerprint,
 }
 
 /// Takes the bodies that a walk meets.
@@ -78,226 +74,175 @@ pub trait BodyReader {
     fn read(&mut self, fields: &mut Fields, proto: u8, flags: u8) -> Option<(u32, bool)>;
 }
 
-/// What the low four bits of a stamp say. A tie of 128 or more is for the general path.
-#[derive(Clone, Copy, Default)]
-#[repr(C, align(8))]
-struct StampForm {
-    ticks_mask: u32,
-    tie: u8,
-    long_tie_mask: u8,
-    long_tie_at: u8,
-    laps: u8,
-}
-
-/// All in one place, so that the loop needs one register for it.
-pub struct Walker {
-    widths: [u8; STRETCH],
-    /// Their bytes. Beyond the slice's end each is a full stamp, at which a walk stops.
-    bytes: [u8; STRETCH + 2 * REACH],
-    /// Where those begin, among the bytes of all slices, and how many there are.
-    known: (u64, usize),
+/// By a record's kind, or by a stamp's first byte.
+struct Tables {
+    /// A kind with no common class has no marks.
     forms: [Form; 256],
-    stamps: [StampForm; 16],
-    /// By a tuple's place, the series that it last had. Ids are compared, so it is never cleared.
-    latest_ids: [Id; SLOTS],
-    latest: [u32; SLOTS],
+    /// Those of the forms that say it all. Any other is wider than a slice.
+    widths: [u32; 256],
+    stamp_widths: [u8; 256],
+    ticks_masks: [u32; 256],
+    lap_ticks: [u32; 256],
+    /// A tie of 128 or more is for the general path, which is also how a full stamp gets there.
+    ties: [u8; 256],
+    long_tie_masks: [u8; 256],
 }
 
+static TABLES: LazyLock<Tables> = LazyLock::new(|| {
+    fn column<T>(of: impl Fn(u8) -> T) -> [T; 256] {
+        std::array::from_fn(|byte| of(byte as u8))
+    }
+    let forms = column(|kind| {
+        let class = CLASSES.get(usize::from(kind & kind::CLASS)).filter(|_| has_packet(kind));
+        class.map_or(Form::default(), |&class| Form::new(kind, class, tuple_end(kind)))
+    });
+    let has_laps = |stamp: u8| stamp & 3 == 3;
+    let (tie, laps) = (|stamp: u8| stamp >> 2 & 3, |stamp: u8| u32::from(stamp >> 2 & 3));
+    let has_long_tie = |stamp| !has_laps(stamp) && tie(stamp) == format::LONG_TIE as u8;
+    let plain_bytes = |stamp| if has_laps(stamp) { 3 } else { 2 + (stamp & 3) };
+    Tables {
+        widths: column(|kind| match forms[usize::from(kind)] {
+            Form { marks: 1.., width, .. } if kind & kind::BODY == 0 => width,
+            _ => u32::MAX,
+        }),
+        forms,
+        stamp_widths: column(|stamp| plain_bytes(stamp) + u8::from(has_long_tie(stamp))),
+        ticks_masks: column(|stamp| u32::MAX >> (32 - 8 * plain_bytes(stamp))),
+        lap_ticks: column(|it| if has_laps(it) { laps(it) << format::LAP_BITS } else { 0 }),
+        ties: column(|stamp| match has_laps(stamp) {
+            true if laps(stamp) == 0 => u8::MAX,
+            false if !has_long_tie(stamp) => tie(stamp),
+            _ => 0,
+        }),
+        long_tie_masks: column(|stamp| u8::from(has_long_tie(stamp)).wrapping_neg()),
+    }
+});
+
+/// From a kind to the end of its tuple, or of its distance.
+fn tuple_end(kind: u8) -> usize {
+    match kind & (kind::REPEATED | kind::SAME) {
+        0 if kind & kind::WIDE != 0 => 1 + WIDE_TUPLE_BYTES,
+        0 => 1 + NARROW_TUPLE_BYTES,
+        kind::REPEATED => 3,
+        _ => 1,
+    }
+}
+
+fn has_packet(kind: u8) -> bool {
+    kind & (kind::SAME | kind::REPEATED) != kind::SAME
+}
+
+/// Finds the form of a record that has a body, spells out its class or is among the last. It has then
+/// seen that the slice holds the whole record.
+#[inline(never)]
+fn open_form(
+    (data, at): (&[u8], usize),
+    forms: &[Form; 256],
+    bodies: &mut impl BodyReader,
+    form: &mut Form,
+) -> Option<()> {
+    let kind = *data.get(at)?;
+    *form = forms[usize::from(kind)];
+    if form.marks == 0 {
+        (kind & kind::CLASS == kind::SPELLED_OUT && has_packet(kind)).then_some(())?;
+        let mut fields = Fields { data, at: at + tuple_end(kind) };
+        let [proto, flags] = fields.array()?;
+        *form = Form::new(kind, Class::new(proto, flags, false), fields.at - at);
+    }
+    let mut end = at + form.width as usize;
+    if kind & kind::BODY != 0 {
+        let fingerprint_bytes = usize::from(form.fingerprint_mask) & FINGERPRINT_BYTES;
+        let mut fields = Fields { data, at: end - fingerprint_bytes };
+        let (number, has_data) = bodies.read(&mut fields, form.family as u8, form.marks as u8)?;
+        let marks = (u16::from(has_data) * mark::DATA) | mark::BODY | mark::TELLING;
+        end = fields.at + fingerprint_bytes;
+        (form.detail, form.marks) = (number, form.marks & !mark::DATA | marks);
+        form.width = (end - at) as u32;
+    }
+    (end <= data.len()).then_some(())
+}
+
+/// Reads up to [`MOST_RECORDS`] before `until`, as far as they have no rare fields. Says whether there was any.
 #[inline(always)]
-fn tuple_end(kind: u8) -> u8 {
-    by_kind(kind, [3, 1], [1 + NARROW_TUPLE_BYTES as u8, 1 + WIDE_TUPLE_BYTES as u8])
-}
+pub fn walk(
+    (data, place): (&[u8], &mut Place),
+    until: Time,
+    bodies: &mut impl BodyReader,
+    mut take: impl FnMut(Walked),
+) -> bool {
+    // No sum of a time and a stamp overflows below this.
+    let until = until.min(Time::MAX - 1000 * format::MAX_TICKS);
+    let Place { at: start, mut tuple_at, clock, .. } = *place;
+    let (mut at, mut time, mut tie) = (start, clock.time, clock.tie);
+    if !(FINGERPRINT_BYTES..data.len()).contains(&at)
+        || data.len() >= u32::MAX as usize
+        || time >= until
+    {
+        return false;
+    }
+    let (tables, bytes) = (&*TABLES, data.as_ptr());
+    let (last_stamp_at, last_at) =
+        (data.len().saturating_sub(STAMP_REACH), at + LEAST_RECORD_BYTES * (MOST_RECORDS - 1));
+    let (limit, mut open) = (last_stamp_at.min(last_at), Form::default());
+    // SAFETY: at each use, `at` is that of a kind in the slice, and `stamp_at` that of a stamp whose reach
+    // is too. The stamp's predecessor is at least a kind, which follows a stamp.
+    let word = |at: usize| u16::from_le_bytes(unsafe { *bytes.add(at).cast() });
+    let byte = |at: usize| unsafe { *bytes.add(at) };
 
-/// Of a short stamp that starts with this byte, with any tie of one byte.
-#[inline(always)]
-fn stamp_bytes(stamp: u8) -> u8 {
-    let plain = 2 + (stamp & 3) + u8::from(stamp >> 2 & 3 == format::LONG_TIE as u8);
-    select_unpredictable(stamp & 3 == 3, 3, plain)
-}
-
-#[inline(always)]
-fn has_fingerprint(kind: u8) -> bool {
-    let class = kind & kind::CLASS;
-    (class == kind::UDP) | (class == kind::BARE_ACK) | (class == kind::DATA)
-}
-
-/// Chooses for a tuple that is at a distance or the same, and for one that is narrow or wide.
-#[inline(always)]
-fn by_kind(kind: u8, [distant, same]: [u8; 2], [narrow, wide]: [u8; 2]) -> u8 {
-    let repeated = if kind & kind::SAME != 0 { same } else { distant };
-    let spelled = if kind & kind::WIDE != 0 { wide } else { narrow };
-    if kind & kind::REPEATED != 0 { repeated } else { spelled }
-}
-
-#[inline(always)]
-fn is_common(kind: u8) -> bool {
-    (kind & kind::CLASS < kind::SPELLED_OUT) & (kind & (kind::SAME | kind::REPEATED) != kind::SAME)
-}
-
-impl Walker {
-    pub fn new() -> Box<Self> {
-        let form = |kind: u8| {
-            let class = CLASSES.get(usize::from(kind & kind::CLASS)).filter(|_| is_common(kind))?;
-            let sender = mark::FROM_LOW << u8::from(kind & kind::REVERSED != 0);
-            Some(Form {
-                detail: class.has_data.into(),
-                marks: u16::from(class.flags) | sender | (u16::from(class.has_data) * mark::DATA),
-                rest: Id::rest(kind, class.proto),
-                distance_mask: if kind & kind::REPEATED != 0 { u16::MAX } else { 0 },
-                fingerprint_mask: if has_fingerprint(kind) { u16::MAX } else { 0 },
-                tuple_end: tuple_end(kind),
-                fingerprint_bits: 16 * u8::from(has_fingerprint(kind)),
-            })
+    macro_rules! take_record {
+        ($kind:expr, $form:expr, $head:expr, $stamp_at:expr) => {
+            let spelled_at = (at + 1).wrapping_sub(($head & $form.distance_mask).into());
+            tuple_at = select_unpredictable($kind & kind::SAME != 0, tuple_at, spelled_at);
+            let last = word($stamp_at - FINGERPRINT_BYTES);
+            let fingerprint = Fingerprint(last & $form.fingerprint_mask);
+            take(Walked { form: $form, tuple_at, time, tie, fingerprint });
+            at = $stamp_at;
         };
-        let stamp = |bits: u32| match (bits & 3, bits >> 2) {
-            (3, 0) => StampForm { tie: u8::MAX, ..StampForm::default() },
-            (3, laps) => {
-                StampForm { ticks_mask: 0xff_ffff, laps: laps as u8, ..StampForm::default() }
-            }
-            (extra, tie) => {
-                let (tie, long_tie_mask) =
-                    if tie == format::LONG_TIE { (0, u8::MAX) } else { (tie as u8, 0) };
-                let (ticks_mask, long_tie_at) =
-                    (u32::MAX >> (16 - 8 * extra), 16 + 8 * extra as u8);
-                StampForm { ticks_mask, tie, long_tie_mask, long_tie_at, laps: 0 }
-            }
-        };
-        Box::new(Self {
-            widths: [0; STRETCH],
-            bytes: [0; _],
-            known: (0, 0),
-            forms: std::array::from_fn(|kind| form(kind as u8).unwrap_or_default()),
-            stamps: std::array::from_fn(|bits| stamp(bits as u32)),
-            latest_ids: [Id::default(); SLOTS],
-            latest: [0; SLOTS],
-        })
     }
-
-    /// The series of a packet: its tuple's latest, or else `next`. Says whether that is new.
-    #[inline(always)]
-    pub fn series(&mut self, id: Id, next: u32) -> (u32, bool) {
-        let slot = (id.place() >> 3) as usize % SLOTS;
-        let is_new = std::mem::replace(&mut self.latest_ids[slot], id) != id;
-        self.latest[slot] = select_unpredictable(is_new, next, self.latest[slot]);
-        (self.latest[slot], is_new)
-    }
-
-    /// Works out the widths from this place on.
-    #[inline(never)]
-    fn measure(&mut self, data: &[u8], base: u64, at: usize) {
-        let data = data.get(at..).unwrap_or_default();
-        let (len, copied) = (data.len().min(STRETCH), data.len().min(STRETCH + REACH));
-        self.known = (base + at as u64, len);
-        self.bytes[..copied].copy_from_slice(&data[..copied]);
-        self.bytes[copied..][..REACH].fill(format::FULL_STAMP);
-        let Self { widths, bytes, .. } = self;
-        with_wide_vectors(
-            #[inline(always)]
-            || {
-                let blocks = widths.as_chunks_mut::<REACH>().0.iter_mut();
-                for (widths, at) in blocks.zip((0..len).step_by(REACH)) {
-                    // Without the copy, the compiler chooses among addresses and gives up on AVX2.
-                    let Some(&bytes) = bytes[at..].first_chunk() else { break };
-                    *widths = widths_at(&bytes);
-                }
-            },
-        );
-    }
-
-    /// Reads records before `until`, within one stretch, as far as each has a common class and a common stamp
-    /// after it. Gives how many arrivals it has written, and how many ids, which are those of the series from
-    /// `next` on. If the slice ends within a stamp, it leaves the place beyond that end.
-    #[inline(always)]
-    pub fn walk(
-        &mut self,
-        (data, base, place): (&[u8], u64, &mut Place),
-        (source, until, next): (u16, Time, u32),
-        (arrivals, ids): (&mut [MaybeUninit<Arrival>; MOST_RECORDS], &mut [Id; MOST_RECORDS]),
-        bodies: &mut impl BodyReader,
-    ) -> (usize, usize) {
-        if (base + place.at as u64).wrapping_sub(self.known.0) >= self.known.1 as u64 {
-            self.measure(data, base, place.at);
-        }
-        let (start, len) = ((self.known.0 - base) as usize, self.known.1.min(STRETCH));
-        // No sum of a time and a stamp overflows below this.
-        let until = until.min(Time::MAX - 1000 * format::MAX_TICKS);
-        let (mut at, mut time, mut tie) = (place.at - start, place.clock.time, place.clock.tie);
-        let (mut tuple_at, tick_ns) =
-            (base.wrapping_add(place.tuple_at as u64), place.clock.tick_ns);
-        let (mut written, mut count) = (0, 0);
-        while at < len && time < until {
-            let kind = self.bytes[at];
-            let form = self.forms[usize::from(kind)];
-            let word =
-                |at: usize| self.bytes[at..].first_chunk().map_or(0, |it| u64::from_le_bytes(*it));
-            let Form { mut detail, mut marks, .. } = form;
-            let tuple_end = at + usize::from(form.tuple_end) % REACH;
-            // The fingerprint and the next stamp.
-            let (mut tail, mut end) = (word(tuple_end), at + usize::from(self.widths[at]));
-            if end == at {
-                let mut fields = Fields { data, at: start + tuple_end };
-                let body =
-                    (marks != 0).then(|| bodies.read(&mut fields, form.rest as u8, marks as u8));
-                let Some((number, has_data)) = body.flatten() else { break };
-                let stamp_at = fields.at + usize::from(form.fingerprint_bits / 8);
-                let Some(&stamp) = data.get(stamp_at) else { break };
-                marks = marks & !mark::DATA
-                    | (u16::from(has_data) * mark::DATA)
-                    | mark::BODY
-                    | mark::TELLING;
-                (detail, tail, end) =
-                    (number, fields.peek(), stamp_at - start + usize::from(stamp_bytes(stamp)));
-            }
-            let stamp = tail >> (form.fingerprint_bits % 64);
-            let StampForm { ticks_mask, tie: short_tie, long_tie_mask, long_tie_at, laps } =
-                self.stamps[stamp as usize % 16];
-            let next_tie = short_tie | (stamp >> (long_tie_at % 64)) as u8 & long_tie_mask;
+    // It leaves the walk with whether it stands at a stamp.
+    macro_rules! pass_stamp {
+        ($walk:lifetime) => {
+            let first = usize::from(byte(at));
+            let end = at + usize::from(tables.stamp_widths[first]);
+            let next_tie = tables.ties[first] | byte(end - 1) & tables.long_tie_masks[first];
             if next_tie >= 0x80 {
-                break;
+                break $walk true;
             }
-            let distance = word(at + 1) as u16 & form.distance_mask;
-            let spelled_at = (self.known.0 + at as u64 + 1).wrapping_sub(distance.into());
-            tuple_at = select_unpredictable(kind & kind::SAME != 0, tuple_at, spelled_at);
-            let id = Id(tuple_at << Id::PLACE_AT | u64::from(form.rest));
-            let (series, is_new) = self.series(id, next + count as u32);
-            let fingerprint = Fingerprint(tail as u16 & form.fingerprint_mask);
-            let arrival =
-                Arrival { time, tie, series, detail, marks, source, fingerprint, seen_bytes: None };
-            // SAFETY: no record has less than 3 bytes, so a stretch has at most `MOST_RECORDS`.
-            unsafe {
-                *ids.get_unchecked_mut(count) = id;
-                arrivals.get_unchecked_mut(written).write(arrival);
+            // SAFETY: as above.
+            let stamp = u32::from_le_bytes(unsafe { *bytes.add(at).cast() });
+            let ticks = tables.lap_ticks[first] | (stamp & tables.ticks_masks[first]) >> 4;
+            (at, time, tie) = (end, time + u64::from(ticks) * clock.tick_ns, next_tie.into());
+            if time >= until {
+                break $walk false;
             }
-            (written, count) = (written + 1, count + usize::from(is_new));
-            let ticks = u32::from(laps) << format::LAP_BITS | (stamp as u32 & ticks_mask) >> 4;
-            let elapsed = u64::from(ticks) * tick_ns;
-            (at, time, tie) = (end, time + elapsed, next_tie.into());
+        };
+    }
+    let is_at_stamp = 'walk: loop {
+        let mut kind = byte(at);
+        // This loop calls nothing, and so keeps its registers.
+        while let stamp_at = at + tables.widths[usize::from(kind)] as usize
+            && stamp_at <= limit
+        {
+            prefetch(bytes.wrapping_add(at + LOADED_AHEAD_BYTES));
+            take_record!(kind, &tables.forms[usize::from(kind)], word(at + 1), stamp_at);
+            pass_stamp!('walk);
+            kind = byte(at);
         }
-        (place.at, place.tuple_at) = (start + at, tuple_at.wrapping_sub(base) as usize);
-        (place.clock.time, place.clock.tie) = (time, tie);
-        (written, count)
+        if at > last_at || open_form((data, at), &tables.forms, bodies, &mut open).is_none() {
+            break false;
+        }
+        let head = if at + 3 <= data.len() { word(at + 1) } else { 0 };
+        take_record!(kind, &open, head, at + open.width as usize);
+        if at > last_stamp_at {
+            break true;
+        }
+        pass_stamp!('walk);
+    };
+    (place.at, place.tuple_at, place.clock.time, place.clock.tie) = (at, tuple_at, time, tie);
+    if is_at_stamp {
+        let mut fields = Fields { data, at };
+        place.head = place.clock.advance(&mut fields).ok_or(SliceError::Malformed);
+        place.at = fields.at;
     }
-}
-
-/// For each of the first bytes, the width of a bare record that began there, with the next stamp, or 0.
-#[inline(always)]
-fn widths_at(bytes: &[u8; 2 * REACH]) -> [u8; REACH] {
-    let mut widths = [0; REACH];
-    for (at, width) in widths.iter_mut().enumerate() {
-        let (kind, after) = (bytes[at], |len: usize| {
-            select_unpredictable(
-                has_fingerprint(bytes[at]),
-                bytes[at + 3 + len],
-                bytes[at + 1 + len],
-            )
-        });
-        let stamp = by_kind(
-            kind,
-            [after(2), after(0)],
-            [after(NARROW_TUPLE_BYTES), after(WIDE_TUPLE_BYTES)],
-        );
-        let whole = tuple_end(kind) + 2 * u8::from(has_fingerprint(kind)) + stamp_bytes(stamp);
-        *width = if is_common(kind) & (kind & kind::BODY == 0) { whole } else { 0 };
-    }
-    widths
+    at > start
 }

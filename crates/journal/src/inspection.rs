@@ -1,7 +1,7 @@
-//! A leader reads a batch as the workers will, so that one which they could not read is not accepted.
+//! A leader walks over a batch as the workers will, so that one which they could not read is not accepted.
 
 use bytes::Bytes;
-use seine_batch::{Cursor, Sum, Unpacked};
+use seine_batch::{Cursor, Sum};
 
 use crate::group::state_machine::Rejection;
 use crate::message::journal::PulledBatch;
@@ -34,13 +34,12 @@ pub(super) fn inspect(
 }
 
 fn sum_of(batch: &PulledBatch, mut data: Bytes) -> Option<Sum> {
-    let (mut unpacked, mut sum) = (Unpacked::default(), Sum::default());
+    let mut sum = Sum::default();
     for slice in batch.open(&mut data).ok()? {
         let mut cursor = Cursor::new(slice?);
         cursor.peek().ok()?.filter(|first| batch.times.contains(&first.time))?;
-        sum += unpacked.read(&mut cursor, 0, batch.times.end).ok()?;
+        sum += cursor.sum(batch.times.end).ok()?;
         cursor.is_empty().then_some(())?;
-        unpacked.clear();
     }
     Some(sum)
 }
