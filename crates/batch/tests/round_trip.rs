@@ -32,7 +32,7 @@ fn encode(encoder: &mut Encoder, frames: &[Frame]) -> Batch {
     batch
 }
 
-/// Unpacking into bursts must give the same packets and sum, or the same error.
+/// Unpacking into bursts must give the same packets and sum, or the same error. So must summing alone.
 fn decode(slice: &[u8], checksum: &mut u64) -> Result<Vec<Frame>, SliceError> {
     let read = read_each(slice);
     let packets = read.clone().map(|(mut frames, sum)| {
@@ -44,6 +44,8 @@ fn decode(slice: &[u8], checksum: &mut u64) -> Result<Vec<Frame>, SliceError> {
         (frames, sum)
     });
     [1, 1000, u64::MAX].into_iter().for_each(|span| assert_eq!(unpack(slice, span), packets));
+    let summed = Cursor::new(Bytes::copy_from_slice(slice)).sum(u64::MAX);
+    assert_eq!(summed, packets.map(|(_, sum)| sum));
     let (frames, sum) = read?;
     *checksum = checksum.wrapping_add(sum.checksum);
     Ok(frames)
@@ -86,6 +88,10 @@ fn unpack(slice: &[u8], span: u64) -> Result<(Vec<Frame>, Sum), SliceError> {
             let mut packet =
                 arrival.packet(&ends, &Body { len: arrival.detail, ..Body::default() });
             if arrival.has(mark::BODY) {
+                if ends.proto == proto::TCP {
+                    let numbers = seine_model::Numbers::of(arrival, &bodies.body(arrival));
+                    assert_eq!(bodies.numbers(arrival), numbers);
+                }
                 packet = arrival.sketch(&ends, bodies);
                 bodies.complete(arrival, &mut packet, &mut scratch);
             }

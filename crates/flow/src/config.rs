@@ -5,6 +5,7 @@ use seine_model::{
 };
 use seine_protocols::{Error, Readers};
 
+use crate::flow::REPEAT_BITS;
 use crate::steps::Steps;
 use crate::tcp::is_telling;
 
@@ -31,6 +32,8 @@ pub struct Config {
     pub(crate) delays_contacts: bool,
     /// A lasting flow renews its service whenever its age passes a multiple of 2 to this power.
     pub(crate) renewal_bits: u32,
+    /// The bits of a flow's age at which it renews its service, or may be reported.
+    pub(crate) ages: Time,
     pub(crate) limits: Limits,
     /// By [`LIFE`](crate::life::effect::LIFE).
     pub(crate) lives: [Time; 4],
@@ -45,7 +48,10 @@ pub struct Config {
 impl Config {
     pub fn new(needs: &Needs) -> Result<Self, Error> {
         let readers = Readers::new(needs)?;
+        let renewal_bits = needs.limits.contact.max(1).ilog2() + 1;
+        let repeats = needs.tracked_events().any(|kind| kind == EventKind::FlowRepeated);
         Ok(Self {
+            ages: !0 << if repeats { renewal_bits.min(REPEAT_BITS) } else { renewal_bits },
             takes_short_paths: readers.reads_tcp() && !readers.has_patterns(0),
             handled: needs.events.iter().copied().collect(),
             events: needs.tracked_events().collect(),
@@ -53,7 +59,7 @@ impl Config {
             readers,
             lengths: needs.lengths,
             delays_contacts: needs.scores,
-            renewal_bits: needs.limits.contact.max(1).ilog2() + 1,
+            renewal_bits,
             limits: needs.limits,
             lives: [0, needs.limits.linger, needs.limits.other_idle, needs.limits.tcp_idle],
             steps: Steps::default(),

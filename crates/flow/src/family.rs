@@ -1,10 +1,12 @@
 //! The flows with one size of key, and how a burst's tuples find them.
 
+use std::hint::select_unpredictable;
+
 use seine_model::{SECOND, Time, prefetch};
 
 use crate::flow::Flow;
 use crate::key::{Key, Seed};
-use crate::table::{Home, LONGEST_PROBE, Place, Reaper, Table};
+use crate::table::{Entered, Home, LONGEST_PROBE, Place, Reaper, Table};
 use crate::tcp::Connections;
 
 /// It starts with its flow, so the address of one is that of the other.
@@ -74,16 +76,21 @@ impl<K: Key> Searches<K> {
     #[inline(never)]
     pub fn guess(&mut self, tuples: &[(K, u32)], flows: &mut [*mut Flow]) {
         self.sorted.resize(tuples.len(), 0);
-        let (sorted, mut likely) = (&mut self.sorted[..], 0);
-        for (index, (home, (_, series))) in self.homes.iter().zip(tuples).enumerate() {
+        let (sorted, homes, mut likely) = (&mut self.sorted[..], &self.homes[..tuples.len()], 0);
+        for (index, (home, (_, series))) in homes.iter().zip(tuples).enumerate() {
             // SAFETY: the family is as it was in the first step.
             let (record, is_likely) = unsafe { home.guess() };
-            prefetch(record);
+            prefetch(select_unpredictable(is_likely, record.cast_const().cast(), home));
             flows[*series as usize] = record.cast();
-            (sorted[likely], sorted[tuples.len() - 1 + likely - index]) =
-                (index as u32, index as u32);
+            // SAFETY: no more are likely than have been guessed.
+            unsafe {
+                *sorted.get_unchecked_mut(likely) = index as u32;
+                *sorted.get_unchecked_mut(tuples.len() - 1 + likely - index) = index as u32;
+            }
             likely += usize::from(is_likely);
         }
+        // SAFETY: as above.
+        sorted[likely..].iter().for_each(|&it| prefetch(unsafe { homes[it as usize].vacancy() }));
         self.likely = likely;
     }
 
@@ -97,7 +104,7 @@ impl<K: Key> Searches<K> {
         flows: &mut [*mut Flow],
     ) {
         let mut patience = LONGEST_PROBE;
-        while let Err(hash) = self.settle(family, (reaper.seed, patience), tuples, flows) {
+        while let Err(hash) = self.settle(family, patience, tuples, flows) {
             // Hashes that lie close together do so at every size, and can share their tags too.
             let known = if patience == LONGEST_PROBE { self.likely } else { 0 };
             family.make_room(hash, tuples.len() - known, reaper);
@@ -112,32 +119,34 @@ impl<K: Key> Searches<K> {
     fn settle(
         &mut self,
         family: &mut Family<K>,
-        (seed, patience): (&Seed, usize),
+        patience: usize,
         tuples: &[(K, u32)],
         flows: &mut [*mut Flow],
     ) -> Result<(), u64> {
         self.blank.clear();
-        let (likely, others) = self.sorted.split_at(self.likely);
-        let mut search = |key: K, hash| {
-            let place = family.find(hash, |held| held.key == key).or_else(|| {
-                let place =
-                    family.add_within(patience, hash, Record { flow: Flow::default(), key })?;
-                self.blank.push((place, hash));
-                Some(place)
-            });
-            place.map(|place| family.pointer(place).cast()).ok_or(hash)
-        };
-        for &index in likely {
-            let (key, series) = tuples[index as usize];
-            let flow = &mut flows[series as usize];
-            // SAFETY: adding a record moves no other.
-            if unsafe { (*flow.cast::<Record<K>>()).key } != key {
-                *flow = search(key, key.hash(seed))?;
+        let Self { homes, sorted, likely, blank } = self;
+        // Those that were guessed wrong join the others.
+        let mut right = *likely;
+        for at in (0..*likely).rev() {
+            let (key, series) = tuples[sorted[at] as usize];
+            // SAFETY: the family is as it was in the first step.
+            if unsafe { (*flows[series as usize].cast::<Record<K>>()).key } != key {
+                right -= 1;
+                sorted.swap(at, right);
             }
         }
-        for &index in others {
-            let (key, series) = tuples[index as usize];
-            flows[series as usize] = search(key, key.hash(seed))?;
+        for &index in &sorted[right..] {
+            let ((key, series), hash) = (tuples[index as usize], homes[index as usize].hash);
+            let new = || Some(Record { flow: Flow::default(), key });
+            let place = match family.entry((hash, patience), |held| held.key == key, new) {
+                Entered::Found(place) => place,
+                Entered::Added(place) => {
+                    blank.push((place, hash));
+                    place
+                }
+                Entered::Absent | Entered::NoRoom => return Err(hash),
+            };
+            flows[series as usize] = family.pointer(place).cast();
         }
         Ok(())
     }

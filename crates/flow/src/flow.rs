@@ -1,5 +1,7 @@
 //! What is remembered of every flow.
 
+use std::hint::select_unpredictable;
+
 use seine_model::{SECOND, SKEW, Time};
 
 use crate::key::Side;
@@ -69,6 +71,12 @@ impl Flow {
         self.state & bits != 0
     }
 
+    /// Of a flow that has been forgotten by then, only its connection is left.
+    #[inline(always)]
+    pub fn state_at(&self, now: Time) -> u16 {
+        self.state & select_unpredictable(self.deadline > now, u16::MAX, bit::HAS_CONNECTION)
+    }
+
     #[inline]
     pub fn client(&self) -> Side {
         Side::high_if(self.has(bit::CLIENT_IS_HIGH))
@@ -108,11 +116,11 @@ impl Flow {
             | (self.state & (bit::HAS_SEQ | bit::READ_OUT) == bit::HAS_SEQ)
     }
 
-    /// Whether moving its deadline there takes its age past a multiple of 2 to the power of `bits`.
+    /// The bits of its age that change if its deadline moves there.
     #[inline(always)]
-    pub fn ages_by(&self, deadline: Time, idle: Time, bits: u32) -> bool {
+    pub fn ageing(&self, deadline: Time, idle: Time) -> Time {
         let start = (Time::from(self.serial) * (SECOND / 1000)).wrapping_add(idle);
-        (self.deadline.wrapping_sub(start) ^ deadline.wrapping_sub(start)) >> bits != 0
+        self.deadline.wrapping_sub(start) ^ deadline.wrapping_sub(start)
     }
 
     #[inline]

@@ -5,7 +5,7 @@
 //! table of its own, and the store an update for each connection.
 
 use seine_model::{
-    Digest, Endpoints, Event, EventData, GOLDEN_RATIO, Limits, Packet, SECOND, Time,
+    Digest, Endpoints, Event, EventData, EventKind, GOLDEN_RATIO, Limits, Packet, SECOND, Time,
     folded_multiply, proto,
 };
 use seine_protocols::Service;
@@ -78,7 +78,16 @@ impl History {
     /// Passes an event on, marked or not at all where the past bears on it.
     #[inline(always)]
     pub fn pass(&mut self, config: &Config, event: &mut Event, emit: &mut dyn FnMut(&Event)) {
-        if self.admits(config, event) && config.handled.has(event.kind()) {
+        let is_of_dns = matches!(
+            event.kind(),
+            EventKind::DnsQuery
+                | EventKind::DnsAnswered
+                | EventKind::Nxdomain
+                | EventKind::AnswerDue
+        );
+        // The past has no bearing on those, and they are many.
+        let is_plain = is_of_dns & config.subscribers.is_none();
+        if (is_plain || self.admits(config, event)) && config.handled.has(event.kind()) {
             emit(event);
         }
     }

@@ -11,7 +11,6 @@ mod acquaintance;
 mod config;
 mod contact;
 mod counts;
-mod datagrams;
 mod earlier;
 mod family;
 mod flow;

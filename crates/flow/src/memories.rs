@@ -7,7 +7,7 @@ use seine_model::{Endpoints, Narrow, SECOND, Time};
 
 use self::packed::Packed;
 use crate::key::Seed;
-use crate::table::{Reaper, Table};
+use crate::table::{Entered, LONGEST_PROBE, Reaper, Table};
 
 pub const MS: Time = SECOND / 1000;
 
@@ -227,25 +227,34 @@ impl Memories {
         life: Time,
     ) -> Option<Known<'_>> {
         let (now, hash) = (self.clock(now), self.hash(name));
-        let place = match self.table.find(hash, |entry| is_named(entry, name)) {
-            Some(place) if self.table.at(place).deadline() > now => {
+        let new = || {
+            let mut entry = Entry { name: name.0, rest: name.1 };
+            entry.write(state?, now + life / MS);
+            Some(entry)
+        };
+        let place = match self.table.entry((hash, LONGEST_PROBE), |it| is_named(it, name), new) {
+            Entered::Found(place) if self.table.at(place).deadline() > now => {
                 return Some(Known {
                     entry: self.table.at(place),
                     now,
                     has_layers: &mut self.has_layers,
                 });
             }
-            Some(place) => place,
-            None => {
-                let mut entry = Entry { name: name.0, rest: name.1 };
-                entry.write(state?, now + life / MS);
-                self.table.add(hash, entry, &mut EntryReaper { seed: &self.seed, now });
+            Entered::Found(place) => place,
+            Entered::Added(_) | Entered::Absent => return None,
+            Entered::NoRoom => {
+                self.add_with_room(hash, new()?, now);
                 return None;
             }
         };
         Known { entry: self.table.at(place), now, has_layers: &mut self.has_layers }
             .set(state?, life);
         None
+    }
+
+    #[cold]
+    fn add_with_room(&mut self, hash: u64, entry: Entry, now: u64) {
+        self.table.add(hash, entry, &mut EntryReaper { seed: &self.seed, now });
     }
 
     pub fn sweep(&mut self, now: Time, elapsed: Time) {

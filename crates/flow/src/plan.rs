@@ -6,11 +6,11 @@
 
 use std::hint::select_unpredictable;
 
-use seine_model::{Arrival, Burst, EventKind, Narrow, Series, Time, Wide, mark, proto};
+use seine_model::{Arrival, Burst, EventKind, Limits, Narrow, Series, Time, Wide, mark, proto};
 
 use crate::Config;
 use crate::family::{FlowReaper, Searches};
-use crate::flow::{Flow, REPEAT_BITS, bit, heed, is_within_skew, of};
+use crate::flow::{Flow, bit, heed, is_within_skew, of};
 use crate::flows::Flows;
 use crate::key::Ends;
 use crate::life::{CONTROL, UNSETTLED};
@@ -20,6 +20,17 @@ use crate::tcp::PREFETCH_DEPTH;
 use crate::timers::{Purpose, Timer};
 
 const _: () = assert!(mark::SENDERS >> 8 == bit::SENT | bit::SENT << 1);
+const _: () =
+    assert!(mark::TELLING >> 1 == mark::BODY && mark::TELLING >> 9 == heed::BODIES as u16);
+
+/// What keeps a series of some protocol quiet.
+struct Lull {
+    idle: Time,
+    /// The bits of its flow's age that must not change.
+    ages: Time,
+    /// The marks that it must lack.
+    stirring: u16,
+}
 
 /// It holds nothing between bursts, so all flows of a thread share one, which stays in the cache.
 #[derive(Default)]
@@ -33,6 +44,8 @@ pub struct Plan {
     flows: Vec<*mut Flow>,
     /// By series: the marks that make one of its arrivals a turn.
     wanted: Vec<u16>,
+    /// By series, for those that have turns.
+    cases: Vec<Case>,
     /// The series that have turns.
     active: Vec<u32>,
     narrow: Searches<Narrow>,
@@ -50,7 +63,7 @@ pub struct Turn<'a> {
     pub at: u32,
     /// With no state.
     pub case: Case,
-    /// Whether it must move its flow on, beside being read.
+    /// Whether it must move its flow on, beside being read. One without a body always does.
     pub is_stirred: bool,
 }
 
@@ -72,21 +85,38 @@ impl Plan {
         Found(&self.flows)
     }
 
+    /// The indexes of the arrivals that are turns, in merge order.
     #[inline(always)]
-    pub fn turns<'a>(&'a self, burst: &'a Burst) -> impl Iterator<Item = Turn<'a>> {
-        let (arrivals, wanted) = (&burst.arrivals[..], &self.wanted[..]);
-        let series = &burst.series[..wanted.len()];
-        self.picked.iter().map(move |&picked| {
-            let arrival = &arrivals[picked as u32 as usize];
+    pub fn picked(&self) -> impl Iterator<Item = u32> {
+        self.picked.iter().map(|&picked| picked as u32)
+    }
+
+    /// Takes one of those.
+    #[inline(always)]
+    pub fn turn<'a>(&self, burst: &'a Burst, at: u32) -> Turn<'a> {
+        let arrival = &burst.arrivals[at as usize];
+        let own = arrival.series as usize;
+        let is_stirred = self.wanted[own] & mark::SENDERS != 0;
+        Turn { arrival, at, case: self.cases[own].of_packet(arrival.marks), is_stirred }
+    }
+
+    /// The arrival, the case and the flow of a turn, with no check.
+    ///
+    /// # Safety
+    /// It must be one of those that were picked, of this burst. No other flow may be lent meanwhile.
+    #[inline(always)]
+    pub unsafe fn parts_of<'a>(
+        &self,
+        burst: &'a Burst,
+        at: u32,
+    ) -> (&'a Arrival, Case, &'a mut Flow) {
+        // SAFETY: picking has found the arrival, and its series among `wanted`, which is no longer than the others.
+        unsafe {
+            let arrival = burst.arrivals.get_unchecked(at as usize);
             let own = arrival.series as usize;
-            let is_stirred = wanted[own] & mark::SENDERS != 0;
-            Turn {
-                arrival,
-                at: picked as u32,
-                case: Case::new(&series[own], arrival.marks),
-                is_stirred,
-            }
-        })
+            let case = self.cases.get_unchecked(own).of_packet(arrival.marks);
+            (arrival, case, &mut **self.flows.get_unchecked(own))
+        }
     }
 
     /// Finds or makes a flow for each series, and each due timer that needs one.
@@ -137,18 +167,16 @@ impl Plan {
         });
         let is_plain =
             has_long_deadlines || config.wants(EventKind::Packet) || until >= Time::MAX / 2;
-        self.apply_quiet(
-            burst,
-            (idle, config.renewal_bits, config.wants(EventKind::FlowRepeated)),
-            (first, if is_plain { None } else { Some(until) }),
-        );
-        self.list_active(burst);
+        let series = &burst.series[..burst.series.len() - self.due.len()];
+        self.apply_quiet(series, config, (first, if is_plain { None } else { Some(until) }));
+        self.list_active(series);
         let (mut found, connections) = (Found(&self.flows), &all.connections);
         self.read.resize(self.active.len(), 0);
         let mut reads = 0;
-        for &series in &self.active {
-            let flow = found.flow(series as usize);
-            flow.heeded = 0;
+        for &index in &self.active {
+            let flow = found.flow(index as usize);
+            (flow.heeded, self.cases[index as usize]) =
+                (0, Case::of_series(&series[index as usize]));
             self.read[reads] = flow.reading;
             reads += usize::from(flow.has(bit::HAS_CONNECTION));
         }
@@ -172,66 +200,94 @@ impl Plan {
 
     #[inline(never)]
     fn pick_arrivals(&mut self, burst: &Burst, first: Time) {
-        self.picked.resize(burst.arrivals.len(), 0);
-        let (picked, wanted, mut count) = (&mut self.picked[..], &self.wanted[..], 0);
-        for (index, arrival) in burst.arrivals.iter().enumerate() {
-            // Among equal times they are in merge order already.
-            picked[count] = arrival.time.wrapping_sub(first) << 32 | index as u64;
+        self.picked.clear();
+        self.picked.reserve(burst.arrivals.len());
+        let (picked, wanted, mut count) = (self.picked.spare_capacity_mut(), &self.wanted[..], 0);
+        // Among equal times they are in merge order already.
+        let mut place = (first << 32).wrapping_neg();
+        for arrival in &burst.arrivals {
+            // SAFETY: there is room for all.
+            unsafe { picked.get_unchecked_mut(count) }
+                .write((arrival.time << 32).wrapping_add(place));
             count += usize::from(arrival.has(wanted[arrival.series as usize]));
+            place = place.wrapping_add(1);
         }
-        self.picked.truncate(count);
+        // SAFETY: so many have been written.
+        unsafe { self.picked.set_len(count) };
     }
 
     /// A series that looks quiet is applied at once. If another stirs its flow, its packets set the deadline
     /// again. Without the burst's end, none is quiet.
-    #[inline(always)]
+    #[inline(never)]
     fn apply_quiet(
         &mut self,
-        burst: &Burst,
-        (idle, renewal_bits, wants_repeats): ([Time; 2], u32, bool),
+        series: &[Series],
+        config: &Config,
         (first, until): (Time, Option<Time>),
     ) {
-        let mut found = Found(&self.flows[..burst.series.len()]);
-        let (until, never) = (until.unwrap_or(0), u16::from(until.is_none()));
-        for (index, series) in
-            burst.series[..burst.series.len() - self.due.len()].iter().enumerate()
-        {
-            let (flow, senders) = (found.flow(index), (series.marks & mark::SENDERS) >> 8);
+        let (flows, mut dull) = (&self.flows[..series.len()], 0);
+        let (until, never) = (until.unwrap_or(0), until.map_or(mark::SENDERS, |_| 0));
+        let (Limits { other_idle, tcp_idle, .. }, renewals) =
+            (config.limits, !0 << config.renewal_bits);
+        // For any other protocol, TCP and UDP.
+        let lulls = [
+            Lull { idle: other_idle, ages: renewals, stirring: mark::TURNS_ROUND | never },
+            Lull {
+                idle: tcp_idle,
+                ages: renewals,
+                stirring: mark::TURNS_ROUND | never | u16::from(CONTROL),
+            },
+            Lull { idle: other_idle, ages: config.ages, stirring: mark::TURNS_ROUND | never },
+        ];
+        for (series, &flow) in series.iter().zip(flows) {
+            let senders = (series.marks & mark::SENDERS) >> 8;
             if senders == 0 {
                 continue;
             }
-            let is_tcp = series.proto == proto::TCP;
-            let control = series.marks
-                & (mark::TURNS_ROUND | select_unpredictable(is_tcp, CONTROL.into(), 0));
-            let flaws = (flow.state & (UNSETTLED | senders) ^ senders) | control | never;
-            let idle = idle[usize::from(is_tcp)];
-            let deadline = series.last.wrapping_add(idle);
-            let repeats = wants_repeats
-                && series.proto == proto::UDP
-                && flow.ages_by(deadline, idle, REPEAT_BITS);
-            let is_quiet = (flaws == 0)
-                & !repeats
-                & (flow.deadline >= until)
-                & !flow.ages_by(deadline, idle, renewal_bits);
+            // SAFETY: as for `Found::flow`.
+            let flow = unsafe { &mut *flow };
+            let lull = &lulls[usize::from(series.proto == proto::TCP)
+                + 2 * usize::from(series.proto == proto::UDP)];
+            let deadline = series.last.wrapping_add(lull.idle);
+            let flaws =
+                (flow.state & (UNSETTLED | senders) ^ senders) | series.marks & lull.stirring;
+            let flaws = u64::from(flaws) | flow.ageing(deadline, lull.idle) & lull.ages;
+            let is_quiet = (flaws == 0) & (flow.deadline >= until);
             flow.deadline = select_unpredictable(is_quiet, deadline, 0).max(flow.deadline);
-            // It may hold any body until its handshake comes.
-            let is_young = is_tcp & is_within_skew(flow.serial, first);
-            let is_read = flow.is_read() | is_young | (series.marks & mark::TELLING != 0);
-            flow.heeded |= (u8::from(!is_quiet) * heed::ALL)
-                | (u8::from(is_read & (series.marks & mark::BODY != 0)) * heed::BODIES);
+            let telling = ((series.marks & mark::TELLING) >> 9) as u8;
+            flow.heeded |= select_unpredictable(is_quiet, 0, heed::ALL) | telling;
+            dull |= series.marks & !(series.marks >> 1);
+        }
+        // Ingress ships no body that is not telling.
+        if dull & mark::BODY != 0 {
+            for (series, &flow) in
+                series.iter().zip(flows).filter(|(it, _)| it.marks & mark::SENDERS != 0)
+            {
+                // SAFETY: as above.
+                let flow = unsafe { &mut *flow };
+                // It may hold any body until its handshake comes.
+                let is_young = (series.proto == proto::TCP) & is_within_skew(flow.serial, first);
+                let is_read = (flow.is_read() | is_young) & (series.marks & mark::BODY != 0);
+                flow.heeded |= u8::from(is_read) * heed::BODIES;
+            }
         }
     }
 
-    #[inline(always)]
-    fn list_active(&mut self, burst: &Burst) {
-        let series = &burst.series[..burst.series.len() - self.due.len()];
+    #[inline(never)]
+    fn list_active(&mut self, series: &[Series]) {
+        if self.cases.len() < series.len() {
+            self.cases.resize(2 * series.len(), Case::default());
+        }
         self.wanted.resize(series.len(), 0);
         self.active.resize(series.len(), 0);
-        let (mut found, active, mut count) =
-            (Found(&self.flows[..series.len()]), &mut self.active[..], 0);
-        for (index, (series, wanted)) in series.iter().zip(&mut self.wanted).enumerate() {
-            *wanted = u16::from(found.flow(index).heeded) << 8;
-            active[count] = index as u32;
+        let (active, mut count) = (&mut self.active[..], 0);
+        let each = series.iter().zip(&self.flows).zip(&mut self.wanted);
+        for (index, ((series, &flow), wanted)) in each.enumerate() {
+            // SAFETY: as for `Found::flow`, and no more are active than have been listed.
+            unsafe {
+                *wanted = u16::from((*flow).heeded) << 8;
+                *active.get_unchecked_mut(count) = index as u32;
+            }
             count += usize::from(series.marks & *wanted != 0);
         }
         self.active.truncate(count);

@@ -27,7 +27,7 @@ const NUMBERS: &[u32; 256] = &{
 };
 
 /// A flow's state and an [`Input`], in one word.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Case(u32);
 
 impl Case {
@@ -36,12 +36,19 @@ impl Case {
     const PROTO_AT: u32 = 27;
     const PORT_ORDER_AT: u32 = 30;
 
-    /// It has a sender, so it is never 0, as an unused entry's is.
+    /// What all packets of a series share.
     #[inline(always)]
-    pub fn new(series: &Series, marks: u16) -> Self {
-        let tuple = NUMBERS[usize::from(series.proto)]
-            | u32::from(series.port_order) << Self::PORT_ORDER_AT;
-        Self(u32::from(marks & Self::MARKS) << Self::MARKS_AT | tuple)
+    pub fn of_series(series: &Series) -> Self {
+        Self(
+            NUMBERS[usize::from(series.proto)]
+                | u32::from(series.port_order) << Self::PORT_ORDER_AT,
+        )
+    }
+
+    /// Then it has a sender, so it is never 0, as an unused entry's is.
+    #[inline(always)]
+    pub fn of_packet(self, marks: u16) -> Self {
+        Self(self.0 | u32::from(marks & Self::MARKS) << Self::MARKS_AT)
     }
 
     /// Takes the state that it lacks.
@@ -139,7 +146,9 @@ fn a_kept_step_is_the_one_that_life_takes() {
         life.packet(input);
         let marks =
             u16::from(flags) | mark::FROM_LOW << sender as u8 | (u16::from(has_data) * mark::DATA);
-        let case = Case::new(&Series::new(0, false, high << 16 | low, proto), marks).with(state);
+        let case = Case::of_series(&Series::new(0, false, high << 16 | low, proto))
+            .of_packet(marks)
+            .with(state);
         assert_eq!(config.step(case), (life.flow.state, life.effects), "{input:?}");
     }
 }

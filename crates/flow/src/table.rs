@@ -43,27 +43,44 @@ pub struct Place {
     slot: u32,
 }
 
+/// What [`Table::entry`] has come to.
+pub enum Entered {
+    Found(Place),
+    Added(Place),
+    /// Nothing was given to add.
+    Absent,
+    /// It needs [`Table::make_room`].
+    NoRoom,
+}
+
 /// Where a hash is looked for first.
 pub struct Home<R> {
     group: *const Group,
     records: *mut R,
-    tag: u16,
+    pub hash: u64,
 }
 
 impl<R> Home<R> {
-    /// The first record there that may have the hash, if any may. If none, an address that is worth loading:
-    /// the slot that a new record would get, or else the next group.
+    /// The first record there that may have the hash, and whether there is any. If not, it is no record.
     ///
     /// # Safety
     /// The table must not have been resized since it gave this.
     #[inline(always)]
     pub unsafe fn guess(&self) -> (*mut R, bool) {
-        let (group, next) = (unsafe { &*self.group }, self.group.wrapping_add(1));
-        let same = group.having(self.tag);
+        let same = unsafe { &*self.group }.having(tag(self.hash));
+        (self.records.wrapping_add((same | 1 << SLOTS).trailing_zeros() as usize), same != 0)
+    }
+
+    /// What is worth loading if there is none: the slot that a new record would get, or else the next group.
+    ///
+    /// # Safety
+    /// As above.
+    #[inline(always)]
+    pub unsafe fn vacancy(&self) -> *const R {
+        let group = unsafe { &*self.group };
         let free = select_unpredictable(group.passed == 0, group.having(NO_TAG), 0);
-        let lanes = select_unpredictable(same != 0, same, free);
-        let record = self.records.wrapping_add((lanes | 1 << SLOTS).trailing_zeros() as usize);
-        (select_unpredictable(lanes != 0, record, next.cast_mut().cast()), same != 0)
+        let record = self.records.wrapping_add((free | 1 << SLOTS).trailing_zeros() as usize);
+        select_unpredictable(free != 0, record.cast_const(), self.group.wrapping_add(1).cast())
     }
 }
 
@@ -101,17 +118,13 @@ impl<R: Copy + Default> Table<R> {
     #[inline(always)]
     pub fn prefetch_record(&self, hash: u64, may_add: bool) {
         let Some(part) = self.parts.get(self.part_of(hash)) else { return };
-        let (at, tag) = (part.home(hash), tag(hash));
+        let at = part.home(hash);
         let (group, records) = (&part.groups[at], part.records.as_ptr().cast_mut());
+        let home = Home { group, records: records.wrapping_add(at * SLOTS), hash };
         // SAFETY: the table is borrowed.
-        let (next, is_likely) =
-            unsafe { Home { group, records: records.wrapping_add(at * SLOTS), tag }.guess() };
-        let is_of_use = may_add | is_likely | (group.passed > 0);
-        prefetch(select_unpredictable(
-            is_of_use,
-            next.cast_const().cast(),
-            std::ptr::from_ref(group),
-        ));
+        let ((record, is_likely), vacancy) = unsafe { (home.guess(), home.vacancy()) };
+        let other = select_unpredictable(may_add | (group.passed > 0), vacancy, home.group.cast());
+        prefetch(select_unpredictable(is_likely, record.cast_const(), other));
     }
 
     #[inline]
@@ -125,11 +138,7 @@ impl<R: Copy + Default> Table<R> {
         let home = |(groups, records, len): (*const Group, *mut R, usize), hash| {
             let at = home_among(len, hash);
             prefetch(groups.wrapping_add(at));
-            Home {
-                group: groups.wrapping_add(at),
-                records: records.wrapping_add(at * SLOTS),
-                tag: tag(hash),
-            }
+            Home { group: groups.wrapping_add(at), records: records.wrapping_add(at * SLOTS), hash }
         };
         let roots = |part: &mut Part<R>| {
             (part.groups.as_ptr(), part.records.as_mut_ptr(), part.groups.len())
@@ -166,9 +175,30 @@ impl<R: Copy + Default> Table<R> {
         Some(Place { part: index as u32, slot: slot as u32 })
     }
 
+    /// Finds a record, which may have expired, or else adds the `new` one. It gives up at so many full groups.
+    #[inline(always)]
+    pub fn entry(
+        &mut self,
+        (hash, patience): (u64, usize),
+        is_meant: impl Fn(&R) -> bool,
+        new: impl FnOnce() -> Option<R>,
+    ) -> Entered {
+        let index = self.part_of(hash);
+        let Some(part) = self.parts.get_mut(index) else {
+            return new().map_or(Entered::Absent, |_| Entered::NoRoom);
+        };
+        let place = |slot: usize| Place { part: index as u32, slot: slot as u32 };
+        if let Some(slot) = part.find(hash, is_meant) {
+            return Entered::Found(place(slot));
+        }
+        let Some(new) = new() else { return Entered::Absent };
+        let slot = part.has_room(1).then(|| part.add(hash, new, patience)).flatten();
+        slot.map_or(Entered::NoRoom, |slot| Entered::Added(place(slot)))
+    }
+
     /// Adds a record whose key it lacks, unless that needs [`Self::make_room`].
     #[inline(always)]
-    pub fn add_within(&mut self, patience: usize, hash: u64, record: R) -> Option<Place> {
+    fn add_within(&mut self, patience: usize, hash: u64, record: R) -> Option<Place> {
         let index = self.part_of(hash);
         let part = self.parts.get_mut(index).filter(|part| part.has_room(1))?;
         let slot = part.add(hash, record, patience)?;
@@ -310,16 +340,29 @@ impl<R: Copy + Default> Part<R> {
 
     #[inline(always)]
     fn find(&self, hash: u64, is_meant: impl Fn(&R) -> bool) -> Option<usize> {
-        let mut at = self.home(hash);
-        for _ in 0..self.groups.len() {
-            let mut slots = bits(self.groups[at].having(tag(hash))).map(|lane| at * SLOTS + lane);
-            let found = slots.find(|&slot| is_meant(&self.records[slot]));
-            if found.is_some() || self.groups[at].passed == 0 {
-                return found;
+        let home = self.home(hash);
+        let mut at = home;
+        loop {
+            let group = self.group(at);
+            for slot in bits(group.having(tag(hash))).map(|lane| at * SLOTS + lane) {
+                // SAFETY: each group has its slots. Unlike an index, this leaves pointers to the others valid.
+                if is_meant(unsafe { &*self.records.as_ptr().add(slot) }) {
+                    return Some(slot);
+                }
             }
-            at = self.after(at);
+            if group.passed == 0 {
+                return None;
+            }
+            at = Some(self.after(at)).filter(|&next| next != home)?;
         }
-        None
+    }
+
+    /// Takes a home, or a place after one.
+    #[inline(always)]
+    fn group(&self, at: usize) -> &Group {
+        debug_assert!(at < self.groups.len());
+        // SAFETY: a part has a group or more, and both kinds of place lie among them.
+        unsafe { self.groups.get_unchecked(at) }
     }
 
     /// Gives up at so many full groups.
@@ -328,7 +371,7 @@ impl<R: Copy + Default> Part<R> {
         let home = self.home(hash);
         let (mut at, mut passed) = (home, 0);
         let lane = loop {
-            if let Some(lane) = bits(self.groups[at].having(NO_TAG)).next() {
+            if let Some(lane) = bits(self.group(at).having(NO_TAG)).next() {
                 break lane;
             }
             (at, passed) = (self.after(at), passed + 1);
@@ -406,7 +449,23 @@ impl<R: Copy + Default> Part<R> {
         let is_hurried = !self.is_swept && (self.len + more) * 100 > self.records.len() * FRESH;
         let groups = groups_for(self.len + more, if is_hurried { HURRIED } else { FRESH });
         let old = std::mem::replace(self, Self::new(groups, self.lap));
-        old.records().for_each(|record| _ = self.add(reaper.hash(record), *record, usize::MAX));
+        // Groups fill from their first slot, so a count says where each goes on. To read its tags would wait for the last write.
+        let mut filled = vec![0_u8; groups];
+        for (group, records) in old.groups.iter().zip(old.records.as_chunks::<SLOTS>().0) {
+            for record in bits(group.used()).map(|lane| &records[lane]) {
+                let hash = reaper.hash(record);
+                let mut at = self.home(hash);
+                while usize::from(filled[at]) == SLOTS {
+                    self.groups[at].passed = self.groups[at].passed.wrapping_add(1);
+                    at = self.after(at);
+                }
+                let lane = usize::from(filled[at]);
+                (self.groups[at].tags[lane], self.records[at * SLOTS + lane]) =
+                    (tag(hash), *record);
+                filled[at] += 1;
+            }
+        }
+        self.len = old.len;
     }
 }
 

@@ -1,5 +1,6 @@
 //! Takes the packets and timers that a [`Plan`] has picked, in merge order.
 
+mod datagrams;
 mod firing;
 mod reading;
 
@@ -60,15 +61,23 @@ struct Step {
 }
 
 impl Step {
-    /// That of a flow which counts as having this state.
+    /// `case` has the state that its flow counts as having.
     #[inline(always)]
-    fn of(config: &Config, flow: &Flow, turn: &Turn, state: u16) -> Self {
-        let case = turn.case.with(state);
+    fn of(config: &Config, flow: &Flow, (now, is_stirred): (Time, bool), case: Case) -> Self {
         let (state, effects) = config.step(case);
         let step = Self { case, state, effects, deadline: flow.deadline };
-        let later = turn.arrival.time.saturating_add(step.life(config));
-        let moves = step.has(effect::LIFE) & turn.is_stirred;
+        let later = now.saturating_add(step.life(config));
+        let moves = step.has(effect::LIFE) & is_stirred;
         Self { deadline: select_unpredictable(moves, later, step.deadline), ..step }
+    }
+
+    /// That of a copy, which keeps its flow alive, but is not counted.
+    #[inline(always)]
+    fn uncounted(self, config: &Config, flow: &Flow, turn: &Turn) -> Self {
+        let count = self.case.state() & bit::UNANSWERED;
+        let case = self.case.with_other(self.case.state() ^ count);
+        let step = Self::of(config, flow, (turn.arrival.time, turn.is_stirred), case);
+        Self { state: step.state | count, ..step }
     }
 
     #[inline(always)]
@@ -125,28 +134,30 @@ impl Turns<'_> {
         let (mut due, mut replies) = (&plan.due[..], 0);
         let time_of = |due: &[(Time, Timer)]| due.first().map_or(Time::MAX, |due| due.0);
         let mut next_timer = time_of(due);
-        let repeat_bits =
-            if config.wants(EventKind::FlowRepeated) { REPEAT_BITS } else { u32::MAX };
-        let age_bits = config.renewal_bits.min(repeat_bits);
-        for turn @ Turn { arrival, .. } in plan.turns(burst) {
-            while next_timer <= arrival.time
+        for at in plan.picked() {
+            while next_timer <= burst.arrivals[at as usize].time
                 && let [timer, later @ ..] = due
             {
                 self.fire((&mut found, burst.series.len() - due.len()), timer);
                 (due, next_timer) = (later, time_of(later));
             }
-            let flow = found.flow(arrival.series as usize);
-            let known =
-                select_unpredictable(flow.deadline > arrival.time, u16::MAX, bit::HAS_CONNECTION);
-            let step = Step::of(config, flow, &turn, flow.state & known);
-            let may_age = flow.ages_by(step.deadline, step.life(config), age_bits);
-            let marks = arrival.marks & (mark::BODY | mark::WRAPPED);
-            if may_age | (marks | step.effects & (effect::RARE | effect::COUNTS) != 0) {
-                self.take_turn(flow, &turn, step);
-            } else {
-                (flow.state, flow.deadline) = (step.state, step.deadline);
-                replies += u64::from(step.has(effect::REPLIES));
+            // SAFETY: it was picked, and the flow is lent only until the next.
+            let (arrival, case, flow) = unsafe { plan.parts_of(burst, at) };
+            if !arrival.has(mark::BODY | mark::WRAPPED) {
+                let step = Step::of(
+                    config,
+                    flow,
+                    (arrival.time, true),
+                    case.with(flow.state_at(arrival.time)),
+                );
+                let ageing = flow.ageing(step.deadline, step.life(config)) & config.ages;
+                if ageing | u64::from(step.effects & (effect::RARE | effect::COUNTS)) == 0 {
+                    (flow.state, flow.deadline) = (step.state, step.deadline);
+                    replies += u64::from(step.has(effect::REPLIES));
+                    continue;
+                }
             }
+            self.take_turn(flow, plan, at);
         }
         for (timer, series) in due.iter().zip(burst.series.len() - due.len()..) {
             self.fire((&mut found, series), timer);
@@ -157,63 +168,61 @@ impl Turns<'_> {
 
     /// Takes a packet that may do more than change a state and a deadline.
     #[inline(never)]
-    fn take_turn(&mut self, flow: &mut Flow, turn: &Turn, mut step: Step) {
-        let (config, arrival, is_udp) = (self.config, turn.arrival, step.case.is_of(proto::UDP));
-        let mut has_body = arrival.has(mark::BODY);
-        if step.has(effect::COUNTS) | has_body & is_udp
-            && self.is_copy(arrival, step.has(effect::COUNTS))
-        {
-            // It keeps its flow alive, but is not counted. A connection judges its segments itself.
-            let count = step.case.state() & bit::UNANSWERED;
-            step = Step::of(config, flow, turn, step.case.state() ^ count);
-            step.state |= count;
-            if is_udp {
-                (step.effects, has_body) = (step.effects & !effect::READS, false);
-            }
+    fn take_turn(&mut self, flow: &mut Flow, plan: &Plan, at: u32) {
+        let turn @ Turn { arrival, .. } = &plan.turn(self.burst, at);
+        let case = turn.case.with(flow.state_at(arrival.time));
+        let mut step = Step::of(self.config, flow, (arrival.time, turn.is_stirred), case);
+        if arrival.has(mark::BODY) & case.is_of(proto::UDP) {
+            return self.take_datagram(flow, turn, step);
         }
-        self.replies += u64::from(step.has(effect::REPLIES));
-        let goes_on = !step.has(effect::STARTS) & (step.effects & effect::LIFE >= effect::IDLES);
-        if goes_on & flow.ages_by(step.deadline, step.life(config), config.renewal_bits) {
-            self.renew_service(flow, arrival);
+        // A connection judges its segments itself.
+        if step.has(effect::COUNTS) && self.is_copy(arrival, None) {
+            step = step.uncounted(self.config, flow, turn);
         }
-        if config.wants(EventKind::FlowRepeated)
-            && is_udp & goes_on & flow.ages_by(step.deadline, config.limits.other_idle, REPEAT_BITS)
-        {
-            self.repeat(flow, arrival);
-        }
-        if arrival.has(mark::WRAPPED) {
-            self.take_wrapper(flow, turn.at, step);
-        }
-        if has_body | step.has(effect::RARE) {
+        self.age(flow, turn, step);
+        if arrival.has(mark::BODY) | step.has(effect::RARE) {
             self.take(flow, arrival, step);
         } else {
             (flow.state, flow.deadline) = (step.state, step.deadline);
         }
     }
 
-    /// Only packets that are read or counted are remembered.
-    #[inline(never)]
-    fn is_copy(&mut self, arrival: &Arrival, is_counted: bool) -> bool {
-        let ends = &Ends(&self.burst.ends(arrival.series)).endpoints(sender(arrival));
-        if ends.proto == proto::TCP {
-            let said = (arrival.fingerprint, u64::from(arrival.has(mark::DATA)) * HAS_DATA);
-            return !arrival.has(u16::from(tcp::SYN | tcp::RST))
-                && (self.is_copy)(ends, said, arrival.stamp());
-        } else if arrival.fingerprint == Fingerprint::NONE {
-            return false;
+    /// Does what comes before any step.
+    #[inline(always)]
+    fn age(&mut self, flow: &Flow, turn: &Turn, step: Step) {
+        let (config, arrival) = (self.config, turn.arrival);
+        self.replies += u64::from(step.has(effect::REPLIES));
+        let goes_on = !step.has(effect::STARTS) & (step.effects & effect::LIFE >= effect::IDLES);
+        let ageing =
+            select_unpredictable(goes_on, flow.ageing(step.deadline, step.life(config)), 0);
+        if ageing & config.ages != 0 {
+            if ageing >> config.renewal_bits != 0 {
+                self.renew_service(flow, arrival);
+            }
+            if config.wants(EventKind::FlowRepeated)
+                && step.case.is_of(proto::UDP)
+                && ageing >> REPEAT_BITS != 0
+            {
+                self.repeat(flow, arrival);
+            }
         }
-        let (readers, key) = (self.config.readers(), self.connections.key);
-        let digest = if arrival.has(REASSEMBLED) {
-            readers.digest_of_datagram(&self.datagram(arrival), key)
-        } else if arrival.has(mark::BODY) {
-            let mut packet = arrival.sketch(ends, self.bodies);
-            self.bodies.complete(arrival, &mut packet, self.scratch);
-            readers.digest_of_datagram(&packet, key)
-        } else {
-            None
+        if arrival.has(mark::WRAPPED) {
+            self.take_wrapper(flow, turn.at, step);
+        }
+    }
+
+    /// Only packets that are read or counted are remembered. `digest` stands for what is read of a datagram.
+    #[inline(never)]
+    fn is_copy(&mut self, arrival: &Arrival, digest: Option<u64>) -> bool {
+        let ends = &Ends(&self.burst.ends(arrival.series)).endpoints(sender(arrival));
+        let (may_be, digest) = match ends.proto {
+            proto::TCP => (
+                !arrival.has(u16::from(tcp::SYN | tcp::RST)),
+                u64::from(arrival.has(mark::DATA)) * HAS_DATA,
+            ),
+            _ => (arrival.fingerprint != Fingerprint::NONE, digest.unwrap_or(0)),
         };
-        (is_counted || digest.is_some())
-            && (self.is_copy)(ends, (arrival.fingerprint, digest.unwrap_or(0)), arrival.stamp())
+        may_be && (self.is_copy)(ends, (arrival.fingerprint, digest), arrival.stamp())
     }
 
     /// A lasting flow makes no new contact, though its service is in use.
@@ -269,15 +278,34 @@ impl Turns<'_> {
     /// Takes a packet that does more than change a state and a deadline.
     #[inline(always)]
     fn take(&mut self, flow: &mut Flow, arrival: &Arrival, mut step: Step) {
-        let (burst, old, is_tcp) = (self.burst, *flow, step.case.is_of(proto::TCP));
-        // Most packets need none.
-        let ends = || burst.ends(arrival.series);
+        let old = *flow;
         self.connections.unpack(&old);
         let may_be_copy = step.has(effect::STARTS)
             && old.may_be_copied_by(step.state, arrival.time, self.config.limits.linger);
         if may_be_copy {
             step = self.rejoin(&old, step, arrival.time);
         }
+        self.step_on(flow, arrival, step);
+        let is_read = step.has(effect::READS) & arrival.has(mark::BODY);
+        let is_close = step.has(effect::ENDS)
+            & (flow.has(bit::HAS_CONNECTION) | arrival.has(mark::BODY) & flow.has_no_handshake());
+        if (is_read | is_close) && !self.read_plainly(flow, arrival, step) {
+            self.read_and_wait(flow, arrival, step);
+        }
+        if step.effects & effect::LIFE == effect::LINGERS
+            && flow.has(bit::CLOSED)
+            && (may_be_copy || self.connections.is_under_way(flow))
+        {
+            self.set_timer(flow, arrival, Purpose::Linger, self.config.limits.linger);
+        }
+    }
+
+    /// Takes a step, all but its reading.
+    #[inline(always)]
+    fn step_on(&mut self, flow: &mut Flow, arrival: &Arrival, step: Step) {
+        let (burst, old, is_tcp) = (self.burst, *flow, step.case.is_of(proto::TCP));
+        // Most packets need none.
+        let ends = || burst.ends(arrival.series);
         if step.has(effect::STARTS) {
             flow.serial = serial(arrival.time, (old.deadline > arrival.time).then_some(old.serial));
             self.counts.flows_started += 1;
@@ -301,18 +329,6 @@ impl Turns<'_> {
         if step.has(effect::WAITS) {
             let purpose = select_unpredictable(is_tcp, Purpose::Attempt, Purpose::Probe);
             self.set_timer(flow, arrival, purpose, self.config.limits.attempt);
-        }
-        let is_read = step.has(effect::READS) & arrival.has(mark::BODY);
-        let is_close = step.has(effect::ENDS)
-            & (flow.has(bit::HAS_CONNECTION) | arrival.has(mark::BODY) & flow.has_no_handshake());
-        if (is_read | is_close) && !self.read_plainly(flow, arrival, step) {
-            self.read_and_wait(flow, arrival, step);
-        }
-        if step.effects & effect::LIFE == effect::LINGERS
-            && flow.has(bit::CLOSED)
-            && (may_be_copy || self.connections.is_under_way(flow))
-        {
-            self.set_timer(flow, arrival, Purpose::Linger, self.config.limits.linger);
         }
     }
 

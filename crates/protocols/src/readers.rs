@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::hash::Hasher;
+use std::ops::Range;
 
 use seine_model::{EventData, EventKind, EventSet, Needs, Packet, Pattern, proto, tcp};
 use siphasher::sip::SipHasher13;
@@ -32,6 +33,17 @@ pub struct Readers {
     /// Those, and the ports of the protocols of UDP.
     datagram_ports: PortSet,
     patterns: Patterns,
+}
+
+/// The protocols that read some UDP datagram.
+#[derive(Clone, Copy)]
+pub struct Claims(Sides);
+
+impl Claims {
+    #[inline(always)]
+    fn each(self) -> impl Iterator<Item = &'static Udp> {
+        self.0.services().flat_map(|service| &service.registration().udp)
+    }
 }
 
 /// A bit for each port, so that it stays in the processor's nearest cache.
@@ -279,11 +291,27 @@ impl Readers {
         is_read
     }
 
-    /// Stands for all that is read of a UDP datagram, if anything is. Thinning does not change it.
-    pub fn digest_of_datagram(&self, packet: &Packet, key: PasswordKey) -> Option<u64> {
-        let mut ranges = Vec::new();
-        self.keep_of_datagram(packet, &mut Kept::new(&mut ranges, packet.payload.len()))
-            .then_some(())?;
+    /// The protocols that read a UDP datagram.
+    #[inline]
+    pub fn claims_to(&self, packet: &Packet) -> Claims {
+        Claims(self.services_of_datagram(packet))
+    }
+
+    /// As [`Thinner::digest`](crate::Thinner::digest).
+    pub(crate) fn digest_of_datagram(
+        &self,
+        (packet, claims): (&Packet, Claims),
+        key: PasswordKey,
+        ranges: &mut Vec<Range<u32>>,
+    ) -> Option<u64> {
+        let kept = &mut Kept::new(ranges, packet.payload.len());
+        if self.searches_datagram(packet) {
+            kept.all();
+        } else if claims.0.is_empty() {
+            return None;
+        } else {
+            claims.each().for_each(|udp| (udp.keep)(packet.payload, kept));
+        }
         let mut read = SipHasher13::new_with_keys(key.0[0], key.0[1]);
         for range in ranges {
             read.write(&packet.payload[range.start as usize..range.end as usize]);
@@ -299,15 +327,24 @@ impl Readers {
         key: PasswordKey,
         emit: &mut impl FnMut(Finding),
     ) -> bool {
+        self.claimed_datagram((packet, self.claims_to(packet)), key, emit)
+    }
+
+    /// The same of one whose claims are known.
+    #[inline]
+    pub fn claimed_datagram(
+        &self,
+        (packet, claims): (&Packet, Claims),
+        key: PasswordKey,
+        emit: &mut impl FnMut(Finding),
+    ) -> bool {
         let mut needs_others = false;
-        self.for_each_of_datagram(
-            packet,
-            #[inline(always)]
-            |_, udp| match udp.read {
+        for udp in claims.each() {
+            match udp.read {
                 Some(read) => read(packet, key, &mut self.only_wanted(emit)),
                 None => needs_others = true,
-            },
-        );
+            }
+        }
         needs_others
     }
 

@@ -1,4 +1,4 @@
-//! Hands a packet's body to its connection, or to the readers of datagrams.
+//! Hands the body of any packet but a UDP datagram to its readers.
 
 use seine_model::{
     Arrival, Body, Endpoints, Event, Moment, Numbers, Packet, Tunnel, mark, proto, tcp,
@@ -6,7 +6,6 @@ use seine_model::{
 use seine_protocols::{Finding, omits_segments};
 
 use super::{Step, Turns, awaiting_answers, sender};
-use crate::datagrams;
 use crate::flow::{Flow, bit};
 use crate::fragments::REASSEMBLED;
 use crate::key::Ends;
@@ -126,10 +125,6 @@ impl<'a> Turns<'a> {
                         step.take_back_close(flow, arrival, config);
                     }
                 }
-            }
-            proto::UDP => {
-                let notes = &mut |name, new| (self.notes)(ends, arrival.time, name, new);
-                datagrams::read(connections, flow, &packet, sender, notes, output);
             }
             _ => {
                 let notice = config.readers().notice(&packet);
