@@ -23,13 +23,17 @@ impl Decoder {
     }
 }
 
+/// By a table, since the kinds of symbol come at random.
+#[inline]
 fn sextet(symbol: u8) -> Option<u8> {
-    match symbol {
-        b'A'..=b'Z' => Some(symbol - b'A'),
-        b'a'..=b'z' => Some(symbol - b'a' + 26),
-        b'0'..=b'9' => Some(symbol - b'0' + 52),
-        b'+' => Some(62),
-        b'/' => Some(63),
-        _ => None,
-    }
+    const SYMBOLS: &[u8; 64] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
+    static SEXTETS: [Option<u8>; 256] = {
+        let (mut sextets, mut value) = ([None; 256], 0);
+        while value < SYMBOLS.len() {
+            sextets[SYMBOLS[value] as usize] = Some(value as u8);
+            value += 1;
+        }
+        sextets
+    };
+    SEXTETS[usize::from(symbol)]
 }

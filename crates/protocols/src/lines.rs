@@ -120,6 +120,39 @@ pub(crate) fn contains(text: &[u8], words: &str) -> bool {
         .any(|at| after(&text[at..], words).is_some())
 }
 
+/// Some words, with a quick test of whether a text can hold them.
+pub(crate) struct Phrase {
+    words: &'static str,
+    bytes: u64,
+}
+
+impl Phrase {
+    pub const fn all<const N: usize>(all: [&'static str; N]) -> [Self; N] {
+        let (mut phrases, mut nth) = ([const { Self { words: "", bytes: 0 } }; N], 0);
+        while nth < N {
+            phrases[nth] = Self { words: all[nth], bytes: byte_set(all[nth].as_bytes()) };
+            nth += 1;
+        }
+        phrases
+    }
+}
+
+/// A bit for each of these bytes, which it shares with its other case and a few more.
+const fn byte_set(bytes: &[u8]) -> u64 {
+    let (mut set, mut at) = (0, 0);
+    while at < bytes.len() {
+        set |= 1 << (bytes[at] & 0x1f | bytes[at] >> 1 & 0x20);
+        at += 1;
+    }
+    set
+}
+
+/// Whether `text` [`contains`] any of these.
+pub(crate) fn says_any(text: &[u8], phrases: &[Phrase]) -> bool {
+    let lacking = !byte_set(text);
+    phrases.iter().any(|it| it.bytes & lacking == 0 && contains(text, it.words))
+}
+
 fn truncate(line: &mut Cow<[u8]>, len: usize) {
     match line {
         Cow::Borrowed(bytes) => *bytes = &bytes[..bytes.len().min(len)],
@@ -142,6 +175,7 @@ pub(crate) fn split_word(text: &[u8]) -> (&[u8], &[u8]) {
 }
 
 /// Whether `word` is, in either case, one of the space-separated `words`.
+#[inline]
 pub(crate) fn is_one_of(word: &[u8], words: &str) -> bool {
     words.as_bytes().split(|&byte| byte == b' ').any(|known| word.eq_ignore_ascii_case(known))
 }

@@ -19,8 +19,8 @@ impl PasswordHasher {
     pub fn update(&mut self, PasswordKey([k0, k1]): PasswordKey, bytes: &[u8]) {
         for &byte in bytes {
             let mut hasher = SipHasher13::new_with_keys(k0, k1);
-            hasher.write(&self.0.to_le_bytes());
-            hasher.write(&[byte]);
+            hasher.write_u64(self.0.to_le());
+            hasher.write_u8(byte);
             self.0 = hasher.finish();
         }
     }
@@ -34,6 +34,14 @@ impl PasswordHasher {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Saved flows and rules hold digests.
+    #[test]
+    fn each_step_hashes_the_state_from_its_low_end_and_then_the_byte() {
+        let mut hasher = PasswordHasher(0x0807_0605_0403_0201);
+        hasher.update(PasswordKey([1, 2]), &[9]);
+        assert_eq!(hasher.0, SipHasher13::new_with_keys(1, 2).hash(&[1, 2, 3, 4, 5, 6, 7, 8, 9]));
+    }
 
     #[test]
     fn a_digest_depends_on_the_password_and_the_key_but_not_on_the_pieces() {

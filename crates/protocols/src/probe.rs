@@ -10,6 +10,9 @@ pub(crate) const PROBE_BYTES: usize = 64;
 const CONVINCING_WORD_BYTES: usize = 5;
 const CONVINCING_TEXT_BYTES: usize = 16;
 
+/// In which the two cases of a letter differ.
+const CASE_BIT: u8 = b'a' ^ b'A';
+
 /// What some first bytes say of a protocol. Only `More` may change when further bytes are added.
 ///
 /// A wrong `Yes` makes a reader take up a transfer, so random bytes must not get one more than
@@ -52,7 +55,13 @@ impl Probe {
             true if start.len() >= CONVINCING_WORD_BYTES && !start.contains('#') => Self::YES,
             true => Self::text(&bytes[start.len() - 1..]),
         };
-        starts.iter().map(of_start).max().unwrap_or(Self::No)
+        // Nearly every start fails at its first byte.
+        let Some(&first) = bytes.first() else { return Self::More };
+        let may_fit = |start: &&&str| match start.as_bytes().first() {
+            Some(b'#' | b' ') | None => true,
+            Some(wanted) => wanted | CASE_BIT == first | CASE_BIT,
+        };
+        starts.iter().filter(may_fit).map(of_start).max().unwrap_or(Self::No)
     }
 
     /// As [`Self::line`], but after any white space, and only for the length of a dialogue.

@@ -1,14 +1,36 @@
 //! Tells from its words whether a refusal of FTP or mail has judged any credentials.
 
-use crate::lines::is_one_of;
+const LONGEST_WORD: &[u8] = b"authenticationfailed";
 
-/// By these words it says that the server wants TLS, or is full.
-const NO_VERDICT: &str = "TLS SSL STARTTLS STLS FTPS FTPES encryption encrypted secure insecure layer cleartext plaintext maximum many busy";
-/// By these it blames the credentials, whatever else it says.
-const BLAME: &str =
-    "incorrect invalid wrong bad unknown attempts tries failures AUTHENTICATIONFAILED";
-/// With one of these, a login that "failed" was turned away unjudged.
-const DEMAND: &str = "required requires must clients connections";
+/// What a word says of a refusal.
+#[derive(Clone, Copy)]
+enum Sense {
+    /// The server wants TLS, or is full.
+    NoVerdict,
+    /// It blames the credentials, whatever else it says.
+    Blame,
+    Failed,
+    /// With one of these, a login that "failed" was turned away unjudged.
+    Demand,
+}
+
+impl Sense {
+    fn of(word: &[u8]) -> Option<Self> {
+        let mut room = [0; LONGEST_WORD.len()];
+        let lower = room.get_mut(..word.len())?;
+        lower.iter_mut().zip(word).for_each(|(lower, byte)| *lower = byte.to_ascii_lowercase());
+        match &*lower {
+            b"tls" | b"ssl" | b"starttls" | b"stls" | b"ftps" | b"ftpes" | b"encryption"
+            | b"encrypted" | b"secure" | b"insecure" | b"layer" | b"cleartext" | b"plaintext"
+            | b"maximum" | b"many" | b"busy" => Some(Self::NoVerdict),
+            b"incorrect" | b"invalid" | b"wrong" | b"bad" | b"unknown" | b"attempts" | b"tries"
+            | b"failures" | LONGEST_WORD => Some(Self::Blame),
+            b"failed" => Some(Self::Failed),
+            b"required" | b"requires" | b"must" | b"clients" | b"connections" => Some(Self::Demand),
+            _ => None,
+        }
+    }
+}
 
 /// Some servers repeat the user's name, which may hold any word.
 pub(crate) fn is_turned_away(refusal: &[u8], user: &[u8]) -> bool {
@@ -16,6 +38,10 @@ pub(crate) fn is_turned_away(refusal: &[u8], user: &[u8]) -> bool {
         text.split(|byte| !byte.is_ascii_alphanumeric()).filter(|word| word.len() >= "TLS".len())
     }
     let is_in_name = |word: &[u8]| words(user).any(|part| part.eq_ignore_ascii_case(word));
-    let says = |list| words(refusal).any(|word| is_one_of(word, list) && !is_in_name(word));
-    says(NO_VERDICT) && !says(BLAME) && (!says("failed") || says(DEMAND))
+    let mut said = [false; 4];
+    for word in words(refusal) {
+        Sense::of(word).filter(|_| !is_in_name(word)).inspect(|&sense| said[sense as usize] = true);
+    }
+    let says = |sense: Sense| said[sense as usize];
+    says(Sense::NoVerdict) && !says(Sense::Blame) && (!says(Sense::Failed) || says(Sense::Demand))
 }

@@ -65,6 +65,10 @@ pub(super) fn with_name_ended(message: &[u8]) -> Option<Vec<u8>> {
 pub(super) fn extended_code(message: &[u8]) -> Option<u8> {
     let count = |section: usize| number_at(message, 4 + 2 * section).map(usize::from);
     let (first_additional, additional) = (count(1)? + count(2)?, count(3)?);
+    // Where thinning has left filler for the counts, no message has room for so many records.
+    if additional == 0 || first_additional > message.len() {
+        return None;
+    }
     let mut at = HEADER_BYTES;
     for _ in 0..count(0)? {
         at = after_name(message, at)? + 4;

@@ -14,7 +14,7 @@ pub(crate) use pop3::Pop3;
 pub(crate) use smtp::Smtp;
 
 use crate::credentials::Credentials;
-use crate::lines::contains;
+use crate::lines::{Phrase, contains, says_any};
 use crate::refusals::is_turned_away;
 
 /// How much of a reply's text is read.
@@ -22,7 +22,7 @@ pub(crate) const USEFUL_TEXT_BYTES: usize = 96;
 
 /// The response codes (RFC 2449, 3206 and 5530) and words by which a refusal says that the server
 /// is at fault, or that it judged no credentials.
-const NO_VERDICT: &[&str] = &[
+const NO_VERDICT: &[Phrase] = &Phrase::all([
     "[sys/",
     "[in-use",
     "[login-delay",
@@ -40,14 +40,11 @@ const NO_VERDICT: &[&str] = &[
     "invalid base64",
     "no username",
     "unknown command",
-];
+]);
 
-const FAILED_LOGIN: &[&str] = &["[auth", "authentication fail", "login fail"];
-const LOGIN: &[&str] = &["logged in", "login", "authenticat", "[capability", "maildrop", "mailbox"];
-
-fn says_any(text: &[u8], phrases: &[&str]) -> bool {
-    phrases.iter().any(|words| contains(text, words))
-}
+const FAILED_LOGIN: &[Phrase] = &Phrase::all(["[auth", "authentication fail", "login fail"]);
+const LOGIN: &[Phrase] =
+    &Phrase::all(["logged in", "login", "authenticat", "[capability", "maildrop", "mailbox"]);
 
 /// Whether a reply of POP3 or IMAP says by itself that it is a verdict on a login.
 fn is_verdict(is_ok: bool, text: &[u8]) -> bool {

@@ -180,8 +180,10 @@ impl Telnet {
     }
 }
 
+#[inline(always)]
 fn ends_with(text: &[u8], phrases: &[&str]) -> bool {
-    phrases.iter().any(|phrase| text.ends_with(phrase.as_bytes()))
+    let phrases = phrases.iter().map(|phrase| phrase.as_bytes());
+    phrases.filter(|phrase| phrase.last() == text.last()).any(|phrase| text.ends_with(phrase))
 }
 
 /// Whether the text ends in a line such as `Router>`.
