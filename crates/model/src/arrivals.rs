@@ -1,10 +1,11 @@
 //! Packets in the form that flows take them: a few hundred at a time, with each tuple set apart.
 
 use std::hint::select_unpredictable;
+use std::ops::Range;
 
 use crate::{
-    Addr, Birthmark, Endpoints, Fingerprint, Fragment, Gauges, Narrow, Packet, Route, Stamp,
-    TcpHeader, Time, Tunnel, Tuple, Wide, Window, Wrapper,
+    Addr, Birthmark, Endpoints, Fingerprint, Fragment, Gauges, Narrow, Packet, Places, Route,
+    Stamp, TcpHeader, Time, Tunnel, Tuple, Wide, Window, Wrapper,
 };
 
 /// The packets of a short span of time. They come source by source, in the order of the sources'
@@ -290,27 +291,64 @@ impl Burst {
         Series::new(self.wide.len() - 1, true, tuple.ports, tuple.proto)
     }
 
-    /// Adds a series that has only this arrival.
+    /// A series with this index that has only this packet, and its arrival, which lacks the marks in `without`.
     #[inline(always)]
-    fn alone(&mut self, mut series: Series, arrival: Arrival) -> Arrival {
-        series.add(&arrival);
-        self.series.push(series);
-        Arrival { series: self.series.len() as u32 - 1, ..arrival }
-    }
-
-    /// Gives a packet a series of its own, and returns its arrival, which lacks the marks in `without`.
-    #[inline(always)]
-    pub fn arrival_for(&mut self, packet: &Packet, body: Option<u32>, without: u16) -> Arrival {
-        let (sent, index) = (packet.ends(), self.series.len());
-        let (series, is_from_high) = if Narrow::fits(&sent) {
+    fn alone(
+        &mut self,
+        index: usize,
+        packet: &Packet,
+        body: Option<u32>,
+        without: u16,
+    ) -> (Series, Arrival) {
+        let sent = packet.ends();
+        let (mut series, is_from_high) = if Narrow::fits(&sent) {
             let (tuple, is_turned) = Narrow::of(&sent).ordered();
             (self.narrow_series(index, tuple), is_turned)
         } else {
             let (ends, is_turned) = packet.ordered_ends();
             (self.wide_series(index, Wide::of(&ends)), is_turned)
         };
-        let arrival = Arrival::of(packet, 0, is_from_high, body);
-        self.alone(series, Arrival { marks: arrival.marks & !without, ..arrival })
+        let mut arrival = Arrival::of(packet, index as u32, is_from_high, body);
+        arrival.marks &= !without;
+        series.add(&arrival);
+        (series, arrival)
+    }
+
+    /// Gives a packet a series of its own, and returns its arrival, which lacks the marks in `without`.
+    #[inline(always)]
+    pub fn arrival_for(&mut self, packet: &Packet, body: Option<u32>, without: u16) -> Arrival {
+        let (series, arrival) = self.alone(self.series.len(), packet, body, without);
+        self.series.push(series);
+        arrival
+    }
+
+    /// Pushes the whole, unwrapped packets at some places in a row, with no bodies. It takes those that are
+    /// `narrow` first, so that no branch has to guess. Every earlier arrival must have been pushed too.
+    #[inline(always)]
+    pub fn push_headers<'a>(
+        &mut self,
+        places: Range<usize>,
+        narrow: Places,
+        packet_at: impl Fn(usize) -> Packet<'a>,
+    ) {
+        let (first, all) =
+            (self.arrivals.len(), Places::all(places.end) - Places::all(places.start));
+        self.arrivals.resize(first + places.len(), Arrival::default());
+        self.series.resize(first + places.len(), Series::default());
+        for family in [all & narrow, all - narrow] {
+            for place in family {
+                let at = first + place - places.start;
+                (self.series[at], self.arrivals[at]) = self.alone(at, &packet_at(place), None, 0);
+            }
+        }
+    }
+
+    /// Gives an arrival that was pushed a body with this number.
+    #[inline(always)]
+    pub fn give_body(&mut self, at: usize, body: u32, is_telling: bool) {
+        let arrival = &mut self.arrivals[at];
+        arrival.marks |= mark::BODY | (u16::from(is_telling) * mark::TELLING);
+        (arrival.detail, self.series[at].marks) = (body, arrival.marks);
     }
 
     #[inline(always)]
@@ -339,8 +377,23 @@ impl Burst {
         Some(self.wrappers[at].1)
     }
 
-    /// Adds some arrivals of another burst.
-    pub fn extend(&mut self, other: &Self, arrivals: std::ops::Range<usize>) {
+    /// Adds some arrivals of another burst, all of which were pushed. So each has the series of its own index.
+    pub fn extend(&mut self, other: &Self, arrivals: Range<usize>) {
+        /// Gives how much further on than before they now lie.
+        fn extend_tuples<T: Copy>(
+            own: &mut Vec<(T, u32)>,
+            others: &[(T, u32)],
+            (series, shift): (&Range<usize>, u32),
+        ) -> u32 {
+            let [start, end] = [series.start, series.end]
+                .map(|at| others.partition_point(|it| (it.1 as usize) < at));
+            let further = own.len().wrapping_sub(start) as u32;
+            own.extend(
+                others[start..end].iter().map(|&(tuple, at)| (tuple, at.wrapping_add(shift))),
+            );
+            further
+        }
+
         let moved = |at: u32| {
             let nth = (at as usize).checked_sub(arrivals.start).filter(|&it| it < arrivals.len());
             nth.map(|nth| (nth + self.arrivals.len()) as u32)
@@ -348,11 +401,17 @@ impl Burst {
         self.fragments.extend(other.fragments.iter().filter_map(|it| Some((moved(it.0)?, it.1))));
         self.wrappers.extend(other.wrappers.iter().filter_map(|it| Some((moved(it.0)?, it.1))));
         self.gauges.extend(self.arrivals.len(), &other.gauges, arrivals.clone());
-        for arrival in &other.arrivals[arrivals] {
-            let series = self.series_for(self.series.len(), &other.ends(arrival.series));
-            let arrival = self.alone(series, *arrival);
-            self.arrivals.push(arrival);
-        }
+        let shift = self.series.len().wrapping_sub(arrivals.start) as u32;
+        let further = [
+            extend_tuples(&mut self.narrow, &other.narrow, (&arrivals, shift)),
+            extend_tuples(&mut self.wide, &other.wide, (&arrivals, shift)),
+        ];
+        self.series.extend(other.series[arrivals.clone()].iter().map(|&series| Series {
+            tuple: series.tuple.wrapping_add(further[series.tuple as usize % 2].wrapping_mul(2)),
+            ..series
+        }));
+        let shifted = |it: &Arrival| Arrival { series: it.series.wrapping_add(shift), ..*it };
+        self.arrivals.extend(other.arrivals[arrivals].iter().map(shifted));
     }
 
     /// Those of a series, with the low side as client.

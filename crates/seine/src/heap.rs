@@ -49,6 +49,14 @@ fn start_on_small_pages() {
     advise(start - start % rustix::param::page_size(), SMALL_BYTES, libc::MADV_NOHUGEPAGE);
 }
 
+/// One thread fills its heap densely, and its few large tables would wait for the addresses of small pages.
+pub fn expect_large_tables() {
+    const FIRST_BYTES: usize = 32 << 20;
+    let from = (START.load(Relaxed) + FIRST_BYTES).next_multiple_of(HUGE_PAGE_BYTES);
+    advise(from, SMALL_BYTES - FIRST_BYTES, libc::MADV_HUGEPAGE);
+    settle_on_huge_pages();
+}
+
 /// Memory that is kept for later, and the unused parts of huge pages, came to a quarter of a gigabyte on a
 /// keeper in recovery. A node with no room for that does without both. Call it before any other thread starts.
 pub fn fit_node(limit_bytes: u64) {
@@ -91,7 +99,7 @@ pub fn watch_share_of(bytes: u64, notice: fn(f64)) {
 }
 
 /// From now on, the parts of the heap that have filled up move to huge pages, or back to them. That pays within a minute or so.
-pub fn settle_on_huge_pages() {
+fn settle_on_huge_pages() {
     const EVERY: Duration = Duration::from_secs(60);
     /// Nearly all that mimalloc reserves at first.
     const FIRST_ARENA_BYTES: usize = 1000 << 20;

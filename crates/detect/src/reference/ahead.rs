@@ -6,17 +6,28 @@ use std::sync::Arc;
 use seine_capture::{Frame, Headers, Source};
 use seine_flow::Config;
 use seine_model::{
-    Arrival, BURST, Body, Burst, Packet, Places, Stamp, TcpHeader, Time, mark, proto,
+    Addr, Arrival, BURST, Body, Burst, Packet, Places, Stamp, TcpHeader, Time, mark, proto,
+    with_wide_vectors,
 };
-use seine_protocols::put_gauge;
+use seine_protocols::{Sieve, put_gauge};
 
 use crate::Detector;
 
 /// In the number of a body: it is among the others.
 const OTHER: u32 = 1 << 31;
 
+const NO_BYTES: Frame = Frame { data: &[], time: 0, link: 0, wire_len: 0, next_time: None };
+
+/// Of the plain packets of a burst.
+#[derive(Clone, Copy)]
+struct Kinds {
+    narrow: Places,
+    with_bodies: Places,
+}
+
 pub(super) struct Ahead {
     rank: u16,
+    sieve: Sieve,
     /// The one that meets every packet, unless the rules change.
     detector: Option<Arc<Detector>>,
     /// Room for a packet's gauge, if any rules want records.
@@ -43,7 +54,8 @@ impl Ahead {
         let detector = (schedule.len() == 1).then(|| schedule[0].1.clone());
         let (burst, taken, decoded, used, others, copies) = Default::default();
         let gauge = schedule.iter().any(|(_, it)| it.needs().records()).then(Vec::new);
-        Self { rank, detector, gauge, burst, taken, decoded, used, others, copies }
+        let sieve = Sieve::default();
+        Self { rank, sieve, detector, gauge, burst, taken, decoded, used, others, copies }
     }
 
     pub fn clear(&mut self) {
@@ -74,19 +86,44 @@ impl Ahead {
                 .zip(bytes)
                 .for_each(|(frame, bytes)| *bytes = copy(frame.data, &mut self.copies));
         }
+        let kinds = self.sort(frames);
         let mut next = 0;
-        for other in Places::all(frames.len()) - headers.plain {
-            self.push_plain(frames, next..other);
+        for other in Places::all(frames.len()) - self.decoded[self.used].headers.plain {
+            self.push_plain(frames, next..other, kinds);
             let stamp = Stamp { source: self.rank, ..self.decoded[self.used].headers.stamp(other) };
             source.decode(&frames[other], stamp).inspect(|packet| self.push_other(packet));
             next = other + 1;
         }
-        self.push_plain(frames, next..frames.len());
+        self.push_plain(frames, next..frames.len(), kinds);
         self.used += 1;
     }
 
     #[inline(never)]
-    fn push_plain(&mut self, frames: &[Frame], places: Range<usize>) {
+    fn sort(&self, frames: &[Frame]) -> Kinds {
+        let headers = &*self.decoded[self.used].headers;
+        with_wide_vectors(
+            #[inline(always)]
+            || {
+                let narrow = Places::that(
+                    frames.len(),
+                    #[inline(always)]
+                    |place| {
+                        let header = headers.header(place);
+                        Addr::are_v4(header.src) & Addr::are_v4(header.dst) & (header.zone == 0)
+                    },
+                );
+                let Some(detector) = &self.detector else {
+                    return Kinds { narrow, with_bodies: headers.plain };
+                };
+                let [data, others, datagrams] =
+                    self.sieve.sift(detector.config.readers(), headers, frames);
+                Kinds { narrow, with_bodies: data | others | datagrams }
+            },
+        )
+    }
+
+    #[inline(never)]
+    fn push_plain(&mut self, frames: &[Frame], places: Range<usize>, kinds: Kinds) {
         let (headers, first) = (&*self.decoded[self.used].headers, self.used * BURST);
         if let Some(room) = &mut self.gauge {
             room.clear();
@@ -96,10 +133,24 @@ impl Ahead {
             self.burst.gauges.read(self.burst.arrivals.len(), places.len(), &mut &room[..]);
         }
         let config = self.detector.as_ref().map(|detector| &detector.config);
-        for (frame, place) in frames[places.clone()].iter().zip(places.start..BURST) {
-            let mut packet = headers.packet(place, frame);
-            packet.stamp.source = self.rank;
-            push(&mut self.burst, &packet, (first + place) as u32, config);
+        let (first_arrival, source) = (self.burst.arrivals.len(), self.rank);
+        self.burst.push_headers(
+            places.clone(),
+            kinds.narrow,
+            #[inline(always)]
+            |place| {
+                let packet = headers.packet(place, &NO_BYTES);
+                Packet { stamp: Stamp { source, ..packet.stamp }, ..packet }
+            },
+        );
+        for place in kinds.with_bodies & (Places::all(places.end) - Places::all(places.start)) {
+            let is_telling =
+                config.is_none_or(|it| it.is_telling(&headers.packet(place, &frames[place])));
+            self.burst.give_body(
+                first_arrival + place - places.start,
+                (first + place) as u32,
+                is_telling,
+            );
         }
     }
 
@@ -152,9 +203,7 @@ impl Ahead {
         let (decoded, place) = (arrival.detail as usize / BURST, arrival.detail as usize % BURST);
         let Decoded { headers, bytes, is_copied } = &self.decoded[decoded];
         let data = &(if *is_copied { &self.copies } else { buffer })[bytes[place].clone()];
-        Body::of(
-            &headers.packet(place, &Frame { data, time: 0, link: 0, wire_len: 0, next_time: None }),
-        )
+        Body::of(&headers.packet(place, &Frame { data, ..NO_BYTES }))
     }
 }
 

@@ -187,13 +187,34 @@ impl Tap {
         buffer: &Range<usize>,
         progress: &mut Progress,
     ) {
+        progress.frames += frames.len() as u64;
+        progress.captured_bytes += frames.iter().map(|it| it.data.len() as u64).sum::<u64>();
+        let is_unlisted =
+            self.numbering.is_none() && self.listed.is_empty() && self.redated.is_empty();
+        let (decoded, accepted) = if is_unlisted
+            && self.overlaps.is_none()
+            && self.source.clock().admits_all(self.clock_time, frames)
+        {
+            self.summary.frames += frames.len() as u64;
+            (0, frames.len())
+        } else {
+            self.admit_each(frames, buffer)
+        };
+        self.summary.first_ns =
+            self.summary.first_ns.or(frames[..accepted].first().map(|it| it.time));
+        self.summary.last_ns =
+            self.summary.last_ns.max(frames[..accepted].last().map(|it| it.time));
+        self.source.sample(&frames[..accepted]);
+        self.ahead.accept(&mut self.source, &frames[decoded..accepted], buffer);
+    }
+
+    /// Moves the frames that it accepts to the front. Gives how many of them it has decoded, and how many there are.
+    fn admit_each(&mut self, frames: &mut [Frame], buffer: &Range<usize>) -> (usize, usize) {
         let (mut clock, mut accepted) = (self.source.clock(), 0);
         // How many of those are decoded, and whether the others were all sifted.
         let (mut decoded, mut are_sifted) = (0, true);
-        progress.frames += frames.len() as u64;
         for at in 0..frames.len() {
             let frame = &mut frames[at];
-            progress.captured_bytes += frame.data.len() as u64;
             let position = Position {
                 is_border: self.overlaps.is_none() || self.summary.frames == self.part_began_at,
                 accepted: self.summary.frames - self.summary.refused,
@@ -246,12 +267,7 @@ impl Tap {
                 }
             }
         }
-        self.summary.first_ns =
-            self.summary.first_ns.or(frames[..accepted].first().map(|it| it.time));
-        self.summary.last_ns =
-            self.summary.last_ns.max(frames[..accepted].last().map(|it| it.time));
-        self.source.sample(&frames[..accepted]);
-        self.ahead.accept(&mut self.source, &frames[decoded..accepted], buffer);
+        (decoded, accepted)
     }
 
     #[inline]

@@ -70,7 +70,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    crate::heap::settle_on_huge_pages();
+    crate::heap::expect_large_tables();
     crate::heap::watch_share_of(
         seine_node::memory::usable_bytes(),
         seine_rows::Packing::set_memory_share,
