@@ -2,7 +2,7 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use seine_capture::{
-    Digests, Frame, Frames, LastSecond, Offered, Part, Refusal, Source, offer_bursts,
+    BurstDigests, Digests, Frame, Frames, LastSecond, Offered, Part, Refusal, Source, offer_bursts,
 };
 use seine_model::{Arrival, Bodies, Body, Burst, SECOND, Time};
 
@@ -41,6 +41,7 @@ pub(super) struct Tap {
     part_began_at: u64,
     /// The part that is being read, and what those before it brought, if they can overlap.
     overlaps: Option<(Part, LastSecond)>,
+    digests: Box<BurstDigests>,
     grouper: Grouper,
     ahead: Ahead,
     summary: SourceSummary,
@@ -85,6 +86,7 @@ impl Tap {
             judged: receipt.offered,
             numbering,
             part_began_at: 0,
+            digests: BurstDigests::new(),
             grouper: Grouper::new(receipt.group_key.unwrap_or(0)),
             ahead: Ahead::new(rank, &options.schedule),
             summary: SourceSummary { name, ..SourceSummary::default() },
@@ -192,9 +194,13 @@ impl Tap {
         let is_unlisted =
             self.numbering.is_none() && self.listed.is_empty() && self.redated.is_empty();
         let (decoded, accepted) = if is_unlisted
-            && self.overlaps.is_none()
             && self.source.clock().admits_all(self.clock_time, frames)
+            && self.overlaps.as_ref().is_none_or(|(_, last)| last.is_past(frames[0].time))
         {
+            if let Some((_, last_second)) = &mut self.overlaps {
+                self.digests.set(frames);
+                last_second.own.add_burst(&self.digests);
+            }
             self.summary.frames += frames.len() as u64;
             (0, frames.len())
         } else {
