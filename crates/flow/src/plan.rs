@@ -103,19 +103,15 @@ impl Plan {
     /// The arrival, the case and the flow of a turn, with no check.
     ///
     /// # Safety
-    /// It must be one of those that were picked, of this burst. No other flow may be lent meanwhile.
+    /// It must be one of those that were picked, of this burst.
     #[inline(always)]
-    pub unsafe fn parts_of<'a>(
-        &self,
-        burst: &'a Burst,
-        at: u32,
-    ) -> (&'a Arrival, Case, &'a mut Flow) {
+    pub unsafe fn parts_of<'a>(&self, burst: &'a Burst, at: u32) -> (&'a Arrival, Case, *mut Flow) {
         // SAFETY: picking has found the arrival, and its series among `wanted`, which is no longer than the others.
         unsafe {
             let arrival = burst.arrivals.get_unchecked(at as usize);
             let own = arrival.series as usize;
             let case = self.cases.get_unchecked(own).of_packet(arrival.marks);
-            (arrival, case, &mut **self.flows.get_unchecked(own))
+            (arrival, case, *self.flows.get_unchecked(own))
         }
     }
 

@@ -142,7 +142,10 @@ impl Turns<'_> {
                 (due, next_timer) = (later, time_of(later));
             }
             // SAFETY: it was picked, and the flow is lent only until the next.
-            let (arrival, case, flow) = unsafe { plan.parts_of(burst, at) };
+            let (arrival, case, flow) = unsafe {
+                let (arrival, case, flow) = plan.parts_of(burst, at);
+                (arrival, case, &mut *flow)
+            };
             if !arrival.has(mark::BODY | mark::WRAPPED) {
                 let step = Step::of(
                     config,
