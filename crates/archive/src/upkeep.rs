@@ -20,7 +20,7 @@ const MERGED_SECONDS: u64 = 3600;
 const MERGED_SHARE: u64 = 32;
 const RELISTED_SECONDS: u64 = 3600;
 /// How long the files of a search or a commit that is under way are left alone.
-const GRACE: Duration = Duration::from_secs(600);
+pub(crate) const GRACE: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Retention {

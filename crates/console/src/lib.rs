@@ -5,6 +5,7 @@ mod alerts;
 mod cluster;
 mod error;
 mod health;
+mod history;
 mod http;
 mod metrics;
 mod site;
@@ -12,6 +13,7 @@ mod triage;
 
 pub use alerts::{Period, Results, SearchError, When, read_severity};
 pub use error::Error;
+pub use history::{Asked, Evidence, Findings, read_community_id, read_name, shown_ends};
 pub use http::{DEFAULT_ADDRESS, KeyFiles, Server};
 pub use site::Site;
 pub use triage::{

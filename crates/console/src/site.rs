@@ -15,7 +15,7 @@ use crate::alerts::{self, Asker, SearchError, StillAsked};
 use crate::cluster::{ANSWER_WITHIN, Cluster, Sample};
 use crate::http::{Refusal, Reply, TEXT, json, reply};
 use crate::metrics::{self, Metrics};
-use crate::{advice, health, triage};
+use crate::{advice, health, history, triage};
 
 /// Each has a thread and connections of its own while it lasts.
 const MAX_ALERT_READS: usize = 16;
@@ -40,8 +40,10 @@ const PAGE: &[(&str, &str, &str)] = files! {
     "evidence.js": SCRIPT,
     "format.js": SCRIPT,
     "health.js": SCRIPT,
+    "host.js": SCRIPT,
     "incident.js": SCRIPT,
     "incidents.js": SCRIPT,
+    "links.js": SCRIPT,
     "main.js": SCRIPT,
     "plots.js": SCRIPT,
     "problems.js": SCRIPT,
@@ -70,6 +72,8 @@ pub struct Site {
     alert_reads: Semaphore,
     /// Apart, so that readers which wait for alerts hold up no block list or silence.
     questions: Semaphore,
+    /// Searches of the flow history may take minutes.
+    inquiries: Semaphore,
 }
 
 impl Site {
@@ -97,6 +101,7 @@ impl Site {
             access,
             alert_reads: Semaphore::new(MAX_ALERT_READS),
             questions: Semaphore::new(MAX_ALERT_READS),
+            inquiries: Semaphore::new(MAX_ALERT_READS),
         }
     }
 
@@ -114,11 +119,14 @@ impl Site {
             let answer = self
                 .among(|site| &site.questions, move |access, _| request.answer(access, now))
                 .await;
-            // The log denies these only for the role.
-            return answer.map_err(|refusal| match refusal {
-                Refusal(StatusCode::CONFLICT, why) => Refusal(StatusCode::FORBIDDEN, why),
-                other => other,
-            });
+            return answer.map_err(denied_for_the_role);
+        }
+        let request = history::Request::read(uri.path(), uri.query().unwrap_or_default());
+        let request = request.map_err(|why| Refusal(StatusCode::BAD_REQUEST, why))?;
+        if let Some(request) = request.filter(|_| self.host != Host::Worker) {
+            let answer = self
+                .among(|site| &site.inquiries, move |access, asked| request.answer(access, asked));
+            return answer.await.map_err(denied_for_the_role);
         }
         match (uri.path(), self.host) {
             _ if method == Method::POST => {
@@ -276,9 +284,20 @@ impl Site {
             SearchError::Cluster(error @ seine_node::Error::Denied(_)) => {
                 Refusal(StatusCode::CONFLICT, error.to_string())
             }
+            SearchError::Cluster(error @ seine_node::Error::NoHistory) => {
+                Refusal(StatusCode::NOT_FOUND, error.to_string())
+            }
             SearchError::Cluster(error) => Refusal::unavailable(error),
             wrong => Refusal(StatusCode::BAD_REQUEST, wrong.to_string()),
         })
+    }
+}
+
+/// For questions that the cluster denies for no other reason.
+fn denied_for_the_role(refusal: Refusal) -> Refusal {
+    match refusal {
+        Refusal(StatusCode::CONFLICT, why) => Refusal(StatusCode::FORBIDDEN, why),
+        other => other,
     }
 }
 

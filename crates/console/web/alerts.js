@@ -20,6 +20,7 @@ import {
 } from "./dom.js";
 import { openAlert } from "./evidence.js";
 import { short, whole } from "./format.js";
+import { linkedInRow } from "./links.js";
 import { readAlert } from "./record.js";
 import { bindForm, changeView, view, watchView } from "./view.js";
 
@@ -204,7 +205,7 @@ function facet(rule, count) {
 
 /** @param {Alert} alert */
 export function row(alert) {
-  const cell = (/** @type {string} */ text) => titled(el("td", "mono", text), text);
+  const cell = (/** @type {string} */ text) => titled(el("td", "mono", ...linkedInRow(text)), text);
   const doubt = alert.spoofable === "true" ? [" ", el("span", "badge idle", "spoofable")] : [];
   const way = alert.direction ? [" ", el("span", `badge ${alert.direction}`, alert.direction)] : [];
   const mark = alert.isProvisional ? [" ", el("span", "badge warn", "provisional")] : [];

@@ -134,6 +134,19 @@ export async function askText(path, how = {}) {
 export const ask = (path) => askText(path).then(JSON.parse);
 
 /**
+ * Saves an answer as a file. A refusal is thrown, where a plain link would save that.
+ * @param {string} path
+ * @param {string} name
+ */
+export async function download(path, name) {
+  const link = el("a", "");
+  link.href = URL.createObjectURL(new Blob([await askText(path)], { type: "text/plain" }));
+  link.download = name;
+  link.click();
+  URL.revokeObjectURL(link.href);
+}
+
+/**
  * Makes a change, and then tells whatever lists incidents or silences.
  * @param {string} path
  * @param {Record<string, string>} parameters

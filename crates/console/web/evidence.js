@@ -3,6 +3,7 @@
 /** @import { Alert } from "./record.js" */
 
 import { askText, byId, el, fill, reason } from "./dom.js";
+import { linked } from "./links.js";
 import { readAlert, readAlerts } from "./record.js";
 import { describeRules } from "./rules.js";
 import { bindDialog, changeView, view } from "./view.js";
@@ -82,7 +83,7 @@ function fields({ record, time, client, server }) {
     fields[Object.hasOwn(fields, name) ? `${name} (evidence)` : name] = values.join("\n");
   }
   return Object.entries(fields).flatMap(([name, value]) =>
-    value ? [el("dt", "", name.replaceAll("_", " ")), el("dd", "mono", value)] : [],
+    value ? [el("dt", "", name.replaceAll("_", " ")), el("dd", "mono", ...linked(value))] : [],
   );
 }
 
@@ -95,7 +96,7 @@ function show(offset, found) {
   const [alert, why] = typeof found === "string" ? [null, found] : [found, ""];
   mayChange ||= alert?.isProvisional ?? false;
   byId("evidence-title").textContent = alert?.title ?? `Alert ${offset}`;
-  byId("evidence-summary").textContent = alert?.summary ?? why;
+  fill("evidence-summary", [el("span", "", ...linked(alert?.summary ?? why))]);
   byId("evidence-source").textContent = SOURCES[alert?.spoofable ?? ""] ?? "";
   byId("evidence-source").className = alert?.spoofable === "true" ? "warn" : "calm";
   byId("evidence-rule").dataset["describes"] = alert?.rule ?? "";

@@ -2,13 +2,15 @@
 
 /** @import { Found, Incident, Listing } from "./types" */
 
-import { ask, askText, byId, decide, el, fill, reason } from "./dom.js";
-import { counted, whole } from "./format.js";
+import { ask, askText, byId, decide, download, el, fill, reason } from "./dom.js";
+import { counted, utc, whole } from "./format.js";
+import { linked, openHost } from "./links.js";
 import { readAlert, readAlerts } from "./record.js";
 import { offerSilence } from "./silences.js";
 import { bindDialog, changeView, view } from "./view.js";
 
 const NEWEST_ALERTS = 5;
+const FLOWS_BEFORE_MS = 600_000;
 /** Those that would hide some of its alerts. */
 const OTHER_FILTERS = ["server", "port", "direction", "severity", "since", "until", "before"];
 
@@ -66,7 +68,7 @@ async function newestAlerts(incident) {
   return all.map(({ time, title, summary, isProvisional }) => {
     const text = summary ? `${title}: ${summary}` : title;
     const mark = isProvisional ? [" ", el("span", "badge warn", "provisional")] : [];
-    return el("li", "", el("span", "mono note", time.slice(0, 19)), " ", text, ...mark);
+    return el("li", "", el("span", "mono note", time.slice(0, 19)), " ", ...linked(text), ...mark);
   });
 }
 
@@ -74,6 +76,7 @@ async function newestAlerts(incident) {
 function show(incident) {
   const time = (/** @type {string} */ text) => `${text.slice(0, 19).replace("T", " ")} UTC`;
   const fields = Object.entries({
+    [incident.target === null ? "source" : "target"]: linked(incident.target ?? clientOf(incident)),
     state: stateBadges(incident),
     attempts: [whole(incident.attempts)],
     rules: [incident.rules.join(", ")],
@@ -103,6 +106,15 @@ function show(incident) {
       dialog.close(),
     );
   };
+  byId("incident-flows").hidden = !clientOf(incident);
+  byId("incident-flows").onclick = () => {
+    const before = Date.parse(`${incident.first_seen.slice(0, 19)}Z`) - FLOWS_BEFORE_MS;
+    openHost(clientOf(incident), { from: [utc(before).slice(0, 19)] });
+  };
+  byId("incident-export").onclick = () =>
+    download(`api/history/evidence?incident=${incident.id}`, `evidence-${incident.id}.txt`).catch(
+      fail,
+    );
   const alerts = incident.provisional ? "alerts" : counted(incident.alerts, "alert");
   byId("incident-search").textContent = `Show its ${alerts}`;
   byId("incident-search").onclick = () => {

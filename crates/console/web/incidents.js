@@ -16,6 +16,7 @@ import {
 } from "./dom.js";
 import { counted, minute, short, utc, whole } from "./format.js";
 import { actorOf, openIncident, stateBadges } from "./incident.js";
+import { linkedInRow } from "./links.js";
 import { bindForm, changeView, view, watchView } from "./view.js";
 
 const COLUMNS = 8;
@@ -97,7 +98,7 @@ function row(incident) {
   const line = el(
     "tr",
     "",
-    el("td", "", el("span", "mono", actorOf(incident))),
+    el("td", "", el("span", "mono", ...linkedInRow(actorOf(incident)))),
     el("td", "", ...way),
     el("td", "", severityBadge(incident.severity)),
     titled(el("td", "number attempts", short(attempts)), whole(attempts)),

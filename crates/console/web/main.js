@@ -8,6 +8,7 @@ import { ask, byId, el, fill, guardDialogs, reason } from "./dom.js";
 import { refreshEvidence } from "./evidence.js";
 import { bytes, short, utc, whole } from "./format.js";
 import { showHealth } from "./health.js";
+import "./host.js";
 import { refreshIncident } from "./incident.js";
 import { refreshIncidents } from "./incidents.js";
 import { plot } from "./plots.js";

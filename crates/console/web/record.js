@@ -6,7 +6,7 @@
  * @param {string} address
  * @param {number | undefined} port
  */
-function endpoint(address, port) {
+export function endpoint(address, port) {
   if (!port) return address;
   return address.includes(":") ? `[${address}]:${port}` : `${address}:${port}`;
 }

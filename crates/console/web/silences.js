@@ -4,6 +4,7 @@
 
 import { ask, byId, decide, el, emptyRow, fill, keyed, reason } from "./dom.js";
 import { minute } from "./format.js";
+import { linkedInRow } from "./links.js";
 
 const COLUMNS = 6;
 const REST_MS = 2500;
@@ -27,8 +28,8 @@ function row({ id, rule, target, client, server, expires, why }) {
   };
   const what = (rule ?? "any rule") + (target === undefined ? "" : ` on ${target}`);
   const scope = [what, client ?? "any client", server ?? "any server"];
-  const cells = [why, ...scope, `until ${minute(expires)}`, remove];
-  return keyed(el("tr", "", ...cells.map((cell) => el("td", "", cell))), id);
+  const cells = [[why], ...scope.map(linkedInRow), [`until ${minute(expires)}`], [remove]];
+  return keyed(el("tr", "", ...cells.map((cell) => el("td", "", ...cell))), id);
 }
 
 async function load() {

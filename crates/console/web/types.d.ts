@@ -172,3 +172,33 @@ export interface State {
   placement: string;
   reason: string;
 }
+
+export interface FlowRecord {
+  src_ip: string;
+  src_port?: number;
+  dest_ip: string;
+  dest_port?: number;
+  proto: string;
+  flow: { start: string; bytes_toserver: number; bytes_toclient: number };
+  metadata: { flowvars: Record<string, string>[] };
+}
+
+export interface Tallies {
+  total: number;
+  top: { key: string; flows: number; bytes: number; first_seen: string }[];
+}
+
+export interface Overview {
+  coverage: { share: number; text: string; gaps: { since: string; until: string; text: string }[] };
+  whole: boolean;
+  records: number;
+  began: number;
+  answered: number;
+  bytes_sent: number;
+  bytes_received: number;
+  plot: { start_s: number; step_s: number; flows: [number, number][] };
+  peers: Tallies;
+  names: Tallies;
+  answered_by: Tallies;
+  flows: FlowRecord[];
+}

@@ -103,7 +103,8 @@ impl Record<'_> {
                 bytes_toclient: self.to_client.bytes,
                 start: eve_timestamp(self.start),
                 end: eve_timestamp(self.end),
-                age: self.end.saturating_sub(self.start) / SECOND,
+                // From the times as they are printed and stored.
+                age: (self.end / 1000).saturating_sub(self.start / 1000) * 1000 / SECOND,
                 state: match (self.ending, self.outcome) {
                     (Ending::Closed, _) => "closed",
                     (_, Outcome::Answered | Outcome::OneWay) => "established",

@@ -36,7 +36,7 @@ pub struct Progress {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Request {
     /// The asker draws it at random.
-    pub inquiry: u128,
+    pub inquiry: u64,
     pub step: Step,
 }
 
@@ -50,9 +50,18 @@ pub enum Step {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Reply {
-    pub inquiry: u128,
+    pub inquiry: u64,
     pub number: u32,
-    pub page: Result<Page, String>,
+    pub page: Result<Page, Refusal>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// With as many searches as it runs at once.
+    Busy,
+    /// The archiver has restarted, or its asker was silent for long.
+    Forgotten,
+    Failed(String),
 }
 
 /// It has no pieces while none is ready.

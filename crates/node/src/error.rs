@@ -22,6 +22,10 @@ pub enum Error {
     /// The caller may go on with [`become_installed`](crate::program::become_installed).
     #[error("the cluster has switched to build {0}, which is installed here too")]
     Superseded(String),
+    #[error(
+        "the flow history is off; `seine up --history 7d` or `seine archive` keeps one from then on"
+    )]
+    NoHistory,
     #[error("{0}")]
     Other(String),
 }

@@ -36,8 +36,20 @@ impl Searcher {
         Self { log }
     }
 
+    /// A wrong place must not pass for an empty archive.
     pub fn open(place: &Place) -> Result<Self, Error> {
-        Ok(Self::new(Log::new(Objects::open(place)?)))
+        let no_archive =
+            || Error::Storage { file: place.to_string(), why: "it holds no archive".into() };
+        if matches!(place, Place::Folder(path) if !path.is_dir()) {
+            return Err(no_archive());
+        }
+        let log = Log::new(Objects::open(place)?);
+        let state = log.newest()?.state;
+        if state.clusters.is_empty() && state.next_file == 0 {
+            Err(no_archive())
+        } else {
+            Ok(Self::new(log))
+        }
     }
 
     /// `take` gets each piece, and `None` after each file. It sets the pace, and may end the search.

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use seine_inquiry::{Contacts, Reply, Request, Step};
+use seine_inquiry::{Contacts, Refusal, Reply, Request, Step};
 use seine_lists::Feed;
 use seine_model::Hosts;
 
 use super::*;
-use crate::Service;
+use crate::service::{MOST_OPEN, Service, UNHEARD_AFTER};
 
 /// Two files, of which the first has several row groups of IPv4.
 fn large() -> (Site, Vec<Delivery>) {
@@ -54,7 +54,7 @@ fn every_kind_of_filter_finds_what_a_pass_over_all_records_finds() {
 }
 
 /// Sends each request twice.
-fn ask(service: &Service, inquiry: u128, question: &Question) -> Vec<Piece> {
+fn ask(service: &Service, inquiry: u64, question: &Question) -> Vec<Piece> {
     let mut pieces = Vec::new();
     for number in 0.. {
         let step =
@@ -106,6 +106,7 @@ fn an_asker_that_stands_still_holds_up_neither_commits_nor_other_askers() {
     let send = |inquiry, step| {
         Reply::decode(&service.answer(&Request { inquiry, step }.encode())).unwrap().page
     };
+    let began = std::time::Instant::now();
     send(1, Step::Ask(all.encode().into())).unwrap();
     let more = minutes(0, 121..122);
     archive.save(ONE_SHARD, &more).unwrap();
@@ -116,11 +117,12 @@ fn an_asker_that_stands_still_holds_up_neither_commits_nor_other_askers() {
     found.sort();
     assert!(found == lines(deliveries.iter().chain(&more)));
 
-    assert_eq!(send(1, Step::Fetch(2)).unwrap_err(), "that page is gone");
+    let start = |inquiry| send(inquiry, Step::Ask(all.encode().into())).err();
+    assert!((3..=MOST_OPEN as u64).all(|inquiry| start(inquiry).is_none()));
+    // Unless this test has stood still for so long that the first has given way.
+    assert!(start(99) == Some(Refusal::Busy) || began.elapsed() > UNHEARD_AFTER);
+    assert_eq!(send(1, Step::Fetch(2)).err(), Some(Refusal::Forgotten));
     send(1, Step::Close).unwrap();
-    assert!(send(1, Step::Fetch(1)).unwrap_err().contains("has given this search up"));
-    assert_eq!(
-        Reply::decode(&service.answer(b"")).unwrap().page.unwrap_err(),
-        "that is no request"
-    );
+    assert_eq!(send(1, Step::Fetch(1)).err(), Some(Refusal::Forgotten));
+    assert!(Reply::decode(&service.answer(b"")).unwrap().page.is_err());
 }

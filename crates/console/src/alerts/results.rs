@@ -32,6 +32,10 @@ pub enum SearchError {
         "the incident {0} has only provisional alerts; mark it once one is saved, or silence it"
     )]
     OnlyProvisional(seine_incidents::Id),
+    #[error("there is no incident {0}, or it is silenced")]
+    NoIncident(seine_incidents::Id),
+    #[error("the incident {0} names no address or domain; give the host of one of its alerts")]
+    NamesNoHost(seine_incidents::Id),
     #[error(transparent)]
     Refused(#[from] seine_incidents::Refusal),
     #[error(transparent)]

@@ -29,6 +29,8 @@ const OPEN_PATHS: [&str; 2] = ["/healthz", "/readyz"];
 /// Without tokens, a monitor that runs as another user may read it too.
 const METRICS_PATH: &str = "/metrics";
 const WRITE_PATHS: [&str; 2] = ["/api/incidents/", "/api/silences/"];
+/// What lies under it is personal data.
+pub(crate) const HISTORY_PATH: &str = "/api/history/";
 /// A browser lets another site's page send it only after an `OPTIONS` request, which is refused.
 const WRITE_HEADER: &str = "seine-write";
 
@@ -126,13 +128,22 @@ impl Keys {
             Some(tokens) => {
                 let shown = header(header::AUTHORIZATION).and_then(shown_token).unwrap_or_default();
                 let is_shown = |line: &&String| token_of(line).0.as_bytes().ct_eq(&shown).into();
-                match tokens.iter().filter(is_shown).map(|line| token_of(line).1).max() {
-                    Some(false) if writes => refuse(
+                let rights =
+                    Vec::from_iter(tokens.iter().filter(is_shown).map(|it| token_of(it).1));
+                let may = |right| rights.iter().any(|words| words.contains(&right));
+                match rights.is_empty() {
+                    false if writes && !may("write") => refuse(
                         StatusCode::FORBIDDEN,
                         "this token may only read; one that may write has `write` before it in its file",
                     ),
-                    Some(_) => Ok(Admitted::Anyone),
-                    None => refuse(
+                    false if head.uri.path().starts_with(HISTORY_PATH) && !may("history") => {
+                        refuse(
+                            StatusCode::FORBIDDEN,
+                            "this token may not read the flow history; one that may has `history` before it in its file",
+                        )
+                    }
+                    false => Ok(Admitted::Anyone),
+                    true => refuse(
                         StatusCode::UNAUTHORIZED,
                         "give a token, as the password or as a bearer token",
                     ),
@@ -162,12 +173,14 @@ fn shown_token(authorization: &str) -> Option<Vec<u8>> {
     }
 }
 
-/// A line's token, and whether it may write.
-fn token_of(line: &str) -> (&str, bool) {
-    match line.split_once(char::is_whitespace) {
-        Some(("write", token)) => (token.trim_start(), true),
-        _ => (line, false),
+/// A line's token, and the rights that stand before it.
+fn token_of(mut line: &str) -> (&str, Vec<&str>) {
+    let mut rights = Vec::new();
+    while let Some((right @ ("write" | "history"), rest)) = line.split_once(char::is_whitespace) {
+        rights.push(right);
+        line = rest.trim_start();
     }
+    (line, rights)
 }
 
 fn read_tokens(path: &Path) -> Result<Vec<String>, Error> {
@@ -215,6 +228,21 @@ mod tests {
         let request = hyper::Request::get(path).header(name, value).body(()).unwrap();
         let admitted = Keys { tls: None, tokens }.admit(&request.into_parts().0);
         admitted.map_or_else(|refusal| refusal.0.as_u16(), |_| 200)
+    }
+
+    #[test]
+    fn only_a_token_with_that_right_reads_the_history() {
+        let asks = |rights: &str, path| {
+            status(
+                Some(&[&format!("{rights}{TOKEN}")]),
+                path,
+                "authorization",
+                &format!("Bearer {TOKEN}"),
+            )
+        };
+        let rights = ["", "write ", "history ", "write  history "];
+        assert_eq!(rights.map(|it| asks(it, "/api/history/flows")), [403, 403, 200, 200]);
+        assert_eq!(rights.map(|it| asks(it, "/api/alerts")), [200; 4]);
     }
 
     #[test]

@@ -18,6 +18,7 @@ use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
+pub(crate) use self::gate::HISTORY_PATH;
 pub use self::gate::KeyFiles;
 use self::gate::{Admitted, Gate};
 use self::peer::Peer;

@@ -14,11 +14,13 @@ mod down;
 mod drain;
 mod drill;
 mod expect;
+mod flows;
 mod forward;
 mod generate;
 mod grant;
 mod hold_ring;
-mod incidents;
+mod hunt;
+pub mod incidents;
 pub mod ingest;
 mod init;
 mod keepers;
@@ -50,6 +52,8 @@ pub enum Command {
     Ingest(ingest::Args),
     Alerts(Box<alerts::Args>),
     Incidents(Box<incidents::Args>),
+    Flows(Box<flows::Args>),
+    Hunt(Box<hunt::Args>),
     Silence(silence::Args),
     Blocklist(blocklist::Args),
     Forward(forward::Args),
@@ -91,6 +95,8 @@ impl Command {
             Self::Ingest(args) => ingest::run(args),
             Self::Alerts(args) => alerts::run(*args),
             Self::Incidents(args) => incidents::run(*args),
+            Self::Flows(args) => flows::run(*args),
+            Self::Hunt(args) => hunt::run(*args),
             Self::Silence(args) => silence::run(args),
             Self::Blocklist(args) => blocklist::run(args),
             Self::Forward(args) => forward::run(args),

@@ -1,3 +1,4 @@
+mod history;
 mod live;
 mod suricata;
 
@@ -63,11 +64,14 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Kind {
     Live(live::Args),
+    History(history::Args),
 }
 
 pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
-    if let Some(Kind::Live(args)) = args.kind {
-        return live::run(&args);
+    match &args.kind {
+        Some(Kind::Live(args)) => return live::run(args),
+        Some(Kind::History(args)) => return history::run(args),
+        None => {}
     }
     let out = &mut io::stdout().lock();
     if args.read.is_empty() {

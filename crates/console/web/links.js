@@ -1,0 +1,66 @@
+// Makes each address in a text a link to its host's page. The rest stays text.
+
+import { el } from "./dom.js";
+import { changeView } from "./view.js";
+
+/** Whole words that may be an address, with a prefix's length or a block of ports. */
+const CANDIDATES =
+  /(?<![\w.:/-])(\d{1,3}(?:\.\d{1,3}){3}|\[[\da-f:]+\]|[\da-f]*:[\da-f]*:[\da-f:]*)(\/\d{1,3}|:\d+-\d+)?(?![\w-]|\.\w)/gi;
+
+/** What else the address may hold for a host's page. */
+export const HOST_FILTERS = ["peer", "from", "to", "domain", "replied"];
+
+/** @param {string} text */
+const isAddress = (text) =>
+  URL.canParse(`http://${text.includes(":") ? `[${text.replace(/[[\]]/g, "")}]` : text}/`);
+
+/**
+ * @param {string} host
+ * @param {Record<string, string[]>} filters
+ */
+export function openHost(host, filters = {}) {
+  const cleared = [...HOST_FILTERS, "alert", "incident"].map(
+    (name) => /** @type {const} */ ([name, []]),
+  );
+  changeView("host", { ...Object.fromEntries(cleared), ...filters, host: [host] });
+}
+
+/**
+ * @param {string} host
+ * @param {string} text
+ */
+function link(host, text) {
+  const anchor = el("a", "address", text);
+  anchor.href = `?host=${encodeURIComponent(host)}#host`;
+  anchor.onkeydown = (event) => event.stopPropagation();
+  anchor.onclick = (event) => {
+    event.stopPropagation();
+    if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+    event.preventDefault();
+    openHost(host);
+  };
+  return anchor;
+}
+
+/** @param {string} text */
+export function linked(text) {
+  /** @type {(Node | string)[]} */
+  const parts = [];
+  let at = 0;
+  for (const { 0: whole, 1: address = "", 2: extent, index } of text.matchAll(CANDIDATES)) {
+    if (!isAddress(address)) continue;
+    parts.push(text.slice(at, index), link(extent ? whole : address.replace(/[[\]]/g, ""), whole));
+    at = index + whole.length;
+  }
+  return [...parts, text.slice(at)].filter(Boolean);
+}
+
+/**
+ * The same for the rows of a list, where Tab goes from row to row.
+ * @param {string} text
+ */
+export function linkedInRow(text) {
+  const parts = linked(text);
+  for (const part of parts) if (part instanceof HTMLElement) part.tabIndex = -1;
+  return parts;
+}

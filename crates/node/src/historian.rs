@@ -1,0 +1,154 @@
+//! Asks an archiver about the flow history.
+
+use std::ops::ControlFlow;
+use std::sync::mpsc::{self, Receiver};
+use std::thread;
+use std::time::Duration;
+
+use seine_inquiry::{Page, Piece, Progress, Question, Refusal, Reply, Request, Step};
+use seine_net::{ConnectionId, Endpoint, Greeting, Incoming, Role};
+
+use crate::stopwatch::Stopwatch;
+use crate::{Access, Client, Error, Patience, program, random};
+
+/// An archiver answers each request at once, so after this another is tried.
+const SILENT_AFTER: Duration = Duration::from_secs(5);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// While a search has found nothing new, it is asked after a tenth of the time so far, within these.
+const POLL_AFTER: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(100)];
+
+pub struct Historian {
+    client: Client,
+    endpoint: Endpoint,
+    incoming: Receiver<Incoming>,
+}
+
+/// Gets each piece of an answer, and `None` when there is only progress. It may end the search.
+pub type Taker<'a> = &'a mut dyn FnMut(Option<Piece>, Progress) -> ControlFlow<()>;
+
+/// Why one archiver gave no whole answer.
+enum Setback {
+    /// Another try may do better.
+    Passing(String),
+    Final(Error),
+}
+
+impl Historian {
+    pub fn connect(access: &Access, patience: Patience) -> Result<Self, Error> {
+        let (deliver, incoming) = mpsc::channel();
+        let greeting = Greeting { build: program::build().into(), name: String::new() };
+        let deliver = move |incoming| _ = deliver.send(incoming);
+        let endpoint = Endpoint::start(&access.credential_path(), greeting, None, deliver)?;
+        if !may_read_history(endpoint.role()) {
+            return Err(Error::Denied(format!(
+                "the flow history is personal data, which the role {} may not read; \
+                 `seine grant --role historian` makes a folder that may",
+                endpoint.role()
+            )));
+        }
+        Ok(Self { client: Client::connect(access, patience)?, endpoint, incoming })
+    }
+
+    /// Tries one archiver after another, for as long as `take` has had no findings.
+    pub fn ask(&mut self, question: &Question, take: Taker) -> Result<(), Error> {
+        let (question, mut watch) = (bytes::Bytes::from(question.encode()), Stopwatch::start());
+        let mut turn = random() as usize;
+        loop {
+            let archivers = archivers(&self.client.status()?).ok_or(Error::NoHistory)?;
+            turn += 1;
+            let why = match archivers.get(turn % archivers.len().max(1)) {
+                None => "no archiver is running; `seine archive` starts one".into(),
+                Some(address) => {
+                    let (archiver, inquiry) = (self.endpoint.dial(address), random());
+                    let fetched = self.fetch(archiver, inquiry, Step::Ask(question.clone()), take);
+                    let close = Request { inquiry, step: Step::Close }.encode();
+                    self.endpoint.send(archiver, vec![close.into()]);
+                    match fetched {
+                        Ok(()) => return Ok(()),
+                        Err(Setback::Final(error)) => return Err(error),
+                        Err(Setback::Passing(why)) => format!("the archiver at {address} {why}"),
+                    }
+                }
+            };
+            self.client.patience.bear(watch.waited(), || why).map_err(Error::Unreachable)?;
+            thread::sleep(ASK_AGAIN_AFTER);
+        }
+    }
+
+    fn fetch(
+        &self,
+        archiver: ConnectionId,
+        inquiry: u64,
+        mut step: Step,
+        take: Taker,
+    ) -> Result<(), Setback> {
+        let (mut has_findings, mut watch) = (false, Stopwatch::start());
+        for number in 0.. {
+            let request =
+                Request { inquiry, step: std::mem::replace(&mut step, Step::Fetch(number + 1)) };
+            let page = match self.exchange(archiver, &request, number) {
+                Err(Setback::Passing(why)) if has_findings => {
+                    let why =
+                        format!("the answer is incomplete, since the archiver {why}; ask again");
+                    Err(Setback::Final(Error::Other(why)))
+                }
+                page => page,
+            };
+            let Page { pieces, progress, is_last } = page?;
+            has_findings |=
+                pieces.iter().any(|it| matches!(it, Piece::Flows(_) | Piece::Contacts(_)));
+            let is_idle = pieces.is_empty();
+            let mut pieces = pieces.into_iter().map(Some).chain([None]);
+            if pieces.try_for_each(|piece| take(piece, progress)).is_break() || is_last {
+                break;
+            } else if is_idle {
+                thread::sleep((watch.waited() / 10).clamp(POLL_AFTER[0], POLL_AFTER[1]));
+            }
+        }
+        Ok(())
+    }
+
+    /// A connection that breaks is dialed once more, since the search outlives it.
+    fn exchange(
+        &self,
+        archiver: ConnectionId,
+        request: &Request,
+        number: u32,
+    ) -> Result<Page, Setback> {
+        let (frame, mut watch) = (bytes::Bytes::from(request.encode()), Stopwatch::start());
+        // A feed may take its time on a slow link.
+        let limit = SILENT_AFTER * (1 + (frame.len() >> 20) as u32);
+        let mut has_broken = false;
+        self.endpoint.send(archiver, vec![frame.clone()]);
+        while watch.waited() < limit {
+            match self.incoming.recv_timeout(ASK_AGAIN_AFTER) {
+                Ok(Incoming::Frame { frame, .. }) => {
+                    let is_due = |it: &Reply| (it.inquiry, it.number) == (request.inquiry, number);
+                    let Some(reply) = Reply::decode(&frame).filter(is_due) else { continue };
+                    return reply.page.map_err(|refusal| match refusal {
+                        Refusal::Busy => Setback::Passing("is busy with other searches".into()),
+                        Refusal::Forgotten => Setback::Passing("has given the search up".into()),
+                        Refusal::Failed(why) => Setback::Final(Error::Other(why)),
+                    });
+                }
+                Ok(Incoming::Closed { connection }) if connection == archiver => {
+                    if std::mem::replace(&mut has_broken, true) {
+                        break;
+                    }
+                    self.endpoint.send(archiver, vec![frame.clone()]);
+                }
+                _ => {}
+            }
+        }
+        let cause = self.endpoint.last_error(archiver).map(|why| format!(" ({why})"));
+        Err(Setback::Passing(format!("does not answer{}", cause.unwrap_or_default())))
+    }
+}
+
+fn may_read_history(role: Role) -> bool {
+    matches!(role, Role::Operator | Role::Keeper) // SEAM
+}
+
+fn archivers(_status: &seine_cluster::status::Status) -> Option<Vec<String>> {
+    None // SEAM
+}
