@@ -32,12 +32,15 @@ export function openHost(host, filters = {}) {
 function link(host, text) {
   const anchor = el("a", "address", text);
   anchor.href = `?host=${encodeURIComponent(host)}#host`;
+  // To drag over it is only to select it.
+  anchor.draggable = false;
   anchor.onkeydown = (event) => event.stopPropagation();
   anchor.onclick = (event) => {
     event.stopPropagation();
     if (event.ctrlKey || event.metaKey || event.shiftKey) return;
     event.preventDefault();
-    openHost(host);
+    const selection = getSelection();
+    if (!selection?.toString() || !selection.containsNode(anchor, true)) openHost(host);
   };
   return anchor;
 }
