@@ -104,7 +104,7 @@ pub fn explain(gap: &Gap) -> String {
         (Cause::NotRecorded, _) => "the history was off, or went to another archive".into(),
         (Cause::LostFrames, "") => "frames were refused or lost".into(),
         (Cause::LostFrames, tap) => format!("frames of {tap:?} were refused or lost"),
-        (Cause::NoInput, _) => "no source was open".into(),
+        (Cause::NoInput, _) => "no frame came on any tap".into(),
         (Cause::Damaged, _) => "a file of the archive could not be read".into(),
     }
 }
