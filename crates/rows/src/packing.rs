@@ -6,7 +6,9 @@ use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// Each table begins at a fullness of its own, since all at once would hold alerts up.
-const BEGINS_AT_PERCENT: Range<usize> = 12..50;
+const BEGINS_AT_PERCENT: Range<usize> = 25..55;
+/// Its owner's tables then go on until the memory is emptier than this.
+const ENDS_AT_PERCENT: u8 = 15;
 static FULL_PERCENT: AtomicU8 = AtomicU8::new(100);
 
 #[derive(Clone, Copy, Default)]
@@ -25,9 +27,14 @@ impl Packing {
         FULL_PERCENT.store((share * 100.0) as u8, Relaxed);
     }
 
-    /// It reads all keys, so they must have grown by half. One that `has_begun` goes on.
+    /// It reads all keys, so they must have grown by half. Its owner `has_begun` if it has rows.
     pub fn is_due(&mut self, keys: usize, least: usize, has_begun: bool) -> bool {
-        self.is_due_at(if has_begun { 100 } else { FULL_PERCENT.load(Relaxed) }, keys, least)
+        let percent = FULL_PERCENT.load(Relaxed);
+        self.is_due_at(
+            if has_begun && percent >= ENDS_AT_PERCENT { 100 } else { percent },
+            keys,
+            least,
+        )
     }
 
     fn is_due_at(&mut self, full_percent: u8, keys: usize, least: usize) -> bool {
@@ -40,10 +47,10 @@ impl Packing {
 
 #[test]
 fn tables_begin_one_after_another_as_the_memory_fills() {
-    let mut tables = [Packing::default(); 38];
-    let due = [11, 20, 40, 49].map(|percent| {
+    let mut tables = [Packing::default(); 30];
+    let due = [24, 30, 45, 54].map(|percent| {
         let sizes = (1_000 * usize::from(percent)..).zip(&mut tables);
         sizes.map(|(keys, table)| usize::from(table.is_due_at(percent, keys, 512))).sum::<usize>()
     });
-    assert_eq!(due, [0, 9, 29, 38]);
+    assert_eq!(due, [0, 6, 21, 30]);
 }

@@ -131,14 +131,21 @@ impl Selector {
 
     #[inline(always)]
     fn number(&self, fields: &Fields) -> u64 {
-        let word = fields[usize::from(self.field)];
+        // SAFETY: an atom tests a field.
+        let word = unsafe { *fields.get_unchecked(usize::from(self.field)) };
         // A text's halves are its start and its end, and a number's upper half is 0.
         (word as u64).abs_diff((word >> 64) as u64).min(self.last)
     }
 
     #[inline(always)]
-    fn class(&self, number: u64) -> u32 {
-        self.classes[self.pages[number as usize / PAGE] as usize + number as usize % PAGE]
+    fn class(&self, fields: &Fields) -> u32 {
+        let number = self.number(fields) as usize;
+        // SAFETY: there is a whole page for each number up to the last.
+        unsafe {
+            *self
+                .classes
+                .get_unchecked(*self.pages.get_unchecked(number / PAGE) as usize + number % PAGE)
+        }
     }
 }
 
@@ -197,7 +204,7 @@ impl Cases {
             (families(fields).map(u64::from), self.known_in(tier));
         let mut number = client + 2 * server + 4 * u64::from(fields[usize::from(field::ZONE)] != 0);
         for selector in selectors {
-            number += selector.stride * u64::from(selector.class(selector.number(fields)));
+            number += selector.stride * u64::from(selector.class(fields));
         }
         number
             + FIRST_FLAG
@@ -224,7 +231,7 @@ impl Cases {
             .map(|it| (it, (fields[usize::from(it)] as u64, true)));
         let examples = selectors.iter().map(|selector| {
             let number = selector.number(fields);
-            let is_only = selector.is_single[selector.class(number) as usize] && !selector.is_text;
+            let is_only = selector.is_single[selector.class(fields) as usize] && !selector.is_text;
             (selector.field, (number, is_only))
         });
         Facts {

@@ -1,7 +1,7 @@
 //! Fetches what a batch's look-ups will read. A family leads to a bucket, that to a record, and that to blocks.
 //! Each step takes a group of look-ups in one short loop, and comes to it a turn after the step before. So none waits.
 
-use crate::table::{Key, Stems, Tables};
+use crate::table::{Family, Key, Stems, Tables};
 
 const GROUP: usize = 16;
 
@@ -18,13 +18,12 @@ pub struct Search {
 #[derive(Default)]
 pub struct Lookahead {
     searches: Vec<Search>,
-    /// How many keys have their hashes, and how many searches each step has had.
-    hashed: usize,
+    /// How many searches each step has had.
     done: [usize; 3],
     /// Of the last group whose records were fetched, each search that will probably find one, with its place.
     hits: [(u32, u32); GROUP],
     hit_count: usize,
-    /// Of the keys that were last hashed, if they may be packed.
+    /// Of the last group's keys that may be packed.
     stems: Vec<Stems>,
 }
 
@@ -51,7 +50,7 @@ impl Lookahead {
         }
     }
 
-    /// Comes before the look-ups up to `end` run.
+    /// Comes before the look-ups up to `end` run. Their keys then have hashes.
     #[inline(always)]
     pub fn fetch(&mut self, end: usize, keys: &mut [Key], tables: &Tables) {
         while self.done[2] < self.searches.len().min(end + GROUP / 2) {
@@ -60,46 +59,68 @@ impl Lookahead {
     }
 
     #[inline(never)]
-    pub fn turn(&mut self, keys: &mut [Key], tables: &Tables) {
-        let new = &mut keys[self.hashed..];
-        new.iter_mut().for_each(|key| tables.hasher.hash_in_place(key));
+    fn turn(&mut self, keys: &mut [Key], tables: &Tables) {
+        let [buckets, records, _] = self.done;
+        self.done = [self.searches.len().min(buckets + GROUP), buckets, records];
+        let new = &self.searches[buckets..self.done[0]];
+        fetch_buckets(new, keys, tables);
         if !tables.rows.is_empty() {
-            self.fetch_rows(new, tables);
-        }
-        self.hashed = keys.len();
-
-        let (searches, [buckets, records, _]) = (&self.searches, self.done);
-        self.done = [searches.len().min(buckets + GROUP), buckets, records];
-        for search in &searches[buckets..self.done[0]] {
-            tables
-                .family(search.family)
-                .inspect(|it| it.prefetch_bucket(keys[search.key as usize].hash));
+            fetch_rows(new, &mut self.stems, keys, tables);
         }
         for &(nth, place) in &self.hits[..self.hit_count] {
-            let search = &searches[nth as usize];
+            let search = &self.searches[nth as usize];
             tables.family(search.family).and_then(|it| it.prefetch_blocks(place, search.words));
         }
-        let mut count = 0;
-        for (nth, search) in (records as u32..).zip(&searches[records..buckets]) {
-            if let Some(family) = tables.family(search.family) {
-                let (place, is_hit) =
-                    family.prefetch_record(keys[search.key as usize].hash, search.lines);
-                self.hits[count % GROUP] = (nth, place);
-                count += usize::from(is_hit);
-            }
-        }
-        self.hit_count = count;
-    }
-
-    fn fetch_rows(&mut self, keys: &[Key], tables: &Tables) {
-        self.stems.drain(..).for_each(|stem| tables.rows.prefetch(None, Some(stem)));
-        self.stems.extend(keys.iter().filter_map(|key| Stems::of(key.bytes())));
-        self.stems.dedup();
-        self.stems.iter().for_each(|&stem| tables.rows.prefetch(Some(stem), None));
+        self.hit_count = fetch_records(
+            (&self.searches[records..buckets], records),
+            &mut self.hits,
+            keys,
+            tables,
+        );
     }
 
     pub fn clear(&mut self) {
         self.searches.clear();
-        (self.hashed, self.done, self.hit_count) = Default::default();
+        (self.done, self.hit_count) = Default::default();
     }
+}
+
+/// Each step is a function, so that its loop has the processor's registers to itself.
+#[inline(never)]
+fn fetch_buckets(searches: &[Search], keys: &mut [Key], tables: &Tables) {
+    for search in searches {
+        let key = &mut keys[search.key as usize];
+        tables.hasher.hash_in_place(key);
+        tables.family(search.family).inspect(|it| it.prefetch_bucket(key.hash));
+    }
+}
+
+/// The searches start at this position. Gives the count of the hits.
+#[inline(never)]
+fn fetch_records(
+    (searches, first): (&[Search], usize),
+    hits: &mut [(u32, u32); GROUP],
+    keys: &[Key],
+    tables: &Tables,
+) -> usize {
+    let mut count = 0;
+    for (nth, search) in searches.iter().enumerate() {
+        if let Some(family) = tables.family(search.family) {
+            let (place, is_hit) =
+                family.prefetch_record(keys[search.key as usize].hash, search.lines);
+            hits[count % GROUP] = ((first + nth) as u32, place);
+            count += usize::from(is_hit);
+        }
+    }
+    count
+}
+
+#[inline(never)]
+fn fetch_rows(searches: &[Search], stems: &mut Vec<Stems>, keys: &[Key], tables: &Tables) {
+    stems.drain(..).for_each(|stem| tables.rows.prefetch(None, Some(stem)));
+    let packed =
+        searches.iter().filter(|it| tables.family(it.family).is_some_and(Family::has_rows));
+    stems.extend(packed.filter_map(|search| Stems::of(keys[search.key as usize].bytes())));
+    stems.dedup();
+    stems.iter().for_each(|&stem| tables.rows.prefetch(Some(stem), None));
 }

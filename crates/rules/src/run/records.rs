@@ -1,5 +1,9 @@
 //! The records that one run of a plan has open. Each is looked up once, however many tables and rules use it.
 
+use std::ops::Range;
+
+use seine_model::Time;
+
 use super::plans::Planned;
 use super::registers::Registers;
 use crate::code::{Absence, Piece, Target};
@@ -124,6 +128,55 @@ impl Records {
         &self.keys[key as usize]
     }
 
+    /// The same for a key that was encoded ahead. Returns false unless one try tells where its record is.
+    ///
+    /// # Safety
+    /// It must be a probe of the plan for which the records were closed.
+    #[inline(always)]
+    pub unsafe fn open_at_once(
+        &mut self,
+        planned: &Planned,
+        probe: usize,
+        tables: &mut Tables,
+    ) -> bool {
+        // SAFETY: as the caller promises. The run has all keys that its plan encodes ahead.
+        unsafe {
+            let (watched, opened) = (
+                planned.foresight.probes.get_unchecked(probe),
+                self.opened.get_unchecked_mut(probe),
+            );
+            let Some(nth) = watched.ahead else { return false };
+            let Some(family) = tables.family_mut(watched.probe.family) else { return false };
+            (opened.run, opened.key) = (self.run, self.first_key + nth);
+            let is_open = family
+                .open_at_once(self.keys.get_unchecked(opened.key as usize), &mut opened.cursor);
+            watched.uses.update(|uses| uses.wrapping_add(is_open.into()));
+            is_open
+        }
+    }
+
+    /// Does what [`Self::widen`] does, or returns false if that is more than to append a record.
+    ///
+    /// # Safety
+    /// The probe must be open, and the words whole entries of its family.
+    #[inline(always)]
+    pub unsafe fn append_at_once(
+        &mut self,
+        (probe, family): (usize, u32),
+        words: Range<u8>,
+        tables: &mut Tables,
+        now: Time,
+    ) -> bool {
+        // SAFETY: as the caller promises.
+        let Opened { cursor, key, .. } = unsafe { self.opened.get_unchecked_mut(probe) };
+        match (self.keys.get(*key as usize), tables.family_mut(family)) {
+            (Some(key), Some(family)) if !cursor.has_record() => {
+                family.append_at_once((key, cursor), words, now)
+            }
+            _ => false,
+        }
+    }
+
     #[inline(always)]
     pub fn open(
         &mut self,
@@ -184,14 +237,20 @@ impl Records {
         let (Opened { cursor, key, .. }, probes) =
             (&mut self.opened[probe], &reach.planned.foresight.probes);
         let (key, own) = (&self.keys[*key as usize], &probes[probe].probe);
-        let written = own.written.map(|[first, last]| first..last + 1);
-        let words =
-            written.filter(|it| it.contains(&spec.column.word)).unwrap_or(spec.column.words());
+        let words = own.words_for(spec.column);
         // SAFETY: as in `entry`.
         unsafe {
             tables.widen((key, cursor), (reach.schema, spec.column.family), words, registers.now())
         };
-        let mut sibling = own.sibling as usize;
+        self.tell_siblings(reach.planned, probe);
+    }
+
+    /// Those with the same key get its cursor.
+    #[inline(always)]
+    pub fn tell_siblings(&mut self, planned: &Planned, probe: usize) {
+        let (probes, key) =
+            (&planned.foresight.probes, &self.keys[self.opened[probe].key as usize]);
+        let mut sibling = probes[probe].probe.sibling as usize;
         while sibling != probe {
             let Opened { run, key: other, .. } = self.opened[sibling];
             if run == self.run && self.keys[other as usize] == *key {

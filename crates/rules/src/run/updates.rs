@@ -11,42 +11,57 @@ use crate::code::{Slot, register};
 use crate::graph::field::Fields;
 use crate::graph::{Value, field};
 use crate::plan::{self, Inputs};
-use crate::wire::{Decoder, Texts, Word, word};
+use crate::wire::{Decoder, Texts, Word, load_last, word};
 use crate::{Program, StateError, Tier};
 
 const ENDPOINTS: field::Set = (1 << field::ENDPOINTS.len()) - 1;
 
-/// Puts the endpoints among the fields. `None` if the update has no form.
-#[inline(always)]
-pub fn form(
-    program: &Program,
-    tier: Option<Tier>,
-    bytes: &[u8],
-    fields: &mut Fields,
-) -> Option<Form> {
-    let mut unread = Decoder(bytes);
-    let handler = u32::try_from(unread.varint().ok()?).ok()?;
-    let first = program.handlers.get(handler as usize)?;
-    let is_given = |field: Value| first.carried(tier).fields >> field & 1 != 0;
-    for addr in [field::CLIENT, field::SERVER] {
-        fields[usize::from(addr)] = if is_given(addr) { unread.addr().ok()? } else { 0 };
+/// The start of an update: its first handler, and the endpoints that this one carries.
+#[derive(Clone, Copy)]
+pub struct Head<'a> {
+    handler: u32,
+    pub case: u64,
+    /// What follows them.
+    rest: &'a [u8],
+}
+
+impl<'a> Head<'a> {
+    /// Puts the endpoints among the fields.
+    #[inline(always)]
+    pub fn read(
+        (program, tier): (&Program, Option<Tier>),
+        bytes: &'a [u8],
+        fields: &mut Fields,
+    ) -> Option<Self> {
+        let mut unread = Decoder(bytes);
+        let handler = u32::try_from(unread.varint().ok()?).ok()?;
+        let first = program.handlers.get(handler as usize)?;
+        let given = first.carried(tier).fields;
+        let is_given = |field: Value| given >> field & 1 != 0;
+        // Not a loop, so that each has branches of its own.
+        macro_rules! read {
+            ($value:expr => $($field:expr),*) => {$(
+                fields[usize::from($field)] = if is_given($field) { $value.ok()? } else { 0 };
+            )*};
+        }
+        read!(unread.addr() => field::CLIENT, field::SERVER);
+        read!(unread.int().map(word) => field::CLIENT_PORT, field::SERVER_PORT, field::PROTO, field::ZONE);
+        let case = program.cases(first.event?)?.number(tier, fields);
+        Some(Self { handler, case, rest: unread.0 })
     }
-    // Not a loop, so that each has branches of its own.
-    macro_rules! read {
-        ($($field:expr),*) => {$(
-            fields[usize::from($field)] = if is_given($field) { word(unread.int().ok()?) } else { 0 };
-        )*};
+
+    /// `None` if the update, which is these bytes, is too long to have one.
+    #[inline(always)]
+    pub fn form(self, bytes: &[u8]) -> Option<Form> {
+        let len = self.rest.len();
+        let rest = match (self.rest.first_chunk(), bytes.last_chunk()) {
+            _ if len > 2 * size_of::<u128>() => return None,
+            (Some(first), Some(last)) => [*first, *last].map(u128::from_le_bytes),
+            (_, Some(last)) => [0, load_last(last, len)],
+            _ => [0, self.rest.iter().fold(0, |rest, &byte| rest >> 8 | u128::from(byte) << 120)],
+        };
+        Some(Form { case: self.case, handler: self.handler, len: len as u32, rest })
     }
-    read!(field::CLIENT_PORT, field::SERVER_PORT, field::PROTO, field::ZONE);
-    let len = unread.0.len();
-    let rest = match (unread.0.first_chunk(), bytes.last_chunk()) {
-        _ if len > 2 * size_of::<u128>() => return None,
-        (Some(first), Some(last)) => [*first, *last].map(u128::from_be_bytes),
-        (_, Some(last)) => [0, u128::from_be_bytes(*last) & ((1 << (8 * len)) - 1)],
-        _ => [0, unread.0.iter().fold(0, |rest, &byte| rest << 8 | u128::from(byte))],
-    };
-    let case = program.cases(first.event?)?.number(tier, fields);
-    Some(Form { case, handler, len: len as u32, rest })
 }
 
 /// The parts of one update.
@@ -58,7 +73,7 @@ pub struct Parts {
     /// The event's fields that it gives.
     given: field::Set,
     /// Whether the first part lacks some endpoints, so that its case is not that of all.
-    has_later_endpoints: bool,
+    pub has_later_endpoints: bool,
     /// Whether it gives one that is not empty.
     has_text: bool,
 }
@@ -68,46 +83,49 @@ impl Parts {
     pub fn read(
         &mut self,
         of @ (program, tier): (&Program, Option<Tier>),
-        bytes: &[u8],
+        head: Head,
         (fields, inputs, texts): (&mut Fields, &mut Vec<Word>, &mut Texts),
     ) -> Result<(), StateError> {
         self.read.clear();
         let texts_before = texts.len();
-        field::ENDPOINTS.into_iter().for_each(|field| fields[usize::from(field)] = 0);
-        let (mut unread, mut given, mut first, mut parts) = (Decoder(bytes), 0, None, 0);
-        while !unread.0.is_empty() {
-            let index = unread.varint()? as usize;
-            let handler = program.handlers.get(index).ok_or(StateError::Malformed)?;
+        let (mut index, mut unread, mut parts) = (head.handler as usize, Decoder(head.rest), 0);
+        let first = &program.handlers[index];
+        let mut given = first.carried(tier).fields & ENDPOINTS;
+        loop {
             // Parts share their event's fields, whose types differ from one kind to another.
-            let is_of_kind =
-                handler.event.is_some() && first.get_or_insert(handler).event == handler.event;
-            if !is_of_kind || parts == program.handlers.len() {
-                return Err(StateError::Malformed);
-            }
+            let handler = program
+                .handlers
+                .get(index)
+                .filter(|it| it.event == first.event && parts < program.handlers.len());
+            let handler = handler.ok_or(StateError::Malformed)?;
             for Slot { register, repr } in handler.carried(tier).fields(&mut given) {
                 fields[usize::from(register)] = unread.value(repr, texts)?;
             }
-            let longer = self.read.pop().and_then(|last @ (id, start)| {
-                let longer = self.sequences.after(of, id, index as u32);
-                self.read.extend(longer.is_none().then_some(last));
-                Some((longer?, start))
-            });
-            let (id, start) =
-                longer.unwrap_or_else(|| (self.sequences.of(of, index as u32), inputs.len()));
+            let last = self.read.last_mut();
+            match last
+                .and_then(|last| Some((self.sequences.after(of, last.0, index as u32)?, last)))
+            {
+                Some((longer, last)) => last.0 = longer,
+                None => self.read.push((self.sequences.of(of, index as u32), inputs.len())),
+            }
+            let (id, start) = self.read[self.read.len() - 1];
             let sequence = &self.sequences.all[id as usize];
             inputs.resize(start + sequence.inputs, 0);
+            let inputs = &mut inputs[start..];
             for &Slot { register, repr } in &sequence.slots {
                 // Parts that share an input send it alike, or as 0 where they will not read it.
-                if let word @ 1.. = unread.value(repr, texts)? {
-                    inputs[start + usize::from(register - register::INPUTS.start)] = word;
+                if !unread.skips_zero() {
+                    inputs[usize::from(register - register::INPUTS.start)] =
+                        unread.value(repr, texts)?;
                 }
             }
-            self.read.push((id, start));
-            parts += 1;
+            if unread.0.is_empty() {
+                break;
+            }
+            (index, parts) = (unread.varint()? as usize, parts + 1);
         }
         (self.given, self.has_text) = (given, texts.len() > texts_before);
-        self.has_later_endpoints =
-            given & !first.map_or(0, |it| it.carried(tier).fields) & ENDPOINTS != 0;
+        self.has_later_endpoints = given & !first.carried(tier).fields & ENDPOINTS != 0;
         Ok(())
     }
 

@@ -13,7 +13,7 @@ use super::family::Usage;
 use super::long::Long;
 use super::record::{Cursor, INLINE_HEAD_BYTES, WORD_BYTES};
 use super::{Kind, MAX_SAMPLES, Spec};
-use crate::wire::{Decoder, Padded, load, load_first};
+use crate::wire::{Decoder, Padded, load, load_first, starts_with};
 
 const INLINE: u64 = 1;
 const ITEM_SHIFT: u32 = 8 * INLINE_HEAD_BYTES as u32;
@@ -246,7 +246,7 @@ impl<'a> Entry<'a> {
         let bytes = member.bytes();
         let mut larger = match (self.only(), self.owned()) {
             (None, None) => return (self.put_at(member, time), 1).1,
-            (Some((_, only)), _) if keep == 1 || only.starts_with(bytes) => {
+            (Some((_, only)), _) if keep == 1 || starts_with(only, bytes) => {
                 return (self.put_at(member, time), 1).1;
             }
             (Some((then, only)), _) => {

@@ -9,11 +9,10 @@ use seine_rows::Packing;
 use super::entry::{Owned, points};
 use super::growth::NextIndex;
 use super::index::Index;
-use super::key::{Key, KeyHasher};
-use super::log::{Chunk, Found, Log, Place};
+use super::key::{Key, KeyHasher, MAX_KEY_BYTES};
+use super::log::{Chunk, Found, Log, PADDING, Place};
 use super::record::{Cursor, HEAD_BYTES, Head, WORD_BYTES};
 use super::{Entry, Schema, Spec, Window, bits};
-use crate::wire::store;
 
 /// The most chunks that one sweep drops, which bounds its pause.
 const SWEEP_CHUNKS: usize = 256;
@@ -90,6 +89,11 @@ impl Family {
         self.log.chunks.is_empty() && self.packed == 0
     }
 
+    #[inline(always)]
+    pub fn has_rows(&self) -> bool {
+        self.packed != 0
+    }
+
     /// The steps in which a key's entries come from memory. Each should wait for the one before.
     #[inline(always)]
     pub fn prefetch_root(&self) {
@@ -100,7 +104,7 @@ impl Family {
     #[inline(always)]
     pub fn prefetch_bucket(&self, hash: u64) {
         self.index.prefetch(hash);
-        self.log.chunks.last().inspect(|&last| prefetch(last));
+        prefetch(self.log.chunks.as_ptr_range().end.wrapping_sub(1));
         prefetch(self.usage.as_ptr());
     }
 
@@ -111,7 +115,9 @@ impl Family {
         let Some(last) = self.log.chunks.last() else { return (0, false) };
         let (place, floor) = (self.index.guess(hash), self.log.floor());
         let Found { chunk, offset } = self.log.locate(place.max(floor));
-        let old = self.log.chunks.get(chunk as usize).unwrap_or(last).address_of(offset as usize);
+        // SAFETY: a place from the floor on has a chunk.
+        let old =
+            unsafe { self.log.chunks.get_unchecked(chunk as usize) }.address_of(offset as usize);
         // The records before a new one have yet to be appended.
         let new = last.address_of(last.top as usize + usize::from(lines) * LINE_BYTES);
         let start = select_unpredictable(place >= floor, old, new);
@@ -136,29 +142,51 @@ impl Family {
     }
 
     #[inline(always)]
+    fn try_place(
+        log: &Log,
+        place: Place,
+        (key, usage): (&Key, *mut Usage),
+        to: &mut Cursor,
+    ) -> Option<()> {
+        // SAFETY: the index has given it.
+        let (found, chunk, record) = unsafe { log.record_at(place) };
+        record.has(key).then(|| *to = cursor(chunk, (found, record.head), key.hash, usage))
+    }
+
+    #[inline(always)]
     pub(super) fn find(&mut self, key: &Key, to: &mut Cursor) -> bool {
-        let log = &self.log;
-        let found = self.index.find(
-            key.hash,
-            log.floor(),
-            #[inline(always)]
-            |place| {
-                let found = log.locate(place);
-                let chunk = &log.chunks[found.chunk as usize];
-                let record = chunk.record(found.offset);
-                record.has(key).then_some((chunk, (found, record.head)))
-            },
-        );
-        found
-            .map(|(chunk, record)| *to = cursor(chunk, record, key.hash, self.usage.as_mut_ptr()))
+        let (log, sought) = (&self.log, (key, self.usage.as_mut_ptr()));
+        self.index
+            .find(key.hash, log.floor(), |place| Self::try_place(log, place, sought, to))
             .is_some()
+    }
+
+    /// Does what [`Tables::open`](super::Tables::open) does, or returns false if that takes more than one try.
+    #[inline(always)]
+    pub fn open_at_once(&mut self, key: &Key, to: &mut Cursor) -> bool {
+        match self.index.first(key.hash, self.log.floor()) {
+            Ok(place) => {
+                Self::try_place(&self.log, place, (key, self.usage.as_mut_ptr()), to).is_some()
+            }
+            Err(is_absent) => {
+                to.forget();
+                is_absent && self.packed == 0
+            }
+        }
     }
 
     /// Appends a record whose entries hold nothing.
     #[inline(always)]
     fn append(&mut self, key: &Key, words: Range<u8>, now: Time) -> Cursor {
-        let head = Head::new(key.len(), words);
-        let bytes = head.record_bytes();
+        let (head, mut cursor) = (Head::new(key.len(), words.clone()), Cursor::NONE);
+        while !self.append_at_once((key, &mut cursor), words.clone(), now) {
+            self.make_room(head.record_bytes(), now);
+        }
+        cursor
+    }
+
+    #[cold]
+    fn make_room(&mut self, bytes: usize, now: Time) {
         if !self.log.chunks.last().is_some_and(|last| last.has_room(bytes)) {
             self.log.add_chunk(bytes, now);
             self.grow_index();
@@ -166,22 +194,35 @@ impl Family {
         if self.index.is_full(self.log.records) {
             self.index_anew();
         }
-        let nth = self.log.chunks.len() - 1;
-        let last = &mut self.log.chunks[nth];
-        let found = Found { chunk: nth as u32, offset: last.top };
+    }
+
+    /// Returns false if the log or the index must grow first. The key must have no record.
+    #[inline(always)]
+    pub fn append_at_once(
+        &mut self,
+        (key, to): (&Key, &mut Cursor),
+        words: Range<u8>,
+        now: Time,
+    ) -> bool {
+        let (head, chunks) = (Head::new(key.len(), words), self.log.chunks.len());
+        let (bytes, is_full) = (head.record_bytes(), self.index.is_full(self.log.records));
+        let Some(last) = self.log.chunks.last_mut().filter(|it| it.has_room(bytes) && !is_full)
+        else {
+            return false;
+        };
+        let found = Found { chunk: chunks as u32 - 1, offset: last.top };
+        // SAFETY: it has that room after its records.
+        let record =
+            unsafe { &mut *last.address_of(found.offset as usize).cast::<[u8; PADDING]>() };
         // All after a chunk's top is zero, and so is all after a key.
-        let record = &mut last.bytes_mut()[found.offset as usize..];
         head.write(record);
-        store::<48>(
-            &mut record[HEAD_BYTES..],
-            *key.parts.as_flattened().as_array().expect("so long"),
-        );
+        record[HEAD_BYTES..][..MAX_KEY_BYTES].copy_from_slice(key.parts.as_flattened());
         (last.top, last.records) = (last.top + bytes as u32, last.records + 1);
         last.end = last.end.max(now);
-        let cursor = cursor(last, (found, head), key.hash, self.usage.as_mut_ptr());
+        *to = cursor(last, (found, head), key.hash, self.usage.as_mut_ptr());
         self.log.records += 1;
         self.index.add(key.hash, self.log.place(found), self.log.floor());
-        cursor
+        true
     }
 
     /// Sees to it that the key has a record with these words, which are whole entries.

@@ -46,14 +46,24 @@ impl Family {
     }
 
     pub(super) fn fill(&self, index: &mut Index, chunks: std::ops::Range<usize>) {
-        let (mut hashed, floor) = (Vec::with_capacity(256), self.log.floor());
+        /// Each record waits for its bucket while so many others are hashed.
+        const AHEAD: usize = 16;
+        let (mut waiting, mut count, floor) = ([(0, 0); AHEAD], 0, self.log.floor());
         for (nth, chunk) in self.log.walk(chunks) {
-            for offset in chunk.offsets() {
-                let hash = self.hasher.key(chunk.record(offset).key()).hash;
-                index.prefetch(hash);
-                hashed.push((hash, self.log.place(Found { chunk: nth, offset })));
+            for (offset, record) in chunk.placed_records() {
+                let new = (
+                    self.hasher.hash_of(record.key()),
+                    self.log.place(Found { chunk: nth, offset }),
+                );
+                index.prefetch(new.0);
+                if let (hash, place @ 1..) = std::mem::replace(&mut waiting[count % AHEAD], new) {
+                    index.add(hash, place, floor);
+                }
+                count += 1;
             }
-            hashed.drain(..).for_each(|(hash, place)| index.add(hash, place, floor));
+        }
+        for (hash, place) in (count.saturating_sub(AHEAD)..count).map(|nth| waiting[nth % AHEAD]) {
+            index.add(hash, place, floor);
         }
     }
 }

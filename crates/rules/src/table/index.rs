@@ -5,8 +5,8 @@
 
 use seine_model::prefetch;
 
-use super::lanes_with;
 use super::log::Place;
+use crate::wire::lanes_with;
 
 const LANES: usize = 12;
 /// Records for each bucket: at most when an index is made, when it is full, and when it is too large.
@@ -28,7 +28,23 @@ struct Bucket {
 impl Bucket {
     #[inline(always)]
     fn tag(hash: u64) -> u8 {
-        (hash as u8).max(1)
+        hash as u8 | u8::from(hash as u8 == 0)
+    }
+
+    /// Returns false if it is full.
+    #[inline(always)]
+    fn add(&mut self, hash: u64, place: Place, floor: Place) -> bool {
+        let lane = usize::from(self.turn as u8);
+        // SAFETY: only this sets the lane.
+        unsafe { std::hint::assert_unchecked(lane < LANES) };
+        let is_free = self.places[lane] < floor;
+        if is_free {
+            (self.tags[lane], self.places[lane]) = (Self::tag(hash), place);
+            self.turn = if lane + 1 < LANES { self.turn + 1 } else { self.turn - lane as u32 };
+        } else {
+            self.turn = place & !0xff | lane as u32;
+        }
+        is_free
     }
 
     /// A bit for each lane with this tag.
@@ -63,7 +79,13 @@ impl Index {
 
     #[inline(always)]
     fn home(&self, hash: u64) -> usize {
-        (((hash >> 32) * self.0.len() as u64) >> 32) as usize
+        ((u128::from(hash) * self.0.len() as u128) >> 64) as usize
+    }
+
+    #[inline(always)]
+    fn first_bucket(&self, hash: u64) -> &Bucket {
+        // SAFETY: there is one at least, and a home is a fraction of their count.
+        unsafe { self.0.get_unchecked(self.home(hash)) }
     }
 
     #[inline(always)]
@@ -79,10 +101,25 @@ impl Index {
     /// The first place that may have this hash, or 0. It takes no branch, which would often be guessed wrong.
     #[inline(always)]
     pub fn guess(&self, hash: u64) -> Place {
-        let bucket = &self.0[self.home(hash)];
+        let bucket = self.first_bucket(hash);
         let lanes = bucket.lanes_with(Bucket::tag(hash));
         let place = bucket.places[(lanes | 1 << (LANES - 1)).trailing_zeros() as usize];
         std::hint::select_unpredictable(lanes != 0, place, 0)
+    }
+
+    /// The first place that [`Self::find`] would try, or else whether it would try none.
+    #[inline(always)]
+    pub fn first(&self, hash: u64, floor: Place) -> Result<Place, bool> {
+        let bucket = self.first_bucket(hash);
+        match bucket.lanes_with(Bucket::tag(hash)) {
+            0 => Err(bucket.turn < floor),
+            lanes => bucket
+                .places
+                .get(lanes.trailing_zeros() as usize)
+                .copied()
+                .filter(|it| *it >= floor)
+                .ok_or(false),
+        }
     }
 
     /// Offers `pick` each place that may have this hash. Those below `floor` have left the log.
@@ -118,17 +155,17 @@ impl Index {
     /// The place must be the highest so far, and the index must not be full.
     #[inline(always)]
     pub fn add(&mut self, hash: u64, place: Place, floor: Place) {
-        let mut at = self.home(hash);
-        loop {
-            let bucket = &mut self.0[at];
-            let lane = usize::from(bucket.turn as u8);
-            if bucket.places[lane] < floor {
-                (bucket.tags[lane], bucket.places[lane]) = (Bucket::tag(hash), place);
-                bucket.turn =
-                    bucket.turn & !0xff | if lane + 1 < LANES { lane as u32 + 1 } else { 0 };
-                return;
-            }
-            bucket.turn = place & !0xff | lane as u32;
+        let home = self.home(hash);
+        // SAFETY: as in `first_bucket`.
+        if !unsafe { self.0.get_unchecked_mut(home) }.add(hash, place, floor) {
+            self.add_after(home, (hash, place), floor);
+        }
+    }
+
+    #[inline(never)]
+    fn add_after(&mut self, home: usize, (hash, place): (u64, Place), floor: Place) {
+        let mut at = self.after(home);
+        while !self.0[at].add(hash, place, floor) {
             at = self.after(at);
         }
     }

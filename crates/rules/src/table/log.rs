@@ -90,25 +90,33 @@ impl Chunk {
 
     #[inline(always)]
     pub fn record(&self, offset: u32) -> Record<'_> {
-        Record::at(&self.bytes()[offset as usize..])
+        let bytes = &self.bytes()[offset as usize..];
+        // One check spares those of its head and its key.
+        assert!(bytes.len() >= PADDING);
+        Record::at(bytes)
     }
 
-    /// Those of the records that have not moved.
+    /// Those that have not moved, each after its offset.
     #[inline(always)]
-    pub fn offsets(&self) -> impl Iterator<Item = u32> {
+    pub fn placed_records(&self) -> impl Iterator<Item = (u32, Record<'_>)> {
         let mut next = 0;
         let all = std::iter::from_fn(move || {
-            let (offset, head) = (next, (next < self.top).then(|| self.record(next).head)?);
+            let (offset, record) = (next, (next < self.top).then(|| self.record(next))?);
             prefetch(self.address_of(next as usize + WALK_AHEAD_BYTES));
-            next += head.record_bytes() as u32;
-            Some((offset, head))
+            next += record.head.record_bytes() as u32;
+            Some((offset, record))
         });
-        all.filter(|(_, head)| !head.has_moved()).map(|(offset, _)| offset)
+        all.filter(|(_, record)| !record.head.has_moved())
+    }
+
+    #[inline(always)]
+    pub fn offsets(&self) -> impl Iterator<Item = u32> {
+        self.placed_records().map(|(offset, _)| offset)
     }
 
     #[inline(always)]
     pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
-        self.offsets().map(|offset| self.record(offset))
+        self.placed_records().map(|(_, record)| record)
     }
 }
 
@@ -156,7 +164,7 @@ impl Chunks {
 pub struct Log {
     pub chunks: Chunks,
     /// How many chunks have left since the serial numbers were given.
-    dropped: usize,
+    dropped: u32,
     /// Also those that have moved.
     pub records: usize,
     bytes: usize,
@@ -183,13 +191,32 @@ impl Log {
 
     #[inline(always)]
     pub fn place(&self, Found { chunk, offset }: Found) -> Place {
-        (self.dropped as u32 + 1 + chunk) << OFFSET_BITS | (offset / UNIT as u32)
+        (self.dropped + 1 + chunk) << OFFSET_BITS | (offset / UNIT as u32)
     }
 
     #[inline(always)]
     pub fn locate(&self, place: Place) -> Found {
         let chunk = (place - self.floor()) >> OFFSET_BITS;
         Found { chunk, offset: place % (1 << OFFSET_BITS) * UNIT as u32 }
+    }
+
+    /// # Safety
+    /// The place must be a record's.
+    #[inline(always)]
+    pub unsafe fn record_at(&self, place: Place) -> (Found, &Chunk, Record<'_>) {
+        let found = self.locate(place);
+        // SAFETY: its chunk is there, and has room after it.
+        unsafe {
+            let chunk = self.chunks.get_unchecked(found.chunk as usize);
+            (
+                found,
+                chunk,
+                Record::at(std::slice::from_raw_parts(
+                    chunk.address_of(found.offset as usize),
+                    PADDING,
+                )),
+            )
+        }
     }
 
     #[cold]
@@ -200,7 +227,7 @@ impl Log {
 
     pub fn push(&mut self, chunk: Chunk) {
         assert!(
-            self.dropped + self.chunks.len() < LAST_SERIAL,
+            self.dropped as usize + self.chunks.len() < LAST_SERIAL,
             "some tables' keys take over 7 GiB"
         );
         self.bytes += chunk.bytes.len();
@@ -218,7 +245,7 @@ impl Log {
     }
 
     pub fn needs_renumbering(&self) -> bool {
-        self.dropped > RENUMBER_AFTER
+        self.dropped as usize > RENUMBER_AFTER
     }
 
     /// This changes every place.

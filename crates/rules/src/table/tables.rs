@@ -35,6 +35,11 @@ impl Tables {
     }
 
     #[inline(always)]
+    pub fn family_mut(&mut self, number: u32) -> Option<&mut Family> {
+        self.families.get_mut(number as usize)?.as_deref_mut()
+    }
+
+    #[inline(always)]
     pub(super) fn family_or_new(&mut self, schema: &Schema, number: usize) -> &mut Family {
         if self.family(number as u32).is_none() {
             self.set(Family::new(number, schema.families[number].starts, self.hasher));

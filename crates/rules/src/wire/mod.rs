@@ -1,10 +1,12 @@
 //! Values as the evaluator holds them, and the one encoding that keys, members and updates share.
 
 mod buffer;
+mod short;
 
 use seine_model::{Addr, put_varint, take_varint};
 
-pub use self::buffer::{Buffer, Padded, Pen, load, load_first, store};
+pub use self::buffer::{Buffer, Padded, Pen, load, load_first, load_last, store};
+pub use self::short::{copy, equal_lanes, lanes_with, starts_with};
 
 /// An address, an `i64` in the low half, or a range of [`Texts`]. Zero is each type's default.
 pub type Word = u128;
@@ -54,7 +56,7 @@ impl Texts {
         self.0.truncate(len);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, text: &[u8]) -> Word {
         if text.is_empty() {
             return 0;
@@ -116,6 +118,12 @@ impl<'a> Decoder<'a> {
             Repr::Text => Ok(texts.add(self.bytes()?)),
             Repr::Int => self.int().map(word),
         }
+    }
+
+    /// Takes the next value if it is 0, which is written alike for all kinds.
+    #[inline(always)]
+    pub fn skips_zero(&mut self) -> bool {
+        self.0.strip_prefix(&[0]).map(|rest| self.0 = rest).is_some()
     }
 
     #[inline(always)]

@@ -9,7 +9,7 @@ use crate::run::plans::Planned;
 use crate::run::records::Reach;
 use crate::run::state::State;
 use crate::table::{Cursor, Entry, Key, Spec};
-use crate::wire::{Padded, Pen, Word, int};
+use crate::wire::{Padded, Pen, Word};
 
 impl Evaluator {
     /// The plan and the state of the run.
@@ -47,12 +47,44 @@ pub unsafe extern "C" fn encode_key(evaluator: &mut Evaluator, code: &KeyCode) {
 }
 
 pub unsafe extern "C" fn open(evaluator: &mut Evaluator, probe: usize) {
+    unsafe {
+        let (planned, state) = evaluator.lent();
+        if !evaluator.records.open_at_once(planned, probe, &mut state.tables) {
+            open_slowly(evaluator, probe);
+        }
+    }
+}
+
+/// Here and below, the usual way makes no call, and so saves no registers.
+#[inline(never)]
+unsafe extern "C" fn open_slowly(evaluator: &mut Evaluator, probe: usize) {
     let (planned, State { program, tables, .. }) = unsafe { evaluator.lent() };
     let reach = &Reach { planned, schema: &program.tables };
     evaluator.records.open(reach, probe, &mut evaluator.registers, tables);
 }
 
-pub unsafe extern "C" fn widen(evaluator: &mut Evaluator, probe: usize, spec: &Spec) {
+pub unsafe extern "C" fn widen(
+    evaluator: &mut Evaluator,
+    probe: usize,
+    spec: &Spec,
+    first: u8,
+    end: u8,
+) {
+    unsafe {
+        let (tables, now) = (&mut evaluator.lent().1.tables, evaluator.registers.now());
+        if !evaluator.records.append_at_once((probe, spec.column.family), first..end, tables, now) {
+            widen_slowly(evaluator, probe, spec);
+        }
+    }
+}
+
+pub unsafe extern "C" fn tell_siblings(evaluator: &mut Evaluator, probe: usize) {
+    let (planned, _) = unsafe { evaluator.lent() };
+    evaluator.records.tell_siblings(planned, probe);
+}
+
+#[inline(never)]
+unsafe extern "C" fn widen_slowly(evaluator: &mut Evaluator, probe: usize, spec: &Spec) {
     let (planned, State { program, tables, .. }) = unsafe { evaluator.lent() };
     let reach = &Reach { planned, schema: &program.tables };
     evaluator.records.widen(reach, (probe, spec), &mut evaluator.registers, tables);
@@ -123,6 +155,11 @@ unsafe fn item<'a>(start: *const u8, end: usize) -> Padded<'a> {
     }
 }
 
+pub unsafe extern "C" fn put_int(mut pen: Pen, number: i64) -> Pen {
+    pen.int(number);
+    pen
+}
+
 macro_rules! with_pen {
     ($($name:ident($pen:ident, $word:ident $(, $argument:ident: $type:ty)*) $body:block)*) => {$(
         pub unsafe extern "C" fn $name(mut $pen: Pen, &$word: &Word $(, $argument: $type)*) -> Pen {
@@ -136,7 +173,6 @@ with_pen! {
     put_addr(pen, addr) { pen.addr(addr) }
     put_addr_or_none(pen, addr) { pen.addr_or_none(addr) }
     put_network(pen, addr, v4_bits: u8, v6_bits: u8) { pen.addr(mask(addr, v4_bits, v6_bits)) }
-    put_int(pen, number) { pen.int(int(number)) }
     put_zone(pen, zone) { pen.zone(zone) }
     // SAFETY: the code has checked its length.
     put_text(pen, text, evaluator: &Evaluator) { unsafe { pen.text(evaluator.registers.texts.padded(text)) } }

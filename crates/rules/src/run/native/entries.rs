@@ -61,8 +61,17 @@ impl<'a> Translator<'a> {
     fn add_entry(&mut self, target: Target) {
         let (has_entry, is_there) = (self.has_entry(target), self.code.label());
         self.code.jump_if(has_entry, is_there);
-        self.code.load_number(RDX, address(self.spec(target)));
+        let (spec, probe) = (self.spec(target), self.plan.probes[target.probe as usize]);
+        let words = probe.words_for(spec.column);
+        for (reg, number) in
+            [(RDX, address(spec)), (RCX, words.start.into()), (R8, words.end.into())]
+        {
+            self.code.load_number(reg, number);
+        }
         self.call_with(calls::widen as _, target.probe.into());
+        if probe.sibling != target.probe {
+            self.call_with(calls::tell_siblings as _, target.probe.into());
+        }
         self.code.bind(is_there);
     }
 

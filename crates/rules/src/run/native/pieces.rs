@@ -5,7 +5,7 @@ use super::assembler::*;
 use super::translator::*;
 use super::{ITEM_BYTES, SPARE_KEYS, calls};
 use crate::code::{Part, Piece};
-use crate::graph::field;
+use crate::graph::{Value, field};
 use crate::table::{Key, MAX_KEY_BYTES};
 use crate::wire::{IPV4, Pen, Word};
 
@@ -89,6 +89,21 @@ impl Translator<'_> {
         }
     }
 
+    /// Most take one byte, which is their double.
+    fn int(&mut self, at: Mem, number: Value) {
+        let end = self.code.label();
+        self.code.load(RSI, place(number));
+        self.code.load_address(RDI, at);
+        self.code.load(RCX, RSI);
+        self.code.apply(Add, RCX, RCX);
+        self.code.store_32(at, RCX);
+        self.code.load_address(RAX, at.plus(1));
+        self.code.apply_number(Cmp, RSI, 0x40);
+        self.code.jump_if(Condition::BELOW, end);
+        self.code.call(calls::put_int as _);
+        self.code.bind(end);
+    }
+
     fn pieces(&mut self, pieces: &[Piece]) {
         let mut at = Mem(RAX, 0);
         for piece in pieces {
@@ -118,7 +133,10 @@ impl Translator<'_> {
                     self.code.load_number(RCX, v6_bits.into());
                     (calls::put_network as _, addr)
                 }
-                Piece::Int(number) => (calls::put_int as _, number),
+                Piece::Int(number) => {
+                    self.int(std::mem::replace(&mut at, Mem(RAX, 0)), number);
+                    continue;
+                }
                 Piece::Zone => (calls::put_zone as _, field::ZONE),
                 Piece::Text(text) => {
                     self.code.load(RDX, EVALUATOR);

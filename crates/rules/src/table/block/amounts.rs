@@ -32,7 +32,7 @@ unsafe impl Header for Amounts {
 
 impl Block<Amounts> {
     /// `None` if no block has room for so many.
-    #[inline]
+    #[inline(always)]
     pub fn for_amounts(count: usize) -> Option<Self> {
         let room = ROOMS.into_iter().find(|&room| usize::from(room) >= count)?;
         Some(Self::with(Amounts { oldest: 0, sum: 0, ring: Ring { start: 0, len: 0, room } }))

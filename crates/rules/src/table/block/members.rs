@@ -9,8 +9,8 @@ use std::num::NonZero;
 use seine_model::{Time, folded_multiply};
 
 use super::{Block, Header, Ring};
-use crate::table::{Window, lanes_with};
-use crate::wire::{Decoder, StateError, load, store};
+use crate::table::Window;
+use crate::wire::{Decoder, StateError, copy, lanes_with, load, starts_with, store};
 
 const LANES: usize = 16;
 const TIME_BYTES: usize = size_of::<Time>();
@@ -124,7 +124,7 @@ impl Block<Members> {
             let mut lanes = lanes_with(tags, member.tag.get());
             while lanes != 0 {
                 let place = first + lanes.trailing_zeros() as usize;
-                if self.get(place).1.starts_with(member.bytes) {
+                if starts_with(self.get(place).1, member.bytes) {
                     return Some(place);
                 }
                 lanes &= lanes - 1;
@@ -169,7 +169,7 @@ impl Block<Members> {
             let place = &mut tail[header.at(place)..][..header.place_bytes()];
             store(place, time.to_le_bytes());
             let (own, padding) = place[TIME_BYTES..].split_at_mut(member.len());
-            own.copy_from_slice(member);
+            copy(own, member);
             if !padding.is_empty() {
                 padding.fill(0);
             }

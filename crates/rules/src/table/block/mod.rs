@@ -3,7 +3,7 @@
 mod amounts;
 mod members;
 
-use std::alloc::{Layout, alloc_zeroed, dealloc, handle_alloc_error};
+use std::alloc::{Layout, alloc, dealloc, handle_alloc_error};
 use std::mem::ManuallyDrop;
 use std::ptr::{NonNull, with_exposed_provenance_mut};
 
@@ -11,6 +11,7 @@ use seine_model::Time;
 
 pub use self::amounts::Amounts;
 pub use self::members::{Members, Tagged};
+use crate::wire::copy;
 
 /// The low bits of an entry's first word say what the others point to.
 pub const KIND_MASK: u64 = 7;
@@ -32,8 +33,10 @@ impl<H: Header> Block<H> {
         let layout = Self::layout(&header);
         // SAFETY: the layout is not empty, and starts with that of a header.
         unsafe {
-            let room = NonNull::new(alloc_zeroed(layout).cast::<H>());
+            let room = NonNull::new(alloc(layout).cast::<H>());
             let room = room.unwrap_or_else(|| handle_alloc_error(layout));
+            // The allocator's own way to zeroed memory takes twice as long.
+            room.cast::<u8>().write_bytes(0, layout.size());
             room.write(header);
             Self(room)
         }
@@ -124,7 +127,7 @@ impl Block<Single> {
     #[inline]
     pub fn new(time: Time, item: &[u8]) -> Self {
         let mut block = Self::with(Single { time, len: item.len().next_multiple_of(16) });
-        block.parts().1[..item.len()].copy_from_slice(item);
+        copy(block.parts().1, item);
         block
     }
 
