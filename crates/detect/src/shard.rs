@@ -144,6 +144,7 @@ impl Shard {
         // The shard is cold, so each level of its pointers is asked for at once.
         prefetch_whole(self);
         self.flows.prefetch_roots();
+        self.rules.prefetch();
         slices.prepare();
         self.flows.prefetch_timers();
         if self.detector.needs().history {

@@ -29,12 +29,15 @@ pub struct Found {
     pub offset: u32,
 }
 
+/// No cache line ends within one.
+#[repr(align(32))]
 pub struct Chunk {
     /// It owns them. They are no `Box`, since cursors point into them while that would be lent.
-    bytes: NonNull<[u8]>,
+    bytes: NonNull<u8>,
+    size: u16,
     /// Where its last record ends.
     pub top: u32,
-    pub records: u32,
+    pub records: u16,
     pub epoch: Time,
     /// When its last record was appended.
     pub end: Time,
@@ -48,37 +51,37 @@ unsafe impl Sync for Chunk {}
 impl Drop for Chunk {
     fn drop(&mut self) {
         // SAFETY: they came from a box.
-        drop(unsafe { Box::from_raw(self.bytes.as_ptr()) });
+        drop(unsafe { Box::from_raw(self.bytes_mut()) });
     }
 }
 
 impl Chunk {
     pub fn new(bytes: usize, now: Time) -> Self {
-        let bytes =
-            Box::leak(vec![0_u8; (bytes + PADDING).next_power_of_two()].into_boxed_slice()).into();
-        Self { bytes, top: 0, records: 0, epoch: epoch_of(now), end: now }
+        let size = u16::try_from((bytes + PADDING).next_power_of_two()).expect("a chunk is small");
+        let bytes = NonNull::from(Box::leak(vec![0_u8; size.into()].into_boxed_slice())).cast();
+        Self { bytes, size, top: 0, records: 0, epoch: epoch_of(now), end: now }
     }
 
     #[inline(always)]
     pub fn bytes(&self) -> &[u8] {
         // SAFETY: it owns them, and entries write only while nothing else reads.
-        unsafe { self.bytes.as_ref() }
+        unsafe { std::slice::from_raw_parts(self.bytes.as_ptr(), self.size.into()) }
     }
 
     #[inline(always)]
     pub fn bytes_mut(&mut self) -> &mut [u8] {
         // SAFETY: as above.
-        unsafe { self.bytes.as_mut() }
+        unsafe { std::slice::from_raw_parts_mut(self.bytes.as_ptr(), self.size.into()) }
     }
 
     #[inline(always)]
     pub fn address_of(&self, offset: usize) -> *mut u8 {
-        self.bytes.as_ptr().cast::<u8>().wrapping_add(offset)
+        self.bytes.as_ptr().wrapping_add(offset)
     }
 
     #[inline(always)]
     pub fn has_room(&self, bytes: usize) -> bool {
-        self.top as usize + bytes + PADDING <= self.bytes.len()
+        self.top as usize + bytes + PADDING <= self.size.into()
     }
 
     /// Each record tells where the next starts, so a walk would wait for one line after another.
@@ -149,8 +152,8 @@ impl DerefMut for Chunks {
 impl Chunks {
     fn pop_if(&mut self, goes: impl FnOnce(&Chunk) -> bool) -> Option<Chunk> {
         let first = self.first_mut().filter(|first| goes(first))?;
-        let bytes = NonNull::slice_from_raw_parts(NonNull::dangling(), 0);
-        let chunk = std::mem::replace(first, Chunk { bytes, ..*first });
+        let chunk =
+            std::mem::replace(first, Chunk { bytes: NonNull::dangling(), size: 0, ..*first });
         self.gone += 1;
         if 4 * self.gone > self.all.len() {
             self.all.drain(..std::mem::take(&mut self.gone));
@@ -230,14 +233,14 @@ impl Log {
             self.dropped as usize + self.chunks.len() < LAST_SERIAL,
             "some tables' keys take over 7 GiB"
         );
-        self.bytes += chunk.bytes.len();
+        self.bytes += chunk.bytes().len();
         self.records += chunk.records as usize;
         self.chunks.all.push(chunk);
     }
 
     pub fn pop_if(&mut self, goes: impl FnOnce(&Chunk) -> bool) -> Option<Chunk> {
         let chunk = self.chunks.pop_if(goes)?;
-        self.bytes -= chunk.bytes.len();
+        self.bytes -= chunk.bytes().len();
         self.records -= chunk.records as usize;
         self.dropped += 1;
         chunk.prefetch();

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use seine_model::{SECOND, Time};
+use seine_model::{SECOND, Time, prefetch};
 
 use super::record::{Cursor, WORD_BYTES};
 use super::saved::Loose;
@@ -32,6 +32,18 @@ impl Tables {
     #[inline(always)]
     pub fn family(&self, number: u32) -> Option<&Family> {
         self.families.get(number as usize)?.as_deref()
+    }
+
+    /// The first step to any family.
+    #[inline]
+    pub fn prefetch(&self) {
+        /// Beyond them, most would be fetched in vain.
+        const MOST_LINES: usize = 32;
+        self.families
+            .iter()
+            .step_by(64 / size_of::<usize>())
+            .take(MOST_LINES)
+            .for_each(|it| prefetch(it));
     }
 
     #[inline(always)]
