@@ -85,6 +85,11 @@ pub trait Frames: Send {
     /// Its first so many frames and drops are safe from a crash, so its ring need keep them no more.
     fn release(&mut self, _frames: u64, _drops: u64) {}
 
+    /// Whether all that it has given and not released would outlive a crash, with room for as much again.
+    fn holds_through_a_crash(&self) -> bool {
+        false
+    }
+
     /// `None` unless it is a live capture. It takes a few system calls.
     fn counters(&mut self) -> Option<Counters> {
         None

@@ -39,8 +39,21 @@ pub trait Ring: Send {
     /// Gives the frames that it found before back to the kernel, and adds about `wanted` to `run`.
     fn find(&mut self, wanted: usize, run: &mut Vec<Found>) -> io::Result<()>;
 
+    /// Whether [`Self::find_ahead`] would find any.
+    fn has_more(&self) -> bool {
+        false
+    }
+
+    /// As [`Self::find`], but it keeps the frames that it found last.
+    fn find_ahead(&mut self, _wanted: usize, _run: &mut Vec<Found>) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Its first so many frames need not outlive this process, nor need any of its drops but the last so many.
     fn release(&mut self, _frames: u64, _untold_drops: u64) {}
+
+    /// See [`seine_capture::Frames::holds_through_a_crash`].
+    fn holds_through_a_crash(&self) -> bool;
 
     fn bytes(&self) -> u64;
 
@@ -81,7 +94,7 @@ unsafe impl Send for Found {}
 
 impl Found {
     /// # Safety
-    /// Its ring must last for `'a`, and [find](Ring::find) nothing more meanwhile.
+    /// Its ring must last for `'a`, and must not give it back meanwhile.
     #[inline(always)]
     pub unsafe fn frame<'a>(&self) -> Frame<'a> {
         let Self { time, data, len, wire_len, link, .. } = *self;

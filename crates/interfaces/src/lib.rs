@@ -19,6 +19,7 @@ mod mirror;
 mod netlink;
 mod overlap;
 mod reader;
+mod run;
 mod socket;
 mod sys;
 mod time_service;

@@ -10,11 +10,14 @@ use super::Counters;
 use super::feed::{Found, Ring};
 use super::lull::Lull;
 use super::overlap::Overlap;
+use super::run::{Errand, Finder, Run};
 use super::watcher::{End, Watching};
-use seine_capture::{Borrower, Fault, Frame, Frames, Next, ReadError};
+use seine_capture::{Borrower, Fault, Frames, Next, ReadError};
 
 /// The borrower starts loading the later ones.
 const PREFETCHED_FRAMES: usize = 16;
+/// Shorter runs are read on one thread, which finds them in less time than it takes to wake another.
+const FOUND_AHEAD_FROM_FRAMES: usize = 8_192;
 /// A rest ends before frames at this speed would fill the ring.
 const FASTEST_BYTES_PER_NS: u64 = 4;
 
@@ -26,13 +29,15 @@ pub struct Reader {
     /// How many frames have been found in it.
     found: u64,
     /// The last of them, and how many of those have been read.
-    run: Vec<Found>,
+    run: Run,
     read: usize,
     run_frames: usize,
     /// How many frames it has given, from the rings before this one and from all.
     given: [u64; 2],
-    /// It is empty between loans.
-    lent: Vec<Frame<'static>>,
+    released: u64,
+    /// The next run and how its search ended, if it has been found already. Otherwise it is only room.
+    ahead: (Run, Option<io::Result<()>>),
+    finder: Option<Finder>,
     /// Its frames that the next ring may hold too.
     noted: Overlap,
     /// Those of the ring before it, and how many of its own frames may be among them.
@@ -46,7 +51,7 @@ impl Reader {
     pub fn new(name: &str, watcher: Watching) -> Self {
         let (rings, found, run, read, noted, earlier, has_said_idle) = Default::default();
         let (name, woke) = (name.into(), Instant::now());
-        let (run_frames, lent) = (BURST, Vec::new());
+        let (run_frames, ahead, finder) = (BURST, Default::default(), None);
         Self {
             name,
             watcher,
@@ -56,7 +61,9 @@ impl Reader {
             read,
             run_frames,
             given: [0; 2],
-            lent,
+            released: 0,
+            ahead,
+            finder,
             noted,
             earlier,
             woke,
@@ -79,17 +86,22 @@ impl Reader {
     fn next_run(&mut self) -> io::Result<()> {
         self.run.clear();
         self.read = 0;
-        while self.run.is_empty() && self.look()? {}
-        if !self.run.is_empty() {
+        while self.run.found.is_empty() && self.look().inspect_err(|_| self.run.clear())? {}
+        if !self.run.found.is_empty() {
             self.lull = Lull::default();
         }
-        self.run.iter().take(PREFETCHED_FRAMES).for_each(Found::prefetch);
+        self.run.found.iter().take(PREFETCHED_FRAMES).for_each(Found::prefetch);
         Ok(())
     }
 
     /// Says whether it got any further.
     fn look(&mut self) -> io::Result<bool> {
-        self.rings.front_mut().map(|ring| ring.find(self.run_frames, &mut self.run)).transpose()?;
+        if let Some(outcome) = self.ahead.1.take() {
+            mem::swap(&mut self.run, &mut self.ahead.0);
+            outcome?;
+        } else if let Some(ring) = self.rings.front_mut() {
+            ring.find(self.run_frames, &mut self.run.found)?;
+        }
         // After the search, so that it knows of every feed that may hold the same frames.
         let (end, is_replaced, has_news) = {
             let mut books = self.watcher.books();
@@ -99,8 +111,9 @@ impl Reader {
             (books.ends.front().copied(), books.is_replacing || !books.ends.is_empty(), has_news)
         };
         if let Some(End { frames, overlap }) = end {
-            self.run.truncate(frames.saturating_sub(self.found) as usize);
-            if self.run.is_empty() && self.found >= frames {
+            self.run.found.truncate(frames.saturating_sub(self.found) as usize);
+            if self.run.found.is_empty() && self.found >= frames {
+                self.run.clear();
                 self.watcher.books().ends.pop_front();
                 (self.found, self.earlier) = (0, (mem::take(&mut self.noted), overlap));
                 self.given[0] = self.given[1];
@@ -110,22 +123,26 @@ impl Reader {
                 return Ok(true);
             }
         }
-        let found = self.run.len();
+        let found = self.run.found.len();
         if is_replaced || self.found < self.earlier.1 {
             self.pass_over_repeats(is_replaced);
         }
+        let kept = self.run.found.len();
+        if kept != self.run.frames.len() {
+            // SAFETY: the first ring has found them, and keeps them until the run is cleared.
+            unsafe { self.run.make_frames() };
+        }
         self.found += found as u64;
-        self.given[1] += self.run.len() as u64;
-        let sent = self.run.iter().filter(|found| found.is_sent).count();
-        self.watcher.books().read.add(self.run.len() - sent, sent, found - self.run.len());
+        self.given[1] += kept as u64;
+        self.watcher.books().read.add(kept - self.run.sent, self.run.sent, found - kept);
         Ok(found > 0 || has_news)
     }
 
     #[cold]
     fn pass_over_repeats(&mut self, is_replaced: bool) {
         let (earlier, overlap) = &mut self.earlier;
-        let is_last = self.found + self.run.len() as u64 >= *overlap;
-        self.run.retain(|found| {
+        let is_last = self.found + self.run.found.len() as u64 >= *overlap;
+        self.run.found.retain(|found| {
             // SAFETY: the first ring has just found it.
             let frame = unsafe { found.frame() };
             if is_replaced {
@@ -141,26 +158,46 @@ impl Reader {
 
 impl Frames for Reader {
     fn next(&mut self) -> Result<Next<'_>, ReadError> {
-        if self.read == self.run.len() {
+        if self.read == self.run.frames.len() {
             if self.has_said_idle {
                 self.rest();
             }
             self.next_run().map_err(|error| Fault::Io(error).of(&self.name))?;
-            self.has_said_idle = self.run.is_empty();
+            self.has_said_idle = self.run.frames.is_empty();
         }
-        let Some(found) = self.run.get(self.read) else { return Ok(Next::Idle) };
+        let Some(&frame) = self.run.frames.get(self.read) else { return Ok(Next::Idle) };
         self.read += 1;
-        // SAFETY: the first ring found it, and is left alone while `self` is borrowed.
-        Ok(Next::Frame(unsafe { found.frame() }))
+        Ok(Next::Frame(frame))
     }
 
     fn lend(&mut self, most: usize, borrower: Borrower) -> usize {
-        let unread = self.run[self.read..].iter().take(most.min(self.run_frames));
-        // SAFETY: as for `next`. They are cleared before it returns.
-        let frames = unread.map(|found| unsafe { found.frame() });
-        self.lent.extend(frames);
-        let read = if self.lent.is_empty() { 0 } else { borrower(&mut self.lent) };
-        self.lent.clear();
+        let end = self.run.frames.len().min(self.read + most.min(self.run_frames));
+        let (found, frames) =
+            (&self.run.found[self.read..end], &mut self.run.frames[self.read..end]);
+        let is_time = frames.len() >= FOUND_AHEAD_FROM_FRAMES
+            && self.ahead.1.is_none()
+            && self.rings.front().is_some_and(|ring| ring.has_more());
+        if is_time && self.finder.is_none() {
+            self.finder = Finder::start().ok();
+        }
+        let read = if let Some(finder) = self.finder.as_ref().filter(|_| is_time)
+            && let Some(ring) = self.rings.pop_front()
+        {
+            let errand =
+                Errand { ring, wanted: self.run_frames, run: mem::take(&mut self.ahead.0) };
+            let (read, (errand, outcome)) = finder.during(errand, || borrower(frames));
+            self.rings.push_front(errand.ring);
+            self.ahead = (errand.run, Some(outcome));
+            read
+        } else if frames.is_empty() {
+            0
+        } else {
+            borrower(frames)
+        };
+        for (frame, found) in frames.iter_mut().zip(found).skip(read) {
+            // SAFETY: as in `look`.
+            *frame = unsafe { found.frame() };
+        }
         self.read += read;
         read
     }
@@ -174,6 +211,7 @@ impl Frames for Reader {
     }
 
     fn release(&mut self, frames: u64, drops: u64) {
+        self.released = frames;
         let untold_drops = self.kernel_drops().saturating_sub(drops);
         if let Some(ring) = self.rings.front_mut() {
             ring.release(frames.saturating_sub(self.given[0]), untold_drops);
@@ -184,6 +222,15 @@ impl Frames for Reader {
             let spent = mem::take(&mut books.stopped);
             let _ = thread::Builder::new().name("ring".into()).spawn(|| drop(spent));
         }
+    }
+
+    fn holds_through_a_crash(&self) -> bool {
+        let books = self.watcher.books();
+        // A change of feeds can leave frames with no holder.
+        let is_steady = !books.is_replacing && books.ends.is_empty() && books.stopped.is_empty();
+        is_steady
+            && self.released >= self.given[0]
+            && self.rings.front().is_some_and(|it| it.holds_through_a_crash())
     }
 
     fn counters(&mut self) -> Option<Counters> {

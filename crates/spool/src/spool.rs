@@ -1,7 +1,7 @@
 //! The chunks that the journal has yet to settle: this process's, and those that dead ones left.
 //!
-//! Each chunk is written at once, so that it outlives this process. While the cluster keeps up, its
-//! file is gone again before the kernel has put it on the disk.
+//! A chunk is written so that it outlives this process, unless the journal takes it while a ring still does
+//! that. While the cluster keeps up, a file is gone again before the kernel has put it on the disk.
 
 mod boots;
 mod folder;
@@ -529,8 +529,13 @@ impl Spool {
         })
     }
 
-    pub fn first_unwritten(&self) -> Option<u64> {
-        self.unwritten().last().map(|chunk| chunk.outline.number)
+    pub fn first_unwritten(&self) -> Option<&Outline> {
+        self.unwritten().last().map(|chunk| &chunk.outline)
+    }
+
+    /// Only a write shows whether the disk would take an outage's frames.
+    pub fn is_disk_in_doubt(&self, now: Duration) -> bool {
+        self.write_error.is_some() || self.probe_at.is_none_or(|at| now >= at)
     }
 
     /// Begins to write them, unless a write is under way.

@@ -202,6 +202,11 @@ impl Recorder {
         chunks
     }
 
+    /// Whether the ring keeps the chunks that are not yet written, and can go on doing so for a while.
+    pub fn holds_through_a_crash(&self) -> bool {
+        self.frames.holds_through_a_crash()
+    }
+
     /// Lets the ring forget the chunks that it has given out, up to the first that a crash would lose.
     pub fn release(&mut self, first_unwritten: Option<u64>) {
         let Builder { done, in_ring, .. } = &mut self.builder;

@@ -150,7 +150,7 @@ impl TapIngress {
         self.cut = recorder.failure.take();
         let is_read = |end| recorder.passed() >= self.clock.time_at(end);
         let has_ended = self.cut.is_some() || self.departure.ends_at().is_some_and(is_read);
-        recorder.release(self.spool.first_unwritten());
+        recorder.release(self.spool.first_unwritten().map(|chunk| chunk.number));
         let mut chunks = recorder.take_chunks(time_now);
         if let Some(recorder) = self.recorder.take_if(|_| has_ended) {
             chunks.extend(recorder.finish(&self.clock, now.uptime));

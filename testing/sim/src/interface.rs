@@ -153,6 +153,10 @@ impl Frames for Interface {
         }
     }
 
+    fn holds_through_a_crash(&self) -> bool {
+        self.held.is_some()
+    }
+
     fn counters(&mut self) -> Option<Counters> {
         self.receive();
         let Surroundings { true_wall, wall_error_ns, .. } = *self.surroundings.lock();

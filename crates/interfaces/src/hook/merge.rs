@@ -13,6 +13,7 @@ use seine_model::{SECOND, Time, prefetch};
 
 use super::bookmark::{Bookmark, Stops};
 use super::pool::{Pool, SENT, SHELF_BYTES, Slot};
+use crate::adoption::KEEPS_ONE_BLOCK_IN;
 use crate::feed::{Found, LINE_BYTES, Ring};
 use crate::memory::BLOCK_BYTES;
 use seine_capture::link;
@@ -41,6 +42,9 @@ struct Cursor {
     shown: u64,
 }
 
+/// The blocks that were used up before some place, and that place if a holder may need it.
+struct Passed(Vec<u32>, Option<Bookmark>);
+
 pub struct Merge {
     pool: Arc<Pool>,
     cursors: Vec<Cursor>,
@@ -57,6 +61,8 @@ pub struct Merge {
     /// The blocks that the last run has used up, and how many all before it have.
     spent: Vec<u32>,
     freed: u64,
+    /// What lies before the last run, if the run before that was still being read when it was found.
+    withheld: Option<Passed>,
     /// With these, spent blocks are kept until their frames are released.
     stops: Option<Stops>,
     /// The pool's frames before its own first.
@@ -153,31 +159,60 @@ impl Merge {
             began,
             spent,
             freed,
+            withheld: None,
             stops,
             skipped,
         })
     }
 
-    fn give_back_spent(&mut self) {
-        let Self { pool, cursors, spent, freed, .. } = self;
-        match &mut self.stops {
-            None => {
-                pool.free(spent);
-                *freed += spent.drain(..).len() as u64;
-            }
-            Some(stops) if stops.is_due(spent.len(), pool) => {
-                *freed += spent.len() as u64;
-                let lane = |it: &Cursor| {
-                    let [data, slot] =
-                        [it.data.addr(), it.slot.addr()].map(|at| at.wrapping_sub(it.origin));
-                    [data as u64, slot as u64, it.found]
-                };
-                let lanes = cursors.iter().map(lane).collect();
-                let stop = Bookmark { time: self.last, drops: 0, freed: *freed, lanes };
-                stops.add(stop, std::mem::take(spent), pool);
-            }
-            Some(_) => {}
+    /// Where it stands, if it is time to give back what lies before that.
+    fn take_passed(&mut self) -> Option<Passed> {
+        let Self { pool, cursors, spent, freed, stops, .. } = self;
+        stops.as_ref().is_none_or(|stops| stops.is_due(spent.len(), pool)).then_some(())?;
+        *freed += spent.len() as u64;
+        let lane = |it: &Cursor| {
+            let [data, slot] =
+                [it.data.addr(), it.slot.addr()].map(|at| at.wrapping_sub(it.origin));
+            [data as u64, slot as u64, it.found]
+        };
+        let stop = |_: &Stops| {
+            let lanes = cursors.iter().map(lane).collect();
+            Bookmark { time: self.last, drops: 0, freed: *freed, lanes }
+        };
+        Some(Passed(std::mem::take(spent), stops.as_ref().map(stop)))
+    }
+
+    fn give_back(&mut self, passed: Option<Passed>) {
+        let Some(Passed(spent, stop)) = passed else { return };
+        match self.stops.as_mut().zip(stop) {
+            Some((stops, stop)) => stops.add(stop, spent, &self.pool),
+            None => self.pool.free(&spent),
         }
+    }
+
+    /// Goes on with the pass.
+    fn merge(&mut self, wanted: usize, run: &mut Vec<Found>) -> io::Result<()> {
+        let Self { pool, cursors, ranks, leaves, spent, .. } = self;
+        let (mut least, mut due) = (ranks[1], self.due);
+        while due > 0 && run.len() < wanted {
+            let lane = (least % (1 << LANE_BITS)) as usize;
+            let cursor = &mut cursors[lane];
+            due -= u64::from(cursor.found < cursor.due);
+            let slot = cursor.next_slot(pool, spent)?;
+            run.push(cursor.take(slot)?);
+            let next = match cursor.found < cursor.shown {
+                true => rank(cursor.next_slot(pool, spent)?.time, self.origin, lane),
+                false => NO_FRAME,
+            };
+            least = replay(ranks, leaves[lane], next);
+        }
+        (self.due, self.last) = (due, run.last().map_or(self.last, |found| found.time));
+        Ok(())
+    }
+
+    fn unread_blocks(&self) -> usize {
+        let taken: u64 = self.pool.lanes().iter().map(|lane| lane.blocks.load(Relaxed)).sum();
+        taken.saturating_sub(self.freed) as usize
     }
 
     fn begin_pass(&mut self) -> io::Result<()> {
@@ -233,7 +268,10 @@ fn replay(ranks: &mut [u64], mut node: usize, mut rank: u64) -> u64 {
 
 impl Ring for Merge {
     fn find(&mut self, wanted: usize, run: &mut Vec<Found>) -> io::Result<()> {
-        self.give_back_spent();
+        let withheld = self.withheld.take();
+        self.give_back(withheld);
+        let passed = self.take_passed();
+        self.give_back(passed);
         self.pool.reopen();
         if self.due == 0 {
             if self.began.take().is_some_and(|began| began.elapsed() < SHORT_PASS) {
@@ -242,22 +280,19 @@ impl Ring for Merge {
             self.begin_pass()?;
             self.began.take_if(|_| self.due == 0);
         }
-        let Self { pool, cursors, ranks, leaves, spent, .. } = self;
-        let (mut least, mut due) = (ranks[1], self.due);
-        while due > 0 && run.len() < wanted {
-            let lane = (least % (1 << LANE_BITS)) as usize;
-            let cursor = &mut cursors[lane];
-            due -= u64::from(cursor.found < cursor.due);
-            let slot = cursor.next_slot(pool, spent)?;
-            run.push(cursor.take(slot)?);
-            let next = match cursor.found < cursor.shown {
-                true => rank(cursor.next_slot(pool, spent)?.time, self.origin, lane),
-                false => NO_FRAME,
-            };
-            least = replay(ranks, leaves[lane], next);
-        }
-        (self.due, self.last) = (due, run.last().map_or(self.last, |found| found.time));
-        Ok(())
+        self.merge(wanted, run)
+    }
+
+    fn has_more(&self) -> bool {
+        self.due > 0
+    }
+
+    fn find_ahead(&mut self, wanted: usize, run: &mut Vec<Found>) -> io::Result<()> {
+        let withheld = self.withheld.take();
+        self.give_back(withheld);
+        self.withheld = self.take_passed();
+        self.pool.reopen();
+        self.merge(wanted, run)
     }
 
     fn release(&mut self, frames: u64, untold_drops: u64) {
@@ -267,12 +302,19 @@ impl Ring for Merge {
         }
     }
 
+    fn holds_through_a_crash(&self) -> bool {
+        // Frames that are yet to be read will be kept too, and a full ring keeps none.
+        self.stops.as_ref().is_some_and(|stops| {
+            let used = stops.kept_blocks() + self.unread_blocks();
+            2 * used * KEEPS_ONE_BLOCK_IN < self.pool.spare_blocks()
+        })
+    }
+
     fn bytes(&self) -> u64 {
         (self.pool.spare_blocks() * BLOCK_BYTES) as u64
     }
 
     fn percent_full(&self) -> u8 {
-        let taken: u64 = self.pool.lanes().iter().map(|lane| lane.blocks.load(Relaxed)).sum();
-        (100 * taken.saturating_sub(self.freed) / self.pool.spare_blocks() as u64).min(100) as u8
+        (100 * self.unread_blocks() / self.pool.spare_blocks()).min(100) as u8
     }
 }
