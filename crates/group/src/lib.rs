@@ -15,6 +15,7 @@ mod timers;
 
 use std::collections::VecDeque;
 use std::io;
+use std::mem::discriminant;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -84,24 +85,22 @@ impl ReplicaEnv {
         }
     }
 
-    /// No more than one journal's share of what its keeper may cache.
+    /// Journals share what their keeper may cache, and partitions a quarter as much.
     fn cache_bytes(&self) -> usize {
-        let here = self.view.map.groups.iter().filter(|(group, placement)| {
-            matches!(group, GroupId::Journal(_)) && placement.holders().any(|k| k == self.keeper)
+        let alike = self.view.map.groups.iter().filter(|(group, placement)| {
+            discriminant(*group) == discriminant(&self.group)
+                && placement.holders().any(|k| k == self.keeper)
         });
         let ledger = self.memory.map(|it| it.ledger(1).measured(self.resident_bytes.load(Relaxed)));
         let all = ledger.map_or(u64::MAX, |ledger| ledger.keeper_cache_bytes());
-        let share = all / here.count().max(1) as u64;
+        let share = (all / alike.count().max(1) as u64) as usize;
         let tuning = &self.view.map.shape.tuning;
-        // A partition's bands all read each entry, and are some messages apart.
-        let for_bands =
-            matches!(self.group, GroupId::Partition(_)).then(|| BANDS * tuning.message_bytes());
-        let wanted = tuning.journal_cache_bytes.max(for_bands.unwrap_or(0) as u64);
-        let bytes = share.min(wanted) as usize;
-        if matches!(self.group, GroupId::Journal(_)) {
-            bytes
-        } else {
-            bytes.min(Config::CACHE_BYTES)
+        let for_journal = tuning.journal_cache_bytes as usize;
+        match self.group {
+            GroupId::Journal(_) => share.min(for_journal),
+            // Its bands all read each entry, and are some messages apart.
+            GroupId::Partition(_) => (share / 4).min(BANDS * tuning.message_bytes()),
+            _ => share.min(for_journal).min(Config::CACHE_BYTES),
         }
     }
 }

@@ -37,9 +37,10 @@ pub(super) fn machine_id() -> u32 {
     crc32fast::hash(&["/etc/machine-id", "/proc/sys/kernel/hostname"].map(read).concat())
 }
 
-/// A tap takes at most half of the cores, since the kernel needs as many to capture its frames.
-pub(super) fn tap_threads() -> Threads {
+/// Threads cost a little more than one, so the taps of a process together get only about as many as there are cores.
+pub(super) fn tap_threads(taps: usize) -> Threads {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let most_doublings = (cores / 2).clamp(cores.min(2), MOST_TAP_THREADS).ilog2();
+    let most_doublings =
+        (3 * cores / 2 / taps.max(1)).clamp(cores.min(2), MOST_TAP_THREADS).ilog2();
     Threads { executor: Some(Box::new(ThreadPool::default())), least_doublings: 0, most_doublings }
 }

@@ -35,7 +35,7 @@ pub(super) type Opener = dyn Fn(&Path, bool) -> Result<Box<dyn Frames>, String> 
 pub(super) struct LiveTap {
     interface: Interface,
     options: IngestOptions,
-    /// How many taps share the disk.
+    /// How many taps share the disk and the cores.
     taps: usize,
     root: PathBuf,
     pub post: Pending<Post>,
@@ -97,7 +97,7 @@ impl LiveTap {
             machine_id: machine_id(),
             is_synchronised: Box::new(seine_interfaces::is_clock_synchronised),
             neighbours: neighbours(),
-            threads: tap_threads(),
+            threads: tap_threads(self.taps),
         };
         let open = || {
             self.post.wait().map_err(advise).and(builds.wait()).map_err(|it| it.to_string())?;

@@ -170,6 +170,48 @@ fn senders_that_overrun_a_ring_for_many_laps_spoil_no_frame_and_each_drop_is_cou
     });
 }
 
+/// The ring stays full, so a block that is given back too soon is written over at once.
+#[test]
+#[ignore = "needs root"]
+fn a_long_run_stays_as_it_is_while_the_next_is_found() {
+    const RUN_FRAMES: usize = 16_384;
+    in_own_namespace(|| {
+        add_veth();
+        let (mut frames, sent) = (hooked(48 << 20), AtomicU32::new(0));
+        frames.set_run_frames(RUN_FRAMES);
+        let (mut read_frames, mut last, mut long_runs) = (0, None, 0);
+        let mut note = |frame: &Frame| {
+            let (_, number) = checked(frame);
+            assert!(last.replace(number) < Some(number));
+            read_frames += 1;
+        };
+        let socket = sender(c"far");
+        let send = || (&socket).write_all(&numbered(0, sent.fetch_add(1, Relaxed))).unwrap();
+        while frames.kernel_drops() == 0 {
+            (0..1_000).for_each(|_| send());
+        }
+        while long_runs < 12 {
+            let take = |run: &mut [Frame]| {
+                if run.len() > RUN_FRAMES / 2 {
+                    (0..RUN_FRAMES).for_each(|_| send());
+                    long_runs += 1;
+                }
+                // It spoils those that it leaves unread.
+                let (read, unread) = run.split_at_mut(run.len() - run.len() / 100);
+                read.iter().for_each(&mut note);
+                unread.iter_mut().for_each(|frame| frame.data = &[]);
+                Some((read.len() - 1, ()))
+            };
+            if offer_bursts(&mut *frames, usize::MAX, take).unwrap() == Offered::Idle {
+                (0..3 * RUN_FRAMES).for_each(|_| send());
+            }
+        }
+        frames.set_run_frames(seine_model::BURST);
+        read(&mut *frames, &mut note);
+        assert_eq!(read_frames + frames.kernel_drops(), u64::from(sent.load(Relaxed)));
+    });
+}
+
 #[test]
 #[ignore = "needs root"]
 fn a_hooks_ring_grows_with_no_frame_lost_repeated_or_overtaken() {

@@ -39,3 +39,20 @@ fn nor_in_an_outage_of_the_keepers() {
         scene.assert_is_whole();
     });
 }
+
+/// A chunk that the journal is expected to take is only in memory, and in the ring.
+#[test]
+fn nor_if_the_keepers_fail_just_before_it() {
+    for after in [0.02, 0.07, 0.12, 0.17] {
+        stage(3, 2, [scanners(1, 0.05, 0.0..12.0)]).play(|scene| {
+            let (writer, keepers) = (writer_with_a_held_ring(scene), scene.keepers());
+            scene.at(4.0 + after);
+            scene.pause(&keepers);
+            scene.at(4.19 + after);
+            scene.restart(&[writer], 0.5);
+            scene.at(6.0);
+            scene.resume(&keepers);
+            scene.assert_is_whole();
+        });
+    }
+}
