@@ -47,11 +47,9 @@ fn nor_if_the_keepers_fail_just_before_it() {
         stage(3, 2, [scanners(1, 0.05, 0.0..12.0)]).play(|scene| {
             let (writer, keepers) = (writer_with_a_held_ring(scene), scene.keepers());
             scene.at(4.0 + after);
-            scene.pause(&keepers);
+            scene.pause(&keepers, 2.0);
             scene.at(4.19 + after);
             scene.restart(&[writer], 0.5);
-            scene.at(6.0);
-            scene.resume(&keepers);
             scene.assert_is_whole();
         });
     }
