@@ -99,7 +99,9 @@ impl ReplicaEnv {
         match self.group {
             GroupId::Journal(_) => share.min(for_journal),
             // Its bands all read each entry, and are some messages apart.
-            GroupId::Partition(_) => (share / 4).min(BANDS * tuning.message_bytes()),
+            GroupId::Partition(_) => {
+                (share / 4).min(for_journal.max(BANDS * tuning.message_bytes()))
+            }
             _ => share.min(for_journal).min(Config::CACHE_BYTES),
         }
     }
