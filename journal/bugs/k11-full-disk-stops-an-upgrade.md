@@ -18,5 +18,15 @@ It also missed that the files of 0.1.0, or of an older key, are rewritten at a s
 **Cause.** A checkpoint was on its way as the keepers stopped. In 60 runs, the four that failed were just those in which the full keeper's log was longer than both others. Keepers of 0.4.0 leave no memo, so the others take that entry as their floor.
 Only its holder can then lead, and it cannot write a term.
 
-**Not fixed.** A member below its floor would have to fetch entries from a peer that does not lead. The script is unchanged as an open case. Its new form `quiet` waits 1.5 s before the stop, and holds the first fix in CI: 80 of 80 runs held.
-That form is narrower than the old one by just this race. The script for 0.1.0 held in 60 of 60 runs, though it could meet the same.
+**At first it was not fixed.** The script became an open case, and a form that waited 1.5 s before the stop took its place in CI.
+
+| Option | Verdict |
+|---|---|
+| Let the floor sink past an entry that only a failing disk has | On paper: the others' disks may be old, and then that entry is committed. |
+| A member below its floor fetches the entries | On paper: the full replica is open for a millisecond a second, and would miss the request. |
+| **A member whose last run failed sends them, to each that answers it from below its floor** | Built. It does so before its first write. |
+
+The receiver takes them only if its log becomes more up to date. It is then still the start of some leader's log, which is all that Raft's elections need, and nobody counts its copy. If it drops entries for them, it
+raises its term, since a leader that is out of sight may think that it has those. Entries that lie in the holder's snapshot are not passed on: they are committed, so another disk has them unless that is damaged too.
+
+The unchanged script held in 60 of 60 runs, and is back in `fixed.txt`. Its form `quiet` is gone. **Tests.** `entries_that_only_a_full_disk_has_…` and `also_to_members_whose_own_…`.

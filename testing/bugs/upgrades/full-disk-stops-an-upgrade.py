@@ -1,13 +1,10 @@
 #!/usr/bin/env python3
 """One keeper's disk is full when the cluster is upgraded from $SEINE_0_4. That keeper exits, the other two wait for it, and all stops.
 
-With `control` the disk is just as full, but the keepers restart on the same build ($SEINE).
-With `quiet` the last checkpoints are saved first. Otherwise, about one stop in ten leaves one of them on the full disk alone, and its vault then has no leader."""
+With `control` the disk is just as full, but the keepers restart on the same build ($SEINE)."""
 
 import os
 import signal
-import sys
-import time
 
 from lib.base import CONTROL, P, T, must, say
 from lib.operator import NEW, cli, end, init, install, keeper, main, ready, scans_file, sh, show, tail, worker
@@ -27,7 +24,6 @@ def body():
     must(cli("ingest", "-r", "s=" + scans_file("a", 1, 5, 1700000000), "--wait"))
     sh("sh", "-c", f"cat /dev/zero >> {disk}/junk")
     install(NEW)
-    time.sleep(1.5 * ("quiet" in sys.argv))
     end(*KS, sig=signal.SIGTERM)
     [keeper(k) for k in KS]
     r = show(cli("ingest", "-r", "s=" + scans_file("b", 2, 5, 1700001000), "--wait", t=18))

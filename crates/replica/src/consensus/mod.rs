@@ -169,6 +169,26 @@ impl Consensus {
         Ok(())
     }
 
+    /// Takes entries from a member that does not lead, if they make this log more up to date. It is then still the
+    /// start of some leader's log, which is all that elections rest on. Nobody is told, so they commit nothing.
+    pub fn adopt(&mut self, previous: Position, entries: Vec<Entry>) -> Result<(), Error> {
+        let (before, index) = (self.last(), previous.index + entries.len() as u64);
+        let is_gain =
+            |last: &Entry| last.term <= self.term() && Position { term: last.term, index } > before;
+        if !self.store().metadata().holds(previous) || !entries.last().is_some_and(is_gain) {
+            return Ok(());
+        }
+        self.check_history(previous, &entries)?;
+        let numbered = (previous.index + 1..).zip(entries);
+        let entries = Vec::from_iter(numbered.map(|(at, it)| translate::to_raft_entry(at, it)));
+        self.raft.raft_log.maybe_append(previous.index, previous.term, 0, &entries);
+        self.store_unstable();
+        // A leader that is out of sight may count on the entries that have just been dropped.
+        let term = self.term() + u64::from(!self.store().metadata().holds(before));
+        self.raft.become_follower(term, raft::INVALID_ID);
+        Ok(())
+    }
+
     fn check_history(&self, previous: Position, entries: &[Entry]) -> Result<(), Error> {
         let (metadata, committed) = (self.store().metadata(), self.raft.raft_log.committed);
         let terms = [previous.term].into_iter().chain(entries.iter().map(|entry| entry.term));

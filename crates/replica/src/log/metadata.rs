@@ -44,6 +44,12 @@ impl LogMetadata {
         self.position(position.index) == Some(position)
     }
 
+    /// The last position that it holds of those up to `bound`.
+    pub fn last_up_to(&self, bound: Position) -> Option<Position> {
+        let whole_terms = self.term_ends.iter().rfind(|end| **end <= bound).unwrap_or(&self.base);
+        Some(if self.holds(bound) { bound } else { *whole_terms }).filter(|last| *last <= bound)
+    }
+
     pub fn members_at(&self, index: u64) -> &Membership {
         let later = self.memberships.partition_point(|members| members.index <= index);
         &self.memberships[later.saturating_sub(1)]

@@ -50,6 +50,7 @@ impl Replica {
             return self.give_up_unreadable_if_safe();
         }
         self.introduce(send);
+        self.give_tails(send)?;
         let (is_behind, sync_time) = (self.is_behind(), self.sync_time());
         if let Some(leader) = &mut self.leader {
             if leader.has_quorum(
@@ -220,6 +221,23 @@ impl Replica {
                 self.sender(send)(to, Body::Introduction { own, reply: None });
             }
         }
+    }
+
+    /// Only a log that reaches the others' floor can be elected. If that is on a disk which fails, its member
+    /// cannot lead, so it passes the log's end on before it next writes.
+    fn give_tails(&mut self, send: Outbox) -> Result<(), Error> {
+        for (to, log) in std::mem::take(&mut self.below_floor) {
+            let mut next = self.consensus.store().metadata().last_up_to(log);
+            next.take_if(|_| !self.memo.has_failed());
+            for _ in 0..self.config.window_bytes / self.config.chunk_bytes {
+                let store = self.consensus.store_mut();
+                let Some(previous) = next.filter(|it| *it < store.metadata().last()) else { break };
+                let entries = store.entries(previous.index + 1, self.config.chunk_bytes)?;
+                next = store.metadata().position(previous.index + entries.len() as u64);
+                self.sender(send)(to, Body::Tail { previous, entries });
+            }
+        }
+        Ok(())
     }
 
     fn campaign_if_due(&mut self) {

@@ -21,7 +21,7 @@ use crate::{
     leader::Leader,
     log::{LogStore, SnapshotHead},
     membership::MAX_MEMBERS,
-    position::Entry,
+    position::{Entry, Position},
     rejoin::{GroupState, Introductions, Memo, Rejoin},
     rounds::{Round, Rounds},
     transfer::SnapshotReceiver,
@@ -71,6 +71,8 @@ pub struct Replica {
     /// When each member was first asked since its last answer.
     unanswered: BTreeMap<MemberId, Duration>,
     rejoin_requesters: BTreeSet<MemberId>,
+    /// Where the logs end of those who have answered from below their floors.
+    below_floor: BTreeMap<MemberId, Position>,
     introductions: Introductions,
     /// The term whose leader has invited this member to take over.
     timeout_now_term: Option<u64>,
@@ -127,6 +129,7 @@ impl Replica {
             asked: None,
             unanswered: BTreeMap::new(),
             rejoin_requesters: BTreeSet::new(),
+            below_floor: BTreeMap::new(),
             introductions: Introductions::default(),
             timeout_now_term: None,
             receiving: None,

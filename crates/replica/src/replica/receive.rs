@@ -52,6 +52,9 @@ impl Replica {
             }
             Body::RejoinResponse(answer) if header.echo.nonce == round.nonce => {
                 self.unanswered.remove(&from);
+                if answer.floor > Some(answer.log) && self.consensus.members().contains(from) {
+                    self.below_floor.insert(from, answer.log);
+                }
                 self.rejoin.hear(from, header.echo, answer);
                 self.conclude_rejoin();
             }
@@ -90,6 +93,13 @@ impl Replica {
                 self.step(from, term, step, header.echo == round);
                 if self.leader() == Some(from) {
                     self.hear_duty(may_rest);
+                }
+            }
+            Body::Tail { previous, entries } => {
+                if self.needs_answers()
+                    && let Err(error) = self.consensus.adopt(previous, entries)
+                {
+                    self.failure = Some(error);
                 }
             }
             Body::TimeoutNow { term } => self.timeout_now_term = Some(term),

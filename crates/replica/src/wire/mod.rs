@@ -87,6 +87,11 @@ pub enum Body {
         member: MemberId,
         noted: Run,
     },
+    /// Some of the sender's log, for a member that is below its floor and has no leader to get it from.
+    Tail {
+        previous: Position,
+        entries: Vec<Entry>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,7 +174,8 @@ impl Body {
 
     fn payloads(&mut self) -> Vec<&mut Bytes> {
         match self {
-            Self::Raft { step: RaftMessage::Append { entries, .. }, .. } => {
+            Self::Raft { step: RaftMessage::Append { entries, .. }, .. }
+            | Self::Tail { entries, .. } => {
                 entries.iter_mut().map(|entry| &mut entry.data).collect()
             }
             Self::SnapshotBlock { data, .. } => vec![data],
@@ -184,6 +190,7 @@ impl Body {
             Self::Witness { .. } | Self::RollCall { .. } | Self::Present { .. } => true,
             Self::RejoinResponse(RejoinResponse { group_state, .. }) => group_state.is_valid(),
             Self::Raft { term, step } => (1..MAX_NUMBER).contains(term) && step.is_valid(*term),
+            Self::Tail { previous, entries } => may_follow(*previous, entries, MAX_NUMBER - 1),
             Self::SnapshotBlock { head, number, data, .. } => {
                 exists(head.last) && head.is_valid() && head.block_len(*number) == Some(data.len())
             }
@@ -194,16 +201,7 @@ impl Body {
 impl RaftMessage {
     fn is_valid(&self, term: u64) -> bool {
         match self {
-            Self::Append { previous, entries, .. } => {
-                let terms = entries.iter().map(|entry| entry.term);
-                let sets = |entry: &Entry, index| {
-                    Membership::decode(&entry.data).is_some_and(|members| members.index == index)
-                };
-                exists(*previous)
-                    && [previous.term.max(1)].into_iter().chain(terms).chain([term]).is_sorted()
-                    && (entries.iter().zip(previous.index + 1..))
-                        .all(|(entry, index)| !entry.is_membership || sets(entry, index))
-            }
+            Self::Append { previous, entries, .. } => may_follow(*previous, entries, term),
             Self::AppendRejected { hint, .. } => hint.index < MAX_NUMBER,
             Self::RequestVote { committed, .. } | Self::Vote { committed, .. } => {
                 exists(*committed)
@@ -211,6 +209,18 @@ impl RaftMessage {
             Self::Appended { .. } => true,
         }
     }
+}
+
+/// Whether some log of `term` could have these entries after that position.
+fn may_follow(previous: Position, entries: &[Entry], term: u64) -> bool {
+    let terms = entries.iter().map(|entry| entry.term);
+    let sets = |entry: &Entry, index| {
+        Membership::decode(&entry.data).is_some_and(|members| members.index == index)
+    };
+    exists(previous)
+        && [previous.term.max(1)].into_iter().chain(terms).chain([term]).is_sorted()
+        && (entries.iter().zip(previous.index + 1..))
+            .all(|(entry, index)| !entry.is_membership || sets(entry, index))
 }
 
 /// Whether some log could have this position. Term 0 is only the place before the first entry.

@@ -81,6 +81,10 @@ impl Forger {
             }
             6 if self.0.random() => Body::RollCall { term, number: self.number() },
             6 => Body::Present { term, number: self.number() },
+            7 if self.0.random() => {
+                let entries = (0..self.0.random_range(0..3)).map(|_| self.entry(term)).collect();
+                Body::Tail { previous: self.position(), entries }
+            }
             _ => Body::Raft { term, step: self.step(term) },
         };
         let round = Round { nonce: self.0.random_ratio(1, 99).into(), number: self.number() };

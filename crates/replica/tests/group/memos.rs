@@ -287,3 +287,48 @@ fn a_star_goes_on_though_a_rebooted_spoke_has_the_longest_log() {
     assert!(gets_a_leader(&mut group));
     assert_recovers(group);
 }
+
+/// The others have no memos, and so cannot tell that they never had those entries.
+#[test]
+fn entries_that_only_a_full_disk_has_are_passed_on() {
+    for (size, count) in [(3, 1), (3, 20), (5, 1)] {
+        let mut group = running(size);
+        group.network.cut_both_ways(1, &Vec::from_iter(2..=size));
+        let last = (0..count).filter_map(|_| group.propose(1, 1_000)).last().unwrap();
+        group.run(ms(5));
+        reboot_with_a_full_disk(&mut group, 1, size);
+        assert!(gets_a_leader(&mut group), "{size} {count}");
+        assert!(commit(&mut group, 10) > last);
+        group.member(1).disk.set_limit(None);
+        assert_recovers(group);
+    }
+}
+
+#[test]
+fn also_to_members_whose_own_last_entries_are_of_an_earlier_leader() {
+    let mut group = running(3);
+    // So the empty member can be given nothing.
+    group.compact(2, 4);
+    group.network.cut_both_ways(1, &[2, 3]);
+    (0..5).for_each(|_| _ = group.propose(1, 10));
+    assert!(group.run_until(ms(5_000), |group| group.leader() == Some(2)));
+    group.network.cut_both_ways(2, &[1, 3]);
+    group.propose(2, 10).unwrap();
+    group.run(ms(5));
+    group.member(3).disk.roll_back(&MemoryDisk::new());
+    reboot_with_a_full_disk(&mut group, 2, 3);
+    assert!(gets_a_leader(&mut group));
+    commit(&mut group, 10);
+    group.member(2).disk.set_limit(None);
+    assert_recovers(group);
+}
+
+fn reboot_with_a_full_disk(group: &mut Group, full: u64, size: u64) {
+    for id in 1..=size {
+        group.stop(id, ms(0));
+        group.member(id).disk.power_loss(0);
+    }
+    let disk = &group.member(full).disk;
+    disk.set_limit(Some(disk.used_bytes()));
+    group.network.heal();
+}
