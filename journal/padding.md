@@ -38,3 +38,22 @@ Zeros inside a binary message that is sent a byte at a time still stand, since i
 If one does as the client goes on, the pairing is now in doubt, which names nobody.
 
 **Cost.** One comparison of the length for each segment that is read. VNC's success is dated by the next segment, which acknowledges it.
+
+## A bare ACK amid a message
+Zeros inside any binary message stood as a first copy, so a client that sent a padded ACK between two segments of a key exchange or a bind was named. That was worse than 0.6.0, which did not name SSH's.
+
+| Option | Verdict |
+|---|---|
+| A rival reader that takes the zeros, and a conflict if its verdicts differ | On paper: an attacker mixes real and false zeros, so each place forks again. |
+| Drop the zeros, and name a verdict that finds no login | On paper: junk over a zero can change the user and leave the pairing whole. |
+| **The zeros stand only where they would steer the reader, and a server could take them** | Built. Each reader answers from its state, with no trial. |
+
+Content reads alike with either, and no tag, type or whole length is 0. The test cuts each segment at each place, with 2 and 6 zeros.
+
+| Dialogue | Cuts | Still a conflict |
+|---|---|---|
+| SSH | 2,129 | 9, all within 5 bytes of a record's length |
+| LDAP: two passwords, a ticket and a search | About 500 | 1, and 6 with Windows' long lengths |
+
+A run over all recorded dialogues left such places in the lengths and the name of a TLS hello, the first 40 bytes of MySQL's login, PostgreSQL's startup, a DNS question, and SMB's Session Setup up to NTLM's user.
+A client that hides its user sends the same frames there. An honest one must have a segment end at just that place, with a bare ACK after it, ten times in five minutes.

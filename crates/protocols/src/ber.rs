@@ -1,5 +1,7 @@
 //! The tags and lengths of ASN.1's Basic Encoding Rules, as SNMP and LDAP use them.
 
+use std::cmp::Ordering;
+
 pub(crate) const INTEGER: u8 = 0x02;
 pub(crate) const OCTETS: u8 = 0x04;
 pub(crate) const SEQUENCE: u8 = 0x30;
@@ -13,6 +15,25 @@ pub(crate) fn header(bytes: &mut &[u8]) -> Option<(u8, u64)> {
     };
     *bytes = rest;
     Some((tag, len))
+}
+
+/// Whether an element whose `header` has begun so can go on with `len` zeros. No tag is 0, and LDAP has no empty
+/// element that is made of others.
+pub(crate) fn takes_zeros(header: &[u8], len: usize) -> bool {
+    const CONSTRUCTED: u8 = 0x20;
+    let (missing, has_content) = match header {
+        [_, form, high @ ..] => {
+            (usize::from(form & 0x7f).saturating_sub(high.len()), number(high) > 0)
+        }
+        [_] => (1, false),
+        [] => return false,
+    };
+    let is_primitive = header[0] & CONSTRUCTED == 0;
+    match len.cmp(&missing) {
+        Ordering::Less => true,
+        Ordering::Equal => has_content || is_primitive,
+        Ordering::Greater => has_content && is_primitive,
+    }
 }
 
 /// Goes into an element with this tag.

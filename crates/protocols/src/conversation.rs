@@ -9,6 +9,7 @@ use crate::patterns::Searches;
 use crate::probe::PROBE_BYTES;
 use crate::protocol::{Emit, Outcome, Reads, Segment};
 use crate::registry::{Reader, Sides};
+use crate::replaced::Replaced;
 use crate::signature::limited;
 use crate::thinning::{MIN_OMITTED_BYTES, omitted_parts};
 use crate::waiting::Pairing;
@@ -441,10 +442,12 @@ impl Conversation {
         let start = Segment { bytes: &zeroed, from_client: true, is_start: true };
         let starts_message =
             len < size_of::<u32>() && readers.probe(self.server_port, start).any(is_claimed);
-        let is_inside =
-            own().filter_map(|it| it.get().could_take_zeros(len)).any(|it| it || !are_next)
-                || self.undecided[1].is_some() && is_unclaimed
-                || is_start && !are_next;
+        // Bytes that are still to come may be any.
+        let all_replaced = [replaced, &vec![u8::MAX; len - replaced.len()]].concat();
+        let mut steers = own().filter_map(|it| it.get().could_take_zeros(Replaced(&all_replaced)));
+        let is_inside = steers.any(|it| it || !are_next)
+            || self.undecided[1].is_some() && is_unclaimed
+            || is_start && !are_next;
         // The server would answer one line where its reader has several. Redis counts those of an array.
         let is_array = bytes.starts_with(b"*") && own().any(|it| it.service() == Service::Redis);
         let adds_line = !is_array

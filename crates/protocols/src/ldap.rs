@@ -8,6 +8,7 @@ use crate::credentials::{Credentials, Password, extend_user};
 use crate::lines::is_one_of;
 use crate::ntlm::Ntlm;
 use crate::protocol::{Context, Emit, LOGINS, Need, Protocol, Registration, Segment, Tcp, take};
+use crate::replaced::Replaced;
 use crate::thinning::Scan;
 use crate::waiting::{Answer, Pairing, Sought, Waiting};
 use crate::{PasswordKey, Probe, Service};
@@ -276,8 +277,21 @@ impl Protocol for Ldap {
         }
     }
 
-    fn could_take_zeros(&self, _: usize) -> Option<bool> {
-        Some(self.messages[1].field != Field::Envelope || !self.messages[1].header.is_empty())
+    fn could_take_zeros(&self, replaced: Replaced) -> Option<bool> {
+        let message = &self.messages[1];
+        let could_steer = match message.field {
+            _ if !message.header.is_empty() => ber::takes_zeros(&message.header, replaced.len()),
+            // A tag follows each field, and none is 0.
+            _ if replaced.len() as u64 > message.left => false,
+            Field::Id => true,
+            Field::OtherAuthentication => {
+                let has_header = ber::header(&mut &message.mechanism[..]).is_some();
+                message.ntlm.awaits_user()
+                    || !has_header && ber::takes_zeros(&message.mechanism, replaced.len())
+            }
+            _ => false,
+        };
+        Some(could_steer && replaced.differs())
     }
 
     fn content_bytes(&self, from_client: bool) -> u64 {

@@ -8,6 +8,7 @@ use crate::credentials::{Credentials, Password, extend_user};
 use crate::encrypted::{LOGINS_AND_SESSIONS, Limits};
 use crate::excerpt::{little_endian, until_zero};
 use crate::protocol::{Context, Emit, Registration, Segment, Tcp, take};
+use crate::replaced::Replaced;
 use crate::starttls::{Cleartext, Next, StartTls};
 use crate::{Probe, Service};
 
@@ -171,7 +172,7 @@ impl Cleartext for Handshake {
         }
     }
 
-    fn could_take_zeros(&self, _: usize) -> Option<bool> {
+    fn could_take_zeros(&self, _: Replaced) -> Option<bool> {
         matches!(self.stage, Stage::BeforeUser | Stage::BeforeScramble)
             .then_some(!self.response.is_empty())
     }

@@ -6,6 +6,7 @@ use crate::credentials::{Credentials, Password, extend_user};
 use crate::encrypted::{Encrypted, LOGINS_AND_SESSIONS, Limits, SESSIONS};
 use crate::lines::contains;
 use crate::protocol::{Context, Emit, Protocol, Registration, Segment, Tcp, take};
+use crate::replaced::Replaced;
 use crate::starttls::{Cleartext, Next, StartTls};
 use crate::{PasswordKey, Probe, Service};
 
@@ -193,8 +194,13 @@ impl Cleartext for Startup {
         }
     }
 
-    fn could_take_zeros(&self, _: usize) -> Option<bool> {
-        Some(!self.messages[1].held.is_empty())
+    fn could_take_zeros(&self, replaced: Replaced) -> Option<bool> {
+        // After the startup, no message has the type 0.
+        Some(
+            !self.messages[1].held.is_empty()
+                && self.content_bytes(true) == 0
+                && replaced.differs(),
+        )
     }
 
     fn awaits_hello(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use seine_model::{Digest, EventData, EventKind, EventSet, Time};
 
+use crate::replaced::Replaced;
 use crate::thinning::{Kept, Mark, Scan};
 use crate::waiting::Pairing;
 use crate::{PasswordKey, Probe, Service};
@@ -240,9 +241,9 @@ pub(crate) trait Protocol {
         len > 0
     }
 
-    /// Whether its server could make sense of so many zeros as the client's next bytes, in a protocol where a
-    /// zero can steer it.
-    fn could_take_zeros(&self, _len: usize) -> Option<bool> {
+    /// Whether its server could make sense of zeros in the place of the client's next bytes, and would be steered
+    /// otherwise by them. `None` in a protocol where no zero steers.
+    fn could_take_zeros(&self, _replaced: Replaced) -> Option<bool> {
         None
     }
 

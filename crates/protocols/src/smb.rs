@@ -13,6 +13,7 @@ use crate::protocol::{
     Context, Emit, LOGINS, MAX_USER_BYTES, Need, Protocol, Registration, Segment, Tcp, cut_user,
     take,
 };
+use crate::replaced::Replaced;
 use crate::thinning::Scan;
 use crate::waiting::{Alike, Answer, Pairing, Waiting};
 use crate::{Probe, Service};
@@ -262,8 +263,16 @@ impl Protocol for Smb {
         }
     }
 
-    fn could_take_zeros(&self, len: usize) -> Option<bool> {
-        Some(self.streams[1].at > 0 || len < size_of::<u32>())
+    fn could_take_zeros(&self, replaced: Replaced) -> Option<bool> {
+        let stream = &self.streams[1];
+        Some(match self.content_bytes(true) {
+            // A length is under 2^17, and its magic follows it.
+            _ if stream.at == 0 => {
+                replaced.may_start_length() && (replaced.len() == 1 || stream.recent as u8 <= 1)
+            }
+            0 => replaced.differs(),
+            content => replaced.after(content).may_start_length(),
+        })
     }
 
     fn content_bytes(&self, from_client: bool) -> u64 {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::Service;
 use crate::encrypted::{Encrypted, Limits};
 use crate::protocol::{Context, Emit, Need, Outcome, Protocol};
+use crate::replaced::Replaced;
 use crate::waiting::Pairing;
 
 /// The part of a protocol before TLS.
@@ -22,7 +23,7 @@ pub(crate) trait Cleartext {
         u64::MAX
     }
 
-    fn could_take_zeros(&self, _len: usize) -> Option<bool> {
+    fn could_take_zeros(&self, _replaced: Replaced) -> Option<bool> {
         None
     }
 
@@ -116,8 +117,8 @@ impl<C: Cleartext> Protocol for StartTls<C> {
         }
     }
 
-    fn could_take_zeros(&self, len: usize) -> Option<bool> {
-        if let Self::Cleartext(reader) = self { reader.could_take_zeros(len) } else { None }
+    fn could_take_zeros(&self, replaced: Replaced) -> Option<bool> {
+        if let Self::Cleartext(reader) = self { reader.could_take_zeros(replaced) } else { None }
     }
 
     fn need(&self, from_client: bool, len: u32) -> Need {

@@ -7,6 +7,7 @@ use crate::Probe;
 use crate::protocol::{
     Context, Emit, Finding, Outcome, Protocol, Reads, Registration, Segment, Tcp, take,
 };
+use crate::replaced::Replaced;
 use crate::thinning::Kept;
 use crate::windows::{for_each_window, has_window};
 
@@ -310,8 +311,10 @@ impl Protocol for Tls {
         }
     }
 
-    fn could_take_zeros(&self, _: usize) -> Option<bool> {
-        Some(self.record_left > 0 || !self.record_header.is_empty())
+    fn could_take_zeros(&self, replaced: Replaced) -> Option<bool> {
+        let content = if self.field == Field::Sought { 0 } else { self.skip.min(self.record_left) };
+        let is_inside = self.record_left > 0 || !self.record_header.is_empty();
+        Some(is_inside && replaced.after(content).differs())
     }
 
     fn omitted(&mut self, _: bool, len: u32, _: Context, emit: Emit) -> bool {

@@ -1,11 +1,21 @@
 //! Padding that is counted into a frame's IP length changes no event, and zeros hide nothing.
 
+use seine_flow::{Config, Counts};
 use seine_model::EventKind::*;
 
 use crate::dialogues;
 use crate::harness::*;
 
 fn findings(trace: Vec<Sent>) -> Vec<String> {
+    findings_by(Talk::run, trace)
+}
+
+/// For a trace in which a conflict makes thinning matter.
+fn thinned_findings(trace: Vec<Sent>) -> Vec<String> {
+    findings_by(Talk::run_thinned, trace)
+}
+
+fn findings_by(run: fn(&Talk, &Config) -> (Vec<Seen>, Counts), trace: Vec<Sent>) -> Vec<String> {
     let kinds = [
         LoginFailed,
         LoginSucceeded,
@@ -20,11 +30,42 @@ fn findings(trace: Vec<Sent>) -> Vec<String> {
     ];
     let mut talk = Talk::tcp(0);
     talk.trace = trace;
-    let events = talk.run(&searching(r"evil|\x00\x00bad|sly\x00\x00", 9999, &kinds)).0.into_iter();
+    let events =
+        run(&talk, &searching(r"evil|\x00\x00bad|sly\x00\x00", 9999, &kinds)).0.into_iter();
     let mut found =
         Vec::from_iter(events.map(|it| format!("{:?} {}", it.kind, it.text.escape_ascii())));
     found.sort();
     found
+}
+
+/// A search, a bind with a ticket and two with passwords. Windows writes the lengths of sequences in four bytes.
+fn ldap(is_of_windows: bool) -> Vec<Sent> {
+    let element = |tag: u8, content: &[u8]| match content.len() {
+        len if is_of_windows && tag & 0x20 != 0 => {
+            [&[tag, 0x84], &(len as u32).to_be_bytes()[..], content].concat()
+        }
+        len @ ..0x80 => [&[tag, len as u8], content].concat(),
+        len => [&[tag, 0x82], &(len as u16).to_be_bytes()[..], content].concat(),
+    };
+    let message = |id, operation, content: &[u8]| {
+        element(0x30, &[vec![2, 1, id], element(operation, content)].concat())
+    };
+    let result = |id, operation, code| (DOWN, message(id, operation, &[10, 1, code, 4, 0, 4, 0]));
+    let bind = |id, name: &[u8], proof: Vec<u8>| {
+        (UP, message(id, 0x60, &[vec![2, 1, 3], element(4, name), proof].concat()))
+    };
+    let ticket = element(0xa3, &[element(4, b"GSSAPI"), element(4, &[0xa5; 300])].concat());
+    let lines = [
+        bind(1, b"cn=ann,dc=example,dc=org", element(0x80, b"not the password")),
+        result(1, 0x61, 49),
+        bind(2, b"", ticket),
+        result(2, 0x61, 0),
+        (UP, message(3, 0x63, &element(4, b"dc=example,dc=org"))),
+        result(3, 0x65, 0),
+        bind(4, b"cn=bob,dc=example,dc=org", element(0x80, b"the password")),
+        result(4, 0x61, 0),
+    ];
+    dialogues::talk(389, lines).trace
 }
 
 fn scenes() -> Vec<(&'static str, Vec<Sent>)> {
@@ -151,28 +192,33 @@ fn zeros_that_the_stream_goes_on_from_are_read_in_either_order() {
     assert!(count > 10);
 }
 
-/// The server takes the zeros, and drops the junk that the next segment has in their place.
+/// The server takes the zeros, and drops the junk that the next segment has in their place. Counts the cases.
+fn check_junk_over_zeros(
+    name: &str,
+    whole: &[Sent],
+    findings: fn(Vec<Sent>) -> Vec<String>,
+) -> usize {
+    let mut count = 0;
+    for (place, mut trace) in [2, 6].into_iter().flat_map(|it| with_zeros_apart(whole, it)) {
+        let honest = findings(trace.clone());
+        let (zeros, next) = (trace[place].header, &mut trace[place + 1]);
+        if next.header.src != CLIENT || next.header.len == 0 {
+            continue;
+        }
+        next.payload.splice(..0, vec![0x7f; zeros.len as usize]);
+        (next.header.seq, next.header.len) = (zeros.seq, next.payload.len() as u32);
+        let found = findings(trace);
+        let is_named = found.contains(&"StreamAnomaly conflict".into());
+        assert!(found == honest || is_named, "{name} {place}: {found:?}");
+        count += 1;
+    }
+    count
+}
+
 #[test]
 fn junk_over_real_zeros_hides_nothing_or_is_a_conflict() {
-    let (mut wrong, mut count) = (Vec::new(), 0);
-    for (name, whole) in binary_scenes() {
-        for (place, mut trace) in [2, 6].into_iter().flat_map(|it| with_zeros_apart(&whole, it)) {
-            let honest = findings(trace.clone());
-            let (zeros, next) = (trace[place].header, &mut trace[place + 1]);
-            if next.header.src != CLIENT || next.header.len == 0 {
-                continue;
-            }
-            next.payload.splice(..0, vec![0x7f; zeros.len as usize]);
-            (next.header.seq, next.header.len) = (zeros.seq, next.payload.len() as u32);
-            let found = findings(trace);
-            let is_named = found.contains(&"StreamAnomaly conflict".into());
-            wrong.extend(
-                (found != honest && !is_named).then(|| format!("{name} {place}: {found:?}")),
-            );
-            count += 1;
-        }
-    }
-    assert!(wrong.is_empty() && count > 100, "of {count}:\n{}", wrong.join("\n"));
+    let check = |(name, whole): (_, Vec<_>)| check_junk_over_zeros(name, &whole, findings);
+    assert!(binary_scenes().into_iter().map(check).sum::<usize>() > 100);
 }
 
 #[test]
@@ -288,4 +334,56 @@ fn a_line_over_zeros_behind_another_command_hides_no_guess() {
     }
     let refused = ["ann", "bob", "eve"].map(|user| format!("LoginFailed {user}"));
     assert_eq!(findings(talk.trace), refused);
+}
+
+/// Gives each trace in which a segment of the client's is cut in two, with a bare ACK of `zeros` between them.
+fn with_an_ack_amid(
+    trace: &[Sent],
+    zeros: usize,
+) -> impl Iterator<Item = (usize, usize, Vec<Sent>)> {
+    let of_client = trace.iter().enumerate().filter(|it| it.1.header.src == CLIENT);
+    let cuts = of_client.flat_map(|(nth, sent)| (1..sent.payload.len()).map(move |at| (nth, at)));
+    cuts.map(move |(nth, at)| {
+        let (sent, mut talk) = (&trace[nth], Talk::tcp(trace[nth].header.dst_port));
+        talk.seq = [sent.header.ack().unwrap(), sent.header.seq];
+        talk.say(UP, &sent.payload[..at]);
+        talk.send(UP, ACK, talk.seq[1], &vec![0; zeros]).say(UP, &sent.payload[at..]);
+        talk.trace.iter_mut().for_each(|part| part.header.stamp = sent.header.stamp);
+        (nth, at, [&trace[..nth], &talk.trace, &trace[nth + 1..]].concat())
+    })
+}
+
+fn long_messages() -> Vec<(&'static str, Vec<Sent>)> {
+    let ssh = scenes().into_iter().filter(|it| it.0 == "ssh");
+    Vec::from_iter(ssh.chain([("ldap", ldap(false)), ("windows", ldap(true))]))
+}
+
+/// But where the zeros could be bytes of a length, since a client that hides its logins sends the same frames.
+#[test]
+fn a_padded_ack_amid_a_message_changes_no_event() {
+    let mut named = Vec::new();
+    for (name, whole) in long_messages() {
+        assert!(findings(whole.clone()).iter().any(|it| it.starts_with("LoginFailed")), "{name}");
+        let [plain, short, long] = [0, 2, 6].map(|zeros| with_an_ack_amid(&whole, zeros));
+        for ((nth, at, plain), padded) in plain.zip(short.zip(long)) {
+            let (plain, both) = (thinned_findings(plain), [padded.0.2, padded.1.2]);
+            let wrong =
+                Vec::from_iter(both.map(thinned_findings).into_iter().filter(|it| *it != plain));
+            assert!(
+                wrong.iter().all(|it| it.contains(&"StreamAnomaly conflict".into())),
+                "{name} {nth}:{at}"
+            );
+            named.extend(wrong.first().map(|_| format!("{name} {nth}:{at}")));
+        }
+    }
+    let at_lengths = "ssh 5:1, ssh 5:1499, ssh 5:1500, ssh 5:1501, ssh 5:1503, ssh 7:43, ssh 7:44, ssh 7:45, \
+        ssh 7:47, ldap 3:11, windows 3:4, windows 3:13, windows 3:19, windows 5:3, windows 5:12, windows 5:23";
+    assert_eq!(named.join(", "), at_lengths);
+}
+
+#[test]
+fn nor_does_junk_over_real_zeros_hide_a_bind() {
+    for whole in [ldap(false), ldap(true)] {
+        assert!(check_junk_over_zeros("ldap", &whole, thinned_findings) > 0);
+    }
 }

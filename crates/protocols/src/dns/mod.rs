@@ -17,6 +17,7 @@ use crate::Probe;
 use crate::protocol::{
     Context, Datagram, Emit, Finding, Protocol, Registration, Segment, Tcp, Udp, take,
 };
+use crate::replaced::Replaced;
 use crate::thinning::Kept;
 
 const PORTS: &[u16] = &[53];
@@ -254,9 +255,16 @@ impl Protocol for Dns {
         }
     }
 
-    fn could_take_zeros(&self, len: usize) -> Option<bool> {
-        // The high byte of a short message's length.
-        Some(!self.0[1].held.is_empty() || len == 1)
+    fn could_take_zeros(&self, replaced: Replaced) -> Option<bool> {
+        const ID_BYTES: usize = 2;
+        const TO_QUESTION_COUNT_BYTES: usize = 6;
+        Some(match self.0[1].held.len() {
+            // The high byte of a short message's length.
+            0 => replaced.len() == 1,
+            // Fewer zeros are only the id, and more leave the message no question.
+            2 => (ID_BYTES + 1..TO_QUESTION_COUNT_BYTES).contains(&replaced.len()),
+            _ => replaced.after(self.content_bytes(true)).differs(),
+        })
     }
 
     /// It stops at a gap, which honest queries never cause.

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::software::{Peer, Software};
 use crate::lines::{Lines, run_of};
 use crate::protocol::take;
+use crate::replaced::Replaced;
 use crate::thinning::{Kept, is_control};
 use crate::windows::for_each_window;
 
@@ -126,11 +127,17 @@ impl Handshake {
         }
     }
 
-    /// Only its records can hold any, and none has a length of 0.
-    pub fn could_take_zeros(&self, len: usize) -> Option<bool> {
+    /// Only the high bytes of a record's length can be zeros that steer.
+    pub fn could_take_zeros(&self, replaced: Replaced) -> Option<bool> {
         match self {
             Self::Banner { .. } | Self::Encrypted | Self::NotSsh => None,
-            _ => Some(self.is_midway() || len < size_of::<u32>()),
+            Self::Header(held) => {
+                Some(replaced.differs() && held.len() + replaced.len() < size_of::<u32>())
+            }
+            Self::Record { is_last: true, .. } => Some(false),
+            Self::Record { left, .. } | Self::Lists { left, .. } => {
+                Some(replaced.after(*left).may_start_length())
+            }
         }
     }
 

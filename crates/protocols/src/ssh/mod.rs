@@ -18,6 +18,7 @@ use self::tries::{Tries, Verdict};
 use crate::protocol::{
     Context, Emit, Finding, Outcome, Protocol, Reads, Registration, Segment, Tcp,
 };
+use crate::replaced::Replaced;
 use crate::{Probe, Service};
 
 /// A segment may have been cut by the path, in the middle of a message, if it is as long as the
@@ -163,8 +164,8 @@ impl Protocol for Ssh {
         }
     }
 
-    fn could_take_zeros(&self, len: usize) -> Option<bool> {
-        self.sides[1].handshake.could_take_zeros(len)
+    fn could_take_zeros(&self, replaced: Replaced) -> Option<bool> {
+        self.sides[1].handshake.could_take_zeros(replaced)
     }
 
     fn holds_back(&self) -> bool {
