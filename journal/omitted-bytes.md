@@ -45,3 +45,7 @@ The first build raised two on Apple's screen sharing, whose server sends a long 
 ## Bytes
 `seine bench` on `seed=5,rate=1M,seconds=20,taps=4,cut,carrier`, paced. Short records and the server's hello took it from 17.6 to 17.9 bytes a packet, with bulk for segments whose payload was not captured.
 The table of tuples had 16,384 slots for some 25,000 flows of a batch, so many repeats were spelled out again. [The next steps](one-scan-of-a-segment.md#bytes) have their figures.
+
+## A guesser's hidden success
+After 30 guesses and a success behind a record's header, 0.6.0 raised `guess_succeeded`, and this design only an anomaly. To read that login would mean searching every upload to a port of TLS, and every download, since the client may take 443 as its own port.
+So the rule now takes an `omitted` anomaly for a success that it cannot see, if the same client has 10 guesses at that server. The hidden try may have failed, and the alert says "may have". It cannot know the account, so guesses from other addresses do not count.

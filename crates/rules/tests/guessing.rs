@@ -132,6 +132,22 @@ fn an_unpaired_login_excuses_typos_and_is_no_break_in() {
 }
 
 #[test]
+fn a_hidden_verdict_is_a_break_in_only_of_a_client_that_was_guessing_there() {
+    let hide = |logins: &mut Logins, server, kind: &[u8]| {
+        let anomaly = event(EventKind::StreamAnomaly, NAT, server, 143);
+        logins.run.send(with_fields(anomaly, &[("kind", Value::Text(kind))]));
+        logins.rules().contains(&"guess_succeeded".into())
+    };
+    let mut logins = Logins::new();
+    (1..10).for_each(|guess| logins.send(LoginFailed, (NAT, SERVER), "boss", guess));
+    assert!(!hide(&mut logins, SERVER, b"omitted"));
+    logins.send(LoginFailed, (NAT, SERVER), "boss", 10);
+    assert!(!hide(&mut logins, host(1), b"omitted"));
+    assert!(!hide(&mut logins, SERVER, b"conflict"));
+    assert!(hide(&mut logins, SERVER, b"omitted"));
+}
+
+#[test]
 fn so_is_one_who_sprays() {
     let mut logins = Logins::new();
     for nth in 0..300 {
