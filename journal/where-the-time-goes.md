@@ -54,7 +54,7 @@ The machines were two thirds idle in every phase. So at this size **cheaper code
 | **Bytes cost more than code.** | Keepers' machines spent 30 cores on moving 3.3 GB/s, of which 2.1 are journals. | Fewer bytes of checkpoints and images |
 | **Half of a typical delay is spent before the horizon.** | 0.3 s, after the reading's own delay | Longer rounds have no room at this size. |
 
-For its first half minute the status also said `replies_unseen`, though both directions were mirrored.
+For its first half minute the status also said `replies_unseen`, though both directions were mirrored. The flows began in mid-stream, and a download whose first four packets were its server's counted as a client with no replies. At a thousandth of the size those were 30,591 of the first 38,358 contacts, and they now count for nothing.
 
 The rehearsal could not found its cluster, since it put `--dir` before `found`. No test runs it.
 
