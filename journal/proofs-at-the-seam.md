@@ -42,15 +42,15 @@ Each was traced on the commit where it failed. The first five are those of 9e6bf
 The test now counts blindness until the tap has ended, and passed in all 24.
 
 ## The last sweep
-None of these five is fixed. They fail on 75a46ea7.
+These five fail on 75a46ea7.
 
 | Seed | Checker | What is known |
 |---|---|---|
 | 6600009729 | `Converges` | A file and no tap. Partitions are reshaped three times, all keepers lose power, and then all machines. One partition then finds its state malformed, for good. The simulator had repeated a frame of `Command::Copy` and cut it short, and `add_copy` took 1,338 of the image's 2,455 bytes. It uses the checksum only to tell images apart. TLS lets no cut frame through, but the check should be there, and in `Bands::take_part` too. |
-| 6600007554 | `SameAlerts` | A storm on two taps. One alert of `count_flows` is missing. It is dated at the very nanosecond at which the last tap ended and the horizon stands, so the reference may go one instant further than the cluster. |
+| 6600007554 | `SameAlerts` | A storm on two taps. One alert of `count_flows` is missing. The last tap was quiet as it stopped, so its end lay at the horizon itself, and that nanosecond waits 0.5 s for a tap that may start. The status's `end_ns` left it out, so the simulator judged 0.27 s after the stop, and `ingest --wait` would have returned too. **Fixed**, and pinned by `a_quiet_tap_that_stops_…`. |
 | 6600008025 | `OnTime` | An overload of a file that sheds, with a reshape. An alert took 14.08 s, where 14 are allowed. |
 | 6600005785 | `OnTime` | Calm, 1.39 s. Partitions are being reshaped as the input ends, a keeper is retired, and two of them change their leaders twice. |
-| 6600008580 | `OnTime` | Calm, 2.01 s. Three writers in a row are too young to measure a lag, so the heir of the last waits for its proof. Such a writer should keep its turn until it has told the lag. |
+| 6600008580 | `OnTime` | Calm, 2.01 s. Three writers in a row are too young to measure a lag, so the heir of the last waits for its proof. **Fixed:** such a writer keeps its turn until it has told the lag. `so_does_the_last_of_several_young_ones` pins it. |
 
 ## The rows
 | Row | Change | What is left |

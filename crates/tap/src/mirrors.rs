@@ -216,8 +216,9 @@ impl TapIngress {
         let port = stream.seat.port;
         let is_told =
             port == self.stream.seat().port || port.is_some_and(|it| writer.has_told_lag(it));
-        let overlapped =
-            stance.whole_since.is_some_and(|it| it.saturating_add(OVERLAP) <= writer.until());
+        let own_since = self.recorder.as_ref().map_or(0, |recorder| recorder.since());
+        let both_since = stance.whole_since.map(|since| since.max(own_since));
+        let overlapped = both_since.is_some_and(|it| it.saturating_add(OVERLAP) <= writer.until());
         filler.whole_since <= writer.until() && (is_told || overlapped)
     }
 

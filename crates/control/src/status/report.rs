@@ -114,7 +114,7 @@ fn sources(control: &Control, leader: &Leader, context: &Context) -> Vec<Source>
             attended: leader.sources.is_attended(control, id, context),
             expected: control.is_expected(id),
             promised_ns: committed.promised,
-            end_ns: committed.end(),
+            end_ns: control.past_own_end(info, committed),
             accepted: totals.accepted,
             refused: total(totals.refused.values().copied()),
             kernel_drops: totals.kernel_drops,

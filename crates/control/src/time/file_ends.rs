@@ -4,7 +4,7 @@ use seine_detect::FileEnd;
 use seine_model::Time;
 
 use crate::message::ledger::{Progress, Standing};
-use crate::message::map::SourceId;
+use crate::message::map::{SourceId, SourceInfo};
 use crate::state::Control;
 
 impl Control {
@@ -46,6 +46,13 @@ impl Control {
         let reached = merged.max(self.horizon);
         let last = self.map.file_ends.last().filter(|end| self.is_over() && end.at_ns == reached);
         last.map_or(merged, |end| merged.max(end.at_ns.saturating_add(1)))
+    }
+
+    /// The time before which all of a source's alerts lie. Such a quiet tap's end is a moment beyond its promise.
+    pub(crate) fn past_own_end(&self, info: &SourceInfo, progress: &Progress) -> Time {
+        let has_stopped = info.live && progress.standing.is_sealed();
+        let own = self.map.file_ends.last().filter(|end| has_stopped && end.source == info.name);
+        progress.end().max(own.map_or(0, |end| end.at_ns.saturating_add(1)))
     }
 
     /// A source that goes on within its last second has not ended.

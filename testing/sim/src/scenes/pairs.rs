@@ -271,6 +271,27 @@ fn a_writer_that_has_just_succeeded_another_hands_over_with_no_wait() {
     });
 }
 
+/// None of the three has run for long enough to measure its lag.
+#[test]
+fn so_does_the_last_of_several_young_ones() {
+    for runs_for in [1.0, 1.5, 1.9] {
+        stage(3, 1, traffic(12.0)).play(|scene| {
+            scene.at(0.0);
+            let [mut writer, _] = scene.pair(Default::default());
+            for _ in 0..2 {
+                scene.pass(runs_for);
+                let new = scene.ingress_beside(writer, false);
+                scene.start(&[new]);
+                scene.wait_for_exit(std::mem::replace(&mut writer, new), 1.0);
+            }
+            scene.pass(runs_for - 0.7);
+            scene.stop(writer);
+            scene.pass(8.0);
+            assert!(scene.slowest_alert() < std::time::Duration::from_secs(1));
+        });
+    }
+}
+
 #[test]
 fn so_does_one_that_has_just_taken_the_tap_back() {
     for runs_for in [0.7, 1.0, 1.5] {

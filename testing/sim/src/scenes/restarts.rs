@@ -1,5 +1,6 @@
 //! A tap's only ingress starts or restarts.
 
+use seine_cluster::status::Standing;
 use seine_model::tcp;
 use seine_rules::RuleSet;
 
@@ -78,4 +79,28 @@ fn bytes_that_wait_behind_a_hole_are_read_when_their_tap_stops() {
             assert_eq!(scene.run.site.record.lock().alerts.len(), 1, "{stops_at}");
         });
     }
+}
+
+/// What waits in its flows is read at its end. If the seal is late, that end lies at the horizon itself.
+#[test]
+fn a_quiet_tap_that_stops_is_not_called_saved_before_its_end_is() {
+    let was_at_horizon = std::cell::Cell::new(false);
+    for cut_after_ms in [0, 1, 2, 4, 8, 16, 32] {
+        stage(3, 1, [busy(1, 0.1, 0.0..0.5)]).play(|scene| {
+            let writer = scene.writer(EAST);
+            scene.at(3.0);
+            scene.stop(writer);
+            scene.pass(f64::from(cut_after_ms) / 1e3);
+            scene.cut_off(writer, 0.5);
+            scene.until(5.0, |status| {
+                let tap = source(status, EAST).unwrap();
+                tap.standing == Standing::Ended && status.saved_ns >= tap.end_ns
+            });
+            let status = scene.run.status();
+            let at = status.file_ends[0].at_ns;
+            assert!(status.saved_ns > at);
+            was_at_horizon.set(was_at_horizon.get() || at == status.sources[0].promised_ns);
+        });
+    }
+    assert!(was_at_horizon.get());
 }
