@@ -181,3 +181,11 @@ The trials also found a new false alert. Forty simple LDAP binds with a password
 nor do Kerberos tickets of 1,800 or 3,500 bytes in LDAP, SMB and HTTP, or such tokens in IMAP. 01f048b0 mended it, and the same captures now raise nothing.
 
 The other trials gave the same on 56d0cee3. All that is refuted or not ended is among [the known issues](../docs/known-issues.md).
+
+## Since a6c39c89
+| Check | What changed | Why |
+|---|---|---|
+| `labelled-captures.py`, `sort-counts-*` | Nothing. 132c4596 only renamed them: Git shows each with the same content, and all four lines are in `fixed.txt`. `field/sort-counts-frames-twice.py` is now `files/sort-counts-a-grown-files-end-twice.py`. | |
+| `full-disk-stops-an-upgrade.py` | It is back in `fixed.txt` as it was, and `quiet` is gone. | [Its bug is fixed](bugs/k11-full-disk-stops-an-upgrade.md#an-entry-that-only-the-full-disk-has). |
+| `crashes-lose-captured-frames.py overflow` | Its sender stays on one core. The frames, the ring and the verdict are the same. | [Its set-up could fail](test-scheduler.md#three-that-failed-by-chance). |
+| The cost search | It prices traffic again before it believes a new summit. | [The first price was false](bugs/waiting-commands-were-searched-at-each-segment.md). |

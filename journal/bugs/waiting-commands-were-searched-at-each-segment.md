@@ -10,7 +10,9 @@
 
 The search now finds 17.3 for POP3, and at most 31.3 for any protocol.
 
-**Open.** Run without the search for work before it, the search for rework found 134 on the code before this fix: POP3, two segments of filler, and then replies of nothing but line ends. Its profile shows thinning and no queue,
-so the short run-up probably just leaves a state in which those lines are cheap. It was not run again. Any change of these crates sends the search another way, so it may find this again.
+**A false find.** Run without the search for work before it, the search for rework found 134 for POP3. The first guess was a state in which lines are cheap. But run so, it passed its limit in about half of 84 searches, of every protocol,
+with up to 357, and mostly on its very first traffic. Rework is a difference of four runs, and the tables that a process builds at their first use fell into one of them. A rare path could have done the same in CI.
+
+The search now prices traffic again before it calls it its dearest. The same 84 searches then found at most 56.8, for Telnet's urgent bytes, and under 48 for the rest. The limits are unchanged. The search for work had started on such a false summit too, of up to 242, from which it climbed no further.
 
 **Test.** `a_search_looks_at_each_command_once_…`.

@@ -9,6 +9,8 @@ A clean stop must then leave no process behind.
 `tiny`: with both of those, a quarter of the ring holds no whole batch. The frames that a crash then costs must be counted.
 `control`: no ingress is killed."""
 
+import contextlib
+import os
 import sys
 import time
 
@@ -28,13 +30,23 @@ def ring(nth):
     return f"{96 + 64 * (nth % 2) * ('resized' in sys.argv)}MiB"
 
 
+@contextlib.contextmanager
+def one_core():
+    """For the threads that start meanwhile. Each core has a block beside the ring, so a sender that roams over ten overflows nothing."""
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, [min(cores)])
+    yield
+    os.sched_setaffinity(0, cores)
+
+
 def body():
     up()
     tap("east")
     "socket" in sys.argv and must(sh("ip", "address", "add", "192.0.2.1/32", "dev", "east"))
     ingress = ingest("ingress-0", "east", ring=ring(0))
     await_sources("east")
-    traffic("east", filler=100)
+    with one_core() if "overflow" in sys.argv else contextlib.nullcontext():
+        traffic("east", filler=100)
     "outage" in sys.argv and sig("KILL", *keepers())
     for nth, (life, absence) in enumerate([] if CONTROL else LIVES, 1):
         time.sleep(life)

@@ -29,7 +29,11 @@ fn dearest(origin: &Origin, resource: Resource, steps: usize, seed: u64) -> (f64
             let is_scouting = step < steps / CLIMBS / SCOUTING_SHARE;
             let mutant =
                 if is_scouting { Traffic::of(origin, rng) } else { current.mutant(rng, origin) };
-            let price = resource.price(&mutant);
+            let mut price = resource.price(&mutant);
+            // What a process builds once, at its first use, is no price of this traffic.
+            if price > summit {
+                price = resource.price(&mutant);
+            }
             if price > best.0 {
                 best = (price, mutant.clone());
             }
