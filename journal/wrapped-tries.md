@@ -19,3 +19,14 @@ that are taken strictly in turn are spared up to 149.
 A forger could use the excuse to shield a site's bots, so a try that makes a contact always counts.
 
 **Cost.** A try takes 15 or 39 bytes more, the general path of a slice, and a timer if it starts a flow. Answers from low ports and full datagrams, which are most of a mobile core's UDP, take none. It was not timed.
+
+## One unrelated flow for all targets
+Such a try was reported only as its flow started, so a sweep of 1,000 targets made one event. An unanswered flow now also reports each further tunnel.
+
+| Option | Verdict |
+|---|---|
+| A note for each wrapped flow, as for those that turn round | On paper: a mobile core would keep one for each of its flows. |
+| The first tunnel in the flow's record | On paper: it has no room. |
+| **Notes only from an unanswered flow's second try on, and an event once they name a second tunnel** | Built. The sweep's second target goes uncounted. |
+
+An overlay sends one broadcast through all its tunnels, so flows with a group's address report only their start. Flooded unicast shows the same frames as a search, and is named from 150 ends on.

@@ -245,8 +245,10 @@ impl Plan {
             let lull = &lulls[usize::from(series.proto == proto::TCP)
                 + 2 * usize::from(series.proto == proto::UDP)];
             let deadline = series.last.wrapping_add(lull.idle);
-            let flaws =
-                (flow.state & (UNSETTLED | senders) ^ senders) | series.marks & lull.stirring;
+            // An unanswered flow may be tried through ever new tunnels.
+            let is_one_way = !flow.state & mark::SENDERS >> 8 != 0;
+            let stirring = lull.stirring | select_unpredictable(is_one_way, mark::WRAPPED, 0);
+            let flaws = (flow.state & (UNSETTLED | senders) ^ senders) | series.marks & stirring;
             let flaws = u64::from(flaws) | flow.ageing(deadline, lull.idle) & lull.ages;
             let is_quiet = (flaws == 0) & (flow.deadline >= until);
             flow.deadline = select_unpredictable(is_quiet, deadline, 0).max(flow.deadline);

@@ -254,13 +254,21 @@ impl Turns<'_> {
     fn take_wrapper(&mut self, old: &Flow, at: u32, step: Step) {
         let arrival = &self.burst.arrivals[at as usize];
         let (starts, turns_round) = (step.has(effect::STARTS), arrival.has(mark::TURNS_ROUND));
-        let is_open = starts || turns_round && !wrapped::has_come_to_something(step.state);
+        let is_open = starts || !wrapped::has_come_to_something(step.state);
         let Some(wrapper) = is_open.then(|| self.burst.wrapper_of(at)).flatten() else { return };
         let (ends, now) = (&self.burst.ends(arrival.series), arrival.time);
-        if turns_round
-            && (self.notes)(ends, now, wrapped::name(&wrapper), Some(wrapped::NOTE)).is_some()
-            && !starts
-        {
+        let mut is_new = |name| (self.notes)(ends, now, name, Some(wrapped::NOTE)).is_none();
+        let is_news = match (starts, turns_round) {
+            (true, false) => true,
+            (_, true) => is_new(wrapped::name(&wrapper)) || starts,
+            // Most such flows keep to the tunnel that they started in, which has no note.
+            (false, false) => {
+                !wrapped::is_flooded(ends)
+                    && is_new(wrapped::name(&wrapper))
+                    && !is_new(wrapped::ANY_TUNNEL)
+            }
+        };
+        if !is_news {
             return;
         }
         let replaced = (old.deadline > now).then_some(old.serial);

@@ -1,6 +1,8 @@
 //! The events of a try that came in a tunnel. It is read like any other. If it comes to nothing, it also
 //! counts for the tunnel's sender, who may be searching for open ones.
 
+use std::net::IpAddr;
+
 use seine_model::{
     Addr, Endpoints, EventData, GOLDEN_RATIO, SECOND, Time, Wrapper, folded_multiply,
 };
@@ -11,6 +13,16 @@ use crate::key::Side;
 pub const PATIENCE: Time = SECOND;
 /// Within a flow, a tunnel is reported again only after this pause.
 pub const NOTE: (u8, Time) = (1, 10 * SECOND);
+/// The name of the note that a pair has gone on trying in some tunnel.
+pub const ANY_TUNNEL: u64 = 0;
+
+/// Whether an overlay sends each packet between these ends through all of its tunnels.
+pub fn is_flooded(ends: &Endpoints) -> bool {
+    [ends.client, ends.server].into_iter().any(|end| match IpAddr::from(end) {
+        IpAddr::V4(v4) => v4.is_multicast() || v4.octets()[3] == u8::MAX,
+        IpAddr::V6(v6) => v6.is_multicast(),
+    })
+}
 
 /// Whether a flow has had an answer, or its client has gone on as if it had.
 pub fn has_come_to_something(state: u16) -> bool {

@@ -171,7 +171,7 @@ declare_events! {
     }
     NoticeSent "notice_sent" "a message goes to the port of GTP or PFCP that they never answer" {}
     UdpMessage "udp_message" "a datagram's first bytes say that it is a request or an answer. The asker is the client." { is_answer: bool }
-    TryWrapped "try_wrapped" "a SYN, a ping or a UDP request comes in a tunnel, and starts a flow or turns round. Its sender is the client." {
+    TryWrapped "try_wrapped" "a SYN, a ping or a UDP request comes in a tunnel, and starts a flow or takes it into another tunnel. Its sender is the client." {
         turns_round: bool = "if the tunnel's receiver would send it back, or as its own",
         tunnel_sender: u32 = "a number for that address",
         tunnel_receiver: u32,

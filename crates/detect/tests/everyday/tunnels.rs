@@ -192,6 +192,31 @@ fn with_inner_addresses_that_are_unrelated() {
 }
 
 #[test]
+fn with_one_unrelated_inner_flow_for_all_targets() {
+    let probes: [fn(IpAddr, IpAddr) -> Vec<u8>; 3] = [
+        |_, _| datagram(addr("100.200.0.1"), addr("192.0.2.80")),
+        |_, _| ip(addr("100.200.0.1"), addr("192.0.2.80"), 1, &[8, 0, 0, 0, 0, 1, 0, 1]),
+        |_, _| tcp((addr("100.200.0.1"), 45_000), (addr("192.0.2.80"), 80), (1, 0), SYN, b""),
+    ];
+    for (probe, tunnel) in probes.into_iter().flat_map(|it| [(it, GRE), (it, VXLAN)]) {
+        assert_eq!(
+            swept_wide(200, [SCANNER, TARGETS], tunnel, probe),
+            ["tunnel_sweep 203.0.113.66"]
+        );
+    }
+}
+
+#[test]
+fn an_overlay_that_floods_a_broadcast_to_all_its_ends_is_no_search() {
+    for (from, to) in
+        [("10.1.0.7", "10.1.0.255"), ("10.1.0.7", "224.0.0.251"), ("fe80::7", "ff02::fb")]
+    {
+        let announcement = |_, _| udp((addr(from), 5353), (addr(to), 5353), b"here");
+        assert_eq!(swept_wide(500, ["192.0.2.1", TARGETS], VXLAN, announcement), NOBODY, "{to}");
+    }
+}
+
+#[test]
 fn a_balancer_or_a_hub_whose_tries_get_no_answer_is_no_search() {
     let (sender, rng) = (addr("192.0.2.1"), &mut fastrand::Rng::with_seed(1));
     for (is_hub, tunnels) in [(false, 100), (false, 1000), (true, 3000)] {

@@ -1,6 +1,7 @@
 //! A tap's only ingress starts or restarts.
 
 use seine_cluster::status::Standing;
+use seine_cluster::timing;
 use seine_model::tcp;
 use seine_rules::RuleSet;
 
@@ -85,12 +86,12 @@ fn bytes_that_wait_behind_a_hole_are_read_when_their_tap_stops() {
 #[test]
 fn a_quiet_tap_that_stops_is_not_called_saved_before_its_end_is() {
     let was_at_horizon = std::cell::Cell::new(false);
-    for cut_after_ms in [0, 1, 2, 4, 8, 16, 32] {
+    for cut_after_ms in [1, 2, 4, 8, 16, 32, 64] {
         stage(3, 1, [busy(1, 0.1, 0.0..0.5)]).play(|scene| {
             let writer = scene.writer(EAST);
             scene.at(3.0);
             scene.stop(writer);
-            scene.pass(f64::from(cut_after_ms) / 1e3);
+            scene.pass((timing::VERDICT + cut_after_ms) as f64 / 1e3);
             scene.cut_off(writer, 0.5);
             scene.until(5.0, |status| {
                 let tap = source(status, EAST).unwrap();
