@@ -31,6 +31,14 @@ const RELAYS_TRIED: usize = 2;
 /// In a long wait, each so many taps slow all probes down once more, or theirs would keep the keepers from recovering.
 const TAPS_PER_SLOWDOWN: usize = 32;
 const MOST_SLOWDOWN: u32 = 5;
+/// The same for worker nodes, from the first probe on, since a leader that is slow hears from all of them at once.
+const NODES_PER_SLOWDOWN: usize = 256;
+/// With more, a node would be taken for dead before it had found control's new leader.
+const MOST_CROWD_SLOWDOWN: usize = 4;
+/// A node that has yet to hear control expects so many others for each keeper.
+const NODES_PER_SEED: usize = 32;
+/// Beyond these, the seeds take turns.
+const SEEDS_PROBED: usize = 5;
 
 struct Call<T> {
     tag: T,
@@ -50,10 +58,11 @@ struct Call<T> {
 }
 
 impl<T> Call<T> {
-    fn slowdown(&self, map: Option<&Map>) -> u32 {
+    fn slowdown(&self, map: Option<&Map>, of_crowd: u32) -> u32 {
         let most = (self.probes / RELAY_AFTER_PROBES).clamp(1, MOST_SLOWDOWN) as usize;
         let taps = map.iter().flat_map(|map| map.sources.values()).filter(|source| source.live);
-        1 + (taps.take((most - 1) * TAPS_PER_SLOWDOWN).count() / TAPS_PER_SLOWDOWN) as u32
+        let taps = taps.take((most - 1) * TAPS_PER_SLOWDOWN).count();
+        of_crowd.max(1 + (taps / TAPS_PER_SLOWDOWN) as u32)
     }
 
     fn start_again(&mut self) {
@@ -95,6 +104,8 @@ pub struct Calls<T> {
     pub heard: Option<Moment>,
     /// The wait for control's first answer costs frames, so other ways to it are soon tried.
     pub is_in_a_hurry: bool,
+    /// How many worker nodes call the same leaders, as control last said.
+    pub crowd: Option<usize>,
     /// Other keepers may lead to a history that a restore has replaced.
     asks_only_holders: bool,
     seeds: Vec<Address>,
@@ -114,6 +125,7 @@ impl<T> Calls<T> {
             port,
             heard: None,
             is_in_a_hurry: false,
+            crowd: Some(0),
             asks_only_holders: false,
             seeds,
             map: None,
@@ -135,6 +147,11 @@ impl<T> Calls<T> {
         self.heard = Some(map.moment());
         self.asks_only_holders = clock.index == 0 && map.has_data_on(keeper);
         self.set_map(map.clone());
+    }
+
+    fn crowd_slowdown(&self) -> u32 {
+        let crowd = self.crowd.unwrap_or(self.seeds.len() * NODES_PER_SEED);
+        (1 + crowd / NODES_PER_SLOWDOWN).min(MOST_CROWD_SLOWDOWN) as u32
     }
 
     pub fn seeds(&self) -> &[Address] {
@@ -259,6 +276,7 @@ impl<T> Calls<T> {
     }
 
     fn respond(&mut self, now: Now, id: CallId, response: Response, body: Bytes) {
+        let of_crowd = self.crowd_slowdown();
         let Some(call) = self.open.get_mut(&id.number) else { return };
         if !matches!(response, Response::NotLeader { .. }) {
             self.answered_at.insert(call.group, now.uptime);
@@ -296,7 +314,8 @@ impl<T> Calls<T> {
                 let is_news = hint.clone().is_some_and(|hint| call.hints.insert(hint));
                 let soon = if is_news { PROBE_AGAIN_AFTER / 10 } else { PROBE_AGAIN_AFTER };
                 if hint.is_none() || hint.as_ref() != self.leaders.get(&call.group) {
-                    call.due = call.due.min(now.uptime + soon * call.slowdown(self.map.as_deref()));
+                    let slowdown = call.slowdown(self.map.as_deref(), of_crowd);
+                    call.due = call.due.min(now.uptime + soon * slowdown);
                 }
                 self.leaders.extend(hint.map(|hint| (call.group, hint)));
                 return;
@@ -309,6 +328,7 @@ impl<T> Calls<T> {
     /// Sends what is due, and returns when more will be.
     pub fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
         let (mut next, mut refused) = (Duration::MAX, Vec::new());
+        let of_crowd = self.crowd_slowdown();
         for (&number, call) in &mut self.open {
             if call.due <= now.uptime {
                 let holders = self.map.iter().flat_map(|map| map.holders(call.group));
@@ -316,8 +336,15 @@ impl<T> Calls<T> {
                     !self.asks_only_holders
                         || self.map.as_ref().is_some_and(|map| map.has_holder_at(address))
                 };
+                let own_turn = (number.wrapping_mul(GOLDEN_RATIO) >> 48) as u32;
+                let (skipped, asked) = match of_crowd {
+                    1 => (0, self.seeds.len()),
+                    _ if self.map.is_some() && call.probes < RELAY_AFTER_PROBES => (0, 0),
+                    _ => ((own_turn + call.probes) as usize * SEEDS_PROBED, SEEDS_PROBED),
+                };
+                let seeds = self.seeds.iter().cycle().skip(skipped % self.seeds.len().max(1));
                 let seeds =
-                    self.seeds.iter().filter(|it| call.group == GroupId::Control && may_ask(it));
+                    seeds.take(asked).filter(|it| call.group == GroupId::Control && may_ask(it));
                 let leader = self.leaders.get(&call.group);
                 let mut candidates = leader.into_iter().chain(holders).chain(seeds);
                 let (group, detour) = (call.group, self.detours.get(&call.group));
@@ -339,7 +366,7 @@ impl<T> Calls<T> {
                         let probe = relayed(Verb::Probe, onward.clone(), Vec::new());
                         out.send(Peer::Keeper(via.clone()), probe);
                     }
-                    let slowdown = call.slowdown(self.map.as_deref());
+                    let slowdown = call.slowdown(self.map.as_deref(), of_crowd);
                     // On a way that is only slow, each change of way would send all calls again.
                     if is_doubted
                         && call.probes.is_multiple_of(slowdown)
@@ -348,8 +375,7 @@ impl<T> Calls<T> {
                         // The way to control is the likeliest to be open.
                         let known = detour.or(self.detours.get(&GroupId::Control));
                         let known = known.map(|it| &it.via).or(self.leaders.get(&GroupId::Control));
-                        let turn = (number.wrapping_mul(GOLDEN_RATIO) >> 48) as u32
-                            + call.probes / slowdown;
+                        let turn = own_turn + call.probes / slowdown;
                         let others = keepers_in_turn(self.map.as_deref(), &self.seeds, turn);
                         for keeper in others.filter(may_ask).chain(known).collect::<BTreeSet<_>>() {
                             out.send(
@@ -380,8 +406,8 @@ impl<T> Calls<T> {
                             enveloped => out.send_enveloped(Peer::Keeper(keeper), frame, enveloped),
                         }
                     }
-                    call.due =
-                        now.uptime + if is_doubted { PROBE_DOUBTED_AFTER } else { PROBE_AFTER };
+                    let patience = if is_doubted { PROBE_DOUBTED_AFTER } else { PROBE_AFTER };
+                    call.due = now.uptime + patience + (of_crowd - 1) * PROBE_AGAIN_AFTER;
                 }
                 let is_first_call = group == GroupId::Control && answered_at.is_none();
                 if self.is_in_a_hurry && is_first_call && call.probes <= RELAY_AFTER_PROBES {
@@ -456,4 +482,25 @@ fn a_long_wait_has_fewer_probes_beside_many_taps() {
         sent
     });
     assert!(few >= 100 && (20..few / 3).contains(&many), "{few} and {many}");
+}
+
+#[test]
+fn a_crowd_that_finds_no_leader_sends_a_keeper_few_frames_and_still_asks_each() {
+    #[derive(Default)]
+    struct Counts(BTreeMap<Address, usize>);
+    impl Outbox for Counts {
+        fn send(&mut self, to: Peer, _: Vec<Bytes>) {
+            let Peer::Keeper(address) = to else { unreachable!() };
+            *self.0.entry(address).or_default() += 1;
+        }
+    }
+    for crowd in [None, Some(1_000)] {
+        let seeds = (0..24).map(|nth| Address::from(format!("k{nth}"))).collect();
+        let (mut calls, mut sent) = (Calls::new(Port::Node, seeds, 0), Counts::default());
+        calls.crowd = crowd;
+        calls.query(GroupId::Control, Bytes::new(), ());
+        (0..10_000).for_each(|at| _ = calls.drive(Now { uptime: ms(at), wall: 0 }, &mut sent));
+        assert_eq!(sent.0.len(), 24);
+        assert!(sent.0.values().all(|frames| *frames <= 6), "{:?}", sent.0);
+    }
 }

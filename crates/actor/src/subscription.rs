@@ -85,6 +85,7 @@ impl Subscription {
         }
         calls.set_map(view.map.clone());
         calls.heard = Some(view.moment());
+        calls.crowd = Some(view.clock.worker_nodes.into());
         self.view = Some(view);
         self.builder.hear(news.coming_rules);
         if let Some(rules) = self.builder.unstarted().filter(|_| !self.is_worker) {

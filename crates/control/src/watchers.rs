@@ -226,6 +226,8 @@ impl Watchers {
                 Interest::Work(node) => {
                     clock.batches.extend(control.progress.iter().map(|(id, at)| (*id, at.stored)));
                     clock.previews = previews.clone();
+                    let known = control.pool.nodes.len().max(scheduler.heard.len());
+                    clock.worker_nodes = known.try_into().unwrap_or(u16::MAX);
                     clock.coming_lists.extend(control.coming_lists().cloned());
                     scheduler.hand_out(control, node, now)
                 }

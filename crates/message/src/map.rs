@@ -591,6 +591,8 @@ pub struct Clock {
     pub scout: Option<Scout>,
     /// Only for worker nodes.
     pub previews: Previews,
+    /// Only for worker nodes: how many there are.
+    pub worker_nodes: u16,
     /// Only for worker nodes: the lists that rules are about to name.
     pub coming_lists: Vec<seine_lists::ListHash>,
 }

@@ -105,8 +105,10 @@ impl WorkerNode {
     pub fn new(options: WorkerOptions) -> Self {
         let WorkerOptions { name, capacity, seeds, nonce, executor } = options;
         let told = Heartbeat { id: nonce, name, capacity, ..Heartbeat::default() };
+        let mut calls = Calls::new(Port::Node, seeds, nonce);
+        calls.crowd = None;
         Self {
-            calls: Calls::new(Port::Node, seeds, nonce),
+            calls,
             control: Subscription::of_worker(),
             assignment: Assignment::default(),
             told,
