@@ -355,6 +355,26 @@ groups:
         annotations:
           summary: The worker node {{ $labels.subject }} does not advance, and gets no shards for now.
 
+      - alert: SeineNoArchiver
+        expr: max by (job, kind, subject) (seine_cluster_problem{kind="no_archiver"}) == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: No archiver runs, so flow records wait on the worker nodes.
+
+      - alert: SeineArchiverFailing
+        expr: max by (job, kind, subject) (seine_cluster_problem{kind="archiver_failing"}) == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: The archiver {{ $labels.subject }} cannot store or delete records.
+
+      - alert: SeineRecordsGivenUp
+        expr: max by (job, kind, subject) (seine_cluster_problem{kind="records_given_up"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: Flow records are given up, so the history has a gap.
+
       - alert: SeineShardSlow
         expr: max by (job, kind, subject) (seine_cluster_problem{kind="shard_slow"}) == 1
         labels: { severity: critical }

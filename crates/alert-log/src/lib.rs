@@ -340,7 +340,7 @@ fn overlap(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
 }
 
 fn may_read(role: Role) -> bool {
-    role == Role::Reader || may_decide(role)
+    matches!(role, Role::Reader | Role::Historian) || may_decide(role)
 }
 
 /// A keeper decides for those whom its console admits.

@@ -48,6 +48,19 @@ impl Archive {
         Self { clock: Arc::new(clock), ..self }
     }
 
+    /// A random number, which tells this archive from any other wherever it is mounted.
+    pub fn id(&self) -> Result<u64, Error> {
+        const KEY: &str = "log/id";
+        let objects = &self.log.objects;
+        let bytes = objects.get(KEY).or_else(|_| {
+            objects.create(KEY, format!("{:016x}", RandomState::new().hash_one(0)).into())?;
+            objects.get(KEY)
+        })?;
+        Ok(bytes
+            .iter()
+            .fold(0, |id, &byte| (id ^ u64::from(byte)).wrapping_mul(seine_model::GOLDEN_RATIO)))
+    }
+
     /// It shares no lock with this writer.
     pub fn searcher(&self) -> Searcher {
         Searcher::new(Log::new(self.log.objects.clone()))

@@ -9,7 +9,7 @@ const LAYERS: &[&[&str]] = &[
     &["message"],
     &["actor", "stored"],
     &["group"],
-    &["journal", "worker", "vault", "store", "alert-log", "control"],
+    &["journal", "worker", "vault", "store", "alert-log", "control", "archiver"],
     &["cluster"],
 ];
 

@@ -1,6 +1,7 @@
 //! Control: who the members are, who owns which shard, which rules apply, and how far the merge
 //! of all sources has come. No packet passes through it.
 
+mod archivers;
 mod keepers;
 mod pool;
 mod preparation;
@@ -46,6 +47,7 @@ use crate::stored::stored;
 #[derive(Default)]
 pub struct Leader {
     watchers: watchers::Watchers,
+    archivers: archivers::Archivers,
     sources: sources::SourceTracker,
     scheduler: scheduler::Scheduler,
     placer: placement::Placer,
@@ -107,6 +109,7 @@ impl Leader {
             && self.sources.saved.until >= first_horizon
             && self.sources.has_heard_all_sources(control)
             && self.sources.has_heard_all_ingresses(control)
+            && !self.archivers.are_awaited(control)
             && (control.map.groups.keys())
                 .all(|it| self.placer.health.contains_key(it) || !control.map.relies_on(*it));
         if !has_heard && context.now.uptime < informed_at {
@@ -154,6 +157,7 @@ impl StateMachine for Control {
             (role, command),
             (Role::Operator, Command::Request(_))
                 | (Role::Ingress, Command::Request(Request::Register { .. }))
+                | (Role::Archiver, Command::Request(Request::History(true)))
         )
     }
 
@@ -163,6 +167,7 @@ impl StateMachine for Control {
                 role == Role::Keeper
             }
             Query::Watch(Watch { who: Watcher::Worker(_), .. }) => role == Role::Worker,
+            Query::Watch(Watch { who: Watcher::Archiver(_), .. }) => role == Role::Archiver,
             Query::Watch(Watch { who: Watcher::Ingress { .. } | Watcher::Tap(_), .. }) => {
                 matches!(role, Role::Ingress | Role::Operator)
             }
@@ -369,6 +374,7 @@ impl StateMachine for Control {
                         leader.sources.hold.hear(&report, now);
                         leader.sources.taps.hear(*report, caller.connection, now)
                     }
+                    Watcher::Archiver(report) => leader.archivers.hear(*report, now),
                     Watcher::Reader => {}
                 }
             }
@@ -482,6 +488,7 @@ impl StateMachine for Control {
         let unreached =
             &Vec::from_iter(placer.unreached.keys().copied().filter(|id| placer.is_up(*id, now)));
         let bulletin = Bulletin {
+            archivers: &leader.archivers.addresses(context.now.uptime),
             pressure: &gauge.pressure,
             time,
             unheard: &unheard.due,

@@ -151,6 +151,7 @@ impl Control {
             }
             *self = Self { index: self.index, ..agreed };
             self.edit_map().upgraded_at = self.horizon;
+            self.edit_map().founding = name;
             self.horizon = self.horizon.max(self.map.shape.starts_at);
         }
         let index = self.index;
@@ -204,6 +205,12 @@ impl Control {
                     return Err(Rejection(why.into()));
                 }
                 return self.set_rules(rules);
+            }
+            Request::History(history) => {
+                self.set_rules(RuleSet {
+                    history,
+                    ..RuleSet::clone(&self.map.newest_rules().rules)
+                })?;
             }
             Request::OfferList(piece) => return Ok(self.take_list_piece(&piece)?),
             Request::Seal { source, session } => {

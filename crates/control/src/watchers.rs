@@ -25,6 +25,7 @@ pub(super) struct Bulletin<'a> {
     pub unreached: &'a [KeeperId],
     pub scout: Option<Scout>,
     pub previews: &'a Previews,
+    pub archivers: &'a [crate::message::map::Address],
 }
 
 enum Interest {
@@ -92,7 +93,7 @@ impl Watchers {
     pub fn add(&mut self, caller: Caller, watch: &Watch, now: Duration) {
         let interest = match &watch.who {
             Watcher::Keeper { me, .. } => Interest::Map(Some(me.id())),
-            Watcher::Reader => Interest::Map(None),
+            Watcher::Reader | Watcher::Archiver(_) => Interest::Map(None),
             Watcher::Ingress { session, .. } => Interest::Saved(session.source),
             Watcher::Tap(report) => {
                 let TapReport { source, capture, seen_change, knows_time, .. } = &**report;
@@ -106,7 +107,7 @@ impl Watchers {
             Watcher::Worker(beat) => Interest::Work(beat.id),
         };
         let (map_version, seen) = (watch.map_version, watch.seen);
-        let trusted = !matches!(watch.who, Watcher::Reader);
+        let trusted = !matches!(watch.who, Watcher::Reader | Watcher::Archiver(_));
         if trusted {
             self.preparation.hear((caller.connection, caller.call.port), watch, now);
         }
@@ -127,7 +128,7 @@ impl Watchers {
         control: &Control,
         sources: &SourceTracker,
         scheduler: &mut Scheduler,
-        &Bulletin { pressure, time, unheard, unreached, scout, previews }: &Bulletin,
+        &Bulletin { pressure, time, unheard, unreached, scout, previews, archivers }: &Bulletin,
         context: &mut Context,
     ) -> Duration {
         let (now, version) = (context.now.uptime, control.map.moment());
@@ -225,9 +226,9 @@ impl Watchers {
             let assignment = match poll.interest {
                 Interest::Work(node) => {
                     clock.batches.extend(control.progress.iter().map(|(id, at)| (*id, at.stored)));
-                    clock.previews = previews.clone();
                     let known = control.pool.nodes.len().max(scheduler.heard.len());
                     clock.worker_nodes = known.try_into().unwrap_or(u16::MAX);
+                    (clock.previews, clock.archivers) = (previews.clone(), archivers.into());
                     clock.coming_lists.extend(control.coming_lists().cloned());
                     scheduler.hand_out(control, node, now)
                 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use seine_batch::{Sum, Unpacked};
 use seine_flow::Flows;
-use seine_history::Backlog;
+use seine_history::{Backlog, Cause, Gap};
 use seine_model::{Event, Stamp, Time, prefetch_whole};
 use seine_records::Recorder;
 use seine_rules::{Ignored, Local, Updates};
@@ -110,6 +110,28 @@ impl Shard {
         self.flows.set_ranking(ranking);
     }
 
+    /// Makes them gaps in the history. `taps` are by rank.
+    pub fn list_losses(
+        &mut self,
+        losses: impl Iterator<Item = Loss>,
+        (ranking, taps): (&Ranking, &[String]),
+        span: &Range<Time>,
+    ) {
+        let backlog = self.backlog.get_or_insert_default();
+        backlog.go_on_from(span.start);
+        for Loss { source, spot } in losses.filter(|it| it.spot.reach != crate::Reach::Exposed) {
+            let Some(spot) = spot.within(span) else { continue };
+            let source_at =
+                |rank| ranking.source_of(Stamp { time: span.start, source: rank, tie: 0 });
+            let tap = taps
+                .iter()
+                .zip(0..)
+                .find(|(_, rank)| source.is_some() && source_at(*rank) == source);
+            let tap = tap.map(|(name, _)| name.clone()).unwrap_or_default();
+            backlog.add_gap(Gap { tap, ..Gap::of(spot.from_ns..spot.until_ns, Cause::LostFrames) });
+        }
+    }
+
     /// See [`Flows::set_password_key`].
     pub fn set_password_key(&mut self, key: [u64; 2]) {
         self.flows.set_password_key(key);
@@ -174,8 +196,12 @@ impl Shard {
                 let sum = slices.read(first..until, unpacked);
                 if let Some(recording) = recording {
                     recording.burst(&unpacked.burst, first..until, &mut |it| push(backlog, it));
-                    let backlog = backlog.iter_mut().filter(|_| recording.has_history);
-                    backlog.for_each(|it| it.hear(first..until));
+                    if let Some(backlog) = backlog.as_mut().filter(|_| recording.has_history) {
+                        backlog.hear(first..until);
+                        if !unpacked.burst.gauges.are_whole(unpacked.burst.arrivals.len()) {
+                            backlog.add_gap(Gap::of(first..until, Cause::Unmeasured));
+                        }
+                    }
                 }
                 let emit = &mut |event: &Event| pass(rules, recording, out, event);
                 *applied += sum;

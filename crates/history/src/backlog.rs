@@ -5,7 +5,7 @@ use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::coverage::add_heard;
-use crate::{Cause, Delivery, Gap, Packed, Packer, Record};
+use crate::{Cause, Delivery, Gap, Packer, Record};
 
 /// A delivery is closed at about this size, which is then what is given up at once.
 const FULL_BYTES: usize = 256 << 10;
@@ -94,16 +94,24 @@ impl Backlog {
         self.closed.drain(..self.closed.partition_point(|it| it.span.end <= time));
     }
 
-    /// Leaves a gap in the place of its oldest records, and gives their number and their bytes.
-    pub fn give_up_oldest(&mut self) -> Option<(u64, usize)> {
-        let at = self.closed.iter().position(|it| !it.records.is_empty())?;
-        let oldest = &mut self.closed[at];
-        let records: Packed = std::mem::take(&mut oldest.records);
-        let gap =
-            Gap { records: records.len() as u64, ..Gap::of(oldest.span.clone(), Cause::GivenUp) };
-        gap.add_to(&mut oldest.gaps);
-        self.join_empty(at);
-        Some((records.len() as u64, records.bytes()))
+    /// Leaves a gap in the place of the records of the deliveries that end by this time.
+    pub fn give_up_until(&mut self, time: Time) {
+        for at in (0..self.closed.partition_point(|it| it.span.end <= time)).rev() {
+            let old = &mut self.closed[at];
+            if let records @ 1.. = std::mem::take(&mut old.records).len() as u64 {
+                Gap { records, ..Gap::of(old.span.clone(), Cause::GivenUp) }.add_to(&mut old.gaps);
+            }
+            self.join_empty(at + 1);
+        }
+    }
+
+    /// The start of all that it holds.
+    pub fn since(&self) -> Time {
+        self.closed.front().unwrap_or(&self.open).span.start
+    }
+
+    pub fn given_up(&self) -> u64 {
+        self.closed.iter().flat_map(|it| &it.gaps).map(|gap| gap.records).sum()
     }
 
     /// Of its records.

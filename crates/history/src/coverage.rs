@@ -49,6 +49,8 @@ pub enum Cause {
     NoInput,
     /// The archive had those records, and has lost them.
     Damaged,
+    /// Some frames were spooled before their ingress knew of the history, so they add no bytes and no names.
+    Unmeasured,
 }
 
 /// What an archive has of one cluster.

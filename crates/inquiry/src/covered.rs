@@ -105,6 +105,7 @@ pub fn explain(gap: &Gap) -> String {
         (Cause::LostFrames, "") => "frames were refused or lost".into(),
         (Cause::LostFrames, tap) => format!("frames of {tap:?} were refused or lost"),
         (Cause::NoInput, _) => "no frame came on any tap".into(),
+        (Cause::Unmeasured, _) => "some packets add no bytes and no names".into(),
         (Cause::Damaged, _) => "a file of the archive could not be read".into(),
     }
 }

@@ -1,6 +1,7 @@
 //! A cluster on this machine, each node its own process.
 
 mod addresses;
+mod history;
 mod process;
 mod restart;
 mod roster;
@@ -19,6 +20,7 @@ use seine_net::Role;
 use serde::{Deserialize, Serialize};
 
 pub use self::addresses::{free_address, reserve};
+pub use self::history::archiver_access;
 pub use self::roster::{Node, Roster};
 use seine_node::problems;
 use seine_node::{Access, Client, files, found, memory, saved_holder, switch};
@@ -253,7 +255,11 @@ impl Local {
             // Another command may have removed one since the last round.
             let (starts, nodes) = (self.lock_starts()?, self.roster.nodes()?);
             let is_ready = |status: &Status| {
-                let joined = |node: &Node| node.role != Role::Worker || has_joined(status, node);
+                let joined = |node: &Node| match node.role {
+                    Role::Worker => has_joined(status, node),
+                    Role::Archiver => history::has_joined(status, node),
+                    _ => true,
+                };
                 nodes.iter().all(joined)
                     && status.settled
                     && status.groups.iter().all(|group| group.leader.is_some())
@@ -296,7 +302,10 @@ impl Local {
         let granted = fs::read_dir(&folders).at(&folders)?.flatten();
         let mut removed =
             Vec::from_iter(granted.filter_map(|it| it.file_name().into_string().ok()));
-        removed.retain(|name| name != "worker" && listed.iter().all(|node| node.name != *name));
+        removed.retain(|name| {
+            !["worker", history::ARCHIVER].contains(&&**name)
+                && listed.iter().all(|node| node.name != *name)
+        });
         Ok(removed)
     }
 

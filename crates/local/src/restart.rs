@@ -45,7 +45,7 @@ impl Local {
 
     /// Returns whether it is a worker node that another can take over from.
     fn await_dispensable(&self, client: &mut Client, node: &Node) -> Result<bool, Error> {
-        if !self.roster.is_running(&node.name)? {
+        if !self.roster.is_running(&node.name)? || node.role == Role::Archiver {
             Ok(false)
         } else if node.role == Role::Keeper {
             client.survey_until(&[], |it| it.is_whole() || it.runs_without(&node.name))?;

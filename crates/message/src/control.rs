@@ -73,6 +73,8 @@ pub enum Request {
     },
     /// Holds the horizon, and has every shard and cell saved there. `None` lets time go on.
     Drain(Option<DrainUntil>),
+    /// Turns the flow history on or off, as a change of rules.
+    History(bool),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

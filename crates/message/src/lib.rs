@@ -2,6 +2,7 @@
 //! these types, and know nothing else of each other.
 
 pub mod alert_log;
+pub mod archive;
 pub mod backup;
 pub mod band;
 mod blind_spots;

@@ -24,7 +24,7 @@ use crate::tap::TimeReading;
 use crate::tuning::Tuning;
 use crate::watch::NodeId;
 
-/// A keeper's `host:port`. Only keepers listen.
+/// A keeper's `host:port`. Only keepers and archivers listen.
 pub type Address = Arc<str>;
 
 pub type ClusterId = u64;
@@ -346,6 +346,9 @@ pub struct Map {
     /// The worker node that runs each band of the keyed partitions. The rest run beside their leaders.
     #[serde(default)]
     pub bands: BTreeMap<Band, NodeId>,
+    /// The name of its first era, or 0 if an earlier release began that.
+    #[serde(default)]
+    pub founding: u64,
 }
 
 impl Map {
@@ -384,6 +387,7 @@ impl Map {
             layouts: BTreeMap::new(),
             former_batches: BTreeMap::new(),
             bands: BTreeMap::new(),
+            founding: 0,
         }
     }
 
@@ -422,6 +426,11 @@ impl Map {
     /// It is 0 until control's first era has settled whose charter counts.
     pub fn cluster(&self) -> ClusterId {
         if self.history.is_empty() { 0 } else { nonzero_hash(&self.shape.secret.to_le_bytes()) }
+    }
+
+    /// What an archive knows it by. A cluster that is founded anew from one charter begins its time anew.
+    pub fn origin(&self) -> seine_history::Origin {
+        seine_history::Origin { cluster: self.cluster() ^ self.founding, shards: self.shape.shards }
     }
 
     /// Its version, in a form that no other log has.
@@ -595,6 +604,8 @@ pub struct Clock {
     pub worker_nodes: u16,
     /// Only for worker nodes: the lists that rules are about to name.
     pub coming_lists: Vec<seine_lists::ListHash>,
+    /// Only for worker nodes: where their flow records go.
+    pub archivers: Vec<Address>,
 }
 
 impl Clock {

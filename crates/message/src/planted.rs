@@ -38,6 +38,8 @@ pub enum Bug {
     GrantLateCopies,
     /// The alert log goes by its leader's own clock.
     SaveByOwnClock,
+    /// An archiver calls records stored that it has only in memory.
+    ConfirmUnstoredRecords,
 }
 
 thread_local! {

@@ -94,6 +94,10 @@ kinds! {
     WorkerNodeStuck = "worker_node_stuck", AtRisk;
     WorkerNodeFailing = "worker_node_failing", Failing;
     ShardSlow = "shard_slow", Failing;
+
+    NoArchiver = "no_archiver", AtRisk;
+    ArchiverFailing = "archiver_failing", AtRisk;
+    RecordsGivenUp = "records_given_up", AtRisk;
 }
 
 impl ProblemKind {

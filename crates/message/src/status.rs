@@ -8,6 +8,7 @@ pub use seine_detect::{Absence, BlindSpan, Blindness, Flood};
 use seine_model::{Role, Time};
 use serde::{Deserialize, Serialize};
 
+pub use crate::archive::FlowHistory;
 use crate::layout::{GroupCount, Tier};
 pub use crate::ledger::Standing;
 use crate::map::{Address, PoolSize};
@@ -100,6 +101,9 @@ pub struct Status {
     /// The packet time that this build has replayed of another's work, until it is acknowledged.
     #[serde(default)]
     pub undrained_ns: Option<std::ops::Range<Time>>,
+    /// Unless it is off, and no archiver runs.
+    #[serde(default)]
+    pub history: Option<FlowHistory>,
     pub worker_nodes: Vec<WorkerNode>,
     pub keepers: Vec<Keeper>,
     pub groups: Vec<Group>,

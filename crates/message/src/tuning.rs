@@ -57,6 +57,10 @@ pub struct Tuning {
     /// loses its frames, and any tap's attacks can go unnamed. Set it where taps have no standby,
     /// nobody is on call, and a late alert is useless. See `journal/waiting-for-taps.md`.
     pub leave_source_after_ms: Option<u64>,
+    /// The longest that an archiver gathers flow records for one file.
+    pub archive_after_ms: u64,
+    /// How much of them a worker node holds, for each of its shards, before it gives up the oldest.
+    pub unarchived_bytes: u64,
 }
 
 impl Default for Tuning {
@@ -79,6 +83,8 @@ impl Default for Tuning {
             suspect_worker_after_ms: timing::WORKER_SILENT,
             replace_keeper_after_ms: 60_000,
             leave_source_after_ms: None,
+            archive_after_ms: 10_000,
+            unarchived_bytes: 4 * MIB,
         }
     }
 }
@@ -101,6 +107,7 @@ impl Tuning {
             "replace_keeper_after_ms" | "leave_source_after_ms" => 1_000..=ANY,
             // And all alerts wait this long for a worker node that has frozen.
             "suspect_worker_after_ms" => 1_000..=60_000,
+            "archive_after_ms" => 100..=600_000,
             _ => 1..=ANY,
         }
     }

@@ -8,6 +8,7 @@ use seine_model::Time;
 use seine_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
+use crate::archive::{ArchiverReport, Unarchived};
 use crate::band::BandLoad;
 use crate::history::{Moment, Stranger};
 use crate::map::{Clock, KeeperId, KeeperInfo, Map, Session, ShardId};
@@ -87,6 +88,7 @@ pub enum Watcher {
     },
     Tap(Box<TapReport>),
     Reader,
+    Archiver(Box<ArchiverReport>),
 }
 
 /// Where a source stands that keeps frames back from a cluster which is too slow for them.
@@ -152,6 +154,7 @@ pub struct Heartbeat {
     pub lists: Vec<seine_lists::ListHash>,
     /// Its runners, or `None` if it can have none.
     pub bands: Option<Vec<BandLoad>>,
+    pub unarchived: Unarchived,
     /// Sent about twice a second.
     pub load: Option<Box<Load>>,
 }

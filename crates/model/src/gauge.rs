@@ -170,6 +170,11 @@ impl Gauges {
         }
     }
 
+    /// Whether each of so many arrivals has one.
+    pub fn are_whole(&self, arrivals: usize) -> bool {
+        self.each.len() == arrivals && self.each.iter().fold(true, |all, it| all & (it.word != 0))
+    }
+
     #[inline(always)]
     pub fn of(&self, arrival: usize) -> Gauge {
         self.each.get(arrival).copied().unwrap_or_default()

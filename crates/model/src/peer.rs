@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 pub type ConnectionId = u64;
 
 #[derive(Debug, thiserror::Error)]
-#[error("unknown role {0:?}: use keeper, worker, ingress, operator, analyst or reader")]
+#[error(
+    "unknown role {0:?}: use keeper, worker, ingress, operator, analyst, reader, archiver or historian"
+)]
 pub struct UnknownRole(String);
 
 /// What a credential's holder is.
@@ -23,11 +25,23 @@ pub enum Role {
     Reader,
     /// A reader who may also silence alerts and mark incidents.
     Analyst,
+    /// Stores the flow history.
+    Archiver,
+    /// A reader who may also read the flow history.
+    Historian,
 }
 
 impl Role {
-    pub const ALL: [Role; 6] =
-        [Self::Keeper, Self::Worker, Self::Ingress, Self::Operator, Self::Reader, Self::Analyst];
+    pub const ALL: [Role; 8] = [
+        Self::Keeper,
+        Self::Worker,
+        Self::Ingress,
+        Self::Operator,
+        Self::Reader,
+        Self::Analyst,
+        Self::Archiver,
+        Self::Historian,
+    ];
 
     pub fn as_str(self) -> &'static str {
         match self {
@@ -37,6 +51,8 @@ impl Role {
             Self::Operator => "operator",
             Self::Reader => "reader",
             Self::Analyst => "analyst",
+            Self::Archiver => "archiver",
+            Self::Historian => "historian",
         }
     }
 }

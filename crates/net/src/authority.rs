@@ -88,7 +88,7 @@ impl Authority {
         params.distinguished_name.push(DnType::CommonName, name);
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        if role == Role::Keeper {
+        if matches!(role, Role::Keeper | Role::Archiver) {
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
             params.subject_alt_names = vec![rcgen::SanType::DnsName(KEEPER_NAME.try_into()?)];
         }

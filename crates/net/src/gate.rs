@@ -8,6 +8,8 @@ use crate::{ConnectionId, Role};
 /// Connections that have not yet proved who they are.
 const MAX_STRANGERS: usize = 1024;
 const MAX_READERS: usize = 256;
+/// Their frames are large.
+const MAX_HISTORIANS: usize = 32;
 /// For each of the other roles.
 const MAX_PER_ROLE: usize = 8192;
 
@@ -34,8 +36,11 @@ impl Gate {
 
     /// Turns a stranger into a member, unless its role has too many connections.
     pub fn admit(&mut self, id: ConnectionId, host: IpAddr, role: Role) -> bool {
-        let limit =
-            if matches!(role, Role::Reader | Role::Analyst) { MAX_READERS } else { MAX_PER_ROLE };
+        let limit = match role {
+            Role::Reader | Role::Analyst => MAX_READERS,
+            Role::Historian => MAX_HISTORIANS,
+            _ => MAX_PER_ROLE,
+        };
         if self.members[role as usize] >= limit {
             return false;
         }

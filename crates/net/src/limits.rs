@@ -7,7 +7,9 @@ pub const fn max_frame_bytes(role: Role) -> usize {
     match role {
         // Whatever entry a log holds, which is up to 1 GiB, must reach the other replicas.
         Role::Keeper => (1 << 30) + (1 << 20),
-        Role::Worker | Role::Ingress | Role::Operator => 256 << 20,
+        Role::Worker | Role::Ingress | Role::Operator | Role::Archiver => 256 << 20,
+        // A hunt brings its feed.
+        Role::Historian => 72 << 20,
         Role::Reader | Role::Analyst => 64 << 10,
     }
 }
@@ -16,8 +18,8 @@ pub const fn max_frame_bytes(role: Role) -> usize {
 pub const fn max_queue_bytes(role: Role) -> usize {
     match role {
         // A worker's largest frame must not crowd out the small ones behind it.
-        Role::Keeper | Role::Worker => 320 << 20,
-        Role::Ingress | Role::Operator => 64 << 20,
+        Role::Keeper | Role::Worker | Role::Archiver => 320 << 20,
+        Role::Ingress | Role::Operator | Role::Historian => 64 << 20,
         Role::Reader | Role::Analyst => 8 << 20,
     }
 }

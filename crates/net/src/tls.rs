@@ -46,7 +46,8 @@ impl Configs {
     /// In a change of authority, a node may never see the files that trust both.
     fn is_foreign_to(&self, other: &Self) -> bool {
         // Clients hold none of a cluster's state, and go on with its restore on the same machines.
-        let is_client = matches!(self.role, Role::Reader | Role::Analyst | Role::Operator);
+        let is_client =
+            matches!(self.role, Role::Reader | Role::Analyst | Role::Historian | Role::Operator);
         let differ = |(own, its): (&String, &String)| match is_client {
             true => own.split(RESTORE_MARK).next() != its.split(RESTORE_MARK).next(),
             false => own != its,
@@ -199,7 +200,7 @@ fn another_clusters_credential_does_not_renew_one_whose_cluster_is_only_assumed(
 fn only_clients_take_the_credential_of_a_restore_onto_the_same_machines() {
     let folder = tempfile::tempdir().unwrap();
     for role in Role::ALL {
-        let follows = ![Role::Keeper, Role::Worker, Role::Ingress].contains(&role);
+        let follows = ![Role::Keeper, Role::Worker, Role::Ingress, Role::Archiver].contains(&role);
         let path = folder.path().join(role.as_str());
         let renews = |cluster| {
             let credential = crate::Authority::create().unwrap().issue(role, "it").unwrap();

@@ -51,6 +51,8 @@ pub fn now() -> Now {
     }
 }
 
+type Divert = Box<dyn Fn(ConnectionId, Role, &Bytes) -> bool + Send + Sync>;
+
 /// A process's connections, which its actors share.
 #[derive(Clone)]
 pub struct Wire {
@@ -73,6 +75,17 @@ impl Wire {
         listen: Option<&str>,
         deliver: impl Fn(Input) + Send + Sync + 'static,
     ) -> Result<Self, Error> {
+        Self::start_diverting(access, name, listen, deliver, None)
+    }
+
+    /// `divert` sees each frame of a caller first, and says whether it has taken it.
+    pub(crate) fn start_diverting(
+        access: &Access,
+        name: &str,
+        listen: Option<&str>,
+        deliver: impl Fn(Input) + Send + Sync + 'static,
+        divert: Option<Divert>,
+    ) -> Result<Self, Error> {
         let dialed = Arc::new(RwLock::new(HashMap::<Address, ConnectionId>::new()));
         let (known, own) = (dialed.clone(), Arc::new(deliver));
         let deliver = own.clone();
@@ -81,7 +94,13 @@ impl Wire {
             Endpoint::start(&access.credential_path(), greeting, listen, move |incoming| {
                 match incoming {
                     Incoming::Frame { connection, role, frame } => {
-                        receive(connection, role, &frame, &*deliver)
+                        let is_caller = || !known.read().values().any(|id| *id == connection);
+                        if !divert
+                            .as_ref()
+                            .is_some_and(|it| is_caller() && it(connection, role, &frame))
+                        {
+                            receive(connection, role, &frame, &*deliver)
+                        }
                     }
                     Incoming::Closed { connection } => {
                         let keeper = known

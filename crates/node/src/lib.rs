@@ -1,6 +1,7 @@
 //! Runs the cluster's logic on threads, sockets and disks.
 
 pub mod access;
+mod archiver;
 pub mod client;
 mod copy_mark;
 mod desk;
@@ -25,6 +26,7 @@ pub mod vitals;
 mod worker;
 
 pub use access::{Access, found, make_private};
+pub use archiver::run_archiver;
 pub use client::{Alerts, Client, Patience, ProvisionalAlerts, problems};
 pub use desk::Desk;
 pub use driver::{Driver, random};

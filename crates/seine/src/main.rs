@@ -17,6 +17,7 @@ macro_rules! println {
     }};
 }
 
+mod archiving;
 mod args;
 mod commands;
 mod config;

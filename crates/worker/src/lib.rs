@@ -2,6 +2,7 @@
 //! runs them on the journals' slices up to the horizon, and reports their updates to the store.
 
 mod checkpoints;
+mod courier;
 mod executor;
 mod fault;
 mod feed;
@@ -31,6 +32,7 @@ use seine_message::timing;
 use {seine_actor as actor, seine_group as group, seine_message as message};
 
 use self::checkpoints::Checkpointer;
+use self::courier::Courier;
 use self::fault::Fault;
 use self::loader::{Checkpoint, Loader};
 pub use self::meter::Clocks;
@@ -94,6 +96,7 @@ pub struct WorkerNode {
     loader: Loader,
     shifts: Shifts,
     checkpointer: Checkpointer,
+    courier: Courier,
     draining: bool,
     fault: Fault,
     resting_until: Duration,
@@ -118,6 +121,7 @@ impl WorkerNode {
             loader: Loader::default(),
             shifts: Shifts::default(),
             checkpointer: Checkpointer::default(),
+            courier: Courier::default(),
             draining: false,
             fault: Fault::default(),
             resting_until: Duration::ZERO,
@@ -349,6 +353,7 @@ impl WorkerNode {
                 .or_else(|| self.checkpointer.unloadable.lasting(&self.exact.slots)),
             state_bytes: shifts::state_bytes(&self.exact.slots) + self.shifts.resting_bytes,
             works_in_shifts,
+            unarchived: courier::unarchived(&self.exact.slots),
             resident_bytes: (self.resident_bytes)(),
             slow_shard: self.crew.meter.slow_shard,
             lists: self.crew.lists.whole.keys().cloned().collect(),
@@ -379,6 +384,7 @@ impl WorkerNode {
         self.fault.record(error, self.exact.time().filter(|_| self.is_loaded()));
         self.calls.cancel(|_| true);
         (self.loader, self.shifts, self.exact, self.scout, self.checkpointer) = Default::default();
+        self.courier.forget_offers();
         self.resting_until = now.uptime + RETRY_AFTER;
     }
 }
@@ -406,7 +412,12 @@ impl Actor for WorkerNode {
         if let Input::Lost(peer) = &input {
             self.tell_runners(|| Some(Input::Lost(peer.clone())));
         }
-        self.calls.handle(now, input);
+        match input {
+            Input::Message { role: seine_model::Role::Archiver, message, .. } => {
+                self.courier.hear(message, &mut self.exact.slots)
+            }
+            input => self.calls.handle(now, input),
+        }
     }
 
     fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
@@ -428,7 +439,11 @@ impl Actor for WorkerNode {
             self.start_over(now, rejection);
             false
         });
-        let due = self.calls.drive(now, out).min(self.checkpointer.due(now));
+        let mut due = self.calls.drive(now, out).min(self.checkpointer.due(now));
+        if let Some(view) = &self.control.view {
+            let (own, slots) = ((now.uptime, self.told.id), &mut self.exact.slots);
+            due = due.min(self.courier.tend(own, (view, self.told.memory), slots, out));
+        }
         if ran { now.uptime } else { due.min(self.crew.meter.pulse.due) }
     }
 }

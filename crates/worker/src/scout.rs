@@ -74,6 +74,8 @@ impl Scout {
             }
             self.remind(now, view);
             self.run.exchange(now, view, crew, calls, out);
+            // Its records would lack a tap's packets.
+            self.run.slots.values_mut().for_each(|slot| slot.shard.backlog = None);
             self.run.run_round(view, crew, calls)
         };
         turn().unwrap_or_else(|error| {
@@ -106,7 +108,9 @@ impl Scout {
             let leap = leap.transpose()?.map(|round| Round { losses, ..round });
             loads.push((slot.id, move || {
                 let at = Piece { shard: slot.id, time: slot.time, ..Piece::default() };
+                let backlog = slot.shard.backlog.take();
                 let (saved, shape) = (slot.shard.save(), &view.map.shape);
+                slot.shard.backlog = backlog;
                 let mut copy = Slot::load(at, &saved, arrival, rules.number, detector, shape)?;
                 leap.iter().for_each(|round| copy.run(round));
                 copy.output.partitions.fill(Vec::new());

@@ -182,6 +182,10 @@ impl Slot {
         let losses = losses.filter(|Loss { spot, .. }| {
             !Bug::ForgetBlindSpots.is_planted() || spot.from_ns >= span.start
         });
+        // All shards hear of the same losses.
+        if self.id == 0 && round.detector.needs().history {
+            self.shard.list_losses(losses.clone(), (&round.ranking, &round.taps), &span);
+        }
         self.shard.add_losses(losses, &round.ranking, &span);
         self.losses.retain(|pulled| pulled.iter().any(|loss| loss.spot.until_ns > round.to));
         let mut from = span.start;

@@ -19,6 +19,7 @@ mod faults;
 mod floods;
 #[cfg(test)]
 mod garbled;
+mod history;
 #[cfg(test)]
 mod idle;
 mod interface;

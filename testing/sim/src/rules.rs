@@ -80,7 +80,7 @@ fn random(rng: &mut Rng) -> Option<(String, String)> {
 /// Other rules altogether, or the same with one setting changed, so that most tables stay.
 pub fn change(rules: &RuleSet, rng: &mut Rng) -> RuleSet {
     if rng.bool() {
-        return draw(rng);
+        return RuleSet { history: rules.history, ..draw(rng) };
     }
     let mut changed = rules.clone();
     let of_rules = rules.settings.iter().take_while(|(key, _)| !Networks::is_setting(key)).count();

@@ -26,6 +26,8 @@ const LIST_CHANGES: usize = 5;
 
 /// From this seed on, runs also reshape the cluster.
 pub const RESHAPING_SEEDS: u64 = 1_000_000_000;
+/// From this one on, they also keep a flow history.
+pub const HISTORY_SEEDS: u64 = 2_000_000_000;
 /// Longer than a reshape takes here, so that the faults after one meet each of its steps.
 const RESHAPE_TAKES: Duration = Duration::from_millis(1_500);
 
@@ -54,7 +56,11 @@ impl Run {
             _ => Scenario::draw,
         };
         let (mut scenario, kind) = (draw(&mut rng), if seed < 500 { 0 } else { seed % 100 });
+        if seed >= HISTORY_SEEDS {
+            scenario.keep_history(&mut rng);
+        }
         let favoured = match kind {
+            ..25 if seed >= HISTORY_SEEDS => Some(Nemesis::trouble_history as Action),
             30..50 => Some(Nemesis::stop_amid_cut as Action),
             55..60 => Some(Nemesis::tune as Action),
             70..75 => Some(Nemesis::give_up_amid_cut as Action),
@@ -247,6 +253,8 @@ impl Run {
             Some("a source has not ended")
         } else if status.saved_ns < end {
             Some("alerts are not saved")
+        } else if self.site.scenario.archivers > 0 && !crate::history::is_stored(status, end) {
+            Some("flow records are not stored")
         } else if record.saved() < status.alerts {
             Some("the follower lacks alerts")
         } else if record.provisional.is_unsettled {

@@ -80,6 +80,7 @@ pub struct Scenario {
     pub grows: bool,
     /// The capacity of each worker node.
     pub worker_nodes: Vec<u32>,
+    pub archivers: usize,
     /// Of every node. Some limits are so low that frames are refused.
     pub memory: Option<MemoryLimit>,
     /// They limit the state as memory does.
@@ -161,6 +162,7 @@ impl Scenario {
             charter: Charter { id: 1, shape, founders, rules: rules::draw(rng), workers },
             spare_keepers: pick(rng, &[0, 0, 1, 2]),
             grows: false,
+            archivers: 0,
             worker_nodes: (0..pick(rng, &[2, 2, 3, 4])).map(|_| rng.u32(1..=2)).collect(),
             sources: sources(&trace, fault_level, is_tight, rng),
             trace,

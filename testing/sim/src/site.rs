@@ -27,6 +27,7 @@ pub enum Job {
     Worker(usize),
     /// Each source has two machines. A live one has a third process, on the first machine.
     Feeder(usize),
+    Archiver,
     Follower,
     ProvisionalFollower,
     /// Reads the whole log once.
@@ -131,6 +132,9 @@ impl Site {
         site.add(Job::Auditor, "auditor", never);
         site.add(Job::UnauthorizedClient, "unauthorized", never);
         site.add(Job::ProvisionalFollower, "provisional", at_once);
+        for number in 0..scenario.archivers {
+            site.add(Job::Archiver, &format!("archiver{number}"), at_once);
+        }
         site
     }
 
@@ -141,6 +145,7 @@ impl Site {
             Job::Keeper(_) => Role::Keeper,
             Job::Worker(_) => Role::Worker,
             Job::Feeder(_) => Role::Ingress,
+            Job::Archiver => Role::Archiver,
             Job::Administrator => Role::Operator,
             Job::Follower | Job::ProvisionalFollower | Job::Auditor | Job::UnauthorizedClient => {
                 Role::Reader
@@ -310,6 +315,13 @@ impl Site {
                 let session = self.record.lock().sources[source].first_session.take();
                 let startup = session.map_or(Startup::Claim, Startup::Registered);
                 Box::new(Feeder::new(env, source, startup, self.spool_of(id)))
+            }
+            Job::Archiver => {
+                let (name, address, place) =
+                    (env.name.to_string(), env.name.clone(), "archive".into());
+                let shelf = crate::history::SimulatedShelf::new(env.record, nonce, self.world.now);
+                let options = seine_cluster::ArchiverOptions { name, address, place, seeds, nonce };
+                Box::new(seine_cluster::Archiver::new(options, Box::new(shelf)))
             }
             Job::Follower => Box::new(AlertPrinter::new(env, true)),
             Job::ProvisionalFollower => Box::new(ProvisionalPrinter::new(env)),

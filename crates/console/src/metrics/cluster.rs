@@ -29,6 +29,11 @@ pub(crate) fn cluster(metrics: &mut Metrics, status: Option<&Status>) {
     metrics.one("cluster_stream_omissions_total", "Times that a reader needed bytes which ingress leaves out. It restarts at an election.", status.stream_omissions as f64);
     metrics.one("cluster_store_updates_total", "Updates to shared rule state.", status.store_updates as f64);
     metrics.one("cluster_journal_bytes_total", "Bytes written to journals, for each copy.", status.journal_bytes as f64);
+    let history = status.history.clone().unwrap_or_default();
+    metrics.one("cluster_archivers", "Archivers of the flow history that run.", history.archivers.len() as f64);
+    metrics.one("cluster_history_bytes", "The size of the flow history's files.", history.bytes as f64);
+    metrics.one("cluster_unarchived_bytes", "Flow records that worker nodes hold until an archiver has stored them.", history.unarchived_bytes as f64);
+    metrics.one("cluster_given_up_records", "Flow records that no archiver stored in time, within the history's span.", history.given_up_records as f64);
     metrics.one("cluster_workers", "Workers that run.", status.workers.into());
     metrics.one("cluster_workers_wanted", "Workers that the pool wants, for an autoscaler.", status.workers_wanted.into());
     metrics.one("cluster_worker_nodes", "Worker nodes that have joined.", status.worker_nodes.len() as f64);

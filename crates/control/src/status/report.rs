@@ -82,6 +82,7 @@ pub(crate) fn status(control: &Control, leader: &Leader, context: &Context) -> S
         upgraded_at_ns: map.upgraded_at,
         drain: leader.drainer.progress(control, &leader.placer),
         undrained_ns: control.switches.undrained.clone(),
+        history: crate::archivers::status(control, leader, now),
         worker_nodes: worker_nodes(control, leader),
         keepers: keepers(control, leader, now),
         groups: groups(control, leader, now),

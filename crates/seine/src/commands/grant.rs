@@ -19,7 +19,7 @@ pub struct Args {
     #[command(flatten)]
     cluster: ClusterArgs,
 
-    /// keeper, worker, ingress, operator, analyst or reader
+    /// keeper, worker, ingress, operator, analyst, reader, archiver or historian
     role: Role,
 
     /// Who holds it. A keeper is known by this name

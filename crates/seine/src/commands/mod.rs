@@ -2,6 +2,7 @@
 
 mod acknowledge;
 mod alerts;
+mod archive;
 mod backup;
 mod bench;
 mod blocklist;
@@ -57,6 +58,7 @@ pub enum Command {
     Silence(silence::Args),
     Blocklist(blocklist::Args),
     Forward(forward::Args),
+    Archive(archive::Args),
     Status(status::Args),
     Acknowledge(acknowledge::Args),
     Console(console::Args),
@@ -100,6 +102,7 @@ impl Command {
             Self::Silence(args) => silence::run(args),
             Self::Blocklist(args) => blocklist::run(args),
             Self::Forward(args) => forward::run(args),
+            Self::Archive(args) => archive::run(args),
             Self::Status(args) => status::run(args),
             Self::Acknowledge(args) => acknowledge::run(args),
             Self::Console(args) => console::run(args),

@@ -43,7 +43,8 @@ pub struct Args {
 pub fn run(Args { from, dir, founders, mut pool }: Args) -> anyhow::Result<ExitCode> {
     let backup = Backup::open(&from)?;
     let saved = &backup.contents;
-    let mut rules = saved.rules.clone();
+    // A backup holds no archiver.
+    let mut rules = seine_rules::RuleSet { history: false, ..saved.rules.clone() };
     if pool.rules.given() {
         rules = rules::propose(&rules, pool.rules.load()?, &pool.rules, &Default::default())?.new;
         compile(&rules)?;

@@ -17,6 +17,7 @@ const EXAMPLES: &str = "\
 Examples:
   seine up --dir cluster
   seine up --dir cluster --workers 20 --worker-nodes 4
+  seine up --dir cluster --history 7d
   seine up --dir cluster --workers 20..200 --set address_scan.threshold=100";
 
 pub const READY_WITHIN: Duration = Duration::from_secs(180);
@@ -56,11 +57,29 @@ pub struct Pool {
     #[arg(long, value_name = "SIZE", value_parser = crate::args::memory)]
     pub memory: Option<u64>,
 
+    /// Keep the flow history in D/history for so long, such as 7d, or turn it `off` [default: as it is, and at first off]
+    #[arg(long, value_name = "DURATION", value_parser = history)]
+    pub history: Option<History>,
+
+    /// Delete the oldest of it beyond this size, such as 100GiB [default: a tenth of its disk]
+    #[arg(long, value_name = "SIZE", value_parser = super::archive::size, requires = "history")]
+    pub history_size: Option<u64>,
+
     #[command(flatten)]
     pub rules: RuleArgs,
 
     #[command(flatten)]
     pub shape: ShapeArgs,
+}
+
+#[derive(Clone, Copy)]
+pub enum History {
+    Off,
+    For(Duration),
+}
+
+fn history(text: &str) -> Result<History, String> {
+    if text == "off" { Ok(History::Off) } else { super::archive::keep(text).map(History::For) }
 }
 
 pub fn run(Args { cluster: ClusterArgs { dir }, pool }: Args) -> anyhow::Result<ExitCode> {
@@ -176,6 +195,17 @@ impl Pool {
         let mut client = Client::connect(&local.access, patience(Some(READY_WITHIN)))?;
         let status = local.up(&mut client)?;
         self.apply_rules(&mut client)?;
+        match self.history {
+            Some(History::For(keep)) => {
+                // The keepers share that disk, and would refuse frames if it filled.
+                let disk = rustix::fs::statvfs(&local.access.dir)?;
+                let bytes =
+                    self.history_size.unwrap_or((disk.f_blocks * disk.f_frsize / 10).max(1 << 20));
+                local.keep_history(&mut client, keep, bytes)?
+            }
+            Some(History::Off) => local.end_history(&mut client)?,
+            None => {}
+        }
         match self
             .workers
             .filter(|size| status.pool_size != Some(*size) || status.workers < size.min)

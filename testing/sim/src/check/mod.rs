@@ -50,6 +50,8 @@ pub enum Promise {
     Alike,
     /// A confirmed change shows until the next, and one wrong clock dates nothing.
     Kept,
+    /// Each flow record is the reference's and is stored once, or is counted in a gap.
+    Archived,
     /// A reader can change nothing.
     Roles,
     /// No frame is too large for the network.
@@ -90,9 +92,15 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
     let (absences, file_ends) = (status.absences.clone(), status.file_ends.clone());
     let receipt = Receipt { sources, absences, file_ends, ..Receipt::default() };
     let inputs = accounts.iter().map(Account::input).collect();
+    let (send, flows) = std::sync::mpsc::channel();
     let (alerts, Summary { withheld, incidents, .. }) =
-        reference(inputs, receipt.clone(), schedule);
+        reference_with(inputs, receipt.clone(), schedule, move |flow| {
+            _ = send.send(crate::history::show(flow))
+        });
     alerts_equal_the_references(record, alerts)?;
+    if scenario.archivers > 0 {
+        crate::history::check(scenario, record, flows.try_iter().collect())?;
+    }
     incidents::equal_the_references(record, &incidents)?;
     Promise::AppliedOnce.holds(status.withheld_events == withheld, || {
         format!("{withheld} events are withheld, and {} counted", status.withheld_events)
@@ -202,6 +210,15 @@ fn reference(
     receipt: Receipt,
     schedule: &[ScheduledRules],
 ) -> (Vec<Alert>, Summary) {
+    reference_with(inputs, receipt, schedule, |_| {})
+}
+
+fn reference_with(
+    inputs: Vec<Input>,
+    receipt: Receipt,
+    schedule: &[ScheduledRules],
+    on_record: impl FnMut(&seine_history::Record) + Send + 'static,
+) -> (Vec<Alert>, Summary) {
     let compile = |scheduled: &ScheduledRules| {
         let detector = Detector::compile(&scheduled.rules).expect("the cluster took these rules");
         (scheduled.from_ns, Arc::new(detector))
@@ -211,6 +228,7 @@ fn reference(
         schedule: schedule.clone(),
         receipt: Some(receipt),
         incidents: true,
+        on_record: Box::new(on_record),
         ..Options::new(schedule[0].1.clone())
     };
     let inputs = inputs.into_iter().map(|(name, all)| (name, Box::new(File::whole(all)) as _));

@@ -87,6 +87,9 @@ impl Site {
 
     /// Keepers most often, and among them leaders.
     fn victim(&mut self) -> Option<ProcessId> {
+        if self.scenario.archivers > 0 && self.world.rng.u8(..3) == 0 {
+            return self.any(|job| job == Job::Archiver);
+        }
         match self.world.rng.u8(..10) {
             0..2 => self.leader(),
             2..5 => self.any(is_keeper),
@@ -140,6 +143,23 @@ impl Nemesis {
         let id = site.victim()?;
         let until = self.end(site, id);
         Some(format!("{} until {until:.3?}", bring_down(site, id, until)))
+    }
+
+    /// Mostly an archiver dies, and otherwise the archive takes no writes, or the history is switched.
+    pub fn trouble_history(&mut self, site: &mut Site) -> Option<String> {
+        let until = self.soon(site);
+        match site.world.rng.u8(..8) {
+            0 => {
+                self.rules.history ^= true;
+                site.record.lock().requests.push_back(Request::History(self.rules.history));
+                Some(format!("the history is on: {}", self.rules.history))
+            }
+            1..3 => {
+                site.record.lock().archive.fails_until = until;
+                Some(format!("the archive fails until {until:.3?}"))
+            }
+            _ => site.any(|job| job == Job::Archiver).map(|id| bring_down(site, id, until)),
+        }
     }
 
     fn pause(&mut self, site: &mut Site) -> Option<String> {

@@ -61,6 +61,7 @@ pub struct Record {
     /// What it then found, and whether the tallies of live taps had had their time.
     pub incidents: Vec<seine_incidents::Incident>,
     pub has_rested: bool,
+    pub archive: crate::history::Archive,
 }
 
 impl Record {

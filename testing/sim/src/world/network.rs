@@ -188,7 +188,7 @@ impl World {
         }
     }
 
-    /// Only keepers listen. Sends one a frame that it had before: cut short, or from a reader, whole or with some bytes changed.
+    /// Only keepers and archivers listen. Sends one a frame that it had before: cut short, or from a reader, whole or with some bytes changed.
     pub(super) fn imitate(&mut self, to: ProcessId, role: Role, frame: &Bytes) {
         if self.rng.bool() {
             let cut = frame.slice(..self.rng.usize(..frame.len()));

@@ -34,5 +34,8 @@ pub(crate) fn find(
     problems.retain(|problem| !control.is_stand_in(&problem.subject));
     problems.extend(crate::time::drain::problems(status));
     pipeline::find(status, control, leader, &mut problems);
+    let of_history =
+        status.history.iter().flat_map(|it| crate::archivers::problems(it, leader, now));
+    problems.extend(of_history);
     problems
 }

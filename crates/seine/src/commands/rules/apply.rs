@@ -131,7 +131,13 @@ pub fn propose(
     }
     // Amended rules keep their meaning and their layout.
     let base = if amends { old.clone() } else { RuleSet::default() };
-    let mut new = RuleSet { files, settings: loaded.settings, lists: old.lists.clone(), ..base };
+    let mut new = RuleSet {
+        files,
+        settings: loaded.settings,
+        lists: old.lists.clone(),
+        history: old.history,
+        ..base
+    };
     let _patterns = args::compile_without_lists(&new)?;
     if gives_files {
         args::check_new(&new)?;

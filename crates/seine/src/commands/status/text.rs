@@ -67,6 +67,7 @@ pub fn print(status: &Status, out: &mut impl Write) -> io::Result<()> {
         status.delay_ms
     )?;
     status.waiting.iter().try_for_each(|waiting| print_wait(waiting, out))?;
+    status.history.iter().try_for_each(|history| print_history(history, out))?;
     let waiting = status.rules.waiting.map(|next| format!("; version {next} waits for ingress"));
     let (version, from) = (status.rules.version, time(status.rules.from_ns));
     writeln!(out, "Rules    version {version}, from {from}{}", waiting.unwrap_or_default())?;
@@ -150,6 +151,26 @@ pub fn print(status: &Status, out: &mut impl Write) -> io::Result<()> {
         )?;
     }
     Ok(())
+}
+
+fn print_history(
+    history: &seine_cluster::status::FlowHistory,
+    out: &mut impl Write,
+) -> io::Result<()> {
+    let (records, bytes) = (HumanCount(history.records), HumanBytes(history.bytes));
+    let state = if history.is_on { "on" } else { "off" };
+    write!(out, "History  {state}, {records} records in {bytes}")?;
+    if let Some(stored) = history.stored_ns.filter(|it| *it > 0 && history.is_on) {
+        write!(out, ", stored up to {}", time(stored))?;
+    }
+    if history.given_up_records > 0 {
+        write!(out, ", {} given up", HumanCount(history.given_up_records))?;
+    }
+    writeln!(out)?;
+    history
+        .archivers
+        .iter()
+        .try_for_each(|it| writeln!(out, "         {} writes to {}", it.name, it.place))
 }
 
 fn print_wait(waiting: &Waiting, out: &mut impl Write) -> io::Result<()> {

@@ -1,0 +1,54 @@
+//! One cluster's records that wait for their commit.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seine_history::{Coverage, Delivery};
+use seine_message::archive::Standing;
+use seine_message::map::ShardId;
+use seine_message::tuning::{Tuning, ms};
+use seine_model::Time;
+
+#[derive(Default)]
+pub struct Intake {
+    waiting: Vec<Delivery>,
+    pub bytes: usize,
+    /// When the first of them came, and the last.
+    came: Option<[Duration; 2]>,
+    /// With those that are being committed, which is tried until it succeeds.
+    taken: BTreeMap<ShardId, Time>,
+    /// After the last commit.
+    pub stored: Coverage,
+}
+
+impl Intake {
+    pub fn standing(&self, shard: ShardId) -> Standing {
+        let stored = self.stored.progress(shard).unwrap_or(0);
+        let taken = self.taken.get(&shard).map_or(stored, |&taken| taken.max(stored));
+        #[cfg(feature = "planted-bugs")]
+        if seine_message::planted::Bug::ConfirmUnstoredRecords.is_planted() {
+            return Standing { shard, taken, stored: taken };
+        }
+        Standing { shard, taken, stored }
+    }
+
+    pub fn take(&mut self, now: Duration, follows: Time, delivery: Delivery) {
+        if (follows..delivery.span.end).contains(&self.standing(delivery.shard).taken) {
+            self.taken.insert(delivery.shard, delivery.span.end);
+            self.bytes += delivery.records.bytes() + size_of::<Delivery>();
+            self.came.get_or_insert([now; 2])[1] = now;
+            self.waiting.push(delivery);
+        }
+    }
+
+    /// It does not wait for more once they have stopped coming, as after a file.
+    pub fn due(&self, tuning: &Tuning) -> Duration {
+        let longest = ms(tuning.archive_after_ms);
+        self.came.map_or(Duration::MAX, |[first, last]| (first + longest).min(last + longest / 4))
+    }
+
+    pub fn take_all(&mut self) -> Vec<Delivery> {
+        (self.bytes, self.came) = (0, None);
+        std::mem::take(&mut self.waiting)
+    }
+}

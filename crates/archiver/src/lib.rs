@@ -1,0 +1,214 @@
+//! An archiver gathers the records of flows from worker nodes, and commits them to an archive.
+//!
+//! It holds nothing that workers do not hold too, so it may die at any time, and needs no fence.
+
+mod intake;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seine_actor::calls::Calls;
+use seine_actor::subscription::{NewsError, Subscription};
+use seine_actor::{Actor, Input, Now, Outbox, Peer};
+use seine_history::{Cause, Coverage, Delivery, Origin};
+use seine_message::archive::{self, ArchiverReport, Offer, OfferPiece, OfferReply, Stock};
+use seine_message::map::Address;
+use seine_message::tuning::{Tuning, ms};
+use seine_message::watch::Watcher;
+use seine_message::wire::{self, CallId, Kind, Message, Port, Response, WireError};
+use seine_model::{ConnectionId, Role, Time};
+
+use self::intake::Intake;
+
+/// A commit takes about four times as much memory, and as much again may gather meanwhile.
+const FULL_BYTES: usize = 64 << 20;
+const RETRY_AFTER: Duration = ms(1_000);
+/// Shards then go to the other archivers.
+const STUCK_AFTER: Duration = ms(30_000);
+
+/// The archive, as an actor can use it. No call blocks.
+pub trait Shelf: Send {
+    /// Begins a [commit](seine_history::Storage::commit). There is one at a time.
+    fn start(&mut self, now: Now, origin: Origin, deliveries: Arc<[Delivery]>);
+
+    /// Its outcome, once. [`Input::JobDone`] may say when to ask.
+    fn finished(&mut self, now: Now) -> Option<Result<Coverage, String>>;
+
+    fn stock(&self) -> Stock;
+}
+
+pub struct ArchiverOptions {
+    pub name: String,
+    /// Where it listens.
+    pub address: Address,
+    pub place: String,
+    pub seeds: Vec<Address>,
+    /// Random, and new at each start.
+    pub nonce: u64,
+}
+
+struct Commit {
+    origin: Origin,
+    deliveries: Arc<[Delivery]>,
+    since: Duration,
+    /// After a failure.
+    retry_at: Option<Duration>,
+}
+
+pub struct Archiver {
+    me: archive::Archiver,
+    started: Option<Time>,
+    calls: Calls<()>,
+    control: Subscription,
+    resting_until: Duration,
+    /// Of each worker node: the number of its offer, and what has come of it.
+    arriving: BTreeMap<ConnectionId, (u64, Vec<u8>)>,
+    /// There are two only for a moment after a cluster is founded anew.
+    intakes: BTreeMap<Origin, Intake>,
+    shelf: Box<dyn Shelf>,
+    commit: Option<Commit>,
+    given_up: u64,
+}
+
+impl Archiver {
+    pub fn new(options: ArchiverOptions, shelf: Box<dyn Shelf>) -> Self {
+        let ArchiverOptions { name, address, place, seeds, nonce } = options;
+        Self {
+            me: archive::Archiver { name, address, place, error: None },
+            started: None,
+            calls: Calls::new(Port::Node, seeds, nonce),
+            control: Subscription::default(),
+            resting_until: Duration::ZERO,
+            arriving: BTreeMap::new(),
+            intakes: BTreeMap::new(),
+            shelf,
+            commit: None,
+            given_up: 0,
+        }
+    }
+
+    fn take_piece(
+        &mut self,
+        now: Now,
+        (connection, call): (ConnectionId, CallId),
+        body: &Bytes,
+    ) -> Result<OfferReply, WireError> {
+        let (OfferPiece { offset, len, total }, bytes) = wire::unpack(body)?;
+        (bytes.len() == len).then_some(()).ok_or(WireError::Malformed)?;
+        let mut whole = bytes;
+        if len < total {
+            let (number, so_far) = self.arriving.entry(connection).or_default();
+            if std::mem::replace(number, call.number) != call.number {
+                *so_far = Vec::new();
+            }
+            if offset == so_far.len() {
+                so_far.extend_from_slice(&whole);
+            }
+            if so_far.len() < total {
+                return Ok(OfferReply::Received(so_far.len()));
+            }
+            whole = std::mem::take(so_far).into();
+        }
+        let (Offer { origin, shards, deliveries }, _) = wire::unpack(&whole)?;
+        let intake = self.intakes.entry(origin).or_default();
+        for (follows, delivery) in deliveries {
+            if intake.bytes < FULL_BYTES {
+                intake.take(now.uptime, follows, delivery);
+            }
+        }
+        let standings = shards.into_iter().map(|shard| intake.standing(shard)).collect();
+        Ok(OfferReply::Whole { standings, is_full: intake.bytes >= FULL_BYTES })
+    }
+
+    /// Returns when to look again.
+    fn store(&mut self, now: Now) -> Duration {
+        if let Some(commit) = self.commit.as_mut().filter(|it| it.retry_at.is_none()) {
+            match self.shelf.finished(now) {
+                Some(Ok(coverage)) => {
+                    let given_up = coverage.gaps.iter().filter(|it| it.cause == Cause::GivenUp);
+                    self.given_up = given_up.map(|it| it.records).sum();
+                    self.intakes.entry(commit.origin).or_default().stored = coverage;
+                    (self.commit, self.me.error) = (None, None);
+                }
+                Some(Err(error)) => {
+                    if self.me.error.replace(error.clone()).as_ref() != Some(&error) {
+                        tracing::error!(error, "cannot store records");
+                    }
+                    commit.retry_at = Some(now.uptime + RETRY_AFTER);
+                }
+                None if now.uptime - commit.since > STUCK_AFTER => {
+                    self.me.error.get_or_insert_with(|| "its storage does not answer".into());
+                }
+                None => {}
+            }
+        }
+        if self.commit.is_none() {
+            let usual = Tuning::default();
+            let tuning = self.control.view.as_ref().map_or(&usual, |view| &view.map.shape.tuning);
+            let due =
+                |it: &Intake| if it.bytes >= FULL_BYTES { Duration::ZERO } else { it.due(tuning) };
+            let first = self.intakes.iter_mut().min_by_key(|(_, it)| due(it));
+            let Some((&origin, intake)) = first else { return Duration::MAX };
+            if due(intake) > now.uptime {
+                return due(intake);
+            }
+            let (deliveries, retry_at) = (intake.take_all().into(), Some(now.uptime));
+            self.commit = Some(Commit { origin, deliveries, since: now.uptime, retry_at });
+        }
+        let commit = self.commit.as_mut().expect("there is one by now");
+        if commit.retry_at.take_if(|at| *at <= now.uptime).is_some() {
+            self.shelf.start(now, commit.origin, commit.deliveries.clone());
+        }
+        commit.retry_at.unwrap_or(now.uptime + RETRY_AFTER / 4)
+    }
+
+    fn watch(&mut self, now: Now) {
+        while let Some(((), answer)) = self.calls.poll_answer() {
+            match self.control.hear(answer, &mut self.calls) {
+                Ok(_) | Err(NewsError::SteppedBack) => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot follow control");
+                    self.resting_until = now.uptime + RETRY_AFTER;
+                }
+            }
+        }
+        if !self.calls.any(|_| true) && self.resting_until <= now.uptime {
+            let report = ArchiverReport {
+                archiver: self.me.clone(),
+                stock: self.shelf.stock(),
+                started: *self.started.get_or_insert(now.wall),
+                given_up: self.given_up,
+            };
+            self.control.watch(Watcher::Archiver(Box::new(report)), &mut self.calls, ());
+        }
+    }
+}
+
+impl Actor for Archiver {
+    fn handle(&mut self, now: Now, input: Input, out: &mut dyn Outbox) {
+        match input {
+            Input::Message {
+                connection,
+                role: Role::Worker,
+                message: Message { kind: Kind::Request(_, call), body, .. },
+            } => match self.take_piece(now, (connection, call), &body) {
+                Ok(reply) => {
+                    let frame = wire::response(call, Response::Done, vec![wire::pack(&reply)]);
+                    out.send(Peer::Caller(connection), frame);
+                }
+                Err(error) => tracing::warn!(%error, "ignored an offer of records"),
+            },
+            Input::Lost(Peer::Caller(connection)) => drop(self.arriving.remove(&connection)),
+            input => self.calls.handle(now, input),
+        }
+    }
+
+    fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
+        let due = self.store(now);
+        self.watch(now);
+        let rest = Some(self.resting_until).filter(|until| *until > now.uptime);
+        due.min(self.calls.drive(now, out)).min(rest.unwrap_or(Duration::MAX))
+    }
+}

@@ -1,0 +1,91 @@
+//! The archiver of a local cluster, which keeps the flow history in the cluster's folder.
+
+use std::path::Path;
+use std::time::Duration;
+
+use seine_cluster::Request;
+use seine_net::Role;
+use seine_node::{Access, At, Client, Error};
+
+use crate::{Local, Node, Signal, free_address};
+
+/// Its folder among those of access.
+pub(crate) const ARCHIVER: &str = "archiver";
+const NAME: &str = "archiver-1";
+
+/// An archiver's access, inside an operator's folder that can grant it.
+pub fn archiver_access(operator: &Access) -> Result<Access, Error> {
+    operator.grant(Role::Archiver, ARCHIVER, &operator.dir.join("access").join(ARCHIVER))
+}
+
+impl Local {
+    /// Runs an archiver with these limits, and returns once flows get records.
+    pub fn keep_history(
+        &self,
+        client: &mut Client,
+        keep: Duration,
+        bytes: u64,
+    ) -> Result<(), Error> {
+        let (program, data_dir) =
+            (std::env::current_exe().at(Path::new("seine"))?, self.path("history"));
+        let listed = self.roster.nodes()?.into_iter().find(|node| node.name == NAME);
+        let address = listed.as_ref().map_or_else(free_address, |it| it.address.clone());
+        let (access, text) = (archiver_access(&self.access)?, |it: &Path| it.display().to_string());
+        let flags = [
+            ("--dir", text(&access.dir)),
+            ("--to", text(&data_dir)),
+            ("--keep", format!("{}s", keep.as_secs())),
+            ("--size", bytes.to_string()),
+            ("--name", NAME.into()),
+            ("--address", address.clone()),
+            ("--local", text(&self.access.dir)),
+        ];
+        let flags = flags.into_iter().flat_map(|(flag, value)| [flag.into(), value]);
+        let command = Vec::from_iter([text(&program), "archive".into()].into_iter().chain(flags));
+        let (build, http) = Default::default();
+        let node = Node {
+            name: NAME.into(),
+            role: Role::Archiver,
+            pid: 0,
+            build,
+            address,
+            http,
+            data_dir,
+            command,
+        };
+        {
+            let _starts = self.lock_starts()?;
+            if let Some(other) = listed.filter(|it| it.command[1..] != node.command[1..]) {
+                self.signal(&[other], Signal::KILL)?;
+            }
+            self.start(std::slice::from_ref(&node))?;
+        }
+        client.make_change(Request::History(true))?;
+        let is_ready = |status: &_| has_joined(status, &node);
+        self.wait_for(client, std::slice::from_ref(&node), is_ready).map(drop)
+    }
+
+    /// Its files stay, and nothing deletes them any more.
+    pub fn end_history(&self, client: &mut Client) -> Result<(), Error> {
+        client.make_change(Request::History(false))?;
+        let own =
+            Vec::from_iter(self.running()?.into_iter().filter(|it| it.role == Role::Archiver));
+        // It gets the last records first.
+        let is_through = |status: &seine_cluster::status::Status| {
+            let is_sound = |it: &seine_cluster::status::FlowHistory| {
+                it.archivers.iter().all(|it| it.error.is_none())
+            };
+            let waits = |it: &_| is_sound(it) && it.unarchived_bytes > 0;
+            own.is_empty() || !status.history.as_ref().is_some_and(waits)
+        };
+        self.wait_for(client, &own, is_through)?;
+        self.remove(|node| node.role == Role::Archiver)
+    }
+}
+
+pub(crate) fn has_joined(status: &seine_cluster::status::Status, node: &Node) -> bool {
+    let mut archivers = status.history.iter().flat_map(|it| &it.archivers);
+    // One with another archive is only named in a problem.
+    archivers.any(|it| it.name == node.name)
+        || status.named_problems.iter().any(|it| it.subject == node.name)
+}

@@ -1,0 +1,104 @@
+//! What worker nodes and archivers say to each other, and to control.
+//!
+//! A worker node offers an archiver its shards' records, and forgets them once that says that they are stored.
+//! Archivers lie outside Raft: any may take any shard's, since the archive itself admits each record once.
+
+use seine_history::{Delivery, Origin};
+use seine_model::Time;
+use serde::{Deserialize, Serialize};
+
+use crate::map::{Address, ShardId};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Offer {
+    pub origin: Origin,
+    /// Those whose [`Standing`] it asks for.
+    pub shards: Vec<ShardId>,
+    /// Each after the end of the one before it in its backlog, or 0 if it is the oldest. An archiver that has not
+    /// come so far leaves it, or the archive would list a gap where records are still to be had.
+    pub deliveries: Vec<(Time, Delivery)>,
+}
+
+/// Some bytes of a packed offer follow it. With none, it asks how many have come.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct OfferPiece {
+    pub offset: usize,
+    pub len: usize,
+    pub total: usize,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum OfferReply {
+    Received(usize),
+    Whole {
+        standings: Vec<Standing>,
+        /// It takes no records for now.
+        is_full: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Standing {
+    pub shard: ShardId,
+    /// The archiver has its records up to this time, perhaps only in memory.
+    pub taken: Time,
+    pub stored: Time,
+}
+
+/// A worker node's backlogs.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Unarchived {
+    pub bytes: u64,
+    /// The start of the oldest, if it has any.
+    pub since: Option<Time>,
+    /// Those that it has given up, of which no archive knows yet.
+    pub given_up: u64,
+}
+
+/// An archiver's heartbeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ArchiverReport {
+    pub archiver: Archiver,
+    pub stock: Stock,
+    /// Its wall clock at its start.
+    pub started: Time,
+    /// As the archive's gaps count them.
+    pub given_up: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Archiver {
+    pub name: String,
+    pub address: Address,
+    /// Its folder or bucket.
+    pub place: String,
+    /// Why it cannot store records just now.
+    pub error: Option<String>,
+}
+
+/// What an archive holds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Stock {
+    /// Tells it from any other, wherever it is mounted.
+    pub archive: u64,
+    pub records: u64,
+    pub bytes: u64,
+    /// Why old files cannot be deleted or merged.
+    pub error: Option<String>,
+}
+
+/// The status of the flow history.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FlowHistory {
+    pub is_on: bool,
+    /// Those that are heard, and use the cluster's archive. Any can answer a question.
+    pub archivers: Vec<Archiver>,
+    /// All records that were due before this are stored, or listed as a gap.
+    pub stored_ns: Option<Time>,
+    /// Those that worker nodes hold.
+    pub unarchived_bytes: u64,
+    pub given_up_records: u64,
+    /// In the archive.
+    pub records: u64,
+    pub bytes: u64,
+}
