@@ -53,15 +53,13 @@ pub(crate) fn status(control: &Control, leader: &Leader, now: Duration) -> Optio
     let (archivers, beats) =
         (&leader.archivers, leader.scheduler.heard.values().map(|it| &it.beat));
     let stock = archivers.senior(now).map(|it| it.stock.clone()).unwrap_or_default();
-    let at_work = beats.clone().filter(|it| control.pool.owners.contains(&Some(it.id)));
+    let owners = std::collections::BTreeSet::from_iter(&control.pool.owners);
+    let beat_of = |owner: &Option<_>| Some(&leader.scheduler.heard.get(&(*owner)?)?.beat);
     let listed = archivers.in_use(now).map(|it| it.given_up).max();
     let history = FlowHistory {
         is_on,
         archivers: archivers.in_use(now).map(|it| it.archiver.clone()).collect(),
-        stored_ns: at_work
-            .map(|it| it.time.map(|time| it.unarchived.since.unwrap_or(time)))
-            .min()
-            .flatten(),
+        stored_ns: owners.into_iter().map(|owner| beat_of(owner)?.unarchived.since).min().flatten(),
         unarchived_bytes: total(beats.clone().map(|it| it.unarchived.bytes)),
         given_up_records: total(beats.map(|it| it.unarchived.given_up).chain(listed)),
         records: stock.records,

@@ -49,7 +49,7 @@ pub struct Standing {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Unarchived {
     pub bytes: u64,
-    /// The start of the oldest, if it has any.
+    /// All that its shards had due before this is stored. `None` while it loads some.
     pub since: Option<Time>,
     /// Those that it has given up, of which no archive knows yet.
     pub given_up: u64,

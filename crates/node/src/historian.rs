@@ -42,7 +42,7 @@ impl Historian {
         if !may_read_history(endpoint.role()) {
             return Err(Error::Denied(format!(
                 "the flow history is personal data, which the role {} may not read; \
-                 `seine grant --role historian` makes a folder that may",
+                 `seine grant historian NAME` makes a folder that may",
                 endpoint.role()
             )));
         }
@@ -146,9 +146,10 @@ impl Historian {
 }
 
 fn may_read_history(role: Role) -> bool {
-    matches!(role, Role::Operator | Role::Keeper) // SEAM
+    matches!(role, Role::Historian | Role::Operator | Role::Keeper)
 }
 
-fn archivers(_status: &seine_cluster::status::Status) -> Option<Vec<String>> {
-    None // SEAM
+/// `None` if there is no history.
+fn archivers(status: &seine_cluster::status::Status) -> Option<Vec<String>> {
+    Some(status.history.as_ref()?.archivers.iter().map(|it| it.address.to_string()).collect())
 }

@@ -30,6 +30,8 @@ pub(super) struct Courier {
     links: BTreeMap<Address, Link>,
     next_at: Duration,
     offers: u64,
+    /// Those of the shards that rest between [shifts](super::shifts), which may not work again while time stands.
+    pub resting: Resting,
 }
 
 #[derive(Default)]
@@ -55,43 +57,46 @@ struct Sending {
     probe_at: Duration,
 }
 
-fn backlogs(slots: &mut Slots) -> impl Iterator<Item = &mut Backlog> {
-    slots.values_mut().filter_map(|slot| slot.shard.backlog.as_deref_mut())
+type Resting = BTreeMap<ShardId, Box<Backlog>>;
+type Backlogs<'a> = BTreeMap<ShardId, &'a mut Backlog>;
+
+fn backlogs<'a>(resting: &'a mut Resting, slots: &'a mut Slots) -> Backlogs<'a> {
+    let at_work =
+        slots.values_mut().filter_map(|it| Some((it.id, it.shard.backlog.as_deref_mut()?)));
+    resting.iter_mut().map(|(shard, backlog)| (*shard, &mut **backlog)).chain(at_work).collect()
 }
 
-pub(super) fn unarchived(slots: &Slots) -> Unarchived {
-    let backlogs = slots.values().filter_map(|slot| slot.shard.backlog.as_deref());
-    backlogs.fold(Unarchived::default(), |all, backlog| Unarchived {
-        bytes: all.bytes + backlog.bytes() as u64,
-        since: all.since.into_iter().chain([backlog.since()]).min(),
-        given_up: all.given_up + backlog.given_up(),
-    })
-}
-
-fn close_backlogs(slots: &mut Slots, most_bytes: u64) {
-    for slot in slots.values_mut() {
-        slot.shard.backlog.take_if(|backlog| backlog.is_empty());
+/// The oldest records of all go first, so that the gap is short.
+fn keep_within(backlogs: &mut Backlogs, most_bytes: u64) {
+    let mut bytes = backlogs.values().map(|it| it.bytes() as u64).sum::<u64>();
+    if bytes <= most_bytes {
+        return;
     }
-    backlogs(slots).for_each(Backlog::close);
-    let mut bytes = backlogs(slots).map(|it| it.bytes() as u64).sum::<u64>();
-    if bytes > most_bytes {
-        // The oldest of all go first, so that the gap is short.
-        let ends = backlogs(slots).flat_map(|it| it.deliveries_after(0));
-        let mut sizes = Vec::from_iter(ends.map(|it| (it.span.end, it.records.bytes() as u64)));
-        sizes.sort_unstable();
-        let last = sizes.into_iter().find(|(_, size)| {
-            bytes -= size;
-            bytes <= most_bytes
-        });
-        let until = last.map_or(Time::MAX, |(end, _)| end);
-        if unarchived(slots).given_up == 0 {
-            tracing::error!("giving up flow records, since no archiver has stored them");
-        }
-        backlogs(slots).for_each(|backlog| backlog.give_up_until(until));
+    let deliveries = backlogs.values().flat_map(|it| it.deliveries_after(0));
+    let mut sizes = Vec::from_iter(deliveries.map(|it| (it.span.end, it.records.bytes() as u64)));
+    sizes.sort_unstable();
+    let last = sizes.into_iter().find(|(_, size)| {
+        bytes -= size;
+        bytes <= most_bytes
+    });
+    if backlogs.values().all(|it| it.given_up() == 0) {
+        tracing::error!("giving up flow records, since no archiver has stored them");
     }
+    backlogs.values_mut().for_each(|it| it.give_up_until(last.map_or(Time::MAX, |(end, _)| end)));
 }
 
 impl Courier {
+    /// `reached` is the time of the node's slowest shard, if that is known.
+    pub fn unarchived(&self, slots: &Slots, reached: Option<Time>) -> Unarchived {
+        let at_work = slots.values().filter_map(|slot| slot.shard.backlog.as_ref());
+        let none = Unarchived { since: reached, ..Unarchived::default() };
+        at_work.chain(self.resting.values()).fold(none, |all, backlog| Unarchived {
+            bytes: all.bytes + backlog.bytes() as u64,
+            since: all.since.min(Some(backlog.since())),
+            given_up: all.given_up + backlog.given_up(),
+        })
+    }
+
     /// Returns when it is next due.
     pub fn tend(
         &mut self,
@@ -103,8 +108,13 @@ impl Courier {
         let tuning = &view.map.shape.tuning;
         if self.next_at <= now {
             self.next_at = now + ms(tuning.archive_after_ms) / OFFERS_PER_COMMIT;
-            close_backlogs(slots, most_bytes(view, memory, slots.len()));
-            self.route(now, &view.clock.archivers, slots);
+            self.resting.retain(|shard, it| !it.is_empty() && !slots.contains_key(shard));
+            slots.values_mut().for_each(|it| _ = it.shard.backlog.take_if(|it| it.is_empty()));
+            let most = most_bytes(view, memory, slots.len() + self.resting.len());
+            let mut backlogs = backlogs(&mut self.resting, slots);
+            backlogs.values_mut().for_each(|it| it.close());
+            keep_within(&mut backlogs, most);
+            route(&mut self.links, now, &view.clock.archivers, backlogs.into_keys());
         }
         let mut due = if view.map.rules.values().any(|it| it.rules.history) {
             self.next_at
@@ -114,7 +124,7 @@ impl Courier {
         for (address, link) in &mut self.links {
             if link.sending.is_none() && std::mem::take(&mut link.is_due) {
                 self.offers += 1;
-                let (offer, is_cut) = link.offer(view, slots);
+                let (offer, is_cut) = link.offer(view, &backlogs(&mut self.resting, slots));
                 let call = CallId::single(Port::Node, node.wrapping_add(self.offers));
                 let (offer, next, sent) = (wire::pack(&offer), Some(0), (now, 0));
                 link.sending = Some(Sending { call, offer, is_cut, next, sent, probe_at: now });
@@ -130,31 +140,7 @@ impl Courier {
     /// An answer may be about a cluster that has since been founded anew.
     pub fn forget_offers(&mut self) {
         self.links.clear();
-    }
-
-    /// Each shard goes to the archiver that it ranks highest, so that few move when one comes or goes.
-    fn route(&mut self, now: Duration, archivers: &[Address], slots: &Slots) {
-        // A new leader of control knows none at first.
-        if !archivers.is_empty() {
-            self.links.retain(|address, _| archivers.contains(address));
-            archivers.iter().for_each(|it| _ = self.links.entry(it.clone()).or_default());
-        }
-        self.links.values_mut().for_each(|link| link.shards.clear());
-        for slot in slots.values().filter(|slot| slot.shard.backlog.is_some()) {
-            let rank = |(address, link): &(&Address, &mut Link)| {
-                let is_heard =
-                    link.sending.as_ref().is_none_or(|it| now - it.sent.0 < SILENT_AFTER);
-                let seed =
-                    u64::from(crc32fast::hash(address.as_bytes())) << 16 | u64::from(slot.id);
-                (is_heard, split_mix::<1>(seed))
-            };
-            self.links
-                .iter_mut()
-                .max_by_key(rank)
-                .into_iter()
-                .for_each(|it| it.1.shards.push(slot.id));
-        }
-        self.links.values_mut().for_each(|link| link.is_due = !link.shards.is_empty());
+        self.resting.clear();
     }
 
     pub fn hear(&mut self, Message { kind, body, .. }: Message, slots: &mut Slots) {
@@ -173,15 +159,39 @@ impl Courier {
             OfferReply::Whole { standings, is_full } => {
                 link.is_due = link.sending.take().is_some_and(|it| it.is_cut && !is_full);
                 link.taken.clear();
+                let mut backlogs = backlogs(&mut self.resting, slots);
                 for standing in standings {
                     link.taken.extend((!is_full).then_some((standing.shard, standing.taken)));
-                    let backlog =
-                        slots.get_mut(&standing.shard).and_then(|it| it.shard.backlog.as_mut());
+                    let backlog = backlogs.get_mut(&standing.shard);
                     backlog.into_iter().for_each(|it| it.acknowledge(standing.stored));
                 }
             }
         }
     }
+}
+
+/// Each shard goes to the archiver that it ranks highest, so that few move when one comes or goes.
+fn route(
+    links: &mut BTreeMap<Address, Link>,
+    now: Duration,
+    archivers: &[Address],
+    shards: impl Iterator<Item = ShardId>,
+) {
+    // A new leader of control knows none at first.
+    if !archivers.is_empty() {
+        links.retain(|address, _| archivers.contains(address));
+        archivers.iter().for_each(|it| _ = links.entry(it.clone()).or_default());
+    }
+    links.values_mut().for_each(|link| link.shards.clear());
+    for shard in shards {
+        let rank = |(address, link): &(&Address, &mut Link)| {
+            let is_heard = link.sending.as_ref().is_none_or(|it| now - it.sent.0 < SILENT_AFTER);
+            let seed = u64::from(crc32fast::hash(address.as_bytes())) << 16 | u64::from(shard);
+            (is_heard, split_mix::<1>(seed))
+        };
+        links.iter_mut().max_by_key(rank).into_iter().for_each(|it| it.1.shards.push(shard));
+    }
+    links.values_mut().for_each(|link| link.is_due = !link.shards.is_empty());
 }
 
 /// Of all backlogs of a node with so many shards.
@@ -198,13 +208,13 @@ fn most_bytes(view: &View, memory: Option<MemoryLimit>, own: usize) -> u64 {
 
 impl Link {
     /// Also says whether it has left any records out.
-    fn offer(&mut self, view: &View, slots: &Slots) -> (Offer, bool) {
+    fn offer(&mut self, view: &View, backlogs: &Backlogs) -> (Offer, bool) {
         let (mut deliveries, mut room) = (Vec::new(), view.map.shape.tuning.message_bytes());
         let mut is_cut = false;
         self.first %= self.shards.len().max(1);
         let (earlier, later) = self.shards.split_at(self.first);
         for &shard in later.iter().chain(earlier) {
-            let Some(backlog) = slots.get(&shard).and_then(|it| it.shard.backlog.as_ref()) else {
+            let Some(backlog) = backlogs.get(&shard) else {
                 continue;
             };
             let Some(&taken) = self.taken.get(&shard) else {

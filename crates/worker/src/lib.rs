@@ -341,6 +341,10 @@ impl WorkerNode {
             ..told.clone()
         };
         let load = self.crew.meter.measure(now.uptime, &mut self.exact.slots).map(Box::new);
+        let has_all =
+            self.exact.slots.len() + self.shifts.resting.len() == self.assignment.shards.len();
+        let reached =
+            self.exact.time().into_iter().chain(self.shifts.time()).min().filter(|_| has_all);
         let beat = Heartbeat {
             committed: time.min(Some(self.exact.reports.committed_until())),
             busy: self.crew.meter.busy,
@@ -353,7 +357,7 @@ impl WorkerNode {
                 .or_else(|| self.checkpointer.unloadable.lasting(&self.exact.slots)),
             state_bytes: shifts::state_bytes(&self.exact.slots) + self.shifts.resting_bytes,
             works_in_shifts,
-            unarchived: courier::unarchived(&self.exact.slots),
+            unarchived: self.courier.unarchived(&self.exact.slots, reached),
             resident_bytes: (self.resident_bytes)(),
             slow_shard: self.crew.meter.slow_shard,
             lists: self.crew.lists.whole.keys().cloned().collect(),
@@ -440,6 +444,7 @@ impl Actor for WorkerNode {
             false
         });
         let mut due = self.calls.drive(now, out).min(self.checkpointer.due(now));
+        self.courier.resting.extend(self.shifts.backlogs.drain(..));
         if let Some(view) = &self.control.view {
             let (own, slots) = ((now.uptime, self.told.id), &mut self.exact.slots);
             due = due.min(self.courier.tend(own, (view, self.told.memory), slots, out));

@@ -28,6 +28,8 @@ pub(super) struct Shifts {
     ends_at: Option<Time>,
     /// The new partitions of the last reshape.
     copying_to: Option<Generation>,
+    /// Those of the shards that it has just dropped.
+    pub backlogs: Vec<(ShardId, Box<seine_history::Backlog>)>,
 }
 
 impl Shifts {
@@ -38,6 +40,11 @@ impl Shifts {
         let is_new = self.copying_to.replace(next) != Some(next);
         self.dropped.values_mut().filter(|_| is_new).for_each(|(time, _)| *time = 0);
         is_new
+    }
+
+    /// The time of the slowest shard that rests.
+    pub fn time(&self) -> Option<Time> {
+        self.resting.iter().map(|shard| self.dropped.get(shard).map_or(0, |it| it.0)).min()
     }
 
     /// Drops the shards whose shift has ended, and gives those of the `missing` that are to be loaded.
@@ -89,6 +96,7 @@ impl Shifts {
             let standing = (slot.time, slot.tally.worker_bytes);
             self.dropped.insert(shard, standing);
             resting.push((standing, shard));
+            self.backlogs.extend(slot.shard.backlog.map(|it| (shard, it)));
         }
         self.resting_bytes = bytes_of(&resting);
         self.resting = sorted_shards(resting);

@@ -95,8 +95,7 @@ impl Scenario {
 }
 
 pub fn is_stored(status: &Status, end: Time) -> bool {
-    let history = status.history.iter().filter(|it| !it.archivers.is_empty() || it.is_on);
-    history.into_iter().all(|it| it.stored_ns >= Some(end) && it.unarchived_bytes == 0)
+    status.history.as_ref().is_some_and(|it| it.stored_ns >= Some(end) && it.unarchived_bytes == 0)
 }
 
 /// Each of the reference's records is stored once, or is counted in a gap that had a cause.

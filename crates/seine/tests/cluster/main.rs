@@ -12,6 +12,7 @@ mod elastic;
 mod encryption;
 mod exact;
 mod file_model;
+mod history;
 mod http;
 mod identity;
 mod incidents;
