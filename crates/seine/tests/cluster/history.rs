@@ -107,7 +107,7 @@ fn without_an_archiver_records_are_given_up_and_counted_and_alerts_go_on() {
     let found = lab.seine("flows --json");
     let stored = found.stdout.lines().count() as u64;
     lab.status_when("the count", |status| status["history"]["given_up_records"] == all - stored);
-    assert!(stored < all && found.stderr.contains("given up"), "{}", found.stderr);
+    assert!(stored < all && found.stderr.contains("found no archiver"), "{}", found.stderr);
 }
 
 #[test]
