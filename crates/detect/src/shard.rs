@@ -39,7 +39,7 @@ pub struct Shard {
     forgets_until: Time,
     secret: u64,
     recording: Option<Box<Recording>>,
-    /// From when a history begins until it has ended and has all.
+    /// While there is a history. Its owner may take one away that is empty.
     pub backlog: Option<Box<Backlog>>,
 }
 
@@ -145,6 +145,9 @@ impl Shard {
         let is_last =
             self.recording.as_ref().is_some_and(|it| it.has_history) && !needs.0.records();
         let backlog = &mut self.backlog;
+        if is_last {
+            backlog.get_or_insert_default().go_on_from(from);
+        }
         Recording::follow(&mut self.recording, needs, from, &mut |it| push(backlog, it));
         backlog.iter_mut().filter(|_| is_last).for_each(|it| it.pass(from.saturating_add(1)));
         self.detector = detector;

@@ -213,6 +213,24 @@ fn shards_give_the_references_flow_records_and_their_events() {
 }
 
 #[test]
+fn a_history_that_ends_gets_the_open_flows_though_its_backlog_was_empty() {
+    let rules = RuleSet { history: true, ..RuleSet::builtin() };
+    let (on, spec) =
+        (Arc::new(Detector::compile(&rules).unwrap()), "seed=1,rate=400,seconds=1,taps=1");
+    let spec: Spec = spec.parse().unwrap();
+    let (mut slices, end) =
+        (Journal::of(&spec, &on, 1).slices.remove(0), spec.start_time() + SECOND);
+    let mut shard = Shard::new(on, SECRET);
+    shard.run(&mut slices, 0..end, &mut Vec::new());
+    shard.backlog = None;
+    shard.set_detector(detector(&[]), end);
+    let mut backlog = shard.backlog.unwrap();
+    backlog.close();
+    let last = backlog.deliveries_after(0).next().unwrap();
+    assert!(last.span == (end..end + 1) && last.records.len() > 10);
+}
+
+#[test]
 fn both_change_rules_at_the_same_time() {
     let spec: Spec = "seed=4,rate=2k,seconds=6,taps=2,attacks=light".parse().unwrap();
     let lowered = detector(&["address_scan.threshold=2", "port_scan.enabled=false"]);

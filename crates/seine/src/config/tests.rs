@@ -6,7 +6,7 @@ use clap::CommandFactory;
 
 use super::*;
 
-const SAMPLES: [&str; 18] = [
+const SAMPLES: [&str; 19] = [
     "3",
     "30",
     "plain",
@@ -25,6 +25,7 @@ const SAMPLES: [&str; 18] = [
     "realtime",
     "kill",
     "name",
+    "1:LQU9qZlK+B5F3KDmev6m5PMibrg=",
 ];
 
 /// Each command with the words that name it.
