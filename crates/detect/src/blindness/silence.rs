@@ -3,7 +3,7 @@
 use seine_flow::Service;
 use seine_model::{Digest, Event, EventData, Limits, ServiceId, Time, proto};
 
-use super::{BlindSpot, Reach};
+use super::Reach;
 
 /// How far an answer on one tap can be stamped before its try on another.
 const TAP_SKEW: Time = seine_model::SECOND / 10;
@@ -83,9 +83,14 @@ impl Silence {
     }
 
     /// Whether a loss can explain it, on the source that carried the try or on another.
-    pub fn is_explained_by(self, spot: &BlindSpot, is_own: bool, is_exposed: bool) -> bool {
-        match spot.reach {
-            _ if self.needs_flood && spot.flood.is_none() => false,
+    pub fn is_explained_by(
+        self,
+        (reach, is_flood): (Reach, bool),
+        is_own: bool,
+        is_exposed: bool,
+    ) -> bool {
+        match reach {
+            _ if self.needs_flood && !is_flood => false,
             _ if self.missing == Missing::Nothing => false,
             Reach::Everyone => is_own || self.missing != Missing::FollowUp,
             Reach::Own => is_own || is_exposed && self.missing != Missing::FollowUp,

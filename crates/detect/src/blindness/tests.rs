@@ -196,7 +196,7 @@ fn rounds_and_checkpoints_change_no_verdict() {
         shard.load(&mut &saved[..]).unwrap();
     }
     assert!(shard.withheld() == withheld && (300..2_000).contains(&withheld), "{withheld}");
-    assert!(shard.begun.len() < 50);
+    assert!(shard.begun.losses().len() < 50);
 }
 
 #[test]
