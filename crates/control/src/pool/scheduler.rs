@@ -472,6 +472,7 @@ impl Scheduler {
                 node: beat.id,
                 // Its handover will be slow too, so the first sign counts.
                 busy: if beat.stutters { 1.0 } else { beat.busy },
+                time: beat.time.filter(|_| pressure.is_paced && !beat.stutters),
                 has_hot_shard: !beat.is_starved
                     && (hot().any(|owner| owner == beat.id) && has_more_than_its_share(beat.id)
                         || has_hot_bands(beat.id)),

@@ -4,6 +4,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use seine_model::Time;
+
 use crate::message::watch::NodeId;
 use crate::pool::timers::{FORGIVEN_AFTER, LASTING};
 use crate::room::pressure::SATURATED;
@@ -13,11 +15,15 @@ const UNEVEN: f32 = 1.5;
 /// The most that one finding lowers a node's weight, and the least weight that it can have.
 const STEEPEST_CUT: f64 = 0.25;
 const LEAST_SPEED: f64 = 1.0 / 64.0;
+/// A node is relieved of no more than brings it down to this, since the others may have less time than they seem to.
+const RELIEVED_TO: f64 = 0.65;
 
 /// A node that has shards.
 pub(crate) struct Effort {
     pub node: NodeId,
     pub busy: f32,
+    /// Its packet time, if that shows how much of the traffic it can take.
+    pub time: Option<Time>,
     /// Its load comes from a hot shard or band, and says nothing about the machine.
     pub has_hot_shard: bool,
 }
@@ -26,7 +32,8 @@ pub(crate) struct Effort {
 pub(crate) struct Stragglers {
     /// Of nodes that were found slow, against 1 for the rest, and when that was.
     speeds: BTreeMap<NodeId, (f64, Duration)>,
-    suspect: Option<(NodeId, Duration)>,
+    /// Since when it has been strained, and its packet time then.
+    suspect: Option<(NodeId, Duration, Option<Time>)>,
 }
 
 impl Stragglers {
@@ -43,16 +50,24 @@ impl Stragglers {
         let strained = efforts.iter().filter(|_| efforts.len() > 1).filter(is_strained);
         let suspect = self.suspect.take();
         let again =
-            strained.clone().find(|effort| suspect.is_some_and(|(id, _)| id == effort.node));
-        let Some((effort, (_, since))) = again.zip(suspect) else {
-            self.suspect = strained.max_by(|a, b| a.busy.total_cmp(&b.busy)).map(|e| (e.node, now));
+            strained.clone().find(|effort| suspect.is_some_and(|(id, ..)| id == effort.node));
+        let Some((effort, (_, since, from))) = again.zip(suspect) else {
+            let busiest = strained.max_by(|a, b| a.busy.total_cmp(&b.busy));
+            self.suspect = busiest.map(|it| (it.node, now, it.time));
             return false;
         };
         if now - since < LASTING {
             self.suspect = suspect;
             return false;
         }
-        let cut = f64::from(others(effort) / effort.busy).max(STEEPEST_CUT);
+        let covered = effort.time.zip(from).map_or(0, |(time, from)| time.saturating_sub(from));
+        let pace = Duration::from_nanos(covered).div_duration_f64(now - since);
+        let cut = f64::from(others(effort)).max(RELIEVED_TO * pace) / f64::from(effort.busy);
+        // It works a backlog off.
+        if cut >= 1.0 {
+            return false;
+        }
+        let cut = cut.max(STEEPEST_CUT);
         for slow in strained.filter(|effort| !effort.has_hot_shard) {
             self.speeds.insert(slow.node, ((self.speed(slow.node) * cut).max(LEAST_SPEED), now));
         }
@@ -78,7 +93,7 @@ mod tests {
             let efforts: Vec<_> = ((0..).zip(true_speeds))
                 .map(|(node, speed)| {
                     let busy = (work * stragglers.speed(node) / weights / speed).min(1.0) as f32;
-                    Effort { node, busy, has_hot_shard }
+                    Effort { node, busy, time: None, has_hot_shard }
                 })
                 .collect();
             busy = efforts.iter().map(|effort| effort.busy).collect();
@@ -101,6 +116,20 @@ mod tests {
         assert_eq!(settle(0.2, &[1.0, 1.0, 1.0, 0.2], false).1, 0, "uneven, but at ease");
         assert_eq!(settle(3.6, &[1.0, 1.0, 0.9, 1.1], false).1, 0, "all at their limit");
         assert_eq!(settle(5.0, &[1.0], false).1, 0, "alone");
+    }
+
+    #[test]
+    fn a_node_that_keeps_its_pace_loses_little_and_one_that_catches_up_nothing() {
+        let speeds = [0.5, 1.0, 2.0].map(|pace| {
+            let mut stragglers = Stragglers::default();
+            for now in [Duration::ZERO, LASTING] {
+                let time = Some(now.mul_f64(pace).as_nanos() as Time);
+                let effort = |(node, busy)| Effort { node, busy, time, has_hot_shard: false };
+                stragglers.review(now, &[(0, 1.0), (1, 0.1), (2, 0.1)].map(effort));
+            }
+            stragglers.speed(0)
+        });
+        assert_eq!(speeds, [RELIEVED_TO / 2.0, RELIEVED_TO, 1.0]);
     }
 
     #[test]
