@@ -13,7 +13,7 @@ use super::outgoing::Outgoing;
 use super::ration::{Budget, Quota, Ration};
 use super::refusals::{Terms, Verdict};
 use super::router::Route;
-use super::shedding::{Head, Position, Shedder, Spooled};
+use super::shedding::{Arrear, Head, Position, Shedder, Spooled};
 use crate::actor::Now;
 use crate::message::grant::Demand;
 use crate::message::map::{Pressure, View};
@@ -300,6 +300,7 @@ impl Admission {
         // Control measures a repair by what the journal has, and drops a scout that is too slow.
         let holes = &view.clock.holes;
         (holes.0.is_empty() || may_be_flood && holes.is_missing(outgoing.source()))
+            && !is_ahead_of_a_slow_source(view, outgoing)
             && self.shedder.holds_back(now.uptime, head)
     }
 
@@ -317,8 +318,8 @@ impl Admission {
         self.held_at == Some(view.clock.horizon)
     }
 
-    /// As for frames that leave a spool.
-    pub fn means(&self, view: &View) -> Means {
+    /// As for frames of this time that leave a spool.
+    pub fn means(&self, view: &View, time: Time) -> Means {
         let pressure = &view.clock.pressure;
         let will_catch_up = pressure.has_straggler && !self.shedder.is_overloaded();
         Means {
@@ -329,8 +330,11 @@ impl Admission {
             lacks_disk: pressure.state_outgrows_disks,
             can_wait: false,
             grant: pressure.grant,
-            has_lost_ground: self.shedder.is_losing_ground() && !will_catch_up
-                || self.has_outwaited_disks && pressure.state_outgrows_disks,
+            arrear: match self.has_outwaited_disks && pressure.state_outgrows_disks {
+                true => Arrear::Late,
+                false if will_catch_up => Arrear::None,
+                false => self.shedder.arrear(time),
+            },
         }
     }
 
@@ -370,7 +374,7 @@ impl Admission {
             _ => outgoing.first_unsaved_end().unwrap_or(passed),
         };
         let unapplied = passed.saturating_sub(applied);
-        let mut means = Means { can_wait: !sheds, unapplied, ..self.means(view) };
+        let mut means = Means { can_wait: !sheds, unapplied, ..self.means(view, passed) };
         means.lacks_disk &= is_tap;
         // A file loses nothing while it waits for full disks.
         if !is_tap && pressure.state_outgrows_disks && !pressure.disks_are_full {
@@ -512,6 +516,11 @@ fn awaits_another(view: &View, outgoing: &Outgoing) -> bool {
     outgoing.ledger().progress.promised > view.clock.horizon.saturating_add(FAR)
 }
 
+fn is_ahead_of_a_slow_source(view: &View, outgoing: &Outgoing) -> bool {
+    view.clock.pressure.awaits_source
+        && outgoing.ledger().progress.promised > view.clock.horizon.saturating_add(SECOND / 2)
+}
+
 pub fn lacks_disk(view: &View, outgoing: &Outgoing) -> bool {
     view.clock.pressure.disks_are_full || has_spent_share(view, outgoing)
 }
@@ -554,9 +563,22 @@ fn position<'a>(now: Now, view: &'a View, source: &Applicant, gate: &Floodgate) 
     // Credit that is spent beyond the horizon waits for another source, which no refusal hurries.
     // Nor is a wait for the disks an overload.
     let awaits_disks = pressure.disk_credit_bytes.is_some() && !pressure.saturated;
-    let is_excused = awaits_another(view, outgoing) || awaits_disks;
+    let is_ahead = is_ahead_of_a_slow_source(view, outgoing);
+    let is_excused = awaits_another(view, outgoing) || is_ahead || awaits_disks;
     let spooled_wait = if is_excused { Duration::ZERO } else { spooled.waited };
     let unread = if source.manner == Manner::Live { Duration::ZERO } else { spooled.waited };
+    let (unsaved_frames, spooled, present) = match is_ahead {
+        true => (
+            outgoing.unsaved_frames_before(view.clock.horizon),
+            Spooled::default(),
+            view.clock.horizon,
+        ),
+        false => (
+            outgoing.unsaved_frames() + intake.frames(),
+            spooled,
+            intake.passed().saturating_add(unread.as_nanos() as Time),
+        ),
+    };
     Position {
         sample: Sample {
             at: now.uptime,
@@ -565,9 +587,9 @@ fn position<'a>(now: Now, view: &'a View, source: &Applicant, gate: &Floodgate) 
             read: intake.passed(),
             read_frames,
         },
-        unsaved_frames: outgoing.unsaved_frames() + intake.frames(),
+        unsaved_frames,
         spooled: source.manner.can_hold_back().then_some(spooled),
-        present: intake.passed().saturating_add(unread.as_nanos() as Time),
+        present,
         queued: pressure.lag,
         lag: outgoing.waited(now).max(spooled_wait).saturating_add(pressure.lag),
         batch: ms(view.map.shape.tuning.batch_ms),
@@ -576,6 +598,7 @@ fn position<'a>(now: Now, view: &'a View, source: &Applicant, gate: &Floodgate) 
         is_idle: !(pressure.saturated || pressure.is_room_unknown),
         used_share: pressure.used_share,
         refuses_flood: gate.refuses(),
+        has_large_flood: gate.has_large_flood(),
         batch_frames: outgoing.last_frames,
         quiet_frames_per_s: pressure.quiet_frames_per_s,
     }

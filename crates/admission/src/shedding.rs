@@ -23,8 +23,9 @@ use crate::message::map::ShardId;
 use crate::message::tuning::ms;
 use crate::message::watch::{Arrears, Rates};
 use crate::timers::{
-    AIM, DOUBLES_IN, LAST_MOMENT, LONGEST_HOLD, LOSING_FROM, MEASURED_OVER, ON_TIME, OVERDUE,
-    QUEUED_FROM, RELIEVED, SAVED_WITHIN, TOO_LATE, UNCOUNTED,
+    AIM, DOUBLES_IN, LAST_MOMENT, LAST_MOMENT_FOR_FLOODS, LATE_FOR_FLOODS, LONGEST_HOLD,
+    LOSING_FROM, MEASURED_OVER, ON_TIME, OVERDUE, QUEUED_FROM, RELIEVED, SAVED_WITHIN, TOO_LATE,
+    UNCOUNTED,
 };
 use crate::timing;
 
@@ -81,6 +82,18 @@ pub struct Position<'a> {
     /// So few are no burden to the cluster, whoever keeps it busy.
     pub quiet_frames_per_s: u64,
     pub refuses_flood: bool,
+    pub has_large_flood: bool,
+}
+
+/// What a backlog means for a flood's frames of some time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Arrear {
+    /// There is none, or they came before it and can still be saved in time.
+    #[default]
+    None,
+    Growing,
+    /// Other frames are about to be refused.
+    Late,
 }
 
 #[derive(Default)]
@@ -92,10 +105,13 @@ pub struct Shedder {
     quiet_at: Option<Duration>,
     /// While ground is being lost: the packet time from which a flood is left out of the backlog.
     relieved_from: Option<Time>,
+    /// The packet time at which that began.
+    losing_from: Option<Time>,
     /// When the cluster last had a queue, unless it has since been waiting for some source.
     queued_at: Option<Duration>,
     /// Whether frames have been kept back since that began.
     has_held_back: bool,
+    held_at: Duration,
     /// Whether that has slowed the start on an outage's backlog.
     meters_backlog: bool,
     /// In frames. The rate of a cluster that is given too little says nothing of what it can take.
@@ -104,6 +120,8 @@ pub struct Shedder {
     held_at_frames: Option<u64>,
     is_saturated: bool,
     lag: Duration,
+    /// What the next batch can expect.
+    delay: Duration,
 }
 
 struct Overload {
@@ -140,6 +158,7 @@ impl Shedder {
             overload: arrears.is_overloaded.then(|| Overload::new(&[], now)),
             queued_at: Some(now),
             has_held_back: true,
+            held_at: now,
             lag: arrears.lag,
             ..Self::default()
         }
@@ -150,6 +169,7 @@ impl Shedder {
             lag: self.lag,
             ground_lost: self.backlog.ground_lost,
             is_overloaded: self.is_overloaded(),
+            is_holding: now - self.held_at < LOSING_FROM,
             rates: self.backlog.rates(now),
         })
     }
@@ -185,7 +205,9 @@ impl Shedder {
         let most = (rate * queue.as_secs_f64()).max(self.least_queue) as u64;
         // The workers must not run dry, however large a batch is.
         let holds_back = unsaved + next > most && unsaved > most / 2;
-        self.has_held_back |= holds_back;
+        if holds_back {
+            (self.has_held_back, self.held_at) = (true, now);
+        }
         self.meters_backlog |= holds_back && follows_outage && drains_flood;
         self.held_at_frames = holds_back.then_some(unsaved + next).or(self.held_at_frames);
         holds_back
@@ -196,8 +218,19 @@ impl Shedder {
         self.budget.is_none() && self.backlog.follows_fault(now)
     }
 
+    pub fn arrear(&self, time: Time) -> Arrear {
+        let Some(losing_from) = self.losing_from else { return Arrear::None };
+        let (lost, is_new) = (self.backlog.ground_lost, time >= losing_from);
+        let is_last_moment = lost >= 2 * LOSING_FROM && self.delay >= LAST_MOMENT_FOR_FLOODS;
+        match self.budget.is_some() || is_last_moment || is_new && lost >= LATE_FOR_FLOODS {
+            true => Arrear::Late,
+            false if is_new => Arrear::Growing,
+            false => Arrear::None,
+        }
+    }
+
     /// Not if the workers spend their time on other sources' frames.
-    pub fn is_losing_ground(&self) -> bool {
+    fn is_losing_ground(&self) -> bool {
         let own_doing = MEASURED_OVER * self.meters_backlog.into();
         self.backlog.ground_lost >= LOSING_FROM + own_doing && self.quiet_at.is_none()
     }
@@ -227,14 +260,16 @@ impl Shedder {
         let frames = (position.unsaved_frames + position.batch_frames) as f64;
         let queue = self.backlog.rates(at).map_or(0.0, |it| frames / it.saved.max(1.0));
         let waited = position.spooled.unwrap_or_default().waited;
-        let delay = waited + Duration::from_secs_f64(queue);
-        let may_have_ended = position.sample.read < position.present && delay < LAST_MOMENT;
+        self.delay = waited + Duration::from_secs_f64(queue);
+        let may_have_ended = position.sample.read < position.present && self.delay < LAST_MOMENT;
         let has_passed = self.overload.as_ref().is_some_and(|it| at - it.felt_at >= TOO_LATE);
         if has_passed || lag < ON_TIME || self.backlog.is_in_outage(at) {
             (self.overload, self.backlog.ground_lost) = (None, Duration::ZERO);
         } else if self.is_too_late() && self.overload.is_none() && !may_have_ended {
             self.overload = Some(Overload::new(hot_shards, at));
         }
+        self.losing_from =
+            self.losing_from.or(Some(position.present)).filter(|_| self.is_losing_ground());
         self.budget = self.plan(position);
         self.budget.as_ref()
     }
@@ -272,9 +307,15 @@ impl Shedder {
     }
 
     /// What a flood has cost before it was refused does not show that the rest is too much.
-    fn excuse_flood(&mut self, &Position { sample, refuses_flood, spooled, .. }: &Position) {
+    fn excuse_flood(&mut self, position: &Position) {
+        let Position { sample, refuses_flood, has_large_flood, spooled, .. } = *position;
         let lost = &mut self.backlog.ground_lost;
-        let from = self.relieved_from.or(refuses_flood.then_some(sample.read));
+        let from = match refuses_flood {
+            true => self.relieved_from.or(Some(sample.read)),
+            // It will pay before anything else does.
+            false if has_large_flood && self.delay < LAST_MOMENT_FOR_FLOODS => Some(sample.read),
+            false => self.relieved_from,
+        };
         self.relieved_from = from.filter(|_| *lost >= LOSING_FROM);
         let judged = sample.saved.saturating_sub(timing::span(timing::VERDICT));
         if self.relieved_from.is_some_and(|from| judged < from) {

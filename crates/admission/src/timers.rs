@@ -41,12 +41,16 @@ pub const MEASURED_OVER: Duration = ms(2_000);
 pub const LONGEST_FAULT: Duration = ms(timing::RECOVERY_DELAY - timing::VERDICT);
 
 // Overload.
-/// More than any one stall counts for. A large set of new flows is a flood from here on, though it is not new.
+/// More than any one stall counts for. A set of new flows with most of the work pays from here on, unless it has fitted.
 pub const LOSING_FROM: Duration = ms(3_000);
+/// From here on any large one does.
+pub const LATE_FOR_FLOODS: Duration = ms(8_000);
 pub const TOO_LATE: Duration = ms(10_000);
 pub const UNCOUNTED: Duration = ms(1_500);
 /// A burst that may have ended is kept for as long as its next batch can be saved within this.
 pub const LAST_MOMENT: Duration = ms(12_500);
+/// The same for one of new flows, whose refusal brings relief at once.
+pub const LAST_MOMENT_FOR_FLOODS: Duration = ms(13_200);
 /// Where shards are hot, only their elephants pay, as long as that brings the delay from under the
 /// first of these to the second, by half a second in each.
 pub const OVERDUE: Duration = ms(12_000);

@@ -134,6 +134,10 @@ impl Outgoing {
         self.unsaved_frames
     }
 
+    pub fn unsaved_frames_before(&self, time: Time) -> u64 {
+        self.unsaved.iter().take_while(|it| it.0.start < time).map(|it| it.2).sum()
+    }
+
     pub fn first_unsaved_end(&self) -> Option<Time> {
         self.unsaved.front().map(|(times, ..)| times.end)
     }

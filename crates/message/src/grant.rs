@@ -1,19 +1,21 @@
 //! What sources need of the cluster's time, and what control grants their floods.
 //!
-//! Work is counted in frames. One that starts a flow counts as eleven, and one whose bytes are kept as more.
+//! Work is counted in frames. One that starts a flow counts as [`FLOW_WORK`], and one whose bytes are kept as more.
 
 use serde::{Deserialize, Serialize};
 
+/// A flow's first packet takes the cluster as long as so many others.
+pub const FLOW_WORK: f64 = 24.0;
+/// Floods that are over their grant get this share of it. The rest is for recovery, and for a wrong price.
+pub const TAKEN_OF_GRANT: f64 = 0.5;
 /// A demand forgets in about this many seconds.
 const DEMAND_OVER_S: f64 = 1.0;
 /// A bucket holds so many seconds of a grant.
-const BUCKET_S: f64 = 0.2;
+const BUCKET_S: f64 = 0.4;
 
 /// A source's work in each second of packet time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Demand {
-    /// Those that are accepted.
-    pub frames: f64,
     /// The work of all that is no flood.
     pub other: f64,
     pub flood_taken: f64,
@@ -23,21 +25,26 @@ pub struct Demand {
 }
 
 impl Demand {
-    /// Takes in that of so many seconds. What floods ask for counts at once.
+    /// Takes in that of so many seconds. Floods count at once.
     pub fn follow(&mut self, newest: Self, seconds: f64) {
         let weight = seconds / (seconds + DEMAND_OVER_S);
-        let mean = |old: f64, new: f64| old + (new - old) * weight;
-        *self = Self {
-            frames: mean(self.frames, newest.frames),
-            other: mean(self.other, newest.other),
-            flood_taken: mean(self.flood_taken, newest.flood_taken),
-            ..newest
-        };
+        *self = Self { other: self.other + (newest.other - self.other) * weight, ..newest };
     }
 
     pub fn is_sound(&self) -> bool {
-        let rates = [self.frames, self.other, self.flood_taken, self.flood_offered];
+        let rates = [self.other, self.flood_taken, self.flood_offered];
         rates.iter().all(|rate| (0.0..1e18).contains(rate))
+    }
+}
+
+impl std::iter::Sum for Demand {
+    fn sum<I: Iterator<Item = Self>>(demands: I) -> Self {
+        demands.fold(Self::default(), |sum, it| Self {
+            other: sum.other + it.other,
+            flood_taken: sum.flood_taken + it.flood_taken,
+            flood_offered: sum.flood_offered + it.flood_offered,
+            is_rationed: sum.is_rationed || it.is_rationed,
+        })
     }
 }
 
@@ -52,12 +59,14 @@ pub struct Grant {
     pub for_one_host: f64,
     /// Floods that ask no more than this are not what keeps the cluster busy, and lose nothing.
     pub quiet: f64,
+    /// All that is offered has lately been saved on time, so it is not what makes a backlog.
+    pub has_fitted: bool,
 }
 
 impl Grant {
     /// With the bucket of a source that gets `even_share`.
-    pub fn new(per_s: f64, even_share: f64, for_one_host: f64) -> Self {
-        Self { per_s, burst: even_share * BUCKET_S, for_one_host, quiet: 0.0 }
+    pub fn new(per_s: f64, even_share: f64) -> Self {
+        Self { per_s, burst: even_share * BUCKET_S, ..Self::default() }
     }
 
     pub fn at_least(self, per_s: f64) -> Self {

@@ -639,6 +639,8 @@ pub struct Pressure {
     pub used_share: f64,
     /// A worker node's machine stutters, and another has the time for its shards. No flood is to blame.
     pub has_straggler: bool,
+    /// The horizon waits for a source that keeps nothing back. What lies beyond it is no backlog of the cluster's.
+    pub awaits_source: bool,
     /// A source that brings no more than this is not the cause of an overload.
     pub quiet_frames_per_s: u64,
     pub hot_shards: Vec<ShardId>,

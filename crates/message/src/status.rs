@@ -74,6 +74,9 @@ pub struct Status {
     pub memory: Option<Memory>,
     /// Why ingress is refusing frames just now: overload or no memory.
     pub refusing: Option<Refusal>,
+    /// `None` until control's leader has measured it.
+    #[serde(default)]
+    pub grant: Option<FloodGrant>,
     /// Shards with more packets than their worker node gets through.
     pub hot_shards: Vec<u16>,
     pub zones: Zones,
@@ -148,6 +151,14 @@ pub struct Packets {
     /// Equal once every accepted packet has been applied exactly once.
     pub accepted_checksum: u64,
     pub applied_checksum: u64,
+}
+
+/// The work of all floods together, in forged SYNs a second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FloodGrant {
+    pub granted_per_s: u64,
+    pub offered_per_s: u64,
+    pub taken_per_s: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

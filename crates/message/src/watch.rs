@@ -101,6 +101,8 @@ pub struct Arrears {
     #[serde(deserialize_with = "crate::number::capped")]
     pub ground_lost: Duration,
     pub is_overloaded: bool,
+    /// It has kept some back just now. Otherwise it is as late as it is for reasons of its own.
+    pub is_holding: bool,
     pub rates: Option<Rates>,
 }
 

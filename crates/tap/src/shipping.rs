@@ -19,7 +19,7 @@ use crate::message::grant::Demand;
 use crate::message::ledger::Line;
 use crate::message::map::{Pressure, View};
 use crate::message::watch::Arrears;
-use crate::shedding::Spooled;
+use crate::shedding::{Arrear, Spooled};
 
 #[derive(Default)]
 pub(super) struct Shipping {
@@ -171,8 +171,10 @@ impl TapIngress {
         {
             let is_informed = is_in_touch && !self.shipping.admission.is_stale(now);
             let quota = self.shipping.admission.quota().filter(|_| is_informed);
-            let mut means = self.shipping.admission.means(view);
-            means.has_lost_ground &= is_informed;
+            let mut means = self.shipping.admission.means(view, chunk.outline.from);
+            if !is_informed {
+                means.arrear = Arrear::None;
+            }
             let recorded_until = running.map(|(_, until)| until);
             let allowance = Allowance { quota, means, shape: &view.map.shape, recorded_until };
             let accepted = chunk.batch.accepted;

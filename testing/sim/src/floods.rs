@@ -490,20 +490,30 @@ fn burst(feed: Feed, flows: u32, per_s: u64, seconds: u64) -> (u64, Duration) {
     (run.status().packets.refused, most_behind)
 }
 
-/// It has as many frames as a flood, but they are in few flows.
+/// It looks like a flood, but has ended by the time that the cluster has lost 3 s.
 #[test]
-fn a_burst_that_the_cluster_makes_up_costs_no_frame() {
+fn a_burst_of_new_flows_that_the_cluster_makes_up_costs_no_frame() {
     [Feed::Live, Feed::Shedding].into_par_iter().for_each(|feed| {
-        let (refused, behind) = burst(feed, 200, 8_000, 2);
+        let (refused, behind) = burst(feed, u32::MAX, 8_000, 4);
         assert!(refused == 0 && behind > Duration::from_secs(5), "{refused}, {behind:?}");
     });
 }
 
-/// It cannot be told from a flood's onset, so it loses frames. All other alerts stay as they are.
+/// A file cannot see that a burst has ended, and one of 4 s leaves it too late to wait.
 #[test]
-fn a_burst_of_new_flows_that_does_not_fit_is_rationed() {
+fn nor_does_one_in_few_flows() {
+    let cases = [(Feed::Live, 4), (Feed::Live, 2), (Feed::Shedding, 3), (Feed::Shedding, 2)];
+    cases.into_par_iter().for_each(|(feed, seconds)| {
+        let (refused, behind) = burst(feed, 200, 8_000, seconds);
+        assert!(refused == 0 && behind > Duration::from_secs(5), "{feed:?}: {refused}, {behind:?}");
+    });
+}
+
+/// All other alerts stay as they are.
+#[test]
+fn one_that_it_cannot_make_up_in_time_is_rationed() {
     [Feed::Live, Feed::Shedding].into_par_iter().for_each(|feed| {
-        let (refused, behind) = burst(feed, u32::MAX, 8_000, 4);
-        assert!(refused > 0 && behind < check::LONGEST_DELAY, "{refused}, {behind:?}");
+        let (refused, behind) = burst(feed, u32::MAX, 8_000, 8);
+        assert!(refused > 0 && behind < check::LONGEST_DELAY, "{feed:?}: {refused}, {behind:?}");
     });
 }

@@ -366,19 +366,13 @@ fn carried_and_saved<T: Ord>(view: fn(&Alert) -> T) -> [BTreeSet<T>; 2] {
     [carried, record.alerts.values().map(|(it, _)| view(&it.alert)).collect()]
 }
 
-/// Such a rule may fire on the lack of a packet, so a refusal can add to its alerts.
-fn is_random(rule: &str) -> bool {
-    rule.strip_prefix('r').is_some_and(|number| number.parse::<u8>().is_ok())
-}
-
 /// The receipt explains what is missing, but the wires carried those attacks all the same.
 #[test]
 #[should_panic(expected = "never named")]
 fn known_issue_an_overload_costs_alerts() {
     let [carried, saved] =
         carried_and_saved(|it| (it.rule.clone(), it.subject.split(' ').next().map(String::from)));
-    let extra = &saved - &carried;
-    assert!(extra.iter().all(|(rule, _)| is_random(rule)), "falsely named: {extra:?}");
+    assert!(saved.is_subset(&carried), "falsely named: {:?}", &saved - &carried);
     assert!(carried.is_subset(&saved), "never named: {:?}", &carried - &saved);
 }
 
@@ -389,7 +383,7 @@ fn known_issue_an_overload_changes_subjects_that_hold_a_number() {
     let [carried, saved] =
         carried_and_saved(|it| (it.rule.clone(), it.subject.clone(), it.window_start_s));
     let extra = &saved - &carried;
-    assert!(extra.iter().all(|(rule, ..)| is_random(rule)), "of other rules: {extra:?}");
+    assert!(extra.iter().all(|(rule, ..)| rule == "r1"), "of other rules: {extra:?}");
     assert!(extra.is_empty(), "not on the wires: {extra:?}");
 }
 

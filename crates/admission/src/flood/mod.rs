@@ -17,8 +17,9 @@ mod tests;
 mod usual;
 mod watch;
 
+use ipnet::IpNet;
 use seine_capture::Refusal;
-use seine_detect::Traits;
+use seine_detect::{Flood, Traits};
 use seine_intake::census::suspects::Suspect;
 use seine_intake::census::{Census, Excerpt, FLOW_BYTES, LEAST_FLOWS_PER_S};
 use seine_model::{SECOND, Time};
@@ -26,8 +27,9 @@ use seine_model::{SECOND, Time};
 pub use self::screen::{Screen, Touch};
 use self::usual::Usual;
 use self::watch::{Lack, Watch};
-use crate::message::grant::{Demand, Grant, fair_share};
+use crate::message::grant::{Demand, Grant, TAKEN_OF_GRANT, fair_share};
 use crate::message::ledger::MOST_FLOODS;
+use crate::shedding::Arrear;
 use crate::timers::{FLOW_LASTS_S, REFUSED_WITHIN_S, UNSEEN_FOR_S, WATCHED_WITHIN_S};
 
 /// A surge is described from the newest batches that have so many samples.
@@ -35,10 +37,11 @@ const NEWEST_SAMPLES: usize = 64;
 /// One with no prefix of this length, in IPv4 or IPv6, holds much that is honest, and must be that much larger.
 const NARROW_FROM_BITS: [u8; 2] = [12, 40];
 const WIDE_DISCOUNT: f64 = 4.0;
-/// Once ground is lost, a narrow or a wide set with this share of its source's work is a flood, however it came.
-const BLAMED_SHARES: [f64; 2] = [1.0 / 3.0, 0.9];
-/// Floods that are over their grant get this share of it. The rest is for recovery, and for a wrong price.
-const TAKEN_OF_GRANT: f64 = 0.5;
+/// The shares of a source's work from which a set pays for a backlog, however it came: while ground is
+/// being lost, once alerts are late, and if the set is wide.
+const MOST_WORK: f64 = 0.75;
+const MUCH_WORK: f64 = 1.0 / 3.0;
+const NEARLY_ALL_WORK: f64 = 0.9;
 /// No grant is under this share of its source's other work, since to refuse so little would not help.
 const LEAST_GRANT: f64 = 0.25;
 /// A source that cannot wait may fill the journal at this rate, or with this much for each frame.
@@ -60,7 +63,7 @@ pub struct Means {
     pub unapplied: Time,
     /// Without one, the last still holds.
     pub grant: Option<Grant>,
-    pub has_lost_ground: bool,
+    pub arrear: Arrear,
     /// A lack of time then costs it nothing.
     pub can_wait: bool,
 }
@@ -98,7 +101,7 @@ impl Floodgate {
     /// Whether floods are enough of its source's work to make a backlog.
     pub fn has_large_flood(&self) -> bool {
         let Demand { flood_offered, other, .. } = self.demand;
-        flood_offered > 0.0 && flood_offered >= BLAMED_SHARES[0] * (flood_offered + other)
+        flood_offered > 0.0 && flood_offered >= MUCH_WORK * (flood_offered + other)
     }
 
     #[inline]
@@ -139,12 +142,16 @@ impl Floodgate {
         let limit = self.limit(&means, other, news.seconds, hindsight.is_some());
         let surges = Vec::from_iter(self.surges().map(|it| it.offered));
         let share = limit.map_or(f64::INFINITY, |it| fair_share(surges, it));
+        let has_recovered = limit.is_none() && self.has_fitted() && means.arrear == Arrear::None;
         for watch in &mut self.watches {
             let is_short = match watch.lack {
                 Some(Lack::Room) => room.stays_short_for(watch.lasting_bytes_per_s(), &means),
                 Some(Lack::Bulk) => true,
                 _ => false,
             };
+            if has_recovered {
+                watch.give_back();
+            }
             watch.allow(is_short, means.lacks_disk, share, news.seconds, now);
         }
         self.watches.retain(|it| it.goes_on(now));
@@ -153,12 +160,28 @@ impl Floodgate {
         self.set_screen(census.key, hindsight.is_some());
     }
 
+    fn has_fitted(&self) -> bool {
+        self.grant.is_some_and(|it| it.has_fitted)
+    }
+
+    /// The share of its source's work from which a set pays for the backlog, whatever the grant.
+    fn blamed_share(&self, arrear: Arrear) -> Option<f64> {
+        match arrear {
+            Arrear::Late => Some(MUCH_WORK),
+            Arrear::Growing if !self.has_fitted() => Some(MOST_WORK),
+            _ => None,
+        }
+    }
+
     fn surges(&self) -> impl Iterator<Item = &Watch> {
         self.watches.iter().filter(|it| it.is_surge)
     }
 
     fn find_surges(&mut self, census: &Census, now: Time) {
         let mut newest = census.newest(NEWEST_SAMPLES);
+        for watch in self.watches.iter_mut().filter(|it| it.is_surge) {
+            watch.follow_drift(&newest.samples);
+        }
         newest.samples.retain(|it| !self.surges().any(|watch| watch.matches(&it.traits)));
         for suspect in self.usual.surges(newest) {
             self.watch(&suspect, now).into_iter().for_each(|it| it.is_surge = true);
@@ -179,10 +202,8 @@ impl Floodgate {
         let is_journal_full = journal > allowed && !means.can_wait && !has_hindsight;
         let too_bulky = if is_journal_full { journal / 2.0 } else { f64::INFINITY };
         let watched = room.watched.min(room.too_large).max(LEAST_BYTES_PER_S);
-        let least = match means.has_lost_ground {
-            true => LEAST_BYTES_PER_S,
-            false => watched.min(too_bulky),
-        };
+        let blamed_share = self.blamed_share(means.arrear);
+        let least = blamed_share.map_or(watched.min(too_bulky), |_| LEAST_BYTES_PER_S);
         let is_answered = |traits: &Traits, time| {
             let mut refused = self.watches.iter().filter(|it| it.lack.is_some());
             refused.any(|it| (has_hindsight || time <= it.cut_at) && it.matches(traits))
@@ -201,8 +222,8 @@ impl Floodgate {
             let lack = (weight >= too_large)
                 .then_some(Lack::Room)
                 .or((bulk >= too_bulky).then_some(Lack::Bulk));
-            let is_blamed = means.has_lost_ground
-                && suspect.work_per_s() >= work * BLAMED_SHARES[usize::from(is_wide)];
+            let blamed_share = blamed_share.map(|it| if is_wide { NEARLY_ALL_WORK } else { it });
+            let is_blamed = blamed_share.is_some_and(|it| suspect.work_per_s() >= work * it);
             if (lack.is_some() || is_blamed || weight >= watched)
                 && let Some(watch) = self.watch(&suspect, now)
             {
@@ -259,19 +280,23 @@ impl Floodgate {
     fn limit(&mut self, means: &Means, other: f64, seconds: f64, is_ahead: bool) -> Option<f64> {
         let [offered, taken] = [|it: &Watch| it.offered, |it: &Watch| it.taken]
             .map(|work| self.surges().map(work).sum::<f64>());
-        let is_blamed = means.has_lost_ground && offered >= BLAMED_SHARES[0] * (offered + other);
+        let blamed_share = self.blamed_share(means.arrear);
+        let is_blamed = blamed_share.is_some_and(|it| offered >= it * (offered + other));
         let grant = if is_blamed { Grant::default() } else { self.grant? };
         let is_scan = self.surges().all(Watch::is_from_one_host);
-        let grant = if is_scan { grant.at_least(grant.for_one_host) } else { grant };
+        let goes_on = !is_ahead && self.surges().any(Watch::is_refused);
+        // One that has been too much must fit with room to spare, or its refusal would come and go.
+        let is_new = !goes_on || grant.has_fitted;
+        let grant = if is_scan && is_new { grant.at_least(grant.for_one_host) } else { grant };
         let Grant { per_s, burst, .. } = grant.at_least(LEAST_GRANT * other.max(self.demand.other));
         let owed =
             |debt: f64, (taken, seconds): (f64, f64)| (debt + (taken - per_s) * seconds).max(0.0);
         self.debt = owed(self.debt, self.uncharged).min(burst);
         let debt = owed(self.debt, (taken, seconds));
-        let goes_on = !is_ahead && self.surges().any(Watch::is_refused);
         self.mean_offered += (offered - self.mean_offered) * seconds / (seconds + 1.0);
         let is_quiet = self.grant.is_some_and(|it| self.mean_offered <= it.quiet);
-        let is_over = !(means.can_wait || is_quiet) && offered > per_s && (goes_on || debt > burst);
+        let most = if is_new { per_s } else { per_s * TAKEN_OF_GRANT };
+        let is_over = !(means.can_wait || is_quiet) && offered > most && (goes_on || debt > burst);
         self.uncharged = (if is_over { per_s * TAKEN_OF_GRANT } else { taken }, seconds);
         // Conversations must be known before their set is refused.
         for watch in self.watches.iter_mut().filter(|it| it.is_surge && !it.is_of_handshakes()) {
@@ -289,9 +314,7 @@ impl Floodgate {
 
     fn note_demand(&mut self, news: &Excerpt, other: f64, has_hindsight: bool) {
         let taken = |it: &Watch| if has_hindsight { it.taken * it.share_left() } else { it.taken };
-        let culled = self.surges().map(|it| (it.taken - taken(it)) / it.work_per_packet);
         let newest = Demand {
-            frames: (news.frames_per_s - culled.sum::<f64>()).max(0.0),
             other,
             flood_taken: self.surges().map(taken).sum(),
             flood_offered: self.surges().map(|it| it.offered).sum(),
@@ -339,6 +362,13 @@ impl Room {
 /// With so much, only a flood that starts a flow with this share of all frames is refused.
 pub fn room_for(share: f64, census: &Census) -> u64 {
     (census.frames_per_s() * share * FLOW_BYTES * REFUSED_WITHIN_S) as u64
+}
+
+/// Widens the end that does not name it.
+fn widen(mut flood: Flood, is_enough: impl FnMut(&IpNet) -> bool) -> Flood {
+    let far = if flood.prefix() == flood.to { &mut flood.from } else { &mut flood.to };
+    *far = std::iter::successors(Some(*far), IpNet::supernet).find(is_enough).unwrap_or(*far);
+    flood
 }
 
 fn is_wide(suspect: &Suspect) -> bool {

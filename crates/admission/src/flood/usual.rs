@@ -3,18 +3,17 @@
 
 use std::collections::VecDeque;
 
-use ipnet::IpNet;
 use seine_detect::Traits;
 use seine_intake::census::suspects::Suspect;
 use seine_intake::census::{Excerpt, LEAST_FLOWS_PER_S};
 use seine_model::split_mix;
 
-use super::{LEAST_BYTES_PER_S, discount, is_wide};
+use super::{LEAST_BYTES_PER_S, discount, is_wide, widen};
 use crate::timers::PERIOD_S;
 
 const PERIODS: usize = 10;
 const SAMPLES_IN_PERIOD: usize = 1_024;
-const SURGE: f64 = 4.0;
+pub(super) const SURGE: f64 = 4.0;
 /// A smaller rise of all new state is not searched for one.
 const LEAST_RISE: f64 = 1.25;
 /// A surge's flows have fewer packets in their first batch. With no past, they must even be unanswered.
@@ -69,9 +68,7 @@ impl Usual {
     fn has_surged(&self, suspect: &Suspect) -> bool {
         let samples = self.periods.iter().flat_map(|it| &it.samples);
         // A few samples can share a prefix by chance, so only the end that names the set counts.
-        let mut named = suspect.flood;
-        let far_end = if named.prefix() == named.to { &mut named.from } else { &mut named.to };
-        *far_end = IpNet::new_assert(far_end.addr(), 0).trunc();
+        let named = widen(suspect.flood, |it| it.prefix_len() == 0);
         let own = samples.filter(|(traits, ..)| named.matches(traits));
         let discount = discount(suspect);
         suspect.flows_per_s >= LEAST_FLOWS_PER_S * discount

@@ -1,13 +1,17 @@
 //! One set of packets that is watched: what it needs, and how many of its groups are let in.
 
+use std::net::IpAddr;
 use std::ops::Range;
 
 use seine_detect::{Flood, FloodKind, GROUPS, Group, Traits};
+use seine_intake::census::LEAST_FLOWS_PER_S;
 use seine_intake::census::suspects::{LEAST_SAMPLES, Sample, Suspect};
-use seine_intake::census::{FLOW_WORK, LEAST_FLOWS_PER_S};
 use seine_model::Time;
 
 use super::screen::{Order, Spared, is_handshake};
+use super::usual::SURGE;
+use super::widen;
+use crate::message::grant::FLOW_WORK;
 use crate::timers::{CALM_FOR, FLOW_LASTS_S, GIVEN_BACK_IN_S, RATE_OVER_S, seconds_between};
 
 const ALL_GROUPS: f64 = GROUPS as f64;
@@ -81,6 +85,21 @@ impl Watch {
 
     pub fn matches(&self, packet: &Traits) -> bool {
         self.flood.matches(packet)
+    }
+
+    /// Forged addresses may count upwards, and so leave the prefix that they began in.
+    pub fn follow_drift(&mut self, samples: &[Sample]) {
+        let named = widen(self.flood, |it| it.prefix_len() == 0);
+        let is_stray = |it: &&Sample| named.matches(&it.traits) && !self.matches(&it.traits);
+        let strays = Vec::from_iter(samples.iter().filter(is_stray).copied());
+        if strays.len() >= LEAST_SAMPLES
+            && let Some(strays) = Suspect::of(named, strays)
+            && strays.work_per_s() >= self.offered / SURGE
+        {
+            let far = usize::from(named.prefix() != named.to);
+            let address = IpAddr::from(strays.example.addresses[far]);
+            self.flood = widen(self.flood, |it| it.contains(&address));
+        }
     }
 
     pub fn is_refused(&self) -> bool {
@@ -161,6 +180,13 @@ impl Watch {
             self.kept = wanted.min(self.kept + if is_calm { given_back } else { 0.0 });
         }
         self.lack = self.lack.filter(|_| self.is_refused());
+    }
+
+    /// Ends a refusal for lack of time.
+    pub fn give_back(&mut self) {
+        if self.lack.is_none() {
+            self.kept = self.sifted.unwrap_or(ALL_GROUPS);
+        }
     }
 
     /// One that has fitted for as long as its state lasts is usual from then on.

@@ -2,16 +2,15 @@
 //!
 //! There are two measures, and the lesser counts.
 //!
-//! - **The workers** say how many packets they apply, and how busy that keeps them.
+//! - **The workers** say how busy they are.
 //! - **The whole pipeline** shows its load in how long a batch takes to be saved, whichever of its parts is
-//!   slow. As in any queue, a wait `w` stands for a load of `w / (w + HALF_BUSY_WAIT)`. A long wait thus
-//!   gives the rate at which work is really saved.
+//!   slow. Each part takes a batch in one go, so that wait grows with the work.
 //!
-//! Fixed costs make an idle cluster look small by both, and a far-flung one by the second. So each has a
-//! least grant, which holds until the cluster has really fallen behind.
+//! Fixed costs make an idle cluster look small by both, so there is a least grant.
 //!
-//! What a flood costs shows only once it is let in. A new one therefore gets a part of the room, which
-//! grows by what it has taken.
+//! Lag cannot tell a flood from a fault. So it takes back nothing that has been seen to fit, unless the cluster
+//! keeps losing ground with no fault in sight. And little is gained by more of a flood that is refused in part
+//! anyway, so that gets only what the cluster has beyond its sizing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,76 +18,103 @@ use std::time::Duration;
 use seine_model::{SECOND, Time};
 
 use super::pressure::QUIET;
-use crate::message::grant::{Demand, Grant, fair_share};
+use crate::message::grant::{Demand, FLOW_WORK, Grant, TAKEN_OF_GRANT, fair_share};
 use crate::message::map::SourceId;
+use crate::message::status::FloodGrant;
 use crate::message::tuning::ms;
 use crate::timing;
 
-/// Floods fit while they leave the cluster less busy than this. Those that do not get half of that room.
+/// How busy the workers may be with whole floods, and with those that are refused in part.
 const FITS_UP_TO: f64 = 0.9;
-/// A scanner of 60,000 probes a second.
-const LEAST_GRANT: f64 = 660_000.0;
+const RATIONED_UP_TO: f64 = 0.6;
+/// An idle cluster is taken to do at least this much, which is less than one core does.
+const LEAST_CAPACITY: f64 = 2e6;
+/// What scans by single hosts may do on any cluster.
+const LEAST_FOR_SCANS: f64 = 60_000.0 * FLOW_WORK;
 /// A cluster is sized to be half busy, so its floods may be this share of the other work.
 const SIZED_SHARE: f64 = 0.5;
-/// No source that starts over 10,000 flows a second is quiet.
-const MOST_QUIET: f64 = 110_000.0;
-const PART_FOR_NEW: f64 = 1.0 / 3.0;
+/// No source that starts more flows a second is quiet.
+const MOST_QUIET: f64 = 10_000.0 * FLOW_WORK;
 /// From here on, the workers' load is mostly their packets'.
 const LOADED: f64 = 0.35;
+/// Floods may lengthen the usual wait by this factor.
+const LONGER_WAIT: f64 = 1.25;
+/// Work is estimated from samples, so this much more is the same.
+const SAME_WORK: f64 = 1.15;
 
 // In seconds.
+const MEASURED_OVER: f64 = 1.0;
+const USUAL_OVER: f64 = 2.0;
 const PEAK_LASTS: f64 = 20.0;
-const HALF_BUSY_WAIT: f64 = 0.12;
-/// Rates forget in this long, and a backlog as long leaves no least grant.
-const MEASURED_OVER: f64 = 2.0;
-/// A longer wait that keeps rising is a backlog, and so is a longer pause between two saves a stall.
-const BEHIND_FROM: f64 = 0.5;
+/// With a shorter wait, no part is busy for much over half of a batch's time.
+const HALF_BUSY_WAIT: f64 = 0.6 * timing::BATCH as f64 / 1e3;
+const LATE_FROM: f64 = 0.5;
+/// A longer pause between two saves is a stall, or twice that if the workers are hard at work.
+const STALL_FROM: f64 = 1.0;
+/// One save loses no more ground than this, so one hiccup is no backlog.
+const HICCUP: f64 = 0.4;
 
 /// The workers as control last heard them.
 #[derive(Clone, Copy)]
 pub(crate) struct Workers {
-    pub packets_per_s: f64,
     pub busy: f64,
     pub is_saturated: bool,
     /// Shards move or replay, or one node is slow and is about to be relieved.
     pub is_disturbed: bool,
 }
 
-/// A quotient of two sums that forget.
+/// A mean over time that forgets.
 #[derive(Clone, Copy, Default)]
-struct Ratio([f64; 2]);
+struct Mean {
+    sum: f64,
+    seconds: f64,
+}
 
-impl Ratio {
-    fn add(&mut self, terms: [f64; 2], seconds: f64) {
-        let kept = (-seconds / MEASURED_OVER).exp();
-        self.0 = [0, 1].map(|at| self.0[at] * kept + terms[at]);
+impl Mean {
+    fn add(&mut self, value: f64, seconds: f64, forgets_in: f64) {
+        let kept = (-seconds / forgets_in).exp();
+        self.sum = self.sum * kept + value * seconds;
+        self.seconds = self.seconds * kept + seconds;
     }
 
     fn get(self) -> f64 {
-        self.0[0] / self.0[1].max(f64::MIN_POSITIVE)
+        self.sum / self.seconds.max(f64::MIN_POSITIVE)
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Load {
+    wait: Mean,
+    busy: Mean,
+}
+
+impl Load {
+    fn add(&mut self, wait: f64, busy: f64, seconds: f64, forgets_in: f64) {
+        self.wait.add(wait, seconds, forgets_in);
+        self.busy.add(busy, seconds, forgets_in);
     }
 }
 
 #[derive(Default)]
 pub(crate) struct Budget {
     demands: BTreeMap<SourceId, (Demand, Duration)>,
-    /// The last save, and when it was heard.
-    saved: Option<(Time, Duration)>,
-    /// The seconds that it has measured, which leave out stalls.
-    worked: f64,
-    /// Packet time that is saved in a second, and how long that has waited.
-    speed: Ratio,
-    wait: Ratio,
-    last_wait: f64,
-    busy: Ratio,
-    /// Their work, once it has had the time to show its price.
-    floods: Ratio,
-    packets_per_busy_s: Ratio,
-    /// What `worked`, the wait and the saved time were as the wait began to rise.
-    behind: Option<(f64, f64, Time)>,
-    /// The most that it has fallen behind by, for as long as floods have been rationed since.
-    backlog: f64,
-    /// The most work a second that all sources have lately offered.
+    /// The last save, when it was heard, and how long it had waited.
+    saved: Option<(Time, Duration, f64)>,
+    /// The ground that it has lost while it worked, and whether a fault has a part in the present lag.
+    lost: f64,
+    follows_fault: bool,
+    /// It has lost ground, and has been late or has had floods rationed ever since.
+    has_fallen_behind: bool,
+    load: Load,
+    /// The same when it last had no floods to speak of.
+    usual: Option<Load>,
+    /// Packet time that is saved in a second.
+    speed: Mean,
+    /// Work a second: that of the floods which are taken, and all that is offered.
+    floods: Mean,
+    offered: Mean,
+    /// The most that has lately been saved on time, and the most that has been offered.
+    fitted: f64,
     most_offered: f64,
     /// What all floods together may take in a second.
     room: Option<f64>,
@@ -99,100 +125,112 @@ impl Budget {
         self.demands.extend(demand.filter(Demand::is_sound).map(|it| (source, (it, now))));
     }
 
+    fn demand(&self) -> Demand {
+        self.demands.values().map(|(it, _)| *it).sum()
+    }
+
     /// Takes the saved time, and how long its oldest part had waited.
     pub fn review(&mut self, (saved, wait): (Time, Duration), workers: Workers, now: Duration) {
-        let (before, at) = *self.saved.get_or_insert((saved, now));
+        let wait = wait.as_secs_f64();
+        let (before, at, last_wait) = *self.saved.get_or_insert((saved, now, wait));
         if saved <= before || now <= at {
             return;
         }
-        self.saved = Some((saved, now));
+        self.saved = Some((saved, now, wait));
         self.demands.retain(|_, (_, at)| now - *at < ms(timing::TAP_MISSING));
-        let (seconds, wait) = ((now - at).as_secs_f64(), wait.as_secs_f64());
+        let (seconds, demand) = ((now - at).as_secs_f64(), self.demand());
+        let covered = (saved - before) as f64 / SECOND as f64;
+        self.offered.add(demand.other + demand.flood_offered, seconds, MEASURED_OVER);
         let is_at_work = workers.is_saturated && !workers.is_disturbed;
-        let is_stall = seconds > if is_at_work { MEASURED_OVER } else { 2.0 * BEHIND_FROM };
-        let last_wait = std::mem::replace(&mut self.last_wait, wait);
-        if is_stall || before == 0 {
-            return self.behind = None;
+        if before == 0 || seconds > if is_at_work { 2.0 * STALL_FROM } else { STALL_FROM } {
+            return (self.lost, self.follows_fault) = (0.0, true);
         }
-        self.worked += seconds;
         self.most_offered *= (-seconds / PEAK_LASTS).exp();
-        let (slowed, lost) = self.note_wait(wait, saved).unzip();
-        if workers.is_disturbed && slowed.is_none() && self.room.is_some() {
+        self.lost = (self.lost + (seconds - covered).min(HICCUP)).clamp(0.0, wait);
+        let (is_late, is_losing) = (wait >= LATE_FROM, self.lost > HICCUP);
+        let has_recovered = !is_late && wait >= last_wait * 0.9;
+        self.follows_fault = workers.is_disturbed || self.follows_fault && !has_recovered;
+        self.has_fallen_behind =
+            is_losing || self.has_fallen_behind && (is_late || demand.is_rationed);
+        if self.lost > 2.0 * HICCUP && !self.follows_fault {
+            self.fitted = 0.0;
+        }
+        // A new leader knows nothing of what has fitted, and leaves the sources their last grant.
+        let is_excused = self.follows_fault && (self.room.is_none() || self.has_fitted());
+        if is_excused || (is_late || self.follows_fault) && !is_losing {
             return;
         }
-        self.speed.add([(saved - before) as f64 / SECOND as f64, seconds], seconds);
-        // A backlog that shrinks says nothing of the usual wait, but it shows what the cluster can do.
-        if (BEHIND_FROM..last_wait).contains(&wait) && slowed.is_none() && self.room.is_some() {
-            let room = self.room_for_floods(Some((self.speed.get(), wait)));
-            return self.room = self.room.map(|before| before.max(room));
+
+        self.speed.add(covered / seconds, seconds, MEASURED_OVER);
+        self.floods.add(demand.flood_taken, seconds, MEASURED_OVER);
+        // A batch may be saved in parts.
+        let wait = wait.max(last_wait);
+        self.load.add(wait, workers.busy, seconds, MEASURED_OVER);
+        if !is_late {
+            let faded = self.fitted * (-seconds / PEAK_LASTS).exp();
+            self.fitted = faded.max(demand.other + self.floods.get());
+            if demand.flood_offered <= demand.other * SIZED_SHARE / 4.0 {
+                self.usual.get_or_insert_default().add(wait, workers.busy, seconds, USUAL_OVER);
+            }
         }
-        let floods: f64 = self.demands.values().map(|(it, _)| it.flood_taken).sum();
-        self.floods.add([floods * seconds, seconds], seconds);
-        self.wait.add([wait * seconds, seconds], seconds);
-        self.busy.add([workers.busy * seconds, seconds], seconds);
-        let applied = [workers.packets_per_s, workers.busy].map(|it| it * seconds);
-        self.packets_per_busy_s.add(applied, seconds);
-
-        let is_rationed = self.demands.values().any(|(it, _)| it.is_rationed);
-        // Saturated workers leave no doubt that the machines are the limit.
-        let weight = if workers.is_saturated { 2.0 } else { 1.0 };
-        let goes_on = is_rationed || wait >= BEHIND_FROM;
-        self.backlog = lost
-            .map_or(0.0, |lost| (BEHIND_FROM + lost) * weight)
-            .max(self.backlog * f64::from(goes_on));
-        let room = self.room_for_floods(slowed.map(|it| (it, wait)));
-        tracing::debug!(room, wait, slowed, busy = workers.busy, "measured the room for floods");
-        self.room = Some(room).filter(|_| self.worked >= MEASURED_OVER / 2.0);
+        let room = self.room_for_floods(demand);
+        tracing::debug!(room, wait, busy = workers.busy, ?demand, "measured the room for floods");
+        self.room = Some(room).filter(|_| self.speed.seconds >= 0.8 * MEASURED_OVER);
     }
 
-    /// If it keeps rising as the cluster loses ground: the packet time that is saved in a second, and the seconds lost. It also
-    /// rises as a spool's backlog is worked off, but ground is then gained.
-    fn note_wait(&mut self, wait: f64, saved: Time) -> Option<(f64, f64)> {
-        let rising = self.behind.filter(|(_, least, _)| wait >= *least);
-        let (since, least, from) = rising.unwrap_or((self.worked, wait, saved));
-        let took = self.worked - since;
-        let covered = (saved - from) as f64 / SECOND as f64;
-        // Its start moves on, so that an old gain hides no new loss.
-        let start = if covered > took { (self.worked, wait, saved) } else { (since, least, from) };
-        self.behind = Some(start).filter(|_| wait >= BEHIND_FROM);
-        let lost = (wait - least).min(took - covered);
-        // One hiccup must not pass for its speed.
-        let speed = (covered + self.speed.get() * BEHIND_FROM) / (took + BEHIND_FROM);
-        (took >= BEHIND_FROM / 2.0 && lost >= HALF_BUSY_WAIT).then_some((speed, lost))
+    fn has_fitted(&self) -> bool {
+        self.offered.get() <= self.fitted * SAME_WORK
     }
 
-    fn room_for_floods(&self, rising: Option<(f64, f64)>) -> f64 {
-        let sum = |part: fn(&Demand) -> f64| self.demands.values().map(|(it, _)| part(it)).sum();
-        let [frames, other, floods]: [f64; 3] =
-            [sum(|it| it.frames), sum(|it| it.other), sum(|it| it.flood_taken)];
-        let (speed, wait) =
-            rising.unwrap_or((self.speed.get(), self.wait.get().max(HALF_BUSY_WAIT / 100.0)));
-        let of_pipeline = (other + floods) * speed * (1.0 + HALF_BUSY_WAIT / wait);
-        let of_workers = self.packets_per_busy_s.get() * (other + floods) / frames.max(1.0);
+    fn room_for_floods(&self, Demand { other, is_rationed, .. }: Demand) -> f64 {
+        let is_rationed = is_rationed && !self.has_fitted();
+        let (work, Load { wait, busy }) = (other + self.floods.get(), self.load);
+        let longest_wait = self.usual.map_or(0.0, |it| it.wait.get() * LONGER_WAIT);
+        let by_pipeline =
+            work * longest_wait.max(HALF_BUSY_WAIT) / wait.get().max(HALF_BUSY_WAIT / 100.0);
+        let most_busy = if is_rationed { RATIONED_UP_TO } else { FITS_UP_TO };
+        let by_workers = work * self.speed.get() * most_busy / busy.get().max(1e-3);
+        let measured = (by_pipeline.min(by_workers) - other).max(0.0);
 
-        let least = if self.backlog < MEASURED_OVER { LEAST_GRANT } else { 0.0 };
-        let as_sized = least.max(if self.backlog == 0.0 { other * SIZED_SHARE } else { 0.0 });
-        let left_by = |capacity: f64| capacity * FITS_UP_TO - other;
-        let by_workers = match self.busy.get() {
-            0.0 => f64::INFINITY,
-            busy => left_by(of_workers).max(if busy < LOADED { as_sized } else { 0.0 }),
+        let is_idle = self.usual.unwrap_or(self.load).busy.get() < LOADED;
+        let least = if is_idle { LEAST_CAPACITY - other } else { 0.0 };
+        let as_sized = match self.has_fallen_behind {
+            true => 0.0,
+            false if is_idle => other * SIZED_SHARE,
+            false => (other * SIZED_SHARE).min(by_workers - other),
         };
-        let room = left_by(of_pipeline).max(as_sized).min(by_workers);
-        room.min(as_sized.max(room * PART_FOR_NEW) + 2.0 * self.floods.get())
+        // It holds the grant and never raises it, or a flood could creep up on the cluster.
+        let held = ((self.fitted - other) * SAME_WORK).min(self.room.unwrap_or(f64::INFINITY));
+        match is_rationed {
+            false => measured.max(least).max(as_sized).max(held),
+            true if self.has_fallen_behind => measured / TAKEN_OF_GRANT,
+            true => measured.max(least.max(as_sized) / 4.0) / TAKEN_OF_GRANT,
+        }
     }
 
     /// `None` until it has measured for a while.
     pub fn grant(&mut self, open_sources: u64) -> Option<Grant> {
-        let offered = self.demands.values().map(|(it, _)| it.other + it.flood_offered);
-        self.most_offered = self.most_offered.max(offered.sum());
+        let Demand { other, flood_offered, .. } = self.demand();
+        self.most_offered = self.most_offered.max(other + flood_offered);
         let (room, open) = (self.room?, open_sources as f64);
         let wants = self.demands.values().map(|(it, _)| it.flood_offered);
-        let (share, largest) =
-            (fair_share(wants.clone().collect(), room), wants.fold(0.0, f64::max));
+        let share_of = |total| fair_share(wants.clone().collect(), total);
+        let largest = wants.clone().fold(0.0, f64::max);
         // A new flood may come over one source or over all, and control hears of it a batch later.
-        let per_s = share.min((room / open.sqrt()).max(2.0 * largest));
-        let grant = Grant::new(per_s, per_s.min(largest).max(room / open), share.min(LEAST_GRANT));
-        Some(Grant { quiet: MOST_QUIET.min(self.most_offered / (open * QUIET as f64)), ..grant })
+        let per_s = share_of(room).min((room / open.sqrt()).max(2.0 * largest));
+        Some(Grant {
+            for_one_host: share_of(LEAST_FOR_SCANS),
+            quiet: MOST_QUIET.min(self.most_offered / (open * QUIET as f64)),
+            has_fitted: self.has_fitted(),
+            ..Grant::new(per_s, per_s.min(largest).max(room / open))
+        })
+    }
+
+    pub fn status(&self) -> Option<FloodGrant> {
+        let Demand { flood_offered, flood_taken, .. } = self.demand();
+        let [granted_per_s, offered_per_s, taken_per_s] =
+            [self.room?, flood_offered, flood_taken].map(|work| (work / FLOW_WORK) as u64);
+        Some(FloodGrant { granted_per_s, offered_per_s, taken_per_s })
     }
 }
 

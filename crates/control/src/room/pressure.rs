@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seine_capture::Refusal;
+use seine_model::SECOND;
 use seine_rules::Program;
 
 use super::budget::{Budget, Workers};
@@ -135,7 +136,9 @@ impl PressureGauge {
             .any(|(info, progress)| info.live && !progress.standing.is_sealed());
         let file_credit_bytes = (self.disk_spare_bytes / MOST_DISK_PER_JOURNAL_BYTE)
             .min(unused_bytes / MOST_WAITING_PER_JOURNAL_BYTE);
-        let workers = workers(control, scheduler, now);
+        let awaits_source = awaits_source(control, sources, now);
+        let mut workers = workers(control, scheduler, now);
+        workers.is_disturbed |= awaits_source;
         self.budget.review(sources.steps.last_save, workers, now);
         self.pressure = Pressure {
             grant: self.budget.grant(open),
@@ -144,6 +147,7 @@ impl PressureGauge {
             used_share: used_share(control, scheduler),
             is_room_unknown: !control.pool.nodes.keys().all(|id| scheduler.heard.contains_key(id)),
             has_straggler: scheduler.has_straggler(control),
+            awaits_source,
             quiet_frames_per_s: applied_per_s / (open * QUIET),
             hot_shards: hot_shards(control, scheduler),
             is_paced: has_open_tap
@@ -301,6 +305,15 @@ fn worker_fills(control: &Control, scheduler: &Scheduler, lasting: u64) -> Vec<F
     fills
 }
 
+fn awaits_source(control: &Control, sources: &SourceTracker, now: Duration) -> bool {
+    let all = control.progress.keys().map(|&source| (source, sources.latest(control, source)));
+    let open = all.filter(|(_, it)| !it.standing.is_sealed()).map(|(id, it)| (it.promised, id));
+    open.clone().min().zip(open.max()).is_some_and(|((last, source), (first, _))| {
+        first - last >= SECOND
+            && !sources.steps.arrears_of(source, now).is_some_and(|it| it.is_holding)
+    })
+}
+
 fn workers(control: &Control, scheduler: &Scheduler, now: Duration) -> Workers {
     // A node that is not saturated may be running on fewer threads than it has.
     let used = control.pool.nodes.iter().filter_map(|(id, node)| {
@@ -309,7 +322,6 @@ fn workers(control: &Control, scheduler: &Scheduler, now: Duration) -> Workers {
         Some(f64::from(threads.max(heard.cores).min(workers)))
     });
     Workers {
-        packets_per_s: scheduler.packets_per_s.values().map(|&rate| f64::from(rate)).sum(),
         busy: used.sum::<f64>() / f64::from(control.pool.workers().max(1)),
         is_saturated: scheduler.heard.values().any(|heard| heard.beat.busy >= SATURATED),
         is_disturbed: scheduler.is_recovering(control, now) || scheduler.has_straggler(control),

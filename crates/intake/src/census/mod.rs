@@ -14,6 +14,7 @@ use seine_model::{Fragment, SECOND, Time};
 
 use self::sightings::{Sightings, may_start_flow};
 use self::suspects::{Sample, Suspect};
+use crate::message::grant::FLOW_WORK;
 use crate::message::map::ShardId;
 
 /// Fewer are no flood, however little is left.
@@ -22,8 +23,6 @@ pub const LEAST_FLOWS_PER_S: f64 = 500.0;
 pub const FLOW_BYTES: f64 = 200.0;
 /// A flow that begins with data gets a reader for that too.
 const STREAM_BYTES: f64 = 650.0;
-/// That packet takes the cluster as long as so many others.
-pub const FLOW_WORK: f64 = 11.0;
 const BYTES_PER_WORK: f64 = FLOW_BYTES / (FLOW_WORK - 1.0);
 /// One shard in this many is followed.
 const SHARDS_PER_FOLLOWED: u16 = 64;

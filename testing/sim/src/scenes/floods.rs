@@ -10,6 +10,7 @@ use super::{EAST, Mirror, Scene, Stage, WEST, stage};
 use crate::check;
 use crate::floods::{datagram, ip, segment};
 use crate::slow_shard::{Overload, billed};
+use crate::world::{LinkFault, Side};
 
 const VICTIM: u32 = 0xc613_0001;
 const HONEST_PER_S: u32 = 1_000;
@@ -128,6 +129,14 @@ fn nor_for_one_that_moves_each_second() {
 }
 
 #[test]
+fn nor_for_one_whose_sources_count_upwards() {
+    assert_alerts_do_not_wait_for(
+        |word, at| syn((0x2000_0000 + (at * 1e6) as u32 + word as u32 % 5_000, 40_000), VICTIM),
+        5_000,
+    );
+}
+
+#[test]
 fn nor_for_an_outbound_one() {
     assert_alerts_do_not_wait_for(
         |word, _| syn((VICTIM ^ (word >> 48) as u32, 1_024 | word as u16), stranger(word).0),
@@ -159,8 +168,7 @@ fn nor_for_one_of_datagrams_or_fragments() {
 
 #[test]
 fn a_scanner_of_50_000_a_second_that_fits_loses_no_probe() {
-    let probe: Forgery = |word, _| syn((VICTIM, 40_000), stranger(word).0);
-    costing::<10>([[honest(0.0..8.0), flood(probe, 50_000, 4.0..6.0)].concat()]).play(|scene| {
+    costing::<10>([[honest(0.0..8.0), flood(PROBE, 50_000, 4.0..6.0)].concat()]).play(|scene| {
         scene.writer(EAST);
         scene.assert_is_whole();
     });
@@ -181,15 +189,57 @@ fn nor_does_a_burst_of_conversations_that_does_not_fit() {
     });
 }
 
+const PROBE: Forgery = |word, _| syn((VICTIM, 40_000), stranger(word).0);
+
+#[test]
+fn nor_does_a_scan_that_does_not_fit_if_the_cluster_makes_it_up() {
+    half_busy([[honest(0.0..16.0), flood(PROBE, 3_000, 6.0..10.0)].concat()]).play(|scene| {
+        scene.writer(EAST);
+        scene.assert_is_whole_and_on_time();
+        assert!(scene.slowest_alert() > 2 * HEALTHY);
+    });
+}
+
 #[test]
 fn a_scanner_that_does_not_fit_is_still_named() {
-    let probe: Forgery = |word, _| syn((VICTIM, 40_000), stranger(word).0);
-    half_busy([[honest(0.0..12.0), flood(probe, 3_000, 6.0..10.0)].concat()]).play(|scene| {
+    half_busy([[honest(0.0..32.0), flood(PROBE, 3_000, 6.0..30.0)].concat()]).play(|scene| {
         let tap = scene.writer(EAST);
         scene.end(&[tap]);
-        assert!(scene.assert_costs_only_floods(12_000) > 0.5);
+        assert!(scene.assert_costs_only_floods(72_000) > 0.5);
+        assert!(scene.slowest_alert() <= check::LONGEST_DELAY, "{:?}", scene.slowest_alert());
         let record = scene.run.site.record.lock();
         assert!(record.alerts.values().any(|(it, _)| it.alert.subject.starts_with("198.19.0.1")));
+    });
+}
+
+/// It has nearly all of the work, and keeps the workers 30% busy.
+fn assert_faults_cost_no_frame_of(forge: Forgery, fault: impl Fn(&mut Scene, usize)) {
+    costing::<150>([[honest(0.0..30.0), flood(forge, 3_000, 0.0..30.0)].concat()]).play(|scene| {
+        scene.writer(EAST);
+        scene.at(8.0);
+        (0..3).for_each(|nth| fault(scene, nth));
+        scene.assert_is_whole_and_on_time();
+        assert!(scene.slowest_alert() > 3 * HEALTHY, "{:?}", scene.slowest_alert());
+    });
+}
+
+#[test]
+fn pauses_of_worker_nodes_cost_no_frame_of_a_flood_that_has_fitted() {
+    for forge in [PROBE, ON_ONE_HOST] {
+        assert_faults_cost_no_frame_of(forge, |scene, nth| {
+            scene.pause(&[scene.worker_nodes()[nth % 2]], 2.0);
+            scene.pass(2.6);
+        });
+    }
+}
+
+#[test]
+fn nor_do_elections() {
+    assert_faults_cost_no_frame_of(ON_ONE_HOST, |scene, nth| {
+        scene.pause(&[scene.leader(["control", "central", "control"][nth])], 2.5);
+        scene.pass(2.5);
+        scene.pause(&scene.worker_nodes()[..1], 1.2);
+        scene.pass(1.5);
     });
 }
 
@@ -207,6 +257,9 @@ fn flooded_through(fault: impl Fn(&mut Scene, usize)) {
             let taken = super::source(&status, WEST).unwrap().accepted;
             let taken = taken - std::mem::replace(&mut last, taken);
             assert!(second == 33 || taken < 1_000, "{taken} frames in second {second}");
+            let grant = status.grant.unwrap();
+            assert!(grant.taken_per_s <= grant.granted_per_s.max(100), "{grant:?}");
+            assert!((2_000..4_000).contains(&grant.offered_per_s), "{grant:?}");
             assert!(status.delay_ms < 1_000, "{} ms in second {second}", status.delay_ms);
         }
         scene.end(&taps);
@@ -228,6 +281,28 @@ fn nor_when_a_worker_node_stands_still() {
 #[test]
 fn the_backlog_of_a_tap_that_was_cut_off_costs_only_its_flood() {
     flooded_through(|scene, tap| scene.cut_off(tap, 6.0));
+}
+
+/// Its link lets too few batches through. A fault has made the other tap keep frames back as that began.
+#[test]
+fn one_slow_tap_costs_the_others_no_frame() {
+    costing::<1_700>([honest(0.0..60.0), scanners(2, 0.5, 0.0..60.0)]).play(|scene| {
+        let taps = [EAST, WEST].map(|tap| scene.ingress(tap, Mirror::First, false));
+        scene.start(&taps);
+        scene.at(4.0);
+        for _ in 0..3 {
+            scene.pause(&scene.worker_nodes(), 1.3);
+            scene.pass(1.5);
+        }
+        let [slow, keepers] = [vec![taps[WEST]], scene.keepers()].map(Side::from_iter);
+        let (fault, until) =
+            (LinkFault::Echo { delay: Duration::from_millis(1_300) }, scene.after(60.0));
+        scene.run.site.world.links.add_fault(slow, keepers, fault, until);
+        scene.at(58.0);
+        let status = scene.run.status();
+        assert_eq!(super::source(&status, EAST).unwrap().refused, 0);
+        assert!(status.delay_ms > 5_000, "{}", status.delay_ms);
+    });
 }
 
 #[test]

@@ -16,7 +16,7 @@ struct Cluster {
 
 impl Cluster {
     fn new(capacity: f64) -> Self {
-        let demand = Demand { frames: OTHER, other: OTHER, ..Demand::default() };
+        let demand = Demand { other: OTHER, ..Demand::default() };
         let mut new =
             Self { budget: Budget::default(), capacity, batches: 0, free_at: 0.0, demand };
         new.run(25, 0.0);
@@ -31,18 +31,15 @@ impl Cluster {
     fn run(&mut self, batches: u32, offered: f64) -> Vec<(f64, f64)> {
         let step = |_| {
             self.batches += 1;
-            let (sent, is_rationed) = (self.batches as f64 * BATCH_S, offered > self.grant());
-            let flood_taken = if is_rationed { self.grant() / 2.0 } else { offered };
+            let (sent, part) = (self.batches as f64 * BATCH_S, self.grant() * TAKEN_OF_GRANT);
+            let is_new = !self.demand.is_rationed || self.budget.has_fitted();
+            let is_rationed = offered > if is_new { self.grant() } else { part };
+            let flood_taken = if is_rationed { part } else { offered };
             let newest = Demand { flood_taken, flood_offered: offered, is_rationed, ..self.demand };
             self.demand.follow(newest, BATCH_S);
             self.free_at = self.free_at.max(sent) + (OTHER + flood_taken) * BATCH_S / self.capacity;
             let [now, wait] = [self.free_at, self.free_at - sent].map(Duration::from_secs_f64);
-            let workers = Workers {
-                packets_per_s: OTHER,
-                busy: 0.05,
-                is_saturated: false,
-                is_disturbed: false,
-            };
+            let workers = Workers { busy: 0.05, is_saturated: false, is_disturbed: false };
             self.budget.hear(0, Some(self.demand), now);
             self.budget.review((self.batches * SECOND / 5, wait), workers, now);
             (wait.as_secs_f64(), self.grant())
@@ -55,10 +52,8 @@ impl Cluster {
 fn a_flood_makes_no_backlog_on_half_busy_keepers() {
     for offered in [0.6, 1.0, 2.0, 30.0].map(|times| times * OTHER) {
         let steps = Cluster::new(2.0 * OTHER).run(300, offered);
-        assert!(
-            steps.iter().all(|(wait, grant)| *wait < 0.3 && *grant >= OTHER / 2.0),
-            "{steps:?}"
-        );
+        let is_sound = |(wait, grant): &(f64, f64)| *wait < 0.15 && *grant >= OTHER / 4.0;
+        assert!(steps.iter().all(is_sound), "{steps:?}");
     }
 }
 
@@ -66,7 +61,7 @@ fn a_flood_makes_no_backlog_on_half_busy_keepers() {
 fn a_large_cluster_soon_grants_what_it_can_take() {
     let mut cluster = Cluster::new(20.0 * OTHER);
     cluster.run(25, 5.0 * OTHER);
-    assert!(cluster.grant() > 5.0 * OTHER, "{}", cluster.grant());
+    assert!(!cluster.demand.is_rationed && cluster.grant() > 5.0 * OTHER, "{}", cluster.grant());
 }
 
 #[test]
@@ -86,6 +81,29 @@ fn a_cluster_that_falls_behind_grants_less_than_it_was_sized_for_and_catches_up(
     let steps = cluster.run(300, 3.0 * OTHER);
     assert!(steps.iter().all(|(wait, _)| *wait < 1.0), "{steps:?}");
     assert!(steps[200..].iter().all(|(wait, _)| *wait < 0.6), "{steps:?}");
+}
+
+#[test]
+fn no_hiccup_or_stall_takes_back_what_has_fitted() {
+    for pause in [0.3, 0.7, 1.5, 6.0] {
+        let mut cluster = Cluster::new(4.0 * OTHER);
+        cluster.run(50, OTHER);
+        for _ in 0..3 {
+            cluster.free_at += pause + BATCH_S;
+            let steps = cluster.run(8, OTHER);
+            assert!(steps.iter().all(|(_, grant)| *grant >= OTHER * 0.99), "{pause}: {steps:?}");
+        }
+    }
+}
+
+#[test]
+fn a_cluster_that_keeps_losing_ground_does() {
+    let mut cluster = Cluster::new(4.0 * OTHER);
+    cluster.run(50, OTHER);
+    cluster.capacity = 1.5 * OTHER;
+    let steps = cluster.run(300, OTHER);
+    assert!(steps.iter().all(|(wait, _)| *wait < 1.4), "{steps:?}");
+    assert!(steps[100..].iter().all(|(wait, _)| *wait < 0.2), "{steps:?}");
 }
 
 #[test]
