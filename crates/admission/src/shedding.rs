@@ -11,6 +11,9 @@
 //! a second. That is more than is saved whenever the wait is under the [`AIM`], so the law probes
 //! upward, and no rate that it has itself reduced can hold it down. The wait is reckoned at the
 //! slowest recent rate, so that an uneven cluster gets a shorter queue.
+//!
+//! Only the groups that are kept for minutes show their attacks. So once the delay is under control, the law goes by
+//! the mean rate, corrects only half of an error, and leaves the share alone where it is nearly right.
 
 use std::time::Duration;
 
@@ -24,8 +27,8 @@ use crate::message::tuning::ms;
 use crate::message::watch::{Arrears, Rates};
 use crate::timers::{
     AIM, DOUBLES_IN, LAST_MOMENT, LAST_MOMENT_FOR_FLOODS, LATE_FOR_FLOODS, LONGEST_HOLD,
-    LOSING_FROM, MEASURED_OVER, ON_TIME, OVERDUE, QUEUED_FROM, RELIEVED, SAVED_WITHIN, TOO_LATE,
-    UNCOUNTED,
+    LOSING_FROM, MEASURED_OVER, ON_TIME, OVERDUE, QUEUED_FROM, RELIEVED, SAVED_WITHIN,
+    SETTLED_WAITS_S, SETTLES_OVER, TOO_LATE, UNCOUNTED,
 };
 use crate::timing;
 
@@ -34,6 +37,10 @@ use crate::timing;
 const PAUSES_IN_LATENCY: u32 = 7;
 /// It also waits for so many commits, which count on slow disks.
 const COMMITS_IN_LATENCY: u32 = 6;
+/// A settled share is changed only by this factor or more.
+const LEAST_CHANGE: f64 = 1.1;
+/// Saves come in bursts, but a rate of so many times the mean shows more capacity.
+const MOST_CHANCE_RISE: f64 = 2.2;
 /// Taken on top, so that there is always a rate to measure.
 const FREE_FRAMES_PER_S: f64 = 20.0;
 
@@ -133,11 +140,34 @@ struct Overload {
     felt_at: Duration,
     /// The slowest recent save rate, and when that was worked out.
     slowest: Option<(f64, Duration)>,
+    /// The mean one, and the frames that were saved by then.
+    mean: Option<(f64, Duration, u64)>,
+    /// What it takes of the offered frames while the delay is under control.
+    settled_share: Option<f64>,
 }
 
 impl Overload {
     fn new(hot_shards: &[ShardId], at: Duration) -> Self {
-        Self { hot_shards: hot_shards.to_vec(), began: at, felt_at: at, slowest: None }
+        Self {
+            hot_shards: hot_shards.to_vec(),
+            began: at,
+            felt_at: at,
+            slowest: None,
+            mean: None,
+            settled_share: None,
+        }
+    }
+
+    fn mean_rate(&mut self, first: f64, Sample { at, saved_frames, .. }: Sample) -> f64 {
+        let (before, since, frames) = self.mean.unwrap_or((first, at, saved_frames));
+        let added = saved_frames.saturating_sub(frames) as f64 / SETTLES_OVER.as_secs_f64();
+        let mean = before * (-(at - since).div_duration_f64(SETTLES_OVER)).exp() + added;
+        self.mean.insert((mean, at, saved_frames)).0
+    }
+
+    fn settle(&mut self, share: f64) -> f64 {
+        let is_near = |old: &f64| (old / LEAST_CHANGE..old * LEAST_CHANGE).contains(&share);
+        *self.settled_share.insert(self.settled_share.filter(is_near).unwrap_or(share))
     }
 
     /// It is at least half of the present one, and doubles in the time that a recovery may take.
@@ -337,13 +367,24 @@ impl Shedder {
         let Rates { saved, offered } = self.backlog.rates(at).filter(|_| is_queued)?;
         let rate = overload.slowest_rate(saved, at);
         // Those that are kept back will be rationed too.
-        let wait = position.unsaved_frames.max(1) as f64 / rate
-            + (frames as f64 / rate).min(waited.as_secs_f64());
+        let wait_at = |rate: f64| {
+            position.unsaved_frames.max(1) as f64 / rate
+                + (frames as f64 / rate).min(waited.as_secs_f64())
+        };
+        let mean = overload.mean_rate(saved, position.sample);
+        let (wait, mean_wait) = (wait_at(rate), wait_at(mean));
         // A file that is refused at the last moment must catch up at once.
         let is_overdue = position.sample.read < position.present && wait >= OVERDUE.as_secs_f64();
         let share = AIM.as_secs_f64() / wait / if is_overdue { 2.0 } else { 1.0 };
         // A cluster that nearly keeps up loses little, however long the queue that a fault has left.
-        let by_law = saved * share.max(saved / offered);
+        let is_usual = saved < mean * MOST_CHANCE_RISE && SETTLED_WAITS_S.contains(&mean_wait);
+        let may_settle = overload.settled_share.is_some() || saved < offered;
+        let by_law = if is_usual && may_settle && self.lag < RELIEVED {
+            offered * overload.settle(mean * (AIM.as_secs_f64() / mean_wait).sqrt() / offered)
+        } else {
+            overload.settled_share = None;
+            saved * share.max(saved / offered)
+        };
         // One group more draws the shares of all taps together.
         let taken = by_law + offered / GROUPS as f64 + FREE_FRAMES_PER_S;
         let taken = taken.max(position.quiet_frames_per_s as f64);

@@ -1,5 +1,6 @@
 //! Admission's waits and spans. Those that end in `_S` are seconds of packet time.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use seine_model::{SECOND, Time};
@@ -62,6 +63,9 @@ pub const DOUBLES_IN: Duration = ms(300);
 /// Nothing is kept back for longer from a cluster that has stalled, or that waits for another source.
 pub const LONGEST_HOLD: Duration = ms(6_000);
 pub const AIM: Duration = ms(5_500);
+/// With such a wait, in seconds, the share that is kept follows the mean rate of about this long.
+pub const SETTLED_WAITS_S: Range<f64> = 2.5..9.0;
+pub const SETTLES_OVER: Duration = ms(8_000);
 /// A shorter wait may be all latency. The save rate then only reflects what the cluster was given.
 pub const QUEUED_FROM: Duration = ms(4_000);
 

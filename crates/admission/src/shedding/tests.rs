@@ -160,6 +160,18 @@ fn refusals_end_within_five_seconds_of_the_capacity_whatever_the_latency() {
 }
 
 #[test]
+fn the_same_pairs_stay_whole_while_an_uneven_cluster_is_overloaded() {
+    // It stands still for a quarter of the time, as for checkpoints.
+    let fates = run(150, |now| Weather {
+        served_per_s: if now % 6_000 < 1_500 { 0 } else { TOP * 4 / 3 },
+        ..TWICE
+    });
+    let settled = fates.iter().filter(|fate| fate.cut_ms >= 70_000);
+    let least = settled.map(|it| 100 * it.accepted / (it.accepted + it.refused)).min().unwrap();
+    assert!(least >= 40 && slowest_ms(&fates, 70_000) <= 10_000, "{least}% of the pairs");
+}
+
+#[test]
 fn a_burst_is_late_and_not_missing() {
     for (times, for_ms) in [(20, 400), (6, 1_000), (2, 8_000)] {
         let fates = spell(10_000, for_ms, Weather { offered_per_s: times * TOP, ..CALM });

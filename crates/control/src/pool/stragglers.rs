@@ -7,7 +7,7 @@ use std::time::Duration;
 use seine_model::Time;
 
 use crate::message::watch::NodeId;
-use crate::pool::timers::{FORGIVEN_AFTER, LASTING};
+use crate::pool::timers::{FORGIVEN_AFTER, LASTING, USUAL_OVER};
 use crate::room::pressure::SATURATED;
 
 /// A saturated node is strained if it is this many times as busy as the others.
@@ -32,6 +32,8 @@ pub(crate) struct Effort {
 pub(crate) struct Stragglers {
     /// Of nodes that were found slow, against 1 for the rest, and when that was.
     speeds: BTreeMap<NodeId, (f64, Duration)>,
+    /// How busy the nodes have lately been on average, and when that was worked out.
+    usual: Option<(f32, Duration)>,
     /// Since when it has been strained, and its packet time then.
     suspect: Option<(NodeId, Duration, Option<Time>)>,
 }
@@ -45,7 +47,15 @@ impl Stragglers {
     pub fn review(&mut self, now: Duration, efforts: &[Effort]) -> bool {
         self.speeds.retain(|_, (_, since)| now - *since < FORGIVEN_AFTER);
         let total: f32 = efforts.iter().map(|effort| effort.busy).sum();
-        let others = |effort: &Effort| (total - effort.busy) / (efforts.len() - 1) as f32;
+        if !efforts.is_empty() {
+            let mean = total / efforts.len() as f32;
+            let (usual, at) = self.usual.unwrap_or((0.0, now));
+            let kept = (-(now - at).div_duration_f32(USUAL_OVER)).exp();
+            self.usual = Some((mean + (usual - mean) * kept, now));
+        }
+        // In an overload they take turns at waiting for each other.
+        let (usual, count) = (self.usual.map_or(0.0, |it| it.0), efforts.len() as f32);
+        let others = |effort: &Effort| (total.max(usual * count) - effort.busy) / (count - 1.0);
         let is_strained = |effort: &&Effort| effort.busy >= SATURATED.max(UNEVEN * others(effort));
         let strained = efforts.iter().filter(|_| efforts.len() > 1).filter(is_strained);
         let suspect = self.suspect.take();
@@ -130,6 +140,16 @@ mod tests {
             stragglers.speed(0)
         });
         assert_eq!(speeds, [RELIEVED_TO / 2.0, RELIEVED_TO, 1.0]);
+    }
+
+    #[test]
+    fn a_pause_of_the_others_in_an_overload_moves_nothing() {
+        let mut stragglers = Stragglers::default();
+        for tenth in 0..600 {
+            let other = if tenth % 200 < 180 { 1.0 } else { 0.3 };
+            let effort = |(node, busy)| Effort { node, busy, time: None, has_hot_shard: false };
+            assert!(!stragglers.review(ms(100 * tenth), &[(0, 1.0), (1, other)].map(effort)));
+        }
     }
 
     #[test]

@@ -18,6 +18,8 @@ pub const SIZE_EVERY: Duration = ms(500);
 pub const BACKLOG_FROM: Duration = ms(400);
 /// Checkpoints and replays come in bursts, so a load or a backlog counts only once it has lasted this long.
 pub const LASTING: Duration = ms(1_500);
+/// Nodes have time to spare only if they have had it for about this long.
+pub const USUAL_OVER: Duration = ms(5_000);
 /// After this, the next change to the pool gives a slow node its full share again.
 pub const FORGIVEN_AFTER: Duration = ms(300_000);
 pub const STUCK_AFTER: Duration = ms(4_000);
