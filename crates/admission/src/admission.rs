@@ -2,17 +2,16 @@
 
 use std::time::Duration;
 
-use seine_capture::{Frame, Headers, Refusal};
-use seine_detect::{Groups, Reassembly};
-use seine_model::{BURST, Places, SECOND, Time};
+use seine_capture::Refusal;
+use seine_model::{SECOND, Time};
 
 use super::backlog::Sample;
-use super::flood::{Floodgate, Means, Touch};
+use super::flood::{Floodgate, Means};
 use super::intake::Intake;
 use super::outgoing::Outgoing;
-use super::ration::{Budget, Quota, Ration};
-use super::refusals::{Terms, Verdict};
-use super::router::Route;
+pub use super::permit::Permit;
+use super::permit::Sieve;
+use super::ration::Quota;
 use super::shedding::{Arrear, Head, Position, Shedder, Spooled};
 use crate::actor::Now;
 use crate::message::grant::Demand;
@@ -51,185 +50,6 @@ impl Manner {
     /// A pipe's writer may drop what is not read, unless a schedule makes it wait anyway.
     fn can_hold_back(self) -> bool {
         !matches!(self, Self::Sheds { can_wait: false, is_paced: false, .. })
-    }
-}
-
-/// What to do with the frames of one spell of reading.
-pub struct Permit<'a> {
-    /// Read only the frames before this time.
-    pub gate: Time,
-    pub batch_bytes: usize,
-    taken: Taken<'a>,
-}
-
-enum Taken<'a> {
-    All,
-    Part(&'a mut Sieve),
-    Nothing(Refusal),
-}
-
-impl Permit<'_> {
-    pub fn none(batch_bytes: usize, reason: Refusal) -> Self {
-        Self { gate: Time::MAX, batch_bytes, taken: Taken::Nothing(reason) }
-    }
-
-    pub fn all(batch_bytes: usize) -> Self {
-        Self { gate: Time::MAX, batch_bytes, taken: Taken::All }
-    }
-
-    pub fn takes_all(&self) -> bool {
-        matches!(self.taken, Taken::All)
-    }
-
-    /// Whether the frame of this number is to be accepted. If not, it has been refused.
-    #[inline(always)]
-    pub fn takes(&mut self, intake: &mut Intake, frame: &Frame, number: u64, time: Time) -> bool {
-        // A copy, so that the caller's frame can stay in registers on the common path.
-        self.takes_all() || self.judge_one(intake, Frame { time, ..*frame }, number)
-    }
-
-    /// Moves the frames to be accepted to the front, and gives the places of the others.
-    /// Those count from `first`, and a frame's number is one more.
-    pub fn sift(&mut self, intake: &mut Intake, frames: &mut [Frame], first: usize) -> Vec<usize> {
-        let mut refused = Vec::new();
-        for start in (0..frames.len()).step_by(BURST) {
-            let burst = start..frames.len().min(start + BURST);
-            let number = (first + start) as u64 + 1;
-            let routes = intake.router.route(&frames[burst.clone()]);
-            let are_taken = self.judge(intake, &frames[burst.clone()], &routes, number);
-            for place in burst {
-                frames[place - refused.len()] = frames[place];
-                refused.extend((!are_taken.has(place - start)).then_some(first + place));
-            }
-        }
-        refused
-    }
-
-    #[inline(never)]
-    fn judge_one(&mut self, intake: &mut Intake, frame: Frame, number: u64) -> bool {
-        match &mut self.taken {
-            Taken::Part(sieve) => {
-                let (route, shown) = intake.router.peek(&frame);
-                let touch = shown.and_then(|it| sieve.floodgate.screen.look(&it, route.group));
-                sieve.judge(intake, &frame, route, touch, number)
-            }
-            _ => self.judge(intake, &[frame], &[], number).has(0),
-        }
-    }
-
-    /// Gives the places of a burst that are accepted. Its first frame has this number.
-    fn judge(
-        &mut self,
-        intake: &mut Intake,
-        burst: &[Frame],
-        routes: &[Route],
-        number: u64,
-    ) -> Places {
-        match &mut self.taken {
-            Taken::All => Places::all(burst.len()),
-            Taken::Part(sieve) => sieve.judge_burst(intake, burst, routes, number),
-            Taken::Nothing(reason) => {
-                (number..).zip(burst).for_each(|(nth, it)| intake.shed(nth, it.time, *reason));
-                Places::default()
-            }
-        }
-    }
-}
-
-/// Refuses floods, and groups of address pairs where that is not enough.
-#[derive(Default)]
-struct Sieve {
-    floodgate: Floodgate,
-    ration: Option<(Box<Ration>, Quota)>,
-    headers: Option<Box<Headers>>,
-}
-
-impl Sieve {
-    fn taken(&mut self) -> Taken<'_> {
-        if self.floodgate.screen.is_open() && self.ration.is_none() {
-            Taken::All
-        } else {
-            Taken::Part(self)
-        }
-    }
-
-    fn ration(&mut self, batch: u64, budget: Option<&Budget>, affordable: f64) {
-        let ration = self.ration.take();
-        if budget.is_some() || affordable < 1.0 {
-            let mut ration = ration.map_or_else(Box::default, |(ration, _)| ration);
-            let budget = budget.cloned().unwrap_or(Budget::UNLIMITED);
-            ration.plan(batch, &budget, affordable);
-            self.ration = Some((ration, Quota { budget, affordable }));
-        }
-    }
-
-    /// It looks at all frames first, so that their flows are at hand when it judges them.
-    fn judge_burst(
-        &mut self,
-        intake: &mut Intake,
-        burst: &[Frame],
-        routes: &[Route],
-        number: u64,
-    ) -> Places {
-        let (mut touches, screen) = ([None; BURST], &self.floodgate.screen);
-        if !screen.is_open() {
-            let headers = self.headers.get_or_insert_with(Headers::new);
-            headers.decode(burst, intake.zones());
-            for (place, (frame, route)) in burst.iter().zip(routes).enumerate() {
-                touches[place] = match headers.plain.has(place) {
-                    true => screen.look(&headers.packet(place, frame), route.group),
-                    false => intake.peek(frame).and_then(|it| screen.look(&it, route.group)),
-                };
-            }
-        }
-        let mut taken = Places::default();
-        for (place, (frame, route)) in burst.iter().zip(routes).enumerate() {
-            taken.add_if(
-                place,
-                self.judge(intake, frame, *route, touches[place], number + place as u64),
-            );
-        }
-        taken
-    }
-
-    /// Says whether the frame is accepted, and notes that for the receipt.
-    #[inline(always)]
-    fn judge(
-        &mut self,
-        intake: &mut Intake,
-        frame: &Frame,
-        route: Route,
-        touch: Option<Touch>,
-        number: u64,
-    ) -> bool {
-        let (reason, screen) = (self.floodgate.reason(), &mut self.floodgate.screen);
-        let mut verdict = touch.map_or(Verdict::Accepted, |it| screen.decide(it, frame.time));
-        let mut terms = Terms {
-            reason,
-            groups: &Groups::NONE,
-            floods: screen.floods(),
-            reassembly: Reassembly::BeforeGroups,
-        };
-        if let Some((ration, quota)) = &mut self.ration {
-            let is_of_flood = verdict.is_refusal();
-            let mut keeps = |Route { group, shard, .. }| {
-                if ration.shed_at(group, shard).has(group) {
-                    verdict = Verdict::OfGroup(group);
-                }
-                !verdict.is_refusal()
-            };
-            match route {
-                _ if is_of_flood => {}
-                Route { is_fragment: true, .. } => intake.sift(frame, keeps),
-                shown => _ = keeps(shown),
-            }
-            (terms.reason, terms.groups) = (quota.reason(), &ration.shed);
-        }
-        intake.refusals.note(number, frame.time, &terms, verdict);
-        if verdict.is_refusal() {
-            intake.pass(frame.time);
-        }
-        !verdict.is_refusal()
     }
 }
 

@@ -3,6 +3,7 @@
 pub mod admission;
 mod backlog;
 pub mod flood;
+mod permit;
 pub mod ration;
 pub mod shedding;
 pub mod timers;

@@ -22,5 +22,5 @@ pub use frames::{
 pub use identity::{
     BurstDigests, Digests, LastSecond, Tail, fold_digest, frame_hash, hash_frames, micros,
 };
-pub use seine_decode::{Frame, Headers, Undecoded, UnknownZones, Zones, link};
+pub use seine_decode::{Frame, Header, Headers, Undecoded, UnknownZones, Zones, link};
 pub use source::{DOUBTED_FRAME_KEY, Source};

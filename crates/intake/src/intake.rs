@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use seine_batch::{Encoder, Sharder};
-use seine_capture::{Clock, Frame, Refusal, Source, Zones};
+use seine_capture::{Clock, Frame, Refusal, Source};
 use seine_detect::Grouper;
-use seine_model::{Needs, Packet, SECOND, Time};
+use seine_model::{Needs, SECOND, Time};
 use seine_rules::{Program, RuleSet};
 
 use super::census::Census;
@@ -18,7 +18,6 @@ use crate::message::map::{Map, Shape, in_force};
 
 pub struct Intake {
     source: Source,
-    zones: Zones,
     group_key: u64,
     encoder: Encoder,
     pub router: Router,
@@ -70,7 +69,6 @@ impl Intake {
         Ok(Self {
             undecoded: Undecoded::after(source.counts().undecoded_frames()),
             source,
-            zones: shape.zones,
             group_key,
             encoder: Encoder::new(sharder, &Needs::default()),
             router: Router::new(sharder, Grouper::new(group_key), shape.zones),
@@ -197,14 +195,6 @@ impl Intake {
     /// As [`Source::sift`], by the route of the frame's packet.
     pub fn sift(&mut self, frame: &Frame, keeps: impl FnOnce(Route) -> bool) {
         self.source.sift(frame, |packet| keeps(self.router.route_of(packet)));
-    }
-
-    pub fn zones(&self) -> Zones {
-        self.zones
-    }
-
-    pub fn peek<'a>(&self, frame: &Frame<'a>) -> Option<Packet<'a>> {
-        Source::peek(frame, self.zones)
     }
 
     /// Notes that the source has passed this time, with no frame accepted at it.

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use seine_capture::Refusal;
 use seine_detect::{BlindSpot, Flood, Floods, Group, Groups, Reassembly, Share};
-use seine_model::{SECOND, Time};
+use seine_model::{BURST, Places, SECOND, Time};
 
-use crate::message::ledger::RefusedRun;
+use crate::message::ledger::{MOST_FLOODS, RefusedRun};
 
 /// What a run of refused frames adds to a batch, at most, and what a spared frame does.
 const RUN_BYTES: usize = 16;
@@ -17,6 +17,7 @@ const SPARED_BYTES: usize = 4;
 const ONE_SPOT_WITHIN: Time = SECOND / 10;
 /// Refused frames use no credit, so one batch can refuse days of a file. Beyond so many spots, the last one grows.
 const MOST_SPOTS: usize = 1_024;
+const _: () = assert!(MOST_FLOODS <= BURST, "a set of floods is kept as places");
 
 #[derive(Default)]
 pub struct Refusals {
@@ -67,45 +68,79 @@ impl Refusals {
         spot_at(&mut self.blind_spots, time, None).groups = Groups::ALL;
     }
 
-    /// Accepted frames are noted too, because a run may only span frames that were judged alike.
     #[inline]
     pub fn note(&mut self, number: u64, time: Time, terms: &Terms, verdict: Verdict) {
-        match self.runs.back_mut() {
-            Some(RefusedRun { first, frames, reason, share: Some(share) })
-                if *first + *frames == number
-                    && (*reason, &share.groups, share.reassembly)
+        self.note_all(number, &[verdict], |_| time, terms);
+    }
+
+    /// Takes frames in a row from the one of this number, whose times do not descend. Accepted ones are noted too,
+    /// because a run may only span frames that were judged alike.
+    #[inline]
+    pub fn note_all(
+        &mut self,
+        number: u64,
+        verdicts: &[Verdict],
+        time: impl Fn(usize) -> Time,
+        terms: &Terms,
+    ) {
+        let first = verdicts.iter().position(|it| it.is_refusal());
+        let goes_on = self.runs.back().is_some_and(|run| {
+            run.share.as_ref().is_some_and(|share| {
+                run.first + run.frames == number
+                    && (run.reason, &share.groups, share.reassembly)
                         == (terms.reason, terms.groups, terms.reassembly)
-                    && Arc::ptr_eq(&share.floods, &terms.floods.sets) =>
-            {
-                if verdict == Verdict::Spared {
-                    share.spared.push(*frames);
-                    self.spared += 1;
-                }
-                *frames += 1;
-                share.count += u64::from(verdict.is_refusal());
-            }
-            _ if verdict.is_refusal() => {
-                let (groups, Floods { sets: floods, first_groups }) =
-                    (*terms.groups, terms.floods.clone());
-                let share = Some(Box::new(Share {
-                    groups,
-                    count: 1,
-                    floods,
-                    first_groups,
-                    spared: Vec::new(),
-                    reassembly: terms.reassembly,
-                }));
-                self.runs
-                    .push_back(RefusedRun { share, ..RefusedRun::whole(number, 1, terms.reason) });
-            }
-            _ => {}
+                    && Arc::ptr_eq(&share.floods, &terms.floods.sets)
+            })
+        });
+        let Some(from) = goes_on.then_some(0).or(first) else { return };
+        if !goes_on {
+            self.begin_run(number + from as u64, terms);
         }
-        match verdict {
-            Verdict::OfGroup(group) => {
-                spot_at(&mut self.blind_spots, time, None).groups.insert(group)
+        if let Some(RefusedRun { frames, share: Some(share), .. }) = self.runs.back_mut() {
+            let (own, before) = (&verdicts[from..], share.spared.len());
+            let spared = (*frames..).zip(own).filter(|(_, it)| **it == Verdict::Spared);
+            share.spared.extend(spared.map(|(place, _)| place));
+            self.spared += share.spared.len() - before;
+            share.count += own.iter().filter(|it| it.is_refusal()).count() as u64;
+            *frames += own.len() as u64;
+        }
+        let Some((first, last)) = first.zip(verdicts.iter().rposition(|it| it.is_refusal())) else {
+            return;
+        };
+        if time(last) - time(first) < ONE_SPOT_WITHIN {
+            self.note_spots(verdicts, [time(first), time(last)], terms.floods);
+        } else {
+            (first..=last)
+                .for_each(|at| self.note_spots(&verdicts[at..=at], [time(at); 2], terms.floods));
+        }
+    }
+
+    fn begin_run(&mut self, number: u64, terms: &Terms) {
+        let Floods { sets: floods, first_groups } = terms.floods.clone();
+        let Terms { reason, groups: &groups, reassembly, .. } = *terms;
+        let share =
+            Share { groups, count: 0, floods, first_groups, spared: Vec::new(), reassembly };
+        let share = Some(Box::new(share));
+        self.runs.push_back(RefusedRun { share, ..RefusedRun::whole(number, 0, reason) });
+    }
+
+    /// These frames lie between two times that are close together.
+    #[inline]
+    fn note_spots(&mut self, verdicts: &[Verdict], times: [Time; 2], floods: &Floods) {
+        let (mut groups, mut places) = (Groups::NONE, Places::default());
+        for verdict in verdicts {
+            match *verdict {
+                Verdict::OfGroup(group) => groups.insert(group),
+                Verdict::OfFlood(place) => places.add_if(place.into(), true),
+                Verdict::Accepted | Verdict::Spared | Verdict::Earlier => {}
             }
-            Verdict::OfFlood(place) => self.note_flood(time, terms.floods, place.into()),
-            Verdict::Accepted | Verdict::Spared | Verdict::Earlier => {}
+        }
+        for time in times {
+            if groups != Groups::NONE {
+                let spot = spot_at(&mut self.blind_spots, time, None);
+                spot.groups = spot.groups.with(&groups);
+            }
+            places.for_each(|place| self.note_flood(time, floods, place));
         }
     }
 

@@ -53,9 +53,19 @@ impl Router {
         routes
     }
 
+    /// Those of the last burst.
+    pub fn headers(&self) -> &Headers {
+        &self.headers
+    }
+
+    /// The packet that a frame shows.
+    pub fn packet<'a>(&self, frame: &Frame<'a>) -> Option<Packet<'a>> {
+        Source::peek(frame, self.zones)
+    }
+
     /// A frame's route, and the packet that it shows.
     pub fn peek<'a>(&self, frame: &Frame<'a>) -> (Route, Option<Packet<'a>>) {
-        let packet = Source::peek(frame, self.zones);
+        let packet = self.packet(frame);
         (self.route_of(packet.as_ref()), packet)
     }
 

@@ -24,7 +24,7 @@ use seine_intake::census::suspects::Suspect;
 use seine_intake::census::{Census, Excerpt, FLOW_BYTES, LEAST_FLOWS_PER_S};
 use seine_model::{SECOND, Time};
 
-pub use self::screen::{Screen, Touch};
+pub use self::screen::Screen;
 use self::usual::Usual;
 use self::watch::{Lack, Watch};
 use crate::message::grant::{Demand, Grant, TAKEN_OF_GRANT, fair_share};

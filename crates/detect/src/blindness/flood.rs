@@ -1,6 +1,7 @@
 //! What the frames of a flood have in common. Receipts hold it, so what it matches never changes.
 
 use std::fmt;
+use std::hint::select_unpredictable as select;
 use std::net::IpAddr;
 use std::sync::Arc;
 
@@ -46,13 +47,8 @@ pub struct Traits {
 impl Traits {
     #[inline]
     pub fn of(packet: &Packet) -> Self {
-        let kind = match FloodKind::of_protocol(packet.proto) {
-            _ if packet.fragment.is_some() => FloodKind::Fragment,
-            FloodKind::Segment if packet.flags & (tcp::SYN | tcp::RST) == tcp::SYN => {
-                if packet.flags & tcp::ACK == 0 { FloodKind::Syn } else { FloodKind::SynAck }
-            }
-            kind => kind,
-        };
+        let whole = FloodKind::of_whole(packet.proto, packet.flags);
+        let kind = if packet.fragment.is_some() { FloodKind::Fragment } else { whole };
         Self {
             kind,
             addresses: [packet.src, packet.dst],
@@ -68,21 +64,23 @@ impl Traits {
 }
 
 impl FloodKind {
-    #[inline]
-    fn of_protocol(number: u8) -> Self {
-        match number {
-            proto::TCP => Self::Segment,
-            proto::UDP => Self::Udp,
-            proto::ICMP | proto::ICMPV6 => Self::Icmp,
-            _ => Self::Other,
-        }
+    /// That of a packet which is no fragment. This and the next take no branch, so that a burst is tested in vectors.
+    #[inline(always)]
+    pub fn of_whole(protocol: u8, flags: u8) -> Self {
+        let handshake = select(flags & tcp::ACK == 0, Self::Syn, Self::SynAck);
+        let of_tcp = select(flags & (tcp::SYN | tcp::RST) == tcp::SYN, handshake, Self::Segment);
+        let is_icmp = (protocol == proto::ICMP) | (protocol == proto::ICMPV6);
+        let of_rest =
+            select(protocol == proto::UDP, Self::Udp, select(is_icmp, Self::Icmp, Self::Other));
+        select(protocol == proto::TCP, of_tcp, of_rest)
     }
 
     /// Whether one flow can have packets of both.
-    #[inline]
+    #[inline(always)]
     fn goes_with(self, other: Self) -> bool {
-        let is_tcp = |kind| matches!(kind, Self::Syn | Self::SynAck | Self::Segment);
-        self == other || is_tcp(self) && is_tcp(other) || [self, other].contains(&Self::Fragment)
+        let is_tcp = |kind| kind <= Self::Segment;
+        let has_fragment = (self == Self::Fragment) | (other == Self::Fragment);
+        (self == other) | is_tcp(self) & is_tcp(other) | has_fragment
     }
 }
 
@@ -101,7 +99,7 @@ impl Flood {
 
     pub(super) fn touches_flow(&self, ends: &Endpoints) -> bool {
         self.touches(&Traits {
-            kind: FloodKind::of_protocol(ends.proto),
+            kind: FloodKind::of_whole(ends.proto, 0),
             addresses: [ends.client, ends.server],
             ports: [ends.client_port, ends.server_port],
         })
@@ -130,8 +128,9 @@ pub struct FloodTest {
 
 #[derive(Clone, Copy)]
 struct EndTest {
-    network: u128,
-    mask: u128,
+    /// As [`Addr::halves`].
+    network: [u64; 2],
+    mask: [u64; 2],
     is_v4: bool,
     port: u16,
     port_mask: u16,
@@ -141,8 +140,8 @@ impl EndTest {
     fn of(prefix: IpNet, port: Option<u16>) -> Self {
         let host_bits = u32::from(prefix.max_prefix_len() - prefix.prefix_len());
         Self {
-            network: Addr::from(prefix.network()).0,
-            mask: u128::MAX.checked_shl(host_bits).unwrap_or(0),
+            network: Addr::from(prefix.network()).halves(),
+            mask: Addr(u128::MAX.checked_shl(host_bits).unwrap_or(0)).halves(),
             is_v4: prefix.addr().is_ipv4(),
             port: port.unwrap_or(0),
             port_mask: port.map_or(0, |_| u16::MAX),
@@ -151,9 +150,10 @@ impl EndTest {
 
     #[inline(always)]
     fn has(&self, packet: &Traits, side: usize) -> bool {
-        let address = packet.addresses[side];
-        (address.0 & self.mask == self.network)
-            & (address.is_v4() == self.is_v4)
+        let address = packet.addresses[side].halves();
+        (address[0] & self.mask[0] == self.network[0])
+            & (address[1] & self.mask[1] == self.network[1])
+            & (Addr::are_v4(address) == self.is_v4)
             & (packet.ports[side] & self.port_mask == self.port)
     }
 }
@@ -171,7 +171,7 @@ impl FloodTest {
     #[inline(always)]
     pub fn touches(&self, packet: &Traits) -> bool {
         (self.has_ends_of(packet, 0) | self.has_ends_of(packet, 1))
-            && self.kind.goes_with(packet.kind)
+            & self.kind.goes_with(packet.kind)
     }
 
     #[inline(always)]
