@@ -333,6 +333,8 @@ fn a_seal_ends_a_lone_ingress_that_still_sends_what_its_predecessor_has_left() {
         assert!(source(&scene.run.status(), EAST).unwrap().spooled_ms > 3_000);
         scene.request(Request::Seal { source: "tap0".into(), session: None });
         scene.wait_for_exit(writer, 3.0);
+        // The journal may tell the ingress before it tells control.
+        scene.until(0.3, |it| source(it, EAST).unwrap().standing.is_sealed());
         scene.never(3.0, |it| !source(it, EAST).unwrap().standing.is_sealed());
     });
 }
