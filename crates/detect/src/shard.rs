@@ -7,7 +7,7 @@ use seine_flow::Flows;
 use seine_history::{Backlog, Cause, Gap};
 use seine_model::{Event, Stamp, Time, prefetch_whole};
 use seine_records::Recorder;
-use seine_rules::{Ignored, Local, Updates};
+use seine_rules::{Ignored, Local, Program, StateError, Updates};
 use serde::{Deserialize, Serialize};
 
 use crate::blindness::BlindSpots;
@@ -339,7 +339,10 @@ impl Shard {
         let mut rest = &saved.rest[..];
         take_marked(&mut rest, BACKLOG, |mut part| Backlog::load(&mut part))?;
         take_marked(&mut rest, RECORDER, Recorder::check)?;
-        Self::load_parts(self.detector.clone(), secret, &layers, rest).map(drop)
+        let try_rules = |program: Arc<_>, secret, saved: &[u8]| {
+            Local::check(program.clone(), saved).map(|()| Local::new(program, secret))
+        };
+        Self::load_parts(self.detector.clone(), secret, (&layers, rest), try_rules).map(drop)
     }
 
     pub fn load(
@@ -350,7 +353,7 @@ impl Shard {
         let layers = take_layers(&mut bytes)?;
         let backlog = take_marked(&mut bytes, BACKLOG, |mut part| Backlog::load(&mut part))?;
         let recorder = take_marked(&mut bytes, RECORDER, |part| Recorder::load(secret, part))?;
-        let mut shard = Self::load_parts(detector, secret, &layers, bytes)?;
+        let mut shard = Self::load_parts(detector, secret, (&layers, bytes), Local::load)?;
         shard.backlog = backlog.map(Box::new);
         shard.recording.iter_mut().zip(recorder).for_each(|(it, saved)| it.recorder = saved);
         Ok(shard)
@@ -359,8 +362,8 @@ impl Shard {
     fn load_parts(
         detector: Arc<Detector>,
         secret: u64,
-        layers: &[&[u8]],
-        mut bytes: &[u8],
+        (layers, mut bytes): (&[&[u8]], &[u8]),
+        load_rules: fn(Arc<Program>, u64, &[u8]) -> Result<Local, StateError>,
     ) -> Result<Self, ShardError> {
         let mut blind = BlindSpots::new(Grouper::key_of(secret));
         match *bytes.split_off_first().ok_or(ShardError::Malformed)? {
@@ -373,7 +376,7 @@ impl Shard {
         let applied = Sum { frames: take_word(&mut bytes)?, checksum: take_word(&mut bytes)? };
         let mut flows = Flows::load(take_part(&mut bytes)?, &detector.needs().limits)?;
         flows.load_layers(layers)?;
-        let rules = Local::load(detector.program().clone(), secret, bytes)?;
+        let rules = load_rules(detector.program().clone(), secret, bytes)?;
         let needs = detector.needs();
         let recording = needs.records().then(|| Recording::new(Recorder::new(secret), needs));
         let (pace, forgets_until, backlog) = (Time::MAX, 0, None);

@@ -130,16 +130,13 @@ impl Page {
     #[inline]
     pub fn find(&self, tag: Tag, found: &mut Vec<(usize, Row)>) {
         let (tags, mut passed, mut at) = (self.tags(), 0, 0);
-        for byte in memchr::memchr_iter(tag[1], tags.as_flattened()) {
-            let nth = byte / size_of::<Tag>();
-            if byte % size_of::<Tag>() == 1 && tags[nth] == tag {
-                match self.len_bits {
-                    0 => at = nth * usize::from(self.word_bytes + self.shortest),
-                    _ => (passed..nth).for_each(|_| at += self.body_bytes(at)),
-                }
-                found.push((at, self.row(at, tag)));
-                passed = nth;
+        for nth in places_of(tag, tags) {
+            match self.len_bits {
+                0 => at = nth * usize::from(self.word_bytes + self.shortest),
+                _ => (passed..nth).for_each(|_| at += self.body_bytes(at)),
             }
+            found.push((at, self.row(at, tag)));
+            passed = nth;
         }
     }
 
@@ -152,9 +149,15 @@ impl Page {
 
     #[inline(always)]
     fn types_and_time(&self, at: usize) -> (Types, u64) {
-        let both = self.read(at, self.word_bytes) >> (self.len_bits % 8);
-        let types = (both as u64 & !(u64::MAX << self.type_bits)) as Types;
-        (types, self.epoch.saturating_add((both >> (self.type_bits % 64)) as u64))
+        let (word, type_bits) = (self.read(at, self.word_bytes), self.type_bits % 64);
+        let (both, since) = match u64::try_from(word) {
+            Ok(word) => (word >> (self.len_bits % 8), word >> (self.len_bits % 8) >> type_bits),
+            _ => (
+                (word >> (self.len_bits % 8)) as u64,
+                (word >> (self.len_bits % 8) >> type_bits) as u64,
+            ),
+        };
+        ((both & !(u64::MAX << type_bits)) as Types, self.epoch.saturating_add(since))
     }
 
     #[inline(always)]
@@ -242,6 +245,42 @@ impl Page {
     }
 }
 
+/// Ascending. It compares 16 at once, and the last 16 may overlap those before them.
+#[inline(always)]
+fn places_of(tag: Tag, tags: &[Tag]) -> impl Iterator<Item = usize> {
+    const LANES: usize = 16;
+    let (mut start, mut next, mut lanes) = (0, 0, 0_u32);
+    std::iter::from_fn(move || {
+        while lanes == 0 {
+            let rest = tags.get(next..).filter(|rest| !rest.is_empty())?;
+            lanes = match (rest.first_chunk::<LANES>(), tags.last_chunk::<LANES>()) {
+                (Some(first), _) => equal_lanes(first, tag),
+                (_, Some(last)) => equal_lanes(last, tag) >> (LANES - rest.len()),
+                _ => rest.iter().rev().fold(0, |lanes, it| lanes << 1 | u32::from(*it == tag)),
+            };
+            (start, next) = (next, next + LANES);
+        }
+        let lane = lanes.trailing_zeros() as usize;
+        lanes &= lanes - 1;
+        Some(start + lane)
+    })
+}
+
+#[inline(always)]
+fn equal_lanes(tags: &[Tag; 16], tag: Tag) -> u32 {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every such processor has SSE2, and the loads may be unaligned.
+    unsafe {
+        use std::arch::x86_64::*;
+        let (tags, tag) =
+            (tags.as_ptr().cast::<__m128i>(), _mm_set1_epi16(i16::from_ne_bytes(tag)));
+        let equal = |nth| _mm_cmpeq_epi16(_mm_loadu_si128(tags.add(nth)), tag);
+        _mm_movemask_epi8(_mm_packs_epi16(equal(0), equal(1))) as u32
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    tags.iter().rev().fold(0, |lanes, it| lanes << 1 | u32::from(*it == tag))
+}
+
 fn bits_for(numbers: impl Iterator<Item = u64>) -> u8 {
     (u64::BITS - numbers.fold(0, |all, number| all | number).leading_zeros()) as u8
 }
@@ -249,4 +288,14 @@ fn bits_for(numbers: impl Iterator<Item = u64>) -> u8 {
 #[cold]
 fn number_of(bytes: &[u8]) -> u128 {
     bytes.iter().rfold(0, |number, &byte| number << 8 | u128::from(byte))
+}
+
+#[test]
+fn a_tag_is_found_at_each_of_its_places_in_a_page_of_any_length() {
+    for len in 0..70 {
+        let tags = Vec::from_iter((0..len).map(|nth: u8| [nth % 3, nth % 5]));
+        for &tag in &tags {
+            assert!(places_of(tag, &tags).eq((0..tags.len()).filter(|&nth| tags[nth] == tag)));
+        }
+    }
 }

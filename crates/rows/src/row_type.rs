@@ -22,7 +22,15 @@ impl Extras {
 
 #[inline(always)]
 pub fn low_bytes(bytes: u128, len: u8) -> u128 {
-    bytes & !(u128::MAX << (8 * (len % 16)))
+    /// A shift of two words by a variable takes several times as long.
+    static MASKS: [u128; 16] = {
+        let (mut all, mut len) = ([0; 16], 0);
+        while len < all.len() {
+            (all[len], len) = (!(u128::MAX << (8 * len)), len + 1);
+        }
+        all
+    };
+    bytes & MASKS[usize::from(len % 16)]
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! The rows of all of one owner's tables.
 
-use seine_model::prefetch;
+use seine_model::prefetch_whole;
 use serde::{Deserialize, Serialize};
 
 use crate::page::{Page, Row, Types};
@@ -29,7 +29,7 @@ pub struct Rows {
     hand: usize,
     /// The stem that was last asked for, and its rows. An event asks for one in several tables.
     #[serde(skip)]
-    asked: (Option<Stem>, Vec<(usize, Row)>),
+    asked: (Option<u32>, Vec<(usize, Row)>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -173,7 +173,7 @@ impl Rows {
     /// The two steps in which a stem's tags come from memory. The second should wait for the first.
     #[inline]
     pub fn prefetch_page(&self, stem: Stem) {
-        prefetch(self.pages.all().as_ptr().wrapping_add(self.pages.number_of(stem)));
+        self.pages.all().get(self.pages.number_of(stem)).inspect(|&page| prefetch_whole(page));
     }
 
     #[inline]
@@ -191,15 +191,21 @@ impl Rows {
     /// Gives a key's entries back, oldest first. Some may have expired.
     #[inline]
     pub fn take(&mut self, key: Key, visit: impl FnMut(Entry)) {
-        let (asked, rows) = &mut self.asked;
-        if asked.replace(key.stem) != Some(key.stem) {
-            rows.clear();
-            let page = self.pages.all().get(self.pages.number_of(key.stem));
-            page.inspect(|page| page.find(tag_of(key.stem), rows));
-        }
-        if !rows.is_empty() {
+        if self.has(key.stem) {
             self.take_of_asked(key, visit);
         }
+    }
+
+    /// Whether some key with this stem may have entries.
+    #[inline(always)]
+    pub fn has(&mut self, stem @ [a, b, c]: Stem) -> bool {
+        let ((asked, rows), number) = (&mut self.asked, u32::from_le_bytes([a, b, c, 0]));
+        if asked.replace(number) != Some(number) {
+            rows.clear();
+            let page = self.pages.all().get(self.pages.number_of(stem));
+            page.inspect(|page| page.find(tag_of(stem), rows));
+        }
+        !rows.is_empty()
     }
 
     fn take_of_asked(&mut self, key: Key, mut visit: impl FnMut(Entry)) {

@@ -292,7 +292,8 @@ fn forcing_a_central_table_into_partitions_is_noticed() {
 
 #[test]
 fn batches_of_planned_code_equal_a_plain_reading_of_the_rules() {
-    for seed in seeds() {
+    for (seed, has_no_machine_code) in seeds().flat_map(|seed| [(seed, false), (seed, true)]) {
+        crate::run::native::tests::IS_OFF.set(has_no_machine_code);
         let rng = &mut Rng::with_seed(seed);
         let rules = rule_set(&[(); RULES].map(|()| rng.u64(..)), None);
         let program = Arc::new(Program::compile(&rules).unwrap());

@@ -97,7 +97,11 @@ fn a_saved_sample_still_opens() {
 #[test]
 fn damaged_state_is_an_error_or_harmless() {
     let (program, saved) = (compile(RULES, &[]), sample());
-    let load = |bytes: &[u8]| Whole::load(program.clone(), bytes);
+    let load = |bytes: &[u8]| {
+        let loaded = Whole::load(program.clone(), bytes);
+        assert_eq!(Whole::check(program.clone(), bytes).err().as_ref(), loaded.as_ref().err());
+        loaded
+    };
     assert!((0..saved.len()).all(|len| load(&saved[..len]).is_err()));
     assert_eq!(load(&[9]).err(), Some(StateError::Version(9)));
     let rng = &mut Rng::with_seed(1);

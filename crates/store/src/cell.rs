@@ -37,6 +37,7 @@ pub trait Tier: Send + Sized + 'static {
 
     fn new(program: Arc<Program>, secret: u64) -> Self;
     fn load(program: Arc<Program>, secret: u64, saved: &[u8]) -> Result<Self, StateError>;
+    fn check(program: Arc<Program>, saved: &[u8]) -> Result<(), StateError>;
     fn save(&self, out: &mut Vec<u8>);
     fn set_program(&mut self, program: Arc<Program>, from: Time);
     /// As [`seine_rules::Keyed::apply_until`].
@@ -110,6 +111,11 @@ impl<T: Tier> Cell<T> {
     pub fn load(rules: &Rules, time: Time, updates: u64, saved: &[u8]) -> Result<Self, Rejection> {
         let tier = rules.before(time)?.map(|it| T::load(it, rules.secret, saved)).transpose()?;
         Ok(Self { tier, time, updates, skipped: None, pending: Pending::default() })
+    }
+
+    /// Fails where [`Self::load`] would.
+    pub fn check(rules: &Rules, time: Time, saved: &[u8]) -> Result<(), Rejection> {
+        Ok(rules.before(time)?.map_or(Ok(()), |program| T::check(program, saved))?)
     }
 
     pub fn waiting(&self) -> usize {
@@ -204,6 +210,10 @@ macro_rules! upkeep {
 
         fn load(program: Arc<Program>, secret: u64, saved: &[u8]) -> Result<Self, StateError> {
             Self::load(program, secret, saved)
+        }
+
+        fn check(program: Arc<Program>, saved: &[u8]) -> Result<(), StateError> {
+            Self::check(program, saved)
         }
 
         fn save(&self, out: &mut Vec<u8>) {

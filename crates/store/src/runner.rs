@@ -400,7 +400,7 @@ impl<T: Tier> Runner<T> {
         let kind = if bytes.len() < self.stretch_bytes { JobKind::Step } else { JobKind::Long };
         let rules = self.rules.clone();
         Making::Trying(Loan::start(background, kind, move || {
-            let loaded = Cell::<T>::load(&rules, head.time, head.updates, &bytes).map(drop);
+            let loaded = Cell::<T>::check(&rules, head.time, &bytes);
             (Image { head, checksum: crc32fast::hash(&bytes), bytes }, loaded)
         }))
     }

@@ -86,9 +86,10 @@ struct Selector {
     last: u64,
     /// What one step of its class adds to the case's number.
     stride: u64,
-    /// For each [`PAGE`] of values, where their classes start. Equal pages are one.
-    pages: Box<[u32]>,
-    classes: Box<[u32]>,
+    /// For each [`PAGE`] of values, which page has their classes. Equal pages are one, and small, since all of
+    /// this must stay in the cache beside the state that streams through it.
+    pages: Box<[u16]>,
+    classes: Box<[[u16; PAGE]]>,
     /// By class, whether it has only one value.
     is_single: Vec<bool>,
 }
@@ -115,14 +116,14 @@ impl Selector {
                 Some(is_single) => *is_single = false,
                 None => is_single.push(end == all.len() + 1),
             }
-            all.resize(end, class as u32);
+            all.resize(end, class as u16);
         }
         let (mut pages, mut classes) = (Vec::new(), Vec::new());
         let mut starts = foldhash::HashMap::default();
-        for page in all.chunks(PAGE) {
+        for page in all.as_chunks().0 {
             pages.push(*starts.entry(page).or_insert_with(|| {
-                classes.extend(page);
-                (classes.len() - PAGE) as u32
+                classes.push(*page);
+                (classes.len() - 1) as u16
             }));
         }
         let (pages, classes) = (pages.into(), classes.into());
@@ -138,13 +139,12 @@ impl Selector {
     }
 
     #[inline(always)]
-    fn class(&self, fields: &Fields) -> u32 {
+    fn class(&self, fields: &Fields) -> u16 {
         let number = self.number(fields) as usize;
-        // SAFETY: there is a whole page for each number up to the last.
+        // SAFETY: there is a page for each number up to the last.
         unsafe {
-            *self
-                .classes
-                .get_unchecked(*self.pages.get_unchecked(number / PAGE) as usize + number % PAGE)
+            self.classes.get_unchecked(usize::from(*self.pages.get_unchecked(number / PAGE)))
+                [number % PAGE]
         }
     }
 }
@@ -180,7 +180,9 @@ impl Cases {
         for ((is_extra, field), atoms) in by_field {
             let is_text = field::repr(field, kind.fields()) == Repr::Text;
             let selector = Selector { stride: count, ..Selector::new(field, is_text, &atoms) };
-            if let Some(more @ ..FIRST_FLAG) = count.checked_mul(selector.is_single.len() as u64) {
+            if let Some(more @ ..FIRST_FLAG) = count.checked_mul(selector.is_single.len() as u64)
+                && (!is_extra || selector.is_single.len() <= 1 << u16::BITS)
+            {
                 count = more;
                 coarse_cases = if is_extra { coarse_cases } else { count };
                 selectors.push(selector);

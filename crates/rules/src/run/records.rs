@@ -128,29 +128,31 @@ impl Records {
         &self.keys[key as usize]
     }
 
-    /// The same for a key that was encoded ahead. Returns false unless one try tells where its record is.
+    /// The same for the key with this position among those that were encoded ahead. Returns false unless one try
+    /// tells where its record is.
     ///
     /// # Safety
-    /// It must be a probe of the plan for which the records were closed.
+    /// They must be a probe of the plan for which the records were closed, its family and its key.
     #[inline(always)]
     pub unsafe fn open_at_once(
         &mut self,
         planned: &Planned,
-        probe: usize,
+        (probe, family, nth): (usize, u32, u32),
         tables: &mut Tables,
     ) -> bool {
-        // SAFETY: as the caller promises. The run has all keys that its plan encodes ahead.
+        let Some(family) = tables.family_mut(family) else { return false };
+        // SAFETY: as the caller promises.
         unsafe {
-            let (watched, opened) = (
-                planned.foresight.probes.get_unchecked(probe),
-                self.opened.get_unchecked_mut(probe),
-            );
-            let Some(nth) = watched.ahead else { return false };
-            let Some(family) = tables.family_mut(watched.probe.family) else { return false };
+            let opened = self.opened.get_unchecked_mut(probe);
             (opened.run, opened.key) = (self.run, self.first_key + nth);
             let is_open = family
                 .open_at_once(self.keys.get_unchecked(opened.key as usize), &mut opened.cursor);
-            watched.uses.update(|uses| uses.wrapping_add(is_open.into()));
+            planned
+                .foresight
+                .probes
+                .get_unchecked(probe)
+                .uses
+                .update(|uses| uses.wrapping_add(is_open.into()));
             is_open
         }
     }

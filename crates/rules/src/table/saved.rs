@@ -19,6 +19,16 @@ use crate::wire::{Buffer, Decoder, Padded, StateError, load, put_bytes, store};
 const LONG_AMOUNTS: u64 = 8;
 const LONG_MEMBERS: u64 = 16;
 
+/// So much stays in the cache, and its memory is used again.
+const TRIED_AT_ONCE_BYTES: usize = 32 << 10;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    Use,
+    /// It reads and builds every record alike, but keeps none, and so needs no index.
+    Trial,
+}
+
 /// An entry's items, on their way into a table.
 #[derive(Default)]
 pub(super) struct Loose {
@@ -87,7 +97,7 @@ impl Tables {
     pub fn load(
         schema: &Schema,
         hasher: KeyHasher,
-        saved: &mut Decoder,
+        (saved, purpose): (&mut Decoder, Purpose),
     ) -> Result<Self, StateError> {
         let (mut tables, mut families) = (Self::new(hasher), Vec::new());
         for _ in 0..saved.varint()? {
@@ -103,9 +113,14 @@ impl Tables {
             let mut family = Family::new(0, starts, hasher);
             for _ in 0..saved.varint()? {
                 family.load_chunk(u128::from(starts) | 1 << words, saved)?;
+                if purpose == Purpose::Trial && family.log.memory_bytes() >= TRIED_AT_ONCE_BYTES {
+                    family = Family::new(0, starts, hasher);
+                }
             }
-            family.index_anew();
-            families.push(Stored { tables: own, family });
+            if purpose == Purpose::Use {
+                family.index_anew();
+                families.push(Stored { tables: own, family });
+            }
         }
         saved.0 = tables.rows.load(saved.0).map_err(|_| StateError::Malformed)?;
         tables.adopt(schema, families, |_| true);

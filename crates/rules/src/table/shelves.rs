@@ -21,7 +21,7 @@ pub struct Stems {
 
 impl Stems {
     /// Only a key that begins with an address is packed.
-    #[inline]
+    #[inline(always)]
     pub fn of(key: &[u8]) -> Option<Self> {
         let (subnet, host) = match *key {
             // A prefix with its length and then a host, or a host alone.
@@ -100,6 +100,12 @@ impl Shelves {
             || self.by_host.put(entries.map(|it| Entry { key: by_host(it.key), ..it }))
     }
 
+    /// Whether a key with these stems may have rows.
+    #[inline(always)]
+    pub fn have(&mut self, Stems { subnet, host }: Stems) -> bool {
+        self.by_subnet.has(subnet) || !self.by_host.is_empty() && self.by_host.has(host)
+    }
+
     #[inline]
     pub fn take(&mut self, key: Key, mut visit: impl FnMut(Entry)) {
         self.by_subnet.take(key, &mut visit);
@@ -109,7 +115,7 @@ impl Shelves {
     }
 
     /// As [`Rows::prefetch`].
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, far: Option<Stems>, near: Option<Stems>) {
         self.by_subnet.prefetch(far.map(|it| it.subnet), near.map(|it| it.subnet));
         if !self.by_host.is_empty() {

@@ -6,7 +6,7 @@ use seine_model::{SECOND, Time, prefetch};
 
 use super::record::{Cursor, WORD_BYTES};
 use super::saved::Loose;
-use super::shelves::{Shelves, row_key};
+use super::shelves::{Shelves, Stems, row_key};
 use super::{Entry, Family, Key, KeyHasher, Schema, Spec};
 
 /// All rows are swept in this time.
@@ -211,6 +211,9 @@ fn unpack(
     now: Time,
 ) -> Cursor {
     let mut cursor = Cursor::NONE;
+    if !Stems::of(key.bytes()).is_some_and(|stems| rows.have(stems)) {
+        return cursor;
+    }
     for spec in schema.specs_at(family.number, family.packed) {
         let Some(packed) = row_key(spec.identity, key.bytes()) else { break };
         let mut loose = None;

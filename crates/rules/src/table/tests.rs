@@ -54,7 +54,9 @@ impl Tested {
     fn reload(&mut self) {
         let mut saved = Vec::new();
         self.tables.save(&self.schema, &mut saved);
-        self.tables = Tables::load(&self.schema, self.tables.hasher, &mut Decoder(&saved)).unwrap();
+        self.tables =
+            Tables::load(&self.schema, self.tables.hasher, (&mut Decoder(&saved), Purpose::Use))
+                .unwrap();
     }
 
     fn is_empty(&self) -> bool {
@@ -310,7 +312,9 @@ fn tables_answer_alike_whatever_records_they_share() {
                     let mut saved = Vec::new();
                     found.save(&schema, &mut saved);
                     schema = mixed_schema(window_ns, rng.bool(), rng.bool());
-                    found = Tables::load(&schema, found.hasher, &mut Decoder(&saved)).unwrap();
+                    found =
+                        Tables::load(&schema, found.hasher, (&mut Decoder(&saved), Purpose::Use))
+                            .unwrap();
                 }
                 2..10 => _ = found.sweep(&schema, now),
                 _ => {}

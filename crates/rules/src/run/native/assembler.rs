@@ -218,6 +218,11 @@ impl Assembler {
         self.emit(WIDE, &[0xf7], Reg(7), by);
     }
 
+    pub fn count_ones(&mut self, reg: Reg) {
+        self.bytes.push(0xf3);
+        self.emit(WIDE, &[0x0f, 0xb8], reg, reg);
+    }
+
     pub fn shift_right(&mut self, reg: Reg, bits: u8) {
         self.emit(WIDE, &[0xc1], Reg(5), reg);
         self.bytes.push(bits);

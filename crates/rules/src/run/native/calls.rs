@@ -3,7 +3,9 @@
 use seine_model::Time;
 
 use crate::code::{KeyCode, Op, Part};
-use crate::operators::mask;
+use crate::graph::Value;
+use crate::lookup::Lookup;
+use crate::operators::{Binary, Unary, mask};
 use crate::run::evaluator::Evaluator;
 use crate::run::plans::Planned;
 use crate::run::records::Reach;
@@ -33,6 +35,33 @@ pub unsafe extern "C" fn compute(evaluator: &mut Evaluator, op: &Op, a: &Word, b
     evaluator.registers.compute(op, operands, &state.program);
 }
 
+/// The same for the usual operators, with no op to read. The second argument is the register of the result.
+pub fn shortcut(op: &Op) -> Option<*const ()> {
+    macro_rules! shortcuts {
+        ($($kind:ident($($name:ident),*) $apply:expr;)*) => {
+            match op {
+                $($(Op::$kind { operator: $kind::$name, .. } => {
+                    extern "C" fn apply(evaluator: &mut Evaluator, to: Value, a: &Word, b: &Word) {
+                        let word = $apply($kind::$name, *a, *b, &mut evaluator.registers.texts);
+                        evaluator.registers.set(to, word);
+                    }
+                    Some(apply as _)
+                })*)*
+                _ => None,
+            }
+        };
+    }
+    shortcuts! {
+        Unary(Labels, FirstLabel, LongestLabel, LongestConsonantRun) |it: Unary, a, _, texts| it.apply(a, texts);
+        Binary(TextEqual, StartsWith, Contains, LastLabels) |it: Binary, a, b, texts: &mut _| it.apply(a, b, texts);
+    }
+}
+
+pub extern "C" fn look_up(evaluator: &mut Evaluator, to: Value, &value: &Word, lookup: &Lookup) {
+    let found = lookup.find(value, &mut evaluator.registers.texts);
+    evaluator.registers.set(to, found);
+}
+
 pub extern "C" fn raised(evaluator: &Evaluator) -> usize {
     evaluator.raised.len()
 }
@@ -46,10 +75,10 @@ pub unsafe extern "C" fn encode_key(evaluator: &mut Evaluator, code: &KeyCode) {
     context.key = context.key.wrapping_add(1);
 }
 
-pub unsafe extern "C" fn open(evaluator: &mut Evaluator, probe: usize) {
+pub unsafe extern "C" fn open(evaluator: &mut Evaluator, probe: usize, family: u32, key: u32) {
     unsafe {
         let (planned, state) = evaluator.lent();
-        if !evaluator.records.open_at_once(planned, probe, &mut state.tables) {
+        if !evaluator.records.open_at_once(planned, (probe, family, key), &mut state.tables) {
             open_slowly(evaluator, probe);
         }
     }
@@ -57,7 +86,7 @@ pub unsafe extern "C" fn open(evaluator: &mut Evaluator, probe: usize) {
 
 /// Here and below, the usual way makes no call, and so saves no registers.
 #[inline(never)]
-unsafe extern "C" fn open_slowly(evaluator: &mut Evaluator, probe: usize) {
+pub unsafe extern "C" fn open_slowly(evaluator: &mut Evaluator, probe: usize) {
     let (planned, State { program, tables, .. }) = unsafe { evaluator.lent() };
     let reach = &Reach { planned, schema: &program.tables };
     evaluator.records.open(reach, probe, &mut evaluator.registers, tables);

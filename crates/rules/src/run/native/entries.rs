@@ -2,11 +2,11 @@
 
 use std::mem::offset_of;
 
-use super::assembler::Arithmetic::{Cmp, Or, Sub};
+use super::assembler::Arithmetic::{And, Cmp, Or, Sub};
 use super::assembler::*;
 use super::calls;
 use super::translator::*;
-use crate::code::{Absence, Amount, Op, Piece, Target};
+use crate::code::{Absence, Amount, Op, Piece, Probe, Target};
 use crate::graph::{Access, Value, field};
 use crate::run::evaluator::Evaluator;
 use crate::run::records::Opened;
@@ -33,7 +33,21 @@ impl<'a> Translator<'a> {
                 self.code.apply(Cmp, RAX, opened(target).plus(offset_of!(Opened, run)));
                 self.code.jump_if(Condition::EQUAL, is_open);
             }
-            self.call_with(calls::open as _, target.probe.into());
+            let Probe { key, family, .. } = self.plan.probes[target.probe as usize];
+            let slowly = self.detour(calls::open_slowly as _, target.probe.into(), is_open);
+            if key < u64::BITS {
+                let is_ahead = self.code.test_bit(context!(wanted), key as usize);
+                self.code.jump_if(!is_ahead, slowly);
+                self.code.load_number(RCX, (1 << key) - 1);
+                if key > 0 {
+                    self.code.apply(And, RCX, context!(wanted));
+                    self.code.count_ones(RCX);
+                }
+                self.code.load_number(RDX, family.into());
+                self.call_with(calls::open as _, target.probe.into());
+            } else {
+                self.code.jump(slowly);
+            }
             self.code.bind(is_open);
         }
         (self.sure, self.maybe) = (self.sure | bit, self.maybe | bit);

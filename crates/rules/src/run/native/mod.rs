@@ -10,6 +10,8 @@ mod entries;
 mod ops;
 mod pages;
 mod pieces;
+#[cfg(test)]
+pub mod tests;
 mod translator;
 
 use std::sync::OnceLock;
@@ -63,7 +65,7 @@ pub struct Context {
     planned: *const Planned,
     /// The bits of the [`Once`](crate::code::Op::Once) ops that have run.
     once: u64,
-    /// The keys to encode, and where the next goes.
+    /// The keys that are encoded ahead, and where the next goes.
     wanted: u64,
     key: *mut Key,
     /// Of the part that is being sent: the fields that its update lacks, that one's start, and its length.
@@ -85,12 +87,25 @@ impl Default for Context {
     }
 }
 
+fn can_run_code() -> bool {
+    #[cfg(test)]
+    if tests::IS_OFF.get() {
+        return false;
+    }
+    #[cfg(all(target_arch = "x86_64", unix, not(miri)))]
+    return is_x86_feature_detected!("popcnt");
+    #[cfg(not(all(target_arch = "x86_64", unix, not(miri))))]
+    false
+}
+
 impl Translation {
     pub fn get(&self, plan: &Plan, program: &Program) -> Option<Native> {
         let translate = || {
-            cfg!(all(target_arch = "x86_64", unix, not(miri))).then_some(())?;
+            can_run_code().then_some(())?;
             let (code, starts) = translator::translate(plan, program);
             let pages = Pages::with(&code)?;
+            #[cfg(test)]
+            tests::TRANSLATED.set(tests::TRANSLATED.get() + 1);
             // SAFETY: such functions start there.
             let [keys, body] = starts.map(|at| unsafe {
                 std::mem::transmute::<*const (), Function>(pages.address_of(at))
@@ -110,7 +125,6 @@ impl Native {
         keys.reserve(count + SPARE_KEYS);
         let len = keys.len() + count;
         evaluator.context.key = keys.spare_capacity_mut().as_mut_ptr().cast();
-        evaluator.context.wanted = planned.foresight.keys;
         Self::call(self.keys, evaluator, planned, state);
         // SAFETY: it has written one for each bit.
         unsafe { evaluator.records.keys.set_len(len) };
@@ -137,6 +151,7 @@ impl Native {
     ) -> u32 {
         let context = &mut evaluator.context;
         (context.state, context.planned, context.once) = (state, planned, 0);
+        context.wanted = planned.foresight.keys;
         let ((fields, inputs), opened) =
             (evaluator.registers.lend_frame(), evaluator.records.opened.as_mut_ptr());
         // SAFETY: the frame has the inputs of the plan, and there is a place for each probe that it opens.

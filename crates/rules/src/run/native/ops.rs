@@ -46,10 +46,14 @@ impl Translator<'_> {
                 self.text_length(RAX, operand);
                 self.set_number(to);
             }
-            Op::Unary { operand, .. } | Op::Lookup { operand, .. } => {
-                self.compute(op, [operand; 2])
+            Op::Unary { to, operand, .. } => self.compute(op, to, [operand; 2]),
+            Op::Lookup { to, handler, lookup, operand } => {
+                let lookups = &self.program.handlers[handler as usize].source.graph.lookups;
+                self.code.load_address(RDX, place(operand));
+                self.code.load_number(RCX, address(&*lookups[usize::from(lookup)]));
+                self.call_with(calls::look_up as _, to.into());
             }
-            Op::Text { to, .. } => self.compute(op, [to; 2]),
+            Op::Text { to, .. } => self.compute(op, to, [to; 2]),
             Op::Binary { to, operator, a, b } => self.binary(op, (to, operator), [a, b]),
             Op::Zero(ref all) => self.code.store_zeros(all.iter().copied().map(place)),
             Op::Test { to, test } => self.truth(to, test),
@@ -88,10 +92,13 @@ impl Translator<'_> {
         self.code.apply(Sub, to, place(text));
     }
 
-    fn compute(&mut self, op: &Op, [a, b]: [Value; 2]) {
+    fn compute(&mut self, op: &Op, to: Value, [a, b]: [Value; 2]) {
         self.code.load_address(RDX, place(a));
         self.code.load_address(RCX, place(b));
-        self.call_with(calls::compute as _, address(op));
+        match calls::shortcut(op) {
+            Some(function) => self.call_with(function, to.into()),
+            None => self.call_with(calls::compute as _, address(op)),
+        }
     }
 
     fn binary(&mut self, op: &Op, (to, operator): (Value, Binary), [a, b]: [Value; 2]) {
@@ -134,7 +141,7 @@ impl Translator<'_> {
                 self.code.apply(Cmp, RAX, place(b));
                 self.code.load_truth(Condition::LESS);
             }
-            _ => return self.compute(op, [a, b]),
+            _ => return self.compute(op, to, [a, b]),
         }
         self.set_number(to);
     }
