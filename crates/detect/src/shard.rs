@@ -339,7 +339,7 @@ impl Shard {
         let mut rest = &saved.rest[..];
         take_marked(&mut rest, BACKLOG, |mut part| Backlog::load(&mut part))?;
         take_marked(&mut rest, RECORDER, Recorder::check)?;
-        let try_rules = |program: Arc<_>, secret, saved: &[u8]| {
+        let try_rules = |program: Arc<Program>, secret, saved: &[u8]| {
             Local::check(program.clone(), saved).map(|()| Local::new(program, secret))
         };
         Self::load_parts(self.detector.clone(), secret, (&layers, rest), try_rules).map(drop)

@@ -116,24 +116,25 @@ impl Cluster {
     /// Expires some owners' state, saves and loads some, and may double the partitions.
     fn disturb(&mut self, program: &Arc<Program>, now: Time, rng: &mut Rng) {
         macro_rules! disturb {
-            ($owner:expr, $load:expr) => {
+            ($owner:expr, $runtime:ty) => {
                 if rng.bool() {
                     $owner.expire(now);
                 }
                 if rng.bool() {
                     let mut saved = Vec::new();
                     $owner.save(&mut saved);
-                    $owner = $load(program.clone(), SECRET, &saved[..]).unwrap();
+                    <$runtime>::check(program.clone(), &saved).unwrap();
+                    $owner = <$runtime>::load(program.clone(), SECRET, &saved[..]).unwrap();
                 }
             };
         }
         for local in &mut self.shards {
-            disturb!(*local, Local::load);
+            disturb!(*local, Local);
         }
         for keyed in &mut self.partitions {
-            disturb!(*keyed, Keyed::load);
+            disturb!(*keyed, Keyed);
         }
-        disturb!(self.central, Central::load);
+        disturb!(self.central, Central);
         if self.partitions.len() < 4 && rng.u8(..4) == 0 {
             let count = self.partitions.len();
             let half_of = |route| (route % (2 * count) as u64) as usize / count;
@@ -396,6 +397,7 @@ fn late_reports_give_the_same_tallies() {
                 let mut saved = Vec::new();
                 keyed.expire(now - 1);
                 keyed.save(&mut saved);
+                Keyed::check(program.clone(), &saved).unwrap();
                 *keyed = Keyed::load(program.clone(), SECRET, &saved).unwrap();
             }
             pass_on(&mut cluster.central, onward);

@@ -83,12 +83,23 @@ impl Type {
                 let time = jiff::Timestamp::from_nanosecond(int(word).into()).unwrap_or_default();
                 write!(out, "{:.6}+0000", jiff::tz::Offset::UTC.to_datetime(time))
             }
+            Self::Addr if Addr(word).is_v4() => return print_v4(word as u32, out),
             Self::Addr => out.write_str(&crate::subscriber::print(word)),
             Self::Prefix => write!(out, "{}/{}", Addr(word), int(words.next().unwrap_or_default())),
             Self::Text => write!(out, "{}", Escaped(texts.get(word))),
             Self::Samples => out.write_str(&String::from_utf8_lossy(texts.get(word))),
             Self::Flow | Self::Digest | Self::Tuple(_) => Ok(()),
         };
+    }
+}
+
+/// Evidence has many, and the library takes several times as long.
+fn print_v4(addr: u32, out: &mut String) {
+    for (nth, byte) in addr.to_be_bytes().into_iter().enumerate() {
+        out.extend((nth > 0).then_some('.'));
+        for unit in [100, 10, 1].into_iter().filter(|&unit| byte >= unit || unit == 1) {
+            out.push(char::from(b'0' + byte / unit % 10));
+        }
     }
 }
 
@@ -130,5 +141,14 @@ impl fmt::Display for Seconds {
         let (sign, ns) = (if self.0 < 0 { "-" } else { "" }, self.0.unsigned_abs());
         let number = format!("{}.{:09}", ns / SECOND, ns % SECOND);
         write!(f, "{sign}{}s", number.trim_end_matches('0').trim_end_matches('.'))
+    }
+}
+
+#[test]
+fn an_address_is_printed_as_the_library_prints_it() {
+    for addr in (0..=u8::MAX).map(|byte| std::net::Ipv4Addr::new(byte, !byte, 0, byte)) {
+        let mut printed = String::new();
+        print_v4(addr.to_bits(), &mut printed);
+        assert_eq!(printed, addr.to_string());
     }
 }

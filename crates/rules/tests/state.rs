@@ -99,7 +99,10 @@ fn damaged_state_is_an_error_or_harmless() {
     let (program, saved) = (compile(RULES, &[]), sample());
     let load = |bytes: &[u8]| {
         let loaded = Whole::load(program.clone(), bytes);
-        assert_eq!(Whole::check(program.clone(), bytes).err().as_ref(), loaded.as_ref().err());
+        assert_eq!(
+            seine_rules::Local::check(program.clone(), bytes).err().as_ref(),
+            loaded.as_ref().err()
+        );
         loaded
     };
     assert!((0..saved.len()).all(|len| load(&saved[..len]).is_err()));

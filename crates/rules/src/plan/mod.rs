@@ -17,7 +17,7 @@ pub use self::inputs::Inputs;
 use crate::code::{Amount, KeyCode, Op, Part, Piece, Plan, Probe, Target, Test, register};
 use crate::graph::{Access, Action, Condition, Entry, Node, Value, field};
 use crate::operators::{Binary, Unary};
-use crate::run::{count_outlasts_window, recounted_entries};
+use crate::run::{begin_firing_key, count_outlasts_window, recounted_entries};
 use crate::table::Spec;
 use crate::wire::{Buffer, Repr, Texts, int};
 use crate::{Program, Tier};
@@ -186,9 +186,13 @@ impl<'a> Writer<'a> {
                     self.access(spec, target, *how, item)
                 })
             }
-            Action::Raise { .. } => {
+            Action::Raise { subject, .. } => {
                 effect.operands().into_iter().for_each(|value| self.put_in_place(value));
-                Op::Alert { handler: self.handler, effect: index as u16 }
+                Op::Alert {
+                    handler: self.handler,
+                    effect: index as u16,
+                    subject_type: subject.ty.tag(),
+                }
             }
             Action::CountIgnored => Op::CountIgnored { rule: context.rule as u32 },
         };
@@ -199,12 +203,19 @@ impl<'a> Writer<'a> {
             && let Some((effect, subject)) = self.folding.handler.next_subject(index)
             && self.folding.handler.source.effects[effect].conditions().last() == Some(is_first)
         {
-            entry.key.iter().for_each(|&word| self.put_in_place(word));
             let (handler, subject_type) = (self.handler, subject.ty.tag());
-            self.code.push(Op::Fire { handler, effect: effect as u16, subject_type });
+            let mut head = Buffer::default();
+            let words = Vec::from_iter(begin_firing_key(
+                self.folding.handler,
+                (subject, subject_type),
+                &mut head,
+            ));
+            let key = constant_pieces(&head).chain(self.pieces(&words)).collect();
+            self.code.push(Op::Fire(key));
             if count_outlasts_window(program, context.rule)
                 && let Some(entries) = recounted_entries(self.folding.handler, index, effect)
             {
+                entry.key.iter().for_each(|&word| self.put_in_place(word));
                 let targets = entries.iter().map(|entry| self.target(entry, program)).collect();
                 self.code.push(Op::Recount {
                     handler,

@@ -20,7 +20,7 @@ use super::registers::Registers;
 use super::state::State;
 use crate::analysis::counted_entries;
 use crate::check::Facts;
-use crate::graph::{Access, Typed, field};
+use crate::graph::{Access, Typed, Value, field};
 use crate::slice::Sliced;
 use crate::table::{Kind, Spec, stable_hash};
 use crate::types::Type;
@@ -153,24 +153,27 @@ pub fn unmarked<'a>(program: &Program, update: &'a [u8]) -> Option<Marked<'a>> {
     }
 }
 
-fn put_key(
+/// Writes the constant start of a firing's key, and gives the values that follow.
+pub fn begin_firing_key<'a>(
     handler: &Sliced,
-    (subject, tag): (&Typed, u16),
-    registers: &Registers,
+    (subject, tag): (&'a Typed, u16),
     out: &mut Buffer,
-) {
+) -> impl Iterator<Item = Value> + use<'a> {
     out.varint(handler.context.rule as u64);
     out.extend(&tag.to_le_bytes());
-    for &word in subject.words.iter().chain(handler.context.zoned.then_some(&field::ZONE)) {
+    subject.words.iter().copied().chain(handler.context.zoned.then_some(field::ZONE))
+}
+
+fn put_key(handler: &Sliced, subject: (&Typed, u16), registers: &Registers, out: &mut Buffer) {
+    for word in begin_firing_key(handler, subject, out) {
         out.value(handler.slot(word).repr, registers.get(word), &registers.texts);
     }
 }
 
 impl Firings {
-    #[inline(never)]
-    pub fn add(&mut self, handler: &Sliced, (effect, tag): (usize, u16), registers: &Registers) {
-        let Some((_, subject)) = handler.next_subject(effect) else { return };
-        put_key(handler, (subject, tag), registers, &mut self.bytes);
+    #[inline(always)]
+    pub fn add(&mut self, key: Key) {
+        self.bytes.extend(key);
         self.ends.push(self.bytes.len());
     }
 
@@ -254,7 +257,7 @@ impl State {
     pub fn name_actor(
         &mut self,
         handler: &Sliced,
-        (statement, subject): ((usize, usize), &Typed),
+        (statement, subject): ((usize, usize), (&Typed, u16)),
         registers: &Registers,
         alert: Option<&Alert>,
     ) -> bool {
@@ -262,7 +265,7 @@ impl State {
             return true;
         }
         let (rule, mut key, mut is_new) = (handler.context.rule, Buffer::default(), false);
-        put_key(handler, (subject, subject.ty.tag()), registers, &mut key);
+        put_key(handler, subject, registers, &mut key);
         let (at, key) = ((rule, registers.now()), key.since(0).bytes());
         // Another statement has raised this key. The name must still last until the window's reports.
         let Some(alert) = alert else {

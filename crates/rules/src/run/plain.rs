@@ -62,8 +62,13 @@ impl Plain {
                         .zip(words)
                         .for_each(|(&to, it)| self.registers.set(to, it));
                 }
-                Action::Raise { .. } => {
-                    self.raised.extend(raise(index, nth, &self.registers, &mut self.state));
+                Action::Raise { subject, .. } => {
+                    self.raised.extend(raise(
+                        (index, nth),
+                        subject.ty.tag(),
+                        &self.registers,
+                        &mut self.state,
+                    ));
                 }
                 Action::CountIgnored => self.state.count_ignored(handler.context.rule),
             }

@@ -158,15 +158,20 @@ impl<'a> Entry<'a> {
 
     #[inline(never)]
     fn raise_slowly(&mut self, amount: u64) -> u64 {
-        let (spec, now) = (self.spec, self.now);
-        match spec.is_full(amount.into()) {
-            true => self.clear(),
-            false => _ = self.trim(),
+        let (spec, now, word) = (self.spec, self.now, self.word());
+        match self.owned() {
+            _ if spec.is_full(amount.into()) => self.clear(),
+            None if self.holds_inline(word) => {}
+            Some(Owned::Amounts(block)) if block.is_trim(spec, now) => {}
+            _ => _ = self.trim(),
         }
         match self.owned() {
             Some(Owned::Long(_)) => return self.change_long(|long| long.raise(spec, now, amount)),
             Some(Owned::Amounts(mut block)) => {
                 block.drop_while(|_, rest| spec.is_full(u128::from(rest) + u128::from(amount)));
+                if block.push(now, amount) {
+                    return block.sum();
+                }
             }
             _ => {}
         }
@@ -484,7 +489,9 @@ impl<'a> Entry<'a> {
     /// Takes what that word points to, which is of so many bytes.
     #[inline(always)]
     fn set_owner(&mut self, word: u64, bytes: usize) {
-        self.clear();
+        if points(self.word()) {
+            self.clear();
+        }
         self.set_first(word);
         self.usage().heap_bytes += bytes;
     }

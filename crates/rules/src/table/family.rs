@@ -308,6 +308,11 @@ impl Family {
         self.index = index;
     }
 
+    pub(super) fn prefetch_for_sweep(&self) {
+        prefetch(self.log.chunks.as_ptr());
+        prefetch(self.usage.as_ptr());
+    }
+
     /// Drops the chunks whose records may have expired. Returns false if there are too many at once.
     pub(super) fn sweep(&mut self, schema: &Schema, now: Time) -> bool {
         let first = schema.specs_of(self.number).next();

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use seine_model::{SECOND, Time, prefetch};
+use seine_model::{SECOND, Time, prefetch, prefetch_whole};
 
 use super::record::{Cursor, WORD_BYTES};
 use super::saved::Loose;
@@ -191,6 +191,9 @@ impl Tables {
     pub fn sweep(&mut self, schema: &Schema, now: Time) -> bool {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.swept_at, now));
         self.rows.sweep(now, elapsed as f64 / LAP as f64);
+        // Few have anything to free, so most of the time would go in waiting for one after another.
+        self.iter().for_each(prefetch_whole);
+        self.iter().for_each(Family::prefetch_for_sweep);
         let mut is_done = true;
         for place in &mut self.families {
             place.take_if(|family| {

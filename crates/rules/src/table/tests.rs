@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use fastrand::Rng;
 use seine_model::SECOND;
 
+use super::Purpose;
 use super::{Entry, Family, Forget, KeyHasher, Kind, Schema, Spec, Tables, Writers};
 use crate::Tier;
 use crate::types::Type;

@@ -62,6 +62,12 @@ pub extern "C" fn look_up(evaluator: &mut Evaluator, to: Value, &value: &Word, l
     evaluator.registers.set(to, found);
 }
 
+pub unsafe extern "C" fn fire(evaluator: &mut Evaluator, start: *const u8, end: usize) {
+    if !unsafe { evaluator.lent() }.1.tallying.is_off {
+        evaluator.firings.add(&evaluator.context.item[..end - start.addr()]);
+    }
+}
+
 pub extern "C" fn raised(evaluator: &Evaluator) -> usize {
     evaluator.raised.len()
 }

@@ -81,7 +81,15 @@ impl Translator<'_> {
                 self.maybe = u128::MAX;
                 self.call_with(calls::evaluate as _, address(op));
             }
-            Op::Alert { .. } | Op::Fire { .. } | Op::CountIgnored { .. } => {
+            Op::Fire(ref key) => {
+                let plainly = self.plainly(op);
+                self.item(key, plainly);
+                self.code.load(RDX, R8);
+                self.code.load(RSI, RCX);
+                self.code.load(RDI, EVALUATOR);
+                self.code.call(calls::fire as _);
+            }
+            Op::Alert { .. } | Op::CountIgnored { .. } => {
                 self.call_with(calls::evaluate as _, address(op));
             }
         }

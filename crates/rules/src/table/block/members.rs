@@ -183,7 +183,7 @@ impl Block<Members> {
     fn take(&mut self, place: usize) {
         let (header, tail) = self.parts();
         (tail[place], header.count) = (0, header.count - 1);
-        if place == header.ring.start.into() {
+        if place == usize::from(header.ring.start) {
             while header.ring.len > 0 && tail[usize::from(header.ring.start)] == 0 {
                 header.ring.drop_oldest();
             }
