@@ -146,6 +146,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Flat rule state, and one plan for an event](flat-rule-state.md)
 - [Rules in cold caches](rules-in-cold-caches.md)
 - [Families of tables](families-of-tables.md)
+- [Machine code for plans, and what it did not gain](machine-code-for-plans.md)
 - [What a flood of forged sources, and a sum of bytes, may keep](floods-and-sums.md)
 - [The evaluator, and reading files](evaluator-and-files.md)
 - [Scores, shared definitions, and the DNS rules](scores-in-the-language.md)

@@ -91,8 +91,9 @@ fn arithmetic_and_comparisons_agree_at_the_edges() {
     ];
     let tests =
         edges.iter().flat_map(|edge| ["<", ">", "==", "!="].map(|it| format!("a {it} {edge}")));
-    let all = operations.into_iter().map(String::from).chain(tests);
-    let shown = String::from_iter(all.enumerate().map(|(nth, it)| format!("v{nth}: {it}, ")));
+    let all = Vec::from_iter(operations.into_iter().map(String::from).chain(tests));
+    let parts = all.chunks(5).enumerate().map(|(nth, it)| format!("v{nth}: ({}), ", it.join(", ")));
+    let shown = String::from_iter(parts);
     let rule = format!(
         "const MOST = 9223372036854775807
         rule edges {{ table sum[addr]: score within window  on login_failed {{
