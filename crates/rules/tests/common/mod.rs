@@ -72,7 +72,7 @@ pub fn compile(text: &str, sets: &[&str]) -> Arc<Program> {
 
 /// Whether a partition's update is a report of attempts. It makes one for a key and a batch.
 pub fn is_report((_, order, _): &(u64, seine_model::Order, Vec<u8>)) -> bool {
-    order.step == u32::MAX
+    order.moment == seine_rules::end_of_instant(order.moment.time).moment || order.step == u32::MAX
 }
 
 pub struct Run {
