@@ -363,7 +363,7 @@ impl Shard {
         detector: Arc<Detector>,
         secret: u64,
         (layers, mut bytes): (&[&[u8]], &[u8]),
-        load_rules: fn(Arc<Program>, u64, &[u8]) -> Result<Local, StateError>,
+        load_rules: impl FnOnce(Arc<Program>, u64, &[u8]) -> Result<Local, StateError>,
     ) -> Result<Self, ShardError> {
         let mut blind = BlindSpots::new(Grouper::key_of(secret));
         match *bytes.split_off_first().ok_or(ShardError::Malformed)? {
