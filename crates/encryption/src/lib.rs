@@ -12,6 +12,7 @@ mod gcm;
 mod header;
 mod key;
 mod keyring;
+mod transit;
 
 pub use cipher::FileCipher;
 pub use envelope::{DataKey, Envelope, Opener};
@@ -19,6 +20,7 @@ pub use error::Error;
 pub use header::Header;
 pub use key::{Key, KeyId};
 pub use keyring::Keyring;
+pub use transit::Transit;
 
 fn random<const N: usize>() -> [u8; N] {
     use ring::rand::{SecureRandom, SystemRandom};

@@ -1,16 +1,24 @@
 //! Frames in a connection. Within TLS, each has its length and that of its enveloped end as
 //! little-endian `u32`s, and then its other bytes. The enveloped end follows bare, between two records.
+//! A large frame with no such end is *in transit*: only its length and a key are within TLS, and its pieces follow bare.
 
 use std::collections::VecDeque;
 use std::io;
 
 use bytes::{Buf, Bytes};
+use seine_encryption::Transit;
 
 use crate::buffers::{Buffer, Buffers};
 
 const HEADER_BYTES: usize = 4;
 /// Set in the length if the frame has an enveloped end. A greeting never has, so every build reads it.
 const HAS_ENVELOPED_END: u32 = 1 << 31;
+/// In the place of the enveloped end's length. The key follows.
+const IN_TRANSIT: u32 = u32::MAX;
+/// A key costs as much as TLS does for a few thousand bytes.
+const IN_TRANSIT_FROM_BYTES: usize = 32 << 10;
+/// Enough to spread a system call, and little enough to stay in the processor's cache.
+const PIECE_BYTES: usize = 256 << 10;
 /// Charged for each queued part, so that a queue of tiny frames is bounded too.
 const PART_OVERHEAD_BYTES: usize = 64;
 
@@ -45,7 +53,10 @@ pub enum Way {
 /// Frames that wait for the socket.
 #[derive(Default)]
 pub struct Outbox {
-    parts: VecDeque<(Way, Bytes)>,
+    /// Those with no way are yet to be encrypted for transit.
+    parts: VecDeque<(Option<Way>, Bytes)>,
+    /// For each frame that has such parts: its cipher, and how long they are.
+    transits: VecDeque<(Transit, usize)>,
     bytes: usize,
 }
 
@@ -54,28 +65,48 @@ impl Outbox {
     pub fn push(&mut self, frame: Frame) {
         let length = frame.bytes();
         let enveloped = frame.enveloped_bytes.min(length);
-        let header = match enveloped {
-            0 => Bytes::copy_from_slice(&(length as u32).to_le_bytes()),
-            _ => [length as u32 | HAS_ENVELOPED_END, enveloped as u32]
-                .map(u32::to_le_bytes)
-                .concat()
-                .into(),
+        let lengths =
+            |second: u32| [length as u32 | HAS_ENVELOPED_END, second].map(u32::to_le_bytes);
+        let (header, mut within_tls, rest) = match (enveloped, length) {
+            (0, ..IN_TRANSIT_FROM_BYTES) => ((length as u32).to_le_bytes().into(), length, None),
+            (0, _) => {
+                let (transit, key) = Transit::begin();
+                self.transits.push_back((transit, length));
+                ([lengths(IN_TRANSIT).as_flattened(), &key].concat(), 0, None)
+            }
+            _ => (lengths(enveloped as u32).concat(), length - enveloped, Some(Way::Bare)),
         };
         self.bytes += header.len() + length;
-        self.parts.push_back((Way::Tls, header));
-        let mut within_tls = length - enveloped;
+        self.parts.push_back((Some(Way::Tls), header.into()));
         for mut part in frame.parts {
             let front = part.split_to(within_tls.min(part.len()));
             within_tls -= front.len();
-            let halves = [(Way::Tls, front), (Way::Bare, part)];
+            let halves = [(Some(Way::Tls), front), (rest, part)];
             self.parts.extend(halves.into_iter().filter(|(_, half)| !half.is_empty()));
         }
+    }
+
+    /// Encrypts the next piece, if the stream goes on with a frame in transit. So only one piece is held twice.
+    fn encrypt_next(&mut self) {
+        let is_next = matches!(self.parts.front(), Some((None, _)));
+        let Some((transit, left)) = self.transits.front_mut().filter(|_| is_next) else { return };
+        let bytes = PIECE_BYTES.min(*left);
+        let mut piece = Vec::with_capacity(bytes + Transit::PIECE_OVERHEAD);
+        while let Some((_, part)) = self.parts.front_mut().filter(|_| piece.len() < bytes) {
+            piece.extend_from_slice(&part.split_to(part.len().min(bytes - piece.len())));
+            self.parts.pop_front_if(|(_, part)| part.is_empty());
+        }
+        transit.encrypt(&mut piece);
+        *left -= bytes;
+        self.transits.pop_front_if(|(_, left)| *left == 0);
+        self.bytes += Transit::PIECE_OVERHEAD;
+        self.parts.push_front((Some(Way::Bare), piece.into()));
     }
 
     /// Puts finished records ahead of all else.
     pub fn put_back(&mut self, records: Vec<u8>) {
         self.bytes += records.len();
-        self.parts.push_front((Way::Bare, records.into()));
+        self.parts.push_front((Some(Way::Bare), records.into()));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -87,25 +118,23 @@ impl Outbox {
     }
 
     pub fn next_way(&self) -> Option<Way> {
-        self.parts.front().map(|(way, _)| *way)
+        self.parts.front().and_then(|(way, _)| *way)
     }
 
     /// The stream's next bytes, as far as they go the same way.
     pub fn pieces(&self) -> impl Iterator<Item = &[u8]> {
         let next = self.next_way();
-        self.parts.iter().take_while(move |(way, _)| Some(*way) == next).map(|(_, part)| &part[..])
+        self.parts.iter().take_while(move |(way, _)| *way == next).map(|(_, part)| &part[..])
     }
 
     /// Removes the stream's next `count` bytes.
     pub fn advance(&mut self, mut count: usize) {
         self.bytes -= count;
-        while let Some((_, part)) = self.parts.front_mut() {
-            if count < part.len() {
-                return part.advance(count);
-            }
+        while let Some((_, part)) = self.parts.pop_front_if(|(_, part)| part.len() <= count) {
             count -= part.len();
-            self.parts.pop_front();
         }
+        self.parts.front_mut().into_iter().for_each(|(_, part)| part.advance(count));
+        self.encrypt_next();
     }
 }
 
@@ -128,6 +157,17 @@ struct Unfinished {
     filled: usize,
     enveloped_from: usize,
     length: usize,
+    /// Its cipher, and how much that has opened. A piece's tag lies where the next piece will.
+    transit: Option<(Transit, usize)>,
+}
+
+impl Unfinished {
+    /// Where the bytes end that are due before anything is opened.
+    fn due_end(&self) -> usize {
+        let piece_end =
+            |opened: usize| self.length.min(opened + PIECE_BYTES) + Transit::PIECE_OVERHEAD;
+        self.transit.as_ref().map_or(self.length, |(_, opened)| piece_end(*opened))
+    }
 }
 
 fn invalid(why: String) -> io::Error {
@@ -137,19 +177,36 @@ fn invalid(why: String) -> io::Error {
 impl Assembler {
     /// How much of the unfinished frame is known to be still to come.
     pub fn missing_bytes(&self) -> usize {
-        self.frame.as_ref().map_or(0, |frame| frame.length - frame.filled)
+        self.frame.as_ref().map_or(0, |frame| frame.length.saturating_sub(frame.filled))
     }
 
     /// Where the socket's next bytes belong, if they are bare.
     pub fn bare_room(&mut self) -> Option<&mut [u8]> {
         let frame = self.frame.as_mut().filter(|frame| frame.filled >= frame.enveloped_from)?;
-        Some(&mut frame.buffer.room()[frame.filled..])
+        let end = frame.due_end();
+        Some(&mut frame.buffer.room()[frame.filled..end])
     }
 
-    pub fn note_filled(&mut self, count: usize, arrivals: &mut Arrivals) {
-        self.frame.iter_mut().for_each(|frame| frame.filled += count);
-        let whole = self.frame.take_if(|frame| frame.filled == frame.length);
-        arrivals.frames.extend(whole.map(|frame| frame.buffer.into_frame()));
+    pub fn note_filled(&mut self, count: usize, arrivals: &mut Arrivals) -> io::Result<()> {
+        let Some(frame) = &mut self.frame else { return Ok(()) };
+        frame.filled += count;
+        if frame.filled < frame.due_end() {
+            return Ok(());
+        } else if let Some((transit, opened)) = &mut frame.transit {
+            if !transit.decrypt(&mut frame.buffer.room()[*opened..frame.filled]) {
+                return Err(invalid("a frame was changed on its way".into()));
+            }
+            frame.filled -= Transit::PIECE_OVERHEAD;
+            *opened = frame.filled;
+        }
+        if let Some(Unfinished { buffer, length, .. }) =
+            self.frame.take_if(|it| it.filled == it.length)
+        {
+            let mut whole = buffer.into_frame();
+            whole.truncate(length);
+            arrivals.frames.push(whole);
+        }
+        Ok(())
     }
 
     /// Takes what came within TLS.
@@ -175,7 +232,7 @@ impl Assembler {
                     count
                 }
             };
-            self.note_filled(count, arrivals);
+            self.note_filled(count, arrivals)?;
         }
         Ok(())
     }
@@ -184,9 +241,10 @@ impl Assembler {
     fn begin(&mut self, max_frame_bytes: usize, buffers: &Buffers) -> io::Result<()> {
         let mut words =
             self.header.as_chunks::<HEADER_BYTES>().0.iter().map(|it| u32::from_le_bytes(*it));
+        let key = self.header.get(2 * HEADER_BYTES..).and_then(<[u8]>::first_chunk);
         let (length, enveloped) = match (words.next(), words.next()) {
             (Some(length @ ..HAS_ENVELOPED_END), _) => (length as usize, 0),
-            (Some(length), Some(enveloped)) => {
+            (Some(length), Some(enveloped)) if enveloped != IN_TRANSIT || key.is_some() => {
                 ((length - HAS_ENVELOPED_END) as usize, enveloped as usize)
             }
             _ => return Ok(()),
@@ -196,8 +254,10 @@ impl Assembler {
             return Err(invalid(why));
         }
         let enveloped_from = length.saturating_sub(enveloped);
-        let buffer = buffers.take(length, enveloped_from)?;
-        self.frame = Some(Unfinished { buffer, filled: 0, enveloped_from, length });
+        let transit = key.map(|key| (Transit::of(key), 0));
+        let room = length + usize::from(key.is_some()) * Transit::PIECE_OVERHEAD;
+        let buffer = buffers.take(room, enveloped_from)?;
+        self.frame = Some(Unfinished { buffer, filled: 0, enveloped_from, length, transit });
         self.header.clear();
         Ok(())
     }
@@ -210,6 +270,57 @@ mod tests {
     use proptest::test_runner::RngSeed;
 
     use super::*;
+
+    /// Gives the frames that arrive, or why the connection ends. `change` gets each bare write.
+    fn carry(
+        sent: &[Vec<u8>],
+        step: usize,
+        mut change: impl FnMut(&mut Vec<u8>),
+    ) -> io::Result<Vec<Bytes>> {
+        let (mut outbox, mut assembler, mut got) = <(Outbox, Assembler, Arrivals)>::default();
+        for frame in sent {
+            outbox.push(Vec::from_iter(frame.chunks(70_001).map(Bytes::copy_from_slice)).into());
+        }
+        while let Some(way) = outbox.next_way() {
+            let mut written: Vec<u8> = outbox.pieces().flatten().copied().take(step).collect();
+            outbox.advance(written.len());
+            if way == Way::Tls {
+                assembler.feed(&written, 1 << 20, &mut got)?;
+                continue;
+            }
+            change(&mut written);
+            let mut unread = &written[..];
+            while let Some(room) = assembler.bare_room().filter(|_| !unread.is_empty()) {
+                let count = io::Read::read(&mut unread, room)?;
+                assembler.note_filled(count, &mut got)?;
+            }
+        }
+        assert_eq!(outbox.memory_bytes(), 0);
+        Ok(got.frames)
+    }
+
+    #[test]
+    fn a_large_frame_goes_bare_under_its_own_key_and_any_change_ends_the_connection() {
+        let lengths =
+            [9, IN_TRANSIT_FROM_BYTES, PIECE_BYTES, PIECE_BYTES + 1, 0, 3 * PIECE_BYTES - 7];
+        let sent = lengths.map(|len| Vec::from_iter(b"secret".iter().copied().cycle().take(len)));
+        for step in [1_009, usize::MAX] {
+            let mut bare = Vec::new();
+            assert_eq!(carry(&sent, step, |it| bare.extend_from_slice(it)).unwrap(), sent);
+            assert!(bare.len() > 5 * PIECE_BYTES && !bare.windows(6).any(|it| it == b"secret"));
+        }
+        for (nth, from_end) in (0..7).flat_map(|nth| [(nth, 1), (nth, 17)]) {
+            let mut pieces = 0..;
+            let flip = |piece: &mut Vec<u8>| {
+                let at = piece.len() - from_end;
+                piece[at] ^= u8::from(pieces.next() == Some(nth));
+            };
+            assert!(carry(&sent, usize::MAX, flip).is_err(), "{nth}");
+        }
+        let mut first = None;
+        let replay = |piece: &mut Vec<u8>| *piece = first.get_or_insert(piece.clone()).clone();
+        assert!(carry(&[vec![0; 2 * PIECE_BYTES]], usize::MAX, replay).is_err());
+    }
 
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
@@ -232,7 +343,7 @@ mod tests {
                 outbox.advance(piece.len());
                 if way == Way::Bare {
                     assembler.bare_room().unwrap()[..piece.len()].copy_from_slice(&piece);
-                    assembler.note_filled(piece.len(), &mut received);
+                    assembler.note_filled(piece.len(), &mut received).unwrap();
                     bare.extend(piece);
                 } else {
                     assembler.feed(&piece, 120, &mut received).unwrap();

@@ -118,7 +118,7 @@ impl Session {
             Err(error) => return Err(error),
         };
         match self.assembler.bare_room() {
-            Some(_) => self.assembler.note_filled(count, arrivals),
+            Some(_) => self.assembler.note_filled(count, arrivals)?,
             None => self.take(&buffer[..count], arrivals)?,
         }
         // A short read has emptied the socket, which saves asking again.
@@ -140,7 +140,7 @@ impl Session {
         while !unread.is_empty() {
             if let Some(room) = self.assembler.bare_room() {
                 let count = unread.read(room)?;
-                self.assembler.note_filled(count, arrivals);
+                self.assembler.note_filled(count, arrivals)?;
                 continue;
             }
             let mut piece = self.record_ends.take(&mut unread);
