@@ -19,6 +19,10 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 const MAX_LENT_FOR_HUGE_PAGES: usize = 64 << 20;
 const MAX_SPARES: usize = 32;
 const MAX_SPARE_BYTES: usize = 64 << 20;
+/// A log's cache lets many frames go at once, and as many then come again. So there may be this many times
+/// as many spares for a moment.
+const MOMENTARY_FACTOR: usize = 4;
+const MOMENT: Duration = Duration::from_secs(1);
 /// Longer than the time between two checkpoints.
 const SPARE_LIFETIME: Duration = Duration::from_secs(40);
 
@@ -48,9 +52,13 @@ impl Buffers {
         let mut stock = self.0.lock();
         let is_huge = len > HUGE_PAGE_BYTES / 4 && stock.lent_bytes < MAX_LENT_FOR_HUGE_PAGES;
         // Address space only: pages are touched as the bytes arrive.
-        let room =
-            (len + PAGE_BYTES).next_power_of_two().max(HUGE_PAGE_BYTES * usize::from(is_huge));
-        let spare = stock.spares.iter().rposition(|(_, spare)| spare.len() == room);
+        let room = match is_huge {
+            true => (len + PAGE_BYTES).next_multiple_of(HUGE_PAGE_BYTES),
+            false => (len + PAGE_BYTES).next_power_of_two(),
+        };
+        let sizes = stock.spares.iter().map(|(_, spare)| spare.len()).enumerate().rev();
+        let fitting = sizes.filter(|(_, size)| (room..=2 * room).contains(size));
+        let spare = fitting.min_by_key(|(_, size)| *size).map(|(at, _)| at);
         let memory = match spare.and_then(|at| stock.spares.remove(at)) {
             Some((_, spare)) => spare,
             None => MmapMut::map_anon(room)?,
@@ -59,13 +67,27 @@ impl Buffers {
             // Only advice: a kernel without huge pages refuses it.
             let _ = memory.advise(Advice::HugePage);
         }
-        stock.lent_bytes += room;
+        stock.lent_bytes += memory.len();
         let (memory, stock) = (Some(memory), Arc::downgrade(&self.0));
         Ok(Buffer::Large(Loan { memory, frame: start..start + len, stock }))
     }
 
     pub fn free_unused(&self, now: Instant) {
-        self.0.lock().spares.retain(|(since, _)| now < *since + SPARE_LIFETIME);
+        let mut stock = self.0.lock();
+        stock.spares.retain(|(since, _)| now < *since + SPARE_LIFETIME);
+        stock.limit_spares(1, |since| since + MOMENT <= now);
+    }
+}
+
+impl Stock {
+    /// Frees the oldest, while they are beyond so many times the limits.
+    fn limit_spares(&mut self, factor: usize, may_go: impl Fn(Instant) -> bool) {
+        let spares = &mut self.spares;
+        while (spares.len() > factor * MAX_SPARES
+            || spares.iter().map(|(_, spare)| spare.len()).sum::<usize>()
+                > factor * MAX_SPARE_BYTES)
+            && spares.pop_front_if(|(since, _)| may_go(*since)).is_some()
+        {}
     }
 }
 
@@ -104,16 +126,12 @@ impl AsRef<[u8]> for Loan {
 impl Drop for Loan {
     fn drop(&mut self) {
         let Some((stock, memory)) = self.stock.upgrade().zip(self.memory.take()) else { return };
-        let Stock { spares, lent_bytes } = &mut *stock.lock();
-        *lent_bytes -= memory.len();
+        let mut stock = stock.lock();
+        stock.lent_bytes -= memory.len();
         if memory.len() <= MAX_SPARE_BYTES / 2 {
-            spares.push_back((Instant::now(), memory));
+            stock.spares.push_back((Instant::now(), memory));
         }
-        while spares.len() > MAX_SPARES
-            || spares.iter().map(|(_, spare)| spare.len()).sum::<usize>() > MAX_SPARE_BYTES
-        {
-            spares.pop_front();
-        }
+        stock.limit_spares(MOMENTARY_FACTOR, |_| true);
     }
 }
 
@@ -144,7 +162,9 @@ mod tests {
     fn spares_are_limited_and_expire() {
         let buffers = Buffers::default();
         for (len, kept) in [(LARGE_BYTES, MAX_SPARES), (3 << 20, MAX_SPARE_BYTES / (4 << 20))] {
-            drop(Vec::from_iter((0..40).map(|_| frame(&buffers, len))));
+            drop(Vec::from_iter((0..200).map(|_| frame(&buffers, len))));
+            assert_eq!(buffers.0.lock().spares.len(), MOMENTARY_FACTOR * kept);
+            buffers.free_unused(Instant::now() + MOMENT);
             assert_eq!(buffers.0.lock().spares.len(), kept);
             buffers.free_unused(Instant::now() + SPARE_LIFETIME);
             assert!(buffers.0.lock().spares.is_empty());

@@ -21,8 +21,9 @@ const GUARD_BYTES: usize = 8;
 /// Only the pages that writes reach are taken.
 const SMALL_BUFFER_BYTES: usize = 1 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// A buffer that one record made larger than this is given back after the write.
-const MAX_KEPT_BUFFER_BYTES: usize = 8 << 20;
+/// A buffer that one record made larger than this is given back after the write. A busy
+/// group's full messages are a little over half as large.
+const MAX_KEPT_BUFFER_BYTES: usize = 16 << 20;
 /// To write more twice would cost more than a second sync.
 const MAX_COPIED_BYTES: usize = 256 << 10;
 
