@@ -64,18 +64,18 @@ async function load() {
     "host-note",
     [...new Set(failures)].map((why) => el("span", "error", why, " ")),
   );
-  const alerts = typeof found === "string" ? [] : /** @type {Found} */ (found).alerts;
   show(
     typeof overview === "string" ? null : /** @type {Overview} */ (overview),
-    alerts.map(readAlert),
+    typeof found === "string" ? null : /** @type {Found} */ (found).alerts.map(readAlert),
   );
 }
 
 /**
  * @param {Overview | null} overview unless the history is off or away
- * @param {Alert[]} alerts
+ * @param {Alert[] | null} found unless that search has failed
  */
-function show(overview, alerts) {
+function show(overview, found) {
+  const alerts = found ?? [];
   byId("host-history").hidden = byId("host-export").hidden = !overview;
   const flows = overview?.flows ?? [];
   const events = [
@@ -83,7 +83,10 @@ function show(overview, alerts) {
     ...flows.map((flow) => ({ at: unixMs(flow.flow.start), row: flowRow(flow) })),
   ];
   const rows = events.sort((a, b) => b.at - a.at).map(({ row }) => row);
-  const none = overview ? "No alert or flow in this span." : "No alert in this span.";
+  const none = [
+    found ? "No alert in this span." : "Its alerts could not be searched.",
+    overview ? "No flow in this span." : "Its flows could not be searched.",
+  ].join(" ");
   fill("host-events", rows.length ? rows : [emptyRow(EVENT_COLUMNS, none)]);
   const some = overview && flows.length < overview.records ? "the newest " : "";
   const named =
@@ -223,7 +226,10 @@ watchView(() => {
   query = wanted;
   if (!host) return;
   byId("host-title").textContent = host;
-  if (isOther) show(null, []);
+  if (isOther) {
+    byId("host-history").hidden = true;
+    for (const id of ["host-events", "host-events-note"]) fill(id, []);
+  }
   if (isOther || wasHidden) byId("host").scrollIntoView();
   void load();
 });
