@@ -86,13 +86,16 @@ impl Archive {
     fn expire(&mut self, newest: Entry, retention: Retention, now: u64) -> Result<Entry, Error> {
         let files = &self.shelf.files;
         let is_old = |file: &Name| file.stored.saturating_add(retention.keep / SECOND) < now;
+        // One that a wrong clock has dated ahead goes with the next, and does not hold the others back.
+        let dated = files.iter().zip(1..).filter(|(file, _)| file.stored <= now + GRACE.as_secs());
+        let old = dated.take_while(|(file, _)| is_old(file)).last().map_or(0, |(_, count)| count);
         let mut bytes: u64 = files.iter().map(|file| file.bytes).sum();
-        let expired = files.iter().take_while(|file| {
+        let too_many = files.iter().take_while(|file| {
             let is_too_much = retention.bytes.is_some_and(|most| bytes > most);
             bytes -= file.bytes;
-            is_too_much || is_old(file)
+            is_too_much
         });
-        let expired = Vec::from_iter(expired);
+        let expired = &files[..too_many.count().max(old)];
         let Some(last) = expired.last() else { return Ok(newest) };
         let Entry { number, mut state, .. } = newest;
         state.first_file = last.last + 1;

@@ -1,28 +1,25 @@
 //! One row group: what its statistics rule out, which rows pass a test, and those rows as records.
 
+use std::cell::OnceCell;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::HashSet;
 use parquet::bloom_filter::Sbbf;
 use parquet::column::page::{Page, PageReader};
-use parquet::column::reader::ColumnReaderImpl;
-use parquet::data_type::{ByteArray, ByteArrayType, DataType, Int32Type, Int64Type};
+use parquet::column::reader::{ColumnReader, get_column_reader};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::RowGroupMetaData;
-use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::file::statistics::Statistics;
 use seine_history::Record;
 use seine_model::{Addr, Hosts, Time};
 
 use super::Reader;
+use super::chunk::{Chunk, Places, texts, values};
 use super::columns::{COLUMNS, DURATION, End, NAME, START, Values};
 use crate::Error;
 
-/// To read so many rows between two that are wanted costs less than to skip them.
-const READ_THROUGH_ROWS: u32 = 32;
 /// So many records stay in the cache while each column sets its part.
 const BLOCK_ROWS: usize = 256;
 
@@ -64,12 +61,13 @@ pub(crate) struct Group<'a> {
     metadata: &'a RowGroupMetaData,
     is_wide: bool,
     chunks: [Option<Bytes>; COLUMNS.len()],
+    dictionaries: [OnceCell<Bytes>; COLUMNS.len()],
 }
 
 impl<'a> Group<'a> {
     pub(super) fn new(file: &'a Reader<'a>, nth: usize) -> Self {
-        let (metadata, chunks) = (file.metadata.row_group(nth), Default::default());
-        let mut group = Self { file, nth, metadata, is_wide: false, chunks };
+        let (metadata, (chunks, dictionaries)) = (file.metadata.row_group(nth), Default::default());
+        let mut group = Self { file, nth, metadata, is_wide: false, chunks, dictionaries };
         group.is_wide = group.bounds(End::Client.column(false)).is_none();
         group
     }
@@ -131,43 +129,30 @@ impl<'a> Group<'a> {
             return Ok(rows.keep(halves.map(|(high, low)| passes(Addr::from_halves([high, low])))));
         }
         self.fetch(column..column + 1)?;
-        let distinct = self.dictionary(column)?.map(|page| {
-            let values = page.as_chunks().0.iter().map(|it| u32::from_le_bytes(*it));
-            HashSet::from_iter(values.filter(|&it| passes(Addr::v4(it))))
-        });
-        if distinct.as_ref().is_some_and(HashSet::is_empty) {
-            return Ok(Rows::NONE);
+        if self.metadata.column(column).dictionary_page_offset().is_none() {
+            let values = self.numbers(column, rows)?;
+            return Ok(rows.keep(values.into_iter().map(|it| passes(Addr::v4(it as u32)))));
         }
-        let values = self.values::<Int32Type>(column, rows)?.into_iter().map(|it| it as u32);
-        Ok(match distinct {
-            Some(passed) => rows.keep(values.map(|it| passed.contains(&it))),
-            None => rows.keep(values.map(|it| passes(Addr::v4(it)))),
-        })
+        let dictionary = self.dictionary(column)?;
+        let values = dictionary.as_chunks().0.iter().map(|it| Addr::v4(u32::from_le_bytes(*it)));
+        self.with_verdicts(rows, column, values.map(passes).collect())
     }
 
     /// Those of `rows` whose name passes.
-    pub fn with_name(
-        &mut self,
-        rows: &Rows,
-        passes: impl Fn(&[u8]) -> bool,
-    ) -> Result<Rows, Error> {
+    pub fn with_name(&mut self, rows: &Rows, passes: impl Fn(&[u8]) -> bool) -> Result<Rows, Error> {
         if rows.is_empty() {
             return Ok(Rows::NONE);
         }
         self.fetch(NAME..NAME + 1)?;
-        let page = self.dictionary(NAME)?.ok_or_else(|| self.file.damaged("it has no names"))?;
-        let mut rest = &page[..];
-        let names = std::iter::from_fn(|| {
-            let (length, after) = rest.split_first_chunk()?;
-            rest = after;
-            rest.split_off(..u32::from_le_bytes(*length) as usize)
-        });
-        let passed = HashSet::from_iter(names.filter(|name| passes(name)));
-        if passed.is_empty() {
+        self.with_verdicts(rows, NAME, texts(self.dictionary(NAME)?).map(passes).collect())
+    }
+
+    /// There is one for each value in the column's dictionary.
+    fn with_verdicts(&self, rows: &Rows, column: usize, verdicts: Vec<bool>) -> Result<Rows, Error> {
+        if !verdicts.contains(&true) {
             return Ok(Rows::NONE);
         }
-        let names = self.values::<ByteArrayType>(NAME, rows)?;
-        Ok(rows.keep(names.iter().map(|name| passed.contains(name.data()))))
+        Ok(rows.keep(self.places(column, verdicts.len(), rows)?.iter().map(|&at| verdicts[at as usize])))
     }
 
     /// Gives all of them or none.
@@ -176,12 +161,14 @@ impl<'a> Group<'a> {
             return Ok(());
         }
         self.fetch(0..COLUMNS.len())?;
-        let (mut numbers, mut texts) = (Vec::new(), Vec::<(_, Vec<ByteArray>)>::new());
+        let (mut numbers, mut words) = (Vec::new(), Vec::new());
         for (at, column) in COLUMNS.iter().enumerate().filter(|it| !it.1.is_null(self.is_wide)) {
             match column.values {
                 Values::Number { set, .. } => numbers.push((set, self.numbers(at, rows)?)),
                 Values::Text { set, .. } => {
-                    texts.push((set, self.values::<ByteArrayType>(at, rows)?))
+                    let all = Vec::from_iter(texts(self.dictionary(at)?));
+                    let text = |at: i32| str::from_utf8(all[at as usize]).unwrap_or_default();
+                    words.push((set, Vec::from_iter(self.places(at, all.len(), rows)?.into_iter().map(text))));
                 }
             }
         }
@@ -191,10 +178,8 @@ impl<'a> Group<'a> {
             for (set, values) in &numbers {
                 block.iter_mut().zip(&values[first..]).for_each(|(it, value)| set(it, *value));
             }
-            for (set, values) in &texts {
-                for (record, value) in block.iter_mut().zip(&values[first..]) {
-                    set(record, value.as_utf8().unwrap_or_default());
-                }
+            for (set, values) in &words {
+                block.iter_mut().zip(&values[first..]).for_each(|(it, value)| set(it, value));
             }
             block.drain(..).for_each(&mut take);
         }
@@ -221,77 +206,39 @@ impl<'a> Group<'a> {
     }
 
     /// Each of the chunk's values once, in Parquet's plain encoding.
-    fn dictionary(&self, column: usize) -> Result<Option<Bytes>, Error> {
-        if self.metadata.column(column).dictionary_page_offset().is_none() {
-            return Ok(None);
+    fn dictionary(&self, column: usize) -> Result<&Bytes, Error> {
+        if let Some(known) = self.dictionaries[column].get() {
+            return Ok(known);
         }
         match self.pages(column).and_then(|mut pages| pages.get_next_page()) {
-            Ok(Some(Page::DictionaryPage { buf, .. })) => Ok(Some(buf)),
-            Ok(_) => Ok(None),
+            Ok(Some(Page::DictionaryPage { buf, .. })) => Ok(self.dictionaries[column].get_or_init(|| buf)),
+            Ok(_) => Err(self.file.damaged("a column has no dictionary")),
             Err(why) => Err(self.file.damaged(why)),
         }
     }
 
+    /// Of those rows' values in the column's dictionary, which has so many.
+    fn places(&self, column: usize, count: usize, rows: &Rows) -> Result<Vec<i32>, Error> {
+        let places = self.pages(column).and_then(|pages| {
+            let reader = Places::reader(self.metadata.column(column).column_descr(), pages, count)?;
+            values(reader, self.metadata.num_rows() as u32, rows)
+        });
+        places.map_err(|why| self.file.damaged(why))
+    }
+
     fn numbers(&self, column: usize, rows: &Rows) -> Result<Vec<u64>, Error> {
-        Ok(match self.metadata.column(column).column_type() {
-            parquet::basic::Type::INT32 => self
-                .values::<Int32Type>(column, rows)?
-                .into_iter()
-                .map(|it| it as u32 as u64)
-                .collect(),
-            _ => self.values::<Int64Type>(column, rows)?.into_iter().map(|it| it as u64).collect(),
-        })
-    }
-
-    fn values<T: DataType>(&self, column: usize, rows: &Rows) -> Result<Vec<T::T>, Error> {
-        let read = || {
-            let descriptor = self.metadata.column(column).column_descr_ptr();
-            let mut reader = ColumnReaderImpl::<T>::new(descriptor, Box::new(self.pages(column)?));
-            let mut levels = Vec::new();
-            let mut read = |skipped: u32, count: u32, values: &mut Vec<T::T>| {
-                reader.skip_records(skipped as usize)?;
-                match reader.read_records(count as usize, Some(&mut levels), None, values)?.1 {
-                    read if read == count as usize => Ok(()),
-                    _ => Err(ParquetError::General("a column is too short".into())),
+        let (chunk, count) = (self.metadata.column(column), self.metadata.num_rows() as u32);
+        let numbers = self.pages(column).and_then(|pages| {
+            Ok(match get_column_reader(chunk.column_descr_ptr(), Box::new(pages)) {
+                ColumnReader::Int32ColumnReader(reader) => {
+                    values(reader, count, rows)?.into_iter().map(|it| it as u32 as u64).collect()
                 }
-            };
-            let (mut values, mut run, mut at) = (Vec::new(), Vec::new(), 0);
-            let Rows::Only(rows) = rows else {
-                return read(0, self.metadata.num_rows() as u32, &mut values).map(|()| values);
-            };
-            for near in rows.chunk_by(|row, next| next - row <= READ_THROUGH_ROWS) {
-                let (first, end) = (near[0], near[near.len() - 1] + 1);
-                run.clear();
-                read(first - at, end - first, &mut run)?;
-                values.extend(near.iter().map(|row| run[(row - first) as usize].clone()));
-                at = end;
-            }
-            Ok(values)
-        };
-        read().map_err(|why| self.file.damaged(why))
-    }
-}
-
-/// A column chunk, at its place in the file.
-struct Chunk {
-    start: u64,
-    bytes: Bytes,
-}
-
-impl Length for Chunk {
-    fn len(&self) -> u64 {
-        self.start + self.bytes.len() as u64
-    }
-}
-
-impl ChunkReader for Chunk {
-    type T = <Bytes as ChunkReader>::T;
-
-    fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
-        self.bytes.get_read(start.wrapping_sub(self.start))
-    }
-
-    fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
-        self.bytes.get_bytes(start.wrapping_sub(self.start), length)
+                ColumnReader::Int64ColumnReader(reader) => {
+                    values(reader, count, rows)?.into_iter().map(|it| it as u64).collect()
+                }
+                _ => return Err(ParquetError::General("a column has the wrong type".into())),
+            })
+        });
+        numbers.map_err(|why| self.file.damaged(why))
     }
 }

@@ -11,6 +11,7 @@
 //! the checksums, the two numbers and the footer. The note is what the archive covered with this file
 //! in it, as JSON in zstd.
 
+mod chunk;
 mod columns;
 mod group;
 mod read;

@@ -1,17 +1,19 @@
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::thread;
 
 use bytes::Bytes;
 use parquet::basic::{Compression, Encoding, ZstdLevel};
-use parquet::column::writer::ColumnWriter;
+use parquet::column::writer::{ColumnCloseResult, ColumnWriter, get_column_writer};
 use parquet::data_type::ByteArray;
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{KeyValue, ParquetMetaData};
 use parquet::file::properties::{BloomFilterPosition, EnabledStatistics, WriterProperties};
-use parquet::file::writer::SerializedFileWriter;
+use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::parser::parse_message_type;
+use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor};
 use seine_history::Record;
 
-use super::columns::{COLUMNS, DURATION, End, Packing, START, Values};
+use super::columns::{COLUMNS, Column, DURATION, End, Packing, START, Values};
 use super::{FORMAT, FORMAT_KEY, footer_bytes, seal};
 use crate::log::Cluster;
 
@@ -20,31 +22,66 @@ const GROUP_ROWS: usize = 1 << 16;
 const PAGE_ROWS: usize = 1 << 13;
 /// So many records stay in the cache while each column takes its part.
 const BLOCK_ROWS: usize = 256;
+const MOST_THREADS: usize = 4;
 const FALSE_HITS: f64 = 0.02;
+
+/// A row group's column chunks.
+type Encoded = Vec<(Bytes, ColumnCloseResult)>;
 
 pub(crate) fn write(records: &[Record], note: &[Cluster]) -> Result<Vec<u8>> {
     let fields = String::from_iter(COLUMNS.iter().map(|column| column.declaration()));
     let schema = Arc::new(parse_message_type(&format!("message flow {{ {fields} }}"))?);
-    let file = Vec::with_capacity(records.len() * 32);
-    let mut writer = SerializedFileWriter::new(file, schema, Arc::new(properties()?))?;
-    let mut cells = COLUMNS.each_ref().map(|_| Cells::default());
-    for (is_wide, order) in [false, true].into_iter().zip(by_client(records)) {
-        let groups = order.len().div_ceil(GROUP_ROWS).max(1);
-        for rows in order.chunks(order.len().div_ceil(groups).max(1)) {
-            gather(records, rows, is_wide, &mut cells);
+    let (file, properties) = (Vec::with_capacity(records.len() * 32), Arc::new(properties()?));
+    let mut writer = SerializedFileWriter::new(file, schema, properties.clone())?;
+    let (schema, orders) = (writer.schema_descr().clone(), by_client(records));
+    let groups = [false, true].into_iter().zip(&orders).flat_map(|(is_wide, order)| {
+        let rows = order.len().div_ceil(order.len().div_ceil(GROUP_ROWS).max(1));
+        order.chunks(rows.max(1)).map(move |rows| (is_wide, rows))
+    });
+    let (groups, cores) = (Vec::from_iter(groups), thread::available_parallelism());
+    let threads = cores.map_or(1, usize::from).min(MOST_THREADS).min(groups.len());
+    thread::scope(|scope| {
+        // Each thread takes every so many groups, and they are appended in turn.
+        let start = |first| {
+            let ((done, encoded), own) = (mpsc::channel(), groups[first..].iter().step_by(threads));
+            let (schema, properties) = (&schema, &properties);
+            scope.spawn(move || {
+                let mut cells = COLUMNS.each_ref().map(|_| Cells::default());
+                own.copied().try_for_each(|(is_wide, rows)| {
+                    gather(records, rows, is_wide, &mut cells);
+                    done.send(encode(&mut cells, rows.len(), is_wide, schema, properties)).ok()
+                })
+            });
+            encoded
+        };
+        let encoders = Vec::from_iter((0..threads).map(start));
+        encoders.iter().cycle().map_while(|encoded| encoded.recv().ok()).try_for_each(|chunks| {
             let mut group = writer.next_row_group()?;
-            for (column, cells) in COLUMNS.iter().zip(&mut cells) {
-                let mut chunk = group.next_column()?.expect("the schema has each column");
-                let levels =
-                    column.only_if_wide.map(|it| vec![i16::from(it == is_wide); rows.len()]);
-                cells.write(chunk.untyped(), levels.as_deref())?;
-                chunk.close()?;
-            }
-            group.close()?;
-        }
-    }
+            chunks?.into_iter().try_for_each(|(bytes, chunk)| group.append_column(&bytes, chunk))?;
+            group.close().map(drop)
+        })
+    })?;
     let metadata = writer.finish()?;
     sealed(std::mem::take(writer.inner_mut()), &metadata, note)
+}
+
+fn encode(
+    cells: &mut [Cells],
+    rows: usize,
+    is_wide: bool,
+    schema: &SchemaDescriptor,
+    properties: &Arc<WriterProperties>,
+) -> Result<Encoded> {
+    let encode = |((column, cells), descriptor): ((&Column, &mut Cells), &ColumnDescPtr)| {
+        let mut chunk = TrackedWrite::new(Vec::new());
+        let pages = Box::new(SerializedPageWriter::new(&mut chunk));
+        let mut writer = get_column_writer(descriptor.clone(), properties.clone(), pages);
+        let levels = column.only_if_wide.map(|it| vec![i16::from(it == is_wide); rows]);
+        cells.write(&mut writer, levels.as_deref())?;
+        let closed = writer.close()?;
+        Ok((chunk.into_inner()?.into(), closed))
+    };
+    COLUMNS.iter().zip(cells).zip(schema.columns()).map(encode).collect()
 }
 
 fn properties() -> Result<WriterProperties> {

@@ -25,6 +25,18 @@ fn records_go_after_their_retention_and_the_coverage_says_so() {
 }
 
 #[test]
+fn a_file_that_a_wrong_clock_has_dated_ahead_does_not_outlive_the_next() {
+    let site = Site::new();
+    save_each(&mut site.archiver().with_clock(|| NOON + 9000 * HOUR), &minutes(0, 0..1));
+    save_each(&mut site.archiver(), &minutes(0, 1..2));
+    let held = [0, 200 * HOUR].map(|span| {
+        site.wait(span);
+        site.archiver().tidy(WEEK).unwrap().records
+    });
+    assert_eq!(held, [40, 0]);
+}
+
+#[test]
 fn the_oldest_go_at_the_size_limit() {
     let (site, most) = (Site::new(), 500_000);
     let mut archive = site.archiver();
