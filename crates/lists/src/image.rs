@@ -114,19 +114,27 @@ impl List {
         self.prefixes as usize + self.index().len()
     }
 
-    /// A prefix comes again after each one inside it.
-    pub(crate) fn spelt_entries(&self) -> impl Iterator<Item = String> {
-        let [v4_end, v6_end, index_end] = self.ends;
+    /// One comes again after each that lies inside it. One that those fill does not come at all.
+    pub fn prefixes(&self) -> impl Iterator<Item = IpNet> {
+        let [v4_end, v6_end, _] = self.ends;
         let v4 = self.image[HEAD_BYTES..v4_end].as_chunks::<V4_RECORD>().0.iter();
         let v6 = self.image[v4_end..v6_end].as_chunks::<V6_RECORD>().0.iter();
         let v4 = v4.map(|[addr @ .., bits]| IpNet::new((*addr).into(), *bits));
         let v6 = v6.map(|[addr @ .., bits]| IpNet::new((*addr).into(), *bits));
-        let mut rest = &self.image[index_end..];
-        let names = std::iter::from_fn(move || {
+        v4.chain(v6).flatten().map(|prefix| prefix.trunc())
+    }
+
+    pub fn domains(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.image[self.ends[2]..];
+        std::iter::from_fn(move || {
             let len = *rest.split_off_first()?;
-            Some(String::from_utf8_lossy(rest.split_off(..usize::from(len))?).into())
-        });
-        v4.chain(v6).flatten().map(|prefix| spelt(&prefix.trunc())).chain(names)
+            rest.split_off(..usize::from(len))
+        })
+    }
+
+    pub(crate) fn spelt_entries(&self) -> impl Iterator<Item = String> {
+        let names = self.domains().map(|name| String::from_utf8_lossy(name).into());
+        self.prefixes().map(|prefix| spelt(&prefix)).chain(names)
     }
 
     fn index(&self) -> &[[u8; DOMAIN_RECORD]] {

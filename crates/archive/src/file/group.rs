@@ -139,7 +139,11 @@ impl<'a> Group<'a> {
     }
 
     /// Those of `rows` whose name passes.
-    pub fn with_name(&mut self, rows: &Rows, passes: impl Fn(&[u8]) -> bool) -> Result<Rows, Error> {
+    pub fn with_name(
+        &mut self,
+        rows: &Rows,
+        passes: impl Fn(&[u8]) -> bool,
+    ) -> Result<Rows, Error> {
         if rows.is_empty() {
             return Ok(Rows::NONE);
         }
@@ -148,11 +152,18 @@ impl<'a> Group<'a> {
     }
 
     /// There is one for each value in the column's dictionary.
-    fn with_verdicts(&self, rows: &Rows, column: usize, verdicts: Vec<bool>) -> Result<Rows, Error> {
+    fn with_verdicts(
+        &self,
+        rows: &Rows,
+        column: usize,
+        verdicts: Vec<bool>,
+    ) -> Result<Rows, Error> {
         if !verdicts.contains(&true) {
             return Ok(Rows::NONE);
         }
-        Ok(rows.keep(self.places(column, verdicts.len(), rows)?.iter().map(|&at| verdicts[at as usize])))
+        Ok(rows.keep(
+            self.places(column, verdicts.len(), rows)?.iter().map(|&at| verdicts[at as usize]),
+        ))
     }
 
     /// Gives all of them or none.
@@ -168,7 +179,10 @@ impl<'a> Group<'a> {
                 Values::Text { set, .. } => {
                     let all = Vec::from_iter(texts(self.dictionary(at)?));
                     let text = |at: i32| str::from_utf8(all[at as usize]).unwrap_or_default();
-                    words.push((set, Vec::from_iter(self.places(at, all.len(), rows)?.into_iter().map(text))));
+                    words.push((
+                        set,
+                        Vec::from_iter(self.places(at, all.len(), rows)?.into_iter().map(text)),
+                    ));
                 }
             }
         }
@@ -211,7 +225,9 @@ impl<'a> Group<'a> {
             return Ok(known);
         }
         match self.pages(column).and_then(|mut pages| pages.get_next_page()) {
-            Ok(Some(Page::DictionaryPage { buf, .. })) => Ok(self.dictionaries[column].get_or_init(|| buf)),
+            Ok(Some(Page::DictionaryPage { buf, .. })) => {
+                Ok(self.dictionaries[column].get_or_init(|| buf))
+            }
             Ok(_) => Err(self.file.damaged("a column has no dictionary")),
             Err(why) => Err(self.file.damaged(why)),
         }

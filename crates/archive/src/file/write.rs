@@ -57,7 +57,9 @@ pub(crate) fn write(records: &[Record], note: &[Cluster]) -> Result<Vec<u8>> {
         let encoders = Vec::from_iter((0..threads).map(start));
         encoders.iter().cycle().map_while(|encoded| encoded.recv().ok()).try_for_each(|chunks| {
             let mut group = writer.next_row_group()?;
-            chunks?.into_iter().try_for_each(|(bytes, chunk)| group.append_column(&bytes, chunk))?;
+            chunks?
+                .into_iter()
+                .try_for_each(|(bytes, chunk)| group.append_column(&bytes, chunk))?;
             group.close().map(drop)
         })
     })?;

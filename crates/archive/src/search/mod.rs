@@ -2,6 +2,7 @@
 
 mod plan;
 mod scan;
+mod sieve;
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;

@@ -4,9 +4,9 @@
 use crossbeam_channel::{SendError, Sender};
 use seine_history::Packer;
 use seine_inquiry::{Filter, Piece, Question, Unread};
-use seine_lists::{List, ListVersion};
 
 use super::plan::File;
+use super::sieve::Sieve;
 use crate::Error;
 use crate::file::{End, Group, Reader, Rows};
 use crate::objects::Objects;
@@ -15,22 +15,13 @@ const PIECE_BYTES: usize = 512 << 10;
 
 pub(super) struct Scan<'a> {
     filter: &'a Filter,
-    /// A hunt's list, if it has entries of that kind.
-    prefixes: Option<&'a List>,
-    domains: Option<&'a List>,
-    is_hunt: bool,
+    feed: Option<Sieve<'a>>,
 }
 
 impl<'a> Scan<'a> {
     pub fn new(question: &'a Question) -> Self {
         let list = if let Question::Hunt { list, .. } = question { Some(list) } else { None };
-        let counts = list.cloned().map(ListVersion::from).unwrap_or_default();
-        Self {
-            filter: question.filter(),
-            prefixes: list.filter(|_| counts.prefixes > 0),
-            domains: list.filter(|_| counts.domains > 0),
-            is_hunt: list.is_some(),
-        }
+        Self { filter: question.filter(), feed: list.map(Sieve::new) }
     }
 
     /// It stops once nobody takes its pieces.
@@ -83,15 +74,11 @@ impl<'a> Scan<'a> {
         if name.is_some() {
             rows = group.with_name(&rows, |name| self.filter.finds_name(name))?;
         }
-        if !self.is_hunt {
-            return Ok(rows);
-        }
-        let by_server = self.prefixes.map_or(Ok(Rows::NONE), |list| {
-            group.with_address(&rows, End::Server, |addr| list.prefix_of(addr.into()).is_some())
-        })?;
-        let by_name = self.domains.map_or(Ok(Rows::NONE), |list| {
-            group.with_name(&rows, |name| list.domain_of(name).is_some())
-        })?;
+        let Some(feed) = &self.feed else { return Ok(rows) };
+        let among = |is_needed| if is_needed { &rows } else { const { &Rows::NONE } };
+        let by_server =
+            group.with_address(among(feed.has_prefixes), End::Server, |it| feed.has_address(it))?;
+        let by_name = group.with_name(among(feed.has_domains), |name| feed.has_name(name))?;
         Ok(by_server.or(by_name))
     }
 }
