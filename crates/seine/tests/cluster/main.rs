@@ -7,6 +7,7 @@ mod offline;
 
 mod access;
 mod alerts_out;
+mod asking;
 mod backup;
 mod elastic;
 mod encryption;
