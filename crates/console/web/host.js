@@ -99,8 +99,7 @@ function show(overview, found) {
   const { coverage, records, began, answered } = overview;
   const cut = overview.whole ? "" : `\nOnly its newest ${whole(records)} flows are counted here.`;
   byId("host-coverage").textContent = coverage.text + cut;
-  byId("host-coverage").className =
-    coverage.gaps.length || !coverage.share || cut ? "warn" : "idle";
+  byId("host-coverage").className = coverage.share < 1 || cut ? "warn" : "idle";
   const totals = Object.entries({
     "Flows it began": whole(began),
     "Of those, answered": whole(answered),

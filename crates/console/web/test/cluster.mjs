@@ -51,11 +51,13 @@ export class Cluster {
     return spawn(PROGRAM, line.split(" "), { ...this.options, stdio: "ignore" });
   }
 
-  start(flags = "") {
+  start(flags = "", sources = "") {
     writeFileSync(join(this.folder, "odd.seine"), RULES);
     writeFileSync(join(this.folder, "odd.pcap"), query(MARKUP, 1_768_464_010));
     this.seine(`up --workers 2 --worker-nodes 2 --shards 1024 --rules odd.seine${flags}`);
-    this.seine("ingest -r gen:rate=2k,seconds=5,start=1768464000,alerts=20 -r odd.pcap --wait");
+    this.seine(
+      `ingest -r gen:rate=2k,seconds=5,start=1768464000,alerts=20 -r odd.pcap${sources} --wait`,
+    );
   }
 
   /** The saved records that pass these flags, newest first. */

@@ -1,7 +1,8 @@
 // A host's page, on a cluster with a flow history.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { after, before } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -18,17 +19,38 @@ const texts = (page, selector) => page.locator(selector).allTextContents();
 const total = async (page, name) =>
   Number((await texts(page, `#host-totals dt:text-is("${name}") + dd`))[0].replaceAll(",", ""));
 
+/** A pcap of raw IP, in which 203.0.113.7 scans 240 hosts. Three answer, and the last of those calls it. */
+function breakIn(unixSeconds) {
+  const [SYN, ACK, scanner] = [2, 16, [203, 0, 113, 7]];
+  const parts = [new Uint32Array([0xa1b2c3d4, 0x40002, 0, 0, 65535, 101])];
+  const send = ([from, fromPort], [to, toPort], flags, seq, ack) => {
+    const ip = [0x45, 0, 0, 40, 0, 0, 0, 0, 64, 6, 0, 0, ...from, ...to];
+    const tcp = [fromPort >> 8, fromPort, toPort >> 8, toPort, 0, 0, 0, seq, 0, 0, 0, ack];
+    const us = parts.length * 15_000;
+    parts.push(new Uint32Array([unixSeconds + us / 1e6, us % 1e6, 40, 40]));
+    parts.push(new Uint8Array([...ip, ...tcp, 0x50, flags, 255, 255, 0, 0, 0, 0]));
+  };
+  const knock = (client, server, isAnswered) => {
+    send(client, server, SYN, 0, 0);
+    if (!isAnswered) return;
+    send(server, client, SYN | ACK, 0, 1);
+    send(client, server, ACK, 1, 1);
+  };
+  for (let nth = 1; nth <= 240; nth++)
+    knock([scanner, 40000], [[10, 9, 0, nth], 22], nth % 80 === 0);
+  knock([[10, 9, 0, 240], 50000], [scanner, 4444], true);
+  return Buffer.concat(parts.map((part) => Buffer.from(part.buffer)));
+}
+
 let scan;
 
 before(async () => {
-  cluster.start(" --history 7d");
+  writeFileSync(join(cluster.folder, "scan.pcap"), breakIn(1_768_464_002));
+  cluster.start(" --history 7d --tune archive_after_ms=400", " -r scan.pcap");
   const status = () => JSON.parse(cluster.seine("status --json"));
-  const saved = status().saved_ns;
-  while (!(status().history?.stored_ns >= saved)) await sleep(200);
-  const scans = JSON.parse(cluster.seine("incidents --json")).filter(
-    ({ rules, source }) => rules.includes("address_scan") && !source.includes("/"),
-  );
-  scan = scans.find(({ source }) => flows(`--host ${source} --answered`).length) ?? scans[0];
+  const horizon = status().horizon_ns;
+  while (!(status().history?.stored_ns >= horizon)) await sleep(200);
+  [scan] = JSON.parse(cluster.seine("incidents --json --client 203.0.113.7"));
 });
 after(() => cluster.stop());
 
@@ -46,7 +68,8 @@ inPage("a scanner's page has its alerts, its flows and who answered it", async (
 
   const began = all.filter(({ src_ip }) => src_ip === scan.source);
   const answerers = new Set(began.filter(isAnswered).map((it) => `${it.dest_ip} ${it.dest_port}`));
-  assert.ok(answerers.size > 0 && answerers.size < began.length);
+  assert.deepEqual([all.length, began.length, answerers.size], [241, 240, 3]);
+  assert.equal(await total(page, "Flows to it"), 1);
   assert.equal(await total(page, "Flows it began"), began.length);
   await shows("#host-answerers-note", new RegExp(`\\b${answerers.size}$`));
   const titles = await page.$$eval("#host-bars span", (bars) => bars.map((it) => it.title));

@@ -113,7 +113,7 @@ fn the_api_gives_the_same_to_those_with_that_right() {
 #[test]
 fn a_dead_archiver_is_passed_over_and_an_answer_that_it_cut_short_is_no_success() {
     // More records than the command holds back, so that it writes while it still asks.
-    let lab = archived(Dir::new(), "-r gen:seed=3,rate=100k,seconds=8,scans=90%");
+    let lab = archived(Dir::new(), "-r gen:seed=3,rate=1k,seconds=6,scan=100k");
     let all = lab.seine("flows --json").exits(0).stdout.lines().count();
     assert!(all > 400_000, "{all}");
     let mut command = lab.command("flows --json");
