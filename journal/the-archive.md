@@ -37,3 +37,27 @@ Bytes a record, in files of 2M records, with zstd 1. Each column was tried in al
 
 The first guess, with dictionaries for all counts, gave 25.17. The choice above gives 24.45, of which names take 3.3 and Bloom filters 0.6.
 Times are kept in microseconds, as EVE prints them. Nanoseconds would add 20 random bits.
+
+## Speed
+`seine bench history`'s code was built as a release example and run on 20M records in RAM, on four cores of a machine with a load of 40 to 65. The builds ran in turns, three times each, with one seed.
+Searches are in seconds of CPU.
+
+| Build | Writes, M a second | CPU, ns a record | Bytes | A common peer | A name | A feed of 10,000 |
+|---|---|---|---|---|---|---|
+| First (fc219667) | 1.02, 1.14, 1.17 | 980, 873, 851 | 24.45 | 0.29, 0.27, 0.24 | 0.20, 0.18, 0.17 | 3.81, 3.90, 3.52 |
+| Row groups encoded on up to four threads; dictionaries searched by place | 1.91, 2.10, 1.98 | 1,041, 881, 967 | 24.45 | 0.17, 0.17, 0.22 | 0.13, 0.15, 0.17 | 2.58, 2.69, 2.31 |
+| Bitmaps before the feed's list | 1.86, 2.03, 1.86 | 1,004, 961, 1,013 | 24.45 | 0.22, 0.17, 0.21 | 0.18, 0.13, 0.14 | 1.80, 2.21, 1.89 |
+| Pages of 2,048 rows, not 8,192 (not kept) | 1.82, 2.10, 1.38 | 976, 956, 1,024 | 25.07 | 0.15, 0.14, 0.20 | 0.12, 0.14, 0.14 | 1.77, 1.56, 1.50 |
+
+The second row has two changes, of which one touches only writes and the other only searches.
+
+- **Threads:** 1.7 times the rate, for about 7% more CPU. One thread was just at the target, with nothing to spare for receiving the records.
+- **Places:** the crate's reader makes a counted reference for each text, and 12,000 for each dictionary. Handing it the numbers from 0 as the dictionary gives places instead, and takes a third off a search that finds something in most groups.
+- **Bitmaps:** `List` is built to be sent, and searches by bisection. Two bitmaps take a quarter off a hunt.
+- **Small pages** take a further fifth off, but cost 0.6 bytes a record, which passes the limit of 25.
+
+The review that asked for this proposed hourly summaries by peer, at 3.5 bytes a flow. They were not built: Bloom filters meet the targets at 0.6 bytes. A search's cost still grows with
+the span, so a peer in a whole week of a million flows a second needs them, or several archivers for one search.
+
+## Feeds as people save them
+`seine hunt` reads feeds with the code of `lists load`. Of 69 variants of a plain feed and a CSV file, 64 gave the same contacts. The other five were refused with their cause: empty (twice), only a header, a NUL, and a Markdown fence.
