@@ -122,6 +122,7 @@ impl Flows {
         self.narrow.prefetch_root();
         self.wide.prefetch_root();
         self.history.memories.table.prefetch_root();
+        self.sightings.prefetch_roots();
     }
 
     /// Starts loading the first timers.

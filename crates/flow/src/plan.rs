@@ -6,7 +6,9 @@
 
 use std::hint::select_unpredictable;
 
-use seine_model::{Arrival, Burst, EventKind, Limits, Narrow, Series, Time, Wide, mark, proto};
+use seine_model::{
+    Arrival, Burst, EventKind, Limits, Narrow, Series, Time, Wide, mark, proto, tcp,
+};
 
 use crate::Config;
 use crate::family::{FlowReaper, Searches};
@@ -22,6 +24,8 @@ use crate::timers::{Purpose, Timer};
 const _: () = assert!(mark::SENDERS >> 8 == bit::SENT | bit::SENT << 1);
 const _: () =
     assert!(mark::TELLING >> 1 == mark::BODY && mark::TELLING >> 9 == heed::BODIES as u16);
+
+const SYN_ACK: u8 = tcp::SYN | tcp::ACK;
 
 /// What keeps a series of some protocol quiet.
 struct Lull {
@@ -164,18 +168,21 @@ impl Plan {
         let is_plain =
             has_long_deadlines || config.wants(EventKind::Packet) || until >= Time::MAX / 2;
         let series = &burst.series[..burst.series.len() - self.due.len()];
+        all.sightings.prefetch(burst.arrivals.len(), false);
         self.apply_quiet(series, config, (first, if is_plain { None } else { Some(until) }));
         self.list_active(series);
         let (mut found, connections) = (Found(&self.flows), &all.connections);
         self.read.resize(self.active.len(), 0);
-        let mut reads = 0;
+        let (mut reads, mut answers) = (0, 0);
         for &index in &self.active {
             let flow = found.flow(index as usize);
             (flow.heeded, self.cases[index as usize]) =
                 (0, Case::of_series(&series[index as usize]));
             self.read[reads] = flow.reading;
             reads += usize::from(flow.has(bit::HAS_CONNECTION));
+            answers += usize::from(series[index as usize].marks as u8 & SYN_ACK == SYN_ACK);
         }
+        connections.prefetch_vacancies(answers);
         let prefetch_connections =
             |read: &[u32], depth| read.iter().for_each(|&index| connections.prefetch(index, depth));
         prefetch_connections(&self.read[..reads], 0);
@@ -189,6 +196,7 @@ impl Plan {
         let reads = wholes;
         prefetch_connections(&self.read[..reads], 1);
         self.contacts.iter().for_each(|it| all.history.prefetch_entries(it.0, it.1));
+        all.sightings.prefetch(burst.arrivals.len(), true);
         self.merger.sort(&mut self.picked);
         prefetch_connections(&self.read[..reads], 2);
         (3..PREFETCH_DEPTH).for_each(|depth| prefetch_connections(&self.read[..reads], depth));

@@ -1,19 +1,20 @@
 //! The packets that were [lately seen](crate::seen_twice). Each is kept so briefly that it is never swept:
 //! each skew has a table, which is emptied after the next.
 //!
-//! Most look-ups find nothing, and read only a table's few control bytes.
+//! Most look-ups find nothing, and read only a line of tags. A group fills in order, so few lines are written at a time.
 
-use hashbrown::HashTable;
 use seine_model::{SKEW, Time};
 
 use crate::key::Seed;
 use crate::memories::{MS, Name};
+use crate::table::{Reaper, Table};
 
 const TIME_AT: u32 = 24;
 const NAME_MASK: u64 = (1 << TIME_AT) - 1;
 
 /// A name, and the low 40 bits of the millisecond in which it was seen.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
+#[repr(align(16))]
 struct Sighting([u64; 2]);
 
 impl Sighting {
@@ -40,10 +41,23 @@ impl Sighting {
     }
 }
 
+impl Reaper<Sighting> for Seed {
+    const LONGEST_LAP: Time = SKEW;
+
+    #[inline(always)]
+    fn hash(&self, sighting: &Sighting) -> u64 {
+        sighting.hash(self)
+    }
+
+    fn has_expired(&self, _: &Sighting) -> bool {
+        false
+    }
+}
+
 pub struct Sightings {
     seed: Seed,
     /// Those of the present skew, and of the one before.
-    tables: [HashTable<Sighting>; 2],
+    tables: [Table<Sighting>; 2],
     /// How many skews lie before the present one.
     present: u64,
 }
@@ -56,7 +70,21 @@ impl Sightings {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.tables.iter().map(HashTable::allocation_size).sum()
+        self.tables.iter().map(Table::memory_bytes).sum()
+    }
+
+    #[inline]
+    pub fn prefetch_roots(&self) {
+        self.tables.iter().for_each(Table::prefetch_root);
+    }
+
+    /// Starts loading the tags, and then where new ones will go, unless that is too much for so many packets.
+    #[inline]
+    pub fn prefetch(&self, packets: usize, has_tags: bool) {
+        match has_tags {
+            false => self.tables.iter().for_each(|table| table.prefetch_groups(packets / 8)),
+            true => self.tables[0].prefetch_vacancies(packets / 8),
+        }
     }
 
     /// How long ago the name was seen, if lately. It counts as seen now if that answer passes `notes`.
@@ -71,14 +99,16 @@ impl Sightings {
         let Self { seed, tables: [present, earlier], .. } = self;
         let new = Sighting::new(name, now);
         let hash = new.hash(seed);
-        if let Some(known) = present.find_mut(hash, |it| it.is_of(name)) {
+        let is_meant = |it: &Sighting| it.is_of(name);
+        if let Some(place) = present.find(hash, is_meant) {
+            let known = present.at(place);
             let age = known.age(now);
             *known = if notes(age) { new } else { *known };
             return age;
         }
-        let age = earlier.find(hash, |it| it.is_of(name)).and_then(|it| it.age(now));
+        let age = earlier.find(hash, is_meant).and_then(|place| earlier.at(place).age(now));
         if notes(age) {
-            present.insert_unique(hash, new, |it| it.hash(seed));
+            present.add(hash, new, seed);
         }
         age
     }
@@ -94,31 +124,30 @@ impl Sightings {
     #[cold]
     fn turn(&mut self, present: u64) {
         if std::mem::replace(&mut self.present, present) + 1 < present {
-            self.tables[0] = HashTable::new();
+            self.tables[0] = Table::default();
         }
         self.tables.swap(0, 1);
         let [present, earlier] = &mut self.tables;
-        present.clear();
-        // It gives back the memory of a burst that has passed.
-        if present.capacity() > 4 * earlier.len() {
-            *present = HashTable::with_capacity(earlier.len());
-        }
+        present.clear_for(earlier.len(), &mut self.seed);
     }
 
     /// Returns how many it has appended.
     pub fn save(&self, now: Time, out: &mut Vec<u8>) -> usize {
-        let recent = self.tables.iter().rev().flatten().filter(|it| it.age(now).is_some());
+        let recent =
+            self.tables.iter().rev().flat_map(Table::records).filter(|it| it.age(now).is_some());
         let saved = recent.map(|it| it.0.map(u64::to_le_bytes));
         saved.inspect(|words| out.extend_from_slice(words.as_flattened())).count()
     }
 
     pub fn load(&mut self, now: Time, saved: &[[u8; Self::SAVED_BYTES]]) {
         self.advance(now);
+        // They come in the order of their hashes.
+        self.tables.iter_mut().for_each(|table| table.reserve(saved.len(), &mut self.seed));
         for both in saved.iter().copied().map(u128::from_le_bytes) {
             let sighting = Sighting([both as u64, (both >> 64) as u64]);
             let Some(age) = sighting.age(now) else { continue };
             let table = &mut self.tables[usize::from(age > now % SKEW)];
-            table.insert_unique(sighting.hash(&self.seed), sighting, |it| it.hash(&self.seed));
+            table.add(sighting.hash(&self.seed), sighting, &mut self.seed);
         }
     }
 }

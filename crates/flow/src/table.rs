@@ -114,7 +114,30 @@ impl<R: Copy + Default> Table<R> {
         }
     }
 
-    /// Starts loading what that group leads to. A free slot is of use only if one `may_add` a record.
+    /// Starts loading all groups, if there are no more than these.
+    #[inline(always)]
+    pub fn prefetch_groups(&self, most: usize) {
+        self.small_part(most)
+            .iter()
+            .flat_map(|part| &part.groups)
+            .for_each(|group| prefetch(group));
+    }
+
+    /// The same for the slot that each of those groups would fill next.
+    #[inline(always)]
+    pub fn prefetch_vacancies(&self, most: usize) {
+        let Some(Part { groups, records, .. }) = self.small_part(most) else { return };
+        for (group, records) in groups.iter().zip(records.as_chunks::<SLOTS>().0) {
+            prefetch(records.as_ptr().wrapping_add(group.having(NO_TAG).trailing_zeros() as usize));
+        }
+    }
+
+    #[inline(always)]
+    fn small_part(&self, most_groups: usize) -> Option<&Part<R>> {
+        self.parts.first().filter(|part| part.groups.len() * self.parts.len() <= most_groups)
+    }
+
+    /// Starts loading what a hash's group leads to. A free slot is of use only if one `may_add` a record.
     #[inline(always)]
     pub fn prefetch_record(&self, hash: u64, may_add: bool) {
         let Some(part) = self.parts.get(self.part_of(hash)) else { return };
@@ -247,6 +270,19 @@ impl<R: Copy + Default> Table<R> {
         let each = more / self.parts.len().max(1);
         let crowded = self.parts.iter_mut().filter(|part| !part.has_room(each));
         crowded.for_each(|part| part.rebuild(each, reaper));
+    }
+
+    /// Empties it, and leaves room for about so many records.
+    pub fn clear_for(&mut self, records: usize, reaper: &mut impl Reaper<R>) {
+        let room: usize = self.parts.iter().map(|part| part.records.len()).sum();
+        if room > 4 * records.next_multiple_of(SLOTS) {
+            self.parts = Vec::new();
+        }
+        for part in &mut self.parts {
+            part.groups.fill(Group::default());
+            part.len = 0;
+        }
+        self.reserve(records, reaper);
     }
 
     /// Does the sweeping that `elapsed` packet time calls for.

@@ -158,6 +158,15 @@ impl Connections {
         }
     }
 
+    /// Starts loading the slots that the next so many connections will get. A write that waits for memory holds
+    /// up every later one.
+    #[inline(always)]
+    pub fn prefetch_vacancies(&self, count: usize) {
+        let reused = self.free.iter().rev().map(|&index| index as usize);
+        let next = reused.chain(self.slots.len()..self.slots.capacity()).take(count);
+        next.for_each(|index| prefetch(self.slots.as_ptr().wrapping_add(index)));
+    }
+
     /// Whether [`Self::prefetch`] has more to load beyond the slot.
     #[inline(always)]
     pub fn is_whole(&self, index: u32) -> bool {
