@@ -282,29 +282,37 @@ impl StoredPayload {
         if self.pieces == 0 && captured <= ALL_FILLER.len() {
             return &ALL_FILLER[..captured];
         }
-        self.assembled(slice, scratch)
+        self.assembled(slice, usize::MAX, scratch)
     }
 
-    fn assembled<'a>(self, slice: &'a [u8], scratch: &'a mut Vec<u8>) -> &'a [u8] {
+    /// It leaves out what is over `longest` of each stretch of filler.
+    pub fn assembled<'a>(
+        self,
+        slice: &'a [u8],
+        longest: usize,
+        scratch: &'a mut Vec<u8>,
+    ) -> &'a [u8] {
         let captured = self.captured as usize;
         let mut fields = Fields { data: slice, at: self.at };
-        let mut end = 0;
+        let (mut end, mut unread) = (0, captured);
         scratch.clear();
         for (skipped, len, bytes) in (0..self.pieces).map_while(|_| piece(&mut fields)) {
             if bytes.len() == captured {
                 return bytes;
-            } else if scratch.is_empty() {
-                scratch.resize(captured, FILLER);
             }
-            let (place, mut filled) = (&mut scratch[end + skipped..][..len], bytes.len());
+            (end, unread) = (end + skipped.min(longest) + len, unread - skipped - len);
+            // With no limit, the first piece fills it all at once.
+            if scratch.len() < end {
+                scratch.resize(end + unread.min(longest), FILLER);
+            }
+            let (place, mut filled) = (&mut scratch[end - len..end], bytes.len());
             place[..filled].copy_from_slice(bytes);
             while filled < len {
                 place.copy_within(..filled.min(len - filled), filled);
                 filled *= 2;
             }
-            end += skipped + len;
         }
-        scratch.resize(captured, FILLER);
+        scratch.resize(end + unread.min(longest), FILLER);
         scratch
     }
 }

@@ -57,6 +57,17 @@ impl Bodies for StoredBodies {
         }
     }
 
+    fn abridged<'a>(
+        &'a self,
+        arrival: &Arrival,
+        longest: usize,
+        scratch: &'a mut Vec<u8>,
+    ) -> Option<&'a [u8]> {
+        let (_, payload, slice) =
+            self.bodies.get(arrival.detail as usize).filter(|it| it.0.is_thinned)?;
+        Some(payload.assembled(&self.slices[*slice as usize], longest, scratch))
+    }
+
     fn complete<'a>(
         &'a self,
         arrival: &Arrival,

@@ -93,7 +93,15 @@ fn unpack(slice: &[u8], span: u64) -> Result<(Vec<Frame>, Sum), SliceError> {
                     assert_eq!(bodies.numbers(arrival), numbers);
                 }
                 packet = arrival.sketch(&ends, bodies);
+                let short = bodies.abridged(arrival, 5, &mut scratch).map(<[u8]>::to_vec);
                 bodies.complete(arrival, &mut packet, &mut scratch);
+                // The bytes that were kept may look like filler too.
+                let shortened = |bytes: &[u8]| {
+                    let runs = bytes.chunk_by(|a, b| (*a, *b) == (FILLER, FILLER));
+                    Vec::from_iter(runs.flat_map(|run| run.iter().take(5).copied()))
+                };
+                assert!(short.is_some() || !packet.is_thinned || packet.len == 0);
+                short.inspect(|short| assert_eq!(shortened(short), shortened(packet.payload)));
             }
             let payload = packet.payload.to_vec();
             let fragment = burst.fragments.iter().find(|part| part.0 == at).map(|part| part.1);

@@ -300,7 +300,10 @@ impl Turns<'_> {
         let is_read = step.has(effect::READS) & arrival.has(mark::BODY);
         let is_close = step.has(effect::ENDS)
             & (flow.has(bit::HAS_CONNECTION) | arrival.has(mark::BODY) & flow.has_no_handshake());
-        if (is_read | is_close) && !self.read_plainly(flow, arrival, step) {
+        if (is_read | is_close)
+            && !self.read_plainly(flow, arrival, step)
+            && !self.is_of_no_use(flow, arrival, step)
+        {
             self.read_and_wait(flow, arrival, step);
         }
         if step.effects & effect::LIFE == effect::LINGERS

@@ -124,6 +124,16 @@ pub trait Bodies {
         Numbers::of(arrival, &self.body(arrival))
     }
 
+    /// A thinned payload in which no stretch of omitted bytes is longer than `longest`, if that is at hand.
+    fn abridged<'a>(
+        &'a self,
+        _: &Arrival,
+        _longest: usize,
+        _: &'a mut Vec<u8>,
+    ) -> Option<&'a [u8]> {
+        None
+    }
+
     /// Puts the real payload in the place of the stand-in. It is asked for only if it may matter.
     fn complete<'a>(&'a self, _: &Arrival, _sketch: &mut Packet<'a>, _scratch: &'a mut Vec<u8>) {}
 }

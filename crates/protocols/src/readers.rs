@@ -214,6 +214,9 @@ impl Readers {
         self.read_ports.has(port)
     }
 
+    /// [`Self::may_know`] looks no further into a stretch of filler.
+    pub const HEEDED_FILLER_BYTES: usize = crate::probe::PROBE_BYTES;
+
     /// Whether a reader may take up a direction at this segment.
     #[inline(always)]
     pub fn may_know(&self, bytes: &[u8]) -> bool {
@@ -421,4 +424,35 @@ impl Readers {
             }
         }
     }
+}
+
+#[test]
+fn longer_filler_than_is_heeded_changes_nothing_that_a_reader_may_know() {
+    let needs = Needs { events: [EventKind::LoginFailed].into(), ..Needs::default() };
+    let (readers, rng) = (Readers::new(&needs).unwrap(), &mut fastrand::Rng::with_seed(1));
+    let words = ["\n", "\nAUTH", "\nAUTH\t", "\nHELLO ", " ", " PLAIN", "3", "x", "GET /", "\x17"];
+    let mut known = 0;
+    for _ in 0..50_000 {
+        let (mut whole, mut abridged) = (vec![0; rng.usize(..2)], Vec::new());
+        abridged.clone_from(&whole);
+        for _ in 0..rng.usize(1..6) {
+            let (word, filler) =
+                (words[rng.usize(..words.len())], rng.usize(..200) * rng.usize(..2));
+            for (bytes, most) in
+                [(&mut whole, filler), (&mut abridged, Readers::HEEDED_FILLER_BYTES)]
+            {
+                bytes.extend(
+                    word.bytes().chain(std::iter::repeat_n(crate::FILLER, filler.min(most))),
+                );
+            }
+        }
+        assert_eq!(
+            readers.may_know(&whole),
+            readers.may_know(&abridged),
+            "{}",
+            whole.escape_ascii()
+        );
+        known += usize::from(readers.may_know(&whole));
+    }
+    assert!((5_000..45_000).contains(&known), "{known}");
 }

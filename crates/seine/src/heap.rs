@@ -49,12 +49,14 @@ fn start_on_small_pages() {
     advise(start - start % rustix::param::page_size(), SMALL_BYTES, libc::MADV_NOHUGEPAGE);
 }
 
-/// One thread fills its heap densely, and its few large tables would wait for the addresses of small pages.
-pub fn expect_large_tables() {
+/// The reference fills its heap densely, and its few large tables would wait for the addresses of small pages.
+/// It packs them only as the memory fills.
+pub fn fit_reference() {
     const FIRST_BYTES: usize = 32 << 20;
     let from = (START.load(Relaxed) + FIRST_BYTES).next_multiple_of(HUGE_PAGE_BYTES);
     advise(from, SMALL_BYTES - FIRST_BYTES, libc::MADV_HUGEPAGE);
     settle_on_huge_pages();
+    watch_share_of(seine_node::memory::usable_bytes(), seine_rows::Packing::set_memory_share);
 }
 
 /// Memory that is kept for later, and the unused parts of huge pages, came to a quarter of a gigabyte on a

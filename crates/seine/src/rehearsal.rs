@@ -127,6 +127,7 @@ impl Outcome {
         let sources = inputs.iter().map(Input::open_named).collect::<anyhow::Result<_>>()?;
         let (zones, receipt) = (self.receipt.zones, Some(self.receipt.clone()));
         let mut alerts = Vec::new();
+        crate::heap::fit_reference();
         Reference::run(sources, Options { zones, receipt, ..Options::new(detector) }, |alert| {
             alerts.push(alert)
         });

@@ -3,15 +3,15 @@
 use seine_model::{
     Arrival, Body, Endpoints, Event, Moment, Numbers, Packet, Tunnel, mark, proto, tcp,
 };
-use seine_protocols::{Finding, omits_segments};
+use seine_protocols::{Finding, Readers, omits_segments};
 
 use super::{Step, Turns, awaiting_answers, sender};
-use crate::flow::{Flow, bit};
+use crate::flow::{Flow, bit, is_within_skew};
 use crate::fragments::REASSEMBLED;
 use crate::key::Ends;
 use crate::life::effect;
 use crate::output::{Output, Proof};
-use crate::tcp::Wait;
+use crate::tcp::{Wait, is_telling};
 
 impl<'a> Turns<'a> {
     /// The short path of a connection's first and last segments. Says whether it could take it.
@@ -36,6 +36,26 @@ impl<'a> Turns<'a> {
             step.take_back_close(flow, arrival, config);
         }
         stands.is_some()
+    }
+
+    /// Whether it is plain data of a transfer that nothing reads, and shows nothing that would change that.
+    /// Most of such a segment has been omitted, and is then never filled in.
+    #[inline(always)]
+    pub(super) fn is_of_no_use(&mut self, flow: &Flow, arrival: &Arrival, step: Step) -> bool {
+        let is_plain = (arrival.marks & (u16::from(tcp::CONTROL) | mark::DATA | REASSEMBLED)
+            == mark::DATA)
+            & step.case.is_of(proto::TCP)
+            & !flow.is_read()
+            & (flow.has(bit::READ_OUT) | !is_within_skew(flow.serial, arrival.time))
+            & self.config.takes_short_paths;
+        is_plain && !self.may_tell(arrival)
+    }
+
+    #[inline(never)]
+    fn may_tell(&mut self, arrival: &Arrival) -> bool {
+        let ports = Ends(&self.burst.ends(arrival.series)).ports();
+        let payload = self.bodies.abridged(arrival, Readers::HEEDED_FILLER_BYTES, self.scratch);
+        payload.is_none_or(|payload| is_telling(self.config.readers(), ports, false, payload))
     }
 
     #[inline(never)]

@@ -70,11 +70,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    crate::heap::expect_large_tables();
-    crate::heap::watch_share_of(
-        seine_node::memory::usable_bytes(),
-        seine_rows::Packing::set_memory_share,
-    );
+    crate::heap::fit_reference();
     let started = Instant::now();
     let mut inputs = args.inputs.inputs_with(&args.ring)?;
     let mut options = options(&args, &inputs)?;
