@@ -90,7 +90,7 @@ fn give_back_near(limit_bytes: u64) {
 }
 
 /// From now on, `notice` hears what share of so many bytes is resident.
-pub fn watch_share_of(bytes: u64, notice: fn(f64)) {
+fn watch_share_of(bytes: u64, notice: fn(f64)) {
     const EVERY: Duration = Duration::from_millis(200);
     let _ = std::thread::Builder::new().name("memory".into()).spawn(move || {
         while let resident @ 1.. = seine_node::memory::resident_bytes() {
