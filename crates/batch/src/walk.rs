@@ -17,9 +17,33 @@ pub const MOST_RECORDS: usize = 1024;
 /// A kind and a short stamp.
 const LEAST_RECORD_BYTES: usize = 3;
 const FINGERPRINT_BYTES: usize = 2;
-/// The longest short stamp, and the kind after it.
-const STAMP_REACH: usize = 6;
+/// One word holds any short stamp, and the kind after it.
+const STAMP_REACH: usize = size_of::<u64>();
 const LOADED_AHEAD_BYTES: usize = 768;
+
+/// Four bits for each value of a stamp's low four: its width with any tie of one byte. Each record waits
+/// for that, and a shift is quicker than a load.
+const STAMP_WIDTHS: u64 = {
+    let (mut widths, mut stamp) = (0, 0);
+    while stamp < 16 {
+        widths |= (plain_bytes(stamp) as u64 + has_long_tie(stamp) as u64) << (4 * stamp);
+        stamp += 1;
+    }
+    widths
+};
+
+const fn has_laps(stamp: u8) -> bool {
+    stamp & 3 == 3
+}
+
+const fn has_long_tie(stamp: u8) -> bool {
+    !has_laps(stamp) && stamp >> 2 & 3 == format::LONG_TIE as u8
+}
+
+/// Of a short stamp, without a long tie.
+const fn plain_bytes(stamp: u8) -> u8 {
+    if has_laps(stamp) { 3 } else { 2 + (stamp & 3) }
+}
 
 /// What a record says of its packet.
 #[derive(Clone, Copy, Default)]
@@ -80,7 +104,6 @@ struct Tables {
     forms: [Form; 256],
     /// Those of the forms that say it all. Any other is wider than a slice.
     widths: [u32; 256],
-    stamp_widths: [u8; 256],
     ticks_masks: [u32; 256],
     lap_ticks: [u32; 256],
     /// A tie of 128 or more is for the general path, which is also how a full stamp gets there.
@@ -96,17 +119,13 @@ static TABLES: LazyLock<Tables> = LazyLock::new(|| {
         let class = CLASSES.get(usize::from(kind & kind::CLASS)).filter(|_| has_packet(kind));
         class.map_or(Form::default(), |&class| Form::new(kind, class, tuple_end(kind)))
     });
-    let has_laps = |stamp: u8| stamp & 3 == 3;
     let (tie, laps) = (|stamp: u8| stamp >> 2 & 3, |stamp: u8| u32::from(stamp >> 2 & 3));
-    let has_long_tie = |stamp| !has_laps(stamp) && tie(stamp) == format::LONG_TIE as u8;
-    let plain_bytes = |stamp| if has_laps(stamp) { 3 } else { 2 + (stamp & 3) };
     Tables {
         widths: column(|kind| match forms[usize::from(kind)] {
             Form { marks: 1.., width, .. } if kind & kind::BODY == 0 => width,
             _ => u32::MAX,
         }),
         forms,
-        stamp_widths: column(|stamp| plain_bytes(stamp) + u8::from(has_long_tie(stamp))),
         ticks_masks: column(|stamp| u32::MAX >> (32 - 8 * plain_bytes(stamp))),
         lap_ticks: column(|it| if has_laps(it) { laps(it) << format::LAP_BITS } else { 0 }),
         ties: column(|stamp| match has_laps(stamp) {
@@ -201,32 +220,32 @@ pub fn walk(
     }
     // It leaves the walk with whether it stands at a stamp.
     macro_rules! pass_stamp {
-        ($walk:lifetime) => {
-            let first = usize::from(byte(at));
-            let end = at + usize::from(tables.stamp_widths[first]);
+        ($walk:lifetime, $kind:ident) => {
+            // SAFETY: as above.
+            let stamp = u64::from_le_bytes(unsafe { *bytes.add(at).cast() });
+            let (first, width) = (usize::from(stamp as u8), STAMP_WIDTHS >> ((stamp << 2) % 64) & 7);
+            let end = at + width as usize;
             let next_tie = tables.ties[first] | byte(end - 1) & tables.long_tie_masks[first];
             if next_tie >= 0x80 {
                 break $walk true;
             }
-            // SAFETY: as above.
-            let stamp = u32::from_le_bytes(unsafe { *bytes.add(at).cast() });
-            let ticks = tables.lap_ticks[first] | (stamp & tables.ticks_masks[first]) >> 4;
+            let ticks = tables.lap_ticks[first] | (stamp as u32 & tables.ticks_masks[first]) >> 4;
             (at, time, tie) = (end, time + u64::from(ticks) * clock.tick_ns, next_tie.into());
+            $kind = (stamp >> (8 * width)) as u8;
             if time >= until {
                 break $walk false;
             }
         };
     }
+    let mut kind = byte(at);
     let is_at_stamp = 'walk: loop {
-        let mut kind = byte(at);
         // This loop calls nothing, and so keeps its registers.
         while let stamp_at = at + tables.widths[usize::from(kind)] as usize
             && stamp_at <= limit
         {
             prefetch(bytes.wrapping_add(at + LOADED_AHEAD_BYTES));
             take_record!(kind, &tables.forms[usize::from(kind)], word(at + 1), stamp_at);
-            pass_stamp!('walk);
-            kind = byte(at);
+            pass_stamp!('walk, kind);
         }
         if at > last_at || open_form((data, at), &tables.forms, bodies, &mut open).is_none() {
             break false;
@@ -236,7 +255,7 @@ pub fn walk(
         if at > last_stamp_at {
             break true;
         }
-        pass_stamp!('walk);
+        pass_stamp!('walk, kind);
     };
     (place.at, place.tuple_at, place.clock.time, place.clock.tie) = (at, tuple_at, time, tie);
     if is_at_stamp {

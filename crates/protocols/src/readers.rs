@@ -25,7 +25,7 @@ pub struct Readers {
     searches_streams: bool,
     prefilter: Box<Prefilter>,
     /// The protocols that are read on a TCP server port whatever a flow starts with.
-    on_port: BTreeMap<u16, Sides>,
+    on_port: Box<[Sides]>,
     /// Those ports, and the ones with patterns.
     read_ports: PortSet,
     pattern_ports: PortSet,
@@ -103,7 +103,9 @@ impl Readers {
             searches_streams,
             prefilter: Prefilter::new(services),
             read_ports,
-            on_port,
+            on_port: (0..=on_port.keys().copied().max().unwrap_or(0))
+                .map(|port| on_port.get(&port).copied().unwrap_or_default())
+                .collect(),
             pattern_ports: PortSet::new(pattern_ports.copied()),
             datagram_pattern_ports: PortSet::new(ports_of(proto::UDP).copied()),
             datagram_ports: PortSet::new(datagram_ports.copied()),
@@ -253,7 +255,7 @@ impl Readers {
 
     #[inline]
     pub(crate) fn on_port(&self, server_port: u16) -> Sides {
-        let listed = self.has_port(server_port).then(|| self.on_port.get(&server_port));
+        let listed = self.has_port(server_port).then(|| self.on_port.get(usize::from(server_port)));
         listed.flatten().copied().unwrap_or_default()
     }
 
@@ -270,10 +272,15 @@ impl Readers {
         } else {
             candidates & self.on_port(server_port)
         };
-        if usual.services().any(|service| probe(service, segment) > Probe::More) {
+        let ask = move |service| (service, probe(service, segment));
+        let claim = usual.services().map(ask).find(|&(_, answer)| answer > Probe::More);
+        if claim.is_some() {
             candidates = usual;
         }
-        let answers = candidates.services().map(move |service| (service, probe(service, segment)));
+        let answers = candidates.services().map(move |service| match claim {
+            Some(claim) if claim.0 == service => claim,
+            _ => ask(service),
+        });
         answers.filter(|&(_, answer)| answer != Probe::No)
     }
 
