@@ -36,10 +36,14 @@ pub fn is_copy(
     }
     // Only the place of the first sight shows repeats.
     let place = name.with(u64::from(source()) + 1, fingerprint.hop().into());
-    let is_repeat = |age: Time| age >= EARLIEST_REPEAT;
-    if !sightings.look_up(place, now, |age| age.map_or(!is_known, is_repeat)).is_some_and(is_repeat)
-    {
-        return is_known;
+    if !is_known {
+        // A place is never noted without its packet.
+        sightings.note_new(place, now);
+        return false;
+    }
+    let is_repeat = |age: Option<Time>| age.is_some_and(|age| age >= EARLIEST_REPEAT);
+    if !is_repeat(sightings.look_up(place, now, is_repeat)) {
+        return true;
     }
     sightings.look_up(name, now, |_| true);
     false

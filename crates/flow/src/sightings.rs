@@ -10,6 +10,7 @@ use crate::memories::{MS, Name};
 use crate::table::{Reaper, Table};
 
 const TIME_AT: u32 = 24;
+const HOP_BITS: u32 = 3;
 const NAME_MASK: u64 = (1 << TIME_AT) - 1;
 
 /// A name, and the low 40 bits of the millisecond in which it was seen.
@@ -28,9 +29,11 @@ impl Sighting {
         (self.0[0] == first) & (self.0[1] & NAME_MASK == second)
     }
 
+    /// It leaves out the bits in which the name of a packet and that of its place differ, so that the two share
+    /// their lines. Those of the sources beyond the first 255 do not.
     #[inline(always)]
     fn hash(self, seed: &Seed) -> u64 {
-        seed.hash(self.0[0], self.0[1] & NAME_MASK)
+        seed.hash(self.0[0] >> u8::BITS, (self.0[1] & NAME_MASK) >> HOP_BITS)
     }
 
     /// In whole milliseconds, if it is recent.
@@ -113,6 +116,14 @@ impl Sightings {
         age
     }
 
+    /// Notes a name that has not been seen lately.
+    #[inline(always)]
+    pub fn note_new(&mut self, name: Name, now: Time) {
+        self.advance(now);
+        let new = Sighting::new(name, now);
+        self.tables[0].add(new.hash(&self.seed), new, &mut self.seed);
+    }
+
     /// Forgets those that are over one skew older than the present one.
     #[inline(always)]
     pub fn advance(&mut self, now: Time) {
@@ -160,7 +171,7 @@ fn it_agrees_with_a_map_through_bursts_lulls_and_saves() {
     let mut known = 0;
     for step in 0..200_000 {
         now += rng.u64(..if step / 20_000 % 2 == 0 { MS / 10 } else { 20 * MS });
-        let (name, notes) = ((rng.u64(1..1000), rng.u64(..4)), rng.bool());
+        let (name, notes) = ((rng.u64(1..1000) << 7, rng.u64(..4)), rng.bool());
         let age = map.get(&name).map(|then| (now / MS - then) * MS).filter(|age| *age < SKEW);
         assert_eq!(sightings.look_up(Name(name.0, name.1), now, |_| notes), age);
         known += usize::from(age.is_some());
