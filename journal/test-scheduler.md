@@ -89,3 +89,10 @@ The first whole run, of c92d4d26, took 31 minutes beside other work that kept th
 On two cores at such a load, the 561 Rust tests outside `any` passed, but for one whose page had been replaced during the run. Those of `any` were not run on two cores.
 The second, of 56d0cee3, took 17 minutes and 13,300 s of CPU, at a load of 45 to 195 and with its dependencies built. Three of 3,012 tests failed, none by chance: each was a new bug.
 So no test on real processes failed in either run. The aim of 11.5 minutes was not shown.
+
+## Three that failed by chance
+| Case | What was found | What changed |
+|---|---|---|
+| `taps/crashes-lose-* overflow`: "nothing was dropped", once | The ring of 1 MiB holds 13,000 of these frames, and the longest absence brings about 22,000. But each core has a block of its own beside the ring, for 1,600 more. A sender that a busy machine moves over six to ten of its 32 cores finds room for all. That is inferred, and was not reproduced on four cores: there a sender that roams had 5,978 to 13,487 drops in 48 runs, and one that stays 8,546 to 10,876 in 20. | The sender stays on one core. The product was right. |
+| `delay/late-mirror-*`, 1 of 29 on faf34aa5 | The writer kept its turn for 6 s, which fits the bar of 4.5 s that c68ea4a5 took out. Since then it has held in 11 runs, and in 40 more that ran four at a time on four cores beside three searches for cost. | Nothing |
+| `overload/quiet-tap-sheds-*` ran out of time | **Not traced.** No output was kept. Each of its waits has a limit but two: for the flood's sender, and for tcpdump to end. It held in 9 of 9 runs at a load of 60 to 100, in about 30 s each. | A script that is ended now prints the stack of each of its threads. |
