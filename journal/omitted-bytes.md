@@ -36,6 +36,16 @@ So the server's hello is shipped. The client's would cost 1.3 bytes a packet.
 In the last three rows the oracle may know less than the thinned run, since an omission can spare a reader its depth. With junk and forged segments, 3 of 20,000 flows still lose a verdict or a user in silence.
 In 20,000 with only cut copies, one lost an AUTH that followed a chunk and whose mechanism the segment cut, which is mended. Two raised an anomaly and kept their verdicts. The others are not traced, and are a known issue.
 
+Three of those four were one fault. SMB's refusals count without their requests, and a request beyond the reader's depth left nothing at stake when the reply lay in bulk. A reader of SMB or LDAP that has left the client's direction now
+takes any bulk of the server's for a stake. The fourth, 77479, is a client of Redis on port 22 that sends junk in the form of records, and then a login behind 300 blanks.
+
+Of 60,000 flows with junk and forged segments, 10 lost a verdict or a user in silence, and 6 still do. All have a port of TLS. The other four had two causes, and no omitted byte:
+
+- A close made gaps of all holes, also of that before some junk far beyond it. A forged FIN so hid the rest of an SSH session on port 443. It now leaves alone a direction that has shown bytes beyond it.
+- A client on port 443 acknowledged a greeting that a slower tap had yet to bring, which was passed as bulk. The server's bytes are now passed so only in a dialogue, whose segments have waited.
+
+Left are 21124 and 49057, where the last verdicts are in bulk and only the client closes, and 27922, 32887, 46516 and 55777, which are not traced.
+
 **Wrong guess: that an anomaly could wait for any reader to hear the server.** POP3 takes up SMTP's AUTH and waits for ever, so 411 of 1,500 honest sessions raised one.
 A reader of lines that knows only one direction now counts for nothing beside one that knows both.
 

@@ -22,9 +22,8 @@ Three rows of upgrades [were ended later](last-losses-in-upgrades.md).
 ## What is not ended
 | Row | What was tried | What is left to try |
 |---|---|---|
-| A login in clear that hides on a port of TLS | [It raises an anomaly](omitted-bytes.md), but one alone raises no alert. About one random flow in 10,000 raises none. | An alert on one anomaly of a client that is guessing |
-| Padding amid a binary message | [Zeros wait aside, and a short start keeps a rival](padding.md). Inside a message they are still a first copy. | A conflict only where the two readings give different verdicts |
-| A sweep for tunnels with one unrelated inner flow | [Tries count for both pairs](wrapped-tries.md), but an unrelated one only as its flow starts. | To report such a try for each new tunnel, as one that turns round is |
+| A login in clear that hides on a port of TLS | [It raises an anomaly](omitted-bytes.md), which is a break-in if its client was guessing. A few random flows raise none. | The same for an account that others have guessed at |
+| Padding at a length or a name | [Zeros give way in content](padding.md#a-bare-ack-amid-a-message). Where they would steer a reader they are still a first copy, which is listed as a limit. | Nothing is known: a client that hides its user sends the same frames. |
 | A crash of a pipe's ingest | [Shorter batches, and a prototype with `tee(2)`](last-losses-in-upgrades.md#not-ended-a-crash-of-a-pipes-ingress) | A listed gap after an ingest that did not end, and `tee(2)` for named pipes |
 | A crash with over a quarter of the ring unspooled, or as a hook gives way to a socket | [The ring outlives its process](a-ring-that-outlives-its-process.md). | To keep read frames for as long as the ring has room |
 | A boot with no time service that nobody heard | [Its frames count as missed](never-guess-a-boot.md). | To place them in the gap that they must lie in, as redated |

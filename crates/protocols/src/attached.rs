@@ -177,8 +177,13 @@ impl Attached {
         emit: Emit,
     ) -> Outcome {
         let (len, may_lose_success) = (self.take(from_client, len), self.may_lose_success());
+        // These verdicts count without their requests, which may lie beyond the reader's depth.
+        let may_lose_unasked = self.left[1] == 0
+            && !self.reader.service().answers_lines()
+            && self.reader.get_mut().pairing().is_some();
         let outcome = self.reader.get_mut().unsearched(from_client, len, context, emit);
         self.leave_if_deep(from_client);
-        if outcome == Outcome::Blind && may_lose_success { Outcome::Suspect } else { outcome }
+        let is_at_stake = may_lose_success || may_lose_unasked;
+        if outcome == Outcome::Blind && is_at_stake { Outcome::Suspect } else { outcome }
     }
 }

@@ -140,7 +140,8 @@ impl Connection {
         if let [Some(server), Some(client)] = ends
             && self.may_lack_bulk(reading)
         {
-            self.flush(reading);
+            // What lies beyond the close is junk, or else the close is.
+            self.flush_before([Some(server), Some(client)], reading);
             [true, false]
                 .into_iter()
                 .for_each(|side| self.pass_bulk([server, client], side, reading));

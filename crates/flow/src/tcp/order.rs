@@ -209,7 +209,10 @@ impl Connection {
             let is_finished = self.half(side).close > Close::Ignored;
             let lacking =
                 self.next_seq(side).map_or(0, |read| distance(read, ends[usize::from(side)]));
-            lacking > i64::from(is_finished) && self.is_followed(reading.config.readers(), side)
+            // Only a dialogue's segments have waited for a slower tap, and until then only the client can hide a start.
+            lacking > i64::from(is_finished)
+                && self.is_followed(reading.config.readers(), side)
+                && (side || self.audience.conversation.has_dialogue())
         };
         // A hole of its own sender's may yet be filled, unless the other end has answered it.
         if !lacks(!from_client) {
@@ -392,12 +395,24 @@ impl Connection {
 
     /// Reads all that waits.
     pub(super) fn flush(&mut self, reading: &mut Reading) {
-        while let Some(first) = self.held.first().map(|held| held.header) {
+        self.flush_before([None; 2], reading);
+    }
+
+    /// The same, but for a direction that has shown bytes beyond its end.
+    pub(super) fn flush_before(&mut self, ends: [Option<u32>; 2], reading: &mut Reading) {
+        let is_meant = [false, true].map(|side| {
+            let both = ends[usize::from(side)].zip(self.shown_to(side));
+            both.is_none_or(|(end, shown)| distance(end, shown) <= 0)
+        });
+        let is_meant = |side: bool| is_meant[usize::from(side)];
+        let first_of =
+            |it: &Self| it.held.iter().map(|held| held.header).find(|it| is_meant(it.from_client));
+        while let Some(first) = first_of(self) {
             self.give_up(first.from_client, first.seq, reading);
         }
-        [true, false]
-            .into_iter()
-            .for_each(|from_client| self.flush_direction(from_client, reading));
+        for from_client in [true, false].into_iter().filter(|&side| is_meant(side)) {
+            self.flush_direction(from_client, reading);
+        }
     }
 
     pub(super) fn flush_direction(&mut self, from_client: bool, reading: &mut Reading) {

@@ -51,10 +51,6 @@ impl Queue {
         self.0.change(|all| all.push(segment));
     }
 
-    pub fn first(&self) -> Option<&Held> {
-        self.0.first()
-    }
-
     pub fn iter(&self) -> std::slice::Iter<'_, Held> {
         self.0.iter()
     }

@@ -337,7 +337,8 @@ fn whatever_a_client_pads_and_cuts_each_verdict_is_found_or_an_anomaly_is() {
         padded_hello,
     ];
     let (mut hidden, mut counts) = (Vec::new(), [0; 2]);
-    for seed in cases() {
+    // In each of these, SMB's verdict is in bulk, and its request beyond the reader's depth.
+    for seed in cases().chain([69_354, 73_546, 89_113]) {
         let rng = &mut Rng::with_seed(seed);
         let script = writers[rng.usize(..writers.len())](rng);
         let ports = PORTS[rng.usize(..PORTS.len())];
