@@ -25,3 +25,27 @@ These are single readings of 3 s, in a development build, and count the tunnel's
 
 **So one core is too little for a leader of 1,000 nodes on such machines.** An idle node polls 3.3 times a second, and one with traffic five times. Half of the cost is the virtual network's.
 The cure would be for each node to call through one keeper, which merges its callers' frames on its own connections. The relay for cuts could carry that. It was not built.
+
+## The second question
+Do 960 nodes carry the brief's traffic on time, once keepers have two cores? If not, 1,000 real machines would only show the same for 370 core-hours. The same 109 machines answer it.
+
+    day.py --size 0.0323 --scan 50000 --flood 0 --taps 4 --seconds 300 --seed 20270114
+
+One run of 7f6c639f, for 19 core-hours, with four journals, and two partitions that became four. The nodes started while the cluster was founded. The frames were generated.
+**No frame of 612M was refused, and all 6,505 attacks were named once. But alerts were late.**
+
+| Alerts | Median | Slowest | Allowed |
+|---|---|---|---|
+| 450 nodes at work, in the first 14 s | 0.7 s | 1.5 s | 1 s |
+| The pool doubles in 3.8 s; the partitions in 16 s | 0.8 s; 1.2 s | 1.3 s; 2.7 s | 1 s |
+| 900 nodes, no fault | 0.7 s | 3.7 s | 1 s |
+| A tap is cut off for 30 s: provisional; saved, from its return | 2.8 s; 12.1 s | 13.9 s; 15.9 s | 14 s |
+| 96 nodes are cut off for 15 s. | 1.0 s | 5.1 s | 14 s |
+| A keeper loses power. | 1.0 s | 2.4 s | 14 s |
+| The last quarter | 1.2 s | 3.3 s | 1 s |
+
+Nine tenths of the nodes had passed a moment 0.6 to 0.7 s after it, and the last one up to 3 s later. In most phases the last ones were the 12 nodes of one slow machine, in a quarter of the readings each.
+They were seldom saturated and seldom stuttered, so they kept their shards, though 60 nodes stood idle. Each leader took 60 to 100% of a core, of which a quarter was Seine.
+
+**What is needed next:** every alert waits for the slowest node, and among 1,000 shared machines some are always slow. Control should judge a node by how often it is far behind the median, and swap it for an idle one. A move now [costs no pause](moves-without-a-pause.md).
+1,000 real machines were not borrowed, since they would fail in the same way.
