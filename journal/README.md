@@ -165,6 +165,8 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 
 ## Alerts and operations
 - [One search, in the alert log](alert-search.md)
+- [Flow records that cost nothing until they are wanted](flow-records.md)
+- [Records wait in their shard's checkpoint](records-to-the-archive.md)
 - [An archive of flows that needs no lock](the-archive.md)
 - [Where a forwarder goes on after a crash](forwarding-alerts.md)
 - [A console and metrics that cost nothing while nobody looks](console.md)

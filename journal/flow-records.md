@@ -1,0 +1,26 @@
+# Flow records that cost nothing until they are wanted
+A [record](../docs/history.md#records) must be a function of the packets, count a packet once however many taps show it, and cost nothing while no history or rule wants it.
+The alternatives below were weighed on paper, and not built.
+
+## Where the counts live
+| Option | Why not, or why |
+|---|---|
+| In the flow table | Every flow would be larger, or the table would have two layouts. Its flows also end when detection is done with them, which depends on the rules. |
+| From the rules' events | They have no packets or bytes. |
+| **A table of its own, `crates/records`** | Chosen. It takes 128 bytes for each open flow and a second look-up for each series of packets, and only while it is wanted. Turning it on changes no flow, so it can change no alert. |
+
+## How lengths reach the workers
+The journal has no IP length, since no rule read one. A field in each packet's record would have changed every slice, and with it every walk over one. A *gauge* is a word of four bytes for each packet, in a column
+before the slice: the length, and a hash to know copies by. The slice's own bytes stay the same, and with no gauges the column is absent.
+
+Names go in notes beside that column, and ingress finds them. The events that have names depend on what the rules read, and so would the records. The price is that a name which two segments part is missed.
+
+An ingress that has yet to hear of any rules always gauges. Otherwise a tap that starts in an outage would spool packets that can no longer be counted.
+
+## Copies
+Most flows show on one source with one TTL, and need no memory of their packets. The shard logs the hashes of the last 250 ms without an index, and looks through them only for a flow that shows on a second source or with
+a second TTL. Two equal packets in one place count twice, since a sender that repeats itself shows the same frames, and tshark counts them too.
+
+## Against tshark
+On 39 of the 45 public captures, the packets and IP bytes of every conversation were equal. The other six differ in frames that are out of order, which Seine refuses without `--sort`, in the ports that fragments count under,
+and in GTP packets whose outer header is fragmented. `flow_records_have_the_counts_that_tshark_finds` keeps the comparison.

@@ -1,0 +1,23 @@
+# Records wait in their shard's checkpoint
+Each record must be stored once, no alert may wait for that, and worker nodes neither listen nor have disks. The journal forgets a shard's packets at its checkpoint, so a worker that dies just after one can no longer make
+the records that it had yet to hand over.
+
+| Option | Why not, or why |
+|---|---|
+| Records go through a Raft group, as alerts do | Rejected on paper. Each would be written three times, on the keepers whose disks and links limit the cluster, and a slow archiver would fill those disks. |
+| Archivers compute records from the journal | Rejected on paper. It doubles the pulls, and needs a second pool with checkpoints of its own. |
+| A checkpoint waits until its records are stored | Rejected on paper. A dead archiver would lengthen every recovery, and so delay alerts. |
+| **Unstored records are part of the checkpoint** | Chosen. A healthy cluster has some seconds of them there. |
+
+A worker node dials the archivers that control's clock names, and offers each shard's records to one of them. Records are cut by the time at which they were due, which a replay finds again. So the archive needs only
+that time for each shard to drop what it has, and a stale worker or archiver needs no fence. An archiver confirms only what the [archive](the-archive.md) has committed.
+
+Giving up is the one step that depends on the node. It leaves a gap that travels as records do. If a replay makes the records again before that gap is stored, they are stored after all.
+
+## What the simulator found
+Seeds from 2,000,000,000 keep a history, and compare the archive with the reference. A planted bug that confirms unstored records is caught.
+
+| Seed | Fault | Now |
+|---|---|---|
+| 2000000017, 2000000024 | A shard that rested in a node's shifts never handed its records over. | The backlog stays in memory while the shard rests. |
+| 2000000114 | A history that was turned off while a shard's backlog was empty lost that shard's last records. | The end of a history makes the backlog again. |
