@@ -51,6 +51,8 @@ impl Now {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Peer {
     Keeper(Address),
+    /// Its loss need not be told.
+    Archiver(Address),
     Caller(ConnectionId),
 }
 

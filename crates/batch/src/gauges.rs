@@ -5,7 +5,7 @@
 //! ```
 
 use bytes::Bytes;
-use seine_model::{Gauge, Gauges, put_varint, take_varint};
+use seine_model::{Gauge, Gauges, prefetch, put_varint, take_varint};
 
 use crate::{Cursor, Record};
 
@@ -31,9 +31,14 @@ impl Gauging {
     /// All of a shard's packets must come in their order. One whose gauge is not known has no bytes.
     #[inline(always)]
     pub fn put(&mut self, shard: u16, gauge: &[u8]) {
-        let gauge = if gauge.is_empty() { &[0; Gauge::LEAST_BYTES] } else { gauge };
-        self.by_shard[usize::from(shard)].extend_from_slice(gauge);
-        self.bytes += gauge.len();
+        let gauges = &mut self.by_shard[usize::from(shard)];
+        // A copy of a fixed size needs no call.
+        let (word, note) = gauge.split_first_chunk().unwrap_or((&[0; Gauge::LEAST_BYTES], &[]));
+        gauges.extend_from_slice(word);
+        if !note.is_empty() {
+            gauges.extend_from_slice(note);
+        }
+        self.bytes += word.len() + note.len();
     }
 
     /// Moves a shard's gauges to where its slice is about to follow.
@@ -85,6 +90,12 @@ impl GaugeCursor {
             last_at: 0,
             at: 0,
         }))
+    }
+
+    /// Starts loading the next ones, and says where they begin.
+    pub fn prefetch(&self) -> usize {
+        self.bytes[self.at..].chunks(64).take(8).for_each(|line| prefetch(line.as_ptr()));
+        self.at
     }
 
     pub fn skip_one(&mut self) {

@@ -154,7 +154,7 @@ impl Unpacked {
         self.base += (cursor.slice.len() as u64).next_multiple_of(GAP) + GAP;
         self.count = 0;
         self.odd.clear();
-        let first_gauge = cursor.gauges.as_ref().map_or(0, |gauges| gauges.at);
+        let first_gauge = cursor.gauges.as_ref().map_or(0, |gauges| gauges.prefetch());
         self.read_records(cursor, (source, until), base, &mut sum)?;
         let first_series = self.burst.series.len();
         if self.spell_out(&cursor.slice, base).is_none() {

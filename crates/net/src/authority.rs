@@ -12,7 +12,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use crate::credential::{check_header, write_private};
-use crate::tls::KEEPER_NAME;
+use crate::tls::{ARCHIVER_NAME, KEEPER_NAME};
 use crate::{Credential, Error, Role};
 
 const YEAR: Duration = Duration::from_secs(366 * 86_400);
@@ -90,7 +90,8 @@ impl Authority {
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
         if matches!(role, Role::Keeper | Role::Archiver) {
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
-            params.subject_alt_names = vec![rcgen::SanType::DnsName(KEEPER_NAME.try_into()?)];
+            let listener = if role == Role::Keeper { KEEPER_NAME } else { ARCHIVER_NAME };
+            params.subject_alt_names = vec![rcgen::SanType::DnsName(listener.try_into()?)];
         }
         let key = KeyPair::generate_for(KEY_TYPE)?;
         let certificate = params.signed_by(&key, &self.issuer)?;

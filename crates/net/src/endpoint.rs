@@ -57,7 +57,7 @@ struct Owner {
     shared: Arc<Shared>,
     role: Role,
     local_address: Option<SocketAddr>,
-    dialed: Mutex<HashMap<String, ConnectionId>>,
+    dialed: Mutex<HashMap<(String, &'static str), ConnectionId>>,
     /// Disconnects when the reactor ends.
     stopped: Mutex<mpsc::Receiver<()>>,
 }
@@ -129,15 +129,24 @@ impl Endpoint {
     /// The lasting id of the connection to the keeper at `host:port`. It connects now, and again
     /// whenever it is down and there is something to send.
     pub fn dial(&self, address: &str) -> ConnectionId {
-        let mut dialed = self.0.dialed.lock();
-        if let Some(&id) = dialed.get(address) {
+        self.dial_listener(address, crate::tls::KEEPER_NAME)
+    }
+
+    /// The same for an archiver.
+    pub fn dial_archiver(&self, address: &str) -> ConnectionId {
+        self.dial_listener(address, crate::tls::ARCHIVER_NAME)
+    }
+
+    fn dial_listener(&self, address: &str, listener: &'static str) -> ConnectionId {
+        let (mut dialed, key) = (self.0.dialed.lock(), (address.into(), listener));
+        if let Some(&id) = dialed.get(&key) {
             return id;
         }
         let shared = &self.0.shared;
         let id = shared.new_id();
         let connection = shared.add(id, Connection::default());
-        shared.ask(Request::Dial { id, address: address.into(), connection });
-        dialed.insert(address.into(), id);
+        shared.ask(Request::Dial { id, address: address.into(), listener, connection });
+        dialed.insert(key, id);
         id
     }
 
@@ -241,7 +250,12 @@ fn bind(address: &str) -> io::Result<TcpListener> {
 }
 
 pub enum Request {
-    Dial { id: ConnectionId, address: String, connection: Arc<Mutex<Connection>> },
+    Dial {
+        id: ConnectionId,
+        address: String,
+        listener: &'static str,
+        connection: Arc<Mutex<Connection>>,
+    },
     Serve(ConnectionId),
     Stop,
 }

@@ -44,6 +44,8 @@ enum Origin {
     Dialed {
         dialer: Box<Dialer>,
         wanted: bool,
+        /// The name that the other end's certificate must hold.
+        listener: &'static str,
     },
     Accepted(SocketAddr),
 }
@@ -146,9 +148,9 @@ impl Reactor {
     fn take_requests(&mut self, now: Instant) {
         for request in self.shared.take_requests() {
             match request {
-                Request::Dial { id, address, connection } => {
+                Request::Dial { id, address, listener, connection } => {
                     let dialer = Box::new(Dialer::new(address, now));
-                    let origin = Origin::Dialed { dialer, wanted: true };
+                    let origin = Origin::Dialed { dialer, wanted: true, listener };
                     self.links.insert(id, Link::new(connection, origin, now));
                     self.schedule(id, false);
                 }
@@ -182,7 +184,8 @@ impl Reactor {
         if stopping && link.role.is_none() && connection.is_flushed() {
             return Err(io::Error::other("stopping"));
         }
-        if let (None, Origin::Dialed { dialer, wanted }) = (&connection.session, &mut link.origin)
+        if let (None, Origin::Dialed { dialer, wanted, listener }) =
+            (&connection.session, &mut link.origin)
             && (*wanted || !connection.is_flushed())
         {
             match dialer.poll(id, &self.shared, now)? {
@@ -190,7 +193,8 @@ impl Reactor {
                 Dialing::Connected(socket) => {
                     let (configs, greeting) =
                         (self.credential.configs(), self.shared.greeting.clone());
-                    connection.session = Some(Session::client(socket, configs, greeting)?);
+                    connection.session =
+                        Some(Session::client((socket, listener), configs, greeting)?);
                     link.handshake_deadline = now + HANDSHAKE_TIMEOUT;
                     link.hung_up = false;
                 }
@@ -238,7 +242,7 @@ impl Reactor {
         link.connection.lock().reset(error);
         let role = link.role.take();
         let dialed = match &mut link.origin {
-            Origin::Dialed { dialer, wanted } => {
+            Origin::Dialed { dialer, wanted, .. } => {
                 *wanted = false;
                 dialer.failed(now);
                 true

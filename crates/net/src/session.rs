@@ -17,7 +17,7 @@ use crate::greeting::{BUILD_WITHOUT_GREETING, Greeting, OtherBuild};
 use crate::health::Health;
 use crate::record_ends::RecordEnds;
 use crate::socket::{self, TcpInfo};
-use crate::tls::{Configs, KEEPER_NAME, PROTOCOL};
+use crate::tls::{Configs, PROTOCOL};
 
 /// Encrypted and written at a time: enough to spread the system call, little enough to stay in the
 /// processor's cache.
@@ -58,11 +58,11 @@ fn pieces(outbox: &Outbox) -> Vec<IoSlice<'_>> {
 
 impl Session {
     pub fn client(
-        socket: TcpStream,
+        (socket, listener): (TcpStream, &'static str),
         configs: &Configs,
         greeting: Arc<Greeting>,
     ) -> io::Result<Self> {
-        let name = KEEPER_NAME.try_into().map_err(io::Error::other)?;
+        let name = listener.try_into().map_err(io::Error::other)?;
         let tls = ClientConnection::new(configs.client.clone(), name).map_err(io::Error::other)?;
         Self::new(socket, tls.into(), configs, greeting)
     }

@@ -16,9 +16,10 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::{Credential, Error, Role};
 
-/// Only keepers' certificates hold this name, and every dialer asks for it. So certificates do not
-/// depend on addresses, and no other role can pose as a keeper.
+/// Only that role's certificates hold each name, and every dialer asks for one. So certificates do not
+/// depend on addresses, and no other role can pose as a keeper or an archiver.
 pub const KEEPER_NAME: &str = "keeper.seine.invalid";
+pub const ARCHIVER_NAME: &str = "archiver.seine.invalid";
 /// Names the framing and its version in the handshake.
 pub const PROTOCOL: &[u8] = b"seine/2";
 /// A peer of 0.1.0 may finish its handshake, which tells who it is. It is refused after that.

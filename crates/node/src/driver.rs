@@ -159,6 +159,7 @@ impl Wire {
     fn connection(&self, to: Peer) -> ConnectionId {
         match to {
             Peer::Caller(connection) => connection,
+            Peer::Archiver(address) => self.endpoint.dial_archiver(&address),
             Peer::Keeper(address) if self.own_address.as_ref() == Some(&address) => OWN_CONNECTION,
             Peer::Keeper(address) => {
                 let known = self.dialed.read().get(&address).copied();

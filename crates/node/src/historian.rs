@@ -59,7 +59,7 @@ impl Historian {
             let why = match archivers.get(turn % archivers.len().max(1)) {
                 None => "no archiver is running; `seine archive` starts one".into(),
                 Some(address) => {
-                    let (archiver, inquiry) = (self.endpoint.dial(address), random());
+                    let (archiver, inquiry) = (self.endpoint.dial_archiver(address), random());
                     let fetched = self.fetch(archiver, inquiry, Step::Ask(question.clone()), take);
                     let close = Request { inquiry, step: Step::Close }.encode();
                     self.endpoint.send(archiver, vec![close.into()]);

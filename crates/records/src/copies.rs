@@ -29,6 +29,8 @@ pub struct Copies {
     pub log: VecDeque<Logged>,
     /// The number of the next packet in it.
     pub logged: u32,
+    /// So many at its front are no later than this time. To look for the old ones would miss the cache.
+    marked: (usize, Time),
     /// When and where each content of the flows that are shared was last counted.
     pub shared: HashMap<u64, (Time, u16), FixedState>,
 }
@@ -100,10 +102,9 @@ impl Copies {
 
     #[inline]
     pub fn trim(&mut self, now: Time) {
-        // It is in order but for each burst's own packets, which come source by source.
-        let is_old = |it: &Logged| !is_recent(it.time, now.saturating_sub(1 + SKEW / 2));
-        if self.log.front().is_some_and(is_old) {
-            self.log.drain(..self.log.partition_point(is_old));
+        if !is_recent(self.marked.1, now.saturating_sub(1)) {
+            self.log.drain(..self.marked.0);
+            self.marked = (self.log.len(), now);
         }
     }
 

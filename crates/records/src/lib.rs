@@ -226,7 +226,7 @@ impl Recorder {
     fn fire(&mut self, until: Time, out: Out) {
         while let Some((tick, slots)) = self.wheel.take_before(until) {
             slots.iter().take(LOOK_AHEAD).for_each(|&slot| self.table.prefetch(slot));
-            let mut forgotten = Vec::new();
+            let mut forgotten = Vec::with_capacity(slots.len());
             for (at, &slot) in slots.iter().enumerate() {
                 slots.get(at + LOOK_AHEAD).into_iter().for_each(|&it| self.table.prefetch(it));
                 // It may have been armed for another time since, or have given its slot to another.

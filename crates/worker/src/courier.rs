@@ -253,7 +253,7 @@ impl Sending {
         let head = wire::pack(&OfferPiece { offset: piece.start, len: piece.len(), total });
         let kind = Kind::Request(Verb::Command, self.call);
         out.send(
-            Peer::Keeper(to.clone()),
+            Peer::Archiver(to.clone()),
             wire::frame(Port::Node, kind, [head, self.offer.slice(piece)]),
         );
     }

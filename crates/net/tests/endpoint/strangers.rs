@@ -79,6 +79,23 @@ fn only_a_keeper_can_be_dialed() {
 }
 
 #[test]
+fn only_an_archiver_can_be_dialed_as_one() {
+    let cluster = Cluster::new();
+    for role in Role::ALL {
+        let client = cluster.client(Role::Worker);
+        let listener = cluster.start(role, Some("127.0.0.1:0"));
+        let dialed = client.endpoint.dial_archiver(&listener.address());
+        client.endpoint.send(dialed, vec!["records".into()]);
+        if role == Role::Archiver {
+            assert!(matches!(listener.next(), Incoming::Frame { .. }));
+        } else {
+            assert!(client.closed(dialed).contains("invalid peer certificate"));
+            assert!(listener.inbox.try_recv().is_err());
+        }
+    }
+}
+
+#[test]
 fn plain_text_and_noise_are_refused() {
     let cluster = Cluster::new();
     let keeper = cluster.keeper();

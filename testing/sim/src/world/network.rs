@@ -48,7 +48,7 @@ impl World {
         enveloped_bytes: usize,
     ) {
         let (connection, end) = match to {
-            Peer::Keeper(address) => {
+            Peer::Keeper(address) | Peer::Archiver(address) => {
                 let Some(keeper) = self.processes.iter().position(|it| it.address == address)
                 else {
                     return;
