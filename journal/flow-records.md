@@ -15,7 +15,8 @@ before the slice: the length, and a hash to know copies by. The slice's own byte
 
 Names go in notes beside that column, and ingress finds them. The events that have names depend on what the rules read, and so would the records. The price is that a name which two segments part is missed.
 
-An ingress that has yet to hear of any rules always gauges. Otherwise a tap that starts in an outage would spool packets that can no longer be counted.
+An ingress that has yet to hear its cluster writes no gauges. At first it always did, but with the history off a spool then refused frames that had fitted. Now its chunks are encoded again from their
+whole frames. Where it has had to give those up, the packets count with no bytes and no names, and a gap says so.
 
 ## Copies
 Most flows show on one source with one TTL, and need no memory of their packets. The shard logs the hashes of the last 250 ms without an index, and looks through them only for a flow that shows on a second source or with

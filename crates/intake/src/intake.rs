@@ -107,8 +107,6 @@ impl Intake {
             self.digests = versions.clone().map(|version| digest(&version.rules)).collect();
             let mut all = each.first().cloned().unwrap_or_default();
             each.iter().skip(1).for_each(|needs| all.extend(needs));
-            // A cluster that it has yet to hear may keep a history.
-            all.history |= versions.clone().any(|version| version.number == 0);
             self.encoder.set_needs(&all);
             self.needs = each;
             self.rules = versions.map(|version| version.number).collect();

@@ -105,7 +105,7 @@ fn flow_records_have_the_counts_that_tshark_finds() {
         }
         // Only a first fragment shows tshark its ports.
         let (has_ports, mut counts) = (!name.starts_with("frag-"), Counts::new());
-        let run = Run::of(Dir::new().command("detect --flows --sort -r").arg(&file));
+        let run = Run::of(Dir::new().command("detect --flows --sort --allow-jumps -r").arg(&file));
         for record in run.records() {
             let end = |side: &str| {
                 let port = record[format!("{side}_port")].as_u64().filter(|_| has_ports);

@@ -373,7 +373,10 @@ impl Writer {
             chunk.begin_at(seam);
             chunk.adopt_groups_of(shape);
             chunk.shift_books(-(delay as i64));
-            if !held.is_complete(chunk, self.floor)
+            // A guess has no gauges.
+            let lacks_gauges =
+                held.map.newest_rules().rules.history && !chunk.encoding.is_sharded_for(shape);
+            if (lacks_gauges || !held.is_complete(chunk, self.floor))
                 && let Some(originals) = held.spool.originals(chunk)
             {
                 self.reencoder.encode(chunk, &originals, held.map);
