@@ -23,5 +23,5 @@ Most flows show on one source with one TTL, and need no memory of their packets.
 a second TTL. Two equal packets in one place count twice, since a sender that repeats itself shows the same frames, and tshark counts them too.
 
 ## Against tshark
-`flow_records_have_the_counts_that_tshark_finds` compares the packets and IP bytes of each conversation and direction in the 45 public captures. They are equal in 41, of which two with fragments are compared without ports.
+`flow_records_have_the_counts_that_tshark_finds` compares the packets and IP bytes of each conversation and direction in the 44 public captures. They are equal in 40, of which two with fragments are compared without ports.
 Three others differ by one frame each, which Seine leaves out for its timestamp before it counts anything. In the last, tshark counts the fragments of a GTP tunnel, and Seine the packets inside.
