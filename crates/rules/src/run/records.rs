@@ -4,9 +4,10 @@ use std::ops::Range;
 
 use seine_model::Time;
 
+use super::foresight::Watched;
 use super::plans::Planned;
 use super::registers::Registers;
-use crate::code::{Absence, Piece, Target};
+use crate::code::{Absence, Piece, Probe, Target};
 use crate::table::{Cursor, Entry, Key, KeyHasher, Schema, Spec, Tables};
 use crate::wire::Buffer;
 
@@ -60,12 +61,14 @@ impl Records {
         hasher: &KeyHasher,
     ) -> u32 {
         registers.load_if_lent();
-        self.keys.push(hasher.key(registers.encoded(pieces, &mut self.scratch)));
+        self.keys.push(Key::EMPTY);
+        let key = self.keys.last_mut().expect("it was just added");
+        hasher.fill(key, registers.encoded(pieces, &mut self.scratch));
         self.keys.len() as u32 - 1
     }
 
     /// `None` if the key lacks it, unless the access `adds`.
-    #[inline(never)]
+    #[inline(always)]
     pub fn entry<'a>(
         &'a mut self,
         reach: &Reach<'a>,
@@ -75,7 +78,7 @@ impl Records {
     ) -> Option<Entry<'a>> {
         let (spec, probe) = (&reach.schema[target.table as usize], target.probe as usize);
         if self.opened[probe].run != self.run {
-            self.open(reach, probe, registers, tables);
+            self.open_for_op(reach, probe, registers, tables);
         }
         if !self.opened[probe].cursor.has(spec.column.word) {
             adds.then(|| self.widen(reach, (probe, spec), registers, tables))?;
@@ -179,7 +182,25 @@ impl Records {
         }
     }
 
-    #[inline(always)]
+    #[inline(never)]
+    fn open_for_op(
+        &mut self,
+        reach: &Reach,
+        probe: usize,
+        registers: &mut Registers,
+        tables: &mut Tables,
+    ) {
+        let Watched { probe: Probe { family, .. }, ahead, .. } =
+            reach.planned.foresight.probes[probe];
+        // SAFETY: they are the plan's.
+        if !ahead.is_some_and(|nth| unsafe {
+            self.open_at_once(reach.planned, (probe, family, nth), tables)
+        }) {
+            self.open(reach, probe, registers, tables);
+        }
+    }
+
+    #[inline(never)]
     pub fn open(
         &mut self,
         reach: &Reach,
@@ -225,7 +246,7 @@ impl Records {
     }
 
     /// Gives an open probe's record the table's entry.
-    #[inline(always)]
+    #[inline(never)]
     pub fn widen(
         &mut self,
         reach: &Reach,
