@@ -51,7 +51,7 @@ Sweeping pages in place, and reading a stem's rows once for all tables, left row
 
 | What went wrong | What was done |
 |---|---|
-| A cluster with memory to spare lacked the CPU for a flood that it used to inspect. | Beside a live or paced source, and in `seine detect`, each table begins at a fullness of its own, from 12% to 50%. A file at full speed is always packed, since it can fill the memory before control's figures show it. |
+| A cluster with memory to spare lacked the CPU for a flood that it used to inspect. | Beside a live or paced source, and in `seine detect`, each table begins at a fullness of its own, from 12% to 50%. A file at full speed was always packed, since it can fill the memory before control's figures show it. [Both now wait longer](machine-code-for-plans.md#packing). |
 | Under a flood at a /16, each row grew as a second table joined it, and its page was written anew. | A row grows in place. The gain was not measured by itself. |
 | A history was packed in the order of its hashes. What full stems left behind then crowded one end of the new table, and the shard hung. | It is packed in the order of its deadlines. |
 | After a flood's end, its rows took a whole lap of 8 s to go. | A sweep goes on while it frees a quarter of what it meets. |
