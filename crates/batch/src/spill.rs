@@ -7,6 +7,7 @@
 pub(crate) const SHORT_BYTES: usize = 64;
 /// A pen's place is one byte, so no store within this needs a check.
 const WINDOW_BYTES: usize = (1 << u8::BITS) + SHORT_BYTES;
+const KEPT_BYTES: usize = 256 << 10;
 
 pub(crate) struct Spill {
     room: Vec<u8>,
@@ -39,7 +40,11 @@ impl Spill {
         u32::try_from(self.len).expect("a spill holds a few batches at most")
     }
 
+    /// A busy tap has hundreds, and a transfer in clear can swell each in turn. So one that is mostly unused shrinks.
     pub fn clear(&mut self) {
+        if self.room.len() > KEPT_BYTES.max(4 * self.len) {
+            *self = Self::default();
+        }
         self.len = 0;
         self.gauges.clear();
     }
