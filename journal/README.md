@@ -58,6 +58,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Bulk traffic at ingress](bulk-at-ingress.md)
 - [Readers across a change of rules](readers-across-rule-changes.md)
 - [A busy tap: bursts, and threads that divide it by shard](tap-threads.md)
+- [A busy tap: parts that share nothing, cut by time](parts-of-a-tap.md)
 - [500 taps](many-taps.md)
 - [One law for shedding](shedding-law.md)
 - [Thinning with no memory, which the reference applies too](thinning-with-no-memory.md)
@@ -87,6 +88,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Keeping passwords off the disks](encryption-at-rest.md)
 - [Why alerts were late](late-alerts.md)
 - [Sealing a batch once](sealing-once.md)
+- [What keepers pay for moving bytes](keepers-bytes.md)
 - [What a round costs the keepers](rounds.md)
 - [Fresh memory, and control's tick](fresh-memory-and-ticks.md)
 - [What the rewrites had cost small loads](small-loads.md)

@@ -1,3 +1,5 @@
+The lanes that this describes are deleted: see [parts](parts-of-a-tap.md).
+
 # A busy tap: bursts, and threads that divide it by shard
 
 ## The problem
