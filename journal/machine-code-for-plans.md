@@ -58,13 +58,16 @@ and 1,333 and 1,408 for the scanner beside 1,191 and 1,378. Refused logins alone
 A file at full speed was always packed, which was about a quarter of the cells' time on attacks. Now that is so only if it has under a gibibyte of room. Tables also begin at 25 to 55% of the memory instead of 12 to 50%, and stop again under 15%.
 A day at full size had packed all along at 13%.
 
-`seine bench --pace max` ran on four cores, with 10 s of the attack mix and the seed 9101. The second build also has other work on flows and the store. All alerts were the reference's.
+`seine bench --pace max` ran in turns on four cores, at a load of about 100. The attacks were 10 s with the seed 9101, and the carrier 8 s with 9102. 7f6c639f also has other work on flows, ingress and the store.
+All alerts were the reference's. With one set of rule files, `seine detect` of the last two builds also gave equal output on the attacks and on a mix of `today`.
 
-| ns a packet, in turns | Whole cluster | Workers |
-|---|---|---|
-| a6c39c89 | 3,475, 3,173 | 2,333, 2,127 |
-| 7f6c639f | 3,063, 2,558 | 1,940, 1,542 |
+| ns a packet | Attacks: cluster | Workers | Carrier: cluster | Workers |
+|---|---|---|---|---|
+| 0.6.0, whose store ran on keepers | 4,138 in one run | 1,664 | 1,152, 1,154, 1,150 | 413, 424, 417 |
+| a6c39c89 | 3,475, 3,173, 3,249 | 2,333, 2,127, 2,205 | 958, 863, 996 | 576, 508, 581 |
+| 7f6c639f | 3,063, 2,558, 2,982 | 1,940, 1,542, 1,827 | 878, 798, 720 | 446, 407, 380 |
 
+That is about 0.7 of 0.6.0, where 0.4 and a half were asked for.
 With only steps 1 and 2 and this, the cells' threads had 4,227 samples of a profile, against 6,701.
 
 ## Which compiler
