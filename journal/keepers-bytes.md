@@ -25,3 +25,5 @@ The journal's own path was lean already: one copy from the socket, one check of 
 | The alert log, the incidents and the central partition | The rest | |
 
 The limit of the journal's part is 14 ns.
+
+With these changes, and the store's and the reader's of the same day, one run of `seine bench --pace max` on each mix took 122, 130 and 728 ns on keepers, and 164, 175 and 316 at ingress. Its alerts were the reference's. The load was 95, and the default mix had only 5 s.
