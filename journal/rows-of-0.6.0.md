@@ -24,7 +24,7 @@ Three rows of upgrades [were ended later](last-losses-in-upgrades.md).
 |---|---|---|
 | A login in clear that hides on a port of TLS | [It raises an anomaly](omitted-bytes.md), which is a break-in if its client was guessing. A few random flows raise none. | The same for an account that others have guessed at |
 | Padding at a length or a name | [Zeros give way in content](padding.md#a-bare-ack-amid-a-message). Where they would steer a reader they are still a first copy, which is listed as a limit. | Nothing is known: a client that hides its user sends the same frames. |
-| A crash of a pipe's ingest | [Shorter batches, and a prototype with `tee(2)`](last-losses-in-upgrades.md#not-ended-a-crash-of-a-pipes-ingress) | A listed gap after an ingest that did not end, and `tee(2)` for named pipes |
+| A crash of a pipe's ingest | [Shorter batches, and a prototype with `tee(2)`](last-losses-in-upgrades.md#not-ended-a-crash-of-a-pipes-ingress) | `tee(2)` for named pipes. A gap before the next pipe was written and dropped: that pipe is refused until `seine seal`, so the seal would have to list it. |
 | A crash with over a quarter of the ring unspooled, or as a hook gives way to a socket | [The ring outlives its process](a-ring-that-outlives-its-process.md). | To keep read frames for as long as the ring has room |
 | A boot with no time service that nobody heard | [Its frames count as missed](never-guess-a-boot.md). | To place them in the gap that they must lie in, as redated |
 | Stamps after the keepers' clocks are put forward | [Time never leaps](never-leap.md), so no scan is lost, but it lags. | To add the known lag to an alert's timestamp |
@@ -33,7 +33,7 @@ Three rows of upgrades [were ended later](last-losses-in-upgrades.md).
 | A burst that the cluster could make up | [A grant](a-grant-for-floods.md) rations it from its first batch, which keeps the delay and loses its frames. | To spool it while the spool has room, and to trace the burst in few flows |
 | Close wild stamps | [A stop before a long jump](unconfirmed-jumps.md), and [a bound that grows with the file](proofs-at-the-seam.md#the-rows) | Pipes, and files that are a fifth wild |
 | Logins that are dropped and added again | A scene and a script play it, and pass on 0.6.0 too. Its likely cause, the thinner's memory, is gone. | The original trace |
-| Fresh seeds that fail | [The eleven](eleven-failed-seeds.md) are mended, but five of [the last 10,000](proofs-at-the-seam.md#the-last-sweep) fail. | To trace those, and to sweep with the grant |
+| Fresh seeds that fail | [The eleven](eleven-failed-seeds.md) are mended, and so are three of the five that failed among [the next 10,000](proofs-at-the-seam.md#the-last-sweep). [Two more](proofs-at-the-seam.md#sweeps-with-the-grant) list a gap where nothing is lost. | Two late alerts amid a reshape, and a proof that a standby has made up drops at the mark |
 | Two simulated runs | Their commits are not in the history, so they cannot be replayed. | Only fresh seeds |
 | Megabytes of rules delay alerts on nodes with no spare CPU | [Builds are cheaper, and yield](bugs/building-rules-stalls-alerts.md). Patterns and lists then failed once in 60 runs each. | Maps that name the rules' text by its hash |
 
