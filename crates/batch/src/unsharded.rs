@@ -25,6 +25,11 @@ impl Unsharded {
         Self { sharder, frames: Vec::new(), spill: Spill::default() }
     }
 
+    /// Makes room for so many more. Growing by steps would touch twice the memory.
+    pub fn reserve(&mut self, frames: usize) {
+        self.frames.reserve(frames);
+    }
+
     /// Adds the frames of the source's next batch.
     pub fn add(&mut self, slices: &[(u16, u32)], data: &Bytes) -> Result<(), SliceError> {
         self.add_picking(slices, data, |_| false)

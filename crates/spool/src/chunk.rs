@@ -162,6 +162,7 @@ impl Chunk {
 
     pub fn unshard(chunks: &[Self], sharder: Sharder) -> Result<Unsharded, SliceError> {
         let mut frames = Unsharded::new(sharder);
+        frames.reserve(chunks.iter().map(|chunk| chunk.hashes().len()).sum());
         chunks.iter().try_for_each(|chunk| frames.add(&chunk.batch.slices, &chunk.slices))?;
         Ok(frames)
     }

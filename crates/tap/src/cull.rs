@@ -6,7 +6,7 @@ use seine_batch::{Cursor, Record, Sharder, SliceError};
 use seine_capture::Refusal;
 use seine_detect::{FloodKind, Floods, GROUPS, Group, Grouper, Groups, Reassembly, Share, Traits};
 use seine_intake::census::Census;
-use seine_model::{Packet, SECOND, Stamp, Time};
+use seine_model::{Addr, Fragment, Packet, SECOND, Stamp, Time};
 
 use super::chunk::{Chunk, Fate, Outline};
 use crate::flood::{Floodgate, Means};
@@ -38,11 +38,34 @@ pub(super) struct Allowance<'a> {
     pub recorded_until: Option<Time>,
 }
 
+/// What the gate looks at in a frame. It is small, since a flood's first chunk is large, and fresh memory is slow.
 struct Spooled {
     stamp: Stamp,
-    /// Without its payload.
-    packet: Option<Packet<'static>>,
+    has_packet: bool,
+    addresses: [Addr; 2],
+    ports: [u16; 2],
+    proto: u8,
+    flags: u8,
+    fragment: Option<Fragment>,
     route: (Group, ShardId),
+}
+
+impl Spooled {
+    fn of(&Record { ref packet, has_packet, .. }: &Record, route: (Group, ShardId)) -> Self {
+        let &Packet { stamp, src, dst, src_port, dst_port, proto, flags, fragment, .. } = packet;
+        let (addresses, ports) = ([src, dst], [src_port, dst_port]);
+        Self { stamp, has_packet, addresses, ports, proto, flags, fragment, route }
+    }
+
+    #[inline]
+    fn packet(&self) -> Option<Packet<'static>> {
+        let Self {
+            addresses: [src, dst], ports: [src_port, dst_port], proto, flags, fragment, ..
+        } = *self;
+        let packet =
+            Packet { src, dst, src_port, dst_port, proto, flags, fragment, ..Packet::default() };
+        self.has_packet.then_some(packet)
+    }
 }
 
 impl Culler {
@@ -76,7 +99,7 @@ impl Culler {
         let frames = frames_of(&chunk, shape)?;
         let shed = quota.map_or(Groups::NONE, |quota| self.shed(&chunk, &frames, quota, shape));
         let reason = quota.map_or(self.floodgate.reason(), Quota::reason);
-        self.sift(chunk, &frames, shed, reason)
+        self.sift(chunk, frames, shed, reason)
     }
 
     fn shed(&mut self, chunk: &Chunk, frames: &[Spooled], quota: &Quota, shape: &Shape) -> Groups {
@@ -89,16 +112,16 @@ impl Culler {
     fn sift(
         &mut self,
         chunk: Chunk,
-        frames: &[Spooled],
+        frames: Vec<Spooled>,
         shed: Groups,
         reason: Refusal,
     ) -> Result<Chunk, SliceError> {
         let screen = &mut self.floodgate.screen;
-        for Spooled { stamp, packet, route } in frames {
-            packet.iter().for_each(|packet| screen.foresee(packet, route.0, stamp.time));
+        for frame in &frames {
+            frame.packet().inspect(|it| screen.foresee(it, frame.route.0, frame.stamp.time));
         }
         let (mut refusals, mut are_refused) = (Refusals::default(), Vec::new());
-        let (mut frames, unsifted) = (frames.iter(), Share::default());
+        let (mut frames, unsifted) = (frames.into_iter(), Share::default());
         for (numbers, run) in stretches(&chunk) {
             let earlier = match run {
                 Some(whole @ RefusedRun { share: None, .. }) => {
@@ -121,10 +144,10 @@ impl Culler {
                     refusals.note(number, 0, &terms, Verdict::Earlier);
                     continue;
                 }
-                let Spooled { stamp, packet, route: (group, _) } =
-                    frames.next().ok_or(SliceError::Malformed)?;
+                let frame = frames.next().ok_or(SliceError::Malformed)?;
+                let Spooled { stamp, route: (group, _), .. } = &frame;
                 // What the recorder's gate could have refused, it has spared.
-                let verdict = match packet {
+                let verdict = match &frame.packet() {
                     _ if groups.has(*group) => Verdict::OfGroup(*group),
                     Some(it) if earlier_floods.have(&Traits::of(it), *group) => Verdict::Spared,
                     Some(it) => screen.judge(it, *group, stamp.time),
@@ -134,6 +157,7 @@ impl Culler {
                 refusals.note(number, stamp.time, &terms, verdict);
             }
         }
+        drop(frames);
         if !are_refused.contains(&true) {
             return Ok(chunk);
         }
@@ -186,17 +210,17 @@ fn groups_left(chunk: &Chunk, packet: &Traits) -> f64 {
 /// In the order of their numbers.
 fn frames_of(chunk: &Chunk, shape: &Shape) -> Result<Vec<Spooled>, SliceError> {
     let grouper = Grouper::new(Grouper::key_of(shape.secret));
-    let (mut frames, mut rest, mut record) = (Vec::new(), chunk.slices.clone(), Record::default());
+    let (mut rest, mut record) = (chunk.slices.clone(), Record::default());
+    let mut frames = Vec::with_capacity(chunk.hashes().len());
     for &(shard, len) in &chunk.batch.slices {
         let mut cursor =
             Cursor::new(wire::take(&mut rest, len as usize).or(Err(SliceError::Malformed))?);
         while !cursor.is_empty() {
             cursor.read(&mut record)?;
-            let packet = record.has_packet.then_some(record.packet);
-            let route = (grouper.group(packet.map(|it| (it.src, it.dst))), shard);
-            frames.push(Spooled { stamp: record.packet.stamp, packet, route });
+            let pair = record.has_packet.then_some((record.packet.src, record.packet.dst));
+            frames.push(Spooled::of(&record, (grouper.group(pair), shard)));
         }
     }
-    frames.sort_by_cached_key(|frame| frame.stamp);
+    frames.sort_unstable_by_key(|frame| frame.stamp);
     Ok(frames)
 }

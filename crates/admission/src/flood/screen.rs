@@ -166,7 +166,12 @@ impl Screen {
         let touched =
             Places::that(burst.len(), |place| bearings[place] != UNTOUCHED) & headers.plain;
         let (unusual, mut touches) = (Places::all(burst.len()) - headers.plain, [None; BURST]);
-        for place in touched {
+        let is_handshake = |place| is_handshake(traits_of(headers.header(place)).kind);
+        let mut handshakes = Places::default();
+        if !self.follows_handshakes {
+            touched.for_each(|place| handshakes.add_if(place, is_handshake(place)));
+        }
+        for place in touched - handshakes {
             touches[place] = self.touch(&headers.packet(place, &burst[place]), bearings[place]);
         }
         for place in unusual {
@@ -174,11 +179,32 @@ impl Screen {
             touches[place] = packet.and_then(|it| self.look(&it, routes[place].group));
         }
         for place in touched | unusual {
-            if let Some(touch) = touches[place] {
-                verdicts[place] = self.decide(touch, burst[place].time);
+            let time = burst[place].time;
+            if handshakes.has(place) {
+                verdicts[place] = self.judge_handshake(headers.pair(place), bearings[place], time);
+            } else if let Some(touch) = touches[place] {
+                verdicts[place] = self.decide(touch, time);
             }
         }
         verdicts
+    }
+
+    /// While handshakes are not followed, only a pair of regulars is spared, and nothing is noted.
+    #[inline(always)]
+    fn judge_handshake(&mut self, pair: (Addr, Addr), bearing: u64, time: Time) -> Verdict {
+        let Ok(refuser) = u8::try_from(bearing) else { return Verdict::Accepted };
+        let sightings = self.sightings.as_ref().filter(|_| self.has_regulars);
+        match sightings.is_some_and(|it| it.of(it.pair_of(pair), time).has_state) {
+            true => Verdict::Spared,
+            false => self.refuse(refuser),
+        }
+    }
+
+    #[inline(always)]
+    fn refuse(&mut self, refuser: u8) -> Verdict {
+        let Followed { watch, listed, .. } = self.followed[usize::from(refuser)];
+        watch.into_iter().for_each(|watch| self.refused[watch] += 1);
+        Verdict::OfFlood(listed)
     }
 
     #[inline(always)]
@@ -197,7 +223,8 @@ impl Screen {
         let (traits, refuser) = (Traits::of(packet), u8::try_from(bearing).ok());
         let is_plain = is_handshake(traits.kind) && !self.follows_handshakes;
         let flow = (!is_plain).then(|| sightings.flow_of(packet));
-        let pair = (!is_plain || self.has_regulars).then(|| sightings.pair_of(packet));
+        let pair =
+            (!is_plain || self.has_regulars).then(|| sightings.pair_of((packet.src, packet.dst)));
         [flow, pair].into_iter().flatten().for_each(|hash| sightings.prefetch(hash));
         let may_start_flow = sightings::may_start_flow(packet);
         Some(Touch { refuser, kind: traits.kind, may_start_flow, flow, pair })
@@ -228,13 +255,10 @@ impl Screen {
             self.has_regulars = true;
             sightings.note(pair, time, true);
         }
-        match refuser {
+        match touch.refuser {
             None => Verdict::Accepted,
             Some(_) if is_accepted => Verdict::Spared,
-            Some(&Followed { watch, listed, .. }) => {
-                watch.into_iter().for_each(|watch| self.refused[watch] += 1);
-                Verdict::OfFlood(listed)
-            }
+            Some(refuser) => self.refuse(refuser),
         }
     }
 }
@@ -287,7 +311,8 @@ fn a_burst_is_judged_and_noted_as_its_frames_are() {
         order(FloodKind::Syn, "128.0.0.0/1", Some(0)),
         order(FloodKind::Udp, "2000::/3", Some(9)),
     ];
-    for mix in ["carrier", "encap=vxlan"] {
+    let of_syns = vec![orders[0], orders[3]];
+    for (mix, orders) in [("carrier", &orders), ("encap=vxlan", &orders), ("carrier", &of_syns)] {
         let spec = format!("seed=1,rate=20k,flood=9k,seconds=2,{mix}");
         let tap: &mut dyn Frames = &mut spec.parse::<seine_trace::Spec>().unwrap().merged();
         let mut router = Router::new(Sharder::new(1, 7), Grouper::new(2), Zones::Both);

@@ -51,6 +51,8 @@ const HALF_BUSY_WAIT: f64 = 0.6 * timing::BATCH as f64 / 1e3;
 const LATE_FROM: f64 = 0.5;
 /// A longer pause between two saves is a stall, or twice that if the workers are hard at work.
 const STALL_FROM: f64 = 1.0;
+/// An idle cluster takes a burst of so much of its least grant.
+const LEAST_BURST: f64 = 2.0;
 /// One save loses no more ground than this, so one hiccup is no backlog.
 const HICCUP: f64 = 0.4;
 
@@ -182,6 +184,14 @@ impl Budget {
         self.offered.get() <= self.fitted * SAME_WORK
     }
 
+    fn is_idle(&self) -> bool {
+        self.usual.unwrap_or(self.load).busy.get() < LOADED
+    }
+
+    fn least_room(&self, other: f64) -> f64 {
+        if self.is_idle() { (LEAST_CAPACITY - other).max(0.0) } else { 0.0 }
+    }
+
     fn room_for_floods(&self, Demand { other, is_rationed, .. }: Demand) -> f64 {
         let is_rationed = is_rationed && !self.has_fitted();
         let (work, Load { wait, busy }) = (other + self.floods.get(), self.load);
@@ -192,11 +202,10 @@ impl Budget {
         let by_workers = work * self.speed.get() * most_busy / busy.get().max(1e-3);
         let measured = (by_pipeline.min(by_workers) - other).max(0.0);
 
-        let is_idle = self.usual.unwrap_or(self.load).busy.get() < LOADED;
-        let least = if is_idle { LEAST_CAPACITY - other } else { 0.0 };
+        let least = self.least_room(other);
         let as_sized = match self.has_fallen_behind {
             true => 0.0,
-            false if is_idle => other * SIZED_SHARE,
+            false if self.is_idle() => other * SIZED_SHARE,
             false => (other * SIZED_SHARE).min(by_workers - other),
         };
         // It holds the grant and never raises it, or a flood could creep up on the cluster.
@@ -210,7 +219,7 @@ impl Budget {
 
     /// `None` until it has measured for a while.
     pub fn grant(&mut self, open_sources: u64) -> Option<Grant> {
-        let Demand { other, flood_offered, .. } = self.demand();
+        let Demand { other, flood_offered, is_rationed, .. } = self.demand();
         self.most_offered = self.most_offered.max(other + flood_offered);
         let (room, open) = (self.room?, open_sources as f64);
         let wants = self.demands.values().map(|(it, _)| it.flood_offered);
@@ -218,11 +227,15 @@ impl Budget {
         let largest = wants.clone().fold(0.0, f64::max);
         // A new flood may come over one source or over all, and control hears of it a batch later.
         let per_s = share_of(room).min((room / open.sqrt()).max(2.0 * largest));
+        let grant = Grant::new(per_s, per_s.min(largest).max(room / open));
+        let least_burst =
+            if is_rationed { 0.0 } else { self.least_room(other) * LEAST_BURST / open };
         Some(Grant {
+            burst: grant.burst.max(least_burst),
             for_one_host: share_of(LEAST_FOR_SCANS),
             quiet: MOST_QUIET.min(self.most_offered / (open * QUIET as f64)),
             has_fitted: self.has_fitted(),
-            ..Grant::new(per_s, per_s.min(largest).max(room / open))
+            ..grant
         })
     }
 

@@ -1,7 +1,7 @@
-//! Which flows a source has seen lately, in a fixed room. Those with the fewest packets make way, so
+//! Which flows a source has seen lately, in a bounded room. Those with the fewest packets make way, so
 //! a flood displaces only itself.
 
-use seine_model::{Packet, SECOND, Time, folded_multiply, prefetch, proto, split_mix, tcp};
+use seine_model::{Addr, Packet, SECOND, Time, folded_multiply, prefetch, proto, split_mix, tcp};
 
 const WAYS: usize = 8;
 /// From its low bits up, an entry has its packets, whether it has state, its tick and its tag.
@@ -12,10 +12,16 @@ const TAG_AT: u32 = 12;
 const TICKS: u32 = 1 << (TAG_AT - TICK_AT);
 const TICK: Time = 32 * SECOND;
 const KEPT_TICKS: u32 = 10;
+/// Most floods need few entries, and fresh memory would hold their first batch up. So it starts with so many
+/// buckets, and grows by this factor whenever it has had a flow for each.
+const FIRST_BUCKETS: usize = 8 << 10;
+const GROWTH: usize = 8;
 
 pub struct Sightings {
     keys: [u64; 3],
     buckets: Vec<[u32; WAYS]>,
+    most_buckets: usize,
+    flows: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -33,7 +39,15 @@ pub fn may_start_flow(packet: &Packet) -> bool {
 
 impl Sightings {
     pub fn new(key: u64, flows: usize) -> Self {
-        Self { keys: split_mix(key), buckets: vec![[0; WAYS]; (flows / WAYS).next_power_of_two()] }
+        let most_buckets = (flows / WAYS).next_power_of_two();
+        let buckets = vec![[0; WAYS]; most_buckets.min(FIRST_BUCKETS)];
+        Self { keys: split_mix(key), buckets, most_buckets, flows: 0 }
+    }
+
+    /// An entry does not say where it would belong, so it is copied to every such place.
+    #[cold]
+    fn grow(&mut self) {
+        self.buckets = self.buckets.repeat(GROWTH.min(self.most_buckets / self.buckets.len()));
     }
 
     /// The same in both directions. The fragments of a datagram are a flow of their own.
@@ -41,25 +55,24 @@ impl Sightings {
     pub fn flow_of(&self, packet: &Packet) -> u64 {
         let id = packet.fragment.map_or(0, |fragment| u64::from(fragment.id) + 1);
         self.hash(
-            packet,
+            (packet.src, packet.dst),
             [packet.src_port, packet.dst_port],
             id << 9 | 1 << 8 | u64::from(packet.proto),
         )
     }
 
     #[inline]
-    pub fn pair_of(&self, packet: &Packet) -> u64 {
-        self.hash(packet, [0, 0], 0)
+    pub fn pair_of(&self, pair: (Addr, Addr)) -> u64 {
+        self.hash(pair, [0, 0], 0)
     }
 
     #[inline]
-    fn hash(&self, packet: &Packet, ports: [u16; 2], rest: u64) -> u64 {
+    fn hash(&self, (src, dst): (Addr, Addr), ports: [u16; 2], rest: u64) -> u64 {
         let [first, second, last] = self.keys;
         let end = |[high, low]: [u64; 2], port: u16| {
             folded_multiply(folded_multiply(high ^ first, low ^ second) ^ u64::from(port), last)
         };
-        let ends =
-            end(packet.src.halves(), ports[0]).wrapping_add(end(packet.dst.halves(), ports[1]));
+        let ends = end(src.halves(), ports[0]).wrapping_add(end(dst.halves(), ports[1]));
         folded_multiply(ends ^ rest, first)
     }
 
@@ -90,6 +103,10 @@ impl Sightings {
             | tick(time) << TICK_AT
             | if is_accepted { HAS_STATE } else { before & HAS_STATE }
             | ((before & MOST_PACKETS) + 1).min(MOST_PACKETS);
+        self.flows += usize::from(before == 0);
+        if self.flows >= self.buckets.len() && self.buckets.len() < self.most_buckets {
+            self.grow();
+        }
         before == 0
     }
 
@@ -118,4 +135,14 @@ fn is_of(entry: u32, hash: u64) -> bool {
 #[inline]
 fn living(entry: u32, time: Time) -> u32 {
     if tick(time).wrapping_sub(entry >> TICK_AT) % TICKS <= KEPT_TICKS { entry } else { 0 }
+}
+
+#[test]
+fn it_forgets_nothing_as_it_grows() {
+    let mut sightings = Sightings::new(1, 4 << 20);
+    let hashes = || (0..100_000).map(|nth| split_mix::<1>(nth)[0]);
+    assert_eq!(sightings.buckets.len(), FIRST_BUCKETS);
+    hashes().for_each(|hash| _ = sightings.note(hash, SECOND, true));
+    assert_eq!(sightings.buckets.len(), sightings.most_buckets);
+    assert!(hashes().all(|hash| sightings.of(hash, SECOND).has_state));
 }

@@ -107,6 +107,12 @@ fn a_cluster_that_keeps_losing_ground_does() {
 }
 
 #[test]
+fn an_idle_cluster_takes_a_burst_of_150_000_flows_whole() {
+    let mut budget = Budget { room: Some(LEAST_CAPACITY), ..Budget::default() };
+    assert!(budget.grant(1).unwrap().burst > 150_000.0 * FLOW_WORK);
+}
+
+#[test]
 fn a_contested_grant_is_shared_and_a_small_want_is_met() {
     let mut budget = Budget { room: Some(9e6), ..Budget::default() };
     for (source, flood_offered) in [(0, 1e6), (1, 50e6), (2, 70e6)] {
