@@ -1,3 +1,5 @@
+The grant was [redesigned](a-grant-that-holds.md).
+
 # A grant of work for floods
 **Problem.** A flood was judged by the damage that it had done. Nothing was refused until 3 s were lost, a flood had to be an eighth of the frames, and it was let in again on trial.
 In the [scale model](../testing/scale/README.md), a flood that stands for 8 Mpps made alerts 20.9 s late, and cost 21.6M other frames and 555 of 3,072 attacks (faf34aa5).

@@ -52,3 +52,26 @@ The first flooded batch cost 8 taps 1.3 s of CPU, and the horizon stood for as l
 The tables now start at 256 KB, and the lists are sized once and hold half as much.
 
 ## Figures
+The limit is 1 s. Each worker node of the model also has a spike of about a second at its 57th and 117th second, with no flood too (0.9 s), which is not traced.
+
+| Model | Build | Slowest alert | Other frames refused | Attacks missed |
+|---|---|---|---|---|
+| 8 Mpps | a6c39c89 | 1.4 s at the onset, 5.7 s later | 0 | 0 |
+| | d6f82be7 | 2.9 s at the onset, at a load of 98, and 0.7 s later | 0 | 0 |
+| | With little fresh memory | 0.7 s at the onset, 1.5 s at second 117 | 0 | 0 |
+| 10 Mpps that moves | a6c39c89 | 15.9 s | 20.0M | 1,021 of 3,071 |
+| | The new grant and the cut by pace. The sender stopped halfway, for no known reason. | 1.1 s at second 57 | 0 | 0 |
+| | With little fresh memory | 0.5 s at the onset, 1.2 s at second 117 | 0 | 0 |
+
+In the third run, 44% of the flood was let in for a while, since a throttled node's wait is flat until it is nearly full. A flood that cannot fit whole by the workers' measure now gets a quarter of that room.
+
+| Overload of 1.5 times, where 43% may be refused | Refused | Slowest alert |
+|---|---|---|
+| a6c39c89 | 59% | 11.1 s |
+| With the cut by pace alone | 59% | 16.4 s |
+| With the steady edge | 47%, which says nothing | **92 s** |
+
+That model holds each node to two thirds of what it used, but a stopped process needs more: before any refusal the nodes made 0.3 to 0.6 of the traffic. In the last run they had 0.12 cores,
+a turn took over 8 s, and they were expelled in turn as spinning. So the steady edge is shown only in a unit test. No group was heavy in the first run, so shares of frames were shares of work, and the ration still counts frames.
+
+A captured tap under a flood of 0.5 Mpps, with 85 to 87% refused, took 201 ns for each frame with a6c39c89 and 148 with the gate in columns, at a load of over 200. That includes the accepted frames and the census. The aim is 50.

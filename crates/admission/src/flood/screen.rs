@@ -313,7 +313,7 @@ fn a_burst_is_judged_and_noted_as_its_frames_are() {
     ];
     let of_syns = vec![orders[0], orders[3]];
     for (mix, orders) in [("carrier", &orders), ("encap=vxlan", &orders), ("carrier", &of_syns)] {
-        let spec = format!("seed=1,rate=20k,flood=9k,seconds=2,{mix}");
+        let spec = format!("seed=1,rate=20k,flood=9k,pair=20%,seconds=2,{mix}");
         let tap: &mut dyn Frames = &mut spec.parse::<seine_trace::Spec>().unwrap().merged();
         let mut router = Router::new(Sharder::new(1, 7), Grouper::new(2), Zones::Both);
         let [mut at_once, mut each] = [(); 2].map(|()| (Screen::default(), Refusals::default()));

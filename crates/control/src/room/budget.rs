@@ -192,7 +192,7 @@ impl Budget {
         if self.is_idle() { (LEAST_CAPACITY - other).max(0.0) } else { 0.0 }
     }
 
-    fn room_for_floods(&self, Demand { other, is_rationed, .. }: Demand) -> f64 {
+    fn room_for_floods(&self, Demand { other, flood_offered, is_rationed, .. }: Demand) -> f64 {
         let is_rationed = is_rationed && !self.has_fitted();
         let (work, Load { wait, busy }) = (other + self.floods.get(), self.load);
         let longest_wait = self.usual.map_or(0.0, |it| it.wait.get() * LONGER_WAIT);
@@ -210,10 +210,12 @@ impl Budget {
         };
         // It holds the grant and never raises it, or a flood could creep up on the cluster.
         let held = ((self.fitted - other) * SAME_WORK).min(self.room.unwrap_or(f64::INFINITY));
+        // The wait of a throttled node is flat until it is nearly full, so that is tried only if all may then fit.
+        let part = if other + flood_offered <= by_workers { measured } else { measured / 4.0 };
         match is_rationed {
             false => measured.max(least).max(as_sized).max(held),
-            true if self.has_fallen_behind => measured / TAKEN_OF_GRANT,
-            true => measured.max(least.max(as_sized) / 4.0) / TAKEN_OF_GRANT,
+            true if self.has_fallen_behind => part / TAKEN_OF_GRANT,
+            true => part.max(least.max(as_sized) / 4.0) / TAKEN_OF_GRANT,
         }
     }
 

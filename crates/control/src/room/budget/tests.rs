@@ -65,6 +65,13 @@ fn a_large_cluster_soon_grants_what_it_can_take() {
 }
 
 #[test]
+fn a_flood_that_cannot_fit_gets_little_though_there_is_room() {
+    let mut cluster = Cluster::new(4.0 * OTHER);
+    cluster.run(300, 30.0 * OTHER);
+    assert!(cluster.demand.flood_taken < OTHER / 2.0, "{:?}", cluster.demand);
+}
+
+#[test]
 fn a_stall_lowers_no_grant() {
     let mut cluster = Cluster::new(2.0 * OTHER);
     let (_, before) = cluster.run(50, 3.0 * OTHER)[49];
