@@ -32,7 +32,7 @@ Do 960 nodes carry the brief's traffic on time, once keepers have two cores? If 
     day.py --size 0.0323 --scan 50000 --flood 0 --taps 4 --seconds 300 --seed 20270114
 
 One run of 7f6c639f, for 19 core-hours, with four journals, and two partitions that became four. The nodes started while the cluster was founded. The frames were generated.
-**No frame of 612M was refused, and all 6,505 attacks were named once. But alerts were late.**
+**No frame of 612M was refused, all 6,505 attacks were named once, and the 6,519 alerts had the reference's keys and times. But alerts were late.**
 
 | Alerts | Median | Slowest | Allowed |
 |---|---|---|---|
@@ -47,5 +47,11 @@ One run of 7f6c639f, for 19 core-hours, with four journals, and two partitions t
 Nine tenths of the nodes had passed a moment 0.6 to 0.7 s after it, and the last one up to 3 s later. In most phases the last ones were the 12 nodes of one slow machine, in a quarter of the readings each.
 They were seldom saturated and seldom stuttered, so they kept their shards, though 60 nodes stood idle. Each leader took 60 to 100% of a core, of which a quarter was Seine.
 
-**What is needed next:** every alert waits for the slowest node, and among 1,000 shared machines some are always slow. Control should judge a node by how often it is far behind the median, and swap it for an idle one. A move now [costs no pause](moves-without-a-pause.md).
 1,000 real machines were not borrowed, since they would fail in the same way.
+
+## Swapping a machine that lags
+Every alert waits for the slowest node, and among 1,000 shared machines some are always slow. In that run's readings, the slow machine's nodes were over 0.3 s behind the median 20 to 28% of the time, and no other node over 4%.
+Without them, some node was that far behind in 7 and 11% of the readings of two spans, instead of 43 and 35%.
+
+So control now counts how often each node is that far behind, over about 30 s. From 12% on, the node gets only the workers for which no other has room, for five minutes. Its shards [move without a pause](moves-without-a-pause.md), and an autoscaler may then stop it.
+Nodes that share a machine are not judged, nor are those with a hot or slow shard. The simulator has the case. It has not run on real machines.

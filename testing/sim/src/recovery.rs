@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use seine_cluster::status::ProblemKind;
-use seine_cluster::{Bug, PoolSize};
+use seine_cluster::{Bug, MemoryLimit, PoolSize};
 use seine_model::SECOND;
 
 use crate::run::Run;
 use crate::scenario::{FaultLevel, Feed, Scenario, WARM_UP};
 use crate::site::{Job, Site};
 use crate::slow_shard::SlowShard;
-use crate::world::slow_clock;
+use crate::world::{LinkFault, Side, slow_clock};
 
 /// Four worker nodes share 32 shards, which get no routine checkpoint.
 fn start(adjust: impl Fn(&mut Scenario)) -> Run {
@@ -75,6 +75,28 @@ fn no_alert_waits_while_the_new_owner_of_a_shard_fetches_it() {
     run.site.world.stop(leaving);
     hold_until(&mut run, 19, |run| run.status().horizon_ns - run.status().saved_ns < SECOND);
     assert!(owners(&run).iter().all(|(node, _)| node == "worker0"));
+}
+
+#[test]
+fn a_machine_that_often_stalls_for_a_moment_is_swapped_for_a_spare() {
+    let mut run = start(|it| {
+        it.sources[0].feed = Feed::Paced;
+        it.worker_nodes = vec![1; 5];
+        it.charter.workers = Some(PoolSize { min: 4, max: 4 });
+        it.memory = Some(MemoryLimit { bytes: 1 << 30, shared: false });
+    });
+    hold_until(&mut run, 2, |_| true);
+    let (name, _) = owners(&run).pop_first().unwrap();
+    let slow = run.site.world.find(&name).unwrap();
+    for second in 3..18 {
+        // Its link stalls, so its own turns are neither late nor busy.
+        let (until, others) =
+            (run.site.world.now + Duration::from_millis(850), Side::from_iter([slow]).others());
+        run.site.world.links.add_fault(others, others.others(), LinkFault::Stall, until);
+        hold_until(&mut run, second, |_| true);
+    }
+    assert_eq!(owners(&run).len(), 32);
+    assert!(owners(&run).iter().all(|(node, _)| *node != name));
 }
 
 /// A fault that lasts is no licence for late alerts: only its start is.

@@ -2,6 +2,7 @@
 
 pub(crate) mod balance;
 mod bands;
+mod laggards;
 mod overlap;
 pub(crate) mod quarantine;
 pub(crate) mod scaler;
@@ -103,7 +104,13 @@ impl Pool {
     /// Brings the nodes' workers to the target with the least change. It fills the first nodes
     /// and empties the last, so that a shrinking pool frees whole machines. Those with at most half of
     /// another's `room` for state come after it. A node with no limit of its own has the most.
-    pub fn allot(&self, nodes: &mut BTreeMap<NodeId, Node>, room: impl Fn(NodeId) -> u64) {
+    /// Nodes that lag get only what the others cannot take.
+    pub fn allot(
+        &self,
+        nodes: &mut BTreeMap<NodeId, Node>,
+        room: impl Fn(NodeId) -> u64,
+        lags: impl Fn(NodeId) -> bool,
+    ) {
         let largest = nodes.keys().map(|&id| room(id)).filter(|it| *it < u64::MAX).max();
         let halvings = |id| (largest.unwrap_or(0) / room(id).max(1)).checked_ilog2().unwrap_or(0);
         let mut left = self.target.unwrap_or(u32::MAX);
@@ -111,11 +118,12 @@ impl Pool {
         let machines = nodes.iter().filter(|(id, node)| !node.draining && room(**id) < u64::MAX);
         let keeps_spare = self.follows_traffic() && machines.count() > 1 && left > 1;
         let most_for_one = left - u32::from(keeps_spare);
-        let mut in_order = Vec::from_iter(nodes.iter_mut().map(|(&id, node)| (halvings(id), node)));
+        let ranked = nodes.iter_mut().map(|(&id, node)| ((lags(id), halvings(id)), node));
+        let mut in_order = Vec::from_iter(ranked);
         in_order
             .sort_by(|(a, x), (b, y)| (a, x.name.len(), &x.name).cmp(&(b, y.name.len(), &y.name)));
-        for keep_only in [true, false] {
-            for (_, node) in &mut in_order {
+        for (lagging, keep_only) in [(false, true), (false, false), (true, true), (true, false)] {
+            for (_, node) in in_order.iter_mut().filter(|((lags, _), _)| *lags == lagging) {
                 let limit = if node.draining { 0 } else { node.capacity.min(most_for_one) };
                 let taken = if keep_only {
                     std::mem::take(&mut node.workers).min(limit)
@@ -165,7 +173,7 @@ mod tests {
             (id, Node { name: id.to_string(), capacity: 32, draining: false, workers })
         };
         let mut nodes = (0..).zip(before).map(node).collect();
-        pool.allot(&mut nodes, |_| room);
+        pool.allot(&mut nodes, |_| room, |_| false);
         nodes.values().map(|node| node.workers).collect()
     }
 

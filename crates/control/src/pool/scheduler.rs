@@ -8,6 +8,7 @@ use seine_model::ConnectionId;
 use super::Pool;
 use super::balance;
 use super::bands::{self, Cost, Host};
+use super::laggards::Laggards;
 use super::overlap::Overlap;
 use super::quarantine::{Quarantine, Spinning};
 use super::stragglers::{Effort, Stragglers};
@@ -68,6 +69,7 @@ pub(crate) struct Scheduler {
     quarantine: Quarantine,
     spinning: Spinning,
     stragglers: Stragglers,
+    laggards: Laggards,
     pub packets_per_s: BTreeMap<ShardId, u32>,
     /// By packet time. By the wall clock, a node that stalls would seem to have room for more shards.
     traffic: BTreeMap<ShardId, u32>,
@@ -196,7 +198,7 @@ impl Scheduler {
     pub fn is_settled(&self, control: &Control) -> bool {
         let pool = &control.pool;
         let mut allotted = pool.nodes.clone();
-        pool.allot(&mut allotted, |id| self.room_bytes(id));
+        pool.allot(&mut allotted, |id| self.room_bytes(id), |id| self.laggards.holds(id));
         let at_work =
             |id| self.heard.get(id).is_some_and(|heard| heard.beat.settled_at >= pool.changed_at);
         self.moving_shards() == 0
@@ -466,6 +468,14 @@ impl Scheduler {
         let is_steady = !self.is_recovering(control, now);
         // Balance goes by packets, so it would move a shard that is slow with few of them.
         let is_weighed = |shard| pressure.hot_shards.contains(&shard);
+        // Nodes that share a machine would only pass its faults on to each other.
+        let is_judged = is_steady && all_groups_led && pressure.is_paced;
+        let judged = beats.clone().filter(|it| {
+            let is_excused =
+                it.slow_shard.is_some() || it.works_in_shifts || hot().any(|id| id == it.id);
+            is_judged && !is_excused && self.room_bytes(it.id) < u64::MAX
+        });
+        let times = Vec::from_iter(judged.filter_map(|it| Some((it.time?, it.id))));
         let efforts = beats
             .filter(|beat| is_steady && (beat.stutters || beat.slow_shard.is_none_or(is_weighed)))
             .map(|beat| Effort {
@@ -477,7 +487,9 @@ impl Scheduler {
                     && (hot().any(|owner| owner == beat.id) && has_more_than_its_share(beat.id)
                         || has_hot_bands(beat.id)),
             });
-        self.stragglers.review(now, &efforts.collect::<Vec<_>>())
+        let efforts = Vec::from_iter(efforts);
+        self.laggards.review(now, times);
+        self.stragglers.review(now, &efforts)
     }
 
     /// Suspicion is harmless: a node that was only slow joins again.
@@ -521,7 +533,7 @@ impl Scheduler {
                     || !self.heard.get(id).is_some_and(HeardNode::runs_in_fits)
             });
         }
-        pool.allot(&mut nodes, |id| self.room_bytes(id));
+        pool.allot(&mut nodes, |id| self.room_bytes(id), |id| self.laggards.holds(id));
         nodes
     }
 
