@@ -84,3 +84,7 @@ So the delays cannot be compared with the first table's. What the run shows is h
 | **Shards moved nearly all day.** | A backlog makes nodes unevenly busy, and each then passed for slow. One node ended with a third of another's traffic. |
 | **Runners did what they were for.** | Keepers computed on 3.7 cores, against 7.7, and provisional alerts came in the cut, 2 s later than the taps' own lag. |
 | **A worker node ran its rounds on one of its eight threads.** | It shared them only when half busy. A round of 200 ms of traffic then takes up to 100 ms, and checkpoints come on top. |
+
+## The third question
+Written before the machines were borrowed. All that the second table found has been worked on, but for the opening. Does the day now lose no honest frame, also beside slow machines, and what is left of the delays?
+The cluster is the same, and the day again has 600 s, since the opening will still be late and a whole day could not hold.
