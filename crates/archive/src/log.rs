@@ -218,12 +218,11 @@ impl Log {
     pub fn check_creation(&self) -> Result<(), Error> {
         let probe = format!("{LOG}/probe");
         let mut created = (0..2).map(|_| self.objects.create(&probe, "seine".into()));
-        match created.try_fold(true, |all, created| created.map(|it| all && it))? {
-            false => Ok(()),
-            true => Err(Error::Storage {
-                file: self.objects.place.to_string(),
-                why: "its server ignores If-None-Match, which an archive needs".into(),
-            }),
-        }
+        let why = match created.try_fold(true, |all, created| created.map(|it| all && it)) {
+            Ok(true) => "its server ignores If-None-Match, which an archive needs",
+            Err(Error::Missing(_)) => "there is no such bucket",
+            checked => return checked.map(drop),
+        };
+        Err(Error::Storage { file: self.objects.place.to_string(), why: why.into() })
     }
 }

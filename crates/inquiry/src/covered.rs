@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Filter;
 
+/// A healthy history is no further behind.
+const STORED_WITHIN: Time = 60 * seine_model::SECOND;
 const SHOWN_GAPS: usize = 20;
 /// Further ones are only gaps.
 const MOST_UNREAD: usize = 1000;
@@ -57,6 +59,13 @@ impl Covered {
             covered.add_gap(gap);
         }
         covered
+    }
+
+    /// For a question with no end. A history that is far behind the detector must not pass for whole.
+    pub fn reach_for(&mut self, present: Time) {
+        if present > self.held.end.saturating_add(STORED_WITHIN) {
+            self.asked.end = self.asked.end.max(present);
+        }
     }
 
     fn add_gap(&mut self, gap: Gap) {

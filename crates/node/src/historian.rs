@@ -51,10 +51,18 @@ impl Historian {
 
     /// Tries one archiver after another, for as long as `take` has had no findings.
     pub fn ask(&mut self, question: &Question, take: Taker) -> Result<(), Error> {
+        let has_end = question.filter().until.is_some();
         let (question, mut watch) = (bytes::Bytes::from(question.encode()), Stopwatch::start());
         let mut turn = random() as usize;
         loop {
-            let archivers = archivers(&self.client.status()?).ok_or(Error::NoHistory)?;
+            let status = self.client.status()?;
+            let archivers = archivers(&status).ok_or(Error::NoHistory)?;
+            let take: Taker = &mut |mut piece, progress| {
+                if let (Some(Piece::Covered(covered)), false) = (&mut piece, has_end) {
+                    covered.reach_for(status.saved_ns);
+                }
+                take(piece, progress)
+            };
             turn += 1;
             let why = match archivers.get(turn % archivers.len().max(1)) {
                 None => "no archiver is running; `seine archive` starts one".into(),

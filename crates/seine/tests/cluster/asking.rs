@@ -132,3 +132,18 @@ fn a_dead_archiver_is_passed_over_and_an_answer_that_it_cut_short_is_no_success(
     let said = String::from_utf8(cut.stderr).unwrap();
     assert!(cut.status.code() == Some(1) && said.contains("the answer is incomplete"), "{said}");
 }
+
+#[test]
+fn a_history_that_is_far_behind_the_detector_does_not_pass_for_whole() {
+    let trace = |start: u64| format!("-r at{start}=gen:rate=1k,seconds=2,start={start}");
+    let lab = archived(Dir::new(), &trace(1_768_464_000));
+    lab.seine("flows --json").exits(0).says("Coverage: 100%");
+    // It still answers, and can store nothing.
+    until("a file in its folder's place", || {
+        _ = std::fs::remove_dir(lab.path("cluster/history/pending"));
+        std::fs::write(lab.path("cluster/history/pending"), "").is_ok()
+    });
+    lab.seine(&format!("ingest {} --wait", trace(1_768_467_600))).exits(0);
+    let said = lab.seine("flows --json").exits(0).says(" to 2026-01-15 09:00:0").stderr;
+    assert!(said.contains("Coverage: 0."), "{said}");
+}
