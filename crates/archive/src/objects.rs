@@ -189,6 +189,17 @@ impl Objects {
         Ok(found)
     }
 
+    /// Those in a folder that are empty and sort before `before`. The store could remove each as it
+    /// empties, but would then take one away under another writer's hands.
+    pub fn remove_empty_folders(&self, folder: &str, before: &str) {
+        let Place::Folder(root) = &self.place else { return };
+        for entry in fs::read_dir(root.join(folder)).into_iter().flatten().flatten() {
+            if *entry.file_name() < *std::ffi::OsStr::new(before) {
+                _ = fs::remove_dir(entry.path());
+            }
+        }
+    }
+
     /// Removes what crashes in [`Self::create`] have left in a folder, which no listing shows. To
     /// remove a live writer's only makes its call fail.
     pub fn remove_unfinished(&self, folder: &str, older_than: Duration) {
@@ -209,7 +220,7 @@ type Cause = Box<dyn std::error::Error>;
 fn open_folder(path: &std::path::Path) -> Result<Store, Cause> {
     seine_files::make_private(path)?.into_iter().try_for_each(seine_files::sync_name)?;
     let store = LocalFileSystem::new_with_prefix(path)?;
-    Ok(Arc::new(store.with_fsync(true).with_automatic_cleanup(true)))
+    Ok(Arc::new(store.with_fsync(true)))
 }
 
 fn open_bucket(

@@ -56,6 +56,10 @@ impl Archive {
         let newest = self.expire(newest, retention, now)?;
         let newest = self.merge(newest, retention, now)?;
         self.clear_retired(&newest, retention, now)?;
+        // No file comes into an earlier day's folder any more.
+        if let Some(day) = newest.state.days.keys().next() {
+            [FLOWS, RETIRED].iter().for_each(|it| self.log.objects.remove_empty_folders(it, day));
+        }
         self.clear_pending(newest, retention, now)?;
         let sum = |each: fn(&Name) -> u64| self.shelf.files.iter().map(each).sum();
         Ok(Holdings { files: sum(|_| 1), records: sum(|it| it.records), bytes: sum(|it| it.bytes) })

@@ -69,6 +69,9 @@ fn small_files_become_one_for_each_hour_and_date() {
     let (found, covered) = site.search(Filter { since: Some(since), ..Filter::default() });
     let records = deliveries.iter().flat_map(|it| it.records.iter());
     assert_eq!((found.len(), covered.share()), (records.filter(|it| it.end >= since).count(), 1.0));
+    site.wait(200 * HOUR);
+    archive.tidy(WEEK).unwrap();
+    assert_eq!([FLOWS, RETIRED].map(|it| site.path(it).join("2027-01-04").exists()), [false; 2]);
 }
 
 #[test]

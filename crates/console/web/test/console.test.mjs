@@ -28,6 +28,20 @@ inPage("it pages and filters as the command line does", async (page, shows) => {
   await shows("#alert-rows", "No alert matches");
 });
 
+inPage("with the history off, an address leads to its host's alerts", async (page, shows) => {
+  const [{ src_ip: host }] = cluster.alerts();
+  await page.click("#alert-rows tr:first-child td:nth-child(6) a");
+  await shows("#host-title", host);
+  await shows("#host-note", "the flow history is off");
+  await shows(
+    "#host-events-note",
+    new RegExp(`^${cluster.alerts(`--subject ${host}`).length} alert`),
+  );
+  assert.doesNotMatch(page.url(), /alert=/);
+  await page.goBack();
+  await page.locator("#host").waitFor({ state: "hidden" });
+});
+
 inPage(
   "a search finds a victim in the evidence, and says what it cannot read",
   async (page, shows) => {
@@ -249,18 +263,4 @@ inPage("it shows a lost keeper, a late source, and then a lost quorum", async (p
   await shows("#verdict", "No answer");
   await shows("#problems", /does not answer.*keeper-3/s);
   assert.ok((await opacities(page, FIGURES)).every((opacity) => opacity < 0.5));
-});
-
-inPage("with the history off, an address leads to its host's alerts", async (page, shows) => {
-  const [{ src_ip: host }] = cluster.alerts();
-  await page.click("#alert-rows tr:first-child td:nth-child(6) a");
-  await shows("#host-title", host);
-  await shows("#host-note", "the flow history is off");
-  await shows(
-    "#host-events-note",
-    new RegExp(`^${cluster.alerts(`--subject ${host}`).length} alert`),
-  );
-  assert.doesNotMatch(page.url(), /alert=/);
-  await page.goBack();
-  await page.locator("#host").waitFor({ state: "hidden" });
 });
