@@ -36,9 +36,12 @@ struct Source<'a> {
 
 impl Source<'_> {
     fn read(&self, range: Range<u64>) -> Result<Bytes, Error> {
+        // Trouble at one of its places does not hide it at the next.
+        let mut trouble = None;
         for (at, key) in self.keys.iter().enumerate().skip(self.at.get()) {
             match self.objects.get_range(key, range.clone()) {
                 Err(Error::Missing(_)) => {}
+                Err(error) => trouble = Some(error),
                 Ok(bytes) if bytes.len() as u64 != range.end - range.start => {
                     return Err(self.damaged("it is cut short"));
                 }
@@ -48,7 +51,7 @@ impl Source<'_> {
                 }
             }
         }
-        Err(Error::Missing(self.shown()))
+        Err(trouble.unwrap_or_else(|| Error::Missing(self.shown())))
     }
 
     fn shown(&self) -> String {

@@ -20,8 +20,8 @@ use crate::{Error, Place};
 const MOST_THREADS: usize = 16;
 /// These mostly wait.
 const BUCKET_THREADS: usize = 32;
-/// The least priority there is, so that a search takes only what the writer leaves.
-const NICENESS: i32 = 19;
+/// Beside a busy writer or worker, this leaves a search a tenth of a core. With less it would starve.
+const NICENESS: i32 = 10;
 /// Beyond so many, a hunt hands over those that it has, and the asker adds them up.
 const HELD_CONTACTS: usize = 200_000;
 const PIECE_CONTACTS: usize = 2_000;
