@@ -59,5 +59,22 @@ The second row has two changes, of which one touches only writes and the other o
 The review that asked for this proposed hourly summaries by peer, at 3.5 bytes a flow. They were not built: Bloom filters meet the targets at 0.6 bytes. A search's cost still grows with
 the span, so a peer in a whole week of a million flows a second needs them, or several archivers for one search.
 
+## At 100M records
+`seine bench history`, built for release from 0c7b099b, on four cores. Seconds by the wall clock: cold, and then three warm runs.
+
+| Run | Writes, M a second | One host's hour | A rare peer | A common peer | A name | A feed of 10,000 |
+|---|---|---|---|---|---|---|
+| Seed 176486709, load 80, with compilers on the same cores | 1.58 | 0.52; 1.03, 0.84, 0.86 | 1.08; 0.79, 0.72, 0.30 | 12.11; 6.52, 5.17, 5.74 | 5.84; 3.98, 5.26, 3.33 | 21.24; 36.91, 10.17, 3.11 |
+| Seed 3593296333, load 40 | 2.28 | 0.09; 0.05, 0.04, 0.05 | 0.10; 0.03, 0.03, 0.04 | 0.80; 0.33, 0.32, 0.33 | 0.57; 0.29, 0.37, 0.31 | 2.72; 2.37, 2.37, 2.46 |
+
+Both took the same CPU time within a third. Searches ran at niceness 19, so in the first they starved. They now run at 10, which was not timed. On two cores, three runs of 10M records wrote 1.88, 1.95 and 2.01M a second.
+
+**1,000M records on eight cores were not run.** Five times the second row would be 0.25 s for a host (target 1 s), 0.2 s for a rare peer and 1.7 s for a common one (2 s), and 12 s for the feed (30 s).
+With cold files the common peer would take 4 s, and miss.
+
+## Found by repeating the tests
+- In 1 of 20 races on a folder, a commit failed: `object_store` removed `pending/` as it emptied, under another writer. Upkeep now removes only the folders of past days. The old code failed 1 of 150 further runs and the new none, which is too few to prove it.
+- An answer with no `--until` ended where the history did, and so said 100% while an archiver had stored nothing for an hour. Its span now runs to the detector's time if the history is over a minute behind.
+
 ## Feeds as people save them
 `seine hunt` reads feeds with the code of `lists load`. Of 69 variants of a plain feed and a CSV file, 64 gave the same contacts. The other five were refused with their cause: empty (twice), only a header, a NUL, and a Markdown fence.
