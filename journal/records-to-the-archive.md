@@ -21,3 +21,9 @@ Seeds from 2,000,000,000 keep a history, and compare the archive with the refere
 |---|---|---|
 | 2000000017, 2000000024 | A shard that rested in a node's shifts never handed its records over. | The backlog stays in memory while the shard rests. |
 | 2000000114 | A history that was turned off while a shard's backlog was empty lost that shard's last records. | The end of a history makes the backlog again. |
+
+Seed 2000000103 turns the history off after the last file has ended. Its last records are then due at the horizon itself, which the reference passes and the cluster does not. They stay in their shards until
+time goes on, so the checker no longer expects them.
+
+## Who may listen
+At first an archiver's certificate held the keepers' name, so that the same dialing reached both. A test of the transport caught that it could then pose as a keeper. It has a name of its own now.

@@ -108,6 +108,9 @@ pub fn check(scenario: &Scenario, record: &Record, expected: Vec<Shown>) -> Resu
         !of(Cause::Unmeasured)
             .any(|gap| *due >= gap.span.start && start.saturating_sub(LONGEST_WAIT) < gap.span.end)
     };
+    let (_, status) = record.status.as_ref().expect("the run has converged");
+    // A history that ends while time stands has its last records due at an instant that has yet to come.
+    let expected = Vec::from_iter(expected.into_iter().filter(|it| it.1 != status.horizon_ns));
     let mut surplus = BTreeMap::<_, i64>::new();
     records.iter().filter(is_comparable).for_each(|it| *surplus.entry(it).or_default() += 1);
     expected.iter().filter(is_comparable).for_each(|it| *surplus.entry(it).or_default() -= 1);
@@ -125,7 +128,6 @@ pub fn check(scenario: &Scenario, record: &Record, expected: Vec<Shown>) -> Resu
     Promise::Archived
         .holds(count <= counted, || format!("{count} are missing, and {counted} counted"))?;
 
-    let (_, status) = record.status.as_ref().expect("the run has converged");
     let was_ever_off = record.rules.iter().flatten().any(|it| !it.rules.history);
     let has_room =
         scenario.charter.shape.tuning.unarchived_bytes >= 1 << 30 && !scenario.is_short_of_memory();
