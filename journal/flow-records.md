@@ -25,3 +25,14 @@ a second TTL. Two equal packets in one place count twice, since a sender that re
 ## Against tshark
 `flow_records_have_the_counts_that_tshark_finds` compares the packets and IP bytes of each conversation and direction in the 44 public captures. They are equal in 40, of which two with fragments are compared without ports.
 Three others differ by one frame each, which Seine leaves out for its timestamp before it counts anything. In the last, tshark counts the fragments of a GTP tunnel, and Seine the packets inside.
+
+## The cost
+The aim was at most a quarter more CPU for the whole cluster. [The manual](../docs/history.md#cost) has the method. All runs used one trace for each mix, on a machine with a load of 40 to 250.
+
+| Build | Carrier mix: on against off | Default mix |
+|---|---|---|
+| The first | 1.458, 1.256, 1.256, all under `perf`. In the first, only the cluster with the history was. | Not run |
+| With gauges copied at a fixed size and loaded ahead, and a log of copies that is trimmed without being read | 1.251, 1.251, 1.252 | 1.212, 1.210, 1.193 |
+
+So the carrier mix misses the aim by a hair, and those three changes gained nothing that these runs can tell from noise. Of its 320 ns more, workers take 160 and the archiver 90, which is 1.3 µs a record.
+In a profile of the first build, no function of the workers' share had over 15 ns. The largest were the trimming of the log, the wheel's lists and copies of memory.
