@@ -31,7 +31,7 @@ The aim was at most a quarter more CPU for the whole cluster. [The manual](../do
 
 | Build | Carrier mix: on against off | Default mix |
 |---|---|---|
-| The first | 1.458, 1.256, 1.256, all under `perf`. In the first, only the cluster with the history was. | Not run |
+| The first | 1.458, with only the history's cluster under `perf`; 1.256 and 1.256, with both under it | Not run |
 | With gauges copied at a fixed size and loaded ahead, and a log of copies that is trimmed without being read | 1.251, 1.251, 1.252 | 1.212, 1.210, 1.193 |
 
 So the carrier mix misses the aim by a hair, and those three changes gained nothing that these runs can tell from noise. Of its 320 ns more, workers take 160 and the archiver 90, which is 1.3 µs a record.
