@@ -168,7 +168,8 @@ impl Plan {
         let is_plain =
             has_long_deadlines || config.wants(EventKind::Packet) || until >= Time::MAX / 2;
         let series = &burst.series[..burst.series.len() - self.due.len()];
-        all.sightings.prefetch(burst.arrivals.len(), false);
+        let size = (burst.arrivals.len(), until.saturating_sub(first));
+        all.sightings.prefetch(size, false);
         self.apply_quiet(series, config, (first, if is_plain { None } else { Some(until) }));
         self.list_active(series);
         let (mut found, connections) = (Found(&self.flows), &all.connections);
@@ -196,7 +197,7 @@ impl Plan {
         let reads = wholes;
         prefetch_connections(&self.read[..reads], 1);
         self.contacts.iter().for_each(|it| all.history.prefetch_entries(it.0, it.1));
-        all.sightings.prefetch(burst.arrivals.len(), true);
+        all.sightings.prefetch(size, true);
         self.merger.sort(&mut self.picked);
         prefetch_connections(&self.read[..reads], 2);
         (3..PREFETCH_DEPTH).for_each(|depth| prefetch_connections(&self.read[..reads], depth));

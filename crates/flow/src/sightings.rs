@@ -81,12 +81,14 @@ impl Sightings {
         self.tables.iter().for_each(Table::prefetch_root);
     }
 
-    /// Starts loading the tags, and then where new ones will go, unless that is too much for so many packets.
+    /// Starts loading the tags, and then where new ones will go. A burst that is far shorter than a skew would
+    /// use few of them.
     #[inline]
-    pub fn prefetch(&self, packets: usize, has_tags: bool) {
+    pub fn prefetch(&self, (packets, span): (usize, Time), has_tags: bool) {
         match has_tags {
-            false => self.tables.iter().for_each(|table| table.prefetch_groups(packets / 8)),
-            true => self.tables[0].prefetch_vacancies(packets / 8),
+            _ if span < SKEW / 16 => {}
+            false => self.tables.iter().for_each(|table| table.prefetch_groups(packets)),
+            true => self.tables[0].prefetch_vacancies(packets),
         }
     }
 
