@@ -98,6 +98,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 ## Flows and workers
 - [Flows in bursts, on flat tables](flows-in-bursts.md)
 - [Where a short flow's time went](short-flows.md)
+- [Less for each packet on a shard, and in the reference](less-for-each-packet.md)
 - [The flow table](flow-table.md)
 - [Forgetting flows exactly, without a timer for each](flow-expiry.md)
 - [A flow's identity](flow-identity.md)
