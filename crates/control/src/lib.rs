@@ -520,8 +520,8 @@ impl StateMachine for Control {
             .plan(self, (gauge.disk_room, gauge.call_after_bytes), (present, *wall), context)
             .min(status_at)
             .min(review_at);
-        let due =
-            due.min(scaler.plan(self, (sources, scheduler, &gauge.pressure), all_led, context));
+        let due = due.min(scaler.plan(self, (sources, scheduler, gauge), all_led, context));
+        scheduler.are_keepers_overfilled = gauge.keepers.are_overfilled();
         let due = due.min(scheduler.plan(
             self,
             sources.latest_saved(self),

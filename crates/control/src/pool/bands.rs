@@ -1,10 +1,11 @@
 //! Gives the bands of the keyed partitions to worker nodes. One that no node has room for stays at
-//! home, beside its partition's leader, whose memory is always charged with it.
+//! home, beside its partition's leader, whose memory is charged with all that may come to that.
 
 use std::collections::BTreeMap;
 
 use crate::message::band::Band;
 use crate::message::watch::NodeId;
+use crate::total;
 
 /// The share of its room for state up to which a node is given bands, and from which it gives them up.
 /// A scout doubles them, and the old runner stays until the new one is level.
@@ -51,6 +52,11 @@ impl Plan<'_> {
         ((known.0 + cores) / host.weight, filled / host.room_bytes as f64)
     }
 
+    fn emptiest_for(&self, cost: Cost) -> Option<NodeId> {
+        let filled = |node: &NodeId| self.after(*node, cost.load()).1;
+        self.hosts.keys().copied().min_by(|a, b| filled(a).total_cmp(&filled(b)))
+    }
+
     /// The node with room that would then have the least load, and that load.
     fn best_for(&self, cost: Cost) -> Option<(NodeId, f64)> {
         let all = self.hosts.keys().map(|&node| (node, self.after(node, cost.load())));
@@ -67,12 +73,27 @@ impl Plan<'_> {
     }
 }
 
-/// The next owners. Unless `may_improve`, only the bands move that cannot stay.
+/// How much of the store these nodes are sure to have room for, in bands of this size. With `may_lose_one`,
+/// that holds also once the others have the shards of the largest.
+pub(crate) fn room_bytes(
+    hosts: &BTreeMap<NodeId, Host>,
+    band_bytes: u64,
+    may_lose_one: bool,
+) -> u64 {
+    let given = |host: &Host| (host.room_bytes as f64 * GIVEN_UP_TO) as u64;
+    let rooms = hosts.values().map(|host| given(host).saturating_sub(band_bytes));
+    let lost = rooms.clone().max().filter(|_| may_lose_one).unwrap_or(0);
+    let shard_bytes = total(hosts.values().map(|host| host.shard_bytes));
+    total(rooms).saturating_sub(lost).saturating_sub(shard_bytes)
+}
+
+/// The next owners. Unless `may_improve`, only the bands move that cannot stay. Unless they `may_go_home`,
+/// they overfill the nodes instead.
 pub(crate) fn place(
     owners: &BTreeMap<Band, NodeId>,
     costs: &BTreeMap<Band, Cost>,
     hosts: &BTreeMap<NodeId, Host>,
-    may_improve: bool,
+    (may_improve, may_go_home): (bool, bool),
 ) -> BTreeMap<Band, NodeId> {
     let mut plan = Plan { hosts, loads: BTreeMap::new(), owners: BTreeMap::new() };
     let mut dearest_first = Vec::from_iter(costs.iter().map(|(band, cost)| (*band, *cost)));
@@ -91,6 +112,15 @@ pub(crate) fn place(
             plan.give(band, cost, node);
         }
     }
+    for &(band, cost) in dearest_first.iter().filter(|_| !may_go_home) {
+        let Some(&owner) = owners.get(&band).filter(|_| !plan.owners.contains_key(&band)) else {
+            continue;
+        };
+        match Some(owner).filter(|it| hosts.contains_key(it)).or(plan.emptiest_for(cost)) {
+            Some(node) => plan.give(band, cost, node),
+            None => return owners.clone(),
+        }
+    }
     for &(band, cost) in dearest_first.iter().filter(|_| may_improve) {
         if let Some((&owner, (node, load))) = plan.owners.get(&band).zip(plan.best_for(cost))
             && load < WORTH_A_MOVE * plan.after(owner, (0.0, 0.0)).0
@@ -107,12 +137,25 @@ mod tests {
 
     /// Each band's node, or 0 for home. Nodes count from 1, and have 100 bytes of room.
     fn after(owners: &[u64], costs: &[(f32, u64)], weights: &[f64], may_improve: bool) -> Vec<u64> {
+        placed(owners, costs, weights, (may_improve, true))
+    }
+
+    fn hosts(weights: &[f64]) -> BTreeMap<NodeId, Host> {
+        let hosts = weights.iter().map(|&weight| Host { weight, room_bytes: 100, shard_bytes: 10 });
+        (1..).zip(hosts).collect()
+    }
+
+    fn placed(
+        owners: &[u64],
+        costs: &[(f32, u64)],
+        weights: &[f64],
+        may: (bool, bool),
+    ) -> Vec<u64> {
         let bands = || (0..costs.len() as u16).map(|nth| Band { partition: 0, nth });
         let owners = bands().zip(owners.iter().copied()).filter(|it| it.1 > 0).collect();
         let costs =
             bands().zip(costs.iter().map(|&(cores, bytes)| Cost { cores, bytes })).collect();
-        let hosts = weights.iter().map(|&weight| Host { weight, room_bytes: 100, shard_bytes: 10 });
-        let next = place(&owners, &costs, &(1..).zip(hosts).collect(), may_improve);
+        let next = place(&owners, &costs, &hosts(weights), may);
         bands().map(|band| next.get(&band).copied().unwrap_or(0)).collect()
     }
 
@@ -142,5 +185,31 @@ mod tests {
         assert_eq!(after(&[1, 1], &[(0.0, 21); 2], &[1.0], false), [1, 0]);
         assert_eq!(after(&[1, 0], &[(0.0, 15); 2], &[1.0], true), [1, 0]);
         assert_eq!(after(&[1, 0], &[(0.0, 10); 2], &[1.0], true), [1, 1]);
+    }
+
+    #[test]
+    fn no_band_goes_home_to_keepers_that_lack_the_room() {
+        let (owners, costs) = ([1, 1, 3, 0], [(0.0, 25); 4]);
+        assert_eq!(placed(&owners, &costs, &[1.0; 2], (false, true)), [1, 0, 0, 0]);
+        assert_eq!(placed(&owners, &costs, &[1.0; 2], (false, false)), [1, 1, 2, 0]);
+        assert_eq!(placed(&owners, &costs, &[], (false, false)), owners);
+    }
+
+    #[test]
+    fn what_the_nodes_are_sure_to_have_room_for_stays_on_them_when_one_is_lost() {
+        for (nodes, band_bytes) in [(1, 2), (2, 2), (5, 3), (9, 7), (9, 19)] {
+            let count =
+                (room_bytes(&hosts(&vec![1.0; nodes]), band_bytes, true) / band_bytes) as u16;
+            assert_eq!(count > 0, nodes > 1 && band_bytes < 19);
+            let mut left = hosts(&vec![1.0; nodes - 1]);
+            left.values_mut().for_each(|it| it.shard_bytes += 10_u64.div_ceil(nodes as u64 - 1));
+            let bands = (0..count).map(|nth| Band { partition: 0, nth });
+            let costs = bands.clone().map(|band| (band, Cost { cores: 0.0, bytes: band_bytes }));
+            let owners = bands.map(|band| (band, nodes as NodeId)).collect();
+            assert_eq!(
+                place(&owners, &costs.collect(), &left, (false, true)).len(),
+                usize::from(count)
+            );
+        }
     }
 }

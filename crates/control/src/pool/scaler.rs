@@ -12,6 +12,7 @@ use crate::message::control::Command;
 use crate::message::map::{Pressure, SourceId};
 use crate::message::tuning::ms;
 use crate::pool::timers::{BACKLOG_FROM, SIZE_EVERY};
+use crate::room::pressure::PressureGauge;
 use crate::time::sources::SourceTracker;
 use crate::{Control, total};
 
@@ -27,11 +28,11 @@ impl Scaler {
     pub fn plan(
         &mut self,
         control: &Control,
-        (sources, scheduler, pressure): (&SourceTracker, &Scheduler, &Pressure),
+        (sources, scheduler, gauge): (&SourceTracker, &Scheduler, &PressureGauge),
         all_groups_led: bool,
         context: &mut Context,
     ) -> Duration {
-        let now = context.now.uptime;
+        let (now, pressure) = (context.now.uptime, &gauge.pressure);
         let range = control.pool.size.filter(|_| control.pool.follows_traffic());
         let Some((size, target)) = range.zip(control.pool.target) else {
             *self = Self::default();
@@ -53,7 +54,8 @@ impl Scaler {
                     .map(|heard| f64::from(heard.cores) * for_repair)
                     .sum(),
                 // A scout needs as much again.
-                memory_workers: memory_workers(scheduler) * if is_waiting { 2.0 } else { 1.0 },
+                memory_workers: memory_workers(scheduler, gauge.keepers.need_the_pool)
+                    * if is_waiting { 2.0 } else { 1.0 },
                 backlog: lacks_workers(pressure) && (is_waiting || pressure.lag >= BACKLOG_FROM),
                 moving: scheduler.is_recovering(control, now),
                 troubled: !all_groups_led
@@ -108,14 +110,14 @@ fn lacks_workers(pressure: &Pressure) -> bool {
     pressure.saturated && pressure.hot_shards.is_empty()
 }
 
-/// Nodes that share one machine's memory get none by being more.
-fn memory_workers(scheduler: &Scheduler) -> f64 {
+/// Nodes that share one machine's memory get none by being more. If the keepers could not hold the
+/// store, the nodes must stay half as full, and so be given bands.
+fn memory_workers(scheduler: &Scheduler, holds_store: bool) -> f64 {
     let filled = scheduler.heard.values().filter_map(|heard| {
         let (beat, limit) = (&heard.beat, heard.beat.memory.filter(|limit| !limit.shared)?);
-        Some(
-            beat.state_bytes as f64 / limit.ledger(1).worker_state_bytes() as f64
-                * f64::from(beat.capacity),
-        )
+        let with_bands = 2.0 * total([beat.state_bytes, beat.band_bytes()]) as f64;
+        let bytes = if holds_store { with_bands } else { beat.state_bytes as f64 };
+        Some(bytes / limit.ledger(1).worker_state_bytes() as f64 * f64::from(beat.capacity))
     });
     filled.sum()
 }

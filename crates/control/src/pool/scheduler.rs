@@ -64,6 +64,8 @@ impl HeardNode {
 
 #[derive(Default)]
 pub(crate) struct Scheduler {
+    /// By the bands that would go home.
+    pub are_keepers_overfilled: bool,
     pub heard: BTreeMap<NodeId, HeardNode>,
     lost: Vec<NodeId>,
     quarantine: Quarantine,
@@ -343,21 +345,15 @@ impl Scheduler {
         nodes.iter().map(|(&id, node)| (id, left(id, self.weight(id, node)))).collect()
     }
 
-    fn place_bands(
+    /// The nodes that may have bands. `None` while a new leader has yet to hear some.
+    fn hosts(
         &self,
-        control: &Control,
         nodes: &BTreeMap<NodeId, Node>,
         saved: &Saved,
-        context: &mut Context,
-    ) {
-        let (map, now) = (&control.map, context.now.uptime);
-        let working = || nodes.iter().filter(|(_, node)| node.workers > 0);
-        // With no node at all, they wait for one as the shards do. A new leader has yet to hear some.
-        if working().next().is_none() || self.awaits_more_nodes(nodes, &saved.tally, now) {
-            return;
-        }
-        let beats = working().map(|(id, node)| Some((&self.heard.get(id)?.beat, node)));
-        let Some(beats) = beats.collect::<Option<Vec<_>>>() else { return };
+    ) -> Option<BTreeMap<NodeId, Host>> {
+        let working = nodes.iter().filter(|(_, node)| node.workers > 0);
+        let beats = working.map(|(id, node)| Some((&self.heard.get(id)?.beat, node)));
+        let beats = beats.collect::<Option<Vec<_>>>()?;
         let shard_bytes = |node: &Node| {
             let workers = crate::total(nodes.values().map(|it| it.workers.into()));
             (saved.tally.worker_bytes / workers).saturating_mul(node.workers.into())
@@ -376,7 +372,35 @@ impl Scheduler {
             };
             (beat.id, host)
         });
+        Some(hosts.collect())
+    }
 
+    /// How much of the store stays off the keepers through the loss of one node.
+    pub fn band_room_bytes(&self, control: &Control, saved: &Saved) -> Option<u64> {
+        let (pool, largest) = (&control.pool, saved.partition_bytes.iter().max());
+        let hosts = self.hosts(&pool.nodes, saved).filter(|_| pool.workers() > 0)?;
+        Some(bands::room_bytes(
+            &hosts,
+            largest.map_or(0, |it| it / BANDS as u64),
+            pool.dead.is_empty(),
+        ))
+    }
+
+    fn place_bands(
+        &self,
+        control: &Control,
+        nodes: &BTreeMap<NodeId, Node>,
+        saved: &Saved,
+        context: &mut Context,
+    ) {
+        let (map, now) = (&control.map, context.now.uptime);
+        // With no node at all, they wait for one as the shards do.
+        if nodes.values().all(|it| it.workers == 0)
+            || self.awaits_more_nodes(nodes, &saved.tally, now)
+        {
+            return;
+        }
+        let Some(hosts) = self.hosts(nodes, saved) else { return };
         let all = map.all_bands();
         let serving = map.partitions().serving;
         let even = crate::total(saved.partition_bytes.iter().copied()) / u64::from(serving.count);
@@ -403,7 +427,8 @@ impl Scheduler {
             && control.wait.scout.is_none()
             && *nodes == control.pool.nodes
             && self.balanced_for == *nodes;
-        let next = bands::place(&map.bands, &costs, &hosts.collect(), may_improve);
+        let next =
+            bands::place(&map.bands, &costs, &hosts, (may_improve, !self.are_keepers_overfilled));
         if next != map.bands {
             tracing::debug!(on_nodes = next.len(), of = all.len(), "bands move");
             context.propose(&Command::Bands(next));

@@ -8,7 +8,7 @@ use super::pressure::{Fill, least_room};
 use super::rules_room::rules_bytes;
 use crate::keepers::placement::Placer;
 use crate::message::control::Saved;
-use crate::message::map::{GroupId, KeeperId};
+use crate::message::map::{GroupId, KeeperId, Map};
 use crate::message::memory::{Ledger, MemoryLimit};
 use crate::message::status::Memory;
 use crate::{Control, total};
@@ -26,6 +26,11 @@ pub(crate) struct KeeperMemory {
     /// What the cluster has left for floods, while it refuses frames for memory. A flood is refused
     /// before it fills a small keeper, so that one's state does not show that it is the limit.
     pub shortage: Option<u64>,
+    /// How much of the store the worker nodes are sure to hold. `None` while no band moves anyway.
+    pub band_room_bytes: Option<u64>,
+    pub uncharged_bytes: u64,
+    /// Whether the whole store would fill one of them by over a half.
+    pub need_the_pool: bool,
 }
 
 /// One group's rule state.
@@ -60,13 +65,41 @@ impl KeeperMemory {
     }
 
     pub fn read(&mut self, control: &Control, saved: &Saved, placer: &Placer) -> Vec<Fill> {
-        let parts = parts(control, saved, placer);
+        let mut parts = parts(control, saved, placer);
+        let whole = self.charges(control, saved, &parts);
+        self.need_the_pool = whole.values().flatten().any(|it| it.memory.share() > 0.5);
+        self.uncharged_bytes = self.excuse(&control.map, &mut parts);
         self.group_bytes = parts.iter().map(|part| (part.group, part.load.0)).collect();
         self.group_bytes.extend(lasting(control, saved));
         self.fills = self.charges(control, saved, &parts);
         let gets_state =
             |id: &KeeperId| parts.iter().any(|it| it.leader == *id || it.members.contains(id));
         self.fills.iter().filter(|(id, _)| gets_state(id)).flat_map(|(_, it)| it.clone()).collect()
+    }
+
+    /// Leaves each partition its bands at home, and as much as the worker nodes may send there. Returns
+    /// the rest of all.
+    fn excuse(&self, map: &Map, parts: &mut [Part]) -> u64 {
+        let all_bands = map.all_bands();
+        let away = |part: &Part| {
+            let own = all_bands.iter().filter(|it| part.group == GroupId::Partition(it.partition));
+            let away = own.clone().filter(|band| map.bands.contains_key(band)).count();
+            part.load.0 / own.count().max(1) as u64 * away as u64
+        };
+        // A reshape has two of each.
+        let all_away = total(parts.iter().map(away))
+            .saturating_mul(map.partitions().generations().count() as u64);
+        let surplus = all_away.saturating_sub(self.band_room_bytes.unwrap_or(u64::MAX));
+        total(parts.iter_mut().map(|part| {
+            let excused = away(part).saturating_sub(surplus);
+            part.load.0 -= excused;
+            excused
+        }))
+    }
+
+    /// Whether what one is charged with now does not fit, as after the pool has lost much of its room.
+    pub fn are_overfilled(&self) -> bool {
+        self.fills.values().any(|[held, ..]| held.memory.share() > 1.0)
     }
 
     /// Whether that group would make a keeper that is smaller than these others the cluster's limit.
@@ -262,5 +295,20 @@ mod tests {
             memory.would_overfill(&members, &control, &saved, &Placer::default())
         });
         assert_eq!(overfills, [true, false]);
+    }
+
+    #[test]
+    fn a_keeper_is_charged_with_the_bands_at_home_and_those_that_may_come() {
+        let (mut memory, mut control, saved) = cluster();
+        let mut fullest = |away, room_mib: u64| {
+            let bands = control.map.all_bands().into_iter().filter(|band| band.nth < away);
+            control.edit_map().bands = bands.map(|band| (band, 1)).collect();
+            memory.band_room_bytes = Some(room_mib << 20);
+            let fills = memory.read(&control, &saved, &Placer::default());
+            fills.iter().map(|it| it.memory.state_bytes >> 20).max().unwrap()
+        };
+        // Each may lead two partitions of 30 MiB.
+        let cases = [(4, 150), (2, 150), (0, 150), (4, 140), (4, 120), (4, 0)];
+        assert_eq!(cases.map(|(away, room_mib)| fullest(away, room_mib)), [0, 30, 60, 20, 60, 60]);
     }
 }

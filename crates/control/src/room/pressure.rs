@@ -106,6 +106,8 @@ impl PressureGauge {
             }
         }
 
+        self.keepers.band_room_bytes =
+            scheduler.band_room_bytes(control, sources.latest_saved(control));
         let keepers = self.keepers.read(control, sources.latest_saved(control), placer);
         self.rules = RulesRoom::of(control, &self.keepers, scheduler);
         let worker_lasting_bytes = control.needed_list_bytes(None) + rules_bytes(&control.map);
@@ -180,6 +182,8 @@ impl PressureGauge {
         };
         let [worker_bytes, store_bytes] = rooms.map(|room| room.unwrap_or(u64::MAX));
         let (has_disk, has_time) = (self.disk_room == Room::Plenty, !self.pressure.saturated);
+        // Worker nodes leave room for a copy of their bands.
+        let store_bytes = store_bytes.saturating_add(self.keepers.uncharged_bytes);
         self.spare = Spare { worker_bytes, store_bytes, has_disk, has_time };
     }
 
