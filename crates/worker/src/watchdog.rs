@@ -14,6 +14,8 @@ use crate::message::wire::{self, CallId, Kind, Port, Verb};
 
 /// A heartbeat is late once one shard has been worked on for this long.
 const STALLED_AFTER: Duration = ms(300);
+/// The same for a turn of many shards, as when it loads them.
+const LONG_TURN: Duration = ms(600);
 /// With less of a core than this, it is the machine that stalls.
 pub(super) const LEAST_CORES: f32 = 0.1;
 /// A shard that takes this share of the time is what its node waits for.
@@ -30,6 +32,8 @@ struct State {
     /// By shard, since the last measurement.
     spent: Vec<Duration>,
     last_beat: Option<(Heartbeat, Arc<Map>)>,
+    /// The first look since that.
+    silent_since: Option<Duration>,
     /// The uptime and the processor time at the last look.
     looked: (Duration, Duration),
     beats: u64,
@@ -65,19 +69,21 @@ impl Watchdog {
     }
 
     pub(super) fn remember(&self, beat: Heartbeat, map: Arc<Map>) {
-        self.state().last_beat = Some((beat, map));
+        let state = &mut *self.state();
+        (state.last_beat, state.silent_since) = (Some((beat, map)), None);
     }
 
-    /// Repeats the node's last heartbeat if a shard holds it up.
+    /// Repeats the node's last heartbeat if its shards hold it up.
     pub fn look(&self, now: Duration, cpu: Duration, out: &mut dyn Outbox) {
         let state = &mut *self.state();
         let (then, cpu_then) = std::mem::replace(&mut state.looked, (now, cpu));
         let is_working = cpu - cpu_then >= (now - then).mul_f32(LEAST_CORES);
-        if let Some(&(shard, since)) = state.running.first()
-            && is_working
-            && since + STALLED_AFTER <= now
-        {
-            state.repeat_beat(Some(shard), out);
+        let is_long = *state.silent_since.get_or_insert(now) + LONG_TURN <= now;
+        if let Some(&(shard, since)) = state.running.first().filter(|_| is_working) {
+            let stalled = (since + STALLED_AFTER <= now).then_some(shard);
+            if stalled.is_some() || is_long {
+                state.repeat_beat(stalled, out);
+            }
         }
     }
 
@@ -114,13 +120,32 @@ mod tests {
     use super::*;
     use crate::message::map::{Charter, KeeperInfo, Shape};
 
-    #[test]
-    fn it_speaks_only_while_one_shard_takes_long_and_the_process_runs() {
+    fn map() -> Arc<Map> {
         let founders = vec![KeeperInfo { name: "k".into(), address: "k".into() }];
         let (shape, rules) = (Shape::smallest(), Default::default());
-        let map = Map::founding(&Charter { id: 0, shape, founders, rules, workers: None });
+        Map::founding(&Charter { id: 0, shape, founders, rules, workers: None }).into()
+    }
+
+    #[test]
+    fn it_speaks_through_a_long_turn_of_quick_shards() {
         let watchdog = Watchdog::default();
-        watchdog.remember(Heartbeat::default(), Arc::new(map));
+        let beats = [0, 1, 2, 3, 4, 5].map(|shard| {
+            let (now, mut sent) = (ms(320) * u32::from(shard), 0);
+            if shard % 4 == 0 {
+                watchdog.remember(Heartbeat::default(), map());
+            }
+            watchdog.begin(shard, now);
+            watchdog.look(now, now, &mut sent);
+            watchdog.end(shard, now);
+            sent
+        });
+        assert_eq!(beats, [0, 0, 1, 1, 0, 0]);
+    }
+
+    #[test]
+    fn it_speaks_while_one_shard_takes_long_and_the_process_runs() {
+        let watchdog = Watchdog::default();
+        watchdog.remember(Heartbeat::default(), map());
         let beats = |now, cpu| {
             let mut sent = 0;
             watchdog.look(ms(now), ms(cpu), &mut sent);
