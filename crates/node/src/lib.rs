@@ -12,6 +12,7 @@ mod founding;
 mod guarded;
 mod historian;
 pub mod inbox;
+mod job_threads;
 mod keeper;
 mod layouts;
 pub mod memory;

@@ -14,7 +14,8 @@ use seine_net::Task;
 
 use crate::driver::{Driver, Wire, random, uptime};
 use crate::inbox::Inbox;
-use crate::thread_pool::{JobThreads, ThreadPool};
+use crate::job_threads::JobThreads;
+use crate::thread_pool::ThreadPool;
 use crate::{Access, Error};
 
 /// After this, a stopping node leaves its shards to be recovered like those of a lost one.
