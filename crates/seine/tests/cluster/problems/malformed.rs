@@ -129,9 +129,12 @@ fn an_update_that_is_skipped_stays_named_through_a_restart() {
     let name_no_handler: Damage = |group, updates| {
         if let GroupId::Partition(_) = group {
             let mut first = &*updates;
-            (0..5).for_each(|_| _ = take_varint(&mut first));
-            let at = updates.len() - first.len();
-            updates[at..at + 2].copy_from_slice(&[0xff, 0x7f]);
+            (0..4).for_each(|_| _ = take_varint(&mut first));
+            // One that only calls for the tallies is empty.
+            if take_varint(&mut first) != Some(0) {
+                let at = updates.len() - first.len();
+                updates[at..at + 2].copy_from_slice(&[0xff, 0x7f]);
+            }
         }
     };
     let is_applied = |_: &WorkerNode| lab.status()["packets"]["applied"] == 30;
