@@ -162,6 +162,8 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Followers that only log](followers-that-only-log.md)
 - [The store in cells, on its leader alone](store-cells.md)
 - [Runners: the store on worker nodes](runners.md)
+- [Slow keepers, restarts and the keepers' memory](slow-keepers-and-restarts.md)
+- [Many named scanners](many-scanners.md)
 - [Moves without a pause, rounds on all threads, and a spare machine](moves-without-a-pause.md)
 - [New journals and partitions under load](reshaping.md)
 - [A rule's samples and counts decide its layout too](evidence-and-counts-are-placed-whole.md)

@@ -69,6 +69,8 @@ Both come from [the run at full size](where-the-time-goes.md), and neither has b
 - **The scout gives way to a slow repair** (5eb5160c). The test asked whether workers were saturated, and so missed a busy store. Now the repair must be twice as fast as the traffic whenever the cluster is what it waits for. That holds at a load of under a third, in any tier, with no estimate of the load.
 
 ## Still open
+These were taken up in [slow keepers, restarts and the keepers' memory](slow-keepers-and-restarts.md), and in [many named scanners](many-scanners.md).
+
 - **A slow keeper still makes alerts 2 to 3 s late for good.** It kept the leads of all the store's groups. A keeper counts as slow by late turns and slow syncs, and with no rule work its turns are seldom late enough. The time that inputs wait in a replica's queue would be the better sign.
 - **Shrinking cost 2 s.** One node loaded two thirds of the shards and replayed eight bands at once. A replay's steps share their threads with those of level runners, which is the likely cause. They could be long jobs until the runner is ready.
 - **The store's size is still bound by the keepers' memory,** and the central partition is still one cell beside its leader.
