@@ -129,11 +129,12 @@ fn an_update_that_is_skipped_stays_named_through_a_restart() {
     let name_no_handler: Damage = |group, updates| {
         if let GroupId::Partition(_) = group {
             let mut first = &*updates;
-            (0..4).for_each(|_| _ = take_varint(&mut first));
-            // One that only calls for the tallies is empty.
-            if take_varint(&mut first) != Some(0) {
-                let at = updates.len() - first.len();
-                updates[at..at + 2].copy_from_slice(&[0xff, 0x7f]);
+            // Those that only call for the tallies are empty.
+            while let Some(len) = (0..5).try_fold(0, |_, _| take_varint(&mut first)) {
+                if len > 0 {
+                    let at = updates.len() - first.len();
+                    return updates[at..at + 2].copy_from_slice(&[0xff, 0x7f]);
+                }
             }
         }
     };
