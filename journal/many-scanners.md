@@ -49,7 +49,8 @@ Live, beside a tap with planted attacks, in single runs:
 | Scanners | Slowest of the other alerts, from its timestamp |
 |---|---|
 | 100,000 | 0.6 s, also as the minute turned, with 57,000 alerts in 2 s. 0.6.0 had taken 1.2 s on seven cores, on another day. The grant refused 23,751 frames in the last seconds, which is not traced. |
-| 300,000 | **Missed.** Under 0.5 s up to 350 kpps, and then ever later from the first alerts on, at about 10,000 a second. The cluster got two cores in all, so the run does not show what limits it. Its RAM disk filled before the minute turned. |
+| 300,000 (e3f0eaa2) | **Missed, at 10.2 s** as the minute turned. Until then the cluster was at most 0.9 s behind, at 350 kpps. All were named, and nothing was refused. It saved 30,000 alerts a second on about 2.2 cores in all, half of them on the keeper that led both groups. The promise needs about 110,000. |
+| The same, earlier | It got two cores, fell behind from the first alerts on, and filled its RAM disk of 6 GB. Keepers on the full disk then took two cores, which is not traced. |
 | A million | Not run |
 
 ## What failed
