@@ -75,3 +75,9 @@ That model holds each node to two thirds of what it used, but a stopped process 
 a turn took over 8 s, and they were expelled in turn as spinning. So the steady edge is shown only in a unit test. No group was heavy in the first run, so shares of frames were shares of work, and the ration still counts frames.
 
 A captured tap under a flood of 0.5 Mpps, with 85 to 87% refused, took 201 ns for each frame with a6c39c89 and 148 with the gate in columns, at a load of over 200. That includes the accepted frames and the census. The aim is 50.
+
+With half-busy keepers and idle workers, 10 Mpps was let in whole after 27 s, and alerts took under 0.7 s for another 50. But its state grew for two minutes, and the set was no surge after one.
+The model's RAM disk filled, and the run could not be judged. Untried: keep a set a surge for as long as the store grows, and bound the grant by the disks' room.
+
+## A flood that lacked room
+With the trials gone, a flood that was refused for memory never came in again, and `a_flood_fills_memory_and_is_refused_until_…` passed only by a stray frame. It now gets back the groups that take a quarter of the room. The test then held 20 times in 20.

@@ -44,6 +44,8 @@ const MUCH_WORK: f64 = 1.0 / 3.0;
 const NEARLY_ALL_WORK: f64 = 0.9;
 /// No grant is under this share of its source's other work, since to refuse so little would not help.
 const LEAST_GRANT: f64 = 0.25;
+/// The groups that are let in of a set which would fill the room may take this share of it.
+const ROOM_FOR_PART: f64 = 0.25;
 /// A source that cannot wait may fill the journal at this rate, or with this much for each frame.
 const FREE_JOURNAL_BYTES_PER_S: f64 = 16e6;
 const JOURNAL_BYTES_PER_FRAME: f64 = 100.0;
@@ -144,15 +146,15 @@ impl Floodgate {
         let share = limit.map_or(f64::INFINITY, |it| fair_share(surges, it));
         let has_recovered = limit.is_none() && self.has_fitted() && means.arrear == Arrear::None;
         for watch in &mut self.watches {
-            let is_short = match watch.lack {
-                Some(Lack::Room) => room.stays_short_for(watch.lasting_bytes_per_s(), &means),
-                Some(Lack::Bulk) => true,
-                _ => false,
+            let fitting = match watch.lack {
+                Some(Lack::Room) => room.share_for(watch.lasting_bytes_per_s(), &means),
+                Some(Lack::Bulk) => 0.0,
+                _ => 1.0,
             };
             if has_recovered {
                 watch.give_back();
             }
-            watch.allow(is_short, means.lacks_disk, share, news.seconds, now);
+            watch.allow(fitting, means.lacks_disk, share, news.seconds, now);
         }
         self.watches.retain(|it| it.goes_on(now));
         self.lacks_room = self.watches.iter().any(|it| it.lack == Some(Lack::Room));
@@ -354,8 +356,14 @@ impl Room {
         }
     }
 
-    fn stays_short_for(&self, bytes_per_s: f64, means: &Means) -> bool {
-        means.spare_bytes == 0 || means.disk_room_bytes.is_some() || bytes_per_s >= self.watched
+    /// How much of a set that was refused for lack of it may come in again.
+    fn share_for(&self, bytes_per_s: f64, means: &Means) -> f64 {
+        let lasting_room = self.watched * WATCHED_WITHIN_S / FLOW_LASTS_S;
+        match means.spare_bytes == 0 || means.disk_room_bytes.is_some() {
+            true => 0.0,
+            false if bytes_per_s < self.watched => 1.0,
+            false => lasting_room * ROOM_FOR_PART / bytes_per_s,
+        }
     }
 }
 

@@ -157,15 +157,15 @@ impl Watch {
         }
     }
 
-    /// Cuts it at once to a surge's `share` of work, or to nothing, and gives groups back slowly.
-    pub fn allow(&mut self, is_short: bool, lacks_disk: bool, share: f64, seconds: f64, now: Time) {
+    /// Cuts it at once to a surge's `share` of work, or to its part that is `fitting` the room, and gives groups back slowly.
+    pub fn allow(&mut self, fitting: f64, lacks_disk: bool, share: f64, seconds: f64, now: Time) {
         let whole = self.sifted.unwrap_or(ALL_GROUPS);
         let wanted = match self.is_surge {
-            _ if is_short => 0.0,
             true if lacks_disk => 0.0,
             true if share < self.offered => whole * share / self.offered,
             _ => whole,
-        };
+        }
+        .min(whole * fitting);
         if wanted < ALL_GROUPS {
             self.needed_at = now;
         }
