@@ -74,10 +74,12 @@ In the third run, 44% of the flood was let in for a while, since a throttled nod
 That model holds each node to two thirds of what it used, but a stopped process needs more: before any refusal the nodes made 0.3 to 0.6 of the traffic. In the last run they had 0.12 cores,
 a turn took over 8 s, and they were expelled in turn as spinning. So the steady edge is shown only in a unit test. No group was heavy in the first run, so shares of frames were shares of work, and the ration still counts frames.
 
-A captured tap under a flood of 0.5 Mpps, with 85 to 87% refused, took 201 ns for each frame with a6c39c89 and 148 with the gate in columns, at a load of over 200. That includes the accepted frames and the census. The aim is 50.
+A captured tap under a flood of 0.5 Mpps, with 85 to 87% refused, took 201 ns for each frame with a6c39c89 and 148 with the gate in columns, at a load of over 200. That includes the accepted frames and the census. At a load of 25, side by side, a6c39c89 took 200 and 164 ns with 86 to 89% refused, and 6129b6d1 took 114 and 103 with 96%, so some of that gain is the smaller sample. The aim is 50.
 
 With half-busy keepers and idle workers, 10 Mpps was let in whole after 27 s, and alerts took under 0.7 s for another 50. But its state grew for two minutes, and the set was no surge after one.
 The model's RAM disk filled, and the run could not be judged. Untried: keep a set a surge for as long as the store grows, and bound the grant by the disks' room.
 
 ## A flood that lacked room
 With the trials gone, a flood that was refused for memory never came in again, and `a_flood_fills_memory_and_is_refused_until_…` passed only by a stray frame. It now gets back the groups that take a quarter of the room. The test then held 20 times in 20.
+
+`quiet-tap-sheds-on-time` needs a burst that puts the cluster 1 s behind, which the grant now prevented. A slower burst and one in few flows did not do it either, so its worker now runs at nice 17, not 10.
