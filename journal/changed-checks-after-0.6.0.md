@@ -189,3 +189,75 @@ The other trials gave the same on 56d0cee3. All that is refuted or not ended is 
 | `full-disk-stops-an-upgrade.py` | It is back in `fixed.txt` as it was, and `quiet` is gone. | [Its bug is fixed](bugs/k11-full-disk-stops-an-upgrade.md#an-entry-that-only-the-full-disk-has). |
 | `crashes-lose-captured-frames.py overflow` | Its sender stays on one core. The frames, the ring and the verdict are the same. | [Its set-up could fail](test-scheduler.md#three-that-failed-by-chance). |
 | The cost search | It prices traffic again before it believes a new summit. | [The first price was false](bugs/waiting-commands-were-searched-at-each-segment.md). |
+
+## A third reading, from a6c39c89 on
+A reader who wrote none of the changes judged them by their diffs. Nothing was compiled. Trials ran release builds of 7f6c639f and a6c39c89.
+
+### Laxer or narrower
+| Check | Commit | What changed | Verdict |
+|---|---|---|---|
+| `a_flood_makes_no_backlog_on_half_busy_keepers` | a38ac9b0 | A batch may wait 0.15 s, not 0.3. The least grant is a quarter of other work, not half. | Stricter on the wait. **Laxer on the grant, and a weaker promise:** a rationed flood is sure of half as much, by design. |
+| `a_seal_ends_a_lone_ingress_…` | d6f82be7 | The status has 0.3 s after the ingress's exit to show the seal. | **Laxer in time, after it failed.** The cause is traced: the journal told the ingress 25 ms before control. A seal that is undone and redone in that time would pass. |
+| The route check of `lanes_that_double_…`, now `a_bursts_routes_…` | 60d49555 | It lost its cut and fragmented frames, and two of four mixes. | **Laxer.** Those are the frames that a burst's decoder treats apart. |
+| `a_scanner_that_does_not_fit_is_still_named` | a38ac9b0 | A scan of 24 s, not 4, and a limit on the delay. | Laxer, and sound. The old scan must now lose nothing, in a new scene. |
+| `a_burst_of_new_flows_that_does_not_fit_…`, now `one_that_it_cannot_make_up_…` | a38ac9b0 | A burst of 8 s, not 4. | Laxer, and sound, in the same way. |
+| The two tests of a tap's threads | 60d49555 | Two slow turns add threads, not 4 or 24. The case of a cold start is gone. | Laxer, and sound: threads now go again, which is pinned. |
+| `spares_are_limited_and_expire` | 3cff73f6 | Four times the limit for 1 s, and then the old one. | Laxer, and sound. Both bounds are exact. It allows 192 MiB more for a moment. |
+| The cost search | 61636d21 | A new summit is priced twice, and the second price counts. | Laxer, and sound for tables that are built once. It no longer sees what a first use costs. |
+| `crashes-lose-captured-frames overflow` | 61636d21 | Its sender stays on one core. | Its workload changed after it failed, on a cause that was not reproduced. Sound: that only makes the overflow surer, and the verdict is the same. |
+| `a_crowded_keeper_gives_up_…` and `each_relapse_…`, which are new | 11a6e322, 8483541a | The leads may return in 45 s, not 25. After the scene failed, it left vaults out. | The wait is sound, since the first rest went from 15 to 60 s. **Narrower on vaults**, which could have had a limit of their own. |
+| `late_reports_give_the_same_tallies`, which is new | 64f8d308 | After a seed failed, it compares windows by their order, and not by their first firing. | Laxer, and sound. Counts and last times must be equal, and incidents use the first only to tell windows apart. |
+| `Archived`, which is new | faa08fd9 | After a seed failed, it expects no record that is due just at the last horizon. | Laxer, and sound: the cluster has not reached that instant. |
+| `quiet-tap-sheds-on-time.py` | a95ea9fc | Its worker runs at nice 17, not 10. | Its workload changed after it failed, and is harsher. Sound: the cluster no longer fell behind, so it could not judge. `unrelieved` excuses missing alerts beyond 9 s of lag, which is now likelier. |
+| `flow_records_have_the_counts_that_tshark_finds`, which is new | 1d5fdd1e | After it failed, it leaves out two captures and one frame of a third. | **Narrower than it needs.** Each of the two differs by one frame, which could have been left out alone. |
+| The simulator's seeds from 2,000,000,000 on | 123e36b7 | They keep a history, so they are other runs. | No test pins one. The failing seeds that the journal names replay only on the commits that they were found on. |
+
+### As strict, or stricter
+| Check | Commit | Verdict |
+|---|---|---|
+| `a_burst_of_new_flows_that_the_cluster_makes_up_…`, and the two `known_issue_an_overload_…` | a38ac9b0 | Stricter. They are back as in 0.6.0, which ends two laxer rows above. `nor_does_one_in_few_flows` keeps the cases of 2 s and adds longer ones. |
+| `a_large_cluster_soon_grants_…` | a38ac9b0 | Stricter: the flood must also be whole. |
+| `full-disk-stops-an-upgrade.py`, now in `fixed.txt` | d87bfa32 | Stricter. It is the only move between the lists, and `quiet` was its narrower form. |
+| `lanes_that_double_…`, now `threads_that_come_and_go_…` | 60d49555, 515d9ce5 | Stricter but for routes: up to 16 threads, hashes, counts, the clock and gauges. |
+| The digests of all lengths, `round_trip`, `sliced`, `damaged_state_…` | 60d49555, 405f1359, e28662ee, 016b619c | Stricter. Each compares one more way or result. |
+| `whatever_a_client_pads_…`, `in_any_flow_it_costs_…` | e41ea011 | Stricter, by seven seeds. |
+| `testing/budget` | 11cc4fd1 | Stricter, by 22 to 33% for `detect`. |
+| `pieces_of_two_images_…` | dd0af9c4 | As strict, with real checksums. |
+| `batches_of_planned_code_…`, `labels_and_runs_…` | 016b619c, 995461f6 | Stricter: with and without machine code, and longer names. |
+| `an_update_that_is_skipped_…` | 9c75f948, e3f0eaa2 | As strict. It passes over the new empty updates to damage the same one. |
+| The sightings' `it_agrees_with_a_map_…` | ca99cde5 | As strict on answers. Its names are spread further, to suit the new hash. |
+| `junk_over_real_zeros_…` | 5852292c | As strict: the same cases and assertion. |
+| `is_report` in the rules' tests | 235079eb | As strict. It leaves out the same reports, in their new place. |
+| `tables_begin_one_after_another_…` | 995461f6 | As strict, on the new thresholds. |
+| `protocols_have_names_…`; the browser's `with the history off` | cd718a14, c7f6dc35 | Moved, with the same bodies. |
+| Tests of the alert log, tallies, stamps, blind spots, steps, framing, stragglers, bands, the watchdog, the pool and admission | | As strict. They follow new signatures, roles and fields. |
+| `testing/day`, `lib/base.py`, the simulator's checkers and `.ci` | f94325db, d200ce90, 123e36b7 | As strict, or wider. The day's defaults are the same, but it samples a slow status less often. |
+
+### Promises
+| Promise | Verdict |
+|---|---|
+| Padding amid a binary message, now a limit | Agreed for what is left, where both clients send the same frames. The row named fewer places than [were found](padding.md#a-bare-ack-amid-a-message), and now has all. |
+| The search for tunnels with one inner flow | Ended, for a new false alert: an overlay that floods unicast to 150 ends. Only the page on input says so. |
+| An alert missing at the input's end | Traced. Its scene was not seen to fail without the fix. |
+| Tallies | **Weaker.** They wait for up to 10 s of packet time, which can stand still. See below. |
+
+### New code
+| Part | Found |
+|---|---|
+| Frames beside TLS (77ec2e74) | Nothing. Each frame has a key from the kernel that travels in TLS with its length. Pieces are numbered by their nonces, and no frame is handed on before its last tag holds. |
+| `Body::Tail` (d87bfa32) | Nothing. Only a settled member adopts, only of terms up to its own, and only if its log ends higher. A commit counts it only once its log ends in that term, so a higher end still has that entry. The models of rejoining do not cover it. |
+| The lazy spool (d5a38838) | It asks whether a holder was started, and not whether it lives. So a crash that also kills the holder now loses a batch that the journal has not taken, for 0.1 s after it would have been written. This was not run. |
+| Who may read the history | Nothing. The archiver checks the role, the gate and the router share one prefix, and the folder is private. |
+| Tallies every 10 s (58e335e1) | Short where time stops with no flush. |
+
+The trial had 4,000 scanners that send 260 probes each in 26 s. Each case ran once, and the reference has 1,044,000 attempts.
+
+| Case | 7f6c639f | a6c39c89 |
+|---|---|---|
+| A file with `--wait`; a damaged pipe with `--wait`; a killed pipe that is sealed | Exact | |
+| A paced file, while three keepers and two worker nodes are killed | Exact | |
+| A cut file without `--wait`, whose last second waits | 1,003,998 | 1,003,998 |
+| A file with `--more --wait` | **885,499** | 1,003,999 |
+| A pipe that breaks off after a pause, without `--wait` | **885,499** | 1,003,999 |
+
+A flush goes only with a round. A source that waits for more is not sealed, and one that breaks off does not move the horizon, so no round follows.
