@@ -584,8 +584,8 @@ pub struct Clock {
     pub checkpoint_from: Time,
     /// The horizon stands until all shards and cells are saved there, and the cluster has restarted.
     pub is_draining: bool,
-    /// No source is open, so the horizon may stand for good.
-    pub is_over: bool,
+    /// No source is open, or one waits for its next file, so the horizon may stand for good.
+    pub is_at_rest: bool,
     pub pressure: Pressure,
     /// Only for ingresses, and not just after an election.
     pub time: Option<TimeReading>,

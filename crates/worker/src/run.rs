@@ -208,7 +208,7 @@ impl Run {
             generations: fed.map(|(generation, _)| generation).collect(),
             file_ends: map.file_ends_in(&span),
             flushes: self.scout.is_none()
-                && (view.clock.is_over && view.clock.horizon == span.end
+                && (view.clock.is_at_rest && view.clock.horizon == span.end
                     || past_file_ends(map).any(|at| at == span.end)),
             to: span.end,
             ranks: self.feed.ranks(ranking),

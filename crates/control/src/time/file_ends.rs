@@ -40,6 +40,13 @@ impl Control {
         self.progress.values().all(|source| source.standing.is_sealed())
     }
 
+    /// Whether the horizon may stand for good: no source is open, or it waits for one's next file.
+    pub(crate) fn is_at_rest(&self) -> bool {
+        let awaits_file =
+            |it: &Progress| it.standing == Standing::Waiting && it.promised <= self.horizon;
+        self.is_over() || self.progress.values().any(awaits_file)
+    }
+
     /// The last tap to stop may have been quiet, so that it ends at the horizon itself.
     pub(crate) fn past_ends(&self, merged: Time) -> Time {
         // The end of a file that broke off lies further on, and waits for its resumption.

@@ -235,7 +235,7 @@ impl SourceTracker {
             checkpoint_after_bytes: self.checkpoint_after_bytes(control),
             checkpoint_from: self.checkpoint_from,
             is_draining: control.is_draining(),
-            is_over: control.is_over(),
+            is_at_rest: control.is_at_rest(),
             pressure,
             ..Clock::default()
         }
