@@ -207,7 +207,10 @@ impl Lookout {
             wait.void_until = if has_ended { front } else { 0 };
             wait.holes.0.clear();
         }
-        self.hindrance = self.hindrance(control, sources, spare, now).filter(|_| is_wanted);
+        let found = self.hindrance(control, sources, spare, now);
+        // A wait that is ending gets no scout, so the status keeps the reason why it has none.
+        let kept = self.hindrance.filter(|_| !control.wait.holes.0.is_empty());
+        self.hindrance = if is_wanted { found } else { kept };
         if self.hindrance == Some(NoScout::Memory) {
             wait.barred_until = self.scout(control).map_or(wait.barred_until, |it| it.passed);
         }
