@@ -56,3 +56,7 @@ Live, beside a tap with planted attacks, in single runs:
 ## What failed
 - The first test demanded the reference's `since` for each window. After a change of the window and back, one can go on with no alert, and is dated by its first report, as it was before. Only the order of windows counts.
 - Two tests of the rules knew a report by its old place, and failed for 13 minutes after the merge.
+
+## Tallies between files
+A second reader found that `ingest --more --wait` left the last 10 s of firings unreported, since only a sealed source made the cells report at once. The horizon now also counts as at rest while it waits for a source's next file.
+`files/tallies-are-short-between-files.py` counted 112,001 of 200,000 attempts before, and all in 20 runs afterwards. A close that moves no horizon still starts no round, and so no report.

@@ -88,3 +88,48 @@ So the delays cannot be compared with the first table's. What the run shows is h
 ## The third question
 Written before the machines were borrowed. All that the second table found has been worked on, but for the opening. Does the day now lose no honest frame, also beside slow machines, and what is left of the delays?
 The cluster is the same, and the day again has 600 s, since the opening will still be late and a whole day could not hold.
+
+## Third table (a4a1505b)
+One run, with seed 20270115, for 86 core-hours. **All 12,980 attacks were named once, no frame was dropped, and only the flood's were refused.** The day still failed on delay in every phase but the power loss.
+[Performance](../docs/performance.md#the-worst-day) has the alerts' delays. The hosts withheld 40 cores, between the first run's 23 and the second's 57, and no ingress machine was as slow as the second's worst. So this run does not show that the slow tap's fault is mended.
+
+| Phase | Taps | Worker nodes | Saved | First table's saved |
+|---|---|---|---|---|
+| Last quarter, typical | 0.59 / 0.61 / 0.63 | 0.86 / 0.87 / 0.92 | **1.35** | 0.98 |
+| Last quarter, slowest 1% | 0.7 / 0.7 / 2.1 | 2.5 / 2.5 / 2.8 | **3.9** | 3.0 |
+| 40M flows open, slowest 1% | 2.5 / 2.8 / 3.4 | 4.6 / 4.6 / 5.3 | **7.6** | 5.4 |
+| The pool doubles, slowest 1% | 0.9 / 0.9 / 2.3 | 2.3 / 2.3 / 2.3 | **3.5** | 2.4 |
+| Flood, slowest 1% | 0.7 / 1.0 / 3.5 | 3.9 / 4.0 / 4.0 | **5.0** | 9.1 |
+| Four taps are cut, slowest 1% | 0.6 / 0.6 / 30.3 | 33.3 / 34.6 / 35.2 | **38.7** | 38.9 |
+| A worker machine freezes, slowest 1% | 1.0 / 2.3 / 4.2 | 5.2 / 5.2 / 6.0 | **16.2** | 8.9 |
+| A keeper loses power, slowest 1% | 1.3 / 1.3 / 2.3 | 2.6 / 2.9 / 3.9 | **5.2** | 2.7 |
+
+Seine took 35 cores, or 560 ns a packet, against 665. The machines were again two thirds idle.
+
+| Found | Evidence | What to try |
+|---|---|---|
+| **A frozen worker machine now costs the store 10 s more than the shards.** | The last worker was level after 6 s, and the store after 16. Before bands ran on workers the whole took 9 s. | More frequent images, or a second runner for a long replay |
+| **The store's part of a typical delay grew** from 0.23 s to 0.43 s. | The table. The hosts differ, so this is no proof against runners. | Time each hop from report to alert. |
+| **Steady tails now begin at one tap.** | In the slowest 1%, the last tap was 1.5 s behind the others, and a different one each time. The logs have 441 lines on leadership. | Find whether those are journals' disks, or leads that crowded keepers hand over. |
+| **The scout fell 11 s behind in the cut,** and the other taps spooled. | Workers were a third busy. | Its copy of 14 GB needs fresh memory, as the opening does. |
+| **The repair was taken for a stuck node.** | One node was put out of the pool 20 s after the taps' return, and shards were still moving at the freeze. | |
+| **The opening is unchanged.** | Taps were 3 s behind, with the keepers writing 2.6 GB/s. | Fewer bytes for a new flow |
+| **Swapping slow machines had little to work with.** | Nodes were found to lag five times, and there was one spare. | More spares |
+
+## The first table's alerts
+| Alerts | Median | Slowest | Allowed |
+|---|---|---|---|
+| While the flows open | 3.3 s | 5.2 s | 1 s |
+| While the pool doubles in 20 s, and the partitions in 15 s | 0.9 s; 0.7 s | 2.2 s | 1 s |
+| In the flood | 1.0 s | 8.8 s | 1 s |
+| Four taps are cut off for 31 s: provisional | 28.6 s | 34.6 s | 14 s |
+| The same: saved, from the taps' return | 22.7 s | 26.6 s | 14 s |
+| A worker machine freezes. | 2.6 s | 9.0 s | 14 s |
+| A keeper loses power. | 0.7 s | 3.7 s | 14 s |
+| The last quarter | 0.7 s | 3.0 s, and 18% took over 1 s | 1 s |
+
+| In the last quarter | Seine's cores | Whole machines' cores | Memory |
+|---|---|---|---|
+| Ingress | 17.6, and 10.1 for the generator | 30.2 | 23 GiB |
+| Keepers | 11.6 | 41.3, mostly for their virtual networks and disks | 41 GiB, and 132 GiB of disk |
+| Workers | 12.1 | 17.6 | 39 GiB |
