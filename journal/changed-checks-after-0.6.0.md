@@ -261,3 +261,4 @@ The trial had 4,000 scanners that send 260 probes each in 26 s. Each case ran on
 | A pipe that breaks off after a pause, without `--wait` | **885,499** | 1,003,999 |
 
 A flush goes only with a round. A source that waits for more is not sealed, and one that breaks off does not move the horizon, so no round follows.
+7f6f52be is meant to mend the file's case, and adds `tallies-are-short-between-files.py`. The trial was not run on it. No check changed from a95ea9fc to 1f5f0954.
