@@ -24,3 +24,16 @@ seven threads idle, and each alert waited about 100 ms for its round. Rounds are
 ## A spare machine
 A pool with a range filled its first node, so an autoscaler that stops idle machines left one. Wanting a whole node's workers more would have kept `20..200` from ever shrinking to 20. Instead one worker stays on a second machine, and
 a pool with a range and one machine names `short_of_workers`.
+
+## A slow node in the model
+The model holds four worker nodes to the share of a core at which they are 58% busy, and then one to a third of that. On today's cores the shares are 0.10 to 0.12, and under 0.1 Seine takes a node for stalled. Each build ran once, beside other work, but for the last.
+
+| Build | Slowest alert |
+|---|---|
+| fa3be70e | 7.4 s |
+| a6c39c89 | 6.4 s |
+| a4a1505b | 26.6 s |
+| 51253a0b, on a quiet machine | 154 s, and still behind at the end |
+
+All fail, and the new builds far worse. The slow node lost its shards and got some back three times, sound nodes were dropped in between, and the status named `shard_slow`. The cause is not traced.
+Three changes could be to blame: the overlap's double work, the gentler cut of a straggler's weight, and the watchdog's heartbeats in long loads. The fixed limit of a tenth of a core is wrong in any case, since cheaper code brings sound nodes under it.
