@@ -219,3 +219,4 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [What became of the known bugs of 0.6.0](rows-of-0.6.0.md)
 - [The last losses in upgrades](last-losses-in-upgrades.md)
 - [Checking the promises after runners, new tables and the grant](promise-check-of-runners.md)
+- [Checking the promises after the flow history](promise-check-of-the-history.md)
