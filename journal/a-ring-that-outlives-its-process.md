@@ -40,3 +40,9 @@ An adopted ring began about 10 ms before the seam, so most of the mark's edge ha
 
 Two changes end it. The ring keeps 150 ms more, so the next capture holds the whole edge. And on one interface, a frame whose copy may be missing strikes nothing over 1 ms past its time, which also covers a ring that had no room.
 They were made together, so neither has a figure of its own.
+
+## A false drop after a crash
+In a full run of the tests of 56962c97, `crashes-lose-captured-frames.py socket` had all 61,450 frames accepted, and also 100 `kernel_drops`, which is one of its sender's bursts. The gap lay at about the last restart, and withheld two scans.
+It held 24 times beside the other tests, and 108 times with 36 copies and 40 busy loops on 32 cores. So the cause is not known. By reading, two things could do it:
+- a ring's drops count even if the ring that replaces it has those frames;
+- the audit takes a burst for hidden if it waits in the kernel's queue through three looks.
