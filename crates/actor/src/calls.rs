@@ -11,17 +11,12 @@ use serde::de::DeserializeOwned;
 
 use crate::message::history::Moment;
 use crate::message::map::{Address, GroupId, KeeperId, Map, View};
+use crate::message::timers::{POLL_ANSWERED, SECOND_POLL_ANSWERED};
 use crate::message::tuning::ms;
 use crate::message::wire::{self, CallId, Kind, Message, Path, Port, Relay, Response, Verb};
-use crate::timing;
 use crate::{Input, Now, Outbox, Peer};
 
-/// Longer than a leader holds a long poll.
-const PROBE_AFTER: Duration = ms(timing::POLL_ANSWERED);
 const PROBE_AGAIN_AFTER: Duration = ms(100);
-/// A leader that was last heard this long ago may have been replaced since. Without an early
-/// probe, each stage of the path would find a frozen keeper out in turn.
-const DOUBT_LEADER_AFTER: Duration = ms(timing::SECOND_POLL_ANSWERED);
 const PROBE_DOUBTED_AFTER: Duration = ms(40);
 const HURRIED_PROBE_AFTER: Duration = ms(5);
 /// Unanswered probes after which keepers are asked to relay.
@@ -357,7 +352,8 @@ impl<T> Calls<T> {
                     wire::frame(Port::Node, Kind::Relay(relay), body)
                 };
                 let answered_at = self.answered_at.get(&call.group);
-                let is_doubted = answered_at.is_none_or(|at| now.uptime - *at > DOUBT_LEADER_AFTER);
+                let is_doubted =
+                    answered_at.is_none_or(|at| now.uptime - *at > SECOND_POLL_ANSWERED);
                 if call.sent_to.is_some() {
                     for keeper in candidates.collect::<BTreeSet<_>>() {
                         out.send(Peer::Keeper(keeper.clone()), direct(Verb::Probe, Vec::new()));
@@ -406,7 +402,7 @@ impl<T> Calls<T> {
                             enveloped => out.send_enveloped(Peer::Keeper(keeper), frame, enveloped),
                         }
                     }
-                    let patience = if is_doubted { PROBE_DOUBTED_AFTER } else { PROBE_AFTER };
+                    let patience = if is_doubted { PROBE_DOUBTED_AFTER } else { POLL_ANSWERED };
                     call.due = now.uptime + patience + (of_crowd - 1) * PROBE_AGAIN_AFTER;
                 }
                 let is_first_call = group == GroupId::Control && answered_at.is_none();

@@ -14,7 +14,6 @@ use seine_model::{ConnectionId, Role, Time};
 
 // The lower layers, as `crate::message` and so on.
 use seine_message as message;
-use seine_message::timing;
 
 use crate::message::map::{Address, KeeperId, View};
 use crate::message::wire::Message;

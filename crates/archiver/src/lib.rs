@@ -22,9 +22,10 @@ use seine_model::{ConnectionId, Role, Time};
 
 use self::intake::Intake;
 
+use seine_message::timers::RETRY_AFTER;
+
 /// A commit takes about four times as much memory, and as much again may gather meanwhile.
 const FULL_BYTES: usize = 64 << 20;
-const RETRY_AFTER: Duration = ms(1_000);
 /// Shards then go to the other archivers.
 const STUCK_AFTER: Duration = ms(30_000);
 

@@ -4,19 +4,16 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use seine_cluster::status::Status;
+use seine_node::timers::ELECTED_WITHIN;
 use seine_node::{Access, Client, Error, Patience};
 use seine_rules::{Explanation, Program, RuleInfo, excerpt};
 use serde::Serialize;
 
-/// Longer than an election, and well within a scrape's usual ten seconds.
-pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(3);
-const FRESH_FOR: Duration = Duration::from_millis(400);
-/// However many look, control is asked no more often.
-const ASKS_APART: Duration = Duration::from_millis(100);
+use crate::timers::{ASKS_APART, FRESH_FOR};
 
 #[derive(Serialize)]
 pub(crate) struct Sample {
@@ -72,7 +69,7 @@ impl Cluster {
     }
 
     fn connect(&self) -> Result<(Client, String), Error> {
-        let mut client = Client::connect(&self.access, Patience::silent(ANSWER_WITHIN))?;
+        let mut client = Client::connect(&self.access, Patience::silent(ELECTED_WITHIN))?;
         client.watch_for_restore();
         Ok((client, new_server_id()))
     }

@@ -1,14 +1,10 @@
 //! Whether this node is alive, and whether it is ready. Both come from its own actors.
 
-use std::time::Duration;
-
 use seine_cluster::Vitals;
+use seine_node::timers::SILENT_AFTER;
 use seine_node::vitals::Reading;
 
-/// Far longer than any round of packets or any sync.
-const STUCK_AFTER: Duration = Duration::from_secs(60);
-/// Longer than an election of control's leader.
-const CUT_OFF_AFTER: Duration = Duration::from_secs(5);
+use crate::timers::STUCK_AFTER;
 
 pub(crate) fn actor_name(vitals: &Vitals) -> String {
     match vitals {
@@ -25,7 +21,7 @@ pub(crate) fn why_unhealthy(readings: &[Reading]) -> Vec<String> {
 }
 
 pub(crate) fn has_heard_control(readings: &[Reading]) -> bool {
-    readings.iter().filter_map(|it| it.heard_control_at).any(|at| at.elapsed() <= CUT_OFF_AFTER)
+    readings.iter().filter_map(|it| it.heard_control_at).any(|at| at.elapsed() <= SILENT_AFTER)
 }
 
 /// Why this node does not yet carry its share.

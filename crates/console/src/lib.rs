@@ -9,6 +9,7 @@ mod history;
 mod http;
 mod metrics;
 mod site;
+mod timers;
 mod triage;
 
 pub use alerts::{Period, Results, SearchError, When, read_severity};

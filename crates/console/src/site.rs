@@ -6,22 +6,21 @@ use std::time::Duration;
 use hyper::{HeaderMap, Method, StatusCode, Uri};
 use seine_cluster::Filter;
 use seine_model::Time;
+use seine_node::timers::ELECTED_WITHIN;
 use seine_node::{Access, vitals};
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 use crate::alerts::{self, Asker, SearchError, StillAsked};
-use crate::cluster::{ANSWER_WITHIN, Cluster, Sample};
+use crate::cluster::{Cluster, Sample};
 use crate::http::{Refusal, Reply, TEXT, json, reply};
 use crate::metrics::{self, Metrics};
+use crate::timers::RETURN_SHOWS_WITHIN;
 use crate::{advice, health, history, triage};
 
 /// Each has a thread and connections of its own while it lasts.
 const MAX_ALERT_READS: usize = 16;
-
-/// A scrape in an outage waits only for this long.
-const RETURN_SHOWS_WITHIN: Duration = Duration::from_millis(500);
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
@@ -243,7 +242,7 @@ impl Site {
         let timeout = headers.get("x-prometheus-scrape-timeout-seconds").and_then(|seconds| {
             Duration::try_from_secs_f64(seconds.to_str().ok()?.parse().ok()?).ok()
         });
-        let longest = if is_away { RETURN_SHOWS_WITHIN } else { ANSWER_WITHIN };
+        let longest = if is_away { RETURN_SHOWS_WITHIN } else { ELECTED_WITHIN };
         timeout.map_or(longest, |timeout| longest.min(timeout / 2))
     }
 

@@ -7,10 +7,8 @@ use std::time::Duration;
 use crate::message::archive::{ArchiverReport, FlowHistory};
 use crate::message::map::Address;
 use crate::message::problem::{Problem, ProblemKind as Kind};
-use crate::message::tuning::ms;
+use crate::message::timers::GONE_AFTER;
 use crate::{Control, Leader, total};
-
-const GONE_AFTER: Duration = ms(4_000);
 
 #[derive(Default)]
 pub(crate) struct Archivers(BTreeMap<Address, (ArchiverReport, Duration)>);

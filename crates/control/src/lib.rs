@@ -9,6 +9,7 @@ mod room;
 mod state;
 mod status;
 mod time;
+mod timers;
 mod watchers;
 
 use std::collections::BTreeMap;
@@ -42,6 +43,7 @@ use crate::message::once::Ticket;
 use crate::message::watch::{Watch, Watcher};
 use crate::message::wire::{WireError, pack};
 use crate::stored::stored;
+use crate::timers::{INFORMED_AFTER, STEP_AWAITED_FOR, TOTALS_AFTER};
 
 /// What control's leader has heard. A new leader hears it all again within a second.
 #[derive(Default)]
@@ -77,13 +79,6 @@ pub struct Leader {
 }
 
 impl Leader {
-    const INFORMED_AFTER: Duration = Duration::from_millis(timing::LEADER_INFORMED);
-    /// The totals can take elections in two more groups. `seine status` waits a little longer.
-    const TOTALS_AFTER: Duration = Duration::from_millis(4_000);
-    /// The status shows only committed totals, which no election takes back. It waits so long for
-    /// the step that commits the newest.
-    const STEP_AWAITED_FOR: Duration = Duration::from_millis(500);
-
     /// A new leader first hears from the other groups, whose totals may be newer than the committed ones. It
     /// also needs the time, or it could not tell that live taps are behind.
     fn give_status(
@@ -101,8 +96,7 @@ impl Leader {
         let has_totals = (self.sources.has_heard_saved || self.has_heard_of_restore)
             && 2 * heard.count() > voters.len()
             && (knows_time || !control.progress.iter().any(is_open_tap));
-        let informed_at =
-            context.since + if has_totals { Self::INFORMED_AFTER } else { Self::TOTALS_AFTER };
+        let informed_at = context.since + if has_totals { INFORMED_AFTER } else { TOTALS_AFTER };
         // A store that also has a new leader is behind until it has applied its log.
         let first_horizon = *self.first_horizon.get_or_insert(control.horizon);
         let has_heard = has_totals
@@ -116,7 +110,7 @@ impl Leader {
             return informed_at;
         }
         while let Some(&(caller, asked_at)) = self.askers.first() {
-            let due = asked_at + Self::STEP_AWAITED_FOR;
+            let due = asked_at + STEP_AWAITED_FOR;
             if context.now.uptime < due && !self.sources.has_committed(control, asked_at, context) {
                 return due;
             }

@@ -11,23 +11,14 @@ use seine_rules::{Program, RuleSet};
 
 use super::Control;
 use crate::message::control::Reply;
-use crate::message::tuning::ms;
+use crate::message::timers::{GONE_AFTER, POLL_ANSWERED};
 use crate::message::watch::{ComingRules, Prepared, Watch, Watcher};
 use crate::message::wire::{Port, pack};
-use crate::timing;
+use crate::timers::{BUILT_WITHIN, OFFER_ABANDONED_AFTER, OFFERS_TURN};
 
 /// Less is built in a few tens of milliseconds.
 const SLOW_TEXT_BYTES: usize = 512 << 10;
 const SLOW_PATTERNS: usize = 4;
-/// The command gives up after 15 s, and must get its answer before.
-const LONGEST_WAIT: Duration = ms(8_000);
-const ALL_HEARD_WITHIN: Duration = ms(timing::POLL_ANSWERED);
-/// A node that lacks them is silent while they arrive, which takes seconds if it has no spare CPU. After this it is taken for dead.
-const GONE_AFTER: Duration = ms(4_000);
-/// Once there is a verdict, their command has so long before another's take their place.
-const TURN: Duration = ms(1_000);
-/// Nodes go on building after a refusal, so that the same command passes later.
-const ABANDONED_AFTER: Duration = ms(300_000);
 const UNNAMED: &str = "a node";
 
 type Node = (ConnectionId, Port);
@@ -50,7 +41,7 @@ struct Offer {
 
 impl Offer {
     fn is_built(&self, now: Duration) -> bool {
-        now - self.lacked_at > ALL_HEARD_WITHIN && self.laggard(now).is_none()
+        now - self.lacked_at > POLL_ANSWERED && self.laggard(now).is_none()
     }
 
     fn laggard(&self, now: Duration) -> Option<&str> {
@@ -59,7 +50,7 @@ impl Offer {
     }
 
     fn has_had_its_turn(&self, now: Duration) -> bool {
-        self.decided_at.is_some_and(|at| now - at >= TURN)
+        self.decided_at.is_some_and(|at| now - at >= OFFERS_TURN)
     }
 }
 
@@ -70,7 +61,9 @@ impl Preparation {
         match &mut self.0 {
             Some(offer) if *offer.rules == *rules => match offer.decided_at {
                 // A node that has only just started must not undo the verdict.
-                Some(at) if at < offer.since + LONGEST_WAIT && now - at < TURN => return None,
+                Some(at) if at < offer.since + BUILT_WITHIN && now - at < OFFERS_TURN => {
+                    return None;
+                }
                 Some(_) if offer.is_built(now) => return None,
                 Some(_) if offer.has_had_its_turn(now) => {
                     (offer.since, offer.decided_at) = (now, None)
@@ -114,12 +107,12 @@ impl Preparation {
 
     pub fn review(&mut self, control: &Control, now: Duration) {
         let Some(offer) = &mut self.0 else { return };
-        if offer.is_built(now) || now - offer.since >= LONGEST_WAIT {
+        if offer.is_built(now) || now - offer.since >= BUILT_WITHIN {
             offer.decided_at.get_or_insert(now);
         }
         let is_granted =
             offer.decided_at.is_some() && offer.rules == control.map.newest_rules().rules;
-        self.0.take_if(|offer| is_granted || now - offer.since >= ABANDONED_AFTER);
+        self.0.take_if(|offer| is_granted || now - offer.since >= OFFER_ABANDONED_AFTER);
     }
 
     pub fn news(
@@ -155,6 +148,7 @@ fn is_slow(rules: &RuleSet, in_force: &RuleSet) -> bool {
 mod tests {
     use super::*;
     use crate::message::map::{Charter, Shape};
+    use crate::message::tuning::ms;
 
     fn control() -> Control {
         let (shape, founders, rules) = (Shape::smallest(), Vec::new(), patterns(0..9));

@@ -27,11 +27,11 @@ use crate::message::scout::Wait;
 use crate::message::size::{first_bytes, packed_bytes};
 use crate::message::store::Skipped;
 use crate::message::streams::MAX_STREAMS;
+use crate::message::tap::LONGEST_STALL;
 use crate::message::tap::Lead;
 use crate::message::wire::WireError;
 use crate::status::activity::Activities;
 use crate::stored;
-use crate::time::absences::RESTARTS_WITHIN;
 use crate::time::drain::Switches;
 
 const MAX_NAME_BYTES: usize = 255;
@@ -419,7 +419,7 @@ impl Control {
         limit: Option<Time>,
     ) {
         // A command of an earlier format keeps the effect that it had.
-        let restart = limit.map_or(self.map.shape.tuning.patience(), |_| RESTARTS_WITHIN);
+        let restart = limit.map_or(self.map.shape.tuning.patience(), |_| LONGEST_STALL);
         for (source, progress) in heard {
             if self.is_news(source, &progress) {
                 self.begin_absence(source, &progress, restart);

@@ -3,10 +3,9 @@
 use std::ops::Range;
 
 use seine_history::{Ending, Outcome, Record};
-use seine_model::{Burst, Event, EventData, EventKind, Moment, Needs, SECOND, Stamp, Time};
+use seine_model::MS;
+use seine_model::{Burst, Event, EventData, EventKind, Moment, Needs, Stamp, Time};
 use seine_records::{Out, Recorder};
-
-const MS: Time = SECOND / 1000;
 
 /// Takes the records for a history.
 pub(crate) type History<'a> = &'a mut dyn FnMut(&Record);

@@ -9,11 +9,11 @@ use seine_capture::{Frame, Frames, Next, ReadError, link};
 use seine_detect::{
     BlindSpot, Detector, Group, Grouper, Options, Receipt, Reference, SourceReceipt,
 };
+use seine_model::MS;
 use seine_model::tcp::{ACK, RST, SYN};
 use seine_model::{Addr, SECOND, Time};
 use seine_rules::RuleSet;
 
-const MS: Time = SECOND / 1000;
 const BATCH: Time = 100 * MS;
 const KEY: u64 = 11;
 /// Clients' segments pass the first tap, and servers' the second.

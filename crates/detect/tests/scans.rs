@@ -4,11 +4,11 @@
 use fastrand::Rng;
 use seine_detect::Detector;
 use seine_flow::{Config, Flows};
+use seine_model::MS;
 use seine_model::tcp::{ACK, FIN, RST, SYN};
 use seine_model::{Addr, Event, Packet, SECOND, Stamp, Time, proto};
 use seine_rules::{RuleSet, Whole};
 
-const MS: Time = SECOND / 1000;
 const UP: bool = true;
 const DOWN: bool = false;
 /// Among a step's flags: the segment has data.

@@ -6,11 +6,11 @@ use bytes::Bytes;
 use seine_batch::{Cursor, Encoder, Sharder};
 use seine_detect::{Detector, Shard, Slices};
 use seine_flow::{Config, Flows};
+use seine_model::MS;
 use seine_model::tcp::{ACK, FIN, RST, SYN};
 use seine_model::{Addr, Event, Fragment, Order, Packet, Stamp, Time, proto};
 use seine_rules::{Local, RuleSet};
 
-const MS: Time = 1_000_000;
 const SOURCES: u16 = 3;
 
 fn detector(idle_ms: u64) -> Arc<Detector> {

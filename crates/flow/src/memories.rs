@@ -9,7 +9,7 @@ use self::packed::Packed;
 use crate::key::Seed;
 use crate::table::{Entered, LONGEST_PROBE, Reaper, Table};
 
-pub const MS: Time = SECOND / 1000;
+pub use seine_model::MS;
 
 /// Deadlines are milliseconds from an epoch. It moves on in steps of this many, which is 99 days and
 /// leaves room for the longest life.

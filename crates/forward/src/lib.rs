@@ -10,6 +10,7 @@ mod record;
 mod recovery;
 mod relay;
 mod rotated;
+mod timers;
 mod unsettled;
 
 use std::path::Path;

@@ -5,7 +5,7 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use flate2::read::MultiGzDecoder;
 use rustix::fs::{XattrFlags, getxattr, setxattr};
@@ -14,10 +14,10 @@ use rustix::io::Errno;
 use crate::edges::{Edges, Held, Mark};
 use crate::record::{FileId, Record};
 use crate::recovery::FILE_MODE;
+use crate::timers::COMPRESSED_WITHIN;
 
 /// File times are coarser than the clock.
 const SLACK_S: i64 = 2;
-const COMPRESSED_WITHIN: Duration = Duration::from_secs(5);
 
 /// Hidden, so that a pattern such as `eve.json*` neither rotates nor ships it.
 pub(crate) fn state_folder(path: &Path) -> PathBuf {

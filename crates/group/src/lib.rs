@@ -39,10 +39,10 @@ use crate::message::band::BANDS;
 use crate::message::control::{Note, Query};
 use crate::message::map::{GroupId, KeeperId, View};
 use crate::message::memory::MemoryLimit;
+use crate::message::timers::RETRY_AFTER;
 use crate::message::tuning::ms;
 use crate::message::wire::{self, CallId, Kind, Port, Verb};
 use crate::state_machine::{Rejection, StateMachine};
-use crate::timers::REOPEN_AFTER;
 
 /// A store builds its state from so many transfer pieces of log in less time than an election takes.
 pub const QUICK_PIECES: u64 = 16;
@@ -187,7 +187,7 @@ impl<M: StateMachine> Actor for Group<M> {
                 Kind::Raft(route) if !self.senders.admit(&self.env, route, out) => return,
                 Kind::Replaced { run } if run == self.env.seed && self.open.is_some() => {
                     tracing::warn!(group = %self.env.group, "a namesake has run; it will rejoin");
-                    (self.open, self.reopen_at) = (None, now.uptime + REOPEN_AFTER);
+                    (self.open, self.reopen_at) = (None, now.uptime + RETRY_AFTER);
                 }
                 _ => {}
             },
@@ -212,7 +212,7 @@ impl<M: StateMachine> Actor for Group<M> {
             Err(Rejection(error)) => {
                 tracing::error!(group = %self.env.group, error, "replica stopped; it will reopen");
                 self.env.report_stop(error, out);
-                self.reopen_at = now.uptime + REOPEN_AFTER;
+                self.reopen_at = now.uptime + RETRY_AFTER;
                 self.reopen_at
             }
         }

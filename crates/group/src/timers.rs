@@ -7,8 +7,6 @@ use crate::timing;
 
 /// Between two reports of a leader's to control.
 pub const HEALTH_EVERY: Duration = ms(1_000);
-/// After a disk error.
-pub const REOPEN_AFTER: Duration = ms(1_000);
 /// An operator's word that keepers are lost lapses, so that it cannot excuse a later silence.
 pub const PRESUMED_FOR: Duration = ms(10_000);
 /// A caller is waited for if it has sent a command this lately.

@@ -8,18 +8,18 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
+use seine_cluster::message::timers::RETRY_AFTER;
 use seine_intake::{IngressError, Pace, Phase, SourceIngress};
 use seine_model::{SECOND, Time};
-use seine_node::driver::{Driver, TURN, now};
+use seine_node::driver::{Driver, now};
 use seine_node::silence::why_silent;
+use seine_node::timers::TURN;
 use seine_node::{Access, Client, Error};
 
 use super::lines::Lines;
 use super::succession::Watch;
 use super::tap::LiveTap;
 use super::{IngestEvent, STANDING_BY, Schedule, Signals};
-
-const RESTART_AFTER: Duration = Duration::from_secs(1);
 
 /// What a source's thread shows of itself.
 #[derive(Clone)]
@@ -186,7 +186,7 @@ impl<'a> Threads<'a> {
         let is_orphaned = (failure.is_some() || is_passed_on)
             && !source.is_sealed
             && self.signals.successor.lock().is_none();
-        let Some(tap) = source.tap.filter(|_| is_orphaned && ended_at.elapsed() >= RESTART_AFTER)
+        let Some(tap) = source.tap.filter(|_| is_orphaned && ended_at.elapsed() >= RETRY_AFTER)
         else {
             return;
         };

@@ -161,11 +161,10 @@ impl fmt::Display for Covered {
 #[cfg(test)]
 mod tests {
     use expect_test::expect;
-    use seine_model::SECOND;
+
+    use seine_model::HOUR;
 
     use super::*;
-
-    const HOUR: Time = 3600 * SECOND;
 
     fn covered(since: Option<Time>, until: Option<Time>) -> Covered {
         let of = |span, gaps| Coverage { shards: [(0, span)].into(), gaps, heard: Vec::new() };

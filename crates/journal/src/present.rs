@@ -6,10 +6,7 @@ use std::time::Duration;
 use seine_model::Time;
 
 use crate::message::tap::{MOST_AHEAD, TimeReading};
-use crate::message::tuning::ms;
-
-/// A reading is old when it arrives, so a later time outweighs newer readings for this long.
-const READING_LASTS: Duration = ms(2_000);
+use crate::message::timers::READING_LASTS;
 
 /// The keepers' time, as a journal's leader has heard it from control.
 #[derive(Default)]

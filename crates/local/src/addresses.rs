@@ -8,12 +8,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use seine_net::Role;
+use seine_net::timers::PORT_FREED_WITHIN;
 use seine_node::{Error, random};
 
 use crate::{Local, Node};
 
-/// A killed keeper lets go of its locks and of its socket one after the other.
-const CLOSED_WITHIN: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// No other `seine` picks this address while the result lives. `None` if another holds it.
@@ -46,7 +45,7 @@ impl Local {
             && let Some(taken) = keepers.iter().find(|it| is_listening(&it.address))
             && !keepers.iter().any(is_data_in_use)
         {
-            if began.elapsed() > CLOSED_WITHIN {
+            if began.elapsed() > PORT_FREED_WITHIN {
                 let (dir, Node { name, address, .. }) = (self.access.dir.display(), taken);
                 return Err(Error::Other(format!(
                     "{name} has stopped, but its address {address} is in use; if {dir} is a copy or \

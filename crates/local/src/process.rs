@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{Local, Node};
+use seine_node::timers::GLANCE_EVERY;
 use seine_node::{At, Error};
 
-const POLL: Duration = Duration::from_millis(10);
 const START_WITHIN: Duration = Duration::from_secs(60);
 const STOP_WITHIN: Duration = Duration::from_secs(40);
 const LEAVE_WITHIN: Duration = Duration::from_secs(5);
@@ -46,7 +46,7 @@ impl Local {
             if !matches!(child.try_wait(), Ok(None)) || began.elapsed() > START_WITHIN {
                 return Err(self.stopped(name));
             }
-            thread::sleep(POLL);
+            thread::sleep(GLANCE_EVERY);
         }
         // A caller that lives on must not keep dead nodes as zombies.
         thread::spawn(move || child.wait());
@@ -123,7 +123,7 @@ impl Local {
     ) -> Result<Vec<Run<'a>>, Error> {
         let began = Instant::now();
         while !runs.is_empty() && began.elapsed() <= limit {
-            thread::sleep(POLL);
+            thread::sleep(GLANCE_EVERY);
             let present = self.runs_of(&Vec::from_iter(runs.iter().map(|(name, _)| *name)))?;
             runs.retain(|run| present.contains(run));
         }

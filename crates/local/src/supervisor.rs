@@ -9,13 +9,12 @@ use seine_cluster::status::Status;
 
 use crate::scale::is_idle;
 use crate::{Local, SETTINGS, Signal};
+use seine_node::timers::{SILENT_AFTER, TURN};
 use seine_node::{At, Error};
 use seine_node::{Client, Patience, files};
 
 const NAME: &str = "supervisor";
 const CHANGES: &str = "changes.lock";
-const LOOK_EVERY: Duration = Duration::from_millis(200);
-const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 /// With no node running for this long, nobody is going to run `seine down`.
 const DESERTED_AFTER: Duration = Duration::from_secs(120);
 
@@ -78,10 +77,10 @@ impl Local {
     /// Runs until the pool's size is fixed, or the cluster is gone.
     pub fn supervise(&self) -> Result<(), Error> {
         let running = self.roster.hold(NAME)?;
-        let mut client = Client::connect(&self.access, Patience::silent(ANSWER_WITHIN))?;
+        let mut client = Client::connect(&self.access, Patience::silent(SILENT_AFTER))?;
         let mut alive_at = Instant::now();
         while self.path(SETTINGS).exists() && alive_at.elapsed() < DESERTED_AFTER {
-            let (between_changes, mut rest) = (self.lock(CHANGES, File::lock)?, LOOK_EVERY);
+            let (between_changes, mut rest) = (self.lock(CHANGES, File::lock)?, TURN);
             match client.status() {
                 Ok(status) if !follows_traffic(&status) => {
                     // Before the lock, so that the next command does not count on this process.
@@ -92,7 +91,7 @@ impl Local {
                     alive_at = Instant::now();
                     if let Err(error) = self.follow(&mut client, &status) {
                         tracing::warn!(%error, "cannot follow the pool's size");
-                        rest = ANSWER_WITHIN;
+                        rest = SILENT_AFTER;
                     }
                 }
                 Err(_) if self.any_node_runs() => alive_at = Instant::now(),

@@ -32,6 +32,7 @@ pub mod store;
 pub mod streams;
 pub mod survey;
 pub mod tap;
+pub mod timers;
 pub mod timing;
 pub mod tuning;
 pub mod watch;

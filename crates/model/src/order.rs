@@ -3,7 +3,11 @@ use serde::{Deserialize, Serialize};
 /// Capture time, in nanoseconds since the Unix epoch.
 pub type Time = u64;
 
-pub const SECOND: Time = 1_000_000_000;
+pub const MS: Time = 1_000_000;
+pub const SECOND: Time = 1_000 * MS;
+pub const MINUTE: Time = 60 * SECOND;
+pub const HOUR: Time = 60 * MINUTE;
+pub const DAY: Time = 24 * HOUR;
 
 /// A packet's place in the merge of all sources.
 #[derive(

@@ -5,11 +5,13 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
+
+use crate::timers::{MOMENT, SPARE_LIFETIME};
 
 const LARGE_BYTES: usize = 64 << 10;
 /// A disk can take bytes that start on a page with no copy.
@@ -22,9 +24,6 @@ const MAX_SPARE_BYTES: usize = 64 << 20;
 /// A log's cache lets many frames go at once, and as many then come again. So there may be this many times
 /// as many spares for a moment.
 const MOMENTARY_FACTOR: usize = 4;
-const MOMENT: Duration = Duration::from_secs(1);
-/// Longer than the time between two checkpoints.
-const SPARE_LIFETIME: Duration = Duration::from_secs(40);
 
 #[derive(Default)]
 struct Stock {

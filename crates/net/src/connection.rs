@@ -1,16 +1,15 @@
 //! The part of a connection that sending threads share with the reactor.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{io, mem};
 
 use crate::Role;
 use crate::framing::{Frame, Outbox};
 use crate::session::{Progress, Session};
+use crate::timers::BURST_GAP;
 
 /// Writes made before other connections, or the caller's own work, get their turn.
 const WRITES_PER_TURN: usize = 4;
-/// Small frames that follow each other this closely are a burst.
-const BURST_GAP: Duration = Duration::from_micros(20);
 const SMALL_FRAME_BYTES: usize = 8 << 10;
 /// A wake-up costs about as much as this many writes, so a longer burst is left to the reactor,
 /// which writes many frames at once.

@@ -10,16 +10,7 @@ use mio::net::TcpStream;
 
 use crate::ConnectionId;
 use crate::endpoint::Shared;
-
-/// A further attempt starts this often while the earlier ones go on. So a healed path is found
-/// without waiting for the kernel to repeat a SYN, and a slow path still connects.
-const ATTEMPT_INTERVAL: Duration = Duration::from_millis(400);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
-/// The pause after a failure doubles from the first value to the second.
-const MIN_PAUSE: Duration = Duration::from_millis(20);
-const MAX_PAUSE: Duration = Duration::from_millis(320);
-/// A connection that lasted this long starts the pauses afresh.
-const STEADY_AFTER: Duration = Duration::from_secs(1);
+use crate::timers::{ATTEMPT_INTERVAL, CONNECT_TIMEOUT, MAX_PAUSE, MIN_PAUSE, STEADY_AFTER};
 
 type Lookup = mpsc::Receiver<io::Result<Vec<SocketAddr>>>;
 

@@ -17,14 +17,11 @@ use socket2::{Domain, Socket, Type};
 
 use crate::connection::Connection;
 use crate::greeting::{Greeting, OtherBuild, Refusals};
-use crate::health::CHECK_EARLY;
-use crate::pool::{NEVER, Pool, REACTOR, TaskId};
-use crate::reactor::{FLUSH_TIMEOUT, Reactor};
+use crate::pool::{Pool, REACTOR, TaskId};
+use crate::reactor::Reactor;
+use crate::timers::{CHECK_EARLY, FLUSH_TIMEOUT, NEVER, PORT_FREED_WITHIN};
 use crate::tls::CredentialFile;
 use crate::{ConnectionId, Error, Frame, Role};
-
-/// A process that was just killed can give up its locks before its port.
-const PORT_FREED_WITHIN: Duration = Duration::from_secs(2);
 
 pub const WAKER: Token = Token(0);
 pub const LISTENER: Token = Token(usize::MAX);

@@ -1,17 +1,15 @@
 //! Each side's first frame says which build it runs. Nothing else passes unless the two are equal.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use crate::Role;
+use crate::timers::{LISTED_FOR, WARN_EVERY};
 
 /// The only release that sends no greeting.
 pub const BUILD_WITHOUT_GREETING: &str = "0.1.0";
 /// Of a peer's build and name, more is not shown.
 const MAX_TEXT_CHARS: usize = 80;
-/// A refused peer that is still running tries again several times a second.
-const LISTED_FOR: Duration = Duration::from_secs(3);
-const WARN_EVERY: Duration = Duration::from_secs(60);
 const MAX_REMEMBERED: usize = 256;
 
 /// Every version must be able to read every other's, so it is lines of text. The third names the cluster.
@@ -86,6 +84,8 @@ impl Refusals {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]

@@ -1,13 +1,7 @@
 //! Notices a dead path early, so that a new connection replaces TCP's exponential back-off.
 
-use std::time::Duration;
-
 use crate::socket::TcpInfo;
 
-/// The longest time between two checks of a connection.
-pub const CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// A thread that is awake anyway checks up to this much early, which saves waking for it.
-pub const CHECK_EARLY: Duration = Duration::from_millis(100);
 /// Timeouts in a row that condemn a clean path. On a LAN they fall at 0.2, 0.6 and 1.4 s; the
 /// kernel stretches them for a slow path.
 const CLEAN_PATH_TIMEOUTS: u8 = 3;

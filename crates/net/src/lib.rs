@@ -22,6 +22,7 @@ mod reactor;
 mod record_ends;
 mod session;
 mod socket;
+pub mod timers;
 mod tls;
 
 pub use authority::Authority;

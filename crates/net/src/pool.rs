@@ -21,10 +21,8 @@ use rustix::time::{
     timerfd_settime,
 };
 
-/// How long a task or a frame waits behind a busy thread. It is longer than the kernel's usual tick, so
-/// setting the timer does not reprogram the hardware.
-const HELP_AFTER: Duration = Duration::from_millis(5);
-pub const NEVER: Duration = Duration::from_secs(3_600);
+use crate::timers::{HELP_AFTER, NEVER};
+
 const EVENTS_PER_WAIT: usize = 256;
 const TIMER: Token = Token(usize::MAX - 1);
 

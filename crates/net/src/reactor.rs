@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use mio::net::{TcpListener, TcpStream};
 use parking_lot::Mutex;
@@ -15,13 +15,11 @@ use crate::dialer::{Dialer, Dialing};
 use crate::endpoint::{LISTENER, Request, Shared, WAKER};
 use crate::framing::Arrivals;
 use crate::gate::Gate;
-use crate::health::{CHECK_EARLY, CHECK_INTERVAL};
 use crate::session::{Progress, Session};
+use crate::timers::{CHECK_EARLY, CHECK_INTERVAL, FLUSH_TIMEOUT, HANDSHAKE_TIMEOUT};
 use crate::tls::CredentialFile;
 use crate::{ConnectionId, Incoming, Role};
 
-pub const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Read from one connection before the next gets its turn.
 const READ_BYTES: usize = 256 << 10;
 const ACCEPTS_PER_TURN: usize = 32;

@@ -2,14 +2,13 @@
 
 use std::io;
 use std::os::fd::AsRawFd;
-use std::time::Duration;
 
 use libc::c_int;
 use mio::net::TcpStream;
 use socket2::{SockRef, TcpKeepalive};
 
-/// An idle connection is probed this often, which reveals a peer that has restarted.
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+use crate::timers::PROBE_INTERVAL;
+
 const MAX_UNANSWERED_PROBES: u32 = 10;
 /// Caps the time between retransmissions. Linux has had it since 6.15.
 const TCP_RTO_MAX_MS: c_int = 44;

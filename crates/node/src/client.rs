@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use seine_cluster::message::timers::FRESH_FOR;
 use seine_cluster::status::{ProblemKind, Status};
 use seine_cluster::{
     Actor, AlertReader, Operator, Page, ProvisionalCursor, ProvisionalPage, ProvisionalReader,
@@ -11,17 +12,11 @@ use seine_detect::ScheduledRules;
 use seine_lists::{List, ListHash};
 use seine_rules::RuleSet;
 
-use crate::driver::{Driver, TURN, now, random};
+use crate::driver::{Driver, now, random};
 use crate::silence::{explain, why_silent};
 use crate::stopwatch::Stopwatch;
+use crate::timers::{GLANCE_EVERY, SAY_AFTER, SURVEY_AFTER, TURN};
 use crate::{Access, Error};
-
-const ASK_EVERY: Duration = Duration::from_millis(25);
-const SAY_AFTER: Duration = Duration::from_secs(2);
-/// A silence this long is worth asking each keeper about.
-const SURVEY_AFTER: Duration = Duration::from_secs(1);
-/// A keeper that has not answered by then counts as down.
-const SURVEY_TAKES: Duration = Duration::from_millis(1_500);
 
 /// What a client does while the cluster keeps it waiting.
 pub struct Patience {
@@ -127,7 +122,7 @@ impl Client {
     /// What the keepers say of themselves, with or without a quorum.
     pub fn survey(&mut self) -> Result<Survey, Error> {
         let began = Instant::now();
-        self.survey_until(&[], |survey| survey.is_whole() || began.elapsed() > SURVEY_TAKES)
+        self.survey_until(&[], |survey| survey.is_whole() || began.elapsed() > FRESH_FOR)
     }
 
     /// Surveys the keepers until `done` holds, and meanwhile tells them to rejoin their groups
@@ -274,7 +269,7 @@ impl Client {
                 return Ok(status);
             }
             self.patience.bear(began.elapsed(), || why(&status)).map_err(gave_up)?;
-            std::thread::sleep(ASK_EVERY.max(began.elapsed().min(SAY_AFTER) / 20));
+            std::thread::sleep(GLANCE_EVERY.max(began.elapsed().min(SAY_AFTER) / 20));
         }
     }
 }

@@ -7,9 +7,10 @@ use seine_model::Time;
 use seine_rules::{Networks, RuleSet};
 
 use crate::client::unexpected;
-use crate::driver::{Driver, TURN, random};
+use crate::driver::{Driver, random};
 use crate::silence::why_silent;
 use crate::stopwatch::Stopwatch;
+use crate::timers::TURN;
 use crate::{Access, Error, Patience};
 
 pub struct Desk {

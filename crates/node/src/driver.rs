@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
+use seine_cluster::message::timers::SECOND_POLL_ANSWERED;
 use seine_cluster::status::RefusedPeer;
-use seine_cluster::timing;
 use seine_cluster::{Actor, Address, EARLY, Input, Message, Now, Outbox, Peer};
 use seine_net::{
     ConnectionId, Endpoint, Frame, Greeting, Incoming, OtherBuild, Role, Task, max_frame_bytes,
@@ -17,18 +17,15 @@ use seine_replica::MAX_ENTRY_BYTES;
 
 use crate::inbox::{Inbox, Inputs};
 use crate::silence::why_silent;
+use crate::timers::{CLOCKS_READ_WITHIN, NODE_TURN, SAY_EVERY};
 use crate::vitals::Publisher;
 use crate::{Access, Error, program};
 
-/// Longer than any long poll, so no keeper of this build is within reach.
-const ALONE_AFTER: Duration = Duration::from_millis(timing::SECOND_POLL_ANSWERED);
-const CLOCKS_READ_WITHIN: Duration = Duration::from_micros(5);
 pub const MOST_CLOCK_READS: u32 = 4;
 /// Stands for the connection from a keeper to itself. No real one has this id.
 const OWN_CONNECTION: ConnectionId = 0;
 /// A larger frame is worth a write of its own.
 const MOST_HELD_BYTES: usize = 32 << 10;
-const WARN_EVERY: Duration = Duration::from_secs(5);
 
 pub fn random() -> u64 {
     getrandom::u64().expect("the system gives random numbers")
@@ -292,7 +289,7 @@ impl<A: Actor + ?Sized> Driver<A> {
     /// Logs why, each time that nothing has come for a while.
     pub fn warn_of_silence(&mut self) {
         let now = uptime();
-        if now.saturating_sub(self.heard_at.max(self.warned_at)) > WARN_EVERY {
+        if now.saturating_sub(self.heard_at.max(self.warned_at)) > SAY_EVERY {
             self.warned_at = now;
             tracing::warn!(why = why_silent(&self.wire), "waiting for the cluster");
         }
@@ -300,7 +297,7 @@ impl<A: Actor + ?Sized> Driver<A> {
 
     /// The other builds that keepers run, if no keeper of this one answers.
     pub fn refused_by(&self) -> Vec<String> {
-        let is_alone = uptime().saturating_sub(self.heard_at) > ALONE_AFTER;
+        let is_alone = uptime().saturating_sub(self.heard_at) > SECOND_POLL_ANSWERED;
         let peers = if is_alone { self.wire.refused_peers() } else { Vec::new() };
         peers.into_iter().map(|peer| peer.build).collect()
     }
@@ -346,15 +343,9 @@ impl<A: Actor + ?Sized> Driver<A> {
     /// others come to it.
     fn reseed_if_alone(&mut self, now: Now) {
         let waited = now.uptime.saturating_sub(self.heard_at.max(self.seeded_at));
-        if waited > ALONE_AFTER && self.wire.own_address.is_none() {
+        if waited > SECOND_POLL_ANSWERED && self.wire.own_address.is_none() {
             self.seeded_at = now.uptime;
             self.actor.handle(now, Input::Seeds(self.wire.access.keepers()), &mut self.wire);
         }
     }
 }
-
-/// How soon a node notices a signal. It is longer than control holds a watch, so it costs no wake-up.
-const NODE_TURN: Duration = Duration::from_millis(timing::POLL + 200);
-
-/// How soon a loop notices a signal.
-pub const TURN: Duration = Duration::from_millis(200);

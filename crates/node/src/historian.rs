@@ -9,11 +9,9 @@ use seine_inquiry::{Page, Piece, Progress, Question, Refusal, Reply, Request, St
 use seine_net::{ConnectionId, Endpoint, Greeting, Incoming, Role};
 
 use crate::stopwatch::Stopwatch;
+use crate::timers::{SILENT_AFTER, TURN};
 use crate::{Access, Client, Error, Patience, program, random};
 
-/// An archiver answers each request at once, so after this another is tried.
-const SILENT_AFTER: Duration = Duration::from_secs(5);
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// While a search has found nothing new, it is asked after a tenth of the time so far, within these.
 const POLL_AFTER: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(100)];
 
@@ -79,7 +77,7 @@ impl Historian {
                 }
             };
             self.client.patience.bear(watch.waited(), || why).map_err(Error::Unreachable)?;
-            thread::sleep(ASK_AGAIN_AFTER);
+            thread::sleep(TURN);
         }
     }
 
@@ -129,7 +127,7 @@ impl Historian {
         let mut has_broken = false;
         self.endpoint.send(archiver, vec![frame.clone()]);
         while watch.waited() < limit {
-            match self.incoming.recv_timeout(ASK_AGAIN_AFTER) {
+            match self.incoming.recv_timeout(TURN) {
                 Ok(Incoming::Frame { frame, .. }) => {
                     let is_due = |it: &Reply| (it.inquiry, it.number) == (request.inquiry, number);
                     let Some(reply) = Reply::decode(&frame).filter(is_due) else { continue };

@@ -23,6 +23,7 @@ mod start_mark;
 mod stopwatch;
 pub mod switch;
 pub mod thread_pool;
+pub mod timers;
 pub mod vitals;
 mod worker;
 

@@ -5,9 +5,9 @@
 
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 use std::{fs, io};
 
+use crate::timers::ORPHANS_KEPT_FOR;
 use crate::{Error, start_mark};
 
 const RUN_PREFIX: &str = "run-";
@@ -17,8 +17,6 @@ const DATA: &str = "data";
 /// The marks that the data folder can have, unless it has run elsewhere since. It is a link, which
 /// takes no room.
 const STARTS: &str = "starts";
-/// A data folder may also be out of sight, in another mount namespace.
-const ORPHANS_KEPT_FOR: Duration = Duration::from_secs(600);
 
 /// `None` if the machine has no such memory that is this user's alone. It must come before `start` is marked.
 pub(crate) fn folder(cluster: u64, data: &Path, start: &str) -> Option<PathBuf> {

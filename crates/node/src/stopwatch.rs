@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::driver::TURN;
+use crate::timers::TURN;
 
 /// It must be read after each turn.
 pub(crate) struct Stopwatch {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use seine_cluster::{Vitals, WorkerVitals};
 
-const PUBLISH_EVERY: Duration = Duration::from_millis(250);
+use crate::timers::PUBLISH_EVERY;
 
 type Slot = Mutex<Option<Reading>>;
 

@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
-use seine_cluster::timing;
 use seine_cluster::{
     BandLoads, Clocks, EARLY, Input, MemoryLimit, Port, Runners, RunnersLink, RunnersOptions,
     WorkerNode, WorkerOptions,
@@ -16,12 +15,8 @@ use crate::driver::{Driver, Wire, random, uptime};
 use crate::inbox::Inbox;
 use crate::job_threads::JobThreads;
 use crate::thread_pool::ThreadPool;
+use crate::timers::{HAND_OVER_WITHIN, WATCHDOG_EVERY};
 use crate::{Access, Error};
-
-/// After this, a stopping node leaves its shards to be recovered like those of a lost one.
-const HAND_OVER_WITHIN: Duration = Duration::from_secs(30);
-/// Longer than control holds a watch, so only a node that is held up is woken for it.
-const LOOK_EVERY: Duration = Duration::from_millis(timing::POLL + 20);
 
 fn cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
@@ -43,7 +38,7 @@ fn keep_watch(driver: &Driver<WorkerNode>) -> Task {
     let task = wire.task();
     let look = move || {
         watchdog.look(uptime(), cpu_time(), &mut wire);
-        Some(Instant::now() + LOOK_EVERY)
+        Some(Instant::now() + WATCHDOG_EVERY)
     };
     task.start(EARLY, look).expect("a node cannot run without threads");
     task

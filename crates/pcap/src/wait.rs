@@ -5,7 +5,8 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::thread;
 use std::time::{Duration, Instant};
 
-const LONGEST_WAIT: Duration = Duration::from_millis(20);
+use seine_capture::HANDOVER_DELAY;
+
 /// Input that keeps coming wakes its reader at most this often, if its buffer allows. Each waking
 /// costs as much as a hundred frames.
 const LONGEST_REST: Duration = Duration::from_millis(10);
@@ -32,7 +33,7 @@ impl Waiter {
         let is_readable = if self.has_said_idle {
             let rest = self.rest.saturating_sub(self.woke.elapsed());
             thread::sleep(rest);
-            let is_readable = poll(fd, (LONGEST_WAIT - rest).as_millis() as libc::c_int)?;
+            let is_readable = poll(fd, (HANDOVER_DELAY - rest).as_millis() as libc::c_int)?;
             if is_readable {
                 self.woke = Instant::now();
             }

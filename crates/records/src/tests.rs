@@ -1,10 +1,10 @@
 use fastrand::Rng;
 use seine_history::{NameKind, Outcome};
+use seine_model::MS;
 use seine_model::{Addr, Birthmark, Fragment, Packet, SECOND, SKEW, proto, tcp};
 
 use super::*;
 
-const MS: Time = SECOND / 1000;
 const START: Time = 1000 * SECOND;
 
 type Seen = (Packet<'static>, Option<Note<'static>>);

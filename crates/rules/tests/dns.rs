@@ -8,7 +8,7 @@ use common::price::Price;
 use common::{NOTHING, Run, START, event, host, with_fields, with_texts};
 use fastrand::Rng;
 use seine_model::EventKind::{self, ContactMissed, DnsAnswered, DnsQuery, Nxdomain};
-use seine_model::{SECOND, Time, Value, proto};
+use seine_model::{MS, SECOND, Time, Value, proto};
 
 const WORDS: [&str; 8] = ["shop", "night", "star", "works", "cloud", "sports", "blue", "market"];
 const LETTERS: &str = "abcdefghijklmnopqrstuvwxyz";
@@ -290,7 +290,6 @@ fn is_flood(port: u16, (count, gap): (u64, Time), delay: Option<Time>) -> bool {
 
 #[test]
 fn queries_that_are_on_their_way_are_no_flood() {
-    const MS: Time = SECOND / 1000;
     for (pace, delay) in
         [((900, MS / 100), 30 * MS), ((9000, MS), 30 * MS), ((2000, 5 * MS), 900 * MS)]
     {
@@ -325,7 +324,6 @@ fn an_answer_amid_a_burst_only_puts_off_the_verdict() {
 
 #[test]
 fn names_that_are_answered_late_or_nearly_all_are_no_flood() {
-    const MS: Time = SECOND / 1000;
     for (bursts, size, delay, lost_every, ports) in
         [(8, 100, 1500 * MS, 1000, 100), (8, 100, 1500 * MS, 1000, 1), (1, 5000, 50 * MS, 10, 5000)]
     {

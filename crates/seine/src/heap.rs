@@ -11,6 +11,8 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use seine_node::timers::TURN;
+
 const OPTIONS: [libmimalloc_sys::mi_option_t; 2] =
     include!(concat!(env!("OUT_DIR"), "/heap_options.rs"));
 const PURGE_DELAY_MS: libmimalloc_sys::mi_option_t = OPTIONS[0];
@@ -91,11 +93,10 @@ fn give_back_near(limit_bytes: u64) {
 
 /// From now on, `notice` hears what share of so many bytes is resident.
 fn watch_share_of(bytes: u64, notice: fn(f64)) {
-    const EVERY: Duration = Duration::from_millis(200);
     let _ = std::thread::Builder::new().name("memory".into()).spawn(move || {
         while let resident @ 1.. = seine_node::memory::resident_bytes() {
             notice(resident as f64 / bytes as f64);
-            std::thread::sleep(EVERY);
+            std::thread::sleep(TURN);
         }
     });
 }

@@ -8,11 +8,11 @@ use std::net::IpAddr;
 use offline::{Dir, files_under};
 use seine_archive::{Archive, Place};
 use seine_history::{Cause, Count, Delivery, Gap, NameKind, Origin, Outcome, Packer, Record};
+use seine_model::MINUTE;
 use seine_model::{Endpoints, SECOND, Time};
 use serde_json::{Value, json};
 
 const NOON: Time = 1_799_064_000 * SECOND;
-const MINUTE: Time = 60 * SECOND;
 
 /// Each is in a file of its own, ten minutes after the last. The third's ten minutes have lost frames.
 const FLOWS: [(&str, &str, Outcome, &str); 5] = [

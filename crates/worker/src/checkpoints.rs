@@ -17,20 +17,14 @@ use crate::actor::Now;
 use crate::actor::calls::Calls;
 use crate::message::checkpoint::{Deposit, Piece};
 use crate::message::map::{GroupId, ShardId, View};
-use crate::message::tuning::ms;
+use crate::timers::{BATCH_EVERY, FULL_BATCH_EVERY, ROOM_SHOWS_AFTER};
 
 /// A batch of routine checkpoints ends at this size, since packets wait while it is taken.
 const BATCH_BYTES: usize = 16 << 20;
 /// A shard takes about so many times the bytes of its checkpoint.
 const STATE_PER_CHECKPOINT: usize = 2;
-/// Each batch costs a vault a sync.
-const BATCH_EVERY: Duration = ms(500);
 /// So small checkpoints wait until they fill a piece together, but at most so many laps.
 const LONGEST_GATHERING: f64 = 1.0 / 16.0;
-/// A node with many large shards must be through them before the journals fill the disks.
-const FULL_BATCH_EVERY: Duration = ms(50);
-/// Within this time, control's figure of the disks' room shows what a batch has taken.
-const ROOM_SHOWS_AFTER: Duration = ms(1_000);
 /// Checkpoints that are so many laps late no longer make way for the journal.
 const HURRY_AFTER_LAPS: f64 = 0.25;
 /// A batch is sent over this much of its shards' share of a lap, and at most so many laps.

@@ -12,14 +12,12 @@ use crate::actor::{Outbox, Peer};
 use crate::message::archive::{Offer, OfferPiece, OfferReply, Unarchived};
 use crate::message::map::{Address, ShardId, View};
 use crate::message::memory::MemoryLimit;
+use crate::message::timers::{GONE_AFTER, RETRY_AFTER};
 use crate::message::tuning::ms;
 use crate::message::wire::{self, CallId, Kind, Message, Port, Verb};
 
 /// So many offers are made for each commit of an archiver.
 const OFFERS_PER_COMMIT: u32 = 10;
-const PROBE_AFTER: Duration = ms(1_000);
-/// An archiver that control hears may still be cut off from this node. Its shards then go to the others.
-const SILENT_AFTER: Duration = ms(4_000);
 /// Backlogs take at most this part of a node's memory, beside the half that state may take.
 const MEMORY_PARTS: u64 = 8;
 /// They are in every checkpoint, so they shrink to this part before tight disks would cost frames.
@@ -185,7 +183,7 @@ fn route(
     links.values_mut().for_each(|link| link.shards.clear());
     for shard in shards {
         let rank = |(address, link): &(&Address, &mut Link)| {
-            let is_heard = link.sending.as_ref().is_none_or(|it| now - it.sent.0 < SILENT_AFTER);
+            let is_heard = link.sending.as_ref().is_none_or(|it| now - it.sent.0 < GONE_AFTER);
             let seed = u64::from(crc32fast::hash(address.as_bytes())) << 16 | u64::from(shard);
             (is_heard, split_mix::<1>(seed))
         };
@@ -246,7 +244,7 @@ impl Sending {
             None => return,
         };
         self.call.attempt += 1;
-        self.probe_at = now + PROBE_AFTER;
+        self.probe_at = now + RETRY_AFTER;
         if next.is_some() {
             self.sent = (now, self.call.attempt);
         }

@@ -1,19 +1,13 @@
 //! A node's workers share its shards round by round, so one busy shard delays no other. Their
 //! threads belong to whoever runs the node.
 
-use std::time::Duration;
-
 use seine_detect::ShardError;
 
 use super::meter::Meter;
 use super::slot::{Round, Slot};
 use crate::actor::{Executor, Job};
 use crate::message::map::ShardId;
-use crate::message::tuning::ms;
-
-/// Alerts wait for a round. Below this, more threads would save little time, and cost their wake-ups
-/// and their own heaps.
-const SHARE_FROM_WORK: Duration = ms(50);
+use crate::timers::SHARE_FROM_WORK;
 
 /// A backlog is known by its size before any round has measured it.
 const SHARE_FROM_BYTES: usize = 8 << 20;
@@ -105,6 +99,8 @@ pub(super) fn run_shards(
 
 #[test]
 fn long_rounds_are_shared_on_an_idle_node_and_one_short_round_does_not_end_that() {
+    use crate::message::tuning::ms;
+
     let mut meter = Meter::new();
     let shared = [10, 150, 1, 1, 1, 1, 1, 1].map(|took| {
         meter.count_work(ms(took));

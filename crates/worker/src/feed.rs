@@ -18,12 +18,8 @@ use crate::message::journal::{Pull, PulledBatch, PulledSource, Query};
 use crate::message::layout::Step;
 use crate::message::map::{Clock, GroupId, SourceId, View};
 use crate::message::scout::{PREVIEW, ScoutId};
-use crate::message::tuning::ms;
 use crate::message::wire::{WireError, pack};
-
-/// From here on, pulls of a fixed size may not keep up with the traffic.
-const SLOW_TRIP: Duration = ms(130);
-const LONGEST_SPAN: Duration = ms(3_000);
+use crate::timers::{LONGEST_SPAN, SLOW_TRIP};
 
 /// The round trips to one journal.
 #[derive(Default)]

@@ -17,6 +17,7 @@ mod scout;
 mod shifts;
 mod slot;
 mod stagger;
+mod timers;
 mod unloadable;
 mod watchdog;
 
@@ -54,8 +55,7 @@ use crate::message::scout::ScoutId;
 use crate::message::tuning::ms;
 use crate::message::watch::{Assignment, Heartbeat, Watcher};
 use crate::message::wire::{self, Port, WireError};
-
-const RETRY_AFTER: Duration = ms(200);
+use crate::timers::REST_FOR;
 
 pub struct WorkerOptions {
     pub name: String,
@@ -389,7 +389,7 @@ impl WorkerNode {
         self.calls.cancel(|_| true);
         (self.loader, self.shifts, self.exact, self.scout, self.checkpointer) = Default::default();
         self.courier.forget_offers();
-        self.resting_until = now.uptime + RETRY_AFTER;
+        self.resting_until = now.uptime + REST_FOR;
     }
 }
 

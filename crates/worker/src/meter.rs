@@ -9,23 +9,11 @@ use super::watchdog::LEAST_CORES;
 use super::{Slots, Watchdog};
 use crate::actor::pulse::Pulse;
 use crate::message::map::ShardId;
-use crate::message::tuning::ms;
 use crate::message::watch::Load;
-use crate::timing;
-
-const MEASURE_EVERY: Duration = ms(500);
-/// Nothing is reported, not even a heartbeat, until a round ends.
-const ROUND_FOR: Duration = ms(100);
-/// A backlog or a growing table can make a round far longer than planned. Shards that have not
-/// begun by this time wait for the next.
-const CUT_ROUND_AFTER: Duration = ms(timing::LONGEST_ROUND);
-/// Twice this is still too short for the node to be suspected.
-const LONGEST_OVERHEAD: Duration = ms(650);
-const SHORTEST_STRIDE: Time = 1_000_000;
-/// Somewhat more than a batch, so that steady traffic takes one round for each.
-const USUAL_STRIDE: Time = timing::span(timing::BATCH * 3 / 2);
-/// How quickly `busy` forgets.
-const BUSY_OVER: Duration = ms(250);
+use crate::timers::{
+    BUSY_OVER, CUT_ROUND_AFTER, LONGEST_OVERHEAD, MEASURE_EVERY, ROUND_FOR, SHORTEST_STRIDE,
+    USUAL_STRIDE,
+};
 
 /// What a worker node reads in the middle of its turn. By default both stand still.
 #[derive(Clone, Copy)]
@@ -202,6 +190,7 @@ mod tests {
     use seine_model::SECOND;
 
     use super::*;
+    use crate::message::tuning::ms;
 
     #[test]
     fn rounds_that_are_slow_whatever_they_cover_do_not_shrink_to_nothing() {

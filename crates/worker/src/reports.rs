@@ -5,7 +5,7 @@ use std::mem::take;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use seine_model::{SECOND, Time};
+use seine_model::Time;
 use seine_rules::RuleSet;
 
 use super::WorkerTag;
@@ -19,12 +19,11 @@ use crate::message::size::packed_bytes;
 use crate::message::store::{Command, Report, Span, Tally, cuts};
 use crate::message::tuning::Tuning;
 use crate::message::wire::pack;
+use crate::timers::FREE_LEAD;
 
 /// With this many transfer pieces of unsent updates, a node runs no more rounds. Its packets wait
 /// in the journals instead, which are on disk.
 const MAX_UNSENT_PIECES: u64 = 64;
-/// So far beyond the saved alerts a node needs no credit, or the slowest could wait for itself.
-const FREE_LEAD: Time = SECOND;
 
 #[derive(Default)]
 struct Link {
@@ -237,6 +236,8 @@ fn memory_bytes(span: &Span, updates: &[u8]) -> usize {
 #[cfg(test)]
 mod tests {
     use seine_detect::Detector;
+
+    use seine_model::SECOND;
 
     use super::*;
     use crate::message::checkpoint::Piece;

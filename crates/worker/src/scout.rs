@@ -5,9 +5,9 @@ use std::time::Duration;
 use seine_detect::{BlindSpot, Loss};
 use seine_model::Time;
 
+use super::WorkerTag;
 use super::run::{Crew, Run, RunCall};
 use super::slot::{Round, Slot};
-use super::{RETRY_AFTER, WorkerTag};
 use crate::actor::calls::{Answer, Calls};
 use crate::actor::{Now, Outbox};
 use crate::group::state_machine::Rejection;
@@ -15,6 +15,7 @@ use crate::message::checkpoint::Piece;
 use crate::message::map::{Clock, ShardId, View, in_force};
 use crate::message::scout::{PREVIEW, REMIND_EVERY};
 use crate::message::wire::WireError;
+use crate::timers::REST_FOR;
 
 /// The state that each worker copies in one turn, so that no heartbeat waits.
 const TURN_BYTES: u64 = 16 << 20;
@@ -80,7 +81,7 @@ impl Scout {
         };
         turn().unwrap_or_else(|error| {
             self.fail(error, calls);
-            self.copy_at = now.uptime + RETRY_AFTER;
+            self.copy_at = now.uptime + REST_FOR;
             false
         })
     }

@@ -8,14 +8,10 @@ use std::time::Duration;
 use crate::actor::{Outbox, Peer};
 use crate::message::control::Query;
 use crate::message::map::{GroupId, Map, ShardId};
-use crate::message::tuning::ms;
 use crate::message::watch::{Heartbeat, Watch, Watcher};
 use crate::message::wire::{self, CallId, Kind, Port, Verb};
+use crate::timers::{LONG_TURN, STALLED_AFTER};
 
-/// A heartbeat is late once one shard has been worked on for this long.
-const STALLED_AFTER: Duration = ms(300);
-/// The same for a turn of many shards, as when it loads them.
-const LONG_TURN: Duration = ms(600);
 /// With less of a core than this, it is the machine that stalls.
 pub(super) const LEAST_CORES: f32 = 0.1;
 /// A shard that takes this share of the time is what its node waits for.
@@ -119,6 +115,7 @@ impl State {
 mod tests {
     use super::*;
     use crate::message::map::{Charter, KeeperInfo, Shape};
+    use crate::message::tuning::ms;
 
     fn map() -> Arc<Map> {
         let founders = vec![KeeperInfo { name: "k".into(), address: "k".into() }];

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use seine_history::{Delivery, Origin, Record};
 use seine_inquiry::{Covered, Filter, Piece, Question};
+use seine_model::HOUR;
 use seine_model::{SECOND, Time};
 use tempfile::TempDir;
 
@@ -21,7 +22,6 @@ use crate::{Archive, Error, Place, Retention, Searcher, Synthetic};
 pub(crate) type Fault = dyn Fn() -> Result<(), Error> + Send + Sync;
 
 const NOON: Time = 1_799_064_000 * SECOND;
-const HOUR: Time = 3600 * SECOND;
 const ONE_SHARD: Origin = Origin { cluster: 7, shards: 1 };
 const WEEK: Retention = Retention { keep: 168 * HOUR, bytes: None };
 

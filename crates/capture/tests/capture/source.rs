@@ -6,11 +6,10 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use seine_capture::Refusal::{self, Future, Late, OutOfOrder};
 use seine_capture::{Frame, ResumeError, Source, Zones, link};
-use seine_model::{SECOND, Time};
+use seine_model::MS;
+use seine_model::SECOND;
 
 use crate::build::*;
-
-const MS: Time = SECOND / 1000;
 
 /// Each frame's time in milliseconds and its tie.
 fn stamps(times_ms: &[u64], promised_ms: u64) -> Vec<Result<(u64, u32), Refusal>> {

@@ -12,12 +12,11 @@ use crate::actor::{Input, Now, Outbox, Peer};
 use crate::message::history::Moment;
 use crate::message::map::{Address, GroupId, KeeperId, KeeperInfo, Map, keeper_id};
 use crate::message::survey::{Founding, Inspection};
+use crate::message::timers::FRESH_FOR;
 use crate::message::tuning::ms;
 use crate::message::wire::{self, CallId, Kind, Message, Port, Response, Verb};
 
 const INSPECT_EVERY: Duration = ms(250);
-/// An older answer no longer shows that its sender is up.
-const FRESH_FOR: Duration = ms(1_500);
 
 /// The keepers as they describe themselves. It is empty if none answers.
 #[derive(Clone, Debug, Default, Serialize)]

@@ -5,9 +5,8 @@ use std::time::Duration;
 use seine_model::{SECOND, Time};
 
 use crate::actor::Now;
-use crate::keeper::timers::{
-    AGREES_WITHIN, CONTROL_ANSWERS_WITHIN, JUMP, JUMP_BELIEVED_AFTER, LEAST_CORRECTION,
-};
+use crate::keeper::timers::{JUMP, JUMP_BELIEVED_AFTER, LEAST_CORRECTION};
+use crate::message::timers::{OWN_CLOCK_WITHIN, SECOND_POLL_ANSWERED};
 
 /// Its vote: its wall clock, less any jump that does not last.
 #[derive(Default)]
@@ -53,10 +52,10 @@ impl AgreedClock {
         self.was_agreed = is_agreed;
         let (took, known) =
             (now.uptime - self.asked_at, self.reading.map(|it| it.wall_at(now.uptime)));
-        let latest = sent.saturating_add(took.as_nanos() as Time + AGREES_WITHIN);
-        let fits = |time: &Time| (sent.saturating_sub(AGREES_WITHIN)..=latest).contains(time);
-        let own = Some(now.wall)
-            .filter(|own| took < CONTROL_ANSWERS_WITHIN || own.abs_diff(sent) < SECOND);
+        let latest = sent.saturating_add(took.as_nanos() as Time + OWN_CLOCK_WITHIN);
+        let fits = |time: &Time| (sent.saturating_sub(OWN_CLOCK_WITHIN)..=latest).contains(time);
+        let own =
+            Some(now.wall).filter(|own| took < SECOND_POLL_ANSWERED || own.abs_diff(sent) < SECOND);
         let wall = own.filter(fits).or(known.filter(fits)).unwrap_or(sent);
         let is_news = known.is_none_or(|known| known.abs_diff(wall) >= LEAST_CORRECTION);
         is_news.then(|| *self.reading.insert(Now { wall, ..now }))

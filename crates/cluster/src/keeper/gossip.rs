@@ -16,9 +16,10 @@ use bytes::Bytes;
 
 use super::doubt::Doubt;
 use crate::actor::{Now, Outbox, Peer};
-use crate::keeper::timers::{CALL_FOUNDERS_EVERY, CONTROL_ANSWERS_WITHIN};
+use crate::keeper::timers::CALL_FOUNDERS_EVERY;
 use crate::message::history::{Stranger, Strangers};
 use crate::message::map::{Address, Charter, GroupId, KeeperId, KeeperInfo, Map, View};
+use crate::message::timers::SECOND_POLL_ANSWERED;
 use crate::message::wire::{self, Introduction, Kind, Port};
 
 pub(crate) struct Gossip {
@@ -72,9 +73,9 @@ impl Gossip {
     }
 
     pub fn drive(&mut self, now: Now, map: &Map, out: &mut dyn Outbox) -> Duration {
-        let mut ask_at = *self.ask_at.get_or_insert(now.uptime + CONTROL_ANSWERS_WITHIN);
+        let mut ask_at = *self.ask_at.get_or_insert(now.uptime + SECOND_POLL_ANSWERED);
         if ask_at <= now.uptime {
-            ask_at = *self.ask_at.insert(now.uptime + CONTROL_ANSWERS_WITHIN);
+            ask_at = *self.ask_at.insert(now.uptime + SECOND_POLL_ANSWERED);
             self.is_asking = true;
             let known = map.keepers.values().map(|keeper| &keeper.address).chain(&self.seeds);
             let rumours = std::mem::take(&mut self.rumours);

@@ -5,10 +5,7 @@ use std::time::Duration;
 use seine_model::{SECOND, Time};
 
 use crate::message::tuning::ms;
-use crate::timing;
 
-/// After this it asks other keepers, and an answer says little of when it was sent.
-pub const CONTROL_ANSWERS_WITHIN: Duration = ms(timing::SECOND_POLL_ANSWERED);
 pub const CALL_FOUNDERS_EVERY: Duration = ms(300);
 pub const GREET_EVERY: Duration = ms(500);
 /// By then each keeper that is up has greeted it, and has been asked, a few times.
@@ -22,6 +19,4 @@ pub const BELIEVED_AFTER: Duration = ms(1_300);
 pub const EACH_HINT_FOR: Duration = ms(250);
 pub const JUMP: Time = SECOND / 10;
 pub const JUMP_BELIEVED_AFTER: Duration = ms(60_000);
-/// This near the agreed time, its own clock is the better one, since it needs no message.
-pub const AGREES_WITHIN: Time = SECOND / 8;
 pub const LEAST_CORRECTION: Time = SECOND / 1_000;

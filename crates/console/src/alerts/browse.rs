@@ -2,18 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use seine_cluster::{Filter, Search, Want};
+use seine_node::timers::ELECTED_WITHIN;
 use seine_node::{Access, Patience};
 use serde::{Deserialize, Serialize};
 
 use super::{Results, SearchError, StillAsked};
-use crate::cluster::ANSWER_WITHIN;
+use crate::timers::COUNT_FOR;
 
 const MAX_LIMIT: usize = 500;
-/// To count the alerts that name somebody is to read them, and the page asks every second.
-const COUNT_FOR: Duration = Duration::from_millis(250);
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
@@ -43,7 +42,7 @@ impl Browse {
         filter: Filter,
         asked: StillAsked,
     ) -> Result<Found, SearchError> {
-        let open = |search| Results::open(access, search, true, Patience::silent(ANSWER_WITHIN));
+        let open = |search| Results::open(access, search, true, Patience::silent(ELECTED_WITHIN));
         let limit = self.limit.unwrap_or(100).clamp(1, MAX_LIMIT);
         let of_any_rule = Filter { rules: Vec::new(), ..filter.clone() };
         let mut found = Found::default();

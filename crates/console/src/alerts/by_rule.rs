@@ -6,10 +6,11 @@ use std::ops::Range;
 
 use parking_lot::Mutex;
 use seine_cluster::{Filter, Search, Want};
+use seine_node::timers::ELECTED_WITHIN;
 use seine_node::{Access, Patience};
 
 use super::{Results, SearchError};
-use crate::cluster::{ANSWER_WITHIN, Cluster, Sample};
+use crate::cluster::{Cluster, Sample};
 
 const SEVERITIES: [u8; 4] = [1, 2, 3, 4];
 
@@ -68,7 +69,7 @@ fn count(access: &Access, offsets: Range<u64>) -> Result<Counts, SearchError> {
     for severity in SEVERITIES {
         let filter = Filter { severity: Some(severity), ..Filter::default() };
         let search = Search { filter, offsets: offsets.clone(), want: Want::Counts, seen: None };
-        let mut results = Results::open(access, search, true, Patience::silent(ANSWER_WITHIN))?;
+        let mut results = Results::open(access, search, true, Patience::silent(ELECTED_WITHIN))?;
         let mut found = BTreeMap::<String, u64>::new();
         while let Some(page) = results.next_page()? {
             page.counts.into_iter().for_each(|(rule, it)| *found.entry(rule).or_default() += it);

@@ -6,9 +6,8 @@ use jiff::civil::DateTime;
 use jiff::tz::TimeZone;
 use jiff::{Span, Timestamp};
 use seine_cluster::{Filter, read_hosts};
-use seine_model::{SECOND, Time};
-
-const DAY: Time = 24 * 3600 * SECOND;
+use seine_model::DAY;
+use seine_model::Time;
 
 pub(crate) fn read_filter<'a>(
     pairs: impl Iterator<Item = &'a (String, String)>,
@@ -123,6 +122,8 @@ fn parse_at(text: &str, now: Timestamp) -> Result<When, String> {
 mod tests {
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
+
+    use seine_model::SECOND;
 
     use super::*;
 

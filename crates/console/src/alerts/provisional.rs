@@ -3,13 +3,13 @@
 use std::time::Instant;
 
 use seine_cluster::{Filter, Provisional, ProvisionalCursor};
+use seine_node::timers::ELECTED_WITHIN;
 use seine_node::{Access, Error, Patience, ProvisionalAlerts};
 use serde::Deserialize;
 
 use super::read::{MAX_LIMIT, wait_of};
 use super::results::check_rules;
 use super::{SearchError, StillAsked};
-use crate::cluster::ANSWER_WITHIN;
 
 /// An answer ends with the page that brings it to so many.
 const ANSWER_RECORDS: usize = 1_000;
@@ -55,7 +55,7 @@ impl ReadProvisional {
         asked: StillAsked,
     ) -> Result<Records, SearchError> {
         if !filter.rules.is_empty() {
-            check_rules(access, &filter.rules, Patience::silent(ANSWER_WITHIN))?;
+            check_rules(access, &filter.rules, Patience::silent(ELECTED_WITHIN))?;
         }
         let (began, wait) = (Instant::now(), wait_of(self.wait)?);
         let (mut stream, mut found) = (open(access, cursor)?, Vec::new());
@@ -77,7 +77,7 @@ impl ReadProvisional {
 }
 
 fn open(access: &Access, cursor: Option<ProvisionalCursor>) -> Result<ProvisionalAlerts, Error> {
-    ProvisionalAlerts::open(access, cursor, Patience::silent(ANSWER_WITHIN))
+    ProvisionalAlerts::open(access, cursor, Patience::silent(ELECTED_WITHIN))
 }
 
 /// Reads ever longer stretches, from the end backwards.

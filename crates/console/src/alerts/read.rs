@@ -3,11 +3,11 @@
 use std::time::{Duration, Instant};
 
 use seine_cluster::{Filter, LogMark, Page, Search};
+use seine_node::timers::ELECTED_WITHIN;
 use seine_node::{Access, Error, Patience};
 use serde::Deserialize;
 
 use super::{Results, SearchError, StillAsked};
-use crate::cluster::ANSWER_WITHIN;
 
 pub(super) const MAX_LIMIT: usize = 10_000;
 const MAX_WAIT_S: u64 = 60;
@@ -82,7 +82,7 @@ impl Read {
         let seen = marks.iter().find(|it| it.offset >= self.from.saturating_sub(1));
         let seen = seen.or(marks.last()).copied();
         let search = Search { filter, seen, ..Search::all_from(self.from) };
-        let mut results = Results::open(access, search, true, Patience::silent(ANSWER_WITHIN))?;
+        let mut results = Results::open(access, search, true, Patience::silent(ELECTED_WITHIN))?;
         let (began, mut lines, mut room) = (Instant::now(), Lines::default(), limit);
         while let Some(page) = results.next_page()? {
             asked()?;

@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 use hyper::header::{CONTENT_DISPOSITION, HeaderValue};
 use seine_cluster::read_hosts;
 use seine_inquiry::Question;
+use seine_node::timers::ELECTED_WITHIN;
 use seine_node::{Access, Historian, Patience};
 use serde_json::{Value, json};
 
@@ -13,7 +14,6 @@ use super::overview::overview;
 use super::{Asked, Evidence, Findings, read_community_id, read_name, shown_coverage};
 use crate::SearchError;
 use crate::alerts::StillAsked;
-use crate::cluster::ANSWER_WITHIN;
 use crate::http::{HISTORY_PATH, Reply, TEXT, json, reply};
 
 const DEFAULT_LIMIT: usize = 1_000;
@@ -83,7 +83,7 @@ impl Request {
     }
 
     pub fn answer(self, access: &Access, still_asked: StillAsked) -> Result<Reply, SearchError> {
-        let patience = || Patience::silent(ANSWER_WITHIN);
+        let patience = || Patience::silent(ELECTED_WITHIN);
         let mut historian = Historian::connect(access, patience())?;
         let (filter, incident) = self.asked.in_cluster(access, patience)?;
         let most = match self.want {

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hyper::http::request::Parts;
@@ -20,10 +20,10 @@ use tokio_rustls::TlsAcceptor;
 
 use super::Refusal;
 use crate::error::{At, Error};
+use crate::timers::REREAD_AFTER;
 
 /// Too long to guess online, so wrong tries need no limit.
 const MIN_TOKEN_BYTES: usize = 20;
-const REREAD_AFTER: Duration = Duration::from_secs(1);
 /// Load balancers have no token, and these say only whether the node works.
 const OPEN_PATHS: [&str; 2] = ["/healthz", "/readyz"];
 /// Without tokens, a monitor that runs as another user may read it too.

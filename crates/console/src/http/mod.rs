@@ -7,7 +7,6 @@ mod reply;
 use std::convert::Infallible;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -23,6 +22,7 @@ pub use self::gate::KeyFiles;
 use self::gate::{Admitted, Gate};
 use self::peer::Peer;
 pub(crate) use self::reply::{Refusal, Reply, TEXT, json, reply};
+use crate::timers::{ACCEPT_AGAIN_AFTER, SPEAK_WITHIN};
 use crate::{Error, Site};
 
 pub const DEFAULT_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7480);
@@ -30,9 +30,6 @@ pub const DEFAULT_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOC
 /// A further one takes the place of the oldest that has asked for nothing, or else of the oldest.
 const MAX_CONNECTIONS: usize = 128;
 const MAX_HEAD_BYTES: usize = 32 << 10;
-/// For a handshake, and for each request's head.
-const SPEAK_WITHIN: Duration = Duration::from_secs(10);
-const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// Set once a connection has had a request admitted.
 type HasAsked = Arc<OnceLock<()>>;

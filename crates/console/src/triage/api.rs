@@ -7,6 +7,7 @@ use hyper::Method;
 use seine_cluster::read_hosts;
 use seine_incidents::{Decision, Listing, Selection};
 use seine_model::Time;
+use seine_node::timers::ELECTED_WITHIN;
 use seine_node::{Access, Client, Desk, Patience};
 use serde_json::json;
 
@@ -14,7 +15,6 @@ use super::{
     BlockFormat, DEFAULT_BLOCK_FOR, NewSilence, ShownIncident, ShownSilence, as_actor, decide,
     read_duration,
 };
-use crate::cluster::ANSWER_WITHIN;
 use crate::http::{Reply, TEXT, json, reply};
 use crate::{Period, SearchError, read_severity};
 
@@ -102,12 +102,12 @@ impl Request {
 
     /// `now` is the packet time that the detector has reached.
     pub fn answer(self, access: &Access, now: Time) -> Result<Reply, SearchError> {
-        let desk = &mut Desk::connect(access, Patience::silent(ANSWER_WITHIN))?;
+        let desk = &mut Desk::connect(access, Patience::silent(ELECTED_WITHIN))?;
         Ok(match self {
             Self::Incidents(mut selection, period) => {
                 selection.since = period.ends(now).0;
                 selection.source =
-                    as_actor(selection.source, access, Patience::silent(ANSWER_WITHIN))?;
+                    as_actor(selection.source, access, Patience::silent(ELECTED_WITHIN))?;
                 let Listing { incidents, total, severe, plot } = desk.incidents(selection, now)?;
                 let incidents = Vec::from_iter(incidents.into_iter().map(ShownIncident::from));
                 json(
@@ -116,14 +116,14 @@ impl Request {
             }
             Self::BlockList(format, lasts) => {
                 let (_, rules) =
-                    Client::connect(access, Patience::silent(ANSWER_WITHIN))?.newest_rules()?;
+                    Client::connect(access, Patience::silent(ELECTED_WITHIN))?.newest_rules()?;
                 reply(TEXT, format.print(&desk.block_list(&rules, lasts, now)?))
             }
             Self::Silences => {
                 json(&Vec::from_iter(desk.silences()?.into_iter().map(ShownSilence::from)))
             }
             Self::AddSilence(new) => json(
-                &json!({ "id": new.add(access, desk, || Patience::silent(ANSWER_WITHIN))?.to_string() }),
+                &json!({ "id": new.add(access, desk, || Patience::silent(ELECTED_WITHIN))?.to_string() }),
             ),
             Self::Decide(decision) => decide(desk, decision).map(|()| json(&json!({})))?,
         })

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::placement::DOWN_AFTER;
 use crate::message::map::KeeperId;
 use crate::message::status::Builds;
+use crate::timers::DOWN_AFTER;
 
 #[derive(Default)]
 pub(crate) struct BuildReports(BTreeMap<KeeperId, (Builds, Duration)>);

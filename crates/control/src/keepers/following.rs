@@ -3,13 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::placement::{PLAN_EVERY, Placer};
+use super::placement::Placer;
 use crate::Control;
 use crate::message::layout::{Step, Tier};
 use crate::message::map::{Placement, Shape};
-
-/// Keepers and taps are often added one by one, and each reshape copies all state.
-const STEADY_FOR: Duration = Duration::from_secs(30);
+use crate::timers::{PLAN_EVERY, RESHAPE_AFTER};
 
 #[derive(Default)]
 pub(crate) struct Following {
@@ -36,7 +34,7 @@ impl Following {
         let layout = control.map.layout(tier);
         layout.asked.unwrap_or(match (layout.step, self.better.get(&tier)) {
             (Step::Founding(next) | Step::Copying(next), _) => next.count,
-            (_, Some(&(count, since))) if now - since >= STEADY_FOR => count,
+            (_, Some(&(count, since))) if now - since >= RESHAPE_AFTER => count,
             _ => layout.serving.count,
         })
     }

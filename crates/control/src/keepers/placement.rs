@@ -14,19 +14,13 @@ use crate::message::tuning::ms;
 use crate::message::watch::POLL_FOR;
 use crate::room::disks::Disks;
 use crate::room::pressure::PressureGauge;
+use crate::timers::{BOTH_RUN_AFTER, DOWN_AFTER, PLAN_EVERY, STOP_SHOWS_FOR};
 use crate::{Control, total};
 
-pub(super) const PLAN_EVERY: Duration = ms(250);
-/// A keeper or a group's leader that is unheard for this long is shown as down.
-pub(crate) const DOWN_AFTER: Duration = ms(2_500);
-/// Longer than the last word of a keeper that has stopped is on its way.
-const BOTH_RUN_AFTER: Duration = ms(1_000);
 /// Groups that copy their data at once, so that traffic keeps most of the disks.
 const REBUILDING_GROUPS: usize = 3;
 /// Less than one more log file of the default size.
 pub(crate) const FULL_BELOW_BYTES: u64 = 32 << 20;
-/// A replica on a failing disk reopens each second, and stops again at its next write.
-const STOP_SHOWS_FOR: Duration = ms(10_000);
 
 pub(crate) struct Health {
     pub at: Duration,

@@ -4,13 +4,13 @@
 
 use std::collections::BTreeMap;
 
-use super::placement::DOWN_AFTER;
 use crate::group::state_machine::{Context, Rejection};
 use crate::message::control::Command;
 use crate::message::layout::{Generation, GroupCount, Layout, Readiness, Step, Tier, Transition};
 use crate::message::map::{GroupId, KeeperId, Placement};
 use crate::message::status::{Reshape, ReshapeStep};
 use crate::message::wire::WireError;
+use crate::timers::DOWN_AFTER;
 use crate::{Control, Leader, total};
 
 impl Control {

@@ -12,6 +12,7 @@ use seine_model::{SECOND, Time};
 use crate::message::checkpoint::MOST_LAYERS;
 use crate::message::map::{GroupId, KeeperId, Map, Pressure};
 use crate::message::watch::DiskSpace;
+use crate::timers::{ROUND_WITHIN, TRIMMED_WITHIN};
 
 /// Kept free for what is on its way when ingress is told to stop.
 const RESERVE_BYTES: u64 = 512 << 20;
@@ -33,10 +34,6 @@ const FLOOD_SHARES: [f64; 2] = [1.0 / 3.0, 1.0 / 8.0];
 const LOW_WITHIN: u64 = 10;
 /// Its image or checkpoint, and the next.
 const DISK_PER_STATE_BYTE: u64 = 2;
-/// A round of checkpoints that takes longer lacks the room itself.
-const ROUND_WITHIN: Duration = Duration::from_secs(60);
-/// Within this time of a round of checkpoints, the room that it has freed is reported.
-const TRIMMED_WITHIN: Duration = Duration::from_secs(2);
 /// All of a keeper's groups together leave one in so many free bytes untrimmed between two snapshots.
 const FREE_PER_UNTRIMMED: u64 = 16;
 const LEAST_TRIM_BYTES: u64 = 64 << 10;

@@ -13,19 +13,18 @@ use super::disks::{Disks, Room};
 use super::incidents_room::IncidentsRoom;
 use super::keeper_memory::KeeperMemory;
 use super::rules_room::{RulesRoom, rules_bytes};
-use crate::keepers::placement::{DOWN_AFTER, Placer};
+use crate::keepers::placement::Placer;
 use crate::message::map::{GroupId, KeeperId, Pressure, ShardId};
 use crate::message::memory::{Ledger, MemoryLimit};
 use crate::message::status::Memory;
 use crate::message::store::Tally;
-use crate::message::tuning::ms;
 use crate::message::watch::Heartbeat;
 use crate::pool::scheduler::Scheduler;
 use crate::time::scout::Spare;
 use crate::time::sources::{SourceTracker, journal_bytes};
+use crate::timers::{DOWN_AFTER, REFUSAL_SHOWS_FOR, URGENT_REVIEW_EVERY};
 use crate::{Control, total};
 
-const READ_EVERY: Duration = ms(50);
 /// The share of the time on packets from which a worker node is the bottleneck.
 pub(crate) const SATURATED: f32 = 0.7;
 /// A quiet source brings this many times less than an even share of what the workers get through.
@@ -46,8 +45,6 @@ const LOG_PER_STATE_BYTE: u64 = 2;
 /// A hot shard has this many times the packets of the median one.
 const HOT: u32 = 16;
 const MAX_HOT_SHARDS: usize = 16;
-/// How long a refusal shows in the status.
-const REFUSAL_SHOWS_FOR: Duration = ms(1_000);
 
 #[derive(Default)]
 pub(crate) struct PressureGauge {
@@ -93,7 +90,7 @@ impl PressureGauge {
         now: Duration,
     ) {
         self.pressure.lag = sources.steps.at(now);
-        if self.read_at.is_some_and(|at| now - at < READ_EVERY) {
+        if self.read_at.is_some_and(|at| now - at < URGENT_REVIEW_EVERY) {
             return;
         }
         self.read_at = Some(now);

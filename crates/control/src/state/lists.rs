@@ -12,13 +12,13 @@ use super::{Control, PAST_RULES_BYTES};
 use crate::message::control::Reply;
 use crate::message::lists::ListPiece;
 use crate::message::wire::WireError;
+use crate::timers::UPLOAD_PAUSES_FOR;
 
 /// With no traffic, no checkpoint frees those that a replay starts with, nor those in force.
 const MAX_NEEDED_BYTES: usize = 3 * MAX_BYTES;
 const MAX_OFFERED_BYTES: usize = 2 * MAX_BYTES;
 /// After so many entries of the log, whoever sent a list has given up.
 const OFFER_LASTS: u64 = 10_000;
-const UPLOAD_PAUSES_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Shelf {

@@ -12,16 +12,12 @@ use serde::{Deserialize, Serialize};
 use crate::message::control::{Saved, Witness};
 use crate::message::ledger::{Progress, Totals};
 use crate::message::map::SourceId;
-use crate::message::tuning::ms;
+use crate::timers::{FADES_OVER, SHOWS_FOR};
 use crate::{Control, total};
 
-/// A loss shows for longer than Prometheus usually leaves between two scrapes.
-pub(crate) const SHOWS_FOR: Duration = ms(30_000);
 /// A tap is silent once it pauses for this many times its longest recent pause, within these bounds.
 const PAUSES: Time = 4;
 const SILENT_AFTER: (Time, Time) = (10 * SECOND, 60 * SECOND);
-/// A pause fades as if over this much packet time, and so counts for half after five minutes.
-const FADES_OVER: Time = 430 * SECOND;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Activities {

@@ -8,11 +8,10 @@ use seine_model::Time;
 
 use crate::Control;
 use crate::message::ledger::Standing;
-use crate::message::tuning::ms;
 use crate::message::watch::Schedule;
 use crate::time::sources::SourceTracker;
+use crate::timers::LONGEST_OVER;
 
-const LONGEST_OVER: Duration = ms(2_000);
 /// Promises whose time is remembered until their alerts are saved.
 const TIMED_PROMISES: usize = 4_096;
 
@@ -103,9 +102,11 @@ impl Delay {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use seine_model::MS;
 
-    const MS: Time = 1_000_000;
+    use super::*;
+    use crate::message::tuning::ms;
+
     const CLOCK: Time = 1_000_000 * MS;
 
     /// The delay in milliseconds after 10 s and at its worst, from the saved and the furthest time.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use seine_detect::{Conversations, Handshakes};
 
-use super::activity::SHOWS_FOR;
+use crate::timers::SHOWS_FOR;
 use crate::total;
 
 /// A quiet link may show a few such conversations and no others.

@@ -4,15 +4,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::activity::SHOWS_FOR;
 use super::replies::Replies;
 use crate::Control;
 use crate::group::state_machine::Context;
 use crate::message::control::{Command, Warning, Warnings};
 use crate::message::map::SourceId;
-use crate::message::tuning::ms;
-
-const REVIEW_EVERY: Duration = ms(100);
+use crate::timers::{REVIEW_EVERY, SHOWS_FOR};
 
 #[derive(Default)]
 pub(crate) struct Warner {

@@ -10,10 +10,6 @@ use crate::Control;
 use crate::message::ledger::{Progress, Standing};
 use crate::message::map::SourceId;
 use crate::message::tap::LONGEST_ABSENCE;
-use crate::timing;
-
-/// How long a tap that was stopped on purpose is expected back.
-pub(crate) const RESTARTS_WITHIN: Duration = Duration::from_millis(timing::LONGEST_STALL);
 
 /// The end of an absence that only the tap's return cuts short. JSON readers can hold it.
 pub(crate) const OPEN_ENDED: Time = i64::MAX as Time;

@@ -11,20 +11,17 @@ use std::ops::Range;
 use std::time::Duration;
 
 use seine_detect::{Absence, Blindness, Reach};
-use seine_model::{SECOND, Time};
+use seine_model::Time;
 
-use super::absences::{OPEN_ENDED, RESTARTS_WITHIN};
+use super::absences::OPEN_ENDED;
 use super::sources::SourceTracker;
 use crate::Control;
 use crate::message::ledger::{Progress, Standing};
 use crate::message::map::SourceId;
 use crate::message::tap::LONGEST_ABSENCE;
+use crate::message::tap::LONGEST_STALL;
 use crate::status::activity::is_gap;
-
-/// Losses that are closer than this make one entry.
-const EXPOSED_FOR: Time = 600 * SECOND;
-/// A scout may soon go on without a tap that is so far behind the others.
-const LAGS_FROM: Time = 5 * SECOND;
+use crate::time::timers::{EXPOSED_FOR, LAGS_FROM};
 
 pub(crate) fn is_doubt(absence: &Absence) -> bool {
     matches!(absence.reach, Reach::OwnAnswers | Reach::Exposed)
@@ -88,7 +85,7 @@ fn losses<'a>(
     let lasting = |from: Time, length: Time| from..from.saturating_add(length);
     let absence = match tap.standing {
         Standing::LeftBehind => Some(lasting(tap.promised, LONGEST_ABSENCE)),
-        Standing::Ended => Some(lasting(tap.promised, RESTARTS_WITHIN.as_nanos() as Time)),
+        Standing::Ended => Some(lasting(tap.promised, LONGEST_STALL.as_nanos() as Time)),
         _ => {
             let is_down = sources.taps.of(&control.map.sources[&source].name).have_no_link(now);
             tap.last.filter(|_| is_down).map(|last| lasting(last, LONGEST_ABSENCE))

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use seine_model::{SECOND, Time};
 
-use super::clock_trust::{Trust, WRONG_FROM};
+use super::clock_trust::Trust;
 use super::packet_time::{PacketTime, reached};
 use super::taps::Taps;
 use crate::Control;
@@ -14,19 +14,12 @@ use crate::group::state_machine::Context;
 use crate::message::control::Command;
 use crate::message::map::KeeperId;
 use crate::message::tap::{FAR, NEAR};
-use crate::message::tuning::ms;
-use crate::timing;
+use crate::message::timers::{OWN_CLOCK_WITHIN, POLL_ANSWERED, READING_LASTS};
+use crate::time::timers::WRONG_FROM;
+use crate::timers::INFORMED_AFTER;
 
-/// A reading is old when it arrives, so the latest time among recent ones is nearest the truth.
-const READINGS_LAST: Duration = ms(2_000);
-/// A keeper's or tap's next watch has come by then.
-pub(super) const OVERDUE_AFTER: Duration = ms(timing::POLL_ANSWERED);
 /// So many are kept however old, so that one stall leaves an earlier reading.
 const LEAST_READINGS: usize = 2;
-/// How long a new leader waits for all keepers before a majority will do.
-const ALL_HEARD_WITHIN: Duration = ms(timing::LEADER_INFORMED);
-/// This near the median, the leader's own clock is the better one, since it needs no message.
-const OWN_CLOCK_WITHIN: Time = SECOND / 8;
 
 #[derive(Clone, Copy)]
 pub(crate) struct ClusterTime {
@@ -89,10 +82,10 @@ impl ClusterClock {
     ) {
         let readings = self.readings.entry(keeper).or_default();
         // One that is overdue may have waited for a paused leader, and then says too early a time.
-        let is_overdue = readings.back().is_some_and(|it| now - it.came_at > OVERDUE_AFTER);
+        let is_overdue = readings.back().is_some_and(|it| now - it.came_at > POLL_ANSWERED);
         let known = readings.iter().filter(|_| is_overdue).map(|it| it.earliest(now));
         readings.push_back(Reading::new(known.fold(time, Time::max), taken_after, now));
-        while readings.len() > LEAST_READINGS && now - readings[0].came_at > READINGS_LAST {
+        while readings.len() > LEAST_READINGS && now - readings[0].came_at > READING_LASTS {
             readings.pop_front();
         }
     }
@@ -149,7 +142,7 @@ impl ClusterClock {
         let (times, mut latest): (Vec<_>, Vec<_>) = all.iter().map(|it| (it.0, it.1)).unzip();
         let keepers = control.map.keepers.len() - control.retired.len();
         let majority = keepers.min(control.map.shape.replicas.into()) / 2 + 1;
-        let needed = if now.uptime - since < ALL_HEARD_WITHIN { keepers } else { majority };
+        let needed = if now.uptime - since < INFORMED_AFTER { keepers } else { majority };
         if times.len() < needed.max(1) {
             return None;
         }
@@ -202,6 +195,7 @@ fn carried(time: Time, elapsed: Duration) -> Time {
 mod tests {
     use super::*;
     use crate::message::map::{Charter, Shape};
+    use crate::message::tuning::ms;
 
     const REACHED: Time = 8_640_000 * SECOND;
 

@@ -3,14 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use seine_model::{SECOND, Time};
+use seine_model::Time;
 
 use crate::message::control::ClockVerdict;
 use crate::message::map::KeeperId;
-
-pub(crate) const WRONG_FROM: Time = SECOND;
-const RIGHT_WITHIN: Time = WRONG_FROM / 2;
-const RENEWED_AFTER: Time = 60 * SECOND;
+use crate::time::timers::{RENEWED_AFTER, RIGHT_WITHIN, WRONG_FROM};
 
 #[derive(Default)]
 pub(crate) struct Trust {
@@ -58,6 +55,8 @@ impl Trust {
 
 #[test]
 fn a_small_known_error_does_not_hand_the_time_to_a_clock_that_is_hours_off() {
+    use seine_model::SECOND;
+
     let (time, second) = (9_000 * SECOND, SECOND as i64);
     let verdict = ClockVerdict { time, wrong: [(1, -2 * second)].into() };
     let credit = |ahead| Trust::default().credit(&verdict, 1, time - 2 * SECOND, ahead * second);

@@ -7,27 +7,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seine_model::{SECOND, Time};
+use seine_model::Time;
 
 use super::sources::SourceTracker;
+use crate::Control;
 use crate::group::state_machine::Context;
 use crate::message::ledger::Progress;
 use crate::message::map::SourceId;
 use crate::message::tap::{LONGEST_ABSENCE, LONGEST_STALL, TAPS_RETURN_WITHIN, TapReport};
-use crate::timing;
-use crate::{Control, Leader};
-
-/// A tap that control has not heard for this long beyond its batch has been through an outage.
-const OUTAGE_FROM: Time = SECOND * 4 / 5;
-/// The promised delay of a recovery. An outage that has kept within it is not drawn out beyond it.
-const RECOVERY_LIMIT: Time = timing::span(timing::RECOVERY_DELAY);
-/// From its first frame to its session, for an ingress that can reach control.
-const REGISTERS_WITHIN: Time = SECOND / 2;
-
-/// An election and a tap's search for its winner take less.
-const KEEPERS_AWAY_FROM: Time = timing::span(2 * timing::ELECTION + 2 * timing::LEADER_INFORMED);
-/// From the end of such an outage, so long is left for a stopped tap that has started in it.
-const STOPPED_TAPS_JOIN_WITHIN: Duration = Duration::from_millis(timing::TAP_MISSING);
+use crate::time::timers::{
+    KEEPERS_AWAY_FROM, OUTAGE_FROM, RECOVERY_LIMIT, REGISTERS_WITHIN, STOPPED_TAPS_JOIN_WITHIN,
+};
+use crate::timers::INFORMED_AFTER;
 
 #[derive(Default)]
 pub(crate) struct Hold {
@@ -164,7 +155,7 @@ impl Hold {
             !is_back && !is_sealed
         });
         // No tap registers until its leader knows the time.
-        let informed_at = context.since + Leader::INFORMED_AFTER;
+        let informed_at = context.since + INFORMED_AFTER;
         let led_for = now - context.since;
         let awaits_stopped =
             led_for < STOPPED_TAPS_JOIN_WITHIN && expects_a_tap_back(control, sources);

@@ -11,4 +11,5 @@ pub(crate) mod packet_time;
 pub(crate) mod scout;
 pub(crate) mod sources;
 pub(crate) mod taps;
+pub(crate) mod timers;
 pub(crate) mod unheard;

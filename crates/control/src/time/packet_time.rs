@@ -11,25 +11,20 @@ use std::time::Duration;
 
 use seine_model::{SECOND, Time};
 
-use super::clock::{OVERDUE_AFTER, Reading};
-use super::taps::{HEARD_WITHIN, Taps};
+use super::clock::Reading;
+use super::taps::Taps;
 use crate::Control;
 use crate::group::state_machine::Context;
 use crate::message::control::Command;
 use crate::message::ledger::Standing;
 use crate::message::tap::{
-    CaptureId, FAR, LONGEST_ABSENCE, Lead, MOST_AHEAD, NEAR, TAPS_RETURN_WITHIN, TapReport,
+    CaptureId, FAR, LONGEST_ABSENCE, Lead, NEAR, TAPS_RETURN_WITHIN, TapReport,
 };
-use crate::message::tuning::ms;
+use crate::message::timers::POLL_ANSWERED;
+use crate::time::timers::{HEARD_WITHIN, LEAST_LEAD, NARROW_COUNT, STEADY_FOR};
 
 /// Its distance from the clocks shrinks by one part in this many of the time that passes.
 const NEARS_BY: Time = 25;
-/// A lead under this passes by itself. So no live source can start one.
-const LEAST_LEAD: Time = MOST_AHEAD + SECOND / 10;
-/// A tap's count shows where it stands if the round trip took no longer.
-const NARROW_COUNT: Time = SECOND / 5;
-/// After a tap's return it keeps its pace for this long, so that one whose link flaps stays in step.
-const STEADY_FOR: Duration = ms(7_000);
 
 #[derive(Default)]
 pub(crate) struct PacketTime {
@@ -220,7 +215,7 @@ fn steady_until(control: &Control, taps: &Taps, reached: Time, context: &Context
     let misses_one = live.any(|(id, info)| {
         let (progress, ingresses) = (&control.progress[id], taps.of(&info.name));
         let is_missed = |silence: Duration| {
-            silence > OVERDUE_AFTER
+            silence > POLL_ANSWERED
                 && (nanos(silence) < LONGEST_ABSENCE || ingresses.are_away(progress, now))
         };
         match progress.standing {
@@ -228,14 +223,16 @@ fn steady_until(control: &Control, taps: &Taps, reached: Time, context: &Context
             _ => ingresses.silences(progress, context.since, now).any(is_missed),
         }
     });
-    if is_one_expected || misses_one { now + STEADY_FOR } else { context.since + OVERDUE_AFTER }
+    if is_one_expected || misses_one { now + STEADY_FOR } else { context.since + POLL_ANSWERED }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use seine_model::DAY;
 
-    const DAY: Time = 86_400 * SECOND;
+    use super::*;
+    use crate::message::tuning::ms;
+
     const REACHED: Time = 100 * DAY;
 
     #[test]

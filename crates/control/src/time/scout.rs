@@ -15,27 +15,16 @@ use crate::message::map::{GroupId, SourceId};
 use crate::message::scout::{Hole, LONGEST_REPLAY, Previews, Scout, Scouted, Wait};
 use crate::message::status::NoScout;
 use crate::message::tap::FAR;
-use crate::message::tuning::ms;
 use crate::state::merged_time;
-use crate::timing;
+use crate::time::timers::{
+    COPY_AFTER, LONGEST_STEP, MISSING_AFTER, MOST_SHORTFALL, PREVIEW_PAUSE, TAPS_HEARD_WITHIN,
+};
+use crate::timers::REVIEW_EVERY;
 use crate::{Control, total};
 
-const REVIEW_EVERY: Duration = ms(100);
-/// Elections, takeovers and restarts take less.
-const MISSING_AFTER: Time = timing::span(timing::TAP_MISSING);
-/// Much state takes seconds to copy, and the cluster has nothing else to do.
-const COPY_AFTER: Time = timing::span(timing::TAP_MISSING - 3_000);
-/// An outage of the cluster leaves every tap behind, so each gets this long to go on.
-const LEAST_STAND: Duration = ms(1_000);
-/// A scout waits this long for a preview that has stopped.
-const PREVIEW_PAUSE: Duration = ms(2_000);
 /// Beside a scout, a repair must be this much faster than the traffic. That takes a load of under a
 /// third, in whichever tier is the busiest.
 const LEAST_REPAIR_SPEED: f64 = 2.0;
-/// It may fall short of that by half the ground whose loss makes ingress refuse frames.
-const MOST_SHORTFALL: Duration = ms(5_000);
-/// A longer pause in a repair is a fault, and not the scout's doing.
-const LONGEST_STEP: Duration = ms(1_500);
 
 /// The exact run must later take the same frames, even if the missing ones have filled its memory by
 /// then. So a scout's state may grow by only this part of the room.
@@ -273,7 +262,7 @@ impl Lookout {
         }
         let stalled = self.stands.iter().filter(|&(source, &(promised, since))| {
             (promised < furthest || self.previews.contains_key(source))
-                && now - since >= LEAST_STAND
+                && now - since >= TAPS_HEARD_WITHIN
                 && present.saturating_sub(promised) >= COPY_AFTER
         });
         stalled.map(|(source, _)| *source).collect()

@@ -7,7 +7,7 @@ use seine_model::Time;
 
 use super::answers;
 use super::hold::Hold;
-use super::taps::{HEARD_WITHIN, Ingresses, Taps};
+use super::taps::{Ingresses, Taps};
 use crate::group::state_machine::Context;
 use crate::message::control::{Command, Saved, Witness};
 use crate::message::ledger::{Progress, Standing};
@@ -18,13 +18,9 @@ use crate::message::watch::Schedule;
 use crate::room::disks::Room;
 use crate::state::merged_time;
 use crate::status::lag::Lag;
-use crate::timing;
+use crate::time::timers::{HEARD_WITHIN, STEP_EVERY, STEP_PER_NODE};
 use crate::{Control, total};
 
-/// Each step of the horizon costs every node a round of messages, so steps are spaced out more
-/// as the pool grows.
-const STEP_EVERY: Duration = ms(timing::HORIZON_STEP);
-const STEP_PER_NODE: Duration = Duration::from_micros(120);
 /// Journal bytes between two checkpoints of a shard, for each byte that all checkpoints have.
 const JOURNAL_PER_CHECKPOINT: u64 = 3;
 const SOONER_WHEN_TIGHT: u64 = 8;

@@ -11,13 +11,7 @@ use crate::message::streams::{MAX_STREAMS, Stream};
 use crate::message::tap::{
     CaptureId, LONGEST_ABSENCE, LONGEST_STALL, Stance, TapHealth, TapReport, Unlisted,
 };
-use crate::message::tuning::ms;
-use crate::timing;
-
-/// An ingress that is unheard for this long is silent.
-pub(crate) const HEARD_WITHIN: Duration = ms(timing::INGRESS_SILENT);
-/// How long an ingress is remembered, and so is its clock's largest error.
-const REMEMBERED_FOR: Duration = ms(60_000);
+use crate::time::timers::{HEARD_WITHIN, REMEMBERED_FOR};
 
 struct Heard {
     report: TapReport,

@@ -17,15 +17,8 @@ use crate::group::state_machine::Context;
 use crate::message::ledger::{Progress, Standing};
 use crate::message::map::{SourceId, Unheard};
 use crate::message::tuning::ms;
-
-const REVIEW_EVERY: Duration = ms(50);
-/// Time for the next file's ingest to follow the last at once, within the delay of healthy alerts.
-const NEXT_FILE_WITHIN: Duration = ms(300);
-/// A silence that a leader has not timed itself counts for this much at most, beyond what the other
-/// taps had gained by then. The rest may have been an outage, which the source needs time to leave.
-const UNTIMED_WAIT: Duration = ms(3_000);
-/// A new leader hears every ingress within this time.
-const LEAST_TIMED_WAIT: Duration = ms(1_000);
+use crate::time::timers::{NEXT_FILE_WITHIN, TAPS_HEARD_WITHIN, UNTIMED_WAIT};
+use crate::timers::URGENT_REVIEW_EVERY;
 
 #[derive(Default)]
 pub(crate) struct UnheardSources {
@@ -64,7 +57,7 @@ impl UnheardSources {
     ) -> Duration {
         let now = context.now.uptime;
         if now >= self.review_at {
-            self.review_at = now + REVIEW_EVERY;
+            self.review_at = now + URGENT_REVIEW_EVERY;
             // Without a leader for its journal, a source can say nothing. And while the cluster has
             // work left, nobody waits for a source.
             let is_idle = all_groups_led && sources.saved.until >= control.horizon;
@@ -82,7 +75,7 @@ impl UnheardSources {
         }
         // Sources are a batch apart all the time, which is worth no wake-up.
         let is_long = |((stands, _), since): &(Stand, Duration)| {
-            stands.next_batch.is_none() || now - *since >= LEAST_TIMED_WAIT
+            stands.next_batch.is_none() || now - *since >= TAPS_HEARD_WITHIN
         };
         if self.awaited.values().any(is_long) { self.review_at } else { Duration::MAX }
     }
@@ -147,7 +140,7 @@ impl UnheardSources {
             let is_due = match progress.standing {
                 Standing::Waiting => timed >= NEXT_FILE_WITHIN,
                 _ => {
-                    timed >= LEAST_TIMED_WAIT
+                    timed >= TAPS_HEARD_WITHIN
                         && waited >= tuning.patience() * (1 + u32::from(is_heard))
                 }
             };

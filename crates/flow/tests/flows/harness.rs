@@ -12,7 +12,7 @@ use seine_model::{
 };
 use seine_protocols::{FILLER, Shipment, Thinner};
 
-pub const MS: Time = 1_000_000;
+pub use seine_model::MS;
 pub const CLIENT: Addr = Addr::v4(0xc000_0209);
 pub const SERVER: Addr = Addr::v4(0xc000_0201);
 

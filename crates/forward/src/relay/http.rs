@@ -13,11 +13,9 @@ use ureq::http::{HeaderValue, Response, StatusCode, Uri, Version};
 use ureq::tls::{Certificate, TlsConfig};
 use ureq::{Agent, Body};
 
-use super::{Message, STEP_WITHIN, Sink, trust};
+use super::{Message, Sink, trust};
+use crate::timers::{BUSY_FOR, LONGEST_WAIT, STEP_WITHIN};
 
-const LONGEST_WAIT: Duration = Duration::from_secs(120);
-/// A receiver that says that it is busy is believed for longer than a minute's quota lasts.
-const BUSY_FOR: Duration = Duration::from_secs(90);
 const ANSWER_BYTES: u64 = 10 << 20;
 const SHOWN_CHARACTERS: usize = 300;
 

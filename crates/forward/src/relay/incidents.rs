@@ -16,13 +16,11 @@ use super::appended::Appended;
 use super::outbox::{Outbox, without_gaps};
 use super::position::lock_folder;
 use super::{Credentials, Message, RelayError, Sink, Target};
+use crate::timers::{LONGEST_PAUSE, LOOK_EVERY, TEND_EVERY};
 use crate::{invalid, place};
 
-const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// A long listing is asked for less often, so that it takes only this part of the keeper's time.
 const BUSY_ONE_IN: u32 = 10;
-const TEND_EVERY: Duration = Duration::from_millis(250);
-const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 pub struct IncidentRelay {
     outbox: Outbox<usize>,

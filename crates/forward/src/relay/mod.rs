@@ -27,10 +27,9 @@ use seine_node::{Access, Alerts, Error, Patience};
 pub use self::incidents::IncidentRelay;
 use self::outbox::{Outbox, without_gaps};
 use self::position::Position;
+
 pub use self::target::{Credentials, Receiver, Target};
 
-/// How long a receiver may take for any one step.
-const STEP_WITHIN: Duration = Duration::from_secs(10);
 /// Only a batch of one message is longer. Many HTTP servers take only 1 MB.
 const BATCH_BYTES: usize = 256 << 10;
 

@@ -5,12 +5,11 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
 
+use seine_cluster::message::timers::RETRY_AFTER;
 use seine_node::Error;
 
 use super::room::Room;
 use super::{BATCH_BYTES, Message, RelayError, Sink, trust};
-
-const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct Outbox<P> {
     sink: Box<dyn Sink>,

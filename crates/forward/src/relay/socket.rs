@@ -7,8 +7,6 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 
-pub(super) const LOOK_EVERY: Duration = Duration::from_millis(5);
-
 /// The bytes that a UNIX socket's peer has not read, or a TCP peer has not acknowledged.
 pub(super) fn queued_bytes(socket: impl AsFd) -> io::Result<usize> {
     let mut bytes: libc::c_int = 0;

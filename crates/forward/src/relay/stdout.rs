@@ -10,8 +10,9 @@ use rustix::io::ioctl_fionread;
 use rustix::net::sockopt::socket_error;
 
 use super::appended::missing_line_end;
-use super::socket::{LOOK_EVERY, ends_within, queued_bytes};
+use super::socket::{ends_within, queued_bytes};
 use super::{Message, Sink};
+use crate::timers::SOCKET_LOOK_EVERY;
 
 pub(super) struct Stdout;
 
@@ -56,7 +57,7 @@ fn await_reader(out: impl AsFd, is_empty: impl Fn() -> io::Result<bool>) -> io::
         if has_gone {
             return Err(io::ErrorKind::BrokenPipe.into());
         }
-        has_gone = ends_within(&out, PollFlags::empty(), LOOK_EVERY)?;
+        has_gone = ends_within(&out, PollFlags::empty(), SOCKET_LOOK_EVERY)?;
     }
     Ok(())
 }

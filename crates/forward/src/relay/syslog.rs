@@ -18,14 +18,9 @@ use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection};
 
 use self::connection::{Close, Connection, Waits, is_reset, is_timeout};
-use super::{Message, STEP_WITHIN, Sink};
+use super::{Message, Sink};
+use crate::timers::{CONNECTION_LASTS, LONGEST_STEP, PROMPT, QUIET, STEP_WITHIN};
 
-const CONNECTION_LASTS: Duration = Duration::from_secs(10);
-/// After the last bytes, a proxy has this long to find that its server has gone.
-const QUIET: Duration = Duration::from_millis(500);
-/// A close within this time, and a few round trips, is an answer.
-const PROMPT: Duration = Duration::from_millis(250);
-const LONGEST_STEP: Duration = Duration::from_secs(160);
 /// Suricata's default too.
 const FACILITY_LOCAL5: u8 = 21;
 

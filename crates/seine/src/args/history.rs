@@ -12,13 +12,11 @@ use seine_console::Asked;
 use seine_incidents::Incident;
 use seine_inquiry::{Covered, Filter, Piece, Progress, Question};
 use seine_node::Historian;
+use seine_node::timers::SAY_EVERY;
 
 use super::{ANSWER_WITHIN, ClusterArgs, patience};
 use crate::commands::incidents::refusal;
 use crate::exit::{incomplete, usage};
-
-/// With no terminal, a search that takes longer says how far it is, and so often.
-const SAY_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(about = None, long_about = None)]

@@ -1,16 +1,13 @@
 use std::process::ExitCode;
-use std::time::Duration;
 
 use seine_cluster::DrainUntil;
 use seine_local::Local;
+use seine_node::timers::SILENT_AFTER;
 use seine_node::{Client, Patience};
 
 use crate::args::ClusterArgs;
 use crate::drain::drain;
 use crate::exit::usage;
-
-/// A stop must not wait long for a cluster that is stuck.
-const STALLS_AFTER: Duration = Duration::from_secs(5);
 
 /// Stop the cluster on this machine. Its data stays, for `seine up`
 ///
@@ -41,6 +38,6 @@ pub fn run(Args { cluster, no_drain }: Args) -> anyhow::Result<ExitCode> {
 fn drain_for_a_stop(local: &Local) -> anyhow::Result<()> {
     anyhow::ensure!(local.of_other_builds()?.is_empty(), "it runs another build");
     anyhow::ensure!(local.may_be_at_work(&local.running()?)?, "too few nodes run");
-    let client = &mut Client::connect(&local.access, Patience::silent(STALLS_AFTER))?;
-    drain(client, DrainUntil::Restart, STALLS_AFTER)
+    let client = &mut Client::connect(&local.access, Patience::silent(SILENT_AFTER))?;
+    drain(client, DrainUntil::Restart, SILENT_AFTER)
 }

@@ -1,20 +1,18 @@
 use std::cell::Cell;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{bail, ensure};
 use seine_cluster::status::Status;
 use seine_cluster::{KeeperInfo, Request, Survey};
 use seine_local::Local;
 use seine_net::Role;
+use seine_node::timers::ELECTED_WITHIN;
 use seine_node::{Client, describe_keepers, mark_restored};
 
 use crate::args::{ClusterArgs, patience};
 use crate::exit::usage;
-
-/// By then a new leader of control has heard each keeper that is up.
-const HEARD_WITHIN: Duration = Duration::from_secs(3);
 
 const EXAMPLES: &str = "\
 Examples:
@@ -193,7 +191,8 @@ fn remove(cluster: &ClusterArgs, name: String) -> anyhow::Result<()> {
     };
     let (mut client, began) = (cluster.patient_client()?, Instant::now());
     let is_clear = |status: &Status| missing_spares(status, &name).is_empty();
-    let status = client.wait_until(|status| is_clear(status) || began.elapsed() > HEARD_WITHIN)?;
+    let status =
+        client.wait_until(|status| is_clear(status) || began.elapsed() > ELECTED_WITHIN)?;
     let ensure_spares = |status: &Status| {
         let down = missing_spares(status, &name).join(", ");
         ensure!(
@@ -208,7 +207,7 @@ fn remove(cluster: &ClusterArgs, name: String) -> anyhow::Result<()> {
     let clear_at = Cell::new(Instant::now());
     let is_over = |status: &Status| {
         clear_at.set(if is_clear(status) { Instant::now() } else { clear_at.get() });
-        emptied(status) || clear_at.get().elapsed() > HEARD_WITHIN
+        emptied(status) || clear_at.get().elapsed() > ELECTED_WITHIN
     };
     let status = client.change(Request::Retire { keeper: name.clone(), retired: true }, is_over)?;
     if !emptied(&status) {

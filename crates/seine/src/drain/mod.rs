@@ -10,13 +10,13 @@ use std::{io, thread};
 use anyhow::Context;
 use seine_cluster::status::{ProblemKind, Status};
 use seine_cluster::{DrainUntil, Request};
+use seine_node::timers::GLANCE_EVERY;
 use seine_node::{Client, problems};
 
 pub use self::other_build::OtherBuild;
 use crate::args::patience;
 use crate::exit::stop_on_signal;
 
-const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// A drain for an upgrade is given up once it has made no progress for this long.
 pub const STALLS_AFTER: Duration = Duration::from_secs(30);
 
@@ -52,7 +52,7 @@ impl Interruption {
             }
             let why = || format!("its state is not yet saved; {problems}");
             patience.bear(last.1.elapsed(), why).map_err(anyhow::Error::msg)?;
-            thread::sleep(LOOK_EVERY.max(last.1.elapsed() / 20));
+            thread::sleep(GLANCE_EVERY.max(last.1.elapsed() / 20));
         }
     }
 }

@@ -11,7 +11,7 @@ use crate::message::map::{KeeperInfo, keeper_id};
 use crate::message::problem::{Problem, ProblemKind as Kind};
 use crate::message::status::{Keeper, Status};
 use crate::room::disks::Room;
-use crate::time::clock_trust::WRONG_FROM;
+use crate::time::timers::WRONG_FROM;
 
 pub(super) fn find(status: &Status, leader: &Leader, now: Duration, problems: &mut Vec<Problem>) {
     for namesakes in status.builds.refused.chunk_by(|a, b| a.name == b.name) {

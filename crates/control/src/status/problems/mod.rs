@@ -9,12 +9,8 @@ use std::time::Duration;
 
 use crate::message::problem::Problem;
 use crate::message::status::Status;
-use crate::message::tuning::ms;
-use crate::timing;
+use crate::timers::BEHIND_AFTER;
 use crate::{Control, Leader};
-
-/// Beyond this, alerts miss their promised second.
-const BEHIND_AFTER: Duration = ms(timing::HEALTHY_DELAY - timing::VERDICT);
 
 /// Unlike the lag, this sees the wait for the journal, and a backlog from before an election.
 fn misses_pace(leader: &Leader) -> bool {

@@ -1,23 +1,20 @@
 //! Problems of the path from frames to alerts as a whole.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use seine_capture::Refusal;
 use seine_model::SECOND;
 use seine_rules::{Hoard, Program};
 
-use super::{BEHIND_AFTER, misses_pace};
+use super::misses_pace;
 use crate::message::control::{Saved, Warning};
 use crate::message::map::in_force;
 use crate::message::memory::MemoryLimit;
 use crate::message::problem::{Problem, ProblemKind as Kind, Severity};
 use crate::message::status::{Memory, Skipped, Status};
 use crate::room::pressure::SATURATED;
+use crate::timers::{BEHIND_AFTER, WITHHELD_SHOWS_FOR};
 use crate::{Control, Leader};
-
-/// It bridges the pauses between tries, and ends within the time promised for a recovery.
-const WITHHELD_SHOWS_FOR: Duration = Duration::from_secs(8);
 
 pub(super) fn find(
     status: &Status,

@@ -5,21 +5,15 @@ use std::time::Duration;
 use seine_detect::Reach;
 use seine_model::{SECOND, Time};
 
-use super::BEHIND_AFTER;
 use crate::message::control::Warning;
 use crate::message::ledger::Progress;
 use crate::message::problem::{Problem, ProblemKind as Kind};
 use crate::message::status::{Source, Standing, Status};
 use crate::message::tap::{TapHealth, Unlisted};
-use crate::status::activity::{Activity, SHOWS_FOR, is_gap, late_frames, shed_frames};
+use crate::status::activity::{Activity, is_gap, late_frames, shed_frames};
+use crate::time::timers::RIGHT_WITHIN;
+use crate::timers::{BEHIND_AFTER, PACKET_TIME_OFF_FROM, SHOWS_FOR, START_WITHIN};
 use crate::{Control, Leader};
-
-/// A smaller error is within what a busy network adds to the measurement.
-const CLOCK_OFF_FROM: Time = SECOND / 2;
-/// A smaller error passes within half an hour.
-const PACKET_TIME_OFF_FROM: Time = 60 * SECOND;
-/// An ingest has this long to find its sources' first frames.
-const START_WITHIN: Duration = Duration::from_secs(5);
 
 pub(super) fn find(
     status: &Status,
@@ -253,7 +247,7 @@ fn losses(
 fn ingress_faults((health, worst): (TapHealth, i64), is_standby: bool) -> Vec<(Kind, String)> {
     let mut found = Vec::new();
     let present = health.clock_offset_ns;
-    let is_off = |offset: i64| offset.unsigned_abs() >= CLOCK_OFF_FROM;
+    let is_off = |offset: i64| offset.unsigned_abs() >= RIGHT_WITHIN;
     if is_off(present) || is_off(worst) {
         let (tense, offset) = if is_off(present) { ("is", present) } else { ("was just", worst) };
         let seconds = offset.unsigned_abs() as f64 / SECOND as f64;

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use super::{BEHIND_AFTER, misses_pace};
+use super::misses_pace;
 use crate::message::problem::{Problem, ProblemKind as Kind};
 use crate::message::status::Status;
+use crate::timers::BEHIND_AFTER;
 use crate::{Control, Leader};
 
 pub(super) fn find(

@@ -8,8 +8,8 @@ use rustix::event::PollFlags;
 use rustix::net::sockopt;
 use rustls::ClientConnection;
 
-use crate::relay::STEP_WITHIN;
-use crate::relay::socket::{LOOK_EVERY, ends_within, queued_bytes};
+use crate::relay::socket::{ends_within, queued_bytes};
+use crate::timers::{SOCKET_LOOK_EVERY, STEP_WITHIN};
 
 /// A receiver reads unseen from its own buffers, which may hold this much.
 const BUFFERED_BYTES: usize = 512 << 10;
@@ -90,7 +90,7 @@ impl Connection {
                 _ if moved_at.elapsed() > self.patience()? => {
                     return Err(ErrorKind::TimedOut.into());
                 }
-                _ => self.stay_open(LOOK_EVERY)?,
+                _ => self.stay_open(SOCKET_LOOK_EVERY)?,
             }
         }
     }
@@ -139,7 +139,7 @@ impl Connection {
     pub fn close_within(&mut self, time: Duration) -> io::Result<Option<Close>> {
         let ended = self.ended.expect("it was ended first");
         let left = self.patience()?.saturating_sub(ended.elapsed());
-        self.socket.set_read_timeout(Some(time.min(left).max(LOOK_EVERY)))?;
+        self.socket.set_read_timeout(Some(time.min(left).max(SOCKET_LOOK_EVERY)))?;
         let closed =
             self.read_to_end().and_then(|()| self.socket.take_error()?.map_or(Ok(()), Err));
         match closed {

@@ -2,16 +2,13 @@ mod text;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
-use std::time::Duration;
 
 use seine_cluster::status::ProblemKind;
+use seine_node::timers::SILENT_AFTER;
 use seine_node::{Client, Error, Patience, describe_keepers};
 
 pub use self::text::time;
 use crate::args::ClusterArgs;
-
-/// Longer than an election, so that only a cluster without a quorum stays silent.
-const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 
 /// Say whether the detector keeps up and, if not, what holds it back
 ///
@@ -31,7 +28,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let out = &mut io::stdout().lock();
-    let mut client = Client::connect(&args.cluster.access()?, Patience::silent(ANSWER_WITHIN))?;
+    let mut client = Client::connect(&args.cluster.access()?, Patience::silent(SILENT_AFTER))?;
     match client.status() {
         Ok(status) if args.json => writeln!(out, "{}", serde_json::to_string(&status)?)?,
         Ok(status) => {
