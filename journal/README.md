@@ -2,7 +2,7 @@
 Each file is one decision: the problem, every option that was tried with its numbers, and the choice. Figures are those of the commit that the file
 names. [Performance](../docs/performance.md) has today's. A file whose design was replaced says so in its first line.
 
-[The bugs of 0.4.0](bugs/README.md) have a folder of their own, with a file for each fix. [A table](known-bugs-of-6cdc6deb.md) has the later ones, and their limits were [read again](limits-read-again.md).
+[Each release's single changes](single-changes.md) are listed in one file. [The bugs of 0.4.0](bugs/README.md) have a folder of their own, with a file for each fix. [A table](known-bugs-of-6cdc6deb.md) has the later ones, and their limits were [read again](limits-read-again.md).
 
 ## Measuring
 - [The baseline](baseline.md)
