@@ -1,9 +1,10 @@
 // replay INTERFACE PCAP FIRST COUNT RATE STAMPED CPU...: sends COUNT frames of a capture, from its FIRST on and in laps,
 // into a veth pair of the caller's own namespace. Each lap has new addresses, with sound checksums. Each CPU sends the
 // address pairs that a symmetric hash gives it, as a card's queues would. With STAMPED 1 it sends at once, and only
-// stamps the frames at RATE. It prints how many the kernel took.
+// stamps the frames at RATE. Otherwise a CPU that cannot keep RATE stops when its time is up. It prints how many the kernel took.
 #define _GNU_SOURCE
 #include <fcntl.h>
+#include <limits.h>
 #include <linux/if_packet.h>
 #include <linux/net_tstamp.h>
 #include <net/if.h>
@@ -87,7 +88,8 @@ static void *send_own(void *number) {
   struct iovec pieces[BURST][2];
   uint8_t heads[BURST][HEAD_BYTES];
   struct { struct cmsghdr header; long time; } stamps[BURST];
-  for (long nth = 0, place = first % frame_count, lap = first / frame_count; nth < count;) {
+  long ends = is_stamped ? LONG_MAX : began + (long)(count / rate * 1e9);
+  for (long nth = 0, place = first % frame_count, lap = first / frame_count; nth < count && now() < ends;) {
     int ready = 0;
     for (; ready < BURST && nth < count; nth++) {
       if (owners[place] == (long)number) {
