@@ -43,6 +43,19 @@ They were made together, so neither has a figure of its own.
 
 ## A false drop after a crash
 In a full run of the tests of 56962c97, `crashes-lose-captured-frames.py socket` had all 61,450 frames accepted, and also 100 `kernel_drops`, which is one of its sender's bursts. The gap lay at about the last restart, and withheld two scans.
-It held 24 times beside the other tests, and 108 times with 36 copies and 40 busy loops on 32 cores. So the cause is not known. By reading, two things could do it:
-- a ring's drops count even if the ring that replaces it has those frames;
-- the audit takes a burst for hidden if it waits in the kernel's queue through three looks.
+It held 24 times beside the other tests, and 108 times with 36 copies and 40 busy loops on 32 cores.
+
+**The cause.** The kernel forgets a socket's count as it answers, and the process then added the answer to the ledger. A kill takes effect as a system call returns, so it could come between the two, and more often on a busy machine.
+The ledger then lacked those frames for good. Each later process read more frames than the ledger had, which the audit took for as many hidden ones. Drops could be lost in the same way.
+A preloaded library that kills just there (`socket counting`) gave the same gap of 0.1 s at three restarts of five, with 1,600 false drops in all. Now the kernel writes its answer straight into the ledger, where it already counts. That case held 20 times of 20.
+
+| Also found by reading | Cure |
+|---|---|
+| A full ring's drops counted for the 20 ms in which its successor had those frames. This was the first suspect, but that script replaces no ring. | They count only until the successor has started. |
+| The drops that need not outlive a crash were a fresh count less the untold ones of an earlier count. Those between the two were taken for told. | The reader names the told ones, and counts nothing. |
+
+The other suspect was a burst that waits in the kernel's queue through three looks. By my reading that queue is emptied at the processor's next interrupt, so it cannot.
+
+## A holder that has died
+Batches stay off the disk for 0.1 s while the ring would keep them. That asked only whether a holder had been started. It now polls the holder's connection at each such decision.
+A container's first process starts no holder, since the kernel would end it in the same instant.

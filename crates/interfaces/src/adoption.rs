@@ -128,6 +128,10 @@ impl Held {
         self.holder.keep(&label, &Vec::from_iter(all));
     }
 
+    pub fn lives(&self) -> bool {
+        self.holder.lives()
+    }
+
     pub fn dismiss(&self) {
         self.holder.dismiss();
     }

@@ -22,6 +22,9 @@ pub trait Inlet: Send {
     /// It must be called before 4 billion more frames have come.
     fn totals(&mut self) -> Totals;
 
+    /// Whether it would outlive this process.
+    fn is_held(&self) -> bool;
+
     /// It is called at each look. Frames for other hosts that are unwanted need go no further.
     fn tend(&mut self, _are_frames_unwanted: bool) {}
 
@@ -49,15 +52,21 @@ pub trait Ring: Send {
         Ok(())
     }
 
-    /// Its first so many frames need not outlive this process, nor need any of its drops but the last so many.
-    fn release(&mut self, _frames: u64, _untold_drops: u64) {}
+    fn release(&mut self, safe: Safe);
 
-    /// See [`seine_capture::Frames::holds_through_a_crash`].
+    /// As [`seine_capture::Frames::holds_through_a_crash`], if its inlet is held.
     fn holds_through_a_crash(&self) -> bool;
 
     fn bytes(&self) -> u64;
 
     fn percent_full(&self) -> u8;
+}
+
+/// A ring's first so many frames and drops, which need not outlive this process.
+#[derive(Clone, Copy, Default)]
+pub struct Safe {
+    pub frames: u64,
+    pub drops: u64,
 }
 
 /// What the kernel has counted since a feed was started.
@@ -74,6 +83,14 @@ impl std::ops::Add for Totals {
 
     fn add(self, other: Self) -> Self {
         Self { frames: self.frames + other.frames, drops: self.drops + other.drops }
+    }
+}
+
+impl std::ops::Sub for Totals {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self { frames: self.frames - other.frames, drops: self.drops - other.drops }
     }
 }
 

@@ -102,6 +102,11 @@ impl Holder {
         let _ = send(&self.0, label, descriptors);
     }
 
+    /// It says nothing unasked, so any event is its end.
+    pub fn lives(&self) -> bool {
+        poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Some(&Default::default())) == Ok(0)
+    }
+
     /// Returns once it has let go of its stock.
     pub fn dismiss(&self) {
         if send(&self.0, b"end", &[]).is_ok() {

@@ -7,7 +7,7 @@ use std::{io, mem, thread};
 use seine_model::{BURST, Time};
 
 use super::Counters;
-use super::feed::{Found, Ring};
+use super::feed::{Found, Ring, Safe};
 use super::lull::Lull;
 use super::overlap::Overlap;
 use super::run::{Errand, Finder, Run};
@@ -34,6 +34,8 @@ pub struct Reader {
     run_frames: usize,
     /// How many frames it has given, from the rings before this one and from all.
     given: [u64; 2],
+    /// The drops of the rings before this one.
+    earlier_drops: u64,
     released: u64,
     /// The next run and how its search ended, if it has been found already. Otherwise it is only room.
     ahead: (Run, Option<io::Result<()>>),
@@ -61,6 +63,7 @@ impl Reader {
             read,
             run_frames,
             given: [0; 2],
+            earlier_drops: 0,
             released: 0,
             ahead,
             finder,
@@ -110,13 +113,13 @@ impl Reader {
             self.rings.append(&mut books.new_rings);
             (books.ends.front().copied(), books.is_replacing || !books.ends.is_empty(), has_news)
         };
-        if let Some(End { frames, overlap }) = end {
+        if let Some(End { frames, drops, overlap }) = end {
             self.run.found.truncate(frames.saturating_sub(self.found) as usize);
             if self.run.found.is_empty() && self.found >= frames {
                 self.run.clear();
                 self.watcher.books().ends.pop_front();
                 (self.found, self.earlier) = (0, (mem::take(&mut self.noted), overlap));
-                self.given[0] = self.given[1];
+                (self.given[0], self.earlier_drops) = (self.given[1], self.earlier_drops + drops);
                 // Unmapping takes a while.
                 let spent = self.rings.pop_front();
                 let _ = thread::Builder::new().name("ring".into()).spawn(|| drop(spent));
@@ -212,11 +215,12 @@ impl Frames for Reader {
 
     fn release(&mut self, frames: u64, drops: u64) {
         self.released = frames;
-        let untold_drops = self.kernel_drops().saturating_sub(drops);
-        if let Some(ring) = self.rings.front_mut() {
-            ring.release(frames.saturating_sub(self.given[0]), untold_drops);
-        }
         let mut books = self.watcher.books();
+        if let Some(ring) = self.rings.front_mut() {
+            let its_own = drops.saturating_sub(self.earlier_drops + books.counters.kernel_drops);
+            let drops = books.ends.front().map_or(its_own, |end| end.drops.min(its_own));
+            ring.release(Safe { frames: frames.saturating_sub(self.given[0]), drops });
+        }
         if frames >= self.given[0] && books.ends.is_empty() && !books.stopped.is_empty() {
             // Closing a feed waits for the kernel.
             let spent = mem::take(&mut books.stopped);
@@ -231,6 +235,7 @@ impl Frames for Reader {
         is_steady
             && self.released >= self.given[0]
             && self.rings.front().is_some_and(|it| it.holds_through_a_crash())
+            && books.is_held()
     }
 
     fn counters(&mut self) -> Option<Counters> {

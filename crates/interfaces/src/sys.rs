@@ -21,7 +21,6 @@ unsafe impl Plain for libc::nlmsghdr {}
 unsafe impl Plain for libc::sockaddr_ll {}
 unsafe impl Plain for libc::tpacket3_hdr {}
 unsafe impl Plain for libc::tpacket_hdr_v1 {}
-unsafe impl Plain for libc::tpacket_stats_v3 {}
 unsafe impl<T: Plain, const N: usize> Plain for [T; N] {}
 
 #[inline(always)]

@@ -44,13 +44,16 @@ pub struct Books {
     /// Replaced ones, whose holders stay until their frames are spooled.
     pub stopped: Vec<Box<dyn Inlet>>,
     inlet: Option<Box<dyn Inlet>>,
+    /// Its drops when the next feed had started, which has all that it drops later.
+    last_drops: Option<u64>,
     replaced: Totals,
 }
 
 #[derive(Clone, Copy)]
 pub struct End {
-    /// How many of the ring's frames count.
+    /// How many of the ring's frames and drops count.
     pub frames: u64,
+    pub drops: u64,
     /// How many of the next ring's first frames may be among them.
     pub overlap: u64,
 }
@@ -77,15 +80,24 @@ impl Books {
         self.totals().drops + self.counters.kernel_drops
     }
 
+    pub fn is_held(&self) -> bool {
+        self.inlet.as_ref().is_some_and(|inlet| inlet.is_held())
+    }
+
+    fn note_next_start(&mut self) {
+        self.last_drops = self.own_totals().map(|totals| totals.drops);
+    }
+
     /// Returns the old inlet, unless that has to stay.
     fn replace(&mut self, feed: Option<Feed>) -> Option<Box<dyn Inlet>> {
         let (inlet, ring) = feed.map(|feed| (feed.inlet, feed.ring)).unzip();
+        let stays = inlet.is_some() && self.inlet.as_mut().is_some_and(|old| old.stop());
+        let totals = self.own_totals();
         let mut old = mem::replace(&mut self.inlet, inlet);
-        let stays = self.inlet.is_some() && old.as_mut().is_some_and(|old| old.stop());
-        if let Some(totals) = old.as_mut().map(|old| old.totals()) {
-            let both = self.inlet.as_mut().map(|new| new.totals().frames + OVERLAP_MARGIN_FRAMES);
-            let end = End { frames: totals.frames - totals.drops, overlap: both.unwrap_or(0) };
-            self.ends.push_back(end);
+        self.last_drops = None;
+        if let Some(totals @ Totals { frames, drops }) = totals {
+            let overlap = self.own_totals().map_or(0, |new| new.frames + OVERLAP_MARGIN_FRAMES);
+            self.ends.push_back(End { frames: frames - drops, drops, overlap });
             self.replaced = self.replaced + totals;
         }
         self.new_rings.extend(ring);
@@ -93,8 +105,15 @@ impl Books {
         old
     }
 
+    /// Those of the present inlet.
+    fn own_totals(&mut self) -> Option<Totals> {
+        let totals = self.inlet.as_mut()?.totals();
+        let in_next = self.last_drops.map_or(0, |last| totals.drops - last);
+        Some(totals - Totals { frames: in_next, drops: in_next })
+    }
+
     fn totals(&mut self) -> Totals {
-        self.replaced + self.inlet.as_mut().map(|inlet| inlet.totals()).unwrap_or_default()
+        self.replaced + self.own_totals().unwrap_or_default()
     }
 
     fn shown(&mut self) -> Shown {
@@ -337,6 +356,9 @@ impl Watcher {
     fn replace_feed(&mut self, mut feed: Option<Feed>) -> io::Result<()> {
         lock(&self.books).is_replacing = self.plan.is_some();
         let started = feed.as_mut().map(|feed| feed.inlet.start()).transpose();
+        if let Ok(Some(())) = started {
+            lock(&self.books).note_next_start();
+        }
         if self.plan.is_some() {
             thread::sleep(PASSAGE);
         }
@@ -393,4 +415,30 @@ impl Watcher {
         }
         Ok(hidden)
     }
+}
+
+#[test]
+fn what_a_full_ring_drops_while_the_next_one_runs_is_no_loss() {
+    /// It holds 7 frames, and has dropped 100 more at each reading.
+    struct Full(u64);
+    impl Inlet for Full {
+        fn start(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn totals(&mut self) -> Totals {
+            self.0 += 100;
+            Totals { frames: 7 + self.0, drops: self.0 }
+        }
+
+        fn is_held(&self) -> bool {
+            false
+        }
+    }
+    let mut books = Books { inlet: Some(Box::new(Full(0))), ..Books::default() };
+    books.note_next_start();
+    assert_eq!(books.kernel_drops(), 100);
+    books.replace(None);
+    let End { frames, drops, .. } = books.ends[0];
+    assert_eq!((frames, drops, books.kernel_drops(), books.shown().frames), (7, 100, 100, 107));
 }

@@ -7,6 +7,7 @@ A clean stop must then leave no process behind.
 `overflow`: the ring is too small for the longest absence, so frames are dropped, and each of those must be counted once.
 `socket`: the interface has an address, so it is read through a packet socket.
 `tiny`: with both of those, a quarter of the ring holds no whole batch. The frames that a crash then costs must be counted.
+`counting`: on a socket, each kill comes just as the kernel has answered with its count of frames, which it then forgets.
 `control`: no ingress is killed."""
 
 import contextlib
@@ -14,13 +15,14 @@ import os
 import sys
 import time
 
-from lib.base import CONTROL, holders, main, must, sh, until
+from lib.base import CONTROL, LIB, T, holders, main, must, sh, until
 from lib.live import await_sources, finish, gaps, ingest, keepers, source, traffic, up
 from lib.local import sig, start
 from lib.taps import tap
 
 # For how long each ingress runs, and for how long there is none after it.
 LIVES = [(2.03, 0), (1.55, 0.3), (0, 0), (2.28, 4), (1.71, 0)]
+COUNTING = "counting" in sys.argv
 
 
 def ring(nth):
@@ -39,21 +41,27 @@ def one_core():
     os.sched_setaffinity(0, cores)
 
 
+def start_ingress(nth):
+    preload = {"LD_PRELOAD": T + "/killed_counting.so", "KILL_FILE": f"{T}/kill-{nth}"}
+    return ingest(f"ingress-{nth}", "east", ring=ring(nth), env=os.environ | (preload if COUNTING else {}))
+
+
 def body():
+    COUNTING and must(sh("gcc", "-shared", "-fPIC", "-o", T + "/killed_counting.so", LIB + "/killed_counting.c"))
     up()
     tap("east")
     "socket" in sys.argv and must(sh("ip", "address", "add", "192.0.2.1/32", "dev", "east"))
-    ingress = ingest("ingress-0", "east", ring=ring(0))
+    ingress = start_ingress(0)
     await_sources("east")
     with one_core() if "overflow" in sys.argv else contextlib.nullcontext():
         traffic("east", filler=100)
     "outage" in sys.argv and sig("KILL", *keepers())
     for nth, (life, absence) in enumerate([] if CONTROL else LIVES, 1):
         time.sleep(life)
-        ingress.kill()
+        open(f"{T}/kill-{nth - 1}", "w").close() if COUNTING else ingress.kill()
         ingress.wait()
         time.sleep(absence)
-        ingress = ingest(f"ingress-{nth}", "east", ring=ring(nth))
+        ingress = start_ingress(nth)
     "outage" in sys.argv and start(*keepers())
     until(lambda: source("east").get("promised_ns", 0) > (time.time() - 1) * 1e9, 60, 0.2)
     missing, extra, count = finish()

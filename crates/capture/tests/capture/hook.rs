@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use seine_capture::{Frame, Frames, Offered, offer_bursts};
-use seine_interfaces::open_live;
+use seine_interfaces::{Custody, open_live, open_tap};
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use crate::build::*;
@@ -595,4 +595,28 @@ fn a_ring_that_is_full_for_one_core_is_full_for_all_until_it_is_read() {
             assert_eq!(numbers, Vec::from_iter(0..numbers.len() as u32));
         }
     });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_ring_holds_through_a_crash_only_while_its_holder_lives() {
+    for has_address in [false, true] {
+        in_own_namespace(move || {
+            add_veth();
+            assert!(!has_address || ip("address add 192.0.2.1/32 dev tap"));
+            let folder = tempfile::tempdir().unwrap();
+            let holds = r#"while test -d "$0"; do sleep 0.01; done"#;
+            let command = ["sh", "-c", holds].map(Into::into).into();
+            let custody = Custody { command, folder: folder.path().into() };
+            let mut frames = open_tap("tap", false, 16 << 20, Some(custody), |_| {}).unwrap();
+            read(&mut *frames, |_| {});
+            assert!(frames.holds_through_a_crash());
+            drop(folder);
+            let notices = |_| {
+                thread::sleep(Duration::from_millis(10));
+                !frames.holds_through_a_crash()
+            };
+            assert!((0..6_000).any(notices));
+        });
+    }
 }

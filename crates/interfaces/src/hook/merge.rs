@@ -14,7 +14,7 @@ use seine_model::{SECOND, Time, prefetch};
 use super::bookmark::{Bookmark, Stops};
 use super::pool::{Pool, SENT, SHELF_BYTES, Slot};
 use crate::adoption::KEEPS_ONE_BLOCK_IN;
-use crate::feed::{Found, LINE_BYTES, Ring};
+use crate::feed::{Found, LINE_BYTES, Ring, Safe};
 use crate::memory::BLOCK_BYTES;
 use seine_capture::link;
 
@@ -65,8 +65,8 @@ pub struct Merge {
     withheld: Option<Passed>,
     /// With these, spent blocks are kept until their frames are released.
     stops: Option<Stops>,
-    /// The pool's frames before its own first.
-    skipped: u64,
+    /// What earlier readers have dealt with.
+    skipped: Safe,
 }
 
 // SAFETY: it points into its pool's mappings, which any thread may read.
@@ -145,8 +145,8 @@ impl Merge {
         };
         let cursors = from.lanes.iter().map(cursor).collect::<io::Result<_>>()?;
         let (ranks, origin, due, began, spent) = Default::default();
-        let (leaves, last, freed, skipped) =
-            (vec![0; pool.lane_count], from.time, from.freed, from.frames());
+        let (leaves, last, freed) = (vec![0; pool.lane_count], from.time, from.freed);
+        let skipped = Safe { frames: from.frames(), drops: from.drops };
         let stops = is_held.then(|| Stops::new(from));
         Ok(Self {
             pool,
@@ -295,10 +295,9 @@ impl Ring for Merge {
         self.merge(wanted, run)
     }
 
-    fn release(&mut self, frames: u64, untold_drops: u64) {
-        let drops: u64 = self.pool.lanes().iter().map(|lane| lane.drops.load(Relaxed)).sum();
+    fn release(&mut self, Safe { frames, drops }: Safe) {
         if let Some(stops) = &mut self.stops {
-            stops.release(self.skipped + frames, drops.saturating_sub(untold_drops), &self.pool);
+            stops.release(self.skipped.frames + frames, self.skipped.drops + drops, &self.pool);
         }
     }
 

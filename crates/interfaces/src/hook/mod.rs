@@ -142,7 +142,11 @@ impl Inlet for Hook {
             let drops = lane.drops.load(Relaxed);
             sum + Totals { frames: lane.frames.load(Relaxed) + drops, drops }
         });
-        Totals { frames: all.frames - self.skipped.frames, drops: all.drops - self.skipped.drops }
+        all - self.skipped
+    }
+
+    fn is_held(&self) -> bool {
+        self.attached.held.as_ref().is_some_and(Held::lives)
     }
 
     fn spare(&mut self) {

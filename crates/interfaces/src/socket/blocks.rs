@@ -13,7 +13,7 @@ use super::ledger::{Ledger, Place};
 use super::{BLOCK_HEADER_AT, HEADROOM_BYTES, PacketSocket, block};
 use crate::HANDOVER_DELAY;
 use crate::adoption::KEEPS_ONE_BLOCK_IN;
-use crate::feed::{Found, Ring};
+use crate::feed::{Found, Ring, Safe};
 use crate::memory::BLOCK_BYTES;
 
 /// The kernel numbers the blocks from 1, as it begins to fill them.
@@ -46,8 +46,8 @@ pub struct Blocks {
     /// The end of each block that it has found and not given back, and how many may be kept for a crash.
     kept: VecDeque<Place>,
     most_kept: usize,
-    /// The ring's frames before its own first.
-    skipped: u64,
+    /// What earlier readers have dealt with.
+    skipped: Safe,
     /// It is done with all blocks that it has found, or with all but the last.
     is_reading: bool,
 }
@@ -64,7 +64,7 @@ impl Blocks {
         let memory = MmapOptions::new().len(count * BLOCK_BYTES).map_raw(&socket.socket)?;
         let most_kept = if is_held { count / KEEPS_ONE_BLOCK_IN } else { 0 };
         let (found, kept) = (ledger.bookmark(), VecDeque::new());
-        let skipped = found.frames;
+        let skipped = Safe { frames: found.frames, drops: ledger.told_drops() };
         let blocks = Self { memory, ledger, found, kept, most_kept, skipped, is_reading: false };
         // A kill may have come between the bookmark's move and this.
         if let Some(last) = found.blocks.checked_sub(1).filter(|&last| blocks.is_ours(last)) {
@@ -133,9 +133,9 @@ impl Ring for Blocks {
         Ok(())
     }
 
-    fn release(&mut self, frames: u64, untold_drops: u64) {
-        self.ledger.tell_all_drops_but(untold_drops);
-        self.give_back_while(|it, end| end.frames <= it.skipped + frames);
+    fn release(&mut self, Safe { frames, drops }: Safe) {
+        self.ledger.tell_drops(self.skipped.drops + drops);
+        self.give_back_while(|it, end| end.frames <= it.skipped.frames + frames);
     }
 
     fn holds_through_a_crash(&self) -> bool {

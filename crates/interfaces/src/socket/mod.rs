@@ -121,10 +121,11 @@ impl Inlet for Filler {
     }
 
     fn totals(&mut self) -> Totals {
-        let all = self.ledger.count(self.socket.take_counts());
-        // A kill may have come between the kernel's answer and the ledger.
-        let drops = all.drops - self.skipped.drops;
-        Totals { frames: all.frames.saturating_sub(self.skipped.frames).max(drops), drops }
+        self.ledger.count(|into| self.socket.take_counts(into)) - self.skipped
+    }
+
+    fn is_held(&self) -> bool {
+        self.held.as_ref().is_some_and(Held::lives)
     }
 
     fn spare(&mut self) {

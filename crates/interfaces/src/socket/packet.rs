@@ -6,8 +6,8 @@ use std::{io, mem};
 use libc::{SOL_PACKET, c_int};
 use socket2::{Domain, SockFilter, Socket, Type};
 
-use crate::feed::Totals;
-use crate::sys::{check, get_option, set_option};
+use super::ledger::Answer;
+use crate::sys::{check, set_option};
 
 pub struct PacketSocket {
     pub socket: Socket,
@@ -83,10 +83,12 @@ impl PacketSocket {
     }
 
     /// What it has counted since the last call, by any process.
-    pub fn take_counts(&self) -> Totals {
-        get_option::<libc::tpacket_stats_v3>(&self.socket, SOL_PACKET, libc::PACKET_STATISTICS)
-            .map(|new| Totals { frames: new.tp_packets.into(), drops: new.tp_drops.into() })
-            .unwrap_or_default()
+    pub fn take_counts(&self, into: &Answer) {
+        const { assert!(size_of::<Answer>() == size_of::<libc::tpacket_stats_v3>()) };
+        let (fd, mut len) = (self.socket.as_raw_fd(), size_of_val(into) as libc::socklen_t);
+        let into = into.as_ptr().cast_mut().cast();
+        // SAFETY: the pointer and length are those of `into`, whose atomics take any bits.
+        unsafe { libc::getsockopt(fd, SOL_PACKET, libc::PACKET_STATISTICS, into, &mut len) };
     }
 }
 

@@ -192,7 +192,9 @@ impl Input {
                 let command = ["/proc/self/exe", "hold-ring"].map(Into::into).into();
                 let custody =
                     seine_interfaces::Custody { command, folder: std::path::absolute(folder)? };
-                Ok(seine_interfaces::open_tap(name, is_known, *ring_bytes, Some(custody), warn)?)
+                // No child outlives the first process of a container.
+                let custody = Some(custody).filter(|_| std::process::id() != 1);
+                Ok(seine_interfaces::open_tap(name, is_known, *ring_bytes, custody, warn)?)
             }
             _ => self.open(),
         }
