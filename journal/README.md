@@ -7,6 +7,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 ## Measuring
 - [The baseline](baseline.md)
 - [Figures of 0.1.0 and 0.2.0](earlier-figures.md)
+- [Figures of the builds before 0.7.0](figures-before-0.7.0.md)
 - [Where the cluster's CPU goes](cluster-cpu.md)
 - [What a cluster costs before the first packet](fixed-costs.md)
 - [Winning back speed after 0.1.0](winning-back-speed.md)

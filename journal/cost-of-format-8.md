@@ -1,5 +1,5 @@
 # What the redesigns after 0.6.0 cost
-No speed work was done. [Performance](../docs/performance.md#on-files) has the commands. The seed was 81107, both builds read files that 0.6.0 had generated, and they ran in turns on 32 idle cores.
+No speed work was done. [Performance](figures-before-0.7.0.md#on-files) has the commands. The seed was 81107, both builds read files that 0.6.0 had generated, and they ran in turns on 32 idle cores.
 Each cell has the three runs in their order, in ns a packet. No frame was refused, and the alerts were the reference's: 282 and 481, in both builds.
 
 | | | fa3be70e | 4f110243 |
@@ -23,7 +23,7 @@ A release build took 364 s, and takes 118 s. The three largest crates got 16 uni
 The first version, the live tap and the ring's bookmark were not timed.
 
 ## In sum
-This is the cost of all changes up to 4f110243, timed in turns with 0.6.0 on the same frames. Files are [paced](../docs/performance.md#on-files), the default mix at 2 Mpps for 10 s and the carrier's at 1 Mpps for 20 s.
+This is the cost of all changes up to 4f110243, timed in turns with 0.6.0 on the same frames. Files are [paced](figures-before-0.7.0.md#on-files), the default mix at 2 Mpps for 10 s and the carrier's at 1 Mpps for 20 s.
 The CPU ranges overlap, so those differences are rough. A live tap was not timed.
 
 | | 0.6.0 | Now |

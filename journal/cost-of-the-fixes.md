@@ -1,5 +1,5 @@
 # What the fixes since 6cdc6deb cost
-[Performance](../docs/performance.md#on-files) has the commands. The seed was 70101, and the two builds ran in turns on a machine that ran nothing else.
+[Performance](figures-before-0.7.0.md#on-files) has the commands. The seed was 70101, and the two builds ran in turns on a machine that ran nothing else.
 Each cell has the three runs in their order. No frame was lost or refused, and the alerts were the reference's.
 
 | | | 6cdc6deb | d8ad06ec |
@@ -81,7 +81,7 @@ On files the alerts were the reference's. The live runs print no such comparison
 | | Alerts timed | 474, 474, 474 | 475, 476, 476 |
 
 ## In sum
-This is the cost of all up to 9ba59f5b, with the two builds timed in turns on the same frames. Files are [paced](../docs/performance.md#on-files), the default mix at 2 Mpps and the carrier's at 1 Mpps.
+This is the cost of all up to 9ba59f5b, with the two builds timed in turns on the same frames. Files are [paced](figures-before-0.7.0.md#on-files), the default mix at 2 Mpps and the carrier's at 1 Mpps.
 The tap has the carrier mix at 0.5 Mpps, and its figure leaves out the kernel's capture. Memory is the peak of all nodes' resident sizes together, sampled twice a second.
 
 | | 6cdc6deb | 0.6.0 |

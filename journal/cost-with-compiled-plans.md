@@ -2,7 +2,7 @@
 Each set of runs had a virtual machine to itself, with 32 cores of an AMD EPYC and 128 GiB.
 
 ## Files at full speed
-[Performance](../docs/performance.md#since-060) has the commands. 0.6.0 (fa3be70e) generated the files, with the seeds 10878 to 10880, and the builds ran in turns, each with its own default pool and rules.
+[Performance](figures-before-0.7.0.md#since-060) has the commands. 0.6.0 (fa3be70e) generated the files, with the seeds 10878 to 10880, and the builds ran in turns, each with its own default pool and rules.
 dc835ae5 was built on that machine, in 143 s. The two old release builds were made on another and stripped, since a first try to build all three at once was stopped after 400 s.
 No frame was refused, and the alerts were each build's reference's. 0.6.0 and dc835ae5 both had 324, 482 and 57,400, and fedd0cd had 309, 469 and 57,384.
 

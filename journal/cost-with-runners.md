@@ -1,5 +1,5 @@
 # The cost with runners, families and short flows
-[Performance](../docs/performance.md#since-060) has the commands. 0.6.0 generated the files, with the seeds 8101 to 8103, and the builds ran in turns on a machine of 32 cores that ran nothing else.
+[Performance](figures-before-0.7.0.md#since-060) has the commands. 0.6.0 generated the files, with the seeds 8101 to 8103, and the builds ran in turns on a machine of 32 cores that ran nothing else.
 In the third round its processors waited 76 to 99 s for their host, and under 1 s in the others. No frame was refused, and the alerts were each build's reference's. 0.6.0 and 56d0cee3 both had 321, 481 and 57,401.
 
 Each cell has the three runs in their order, in ns a packet.
