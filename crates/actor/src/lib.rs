@@ -85,6 +85,8 @@ pub struct Handicaps {
     /// How long its input has lately waited for a turn, and whether alerts are behind.
     pub input_wait: Duration,
     pub is_behind: bool,
+    /// The processor time that its host withholds, for each second that it gets.
+    pub steal: f32,
     pub unheard: Vec<KeeperId>,
 }
 

@@ -21,9 +21,11 @@ impl<M: StateMachine> Open<M> {
                 lateness,
                 input_wait,
                 is_behind,
+                steal,
                 unheard,
             }) => {
                 self.replica.set_input_wait(now.uptime, input_wait, is_behind);
+                self.replica.set_steal(steal);
                 self.replica.set_lateness(lateness);
                 let voters = self.replica.status().voters;
                 let in_reach = voters.iter().filter(|id| !unheard.contains(id)).count();

@@ -7,6 +7,7 @@ mod fellows;
 mod gossip;
 mod legacy;
 mod relay;
+mod steal;
 mod timers;
 mod waits;
 
@@ -25,6 +26,8 @@ use self::fellows::Fellows;
 use self::gossip::Gossip;
 pub use self::legacy::Legacy;
 use self::relay::Relayer;
+pub use self::steal::ProcessorTimes;
+use self::steal::Steal;
 use self::waits::Waits;
 use crate::actor::calls::Calls;
 use crate::actor::pulse::Pulse;
@@ -81,6 +84,10 @@ pub trait KeeperHost: Send {
     fn resident_bytes(&mut self) -> u64 {
         0
     }
+    /// Zero if they are unknown.
+    fn processor_times(&mut self) -> ProcessorTimes {
+        ProcessorTimes::default()
+    }
     /// This keeper's build, and the peers whose connections it refuses for theirs.
     fn builds(&mut self) -> Builds {
         Builds::default()
@@ -120,6 +127,7 @@ pub struct Keeper {
     /// Taken here, since a replica's turns are also late when it is merely busy.
     pulse: Pulse,
     waits: Waits,
+    steal: Steal,
     has_handicaps: bool,
     /// An operator has ordered this run, or an earlier one on this disk, to found the cluster.
     is_ordered: bool,
@@ -186,6 +194,7 @@ impl Keeper {
             agreed: AgreedClock::default(),
             pulse: Pulse::default(),
             waits: Waits::default(),
+            steal: Steal::default(),
             has_handicaps: false,
             is_ordered,
             arranged: None,
@@ -531,9 +540,13 @@ impl Actor for Keeper {
             // Files are always that.
             let is_behind = now.wall.abs_diff(view.clock.saved)
                 > timing::span(timing::HEALTHY_DELAY - timing::VERDICT);
-            let handicaps = Handicaps { is_starved, lateness, input_wait, is_behind, unheard };
-            let has_any =
-                self.pulse.stutters() || !input_wait.is_zero() || !handicaps.unheard.is_empty();
+            let steal = self.steal.measure(now.uptime, || self.host.processor_times());
+            let handicaps =
+                Handicaps { is_starved, lateness, input_wait, is_behind, steal, unheard };
+            let has_any = self.pulse.stutters()
+                || !input_wait.is_zero()
+                || steal > 0.0
+                || !handicaps.unheard.is_empty();
             // At each beat, for the replicas that have opened since.
             if std::mem::replace(&mut self.has_handicaps, has_any) || has_any {
                 for &group in &self.hosted {

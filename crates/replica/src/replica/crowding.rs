@@ -17,6 +17,9 @@ const LONGEST_REST: Duration = Duration::from_secs(960);
 pub struct Crowding {
     /// As a sync would.
     delay: Duration,
+    /// The same for stolen time. All processes of a machine lose alike, and leads do not change it,
+    /// so it always matters and needs no rest.
+    steal: Duration,
     matters: bool,
     matters_until: Duration,
     rest: Duration,
@@ -34,6 +37,11 @@ impl Crowding {
         if now < self.rests_until && self.delay > config.slow_sync / 8 {
             self.rests_until = self.rests_until.max(now + CALM_FOR);
         }
+    }
+
+    /// Squared, since a leader makes way only for a member whose syncs take a quarter as long.
+    pub fn set_steal(&mut self, config: &Config, steal: f32) {
+        self.steal = (config.slow_sync / 4).mul_f32(steal * steal);
     }
 
     /// It is handing over.
@@ -54,7 +62,7 @@ impl Crowding {
 
     /// Less than what keeps the lead from a preferred member, since all may be as crowded.
     pub fn as_sync_time(&self, config: &Config) -> Duration {
-        self.delay.min(config.slow_sync * 9 / 20) * u32::from(self.matters)
+        (self.delay * u32::from(self.matters)).max(self.steal).min(config.slow_sync * 9 / 20)
     }
 }
 

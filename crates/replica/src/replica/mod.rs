@@ -337,6 +337,12 @@ impl Replica {
         self.crowding.set(&self.config, now, wait, matters);
     }
 
+    /// Says how much processor time this machine's host withholds, for each second that it gives. From
+    /// 1 on, it hands over to a member that loses half as much.
+    pub fn set_steal(&mut self, steal: f32) {
+        self.crowding.set_steal(&self.config, steal);
+    }
+
     /// Says how late this machine's turns have lately come. It waits longer for others accordingly,
     /// since it would do no better, and their word may only be waiting for its turn.
     pub fn set_lateness(&mut self, lateness: Duration) {

@@ -217,6 +217,39 @@ fn a_crowded_keeper_gives_up_its_leads_while_alerts_are_behind_and_stays_out() {
     });
 }
 
+#[test]
+fn a_keeper_whose_host_withholds_its_time_gives_up_its_leads_before_alerts_are_late() {
+    stage(3, 1, [scanners(1, 0.25, 0.0..60.0)]).play(|scene| {
+        scene.writer(EAST);
+        scene.at(1.0);
+        let slow = scene.leader("central");
+        let name = scene.run.site.world.processes[slow].name.to_string();
+        // A vault has too few entries to tell.
+        let leads = |status: &Status| {
+            let mut busy = status.groups.iter().filter(|it| !it.name.starts_with("vault"));
+            busy.any(|it| it.leader.as_ref() == Some(&name))
+        };
+        scene.run.site.hardware(slow).state().stolen = scene.after(0.0)..scene.after(20.0);
+        scene.at(8.0);
+        assert!(!scene.shows(18.0, leads));
+        assert!(scene.shows(20.0, leads));
+    });
+}
+
+#[test]
+fn keepers_that_all_lose_as_much_to_their_hosts_keep_their_leads() {
+    stage(3, 1, [scanners(1, 0.25, 0.0..40.0)]).play(|scene| {
+        scene.writer(EAST);
+        scene.at(1.0);
+        for id in scene.keepers() {
+            scene.run.site.hardware(id).state().stolen = scene.after(0.0)..scene.after(15.0);
+        }
+        let leaders = |it: &Status| Vec::from_iter(it.groups.iter().map(|it| it.leader.clone()));
+        let before = leaders(&scene.run.status());
+        assert!(!scene.shows(35.0, |it| leaders(it) != before));
+    });
+}
+
 /// As when 256 ingresses take the cores that they share with the keepers.
 fn starve_all_keepers(judge: impl Fn(&mut Scene, u64)) {
     for turn_ms in [50, 700] {

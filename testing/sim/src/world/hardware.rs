@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use seine_cluster::status::Builds;
 use seine_cluster::{
     Actor, Background, CopyMark, DiskOpener, DiskSpace, GroupId, Input, JobKind, KeeperHost,
-    LentJob,
+    LentJob, ProcessorTimes,
 };
 use seine_encryption::Keyring;
 use seine_replica::{Disk, MemoryDisk, Part, Position};
@@ -19,10 +20,10 @@ use seine_replica::{Disk, MemoryDisk, Part, Position};
 /// What still fits on a full disk, so that writes tear.
 const FULL_ROOM_BYTES: u64 = 11;
 
-/// All that outlives a keeper's process.
 /// What a job takes that alerts wait for.
 const STEP_TIME: Duration = Duration::from_micros(500);
 
+/// All that outlives a keeper's process.
 #[derive(Default)]
 pub struct Storage {
     pub disks: BTreeMap<GroupId, MemoryDisk>,
@@ -74,6 +75,8 @@ pub struct State {
     pub read_time_per_byte: Duration,
     pub slow_sync_time: Duration,
     pub slow_until: Duration,
+    /// While this lasts, its host withholds two seconds for each that it gives.
+    pub stolen: Range<Duration>,
     pub full_until: Duration,
     /// What a disk that is not full says is free, if there is a limit.
     pub room_bytes: Option<u64>,
@@ -177,6 +180,11 @@ impl KeeperHost for Hardware {
         let state = self.state();
         let free_bytes = state.free_bytes().or(state.room_bytes).unwrap_or(u64::MAX);
         Some(DiskSpace { free_bytes, size_bytes: state.size_bytes.unwrap_or(u64::MAX) })
+    }
+
+    fn processor_times(&mut self) -> ProcessorTimes {
+        let State { now, stolen, .. } = &*self.state();
+        ProcessorTimes { used: *now, stolen: 2 * stolen.end.min(*now).saturating_sub(stolen.start) }
     }
 
     fn copy_mark(&mut self) -> Option<CopyMark> {
