@@ -462,22 +462,7 @@ impl Actor for Keeper {
 
     fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
         let time = self.clock.read(now);
-        // What the replicas act on, besides the map.
-        let orders = |View { clock, .. }: &View| {
-            // Provisional alerts are withdrawn as a repair goes on, and when it has ended.
-            let saved = if clock.holes.0.is_empty() { clock.saved.min(1) } else { clock.saved };
-            let wait = (clock.scout.map(|it| it.id), clock.holes.clone(), saved);
-            let pressure = &clock.pressure;
-            let disks =
-                (pressure.disks_are_full, pressure.is_out_of_disk(), pressure.trim_after_bytes);
-            let memory = clock.time.map(|_| pressure.has_spare_memory());
-            (clock.trim, clock.unheard.clone(), wait, disks, memory)
-        };
-        let orders_before = self.control.view.as_ref().map(orders);
-        let time_before = self.control.view.as_ref().and_then(|view| view.clock.time);
-        let horizon_before = self.control.view.as_ref().map(|view| view.clock.horizon);
-        let lag_before = self.control.view.as_ref().map(|view| view.clock.pressure.lag);
-        let saved_before = self.control.view.as_ref().map(|view| view.clock.saved);
+        let answers_before = self.control.answers;
         if let Some(((), answer)) = self.calls.poll_answer() {
             self.gossip.control_answered();
             self.addresses.control_answered();
@@ -513,23 +498,9 @@ impl Actor for Keeper {
             self.arrange(&view, word);
         }
         self.fellows.greet(self.me.id(), &view, now.uptime, out);
-        let has_orders = is_new || has_moves || orders_before != Some(orders(&view));
-        for &group in &self.hosted {
-            let has_news = match group {
-                // Whichever member leads next goes on from it.
-                GroupId::Control => Some(view.clock.pressure.lag) != lag_before,
-                GroupId::Journal(_) => view.clock.time != time_before,
-                GroupId::Partition(_) => {
-                    Some(view.clock.horizon) != horizon_before && view.map.is_reshaping()
-                }
-                GroupId::Central => {
-                    Some(view.clock.horizon) != horizon_before
-                        && view.map.names_taps_on(self.me.id())
-                        || Some(view.clock.saved) != saved_before
-                }
-                _ => false,
-            };
-            if has_orders || has_news {
+        // All of it, since only a replica knows what it acts on.
+        if is_new || has_moves || self.control.answers != answers_before {
+            for &group in &self.hosted {
                 self.host.tell(group, Input::View(view.clone().into()));
             }
         }

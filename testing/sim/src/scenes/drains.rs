@@ -65,6 +65,45 @@ fn a_drain_outlasts_deaths_a_reshape_and_a_restart_of_its_own_build_until_it_is_
     });
 }
 
+/// Nothing but the drain itself then changes in what control tells the keepers.
+#[test]
+fn a_drain_ends_though_every_shard_was_already_saved_at_the_horizon() {
+    stage(3, 2, [busy(1, 0.1, 0.0..3.0)]).play(|scene| {
+        let writer = scene.writer(EAST);
+        scene.at(4.0);
+        scene.stop(writer);
+        scene.wait_for_exit(writer, 5.0);
+        scene.until(70.0, |status| status.trimmed_ns == status.horizon_ns);
+        scene.pass(2.0);
+        scene.request(Request::Drain(Some(DrainUntil::Upgrade)));
+        scene.await_drain(3.0);
+    });
+}
+
+#[test]
+fn a_drain_ends_at_any_moment_after_a_restart_or_a_move_of_runners() {
+    let stage = stage(3, 2, [busy(1, 0.1, 0.0..3.0), busy(2, 0.1, 0.0..3.0)]);
+    stage.play(|scene| {
+        scene.writer(EAST);
+        scene.writer(WEST);
+        scene.at(2.0);
+        for (turn, wait) in [0.0, 0.3, 0.9, 1.4, 2.0, 3.1].repeat(2).into_iter().enumerate() {
+            scene.request(Request::Drain(Some(DrainUntil::Restart)));
+            scene.pass(0.5);
+            scene.until(15.0, is_drained);
+            if turn < 6 {
+                scene.restart_as("");
+            } else {
+                scene.request(Request::Drain(None));
+                scene.restart(&[scene.worker_nodes()[turn % 2]], 0.1);
+            }
+            scene.until(15.0, |status| status.drain.is_none());
+            scene.pass(wait);
+        }
+        scene.assert_is_whole_within(15.0);
+    });
+}
+
 #[test]
 fn a_drain_ends_before_a_spool_is_full() {
     let mut small = stage(3, 1, [scanners(1, 0.02, 0.0..40.0)]);
