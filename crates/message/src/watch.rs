@@ -195,6 +195,8 @@ pub struct Assignment {
     pub shards: Vec<ShardId>,
     /// Those of `shards` that are about to move.
     pub leaving: Vec<ShardId>,
+    /// They move because the node cannot keep up, so their checkpoints come before its other work.
+    pub is_slow: bool,
     /// A draining node may stop.
     pub dismissed: bool,
     /// No node stays that could take over.

@@ -17,7 +17,9 @@ use crate::actor::Now;
 use crate::actor::calls::Calls;
 use crate::message::checkpoint::{Deposit, Piece};
 use crate::message::map::{GroupId, ShardId, View};
-use crate::timers::{BATCH_EVERY, FULL_BATCH_EVERY, ROOM_SHOWS_AFTER};
+use crate::timers::{
+    BATCH_EVERY, CUT_ROUND_AFTER, FULL_BATCH_EVERY, LONGEST_HANDOVER, ROOM_SHOWS_AFTER,
+};
 
 /// A batch of routine checkpoints ends at this size, since packets wait while it is taken.
 const BATCH_BYTES: usize = 16 << 20;
@@ -104,6 +106,8 @@ pub(super) struct Checkpointer {
     next_shift_at: Duration,
     /// The laps before which no turn is taken.
     gathers_until: f64,
+    /// See [`Assignment::is_slow`](crate::message::watch::Assignment::is_slow).
+    pub is_node_slow: bool,
     pub unloadable: Unloadable,
 }
 
@@ -171,6 +175,9 @@ impl Checkpointer {
                 due.push((overdue.unwrap_or(0.0), slot));
             }
         }
+        // All alerts wait for a node that has too much, and only the handover ends that.
+        let is_pressed = self.is_node_slow && due.iter().any(|(_, it)| it.must_hand_over());
+        due.retain(|(_, slot)| !is_pressed || slot.must_hand_over());
         due.sort_by(|(a, _), (b, _)| b.total_cmp(a));
         if let Some(room) = clock.pressure.checkpoint_room_bytes {
             // The oldest go first, since a vault's log is trimmed from its start.
@@ -182,6 +189,7 @@ impl Checkpointer {
                 planned <= most || slot.must_hand_over()
             });
         }
+        let longest = if is_pressed { LONGEST_HANDOVER } else { CUT_ROUND_AFTER };
         let (mut due, mut failed) = (due.into_iter(), Vec::new());
         while !is_cut {
             let (mut together, mut planned) = (Vec::new(), bytes);
@@ -201,7 +209,7 @@ impl Checkpointer {
             if together.is_empty() {
                 break;
             }
-            let has_time = timer.get_or_insert_with(|| crew.meter.time_round());
+            let has_time = timer.get_or_insert_with(|| crew.meter.time_round(longest));
             let take =
                 |it: &mut Slot| it.layers.add(&mut it.shard, (it.id, it.time), shape.secret, most);
             for (shard, parts) in crew.each_at_once(together, take) {

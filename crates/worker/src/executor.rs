@@ -7,7 +7,7 @@ use super::meter::Meter;
 use super::slot::{Round, Slot};
 use crate::actor::{Executor, Job};
 use crate::message::map::ShardId;
-use crate::timers::SHARE_FROM_WORK;
+use crate::timers::{CUT_ROUND_AFTER, SHARE_FROM_WORK};
 
 /// A backlog is known by its size before any round has measured it.
 const SHARE_FROM_BYTES: usize = 8 << 20;
@@ -79,7 +79,7 @@ pub(super) fn run_shards(
     round: &Round,
     meter: &Meter,
 ) -> Result<(), String> {
-    let has_time = meter.time_round();
+    let has_time = meter.time_round(CUT_ROUND_AFTER);
     let run = |slot: &mut Slot| {
         let before = slot.tally.packets;
         meter.time_shard(slot.id, || slot.run(round));

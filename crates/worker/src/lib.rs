@@ -213,6 +213,7 @@ impl WorkerNode {
             assignment.shards.binary_search(shard).is_ok() && slot.time >= trim
         });
         self.crew.workers = assignment.workers;
+        self.checkpointer.is_node_slow = assignment.is_slow;
         for (shard, slot) in &mut self.exact.slots {
             let leaving = assignment.leaving.binary_search(shard).is_ok();
             slot.leaves_at = leaving.then(|| slot.leaves_at.unwrap_or(slot.time));

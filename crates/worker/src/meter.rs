@@ -5,14 +5,12 @@ use std::time::Duration;
 use seine_detect::{Conversations, Handshakes};
 use seine_model::Time;
 
-use super::watchdog::LEAST_CORES;
 use super::{Slots, Watchdog};
 use crate::actor::pulse::Pulse;
 use crate::message::map::ShardId;
 use crate::message::watch::Load;
 use crate::timers::{
-    BUSY_OVER, CUT_ROUND_AFTER, LONGEST_OVERHEAD, MEASURE_EVERY, ROUND_FOR, SHORTEST_STRIDE,
-    USUAL_STRIDE,
+    BUSY_OVER, LONGEST_OVERHEAD, MEASURE_EVERY, ROUND_FOR, SHORTEST_STRIDE, USUAL_STRIDE,
 };
 
 /// What a worker node reads in the middle of its turn. By default both stand still.
@@ -87,9 +85,9 @@ impl Meter {
     }
 
     /// Starts a round or a batch of checkpoints, and gives the test of whether one more shard may begin.
-    pub fn time_round(&self) -> impl Fn() -> bool + use<> {
+    pub fn time_round(&self, longest: Duration) -> impl Fn() -> bool + use<> {
         let uptime = self.clocks.uptime;
-        let cut_at = uptime() + CUT_ROUND_AFTER;
+        let cut_at = uptime() + longest;
         move || uptime() < cut_at
     }
 
@@ -115,10 +113,11 @@ impl Meter {
         self.late_turn = Some(elapsed).filter(|it| *it >= 2 * ROUND_FOR);
         let kept = (-elapsed.div_duration_f32(BUSY_OVER)).exp();
         self.busy *= kept;
+        let has_worked = self.round.is_some() || self.watchdog.has_worked_since(now - elapsed);
+        if has_worked && !self.watchdog.has_stalled_since(now - elapsed, now) {
+            self.pulse.excuse(now);
+        }
         if let Some(round @ (covered, packets)) = self.round.take() {
-            if !(self.late_turn.is_some() && self.has_stalled(now)) {
-                self.pulse.excuse(now);
-            }
             self.busy += 1.0 - kept;
             self.total_busy += elapsed;
             let ((last, last_packets), last_took) =
@@ -148,12 +147,6 @@ impl Meter {
         if self.pulse.is_starved {
             self.busy = 1.0;
         }
-    }
-
-    /// Whether it has hardly run since the last measurement, as far as it has a clock for that.
-    fn has_stalled(&self, now: Duration) -> bool {
-        let ((since, cpu_then, _), cpu) = (self.measured, (self.clocks.cpu)());
-        !cpu.is_zero() && cpu - cpu_then < (now - since).mul_f32(LEAST_CORES)
     }
 
     pub fn measure(&mut self, now: Duration, slots: &mut Slots) -> Option<Load> {

@@ -29,6 +29,8 @@ pub const BUSY_OVER: Duration = ms(250);
 pub const STALLED_AFTER: Duration = ms(timing::POLL);
 /// The same for a turn of many shards, as when it loads them.
 pub const LONG_TURN: Duration = STALLED_AFTER.saturating_mul(2);
+/// The watchdog has no work to do, so only a machine that stops the process leaves this long between two looks.
+pub const STOPPED_FROM: Duration = ms(500);
 
 // Pulls and reports
 
@@ -46,6 +48,8 @@ pub const FREE_LEAD: Time = SECOND;
 pub const BATCH_EVERY: Duration = ms(500);
 /// A node with many large shards must be through them before the journals fill the disks.
 pub const FULL_BATCH_EVERY: Duration = ms(50);
+/// A slow node runs no round for this long while it hands shards over.
+pub const LONGEST_HANDOVER: Duration = ms(timing::WORKER_SILENT);
 /// Within this time, control's figure of the disks' room shows what a batch has taken.
 pub const ROOM_SHOWS_AFTER: Duration = ms(1_000);
 

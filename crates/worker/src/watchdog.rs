@@ -10,10 +10,10 @@ use crate::message::control::Query;
 use crate::message::map::{GroupId, Map, ShardId};
 use crate::message::watch::{Heartbeat, Watch, Watcher};
 use crate::message::wire::{self, CallId, Kind, Port, Verb};
-use crate::timers::{LONG_TURN, STALLED_AFTER};
+use crate::timers::{LONG_TURN, STALLED_AFTER, STOPPED_FROM};
 
-/// With less of a core than this, it is the machine that stalls.
-pub(super) const LEAST_CORES: f32 = 0.1;
+/// With less than this share of the processor time that it has been getting, it is the machine that stalls.
+const LEAST_OF_USUAL: f32 = 0.1;
 /// A shard that takes this share of the time is what its node waits for.
 const SLOW_SHARE: f32 = 0.75;
 
@@ -27,11 +27,17 @@ struct State {
     running: Vec<(ShardId, Duration)>,
     /// By shard, since the last measurement.
     spent: Vec<Duration>,
+    /// When work on a shard last began.
+    began_at: Duration,
     last_beat: Option<(Heartbeat, Arc<Map>)>,
     /// The first look since that.
     silent_since: Option<Duration>,
     /// The uptime and the processor time at the last look.
-    looked: (Duration, Duration),
+    looked: Option<(Duration, Duration)>,
+    /// The cores that the process had between the last two looks at which no shard held it up, up to one.
+    usual_cores: f32,
+    /// The last look that found the machine stalled.
+    stalled_at: Duration,
     beats: u64,
 }
 
@@ -41,7 +47,9 @@ impl Watchdog {
     }
 
     pub fn begin(&self, shard: ShardId, now: Duration) {
-        self.state().running.push((shard, now));
+        let state = &mut *self.state();
+        state.running.push((shard, now));
+        state.began_at = now;
     }
 
     pub fn end(&self, shard: ShardId, now: Duration) {
@@ -50,6 +58,11 @@ impl Watchdog {
         for (_, since) in running.extract_if(.., |(running, _)| *running == shard) {
             spent[usize::from(shard)] += now.saturating_sub(since);
         }
+    }
+
+    /// Whether any shard has been run, saved or loaded since then.
+    pub(super) fn has_worked_since(&self, since: Duration) -> bool {
+        self.state().began_at >= since
     }
 
     /// On all shards, since the last measurement.
@@ -72,15 +85,27 @@ impl Watchdog {
     /// Repeats the node's last heartbeat if its shards hold it up.
     pub fn look(&self, now: Duration, cpu: Duration, out: &mut dyn Outbox) {
         let state = &mut *self.state();
-        let (then, cpu_then) = std::mem::replace(&mut state.looked, (now, cpu));
-        let is_working = cpu - cpu_then >= (now - then).mul_f32(LEAST_CORES);
+        let (then, cpu_then) = state.looked.replace((now, cpu)).unwrap_or_default();
+        let (gap, used) = (now.saturating_sub(then), cpu.saturating_sub(cpu_then));
         let is_long = *state.silent_since.get_or_insert(now) + LONG_TURN <= now;
-        if let Some(&(shard, since)) = state.running.first().filter(|_| is_working) {
-            let stalled = (since + STALLED_AFTER <= now).then_some(shard);
-            if stalled.is_some() || is_long {
-                state.repeat_beat(stalled, out);
-            }
+        let running = state.running.first().copied();
+        let stalled = running.filter(|(_, since)| *since + STALLED_AFTER <= now).map(|it| it.0);
+        let is_at_work = running.is_some() || state.began_at > then;
+        let is_held_up = stalled.is_some() || is_long && is_at_work;
+        let is_starved = used < gap.mul_f32(LEAST_OF_USUAL * state.usual_cores);
+        if gap >= STOPPED_FROM || is_held_up && is_starved {
+            state.stalled_at = now;
+        } else if is_held_up {
+            state.repeat_beat(stalled, out);
+        } else {
+            state.usual_cores = used.div_duration_f32(gap).min(1.0);
         }
+    }
+
+    /// Whether the machine, and not the node's work, has held it up since then.
+    pub(super) fn has_stalled_since(&self, since: Duration, now: Duration) -> bool {
+        let state = self.state();
+        state.stalled_at > since || state.looked.is_some_and(|(at, _)| at + STOPPED_FROM <= now)
     }
 
     pub(super) fn repeat_beat(&self, out: &mut dyn Outbox) {
@@ -137,6 +162,31 @@ mod tests {
             sent
         });
         assert_eq!(beats, [0, 0, 1, 1, 0, 0]);
+    }
+
+    /// The beats that it sends in three looks so far apart, while a shard holds up a node that has had
+    /// these cores, and whether it blames the machine.
+    fn held_up(apart_ms: u64, cores_before: f32, cores: f32) -> (u32, bool) {
+        let (watchdog, mut sent) = (Watchdog::default(), 0);
+        watchdog.remember(Heartbeat::default(), map());
+        let (began, cpu_before) = (ms(320), ms(320).mul_f32(cores_before));
+        watchdog.look(began, cpu_before, &mut sent);
+        watchdog.begin(3, began);
+        let since = [1, 2, 3].map(|nth| ms(apart_ms * nth));
+        for it in since {
+            watchdog.look(began + it, cpu_before + it.mul_f32(cores), &mut sent);
+        }
+        (sent as u32, watchdog.has_stalled_since(began, began + since[2]))
+    }
+
+    #[test]
+    fn a_node_that_needs_little_of_a_core_is_not_taken_for_stalled() {
+        assert_eq!([held_up(320, 0.06, 0.03), held_up(320, 7.0, 0.5)], [(3, false); 2]);
+    }
+
+    #[test]
+    fn one_that_is_stopped_at_times_or_gets_far_less_than_before_is() {
+        assert_eq!([held_up(600, 0.01, 0.5), held_up(320, 0.6, 0.03)], [(0, true); 2]);
     }
 
     #[test]

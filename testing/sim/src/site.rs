@@ -55,6 +55,8 @@ pub struct Site {
     /// By worker node.
     pub runners: BTreeMap<ProcessId, RunnersPanel>,
     pub slow_shard: Arc<Mutex<SlowShard>>,
+    /// How many more times a worker node pays for each packet.
+    pub slowdowns: BTreeMap<ProcessId, Arc<Mutex<u32>>>,
     /// The most state that any worker node has held.
     pub peak_state_bytes: Arc<Mutex<u64>>,
 }
@@ -96,6 +98,7 @@ impl Site {
             other_memory: BTreeMap::new(),
             runners: BTreeMap::new(),
             slow_shard: Arc::default(),
+            slowdowns: BTreeMap::new(),
             peak_state_bytes: Arc::default(),
         };
         let (at_once, never) = (Duration::ZERO, Duration::MAX);
@@ -298,7 +301,7 @@ impl Site {
                     (node, runners),
                     self.slow_shard.clone(),
                     self.peak_state_bytes.clone(),
-                    overload,
+                    (overload, self.slowdowns.entry(id).or_default().clone()),
                     self.world.now,
                 ))
             }

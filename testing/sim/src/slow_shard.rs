@@ -12,6 +12,8 @@ use seine_cluster::{Actor, Input, Now, Outbox, Port, Vitals, Watchdog, WorkerNod
 use crate::world::{Program, SimulatedRunners};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// What a node seems to use, which is little, since that must decide nothing.
+const CORES: f64 = 0.03;
 
 /// It follows the shard to any node.
 #[derive(Clone, Copy, Default)]
@@ -56,6 +58,7 @@ pub struct WatchedWorker {
     fault: Arc<Mutex<SlowShard>>,
     peak_state_bytes: Arc<Mutex<u64>>,
     overload: Overload,
+    slowdown: Arc<Mutex<u32>>,
     started: Duration,
     /// The shard that holds it up, and until what uptime.
     stall: Option<(u16, Duration)>,
@@ -68,7 +71,7 @@ impl WatchedWorker {
         (node, runners): (WorkerNode, SimulatedRunners),
         fault: Arc<Mutex<SlowShard>>,
         peak_state_bytes: Arc<Mutex<u64>>,
-        overload: Overload,
+        (overload, slowdown): (Overload, Arc<Mutex<u32>>),
         started: Duration,
     ) -> Self {
         Self {
@@ -78,6 +81,7 @@ impl WatchedWorker {
             fault,
             peak_state_bytes,
             overload,
+            slowdown,
             started,
             stall: None,
             look_at: Duration::ZERO,
@@ -92,7 +96,8 @@ impl WatchedWorker {
         if self.stall.is_none() {
             self.unread.drain(..).for_each(|input| self.node.handle(now, input, out));
             let time = self.started + now.uptime;
-            PACKET_COST.set(self.overload.packet_cost * self.overload.span.contains(&time).into());
+            let cost = self.overload.packet_cost * (1 + *self.slowdown.lock());
+            PACKET_COST.set(cost * self.overload.span.contains(&time).into());
             let due = self.node.drive(now, out);
             if let Some(Vitals::Worker(vitals)) = self.node.vitals() {
                 let mut peak = self.peak_state_bytes.lock();
@@ -108,11 +113,7 @@ impl WatchedWorker {
                 return due;
             }
             self.watchdog.begin(shard, now.uptime);
-            (self.stall, self.look_at) = (Some((shard, now.uptime + turn.min(left))), now.uptime);
-        }
-        if self.look_at <= now.uptime {
-            self.watchdog.look(now.uptime, now.uptime, out);
-            self.look_at = now.uptime + LOOK_EVERY;
+            self.stall = Some((shard, now.uptime + turn.min(left)));
         }
         self.stall.map_or(self.look_at, |(_, until)| until.min(self.look_at))
     }
@@ -129,6 +130,10 @@ impl Actor for WatchedWorker {
     }
 
     fn drive(&mut self, now: Now, out: &mut dyn Outbox) -> Duration {
+        if self.look_at <= now.uptime {
+            self.watchdog.look(now.uptime, now.uptime.mul_f64(CORES), out);
+            self.look_at = now.uptime + LOOK_EVERY;
+        }
         let resumes = self.runners.alone_until();
         let due = if now.uptime < resumes { resumes } else { self.drive_shards(now, out) };
         due.min(self.runners.drive(now, out))

@@ -1,68 +1,290 @@
-//! Finds the machines that are often behind the others, however idle they are. Every alert waits for
-//! the last node, so they get workers only where no other has room.
+//! Finds the worker nodes that hold the pool back. Each is judged by how far it gets, against the others and against
+//! its own work. The cores that it uses do not count, since a sound node may need few.
+//!
+//! | A node that | Loses |
+//! |---|---|
+//! | is often behind, however idle | its workers, if another has room for them |
+//! | has no time to spare while others have, and does not catch up | the work that its pace shows to be too much |
+//! | stands still while others go on | all its shards, for a while |
+//!
+//! Uneven load that holds nothing back is left alone, because every move costs a checkpoint.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seine_model::Time;
 
-use super::timers::{FORGIVEN_AFTER, LASTING, QUARANTINED_FOR};
-use crate::message::watch::NodeId;
+use super::balance;
+use super::timers::{
+    FORGIVEN_AFTER, LASTING, LEVEL_WITHIN, SITS_OUT_FOR, STUCK_AFTER, STUCK_LOADING_AFTER,
+    USUAL_OVER,
+};
+use crate::message::control::Node;
+use crate::message::watch::{Heartbeat, NodeId};
+use crate::room::pressure::SATURATED;
 use crate::timing;
 
 /// Sound nodes are a round apart.
 const BEHIND_BY: Time = timing::span(timing::BATCH * 3 / 2);
 /// Of the recent time. On shared machines sound nodes had up to 0.04, and slow ones 0.2.
 const TOO_OFTEN: f64 = 0.12;
-const RECENT: Duration = QUARANTINED_FOR;
+const RECENT: Duration = SITS_OUT_FOR;
 /// Fewer have no median.
 const LEAST_NODES: usize = 3;
+/// A saturated node is strained if it is this many times as busy as the others.
+const UNEVEN: f32 = 1.5;
+/// The most that one finding lowers a node's work, and the least that it keeps of an even share.
+const STEEPEST_CUT: f64 = 0.25;
+const LEAST_OF_EVEN: f64 = 1.0 / 64.0;
+/// A node is relieved of no more than brings it down to this, since the others may have less time than they seem to.
+const RELIEVED_TO: f64 = 0.65;
+
+/// A node that has shards.
+#[derive(Clone, Copy)]
+pub(crate) struct Progress<'a> {
+    pub beat: &'a Heartbeat,
+    /// Of all work, by its weight.
+    pub share: f64,
+    /// One that is slow with few packets, and would hold up any other node as well.
+    pub has_costly_shard: bool,
+    pub has_hot_shard: bool,
+    /// For a hot shard or band, which says nothing about the machine.
+    pub has_more_than_its_share: bool,
+    /// Nodes that share one would only pass its faults on to each other.
+    pub has_own_machine: bool,
+}
+
+impl Progress<'_> {
+    /// The shards of one that works in shifts would only crowd the others.
+    fn answers_for_its_lag(&self) -> bool {
+        self.beat.slow_shard.is_none() && !self.beat.works_in_shifts
+    }
+
+    /// The handover of one that stutters will be slow too, so the first sign counts.
+    fn busy(&self) -> f32 {
+        if self.beat.stutters { 1.0 } else { self.beat.busy }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Conditions {
+    pub horizon: Time,
+    /// Packet time goes by the clock, so a node's pace shows how much of the traffic it can take.
+    pub is_paced: bool,
+    /// No shards move or replay.
+    pub is_steady: bool,
+    /// Otherwise the keepers could be at fault.
+    pub all_groups_led: bool,
+    /// Beside the only one at work, which is then held against the horizon.
+    pub has_idle_node: bool,
+}
+
+impl Conditions {
+    fn backlog(&self, time: Option<Time>) -> Duration {
+        let time = time.filter(|_| self.is_paced).unwrap_or(self.horizon);
+        Duration::from_nanos(self.horizon.saturating_sub(time))
+    }
+}
+
+/// When it began, and the node's packet time then.
+type Spell = (Duration, Option<Time>);
+
+#[derive(Default)]
+struct Record {
+    /// The share of the recent time that it was behind, and when that was last too much.
+    behind: f64,
+    often_behind_at: Option<Duration>,
+    strained: Option<Spell>,
+    /// The share of all work that it can take, and when that was found.
+    most_share: Option<(f64, Duration)>,
+    /// With the others' longest backlog in it.
+    standing: Option<(Spell, Duration)>,
+    out_since: Option<Duration>,
+}
 
 #[derive(Default)]
 pub(crate) struct Laggards {
-    /// The share of the recent time that each was behind.
-    shares: BTreeMap<NodeId, f64>,
-    found_at: BTreeMap<NodeId, Duration>,
+    records: BTreeMap<NodeId, Record>,
     reviewed_at: Duration,
+    /// How busy the nodes have lately been on average, and when that was worked out.
+    usual: Option<(f32, Duration)>,
+    /// The time of the furthest node, and when that last moved.
+    furthest: (Option<Time>, Duration),
 }
 
 impl Laggards {
-    pub fn holds(&self, node: NodeId) -> bool {
-        self.found_at.contains_key(&node)
+    pub fn is_often_behind(&self, node: NodeId) -> bool {
+        self.records.get(&node).is_some_and(|it| it.often_behind_at.is_some())
     }
 
-    /// Takes the packet times of the nodes whose lag would be their own fault.
-    pub fn review(&mut self, now: Duration, mut times: Vec<(Time, NodeId)>) {
+    pub fn is_relieved(&self, node: NodeId) -> bool {
+        self.records.get(&node).is_some_and(|it| it.most_share.is_some())
+    }
+
+    pub fn is_out(&self, node: NodeId) -> bool {
+        self.records.get(&node).is_some_and(|it| it.out_since.is_some())
+    }
+
+    /// A node that was stuck is better than none.
+    pub fn let_all_in(&mut self) {
+        self.records.values_mut().for_each(|it| it.out_since = None);
+    }
+
+    /// The nodes' workers, shared anew so that none has more than it can take, unless all have. So what one
+    /// slow node gives up does not go to another.
+    pub fn weights(&self, nodes: &BTreeMap<NodeId, Node>) -> BTreeMap<NodeId, f64> {
+        let mut weights =
+            BTreeMap::from_iter(nodes.iter().map(|(&id, it)| (id, it.workers.into())));
+        let all: f64 = weights.values().sum();
+        let most = |id| self.records.get(&id).and_then(|it| it.most_share).map_or(1.0, |it| it.0);
+        if nodes.keys().any(|&id| self.is_relieved(id)) && balance::fit_weights(&mut weights, most)
+        {
+            weights.values_mut().for_each(|share| *share *= all);
+        }
+        weights
+    }
+
+    /// Says whether to balance again.
+    pub fn review(&mut self, now: Duration, nodes: &[Progress], conditions: Conditions) -> bool {
         let elapsed = (now - std::mem::replace(&mut self.reviewed_at, now)).min(LASTING);
-        self.found_at.retain(|_, at| now - *at < FORGIVEN_AFTER);
-        if times.len() < LEAST_NODES {
+        self.records.retain(|_, it| {
+            it.often_behind_at.take_if(|at| now - *at >= FORGIVEN_AFTER);
+            it.most_share.take_if(|(_, at)| now - *at >= FORGIVEN_AFTER);
+            it.out_since.take_if(|since| now - *since >= SITS_OUT_FOR);
+            let is_held = it.often_behind_at.or(it.out_since).is_some() || it.most_share.is_some();
+            is_held
+                || it.behind > TOO_OFTEN / 1_000.0
+                || it.strained.is_some()
+                || it.standing.is_some()
+        });
+        let answerable =
+            nodes.iter().filter(|it| conditions.all_groups_led && it.answers_for_its_lag());
+        let answerable = Vec::from_iter(answerable);
+        self.find_often_behind(now, elapsed, &answerable, conditions);
+        self.find_stuck(now, &answerable, conditions);
+        self.find_strained(now, nodes, conditions)
+    }
+
+    fn find_often_behind(
+        &mut self,
+        now: Duration,
+        elapsed: Duration,
+        nodes: &[&Progress],
+        conditions: Conditions,
+    ) {
+        let judged = nodes.iter().filter(|it| it.has_own_machine && !it.has_hot_shard);
+        let mut times = Vec::from_iter(judged.filter_map(|it| Some((it.beat.time?, it.beat.id))));
+        if times.len() < LEAST_NODES || !(conditions.is_steady && conditions.is_paced) {
             return;
         }
         let middle = times.len() / 2;
         let median = times.select_nth_unstable(middle).1.0;
+        // A backlog is worked off in long strides.
+        if conditions.backlog(Some(median)) >= LASTING {
+            return;
+        }
         let weight = elapsed.div_duration_f64(RECENT);
-        self.shares.values_mut().for_each(|share| *share *= 1.0 - weight);
-        self.shares.retain(|_, share| *share > TOO_OFTEN / 1_000.0);
-        for (_, node) in
-            times.into_iter().filter(|(time, _)| *time < median.saturating_sub(BEHIND_BY))
-        {
-            let share = self.shares.entry(node).or_default();
-            *share += weight;
-            if *share >= TOO_OFTEN && self.found_at.insert(node, now).is_none() {
+        self.records.values_mut().for_each(|it| it.behind *= 1.0 - weight);
+        for (_, node) in times.into_iter().filter(|it| it.0 < median.saturating_sub(BEHIND_BY)) {
+            let record = self.records.entry(node).or_default();
+            record.behind += weight;
+            if record.behind >= TOO_OFTEN && record.often_behind_at.replace(now).is_none() {
                 tracing::info!(node, "a worker node is often behind; others get its workers first");
             }
         }
     }
+
+    /// If no node gets further though the horizon would let it, the keepers are at fault.
+    fn find_stuck(&mut self, now: Duration, nodes: &[&Progress], conditions: Conditions) {
+        let mut times = Vec::from_iter(nodes.iter().map(|it| it.beat.committed));
+        if conditions.has_idle_node && matches!(times[..], [Some(_)]) {
+            times.push(Some(conditions.horizon));
+        }
+        times.sort_unstable();
+        let furthest = times.last().copied().flatten();
+        if furthest != self.furthest.0 || furthest >= Some(conditions.horizon) {
+            self.furthest = (furthest, now);
+        }
+        let is_moving = now - self.furthest.1 < STUCK_AFTER / 2;
+        let backlog = conditions.backlog(times.get(times.len() / 2).copied().flatten());
+        let before =
+            self.records.iter_mut().filter_map(|(&id, it)| Some((id, it.standing.take()?)));
+        let before = BTreeMap::from_iter(before);
+        // If the fault follows the shards, no more than half of the pool may sit out.
+        let out = self.records.values().filter(|it| it.out_since.is_some()).count();
+        let mut room = times.len().saturating_sub(out) / 2;
+        for beat in nodes.iter().map(|it| it.beat).filter(|it| is_moving && it.committed < furthest)
+        {
+            let still = before.get(&beat.id).filter(|((_, time), _)| *time == beat.committed);
+            let (spell @ (since, time), longest) =
+                still.copied().unwrap_or(((now, beat.committed), backlog));
+            let (record, backlog) =
+                (self.records.entry(beat.id).or_default(), longest.max(backlog));
+            // Amid a backlog, sound nodes wait long for the keepers, and a replay would only add to it.
+            let patience =
+                time.map_or(STUCK_LOADING_AFTER, |_| STUCK_AFTER.saturating_add(backlog));
+            if now - since < patience.min(STUCK_LOADING_AFTER) {
+                record.standing = Some((spell, backlog));
+            } else if room > 0 {
+                tracing::warn!(
+                    node = beat.name,
+                    "a worker node does not advance; others take its shards"
+                );
+                (record.out_since, room) = (Some(now), room - 1);
+            }
+        }
+    }
+
+    fn find_strained(&mut self, now: Duration, nodes: &[Progress], conditions: Conditions) -> bool {
+        let is_judged =
+            |it: &&Progress| conditions.is_steady && (it.beat.stutters || !it.has_costly_shard);
+        let nodes = Vec::from_iter(nodes.iter().filter(is_judged));
+        let (total, count) = (nodes.iter().map(|it| it.busy()).sum::<f32>(), nodes.len() as f32);
+        if !nodes.is_empty() {
+            let (usual, at) = self.usual.unwrap_or((0.0, now));
+            let kept = (-(now - at).div_duration_f32(USUAL_OVER)).exp();
+            self.usual = Some((total / count + (usual - total / count) * kept, now));
+        }
+        // In an overload they take turns at waiting for each other.
+        let total = total.max(self.usual.map_or(0.0, |it| it.0) * count);
+        let before =
+            self.records.iter_mut().filter_map(|(&id, it)| Some((id, it.strained.take()?)));
+        let (before, mut has_found) = (BTreeMap::from_iter(before), false);
+        for node @ &Progress { beat, share, .. } in nodes.iter().copied().filter(|_| count > 1.0) {
+            let others = (total - node.busy()) / (count - 1.0);
+            if node.busy() < SATURATED.max(UNEVEN * others) {
+                continue;
+            }
+            let time = beat.time.filter(|_| conditions.is_paced && !beat.stutters);
+            let spell @ (since, from) = before.get(&beat.id).copied().unwrap_or((now, time));
+            let record = self.records.entry(beat.id).or_default();
+            if now - since < LASTING {
+                record.strained = Some(spell);
+                continue;
+            }
+            let covered = time.zip(from).map_or(0, |(time, from)| time.saturating_sub(from));
+            let pace = Duration::from_nanos(covered).div_duration_f64(now - since);
+            let cut = f64::from(others).max(RELIEVED_TO * pace) / f64::from(node.busy());
+            let gain = (pace - 1.0) * LEVEL_WITHIN.as_secs_f64();
+            if cut >= 1.0 || gain > conditions.backlog(time).as_secs_f64() {
+                continue;
+            }
+            has_found = true;
+            if beat.is_starved || !node.has_more_than_its_share {
+                let had = record.most_share.map_or(share, |(most, _)| most.min(share));
+                let most = (had * cut.max(STEEPEST_CUT)).max(LEAST_OF_EVEN / f64::from(count));
+                tracing::info!(
+                    node = beat.name,
+                    pace,
+                    share = most,
+                    "a worker node is slow; others take some of its shards"
+                );
+                record.most_share = Some((most, now));
+            }
+        }
+        has_found
+    }
 }
 
-#[test]
-fn a_node_that_is_often_behind_is_found_and_one_that_seldom_is_or_only_by_a_round_is_not() {
-    let mut laggards = Laggards::default();
-    for tenth in 0..600 {
-        let behind_ms =
-            [0, 0, 0, 200, 600 * u64::from(tenth % 25 == 0), 600 * u64::from(tenth % 4 == 0)];
-        let times = behind_ms.map(|behind| timing::span(10_000 + 100 * tenth - behind));
-        laggards.review(Duration::from_millis(100 * tenth), times.into_iter().zip(0..).collect());
-    }
-    assert_eq!(Vec::from_iter((0..6).filter(|node| laggards.holds(*node))), [5]);
-}
+#[cfg(test)]
+mod tests;

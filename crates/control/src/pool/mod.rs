@@ -4,11 +4,10 @@ pub(crate) mod balance;
 mod bands;
 mod laggards;
 mod overlap;
-pub(crate) mod quarantine;
 pub(crate) mod scaler;
 pub(crate) mod scheduler;
 pub(crate) mod sizing;
-pub(crate) mod stragglers;
+mod spinning;
 mod timers;
 
 use std::collections::{BTreeMap, BTreeSet};

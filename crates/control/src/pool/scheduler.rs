@@ -8,10 +8,9 @@ use seine_model::ConnectionId;
 use super::Pool;
 use super::balance;
 use super::bands::{self, Cost, Host};
-use super::laggards::Laggards;
+use super::laggards::{Conditions, Laggards, Progress};
 use super::overlap::Overlap;
-use super::quarantine::{Quarantine, Spinning};
-use super::stragglers::{Effort, Stragglers};
+use super::spinning::Spinning;
 use crate::Control;
 use crate::group::state_machine::Context;
 use crate::message::band::{BANDS, Band, BandLoad};
@@ -33,8 +32,6 @@ const FILLED_UP_TO: f64 = 0.6;
 const RELIEVED_FROM: f64 = 0.75;
 /// On nodes that are less busy, the shards' few packets say nothing of the load that may come.
 const MEASURED_FROM: f32 = 0.25;
-/// One that runs in fits has less than this of a core.
-const CORES_IN_FITS: f32 = 0.1;
 /// The flows that may be on their way from or to one node, which bounds the pause of a move.
 const MOVING_FLOWS: u64 = 200_000;
 /// The same for all nodes together, for each vault: every move is written to one and read back.
@@ -56,9 +53,7 @@ pub(crate) struct HeardNode {
 impl HeardNode {
     /// A slow shard would hold up any other node as well.
     fn runs_in_fits(&self) -> bool {
-        self.beat.lateness >= FITS_APART
-            && self.cores < CORES_IN_FITS
-            && self.beat.slow_shard.is_none()
+        self.beat.lateness >= FITS_APART && self.beat.slow_shard.is_none()
     }
 }
 
@@ -68,9 +63,7 @@ pub(crate) struct Scheduler {
     pub are_keepers_overfilled: bool,
     pub heard: BTreeMap<NodeId, HeardNode>,
     lost: Vec<NodeId>,
-    quarantine: Quarantine,
     spinning: Spinning,
-    stragglers: Stragglers,
     laggards: Laggards,
     pub packets_per_s: BTreeMap<ShardId, u32>,
     /// By packet time. By the wall clock, a node that stalls would seem to have room for more shards.
@@ -139,7 +132,7 @@ impl Scheduler {
     }
 
     pub fn keeps_out(&self, node: NodeId) -> bool {
-        self.quarantine.holds(node) || self.spinning.holds(node)
+        self.laggards.is_out(node) || self.spinning.holds(node)
     }
 
     /// Changes whenever some node's assignment does.
@@ -158,7 +151,8 @@ impl Scheduler {
 
     fn all_assignments(&self, pool: &Pool) -> BTreeMap<NodeId, Assignment> {
         let has_successor = pool.workers() > 0;
-        let assignment = |node: &Node| Assignment {
+        let assignment = |id, node: &Node| Assignment {
+            is_slow: self.laggards.is_relieved(id),
             given_at: pool.changed_at,
             workers: node.workers,
             dismissed: node.draining,
@@ -166,7 +160,7 @@ impl Scheduler {
             ..Assignment::default()
         };
         let mut assignments: BTreeMap<_, _> =
-            pool.nodes.iter().map(|(id, node)| (*id, assignment(node))).collect();
+            pool.nodes.iter().map(|(id, node)| (*id, assignment(*id, node))).collect();
         for (shard, owner) in (0..).zip(&pool.owners) {
             if let Some(assignment) = owner.and_then(|owner| assignments.get_mut(&owner)) {
                 assignment.shards.push(shard);
@@ -200,7 +194,7 @@ impl Scheduler {
     pub fn is_settled(&self, control: &Control) -> bool {
         let pool = &control.pool;
         let mut allotted = pool.nodes.clone();
-        pool.allot(&mut allotted, |id| self.room_bytes(id), |id| self.laggards.holds(id));
+        pool.allot(&mut allotted, |id| self.room_bytes(id), |id| self.laggards.is_often_behind(id));
         let at_work =
             |id| self.heard.get(id).is_some_and(|heard| heard.beat.settled_at >= pool.changed_at);
         self.moving_shards() == 0
@@ -301,7 +295,8 @@ impl Scheduler {
                     && let Some(to) = self.leaving.remove(&shard)
                 {
                     moves.push((shard, to));
-                    if !heard.beat.works_in_shifts {
+                    // A slow node needs its time for the shards that stay.
+                    if !(heard.beat.works_in_shifts || self.laggards.is_relieved(*id)) {
                         self.overlap.begin(shard, *id, pool);
                     }
                 }
@@ -325,10 +320,6 @@ impl Scheduler {
         self.plan_at.max(self.calm_until).max(now + ms(1))
     }
 
-    fn weight(&self, id: NodeId, node: &Node) -> f64 {
-        f64::from(node.workers) * self.stragglers.speed(id)
-    }
-
     pub fn band_cores(&self, id: NodeId) -> f64 {
         let bands = self.heard.get(&id).into_iter().flat_map(|heard| heard.beat.bands());
         bands.fold(0.0, |sum, band| sum + f64::from(band.cores()))
@@ -336,13 +327,14 @@ impl Scheduler {
 
     /// What a node's bands take of an even share of all work is not there for shards.
     fn weights_for_shards(&self, nodes: &BTreeMap<NodeId, Node>) -> BTreeMap<NodeId, f64> {
-        let all_weight: f64 = nodes.iter().map(|(id, node)| self.weight(*id, node)).sum();
+        let weights = self.laggards.weights(nodes);
+        let all_weight: f64 = weights.values().sum();
         let all_cores: f64 = self.heard.values().map(|heard| f64::from(heard.cores)).sum();
         let weight_per_core =
             all_weight / all_cores.max(f64::from(MEASURED_FROM) * all_weight).max(1.0);
         let left =
             |id, whole: f64| (whole - self.band_cores(id) * weight_per_core).max(whole / 4.0);
-        nodes.iter().map(|(&id, node)| (id, left(id, self.weight(id, node)))).collect()
+        weights.into_iter().map(|(id, whole)| (id, left(id, whole))).collect()
     }
 
     /// The nodes that may have bands. `None` while a new leader has yet to hear some.
@@ -361,12 +353,13 @@ impl Scheduler {
         // Each round of a band takes a few turns of its node. One that is merely busy keeps its bands.
         let is_fit =
             |beat: &Heartbeat| beat.bands.is_some() && !self.heard[&beat.id].runs_in_fits();
+        let weights = self.laggards.weights(nodes);
         let hosts = beats.iter().filter(|(beat, _)| is_fit(beat)).map(|(beat, node)| {
             let sharers = |it: MemoryLimit| if it.shared { beats.len() as u64 } else { 1 };
             let room =
                 beat.memory.map(|it| it.ledger(sharers(it)).worker_state_bytes() / sharers(it));
             let host = Host {
-                weight: self.weight(beat.id, node),
+                weight: weights[&beat.id],
                 room_bytes: room.unwrap_or(u64::MAX),
                 shard_bytes: beat.state_bytes.max(shard_bytes(node)),
             };
@@ -463,19 +456,6 @@ impl Scheduler {
         self.spinning.review(&self.heard, &control.pool, control.horizon, now);
         let owners = &control.pool.owners;
         let working: BTreeSet<_> = owners.iter().flatten().collect();
-        let beats = working.iter().filter_map(|id| Some(&self.heard.get(id)?.beat));
-        // A slow shard would hold up any other node as well, and a node that spins is seen to above.
-        // The shards of one that works in shifts would only crowd the others.
-        let answerable = (beats.clone())
-            .filter(|it| all_groups_led && it.slow_shard.is_none() && !it.works_in_shifts);
-        let mut times = Vec::from_iter(answerable.map(|beat| (beat.id, beat.committed)));
-        // With no other at work to measure it by, one is held against an idle node that could take over.
-        if let ([(_, Some(_))], 1) = (&times[..], working.len()) {
-            let is_idle = |(id, node): &(&NodeId, &Node)| !working.contains(id) && !node.draining;
-            let idle = control.pool.nodes.iter().find(is_idle);
-            times.extend(idle.map(|(&id, _)| (id, Some(control.horizon))));
-        }
-        self.quarantine.review(now, control.horizon, &times);
         let hot = || pressure.hot_shards.iter().filter_map(|&shard| owners[usize::from(shard)]);
         // A hot shard is no excuse for a node that has less than its share of the load all the same.
         let costs = self.costs(&control.pool);
@@ -490,31 +470,34 @@ impl Scheduler {
             let usual = band_cores / working.len() as f64;
             self.band_cores(id) > 1.5 * usual + f64::from(MEASURED_FROM) / 2.0
         };
-        let is_steady = !self.is_recovering(control, now);
-        // Balance goes by packets, so it would move a shard that is slow with few of them.
-        let is_weighed = |shard| pressure.hot_shards.contains(&shard);
-        // Nodes that share a machine would only pass its faults on to each other.
-        let is_judged = is_steady && all_groups_led && pressure.is_paced;
-        let judged = beats.clone().filter(|it| {
-            let is_excused =
-                it.slow_shard.is_some() || it.works_in_shifts || hot().any(|id| id == it.id);
-            is_judged && !is_excused && self.room_bytes(it.id) < u64::MAX
-        });
-        let times = Vec::from_iter(judged.filter_map(|it| Some((it.time?, it.id))));
-        let efforts = beats
-            .filter(|beat| is_steady && (beat.stutters || beat.slow_shard.is_none_or(is_weighed)))
-            .map(|beat| Effort {
-                node: beat.id,
-                // Its handover will be slow too, so the first sign counts.
-                busy: if beat.stutters { 1.0 } else { beat.busy },
-                time: beat.time.filter(|_| pressure.is_paced && !beat.stutters),
-                has_hot_shard: !beat.is_starved
-                    && (hot().any(|owner| owner == beat.id) && has_more_than_its_share(beat.id)
-                        || has_hot_bands(beat.id)),
-            });
-        let efforts = Vec::from_iter(efforts);
-        self.laggards.review(now, times);
-        self.stragglers.review(now, &efforts)
+        let weights = self.laggards.weights(&control.pool.nodes);
+        let beats = working.iter().filter_map(|id| Some(&self.heard.get(id)?.beat));
+        let nodes = Vec::from_iter(beats.map(|beat| {
+            let has_hot_shard = hot().any(|owner| owner == beat.id);
+            Progress {
+                beat,
+                share: weights
+                    .get(&beat.id)
+                    .map_or(0.0, |it| it / f64::from(control.pool.workers().max(1))),
+                // Balance goes by packets, so it would move a shard that is slow with few of them.
+                has_costly_shard: beat
+                    .slow_shard
+                    .is_some_and(|it| !pressure.hot_shards.contains(&it)),
+                has_hot_shard,
+                has_more_than_its_share: has_hot_shard && has_more_than_its_share(beat.id)
+                    || has_hot_bands(beat.id),
+                has_own_machine: self.room_bytes(beat.id) < u64::MAX,
+            }
+        }));
+        let is_idle = |(id, node): (&NodeId, &Node)| !working.contains(id) && !node.draining;
+        let conditions = Conditions {
+            horizon: control.horizon,
+            is_paced: pressure.is_paced,
+            is_steady: !self.is_recovering(control, now),
+            all_groups_led,
+            has_idle_node: working.len() == 1 && control.pool.nodes.iter().any(is_idle),
+        };
+        self.laggards.review(now, &nodes, conditions)
     }
 
     /// Suspicion is harmless: a node that was only slow joins again.
@@ -537,7 +520,7 @@ impl Scheduler {
             nodes.insert(*id, Node { name, capacity, draining, workers });
         }
         if nodes.iter().all(|(id, node)| node.draining || self.keeps_out(*id)) {
-            self.quarantine.lift();
+            self.laggards.let_all_in();
         }
         nodes.retain(|id, _| !self.keeps_out(*id));
         // One that was dropped for a long stutter would get its whole share back at its next turn.
@@ -558,7 +541,7 @@ impl Scheduler {
                     || !self.heard.get(id).is_some_and(HeardNode::runs_in_fits)
             });
         }
-        pool.allot(&mut nodes, |id| self.room_bytes(id), |id| self.laggards.holds(id));
+        pool.allot(&mut nodes, |id| self.room_bytes(id), |id| self.laggards.is_often_behind(id));
         nodes
     }
 

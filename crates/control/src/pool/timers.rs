@@ -12,7 +12,7 @@ pub const JOINS_SETTLE_FOR: Duration = ms(150);
 pub const NEXT_JOINS_WITHIN: Duration = ms(5_000);
 /// How long moved shards are given to catch up.
 pub const REPLAYS_FOR: Duration = ms(timing::REPLAY);
-/// A node whose turns come this late, and that has little of a core, runs only in fits.
+/// A node whose idle turns come this late runs only in fits.
 pub const FITS_APART: Duration = ms(500);
 pub const SIZE_EVERY: Duration = ms(500);
 pub const BACKLOG_FROM: Duration = ms(400);
@@ -25,4 +25,8 @@ pub const FORGIVEN_AFTER: Duration = ms(300_000);
 pub const STUCK_AFTER: Duration = ms(4_000);
 /// Loading many checkpoints shows no progress until it is done.
 pub const STUCK_LOADING_AFTER: Duration = ms(10_000);
-pub const QUARANTINED_FOR: Duration = ms(30_000);
+pub const SITS_OUT_FOR: Duration = ms(30_000);
+/// A node that gains on the traffic is left alone if it will be level by then.
+pub const LEVEL_WITHIN: Duration = ms(timing::LONGEST_STALL);
+/// A watchdog has named the shard that holds its node up by then.
+pub const NAMED_WITHIN: Duration = ms(1_000);

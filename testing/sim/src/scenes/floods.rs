@@ -283,6 +283,28 @@ fn the_backlog_of_a_tap_that_was_cut_off_costs_only_its_flood() {
     flooded_through(|scene, tap| scene.cut_off(tap, 6.0));
 }
 
+#[test]
+fn a_worker_node_at_a_third_of_its_speed_is_relieved_once_and_alerts_are_soon_on_time() {
+    let four = Stage {
+        equip: |scenario| {
+            (costing::<2_200>([]).equip)(scenario);
+            scenario.worker_nodes = vec![1; 4];
+        },
+        ..stage(3, 4, [honest(0.0..45.0)])
+    };
+    four.with(|charter| charter.shape.shards = 64).play(|scene| {
+        scene.writer(EAST);
+        scene.at(8.0);
+        *scene.run.site.slowdowns[&scene.worker_nodes()[1]].lock() = 2;
+        scene.until(5.0, |status| status.moving_shards > 0 || !status.settled);
+        scene.at(23.0);
+        scene.never(20.0, |status| {
+            !status.settled || status.worker_nodes.len() < 4 || status.delay_ms > 2_000
+        });
+        scene.assert_is_whole_and_on_time();
+    });
+}
+
 /// Its link lets too few batches through. A fault has made the other tap keep frames back as that began.
 #[test]
 fn one_slow_tap_costs_the_others_no_frame() {
