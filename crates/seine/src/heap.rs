@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::ptr::with_exposed_provenance_mut;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use seine_node::timers::TURN;
 
@@ -106,6 +106,9 @@ fn settle_on_huge_pages() {
     const EVERY: Duration = Duration::from_secs(60);
     /// Nearly all that mimalloc reserves at first.
     const FIRST_ARENA_BYTES: usize = 1000 << 20;
+    /// A move takes milliseconds, and all at once they held a busy node's alerts up for a second.
+    const RESTS_PER_MOVE: u32 = 100;
+    const LONGEST_REST: Duration = Duration::from_millis(200);
     const MADV_COLLAPSE: libc::c_int = 25;
     let start = START.load(Relaxed).next_multiple_of(HUGE_PAGE_BYTES);
     let _ =
@@ -119,8 +122,10 @@ fn settle_on_huge_pages() {
                 }
                 let stretches = (start..start + FIRST_ARENA_BYTES).step_by(HUGE_PAGE_BYTES);
                 for at in stretches.filter(|&at| is_mostly_used(&page_map, at)) {
+                    let began = Instant::now();
                     advise(at, HUGE_PAGE_BYTES, libc::MADV_HUGEPAGE);
                     advise(at, HUGE_PAGE_BYTES, MADV_COLLAPSE);
+                    std::thread::sleep((began.elapsed() * RESTS_PER_MOVE).min(LONGEST_REST));
                 }
             }
         });
