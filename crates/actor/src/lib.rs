@@ -4,6 +4,7 @@ pub mod builder;
 pub mod calls;
 pub mod pulse;
 pub mod runners;
+pub mod steal;
 pub mod subscription;
 pub mod vitals;
 

@@ -138,6 +138,8 @@ pub struct Heartbeat {
     pub busy: f32,
     /// Its machine gives it too few turns, so no shard is to blame.
     pub is_starved: bool,
+    /// The host of its virtual machine withholds more processor time than it gives.
+    pub is_robbed: bool,
     pub stutters: bool,
     /// How late its turns then come.
     #[serde(deserialize_with = "crate::number::capped")]

@@ -17,6 +17,7 @@ mod keeper;
 mod layouts;
 pub mod memory;
 mod memos;
+mod processors;
 pub mod program;
 pub mod silence;
 mod start_mark;

@@ -14,6 +14,7 @@ use seine_net::Task;
 use crate::driver::{Driver, Wire, random, uptime};
 use crate::inbox::Inbox;
 use crate::job_threads::JobThreads;
+use crate::processors::processor_times;
 use crate::thread_pool::ThreadPool;
 use crate::timers::{HAND_OVER_WITHIN, WATCHDOG_EVERY};
 use crate::{Access, Error};
@@ -76,7 +77,7 @@ pub fn run_worker(
         nonce,
         executor: Some(Box::new(ThreadPool::default())),
     };
-    let clocks = Clocks { uptime, cpu: cpu_time, applied: |_, _| () };
+    let clocks = Clocks { uptime, cpu: cpu_time, machine: processor_times, applied: |_, _| () };
     let node = WorkerNode::new(options)
         .with_memory(memory)
         .with_clocks(clocks)

@@ -350,6 +350,8 @@ impl WorkerNode {
             committed: time.min(Some(self.exact.reports.committed_until())),
             busy: self.crew.meter.busy,
             is_starved: self.crew.meter.pulse.is_starved,
+            is_robbed: self.crew.meter.steal.measure(now.uptime, self.crew.meter.clocks.machine)
+                >= 1.0,
             stutters: self.crew.meter.pulse.stutters(),
             lateness: self.crew.meter.pulse.lateness(),
             fault: self

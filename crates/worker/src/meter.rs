@@ -7,6 +7,7 @@ use seine_model::Time;
 
 use super::{Slots, Watchdog};
 use crate::actor::pulse::Pulse;
+use crate::actor::steal::{ProcessorTimes, Steal};
 use crate::message::map::ShardId;
 use crate::message::watch::Load;
 use crate::timers::{
@@ -19,6 +20,7 @@ pub struct Clocks {
     pub uptime: fn() -> Duration,
     /// The processor time that the process has used.
     pub cpu: fn() -> Duration,
+    pub machine: fn() -> ProcessorTimes,
     /// Is told of a shard's packets as they are applied, so that they can move a simulated clock.
     pub applied: fn(ShardId, u64),
 }
@@ -31,6 +33,7 @@ pub(super) struct Meter {
     /// One whose checkpoint is still arriving, and has got further since then.
     pub loading: Option<ShardId>,
     pub pulse: Pulse,
+    pub steal: Steal,
     /// The recent share of the time that went to packets. A starved node has none to spare.
     pub busy: f32,
     /// What its longer recent rounds took, on all threads together.
@@ -58,12 +61,14 @@ impl Meter {
             clocks: Clocks {
                 uptime: Duration::default,
                 cpu: Duration::default,
+                machine: ProcessorTimes::default,
                 applied: |_, _| (),
             },
             watchdog: Watchdog::default(),
             slow_shard: None,
             loading: None,
             pulse: Pulse::default(),
+            steal: Steal::default(),
             busy: 0.0,
             round_work: Duration::ZERO,
             stride: Time::MAX,

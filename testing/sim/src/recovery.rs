@@ -99,6 +99,43 @@ fn a_machine_that_often_stalls_for_a_moment_is_swapped_for_a_spare() {
     assert!(owners(&run).iter().all(|(node, _)| *node != name));
 }
 
+/// Four machines with no spare, whose checkpoints take many round trips.
+fn machines_without_a_spare() -> (Run, String) {
+    let mut run = start(|it| {
+        it.sources[0].feed = Feed::Paced;
+        it.memory = Some(MemoryLimit { bytes: 1 << 30, shared: false });
+        it.charter.shape.tuning.transfer_piece_bytes = 500;
+    });
+    hold_until(&mut run, 2, |_| true);
+    let (name, _) = owners(&run).pop_first().unwrap();
+    (run, name)
+}
+
+#[test]
+fn a_robbed_machine_with_a_slow_link_loses_its_shards_with_no_handover_and_no_spare() {
+    let (mut run, name) = machines_without_a_spare();
+    let slow = run.site.world.find(&name).unwrap();
+    run.site.world.processes[slow].stolen = run.site.world.now..Duration::MAX;
+    for second in 3..19 {
+        let (until, others) =
+            (run.site.world.now + Duration::from_millis(970), Side::from_iter([slow]).others());
+        run.site.world.links.add_fault(others, others.others(), LinkFault::Stall, until);
+        hold_until(&mut run, second, |run| {
+            second < 12 || run.status().horizon_ns - run.status().saved_ns < SECOND / 2
+        });
+    }
+    assert_eq!(owners(&run).len(), 32);
+    assert!(owners(&run).iter().all(|(node, _)| *node != name));
+}
+
+#[test]
+fn a_robbed_machine_that_keeps_up_keeps_its_shards() {
+    let (mut run, name) = machines_without_a_spare();
+    let (robbed, before) = (run.site.world.find(&name).unwrap(), owners(&run));
+    run.site.world.processes[robbed].stolen = run.site.world.now..Duration::MAX;
+    hold_until(&mut run, 15, |run| owners(run) == before);
+}
+
 /// A fault that lasts is no licence for late alerts: only its start is.
 #[test]
 fn alerts_are_prompt_again_while_a_node_is_still_dead_or_frozen() {

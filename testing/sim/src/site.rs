@@ -19,6 +19,7 @@ use crate::users::{
 };
 use crate::world::{
     Hardware, Limits, Links, ProcessId, Program, RunnersPanel, SimulatedRunners, SpoolState, World,
+    processor_times,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -289,6 +290,7 @@ impl Site {
                 let clocks = Clocks {
                     uptime: self.scenario.worker_clock,
                     cpu: Duration::default,
+                    machine: processor_times,
                     applied: bill_packets,
                 };
                 let panel = self.runners.entry(id).or_default().clone();

@@ -17,8 +17,6 @@ pub const KEEPERS_GATHER_WITHIN: Duration = ms(10_000);
 pub const BELIEVED_AFTER: Duration = ms(1_300);
 /// Longer than a caller waits between two probes.
 pub const EACH_HINT_FOR: Duration = ms(250);
-/// The kernel counts it in hundredths of a second.
-pub const READ_STEAL_EVERY: Duration = ms(1_000);
 pub const JUMP: Time = SECOND / 10;
 pub const JUMP_BELIEVED_AFTER: Duration = ms(60_000);
 pub const LEAST_CORRECTION: Time = SECOND / 1_000;

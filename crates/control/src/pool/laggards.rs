@@ -3,7 +3,7 @@
 //!
 //! | A node that | Loses |
 //! |---|---|
-//! | is often behind, however idle | its workers, if another has room for them |
+//! | is often behind, however idle | its workers, if another has room for them, and all its shards while the others have much time to spare |
 //! | has no time to spare while others have, and does not catch up | the work that its pace shows to be too much |
 //! | stands still while others go on | all its shards, for a while |
 //!
@@ -28,6 +28,11 @@ use crate::timing;
 const BEHIND_BY: Time = timing::span(timing::BATCH * 3 / 2);
 /// Of the recent time. On shared machines sound nodes had up to 0.04, and slow ones 0.2.
 const TOO_OFTEN: f64 = 0.12;
+/// A node whose host robs it is found so many times sooner.
+const ROBBED_COUNTS: f64 = 4.0;
+/// One node in so many may be left with no shards, if the others are less busy than this.
+const SHUNNED_ONE_IN: usize = 3;
+const AT_EASE: f32 = 1.0 / 3.0;
 const RECENT: Duration = SITS_OUT_FOR;
 /// Fewer have no median.
 const LEAST_NODES: usize = 3;
@@ -77,6 +82,8 @@ pub(crate) struct Conditions {
     pub all_groups_led: bool,
     /// Beside the only one at work, which is then held against the horizon.
     pub has_idle_node: bool,
+    /// No node has filled half of its room for state.
+    pub has_memory_to_spare: bool,
 }
 
 impl Conditions {
@@ -89,11 +96,20 @@ impl Conditions {
 /// When it began, and the node's packet time then.
 type Spell = (Duration, Option<Time>);
 
+/// How a node that is to have no shards gets rid of them.
+#[derive(Clone, Copy, PartialEq)]
+enum Shunned {
+    HandsOver,
+    /// Alerts are late for it, and it would take long over fresh checkpoints. So others replay the last ones.
+    IsAbandoned,
+}
+
 #[derive(Default)]
 struct Record {
     /// The share of the recent time that it was behind, and when that was last too much.
     behind: f64,
     often_behind_at: Option<Duration>,
+    shunned: Option<Shunned>,
     strained: Option<Spell>,
     /// The share of all work that it can take, and when that was found.
     most_share: Option<(f64, Duration)>,
@@ -121,6 +137,19 @@ impl Laggards {
         self.records.get(&node).is_some_and(|it| it.most_share.is_some())
     }
 
+    pub fn is_abandoned(&self, node: NodeId) -> bool {
+        self.records.get(&node).is_some_and(|it| it.shunned == Some(Shunned::IsAbandoned))
+    }
+
+    fn is_shunned(&self, node: NodeId) -> bool {
+        self.records.get(&node).is_some_and(|it| it.shunned.is_some())
+    }
+
+    /// For one that has no shards. It would be behind if it got some.
+    pub fn avoid(&mut self, node: NodeId, now: Duration) {
+        self.records.entry(node).or_default().often_behind_at = Some(now);
+    }
+
     pub fn is_out(&self, node: NodeId) -> bool {
         self.records.get(&node).is_some_and(|it| it.out_since.is_some())
     }
@@ -136,12 +165,25 @@ impl Laggards {
         let mut weights =
             BTreeMap::from_iter(nodes.iter().map(|(&id, it)| (id, it.workers.into())));
         let all: f64 = weights.values().sum();
+        if self.may_shun(nodes) {
+            weights
+                .iter_mut()
+                .filter(|(id, _)| self.is_shunned(**id))
+                .for_each(|(_, it)| *it = 0.0);
+        }
         let most = |id| self.records.get(&id).and_then(|it| it.most_share).map_or(1.0, |it| it.0);
         if nodes.keys().any(|&id| self.is_relieved(id)) && balance::fit_weights(&mut weights, most)
         {
             weights.values_mut().for_each(|share| *share *= all);
         }
         weights
+    }
+
+    /// Not once the loss of others has left them a large part of the pool.
+    fn may_shun(&self, nodes: &BTreeMap<NodeId, Node>) -> bool {
+        let workers = nodes.iter().map(|(&id, it)| (self.is_shunned(id), u64::from(it.workers)));
+        let shunned: u64 = workers.clone().filter(|it| it.0).map(|it| it.1).sum();
+        2 * shunned < workers.map(|it| it.1).sum()
     }
 
     /// Says whether to balance again.
@@ -162,7 +204,42 @@ impl Laggards {
         let answerable = Vec::from_iter(answerable);
         self.find_often_behind(now, elapsed, &answerable, conditions);
         self.find_stuck(now, &answerable, conditions);
-        self.find_strained(now, nodes, conditions)
+        self.find_strained(now, nodes, conditions) | self.shun(nodes, conditions)
+    }
+
+    /// With even one shard, a slow machine sets the pace of all. Says whether the shunned nodes have changed.
+    fn shun(&mut self, nodes: &[Progress], conditions: Conditions) -> bool {
+        let usual = self.usual.map_or(0.0, |it| it.0);
+        let (mut shunned, mut has_changed) = (0, false);
+        for record in self.records.values_mut() {
+            let is_needed = usual >= SATURATED || !conditions.has_memory_to_spare;
+            has_changed |=
+                record.shunned.take_if(|_| is_needed || record.often_behind_at.is_none()).is_some();
+            shunned += usize::from(record.shunned.is_some());
+        }
+        let (total, count) = (nodes.iter().map(Progress::busy).sum::<f32>(), nodes.len() as f32);
+        let all = shunned + nodes.iter().filter(|it| !self.is_shunned(it.beat.id)).count();
+        for node in nodes.iter().filter(|it| it.answers_for_its_lag() && !it.has_hot_shard) {
+            let Some(record) = self.records.get_mut(&node.beat.id) else { continue };
+            let others = (total.max(usual * count) - node.busy()) / (count - 1.0);
+            let lags = record.shunned.is_some()
+                || record.behind >= TOO_OFTEN && record.often_behind_at.is_some();
+            if !lags || others >= AT_EASE || !conditions.has_memory_to_spare {
+                continue;
+            }
+            if record.shunned.is_none() && (shunned + 1) * SHUNNED_ONE_IN <= all {
+                tracing::info!(
+                    node = node.beat.name,
+                    "a worker node is often behind; others take its shards"
+                );
+                (record.shunned, shunned, has_changed) =
+                    (Some(Shunned::HandsOver), shunned + 1, true);
+            }
+            if conditions.backlog(node.beat.time) >= LASTING {
+                record.shunned = record.shunned.and(Some(Shunned::IsAbandoned));
+            }
+        }
+        has_changed
     }
 
     fn find_often_behind(
@@ -173,21 +250,24 @@ impl Laggards {
         conditions: Conditions,
     ) {
         let judged = nodes.iter().filter(|it| it.has_own_machine && !it.has_hot_shard);
-        let mut times = Vec::from_iter(judged.filter_map(|it| Some((it.beat.time?, it.beat.id))));
-        if times.len() < LEAST_NODES || !(conditions.is_steady && conditions.is_paced) {
+        let mut times = Vec::from_iter(judged.filter_map(|it| Some((it.beat.time?, it.beat))));
+        if times.len() < LEAST_NODES || !conditions.is_paced {
             return;
         }
         let middle = times.len() / 2;
-        let median = times.select_nth_unstable(middle).1.0;
+        let median = times.select_nth_unstable_by_key(middle, |it| it.0).1.0;
         // A backlog is worked off in long strides.
         if conditions.backlog(Some(median)) >= LASTING {
             return;
         }
         let weight = elapsed.div_duration_f64(RECENT);
-        self.records.values_mut().for_each(|it| it.behind *= 1.0 - weight);
-        for (_, node) in times.into_iter().filter(|it| it.0 < median.saturating_sub(BEHIND_BY)) {
-            let record = self.records.entry(node).or_default();
-            record.behind += weight;
+        // Any node is behind while it replays.
+        let usual_weight = if conditions.is_steady { weight } else { 0.0 };
+        self.records.values_mut().for_each(|it| it.behind *= 1.0 - usual_weight);
+        let behind = times.into_iter().filter(|it| it.0 < median.saturating_sub(BEHIND_BY));
+        for (_, beat) in behind.filter(|(_, it)| it.is_robbed || conditions.is_steady) {
+            let (node, record) = (&beat.name, self.records.entry(beat.id).or_default());
+            record.behind += if beat.is_robbed { weight * ROBBED_COUNTS } else { weight };
             if record.behind >= TOO_OFTEN && record.often_behind_at.replace(now).is_none() {
                 tracing::info!(node, "a worker node is often behind; others get its workers first");
             }

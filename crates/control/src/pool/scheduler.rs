@@ -241,7 +241,8 @@ impl Scheduler {
             && (self.heard.iter()).any(|(&id, it)| {
                 it.beat.state_bytes as f64 > RELIEVED_FROM * self.room_bytes(id) as f64
             });
-        let owned = |owner: &Option<NodeId>| owner.is_some_and(|id| nodes.contains_key(&id));
+        weights.retain(|&id, weight| *weight > 0.0 || !self.laggards.is_abandoned(id));
+        let owned = |owner: &Option<NodeId>| owner.is_some_and(|id| weights.contains_key(&id));
         let mut moves = Vec::new();
         if nodes != pool.nodes {
             // A loss leaves nothing to even out: the lost shards go where there is most room.
@@ -253,9 +254,7 @@ impl Scheduler {
             if nodes.keys().any(|id| !pool.nodes.contains_key(id)) {
                 self.more_may_join_until = now + NEXT_JOINS_WITHIN;
             }
-            self.planned.clear();
-            self.leaving_revision += u64::from(!self.leaving.is_empty());
-            self.leaving.clear();
+            self.forget_moves();
         }
         // The first rates that a new leader hears are those of catching up after the election.
         let knows_rates = control.horizon == 0 || context.since + REPLAYS_FOR <= now;
@@ -272,10 +271,17 @@ impl Scheduler {
                     self.balance_at = now + REPLAYS_FOR;
                 }
                 moves.extend(balance::moves(&owners, &self.costs(pool), &weights, false));
+                for &(shard, _) in &moves {
+                    let abandoned =
+                        pool.owners[usize::from(shard)].filter(|id| nodes.contains_key(id));
+                    abandoned.into_iter().for_each(|from| self.overlap.begin(shard, from, pool));
+                }
+                self.forget_moves();
             }
         } else if (is_strained || is_crowded) && nodes == pool.nodes
             || self.balanced_for != nodes && self.balance_at <= now && knows_rates
         {
+            self.forget_moves();
             self.planned = balance::moves(&pool.owners, &self.costs(pool), &weights, true).into();
             for beat in self.heard.values().map(|heard| &heard.beat) {
                 let keeps_working = weights.get(&beat.id).is_some_and(|weight| *weight > 0.0);
@@ -320,6 +326,16 @@ impl Scheduler {
         self.plan_at.max(self.calm_until).max(now + ms(1))
     }
 
+    /// What they were to achieve is planned anew.
+    fn forget_moves(&mut self) {
+        if self.moving_shards() > 0 {
+            self.balanced_for.clear();
+        }
+        self.planned.clear();
+        self.leaving_revision += u64::from(!self.leaving.is_empty());
+        self.leaving.clear();
+    }
+
     pub fn band_cores(&self, id: NodeId) -> f64 {
         let bands = self.heard.get(&id).into_iter().flat_map(|heard| heard.beat.bands());
         bands.fold(0.0, |sum, band| sum + f64::from(band.cores()))
@@ -351,9 +367,10 @@ impl Scheduler {
             (saved.tally.worker_bytes / workers).saturating_mul(node.workers.into())
         };
         // Each round of a band takes a few turns of its node. One that is merely busy keeps its bands.
-        let is_fit =
-            |beat: &Heartbeat| beat.bands.is_some() && !self.heard[&beat.id].runs_in_fits();
         let weights = self.laggards.weights(nodes);
+        let is_fit = |beat: &Heartbeat| {
+            beat.bands.is_some() && weights[&beat.id] > 0.0 && !self.heard[&beat.id].runs_in_fits()
+        };
         let hosts = beats.iter().filter(|(beat, _)| is_fit(beat)).map(|(beat, node)| {
             let sharers = |it: MemoryLimit| if it.shared { beats.len() as u64 } else { 1 };
             let room =
@@ -496,7 +513,16 @@ impl Scheduler {
             is_steady: !self.is_recovering(control, now),
             all_groups_led,
             has_idle_node: working.len() == 1 && control.pool.nodes.iter().any(is_idle),
+            has_memory_to_spare: working
+                .iter()
+                .filter_map(|id| self.heard.get(id))
+                .all(|it| it.beat.state_bytes < self.room_bytes(it.beat.id) / 2),
         };
+        for (id, heard) in self.heard.iter().filter(|(id, _)| !working.contains(id)) {
+            if heard.beat.is_robbed && heard.beat.memory.is_some_and(|it| !it.shared) {
+                self.laggards.avoid(*id, now);
+            }
+        }
         self.laggards.review(now, &nodes, conditions)
     }
 

@@ -175,10 +175,8 @@ impl Nemesis {
         let turn = Duration::from_millis(pick(&mut site.world.rng, &[30, 150, 600]));
         site.world.processes[id].starved = (turn, until);
         // The mildest kind is a host's doing.
-        if let Some(hardware) =
-            site.world.processes[id].hardware.as_ref().filter(|_| turn.as_millis() == 30)
-        {
-            hardware.state().stolen = site.world.now..until;
+        if turn.as_millis() == 30 {
+            site.world.processes[id].stolen = site.world.now..until;
         }
         Some(format!("{} is starved, {turn:?} a turn, until {until:.3?}", site.name(id)))
     }

@@ -229,7 +229,7 @@ fn a_keeper_whose_host_withholds_its_time_gives_up_its_leads_before_alerts_are_l
             let mut busy = status.groups.iter().filter(|it| !it.name.starts_with("vault"));
             busy.any(|it| it.leader.as_ref() == Some(&name))
         };
-        scene.run.site.hardware(slow).state().stolen = scene.after(0.0)..scene.after(20.0);
+        scene.run.site.world.processes[slow].stolen = scene.after(0.0)..scene.after(20.0);
         scene.at(8.0);
         assert!(!scene.shows(18.0, leads));
         assert!(scene.shows(20.0, leads));
@@ -242,7 +242,7 @@ fn keepers_that_all_lose_as_much_to_their_hosts_keep_their_leads() {
         scene.writer(EAST);
         scene.at(1.0);
         for id in scene.keepers() {
-            scene.run.site.hardware(id).state().stolen = scene.after(0.0)..scene.after(15.0);
+            scene.run.site.world.processes[id].stolen = scene.after(0.0)..scene.after(15.0);
         }
         let leaders = |it: &Status| Vec::from_iter(it.groups.iter().map(|it| it.leader.clone()));
         let before = leaders(&scene.run.status());

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -75,8 +74,6 @@ pub struct State {
     pub read_time_per_byte: Duration,
     pub slow_sync_time: Duration,
     pub slow_until: Duration,
-    /// While this lasts, its host withholds two seconds for each that it gives.
-    pub stolen: Range<Duration>,
     pub full_until: Duration,
     /// What a disk that is not full says is free, if there is a limit.
     pub room_bytes: Option<u64>,
@@ -183,8 +180,7 @@ impl KeeperHost for Hardware {
     }
 
     fn processor_times(&mut self) -> ProcessorTimes {
-        let State { now, stolen, .. } = &*self.state();
-        ProcessorTimes { used: *now, stolen: 2 * stolen.end.min(*now).saturating_sub(stolen.start) }
+        super::processor_times()
     }
 
     fn copy_mark(&mut self) -> Option<CopyMark> {

@@ -27,8 +27,8 @@ pub use self::runners::{RunnersPanel, SimulatedRunners};
 pub use self::spool::{SpoolFolder, SpoolState};
 #[cfg(test)]
 pub use self::turns::slow_clock;
-pub use self::turns::whose_turn;
 use self::turns::{Body, Task};
+pub use self::turns::{processor_times, whose_turn};
 
 pub type ProcessId = usize;
 /// May give a changed copy of a frame, which arrives first and keeps its sender's role.
@@ -55,6 +55,8 @@ pub struct Process {
     pub paused_until: Duration,
     /// What each turn takes on a starved machine, and until when.
     pub starved: (Duration, Duration),
+    /// While this lasts, its host withholds two seconds for each that it gives.
+    pub stolen: std::ops::Range<Duration>,
     /// What each byte that one of its keyed partitions sends adds to that turn.
     pub store_byte_cost: Duration,
     pub wall_error_ns: i64,
@@ -132,6 +134,7 @@ impl World {
             booted_at: Duration::ZERO,
             paused_until: Duration::ZERO,
             starved: Default::default(),
+            stolen: Default::default(),
             store_byte_cost: Duration::ZERO,
             wall_error_ns: 0,
             powered: true,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seine_cluster::GroupId;
-use seine_cluster::{Actor, Address, Input, Now, Outbox, Peer, Port};
+use seine_cluster::{Actor, Address, Input, Now, Outbox, Peer, Port, ProcessorTimes};
 
 use super::hardware::{Hardware, HostRequest};
 use super::{Event, ProcessId, Program, World};
@@ -15,6 +15,7 @@ const TURN: Duration = Duration::from_micros(100);
 
 thread_local! {
     static WHOSE_TURN: RefCell<Option<(Duration, Address)>> = const { RefCell::new(None) };
+    static MACHINE: Cell<ProcessorTimes> = Cell::default();
     static WORKED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
@@ -24,6 +25,11 @@ thread_local! {
 pub fn slow_clock() -> Duration {
     WORKED.set(WORKED.get() + Duration::from_millis(20));
     WORKED.get()
+}
+
+/// Those of the machine whose turn it is. It always uses one core.
+pub fn processor_times() -> ProcessorTimes {
+    MACHINE.get()
 }
 
 /// The time and the process of the present turn, to label logs with.
@@ -113,6 +119,8 @@ impl World {
         self.turns += 1;
         let (wall, process) = (self.wall(), &mut self.processes[id]);
         WHOSE_TURN.set(Some((self.now, process.name.clone())));
+        let stolen = 2 * process.stolen.end.min(self.now).saturating_sub(process.stolen.start);
+        MACHINE.set(ProcessorTimes { used: self.now, stolen });
         let wall = wall.saturating_add_signed(process.wall_error_ns);
         let now = Now { uptime: self.now - process.started, wall };
         let task = process.tasks.get_mut(&port).expect("it was just found");

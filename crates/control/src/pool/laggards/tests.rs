@@ -9,6 +9,7 @@ const UNPACED: Conditions = Conditions {
     is_steady: true,
     all_groups_led: true,
     has_idle_node: false,
+    has_memory_to_spare: true,
 };
 
 fn paced(horizon: Time) -> Conditions {
@@ -218,4 +219,53 @@ fn two_of_four_nodes_sit_out_together() {
 fn in_a_small_pool_one_node_sits_out_at_a_time() {
     let out = out(30, |node, second| Some(if node == 0 { second } else { 0 }));
     assert_eq!(out.map(|seconds| seconds.len()), [0, 25, 0]);
+}
+
+/// The shares of six nodes, so busy, once the last few have been so far behind for five seconds.
+fn behind(few: NodeId, by: Time, busy: f32) -> (Vec<f64>, Laggards) {
+    let mut laggards = Laggards::default();
+    for tenth in 0..50 {
+        let time = timing::span(10_000 + 100 * tenth);
+        let beats = (0..6).map(|id| beat(id, busy, Some(time - by * u64::from(id >= 6 - few))));
+        laggards.hear(ms(100 * tenth), &Vec::from_iter(beats), paced(time));
+    }
+    (laggards.shares(6), laggards)
+}
+
+#[test]
+fn a_third_of_an_idle_pool_can_be_left_without_shards_and_none_of_a_busy_one() {
+    let shunned = |few, busy| behind(few, SECOND, busy).0.iter().filter(|it| **it == 0.0).count();
+    assert_eq!([1, 2, 3].map(|few| shunned(few, 0.2)), [1, 2, 2]);
+    assert_eq!(shunned(1, 0.5), 0);
+}
+
+#[test]
+fn only_a_node_that_makes_alerts_late_is_abandoned() {
+    assert_eq!([1, 2].map(|by| behind(1, by * SECOND, 0.2).1.is_abandoned(5)), [false, true]);
+}
+
+#[test]
+fn a_shunned_node_returns_when_memory_runs_short() {
+    let (_, mut laggards) = behind(1, SECOND, 0.2);
+    let beats = [0, 1, 2, 3, 4].map(|id| beat(id, 0.2, Some(0)));
+    assert!(!laggards.hear(ms(6_000), &beats, paced(0)));
+    assert!(laggards.hear(
+        ms(6_100),
+        &beats,
+        Conditions { has_memory_to_spare: false, ..paced(0) }
+    ));
+    assert!(laggards.shares(6)[5] > 0.0);
+}
+
+#[test]
+fn a_robbed_node_is_found_sooner_and_amid_moves_too() {
+    let mut laggards = Laggards::default();
+    for tenth in 0..12 {
+        let beats = [0, 1, 2, 3, 4].map(|id| Heartbeat {
+            is_robbed: id % 2 == 0,
+            ..beat(id, 0.1, Some(SECOND * u64::from(id < 3)))
+        });
+        laggards.hear(ms(100 * tenth), &beats, Conditions { is_steady: false, ..paced(SECOND) });
+    }
+    assert_eq!(Vec::from_iter((0..5).filter(|id| laggards.is_often_behind(*id))), [4]);
 }

@@ -1,10 +1,12 @@
 //! How much processor time the host of a virtual machine withholds from it. Its links slow down long
-//! before its turns or syncs show that, and the kernel's count shows it with or without leads.
+//! before its turns or syncs show that, and the kernel's count shows it with or without work.
 
 use std::time::Duration;
 
-use super::timers::READ_STEAL_EVERY;
+use crate::message::tuning::ms;
 
+/// The kernel counts in hundredths of a second.
+const READ_EVERY: Duration = ms(1_000);
 /// A host is slow to wake an idle machine, which says little of a busy one.
 const IDLE_CORES: f32 = 0.25;
 /// A busy host stays so for minutes, with pauses. So one reading counts for this much if it is
@@ -21,7 +23,7 @@ pub struct ProcessorTimes {
 }
 
 #[derive(Default)]
-pub(super) struct Steal {
+pub struct Steal {
     last: Option<(Duration, ProcessorTimes)>,
     ratio: f32,
 }
@@ -29,7 +31,7 @@ pub(super) struct Steal {
 impl Steal {
     /// The time that was lately withheld, for each second that was used.
     pub fn measure(&mut self, now: Duration, read: impl FnOnce() -> ProcessorTimes) -> f32 {
-        if self.last.is_none_or(|(at, _)| now >= at + READ_STEAL_EVERY)
+        if self.last.is_none_or(|(at, _)| now >= at + READ_EVERY)
             && let times = read()
             && let Some((at, before)) = self.last.replace((now, times))
         {
