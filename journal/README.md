@@ -15,6 +15,8 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [The worst day](worst-day.md)
 - [Where the time goes](where-the-time-goes.md)
 - [A thousand machines](a-thousand-machines.md)
+- [A slice of the day](a-slice-of-the-day.md)
+- [Machines that their hosts rob](robbed-machines.md)
 - [What the fixes since 6cdc6deb cost](cost-of-the-fixes.md)
 - [What the redesigns after 0.6.0 cost](cost-of-format-8.md)
 - [The cost with runners, families and short flows](cost-with-runners.md)
