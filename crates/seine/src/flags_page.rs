@@ -41,10 +41,25 @@ fn sections(command: &Command) -> String {
     text
 }
 
+/// They are global within each command that takes them, so [`sections`] leaves them out.
+fn flags_of_rules(root: &Command) -> String {
+    let of_rules = |arg: &&Arg| arg.is_global_set() && arg.get_id() != crate::config::FLAG;
+    let takes_them = |it: &&Command| it.get_arguments().any(|arg| of_rules(&arg));
+    let commands = Vec::from_iter(root.get_subcommands().filter(takes_them));
+    let names = Vec::from_iter(commands.iter().map(|it| format!("`{}`", it.get_name()))).join(", ");
+    let rows: String = commands[0].get_arguments().filter(of_rules).map(row).collect();
+    format!(
+        "\n## Rules and networks\nThese commands take them: {names}.\n\n| Flag | Meaning |\n|---|---|\n{rows}"
+    )
+}
+
 #[test]
 fn the_flags_page_is_current() {
     let mut command = crate::Cli::command();
     command.build();
-    expect_test::expect_file!["../../../docs/flags.md"]
-        .assert_eq(&format!("{HEAD}{}", sections(&command)));
+    expect_test::expect_file!["../../../docs/flags.md"].assert_eq(&format!(
+        "{HEAD}{}{}",
+        flags_of_rules(&command),
+        sections(&command)
+    ));
 }
