@@ -6,8 +6,6 @@ use std::time::Instant;
 use crate::Role;
 use crate::timers::{LISTED_FOR, WARN_EVERY};
 
-/// The only release that sends no greeting.
-pub const BUILD_WITHOUT_GREETING: &str = "0.1.0";
 /// Of a peer's build and name, more is not shown.
 const MAX_TEXT_CHARS: usize = 80;
 const MAX_REMEMBERED: usize = 256;

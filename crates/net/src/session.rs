@@ -13,7 +13,7 @@ use socket2::SockRef;
 use crate::Role;
 use crate::credential::Identity;
 use crate::framing::{Arrivals, Assembler, Outbox, Way};
-use crate::greeting::{BUILD_WITHOUT_GREETING, Greeting, OtherBuild};
+use crate::greeting::{Greeting, OtherBuild};
 use crate::health::Health;
 use crate::record_ends::RecordEnds;
 use crate::socket::{self, TcpInfo};
@@ -189,8 +189,7 @@ impl Session {
         let certificate = certificate.ok_or_else(|| io::Error::other("no certificate"))?;
         let peer = Identity::of(certificate).map_err(io::Error::other)?;
         if self.tls.alpn_protocol() != Some(PROTOCOL) {
-            let other = OtherBuild::new(peer.role, &peer.name, BUILD_WITHOUT_GREETING);
-            return Err(io::Error::other(other));
+            return Err(io::Error::other("the peer names no protocol"));
         }
         let greeting = self.greeting.encode(self.cluster.get().map_or("", String::as_str));
         self.tls.writer().write_all(&(greeting.len() as u32).to_le_bytes())?;

@@ -22,8 +22,6 @@ pub const KEEPER_NAME: &str = "keeper.seine.invalid";
 pub const ARCHIVER_NAME: &str = "archiver.seine.invalid";
 /// Names the framing and its version in the handshake.
 pub const PROTOCOL: &[u8] = b"seine/2";
-/// A peer of 0.1.0 may finish its handshake, which tells who it is. It is refused after that.
-const OFFERED_PROTOCOLS: [&[u8]; 2] = [PROTOCOL, b"seine/1"];
 /// In a cluster's name, it parts its machines from which restore onto them it is.
 pub const RESTORE_MARK: char = '+';
 
@@ -84,7 +82,7 @@ impl Configs {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(credential.chain(), credential.key())?;
-        client.alpn_protocols = OFFERED_PROTOCOLS.map(Vec::from).into();
+        client.alpn_protocols = vec![PROTOCOL.into()];
         // Without resumption, every connection shows a certificate that is valid today.
         client.resumption = Resumption::disabled();
 
@@ -95,7 +93,7 @@ impl Configs {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(credential.chain(), credential.key())?;
-        server.alpn_protocols = OFFERED_PROTOCOLS.map(Vec::from).into();
+        server.alpn_protocols = vec![PROTOCOL.into()];
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
         Ok(Self {

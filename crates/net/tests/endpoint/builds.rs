@@ -36,7 +36,7 @@ fn both_sides_refuse_another_build_and_know_who_runs_it() {
 
 #[test]
 #[allow(deprecated, reason = "the ring provider, as in the crate itself")]
-fn a_peer_of_the_first_release_is_refused_and_named() {
+fn a_peer_with_another_protocol_or_none_is_refused() {
     let cluster = Cluster::new();
     let (keeper, credential) = (cluster.keeper(), cluster.credential(Role::Ingress));
     let mut chain = Vec::from_iter(CertificateDer::pem_file_iter(&credential).unwrap().flatten());
@@ -45,16 +45,17 @@ fn a_peer_of_the_first_release_is_refused_and_named() {
     let key = PrivateKeyDer::from_pem_file(&credential).unwrap();
     let config = rustls::ClientConfig::builder().with_root_certificates(roots);
     let mut config = config.with_client_auth_cert(chain, key).unwrap();
-    config.alpn_protocols = vec![b"seine/1".into()];
-    let name = "keeper.seine.invalid".try_into().unwrap();
-    let tls = rustls::ClientConnection::new(Arc::new(config), name).unwrap();
-    let socket = TcpStream::connect(keeper.address()).unwrap();
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    for protocols in [vec![b"seine/1".into()], vec![]] {
+        config.alpn_protocols = protocols;
+        let name = "keeper.seine.invalid".try_into().unwrap();
+        let tls = rustls::ClientConnection::new(Arc::new(config.clone()), name).unwrap();
+        let socket = TcpStream::connect(keeper.address()).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
 
-    let mut stream = rustls::StreamOwned::new(tls, socket);
-    // Not even a frame that reads like the keeper's own greeting gets it in.
-    stream.write_all(b"\x04\0\0\0test").unwrap();
-    assert!(stream.read(&mut [0]).is_err());
+        let mut stream = rustls::StreamOwned::new(tls, socket);
+        // Not even a frame that reads like the keeper's own greeting gets it in.
+        let answer = stream.write_all(b"\x04\0\0\0test").and_then(|()| stream.read(&mut [0]));
+        assert!(answer.is_err());
+    }
     assert_serves_its_own_build(&cluster, &keeper);
-    assert_eq!(refused(&keeper), ["the ingress test runs build 0.1.0 on 127.0.0.1"]);
 }
