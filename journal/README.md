@@ -214,6 +214,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [What became of the known issues of 0.5.0](known-issues-of-0.5.0.md)
 - [What became of the known bugs of 6cdc6deb](known-bugs-of-6cdc6deb.md)
 - [One scheduler for all tests](test-scheduler.md)
+- [The release build](the-release-build.md)
 - [Budgets of instructions in CI](instruction-budgets.md)
 - [Scripts that became scenes of the simulator](retired-scripts.md). Older entries still name them.
 - [Checking the promises after streams and the TCP engine](promise-check-of-streams-and-tcp.md)

@@ -40,3 +40,24 @@ Each upper crate names the lower ones `crate::message` and so on, which kept the
 The readers of earlier formats were generic, so every caller compiled up to seven frozen shapes again. Now each kind of value has one plain function in `stored`, which is built at `opt-level = 1`.
 Writing that table by hand gave central's snapshots of formats 1 to 3 the wrong shape, and the crates' own tests did not open one. The saved clusters did (84efbc69).
 No build was timed on a quiet machine.
+
+## One table of timers for each actor (090eabe5)
+The crates had 435 constants of type `Duration` or `Time`, tests included, and the aim was under 250. **It was missed: 391 were left.** Every one outside the store, taps, spools, admission, the pool, protocols, incidents and the history was read with its uses.
+
+| Kind | What became of it |
+|---|---|
+| Units, such as a millisecond in 11 places | The model has five. |
+| One wait under two to five names, such as "a poll has been answered" or "a failed thing is tried again" | One name, in the table of the lowest crate that needs it |
+| Three periods at which a waiting command looks: 10, 20 and 25 ms | One of 20 ms. No other value changed. |
+| Waits of one actor, spread over its files | Its `timers.rs`: for control, control's care of time, worker nodes, endpoints, processes, forwarders and the console |
+| Spans of packet time that belong to a protocol or a table, such as a fragment's life | They stay beside that code. |
+
+The rest mean different things, though many are one or five seconds. To join those would tie a reader's pause to an election. The 21 numbers of `timing.rs` are in neither count, since they are plain milliseconds.
+Fewer timers now takes fewer mechanisms: admission and control's care of time have 45 between them.
+
+## Repeats, dead code and old programs
+`duplicates` gave about 220 pairs of seven lines or more. Of the largest 120, those that are the same to the letter in the product are signatures of one trait, imports and lists of fields. Most others are the set-ups of scripts, whose workloads must not change. None was folded.
+No public item is unused, and three dependencies were.
+
+Of the code for running programs before 0.6.0, the handshake of 0.1.0 is gone. Two pieces stay. The refusal of a running ingress from before 0.6.0 keeps an operator from losing frames.
+The drain of a release with no `expect` is the only way in which its data opens with no verdict lost.
