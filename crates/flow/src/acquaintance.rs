@@ -35,6 +35,11 @@ pub fn note(memories: &mut Memories, ends: &Endpoints, now: Time, limits: &Limit
     }
 }
 
+/// Whether they have talked, however many misses that has excused.
+pub fn exists(memories: &mut Memories, ends: &Endpoints, now: Time) -> bool {
+    memories.find_or_add_unpacked(name(memories, ends), now, None, 0).is_some()
+}
+
 /// Takes a miss.
 #[inline(always)]
 pub fn excuses(memories: &mut Memories, ends: &Endpoints, now: Time) -> bool {

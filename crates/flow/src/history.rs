@@ -78,15 +78,16 @@ impl History {
     /// Passes an event on, marked or not at all where the past bears on it.
     #[inline(always)]
     pub fn pass(&mut self, config: &Config, event: &mut Event, emit: &mut dyn FnMut(&Event)) {
-        let is_of_dns = matches!(
+        let is_of_datagram = matches!(
             event.kind(),
             EventKind::DnsQuery
                 | EventKind::DnsAnswered
                 | EventKind::Nxdomain
                 | EventKind::AnswerDue
+                | EventKind::ServiceDatagram
         );
         // The past has no bearing on those, and they are many.
-        let is_plain = is_of_dns & config.subscribers.is_none();
+        let is_plain = is_of_datagram & config.subscribers.is_none();
         if (is_plain || self.admits(config, event)) && config.handled.has(event.kind()) {
             emit(event);
         }
@@ -152,6 +153,10 @@ impl History {
                 }
                 *explained = *explained
                     || !*stray && !*repeated && acquaintance::excuses(memories, ends, now);
+                true
+            }
+            EventData::TryRepeated { explained } => {
+                *explained = acquaintance::exists(memories, ends, now);
                 true
             }
             &mut EventData::PortAnnounced { from_client, port } => {

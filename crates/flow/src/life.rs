@@ -14,6 +14,8 @@ const ECHO_REQUEST: u8 = 8;
 const TIMESTAMP_REQUEST: u8 = 13;
 const MASK_REQUEST: u8 = 17;
 const ECHO_REQUEST_V6: u8 = 128;
+/// A series of ICMP with a ping has one of these bits among its flags.
+pub const PINGS: u8 = ECHO_REQUEST | ECHO_REQUEST_V6;
 
 /// A packet only moves its flow's deadline, unless it is its side's first, is TCP with one of these flags,
 /// or meets one of these bits.
@@ -133,6 +135,9 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
         }
         let client = self.flow.client();
         self.event(client, EventData::Packet { from_client: sender == client, flags, length: 0 });
+        if self.effects & effect::STARTS == 0 && self.repeats_try(packet, segment) {
+            self.event(sender, EventData::TryRepeated { explained: false });
+        }
         if is_first_reply && segment.is_none() {
             self.event(sender, EventData::FlowJoined { flags });
         }
@@ -176,6 +181,16 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
         // What a RST carries is a diagnostic, and no part of the stream.
         if segment != Some(Segment::Reset) {
             self.effects |= effect::READS;
+        }
+    }
+
+    #[inline(always)]
+    fn repeats_try(&self, packet: Input, segment: Option<Segment>) -> bool {
+        match packet.proto {
+            proto::TCP => segment == Some(Segment::Syn),
+            proto::ICMP => packet.flags == ECHO_REQUEST,
+            proto::ICMPV6 => packet.flags == ECHO_REQUEST_V6,
+            _ => !self.flow.has(of(!packet.sender, bit::SENT)),
         }
     }
 

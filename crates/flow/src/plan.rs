@@ -15,7 +15,7 @@ use crate::family::{FlowReaper, Searches};
 use crate::flow::{Flow, bit, heed, is_within_skew, of};
 use crate::flows::Flows;
 use crate::key::Ends;
-use crate::life::{CONTROL, UNSETTLED};
+use crate::life::{CONTROL, PINGS, UNSETTLED};
 use crate::merge::Merger;
 use crate::steps::Case;
 use crate::tcp::PREFETCH_DEPTH;
@@ -34,6 +34,8 @@ struct Lull {
     ages: Time,
     /// The marks that it must lack.
     stirring: u16,
+    /// The same, while only one side has sent.
+    stirring_one_way: u16,
 }
 
 /// It holds nothing between bursts, so all flows of a thread share one, which stays in the cache.
@@ -234,15 +236,20 @@ impl Plan {
         let (until, never) = (until.unwrap_or(0), until.map_or(mark::SENDERS, |_| 0));
         let (Limits { other_idle, tcp_idle, .. }, renewals) =
             (config.limits, !0 << config.renewal_bits);
+        let (pings, tries) = match config.wants(EventKind::TryRepeated) {
+            true => (PINGS.into(), mark::SENDERS),
+            false => (0, 0),
+        };
+        let lull = |idle, ages, stirring: u16, one_way: u16| {
+            let stirring = stirring | mark::TURNS_ROUND | never;
+            // An unanswered flow may be tried through ever new tunnels.
+            Lull { idle, ages, stirring, stirring_one_way: stirring | mark::WRAPPED | one_way }
+        };
         // For any other protocol, TCP and UDP.
         let lulls = [
-            Lull { idle: other_idle, ages: renewals, stirring: mark::TURNS_ROUND | never },
-            Lull {
-                idle: tcp_idle,
-                ages: renewals,
-                stirring: mark::TURNS_ROUND | never | u16::from(CONTROL),
-            },
-            Lull { idle: other_idle, ages: config.ages, stirring: mark::TURNS_ROUND | never },
+            lull(other_idle, renewals, pings, tries),
+            lull(tcp_idle, renewals, CONTROL.into(), 0),
+            lull(other_idle, config.ages, 0, tries),
         ];
         for (series, &flow) in series.iter().zip(flows) {
             let senders = (series.marks & mark::SENDERS) >> 8;
@@ -254,9 +261,8 @@ impl Plan {
             let lull = &lulls[usize::from(series.proto == proto::TCP)
                 + 2 * usize::from(series.proto == proto::UDP)];
             let deadline = series.last.wrapping_add(lull.idle);
-            // An unanswered flow may be tried through ever new tunnels.
             let is_one_way = !flow.state & mark::SENDERS >> 8 != 0;
-            let stirring = lull.stirring | select_unpredictable(is_one_way, mark::WRAPPED, 0);
+            let stirring = select_unpredictable(is_one_way, lull.stirring_one_way, lull.stirring);
             let flaws = (flow.state & (UNSETTLED | senders) ^ senders) | series.marks & stirring;
             let flaws = u64::from(flaws) | flow.ageing(deadline, lull.idle) & lull.ages;
             let is_quiet = (flaws == 0) & (flow.deadline >= until);

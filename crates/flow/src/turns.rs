@@ -13,7 +13,7 @@ use seine_model::{
 };
 use seine_protocols::Thinner;
 
-use crate::flow::{Flow, REPEAT_BITS, bit, of, serial};
+use crate::flow::{Flow, REPEAT_BITS, Segment, bit, of, serial};
 use crate::fragments::REASSEMBLED;
 use crate::key::{Ends, Side};
 use crate::life::{Life, UNSETTLED, effect, take_back_close};
@@ -240,13 +240,8 @@ impl Turns<'_> {
 
     #[cold]
     fn repeat(&mut self, flow: &Flow, arrival: &Arrival) {
-        (self.emit)(&mut Event {
-            moment: Moment::of_packet(arrival.stamp()),
-            endpoints: Ends(&self.burst.ends(arrival.series)).endpoints(sender(arrival)),
-            flow_serial: flow.serial,
-            is_unasked: false,
-            data: EventData::FlowRepeated { answered: flow.has(of(!sender(arrival), bit::SENT)) },
-        });
+        let answered = flow.has(of(!sender(arrival), bit::SENT));
+        self.tell(flow, arrival, sender(arrival), EventData::FlowRepeated { answered });
     }
 
     /// Takes a try in a tunnel, before its step. A search may wrap one inner flow for all its targets.
@@ -297,6 +292,9 @@ impl Turns<'_> {
             step = self.rejoin(&old, step, arrival.time);
         }
         self.step_on(flow, arrival, step);
+        if self.config.wants(EventKind::SynMarked) && step.has(effect::STARTS) {
+            self.seek_mark(flow, arrival, step);
+        }
         let is_read = step.has(effect::READS) & arrival.has(mark::BODY);
         let is_close = step.has(effect::ENDS)
             & (flow.has(bit::HAS_CONNECTION) | arrival.has(mark::BODY) & flow.has_no_handshake());
@@ -312,6 +310,35 @@ impl Turns<'_> {
         {
             self.set_timer(flow, arrival, Purpose::Linger, self.config.limits.linger);
         }
+    }
+
+    /// Takes a flow's first packet. A scanner that keeps no state knows its answers by such a number.
+    #[inline(never)]
+    fn seek_mark(&mut self, flow: &Flow, arrival: &Arrival, step: Step) {
+        let is_syn =
+            step.case.is_of(proto::TCP) && Segment::of(arrival.marks as u8) == Segment::Syn;
+        if !is_syn || !arrival.has(mark::BODY) {
+            return;
+        }
+        let endpoints = Ends(&self.burst.ends(arrival.series)).endpoints(sender(arrival));
+        let seq = match arrival.has(REASSEMBLED) {
+            true => self.datagram(arrival).seq,
+            false => arrival.sketch(&endpoints, self.bodies).seq,
+        };
+        if seq == endpoints.server.0 as u32 {
+            self.tell(flow, arrival, sender(arrival), EventData::SynMarked {});
+        }
+    }
+
+    /// Passes on an event of a packet.
+    fn tell(&mut self, flow: &Flow, arrival: &Arrival, client: Side, data: EventData) {
+        (self.emit)(&mut Event {
+            moment: Moment::of_packet(arrival.stamp()),
+            endpoints: Ends(&self.burst.ends(arrival.series)).endpoints(client),
+            flow_serial: flow.serial,
+            is_unasked: false,
+            data,
+        });
     }
 
     /// Takes a step, all but its reading.

@@ -186,6 +186,15 @@ declare_events! {
         goes_on: bool = "if it is written only since 5 minutes have passed, or another name has come",
         name: &'a [u8] = "that DNS, TLS or HTTP showed, or `\"\"`",
     }
+    SynMarked "syn_marked" "a SYN starts a flow, and its sequence number is the last 32 bits of its server's address" {}
+    TryRepeated "try_repeated" "a flow's later packet is a SYN or a ping, or is of neither TCP nor ICMP and has had no answer. Its sender is the client." {
+        explained: bool = "if the two hosts have just talked",
+    }
+    ServiceDatagram "service_datagram" "a UDP datagram passes to or from the port of a [service that can amplify](protocols.md#requests-and-answers-over-udp). That end is the client." {
+        from_client: bool,
+        length: u32 = "of the payload",
+        answered: bool = "if both sides have sent",
+    }
 }
 
 impl EventKind {

@@ -15,6 +15,14 @@ use crate::thinning::Kept;
 use crate::unreachable::{QUOTE_BYTES, closed_port};
 use crate::{Context, Conversation, Finding, Notes, PasswordKey, Probe, Service};
 
+/// The services over UDP whose answers can be many times their requests: QOTD, chargen, DNS, the port mapper,
+/// NTP, NetBIOS, SNMP, CLDAP, SLP, RIP, SQL Server's browser, SSDP, Apple's remote desktop, WS-Discovery, mDNS,
+/// Ubiquiti's discovery, memcached and Dahua's discovery.
+const AMPLIFYING_PORTS: [u16; 18] = [
+    17, 19, 53, 111, 123, 137, 161, 389, 427, 520, 1434, 1900, 3283, 3702, 5353, 10001, 11211,
+    37810,
+];
+
 /// The readers that one rule set needs.
 #[derive(Debug)]
 pub struct Readers {
@@ -30,7 +38,9 @@ pub struct Readers {
     read_ports: PortSet,
     pattern_ports: PortSet,
     datagram_pattern_ports: PortSet,
-    /// Those, and the ports of the protocols of UDP.
+    /// Those whose datagrams' lengths are wanted.
+    measured_ports: PortSet,
+    /// Both of those, and the ports of the protocols of UDP.
     datagram_ports: PortSet,
     patterns: Patterns,
 }
@@ -96,10 +106,13 @@ impl Readers {
         let searches_streams = pattern_ports.clone().next().is_some();
         let udp = services.services().flat_map(|service| &service.registration().udp);
         let datagram_ports = udp.flat_map(|udp| udp.ports).chain(ports_of(proto::UDP));
+        let measured = AMPLIFYING_PORTS.iter().filter(|_| wanted.has(EventKind::ServiceDatagram));
         Self {
             wanted,
             services,
-            reads_tcp: !(services & Sides::ALL).is_empty() || searches_streams,
+            reads_tcp: !(services & Sides::ALL).is_empty()
+                || searches_streams
+                || wanted.has(EventKind::SynMarked),
             searches_streams,
             prefilter: Prefilter::new(services),
             read_ports,
@@ -108,7 +121,8 @@ impl Readers {
                 .collect(),
             pattern_ports: PortSet::new(pattern_ports.copied()),
             datagram_pattern_ports: PortSet::new(ports_of(proto::UDP).copied()),
-            datagram_ports: PortSet::new(datagram_ports.copied()),
+            datagram_ports: PortSet::new(datagram_ports.chain(measured.clone()).copied()),
+            measured_ports: PortSet::new(measured.copied()),
             patterns: Patterns::default(),
         }
     }
@@ -157,7 +171,9 @@ impl Readers {
     pub(crate) fn reads_datagram(&self, packet: &Packet) -> bool {
         match packet.proto {
             proto::UDP => {
-                self.searches_datagram(packet) | !self.services_of_datagram(packet).is_empty()
+                self.searches_datagram(packet)
+                    | self.measures(packet)
+                    | !self.services_of_datagram(packet).is_empty()
             }
             _ => self.notice(packet).is_some(),
         }
@@ -174,6 +190,19 @@ impl Readers {
     fn searches_datagram(&self, packet: &Packet) -> bool {
         self.datagram_pattern_ports.has(packet.src_port)
             | self.datagram_pattern_ports.has(packet.dst_port)
+    }
+
+    /// Whether a UDP datagram's length is wanted.
+    #[inline(always)]
+    pub fn measures(&self, packet: &Packet) -> bool {
+        self.wanted.has(EventKind::ServiceDatagram)
+            && self.can_amplify(packet.src_port) | self.can_amplify(packet.dst_port)
+    }
+
+    /// It is false for all ports unless some rule asks.
+    #[inline(always)]
+    pub fn can_amplify(&self, port: u16) -> bool {
+        self.measured_ports.has(port)
     }
 
     pub(crate) fn searches_datagrams(&self) -> bool {
@@ -293,7 +322,7 @@ impl Readers {
             kept.all();
             return true;
         }
-        let mut is_read = false;
+        let mut is_read = self.measures(packet);
         self.for_each_of_datagram(packet, |_, udp| {
             (udp.keep)(packet.payload, kept);
             is_read = true;

@@ -36,6 +36,11 @@ fn shows_users(service: ServiceId) -> bool {
     service != Service::Ssh.into() && service != Service::Vnc.into()
 }
 
+/// A SYN or a ping is a repeated try whatever has come of the last.
+fn rests_on_silence(repeated: u8) -> bool {
+    !matches!(repeated, proto::TCP | proto::ICMP | proto::ICMPV6)
+}
+
 impl Silence {
     #[inline]
     pub fn behind(event: &Event, limits: &Limits) -> Option<Self> {
@@ -58,6 +63,9 @@ impl Silence {
             EventData::ContactMissed { .. }
             | EventData::AttemptUnconfirmed {}
             | EventData::ProbeUnanswered {} => (Missing::Answer, as_probe),
+            EventData::TryRepeated { .. } if rests_on_silence(event.endpoints.proto) => {
+                (Missing::Answer, limits.linger)
+            }
             EventData::AnswerDue {} => (Missing::Answer, 0),
             EventData::LoginFailed {
                 service,

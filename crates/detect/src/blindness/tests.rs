@@ -208,3 +208,15 @@ fn a_checkpoint_of_version_2_stays_blind_for_every_source() {
     let counts = |second| passes(&mut blind, &timeout(SYN, 9, (second * SECOND, 1)));
     assert_eq!([4, 6].map(counts), [false, true]);
 }
+
+#[test]
+fn a_stream_is_no_repeated_try_while_its_answers_may_be_lost() {
+    let loss = Loss { source: Some(1), spot: BlindSpot::of_all(0..20 * SECOND) };
+    let counts = |proto, time| {
+        let mut event = timeout(EventData::TryRepeated { explained: false }, 9, (time, 0));
+        (event.moment.time, event.endpoints.proto) = (time, proto);
+        passes(&mut with(&[loss], &two_sources()), &event)
+    };
+    assert!(!counts(proto::UDP, 10 * SECOND) && counts(proto::UDP, 30 * SECOND));
+    assert!(counts(proto::TCP, 10 * SECOND) && counts(proto::ICMP, 10 * SECOND));
+}

@@ -1,11 +1,11 @@
 //! Takes a UDP datagram that has a body. It is put together once, for its digest and for its readers.
 
-use seine_model::{Arrival, Event, Fingerprint, Moment, Packet};
+use seine_model::{Arrival, Event, EventData, Fingerprint, Moment, Packet};
 use seine_protocols::{Claims, Finding};
 
 use super::{Step, Turns, awaiting_answers, sender};
 use crate::contact;
-use crate::flow::Flow;
+use crate::flow::{Flow, bit, of};
 use crate::fragments::REASSEMBLED;
 use crate::key::{Ends, Side};
 use crate::life::effect;
@@ -35,10 +35,27 @@ impl Turns<'_> {
         }
         self.age(flow, turn, step);
         self.step_on(flow, arrival, step);
+        // A flood repeats one datagram, so this cannot leave out what passes for a copy.
+        if readers.measures(&packet) && arrival.seen_bytes.is_none() {
+            self.measure(flow, arrival, &packet);
+        }
         if !is_copy & step.has(effect::READS) {
             self.read_datagram(flow, (Ends(&ends), arrival), datagram);
         }
         *self.scratch = room;
+    }
+
+    #[inline(never)]
+    fn measure(&mut self, flow: &Flow, arrival: &Arrival, packet: &Packet) {
+        let (sender, length) = (sender(arrival), packet.len);
+        let answered = flow.has(of(!sender, bit::SENT));
+        for (port, service) in [(packet.src_port, sender), (packet.dst_port, !sender)] {
+            if self.config.readers().can_amplify(port) {
+                let from_client = service == sender;
+                let data = EventData::ServiceDatagram { from_client, length, answered };
+                self.tell(flow, arrival, service, data);
+            }
+        }
     }
 
     /// A protocol that relates a datagram to others keeps its state in a connection, whose streams stay unused.
