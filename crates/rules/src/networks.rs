@@ -29,6 +29,8 @@ const NAT64: &str = "nat64";
 pub struct Networks {
     /// Gives an address's network. `None` if the operator has named none.
     pub(crate) names: Option<Arc<Lookup>>,
+    /// Whether an address is one of the operator's hosts. `None` if no network has any.
+    pub(crate) hosts: Option<Arc<Lookup>>,
     /// Gives an address's [`Allotment`].
     pub(crate) allotments: Option<Arc<Lookup>>,
     pub mirrors: Vec<RangeInclusive<Addr>>,
@@ -151,7 +153,10 @@ impl Builder {
         named.extend(Vec::from_iter(unnamed.map(|prefix| (*prefix, NAT.to_owned()))));
         let allotments = Vec::from_iter(nat.iter().map(|(prefix, it)| (*prefix, it.number())));
         let called = |wanted| named.iter().filter(move |it| it.1 == wanted).map(|it| *it.0);
+        let has_hosts = |name: &String| ![MIRRORS, NAT64].contains(&name.as_str());
+        let hosts = Vec::from_iter(named.iter().map(|(it, name)| (*it, has_hosts(name).into())));
         Networks {
+            hosts: named.values().any(has_hosts).then(|| Arc::new(Lookup::by_prefix(&hosts, 0))),
             mirrors: called(MIRRORS)
                 .map(|it| it.network().into()..=it.broadcast().into())
                 .collect(),

@@ -12,7 +12,10 @@ use crate::syntax;
 
 pub const FILE_EXTENSION: &str = "seine";
 
-const BUILTIN: [(&str, &str); 7] = [
+/// Users had written rules with the names of this file's before it was built in, so theirs take the place of those.
+pub(crate) const GIVES_WAY: &str = "builtin/ours.seine";
+
+const BUILTIN: [(&str, &str); 8] = [
     ("builtin/scans.seine", include_str!("../builtin/scans.seine")),
     ("builtin/probes.seine", include_str!("../builtin/probes.seine")),
     ("builtin/rotation.seine", include_str!("../builtin/rotation.seine")),
@@ -20,10 +23,11 @@ const BUILTIN: [(&str, &str); 7] = [
     ("builtin/dns.seine", include_str!("../builtin/dns.seine")),
     ("builtin/streams.seine", include_str!("../builtin/streams.seine")),
     ("builtin/lists.seine", include_str!("../builtin/lists.seine")),
+    (GIVES_WAY, include_str!("../builtin/ours.seine")),
 ];
 
 /// The names of the built-in files in each earlier release.
-const EARLIER_BUILTIN: [&[&str]; 3] = [
+const EARLIER_BUILTIN: [&[&str]; 4] = [
     &["builtin/scans.seine", "builtin/probes.seine", "builtin/logins.seine", "builtin/dns.seine"],
     &[
         "builtin/scans.seine",
@@ -39,6 +43,15 @@ const EARLIER_BUILTIN: [&[&str]; 3] = [
         "builtin/logins.seine",
         "builtin/dns.seine",
         "builtin/streams.seine",
+    ],
+    &[
+        "builtin/scans.seine",
+        "builtin/probes.seine",
+        "builtin/rotation.seine",
+        "builtin/logins.seine",
+        "builtin/dns.seine",
+        "builtin/streams.seine",
+        "builtin/lists.seine",
     ],
 ];
 

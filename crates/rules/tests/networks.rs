@@ -94,3 +94,44 @@ fn a_first_port_block_keeps_all_counts() {
         [&[][..], &["port-block:192.0.2.0/24=512"]].map(|sets| common::compile("", sets));
     assert!(old.rule_names().all(|rule| new.keeps_counts(&old, rule)));
 }
+
+#[test]
+fn the_rules_for_our_hosts_need_nothing_until_a_network_has_hosts() {
+    let mut without_them = common::rule_set("", &[]);
+    without_them.files.retain(|(name, _)| !name.contains("ours"));
+    let without_them = seine_rules::Program::compile(&without_them).unwrap();
+    for sets in [&[][..], &["network:mirrors=10.0.0.2", "network:nat64=64:ff9b::/96"]] {
+        let program = compile("", sets);
+        assert_eq!(program.needs(), without_them.needs());
+        assert_eq!(program.prices().len(), without_them.prices().len());
+    }
+    let with_hosts = compile("", &OURS);
+    let needs = with_hosts.needs();
+    assert!(needs.events.contains(&EventKind::SynMarked) && !needs.records() && !needs.lengths);
+}
+
+#[test]
+fn a_peer_s_users_cost_one_update_each_and_none_in_the_central_partition() {
+    let run = &mut Run::new("", &OURS);
+    for round in 0..3 {
+        for user in 1..=100 {
+            run.send(event(
+                EventKind::AttemptAnswered,
+                addr(&format!("100.64.0.{user}")),
+                host(1),
+                443,
+            ));
+        }
+        run.wait((1 + round) * 20 * seine_model::SECOND);
+    }
+    assert_eq!((run.updates.len(), run.central_updates), (100, 0));
+}
+
+#[test]
+fn a_rule_of_one_s_own_takes_the_place_of_its_namesake_for_our_hosts() {
+    let own =
+        "use builtin rule beacon { on attempt_failed { if client.is_ours { alert client } } }";
+    let run = &mut Run::new(own, &OURS);
+    ["8.8.8.8", "100.64.0.1"].into_iter().for_each(|client| run.fail(addr(client), host(1), 22));
+    assert_eq!(run.raised(), ["beacon 100.64.0.1"]);
+}

@@ -22,6 +22,8 @@ mod garbled;
 mod history;
 #[cfg(test)]
 mod idle;
+#[cfg(test)]
+mod infections;
 mod interface;
 #[cfg(test)]
 mod large_state;

@@ -68,6 +68,27 @@ pub fn draw(rng: &mut Rng) -> RuleSet {
     rules
 }
 
+/// Each with a threshold that a short trace reaches.
+#[cfg(test)]
+pub const OF_OUR_HOSTS: [(&str, u32); 5] = [
+    ("spam_bot", 10),
+    ("amplifier", 20),
+    ("flood_source", 1_000),
+    ("mirai_scan", 5),
+    ("beacon", 3),
+];
+
+#[cfg(test)]
+pub fn of_our_hosts() -> RuleSet {
+    let mut rules = RuleSet::builtin();
+    rules.files.retain(|(name, _)| name.contains("ours"));
+    let thresholds = OF_OUR_HOSTS.map(|(rule, it)| (format!("{rule}.threshold"), it.to_string()));
+    rules.settings.extend(thresholds);
+    rules.settings.extend(Networks::network(seine_trace::OUR_NETWORK));
+    rules.settings.extend(Networks::port_block(seine_trace::OUR_PORT_BLOCKS));
+    rules
+}
+
 /// Up to three rules that nobody would think of writing.
 fn random(rng: &mut Rng) -> Option<(String, String)> {
     let rule = |index, rng: &mut Rng| {

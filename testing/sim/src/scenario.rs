@@ -187,6 +187,18 @@ impl Scenario {
         Self { spare_keepers, grows: true, ..scenario }
     }
 
+    /// A long run with one infected host of each kind, and the rules that name those.
+    #[cfg(test)]
+    pub fn draw_infected(rng: &mut Rng) -> Self {
+        let is_long = |rng: &Rng| Self::draw_fault_level_and_length(&mut rng.clone()).1 == 20.0;
+        let long = std::iter::repeat_with(|| rng.fork()).find(is_long);
+        let mut scenario = Self::draw(&mut long.expect("draws never end"));
+        let is_tight = scenario.memory.is_some_and(|limit| limit.bytes < 1 << 30);
+        (scenario.trace.infected, scenario.charter.rules) = (true, rules::of_our_hosts());
+        scenario.sources = sources(&scenario.trace, scenario.fault_level, is_tight, rng);
+        scenario
+    }
+
     /// A long storm on several live taps, of which none is given up for its silence alone.
     pub fn draw_waiting(rng: &mut Rng) -> Self {
         let is_long_storm = |rng: &Rng| {

@@ -4,11 +4,16 @@
 use std::sync::Arc;
 
 use seine_detect::{Detector, Options, Reference};
-use seine_rules::RuleSet;
+use seine_rules::{Networks, RuleSet};
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let spec: seine_trace::Spec = std::env::args().nth(1).unwrap_or_default().parse()?;
-    let options = Options::new(Arc::new(Detector::compile(&RuleSet::builtin())?));
+    let mut rules = RuleSet::builtin();
+    if spec.infected {
+        rules.settings.push(Networks::network(seine_trace::OUR_NETWORK)?);
+        rules.settings.push(Networks::port_block(seine_trace::OUR_PORT_BLOCKS)?);
+    }
+    let options = Options::new(Arc::new(Detector::compile(&rules)?));
     let mut alerts = Vec::new();
     let summary = Reference::run(spec.taps(), options, |alert| alerts.push(alert));
     let verdict = seine_trace::check(&spec.planted(), &alerts);

@@ -88,6 +88,10 @@ impl Flow {
         self.next_seq[side as usize] = self.next_seq[side as usize].wrapping_add(bytes as u32);
     }
 
+    pub fn number_from(&mut self, side: Side, seq: u32) {
+        self.next_seq[side as usize] = seq;
+    }
+
     /// Describes the next packet of `side`.
     #[inline(always)]
     fn next(&mut self, side: Side, flags: u8, len: usize, body_at: u32) -> Shot {

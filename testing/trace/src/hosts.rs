@@ -28,6 +28,19 @@ pub const LOOKALIKES: Region = Region { v4: [208, 0, 0, 0], host_bits: 28, v6: 0
 /// Other networks' subscribers, with whom those talk.
 pub const PEERS: Region = Region { v4: [104, 0, 0, 0], host_bits: 27, v6: 0x3fff_000a };
 pub const SCANNERS: Region = Region { v4: [112, 0, 0, 0], host_bits: 27, v6: 0x3fff_000b };
+/// The operator's infected hosts, and the honest ones that look like them.
+pub const HOMES: Region = Region { v4: [160, 0, 0, 0], host_bits: 16, v6: 0x3fff_000c };
+/// Its NAT addresses whose subscribers have blocks of ports.
+pub const SHARED: Region = Region { v4: [161, 0, 0, 0], host_bits: 8, v6: 0 };
+pub const FIRST_BLOCK_PORT: u16 = 1_024;
+pub const BLOCK_PORTS: u16 = 512;
+/// With whom those talk.
+pub const FOREIGN: Region = Region { v4: [162, 0, 0, 0], host_bits: 24, v6: 0x3fff_000d };
+/// As `--network` takes them: [`HOMES`], [`SUBSCRIBERS`] and [`RESOLVERS`].
+pub const OUR_NETWORK: &str =
+    "ours=160.0.0.0/16,3fff:c::/32,100.64.0.0/10,2001:db8::/32,172.16.0.0/16,3fff:1::/32";
+/// As `--port-block` takes [`SHARED`].
+pub const OUR_PORT_BLOCKS: &str = "161.0.0.0/24=512";
 /// The ends of the hot keys.
 pub const HOT: Region = Region { v4: [198, 51, 100, 0], host_bits: 8, v6: 0x3fff_0008 };
 

@@ -28,6 +28,7 @@ mod tap;
 mod traffic;
 mod wire;
 
+pub use hosts::{OUR_NETWORK, OUR_PORT_BLOCKS};
 pub use live::LiveTap;
 pub use planted::{Expect, Planted, Verdict, check};
 pub use spec::{Attacks, Encap, Load, Spec, SpecError};

@@ -24,7 +24,7 @@ pub enum Expect {
     Once { time_ns: Time },
     /// Over the threshold: the first alert at this time, and perhaps more in later windows.
     From { time_ns: Time },
-    /// A hot key: at least one alert.
+    /// A hot key, or an attack that is counted in steps: at least one alert.
     Sometime,
     /// A hot key so slow or short that it may stay under the threshold.
     Maybe,

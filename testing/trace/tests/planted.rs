@@ -9,10 +9,11 @@ use std::sync::Arc;
 use common::spec;
 use seine_detect::{Detector, Options, Reference};
 use seine_model::Alert;
-use seine_rules::RuleSet;
-use seine_trace::{Planted, Spec, Verdict, check};
+use seine_rules::{Networks, RuleSet};
+use seine_trace::{OUR_NETWORK, OUR_PORT_BLOCKS, Planted, Spec, Verdict, check};
 
 const SLOW_RULES: [&str; 2] = ["slow_guessing", "slow_encrypted_guessing"];
+const RULES_OF_OURS: [&str; 5] = ["spam_bot", "amplifier", "flood_source", "mirai_scan", "beacon"];
 
 fn detector(settings: &[&str]) -> Arc<Detector> {
     let settings: Vec<_> = settings.iter().map(|setting| setting.to_string()).collect();
@@ -140,6 +141,8 @@ fn every_built_in_rule_is_planted_at_its_threshold_with_a_decoy_one_short() {
     rules.retain(|rule| !SLOW_RULES.contains(&rule.as_str()));
     // It needs a list, and the tests of lists have its attacks and decoys.
     rules.remove("listed_contact");
+    // They need a network, and have tests of their own.
+    rules.retain(|rule| !RULES_OF_OURS.contains(&rule.as_str()));
     assert_eq!(rules, spec.planted().into_iter().map(|planted| planted.rule).collect());
     for (rule, threshold) in [
         ("address_scan", 25),
@@ -207,4 +210,110 @@ fn a_late_doubled_or_unplanned_alert_fails_the_check() {
     let renamed = spoilt(&|alerts| alerts[once].subject = "someone else".into());
     assert_eq!((renamed.missed.len(), renamed.unplanned.len()), (1, 1));
     assert!(renamed.to_string().contains("unplanned: address_scan someone else"));
+}
+
+/// The built-in rules for these networks, with each text of `edits` replaced.
+fn detector_of_ours(network: &str, sets: &[&str], edits: &[(&str, &str)]) -> Arc<Detector> {
+    let mut rules =
+        RuleSet::load(None, &Vec::from_iter(sets.iter().map(|it| it.to_string()))).unwrap();
+    rules.settings.extend(
+        [Networks::network(network), Networks::port_block(OUR_PORT_BLOCKS)].map(Result::unwrap),
+    );
+    let (_, text) = rules.files.iter_mut().find(|file| file.0.contains("ours")).unwrap();
+    for (old, new) in edits {
+        assert!(text.contains(old), "{old}");
+        *text = text.replace(old, new);
+    }
+    Arc::new(Detector::compile(&rules).unwrap())
+}
+
+#[test]
+fn infected_hosts_are_named_and_no_honest_host_of_ours() {
+    let detector = detector_of_ours(OUR_NETWORK, &[], &[]);
+    for (text, kinds) in [
+        ("seed=1,rate=5k,seconds=72", 5),
+        ("seed=2,rate=1k,seconds=130,taps=7,asymmetric=1,encap=gtpu,cut,attacks=none", 5),
+        ("seed=3,rate=500,seconds=72,attacks=light,tiny", 5),
+        ("seed=4,rate=50k,seconds=10,today,scanners=3k,cut", 4),
+    ] {
+        let spec = spec(&format!("{text},infected"));
+        let verdict = verdict(&spec, &detector);
+        assert!(verdict.is_exact(), "{text}: {verdict}");
+        let due = BTreeSet::from_iter(
+            spec.planted().into_iter().filter(Planted::must_fire).map(|it| it.rule),
+        );
+        assert_eq!(RULES_OF_OURS.iter().filter(|rule| due.contains(**rule)).count(), kinds);
+    }
+}
+
+#[test]
+fn each_rule_for_our_hosts_works_alone_and_is_planted_at_its_threshold() {
+    let spec = spec("rate=100,seconds=72,attacks=none,infected");
+    for (rule, lower, higher) in [
+        ("spam_bot", 49, 51),
+        ("amplifier", 150, 280),
+        ("flood_source", 9_900, 10_001),
+        ("mirai_scan", 24, 26),
+        ("beacon", 11, 13),
+    ] {
+        let with = |threshold| {
+            let sets = [
+                "all.enabled=false",
+                &format!("{rule}.enabled=true"),
+                &format!("{rule}.threshold={threshold}"),
+            ];
+            verdict(&spec, &detector_of_ours(OUR_NETWORK, &sets, &[]))
+        };
+        let (lower, higher) = (with(lower), with(higher));
+        let names = |list: &[Planted]| list.iter().any(|planted| planted.rule == rule);
+        assert!(names(&higher.missed), "{rule}: {higher}");
+        assert!(names(&lower.decoys_raised) && !names(&lower.missed), "{rule}: {lower}");
+    }
+}
+
+/// So they are a real test.
+#[test]
+fn our_honest_hosts_are_named_by_rules_that_excuse_nothing() {
+    let spec = spec("rate=100,seconds=72,attacks=none,infected");
+    let edits = [
+        ("accepts_mail[client] or encrypted_to[client].count >= 5", "false"),
+        ("bytes.lower(length * FAIR_GAIN)", ""),
+        ("lengths.count >= 3", "false"),
+        ("not is_answered[server, client, name]", "false"),
+        ("is_stream and (explained or", "false and (explained or"),
+        ("and is_one_way[client]", "and false"),
+        ("lower(if late { 3 } else { 2 })", "lower(0)"),
+        ("server_port in polled_ports", "false"),
+    ];
+    let sets = ["beacon.few_users=100", "beacon.few_peers=100"];
+    let named = verdict(&spec, &detector_of_ours(OUR_NETWORK, &sets, &edits)).decoys_raised;
+    let named = BTreeSet::from_iter(named.iter().map(|it| it.campaign.as_str()));
+    for honest in [
+        "mail server",
+        "relay that only sends",
+        "monitor of devices",
+        "server of signed names",
+        "NTP server",
+        "agent that a poller walks through",
+        "upload from memcached's port",
+        "speed test",
+        "upload that is seen one way",
+        "updater that many use",
+        "monitor of web sites",
+        "mail client that polls",
+    ] {
+        assert!(named.contains(honest), "{honest} is not among {named:?}");
+    }
+}
+
+#[test]
+fn the_other_lookalikes_raise_nothing_as_our_hosts() {
+    let detector = detector_of_ours("ours=208.0.0.0/4,3fff:9::/32,100.64.0.0/10", &[], &[]);
+    for text in [
+        "seed=3,lookalikes=10k,seconds=12",
+        "seed=2,taps=3,asymmetric=1,lookalikes=600,seconds=200",
+    ] {
+        let verdict = verdict(&spec(&format!("rate=1k,attacks=none,{text}")), &detector);
+        assert!(verdict.is_exact(), "{text}: {verdict}");
+    }
 }

@@ -5,6 +5,7 @@ mod groups;
 mod mobile_cores;
 mod names;
 mod nat64;
+mod ours;
 mod scene;
 mod syn_proxies;
 mod tunnels;

@@ -24,6 +24,7 @@ pub struct Lists<'a> {
     loaded: &'a BTreeMap<String, ListVersion>,
     nat64: &'a Nat64,
     folds_empty: bool,
+    no_prefixes: Arc<Lookup>,
     lookups: RefCell<BTreeMap<(String, Search), Arc<Lookup>>>,
     /// Each list and end that the handlers of alerts ask about, in the order of their bits.
     asked_of_alerts: RefCell<Vec<(String, Value)>>,
@@ -33,7 +34,7 @@ pub struct Lists<'a> {
 #[derive(Default)]
 pub struct ListUse {
     pub names: BTreeSet<String>,
-    /// Whether it searches a list that has nothing of that kind.
+    /// Whether it searches a list that has nothing of that kind, or the networks while none is named.
     pub has_idle_search: bool,
     /// Whether it does nothing until such a list is loaded, so that its events need not be computed.
     pub is_idle: bool,
@@ -49,6 +50,7 @@ impl<'a> Lists<'a> {
             loaded,
             nat64,
             folds_empty,
+            no_prefixes: Arc::new(Lookup::by_prefix(&[], 0)),
             lookups: RefCell::default(),
             asked_of_alerts: RefCell::default(),
         }
@@ -56,6 +58,11 @@ impl<'a> Lists<'a> {
 
     pub fn are_asked_of_alerts(&self) -> bool {
         !self.asked_of_alerts.borrow().is_empty()
+    }
+
+    /// A search among no prefixes, unless such a search is folded.
+    pub fn stand_in(&self) -> Option<Arc<Lookup>> {
+        (!self.folds_empty).then(|| self.no_prefixes.clone())
     }
 
     fn has_entries(&self, name: &str, search: Search) -> bool {

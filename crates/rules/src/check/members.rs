@@ -217,15 +217,18 @@ impl Body<'_> {
                 exactly::<0>(name, arguments)?;
                 return Ok(scalar(Type::Text, self.network_of(words[0])));
             }
+            (Type::Addr, "is_ours") => {
+                exactly::<0>(name, arguments)?;
+                return Ok(scalar(Type::Bool, self.is_ours(words[0])));
+            }
             (Type::Addr, "prefix") => return self.prefix(words[0], exactly(name, arguments)?),
             (Type::Addr, "port_block") => {
                 let [port] = exactly(name, arguments)?;
                 let port = self.expect(port, &Type::Int)?[0];
                 return Ok(scalar(Type::Int, self.port_block(words[0], port)));
             }
-            (Type::Addr, _) => {
-                known.extend(["is_v6", "network", "port_block", "prefix"].map(String::from))
-            }
+            (Type::Addr, _) => known
+                .extend(["is_ours", "is_v6", "network", "port_block", "prefix"].map(String::from)),
             (Type::Digest, "is_known") => {
                 exactly::<0>(name, arguments)?;
                 let unknown = self.int(0);

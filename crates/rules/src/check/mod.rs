@@ -28,6 +28,7 @@ use self::settings::Settings;
 use crate::RuleSet;
 use crate::diagnostics::{Checked, Error, FLAG, Sources};
 use crate::networks::{Builder, Networks};
+use crate::rule_set::GIVES_WAY;
 use crate::syntax::{self, ast};
 
 /// Checks every rule, the disabled ones too. Each text goes into `sources`.
@@ -42,8 +43,14 @@ pub fn check(
         definitions::check_names(&file.definitions, &constants)?;
         Ok((file, constants))
     }))?;
-    let declared: Vec<(&ast::Rule, &(ast::File, Constants))> =
-        files.iter().flat_map(|file| file.0.rules.iter().map(move |rule| (rule, file))).collect();
+    let mut declared: Vec<(&ast::Rule, &(ast::File, Constants))> = Vec::new();
+    for (at, file) in files.iter().enumerate() {
+        let later = || files[at + 1..].iter().flat_map(|file| &file.0.rules);
+        let gives_way = |rule: &ast::Rule| {
+            rule_set.files[at].0 == GIVES_WAY && later().any(|own| own.name.text == rule.name.text)
+        };
+        declared.extend(file.0.rules.iter().filter(|it| !gives_way(it)).map(|rule| (rule, file)));
+    }
     let names: Vec<&ast::Name> = declared.iter().map(|(rule, _)| &rule.name).collect();
     check_names(&names)?;
 

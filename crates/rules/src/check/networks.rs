@@ -2,7 +2,7 @@
 
 use super::statements::Body;
 use super::values::scalar;
-use crate::graph::{Node, Typed, Value, field};
+use crate::graph::{FALSE, Node, Typed, Value, field};
 use crate::operators::{Binary, Unary};
 use crate::types::Type;
 use crate::wire::Repr;
@@ -43,6 +43,16 @@ impl Body<'_> {
         match &self.networks.names {
             Some(names) => self.graph.look_up(names, host),
             None => self.text(""),
+        }
+    }
+
+    /// With no network it is laid out as with one, so that naming the first moves no table.
+    pub fn is_ours(&mut self, addr: Value) -> Value {
+        let host = self.host(addr);
+        self.list_use.has_idle_search |= self.networks.hosts.is_none();
+        match self.networks.hosts.clone().or_else(|| self.lists.stand_in()) {
+            Some(hosts) => self.graph.look_up(&hosts, host),
+            None => FALSE,
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use seine_trace::{OUR_NETWORK, OUR_PORT_BLOCKS, Planted, Spec};
 use serde_json::Value;
 
 use crate::fixture::Lab;
@@ -63,4 +64,29 @@ fn a_subscribers_misses_are_its_own_whatever_its_neighbours_have_tried() {
         "udp_sweep 192.0.2.50:40181-40240 443",
     ];
     assert_eq!(named, expected);
+}
+
+#[test]
+fn a_cluster_names_each_kind_of_infected_host_and_no_lookalike() {
+    const TRACE: &str = "seed=7,rate=500,seconds=72,taps=4,attacks=none,infected,cut";
+    let ours = format!("--network {OUR_NETWORK} --port-block {OUR_PORT_BLOCKS}");
+    let lab = Lab::up(Dir::new(), &format!("--workers 7 --worker-nodes 3 {ours}"));
+    lab.seine(&format!("ingest -r gen:{TRACE} --wait")).exits(0);
+    lab.equals_reference(&format!("-r gen:{TRACE} {ours}"));
+
+    let (attacks, spared): (Vec<_>, Vec<_>) =
+        TRACE.parse::<Spec>().unwrap().planted().into_iter().partition(Planted::must_fire);
+    let alerts = lab.seine("alerts").exits(0);
+    let planned = attacks.iter().map(|it| format!("{} {}", it.rule, it.subject));
+    assert_eq!(BTreeSet::from_iter(alerts.alerts()), BTreeSet::from_iter(planned));
+    let kinds = BTreeSet::from_iter(attacks.iter().map(|it| it.rule.as_str()));
+    assert_eq!(kinds, ["amplifier", "beacon", "flood_source", "mirai_scan", "spam_bot"].into());
+    assert!(spared.len() > 2 * attacks.len());
+
+    let incidents = crate::incidents::list(&lab, "incidents");
+    let reference = lab.dir.seine(&format!("detect -r gen:{TRACE} --incidents {ours}")).exits(0);
+    assert_eq!(incidents, serde_json::from_str::<Vec<Value>>(&reference.stdout).unwrap());
+    assert_eq!(incidents.len(), attacks.len());
+    assert!(incidents.iter().all(|it| it["direction"] == "outbound" && it["source"] != "many"));
+    assert_eq!(lab.seine("blocklist").exits(0).stdout, "");
 }

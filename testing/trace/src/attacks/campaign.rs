@@ -9,7 +9,7 @@ use seine_model::{Addr, Time};
 use crate::calendar::Calendar;
 use crate::chance::{Chance, hash, scramble};
 use crate::flow::Flow;
-use crate::hosts::{ATTACKERS, DARK, VICTIMS, subnet};
+use crate::hosts::{ATTACKERS, DARK, FOREIGN, HOMES, SHARED, VICTIMS, subnet};
 use crate::scene::{MILLISECOND, Scene};
 use crate::{Expect, Planted, Spec};
 
@@ -24,6 +24,8 @@ pub struct Campaign<'a> {
     pub id: u64,
     pub span: Range<Time>,
     pub v6: bool,
+    /// Among those of the operator's hosts, of which there are under 256.
+    pub place: u64,
     spec: &'a Spec,
     name: &'static str,
     next_port: u16,
@@ -40,7 +42,7 @@ impl<'a> Campaign<'a> {
         let id = scramble(number, ID_BITS, hash(spec.seed, 0));
         let mut rng = Rng::with_seed(hash(id, spec.seed));
         let (v6, next_port) = (rng.chance(spec.ipv6), rng.u16(20_000..30_000));
-        Self { out, rng, planted: Vec::new(), id, span, spec, name, v6, next_port }
+        Self { out, rng, planted: Vec::new(), id, span, spec, name, v6, place: 0, next_port }
     }
 
     /// One of up to 254 clients in the campaign's own subnet.
@@ -50,7 +52,36 @@ impl<'a> Campaign<'a> {
 
     /// The attackers' /24 or /64, as a subject names it.
     pub fn subnet(&self) -> String {
-        format!("{}/{}", subnet(self.attacker(0)), if self.v6 { 64 } else { 24 })
+        Self::subnet_of(self.attacker(0))
+    }
+
+    pub fn subnet_of(host: Addr) -> String {
+        format!("{}/{}", subnet(host), if host.is_v4() { 24 } else { 64 })
+    }
+
+    /// One of up to 254 of the operator's hosts.
+    pub fn home(&self, nth: usize) -> Addr {
+        HOMES.nth((self.place << 8) + 1 + nth as u64, self.v6)
+    }
+
+    /// It makes the campaign one of IPv4.
+    pub fn nat_address(&mut self) -> Addr {
+        self.v6 = false;
+        SHARED.nth(self.place, false)
+    }
+
+    /// One of up to 256 hosts, each in a subnet of its own, that no other campaign uses.
+    pub fn far_peer(&self, nth: usize) -> Addr {
+        FOREIGN.nth(self.place << 16 | (nth as u64) << 8 | 1, self.v6)
+    }
+
+    /// Neighbours of the first of those.
+    pub fn near_peers<const COUNT: usize>(&self) -> [Addr; COUNT] {
+        std::array::from_fn(|nth| FOREIGN.nth((self.place << 16) + 2 + nth as u64, self.v6))
+    }
+
+    pub fn shorten(&mut self, longest: Time) {
+        self.span.end = self.span.end.min(self.span.start + longest);
     }
 
     /// A client in one of many /64s of the attackers' /48.
@@ -100,6 +131,13 @@ impl<'a> Campaign<'a> {
             Some(time_ns) => Expect::From { time_ns },
         };
         let (campaign, subject) = (self.name.into(), subject.to_string());
+        self.planted.push(Planted { campaign, rule: rule.into(), subject, expect });
+    }
+
+    /// Notes that a rule must fire at a time that the plan leaves open, or never.
+    pub fn expect_sometime(&mut self, rule: &str, subject: impl Display, fires: bool) {
+        let (campaign, subject) = (self.name.into(), subject.to_string());
+        let expect = if fires { Expect::Sometime } else { Expect::Never };
         self.planted.push(Planted { campaign, rule: rule.into(), subject, expect });
     }
 

@@ -7,6 +7,8 @@ mod evasions;
 mod guessing;
 mod management;
 mod names;
+mod ours;
+mod ours_honest;
 mod probes;
 mod scans;
 
@@ -109,6 +111,24 @@ const STEADY: &[Attack] = &[
     ("quick guessing by one client", guessing::by_one_client),
     ("quick generated domains", names::generated_domains),
 ];
+/// With `infected` a trace has these once in each address family, with a decoy each. A light one has only
+/// the first of each kind, once, and no decoys or honest hosts.
+const INFECTED: &[Attack] = &[
+    ("spam bot", ours::spam),
+    ("amplifier of NTP", ours::ntp_amplifier),
+    ("SYN flood", ours::syn_flood),
+    ("Mirai, by its numbers", ours::mirai_by_numbers),
+    ("beacon", ours::beacon),
+    ("spam bot behind a port block", ours::spam_behind_nat),
+    ("amplifier of DNS", ours::dns_amplifier),
+    ("amplifier of memcached", ours::memcached_amplifier),
+    ("UDP flood", ours::udp_flood),
+    ("ping flood", ours::ping_flood),
+    ("Mirai, by its ports", ours::mirai_by_ports),
+];
+const KINDS_OF_INFECTION: usize = 5;
+/// It has time for a beacon.
+const LONGEST_INFECTION: Time = 70 * SECOND;
 
 fn steady_per_second(spec: &Spec) -> u64 {
     match spec.attacks {
@@ -142,6 +162,7 @@ pub struct Schedule {
     next_wave: Time,
     next_steady: Time,
     campaigns: u64,
+    awaits_infections: bool,
     /// Kept only when it is asked for.
     planted: Option<Vec<Planted>>,
 }
@@ -155,6 +176,7 @@ impl Schedule {
             next_wave: begin(spec.attacks != Attacks::None),
             next_steady: begin(steady_per_second(spec) > 0),
             campaigns: 0,
+            awaits_infections: spec.infected,
             planted: None,
         }
     }
@@ -185,6 +207,31 @@ impl Schedule {
         self.next_wave += Time::from(spec.waves) * SECOND;
     }
 
+    /// It takes no draw and no number of the others, whose frames therefore stay the same.
+    fn infect(&mut self, spec: &Spec, out: &mut Calendar) {
+        let span = QUIET_START..self.end.saturating_sub(QUIET_END).min(LONGEST_INFECTION);
+        let (is_light, mut places) = (spec.attacks == Attacks::Light, 0..);
+        let mut play = |name, v6: Option<bool>, script: &dyn Fn(&mut Campaign)| {
+            let place = places.next().unwrap_or_default();
+            let mut campaign =
+                Campaign::new(spec, out, MAX_CAMPAIGNS - 1 - place, name, span.clone());
+            (campaign.place, campaign.v6) = (place, v6.unwrap_or(campaign.v6));
+            script(&mut campaign);
+            self.planted.iter_mut().for_each(|planted| planted.append(&mut campaign.planted));
+        };
+        if is_light {
+            return INFECTED[..KINDS_OF_INFECTION]
+                .iter()
+                .for_each(|it| play(it.0, None, &|campaign| it.1(campaign, 0)));
+        }
+        for v6 in [Some(false), Some(true)] {
+            for ((name, script), short) in INFECTED.iter().flat_map(|it| [(it, 0), (it, 1)]) {
+                play(name, v6, &|campaign| script(campaign, short));
+            }
+            ours_honest::ALL.iter().for_each(|(name, script)| play(name, v6, script));
+        }
+    }
+
     fn steady(&mut self, spec: &Spec, out: &mut Calendar) {
         let (start, attack) = (self.next_steady, self.rng.pick(STEADY));
         let end = (start + self.rng.heavy(50 * MILLISECOND, 6)).min(self.end);
@@ -213,6 +260,9 @@ impl Actor for Schedule {
     fn play(&mut self, slice: &Slice, out: &mut Calendar) {
         if self.campaigns == 0 && matches!(slice.spec.attacks, Attacks::Full | Attacks::All) {
             self.run(slice.spec, out, OUTBREAK, 0, 0..QUIET_START * 9 / 10);
+        }
+        if std::mem::take(&mut self.awaits_infections) {
+            self.infect(slice.spec, out);
         }
         // In order of time, so that the draws do not depend on where slices end.
         while self.next_wave.min(self.next_steady) < slice.until.min(self.end) {

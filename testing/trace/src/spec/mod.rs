@@ -78,6 +78,9 @@ pub struct Spec {
     pub postquantum: f64,
     /// How many addresses scan. Together they send a probe for every two passing flows.
     pub scanners: u64,
+    /// Adds the operator's infected hosts, and honest ones that look like them. The plan then holds for
+    /// rules that have [`OUR_NETWORK`](crate::OUR_NETWORK) and [`OUR_PORT_BLOCKS`](crate::OUR_PORT_BLOCKS).
+    pub infected: bool,
 }
 
 /// How the rate changes over the trace.
@@ -156,6 +159,7 @@ impl Default for Spec {
             quic: None,
             postquantum: 0.0,
             scanners: 0,
+            infected: false,
         }
     }
 }

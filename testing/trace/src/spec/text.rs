@@ -145,7 +145,7 @@ macro_rules! keys {
 
 keys!(seed rate seconds taps tap start flows lookalikes read ipv6 asymmetric uneven load surge
     attacks waves alerts scan hammer flood flood_from flood_until elephant pair tiny cut encap
-    carrier midstream quic postquantum scanners);
+    carrier midstream quic postquantum scanners infected);
 
 /// The first keys are shown even where they have their defaults.
 const ALWAYS_SHOWN: usize = 4;
@@ -164,6 +164,7 @@ impl Spec {
         require(self.carrier || !self.midstream, "midstream needs carrier")?;
         require(self.carrier || self.quic.is_none(), "quic needs carrier")?;
         require(self.scanners <= scanners::MOST, "scanners must be at most 524k")?;
+        require(!self.infected || self.seconds >= 10.0, "infected needs at least seconds=10")?;
         require(self.waves > 0, "waves must be at least 1 s apart")?;
         require(self.start <= MAX_START, "start must be in Unix seconds, at most 4G")?;
         require((1..=MAX_TAPS).contains(&self.taps), "taps must be from 1 to 1024")?;
