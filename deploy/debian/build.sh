@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Builds dist/seine_VERSION_ARCH.deb. It needs dpkg-dev and Python. Give it a binary to skip the build.
+# Builds a release's files in dist: a Debian package, the same files as a tar archive, and their checksums.
+# It needs dpkg-dev and Python. Give it a binary to skip the build.
 set -euo pipefail
 umask 022
 binary=${1:+$(realpath "$1")}
@@ -27,10 +28,11 @@ completions fish fish/vendor_completions.d/seine.fish
 install -D /dev/null "$work/debian/control"
 libraries=$(cd "$work" && dpkg-shlibdeps -O "$root/usr/bin/seine")
 version=$("$binary" --version)
+version=${version#seine } architecture=$(dpkg --print-architecture)
 cat >"$root/DEBIAN/control" <<END
 Package: seine
-Version: ${version#seine }
-Architecture: $(dpkg --print-architecture)
+Version: $version
+Architecture: $architecture
 Maintainer: Seine maintainers <root@localhost>
 Installed-Size: $(du -sk "$root" | cut -f1)
 Depends: ${libraries#shlibs:Depends=}, passwd, procps
@@ -40,4 +42,8 @@ Description: elastic network intrusion detector
  Seine grows and shrinks with traffic, and alerts exactly as one big box would.
 END
 mkdir -p dist
-dpkg-deb --root-owner-group --build "$root" dist
+cd dist
+name=seine_${version}_$architecture
+dpkg-deb --root-owner-group --build "$root" "$name.deb"
+tar -czf "$name.tar.gz" --owner=0 --group=0 -C "$root" etc usr
+sha256sum "$name".{deb,tar.gz} >"$name.sha256"
