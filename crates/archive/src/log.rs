@@ -83,13 +83,7 @@ impl State {
     fn learn(&mut self, clusters: Vec<Cluster>) {
         for Cluster { origin, coverage: later, .. } in clusters {
             let mut known = self.coverage(origin);
-            for (shard, span) in later.shards {
-                let reached = &mut known.shards.entry(shard).or_insert(span.clone()).end;
-                *reached = span.end.max(*reached);
-            }
-            let new = Vec::from_iter(later.gaps.into_iter().filter(|it| !known.gaps.contains(it)));
-            new.into_iter().for_each(|gap| known.add_gap(gap));
-            later.heard.into_iter().for_each(|span| known.hear(span));
+            known.learn(later);
             self.set_coverage(origin, known);
         }
     }

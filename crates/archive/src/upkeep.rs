@@ -34,6 +34,8 @@ pub struct Holdings {
     pub files: u64,
     pub records: u64,
     pub bytes: u64,
+    /// The records that its gaps count.
+    pub given_up: u64,
 }
 
 /// What this process knows of the files, so that it need not list them all again and again.
@@ -60,9 +62,15 @@ impl Archive {
         if let Some(day) = newest.state.days.keys().next() {
             [FLOWS, RETIRED].iter().for_each(|it| self.log.objects.remove_empty_folders(it, day));
         }
+        let given_up = newest.state.clusters.iter().map(|it| it.coverage.given_up()).sum();
         self.clear_pending(newest, retention, now)?;
         let sum = |each: fn(&Name) -> u64| self.shelf.files.iter().map(each).sum();
-        Ok(Holdings { files: sum(|_| 1), records: sum(|it| it.records), bytes: sum(|it| it.bytes) })
+        Ok(Holdings {
+            files: sum(|_| 1),
+            records: sum(|it| it.records),
+            bytes: sum(|it| it.bytes),
+            given_up,
+        })
     }
 
     /// Brings the shelf up to the newest entry.

@@ -23,11 +23,15 @@ pub struct Intake {
 
 impl Intake {
     pub fn standing(&self, shard: ShardId) -> Standing {
-        let stored = self.stored.progress(shard).unwrap_or(0);
-        let taken = self.taken.get(&shard).map_or(stored, |&taken| taken.max(stored));
+        let stored = self.stored.milestone(shard);
+        let taken = self.taken.get(&shard).map_or(stored.time, |&taken| taken.max(stored.time));
         #[cfg(feature = "planted-bugs")]
         if seine_message::planted::Bug::ConfirmUnstoredRecords.is_planted() {
-            return Standing { shard, taken, stored: taken };
+            return Standing {
+                shard,
+                taken,
+                stored: seine_history::Milestone { time: taken, ..stored },
+            };
         }
         Standing { shard, taken, stored }
     }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use seine_actor::calls::Calls;
 use seine_actor::subscription::{NewsError, Subscription};
 use seine_actor::{Actor, Input, Now, Outbox, Peer};
-use seine_history::{Cause, Coverage, Delivery, Origin};
+use seine_history::{Coverage, Delivery, Origin};
 use seine_message::archive::{self, ArchiverReport, Offer, OfferPiece, OfferReply, Stock};
 use seine_message::map::Address;
 use seine_message::tuning::{Tuning, ms};
@@ -70,7 +70,6 @@ pub struct Archiver {
     intakes: BTreeMap<Origin, Intake>,
     shelf: Box<dyn Shelf>,
     commit: Option<Commit>,
-    given_up: u64,
 }
 
 impl Archiver {
@@ -86,7 +85,6 @@ impl Archiver {
             intakes: BTreeMap::new(),
             shelf,
             commit: None,
-            given_up: 0,
         }
     }
 
@@ -128,8 +126,6 @@ impl Archiver {
         if let Some(commit) = self.commit.as_mut().filter(|it| it.retry_at.is_none()) {
             match self.shelf.finished(now) {
                 Some(Ok(coverage)) => {
-                    let given_up = coverage.gaps.iter().filter(|it| it.cause == Cause::GivenUp);
-                    self.given_up = given_up.map(|it| it.records).sum();
                     self.intakes.entry(commit.origin).or_default().stored = coverage;
                     (self.commit, self.me.error) = (None, None);
                 }
@@ -180,7 +176,6 @@ impl Archiver {
                 archiver: self.me.clone(),
                 stock: self.shelf.stock(),
                 started: *self.started.get_or_insert(now.wall),
-                given_up: self.given_up,
             };
             self.control.watch(Watcher::Archiver(Box::new(report)), &mut self.calls, ());
         }

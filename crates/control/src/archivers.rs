@@ -53,7 +53,7 @@ pub(crate) fn status(control: &Control, leader: &Leader, now: Duration) -> Optio
     let stock = archivers.senior(now).map(|it| it.stock.clone()).unwrap_or_default();
     let owners = std::collections::BTreeSet::from_iter(&control.pool.owners);
     let beat_of = |owner: &Option<_>| Some(&leader.scheduler.heard.get(&(*owner)?)?.beat);
-    let listed = archivers.in_use(now).map(|it| it.given_up).max();
+    let listed = archivers.in_use(now).map(|it| it.stock.given_up).max();
     let history = FlowHistory {
         is_on,
         archivers: archivers.in_use(now).map(|it| it.archiver.clone()).collect(),
@@ -96,7 +96,7 @@ pub(crate) fn problems(history: &FlowHistory, leader: &Leader, now: Duration) ->
         total(leader.scheduler.heard.values().map(|it| it.beat.unarchived.given_up))
     {
         problems.push(Kind::RecordsGivenUp.of_cluster(format!(
-            "{count} flow records were given up, since no archiver stored them in time: mend the archivers, \
+            "up to {count} flow records were given up, since no archiver stored them in time: mend the archivers, \
              or start another"
         )));
     }

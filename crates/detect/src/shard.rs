@@ -132,6 +132,11 @@ impl Shard {
         }
     }
 
+    /// While the history is on, even an empty one keeps the count of records.
+    pub fn drop_spent_backlog(&mut self) {
+        self.backlog.take_if(|it| it.is_empty() && !self.detector.needs().history);
+    }
+
     /// See [`Flows::set_password_key`].
     pub fn set_password_key(&mut self, key: [u64; 2]) {
         self.flows.set_password_key(key);

@@ -5,7 +5,7 @@ use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::coverage::add_heard;
-use crate::{Cause, Delivery, Gap, Packer, Record};
+use crate::{Cause, Delivery, Gap, Milestone, Packer, Record};
 
 /// A delivery is closed at about this size, which is then what is given up at once.
 const FULL_BYTES: usize = 256 << 10;
@@ -19,6 +19,9 @@ pub struct Backlog {
     /// The next one, and its records so far.
     open: Delivery,
     packer: Packer,
+    /// As an archiver has last said.
+    #[serde(skip)]
+    stored: Milestone,
 }
 
 impl Backlog {
@@ -41,7 +44,7 @@ impl Backlog {
     pub fn go_on_from(&mut self, time: Time) {
         if time > self.open.span.end {
             self.close();
-            self.open.span = time..time;
+            (self.open.span, self.open.made) = (time..time, 0);
         }
     }
 
@@ -59,8 +62,9 @@ impl Backlog {
         if self.open.span.is_empty() {
             return;
         }
-        let next = Delivery { span: end..end, ..Delivery::default() };
         let records = std::mem::take(&mut self.packer).finish();
+        self.open.made += records.len() as u64;
+        let next = Delivery { span: end..end, made: self.open.made, ..Delivery::default() };
         self.closed.push_back(Delivery { records, ..std::mem::replace(&mut self.open, next) });
         self.join_empty(self.closed.len() - 1);
     }
@@ -78,7 +82,7 @@ impl Backlog {
         {
             let second = self.closed.remove(later).expect("it was just seen");
             let first = &mut self.closed[later - 1];
-            first.span.end = second.span.end;
+            (first.span.end, first.made) = (second.span.end, second.made);
             second.gaps.into_iter().for_each(|gap| gap.add_to(&mut first.gaps));
             second.heard.into_iter().for_each(|span| add_heard(&mut first.heard, span));
         }
@@ -89,9 +93,10 @@ impl Backlog {
         self.closed.range(self.closed.partition_point(|it| it.span.end <= time)..)
     }
 
-    /// An archive has all before this time.
-    pub fn acknowledge(&mut self, time: Time) {
-        self.closed.drain(..self.closed.partition_point(|it| it.span.end <= time));
+    /// An archive has all before this.
+    pub fn acknowledge(&mut self, stored: Milestone) {
+        self.closed.drain(..self.closed.partition_point(|it| it.span.end <= stored.time));
+        self.stored = stored;
     }
 
     /// Leaves a gap in the place of the records of the deliveries that end by this time.
@@ -110,8 +115,9 @@ impl Backlog {
         self.closed.front().unwrap_or(&self.open).span.start
     }
 
+    /// Those that no archive is known to have stored or counted.
     pub fn given_up(&self) -> u64 {
-        self.closed.iter().flat_map(|it| &it.gaps).map(|gap| gap.records).sum()
+        self.closed.iter().flat_map(|it| it.gaps_after(self.stored)).map(|gap| gap.records).sum()
     }
 
     /// Of its records.

@@ -22,6 +22,35 @@ pub struct Delivery {
     pub gaps: Vec<Gap>,
     /// When the shard had packets, but for short silences.
     pub heard: Vec<Range<Time>>,
+    /// As in the [`Milestone`] at its end.
+    pub made: u64,
+}
+
+/// A time at which a shard's records were cut.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Milestone {
+    pub time: Time,
+    /// The records that were due before it, since the history was last turned on. A replay cuts at other times,
+    /// but counts the same.
+    pub made: u64,
+}
+
+impl Delivery {
+    /// Its gaps, without the records that were due before that.
+    pub fn gaps_after(&self, known: Milestone) -> impl Iterator<Item = Gap> {
+        let is_within = known.time > self.span.start;
+        let mut left = if is_within { self.made.saturating_sub(known.made) } else { u64::MAX };
+        self.gaps.iter().rev().filter_map(move |gap| {
+            let (span, records) =
+                (gap.span.start.max(known.time)..gap.span.end, gap.records.min(left));
+            left -= records;
+            (!span.is_empty() && (records > 0 || gap.records == 0)).then(|| Gap {
+                span,
+                records,
+                ..gap.clone()
+            })
+        })
+    }
 }
 
 /// A span in which the history may lack something.
@@ -31,7 +60,7 @@ pub struct Gap {
     pub cause: Cause,
     /// The one that it concerns, or `""` for all.
     pub tap: String,
-    /// At most so many were given up. Other causes have no count.
+    /// So many were given up. Other causes have no count.
     pub records: u64,
 }
 
@@ -63,19 +92,20 @@ pub struct Coverage {
     /// When any shard had packets.
     #[serde(default)]
     pub heard: Vec<Range<Time>>,
+    /// As in each shard's last [`Milestone`].
+    #[serde(default)]
+    pub made: BTreeMap<u16, u64>,
 }
 
 impl Coverage {
     /// Takes in the part of a delivery that is new, and gives its records.
     pub fn admit<'a>(&mut self, new: &'a Delivery) -> impl Iterator<Item = Record<'a>> + use<'a> {
         let Range { start, end } = new.span;
-        let known = self.shards.entry(new.shard).or_insert(start..start);
-        let from = known.end;
-        known.end = from.max(end);
+        self.shards.entry(new.shard).or_insert(start..start);
+        let known @ Milestone { time: from, .. } = self.milestone(new.shard);
+        self.reach(new.shard, Milestone { time: end, made: new.made });
         self.add_gap(Gap::of(from..start, Cause::NotRecorded));
-        for gap in &new.gaps {
-            self.add_gap(Gap { span: gap.span.start.max(from)..gap.span.end, ..gap.clone() });
-        }
+        new.gaps_after(known).for_each(|gap| self.add_gap(gap));
         new.heard.iter().for_each(|span| self.hear(span.clone()));
         let records = (from < end).then(|| new.records.iter());
         records.into_iter().flatten().filter(move |record| record.due >= from)
@@ -84,6 +114,38 @@ impl Coverage {
     /// That shard's records that were due before this are all in.
     pub fn progress(&self, shard: u16) -> Option<Time> {
         self.shards.get(&shard).map(|span| span.end)
+    }
+
+    pub fn milestone(&self, shard: u16) -> Milestone {
+        let made = self.made.get(&shard).copied().unwrap_or(0);
+        Milestone { time: self.progress(shard).unwrap_or(0), made }
+    }
+
+    fn reach(&mut self, shard: u16, Milestone { time, made }: Milestone) {
+        if let Some(known) = self.shards.get_mut(&shard).filter(|known| known.end < time) {
+            known.end = time;
+            self.made.insert(shard, made);
+        }
+    }
+
+    /// Takes in what the same archive covered at another time.
+    pub fn learn(&mut self, other: Self) {
+        for (&shard, span) in &other.shards {
+            self.shards.entry(shard).or_insert(span.start..span.start);
+            self.reach(shard, other.milestone(shard));
+        }
+        // Gaps only grow, so the wider of two has counted the other's records.
+        for gap in other.gaps {
+            if !self.gaps.iter().any(|known| known.holds(&gap)) {
+                self.gaps.retain(|known| !gap.holds(known));
+                self.add_gap(gap);
+            }
+        }
+        other.heard.into_iter().for_each(|span| self.hear(span));
+    }
+
+    pub fn given_up(&self) -> u64 {
+        self.gaps.iter().map(|gap| gap.records).sum()
     }
 
     /// The span that all of so many shards have delivered, from the first packet on. It may be empty.
@@ -150,6 +212,11 @@ impl Gap {
         (self.cause, &self.tap)
     }
 
+    fn holds(&self, other: &Self) -> bool {
+        let spans_it = self.span.start <= other.span.start && other.span.end <= self.span.end;
+        self.kind() == other.kind() && spans_it && self.records >= other.records
+    }
+
     fn absorb(&mut self, other: Self) {
         self.span = self.span.start.min(other.span.start)..self.span.end.max(other.span.end);
         self.records += other.records;
@@ -182,7 +249,7 @@ impl Gap {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Packer;
+    use crate::{Backlog, Packer};
 
     /// With a record in each second.
     fn delivery(shard: u16, seconds: Range<Time>) -> Delivery {
@@ -217,6 +284,43 @@ mod tests {
         assert_eq!(coverage.span(2), 50 * SECOND..702 * SECOND);
         let silence = |from, until| Gap::of(from * SECOND..until * SECOND, Cause::NoInput);
         assert_eq!(coverage.all_gaps(2), [silence(200, 400), silence(500, 700)]);
+    }
+
+    /// A shard that has a record in each second, and has cut them at these.
+    fn backlog(cuts: &[Time]) -> Backlog {
+        let mut backlog = Backlog::default();
+        for (&from, &until) in [0].iter().chain(cuts).zip(cuts) {
+            delivery(0, from..until).records.iter().for_each(|record| backlog.push(&record));
+            backlog.pass(until * SECOND);
+            backlog.close();
+        }
+        backlog
+    }
+
+    fn admit_all(coverage: &mut Coverage, backlog: &Backlog) -> usize {
+        backlog.deliveries_after(0).map(|it| coverage.admit(it).count()).sum()
+    }
+
+    #[test]
+    fn a_record_is_counted_as_given_up_once_and_only_if_it_is_not_stored() {
+        let (mut coverage, mut replay) = (Coverage::default(), backlog(&[2, 5, 7, 9]));
+        assert_eq!(admit_all(&mut coverage, &backlog(&[3])), 3);
+        replay.give_up_until(5 * SECOND);
+        assert_eq!(replay.given_up(), 5, "it has yet to hear what is stored");
+        _ = coverage.admit(replay.deliveries_after(0).next().unwrap());
+        let earlier = coverage.clone();
+        replay.give_up_until(7 * SECOND);
+        replay.acknowledge(coverage.milestone(0));
+        assert_eq!([coverage.given_up(), replay.given_up()], [2, 2]);
+        assert_eq!(admit_all(&mut coverage, &replay), 2);
+        let gap = Gap { records: 4, ..Gap::of(3 * SECOND..7 * SECOND, Cause::GivenUp) };
+        assert_eq!(coverage.gaps, [gap]);
+        for [mut one, other] in
+            [[&earlier, &coverage], [&coverage, &earlier]].map(|it| it.map(Clone::clone))
+        {
+            one.learn(other);
+            assert_eq!(one, coverage);
+        }
     }
 
     #[test]

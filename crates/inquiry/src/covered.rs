@@ -167,7 +167,7 @@ mod tests {
     use super::*;
 
     fn covered(since: Option<Time>, until: Option<Time>) -> Covered {
-        let of = |span, gaps| Coverage { shards: [(0, span)].into(), gaps, heard: Vec::new() };
+        let of = |span, gaps| Coverage { shards: [(0, span)].into(), gaps, ..Coverage::default() };
         let lost = Gap { tap: "east".into(), ..Gap::of(3 * HOUR..4 * HOUR, Cause::LostFrames) };
         let clusters = [of(2 * HOUR..6 * HOUR, vec![lost]), of(7 * HOUR..12 * HOUR, vec![])];
         let origin = Origin { cluster: 1, shards: 1 };

@@ -3,7 +3,7 @@
 //! A worker node offers an archiver its shards' records, and forgets them once that says that they are stored.
 //! Archivers lie outside Raft: any may take any shard's, since the archive itself admits each record once.
 
-use seine_history::{Delivery, Origin};
+use seine_history::{Delivery, Milestone, Origin};
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
@@ -42,7 +42,7 @@ pub struct Standing {
     pub shard: ShardId,
     /// The archiver has its records up to this time, perhaps only in memory.
     pub taken: Time,
-    pub stored: Time,
+    pub stored: Milestone,
 }
 
 /// A worker node's backlogs.
@@ -62,8 +62,6 @@ pub struct ArchiverReport {
     pub stock: Stock,
     /// Its wall clock at its start.
     pub started: Time,
-    /// As the archive's gaps count them.
-    pub given_up: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -83,6 +81,8 @@ pub struct Stock {
     pub archive: u64,
     pub records: u64,
     pub bytes: u64,
+    /// The records that its gaps count.
+    pub given_up: u64,
     /// Why old files cannot be deleted or merged.
     pub error: Option<String>,
 }

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use seine_archive::{Archive, Place, Retention, Searcher};
+use seine_archive::{Archive, Holdings, Place, Retention, Searcher};
 use seine_cluster::message::archive::Stock;
 use seine_cluster::{Now, Shelf};
 use seine_history::{Coverage, Delivery, Origin};
@@ -32,9 +32,8 @@ impl Archiving {
                 let tidied = keeper.tidy(retention).and_then(|it| Ok((it, keeper.id()?)));
                 let mut stock = shown.lock().expect("a panic ends the process");
                 match tidied {
-                    Ok((held, archive)) => {
-                        *stock =
-                            Stock { archive, records: held.records, bytes: held.bytes, error: None }
+                    Ok((Holdings { records, bytes, given_up, .. }, archive)) => {
+                        *stock = Stock { archive, records, bytes, given_up, error: None }
                     }
                     Err(error) if stock.error.replace(error.to_string()).is_none() => {
                         tracing::error!(%error, "cannot delete or merge files")
@@ -57,9 +56,15 @@ impl Archiving {
         let Self { mut writer, stock } = self;
         let ((commits, asked), (done, outcomes)) =
             (mpsc::channel::<(_, Arc<[_]>)>(), mpsc::channel());
+        let shown = stock.clone();
         let commit = move || {
             for (origin, deliveries) in asked {
-                _ = done.send(writer.save(origin, &deliveries).map_err(|error| error.to_string()));
+                let saved = writer.save(origin, &deliveries).inspect(|coverage| {
+                    // Worker nodes stop counting these now.
+                    let given_up = &mut shown.lock().expect("a panic ends the process").given_up;
+                    *given_up = coverage.given_up().max(*given_up);
+                });
+                _ = done.send(saved.map_err(|error| error.to_string()));
                 wake();
             }
         };

@@ -50,7 +50,8 @@ fn archived() -> Dir {
             (Packer::default(), record(nth).start..record(nth).start + 10 * MINUTE);
         packer.push(&record(nth));
         let gaps = Vec::from_iter((nth == 2).then(|| Gap::of(span.clone(), Cause::LostFrames)));
-        let delivery = Delivery { shard: 0, span, records: packer.finish(), gaps, heard: vec![] };
+        let delivery =
+            Delivery { shard: 0, span, records: packer.finish(), gaps, ..Delivery::default() };
         archive.save(Origin { cluster: 1, shards: 1 }, &[delivery]).unwrap();
     }
     dir

@@ -107,7 +107,7 @@ impl Courier {
         if self.next_at <= now {
             self.next_at = now + ms(tuning.archive_after_ms) / OFFERS_PER_COMMIT;
             self.resting.retain(|shard, it| !it.is_empty() && !slots.contains_key(shard));
-            slots.values_mut().for_each(|it| _ = it.shard.backlog.take_if(|it| it.is_empty()));
+            slots.values_mut().for_each(|it| it.shard.drop_spent_backlog());
             let most = most_bytes(view, memory, slots.len() + self.resting.len());
             let mut backlogs = backlogs(&mut self.resting, slots);
             backlogs.values_mut().for_each(|it| it.close());

@@ -80,7 +80,8 @@ impl Shelf for SimulatedShelf {
     }
 
     fn stock(&self) -> Stock {
-        Stock::default()
+        let given_up = self.record.lock().archive.coverage.values().map(Coverage::given_up).sum();
+        Stock { given_up, ..Stock::default() }
     }
 }
 
@@ -125,8 +126,8 @@ pub fn check(scenario: &Scenario, record: &Record, expected: Vec<Shown>) -> Resu
     let unlisted =
         missing.find(|(_, due, _)| !of(Cause::GivenUp).any(|gap| gap.span.contains(due)));
     Promise::Archived.holds(unlisted.is_none(), || format!("in no gap: {unlisted:?}; {gaps:?}"))?;
-    Promise::Archived
-        .holds(count <= counted, || format!("{count} are missing, and {counted} counted"))?;
+    let is_exact = count == counted || count < counted && of(Cause::Unmeasured).next().is_some();
+    Promise::Archived.holds(is_exact, || format!("{count} are missing, and {counted} counted"))?;
 
     let was_ever_off = record.rules.iter().flatten().any(|it| !it.rules.history);
     let has_room =

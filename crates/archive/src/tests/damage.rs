@@ -129,7 +129,7 @@ pub fn odd_records() -> Delivery {
     let span = NOON..NOON + HOUR;
     let gaps =
         vec![Gap { tap: "öst".into(), ..Gap::of(NOON..NOON + HOUR / 4, Cause::LostFrames) }];
-    Delivery { shard: 0, span, records: packer.finish(), gaps, heard: Vec::new() }
+    Delivery { shard: 0, span, records: packer.finish(), gaps, ..Delivery::default() }
 }
 
 /// The sample is never made again. A new format adds its own.
