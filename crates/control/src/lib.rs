@@ -262,9 +262,16 @@ impl StateMachine for Control {
                     None => self.grant(request)?,
                 }));
             }
-            Command::Advance { progress, trim, limit, witness, notes_file_ends } => {
+            Command::Advance {
+                progress,
+                trim,
+                limit,
+                witness,
+                notes_file_ends,
+                notes_late_ends,
+            } => {
                 if notes_file_ends {
-                    self.note_file_ends(&progress);
+                    self.note_file_ends(&progress, notes_late_ends);
                 }
                 if let Some(witness) = witness {
                     self.record_activity(&progress, *witness);

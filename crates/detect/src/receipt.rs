@@ -79,9 +79,9 @@ impl FileEnd {
     /// Beyond so many, a cluster drops the first, once no replay can need them.
     pub const MOST_LISTED: usize = 256;
 
-    /// That of a source with this last frame, unless its time has gone on without frames.
+    /// That of a source with this last accepted frame. Its time may have gone on with frames that it refused.
     pub fn of(source: &str, last: Option<Time>, promised: Time) -> Option<Self> {
-        let at_ns = last?.checked_add(seine_model::SECOND).filter(|&at| at >= promised)?;
+        let at_ns = last?.checked_add(seine_model::SECOND)?.max(promised);
         Some(Self { at_ns, source: source.into() })
     }
 }

@@ -146,6 +146,9 @@ pub enum Command {
         /// Formats up to 5 note none.
         #[serde(default)]
         notes_file_ends: bool,
+        /// Also of files whose time has gone on for over a second after their last frame. Formats up to 7 do not.
+        #[serde(default)]
+        notes_late_ends: bool,
     },
     Pool(Change),
     Keeper(KeeperInfo),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use seine_cluster::message::archive::Stock;
-use seine_cluster::status::Status;
+use seine_cluster::status::{Source, Standing, Status};
 use seine_cluster::{Archiver, Now, Shelf};
 use seine_history::{Cause, Coverage, Delivery, LONGEST_WAIT, Origin};
 use seine_model::Time;
@@ -128,6 +128,15 @@ pub fn check(scenario: &Scenario, record: &Record, expected: Vec<Shown>) -> Resu
     Promise::Archived.holds(unlisted.is_none(), || format!("in no gap: {unlisted:?}; {gaps:?}"))?;
     let is_exact = count == counted || count < counted && of(Cause::Unmeasured).next().is_some();
     Promise::Archived.holds(is_exact, || format!("{count} are missing, and {counted} counted"))?;
+
+    let is_whole_file = |it: &&Source| !it.live && it.standing == Standing::Ended;
+    let has_ended = |source: &Source| {
+        let own = status.file_ends.iter().filter(|end| end.source == source.name);
+        source.accepted == 0 || own.map(|end| end.at_ns).max() == Some(source.end_ns - 1)
+    };
+    let endless = status.sources.iter().filter(is_whole_file).find(|it| !has_ended(it));
+    Promise::Archived
+        .holds(endless.is_none(), || format!("its open flows have no record: {endless:?}"))?;
 
     let was_ever_off = record.rules.iter().flatten().any(|it| !it.rules.history);
     let has_room =

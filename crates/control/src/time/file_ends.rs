@@ -1,7 +1,7 @@
 //! Notes where sources end, before the horizon gets there.
 
 use seine_detect::FileEnd;
-use seine_model::Time;
+use seine_model::{SECOND, Time};
 
 use crate::message::ledger::{Progress, Standing};
 use crate::message::map::{SourceId, SourceInfo};
@@ -9,10 +9,10 @@ use crate::state::Control;
 
 impl Control {
     /// Takes news before the horizon moves on with it.
-    pub(crate) fn note_file_ends(&mut self, heard: &[(SourceId, Progress)]) {
+    pub(crate) fn note_file_ends(&mut self, heard: &[(SourceId, Progress)], late_too: bool) {
         for (source, progress) in heard {
             if self.is_news(*source, progress)
-                && let Some(end) = self.end_of(*source, progress)
+                && let Some(end) = self.end_of(*source, progress, late_too)
                 && end.at_ns >= self.horizon
                 && !self.map.file_ends.contains(&end)
             {
@@ -24,10 +24,12 @@ impl Control {
         }
     }
 
-    fn end_of(&self, source: SourceId, progress: &Progress) -> Option<FileEnd> {
+    fn end_of(&self, source: SourceId, progress: &Progress, late_too: bool) -> Option<FileEnd> {
         let info = self.map.sources.get(&source).filter(|_| progress.standing.is_sealed())?;
         if !info.live {
-            return FileEnd::of(&info.name, progress.last, progress.promised);
+            let is_late = progress.last?.saturating_add(SECOND) < progress.promised;
+            return FileEnd::of(&info.name, progress.last, progress.promised)
+                .filter(|_| !is_late || late_too && !progress.is_cut);
         }
         let has_stopped = progress.standing == Standing::Ended && !progress.is_cut;
         let was_open = self.progress.get(&source).is_some_and(|known| !known.standing.is_sealed());
@@ -47,18 +49,19 @@ impl Control {
         self.is_over() || self.progress.values().any(awaits_file)
     }
 
-    /// The last tap to stop may have been quiet, so that it ends at the horizon itself.
+    /// The last source may have been quiet, or have refused its last frames, so that it ends at the horizon itself.
     pub(crate) fn past_ends(&self, merged: Time) -> Time {
         // The end of a file that broke off lies further on, and waits for its resumption.
         let reached = merged.max(self.horizon);
-        let last = self.map.file_ends.last().filter(|end| self.is_over() && end.at_ns == reached);
+        let last =
+            self.map.file_ends.iter().rfind(|end| end.at_ns == reached).filter(|_| self.is_over());
         last.map_or(merged, |end| merged.max(end.at_ns.saturating_add(1)))
     }
 
-    /// The time before which all of a source's alerts lie. Such a quiet tap's end is a moment beyond its promise.
+    /// The time before which all of a source's alerts lie. Such a source's end is a moment beyond its promise.
     pub(crate) fn past_own_end(&self, info: &SourceInfo, progress: &Progress) -> Time {
-        let has_stopped = info.live && progress.standing.is_sealed();
-        let own = self.map.file_ends.last().filter(|end| has_stopped && end.source == info.name);
+        let has_stopped = (info.live || !progress.is_cut) && progress.standing.is_sealed();
+        let own = self.map.file_ends.iter().rfind(|end| has_stopped && end.source == info.name);
         progress.end().max(own.map_or(0, |end| end.at_ns.saturating_add(1)))
     }
 

@@ -315,6 +315,7 @@ impl SourceTracker {
             limit,
             witness,
             notes_file_ends: true,
+            notes_late_ends: true,
         });
         (self.stepped_at, self.news_since) = (now, None);
         Duration::MAX
