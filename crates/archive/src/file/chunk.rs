@@ -1,26 +1,33 @@
 //! Some rows of one column chunk, through the `parquet` crate's decoders.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parquet::basic::{Encoding, Type as Physical};
+use parquet::basic::{Compression, Encoding, Type as Physical};
 use parquet::column::page::{Page, PageMetadata, PageReader};
 use parquet::column::reader::ColumnReaderImpl;
 use parquet::data_type::{DataType, Int32Type};
 use parquet::errors::{ParquetError, Result};
+use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::{ColumnDescriptor, Type};
+
+use zstd::bulk::Decompressor;
 
 use super::Rows;
 
 /// To read so many rows between two that are wanted costs less than to skip them.
 const READ_THROUGH_ROWS: u32 = 32;
 
+// The crate would make one for each chunk, which costs as much as to unpack a page.
+thread_local!(static ZSTD: RefCell<Decompressor<'static>> = RefCell::default());
+
 /// Its bytes, at their place in the file.
-pub(super) struct Chunk {
-    pub start: u64,
-    pub bytes: Bytes,
+struct Chunk {
+    start: u64,
+    bytes: Bytes,
 }
 
 impl Length for Chunk {
@@ -76,21 +83,40 @@ pub(super) fn texts(mut plain: &[u8]) -> impl Iterator<Item = &[u8]> {
     })
 }
 
-/// A chunk's pages, with the numbers from 0 in place of its dictionary. So a value is tested once,
-/// and no text is copied.
-pub(super) struct Places {
+/// A chunk's pages, unpacked.
+pub(super) struct Pages {
+    /// It stands in for the dictionary.
     numbers: Option<Page>,
-    pages: SerializedPageReader<Chunk>,
+    packed: SerializedPageReader<Chunk>,
+    most_bytes: usize,
 }
 
-impl Places {
-    pub fn reader(
+impl Pages {
+    pub fn new(metadata: &ColumnChunkMetaData, bytes: Bytes, rows: usize) -> Result<Self> {
+        let chunk = Arc::new(Chunk { start: metadata.byte_range().0, bytes });
+        let as_it_is = metadata.clone().into_builder().set_compression(Compression::UNCOMPRESSED);
+        let packed = SerializedPageReader::new(chunk, &as_it_is.build()?, rows, None)?;
+        Ok(Self { numbers: None, packed, most_bytes: metadata.uncompressed_size() as usize })
+    }
+
+    fn next_unpacked(&mut self) -> Result<Option<Page>> {
+        let mut page = self.packed.get_next_page()?;
+        if let Some(Page::DataPage { buf, .. } | Page::DictionaryPage { buf, .. }) = &mut page {
+            let size = zstd::zstd_safe::get_frame_content_size(buf).ok().flatten();
+            let room = self.most_bytes.min(size.map_or(usize::MAX, |size| size as usize));
+            *buf = ZSTD.with_borrow_mut(|zstd| zstd.decompress(buf, room))?.into();
+        }
+        Ok(page)
+    }
+
+    /// Reads each value's place in its dictionary of so many. So a value is tested once, and no text is copied.
+    pub fn places(
+        mut self,
         column: &ColumnDescriptor,
-        mut pages: SerializedPageReader<Chunk>,
         count: usize,
     ) -> Result<ColumnReaderImpl<Int32Type>> {
-        pages.skip_next_page()?;
-        let numbers = Some(Page::DictionaryPage {
+        self.skip_next_page()?;
+        self.numbers = Some(Page::DictionaryPage {
             buf: Vec::from_iter((0..count as u32).map(u32::to_le_bytes)).into_flattened().into(),
             num_values: count as u32,
             encoding: Encoding::PLAIN,
@@ -98,11 +124,11 @@ impl Places {
         });
         let kind = Arc::new(Type::primitive_type_builder("place", Physical::INT32).build()?);
         let column = ColumnDescriptor::new(kind, column.max_def_level(), 0, column.path().clone());
-        Ok(ColumnReaderImpl::new(Arc::new(column), Box::new(Self { numbers, pages })))
+        Ok(ColumnReaderImpl::new(Arc::new(column), Box::new(self)))
     }
 }
 
-impl Iterator for Places {
+impl Iterator for Pages {
     type Item = Result<Page>;
 
     fn next(&mut self) -> Option<Result<Page>> {
@@ -110,19 +136,19 @@ impl Iterator for Places {
     }
 }
 
-impl PageReader for Places {
+impl PageReader for Pages {
     fn get_next_page(&mut self) -> Result<Option<Page>> {
-        self.numbers.take().map_or_else(|| self.pages.get_next_page(), |page| Ok(Some(page)))
+        self.numbers.take().map_or_else(|| self.next_unpacked(), |page| Ok(Some(page)))
     }
 
     fn peek_next_page(&mut self) -> Result<Option<PageMetadata>> {
         match self.numbers {
             Some(_) => Ok(Some(PageMetadata { num_rows: None, num_levels: None, is_dict: true })),
-            None => self.pages.peek_next_page(),
+            None => self.packed.peek_next_page(),
         }
     }
 
     fn skip_next_page(&mut self) -> Result<()> {
-        self.numbers.take().map_or_else(|| self.pages.skip_next_page(), |_| Ok(()))
+        self.numbers.take().map_or_else(|| self.packed.skip_next_page(), |_| Ok(()))
     }
 }

@@ -2,7 +2,6 @@
 
 use std::cell::OnceCell;
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use parquet::bloom_filter::Sbbf;
@@ -10,13 +9,12 @@ use parquet::column::page::{Page, PageReader};
 use parquet::column::reader::{ColumnReader, get_column_reader};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::RowGroupMetaData;
-use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::file::statistics::Statistics;
 use seine_history::Record;
 use seine_model::{Addr, Hosts, Time};
 
 use super::Reader;
-use super::chunk::{Chunk, Places, texts, values};
+use super::chunk::{Pages, texts, values};
 use super::columns::{COLUMNS, DURATION, End, NAME, START, Values};
 use crate::Error;
 
@@ -208,15 +206,9 @@ impl<'a> Group<'a> {
         Ok(())
     }
 
-    fn pages(&self, column: usize) -> Result<SerializedPageReader<Chunk>, ParquetError> {
-        let (metadata, bytes) = (self.metadata.column(column), self.chunks[column].clone());
-        let chunk = Chunk { start: metadata.byte_range().0, bytes: bytes.expect("it was fetched") };
-        SerializedPageReader::new(
-            Arc::new(chunk),
-            metadata,
-            self.metadata.num_rows() as usize,
-            None,
-        )
+    fn pages(&self, column: usize) -> Result<Pages, ParquetError> {
+        let bytes = self.chunks[column].clone().expect("it was fetched");
+        Pages::new(self.metadata.column(column), bytes, self.metadata.num_rows() as usize)
     }
 
     /// Each of the chunk's values once, in Parquet's plain encoding.
@@ -236,7 +228,7 @@ impl<'a> Group<'a> {
     /// Of those rows' values in the column's dictionary, which has so many.
     fn places(&self, column: usize, count: usize, rows: &Rows) -> Result<Vec<i32>, Error> {
         let places = self.pages(column).and_then(|pages| {
-            let reader = Places::reader(self.metadata.column(column).column_descr(), pages, count)?;
+            let reader = pages.places(self.metadata.column(column).column_descr(), count)?;
             values(reader, self.metadata.num_rows() as u32, rows)
         });
         places.map_err(|why| self.file.damaged(why))
