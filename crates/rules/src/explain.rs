@@ -48,6 +48,8 @@ pub struct Explanation {
     pub tier: Tier,
     /// One sentence that says why it lives there.
     pub reason: String,
+    /// For a table in the central partition: how to write the rule so that it need not be there.
+    pub instead: Option<String>,
     /// The most values that one key keeps, where a threshold bounds that.
     pub keeps: Option<u64>,
     /// The declaration, then the lines that decide scope and placement.

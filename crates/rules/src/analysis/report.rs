@@ -25,6 +25,7 @@ pub fn explain(
         placement: tier.placement(),
         tier,
         reason: reason.to_owned(),
+        instead: None,
         keeps,
         lines: lines(notes, sources),
     };
@@ -34,7 +35,8 @@ pub fn explain(
         let mut notes = vec![(rule.tables[table].span, "declared")];
         notes.extend(causes(placed.reason).into_iter().chain(keys(rule, table)));
         let (name, reason) = (&rule.tables[table].name, reason(placed, scope));
-        explanations.push(explanation(name, scope, placed.tier, reason, keeps[table], notes));
+        let explained = explanation(name, scope, placed.tier, reason, keeps[table], notes);
+        explanations.push(Explanation { instead: instead(placed).map(Into::into), ..explained });
     }
     if let Some(scope) = fired.iter().map(|&table| scope(rule, table)).max() {
         let on_shard = fired.iter().all(|&table| layout.tables[table].tier == Tier::Shard);
@@ -79,6 +81,19 @@ fn reason(placed: Placed, scope: Scope) -> &'static str {
             "one event needs it beside a different key, and only the central partition sees both"
         }
     }
+}
+
+fn instead(placed: Placed) -> Option<&'static str> {
+    (placed.tier == Tier::Central).then_some(match placed.reason {
+        Reason::OnAlert(_) => {
+            "write to it in a handler of the event itself, such as `on login_succeeded`, or use it \
+             only in handlers of alerts. For what a victim does next, `seine incidents --ours` and \
+             `seine flows --host` need no rule"
+        }
+        Reason::SecondKey { .. } => "give each key a rule of its own, and join those with `on alert`",
+        Reason::Depends { .. } => "take its key and its conditions from the event, or from a table with the same key",
+        _ => "count for each host or pair, raise an alert at a threshold, and sum those with `on alert`",
+    })
 }
 
 fn causes(reason: Reason) -> Vec<(Span, &'static str)> {

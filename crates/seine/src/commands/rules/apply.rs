@@ -7,6 +7,7 @@ use seine_node::Client;
 use seine_rules::{Networks, RuleSet};
 
 use super::changes::{changed_networks, changes, edited_parts};
+use super::describe::warn_of_funnels;
 use crate::args::{self, RuleArgs};
 use crate::commands::status::time;
 use crate::exit::usage;
@@ -89,6 +90,7 @@ fn apply_to(
         return Ok(None);
     }
     lines.extend(kept.iter().map(|(key, value)| format!("kept     {key}={value}")));
+    warn_of_funnels(&after, |_| true);
     // The change comes first, so that a closed pipe cannot pass for success without it.
     let applied = (!options.dry_run).then(|| client.amend_rules(version, &new)).transpose()?;
     lines.iter().try_for_each(|line| writeln!(out, "{line}"))?;

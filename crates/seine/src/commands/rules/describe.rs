@@ -10,8 +10,14 @@ pub fn check(program: &Program, out: &mut impl Write) -> io::Result<()> {
     let (rules, states) = (program.rules(), program.explain());
     let enabled = rules.iter().filter(|rule| rule.enabled).count();
     let local = states.iter().filter(|state| state.placement == Placement::Worker).count();
+    warn_of_funnels(program, |_| true);
     writeln!(out, "No errors. Rules enabled: {enabled} of {}.", rules.len())?;
     writeln!(out, "Tables on workers: {local}. In the store: {}.", states.len() - local)
+}
+
+pub fn warn_of_funnels(program: &Program, is_meant: impl Fn(&String) -> bool) {
+    let funnels = program.funnels().into_iter().filter(|it| is_meant(&it.rule));
+    funnels.for_each(|funnel| eprintln!("warning: {funnel}"));
 }
 
 /// Says whether a rule is among `names`, which is every rule if there are none.
@@ -35,6 +41,7 @@ pub fn explain(
     let mut states = program.explain();
     states.retain(|state| selected(&state.rule));
     if json {
+        warn_of_funnels(program, &selected);
         return Ok(writeln!(out, "{}", serde_json::to_string_pretty(&states)?)?);
     }
     for table in &states {
@@ -59,6 +66,9 @@ pub fn explain(
     for Price { rule, trigger, worker, store } in prices {
         let store = store.map_or("nothing".into(), |work| format!("an update, {work}"));
         writeln!(out, "  {rule} on {trigger}\n    worker: {worker}\n    store: {store}")?;
+    }
+    for funnel in program.funnels().iter().filter(|it| selected(&it.rule)) {
+        writeln!(out, "\nwarning: {funnel}")?;
     }
     Ok(())
 }
