@@ -19,5 +19,5 @@ pub use http::{DEFAULT_ADDRESS, KeyFiles, Server};
 pub use site::Site;
 pub use triage::{
     BlockFormat, DEFAULT_BLOCK_FOR, NewSilence, ShownIncident, ShownSilence, as_actor, decide,
-    read_duration,
+    handling, read_duration,
 };

@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::alerts::{self, Asker, SearchError, StillAsked};
 use crate::cluster::{Cluster, Sample};
-use crate::http::{Refusal, Reply, TEXT, json, reply};
+use crate::http::{Refusal, Reply, TEXT, json, reply, user_of};
 use crate::metrics::{self, Metrics};
 use crate::timers::RETURN_SHOWS_WITHIN;
 use crate::{advice, health, history, triage};
@@ -114,9 +114,9 @@ impl Site {
         let request = triage::Request::read(method, uri.path(), uri.query().unwrap_or_default());
         let request = request.map_err(|why| Refusal(StatusCode::BAD_REQUEST, why))?;
         if let Some(request) = request.filter(|_| self.host != Host::Worker) {
-            let now = self.present().await?;
+            let (user, now) = (user_of(headers), self.present().await?);
             let answer = self
-                .among(|site| &site.questions, move |access, _| request.answer(access, now))
+                .among(|site| &site.questions, move |access, _| request.answer(access, user, now))
                 .await;
             return answer.map_err(denied_for_the_role);
         }
@@ -181,14 +181,15 @@ impl Site {
             ("/api/provisional", _) => {
                 let (filter, read): (_, alerts::ReadProvisional) =
                     self.query(&uri, &alerts::ReadProvisional::NAMES).await?;
-                let (records, cursor, has_skipped) =
+                let records =
                     self.search(move |access, asked| read.run(access, &filter, asked)).await?;
-                let lines = String::from_iter(records.iter().map(|record| record.eve_line()));
+                let lines = String::from_iter(records.found.iter().map(|record| record.eve_line()));
                 let mut reply = reply("application/x-ndjson", lines);
                 reply
                     .headers_mut()
-                    .insert("seine-cursor", cursor.to_string().parse().expect("it is ASCII"));
-                if has_skipped {
+                    .insert("seine-cursor", records.next.to_string().parse().expect("it is ASCII"));
+                reply.headers_mut().insert("seine-open-alerts", records.open.into());
+                if records.has_skipped {
                     reply.headers_mut().insert("seine-skipped", 1.into());
                 }
                 Ok(reply)

@@ -119,13 +119,16 @@ const ANSWER_WITHIN_MS = 60_000;
  * @param {string} path
  * @param {RequestInit} how
  */
-export async function askText(path, how = {}) {
+export async function fetched(path, how = {}) {
   // Not relative to the document: its address may hold a password, which fetch refuses.
   const url = new URL(path, location.origin + location.pathname);
   const response = await fetch(url, { ...how, signal: AbortSignal.timeout(ANSWER_WITHIN_MS) });
   if (!response.ok) throw new Error((await response.text()).trim(), { cause: response.status });
-  return response.text();
+  return response;
 }
+
+/** @param {string} path */
+export const askText = (path) => fetched(path).then((response) => response.text());
 
 /**
  * @param {string} path
@@ -153,7 +156,7 @@ export async function download(path, name) {
  */
 export async function decide(path, parameters) {
   const query = new URLSearchParams(parameters).toString();
-  await askText(`${path}?${query}`, { method: "POST", headers: { "Seine-Write": "1" } });
+  await fetched(`${path}?${query}`, { method: "POST", headers: { "Seine-Write": "1" } });
   dispatchEvent(new Event("decided"));
 }
 

@@ -14,6 +14,8 @@ const FLOWS_BEFORE_MS = 600_000;
 /** Those that would hide some of its alerts. */
 const OTHER_FILTERS = ["server", "port", "direction", "severity", "since", "until", "before"];
 
+const why = /** @type {HTMLInputElement} */ (byId("incident-why"));
+
 /** One is shown, and is not being asked for. */
 let mayChange = false;
 let shown = "";
@@ -32,8 +34,9 @@ export const actorOf = (incident) =>
   (incident.zone ? ` in zone ${incident.zone}` : "");
 
 /** @param {Incident} incident */
-export function stateBadges({ active, handled, returned, provisional }) {
+export function stateBadges({ active, handled, returned, provisional, broken_into }) {
   const states = [
+    ...(broken_into ? [["bad", "broken into"]] : []),
     active ? ["warn", "active"] : ["idle", "quiet"],
     ...(handled ? [["calm", "handled"]] : []),
     ...(returned ? [["bad", "returned"]] : []),
@@ -46,13 +49,13 @@ export function stateBadges({ active, handled, returned, provisional }) {
 export const openIncident = (id) => changeView("incidents", { incident: [id] }, "incident");
 
 /**
- * The search for its alerts.
+ * The search for its alerts. A victim is the server of some, so only its id finds them all.
  * @param {Incident} incident
  */
 const searchOf = (incident) => ({
   rule: incident.rules,
-  client: [clientOf(incident)],
-  subject: [incident.target?.trim() ?? ""],
+  client: incident.broken_into ? [] : [clientOf(incident)],
+  subject: [incident.broken_into ? incident.id : (incident.target?.trim() ?? "")],
 });
 
 /** @param {Incident} incident */
@@ -65,8 +68,10 @@ async function newestAlerts(incident) {
   const open = incident.provisional ? await askText(`api/provisional?newest=${newest}`) : "";
   const { alerts } = /** @type {Found} */ (await ask(`api/search?limit=${newest}`));
   const all = [...readAlerts(open), ...alerts.map(readAlert)].slice(0, NEWEST_ALERTS);
-  return all.map(({ time, title, summary, isProvisional }) => {
-    const text = summary ? `${title}: ${summary}` : title;
+  return all.map(({ time, title, summary, isProvisional, record }) => {
+    const isSuffered = incident.broken_into && record.src_ip !== incident.source;
+    const what = isSuffered ? `${title}, by ${record.src_ip}` : title;
+    const text = summary ? `${what}: ${summary}` : what;
     const mark = isProvisional ? [" ", el("span", "badge warn", "provisional")] : [];
     return el("li", "", el("span", "mono note", time.slice(0, 19)), " ", ...linked(text), ...mark);
   });
@@ -75,9 +80,13 @@ async function newestAlerts(incident) {
 /** @param {Incident} incident */
 function show(incident) {
   const time = (/** @type {string} */ text) => `${text.slice(0, 19).replace("T", " ")} UTC`;
+  const { handled_by, handled_at, handled_why } = incident;
+  const role = incident.target === null ? (incident.ours ? "our host" : "source") : "target";
   const fields = Object.entries({
-    [incident.target === null ? "source" : "target"]: linked(incident.target ?? clientOf(incident)),
+    [role]: linked(incident.target ?? clientOf(incident)),
     state: stateBadges(incident),
+    ...(handled_at ? { handled: [`${time(handled_at)} by ${handled_by ?? ""}`] } : {}),
+    ...(handled_why ? { why: [handled_why] } : {}),
     attempts: [whole(incident.attempts)],
     rules: [incident.rules.join(", ")],
     direction: [incident.direction ?? "unknown, since no --network is named"],
@@ -94,11 +103,12 @@ function show(incident) {
   byId("incident-mark").hidden = !incident.alerts;
   byId("incident-unsaved").hidden = Boolean(incident.alerts);
   byId("incident-mark").textContent = incident.handled ? "Reopen" : "Mark as handled";
+  why.hidden = !incident.alerts || incident.handled;
   byId("incident-mark").onclick = () =>
-    decide(`api/incidents/${incident.handled ? "reopen" : "handle"}`, { id: incident.id }).then(
-      () => dialog.close(),
-      fail,
-    );
+    (incident.handled
+      ? decide("api/incidents/reopen", { id: incident.id })
+      : decide("api/incidents/handle", { id: incident.id, why: why.value })
+    ).then(() => dialog.close(), fail);
   byId("incident-silence").onclick = () => {
     const client = clientOf(incident);
     const target = incident.target ?? "";
@@ -156,7 +166,7 @@ async function load(id) {
 function clear() {
   shown = "";
   byId("incident-title").textContent = "Incident";
-  byId("incident-actions").hidden = byId("incident-unsaved").hidden = true;
+  byId("incident-actions").hidden = byId("incident-unsaved").hidden = why.hidden = true;
   for (const part of ["fields", "alerts", "error"]) fill(`incident-${part}`, []);
 }
 
@@ -171,9 +181,13 @@ export function refreshIncident() {
 }
 
 const dialog = /** @type {HTMLDialogElement} */ (byId("incident"));
+why.onkeydown = (/** @type {KeyboardEvent} */ { key, repeat, isComposing }) => {
+  if (key === "Enter" && !repeat && !isComposing) byId("incident-mark").click();
+};
 bindDialog(dialog, "incident", "incidents", (id) => {
   if (!dialog.open) dialog.showModal();
   openings++;
+  why.value = "";
   clear();
   load(id).catch((/** @type {unknown} */ error) => {
     fail(error);

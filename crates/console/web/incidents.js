@@ -1,4 +1,4 @@
-// The heaviest incidents of the shift, under a plot of its alerts.
+// The incidents of our own hosts, or the heaviest of the shift, under a plot of the alerts.
 
 /** @import { Incident, Listing } from "./types" */
 
@@ -17,7 +17,7 @@ import {
 import { counted, minute, short, utc, whole } from "./format.js";
 import { actorOf, openIncident, stateBadges } from "./incident.js";
 import { linkedInRow } from "./links.js";
-import { bindForm, changeView, view, watchView } from "./view.js";
+import { amendView, bindForm, changeView, view, watchView } from "./view.js";
 
 const COLUMNS = 8;
 const FIRST_ROWS = 10;
@@ -25,6 +25,7 @@ const MAX_ROWS = 1000;
 const SHIFT_HOURS = "8";
 /** A question makes the log's leader look at every incident. */
 const REST_MS = 1500;
+const COUNT_EVERY_MS = 10_000;
 
 /** The packet time that the detector has reached, in Unix seconds. @type {number | null} */
 let now = null;
@@ -32,14 +33,22 @@ let asked = 0;
 let restUntil = 0;
 /** The choices that the list stands for. */
 let chosen = "";
+let hasChosenTab = false;
+let countAt = 0;
+
+const showsOurs = () => view().get("tab") === "ours";
+/** A host of ours needs an analyst however long ago it was seen. */
+const usualHours = () => (showsOurs() ? "all" : SHIFT_HOURS);
 
 const isAimedAt = watchAim(byId("incident-rows"));
 const rowsWanted = () => Math.min(Number(view().get("top")) || FIRST_ROWS, MAX_ROWS);
 
 function choices() {
-  const [marked, hours] = [view().get("marked") ?? "false", view().get("hours") ?? SHIFT_HOURS];
+  const [marked, hours] = [view().get("marked") ?? "false", view().get("hours") ?? usualHours()];
   const all = {
     top: String(rowsWanted()),
+    ours: showsOurs() ? "true" : null,
+    victims_first: showsOurs() ? "true" : null,
     source: view().get("actor"),
     direction: view().get("way"),
     severity: view().get("worst"),
@@ -51,7 +60,7 @@ function choices() {
 
 /** @param {boolean} mayHold whether rows stay while somebody may be about to choose one */
 async function load(mayHold) {
-  if (now === null) return;
+  if (now === null || !hasChosenTab) return;
   const [mine, { hours, query }] = [++asked, choices()];
   if (Number(hours)) query.set("since", utc(Math.max(0, now - Number(hours) * 3600) * 1e3));
   restUntil = Infinity;
@@ -62,14 +71,33 @@ async function load(mayHold) {
   byId("incident-list").classList.toggle("outdated", typeof answer === "string");
   if (typeof answer === "string") return fill("incidents-note", [el("span", "error", answer)]);
   const { incidents, total, severe, plot } = /** @type {Listing} */ (answer);
-  const share = incidents.length < total ? `the heaviest ${whole(incidents.length)} of ` : "";
+  const share =
+    incidents.length < total
+      ? `the ${showsOurs() ? "first" : "heaviest"} ${whole(incidents.length)} of `
+      : "";
   fill("incidents-note", [new Text(share + counted(total, "incident"))]);
   byId("severe").hidden = !severe || view().has("worst");
   byId("severe").textContent = `${whole(severe)} of high severity`;
   byId("more-incidents").hidden = incidents.length >= Math.min(total, MAX_ROWS);
   draw(plot);
   if (mayHold && isAimedAt()) return;
-  fill("incident-rows", total ? incidents.map(row) : [emptyRow(COLUMNS, "No incident matches.")]);
+  const none = showsOurs()
+    ? "No host in the networks that are named with --network matches."
+    : "No incident matches.";
+  fill("incident-rows", total ? incidents.map(row) : [emptyRow(COLUMNS, none)]);
+}
+
+/** Shows on their tab how many of our hosts are not handled. */
+async function countOurs() {
+  countAt = performance.now() + COUNT_EVERY_MS;
+  const answer = await ask("api/incidents?ours=true&handled=false&top=0").catch(() => null);
+  const { total = 0, severe = 0 } = /** @type {Listing | null} */ (answer) ?? {};
+  if (answer) {
+    byId("ours-open").hidden = !total;
+    byId("ours-open").className = `badge ${severe ? "bad" : "warn"}`;
+    byId("ours-open").textContent = whole(total);
+  }
+  return total;
 }
 
 /** @param {Listing["plot"]} plot */
@@ -113,16 +141,30 @@ function row(incident) {
 /** @param {number} savedNs */
 export async function refreshIncidents(savedNs) {
   now = savedNs / 1e9;
+  if (performance.now() >= countAt) {
+    const open = await countOurs();
+    // The page opens on our hosts if any waits for an analyst, unless its address asks for more.
+    if (!hasChosenTab && open && !location.search) amendView("tab", "ours");
+    hasChosenTab = true;
+  }
   if (performance.now() >= restUntil) await load(true);
 }
 
-bindForm("incident-filters", "incidents", { top: [] });
+bindForm("incident-filters", "incidents", { top: [] }, (name) =>
+  name === "hours" ? usualHours() : "",
+);
 watchView(() => {
   const { hours, query } = choices();
   if (chosen === (chosen = `${hours} ${query.toString()}`)) return;
   byId("incident-list").ariaBusy = "true";
+  byId("tab-ours").ariaPressed = String(showsOurs());
+  byId("tab-all").ariaPressed = String(!showsOurs());
+  byId("incident-actor").textContent = showsOurs() ? "Host" : "Source";
   void load(false);
 });
-addEventListener("decided", () => void load(false));
+addEventListener("decided", () => void Promise.all([load(false), countOurs()]));
+for (const tab of ["ours", "all"]) {
+  byId(`tab-${tab}`).onclick = () => changeView("incidents", { tab: [tab], top: [] });
+}
 byId("severe").onclick = () => changeView("incidents", { worst: ["1"], top: [] });
 byId("more-incidents").onclick = () => changeView("incidents", { top: [String(rowsWanted() * 4)] });

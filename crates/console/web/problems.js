@@ -20,12 +20,29 @@ export async function fetchAdvice() {
   );
 }
 
+/** @param {string} text */
+const withCode = (text) =>
+  text.split(/`([^`]+)`/).map((part, nth) => (nth % 2 ? el("code", "mono", part) : part));
+
 /** @param {string} markdown */
-function plain(markdown) {
-  const pages = markdown.replace(/\[([^\]]+)\]\(([^#)]*)[^)]*\)/g, (_, text, page) =>
+const withoutLinks = (markdown) =>
+  markdown.replace(/\[([^\]]+)\]\(([^#)]*)[^)]*\)/g, (_, text, page) =>
     page ? `${text} (docs/${page})` : `${text}`,
   );
-  return pages.split("`").map((part, nth) => (nth % 2 ? el("code", "mono", part) : part));
+
+/**
+ * Leaves out each sentence whose verb or command the problem's own text has given.
+ * @param {string} remedy
+ * @param {string} text
+ */
+function unsaid(remedy, text) {
+  const isSaid = (/** @type {string} */ sentence) => {
+    const verb = /^\w+ /.exec(sentence.toLowerCase())?.[0];
+    const command = /`[^`]+`/.exec(sentence)?.[0];
+    return command ? text.includes(command) : verb && text.includes(`: ${verb}`);
+  };
+  const sentences = withoutLinks(remedy).split(/(?<=\.) /);
+  return sentences.filter((sentence) => !isSaid(sentence)).join(" ");
 }
 
 /**
@@ -43,8 +60,9 @@ export function judge(tone, verdict, problems) {
   const listed = problems.filter((it) => showsAll || sameKind(it).indexOf(it) < SHOWN_OF_A_KIND);
   const items = listed.map(({ kind, text }, nth) => {
     const isLastOfKind = listed.findLastIndex((other) => other.kind === kind) === nth;
-    const remedy = isLastOfKind && advice?.[kind];
-    return el("li", "", text, ...(remedy ? [el("p", "advice", ...plain(remedy))] : []));
+    const remedy = isLastOfKind && unsaid(advice?.[kind] ?? "", text);
+    const more = remedy ? [el("p", "advice", ...withCode(remedy))] : [];
+    return el("li", "", ...withCode(text), ...more);
   });
   const turn = () => {
     showsAll = !showsAll;

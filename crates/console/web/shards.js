@@ -27,6 +27,8 @@ const shards = new Map();
 let pointer = null;
 /** @type {Set<number>} */
 let hot = new Set();
+/** The names of the nodes that have left without handing their shards over. @type {string[]} */
+let dead = [];
 let arrangedAt = 0;
 let frame = 0;
 
@@ -60,6 +62,17 @@ function placeOf({ from, to }, now) {
 
 /** @param {{ width: number, height: number }} tile */
 const isLabelled = ({ width, height }) => width >= LABELLED_FROM_PX && height >= 40;
+
+/** @param {string} name */
+const idleNode = (name) => ({
+  name,
+  workers: 0,
+  draining: false,
+  busy: 0,
+  packets_per_s: 0,
+  time_ns: null,
+  shards: [],
+});
 
 function arrange() {
   const now = performance.now();
@@ -143,7 +156,10 @@ function drawTile(pen, tile, colours) {
   const { node, x, y, width, height } = tile;
   const inset = Math.min(8, height / 8);
   pen.fillStyle = colours.well;
-  pen.strokeStyle = node.draining ? colours.warn : node.busy > 0.85 ? colours.bad : colours.line;
+  const isDead = dead.includes(node.name);
+  const isBad = isDead || node.busy > 0.85;
+  pen.strokeStyle = node.draining ? colours.warn : isBad ? colours.bad : colours.line;
+  pen.setLineDash(isDead ? [5, 4] : []);
   pen.beginPath();
   pen.roundRect(x + 0.5, y + 0.5, width - 1, height - 1, inset);
   pen.fill();
@@ -156,6 +172,10 @@ function drawTile(pen, tile, colours) {
   const rate = `${short(node.packets_per_s)}/s`;
   pen.fillStyle = colours.faint;
   pen.fillText(name, x + inset, y + inset + 10);
+  if (isDead) {
+    pen.fillStyle = colours.bad;
+    return pen.fillText("down", x + inset, y + inset + 26);
+  }
   if (pen.measureText(`${name}  ${rate}`).width < room) {
     pen.fillText(rate, x + inset + room - pen.measureText(rate).width, y + inset + 10);
   }
@@ -170,6 +190,10 @@ function describe() {
   const node = tiles.find(
     (t) => x >= t.x && x < t.x + t.width && y >= t.y && y < t.y + t.height,
   )?.node;
+  if (node && dead.includes(node.name)) {
+    byId("map-detail").textContent = `${node.name}: down or cut off`;
+    return;
+  }
   byId("map-detail").textContent = node
     ? `${node.name}: ${counted(node.workers, "worker")}, ${counted(node.shards.length, "shard")}, ` +
       `${short(node.packets_per_s)} packets/s, ${Math.round(100 * node.busy)}% busy` +
@@ -182,21 +206,19 @@ export function showShards(status) {
   hot = new Set(status.hot_shards);
   const owned = new Set(status.worker_nodes.flatMap((node) => node.shards));
   const waiting = [...Array(status.shards).keys()].filter((shard) => !owned.has(shard));
-  const nobody = {
-    name: UNOWNED,
-    workers: 0,
-    draining: false,
-    busy: 0,
-    packets_per_s: 0,
-    time_ns: null,
-  };
-  nodes = status.worker_nodes.concat(waiting.length ? [{ ...nobody, shards: waiting }] : []);
+  dead = status.named_problems.flatMap(({ kind, subject }) =>
+    kind === "worker_node_down" && subject ? subject : [],
+  );
+  const nobody = waiting.length ? [{ ...idleNode(UNOWNED), shards: waiting }] : [];
+  nodes = [...status.worker_nodes, ...dead.map(idleNode), ...nobody];
   const moving = status.moving_shards ? `, ${short(status.moving_shards)} moving` : "";
+  const down = dead.length ? `; ${counted(dead.length, "node")} down` : "";
   const reshapes = status.reshapes.map(
     ({ tier, from, to, step }) => `; ${tier} from ${from} to ${to}: ${step.replace("_", " ")}`,
   );
   byId("shards-note").textContent =
     `${counted(status.shards, "shard")} on ${counted(status.worker_nodes.length, "node")}${moving}` +
+    down +
     reshapes.join("");
   arrange();
   describe();

@@ -120,6 +120,11 @@ export interface Incident {
   rules: string[];
   alerts: number;
   attempts: number;
+  ours: boolean;
+  broken_into: boolean;
+  handled_by: string | null;
+  handled_at: string | null;
+  handled_why: string | null;
 }
 
 export interface Silence {

@@ -43,16 +43,31 @@ export function changeView(section, changes, step = "") {
 }
 
 /**
+ * Adds to the address what the page has chosen by itself, which is no step to go back from.
+ * @param {string} name
+ * @param {string} value
+ */
+export function amendView(name, value) {
+  const next = view();
+  next.set(name, value);
+  history.replaceState(history.state, "", `?${next.toString()}${location.hash}`);
+  notify();
+}
+
+/**
  * Keeps each field of a form equal to the address's parameter of its name. Returns those names.
  * @param {string} id
  * @param {string} section
  * @param {Record<string, string[]>} also what else changes with them
+ * @param {(name: string) => string} usual what a field holds that the address leaves out
  */
-export function bindForm(id, section, also) {
+export function bindForm(id, section, also, usual = () => "") {
   const form = /** @type {HTMLFormElement} */ (byId(id));
   const inputs = /** @type {HTMLInputElement[]} */ ([...form.elements]);
   const apply = () => {
-    const typed = Object.fromEntries(inputs.map(({ name, value }) => [name, [value.trim()]]));
+    const typed = Object.fromEntries(
+      inputs.map(({ name, value }) => [name, value === usual(name) ? [] : [value.trim()]]),
+    );
     changeView(section, { ...typed, ...also }, "typing");
   };
   let typing = 0;
@@ -63,7 +78,7 @@ export function bindForm(id, section, also) {
   form.onsubmit = (/** @type {Event} */ event) => event.preventDefault();
   watchView(() => {
     for (const input of inputs) {
-      const value = view().get(input.name) ?? "";
+      const value = view().get(input.name) ?? usual(input.name);
       if (input.value.trim() !== value) input.value = value;
     }
   });

@@ -121,9 +121,10 @@ fn metadata(alert: &Alert, of_cluster: impl Iterator<Item = Field<'static>>) -> 
         fields.push(one("zone", alert.endpoints.zone.to_string()));
     }
     // The schema allows no empty list under the names that it knows.
-    for (name, values) in alert.evidence.iter().filter(|(_, values)| !values.is_empty()) {
+    let shown = alert.evidence.iter().filter(|(name, _)| name != Label::Victim.key());
+    for (name, values) in shown.clone().filter(|(_, values)| !values.is_empty()) {
         let is_label = |(other, _): &(String, _)| other.strip_prefix(Label::MARK) == Some(name);
-        let name = match RESERVED.contains(&name.as_str()) || alert.evidence.iter().any(is_label) {
+        let name = match RESERVED.contains(&name.as_str()) || shown.clone().any(is_label) {
             true => format!("evidence_{name}").into(),
             false => name.trim_start_matches(Label::MARK).into(),
         };

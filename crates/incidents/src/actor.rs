@@ -29,6 +29,23 @@ impl Actor {
     }
 }
 
+/// What an incident's actor is to an alert.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Side {
+    #[default]
+    Attacker,
+    /// A host of ours that was broken into.
+    Victim,
+}
+
+impl Side {
+    /// Each actor whose incident the alert joins.
+    pub fn of(alert: &Alert) -> impl Iterator<Item = (Self, Actor)> + use<> {
+        let victim = alert.victim().map(|hosts| (Self::Victim, Actor::Hosts(hosts)));
+        [(Self::Attacker, Actor::of(alert))].into_iter().chain(victim)
+    }
+}
+
 pub(crate) fn digest(value: &impl Serialize) -> u64 {
     SipHasher13::new()
         .hash(&postcard::to_extend(value, Vec::with_capacity(128)).expect("a Vec grows"))

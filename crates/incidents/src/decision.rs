@@ -6,7 +6,7 @@ use seine_model::{Hosts, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::record::{Part, Record};
-use crate::{Actor, Id};
+use crate::{Actor, Id, Side};
 
 pub(crate) const MAX_SILENCES: usize = 1_000;
 const MAX_TEXT_BYTES: usize = 500;
@@ -17,10 +17,32 @@ const STEP_WORK: usize = 16_384;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Decision {
+    /// Formats up to 7 have no other.
     Handle(Id),
     Reopen(Id),
     Silence(Box<Silence>),
     Unsilence(Id),
+    HandleWith(Id, Box<Note>),
+}
+
+/// Who has marked an incident as handled, when and why.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    pub by: String,
+    /// The wall-clock time at which the log took it.
+    pub at: Time,
+    /// It may be empty.
+    pub why: String,
+}
+
+impl Note {
+    pub fn check(&self) -> Result<(), Refusal> {
+        match [&self.why, &self.by].map(|text| text.len() > MAX_TEXT_BYTES) {
+            [true, _] => Err(Refusal::NoReason),
+            [_, true] => Err(Refusal::LongName),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// It covers the alerts that pass each part that is given.
@@ -84,6 +106,8 @@ pub enum Refusal {
     ServerPort,
     #[error("a silence's target has at most {MAX_TARGET_BYTES} bytes, and needs a rule")]
     WrongTarget,
+    #[error("a user's name has at most {MAX_TEXT_BYTES} bytes")]
+    LongName,
 }
 
 impl Silence {
@@ -104,13 +128,17 @@ impl Silence {
     }
 
     pub(crate) fn covers(&self, actor: &Actor, part: &Part) -> bool {
-        self.covers_actor(actor)
+        self.covers_actor(actor, part.side)
             && self.covers_servers(part)
             && Scope::around(actor, part).any(|names| names == self.scope.names())
     }
 
-    fn covers_actor(&self, actor: &Actor) -> bool {
+    fn covers_actor(&self, actor: &Actor, side: Side) -> bool {
         self.client.as_ref().is_none_or(|client| match actor {
+            // A prefix that was meant for an attacker may hold its victim too.
+            Actor::Hosts(victim) if side == Side::Victim => {
+                client.open() == 0 && client.finds(victim)
+            }
             Actor::Hosts(all) => {
                 client.holds(all.first) && client.holds(all.last) && client.finds(all)
             }

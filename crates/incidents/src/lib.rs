@@ -18,9 +18,9 @@ mod tally;
 mod timeline;
 mod view;
 
-pub use actor::{Actor, Attempts, Id};
+pub use actor::{Actor, Attempts, Id, Side};
 pub use block_list::{BlockListing, Blocked};
-pub use decision::{Decision, Refusal, Scope, Silence};
+pub use decision::{Decision, Note, Refusal, Scope, Silence};
 pub use listing::{Clocks, Incident, Lister, Listing, Selection};
 pub use pieces::Piece;
 pub use record::first_seen;

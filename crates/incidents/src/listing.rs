@@ -8,8 +8,8 @@ use seine_model::{Alert, Hosts, Time, Way};
 use serde::{Deserialize, Serialize};
 
 use crate::decision::Silences;
-use crate::record::{Mark, Part, QUIET, Record, attempts, way};
-use crate::{Actor, Id, Incidents, Plot};
+use crate::record::{Mark, Part, QUIET, Record, attempts, is_broken_into, is_ours, way};
+use crate::{Actor, Id, Incidents, Note, Plot, Side};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Clocks {
@@ -29,6 +29,10 @@ pub struct Selection {
     /// This or worse; 1 is the worst.
     pub severity: Option<u8>,
     pub handled: Option<bool>,
+    /// It is, or is not, a host of the operator's.
+    pub ours: Option<bool>,
+    /// Hosts that were broken into count as heavier than all others.
+    pub victims_first: bool,
     /// Only so many of the heaviest.
     pub top: Option<usize>,
     /// The last one of the page before. Pages go by id, since weights change between them.
@@ -60,6 +64,10 @@ pub struct Incident {
     pub handled: bool,
     /// It was handled, and has got worse.
     pub returned: bool,
+    /// Of its mark, also once it has returned.
+    pub note: Option<Box<Note>>,
+    pub ours: bool,
+    pub broken_into: bool,
     pub severity: u8,
     pub rules: Vec<String>,
     /// The saved ones.
@@ -83,6 +91,9 @@ impl Incidents {
     }
 }
 
+/// The heaviest sorts first.
+pub type Rank = (Reverse<(bool, u64)>, Id);
+
 /// Makes a listing in short steps, between which the view may change.
 pub struct Lister {
     selection: Selection,
@@ -91,7 +102,7 @@ pub struct Lister {
     amended: BTreeMap<Id, Record>,
     passed: Option<Id>,
     /// Those that pass the selection, in the order of their ids.
-    ranked: Vec<(Reverse<u64>, Id)>,
+    ranked: Vec<Rank>,
     severe: u64,
 }
 
@@ -106,11 +117,13 @@ impl Lister {
 
     /// Takes a provisional alert, before the first step.
     pub fn amend(&mut self, view: &Incidents, alert: &Alert) {
-        let (actor, zone) = (Actor::of(alert), alert.endpoints.zone);
-        let id = actor.id(zone);
-        let saved = || view.records.get(id).unwrap_or_else(|| Record::new(actor, zone));
-        let record = self.amended.entry(id).or_insert_with(saved);
-        record.add_alert(alert, 0, |actor, part| self.silences.cover(actor, part));
+        let zone = alert.endpoints.zone;
+        for (side, actor) in Side::of(alert) {
+            let id = actor.id(zone);
+            let saved = || view.records.get(id).unwrap_or_else(|| Record::new(actor, zone));
+            let record = self.amended.entry(id).or_insert_with(saved);
+            record.add_alert((alert, side), 0, |actor, part| self.silences.cover(actor, part));
+        }
     }
 
     /// Returns whether there is more to do.
@@ -132,7 +145,8 @@ impl Lister {
             let parts = silences.sift(&record);
             if selection.wants(&record, &parts) {
                 *severe += u64::from(parts.iter().any(|part| part.severity == 1));
-                ranked.push((Reverse(attempts(parts.iter().copied())), id));
+                let parts = parts.iter().copied();
+                ranked.push(selection.rank_by(id, is_broken_into(parts.clone()), attempts(parts)));
             }
         }
         true
@@ -166,6 +180,14 @@ fn alerts(parts: &[&Part]) -> u64 {
 }
 
 impl Selection {
+    pub fn rank(&self, incident: &Incident) -> Rank {
+        self.rank_by(incident.id, incident.broken_into, incident.attempts)
+    }
+
+    fn rank_by(&self, id: Id, is_broken_into: bool, attempts: u64) -> Rank {
+        (Reverse((self.victims_first && is_broken_into, attempts)), id)
+    }
+
     fn wants(&self, record: &Record, parts: &[&Part]) -> bool {
         let is_source =
             |source: Hosts| matches!(&record.actor, Actor::Hosts(it) if source.finds(it));
@@ -173,20 +195,21 @@ impl Selection {
             && self.handled.is_none_or(|it| it == (record.mark(parts) == Mark::Handled))
             && parts.iter().any(|part| part.last_seen >= self.since.unwrap_or(0))
             && self.severity.is_none_or(|least| parts.iter().any(|part| part.severity <= least))
+            && self.ours.is_none_or(|wanted| wanted == is_ours(&record.actor, parts))
             && self.direction.is_none_or(|wanted| way(parts) == Some(wanted))
     }
 }
 
 impl Incident {
-    /// The heaviest sorts first.
-    pub fn rank(&self) -> impl Ord + use<> {
-        (Reverse(self.attempts), self.id)
+    pub fn rank(&self) -> Rank {
+        Selection::default().rank(self)
     }
 
     fn new(id: Id, record: &Record, parts: &[&Part], saved: u64, now: Time) -> Self {
         let last_seen = parts.iter().map(|part| part.last_seen).max().unwrap_or(0);
         let mut rules = Vec::from_iter(parts.iter().map(|part| part.rule.clone()));
         rules.sort();
+        rules.dedup();
         Self {
             id,
             actor: record.actor.clone(),
@@ -197,6 +220,9 @@ impl Incident {
             active: now.max(record.restored_at).saturating_sub(last_seen) <= QUIET,
             handled: record.mark(parts) == Mark::Handled,
             returned: record.mark(parts) == Mark::Returned,
+            note: record.note.clone(),
+            ours: is_ours(&record.actor, parts),
+            broken_into: is_broken_into(parts.iter().copied()),
             severity: parts.iter().map(|part| part.severity).min().unwrap_or(0),
             rules,
             alerts: saved,

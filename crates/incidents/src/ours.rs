@@ -1,4 +1,4 @@
-//! The clients that an alert has called ours. The block list never names one.
+//! The clients and victims that an alert has called ours. The block list never names one.
 
 use seine_model::{Addr, SECOND, Time};
 use serde::{Deserialize, Serialize};

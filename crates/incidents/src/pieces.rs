@@ -5,6 +5,7 @@ use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::Incidents;
+use crate::records::packed_bytes;
 use crate::saved_keys::Key;
 
 #[derive(Serialize, Deserialize)]
@@ -40,7 +41,7 @@ impl Incidents {
             let (mut records, mut ours) = (records.after(last_id), ours.after(last_address));
             while bytes < most_bytes {
                 if let Some((id, record)) = records.next() {
-                    bytes += serialized_size(&(id, &record)).expect("it is stored");
+                    bytes += packed_bytes(id, &record);
                     piece.records.put(id, record);
                     last_id = Some(id);
                 } else if let Some((id, address)) = ours.next() {

@@ -5,11 +5,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::actor::digest;
 use crate::tally::Tally;
-use crate::{Actor, Attempts};
+use crate::{Actor, Attempts, Note, Side};
 
 /// An actor that has been quiet for this long has stopped.
 pub const QUIET: Time = 15 * 60 * SECOND;
 const REMEMBERED_PAUSES: usize = 256;
+const WORST: u8 = 1;
+/// The client of such an alert is ours.
+pub const FROM_US: [Way; 2] = [Way::Outbound, Way::Internal];
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Record {
@@ -19,6 +22,9 @@ pub struct Record {
     pub was_handled: bool,
     /// The packet time of the backup that it came with, until it is seen again.
     pub restored_at: Time,
+    /// Few have one, so [`Records`](crate::records::Records) stores it apart.
+    #[serde(skip)]
+    pub note: Option<Box<Note>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -33,6 +39,9 @@ pub enum Mark {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Part {
     pub rule: String,
+    /// It is stored apart, as a record's note is.
+    #[serde(skip)]
+    pub side: Side,
     /// Rules of one category and IP protocol count the same attempts.
     pub family: u16,
     pub severity: u8,
@@ -82,27 +91,29 @@ pub fn first_seen(alert: &Alert) -> Option<Time> {
 
 impl Record {
     pub fn new(actor: Actor, zone: u32) -> Self {
-        Self { actor, zone, parts: Vec::new(), was_handled: false, restored_at: 0 }
+        Self { actor, zone, parts: Vec::new(), was_handled: false, restored_at: 0, note: None }
     }
 
     pub fn add_alert(
         &mut self,
-        alert: &Alert,
+        (alert, side): (&Alert, Side),
         saved_at: Time,
         is_silenced: impl Fn(&Actor, &Part) -> bool,
     ) {
-        let known = self.parts.iter().position(|part| part.rule == alert.rule);
-        let is_heard = |part: &&Part| part.rule == alert.rule || !is_silenced(&self.actor, part);
+        let known = self.parts.iter().position(|part| part.is_of(&alert.rule, side));
+        let is_heard =
+            |part: &&Part| part.is_of(&alert.rule, side) || !is_silenced(&self.actor, part);
         let (heard, unheard): (Vec<_>, Vec<_>) =
             self.parts.iter().filter(|_| self.was_handled).partition(is_heard);
         let unheard = Vec::from_iter(unheard.into_iter().map(|part| part.rule.clone()));
         // After a restore of format 7 or earlier, it may be of an older capture.
         let is_earlier = |part: &&Part| part.first_seen.saturating_sub(alert.time) > QUIET;
         let is_worse = self.was_handled
-            && (known.is_none_or(|at| alert.severity < self.parts[at].severity)
+            && (side == Side::Victim
+                || known.is_none_or(|at| alert.severity < self.parts[at].severity)
                 || heard.iter().all(is_earlier));
         let at = known.unwrap_or_else(|| {
-            let part = Part::new(alert);
+            let part = Part::new(alert, side);
             let at = self.parts.partition_point(|other| other.family <= part.family);
             self.parts.reserve_exact(1);
             self.parts.insert(at, part);
@@ -144,7 +155,8 @@ impl Record {
     }
 
     pub fn add_attempts(&mut self, tally: &Attempts) {
-        let Some(part) = self.parts.iter_mut().find(|part| part.rule == tally.rule) else { return };
+        let own = self.parts.iter_mut().find(|part| part.is_of(&tally.rule, Side::Attacker));
+        let Some(part) = own else { return };
         part.tally.add(tally);
         if self.was_handled {
             part.note_pause(tally.latest);
@@ -153,8 +165,8 @@ impl Record {
         self.settle_if_full();
     }
 
-    pub fn set_handled(&mut self, is_handled: bool) {
-        self.was_handled = is_handled;
+    pub fn set_handled(&mut self, is_handled: bool, note: Option<Box<Note>>) {
+        (self.was_handled, self.note) = (is_handled, note);
         for part in &mut self.parts {
             (part.attempts_when_handled, part.is_worse) = (part.attempts(), false);
             (part.pauses, part.comebacks) = Default::default();
@@ -200,21 +212,42 @@ fn weigh<'a>(parts: impl IntoIterator<Item = &'a Part>, count: fn(&Part) -> u64)
     others.saturating_add(most)
 }
 
-/// That of most alerts.
+/// That of most of its own alerts, or else of the break-ins.
 pub fn way(parts: &[&Part]) -> Option<Way> {
-    let alerts = |way: &Way| parts.iter().map(|it| u64::from(it.ways[*way as usize])).sum::<u64>();
-    Way::ALL.into_iter().max_by_key(alerts).filter(|way| alerts(way) > 0)
+    [Side::Attacker, Side::Victim].into_iter().find_map(|side| {
+        let parts = parts.iter().filter(|part| part.side == side);
+        let alerts =
+            |way: &Way| parts.clone().map(|it| u64::from(it.ways[*way as usize])).sum::<u64>();
+        Way::ALL.into_iter().max_by_key(alerts).filter(|way| alerts(way) > 0)
+    })
+}
+
+pub fn is_broken_into<'a>(parts: impl IntoIterator<Item = &'a Part>) -> bool {
+    parts.into_iter().any(|part| part.side == Side::Victim)
+}
+
+/// Whether any alert has found it in the operator's networks.
+pub fn is_ours(actor: &Actor, parts: &[&Part]) -> bool {
+    let is_from_us = |part: &&Part| FROM_US.iter().any(|way| part.ways[*way as usize] > 0);
+    matches!(actor, Actor::Hosts(_))
+        && (is_broken_into(parts.iter().copied()) || parts.iter().any(is_from_us))
 }
 
 impl Part {
-    fn new(alert: &Alert) -> Self {
+    fn new(alert: &Alert, side: Side) -> Self {
+        let family = digest(&(&alert.category, alert.endpoints.proto)) as u16;
+        let (family, severity, first_seen) = match side {
+            Side::Attacker => (family, alert.severity, first_seen(alert).unwrap_or(alert.time)),
+            Side::Victim => (!family, WORST, alert.time),
+        };
         Self {
             rule: alert.rule.clone(),
-            family: digest(&(&alert.category, alert.endpoints.proto)) as u16,
-            severity: alert.severity,
+            side,
+            family,
+            severity,
             alerts: 0,
             ways: [0; 4],
-            first_seen: first_seen(alert).unwrap_or(alert.time),
+            first_seen,
             last_seen: alert.time,
             servers: [alert.endpoints.server; 2],
             proof: None,
@@ -224,6 +257,10 @@ impl Part {
             pauses: Vec::new(),
             comebacks: Vec::new(),
         }
+    }
+
+    fn is_of(&self, rule: &str, side: Side) -> bool {
+        self.rule == rule && self.side == side
     }
 
     pub fn attempts(&self) -> u64 {

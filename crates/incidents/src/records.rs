@@ -2,18 +2,39 @@
 
 use std::sync::Arc;
 
+use postcard::experimental::serialized_size;
 use seine_model::Addr;
 use serde::{Deserialize, Serialize};
 
 use crate::record::Record;
 use crate::shelves::Shelves;
-use crate::{Actor, Id};
+use crate::{Actor, Id, Note, Side};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Records {
     packed: Shelves,
     /// A packed part names its rule by a place in these.
     rules: Arc<Vec<String>>,
+}
+
+/// What few records have. It follows only those, so all others are as format 7 packed them.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Rarities {
+    /// The places of those parts.
+    break_ins: Vec<usize>,
+    note: Option<Box<Note>>,
+}
+
+impl Rarities {
+    fn of(record: &Record) -> Self {
+        let places = (0..record.parts.len()).filter(|&at| record.parts[at].side == Side::Victim);
+        Self { break_ins: places.collect(), note: record.note.clone() }
+    }
+}
+
+/// The most that a record adds to a copy that has yet to name its rules.
+pub(crate) fn packed_bytes(id: Id, record: &Record) -> usize {
+    serialized_size(&(id, record, Rarities::of(record))).expect("it is stored")
 }
 
 impl Records {
@@ -39,11 +60,22 @@ impl Records {
         });
         let rules = Vec::from_iter(rules);
         toggle_shared_bits(&mut record);
-        self.packed.put(id, &(record, rules));
+        match Rarities::of(&record) {
+            none if none == Rarities::default() => self.packed.put(id, &(record, rules)),
+            rarities => self.packed.put(id, &(record, rules, rarities)),
+        }
     }
 
     fn unpack(&self, bytes: &[u8]) -> Option<Record> {
-        let (mut record, rules): (Record, Vec<usize>) = postcard::from_bytes(bytes).ok()?;
+        let ((mut record, rules), rest): ((Record, Vec<usize>), _) =
+            postcard::take_from_bytes(bytes).ok()?;
+        if !rest.is_empty() {
+            let Rarities { break_ins, note } = postcard::from_bytes(rest).ok()?;
+            for at in break_ins {
+                record.parts.get_mut(at)?.side = Side::Victim;
+            }
+            record.note = note;
+        }
         toggle_shared_bits(&mut record);
         for (part, rule) in record.parts.iter_mut().zip(rules) {
             part.rule.clone_from(self.rules.get(rule)?);

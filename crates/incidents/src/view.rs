@@ -2,16 +2,16 @@
 
 use std::collections::{BinaryHeap, VecDeque};
 
-use seine_model::{Alert, SECOND, Time, Way};
+use seine_model::{Alert, Endpoints, SECOND, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::decision::MAX_SILENCES;
 use crate::ours::Ours;
-use crate::record::{Record, attempts, is_proof};
+use crate::record::{FROM_US, Record, attempts, is_proof};
 use crate::records::Records;
 use crate::saved_keys::SavedKeys;
 use crate::timeline::Timeline;
-use crate::{Actor, Attempts, Decision, Id, Refusal, Silence};
+use crate::{Attempts, Decision, Id, Note, Refusal, Side, Silence};
 
 /// Forged sources can make actors without end.
 pub(crate) const MAX_INCIDENTS: usize = 500_000;
@@ -46,22 +46,26 @@ impl Incidents {
     }
 
     pub fn add_alert(&mut self, alert: &Alert, saved_at: Time) {
-        let (actor, zone) = (Actor::of(alert), alert.endpoints.zone);
-        let id = actor.id(zone);
-        self.records.prefetch(id);
+        let Endpoints { client, server, zone, .. } = alert.endpoints;
+        for (side, actor) in Side::of(alert) {
+            let id = actor.id(zone);
+            self.records.prefetch(id);
+            let ours = match side {
+                Side::Attacker => alert.way().filter(|way| FROM_US.contains(way)).map(|_| client),
+                Side::Victim => Some(server),
+            };
+            ours.into_iter().for_each(|it| self.ours.note(it, is_proof(alert), alert.time));
+            if self.records.len() >= MAX_INCIDENTS {
+                self.drop_least();
+            }
+            let mut record = self.records.get(id).unwrap_or_else(|| Record::new(actor, zone));
+            record.add_alert((alert, side), saved_at, |actor, part| {
+                self.silences.iter().any(|it| it.expires_at() > saved_at && it.covers(actor, part))
+            });
+            self.records.put(id, record);
+        }
         self.keys.add(alert);
-        if self.records.len() >= MAX_INCIDENTS {
-            self.drop_least();
-        }
-        let mut record = self.records.get(id).unwrap_or_else(|| Record::new(actor, zone));
-        record.add_alert(alert, saved_at, |actor, part| {
-            self.silences.iter().any(|it| it.expires_at() > saved_at && it.covers(actor, part))
-        });
-        self.records.put(id, record);
         self.timeline.add(alert);
-        if matches!(alert.way(), Some(Way::Outbound | Way::Internal)) {
-            self.ours.note(alert.endpoints.client, is_proof(alert), alert.time);
-        }
     }
 
     /// Whether a backup that it came from had that alert's key, in a window that was still open.
@@ -92,9 +96,12 @@ impl Incidents {
         let is_known =
             |id| self.removed.contains(id) || self.silences.iter().any(|it| it.id == *id);
         match decision {
-            Decision::Handle(id) | Decision::Reopen(id) if self.records.get(*id).is_none() => {
+            Decision::Handle(id) | Decision::HandleWith(id, _) | Decision::Reopen(id)
+                if self.records.get(*id).is_none() =>
+            {
                 Err(Refusal::NoIncident(*id))
             }
+            Decision::HandleWith(_, note) => note.check(),
             Decision::Unsilence(id) if !is_known(id) => Err(Refusal::NoSilence(*id)),
             Decision::Silence(silence) if !is_known(&silence.id) => {
                 let has_room = self.silences(wall).len() < MAX_SILENCES;
@@ -105,10 +112,14 @@ impl Incidents {
     }
 
     pub fn decide(&mut self, decision: Decision, wall: Time) {
-        let mut mark = |id, is_handled| self.records.edit(id, |it| it.set_handled(is_handled));
+        let mut mark =
+            |id, is_handled, note| self.records.edit(id, |it| it.set_handled(is_handled, note));
         match decision {
-            Decision::Handle(id) => mark(id, true),
-            Decision::Reopen(id) => mark(id, false),
+            Decision::Handle(id) => mark(id, true, None),
+            Decision::HandleWith(id, note) => {
+                mark(id, true, Some(Note { at: wall, ..*note }.into()))
+            }
+            Decision::Reopen(id) => mark(id, false, None),
             Decision::Silence(new) => {
                 if !self.removed.contains(&new.id) && self.silences.iter().all(|it| it.id != new.id)
                 {

@@ -1,10 +1,10 @@
 use std::net::IpAddr;
 
 use seine_incidents::{
-    Actor, Attempts, BlockListing, Clocks, Decision, Id, Incident, Incidents, Lister, Refusal,
-    Scope, Selection, Silence,
+    Actor, Attempts, BlockListing, Clocks, Decision, Id, Incident, Incidents, Lister, Note,
+    Refusal, Scope, Selection, Silence,
 };
-use seine_model::{Alert, Endpoints, Hosts, Label, SECOND, Time};
+use seine_model::{Alert, Endpoints, Hosts, Label, SECOND, Time, Way};
 
 const HOUR: Time = 3600 * SECOND;
 
@@ -397,4 +397,103 @@ fn a_backup_has_all_keys_of_each_rules_open_window_however_many() {
         let asked = [other.clone(), nth(0, 60), nth(1_099_999, 60), nth(1_100_000, 60), nth(0, 0)];
         assert_eq!(asked.map(|it| view.had_before_restore(&it)), [true, true, true, false, false]);
     }
+}
+
+fn break_in(attacker: &str, victim: &str, time: Time) -> Alert {
+    let mut alert = alert("login", &format!("{attacker} {victim}"), time);
+    alert.endpoints.server = Hosts::read(victim).unwrap().first;
+    let way = if attacker.starts_with("10.") { "internal" } else { "inbound" };
+    alert.add_label(Label::Direction, [way]);
+    alert.add_label(Label::Victim, [victim]);
+    alert
+}
+
+fn outbound(subject: &str, time: Time) -> Alert {
+    let mut alert = alert("scan", subject, time);
+    alert.add_label(Label::Direction, ["outbound"]);
+    alert
+}
+
+fn ours(view: &Incidents) -> Vec<Incident> {
+    let selection = Selection { ours: Some(true), ..Selection::default() };
+    view.list(&selection, Clocks::default(), []).incidents
+}
+
+#[test]
+fn a_victim_has_an_incident_of_its_own_which_its_alerts_join() {
+    let (entry, scan) = (break_in("203.0.113.7", "10.0.0.1", 5), outbound("10.0.0.1 23", 9));
+    let mut view = view_of(&[entry.clone(), outbound("all", 0)]);
+    let [victim] = &ours(&view)[..] else { panic!() };
+    assert_eq!((victim.id, victim.severity, victim.broken_into), (id(&scan), 1, true));
+    assert_eq!((victim.direction, victim.first_seen), (Some(Way::Inbound), 5));
+    let attacker = all(&view, 0).into_iter().find(|it| it.id == id(&entry)).unwrap();
+    assert_eq!((attacker.severity, attacker.ours, attacker.broken_into), (2, false, false));
+
+    // It goes on to break into a neighbour, by the rule that has named it as a victim.
+    let next = break_in("10.0.0.1", "10.0.0.2", 10);
+    [&scan, &scan, &next].into_iter().for_each(|it| view.add_alert(it, 0));
+    [tally(&scan, 0, 40), tally(&next, 0, 3)].iter().for_each(|it| view.add_attempts(it));
+    for view in [restored(&view, 0), view] {
+        let mut found = ours(&view);
+        found.sort_by_key(Incident::rank);
+        let shown =
+            found.iter().map(|it| (it.rules.join(","), it.alerts, it.attempts, it.direction));
+        let expected = [("login,scan", 4, 44, Way::Outbound), ("login", 1, 1, Way::Internal)];
+        assert!(shown.eq(expected.map(|it| (it.0.into(), it.1, it.2, Some(it.3)))), "{found:?}");
+        assert_eq!(blocked(&view, Clocks::default()), ["203.0.113.7 3600"]);
+    }
+}
+
+#[test]
+fn what_is_done_about_an_attacker_leaves_its_victim_open() {
+    let entry = break_in("10.0.0.9", "10.0.0.1", 0);
+    for (decision, is_left) in [
+        (Decision::Handle(id(&entry)), true),
+        (silence(1, "", "10.0.0.9", ""), true),
+        (silence(1, "login", "10.0.0.9", "10.0.0.1"), true),
+        (silence(1, "", "10.0.0.0/24", ""), true),
+        (silence(1, "", "10.0.0.1", ""), false),
+        (silence(1, "login", "", "10.0.0.0/24"), false),
+    ] {
+        let mut view = view_of(std::slice::from_ref(&entry));
+        view.decide(decision.clone(), 0);
+        let is_open = |it: &Incident| it.broken_into && !it.handled;
+        assert_eq!(ours(&view).iter().any(is_open), is_left, "{decision:?}");
+    }
+}
+
+#[test]
+fn victims_can_come_before_heavier_hosts_also_while_provisional() {
+    let (scan, entry) = (outbound("10.0.0.2", 0), break_in("203.0.113.7", "10.0.0.1", 0));
+    let mut view = view_of(std::slice::from_ref(&scan));
+    view.add_attempts(&tally(&scan, 0, 1_000));
+    for victims_first in [false, true] {
+        let selection = Selection { victims_first, top: Some(1), ..Selection::default() };
+        let first = view.list(&selection, Clocks::default(), [&entry]).incidents.remove(0);
+        assert_eq!(
+            (first.broken_into, first.provisional_alerts > 0),
+            (victims_first, victims_first)
+        );
+    }
+}
+
+#[test]
+fn a_marks_note_outlasts_a_backup_and_the_next_break_in_but_not_a_reopening() {
+    let (entry, scan) = (break_in("203.0.113.7", "10.0.0.1", 0), outbound("10.0.0.1", 0));
+    let mut view = view_of(&[entry, scan.clone()]);
+    view.add_attempts(&tally(&scan, 0, 1_000));
+    let note = Note { by: "alice".into(), at: 0, why: "T-4411".into() };
+    let long = Note { why: "x".repeat(501), ..note.clone() };
+    assert_eq!(
+        view.check(&Decision::HandleWith(id(&scan), long.into()), 0),
+        Err(Refusal::NoReason)
+    );
+    view.decide(Decision::HandleWith(id(&scan), note.clone().into()), HOUR);
+    let (mut view, kept) = (restored(&view, 0), Some(Note { at: HOUR, ..note }.into()));
+    let shown = |view: &Incidents| ours(view).pop().map(|it| (it.handled, it.returned, it.note));
+    assert_eq!(shown(&view), Some((true, false, kept.clone())));
+    view.add_alert(&break_in("203.0.113.8", "10.0.0.1", 1), 0);
+    assert_eq!(shown(&view), Some((false, true, kept)));
+    view.decide(Decision::Reopen(id(&scan)), HOUR);
+    assert_eq!(shown(&view), Some((false, false, None)));
 }

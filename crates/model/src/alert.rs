@@ -1,6 +1,6 @@
 use serde::{Deserialize, Serialize};
 
-use crate::{Endpoints, PortBlock, Stamp, Time, Way};
+use crate::{Endpoints, Hosts, PortBlock, Stamp, Time, Way};
 
 /// The first firing of a rule for a subject and a window.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,14 +33,16 @@ pub enum Label {
     Network,
     ClientPorts,
     Tap,
+    /// The host of ours that was broken into. Only incidents read it, and no record shows it.
+    Victim,
 }
 
 impl Label {
     /// Begins a label's name among the evidence. No rule can write it.
     pub const MARK: char = '@';
 
-    fn key(self) -> &'static str {
-        ["@direction", "@network", "@client_ports", "@tap"][self as usize]
+    pub fn key(self) -> &'static str {
+        ["@direction", "@network", "@client_ports", "@tap", "@victim"][self as usize]
     }
 }
 
@@ -65,6 +67,18 @@ impl Alert {
 
     pub fn client_ports(&self) -> Option<PortBlock> {
         self.label(Label::ClientPorts)?.parse().ok()
+    }
+
+    /// Whether it tells of a login with guessed or stolen credentials, at the server that it names.
+    pub fn is_break_in(&self) -> bool {
+        const VALID_ACCOUNTS: &str = "T1078";
+        let server = Hosts::at(self.endpoints.server, None);
+        self.technique.split('.').next() == Some(VALID_ACCOUNTS)
+            && self.subject.split(' ').any(|word| Hosts::read(word) == Some(server))
+    }
+
+    pub fn victim(&self) -> Option<Hosts> {
+        Hosts::read(self.label(Label::Victim)?)
     }
 
     /// Rules know a source only by its rank, so whoever runs them names it.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use seine_cluster::{Analyst, Answer, BackupPart, BackupQuery, Export, Question};
-use seine_incidents::{Blocked, Decision, Incident, Listing, Refusal, Selection, Silence};
+use seine_incidents::{Blocked, Decision, Listing, Refusal, Selection, Silence};
 use seine_model::Time;
 use seine_rules::{Networks, RuleSet};
 
@@ -36,7 +36,7 @@ impl Desk {
             let is_whole = page.incidents.len() == wanted.min(total as usize);
             all.append(&mut page.incidents);
             if is_whole || selection.after.is_none() {
-                all.sort_by_key(Incident::rank);
+                all.sort_by_key(|incident| selection.rank(incident));
                 all.truncate(wanted);
                 return Ok(Listing { incidents: all, total, severe, ..page });
             }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use ipnet::IpNet;
 use seine_lists::Nat64;
-use seine_model::{Addr, Alert, Label, PortBlock, Way};
+use seine_model::{Addr, Alert, Hosts, Label, PortBlock, Way};
 
 use crate::RuleSet;
 use crate::lookup::Lookup;
@@ -110,6 +110,10 @@ impl Networks {
             client.into_iter().chain(server.filter(|_| server != client)),
         );
         alert.add_label(Label::ClientPorts, self.block_of(flow.client, flow.client_port));
+        if server.is_some() && alert.is_break_in() {
+            let victim = Hosts::at(flow.server, self.block_of(flow.server, flow.server_port));
+            alert.add_label(Label::Victim, [victim]);
+        }
     }
 }
 

@@ -25,8 +25,14 @@ pub(crate) struct ReadProvisional {
     newest: Option<usize>,
 }
 
-/// With the next cursor, and whether retention has dropped some before them.
-type Records = (Vec<Provisional>, ProvisionalCursor, bool);
+pub(crate) struct Records {
+    pub found: Vec<Provisional>,
+    pub next: ProvisionalCursor,
+    /// Retention has dropped some before them.
+    pub has_skipped: bool,
+    /// All that are neither saved nor withdrawn yet, whatever the filter.
+    pub open: u64,
+}
 
 impl ReadProvisional {
     pub const NAMES: [&str; 3] = ["cursor", "wait", "newest"];
@@ -70,7 +76,7 @@ impl ReadProvisional {
             has_skipped |= page.has_skipped;
             let may_end = has_skipped || !found.is_empty() || began.elapsed() >= wait;
             if found.len() >= ANSWER_RECORDS || page.cursor.next == page.end && may_end {
-                return Ok((found, page.cursor, has_skipped));
+                return Ok(Records { found, next: page.cursor, has_skipped, open: page.open });
             }
         }
     }
@@ -105,5 +111,6 @@ fn newest(
             }
         }
     }
-    Ok((found.into_iter().rev().take(count).collect(), cursor, false))
+    let found = found.into_iter().rev().take(count).collect();
+    Ok(Records { found, next: cursor, has_skipped: false, open: last.open })
 }

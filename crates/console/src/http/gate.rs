@@ -10,7 +10,7 @@ use std::time::Instant;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hyper::http::request::Parts;
 use hyper::http::uri::Authority;
-use hyper::{Method, StatusCode, header};
+use hyper::{HeaderMap, Method, StatusCode, header};
 use parking_lot::Mutex;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
@@ -126,7 +126,7 @@ impl Keys {
             None if head.uri.path() == METRICS_PATH => Ok(Admitted::Anyone),
             None => Ok(Admitted::OwnUserAndRoot),
             Some(tokens) => {
-                let shown = header(header::AUTHORIZATION).and_then(shown_token).unwrap_or_default();
+                let [_, shown] = shown_login(&head.headers).unwrap_or_default();
                 let is_shown = |line: &&String| token_of(line).0.as_bytes().ct_eq(&shown).into();
                 let rights =
                     Vec::from_iter(tokens.iter().filter(is_shown).map(|it| token_of(it).1));
@@ -161,16 +161,23 @@ fn names_loopback(host: &str) -> bool {
     })
 }
 
-fn shown_token(authorization: &str) -> Option<Vec<u8>> {
-    let (scheme, value) = authorization.split_once(' ')?;
+/// The user, who may be nameless, and the token.
+fn shown_login(headers: &HeaderMap) -> Option<[Vec<u8>; 2]> {
+    let (scheme, value) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     match scheme.to_ascii_lowercase().as_str() {
-        "bearer" => Some(value.trim().into()),
+        "bearer" => Some([Vec::new(), value.trim().into()]),
         "basic" => {
             let login = BASE64_STANDARD.decode(value.trim()).ok()?;
-            login.splitn(2, |byte| *byte == b':').nth(1).map(Vec::from)
+            let mut parts = login.splitn(2, |byte| *byte == b':').map(Vec::from);
+            Some([parts.next()?, parts.next()?])
         }
         _ => None,
     }
+}
+
+/// The name that was typed beside the token. Nothing proves it.
+pub(crate) fn user_of(headers: &HeaderMap) -> Option<String> {
+    shown_login(headers).map(|[user, _]| String::from_utf8_lossy(&user).into())
 }
 
 /// A line's token, and the rights that stand before it.

@@ -17,9 +17,9 @@ use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-pub(crate) use self::gate::HISTORY_PATH;
 pub use self::gate::KeyFiles;
 use self::gate::{Admitted, Gate};
+pub(crate) use self::gate::{HISTORY_PATH, user_of};
 use self::peer::Peer;
 pub(crate) use self::reply::{Refusal, Reply, TEXT, json, reply};
 use crate::timers::{ACCEPT_AGAIN_AFTER, SPEAK_WITHIN};

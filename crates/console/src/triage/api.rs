@@ -5,7 +5,7 @@ use std::fmt::Display;
 
 use hyper::Method;
 use seine_cluster::read_hosts;
-use seine_incidents::{Decision, Listing, Selection};
+use seine_incidents::{Decision, Id, Listing, Selection};
 use seine_model::Time;
 use seine_node::timers::ELECTED_WITHIN;
 use seine_node::{Access, Client, Desk, Patience};
@@ -13,7 +13,7 @@ use serde_json::json;
 
 use super::{
     BlockFormat, DEFAULT_BLOCK_FOR, NewSilence, ShownIncident, ShownSilence, as_actor, decide,
-    read_duration,
+    handling, read_duration,
 };
 use crate::http::{Reply, TEXT, json, reply};
 use crate::{Period, SearchError, read_severity};
@@ -25,6 +25,8 @@ pub(crate) enum Request {
     BlockList(BlockFormat, Time),
     Silences,
     AddSilence(NewSilence),
+    /// With its reason.
+    Handle(Id, String),
     Decide(Decision),
 }
 
@@ -79,9 +81,10 @@ impl Request {
                     given.take("for", read_duration)?.unwrap_or(read_duration(DEFAULT_BLOCK_FOR)?);
                 Ok(Self::BlockList(given.take("format", str::parse)?.unwrap_or_default(), lasts))
             },
-            ("POST", "/api/incidents/handle") => {
-                |given| Ok(Self::Decide(Decision::Handle(given.need("id", str::parse)?)))
-            }
+            ("POST", "/api/incidents/handle") => |given| {
+                let why = given.take("why", str::parse)?.unwrap_or_default();
+                Ok(Self::Handle(given.need("id", str::parse)?, why))
+            },
             ("POST", "/api/incidents/reopen") => {
                 |given| Ok(Self::Decide(Decision::Reopen(given.need("id", str::parse)?)))
             }
@@ -101,7 +104,12 @@ impl Request {
     }
 
     /// `now` is the packet time that the detector has reached.
-    pub fn answer(self, access: &Access, now: Time) -> Result<Reply, SearchError> {
+    pub fn answer(
+        self,
+        access: &Access,
+        user: Option<String>,
+        now: Time,
+    ) -> Result<Reply, SearchError> {
         let desk = &mut Desk::connect(access, Patience::silent(ELECTED_WITHIN))?;
         Ok(match self {
             Self::Incidents(mut selection, period) => {
@@ -125,6 +133,9 @@ impl Request {
             Self::AddSilence(new) => json(
                 &json!({ "id": new.add(access, desk, || Patience::silent(ELECTED_WITHIN))?.to_string() }),
             ),
+            Self::Handle(id, why) => {
+                decide(desk, handling(access, user, id, &why)?).map(|()| json(&json!({})))?
+            }
             Self::Decide(decision) => decide(desk, decision).map(|()| json(&json!({})))?,
         })
     }
@@ -137,6 +148,8 @@ fn selection(given: &mut Parameters) -> Result<Selection, String> {
         direction: given.take("direction", str::parse)?,
         severity: given.take("severity", read_severity)?,
         handled: given.take("handled", str::parse)?,
+        ours: given.take("ours", str::parse)?,
+        victims_first: given.take("victims_first", str::parse)?.unwrap_or(false),
         top: given.take("top", str::parse)?.or(Some(DEFAULT_TOP)),
         ..Selection::default()
     })

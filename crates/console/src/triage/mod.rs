@@ -5,7 +5,7 @@ mod block_list;
 mod shown;
 
 use jiff::{Span, SpanRelativeTo};
-use seine_incidents::{Decision, Id, Refusal, Scope, Selection, Silence};
+use seine_incidents::{Decision, Id, Note, Refusal, Scope, Selection, Silence};
 use seine_model::{Hosts, Time};
 use seine_node::{Access, Client, Desk, Patience};
 use seine_rules::Networks;
@@ -64,6 +64,19 @@ pub fn as_actor(
     let networks = Networks::of(&Client::connect(access, patience)?.newest_rules()?.1);
     let is_in_block = (ports.first..=ports.last).any(|it| networks.block_of(first, it).is_some());
     Ok(Some(Hosts { ports: given.ports.filter(|_| is_in_block), ..given }))
+}
+
+/// Signs the mark with the credential's name, and with that of the person who uses it, if that is known.
+pub fn handling(
+    access: &Access,
+    user: Option<String>,
+    id: Id,
+    why: &str,
+) -> Result<Decision, SearchError> {
+    let name = access.credential()?.name().to_owned();
+    let user = user.filter(|user| !user.is_empty() && *user != name);
+    let by = user.map(|user| format!("{name} ({user})")).unwrap_or(name);
+    Ok(Decision::HandleWith(id, Note { by, at: 0, why: why.trim().into() }.into()))
 }
 
 pub fn decide(desk: &mut Desk, decision: Decision) -> Result<(), SearchError> {

@@ -24,6 +24,14 @@ pub struct ShownIncident {
     pub alerts: u64,
     pub provisional: bool,
     pub attempts: u64,
+    /// A forwarder's state from format 7 lacks these.
+    #[serde(default)]
+    pub ours: bool,
+    #[serde(default)]
+    pub broken_into: bool,
+    pub handled_by: Option<String>,
+    pub handled_at: Option<String>,
+    pub handled_why: Option<String>,
 }
 
 impl From<Incident> for ShownIncident {
@@ -51,6 +59,11 @@ impl From<Incident> for ShownIncident {
             alerts,
             provisional: incident.provisional_alerts > 0,
             attempts,
+            ours: incident.ours,
+            broken_into: incident.broken_into,
+            handled_by: incident.note.as_ref().map(|note| note.by.clone()),
+            handled_at: incident.note.as_ref().map(|note| eve_timestamp(note.at)),
+            handled_why: incident.note.map(|note| note.why).filter(|why| !why.is_empty()),
         }
     }
 }

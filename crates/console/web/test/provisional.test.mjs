@@ -61,6 +61,7 @@ inPage(
     taps.west.kill("SIGSTOP");
     await shows("#provisional-note", "west");
     execFileSync("python3", ["-c", KNOCK]);
+    await shows("#provisional-count", "1 shown of 1 open");
     await page.click("#provisional-rows [data-key]");
     await shows("#evidence-fields dt", "provisional");
     const link = page.url();

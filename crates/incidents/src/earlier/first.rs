@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use seine_model::{Addr, Time, Way};
+use seine_model::{Addr, Time};
 use serde::Deserialize;
 
 use crate::pieces::Content;
-use crate::record::{self, Proof, attempts};
+use crate::record::{self, FROM_US, Proof, attempts};
 use crate::tally::Tally;
 use crate::timeline::Timeline;
-use crate::{Actor, Id, Silence};
+use crate::{Actor, Id, Side, Silence};
 
 #[derive(Deserialize)]
 pub struct Incidents {
@@ -63,7 +63,7 @@ impl From<Incidents> for crate::Incidents {
             for part in &record.parts {
                 if let Actor::Hosts(hosts) = record.actor
                     && hosts.first == hosts.last
-                    && [Way::Outbound, Way::Internal].iter().any(|it| part.ways[*it as usize] > 0)
+                    && FROM_US.iter().any(|it| part.ways[*it as usize] > 0)
                 {
                     view.ours.note(hosts.first, part.proof.is_some(), part.last_seen);
                 }
@@ -87,6 +87,7 @@ impl From<Record> for record::Record {
     fn from(Record { actor, zone, parts, mark }: Record) -> Self {
         let convert = |it: Part| record::Part {
             rule: it.rule,
+            side: Side::Attacker,
             family: it.family,
             severity: it.severity,
             alerts: it.alerts,
@@ -110,6 +111,6 @@ impl From<Record> for record::Record {
                 part.attempts_when_handled = share as u64;
             }
         }
-        Self { actor, zone, parts, was_handled: mark != Mark::Open, restored_at: 0 }
+        Self { parts, was_handled: mark != Mark::Open, ..Self::new(actor, zone) }
     }
 }

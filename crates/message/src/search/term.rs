@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::net::Ipv4Addr;
 use std::str::FromStr;
 
-use seine_incidents::Actor;
+use seine_incidents::Side;
 use seine_model::{Alert, Hosts, PortBlock};
 use serde::{Deserialize, Serialize};
 
@@ -182,12 +182,12 @@ pub fn ends(alert: &Alert) -> [Hosts; 2] {
         .map(|(addr, ports)| Hosts::at(addr, Some(ports)))
 }
 
-/// The flow's addresses and Community ID, the incident's id, the rule's name and technique, and each
+/// The flow's addresses and Community ID, its incidents' ids, the rule's name and technique, and each
 /// word of the subject and the evidence.
 pub fn for_each_term(alert: &Alert, mut take: impl FnMut(Term)) {
     ends(alert).into_iter().map(Term::Addresses).for_each(&mut take);
-    let incident = Actor::of(alert).id(alert.endpoints.zone).to_string();
-    for id in seine_detect::community_id(&alert.endpoints).into_iter().chain([incident]) {
+    let incidents = Side::of(alert).map(|(_, actor)| actor.id(alert.endpoints.zone).to_string());
+    for id in seine_detect::community_id(&alert.endpoints).into_iter().chain(incidents) {
         take(Term::Name(&id.to_ascii_lowercase()));
     }
     if !alert.technique.is_empty() {

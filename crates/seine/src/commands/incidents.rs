@@ -2,9 +2,12 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use seine_cluster::read_hosts;
-use seine_console::{Period, SearchError, ShownIncident, When, as_actor, decide, read_severity};
+use seine_console::{
+    Period, SearchError, ShownIncident, When, as_actor, decide, handling, read_severity,
+};
 use seine_incidents::{Decision, Id, Incident, Selection};
 use seine_model::{Hosts, Way};
+use seine_rules::Networks;
 
 use crate::args::{ANSWER_WITHIN, ClusterArgs, patience};
 use crate::exit::usage;
@@ -14,7 +17,8 @@ const EXAMPLES: &str = "\
 Examples:
   seine incidents --dir cluster --since 8h --top 20
   seine incidents --dir cluster --direction outbound --json
-  seine incidents handle --dir cluster 5f0c9d2e7a41b386";
+  seine incidents --dir cluster --ours --unhandled
+  seine incidents handle --dir cluster 5f0c9d2e7a41b386 --why T-4411";
 
 /// List incidents, one for each actor, the heaviest first
 #[derive(clap::Args)]
@@ -42,6 +46,10 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = read_severity)]
     severity: Option<u8>,
 
+    /// Only hosts in your networks, whether they attack or were broken into
+    #[arg(long)]
+    ours: bool,
+
     /// Leave out the handled ones
     #[arg(long)]
     unhandled: bool,
@@ -58,7 +66,13 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Action {
     /// Mark an incident as handled, until it gets worse
-    Handle(Chosen),
+    Handle {
+        #[command(flatten)]
+        chosen: Chosen,
+        /// A reason or a ticket, which is kept with your name and the time
+        #[arg(long, value_name = "TEXT")]
+        why: Option<String>,
+    },
     /// Take that mark back
     Reopen(Chosen),
 }
@@ -75,7 +89,11 @@ struct Chosen {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (cluster, decision) = match args.action {
         None => return list(args),
-        Some(Action::Handle(Chosen { cluster, id })) => (cluster, Decision::Handle(id)),
+        Some(Action::Handle { chosen: Chosen { cluster, id }, why }) => {
+            let user = ["SUDO_USER", "USER"].iter().find_map(|name| std::env::var(name).ok());
+            let decision = handling(&cluster.access()?, user, id, &why.unwrap_or_default());
+            (cluster, decision.map_err(refusal)?)
+        }
         Some(Action::Reopen(Chosen { cluster, id })) => (cluster, Decision::Reopen(id)),
     };
     decide(&mut cluster.desk()?, decision).map_err(refusal)?;
@@ -95,10 +113,22 @@ fn list(args: Args) -> anyhow::Result<ExitCode> {
     let present = cluster.client()?.status()?.saved_ns;
     let source = as_actor(client, &cluster.access()?, patience(Some(ANSWER_WITHIN)))?;
     let (since, _) = Period { since: args.since, until: None }.ends(present);
-    let handled = args.unhandled.then_some(false);
-    let selection =
-        Selection { source, since, direction, severity, handled, top, ..Selection::default() };
+    let (handled, ours) = (args.unhandled.then_some(false), args.ours.then_some(true));
+    let selection = Selection {
+        source,
+        since,
+        direction,
+        severity,
+        handled,
+        ours,
+        top,
+        ..Selection::default()
+    };
     let listing = cluster.desk()?.incidents(selection, present)?;
+    if args.ours && listing.total == 0 && !Networks::are_given(&cluster.client()?.newest_rules()?.1)
+    {
+        eprintln!("note: no host is yours until `seine rules apply --network NAME=PREFIX` says so");
+    }
     if args.json {
         print_as_json(listing.incidents)?;
         return Ok(ExitCode::SUCCESS);
@@ -135,7 +165,12 @@ fn row(it: ShownIncident) -> [String; 10] {
     let ports = it.client_ports.map(|ports| format!(":{ports}"));
     let target = it.target.map(|target| format!(", on {}", with_visible_ends(target)));
     let zone = it.zone.map(|zone| format!(" in zone {zone}"));
+    let note = it.handled_by.zip(it.handled_at).map(|(by, at)| {
+        let why = it.handled_why.map(|why| format!(": {why}")).unwrap_or_default();
+        format!("  [handled by {by} at {}{why}]", at[..19].replace('T', " "))
+    });
     let states = [
+        (it.broken_into, "broken-into"),
         (it.active, "active"),
         (!it.active, "quiet"),
         (it.handled, "handled"),
@@ -152,6 +187,6 @@ fn row(it: ShownIncident) -> [String; 10] {
         it.first_seen[..19].replace('T', " "),
         it.last_seen[..19].replace('T', " "),
         Vec::from_iter(states.iter().filter(|state| state.0).map(|state| state.1)).join(","),
-        it.rules.join(","),
+        it.rules.join(",") + &note.unwrap_or_default(),
     ]
 }

@@ -138,3 +138,26 @@ fn wrong_flags_and_roles_leave_the_history_off() {
     }
     assert!(lab.status()["history"].is_null());
 }
+
+#[test]
+fn a_file_whose_last_frames_are_refused_has_a_record_of_each_accepted_packet() {
+    let credit =
+        "--tune batch_bytes=50000 --tune file_credit_bytes=200000 --tune live_credit_bytes=200000";
+    let lab = Lab::up(Dir::new(), &format!("{SMALL} --history 7d {credit}"));
+    let signal = |signal| lab.nodes("worker").iter().for_each(|it| it.signal(signal).unwrap());
+    signal(Signal::STOP);
+    let source = "-r gen:seed=11,rate=20k,seconds=8,taps=1 --receipt receipt.json";
+    lab.seine(&format!("ingest {source} --shed")).exits(3);
+    signal(Signal::CONT);
+    let status = lab.status_when("the file's end", |status| {
+        status["saved_ns"].as_u64() >= status["sources"][0]["end_ns"].as_u64()
+    });
+    await_records(&lab);
+    let stored = lab.seine("flows --json").exits(0).stdout;
+    let packets = |line| {
+        let flow = &serde_json::from_str::<Value>(line).unwrap()["flow"];
+        flow["pkts_toserver"].as_u64().unwrap() + flow["pkts_toclient"].as_u64().unwrap()
+    };
+    assert_eq!(status["packets"]["accepted"], stored.lines().map(packets).sum::<u64>());
+    assert_eq!(sorted(&stored), sorted(&lab.dir.seine(&format!("detect --flows {source}")).stdout));
+}
