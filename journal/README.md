@@ -188,6 +188,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [The alert log takes each key once](alert-keys.md)
 - [Networks, subscribers and taps](networks.md)
 - [Incidents, and tallies that no batch can change](incidents.md)
+- [A victim's incident](victims.md)
 - [Lists as data](lists.md)
 - [Provisional alerts while a tap is away](scout.md)
 - [Sending alerts to receivers that do not acknowledge](receivers.md)

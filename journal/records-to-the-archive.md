@@ -25,5 +25,20 @@ Seeds from 2,000,000,000 keep a history, and compare the archive with the refere
 Seed 2000000103 turns the history off after the last file has ended. Its last records are then due at the horizon itself, which the reference passes and the cluster does not. They stay in their shards until
 time goes on, so the checker no longer expects them.
 
+## Counting what was given up
+[A check from outside](promise-check-of-the-history.md#what-was-found) found the count twice too high. A gap had one count for its whole span. If the archive already had the span's start, it cut the span and kept the count.
+That happens when records were stored but not yet confirmed, and when a gap grows after an archiver has taken it.
+
+| Option | Why not, or why |
+|---|---|
+| A count for each delivery in the gap | Rejected on paper. A replay cuts at other times, so the archive's progress can lie within one. |
+| **Each shard counts all its records, and the archive keeps that count beside its progress** | Chosen. The count at a time is a function of the packets, so the difference is exact wherever the cuts fall. It costs one number for each shard. |
+
+The simulator had allowed any count that was high enough, and now requires the exact one. While no archiver answers, a worker node cannot know what the last one stored, so the status can then still be high.
+
+## A file whose last frames are refused
+Such a file had no end, since its time had gone on for over a second after its last accepted frame. Its open flows then had no records until other input came. It now ends where its time does, which the horizon cannot have passed.
+A flag in control's command keeps the effect of earlier logs.
+
 ## Who may listen
 At first an archiver's certificate held the keepers' name, so that the same dialing reached both. A test of the transport caught that it could then pose as a keeper. It has a name of its own now.
