@@ -38,7 +38,7 @@ inPage(
   "it opens on our hosts, with the victims first, however long ago they were seen",
   async (page, shows) => {
     const ours = victimsFirst();
-    assert.ok(ours[0].broken_into && ours[0].attempts < ours.at(-1).attempts);
+    assert.ok(ours[0].broken_into && ours[0].attempts < ours[9].attempts);
     await comesToList(page, ours);
     await shows("#tab-ours[aria-pressed=true]", `Our hosts ${ours.length}`);
     await shows(`${rowOf(ours[0])} .badge`, "broken into");
