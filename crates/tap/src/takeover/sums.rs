@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use foldhash::HashMap;
 use seine_batch::SliceError;
 use seine_model::Time;
 
@@ -70,6 +71,9 @@ impl Window {
         mark: &TapMark,
         lag: i64,
     ) -> Result<bool, SliceError> {
+        if self.has_only_edge_since_drops(settled, mark, lag)? {
+            return Ok(true);
+        }
         let is_before =
             |(time, _): &(Time, u32)| Some(time.saturating_add(NEAR / 2)) <= mark.unlisted_from;
         for (time, sum) in self.comparable(mark, lag).take_while(is_before) {
@@ -78,6 +82,30 @@ impl Window {
             }
         }
         Ok(false)
+    }
+
+    /// Whether the edge lists each of its settled frames since then. That needs no sum, so it also
+    /// serves a young capture.
+    fn has_only_edge_since_drops(
+        &self,
+        settled: &Settled,
+        mark: &TapMark,
+        lag: i64,
+    ) -> Result<bool, SliceError> {
+        let ours = |time: Time| time.saturating_add_signed(lag);
+        let Some(from) = mark.unlisted_from.map(|it| ours(it).saturating_sub(NEAR / 2)) else {
+            return Ok(false);
+        };
+        let mut listed = HashMap::<u32, usize>::default();
+        for (hash, _) in mark.edge.frames(ours(mark.tail_time)).filter(|it| from <= it.1) {
+            *listed.entry(hash).or_default() += 1;
+        }
+        let mut strike =
+            |hash| listed.get_mut(&hash).filter(|left| **left > 0).map(|left| *left -= 1).is_some();
+        let places = self.frames_before(from)?..settled.edge().end;
+        let since = self.hashes_around(from..Time::MAX).take_while(|it| it.0 < places.end);
+        let mut since = since.filter(|it| places.contains(&it.0) && settled.has(it.0));
+        Ok(self.is_whole_in(from..ours(mark.until)) && since.all(|(_, hash)| strike(hash)))
     }
 
     /// The sums of a time in which neither capture is known to lack frames, oldest first.

@@ -438,6 +438,26 @@ fn drops_are_made_up_only_if_they_came_after_the_marks_last_frame() {
     assert_eq!(after_unlisted_drops(7_950..8_000), (Seam::Whole(Settled::before(7_950)), true));
 }
 
+/// The wire is silent but for a burst at the mark, and the mark's ring has dropped some of that.
+#[test]
+fn a_capture_that_is_too_young_for_any_sum_makes_drops_up_by_the_edge() {
+    let is_made_up = |dropped: Range<usize>, began_before: Time| {
+        let ours = Wire::from_iter((0..300).map(|n| (MARK_AT - 30 * MS + n * MS / 5, n as u32)));
+        let mut theirs = ours.clone();
+        theirs.drain(dropped);
+        let mut mark = capture(&theirs, 0, 0..MARK_AT).pop().unwrap().tap.mark;
+        mark.unlisted_from = Some(EPOCH + MARK_AT - 100 * MS);
+        let span = MARK_AT - began_before..14 * SECOND;
+        let chunks = capture(&ours, 1, span.clone());
+        let window = Window::new(chunks, EPOCH + span.start..EPOCH + span.end, true);
+        let (Seam::Whole(settled), Some(lag)) = window.seam(&mark).unwrap() else { panic!() };
+        window.makes_up_drops(&settled, &mark, lag).unwrap()
+    };
+    assert!(is_made_up(140..150, 160 * MS));
+    assert!(!is_made_up(100..102, 160 * MS), "these came before the mark's last frame");
+    assert!(!is_made_up(140..150, 90 * MS), "it began after they may have");
+}
+
 #[test]
 fn a_restart_after_a_pause_takes_no_twin_for_the_last_frame() {
     let wire = vec![(MARK_AT - MS, 7), (MARK_AT + 20 * MS, 7)];
