@@ -5,6 +5,7 @@ quiet tap refuses a good part of its frames, and its scanners go unnamed, while 
 The worker gets its cores back at a lag of 8 s, or 4 s with `relieved`. With `unrelieved` it does only at the end, so the busy tap may shed and
 cost alerts, but the quiet one still may not. With `control` the busy tap has no burst."""
 
+import contextlib
 import math
 import os
 import sys
@@ -37,8 +38,9 @@ def body():
         """How far the burst carries depends on the machine, so the worker gets all cores back before the busy tap may shed."""
         neighbour.terminate()
         for thread in os.listdir(f"/proc/{N[worker]['pid']}/task"):
-            os.sched_setaffinity(int(thread), os.sched_getaffinity(0))
-            os.setpriority(os.PRIO_PROCESS, int(thread), 0)
+            with contextlib.suppress(ProcessLookupError):  # It has just ended.
+                os.sched_setaffinity(int(thread), os.sched_getaffinity(0))
+                os.setpriority(os.PRIO_PROCESS, int(thread), 0)
 
     def poll():
         while not stop.wait(0.2):
