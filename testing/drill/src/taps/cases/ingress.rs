@@ -220,7 +220,13 @@ fn crash_alone(rig: &mut Rig) -> Outcome {
 }
 
 fn starved(rig: &mut Rig) -> Outcome {
-    let [_, west] = rig.begin_with(&[], &["--ring", "1MiB"])?;
+    rig.up(&[])?;
+    rig.ingest(EAST, &[])?;
+    // Either lasts about 2.5 s. A socket uses its ring up by time, so any stall would overflow 1 MiB.
+    let ring = if rig.is_next_on_a_socket() { "16MiB" } else { "1MiB" };
+    let west = rig.ingest(WEST, &["--ring", ring])?;
+    rig.wait_for_sources()?;
+    rig.send()?;
     let from = unix_now();
     rig.fault("paused", |rig| pause(rig, west))?;
     let span = from..unix_now() + START_S;

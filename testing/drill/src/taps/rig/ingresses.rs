@@ -64,12 +64,16 @@ impl Rig<'_> {
             command.args(["--ring", SHORT_FORM_RING]);
         }
         cable.lend_clock(command.args(flags).gid(network::group(cable.tap)))?;
-        // Both ways to capture are in every case, and the seed picks which takes over from which.
-        let number = self.ingresses.len() as u32;
-        if (self.plan.seed.rotate_right(number / 2) ^ u64::from(number)) & 1 == 1 {
+        if self.is_next_on_a_socket() {
             forbid_ebpf(&mut command);
         }
         self.start_ingress(command)
+    }
+
+    /// Both ways to capture are in every case, and the seed picks which takes over from which.
+    pub fn is_next_on_a_socket(&self) -> bool {
+        let number = self.ingresses.len() as u32;
+        (self.plan.seed.rotate_right(number / 2) ^ u64::from(number)) & 1 == 1
     }
 
     /// 0.1.0 does not, and its ring is small.
