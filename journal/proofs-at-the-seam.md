@@ -82,9 +82,9 @@ The same 100 seeds on ten threads took 100 and 112 s of CPU before, and 45 and 4
 | a6c39c89, with the new reading of padding | 3,000 from 7,100,000,000 | 0 |
 | 504472a5 | 2,500 from 7,200,000,000 | 2 |
 
-Neither is fixed. In both a takeover lists a gap that it cannot rule out, no frame is lost there, and `Vigilant` finds an event withheld.
+In both a takeover lists a gap that it cannot rule out, no frame is lost there, and `Vigilant` finds an event withheld.
 
 | Seed | Cause |
 |---|---|
 | 7200000091 | The standby is 0.3 s late and takes over a source that is 0.9 s old, so no frame has told the lag. That gap is a stated limit. The checker excuses 0.3 s from its start, and the event's wait reached back only to its end. The checker was left as it is. |
-| 7200000602 | The writer's spool is full, and its ring drops frames at the mark. The standby has them, but by my reading cannot prove that, and lists drops of no length and no count. |
+| 7200000602 | The writer's spool is full, and its ring drops frames at the mark. The standby has them, but began 0.16 s before the mark, so it had no sum from before the drops, and listed drops of no length and no count. **Fixed:** there is no gap either if the edge lists each frame that the heir passes over since the drops may have begun. With that change the seed passes on 504472a5, and `a_capture_that_is_too_young_for_any_sum_…` pins it. |
