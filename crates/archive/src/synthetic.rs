@@ -126,6 +126,7 @@ impl Synthetic {
             tap: TAPS[nth as usize / 7 % TAPS.len()],
             name: &self.name,
             name_kind,
+            answers: "",
             ..Record::default()
         }
     }

@@ -6,6 +6,7 @@
 //! header = ttl [SPARED] (TUNNEL varint varint)* [BIRTHMARK id:u16 clocks:u16] bits [ack:u32] [window:u16] [sum:u16] [urgent:u16 if URG], if it may be TCP; not in version 1
 //! piece = varint skipped, varint length, bytes
 //!       | varint skipped, 0, varint length, varint period, bytes, which repeat
+//!       | varint skipped, 0, varint length, varint length, bytes, which only rules that read HTTP's hosts see
 //! ```
 //!
 //! Captured bytes outside the pieces were thinned away, and are read back as `FILLER`.
@@ -52,7 +53,11 @@ static ALL_FILLER: [u8; 1 << 14] = [FILLER; 1 << 14];
 #[inline(always)]
 pub(crate) fn put_head(pen: &mut Pen, packet: &Packet, shipment: Shipment) {
     pen.put_if(packet.proto == proto::TCP, packet.seq.to_le_bytes());
-    let (pieces, captured) = (shipment.ranges.len() as u32, packet.payload.len() as u32);
+    let pieces = match shipment.hosts {
+        [] => shipment.ranges.len(),
+        hosts => hosts.len() + count_without_hosts(shipment.ranges, hosts),
+    };
+    let (pieces, captured) = (pieces as u32, packet.payload.len() as u32);
     let cut = captured != packet.len;
     pen.put_varint(packet.len);
     let is_bare = packet.proto == proto::TCP && (packet.len, captured) == (0, 0);
@@ -65,26 +70,56 @@ pub(crate) fn put_head(pen: &mut Pen, packet: &Packet, shipment: Shipment) {
     }
 }
 
+#[inline(never)]
+fn count_without_hosts(ranges: &[Range<u32>], hosts: &[Range<u32>]) -> usize {
+    Shipment::without_hosts(ranges, hosts).count()
+}
+
 #[inline(always)]
-pub(crate) fn put_pieces(spill: &mut Spill, payload: &[u8], kept: &[Range<u32>]) {
+pub(crate) fn put_pieces(spill: &mut Spill, Shipment { payload, ranges, hosts, .. }: Shipment) {
+    if !hosts.is_empty() {
+        return put_with_hosts(spill, payload, ranges, hosts);
+    }
     let mut end = 0;
-    for piece in kept {
-        let bytes = &payload[piece.start as usize..piece.end as usize];
-        let period = if bytes.len() >= 2 * MAX_PERIOD_BYTES { period(bytes) } else { None };
-        spill.write(
-            #[inline(always)]
-            |pen| {
-                pen.put_varint(piece.start - end);
-                if period.is_some() {
-                    pen.put([0]);
-                    pen.put_varint(bytes.len() as u32);
-                }
-                pen.put_varint(period.unwrap_or(bytes.len()) as u32);
-            },
-        );
-        spill.copy(&payload[piece.start as usize..], period.unwrap_or(bytes.len()));
+    for piece in ranges {
+        put_piece(spill, payload, (end, piece), false);
         end = piece.end;
     }
+}
+
+#[inline(never)]
+fn put_with_hosts(spill: &mut Spill, payload: &[u8], ranges: &[Range<u32>], hosts: &[Range<u32>]) {
+    let others = Shipment::without_hosts(ranges, hosts).map(|it| (it, false));
+    let mut pieces = Vec::from_iter(others.chain(hosts.iter().map(|it| (it.clone(), true))));
+    pieces.sort_unstable_by_key(|(piece, _)| piece.start);
+    let mut end = 0;
+    for (piece, is_host) in &pieces {
+        put_piece(spill, payload, (end, piece), *is_host);
+        end = piece.end;
+    }
+}
+
+/// `end` is that of the piece before.
+#[inline(always)]
+fn put_piece(spill: &mut Spill, payload: &[u8], (end, piece): (u32, &Range<u32>), is_host: bool) {
+    let bytes = &payload[piece.start as usize..piece.end as usize];
+    let period = match bytes.len() {
+        len if is_host => Some(len),
+        len if len >= 2 * MAX_PERIOD_BYTES => period(bytes),
+        _ => None,
+    };
+    spill.write(
+        #[inline(always)]
+        |pen| {
+            pen.put_varint(piece.start - end);
+            if period.is_some() {
+                pen.put([0]);
+                pen.put_varint(bytes.len() as u32);
+            }
+            pen.put_varint(period.unwrap_or(bytes.len()) as u32);
+        },
+    );
+    spill.copy(&payload[piece.start as usize..], period.unwrap_or(bytes.len()));
 }
 
 /// Floods are often filled with one byte, or one word.
@@ -255,7 +290,7 @@ pub(crate) fn read(
     let payload = StoredPayload { captured, pieces, at: fields.at };
     let (mut end, mut kept) = (0, 0);
     for _ in 0..payload.pieces {
-        let (skipped, len, _) = piece(fields)?;
+        let (skipped, len, _) = piece(fields, false)?;
         (end, kept) = (end + skipped + len, kept + len);
     }
     // A fragment of UDP has no header to say that it was spared.
@@ -265,38 +300,45 @@ pub(crate) fn read(
 
 /// What is skipped before it, its length, and the bytes that fill that.
 #[inline(always)]
-fn piece<'a>(fields: &mut Fields<'a>) -> Option<(usize, usize, &'a [u8])> {
+fn piece<'a>(fields: &mut Fields<'a>, hides_hosts: bool) -> Option<(usize, usize, &'a [u8])> {
     let (skipped, len) = (fields.varint()? as usize, fields.varint()? as usize);
     if len > 0 {
         return Some((skipped, len, fields.bytes(len)?));
     }
     let (len, period) = (fields.varint()? as usize, fields.varint()? as usize);
-    Some((skipped, len, fields.bytes(period).filter(|_| (1..=len).contains(&period))?))
+    let bytes = fields.bytes(period).filter(|_| (1..=len).contains(&period))?;
+    Some(if hides_hosts && period == len { (skipped + len, 0, &[]) } else { (skipped, len, bytes) })
 }
 
 impl StoredPayload {
     /// Copies only a payload that is partly kept.
     #[inline]
-    pub fn bytes<'a>(self, slice: &'a [u8], scratch: &'a mut Vec<u8>) -> &'a [u8] {
+    pub fn bytes<'a>(
+        self,
+        slice: &'a [u8],
+        hides_hosts: bool,
+        scratch: &'a mut Vec<u8>,
+    ) -> &'a [u8] {
         let captured = self.captured as usize;
         if self.pieces == 0 && captured <= ALL_FILLER.len() {
             return &ALL_FILLER[..captured];
         }
-        self.assembled(slice, usize::MAX, scratch)
+        self.assembled(slice, (usize::MAX, hides_hosts), scratch)
     }
 
     /// It leaves out what is over `longest` of each stretch of filler.
     pub fn assembled<'a>(
         self,
         slice: &'a [u8],
-        longest: usize,
+        (longest, hides_hosts): (usize, bool),
         scratch: &'a mut Vec<u8>,
     ) -> &'a [u8] {
         let captured = self.captured as usize;
         let mut fields = Fields { data: slice, at: self.at };
         let (mut end, mut unread) = (0, captured);
         scratch.clear();
-        for (skipped, len, bytes) in (0..self.pieces).map_while(|_| piece(&mut fields)) {
+        for (skipped, len, bytes) in (0..self.pieces).map_while(|_| piece(&mut fields, hides_hosts))
+        {
             if bytes.len() == captured {
                 return bytes;
             }

@@ -145,7 +145,7 @@ impl Cursor {
     /// The payload of a record that this cursor read.
     #[inline]
     pub fn payload<'a>(&'a self, record: &Record, scratch: &'a mut Vec<u8>) -> &'a [u8] {
-        record.payload.bytes(&self.slice, scratch)
+        record.payload.bytes(&self.slice, false, scratch)
     }
 }
 

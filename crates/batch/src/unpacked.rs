@@ -40,6 +40,8 @@ pub struct StoredBodies {
     slices: Vec<Bytes>,
     /// Their numbers have [`Self::BARE`].
     bare: Vec<Bare>,
+    /// For rules that read no `Host`, though the frames may have been shipped for some that do.
+    pub hides_hosts: bool,
 }
 
 impl Bodies for StoredBodies {
@@ -65,7 +67,7 @@ impl Bodies for StoredBodies {
     ) -> Option<&'a [u8]> {
         let (_, payload, slice) =
             self.bodies.get(arrival.detail as usize).filter(|it| it.0.is_thinned)?;
-        Some(payload.assembled(&self.slices[*slice as usize], longest, scratch))
+        Some(payload.assembled(&self.slices[*slice as usize], (longest, self.hides_hosts), scratch))
     }
 
     fn complete<'a>(
@@ -75,7 +77,8 @@ impl Bodies for StoredBodies {
         scratch: &'a mut Vec<u8>,
     ) {
         if let Some((_, payload, slice)) = self.bodies.get(arrival.detail as usize) {
-            sketch.payload = payload.bytes(&self.slices[*slice as usize], scratch);
+            sketch.payload =
+                payload.bytes(&self.slices[*slice as usize], self.hides_hosts, scratch);
         }
     }
 }

@@ -69,8 +69,15 @@ fn read_each(slice: &[u8]) -> Result<(Vec<Frame>, Sum), SliceError> {
 
 /// The packets of a slice, from bursts of at most `span`.
 fn unpack(slice: &[u8], span: u64) -> Result<(Vec<Frame>, Sum), SliceError> {
-    let (mut cursor, mut unpacked) =
-        (Cursor::new(Bytes::copy_from_slice(slice)), Unpacked::default());
+    unpack_into(Unpacked::default(), slice, span)
+}
+
+fn unpack_into(
+    mut unpacked: Unpacked,
+    slice: &[u8],
+    span: u64,
+) -> Result<(Vec<Frame>, Sum), SliceError> {
+    let mut cursor = Cursor::new(Bytes::copy_from_slice(slice));
     let (mut frames, mut sum, mut scratch) = (Vec::new(), Sum::default(), Vec::new());
     while let Some(first) = cursor.peek()? {
         sum += unpacked.read(&mut cursor, 0, first.time.saturating_add(span))?;
@@ -149,10 +156,9 @@ fn shipped(frame: &Frame, readers: &Readers, whole_headers: bool) -> Frame {
     } else if let Some(kept) = kept {
         let is_whole = kept.ranges.iter().map(|it| it.len()).sum::<usize>() == payload.len();
         header.is_thinned = !(kept.is_spared || header.fragment.is_some() && is_whole);
-        for (at, byte) in (0..).zip(payload) {
-            *byte =
-                if kept.ranges.iter().any(|range| range.contains(&at)) { *byte } else { FILLER };
-        }
+        let is_kept = |at| kept.ranges.iter().any(|range| range.contains(&at));
+        let bytes = (0..).zip(kept.payload);
+        *payload = bytes.map(|(at, &byte)| if is_kept(at) { byte } else { FILLER }).collect();
     }
     if is_tcp && !whole_headers && header.flags & tcp::ACK != 0 {
         header.flags &=
@@ -487,4 +493,36 @@ fn gauges_stay_with_their_packets_and_change_no_other_byte() {
     unsharded.add(&late.slices, &late.data.clone().into()).unwrap();
     let odd = unsharded.encode((0..9).map(|time| (time != 3).then_some(time)));
     assert_eq!(gauges_of(&odd, 0), expected(&[0, 0, 102, 105, 106, 107, 108]));
+}
+
+#[test]
+fn rules_that_read_no_host_see_none_that_was_shipped_for_others() {
+    let words: [&[u8]; _] =
+        [b"GET / HTTP/1.1", b"\r\n", b"\nHost:", b"\nhost: a.b", b"\xff", b"\0", b"x", &[b'y'; 70]];
+    let rng = &mut fastrand::Rng::with_seed(1);
+    let frames = Vec::from_iter((0..3000).map(|time| {
+        let payload = (0..rng.usize(1..40)).flat_map(|_| words[rng.usize(..words.len())]);
+        let (payload, stamp) =
+            (Vec::from_iter(payload.copied()), Stamp { time, ..Stamp::default() });
+        let (proto, flags, len) = (proto::TCP, tcp::ACK, payload.len() as u32);
+        let packet = Packet { stamp, proto, flags, len, dst_port: 80, ..Packet::default() };
+        Frame { stamp, packet: Some((packet, payload)) }
+    }));
+    let mut with_hosts = needs(false);
+    with_hosts.events.insert(EventKind::HttpRequest);
+    let [narrow, wide] = [&needs(false), &with_hosts]
+        .map(|needs| encode(&mut Encoder::new(Sharder::new(1, 1), needs), &frames).data);
+    let payloads =
+        |frames: Vec<Frame>| Vec::from_iter(frames.into_iter().map(|it| it.packet.unwrap().1));
+    let read = |slice: &[u8], hides_hosts| {
+        let mut unpacked = Unpacked::default();
+        unpacked.bodies.hides_hosts = hides_hosts;
+        unpack_into(unpacked, slice, SECOND).unwrap().0
+    };
+    assert!(read(&wide, true) == read(&narrow, true));
+    let readers = Readers::for_thinning(&with_hosts);
+    let promised = payloads(frames.iter().map(|it| shipped(it, &readers, false)).collect());
+    assert!(payloads(read(&wide, false)) == promised);
+    let differing = promised.iter().zip(payloads(read(&narrow, false))).filter(|(a, b)| *a != b);
+    assert!(differing.count() > 1000);
 }

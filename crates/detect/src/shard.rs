@@ -5,7 +5,7 @@ use std::sync::Arc;
 use seine_batch::{Sum, Unpacked};
 use seine_flow::Flows;
 use seine_history::{Backlog, Cause, Gap};
-use seine_model::{Event, Stamp, Time, prefetch_whole};
+use seine_model::{Event, EventKind, Stamp, Time, prefetch_whole};
 use seine_records::Recorder;
 use seine_rules::{Ignored, Local, Program, StateError, Updates};
 use serde::{Deserialize, Serialize};
@@ -201,6 +201,7 @@ impl Shard {
         while let Some(first) = slices.skip_to(start).filter(|&first| first < span.end) {
             let until = span.end.min(first.saturating_add(config.longest_burst().min(*pace)));
             let packets = UNPACKED.with_borrow_mut(|unpacked| {
+                unpacked.bodies.hides_hosts = !config.wants(EventKind::HttpRequest);
                 let sum = slices.read(first..until, unpacked);
                 if let Some(recording) = recording {
                     recording.burst(&unpacked.burst, first..until, &mut |it| push(backlog, it));

@@ -37,7 +37,9 @@ fn count_behind(port_block: &str, packets: &[Packet]) -> usize {
         let mut rules =
             RuleSet::load(None, &[format!("listed_contact.threshold={threshold}")]).unwrap();
         rules.settings.extend([Networks::port_block(port_block).unwrap()]);
-        let (prefixes, domains) = (vec!["203.0.113.30/32".parse().unwrap()], vec!["a.b".into()]);
+        let prefixes = ["203.0.113.30/32", "127.0.0.0/8", "2001:db8:bad::/48"];
+        let (prefixes, domains) =
+            (prefixes.map(|it| it.parse().unwrap()).into(), vec!["a.b".into()]);
         rules.lists.insert("threats".into(), List::new(Entries { prefixes, domains }).into());
         let program = Arc::new(Program::compile(&rules).unwrap());
         let (config, mut flows) = (Config::new(program.needs()).unwrap(), Flows::new(1));
@@ -315,4 +317,74 @@ fn snmp_says_who_asks_too() {
         ..packet(UDP, (ms, way, [40_000, 161], 0))
     });
     assert_eq!(count(&packets), 1);
+}
+
+/// A question for `name` from one host to another at this millisecond, and the answer 5 ms later.
+fn look_up(
+    ms: u64,
+    [client, server]: [Addr; 2],
+    name: &[u8],
+    answer: &[u8],
+) -> [Packet<'static>; 2] {
+    let message = |head: &[u8], tail: &[u8]| {
+        [b"ab", head, b"\0\0\0\0", name, b"\0\0\x01\0\x01", tail].concat()
+    };
+    let kind = if answer.len() == 4 { 1 } else { 28 };
+    let record = [&[0xc0, 12, 0, kind, 0, 1, 0, 0, 0, 9, 0, answer.len() as u8], answer].concat();
+    let query = (ms, OUT, [client, server], message(b"\x01\0\0\x01\0\0", &[]));
+    let response = (ms + 5, IN, [server, client], message(b"\x81\x80\0\x01\0\x01", &record));
+    [query, response].map(|(ms, way, [src, dst], payload)| {
+        let (len, payload) = (payload.len() as u32, &*payload.leak());
+        Packet { src, dst, len, payload, ..packet(UDP, (ms, way, [40_000, 53], 0)) }
+    })
+}
+
+const RESOLVER: Addr = Addr::v4(0x0a01_0035);
+const UPSTREAM: Addr = Addr::v4(0x0808_0808);
+const UNLISTED: &[u8] = b"\x01c\x01d";
+const LISTED_V4: &[u8] = &[203, 0, 113, 30];
+
+#[test]
+fn a_listed_address_counts_in_an_answer_that_the_host_has_asked_for() {
+    let asked = |answer: &[u8]| look_up(0, [HOST, RESOLVER], UNLISTED, answer);
+    assert_eq!(count(&asked(LISTED_V4)), 1);
+    assert_eq!(count(&asked(&(0x2001_0db8_0bad << 80 | 1_u128).to_be_bytes())), 1);
+    assert_eq!(count(&asked(&[203, 0, 113, 31])), 0);
+    assert_eq!(count(&asked(&[127, 0, 0, 2])), 0);
+    assert_eq!(count(&asked(LISTED_V4)[1..]), 0);
+}
+
+#[test]
+fn a_resolver_is_not_named_for_what_it_looks_up_for_a_host() {
+    for (name, answer) in [(UNLISTED, LISTED_V4), (b"\x01a\x01b", &[192, 0, 2, 1])] {
+        let [query, _] = look_up(0, [HOST, RESOLVER], name, answer);
+        let [_, response] = look_up(10, [HOST, RESOLVER], name, answer);
+        let [passed_on, fetched] = look_up(1, [RESOLVER, UPSTREAM], name, answer);
+        assert_eq!(count(&[query, passed_on, fetched, response]), 1);
+    }
+    // No tap shows who has asked this one, but it asks without recursion.
+    let iterative = look_up(0, [RESOLVER, UPSTREAM], UNLISTED, LISTED_V4).map(|packet| {
+        let mut payload = packet.payload.to_vec();
+        payload[2] &= !1;
+        Packet { payload: payload.leak(), ..packet }
+    });
+    assert_eq!(count(&iterative), 0);
+}
+
+#[test]
+fn a_name_in_quic_or_http_counts_once_in_each_flow() {
+    let hello = seine_trace::quic::hello("www.a.b", [0; 2], &mut fastrand::Rng::with_seed(1)).0;
+    let frame = seine_trace::quic::crypto_frame(&hello, 0..hello.len());
+    let request = b"GET / HTTP/1.1\r\nHost: www.a.b\r\n\r\n";
+    for (proto, port) in [(UDP, 443), (TCP, 80)] {
+        let sent = |(nth, own): (u32, u16)| {
+            let initial = seine_trace::quic::Initial::new(nth.into()).datagram(&frame).leak();
+            let payload = if proto == UDP { initial } else { &request[..] };
+            let (len, flags) = (payload.len() as u32, if proto == TCP { ACK } else { 0 });
+            let header = packet(proto, (nth.into(), OUT, [own, port], flags));
+            Packet { dst: Addr::v4(1), len, seq: nth * len, payload, ..header }
+        };
+        assert_eq!(count(&[(0, 40_000), (1, 40_000), (2, 40_000)].map(sent)), 1, "{proto}");
+        assert_eq!(count(&[(0, 40_000), (1, 40_001)].map(sent)), 2, "{proto}");
+    }
 }

@@ -82,6 +82,7 @@ impl History {
             event.kind(),
             EventKind::DnsQuery
                 | EventKind::DnsAnswered
+                | EventKind::DnsResolved
                 | EventKind::Nxdomain
                 | EventKind::AnswerDue
                 | EventKind::ServiceDatagram

@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use seine_model::{SECOND, Time, proto};
 use serde::Serialize;
 
-use crate::{Ending, NameKind, Outcome, Record};
+use crate::{Ending, Outcome, Record};
 
 /// IANA's keywords for the IP protocols from number 0 on, spelled as they are in Suricata's logs.
 const PROTOCOL_NAMES: &str = "\
@@ -69,6 +69,7 @@ struct Metadata<'a> {
 enum Variable<'a> {
     Outcome(&'static str),
     Name(&'a str),
+    Answers(&'a str),
     Zone(String),
     Continued(&'static str),
 }
@@ -80,7 +81,8 @@ impl Record<'_> {
         let has_ports = matches!(ends.proto, proto::TCP | proto::UDP | proto::SCTP);
         let flowvars = [
             Some(Variable::Outcome(self.outcome.name())),
-            (self.name_kind != NameKind::None).then_some(Variable::Name(self.name)),
+            (!self.name.is_empty()).then_some(Variable::Name(self.name)),
+            (!self.answers.is_empty()).then_some(Variable::Answers(self.answers)),
             (ends.zone != 0).then(|| Variable::Zone(ends.zone.to_string())),
             self.is_continued.then_some(Variable::Continued("true")),
         ];
@@ -134,7 +136,7 @@ mod tests {
     use seine_model::{Addr, Endpoints};
 
     use super::*;
-    use crate::Count;
+    use crate::{Count, NameKind};
 
     #[test]
     fn protocols_have_names_or_three_digits() {

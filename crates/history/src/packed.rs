@@ -1,7 +1,7 @@
 //! Records as workers hold and send them. Integers are little-endian, and `varint` is LEB128.
 //!
 //! ```text
-//! record = bits:u16 proto icmp_type ports:u32 addresses [zone:u32] due:u64 varint{6} [tap] [name]
+//! record = bits:u16 proto icmp_type ports:u32 addresses [zone:u32] due:u64 varint{6} [tap] [name] [answers]
 //! ```
 //!
 //! The varints are how long it was due after its end, its length in time, and its counts. A text
@@ -18,6 +18,7 @@ const CONTINUED: u16 = 1 << 6;
 const WIDE: u16 = 1 << 7;
 const ZONE: u16 = 1 << 8;
 const TAP: u16 = 1 << 9;
+const ANSWERS: u16 = 1 << 10;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Packed {
@@ -39,11 +40,12 @@ impl Packer {
         let has_tap = record.tap != self.tap;
         let bits = record.outcome as u16
             | (record.ending as u16) << 2
-            | (record.name_kind as u16) << 4
+            | u16::from(record.name_kind.bits()) << 4
             | (u16::from(record.is_continued) * CONTINUED)
             | (u16::from(is_wide) * WIDE)
             | (u16::from(ends.zone != 0) * ZONE)
-            | (u16::from(has_tap) * TAP);
+            | (u16::from(has_tap) * TAP)
+            | (u16::from(!record.answers.is_empty()) * ANSWERS);
         let kinds = u16::from_le_bytes([ends.proto, record.icmp_type]);
         let head = [bits, kinds, ends.client_port, ends.server_port];
         out.extend_from_slice(head.map(u16::to_le_bytes).as_flattened());
@@ -70,6 +72,9 @@ impl Packer {
         }
         if record.name_kind != NameKind::None {
             put_text(out, record.name);
+        }
+        if !record.answers.is_empty() {
+            put_text(out, record.answers);
         }
         self.count += 1;
     }
@@ -140,7 +145,7 @@ fn take_record<'a>(unread: &mut &'a [u8], tap: &mut &'a str) -> Option<Record<'a
         *tap = take_text(unread)?;
     }
     let number = |at: u16| usize::from(bits >> at & 3);
-    let name_kind = NameKind::ALL[number(4)];
+    let name_kind = NameKind::of_bits(number(4) as u8, proto);
     Some(Record {
         ends: Endpoints { client, server, client_port, server_port, proto, zone },
         icmp_type,
@@ -155,6 +160,7 @@ fn take_record<'a>(unread: &mut &'a [u8], tap: &mut &'a str) -> Option<Record<'a
         tap,
         name: if name_kind == NameKind::None { "" } else { take_text(unread)? },
         name_kind,
+        answers: if bits & ANSWERS == 0 { "" } else { take_text(unread)? },
     })
 }
 
@@ -179,6 +185,7 @@ fn records_come_back_as_they_were_packed() {
         to_client: Count { packets: 1, bytes: 40 },
         name: "example.org",
         name_kind: NameKind::Tls,
+        answers: "192.0.2.1 ::1",
         ..plain
     };
     let (records, mut packer) = ([plain, rich, Record { tap: "", ..plain }], Packer::default());

@@ -1,4 +1,6 @@
-use seine_model::{Endpoints, SECOND, Time};
+use std::net::IpAddr;
+
+use seine_model::{Endpoints, SECOND, Time, proto};
 
 /// A record is due at most this long after its first packet.
 pub const LONGEST_WAIT: Time = 300 * SECOND;
@@ -26,6 +28,15 @@ pub struct Record<'a> {
     /// The one that the flow showed, in lower case, or `""`. Bytes other than printable ASCII are `\xNN`.
     pub name: &'a str,
     pub name_kind: NameKind,
+    /// The addresses that DNS gave in it, parted by spaces.
+    pub answers: &'a str,
+}
+
+impl Record<'_> {
+    /// Those in a record's [`answers`](Self::answers).
+    pub fn addresses(answers: &[u8]) -> impl Iterator<Item = IpAddr> {
+        str::from_utf8(answers).unwrap_or_default().split(' ').filter_map(|it| it.parse().ok())
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -95,5 +106,20 @@ named! {
         Dns "dns",
         Tls "tls",
         Http "http",
+        Quic "quic",
+    }
+}
+
+impl NameKind {
+    /// Two bits. QUIC has those of TLS, since a flow's protocol tells the two apart.
+    pub fn bits(self) -> u8 {
+        (if self == Self::Quic { Self::Tls } else { self }) as u8
+    }
+
+    pub fn of_bits(bits: u8, proto: u8) -> Self {
+        match Self::ALL[usize::from(bits & 3)] {
+            Self::Tls if proto == proto::UDP => Self::Quic,
+            other => other,
+        }
     }
 }

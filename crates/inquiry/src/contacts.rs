@@ -30,14 +30,21 @@ pub struct Contact {
 pub struct Contacts(BTreeMap<(Addr, u32, String), Contact>);
 
 impl Contacts {
-    /// Its client reached the longest entry that holds its server, and the longest that holds its name.
+    /// Its client reached the longest entries that hold its server, its name and each of its answers.
     pub fn take(&mut self, list: &List, record: &Record) {
-        let prefix = list.prefix_of(record.ends.server.into()).map(|prefix| {
+        let addresses = Record::addresses(record.answers.as_bytes());
+        let prefixes =
+            addresses.chain([record.ends.server.into()]).filter_map(|it| list.prefix_of(it));
+        let mut entries = Vec::from_iter(prefixes.map(|prefix| {
             let is_one = prefix.prefix_len() == prefix.max_prefix_len();
             if is_one { prefix.addr().to_string() } else { prefix.to_string() }
-        });
-        let domain = list.domain_of(record.name.as_bytes());
-        for entry in prefix.into_iter().chain(domain.map(|it| String::from_utf8_lossy(it).into())) {
+        }));
+        entries.extend(
+            list.domain_of(record.name.as_bytes()).map(|it| String::from_utf8_lossy(it).into()),
+        );
+        entries.sort_unstable();
+        entries.dedup();
+        for entry in entries {
             self.add(Contact {
                 host: record.ends.client,
                 zone: record.ends.zone,

@@ -6,7 +6,7 @@
 use std::net::Ipv4Addr;
 
 use crate::field::{Digest, Field, FieldValue, PatternIndex, ServiceId, Value, declare_events};
-use crate::{SECOND, Time};
+use crate::{Addr, SECOND, Time};
 
 declare_events! {
     Packet "packet" "every packet" {
@@ -184,7 +184,14 @@ declare_events! {
         duration_ms: u32,
         answered: bool,
         goes_on: bool = "if it is written only since 5 minutes have passed, or another name has come",
-        name: &'a [u8] = "that DNS, TLS or HTTP showed, or `\"\"`",
+        name: &'a [u8] = "that DNS, TLS, QUIC or HTTP showed, or `\"\"`",
+    }
+    QuicHello "quic_hello" "a client's Initial packet of QUIC holds or completes its server's name" { name: &'a [u8] }
+    HttpRequest "http_request" "a request of HTTP/1 names its host" { name: &'a [u8] = "without the port" }
+    DnsResolved "dns_resolved" "each address in a DNS response's answers" {
+        name: &'a [u8] = "that was asked for",
+        address: &'a Addr,
+        recursive: bool = "if the client asked for recursion, as no resolver does that asks a name's own servers",
     }
     SynMarked "syn_marked" "a SYN starts a flow, and its sequence number is the last 32 bits of its server's address" {}
     TryRepeated "try_repeated" "a flow's later packet is a SYN or a ping, or is of neither TCP nor ICMP and has had no answer. Its sender is the client." {

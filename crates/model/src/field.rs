@@ -20,7 +20,6 @@ pub enum FieldType {
     Int,
     Bool,
     Text,
-    /// One of IPv4, since a number has no room for more.
     Addr,
     /// A number, which rules read as the protocol's name.
     Service,
@@ -34,15 +33,17 @@ pub enum FieldType {
 pub enum Value<'a> {
     Number(u64),
     Text(&'a [u8]),
+    /// One of IPv4 may also be a number.
+    Addr(&'a Addr),
 }
 
 impl<'a> Value<'a> {
-    /// 0 for a text.
+    /// 0 for any other.
     pub fn number(self) -> u64 {
         if let Self::Number(number) = self { number } else { 0 }
     }
 
-    /// Empty for a number.
+    /// Empty for any other.
     pub fn text(self) -> &'a [u8] {
         if let Self::Text(text) = self { text } else { &[] }
     }
@@ -84,6 +85,19 @@ impl<'a> FieldValue<'a> for &'a [u8] {
 
     fn from_value(value: Value<'a>) -> Self {
         value.text()
+    }
+}
+
+impl<'a> FieldValue<'a> for &'a Addr {
+    const TYPE: FieldType = FieldType::Addr;
+
+    #[inline(always)]
+    fn into_value(self) -> Value<'a> {
+        Value::Addr(self)
+    }
+
+    fn from_value(value: Value<'a>) -> Self {
+        if let Value::Addr(addr) = value { addr } else { &Addr(0) }
     }
 }
 

@@ -25,8 +25,12 @@ pub struct Gauge {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Note<'a> {
     DnsName(&'a [u8]),
+    /// The addresses in a response.
+    DnsAnswer(&'a [u8]),
     TlsName(&'a [u8]),
     HttpName(&'a [u8]),
+    /// The excerpt of an Initial that may hold a part of its name. A whole one is a `TlsName`.
+    QuicPart(&'a [u8]),
     /// What a first fragment says of its datagram.
     Head {
         proto: u8,
@@ -133,6 +137,8 @@ impl Note<'_> {
             Self::DnsName(name) => put(1, name),
             Self::TlsName(name) => put(2, name),
             Self::HttpName(name) => put(3, name),
+            Self::QuicPart(excerpt) => put(6, excerpt),
+            Self::DnsAnswer(answer) => put(7, answer),
             Self::Head { proto, flags, ports: [from, to] } => {
                 put(4, [[proto, flags], from.to_le_bytes(), to.to_le_bytes()].as_flattened())
             }
@@ -196,6 +202,8 @@ impl Gauges {
                 Note::Head { proto, flags, ports: [[a, b], [c, d]].map(u16::from_le_bytes) }
             }
             [5, _, a, b, c, d] => Note::Length(u32::from_le_bytes([a, b, c, d])),
+            [6, _, ref excerpt @ ..] => Note::QuicPart(excerpt),
+            [7, _, ref answer @ ..] => Note::DnsAnswer(answer),
             _ => return None,
         })
     }

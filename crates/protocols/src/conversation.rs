@@ -131,6 +131,7 @@ impl Conversation {
             return;
         }
         let side = usize::from(from_client);
+        let context = Context { wanted: readers.wanted(), ..context };
         let earlier = self.undecided[side].take();
         if earlier.is_some() || self.awaits_start(from_client) {
             let before = earlier.map(|earlier| earlier.0).unwrap_or_default();

@@ -1,11 +1,13 @@
 //! Writes a packet's [`Gauge`], with the name that it shows. It reads one whole packet and keeps nothing,
-//! so a name that two segments part is missed.
+//! so a name that two segments of TCP part is missed.
+
+use std::hint::select_unpredictable;
 
 use seine_decode::transport;
 use seine_model::{Gauge, Note, Packet, proto};
 
 use crate::thinning::is_upload;
-use crate::{dns, http, tls};
+use crate::{Excerpt, dns, http, quic, tls};
 
 const DNS_PORT: u16 = 53;
 /// The last segment of a long hello is shorter than this, and most of an upload's are not.
@@ -18,8 +20,11 @@ pub fn put_gauge(packet: &Packet, out: &mut Vec<u8>) {
     let is_hello = (start[0] == 22) & (start[1] == 3);
     let may_go_on = (1..FULL_BYTES).contains(&packet.payload.len()) & (start[0] != 23);
     let is_tcp = packet.proto == proto::TCP;
-    let is_to_dns = packet.dst_port == DNS_PORT;
-    if is_to_dns | packet.fragment.is_some() | is_tcp & (is_text | is_hello | may_go_on) {
+    let is_dns = (packet.dst_port == DNS_PORT) | (packet.src_port == DNS_PORT);
+    let may_be_initial = (packet.payload.len() >= FULL_BYTES) & quic::may_start(start[0]);
+    let may_have_name =
+        select_unpredictable(is_tcp, is_text | is_hello | may_go_on, may_be_initial);
+    if is_dns | packet.fragment.is_some() | may_have_name {
         // A copy, or every packet would be built in memory for the sake of these few.
         put_noted(&{ *packet }, out)
     } else {
@@ -30,22 +35,40 @@ pub fn put_gauge(packet: &Packet, out: &mut Vec<u8>) {
 #[inline(never)]
 fn put_noted(packet: &Packet, out: &mut Vec<u8>) {
     let (payload, ports) = (packet.payload, [packet.src_port, packet.dst_port]);
-    let mut room;
-    let note = match (packet.fragment, packet.proto, packet.dst_port) {
-        (Some(fragment), ..) if fragment.offset_bytes > 0 => None,
-        (Some(_), ..) => transport::of_first_fragment(packet).map(|whole| {
+    let (mut room, answer, excerpt);
+    let note = match (packet.fragment, packet.proto) {
+        (Some(fragment), _) if fragment.offset_bytes > 0 => None,
+        (Some(_), _) => transport::of_first_fragment(packet).map(|whole| {
             let Packet { proto, flags, src_port, dst_port, .. } = whole;
             Note::Head { proto, flags, ports: [src_port, dst_port] }
         }),
-        (None, _, DNS_PORT) => {
-            room = dns::Name::new();
+        _ if ports.contains(&DNS_PORT) => {
             let message = payload.get(if packet.proto == proto::TCP { 2 } else { 0 }..);
-            message.and_then(|it| dns::name_asked(it, &mut room)).map(Note::DnsName)
+            let [from_port, to_port] = ports.map(|port| message.filter(|_| port == DNS_PORT));
+            (room, answer) = (dns::Name::new(), from_port.and_then(dns::answer));
+            let asked = to_port.and_then(|it| dns::name_asked(it, &mut room)).map(Note::DnsName);
+            asked
+                .or(answer.as_ref().map(|it| Note::DnsAnswer(it.bytes())))
+                .or_else(|| of_segment(packet))
         }
-        _ => http::host_asked(payload).map(Note::HttpName).or_else(|| {
-            let may_show = tls::starts_hello(payload).unwrap_or_else(|| is_upload(ports));
-            may_show.then(|| tls::first_name(payload)).flatten().map(Note::TlsName)
-        }),
+        (None, proto::UDP) => {
+            excerpt = quic::is_initial(ports, payload).then(|| quic::excerpt(payload)).flatten();
+            excerpt.as_deref().and_then(|bytes| match Excerpt::read(bytes)? {
+                it if it.is_part() => Some(Note::QuicPart(bytes)),
+                it => Some(Note::TlsName(it.name)),
+            })
+        }
+        _ => of_segment(packet),
     };
     Gauge::put(packet, note, out);
+}
+
+#[inline]
+fn of_segment<'a>(packet: &Packet<'a>) -> Option<Note<'a>> {
+    let payload = Some(packet.payload).filter(|_| packet.proto == proto::TCP)?;
+    http::host_asked(payload, packet.dst_port).map(Note::HttpName).or_else(|| {
+        let is_upload = || is_upload([packet.src_port, packet.dst_port]);
+        let may_show = tls::starts_hello(payload).unwrap_or_else(is_upload);
+        may_show.then(|| tls::first_name(payload)).flatten().map(Note::TlsName)
+    })
 }

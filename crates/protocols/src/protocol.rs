@@ -119,11 +119,13 @@ pub(crate) struct Udp {
     pub may_have: fn(usize, u8) -> bool,
     /// Whether to read a datagram.
     pub probe: fn(Datagram) -> bool,
-    /// Picks the bytes that matter, those that make `probe` agree among them.
-    pub keep: fn(&[u8], &mut Kept),
+    /// Picks the bytes that matter to these events, those that make `probe` agree among them.
+    pub keep: fn(&[u8], EventSet, &mut Kept),
     /// Reads a datagram that needs no other. Without this, it goes to [`Protocol::datagram`].
-    pub read: Option<fn(&seine_model::Packet, PasswordKey, Emit)>,
+    pub read: Option<Read>,
 }
+
+type Read = fn(&seine_model::Packet, (PasswordKey, EventSet), Emit);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Datagram<'a> {
@@ -152,6 +154,8 @@ pub struct Context {
     pub is_client_on_tls_port: bool,
     /// Whether a reader has needed omitted bytes, with no anomaly so far. The conversation sets it.
     pub is_blind: bool,
+    /// What the rules handle. The conversation sets that too.
+    pub wanted: EventSet,
 }
 
 /// What a reader would have had of some bytes that it can pass over.
@@ -435,6 +439,16 @@ impl<'a> Finding<'a> {
         }
         self
     }
+}
+
+/// Some clients send a name with its final dot.
+pub(crate) fn without_root(name: &[u8]) -> &[u8] {
+    name.strip_suffix(b".").unwrap_or(name)
+}
+
+/// Tells apart the few names or IDs of one flow.
+pub(crate) fn short_hash(bytes: &[u8]) -> u16 {
+    bytes.iter().fold(0, |hash: u16, &byte| hash.wrapping_mul(251).wrapping_add(byte.into()))
 }
 
 pub(crate) fn cut_user(user: &[u8]) -> &[u8] {

@@ -235,6 +235,11 @@ impl Readers {
         }
     }
 
+    #[inline(always)]
+    pub(crate) fn wanted(&self) -> EventSet {
+        self.wanted
+    }
+
     pub(crate) fn has_service(&self, service: Service) -> bool {
         self.services.has(service)
     }
@@ -324,7 +329,7 @@ impl Readers {
         }
         let mut is_read = self.measures(packet);
         self.for_each_of_datagram(packet, |_, udp| {
-            (udp.keep)(packet.payload, kept);
+            (udp.keep)(packet.payload, self.wanted, kept);
             is_read = true;
         });
         is_read
@@ -349,7 +354,7 @@ impl Readers {
         } else if claims.0.is_empty() {
             return None;
         } else {
-            claims.each().for_each(|udp| (udp.keep)(packet.payload, kept));
+            claims.each().for_each(|udp| (udp.keep)(packet.payload, self.wanted, kept));
         }
         let mut read = SipHasher13::new_with_keys(key.0[0], key.0[1]);
         for range in ranges {
@@ -380,7 +385,7 @@ impl Readers {
         let mut needs_others = false;
         for udp in claims.each() {
             match udp.read {
-                Some(read) => read(packet, key, &mut self.only_wanted(emit)),
+                Some(read) => read(packet, (key, self.wanted), &mut self.only_wanted(emit)),
                 None => needs_others = true,
             }
         }

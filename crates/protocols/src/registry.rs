@@ -85,6 +85,7 @@ register! {
     22 vnc::Vnc,
     23 snmp::Snmp,
     24 roles::Roles,
+    25 quic::Quic,
 }
 
 impl Service {
@@ -120,7 +121,7 @@ impl Service {
 
     /// Whether what it finds in one direction depends on what came before in the other.
     pub(crate) fn is_dialogue(self) -> bool {
-        !matches!(self, Self::Dns | Self::Tls)
+        !matches!(self, Self::Dns | Self::Tls | Self::Quic)
     }
 
     /// Whether its servers answer each line.

@@ -49,7 +49,7 @@ impl Roles {
                 (datagram.from_port | datagram.to_port)
                     && kinds(datagram.ports, datagram.payload).any(|it| datagram.wanted.has(it.0))
             },
-            keep: |_, kept| kept.add(0..HEAD_BYTES),
+            keep: |_, _, kept| kept.add(0..HEAD_BYTES),
             read: Some(|packet, _, emit| read(packet, emit)),
         }),
     };

@@ -38,8 +38,8 @@ impl Snmp {
             ports: &[],
             may_have: |at, byte| at > 0 || byte == SEQUENCE,
             probe: |datagram| parse(&mut { datagram.payload }).is_some(),
-            keep,
-            read: Some(|packet, key, emit| read(packet.payload, key, emit)),
+            keep: |datagram, _, kept| keep(datagram, kept),
+            read: Some(|packet, (key, _), emit| read(packet.payload, key, emit)),
         }),
     };
 }

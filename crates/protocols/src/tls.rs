@@ -1,11 +1,14 @@
 //! The server name of a TLS ClientHello, read as it passes, over any segments and records.
 
+use std::ops::Range;
+
 use seine_model::{EventData, EventKind};
 use serde::{Deserialize, Serialize};
 
 use crate::Probe;
 use crate::protocol::{
     Context, Emit, Finding, Outcome, Protocol, Reads, Registration, Segment, Tcp, take,
+    without_root,
 };
 use crate::replaced::Replaced;
 use crate::thinning::Kept;
@@ -17,9 +20,12 @@ const SERVER_NAME_EXTENSION: u64 = 0;
 const MAX_NAME_BYTES: u64 = 255;
 /// On the wire, where a hello may be cut into many records.
 const MAX_HELLO_BYTES: u32 = 1 << 16;
+const RECORD_HEADER_BYTES: usize = 5;
+/// A hello's type and length.
+const HELLO_HEADER_BYTES: usize = 4;
 const VERSION_AND_RANDOM_BYTES: u64 = 34;
 /// The type and length of its extension, the length of the list, and its own type and length.
-const NAME_HEADER_BYTES: usize = 9;
+pub(crate) const NAME_HEADER_BYTES: usize = 9;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Tls {
@@ -52,10 +58,8 @@ enum Field {
     Sought,
 }
 
-/// Some clients send the name with its final dot.
 fn hello_to(name: &[u8]) -> Finding<'_> {
-    let name = name.strip_suffix(b".").unwrap_or(name);
-    Finding { data: EventData::TlsHello { name }, from_client: true }
+    Finding { data: EventData::TlsHello { name: without_root(name) }, from_client: true }
 }
 
 impl Field {
@@ -180,7 +184,7 @@ fn name_bytes(header: &[u8; NAME_HEADER_BYTES]) -> Option<usize> {
 
 /// Visits each name that its header shows, with that header.
 #[inline]
-fn for_each_name(segment: &[u8], mut visit: impl FnMut(std::ops::Range<usize>)) {
+fn for_each_name(segment: &[u8], mut visit: impl FnMut(Range<usize>)) {
     let may_be_header = |[a, b, _, low, _, list_low, kind, high]: [u8; 8]| {
         (a | b | kind | high == 0) & (low == list_low.wrapping_add(2))
     };
@@ -232,28 +236,67 @@ pub(crate) fn may_hold_name(segment: &[u8]) -> bool {
     has_one
 }
 
+/// Where a name's header starts whose name the end of these bytes cuts.
+pub(crate) fn start_of_cut_name(bytes: &[u8]) -> Option<usize> {
+    let (from, mut first) =
+        (bytes.len().saturating_sub(NAME_HEADER_BYTES + MAX_NAME_BYTES as usize), None);
+    for_each_name(&bytes[from..], |it| {
+        first = first.or((from + it.end > bytes.len()).then_some(from + it.start));
+    });
+    first
+}
+
+/// The length of a client's hello that starts so, with no record around it.
+pub(crate) fn hello_bytes(hello: &[u8]) -> Option<u16> {
+    let [kind, 0, high, low, ..] = *hello else { return None };
+    let len = u16::from_be_bytes([high, low]).checked_add(HELLO_HEADER_BYTES as u16);
+    len.filter(|_| u64::from(kind) == CLIENT_HELLO)
+}
+
+/// The name to which the lengths of such a hello lead.
+pub(crate) fn name_in_hello(hello: &[u8]) -> Option<&[u8]> {
+    let end = hello_bytes(hello)?.into();
+    let at = walk_to_name(0..end, |at, len| number(hello, at..at + len)).filter(|&at| at < end)?;
+    let (header, rest) = hello.get(at..)?.split_first_chunk()?;
+    rest.get(..name_bytes(header)?)
+}
+
+fn number(bytes: &[u8], place: Range<usize>) -> Option<usize> {
+    Some(bytes.get(place)?.iter().fold(0, |value, &byte| value << 8 | usize::from(byte)))
+}
+
+/// Follows the lengths of a hello to the header of its name, or else to its end. `field` reads so many bytes.
+#[inline]
+fn walk_to_name(
+    hello: Range<usize>,
+    mut field: impl FnMut(usize, usize) -> Option<usize>,
+) -> Option<usize> {
+    let mut at = hello.start + HELLO_HEADER_BYTES + VERSION_AND_RANDOM_BYTES as usize;
+    // The session's id, the cipher suites and the methods of compression.
+    for len in [1, 2, 1] {
+        at += len + field(at, len)?;
+    }
+    at += 2;
+    while at < hello.end && field(at, 2)? != SERVER_NAME_EXTENSION as usize {
+        at += 4 + field(at + 2, 2)?;
+    }
+    Some(at)
+}
+
 /// Keeps the lengths that lead from a hello's start to its name. One that is cut into records is kept whole.
 fn keep_of_hello(segment: &[u8], kept: &mut Kept) {
     kept.add(0..3);
     let mut field = |at: usize, len: usize| {
         kept.add(at..at + len);
-        let bytes = segment.get(at..at + len)?;
-        Some(bytes.iter().fold(0, |value, &byte| value << 8 | usize::from(byte)))
+        number(segment, at..at + len)
     };
     let mut walk = || {
-        let (record_end, hello_end) = (5 + field(3, 2)?, 9 + field(6, 3)?);
+        let record_end = RECORD_HEADER_BYTES + field(3, 2)?;
+        let hello_end = RECORD_HEADER_BYTES + HELLO_HEADER_BYTES + field(6, 3)?;
         if record_end < hello_end {
             return Some(0..segment.len());
         }
-        let mut at = 9 + VERSION_AND_RANDOM_BYTES as usize;
-        // The session's id, the cipher suites and the methods of compression.
-        for len in [1, 2, 1] {
-            at += len + field(at, len)?;
-        }
-        at += 2;
-        while at < hello_end && field(at, 2)? != SERVER_NAME_EXTENSION as usize {
-            at += 4 + field(at + 2, 2)?;
-        }
+        let at = walk_to_name(RECORD_HEADER_BYTES..hello_end, &mut field)?;
         let len = field(at + 7, 2).unwrap_or(0).min(MAX_NAME_BYTES as usize);
         Some(at..at + NAME_HEADER_BYTES + len)
     };

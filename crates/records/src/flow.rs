@@ -1,9 +1,12 @@
 //! What is kept of one flow, what a packet does to that, and when its record is due.
 
+use std::fmt::Write;
 use std::hint::select_unpredictable;
+use std::net::IpAddr;
 
 use seine_history::{Ending, LONGEST_WAIT, NameKind, Outcome};
 use seine_model::{Endpoints, Note, SECOND, SKEW, Stamp, Time, Tuple, Wide, proto, tcp};
+use seine_protocols::Answer;
 
 use crate::wheel::{tick_at_or_before, tick_from};
 
@@ -15,6 +18,9 @@ const SILENCE: Time = 30 * SECOND;
 /// The silences that end a flow in which both sides take part.
 const TCP_IDLE: Time = 300 * SECOND;
 const OTHER_IDLE: Time = 60 * SECOND;
+
+/// A longer text ends its record at the next answer.
+const FULL_TEXT_BYTES: usize = 1024;
 
 const FIRST_UNPRIVILEGED_PORT: u16 = 1024;
 /// ICMP's and ICMPv6's answers to a ping, each with the request.
@@ -84,7 +90,8 @@ pub struct Flow {
     pub state: [u8; 3],
     /// In this burst.
     pub is_stirred: bool,
-    pub name: Box<str>,
+    /// Its name, and then any addresses that DNS has answered, each after a space.
+    pub text: Box<str>,
     pub tap: u16,
     pub last_tap: u16,
     pub rank: u16,
@@ -141,7 +148,7 @@ impl Flow {
     }
 
     pub fn name_kind(&self) -> NameKind {
-        NameKind::ALL[((self.state() & bit::NAME_KIND) >> bit::NAME_KIND.trailing_zeros()) as usize]
+        NameKind::of_bits((self.state() >> bit::NAME_KIND.trailing_zeros()) as u8, self.key.proto)
     }
 
     #[inline(always)]
@@ -215,13 +222,8 @@ impl Flow {
         if !self.has(bit::KNOWN) {
             self.begin(sight);
         }
-        if let Some((kind, name)) = note.and_then(name_in).filter(|(_, name)| *name != self.name) {
-            if !self.name.is_empty() {
-                ended = ended.or_else(|| self.set_apart());
-            }
-            self.name = name;
-            self.set(bit::NAME_KIND, false);
-            self.set((kind as u32) << bit::NAME_KIND.trailing_zeros(), true);
+        if let Some(note) = note {
+            ended = ended.or(self.take_note(note));
         }
         match self.is_tcp() {
             true => self.follow(sight),
@@ -229,6 +231,50 @@ impl Flow {
         }
         self.add(sight, (1, sight.ip_len.into()));
         ended
+    }
+
+    #[inline(never)]
+    fn take_note(&mut self, note: Note) -> Option<Self> {
+        let Note::DnsAnswer(answer) = note else {
+            let (kind, name) = name_in(note).filter(|(_, name)| **name != *self.texts().0)?;
+            return self.rename(kind, name);
+        };
+        let name = self.texts().0;
+        let mut ended = None;
+        // Its query has not shown, or another has followed that.
+        if !name.is_empty() && !Answer::is_for(answer, name) || self.text.is_empty() {
+            ended = self.rename(NameKind::Dns, Box::default());
+        } else if self.text.len() > FULL_TEXT_BYTES {
+            ended = self.set_apart();
+        }
+        let mut text = String::with_capacity(self.text.len() + 4 * answer.len());
+        text.push_str(&self.text);
+        let (answers_at, known) = (self.texts().0.len(), text.len());
+        for address in Answer::addresses(answer) {
+            let start = text.len();
+            _ = write!(text, " {}", IpAddr::from(address));
+            if text[answers_at..known].split(' ').any(|it| it == &text[start + 1..]) {
+                text.truncate(start);
+            }
+        }
+        self.text = text.into();
+        ended
+    }
+
+    /// Gives the record of what it has had under another name.
+    fn rename(&mut self, kind: NameKind, name: Box<str>) -> Option<Self> {
+        let ended = if self.text.is_empty() { None } else { self.set_apart() };
+        self.text = name;
+        self.set(bit::NAME_KIND, false);
+        self.set(u32::from(kind.bits()) << bit::NAME_KIND.trailing_zeros(), true);
+        ended
+    }
+
+    /// Its name, and its answers.
+    #[inline]
+    pub fn texts(&self) -> (&str, &str) {
+        let parted = (self.name_kind() == NameKind::Dns).then(|| self.text.split_once(' '));
+        parted.flatten().unwrap_or((&self.text, ""))
     }
 
     /// Adds packets and their bytes, and no more.
@@ -305,6 +351,11 @@ impl Flow {
     /// After its record.
     pub fn go_on(&mut self, ending: Ending) {
         (self.packets, self.bytes) = Default::default();
+        if let (name, answers) = self.texts()
+            && !answers.is_empty()
+        {
+            self.text = name.into();
+        }
         let paused = u32::from(ending == Ending::Idle) * bit::PAUSED;
         self.set_state(self.state() & !bit::both(bit::QUIET) | bit::CONTINUED | paused);
     }
@@ -312,7 +363,7 @@ impl Flow {
     /// Keeps only what tells the copies of its last packets.
     pub fn forget(&mut self) {
         self.set_state(self.state() & (bit::SHARED | bit::APART));
-        self.name = Box::default();
+        self.text = Box::default();
     }
 }
 
@@ -328,13 +379,14 @@ pub fn turned(ends: Endpoints) -> Endpoints {
 }
 
 /// As a record has it.
-#[inline(never)]
 fn name_in(note: Note) -> Option<(NameKind, Box<str>)> {
     let (kind, name) = match note {
         Note::DnsName(name) => (NameKind::Dns, name),
         Note::TlsName(name) => (NameKind::Tls, name),
         Note::HttpName(name) => (NameKind::Http, name),
-        Note::Head { .. } | Note::Length(_) => return None,
+        Note::DnsAnswer(_) | Note::QuicPart(_) | Note::Head { .. } | Note::Length(_) => {
+            return None;
+        }
     };
     let name = name.strip_suffix(b".").unwrap_or(name);
     let is_plain = |byte: &u8| byte.is_ascii_graphic() & (*byte != b'\\');

@@ -7,6 +7,7 @@
 mod copies;
 mod flow;
 mod fragments;
+mod hellos;
 mod saved;
 mod table;
 mod taps;
@@ -24,6 +25,7 @@ use seine_model::{Arrival, Burst, Gauge, Note, Stamp, Time, Tuple, Wide, mark};
 use self::copies::Copies;
 use self::flow::{Flow, Sight, bit};
 use self::fragments::Datagrams;
+use self::hellos::Hellos;
 use self::table::{Slot, Table};
 use self::taps::Taps;
 use self::wheel::{Wheel, tick_after};
@@ -41,6 +43,7 @@ pub struct Recorder {
     wheel: Wheel,
     copies: Copies,
     datagrams: Datagrams,
+    hellos: Hellos,
     taps: Taps,
     /// Every record that was due before this is written.
     now: Time,
@@ -62,9 +65,9 @@ thread_local!(static SCRATCH: RefCell<Scratch> = RefCell::default());
 
 impl Recorder {
     pub fn new(secret: u64) -> Self {
-        let (wheel, copies, datagrams, taps) = Default::default();
+        let (wheel, copies, datagrams, hellos, taps) = Default::default();
         let table = Table::new(secret);
-        Self { table, wheel, copies, datagrams, taps, now: 0, has_quiet_path: true }
+        Self { table, wheel, copies, datagrams, hellos, taps, now: 0, has_quiet_path: true }
     }
 
     /// Names the sources of the packets to come, by rank. It is not saved.
@@ -164,9 +167,15 @@ impl Recorder {
         let now = arrival.time;
         self.settle(slot, now, out);
         if !gauge.is_again() && !self.copies.is_copy(&mut self.table, slot, &sight) {
-            match burst.fragments.binary_search_by_key(&at, |it| it.0) {
-                Ok(nth) => self.take_fragment(slot, sight, (burst.fragments[nth].1, note), out),
-                Err(_) => self.count(slot, &sight, note),
+            match (burst.fragments.binary_search_by_key(&at, |it| it.0), note) {
+                (Ok(nth), _) => {
+                    self.take_fragment(slot, sight, (burst.fragments[nth].1, note), out)
+                }
+                (_, Some(Note::QuicPart(excerpt))) => {
+                    let name = self.hellos.take((&self.table[slot].key, now), excerpt);
+                    self.count(slot, &sight, name.as_deref().map(Note::TlsName));
+                }
+                _ => self.count(slot, &sight, note),
             }
         }
         self.arm(slot, now);
@@ -245,6 +254,7 @@ impl Recorder {
         }
         self.copies.sweep(until);
         self.datagrams.sweep(until);
+        self.hellos.sweep(until);
         if self.table.is_sparse() {
             self.wheel = Wheel::default();
             self.table.take_all().for_each(|flow| self.adopt(flow, until));
@@ -288,6 +298,7 @@ impl Recorder {
             + self.wheel.memory_bytes()
             + self.copies.memory_bytes()
             + self.datagrams.memory_bytes()
+            + self.hellos.memory_bytes()
     }
 }
 
@@ -313,6 +324,7 @@ fn sight(arrival: &Arrival, gauge: Gauge, taps: &Taps) -> Sight {
 #[inline(never)]
 fn write(flow: &mut Flow, (due, ending): (Time, Ending), taps: &Taps, out: Out) {
     let count = |side: usize| Count { packets: flow.packets[side].into(), bytes: flow.bytes[side] };
+    let (name, answers) = flow.texts();
     let record = Record {
         ends: flow.ends(),
         icmp_type: flow.icmp_type,
@@ -325,8 +337,9 @@ fn write(flow: &mut Flow, (due, ending): (Time, Ending), taps: &Taps, out: Out) 
         to_server: count(flow.client()),
         to_client: count(1 - flow.client()),
         tap: taps.name(flow.tap),
-        name: &flow.name,
+        name,
         name_kind: flow.name_kind(),
+        answers,
     };
     out(&record, Stamp { time: flow.start, source: flow.rank, tie: flow.tie });
     flow.go_on(ending);

@@ -1,6 +1,7 @@
 //! A recorder's part of a checkpoint. Each list follows its length, numbers are varints, and times are ages.
 
 use seine_model::{Narrow, Time, Tuple, Wide, put_varint, take_varint};
+use seine_protocols::HelloParts;
 
 use crate::Recorder;
 use crate::copies::Logged;
@@ -39,6 +40,13 @@ impl Recorder {
             head.iter()
                 .for_each(|&(proto, [from, to])| put(out, [proto.into(), from.into(), to.into()]));
         }
+        put(out, [self.hellos.0.len() as u64]);
+        for ((ends, numbers, id), (since, parts)) in &self.hellos.0 {
+            out.extend_from_slice(ends.map(u128::to_le_bytes).as_flattened());
+            put(out, numbers.map(u64::from));
+            put(out, [(*id).into(), age(*since), parts.runs().len() as u64]);
+            out.extend_from_slice(parts.runs());
+        }
         self.table.iter().for_each(|flow| self.save_flow(flow, out));
     }
 
@@ -68,7 +76,7 @@ impl Recorder {
             put(out, [back.into(), flow.places[0].into(), flow.places[1].into()]);
         }
         if flow.has(bit::NAME_KIND) {
-            put_text(out, &flow.name);
+            put_text(out, &flow.text);
         }
     }
 
@@ -76,7 +84,7 @@ impl Recorder {
         let mut loaded = Self::load_head(secret, &mut bytes)?;
         while !bytes.is_empty() {
             let (flow, name) = loaded.load_flow(&mut bytes)?;
-            loaded.adopt(Flow { name: name.into(), ..flow }, loaded.now);
+            loaded.adopt(Flow { text: name.into(), ..flow }, loaded.now);
         }
         Some(loaded)
     }
@@ -93,7 +101,7 @@ impl Recorder {
     fn load_head(secret: u64, bytes: &mut &[u8]) -> Option<Self> {
         (array(bytes)? == [VERSION]).then_some(())?;
         let mut loaded = Self { now: number(bytes)?, ..Self::new(secret) };
-        let Self { now, taps, copies, datagrams, .. } = &mut loaded;
+        let Self { now, taps, copies, datagrams, hellos, .. } = &mut loaded;
         let time = |bytes: &mut &[u8]| now.checked_sub(number(bytes)?);
         for _ in 0..number::<u16>(bytes)? {
             taps.names.push((text(bytes)?.into(), time(bytes)?));
@@ -116,6 +124,13 @@ impl Recorder {
                 _ => Some((number(bytes)?, [number(bytes)?, number(bytes)?])),
             };
             datagrams.0.insert(key, Datagram { since, head, early });
+        }
+        for _ in 0..number::<u32>(bytes)? {
+            let ends = [array(bytes)?, array(bytes)?].map(u128::from_le_bytes);
+            let key = (ends, [number(bytes)?, number(bytes)?], number(bytes)?);
+            let (since, len) = (time(bytes)?, number::<usize>(bytes)?);
+            let parts = HelloParts::with_runs(key.2, bytes.split_off(..len)?.into());
+            hellos.0.insert(key, (since, parts));
         }
         Some(loaded)
     }

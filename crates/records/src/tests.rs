@@ -242,3 +242,61 @@ fn a_damaged_checkpoint_is_refused_or_runs_to_its_end() {
         loaded.into_iter().for_each(|mut it| it.advance(Time::MAX, &mut |_, _| {}));
     }
 }
+
+/// With the note that ingress gives this payload.
+fn gauged((packet, _): Seen, payload: Vec<u8>) -> Seen {
+    let (mut gauge, gauges) = (Vec::new(), Box::leak(Box::<seine_model::Gauges>::default()));
+    seine_protocols::put_gauge(&Packet { payload: &payload, ..packet }, &mut gauge);
+    gauges.read(0, 1, &mut &gauge[..]);
+    (packet, gauges.note(gauges.of(0)))
+}
+
+#[test]
+fn a_name_of_quic_is_joined_from_parts_that_come_within_two_seconds() {
+    use seine_trace::quic::{Initial, crypto_frame, hello};
+    let (hello, place) = hello("A.example", [600; 2], &mut Rng::with_seed(1));
+    for (ms, expected) in [(1, "a.example"), (1_999, "a.example"), (2_000, "")] {
+        let parts =
+            [(0, place.start + 4..hello.len()), (ms, 0..place.start + 4)].map(|(ms, run)| {
+                gauged(
+                    packet(ms, proto::UDP, true, 0),
+                    Initial::new(1).datagram(&crypto_frame(&hello, run)),
+                )
+            });
+        for seed in 0..20 {
+            let show = |it: &Record| (it.name.to_owned(), it.name_kind == NameKind::Quic);
+            let found = run(&parts, Some(Rng::with_seed(seed)), show);
+            assert_eq!(found, [(expected.into(), !expected.is_empty())]);
+        }
+    }
+}
+
+#[test]
+fn answers_are_recorded_once_and_never_under_another_name() {
+    let dns = |(ms, (name, last_bytes)): (Time, (u8, &[u8]))| {
+        let (from_client, count) = (last_bytes.is_empty(), last_bytes.len() as u8);
+        let mut message = vec![0, 0, u8::from(!from_client) << 7, 0, 0, 1, 0, count, 0, 0, 0, 0];
+        message.extend([1, name, 0, 0, 1, 0, 1]);
+        for &last in last_bytes {
+            let (kind, len) = if last == 6 { (28, 16) } else { (1, 4) };
+            message.extend([0xc0, 12, 0, kind, 0, 1, 0, 0, 0, 9, 0, len]);
+            message.extend((1..len).map(|_| 0).chain([last]));
+        }
+        let (mut packet, _) = packet(ms, proto::UDP, from_client, 0);
+        *(if from_client { &mut packet.dst_port } else { &mut packet.src_port }) = 53;
+        gauged((packet, None), message)
+    };
+    let messages: [(u8, &[u8]); _] =
+        [(b'a', &[]), (b'A', &[6, 1, 2]), (b'a', &[2, 3]), (b'b', &[]), (b'a', &[4])];
+    let show = |it: &Record| format!("{}: {}", it.name, it.answers);
+    let found = records(&Vec::from_iter((0..).zip(messages).map(dns)), show);
+    assert_eq!(found, ["a: 0.0.0.1 0.0.0.2 ::6 0.0.0.3", "b: ", ": 0.0.0.4"]);
+}
+
+#[test]
+fn a_host_may_come_after_its_requests_first_segment() {
+    let parts = ["POST / HTTP/1.1\r\nAccept: ", "*/*\r\nHost: a.example:80\r\n\r\nHost: body\r\n"];
+    let sent =
+        (0..).zip(parts).map(|(ms, it)| gauged(packet(ms, proto::TCP, true, tcp::ACK), it.into()));
+    assert_eq!(records(&Vec::from_iter(sent), |it| it.name.to_owned()), ["a.example"]);
+}

@@ -45,7 +45,8 @@ fn draw(prefixes: usize, rng: &mut Rng) -> ListVersion {
 fn lists_change_at_one_packet_time_through_all_faults() {
     let mut contacts = 0;
     for seed in 0..24 {
-        let mut run = crate::run::Run::with_lists(Rng::with_seed(seed));
+        let mut run =
+            crate::run::Run::with_lists(crate::scenario::Scenario::draw, Rng::with_seed(seed));
         let played = run.play();
         let record = run.site.record.lock();
         let verdict = played.and_then(|()| crate::check::check(&run.site.scenario, &record));
@@ -57,4 +58,25 @@ fn lists_change_at_one_packet_time_through_all_faults() {
         }
     }
     assert!(contacts > 200, "only {contacts} contacts were named");
+}
+
+#[test]
+fn names_in_quic_http_and_dns_are_the_references_through_all_faults() {
+    let mut counts = [("began QUIC with", 0), ("sent an HTTP request for", 0), (" and got ", 0)];
+    for seed in 0..16 {
+        let draw = crate::scenario::Scenario::draw_with_names;
+        let mut run = crate::run::Run::with_lists(draw, Rng::with_seed(seed));
+        let played = run.play();
+        let record = run.site.record.lock();
+        let verdict = played.and_then(|()| crate::check::check(&run.site.scenario, &record));
+        assert!(verdict.is_ok(), "seed {seed}: {verdict:?}");
+        for (words, count) in &mut counts {
+            *count += record
+                .alerts
+                .values()
+                .filter(|it| format!("{:?}", it.0.alert.evidence).contains(*words))
+                .count();
+        }
+    }
+    assert!(counts.iter().all(|(_, count)| *count >= 5), "{counts:?}");
 }

@@ -45,7 +45,11 @@ impl Run {
     pub fn of_seed(seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed);
         if seed >= 1_000 && seed % 100 >= 95 {
-            return Self::with_lists(rng);
+            let has_names = seed >= HISTORY_SEEDS && seed % 100 >= 97;
+            return Self::with_lists(
+                if has_names { Scenario::draw_with_names } else { Scenario::draw },
+                rng,
+            );
         }
         let has_wait = seed >= 500 && (50..55).contains(&(seed % 100));
         let draw = match seed % 100 {
@@ -95,8 +99,8 @@ impl Run {
         Self { opening: Some(Nemesis::scale_twice), ..self }
     }
 
-    pub fn with_lists(mut rng: Rng) -> Self {
-        let mut scenario = Scenario::draw(&mut rng);
+    pub fn with_lists(draw: fn(&mut Rng) -> Scenario, mut rng: Rng) -> Self {
+        let mut scenario = draw(&mut rng);
         crate::lists::replace(&mut scenario.charter.rules, &mut rng);
         Self::new(Site::new(scenario, rng))
     }

@@ -176,6 +176,16 @@ impl Scenario {
         }
     }
 
+    /// Its traffic has much QUIC with real hellos, some in two packets, and it keeps a history.
+    pub fn draw_with_names(rng: &mut Rng) -> Self {
+        let mut scenario = Self { memory: None, ..Self::draw(rng) };
+        let (quic, postquantum) = (Some(0.5), 0.5);
+        scenario.trace = Spec { carrier: true, sealed: true, quic, postquantum, ..scenario.trace };
+        scenario.sources = sources(&scenario.trace, scenario.fault_level, false, rng);
+        scenario.keep_history(rng);
+        scenario
+    }
+
     /// A storm on a cluster of one or three replicas, with spares enough to hold whole groups.
     pub fn draw_growing(rng: &mut Rng) -> Self {
         let mut draws = std::iter::repeat_with(|| Self::draw(rng));

@@ -48,6 +48,7 @@ pub struct Flow {
     /// Counts the packets of both directions.
     pub packets: u32,
     pub is_postquantum: bool,
+    pub is_sealed: bool,
     next_seq: [u32; 2],
     speaker: Side,
     tiny: bool,
@@ -67,6 +68,7 @@ impl Flow {
             mishaps_among: 1_024,
             packets: 0,
             is_postquantum: false,
+            is_sealed: false,
             next_seq: [rng.u32(..), rng.u32(..)],
             speaker: Side::Client,
             tiny,

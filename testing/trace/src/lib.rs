@@ -21,6 +21,7 @@ mod hosts;
 mod live;
 mod load;
 mod planted;
+pub mod quic;
 mod scene;
 mod spec;
 mod talk;

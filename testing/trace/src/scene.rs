@@ -59,6 +59,7 @@ impl Scene<'_> {
     pub fn encrypted(&mut self, pair: (Addr, Addr), is_quic: bool) -> Flow {
         let mut flow = if is_quic { self.udp(pair, 443) } else { self.tcp(pair, 443) };
         flow.is_postquantum = self.spec.postquantum > 0.0 && self.rng.chance(self.spec.postquantum);
+        flow.is_sealed = self.spec.sealed;
         flow
     }
 

@@ -60,6 +60,7 @@ impl End {
 pub(super) const NAME: usize = 6;
 pub(super) const START: usize = 7;
 pub(super) const DURATION: usize = 8;
+pub(super) const ANSWERS: usize = 23;
 
 const fn number(
     name: &'static str,
@@ -138,7 +139,7 @@ macro_rules! address {
 }
 
 /// Those that a search begins with come first. A record's fields are set in this order.
-pub(super) const COLUMNS: [Column; 23] = [
+pub(super) const COLUMNS: [Column; 24] = [
     address!(client, ip4, Delta),
     address!(client, high, Delta),
     address!(client, low, Plain),
@@ -177,6 +178,7 @@ pub(super) const COLUMNS: [Column; 23] = [
         |it, n| it.is_continued = n != 0,
     ),
     text("tap", |it| it.tap, |it, tap| it.tap = tap),
+    text("answers", |it| it.answers, |it, answers| it.answers = answers),
 ];
 
 impl Column {

@@ -15,7 +15,7 @@ use seine_model::{Addr, Hosts, Time};
 
 use super::Reader;
 use super::chunk::{Pages, texts, values};
-use super::columns::{COLUMNS, DURATION, End, NAME, START, Values};
+use super::columns::{ANSWERS, COLUMNS, DURATION, End, NAME, START, Values};
 use crate::Error;
 
 /// So many records stay in the cache while each column sets its part.
@@ -142,11 +142,29 @@ impl<'a> Group<'a> {
         rows: &Rows,
         passes: impl Fn(&[u8]) -> bool,
     ) -> Result<Rows, Error> {
+        self.with_text(rows, NAME, passes)
+    }
+
+    /// Those of `rows` that have an answer which passes.
+    pub fn with_answer(
+        &mut self,
+        rows: &Rows,
+        passes: impl Fn(Addr) -> bool,
+    ) -> Result<Rows, Error> {
+        self.with_text(rows, ANSWERS, |all| Record::addresses(all).map(Addr::from).any(&passes))
+    }
+
+    fn with_text(
+        &mut self,
+        rows: &Rows,
+        column: usize,
+        passes: impl Fn(&[u8]) -> bool,
+    ) -> Result<Rows, Error> {
         if rows.is_empty() {
             return Ok(Rows::NONE);
         }
-        self.fetch(NAME..NAME + 1)?;
-        self.with_verdicts(rows, NAME, texts(self.dictionary(NAME)?).map(passes).collect())
+        self.fetch(column..column + 1)?;
+        self.with_verdicts(rows, column, texts(self.dictionary(column)?).map(passes).collect())
     }
 
     /// There is one for each value in the column's dictionary.

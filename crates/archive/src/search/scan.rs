@@ -79,7 +79,8 @@ impl<'a> Scan<'a> {
         let by_server =
             group.with_address(among(feed.has_prefixes), End::Server, |it| feed.has_address(it))?;
         let by_name = group.with_name(among(feed.has_domains), |name| feed.has_name(name))?;
-        Ok(by_server.or(by_name))
+        let by_answer = group.with_answer(among(feed.has_prefixes), |it| feed.has_address(it))?;
+        Ok(by_server.or(by_name).or(by_answer))
     }
 }
 

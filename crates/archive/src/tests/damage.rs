@@ -121,6 +121,7 @@ pub fn odd_records() -> Delivery {
         tap: "öst",
         name: "<b>\\x00.example.org",
         name_kind: NameKind::Tls,
+        answers: "192.0.2.1 2001:db8::1",
         ..plain
     };
     let mixed = Record { ends: Endpoints { client: Addr(7 << 100), ..ends }, ..plain };

@@ -104,8 +104,14 @@ impl Sent {
     /// As a worker gets it from a source that follows these rules, if they read lengths.
     pub fn shipped(&self, config: &Config) -> Self {
         let (packet, thinner) = (self.packet(), &mut Thinner::default());
-        let Some(Shipment { ranges: kept, checksum: weighed, birthmark, is_spared }) =
-            thinner.ship(config.readers(), &packet)
+        let Some(Shipment {
+            payload: bytes,
+            ranges: kept,
+            checksum: weighed,
+            birthmark,
+            is_spared,
+            ..
+        }) = thinner.ship(config.readers(), &packet)
         else {
             let (seq, ttl, tcp_header, route) = Default::default();
             let header =
@@ -114,7 +120,7 @@ impl Sent {
         };
         let mut payload = vec![FILLER; self.payload.len()];
         for range in kept.iter().map(|range| range.start as usize..range.end as usize) {
-            payload[range.clone()].copy_from_slice(&self.payload[range]);
+            payload[range.clone()].copy_from_slice(&bytes[range]);
         }
         let is_whole = kept.iter().map(|range| range.len()).sum::<usize>() == payload.len();
         let is_thinned = !(is_spared || packet.fragment.is_some() && is_whole);

@@ -83,7 +83,7 @@ pub(super) fn extended_code(message: &[u8]) -> Option<u8> {
     None
 }
 
-fn after_name(message: &[u8], mut at: usize) -> Option<usize> {
+pub(super) fn after_name(message: &[u8], mut at: usize) -> Option<usize> {
     loop {
         match *message.get(at)? {
             0 => return Some(at + 1),

@@ -1,11 +1,13 @@
 //! DNS queries and responses, over UDP and TCP.
 
+mod addresses;
 mod message;
 mod name;
 
-use seine_model::{EventData, EventKind, Packet};
+use seine_model::{EventData, EventKind, EventSet, Packet};
 use serde::{Deserialize, Serialize};
 
+pub use self::addresses::Answer;
 use self::message::{
     HEADER_BYTES, MAX_NAME_BYTES, Question, extended_code, number_at, walk_question,
     with_name_ended,
@@ -24,9 +26,9 @@ const PORTS: &[u16] = &[53];
 const INTERNET_CLASS: u16 = 1;
 const ANSWER_COUNT: std::ops::Range<usize> = 6..8;
 /// Of a message over TCP, only its length, header and first question are held. An NXDOMAIN is held
-/// further, since its last record may extend the code.
+/// further, since its last record may extend the code, and so is an answer whose addresses are read.
 const MAX_HELD_BYTES: usize = 2 + HEADER_BYTES + MAX_NAME_BYTES + 2;
-const MAX_HELD_NXDOMAIN_BYTES: usize = 4096;
+const MAX_HELD_RESPONSE_BYTES: usize = 4096;
 
 /// The event that a message is, by its header. Only a standard query is a look-up: to an UPDATE, code 3
 /// says that a prerequisite failed (RFC 2136).
@@ -92,7 +94,7 @@ fn is_answer([from, to]: [u16; 2], message: &[u8]) -> Option<bool> {
 #[inline]
 fn is_look_up(Datagram { payload, from_port, to_port, wanted, .. }: Datagram) -> bool {
     kind(payload).is_some_and(|kind| {
-        wanted.has(kind)
+        (wanted.has(kind) || reads_addresses(Some(kind), wanted))
             && match kind {
                 EventKind::DnsQuery if to_port => true,
                 EventKind::DnsQuery => {
@@ -101,6 +103,11 @@ fn is_look_up(Datagram { payload, from_port, to_port, wanted, .. }: Datagram) ->
                 _ => from_port,
             }
     })
+}
+
+#[inline(always)]
+fn reads_addresses(kind: Option<EventKind>, wanted: EventSet) -> bool {
+    wanted.has(EventKind::DnsResolved) && kind == Some(EventKind::DnsAnswered)
 }
 
 /// A length, a usual header with no records but perhaps an OPT, and the length of a label.
@@ -116,7 +123,7 @@ fn probe_stream(Segment { bytes, from_client, is_start }: Segment) -> Probe {
 }
 
 /// Reads a message that has a [`kind`]. A response counts even if its question cannot be read.
-fn read(message: &[u8], emit: Emit) {
+fn read(message: &[u8], wanted: EventSet, emit: Emit) {
     let kind = kind_by_header(message);
     let is_query = kind == Some(EventKind::DnsQuery);
     let mut name = Name::new();
@@ -127,7 +134,11 @@ fn read(message: &[u8], emit: Emit) {
         let registered_domain =
             if empty { registered_domain(name, last_two_labels(name)) } else { b"" };
         let data = EventData::DnsAnswered { name, empty, registered_domain };
-        return emit(Finding { data, from_client: false });
+        emit(Finding { data, from_client: false });
+        if let Some(question) = question.filter(|_| reads_addresses(kind, wanted)) {
+            addresses::read(message, (&question, name), emit);
+        }
+        return;
     }
     let domain = last_two_labels(name);
     let registered_domain = registered_domain(name, domain);
@@ -148,7 +159,15 @@ pub(crate) fn name_asked<'a>(message: &[u8], room: &'a mut Name) -> Option<&'a [
     room.read(message).map(|(_, name)| name)
 }
 
-fn read_datagram(packet: &Packet, emit: Emit) {
+/// That of a response with addresses.
+pub(crate) fn answer(message: &[u8]) -> Option<Answer> {
+    (kind_by_header(message)? == EventKind::DnsAnswered).then_some(())?;
+    let mut room = Name::new();
+    let (question, name) = room.read(message)?;
+    Answer::of(message, (&question, name))
+}
+
+fn read_datagram(packet: &Packet, wanted: EventSet, emit: Emit) {
     if let Some(is_answer) = is_answer([packet.src_port, packet.dst_port], packet.payload) {
         emit(Finding::udp_message(is_answer));
     }
@@ -172,23 +191,27 @@ fn read_datagram(packet: &Packet, emit: Emit) {
         };
         return emit(Finding { data, from_client: true });
     }
-    read(packet.payload, emit);
+    read(packet.payload, wanted, emit);
 }
 
-/// Keeps what [`probe`] and [`read`] read: the flags, the number of questions and the first of them.
-fn keep(message: &[u8], kept: &mut Kept) {
+/// Keeps what [`probe`] and [`read`] read: the flags, the number of questions and the first of them, and any addresses.
+fn keep(message: &[u8], wanted: EventSet, kept: &mut Kept) {
     let kind = kind_by_header(message);
     match walk_question(message, |_, _| {}) {
         // Only its last record shows that it is no NXDOMAIN.
         _ if kind != self::kind(message) => kept.all(),
-        Some(Question { name_end, compressed: false, .. }) => {
+        Some(question @ Question { name_end, compressed: false, .. }) => {
             let type_and_class_bytes = if kind == Some(EventKind::DnsQuery) { 4 } else { 0 };
             kept.add(2..6);
             // Filler stands for any other count.
-            if kind == Some(EventKind::DnsAnswered) && is_empty(message) {
+            let has_addresses = reads_addresses(kind, wanted);
+            if has_addresses || kind == Some(EventKind::DnsAnswered) && is_empty(message) {
                 kept.add(ANSWER_COUNT);
             }
             kept.add(HEADER_BYTES..name_end + type_and_class_bytes);
+            if has_addresses {
+                addresses::keep(message, &question, kept);
+            }
         }
         _ => kept.all(),
     }
@@ -213,6 +236,7 @@ impl Dns {
             EventKind::Nxdomain,
             EventKind::DnsQuery,
             EventKind::DnsAnswered,
+            EventKind::DnsResolved,
             EventKind::UdpMessage,
         ],
         tcp: Some(Tcp { ports: PORTS, probe: probe_stream, ..Tcp::DEFAULT }),
@@ -221,7 +245,7 @@ impl Dns {
             may_have,
             probe,
             keep,
-            read: Some(|packet, _, emit| read_datagram(packet, emit)),
+            read: Some(|packet, (_, wanted), emit| read_datagram(packet, wanted, emit)),
         }),
     };
 }
@@ -233,7 +257,7 @@ impl Stream {
 }
 
 impl Protocol for Dns {
-    fn data(&mut self, from_client: bool, mut bytes: &[u8], _: Context, emit: Emit) {
+    fn data(&mut self, from_client: bool, mut bytes: &[u8], context: Context, emit: Emit) {
         let stream = &mut self.0[usize::from(from_client)];
         while !bytes.is_empty() && !stream.stopped {
             if stream.held.len() < 2 {
@@ -243,13 +267,14 @@ impl Protocol for Dns {
             }
             let mut part = take(&mut bytes, &mut stream.left);
             stream.hold(&mut part, MAX_HELD_BYTES);
-            if kind_by_header(&stream.held[2..]) == Some(EventKind::Nxdomain) {
-                stream.hold(&mut part, MAX_HELD_NXDOMAIN_BYTES);
+            let so_far = kind_by_header(&stream.held[2..]);
+            if so_far == Some(EventKind::Nxdomain) || reads_addresses(so_far, context.wanted) {
+                stream.hold(&mut part, MAX_HELD_RESPONSE_BYTES);
             }
             if stream.left == 0 {
                 let message = &std::mem::take(&mut stream.held)[2..];
                 if kind(message).is_some_and(|kind| (kind == EventKind::DnsQuery) == from_client) {
-                    read(message, emit);
+                    read(message, context.wanted, emit);
                 }
             }
         }

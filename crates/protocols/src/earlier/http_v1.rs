@@ -4,7 +4,6 @@ use serde::Deserialize;
 
 use super::head::{self, Head};
 use super::message::{self, Line};
-use crate::PasswordKey;
 use crate::credentials::Credentials;
 use crate::waiting::Waiting;
 
@@ -87,7 +86,12 @@ impl Messages {
         }
         // Filler stands for what was dropped, and leaves a password unknown.
         let dropped: &[u8] = if is_cut { &[crate::FILLER] } else { &[] };
-        new.next(&mut &[&held, dropped].concat()[..], of_request, PasswordKey::default());
+        new.next(
+            &mut &[&held, dropped].concat()[..],
+            of_request,
+            &crate::Context::default(),
+            &mut |_| {},
+        );
         new
     }
 }

@@ -5,12 +5,14 @@ use serde::{Deserialize, Serialize};
 
 use super::authorization::Authorization;
 use super::syntax::{Header, STALE, STALE_NAME_BYTES, is_blank};
-use crate::PasswordKey;
 use crate::credentials::Credentials;
 use crate::waiting::Alike;
+use crate::{FILLER, PasswordKey};
 
 /// In `stale_bytes`: a quote has come after the equals sign.
 const QUOTED: u8 = 0x80;
+/// The longest name, and the start of a port.
+const MAX_HOST_BYTES: usize = 256;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Head {
@@ -50,6 +52,7 @@ enum Value {
         for_proxy: bool,
         so_far: Authorization,
     },
+    Host(Vec<u8>),
 }
 
 impl Request {
@@ -86,6 +89,7 @@ impl Head {
         self.value = Some(Box::new(match header {
             Header::ContentLength => Value::Length(None),
             Header::TransferEncoding => Value::Coding,
+            Header::Host => Value::Host(Vec::with_capacity(32)),
             Header::Authorization | Header::ProxyAuthorization => Value::Authorization {
                 for_proxy: header == Header::ProxyAuthorization,
                 so_far: Authorization::default(),
@@ -101,8 +105,17 @@ impl Head {
     pub fn needs_more(&self) -> bool {
         match self.value.as_deref() {
             Some(Value::Authorization { so_far, .. }) => so_far.awaits_user(),
+            Some(Value::Host(_)) => false,
             value => value.is_some(),
         }
+    }
+
+    /// The value of a `Host` whose line has ended.
+    pub fn take_host(&mut self) -> Option<Vec<u8>> {
+        let Some(Value::Host(host)) = self.value.as_deref_mut() else { return None };
+        let host = std::mem::take(host);
+        self.value = None;
+        Some(host)
     }
 
     /// Takes the next byte of a value, and says whether more of it can matter.
@@ -126,6 +139,12 @@ impl Head {
                 return true;
             }
             Some(Value::Authorization { so_far, .. }) => so_far.break_off(),
+            Some(Value::Host(host)) if byte != FILLER => {
+                if !is_padding && host.len() < MAX_HOST_BYTES {
+                    host.push(byte.to_ascii_lowercase());
+                }
+                return true;
+            }
             _ => {}
         }
         self.end_value();
@@ -174,6 +193,7 @@ impl Head {
     pub fn heap_bytes(&self) -> usize {
         let value = match self.value.as_deref() {
             Some(Value::Authorization { so_far, .. }) => size_of::<Value>() + so_far.heap_bytes(),
+            Some(Value::Host(host)) => size_of::<Value>() + host.len(),
             Some(_) => size_of::<Value>(),
             None => 0,
         };

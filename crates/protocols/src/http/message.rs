@@ -3,14 +3,16 @@
 //! It holds one word of a line and no more, so no amount of padding hides what follows. Whatever it
 //! does not look for, it skips up to the next line end, which is what lets thinning leave that out.
 
+use seine_model::{EventData, EventKind};
 use serde::{Deserialize, Serialize};
 
 use super::head::{Framing, Head};
 use super::syntax::{
-    self, Header, MAX_CHUNK_DIGITS, MAX_WORD_BYTES, STATUS_BYTES, VERSION, is_blank, is_line_end,
+    self, HOST, Header, MAX_CHUNK_DIGITS, MAX_WORD_BYTES, STATUS_BYTES, VERSION, is_blank,
+    is_line_end,
 };
 use crate::lines::number;
-use crate::protocol::take;
+use crate::protocol::{Context, Emit, Finding, take, without_root};
 use crate::{FILLER, PasswordKey};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -101,13 +103,21 @@ impl Word {
 
 /// Whether a line among the headers that starts so can be empty, folded or a header that matters.
 #[inline]
-fn may_begin_known_line(byte: u8) -> bool {
-    byte <= b' ' || matches!(byte.to_ascii_lowercase(), b'a' | b'c' | b'p' | b't')
+fn may_begin_known_line(byte: u8, reads_host: bool) -> bool {
+    let letter = byte.to_ascii_lowercase();
+    byte <= b' ' || matches!(letter, b'a' | b'c' | b'p' | b't') || reads_host && letter == HOST[0]
 }
 
 impl Messages {
     /// Reads to the end of the next head, and gives it. Call [`Self::begin_body`] if it has a body.
-    pub fn next(&mut self, bytes: &mut &[u8], of_request: bool, key: PasswordKey) -> Option<Head> {
+    pub fn next(
+        &mut self,
+        bytes: &mut &[u8],
+        of_request: bool,
+        context: &Context,
+        emit: Emit,
+    ) -> Option<Head> {
+        let reads_host = of_request & context.wanted.has(EventKind::HttpRequest);
         while let Some(&byte) = bytes.first() {
             let before = *bytes;
             let is_searched = self.head.as_ref().is_some_and(|head| head.is_refusal());
@@ -122,7 +132,7 @@ impl Messages {
                     Some(_) => {
                         let start = std::mem::take(&mut self.word);
                         self.begin_body(framing);
-                        self.next(&mut start.get(), of_request, key);
+                        self.next(&mut start.get(), of_request, context, emit);
                     }
                     None => self.part = Part::Start,
                 },
@@ -130,7 +140,7 @@ impl Messages {
                     *bytes = &bytes[memchr::memchr(b'\n', bytes).unwrap_or(bytes.len())..];
                 }
                 (Part::Headers, Line::Word)
-                    if self.word.len == 0 && !may_begin_known_line(byte) =>
+                    if self.word.len == 0 && !may_begin_known_line(byte, reads_host) =>
                 {
                     self.head.iter_mut().for_each(|head| head.end_value());
                     self.line = Line::Rest;
@@ -147,8 +157,8 @@ impl Messages {
                 _ => {
                     *bytes = &bytes[1..];
                     if byte != b'\n' {
-                        self.within_line(byte, of_request, key);
-                    } else if let Some(head) = self.end_line(of_request) {
+                        self.within_line(byte, of_request, context.key);
+                    } else if let Some(head) = self.end_line(of_request, emit) {
                         return Some(head);
                     }
                 }
@@ -254,8 +264,14 @@ impl Messages {
     }
 
     /// Gives the head that an empty line ends.
-    fn end_line(&mut self, of_request: bool) -> Option<Head> {
+    fn end_line(&mut self, of_request: bool, emit: Emit) -> Option<Head> {
         let (line, word) = (std::mem::take(&mut self.line), std::mem::take(&mut self.word));
+        if line == Line::Value
+            && let Some(host) = self.head.as_mut().and_then(|head| head.take_host())
+            && let name @ [_, ..] = without_root(syntax::without_port(&host))
+        {
+            emit(Finding { data: EventData::HttpRequest { name }, from_client: true });
+        }
         let is_empty = line == Line::Word && word.len == 0;
         let size = match line {
             Line::AfterSize(size) => Some(size),

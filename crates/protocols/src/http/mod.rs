@@ -1,4 +1,4 @@
-//! HTTP logins: Basic, Digest and NTLM, to a server or a proxy.
+//! HTTP logins: Basic, Digest and NTLM, to a server or a proxy. Also the host of each request.
 
 mod authorization;
 pub(crate) mod copies;
@@ -8,6 +8,7 @@ mod syntax;
 mod thinning;
 
 pub(crate) use syntax::host_asked;
+pub(crate) use thinning::keep_hosts;
 #[path = "../earlier/http_v1.rs"]
 pub(crate) mod v1;
 
@@ -19,6 +20,8 @@ use self::message::{Messages, Part};
 use crate::Service;
 use crate::protocol::{Context, Emit, Finding, Outcome, Protocol, Reads, Registration, Tcp};
 use crate::waiting::{Answer, Missed, Pairing, Sought, Waiting};
+
+const PORTS: &[u16] = &[80, 8000, 8080];
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Http {
@@ -33,9 +36,14 @@ pub(crate) struct Http {
 impl Http {
     pub const REGISTRATION: Registration = Registration {
         name: "http",
-        events: &[EventKind::LoginFailed, EventKind::LoginSucceeded, EventKind::LoginRedirected],
+        events: &[
+            EventKind::LoginFailed,
+            EventKind::LoginSucceeded,
+            EventKind::LoginRedirected,
+            EventKind::HttpRequest,
+        ],
         tcp: Some(Tcp {
-            ports: &[80, 8000, 8080],
+            ports: PORTS,
             probe: syntax::probe,
             from_client: Reads::Picked,
             from_server: Reads::Picked,
@@ -121,7 +129,8 @@ impl Http {
 
 impl Protocol for Http {
     fn data(&mut self, from_client: bool, mut bytes: &[u8], context: Context, emit: Emit) {
-        while let Some(head) = self.messages(from_client).next(&mut bytes, from_client, context.key)
+        while let Some(head) =
+            self.messages(from_client).next(&mut bytes, from_client, &context, emit)
         {
             if from_client { self.request(head) } else { self.response(&head, context, emit) }
         }

@@ -7,6 +7,7 @@ use crate::lines::{is_graphic, number, run_of};
 use crate::protocol::Segment;
 
 pub(super) const VERSION: &[u8] = b"HTTP/";
+pub(super) const HOST: &[u8] = b"host";
 pub(super) const STATUS_BYTES: usize = "HTTP/1.1 200".len();
 /// No word that matters is longer.
 pub(super) const MAX_WORD_BYTES: usize = "proxy-authorization".len();
@@ -45,6 +46,8 @@ pub(super) enum Header {
     TransferEncoding,
     Authorization,
     ProxyAuthorization,
+    /// It is read only if rules want it, so it is not among the [names](Self::names).
+    Host,
 }
 
 impl Header {
@@ -62,7 +65,8 @@ impl Header {
 
     pub fn named(name: &[u8], of_request: bool) -> Option<Self> {
         let is_it = |known: &&(Self, &str)| name.eq_ignore_ascii_case(known.1.as_bytes());
-        Self::names(of_request).iter().find(is_it).map(|known| known.0)
+        let host = || (of_request && name.eq_ignore_ascii_case(HOST)).then_some(Self::Host);
+        Self::names(of_request).iter().find(is_it).map(|known| known.0).or_else(host)
     }
 }
 
@@ -86,19 +90,30 @@ pub(super) fn is_known_method(word: &[u8]) -> bool {
     METHODS.iter().any(|method| word.eq_ignore_ascii_case(method.as_bytes()))
 }
 
-/// The host, without its port, of a request that starts the segment.
-pub(crate) fn host_asked(segment: &[u8]) -> Option<&[u8]> {
-    let method_end = segment.iter().take(MAX_METHOD_BYTES + 1).position(|&byte| byte == b' ')?;
-    is_known_method(&segment[..method_end]).then_some(())?;
-    let mut ends = memchr::memchr_iter(b'\n', segment);
-    let mut start = ends.next()? + 1;
+/// The host, without its port, of a request that starts the segment. On a usual port it may have started before.
+pub(crate) fn host_asked(segment: &[u8], server_port: u16) -> Option<&[u8]> {
+    let starts_request = || {
+        let method_end = segment.iter().take(MAX_METHOD_BYTES + 1).position(|&byte| byte == b' ');
+        method_end.is_some_and(|end| is_known_method(&segment[..end]))
+    };
+    (super::PORTS.contains(&server_port) || starts_request()).then_some(())?;
+    let (ends, mut start) = (memchr::memchr_iter(b'\n', segment), 0);
     let lines = ends.map(|end| segment[std::mem::replace(&mut start, end + 1)..end].trim_ascii());
-    let host = lines.take_while(|line| !line.is_empty()).find_map(|line| {
-        line.split_at_checked(5).filter(|(name, _)| name.eq_ignore_ascii_case(b"host:"))
-    });
-    let host = host?.1.trim_ascii();
+    lines.take_while(|line| !line.is_empty()).find_map(after_host).map(without_port)
+}
+
+/// The rest of a line that starts with the name of that header.
+#[inline]
+pub(super) fn after_host(line: &[u8]) -> Option<&[u8]> {
+    let (name, rest) = line.split_at_checked(HOST.len())?;
+    name.eq_ignore_ascii_case(HOST).then_some(())?;
+    rest[run_of(rest, is_blank)..].strip_prefix(b":")
+}
+
+pub(super) fn without_port(host: &[u8]) -> &[u8] {
+    let host = host.trim_ascii();
     let port_at = host.iter().rposition(|byte| !byte.is_ascii_digit());
-    Some(&host[..port_at.filter(|&at| host[at] == b':').unwrap_or(host.len())])
+    &host[..port_at.filter(|&at| host[at] == b':').unwrap_or(host.len())]
 }
 
 /// Most words of a text are turned down by their last three letters.

@@ -9,7 +9,7 @@ use memchr::memchr;
 
 use super::syntax::{
     Header, MAX_CHUNK_DIGITS, MAX_METHOD_BYTES, STALE, STALE_NAME_BYTES, STATUS_BYTES, VERSION,
-    ends_with_method, is_blank, is_line_end, starts_target,
+    after_host, ends_with_method, is_blank, is_line_end, starts_target,
 };
 use crate::lines::run_of;
 use crate::thinning::{Kept, LINE_START_BYTES, Mark, Scan, capped, is_control, run};
@@ -53,6 +53,15 @@ pub(super) fn keep(scan: &Scan, kept: &mut Kept) {
         keep_stale_at(segment, at, kept);
     }
     keep_last_word(segment, kept);
+}
+
+/// Keeps each line that starts as `Host` does, with the line ends around it. Any other cut of one is an edge.
+#[inline]
+pub(crate) fn keep_hosts(segment: &[u8], line_ends: impl Iterator<Item = usize>, kept: &mut Kept) {
+    for at in line_ends.filter(|at| after_host(&segment[at + 1..]).is_some()) {
+        let end = memchr(b'\n', &segment[at + 1..]).map_or(segment.len(), |len| at + 1 + len);
+        keep_text(segment, at..end, usize::MAX, kept);
+    }
 }
 
 #[inline(always)]

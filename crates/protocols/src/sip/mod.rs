@@ -53,7 +53,7 @@ impl Sip {
             ports: PORTS,
             may_have: |at, byte| byte.is_ascii_alphabetic() || at == 3 && b" \t/".contains(&byte),
             probe: |datagram| head::probe(datagram.payload) > Probe::More,
-            keep,
+            keep: |datagram, _, kept| keep(datagram, kept),
             read: None,
         }),
     };

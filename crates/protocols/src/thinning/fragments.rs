@@ -56,7 +56,9 @@ impl Readers {
 /// Keeps what any rules read of a datagram's head, and says whether that is all that they read.
 fn keep_of_first(first: &Packet, kept: &mut Kept) -> bool {
     static ALL: LazyLock<Readers> = LazyLock::new(|| {
-        let events = EventKind::ALL.iter().copied().collect();
+        // All rules would pay for the addresses in an answer.
+        let events =
+            EventKind::ALL.iter().copied().filter(|&it| it != EventKind::DnsResolved).collect();
         Readers::without_searches(&Needs { events, ..Needs::default() })
     });
     let Some(head) = first.payload.get(..HEAD_BYTES) else { return false };

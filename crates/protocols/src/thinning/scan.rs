@@ -84,6 +84,12 @@ struct Found {
 }
 
 impl Scanner {
+    /// Those of the segment that it has scanned last.
+    #[inline(always)]
+    pub fn line_ends(&self) -> impl Iterator<Item = usize> {
+        self.line_ends.iter().map(|&at| at as usize)
+    }
+
     #[inline]
     pub fn scan<'a>(&'a mut self, bytes: &'a [u8]) -> Scan<'a> {
         #[cfg(target_arch = "x86_64")]

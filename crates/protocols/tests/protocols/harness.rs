@@ -54,7 +54,16 @@ pub fn readers_of(events: &[seine_model::EventKind]) -> Readers {
 pub fn needs(patterns: &[Pattern]) -> Needs {
     // Ordinary logins and datagrams raise these too, so they have tests of their own.
     let is_wanted = |kind: &_| {
-        ![UserAccepted, UserRefused, LoginPutOff, ChallengeMet, UdpMessage].contains(kind)
+        ![
+            UserAccepted,
+            UserRefused,
+            LoginPutOff,
+            ChallengeMet,
+            UdpMessage,
+            HttpRequest,
+            DnsResolved,
+        ]
+        .contains(kind)
     };
     let events = seine_model::EventKind::ALL.iter().copied().filter(is_wanted).collect();
     Needs { events, patterns: patterns.to_vec(), ..Needs::default() }
@@ -85,6 +94,7 @@ pub fn describe(finding: Finding) -> String {
         Nxdomain => format!("no {} [{}]", text("name"), text("domain")),
         DnsQuery => format!("ask {} [{}] {}", text("name"), text("domain"), number("query_type")),
         TlsHello => format!("hello {}", text("name")),
+        QuicHello | HttpRequest => text("name").to_string(),
         StreamMatch => {
             format!("{} {}", number("pattern"), if finding.from_client { "up" } else { "down" })
         }
@@ -195,6 +205,10 @@ pub struct Tap {
 impl Tap {
     pub fn new() -> Self {
         Self { readers: None, patterns: Vec::new() }
+    }
+
+    pub fn for_events(events: &[seine_model::EventKind]) -> Self {
+        Self { readers: Some(readers_of(events)), patterns: Vec::new() }
     }
 
     /// The next packet's payload as a worker gets it.

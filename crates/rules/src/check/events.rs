@@ -46,6 +46,8 @@ pub const NAMES_SINCE_0_3: &[&str] = &[
     "server_bytes",
     "duration_ms",
     "goes_on",
+    "address",
+    "recursive",
 ];
 
 #[derive(Clone)]

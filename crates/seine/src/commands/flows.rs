@@ -152,6 +152,10 @@ fn row(it: &Record) -> [String; 10] {
         it.to_server.packets.saturating_add(it.to_client.packets).to_string(),
         it.to_server.bytes.to_string(),
         it.to_client.bytes.to_string(),
-        it.name.into(),
+        if it.answers.is_empty() {
+            it.name.into()
+        } else {
+            format!("{} = {}", it.name, it.answers)
+        },
     ]
 }

@@ -28,6 +28,7 @@ Settings, with their defaults:
   midstream                            With carrier: long flows as a restarted ingress meets them
   today                                carrier,ipv6=33%,quic=37%,postquantum=50%,scanners=30k
   quic postquantum=0 scanners=0        Encrypted flows that are QUIC; that have long hellos; scanners
+  sealed                               QUIC's Initials hold real hellos
   infected                             Infected hosts for the rules that need --network, and their lookalikes
   start=1799063997                     In Unix seconds
 

@@ -161,3 +161,28 @@ fn a_file_whose_last_frames_are_refused_has_a_record_of_each_accepted_packet() {
     assert_eq!(status["packets"]["accepted"], stored.lines().map(packets).sum::<u64>());
     assert_eq!(sorted(&stored), sorted(&lab.dir.seine(&format!("detect --flows {source}")).stdout));
 }
+
+#[test]
+fn a_feed_and_the_history_get_each_name_and_answer_from_all_taps_and_workers() {
+    let source = "-r gen:seed=3,rate=10k,seconds=4,taps=3,today,scanners=100,sealed,asymmetric=30%";
+    let lab = Lab::up(
+        Dir::new().with("feed", ".io\n.tv\n240.0.0.0/6\nf000::/6\n"),
+        &format!("{SMALL} --history 7d"),
+    );
+    lab.seine("lists load threats feed").exits(0);
+    lab.seine(&format!("ingest {source} --wait")).exits(0);
+    lab.equals_reference(&format!("{source} --list threats=feed"));
+    assert_records_equal_the_references(&lab, source);
+
+    let alerts = lab.seine("alerts --rule listed_contact").exits(0).stdout;
+    for words in ["began QUIC with", "sent an HTTP request for", "and got 24", "and got f"] {
+        assert!(alerts.contains(words), "none says {words:?}");
+    }
+    let records = lab.seine("flows --json --port 443").exits(0).records();
+    let is_opened =
+        |it: &&Value| it["proto"] == "UDP" && it["flow"]["bytes_toserver"].as_u64() > Some(2_500);
+    let opened = Vec::from_iter(records.iter().filter(is_opened));
+    assert!(opened.len() > 100 && opened.iter().all(|it| it["app_proto"] == "quic"));
+    let hunted = lab.seine("hunt feed --json").exits(0).stdout;
+    assert!(["240.0.0.0/6", "f000::/6"].iter().all(|entry| hunted.contains(entry)));
+}

@@ -12,8 +12,9 @@ mod capture_file;
 mod checkpoint;
 mod frames;
 mod protocols;
+mod quic;
 mod rules;
 mod spool;
 mod store;
 
-targets!(capture_file, frames, protocols, rules, batch, checkpoint, store, spool);
+targets!(capture_file, frames, protocols, quic, rules, batch, checkpoint, store, spool);

@@ -9,11 +9,11 @@ use seine_model::{Addr, Checksum, Packet, SECOND, Stamp, TcpHeader, proto, tcp};
 use crate::pipeline::Pipeline;
 use crate::{parts, traffic};
 
-const FROM_CLIENT: u8 = 1;
+pub(super) const FROM_CLIENT: u8 = 1;
 const CLOSES: u8 = 2;
 const LOST: u8 = 4;
 const AFTER_A_PAUSE: u8 = 8;
-const AFTER_A_RELOAD: u8 = 16;
+pub(super) const AFTER_A_RELOAD: u8 = 16;
 
 struct Connection {
     pipeline: Pipeline,
@@ -92,6 +92,11 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let dns =
         |len: &[u8]| vec![[&[FROM_CLIENT], len, query].concat(), [&[0], len, nxdomain].concat()];
     let mut seeds = vec![seed(true, 53, dns(&[])), seed(false, 53, dns(&[0, 22]))];
+    let answer = b"\0\0\x01\x81\x80\0\x01\0\x02\0\0\0\0\x01a\0\0\x01\0\x01\
+        \xc0\x0c\0\x05\0\x01\0\0\0\x09\0\x01\0\0\0\x01\0\x01\0\0\0\x09\0\x04abcd";
+    let in_clear = b"\x01\x0d12345678Q039CHLO\x01\0\0\0SNI\0\x03\0\0\0a.b";
+    seeds.push(seed(true, 53, vec![answer.into()]));
+    seeds.push(seed(true, 443, vec![[&in_clear[..], &[0; 1200]].concat()]));
     for line in RECORDED.lines().filter(|line| !line.starts_with('#')) {
         let [_, transport, port, _, words] = Vec::from_iter(line.splitn(5, ' '))[..] else {
             continue;

@@ -76,6 +76,8 @@ pub struct Spec {
     /// The share of web flows and long flows whose handshake has a post-quantum key, so that a hello
     /// takes two packets.
     pub postquantum: f64,
+    /// Whether a client's Initial packets of QUIC hold a real hello, which is dear to make.
+    pub sealed: bool,
     /// How many addresses scan. Together they send a probe for every two passing flows.
     pub scanners: u64,
     /// Adds the operator's infected hosts, and honest ones that look like them. The plan then holds for
@@ -158,6 +160,7 @@ impl Default for Spec {
             midstream: false,
             quic: None,
             postquantum: 0.0,
+            sealed: false,
             scanners: 0,
             infected: false,
         }

@@ -145,7 +145,7 @@ macro_rules! keys {
 
 keys!(seed rate seconds taps tap start flows lookalikes read ipv6 asymmetric uneven load surge
     attacks waves alerts scan hammer flood flood_from flood_until elephant pair tiny cut encap
-    carrier midstream quic postquantum scanners infected);
+    carrier midstream quic postquantum sealed scanners infected);
 
 /// The first keys are shown even where they have their defaults.
 const ALWAYS_SHOWN: usize = 4;

@@ -5,6 +5,7 @@ use seine_model::Time;
 use super::host_name;
 use crate::calendar::Calendar;
 use crate::flow::{Flow, Side};
+use crate::quic::{self, Initial};
 use crate::wire::corpus::Fill;
 
 pub const RECORD_HEADER_BYTES: usize = 5;
@@ -124,10 +125,39 @@ pub fn quic_connect(flow: &mut Flow, out: &mut Calendar) {
     let initial = initial.concat();
     for side in [Side::Client, Side::Server] {
         flow.turn_to(side);
+        if flow.is_sealed && side == Side::Client {
+            first_flight(flow).iter().for_each(|datagram| flow.packet(out, side, datagram, 0));
+            continue;
+        }
         for _ in 0..=u8::from(flow.is_postquantum) {
             flow.packet(out, side, &initial, QUIC_PACKET_BYTES - initial.len());
         }
     }
+    if flow.is_sealed {
+        // The client's ACK has the server's ID, so its header does not give its keys.
+        flow.turn_to(Side::Client);
+        let ack = Initial::new(flow.rng.u64(..)).acknowledgement();
+        flow.packet(out, Side::Client, &ack, 0);
+    }
+}
+
+/// As browsers do, it shuffles its frames, and cuts half of the long hellos in the middle of their name.
+fn first_flight(flow: &mut Flow) -> Vec<Vec<u8>> {
+    let (name, rng) = (host_name(flow.ends.server), &mut flow.rng);
+    let key_bytes = if flow.is_postquantum { POSTQUANTUM_KEY_BYTES } else { 300 };
+    let key_bytes_before = rng.usize(..key_bytes.min(1_000));
+    let (hello, name) = quic::hello(&name, [key_bytes_before, key_bytes - key_bytes_before], rng);
+    let cut = if rng.bool() { name.start + name.len() / 2 } else { hello.len() / 2 };
+    let tail = hello.len() - (hello.len() / 2).saturating_sub(cut);
+    let parts = match flow.is_postquantum {
+        true => vec![vec![0..cut, tail..hello.len()], vec![cut..tail]],
+        false => vec![vec![0..cut, cut..hello.len()]],
+    };
+    let initial = Initial::new(rng.u64(..));
+    let seal = |(runs, number): (&Vec<_>, _)| {
+        Initial { number, ..initial.clone() }.datagram(&quic::shuffled_frames(&hello, runs, rng))
+    };
+    parts.iter().zip(0..).map(seal).collect()
 }
 
 /// Sends `bytes` in QUIC packets, with acknowledgements.

@@ -1,0 +1,265 @@
+//! Opens a client's Initial packets, whose keys follow from their header (RFC 9001, 5.2, and RFC 9369).
+
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use ring::aead::quic::{AES_128, HeaderProtectionKey};
+use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce};
+use ring::hkdf::{HKDF_SHA256, KeyType, Okm, Prk, Salt};
+
+use crate::lines::run_of;
+use crate::protocol::short_hash;
+
+pub(super) const LONG_HEADER: u8 = 0x80;
+pub(super) const VERSION_END: usize = 5;
+const MAX_ID_BYTES: usize = 20;
+const MAX_NUMBER_BYTES: usize = 4;
+
+const PADDING: u64 = 0;
+const PING: u64 = 1;
+const ACK: u64 = 2;
+const ACK_WITH_COUNTS: u64 = 3;
+
+/// Those that share their salt.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Version {
+    One,
+    Two,
+    Draft29,
+    Draft23,
+    Draft22,
+    Q050,
+    T050,
+    T051,
+}
+
+/// In the order of the versions.
+static SALTS: LazyLock<[Salt; 8]> = LazyLock::new(|| {
+    [
+        b"\x38\x76\x2c\xf7\xf5\x59\x34\xb3\x4d\x17\x9a\xe6\xa4\xc8\x0c\xad\xcc\xbb\x7f\x0a",
+        b"\x0d\xed\xe3\xde\xf7\x00\xa6\xdb\x81\x93\x81\xbe\x6e\x26\x9d\xcb\xf9\xbd\x2e\xd9",
+        b"\xaf\xbf\xec\x28\x99\x93\xd2\x4c\x9e\x97\x86\xf1\x9c\x61\x11\xe0\x43\x90\xa8\x99",
+        b"\xc3\xee\xf7\x12\xc7\x2e\xbb\x5a\x11\xa7\xd2\x43\x2b\xb4\x63\x65\xbe\xf9\xf5\x02",
+        b"\x7f\xbc\xdb\x0e\x7c\x66\xbb\xe9\x19\x3a\x96\xcd\x21\x51\x9e\xbd\x7a\x02\x64\x4a",
+        b"\x50\x45\x74\xef\xd0\x66\xfe\x2f\x9d\x94\x5c\xfc\xdb\xd3\xa7\xf0\xd3\xb5\x6b\x45",
+        b"\x7f\xf5\x79\xe5\xac\xd0\x72\x91\x55\x80\x30\x4c\x43\xa2\x36\x7c\x60\x48\x83\x10",
+        b"\x7a\x4e\xde\xf4\xe7\xcc\xee\x5f\xa4\x50\x6c\x19\x12\x4f\xc8\xcc\xda\x6e\x03\x3d",
+    ]
+    .map(|salt| Salt::new(HKDF_SHA256, salt))
+});
+
+impl Version {
+    /// That of a datagram's first packet, if that is an Initial.
+    #[inline]
+    pub fn of_initial(datagram: &[u8]) -> Option<Self> {
+        let &[first, ref number @ ..] = datagram.first_chunk::<VERSION_END>()?;
+        (first & LONG_HEADER != 0).then_some(())?;
+        let version = match u32::from_be_bytes(*number) {
+            1 | 0xff00_0021..=0xff00_0022 => Self::One,
+            0x6b33_43cf => Self::Two,
+            0xff00_001d..=0xff00_0020 => Self::Draft29,
+            // The long numbers are Facebook's.
+            0xff00_0017..=0xff00_001c | 0xface_b002 | 0xface_b00e => Self::Draft23,
+            0xff00_0016 | 0xface_b001 => Self::Draft22,
+            0x5130_3530 => Self::Q050,
+            0x5430_3530 => Self::T050,
+            0x5430_3531 => Self::T051,
+            // These only make a server list its versions.
+            number if number & 0x0f0f_0f0f == 0x0a0a_0a0a => Self::Draft29,
+            _ => return None,
+        };
+        version.is_initial(first).then_some(version)
+    }
+
+    #[inline]
+    fn is_initial(self, first: u8) -> bool {
+        first >> 4 & 3 == u8::from(self == Self::Two)
+    }
+
+    fn crypto_frame(self) -> u64 {
+        if matches!(self, Self::Q050 | Self::T050 | Self::T051) { 8 } else { 6 }
+    }
+}
+
+/// Some bytes of the stream that CRYPTO frames carry.
+pub(super) struct Run {
+    pub start: usize,
+    pub bytes: Vec<u8>,
+}
+
+pub(super) struct Opened {
+    /// A hash of the connection's ID.
+    pub id: u16,
+    /// Ascending and apart.
+    pub runs: Vec<Run>,
+}
+
+/// Opens the Initials of a datagram, as far as the ID in its first header is the one that their keys come from.
+pub(super) fn open(datagram: &[u8]) -> Option<Opened> {
+    let version = Version::of_initial(datagram)?;
+    let id = Header::read(version, datagram)?.id;
+    let secret = SALTS[version as usize].extract(id);
+    let secret = expand(&secret, [b"client ", b"in"], HKDF_SHA256, |okm| Some(Prk::from(okm)))?;
+    let mut keys = Keys::new(version, secret)?;
+    let (mut opened, mut frames, mut at) = (Vec::new(), Vec::new(), 0);
+    while let Some(header) = Header::read(version, &datagram[at..]).filter(|it| it.id == id) {
+        let packet = &datagram[at..][..header.end];
+        if version.is_initial(packet[0]) {
+            let Some(payload) = keys.open(packet, header.number_at, &mut opened) else { break };
+            find_frames(version, &opened[..payload.end], payload.start, &mut frames);
+        }
+        at += header.end;
+    }
+    frames.sort_by_key(|(start, _)| *start);
+    let mut runs = Vec::<Run>::new();
+    for (start, place) in frames {
+        let bytes = &opened[place];
+        match runs.last_mut().filter(|last| last.start + last.bytes.len() >= start) {
+            Some(Run { start: from, bytes: so_far }) => {
+                so_far.extend_from_slice(bytes.get(*from + so_far.len() - start..).unwrap_or(&[]))
+            }
+            None => runs.push(Run { start, bytes: bytes.into() }),
+        }
+    }
+    Some(Opened { id: short_hash(id), runs })
+}
+
+struct Header<'a> {
+    /// The destination's.
+    id: &'a [u8],
+    number_at: usize,
+    /// That of its packet.
+    end: usize,
+}
+
+impl<'a> Header<'a> {
+    fn read(version: Version, bytes: &'a [u8]) -> Option<Self> {
+        let first = *bytes.first().filter(|&first| first & LONG_HEADER != 0)?;
+        let rest = &mut bytes.get(VERSION_END..)?;
+        let mut take_id = || {
+            let len = usize::from(*rest.split_off_first()?);
+            rest.split_off(..len).filter(|_| len <= MAX_ID_BYTES)
+        };
+        let (id, _) = (take_id()?, take_id()?);
+        if version.is_initial(first) {
+            let _token = take_sized(rest)?;
+        }
+        let protected = take_sized(rest)?;
+        let end = bytes.len() - rest.len();
+        Some(Self { id, number_at: end - protected.len(), end })
+    }
+}
+
+struct Keys {
+    secret: Prk,
+    label: &'static [u8],
+    header: HeaderProtectionKey,
+    /// With its IV. Most packets of another key fail before they need it.
+    payload: Option<(LessSafeKey, [u8; NONCE_LEN])>,
+}
+
+impl Keys {
+    fn new(version: Version, secret: Prk) -> Option<Self> {
+        let label: &[u8] = if version == Version::Two { b"quicv2 " } else { b"quic " };
+        let header = expand(&secret, [label, b"hp"], &AES_128, |okm| Some(okm.into()))?;
+        Some(Self { secret, label, header, payload: None })
+    }
+
+    /// Adds a packet to `opened`, and gives the place of its payload there.
+    fn open(
+        &mut self,
+        packet: &[u8],
+        number_at: usize,
+        opened: &mut Vec<u8>,
+    ) -> Option<Range<usize>> {
+        const RESERVED: u8 = 0x0c;
+        let sample = packet.get(number_at + MAX_NUMBER_BYTES..)?.get(..AES_128.sample_len())?;
+        let mask = self.header.new_mask(sample).ok()?;
+        let first = packet[0] ^ mask[0] & 0x0f;
+        (first & RESERVED == 0).then_some(())?;
+        if self.payload.is_none() {
+            self.payload = Some(self.payload_key()?);
+        }
+        let (key, mut nonce) = self.payload.as_ref().map(|(key, iv)| (key, *iv))?;
+        let (start, number_bytes) = (opened.len(), usize::from(first & 3) + 1);
+        opened.extend_from_slice(packet);
+        let (header, payload) = opened[start..].split_at_mut(number_at + number_bytes);
+        header[0] = first;
+        let number = header[number_at..].iter_mut().zip(&mask[1..]);
+        for ((byte, mask), of_nonce) in number.zip(&mut nonce[NONCE_LEN - number_bytes..]) {
+            *byte ^= mask;
+            *of_nonce ^= *byte;
+        }
+        let nonce = Nonce::assume_unique_for_key(nonce);
+        let len = key.open_in_place(nonce, Aad::from(&*header), payload).ok()?.len();
+        Some(start + header.len()..start + header.len() + len)
+    }
+
+    fn payload_key(&self) -> Option<(LessSafeKey, [u8; NONCE_LEN])> {
+        struct Iv;
+        impl KeyType for Iv {
+            fn len(&self) -> usize {
+                NONCE_LEN
+            }
+        }
+        let (Self { secret, label, .. }, mut iv) = (self, [0; NONCE_LEN]);
+        expand(secret, [label, b"iv"], Iv, |okm| okm.fill(&mut iv).ok())?;
+        expand(secret, [label, b"key"], &AES_128_GCM, |okm| {
+            Some((LessSafeKey::new(okm.into()), iv))
+        })
+    }
+}
+
+/// HKDF-Expand-Label, of RFC 8446.
+fn expand<K: KeyType, T>(
+    secret: &Prk,
+    [prefix, label]: [&[u8]; 2],
+    kind: K,
+    make: impl FnOnce(Okm<K>) -> Option<T>,
+) -> Option<T> {
+    const TLS: &[u8] = b"tls13 ";
+    let lengths = [0, kind.len() as u8, (TLS.len() + prefix.len() + label.len()) as u8];
+    make(secret.expand(&[&lengths, TLS, prefix, label, &[0]], kind).ok()?)
+}
+
+/// Adds the offset and the place of each CRYPTO frame from `start` on. It stops at a frame that it cannot pass.
+fn find_frames(
+    version: Version,
+    opened: &[u8],
+    start: usize,
+    frames: &mut Vec<(usize, Range<usize>)>,
+) -> Option<()> {
+    let rest = &mut &opened[start..];
+    loop {
+        match take_number(rest)? {
+            PADDING => *rest = &rest[run_of(rest, |byte| byte == 0)..],
+            PING => {}
+            kind @ (ACK | ACK_WITH_COUNTS) => {
+                let [_largest, _delay, ranges] = [(); 3].map(|()| take_number(rest));
+                for _ in 0..1 + 2 * ranges? + 3 * (kind - ACK) {
+                    take_number(rest)?;
+                }
+            }
+            kind if kind == version.crypto_frame() => {
+                let (offset, len) = (take_number(rest)?, take_sized(rest)?.len());
+                let end = opened.len() - rest.len();
+                if len > 0 && offset + len as u64 <= u16::MAX.into() {
+                    frames.push((offset as usize, end - len..end));
+                }
+            }
+            _ => return None,
+        }
+    }
+}
+
+/// The two high bits give its length (RFC 9000, 16).
+fn take_number(rest: &mut &[u8]) -> Option<u64> {
+    let first = *rest.split_off_first()?;
+    let more = rest.split_off(..(1 << (first >> 6)) - 1)?;
+    Some(more.iter().fold(u64::from(first & 0x3f), |number, &byte| number << 8 | u64::from(byte)))
+}
+
+fn take_sized<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let len = usize::try_from(take_number(rest)?).ok()?;
+    rest.split_off(..len)
+}
