@@ -53,7 +53,7 @@ The second row has two changes, of which one touches only writes and the other o
 
 - **Threads:** 1.7 times the rate, for about 7% more CPU. One thread was just at the target, with nothing to spare for receiving the records.
 - **Places:** the crate's reader makes a counted reference for each text, and 12,000 for each dictionary. Handing it the numbers from 0 as the dictionary gives places instead, and takes a third off a search that finds something in most groups.
-- **Bitmaps:** `List` is built to be sent, and searches by bisection. Two bitmaps take a quarter off a hunt.
+- **Bitmaps:** `List` is built to be sent, and searches by bisection. Two bitmaps take a quarter off a hunt. They have since [moved into `List`](names-in-quic-http-and-dns.md#a-large-feed).
 - **Small pages** take a further fifth off, but cost 0.6 bytes a record, which passes the limit of 25.
 
 The review that asked for this proposed hourly summaries by peer, at 3.5 bytes a flow. They were not built: Bloom filters meet the targets at 0.6 bytes. A search's cost still grows with

@@ -12,6 +12,7 @@
 
 use std::fmt;
 use std::net::IpAddr;
+use std::sync::{Arc, OnceLock};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256};
 
 use crate::entry::spelt;
+use crate::sieve::Sieve;
 use crate::{Entries, ListVersion};
 
 const FORMAT: u8 = 1;
@@ -39,6 +41,8 @@ pub struct List {
     prefixes: u32,
     /// Where the sections of IPv4, IPv6 and domains end.
     ends: [usize; 3],
+    /// Those of IPv4 and of the domains. A node that never searches builds none.
+    sieves: Arc<OnceLock<[Sieve; 2]>>,
 }
 
 impl List {
@@ -72,7 +76,7 @@ impl List {
             end
         });
         let (hash, prefixes) = (hex::encode(Sha256::digest(&image)), count(0));
-        (end <= image.len()).then_some(Self { hash, image, prefixes, ends })
+        (end <= image.len()).then_some(Self { hash, image, prefixes, ends, sieves: Arc::default() })
     }
 
     pub fn hash(&self) -> &ListHash {
@@ -87,6 +91,7 @@ impl List {
     pub fn prefix_of(&self, addr: IpAddr) -> Option<IpNet> {
         let [v4_end, v6_end, _] = self.ends;
         let bits = match addr {
+            IpAddr::V4(v4) if !self.sieves()[0].may_hold(v4.to_bits()) => None,
             IpAddr::V4(_) => length_at::<V4_RECORD>(&self.image[HEAD_BYTES..v4_end], number(addr)),
             IpAddr::V6(_) => length_at::<V6_RECORD>(&self.image[v4_end..v6_end], number(addr)),
         };
@@ -100,8 +105,12 @@ impl List {
     }
 
     pub fn has_name(&self, name: &[u8]) -> bool {
+        let checksum = crc32fast::hash(name);
+        self.sieves()[1].may_hold(checksum) && self.finds_name(name, checksum.into())
+    }
+
+    fn finds_name(&self, name: &[u8], checksum: u64) -> bool {
         let (index, names) = (self.index(), &self.image[self.ends[2]..]);
-        let checksum = u64::from(crc32fast::hash(name));
         let first = index.partition_point(|it| u64::from_be_bytes(*it) >> 32 < checksum);
         let records = index[first..].iter().copied().map(u64::from_be_bytes);
         records.take_while(|record| record >> 32 == checksum).any(|record| {
@@ -135,6 +144,19 @@ impl List {
     pub(crate) fn spelt_entries(&self) -> impl Iterator<Item = String> {
         let names = self.domains().map(|name| String::from_utf8_lossy(name).into());
         self.prefixes().map(|prefix| spelt(&prefix)).chain(names)
+    }
+
+    #[inline]
+    fn sieves(&self) -> &[Sieve; 2] {
+        self.sieves.get_or_init(|| {
+            let v4 = self.image[HEAD_BYTES..self.ends[0]].as_chunks::<V4_RECORD>().0.iter();
+            let to_its_end = |&[ref start @ .., bits]: &[u8; V4_RECORD]| {
+                let start = u32::from_be_bytes(*start);
+                start..=start | u32::MAX.unbounded_shr(bits.into())
+            };
+            let checksums = self.index().iter().map(|it| (u64::from_be_bytes(*it) >> 32) as u32);
+            [Sieve::new(v4.map(to_its_end)), Sieve::new(checksums.map(|it| it..=it))]
+        })
     }
 
     fn index(&self) -> &[[u8; DOMAIN_RECORD]] {

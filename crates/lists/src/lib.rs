@@ -9,6 +9,7 @@ mod feed;
 mod image;
 mod nat64;
 mod rows;
+mod sieve;
 
 use serde::{Deserialize, Serialize};
 

@@ -2,7 +2,6 @@
 
 mod plan;
 mod scan;
-mod sieve;
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;

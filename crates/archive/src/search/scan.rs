@@ -4,9 +4,10 @@
 use crossbeam_channel::{SendError, Sender};
 use seine_history::Packer;
 use seine_inquiry::{Filter, Piece, Question, Unread};
+use seine_lists::List;
+use seine_model::Addr;
 
 use super::plan::File;
-use super::sieve::Sieve;
 use crate::Error;
 use crate::file::{End, Group, Reader, Rows};
 use crate::objects::Objects;
@@ -15,13 +16,13 @@ const PIECE_BYTES: usize = 512 << 10;
 
 pub(super) struct Scan<'a> {
     filter: &'a Filter,
-    feed: Option<Sieve<'a>>,
+    feed: Option<&'a List>,
 }
 
 impl<'a> Scan<'a> {
     pub fn new(question: &'a Question) -> Self {
-        let list = if let Question::Hunt { list, .. } = question { Some(list) } else { None };
-        Self { filter: question.filter(), feed: list.map(Sieve::new) }
+        let feed = if let Question::Hunt { list, .. } = question { Some(list) } else { None };
+        Self { filter: question.filter(), feed }
     }
 
     /// It stops once nobody takes its pieces.
@@ -76,10 +77,12 @@ impl<'a> Scan<'a> {
         }
         let Some(feed) = &self.feed else { return Ok(rows) };
         let among = |is_needed| if is_needed { &rows } else { const { &Rows::NONE } };
-        let by_server =
-            group.with_address(among(feed.has_prefixes), End::Server, |it| feed.has_address(it))?;
-        let by_name = group.with_name(among(feed.has_domains), |name| feed.has_name(name))?;
-        let by_answer = group.with_answer(among(feed.has_prefixes), |it| feed.has_address(it))?;
+        let [for_prefixes, for_domains] =
+            [feed.prefixes().next().is_some(), feed.domains().next().is_some()].map(among);
+        let is_listed = |addr: Addr| feed.prefix_of(addr.into()).is_some();
+        let by_server = group.with_address(for_prefixes, End::Server, is_listed)?;
+        let by_name = group.with_name(for_domains, |name| feed.domain_of(name).is_some())?;
+        let by_answer = group.with_answer(for_prefixes, is_listed)?;
         Ok(by_server.or(by_name).or(by_answer))
     }
 }
