@@ -43,6 +43,8 @@
 - The first fragment of a tunnel's packet is always read, and an overload sheds after reassembly.
 - A sparse file that is refused no longer takes worker nodes past their memory.
 - A spool folder that is copied to another machine no longer gives up the original's frames.
+- A file whose last frames were refused has an end, so the bytes that waited in its flows are read.
+- Frames that a full first ring drops while the larger one runs no longer count as dropped too. A standby that has just started lists no gap for drops that it has made up.
 - lz4 files with skippable frames, and gzip or bzip2 files that are padded with zeros, are read whole.
 
 ### Answers
@@ -67,8 +69,13 @@
 - On x86-64, busy rules run as [machine code](../docs/security.md#machine-code). Keys are packed only once memory is a quarter full, also for a file at full speed if it has a gibibyte of room.
 - `seine rules explain` gives the most that an event costs each handler.
 - Nodes, `rules apply` and `lists load` build rules at a low priority, and a change waits for a node that is slow to receive them.
+- Rules can test `ADDR.is_ours`, and get the events `syn_marked`, `try_repeated`, `service_datagram`, `quic_hello`, `http_request` and `dns_resolved`.
+- `rules apply`, `check` and `explain` warn of a rule that sends every flow to the central partition.
+- `listed_contact` no longer names a resolver for what a client has just asked it. Large lists are searched faster.
 
 ### The console and the search
+- `seine incidents handle --why TEXT` keeps who, when and why. The console lists the last 15 minutes, counts provisional alerts, and keeps a dead worker node on its map.
+- `seine gen` has `infected` and `sealed`. The package's build also writes a tar archive.
 - A double click no longer presses a button of the dialog that it opens. Lists go on under a resting pointer, and an open incident is dimmed in an outage.
 - A Community ID, an incident's id or a technique finds its alerts, and `address:port` finds its incident.
 - `delay_ms` no longer counts a pause of all taps.
