@@ -20,6 +20,8 @@ pub const RATE_OVER_S: f64 = 0.4;
 pub const PERIOD_S: f64 = 30.0;
 /// So long does a flow's first packet leave state under the built-in rules.
 pub const FLOW_LASTS_S: f64 = 60.0;
+/// And so long one that gets no answer. Until then a steady flood's state grows.
+pub const MISS_LASTS_S: f64 = 900.0;
 /// It takes this long for a packet's state to show in control's figures.
 pub const UNSEEN_FOR_S: f64 = 2.0;
 /// Once room is about to be short, a set is refused if it would fill the room in this long.

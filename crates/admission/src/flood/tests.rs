@@ -78,6 +78,29 @@ fn a_flood_is_refused_if_what_waits_of_it_will_fill_the_room() {
     assert_eq!(flood(waiting, |rng| syn(anyone(rng), VICTIM, rng)), stopped(&["198.19.0.1/32"]));
 }
 
+#[test]
+fn one_that_has_fitted_for_minutes_is_still_the_first_to_pay_for_the_disks() {
+    let (rng, program) = (&mut Rng::with_seed(1), Program::compile(&RuleSet::builtin()).unwrap());
+    let mut encoder = Encoder::new(Sharder::new(1, 4), program.needs());
+    let (mut census, mut gate) = (Census::new(1, 4), Floodgate::default());
+    for second in 0..200 {
+        let means = Means { lacks_disk: second >= 195, ..Means::default() };
+        gate.review(&census, means, second * SECOND);
+        assert_eq!(gate.refuses(), means.lacks_disk, "in second {second}");
+        for nth in 0..2_000 {
+            let stamp = Stamp { time: second * SECOND + nth * 500_000, source: 0, tie: 0 };
+            encoder.push(stamp, Some(&syn(anyone(rng), VICTIM, rng)));
+        }
+        let (frames, batch) = (encoder.frames(), encoder.finish());
+        census.add(
+            &batch.slices,
+            &batch.data.into(),
+            frames,
+            second * SECOND..(second + 1) * SECOND,
+        );
+    }
+}
+
 /// Reflected datagrams of three fragments each, of which the first may be lost.
 #[test]
 fn fragments_need_room_only_if_their_datagrams_stay_incomplete() {

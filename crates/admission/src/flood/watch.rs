@@ -12,7 +12,9 @@ use super::screen::{Order, Spared, is_handshake};
 use super::usual::SURGE;
 use super::widen;
 use crate::message::grant::FLOW_WORK;
-use crate::timers::{CALM_FOR, FLOW_LASTS_S, GIVEN_BACK_IN_S, RATE_OVER_S, seconds_between};
+use crate::timers::{
+    CALM_FOR, FLOW_LASTS_S, GIVEN_BACK_IN_S, MISS_LASTS_S, RATE_OVER_S, seconds_between,
+};
 
 const ALL_GROUPS: f64 = GROUPS as f64;
 /// A smaller cut is noise, and each one begins a new run in the receipt.
@@ -191,8 +193,9 @@ impl Watch {
 
     /// One that has fitted for as long as its state lasts is usual from then on.
     pub fn goes_on(&self, now: Time) -> bool {
+        let lasts_s = if self.is_surge { MISS_LASTS_S } else { FLOW_LASTS_S };
         now.saturating_sub(self.strong_at) < CALM_FOR
-            && seconds_between(self.needed_at, now) < FLOW_LASTS_S
+            && seconds_between(self.needed_at, now) < lasts_s
     }
 
     pub fn order(&self, has_hindsight: bool) -> Order {
