@@ -27,6 +27,8 @@ use crate::{Control, total};
 
 /// The share of the time on packets from which a worker node is the bottleneck.
 pub(crate) const SATURATED: f32 = 0.7;
+/// Workers that are this busy on average wait for no source.
+const FLAT_OUT: f64 = 0.9;
 /// A quiet source brings this many times less than an even share of what the workers get through.
 pub(super) const QUIET: u64 = 8;
 /// The reasons for a refusal that say what the cluster lacks.
@@ -135,8 +137,9 @@ impl PressureGauge {
             .any(|(info, progress)| info.live && !progress.standing.is_sealed());
         let file_credit_bytes = (self.disk_spare_bytes / MOST_DISK_PER_JOURNAL_BYTE)
             .min(unused_bytes / MOST_WAITING_PER_JOURNAL_BYTE);
-        let awaits_source = awaits_source(control, sources, now);
         let mut workers = workers(control, scheduler, now);
+        // In an overload sources drift apart, and those ahead would empty their spools into it.
+        let awaits_source = workers.busy < FLAT_OUT && awaits_source(control, sources, now);
         workers.is_disturbed |= awaits_source;
         self.budget.review(sources.steps.last_save, workers, now);
         self.pressure = Pressure {

@@ -327,6 +327,24 @@ fn one_slow_tap_costs_the_others_no_frame() {
     });
 }
 
+/// The workers can take a third of the traffic, so they set the pace, though the slow tap holds the horizon.
+#[test]
+fn nor_do_they_go_on_filling_the_journal_in_an_overload() {
+    costing::<5_700>([honest(0.0..60.0), scanners(2, 0.5, 0.0..60.0)]).play(|scene| {
+        let taps = [EAST, WEST].map(|tap| scene.ingress(tap, Mirror::First, false));
+        scene.start(&taps);
+        scene.at(5.0);
+        let [slow, keepers] = [vec![taps[WEST]], scene.keepers()].map(Side::from_iter);
+        let (fault, until) =
+            (LinkFault::Echo { delay: Duration::from_millis(600) }, scene.after(60.0));
+        scene.run.site.world.links.add_fault(slow, keepers, fault, until);
+        scene.at(57.0);
+        let packets = scene.run.status().packets;
+        let waiting = packets.accepted - packets.applied;
+        assert!(waiting < 15 * u64::from(HONEST_PER_S), "{waiting} frames");
+    });
+}
+
 #[test]
 fn an_overload_costs_at_most_a_tenth_more_than_it_must() {
     fn assert_refuses_up_to<const MICROS: u64>(factor: f64) {
