@@ -10,7 +10,7 @@
 //!
 //! Lag cannot tell a flood from a fault. So it takes back nothing that has been seen to fit, unless the cluster
 //! keeps losing ground with no fault in sight. And little is gained by more of a flood that is refused in part
-//! anyway, so that gets only what the cluster has beyond its sizing.
+//! anyway, so that gets a steady sample, until all of it would fit twice.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -203,19 +203,22 @@ impl Budget {
         let measured = (by_pipeline.min(by_workers) - other).max(0.0);
 
         let least = self.least_room(other);
-        let as_sized = match self.has_fallen_behind {
-            true => 0.0,
-            false if self.is_idle() => other * SIZED_SHARE,
+        let as_sized = match self.is_idle() {
+            true => other * SIZED_SHARE,
             false => (other * SIZED_SHARE).min(by_workers - other),
         };
-        // It holds the grant and never raises it, or a flood could creep up on the cluster.
-        let held = ((self.fitted - other) * SAME_WORK).min(self.room.unwrap_or(f64::INFINITY));
-        // The wait of a throttled node is flat until it is nearly full, so that is tried only if all may then fit.
-        let part = if other + flood_offered <= by_workers { measured } else { measured / 4.0 };
-        match is_rationed {
-            false => measured.max(least).max(as_sized).max(held),
-            true if self.has_fallen_behind => part / TAKEN_OF_GRANT,
-            true => part.max(least.max(as_sized) / 4.0) / TAKEN_OF_GRANT,
+        if !is_rationed {
+            // It holds the grant and never raises it, or a flood could creep up on the cluster.
+            let held = ((self.fitted - other) * SAME_WORK).min(self.room.unwrap_or(f64::INFINITY));
+            let as_sized = if self.has_fallen_behind { 0.0 } else { as_sized };
+            return measured.max(least).max(as_sized).max(held);
+        }
+        // No more is tried, since both measures of a throttled node are flat until it is nearly full.
+        let sample = least.max(as_sized);
+        match self.has_fallen_behind {
+            _ if flood_offered <= measured * TAKEN_OF_GRANT => measured.max(sample),
+            true => sample.min(measured / 2.0),
+            false => sample,
         }
     }
 

@@ -9,6 +9,8 @@ const BATCH_S: f64 = 0.2;
 struct Cluster {
     budget: Budget,
     capacity: f64,
+    /// What a batch waits on throttled nodes, until they are nearly full.
+    flat_wait: Option<f64>,
     batches: u64,
     free_at: f64,
     demand: Demand,
@@ -17,8 +19,14 @@ struct Cluster {
 impl Cluster {
     fn new(capacity: f64) -> Self {
         let demand = Demand { other: OTHER, ..Demand::default() };
-        let mut new =
-            Self { budget: Budget::default(), capacity, batches: 0, free_at: 0.0, demand };
+        let mut new = Self {
+            budget: Budget::default(),
+            capacity,
+            flat_wait: None,
+            batches: 0,
+            free_at: 0.0,
+            demand,
+        };
         new.run(25, 0.0);
         new
     }
@@ -38,7 +46,9 @@ impl Cluster {
             let newest = Demand { flood_taken, flood_offered: offered, is_rationed, ..self.demand };
             self.demand.follow(newest, BATCH_S);
             self.free_at = self.free_at.max(sent) + (OTHER + flood_taken) * BATCH_S / self.capacity;
-            let [now, wait] = [self.free_at, self.free_at - sent].map(Duration::from_secs_f64);
+            let saved_at = self.flat_wait.filter(|_| self.free_at < sent + 0.9 * BATCH_S);
+            let saved_at = saved_at.map_or(self.free_at, |wait| sent + wait);
+            let [now, wait] = [saved_at, saved_at - sent].map(Duration::from_secs_f64);
             let workers = Workers { busy: 0.05, is_saturated: false, is_disturbed: false };
             self.budget.hear(0, Some(self.demand), now);
             self.budget.review((self.batches * SECOND / 5, wait), workers, now);
@@ -52,7 +62,7 @@ impl Cluster {
 fn a_flood_makes_no_backlog_on_half_busy_keepers() {
     for offered in [0.6, 1.0, 2.0, 30.0].map(|times| times * OTHER) {
         let steps = Cluster::new(2.0 * OTHER).run(300, offered);
-        let is_sound = |(wait, grant): &(f64, f64)| *wait < 0.15 && *grant >= OTHER / 4.0;
+        let is_sound = |(wait, grant): &(f64, f64)| *wait < 0.15 && *grant >= OTHER / 2.0;
         assert!(steps.iter().all(is_sound), "{steps:?}");
     }
 }
@@ -69,6 +79,15 @@ fn a_flood_that_cannot_fit_gets_little_though_there_is_room() {
     let mut cluster = Cluster::new(4.0 * OTHER);
     cluster.run(300, 30.0 * OTHER);
     assert!(cluster.demand.flood_taken < OTHER / 2.0, "{:?}", cluster.demand);
+}
+
+#[test]
+fn a_wait_that_is_flat_until_it_is_too_late_lures_no_more_of_a_flood_in() {
+    let mut cluster = Cluster::new(2.5 * OTHER);
+    cluster.flat_wait = Some(0.045);
+    cluster.run(50, 0.0);
+    let steps = cluster.run(300, 2.0 * OTHER);
+    assert!(steps.iter().all(|(wait, _)| *wait < 0.1), "{steps:?}");
 }
 
 #[test]
