@@ -107,8 +107,8 @@ fn settle_on_huge_pages() {
     /// Nearly all that mimalloc reserves at first.
     const FIRST_ARENA_BYTES: usize = 1000 << 20;
     /// A move takes milliseconds, and all at once they held a busy node's alerts up for a second.
-    const RESTS_PER_MOVE: u32 = 100;
-    const LONGEST_REST: Duration = Duration::from_millis(200);
+    const RESTS_PER_MOVE: u32 = 200;
+    const LONGEST_REST: Duration = Duration::from_secs(1);
     const MADV_COLLAPSE: libc::c_int = 25;
     let start = START.load(Relaxed).next_multiple_of(HUGE_PAGE_BYTES);
     let _ =
