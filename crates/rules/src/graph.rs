@@ -4,8 +4,10 @@
 //! branch did carries its conditions as a guard. Equal expressions are one node, so the analysis
 //! can tell that two keys are the same by comparing their numbers.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::Arc;
+
+use foldhash::HashMap;
 
 use crate::diagnostics::Span;
 use crate::lookup::Lookup;
@@ -111,7 +113,8 @@ impl Graph {
     pub fn new(own_fields: &[seine_model::Field]) -> Self {
         let nodes =
             (0..field::COUNT).map(|field| (Node::Field, field::repr(field, own_fields))).collect();
-        let mut graph = Self { nodes, known: HashMap::new(), lookups: vec![], overflowed: false };
+        let mut graph =
+            Self { nodes, known: HashMap::default(), lookups: vec![], overflowed: false };
         graph.add(Node::Constant(0), Repr::Int);
         graph.add(Node::Constant(1), Repr::Int);
         graph

@@ -1,7 +1,7 @@
 //! Gives registers to the inputs of an update's parts. Equal ones share a register, so that keys
 //! which several rules make of them are seen to be equal.
 
-use std::collections::HashMap;
+use foldhash::HashMap;
 
 use crate::Tier;
 use crate::code::{Slot, register};
@@ -18,12 +18,12 @@ pub struct Inputs {
 
 impl Inputs {
     pub fn new() -> Self {
-        Self { meanings: Graph::new(&[]), by_meaning: HashMap::new(), count: 0 }
+        Self { meanings: Graph::new(&[]), by_meaning: HashMap::default(), count: 0 }
     }
 
     /// Those of the next part, in its order.
     pub fn add(&mut self, handler: &Sliced, tier: Option<Tier>) -> Vec<Slot> {
-        let (graph, mut known) = (&handler.source.graph, HashMap::new());
+        let (graph, mut known) = (&handler.source.graph, HashMap::default());
         let slot = |&Slot { register, repr }: &Slot| {
             let meaning =
                 self.meaning(graph, register, &mut known).filter(|_| !self.meanings.overflowed);

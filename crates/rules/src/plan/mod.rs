@@ -7,9 +7,11 @@ mod fold;
 mod inputs;
 mod needs;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::mem::take;
 use std::ops::Range;
+
+use foldhash::HashMap;
 
 pub use self::cases::{Cases, Facts};
 use self::fold::{Folded, Folding};
