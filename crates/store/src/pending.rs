@@ -6,6 +6,7 @@ use seine_rules::is_closing;
 /// Buffers beyond this size are left over from a backlog, and are not kept.
 const USUAL_BYTES: usize = 1 << 20;
 
+#[derive(Clone, Copy)]
 struct Waiting {
     order: Order,
     start: usize,
@@ -43,13 +44,21 @@ impl Pending {
         if fresh.updates.is_empty() {
             return;
         }
-        if self.updates.is_empty() {
-            std::mem::swap(self, fresh);
-        } else {
-            fresh.iter().for_each(|(cell, order, update)| self.push(cell, order, update));
-            fresh.clear();
+        let (old, shift) = (self.updates.len(), self.bytes.len());
+        fresh.updates.iter_mut().for_each(|it| it.start += shift);
+        self.updates.extend_from_slice(&fresh.updates);
+        sort_into(&fresh.updates, &mut self.updates[old..]);
+        match shift {
+            0 => std::mem::swap(&mut self.bytes, &mut fresh.bytes),
+            _ => self.bytes.extend_from_slice(&fresh.bytes),
         }
-        self.updates[self.done..].sort_by_key(|it| it.order);
+        fresh.clear();
+        // Two sorted runs, which this merges as far as they overlap.
+        let first = self.updates[old].order;
+        let earlier = self.updates[self.done..old].partition_point(|it| it.order <= first);
+        if self.done + earlier < old {
+            self.updates[self.done + earlier..].sort_by_key(|it| it.order);
+        }
     }
 
     /// `until`, or the first new time after `most` updates if that is sooner.
@@ -78,7 +87,9 @@ impl Pending {
         if self.done == self.updates.len() {
             self.clear();
         } else if self.done > self.updates.len() / 2 {
-            let mut rest = Self::default();
+            let bytes = self.updates[self.done..].iter().map(|it| it.len as usize).sum();
+            let (updates, bytes) = (Vec::with_capacity(self.count()), Vec::with_capacity(bytes));
+            let mut rest = Self { updates, bytes, done: 0 };
             self.iter().for_each(|(cell, order, update)| rest.push(cell, order, update));
             *self = rest;
         }
@@ -86,12 +97,50 @@ impl Pending {
     }
 
     fn clear(&mut self) {
-        if self.bytes.capacity() > USUAL_BYTES {
+        if self.bytes.capacity().max(self.updates.capacity() * size_of::<Waiting>() / 2)
+            > USUAL_BYTES
+        {
             *self = Self::default();
         }
         self.updates.clear();
         self.bytes.clear();
         self.done = 0;
+    }
+}
+
+/// A stable sort by order, into as many places. They come as a short run from each shard, spread over
+/// one span of time. So one pass deals them into narrow slots of time, which leaves little to compare.
+fn sort_into(updates: &[Waiting], sorted: &mut [Waiting]) {
+    const PER_SLOT: usize = 2;
+    let times = updates.iter().map(|it| it.order.moment.time);
+    let Some((first, last)) = times.clone().min().zip(times.max()) else { return };
+    let slots = updates.len().div_ceil(PER_SLOT) as u64;
+    let shift = u64::BITS - ((last - first) / slots).leading_zeros();
+    let slot_of = |it: &Waiting| (it.order.moment.time - first).unbounded_shr(shift) as usize;
+    let mut ends = vec![0; (last - first).unbounded_shr(shift) as usize + 1];
+    updates.iter().for_each(|it| ends[slot_of(it)] += 1);
+    ends.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+    for update in updates {
+        let end = &mut ends[slot_of(update)];
+        (sorted[*end], *end) = (*update, *end + 1);
+    }
+    ends.into_iter().fold(0, |start, end| (sorted[start..end].sort_by_key(|it| it.order), end).1);
+}
+
+#[test]
+fn dealing_by_time_is_a_stable_sort_however_the_times_lie() {
+    let rng = &mut fastrand::Rng::with_seed(1);
+    for _ in 0..2_000 {
+        let (first, width) = (rng.u64(..) >> rng.u8(..64), rng.u8(..64));
+        let mut updates = Vec::from_iter((0..rng.usize(..200) >> rng.u8(..8)).map(|start| {
+            let mut order = Order { step: rng.u32(..3), ..Order::default() };
+            order.moment.time = first.wrapping_add(rng.u64(..) >> width >> (8 * rng.u8(..3)));
+            Waiting { order, start, len: 0, cell: 0 }
+        }));
+        let mut dealt = updates.clone();
+        sort_into(&updates, &mut dealt);
+        updates.sort_by_key(|it| it.order);
+        assert!(dealt.iter().map(|it| it.start).eq(updates.iter().map(|it| it.start)));
     }
 }
 
