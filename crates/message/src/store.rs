@@ -1,5 +1,6 @@
 //! What an input of a store partition has produced over spans of packet time.
 
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use seine_model::{Moment, Order, SECOND, Stamp, Time, put_varint, take_varint};
@@ -242,6 +243,32 @@ pub fn read_update<'a>(unread: &mut &'a [u8], from: Time) -> Option<Update<'a>> 
     Some((cell, order, unread.split_off(..len)?))
 }
 
+/// The cell and the bytes of the next update, found with no reading of its place.
+#[inline(always)]
+pub fn skip_update<'a>(unread: &mut &'a [u8]) -> Option<(u16, &'a [u8])> {
+    let all = *unread;
+    if let Some(&[flags, ref head @ ..]) = all.first_chunk::<17>()
+        && flags & HAS_HIGH_CELL == 0
+    {
+        // A bit for each of these bytes that ends a number. The length follows three numbers, or five.
+        let [low, high] = [0, 1].map(|half| {
+            let ends = !u64::from_le_bytes(head.as_chunks().0[half]) & 0x8080_8080_8080_8080;
+            (ends.wrapping_mul(0x0002_0408_1020_4081) >> 56) as u32
+        });
+        let drop_one = |ends: u32| ends & ends.wrapping_sub(1);
+        let from_third = drop_one(drop_one(low | high << 8));
+        let from_fifth = drop_one(drop_one(from_third));
+        let ends = select_unpredictable(flags & HAS_TIE_AND_STEP != 0, from_fifth, from_third);
+        let len_at = ends.trailing_zeros() as usize + 1;
+        if let Some(&len @ ..0x80) = head.get(len_at) {
+            let update = unread.split_off(..2 + len_at + usize::from(len))?;
+            return Some(((flags % CELLS as u8).into(), update));
+        }
+    }
+    let (cell, ..) = read_update(unread, 0)?;
+    Some((cell, &all[..all.len() - unread.len()]))
+}
+
 /// Where to cut one input's updates into pieces of about `most` bytes: each later piece's start, and
 /// a place that parts it from all updates before it.
 pub fn cuts(updates: &[u8], from: Time, most: usize) -> Vec<(usize, Order)> {
@@ -278,7 +305,11 @@ fn an_update_is_read_as_it_was_written_and_not_if_it_is_cut() {
         let update = (cell_of(rng.u64(..), 1 << rng.u8(..=10)), order, &body[..]);
         write_update(&mut bytes, 0, update);
         assert_eq!(read_update(&mut &bytes[..], 0), Some(update));
-        assert_eq!(read_update(&mut &bytes[..rng.usize(..bytes.len())], 0), None);
+        let cut = &bytes[..rng.usize(..bytes.len())];
+        assert_eq!((read_update(&mut { cut }, 0), skip_update(&mut { cut })), (None, None));
+        let after = Vec::from_iter((0..rng.usize(..20)).map(|_| rng.u8(..)));
+        let unread = &mut &[&bytes[..], &after].concat()[..];
+        assert_eq!((skip_update(unread), *unread), (Some((update.0, &bytes[..])), &after[..]));
     }
 }
 

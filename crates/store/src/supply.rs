@@ -8,7 +8,7 @@ use super::catalog::Catalog;
 use crate::group::state_machine::Rejection;
 use crate::message::band::{self, Entry, Need, Start, Supply, Want};
 use crate::message::map::in_force;
-use crate::message::store::{Command, Report, read_update};
+use crate::message::store::{Command, Report, skip_update};
 use crate::message::wire::{self, WireError, pack_to_vec};
 use crate::stored;
 
@@ -146,12 +146,12 @@ pub(super) fn cut(
             let mut unread = if report.names_cells { &run[..] } else { &[] };
             while !unread.is_empty() {
                 let rest = unread;
-                let Some((cell, ..)) = read_update(&mut unread, span.from) else {
+                let Some((cell, update)) = skip_update(&mut unread) else {
                     kept.extend_from_slice(rest);
                     break;
                 };
                 if cells.contains(&usize::from(cell).min(all_cells - 1)) {
-                    kept.extend_from_slice(&rest[..rest.len() - unread.len()]);
+                    kept.extend_from_slice(update);
                 }
             }
             *len = (kept.len() - before) as u32;
