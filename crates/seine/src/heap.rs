@@ -1,6 +1,7 @@
 //! The allocator. Fresh pages are dear, above all on a virtual machine, so it takes few of them.
 
 mod allocator;
+mod recent;
 
 use std::ffi::c_long;
 use std::fs::File;
@@ -57,6 +58,7 @@ pub fn fit_reference() {
     const FIRST_BYTES: usize = 32 << 20;
     let from = (START.load(Relaxed) + FIRST_BYTES).next_multiple_of(HUGE_PAGE_BYTES);
     advise(from, SMALL_BYTES - FIRST_BYTES, libc::MADV_HUGEPAGE);
+    allocator::keep_recent_blocks();
     settle_on_huge_pages();
     watch_share_of(seine_node::memory::usable_bytes(), seine_rows::Packing::set_memory_share);
 }
@@ -67,6 +69,7 @@ pub fn fit_node(limit_bytes: u64) {
     const ROOMY_BYTES: u64 = 1 << 30;
     if limit_bytes >= ROOMY_BYTES {
         allocator::share_middling_blocks();
+        allocator::keep_recent_blocks();
         give_back_near(limit_bytes);
         return settle_on_huge_pages();
     }

@@ -11,6 +11,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use mimalloc::MiMalloc;
 
+use super::recent;
+
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
 
@@ -26,6 +28,15 @@ static SHARED_UNTIL: AtomicUsize = AtomicUsize::new(0);
 /// Where that heap starts, if it is to lie on huge pages, and where it ended when it last asked for them.
 static DENSE_FROM: AtomicUsize = AtomicUsize::new(0);
 static DENSE_UNTIL: AtomicUsize = AtomicUsize::new(0);
+
+/// The largest blocks that threads keep for themselves.
+static RECENT_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// From now on, threads [keep a few small blocks](recent). Each holds a page, so it is for a process with room.
+pub fn keep_recent_blocks() {
+    const { assert!(recent::LARGEST_BYTES < LARGE_BYTES, "all of them are mimalloc's") };
+    RECENT_BYTES.store(recent::LARGEST_BYTES, Relaxed);
+}
 
 /// From now on, all threads take their large blocks from one heap, which keeps little that is free.
 /// A process may share its blocks in one way only.
@@ -111,6 +122,11 @@ fn was_shared(block: *mut u8, layout: Layout) -> bool {
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        if layout.size() <= RECENT_BYTES.load(Relaxed)
+            && let Some(block) = recent::take(layout)
+        {
+            return block;
+        }
         // SAFETY: all have the caller's contract.
         unsafe {
             match layout.align() {
@@ -136,6 +152,9 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         // SAFETY: as above.
         unsafe {
+            if layout.size() <= RECENT_BYTES.load(Relaxed) && recent::keep(block, layout.size()) {
+                return;
+            }
             match was_shared(block, layout) {
                 true => System.dealloc(block, layout),
                 false => MiMalloc.dealloc(block, layout),
