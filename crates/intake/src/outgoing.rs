@@ -17,7 +17,7 @@ use crate::message::map::{GroupId, Session, SourceId};
 use crate::message::scout::Preview;
 use crate::message::streams::Terms;
 use crate::message::tap::CaptureId;
-use crate::message::wire::pack;
+use crate::message::wire::pack_large;
 
 /// Batches that may be on their way at once.
 const WINDOW: usize = 6;
@@ -193,7 +193,7 @@ impl Outgoing {
         for Unsettled { batch, slices, terms, .. } in
             self.unsettled.iter().take(WINDOW).skip(self.sent)
         {
-            let head = pack(&match (*terms, Box::new(batch.clone())) {
+            let head = pack_large(&match (*terms, Box::new(batch.clone())) {
                 (Some(terms), batch) => Command::Offer(terms, batch),
                 (None, batch) => Command::Append(batch),
             });

@@ -35,7 +35,7 @@ use crate::message::journal::{Command, Query};
 use crate::message::ledger::{Batch, Ledger, Line, Standing, Verdict};
 use crate::message::map::{Session, Shape, SourceId, Unheard, View};
 use crate::message::streams::Terms;
-use crate::message::wire::{WireError, pack};
+use crate::message::wire::{WireError, pack, pack_large};
 
 /// Callers that may wait for a session at once. One that control never granted would wait for ever.
 const MAX_OPENING: usize = 8_192;
@@ -327,7 +327,7 @@ impl StateMachine for Journal {
     }
 
     fn snapshot(&self) -> Bytes {
-        pack(&(&self.ledgers, self.is_closed))
+        pack_large(&(&self.ledgers, self.is_closed))
     }
 
     fn restore(&mut self, snapshot: Bytes) -> Result<(), Rejection> {

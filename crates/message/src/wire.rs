@@ -37,6 +37,13 @@ pub fn pack_to_vec<T: Serialize>(value: &T) -> Vec<u8> {
     postcard::to_extend(value, packed).expect("a Vec takes any length")
 }
 
+/// For one that is mostly long strings of bytes. It is measured first, so that its buffer never moves.
+pub fn pack_large<T: Serialize>(value: &T) -> Bytes {
+    let mut packed = Vec::with_capacity(1 + crate::size::packed_bytes(value));
+    packed.push(FORMAT);
+    postcard::to_extend(value, packed).expect("a Vec takes any length").into()
+}
+
 /// Returns the value and the bytes that follow it.
 pub fn unpack<T: DeserializeOwned>(bytes: &Bytes) -> Result<(T, Bytes), WireError> {
     unpack_format(FORMAT, bytes)

@@ -63,8 +63,10 @@ impl Buffers {
             None => MmapMut::map_anon(room)?,
         };
         if is_huge && spare.is_none() {
+            // A batch is cut just beyond whole huge pages, and must not clear one more for its last bytes.
+            let filled = (len + HUGE_PAGE_BYTES * 3 / 4) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
             // Only advice: a kernel without huge pages refuses it.
-            let _ = memory.advise(Advice::HugePage);
+            let _ = memory.advise_range(Advice::HugePage, 0, filled);
         }
         stock.lent_bytes += memory.len();
         let (memory, stock) = (Some(memory), Arc::downgrade(&self.0));

@@ -26,7 +26,7 @@ use crate::message::layout::{Generation, Readiness, Step};
 use crate::message::map::{GroupId, Map, Shape, View};
 use crate::message::store::{Command, Query, Report, Span, Tally};
 use crate::message::watch::{NodeId, POLL_FOR};
-use crate::message::wire::{WireError, pack};
+use crate::message::wire::{WireError, pack, pack_large};
 use crate::timers::OFFER_AGAIN_AFTER;
 
 pub struct Partition {
@@ -160,7 +160,7 @@ impl Partition {
         for (caller, poll, since) in std::mem::take(&mut leader.polls) {
             match self.feed(leader, &poll, context) {
                 Ok((feed, is_urgent)) if is_urgent || since + POLL_FOR - EARLY / 2 <= now => {
-                    context.answer(caller, &feed, Vec::new())
+                    context.waiting.answer(caller, Ok(vec![pack_large(&feed)]), context.out)
                 }
                 Ok(_) => leader.polls.push((caller, poll, since)),
                 Err(rejection) => context.waiting.answer(caller, Err(rejection), context.out),

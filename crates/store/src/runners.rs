@@ -20,7 +20,7 @@ use crate::message::band::{Band, BandLoad, Feed, Poll, Want};
 use crate::message::map::{GroupId, View};
 use crate::message::store::Query;
 use crate::message::watch::{NodeId, POLL_FOR};
-use crate::message::wire::{Port, pack};
+use crate::message::wire::{Port, pack_large};
 use crate::timers::LOAD_OVER;
 
 pub struct RunnersOptions {
@@ -164,7 +164,7 @@ impl Hosted {
             results.trouble = results.trouble.or(self.failure.clone().map(|(error, _)| error));
             let poll = Query::Poll(Box::new(Poll { band: band.nth, node, need, results }));
             calls.cancel(|tag| *tag == band);
-            calls.query(GroupId::Partition(band.partition), pack(&poll), band);
+            calls.query(GroupId::Partition(band.partition), pack_large(&poll), band);
         }
     }
 }
