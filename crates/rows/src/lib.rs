@@ -16,7 +16,7 @@ mod rows;
 #[cfg(test)]
 mod tests;
 
-pub use self::packing::Packing;
+pub use self::packing::{Onset, Packing};
 pub use self::rows::Rows;
 
 /// The most that a key and one of its items may have together.

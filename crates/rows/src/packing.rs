@@ -5,17 +5,20 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 
-/// Each table begins at a fullness of its own, since all at once would hold alerts up.
-const BEGINS_AT_PERCENT: Range<usize> = 25..55;
-/// Its owner's tables then go on until the memory is emptier than this.
-const ENDS_AT_PERCENT: u8 = 15;
+/// Each owner packs from a fullness of its own on. So no more do than the memory needs, and they do not begin at once,
+/// which would hold alerts up. All pack before it is half full, when bands begin to move.
+const BEGINS_AT_PERCENT: Range<usize> = 25..45;
 static FULL_PERCENT: AtomicU8 = AtomicU8::new(100);
 
+/// That fullness, for all tables that share one owner's rows. Their keys share rows only if they are packed together.
+#[derive(Clone, Copy, Default)]
+pub struct Onset(Option<u8>);
+
+/// One table's.
 #[derive(Clone, Copy, Default)]
 pub struct Packing {
     /// The keys that it was left with.
     pub kept: usize,
-    begins_at_percent: Option<u8>,
 }
 
 impl Packing {
@@ -27,30 +30,29 @@ impl Packing {
         FULL_PERCENT.store((share * 100.0) as u8, Relaxed);
     }
 
-    /// It reads all keys, so they must have grown by half. Its owner `has_begun` if it has rows.
-    pub fn is_due(&mut self, keys: usize, least: usize, has_begun: bool) -> bool {
-        let percent = FULL_PERCENT.load(Relaxed);
-        self.is_due_at(
-            if has_begun && percent >= ENDS_AT_PERCENT { 100 } else { percent },
-            keys,
-            least,
-        )
+    /// It reads all keys, so they must have grown by half.
+    pub fn is_due(&mut self, keys: usize, least: usize, onset: &mut Onset) -> bool {
+        self.is_due_at(FULL_PERCENT.load(Relaxed), (keys, least), onset)
     }
 
-    fn is_due_at(&mut self, full_percent: u8, keys: usize, least: usize) -> bool {
+    fn is_due_at(&mut self, percent: u8, (keys, least): (usize, usize), onset: &mut Onset) -> bool {
         self.kept = self.kept.min(keys);
         let own = (BEGINS_AT_PERCENT.start + keys % BEGINS_AT_PERCENT.len()) as u8;
-        keys >= self.kept + self.kept / 2 + least
-            && full_percent >= *self.begins_at_percent.get_or_insert(own)
+        keys >= self.kept + self.kept / 2 + least && percent >= *onset.0.get_or_insert(own)
     }
 }
 
 #[test]
-fn tables_begin_one_after_another_as_the_memory_fills() {
-    let mut tables = [Packing::default(); 30];
-    let due = [24, 30, 45, 54].map(|percent| {
-        let sizes = (1_000 * usize::from(percent)..).zip(&mut tables);
-        sizes.map(|(keys, table)| usize::from(table.is_due_at(percent, keys, 512))).sum::<usize>()
+fn owners_begin_one_after_another_as_the_memory_fills_and_end_as_it_empties() {
+    let mut owners = [([Packing::default(); 2], Onset::default()); 20];
+    let due = [24, 30, 40, 44, 40, 30, 24].map(|percent| {
+        let sizes = (1_000 * usize::from(percent)..).zip(&mut owners);
+        let due = sizes.filter_map(|(keys, ([first, second], onset))| {
+            let is_due = first.is_due_at(percent, (keys, 512), onset);
+            assert_eq!(second.is_due_at(percent, (keys + 7, 512), onset), is_due);
+            is_due.then_some(())
+        });
+        due.count()
     });
-    assert_eq!(due, [0, 6, 21, 30]);
+    assert_eq!(due, [0, 6, 16, 20, 16, 6, 0]);
 }

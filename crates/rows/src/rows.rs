@@ -81,6 +81,12 @@ impl Rows {
         (self.memory_bytes() as u128 * own as u128).div_ceil(self.entries().max(1) as u128) as usize
     }
 
+    /// Whether the table has any entry here.
+    #[inline]
+    pub fn has_table(&self, table: u64) -> bool {
+        self.of_table(table).any(|(_, it)| it.entries > 0)
+    }
+
     fn learned(&self) -> impl Iterator<Item = (usize, &Learned)> {
         self.types.iter().enumerate().filter_map(|(bit, it)| Some((bit, it.as_ref()?)))
     }

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use seine_model::{SECOND, Time};
-use seine_rows::{Key, PUTS_AHEAD, Packing, Rows, SAMPLED};
+use seine_rows::{Key, Onset, PUTS_AHEAD, Packing, Rows, SAMPLED};
 
 use super::{CHANGED, Entry, EntryReaper, MS, Memories, Name};
 
@@ -19,6 +19,7 @@ const NAME_BYTES: usize = 11;
 pub struct Packed {
     pub rows: Rows,
     packing: Packing,
+    onset: Onset,
     /// No row with an earlier deadline has changed since the last layer.
     changed_from: u64,
 }
@@ -55,7 +56,12 @@ fn entry_of(row: seine_rows::Entry, epoch: u64) -> Entry {
 
 impl Packed {
     pub fn new(secret: u64) -> Self {
-        Self { rows: Rows::new(secret), packing: Packing::default(), changed_from: u64::MAX }
+        Self {
+            rows: Rows::new(secret),
+            packing: Packing::default(),
+            onset: Onset::default(),
+            changed_from: u64::MAX,
+        }
     }
 
     /// Appends the entries with this deadline or a later one.
@@ -92,9 +98,9 @@ impl Memories {
     }
 
     pub(super) fn pack(&mut self, now: u64, elapsed: Time) {
-        let (Packed { rows, packing, changed_from }, epoch) = (&mut self.packed, self.epoch);
+        let (Packed { rows, packing, onset, changed_from }, epoch) = (&mut self.packed, self.epoch);
         rows.sweep(epoch.saturating_add(now), elapsed as f64 / LAP as f64);
-        if !packing.is_due(self.table.len(), Packing::LEAST_KEYS, !rows.is_empty()) {
+        if !packing.is_due(self.table.len(), Packing::LEAST_KEYS, onset) {
             return;
         }
         let spelled = |entry: &Entry| {

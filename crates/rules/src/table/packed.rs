@@ -21,8 +21,7 @@ const RARE: usize = 8;
 impl Family {
     /// Returns false if it has more to pack than one sweep may.
     pub(super) fn pack(&mut self, rows: &mut Shelves, schema: &Schema, now: Time) -> bool {
-        if self.to_pack == 0 && self.packing.is_due(self.log.records, LEAST_KEYS, !rows.is_empty())
-        {
+        if self.to_pack == 0 && self.packing.is_due(self.log.records, LEAST_KEYS, &mut rows.onset) {
             (self.to_pack, self.packing.kept) = (self.log.chunks.len(), self.log.records);
         }
         if self.to_pack > 0 && (self.log.records == 0 || !self.is_alike(rows, schema, now)) {
@@ -50,7 +49,7 @@ impl Family {
         }
         self.packed = 0;
         for spec in schema.specs_of(self.number).take_while(|_| !rows.is_empty()) {
-            self.packed |= u64::from(rows.memory_bytes_of(spec.identity) > 0) << spec.column.word;
+            self.packed |= u64::from(rows.have_table(spec.identity)) << spec.column.word;
         }
         self.to_pack == 0
     }

@@ -5,7 +5,7 @@
 //! first few go on the second shelf, where a key is found by its host.
 
 use seine_model::Time;
-use seine_rows::{Entry, Key, Rows, Stem};
+use seine_rows::{Entry, Key, Onset, Rows, Stem};
 
 use crate::wire::{IPV4, IPV6};
 
@@ -40,6 +40,7 @@ impl Stems {
 pub struct Shelves {
     by_subnet: Rows,
     by_host: Rows,
+    pub onset: Onset,
 }
 
 /// As the first shelf knows it.
@@ -55,7 +56,7 @@ fn by_host(key: Key) -> Key {
 
 impl Shelves {
     pub fn new(secret: u64) -> Self {
-        Self { by_subnet: Rows::new(secret), by_host: Rows::new(secret) }
+        Self { by_subnet: Rows::new(secret), by_host: Rows::new(secret), onset: Onset::default() }
     }
 
     /// The second shelf is left out if it is empty, so nothing may follow.
@@ -85,6 +86,10 @@ impl Shelves {
 
     pub fn memory_bytes_of(&self, table: u64) -> usize {
         self.by_subnet.memory_bytes_of(table) + self.by_host.memory_bytes_of(table)
+    }
+
+    pub fn have_table(&self, table: u64) -> bool {
+        self.by_subnet.has_table(table) || self.by_host.has_table(table)
     }
 
     pub fn learn(&mut self, table: u64, mut sample: Vec<Entry>, sampled: usize) -> bool {

@@ -145,7 +145,7 @@ impl Tables {
         let staying = schema.iter().filter(|spec| stays(spec));
         self.rows.retain_tables(|identity| staying.clone().any(|spec| spec.identity == identity));
         for spec in staying {
-            if self.rows.memory_bytes_of(spec.identity) > 0 {
+            if self.rows.have_table(spec.identity) {
                 self.family_or_new(schema, spec.column.family as usize).packed |=
                     1 << spec.column.word;
             }
