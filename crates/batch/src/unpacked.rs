@@ -1,7 +1,9 @@
 //! Reads slices into a [`Burst`].
 
 use bytes::Bytes;
-use seine_model::{Arrival, Bodies, Body, Burst, Narrow, Numbers, Packet, Series, Time, Wide};
+use seine_model::{
+    Arrival, Bodies, Body, Burst, Narrow, Numbers, Packet, Series, Time, Wide, prefetch,
+};
 
 use crate::body::{self, Bare, StoredPayload};
 use crate::cursor::{Cursor, Record};
@@ -238,7 +240,10 @@ impl Unpacked {
             (arrivals.as_mut_ptr().wrapping_add(arrivals.len()), first + *count);
         // By series.
         let ids = ids[..*count + MOST_RECORDS].as_mut_ptr().wrapping_sub(first);
+        let slice = cursor.slice.as_ptr();
         let add = |Walked { form, tuple_at, time, tie, fingerprint }: Walked| {
+            // A repeated tuple may lie in an earlier burst's bytes, which have left the cache.
+            prefetch(slice.wrapping_add(tuple_at));
             let id = Id::new(base.wrapping_add(tuple_at as u64), form.family);
             let ((series, is_new), &Form { detail, marks, .. }) =
                 (latest.series(id, next as u32), form);
