@@ -23,6 +23,7 @@ mod unpacked;
 mod unsharded;
 mod walk;
 mod writer;
+mod written;
 
 pub use crew::{Run, Task};
 pub use cursor::{Cursor, Record};

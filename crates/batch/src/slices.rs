@@ -1,6 +1,5 @@
 //! A batch while it is written, or its share for a range of shards.
 
-use std::cell::Cell;
 use std::hint::select_unpredictable as select;
 
 use seine_decode::Frame;
@@ -12,17 +11,14 @@ use crate::format::{NARROW_TUPLE_BYTES, WIDE_TUPLE_BYTES, kind};
 use crate::gauges::Gauging;
 use crate::spill::Spill;
 use crate::writer::{ShortStamp, Writer};
+use crate::written::{NARROW_TUPLES, Tuples, WIDE_TUPLES, Written};
 
-const NARROW_TUPLES: usize = 1 << 16;
-const WIDE_TUPLES: usize = 1 << 14;
 /// Places have 32 bits, so they start again after so many bytes.
 const FORGET_AFTER_BYTES: usize = 1 << 30;
 
 pub(crate) struct Slices {
     by_shard: Vec<Writer>,
-    /// By a tuple's hash.
-    narrow: Box<[Written<NARROW_TUPLE_BYTES>; NARROW_TUPLES]>,
-    wide: Box<[Written<WIDE_TUPLE_BYTES>; WIDE_TUPLES]>,
+    tuples: Tuples,
     /// Those of the batches whose tuples the tables can hold.
     earlier_bytes: usize,
     last_shard: u16,
@@ -40,47 +36,13 @@ struct Stamps {
     short: Column,
 }
 
-/// A tuple, and where its shard's writer last spelled it out.
-#[derive(Clone)]
-#[repr(C, align(8))]
-struct Written<const BYTES: usize> {
-    tuple: Cell<[u8; BYTES]>,
-    at: Cell<u32>,
-}
-
-impl<const BYTES: usize> Written<BYTES> {
-    fn unused() -> Self {
-        Self { tuple: [0; BYTES].into(), at: 0.into() }
-    }
-
-    /// Takes the tuple that these bytes begin with, and says whether it had that already, and where.
-    #[inline(always)]
-    fn replace(&self, record: &[u8]) -> (bool, &Cell<u32>) {
-        let tuple = *record.first_chunk().expect("a spill is padded");
-        let earlier = self.tuple.replace(tuple);
-        // With no branch, and no call.
-        let ((ours, our_ports), (theirs, their_ports)) = (tuple.as_chunks(), earlier.as_chunks());
-        let ports = |rest: &[u8]| rest.first_chunk().copied().map_or(0, u32::from_ne_bytes);
-        let mut differ = u64::from(ports(our_ports) ^ ports(their_ports));
-        for (ours, theirs) in ours.iter().zip(theirs) {
-            differ |= u64::from_ne_bytes(*ours) ^ u64::from_ne_bytes(*theirs);
-        }
-        (differ == 0, &self.at)
-    }
-}
-
 impl Slices {
     pub fn new(shards: usize) -> Self {
-        fn table<const BYTES: usize, const LEN: usize>() -> Box<[Written<BYTES>; LEN]> {
-            vec![Written::unused(); LEN].try_into().ok().expect("the length is right")
-        }
-        let (by_shard, narrow, wide) = (vec![Writer::default(); shards], table(), table());
         let stamps =
             Box::new(Stamps { shards: [0; _], ticks: [0; _], ties: [0; _], short: [0; _] });
         Self {
-            by_shard,
-            narrow,
-            wide,
+            by_shard: vec![Writer::default(); shards],
+            tuples: Tuples::new(),
             earlier_bytes: 0,
             last_shard: 0,
             bytes: 0,
@@ -106,10 +68,11 @@ impl Slices {
     /// Starts loading what putting these drafts will read.
     #[inline(always)]
     pub fn prefetch(&self, drafts: &[Draft]) {
+        let tuples = &*self.tuples;
         for Draft { head, .. } in drafts {
             let (hash, is_wide) = (usize::from(head.tuple_hash), head.kind & kind::WIDE != 0);
-            let narrow = std::ptr::from_ref(&self.narrow[hash % NARROW_TUPLES]).cast::<u8>();
-            let wide = std::ptr::from_ref(&self.wide[hash % WIDE_TUPLES]).cast::<u8>();
+            let narrow = std::ptr::from_ref(&tuples.narrow[hash % NARROW_TUPLES]).cast::<u8>();
+            let wide = std::ptr::from_ref(&tuples.wide[hash % WIDE_TUPLES]).cast::<u8>();
             prefetch(select(is_wide, wide, narrow));
             let own = self.by_shard.as_ptr().wrapping_add(head.shard.into()).cast::<u8>();
             prefetch(own);
@@ -140,6 +103,7 @@ impl Slices {
     #[inline(always)]
     fn put_burst(&mut self, drafts: &[Draft], spill: &[u8], later: &[Frame]) {
         let (by_shard, nowhere) = (&mut self.by_shard[..], Written::unused());
+        let tuples = &*self.tuples;
         let each = || places(drafts.len()).zip(drafts);
         let Stamps { shards, ticks, ties, short } = &mut *self.stamps;
         let mut shard = self.last_shard;
@@ -158,14 +122,14 @@ impl Slices {
 
         let (mut written, mut wide) = ([(false, &nowhere.at); BURST], Places::default());
         for (place, Draft { at, head, .. }) in each() {
-            let own = &self.narrow[usize::from(head.tuple_hash) % NARROW_TUPLES];
+            let own = &tuples.narrow[usize::from(head.tuple_hash) % NARROW_TUPLES];
             let is_narrow = usize::from(head.tuple_bytes) == NARROW_TUPLE_BYTES;
             written[place] = select(is_narrow, own, &nowhere).replace(&spill[*at as usize..]);
             wide.add_if(place, head.kind & kind::WIDE != 0);
         }
         for place in wide {
             let Draft { at, head, .. } = &drafts[place];
-            let own = &self.wide[usize::from(head.tuple_hash) % WIDE_TUPLES];
+            let own = &tuples.wide[usize::from(head.tuple_hash) % WIDE_TUPLES];
             written[place] = own.replace(&spill[*at as usize..]);
         }
 
