@@ -21,6 +21,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [What the redesigns after 0.6.0 cost](cost-of-format-8.md)
 - [The cost with runners, families and short flows](cost-with-runners.md)
 - [The cost with compiled plans, and the models on a quiet machine](cost-with-compiled-plans.md)
+- [What a flat profile still gave](a-flat-profile.md)
 - [40M flows that open in a second](opening-flows.md)
 - [Making a trace cheaply, one tap at a time](trace-generator.md)
 - [What to share, and which hash](sharing.md)
