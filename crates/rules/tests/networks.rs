@@ -112,15 +112,11 @@ fn the_rules_for_our_hosts_need_nothing_until_a_network_has_hosts() {
 
 #[test]
 fn a_peer_s_users_cost_one_update_each_and_none_in_the_central_partition() {
-    let run = &mut Run::new("", &OURS);
+    let run = &mut Run::new("", &[OURS[0], "all.enabled=false", "beacon.enabled=true"]);
     for round in 0..3 {
-        for user in 1..=100 {
-            run.send(event(
-                EventKind::AttemptAnswered,
-                addr(&format!("100.64.0.{user}")),
-                host(1),
-                443,
-            ));
+        for user in (1..=100).map(|nth| addr(&format!("100.64.0.{nth}"))) {
+            let kinds = [EventKind::AttemptAnswered, EventKind::ContactMade];
+            kinds.into_iter().for_each(|kind| run.send(event(kind, user, host(1), 443)));
         }
         run.wait((1 + round) * 20 * seine_model::SECOND);
     }

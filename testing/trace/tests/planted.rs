@@ -283,7 +283,7 @@ fn our_honest_hosts_are_named_by_rules_that_excuse_nothing() {
         ("is_stream and (explained or", "false and (explained or"),
         ("and is_one_way[client]", "and false"),
         ("lower(if late { 3 } else { 2 })", "lower(0)"),
-        ("server_port in polled_ports", "false"),
+        ("server_port not in polled_ports", "true"),
     ];
     let sets = ["beacon.few_users=100", "beacon.few_peers=100"];
     let named = verdict(&spec, &detector_of_ours(OUR_NETWORK, &sets, &edits)).decoys_raised;

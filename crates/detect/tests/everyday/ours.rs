@@ -131,3 +131,19 @@ fn a_translator_s_hosts_are_not_ours() {
     assert_eq!(with_flood(&scene, 3, ping(ours, translated)), [format!("flood_source {ours}")]);
     assert_eq!(with_flood(&scene, 3, ping(translated, addr("3fff::1"))), NOBODY);
 }
+
+#[test]
+fn a_stranger_s_segments_make_no_host_a_beacon_or_a_mail_server() {
+    in_each_family(|mut scene, ours, stranger| {
+        for nth in 0..30 {
+            let answer = tcp((stranger, 443), (ours, 2_000 + nth), (1, 1), SYN | ACK, b"");
+            scene.at(u32::from(nth) * 10_000, answer);
+        }
+        assert_eq!(scene.named(), NOBODY);
+        scene.connect(0, (stranger, 2_000), (ours, 25), &[&[HANDSHAKE[0], HANDSHAKE[2]]]);
+        for nth in 1..=50 {
+            scene.connect(5_000, (ours, 3_000), (after(stranger, nth), 25), &[&HANDSHAKE, &TALK]);
+        }
+        assert_eq!(scene.named(), [format!("spam_bot {ours}")]);
+    });
+}
