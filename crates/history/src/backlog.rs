@@ -62,7 +62,7 @@ impl Backlog {
         if self.open.span.is_empty() {
             return;
         }
-        let records = std::mem::take(&mut self.packer).finish();
+        let records = self.packer.cut();
         self.open.made += records.len() as u64;
         let next = Delivery { span: end..end, made: self.open.made, ..Delivery::default() };
         self.closed.push_back(Delivery { records, ..std::mem::replace(&mut self.open, next) });
