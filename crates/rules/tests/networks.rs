@@ -131,3 +131,21 @@ fn a_rule_of_one_s_own_takes_the_place_of_its_namesake_for_our_hosts() {
     ["8.8.8.8", "100.64.0.1"].into_iter().for_each(|client| run.fail(addr(client), host(1), 22));
     assert_eq!(run.raised(), ["beacon 100.64.0.1"]);
 }
+
+#[test]
+fn a_break_ins_victim_is_the_server_of_ours_that_it_names() {
+    for (technique, subject, server, expected) in [
+        ("T1078", "client, server", "100.64.0.1", Some("100.64.0.1")),
+        ("T1078.001", "server", "192.0.2.50", Some("192.0.2.50:4096-4607")),
+        ("T1078", "client, server", "198.18.0.1", None),
+        ("T1078", "client", "100.64.0.1", None),
+        ("T1110", "client, server", "100.64.0.1", None),
+    ] {
+        let rule = format!(
+            "rule r {{ technique \"{technique}\"\non attempt_failed {{ alert {subject} }} }}"
+        );
+        let mut run = Run::new(&rule, &OURS);
+        run.fail(addr("203.0.113.7"), addr(server), 4100);
+        assert_eq!(run.alerts[0].label(Label::Victim), expected, "{technique} of {subject}");
+    }
+}
