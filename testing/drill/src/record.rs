@@ -23,6 +23,10 @@ pub const FAULTS: &str = "faults.jsonl";
 pub const REFERENCE: &str = "reference.jsonl";
 /// Its `--summary`. Optional.
 pub const SUMMARY: &str = "summary.json";
+/// `seine flows --json`, once all records are stored. Optional.
+pub const FLOWS: &str = "flows.jsonl";
+/// The output of `seine detect --receipt --flows`, if there are those.
+pub const REFERENCE_FLOWS: &str = "reference-flows.jsonl";
 /// The sources and rules to give `seine detect`, one argument a line, if there is no reference yet.
 pub const DETECT_ARGUMENTS: &str = "detect.args";
 
@@ -34,6 +38,13 @@ pub struct Record {
     pub faults: Vec<Fault>,
     pub reference: Vec<Seen>,
     pub summary: Option<Summary>,
+    pub flows: Option<Flows>,
+}
+
+/// EVE lines, in any order.
+pub struct Flows {
+    pub stored: String,
+    pub reference: String,
 }
 
 /// Times are Unix seconds.
@@ -99,7 +110,12 @@ impl Record {
             Ok((path.file_name().unwrap_or_default().display().to_string(), alerts(&path)?))
         };
         let optional = |name| Some(dir.join(name)).filter(|path| path.exists());
+        let text = |path: PathBuf| fs::read_to_string(&path).at(&path);
+        let flows = |stored| -> Result<_, Error> {
+            Ok(Flows { stored: text(stored)?, reference: text(dir.join(REFERENCE_FLOWS))? })
+        };
         Ok(Self {
+            flows: optional(FLOWS).map(flows).transpose()?,
             receipts: receipts(dir)?,
             readers: named(dir, READER)?.into_iter().map(reader).collect::<Result<_, Error>>()?,
             status: read_json(&dir.join(STATUS))?,

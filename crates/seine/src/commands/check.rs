@@ -19,6 +19,8 @@ A record is a folder that `seine drill` writes, or that you fill from a fresh cl
   faults.jsonl     optional: {\"name\": \"kill k2\", \"from\": UNIX, \"until\": UNIX, \"outage\": false}
   reference.jsonl  from `seine detect --receipt`; written for you if you give its arguments
   summary.json     optional: from its --summary
+  flows.jsonl      optional: from `seine flows --json`, once all records are stored
+  reference-flows.jsonl  with those: from `seine detect --receipt --flows`; written for you too
 
 Examples:
   seine check record
@@ -108,8 +110,16 @@ fn run_reference(dir: &Path, arguments: &[String]) -> anyhow::Result<bool> {
     let (receipt, partial) = (dir.join("merged-receipt.json"), dir.join("partial-reference"));
     let merged = serde_json::to_string(&record::merge(&record::receipts(dir)?))?;
     fs::write(&receipt, merged).with_context(|| format!("cannot write in {}", dir.display()))?;
-    let mut detect = Command::new(std::env::current_exe()?);
-    detect.arg("detect").args(arguments).arg("--receipt").arg(receipt);
+    let program = std::env::current_exe()?;
+    let [mut detect, mut flows] = [(); 2].map(|()| {
+        let mut detect = Command::new(&program);
+        detect.arg("detect").args(arguments).arg("--receipt").arg(&receipt);
+        detect
+    });
+    if dir.join(record::FLOWS).exists() {
+        // Whatever fails here fails below too.
+        flows.arg("--flows").stdout(File::create(dir.join(record::REFERENCE_FLOWS))?).status()?;
+    }
     let summary = dir.join(record::SUMMARY);
     File::create(&summary)?;
     let status = detect.arg("--summary").arg(&summary).stdout(File::create(&partial)?).status()?;

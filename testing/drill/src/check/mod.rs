@@ -1,5 +1,6 @@
 //! One check for each promise.
 
+mod flows;
 mod packets;
 pub(crate) mod timing;
 
@@ -14,7 +15,8 @@ use crate::{Comparison, Record, compare, record};
 
 #[derive(Debug, Serialize)]
 pub struct Report {
-    pub promises: [Promise; 5],
+    /// Five, and a sixth if there is a flow history.
+    pub promises: Vec<Promise>,
     pub timing: Timing,
 }
 
@@ -46,7 +48,7 @@ pub fn check(record: &Record, limits: Limits) -> Report {
         evidence,
         breaches: breaches.concat(),
     };
-    let promises = [
+    let mut promises = vec![
         promise(
             "No alert is missing",
             Some(format!("{alerts} alerts of the reference, field for field")),
@@ -76,6 +78,7 @@ pub fn check(record: &Record, limits: Limits) -> Report {
             &[packets::refusals_agree(record, &receipt)],
         ),
     ];
+    promises.extend(record.flows.as_ref().map(flows::stored_once));
     Report { promises, timing }
 }
 

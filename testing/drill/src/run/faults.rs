@@ -64,11 +64,23 @@ pub static FAULTS: [Kind; 29] = [
     outage("kill-everything", "Every node and ingress are killed at once, and started later", kill_everything),
 ];
 
+/// Only for a cluster with a flow history.
+#[rustfmt::skip]
+static ARCHIVER_FAULTS: [Kind; 3] = [
+    fault("kill-archiver", "With --history: the archiver is killed, and started later", |s| kill(s.archiver(), s)),
+    fault("pause-archiver", "With --history: the archiver freezes, and wakes later", |s| pause(s.archiver(), s)),
+    fault("kill-worker-unarchived", "With --history: a worker node is killed while the archiver is dead", unarchived),
+];
+
 impl Kind {
+    pub fn all(has_history: bool) -> Vec<&'static Self> {
+        FAULTS.iter().chain(ARCHIVER_FAULTS.iter().filter(|_| has_history)).collect()
+    }
+
     /// Seeded, and with repeats.
-    pub fn draw(count: usize, seed: u64) -> Vec<&'static Self> {
+    pub fn draw(among: &[&'static Self], count: usize, seed: u64) -> Vec<&'static Self> {
         let mut random = fastrand::Rng::with_seed(!seed);
-        (0..count).map(|_| &FAULTS[random.usize(..FAULTS.len())]).collect()
+        (0..count).map(|_| among[random.usize(..among.len())]).collect()
     }
 }
 
@@ -192,6 +204,15 @@ fn one_then_another(stage: &mut Stage, first: &[Node], second: &[Node]) -> Outco
     stage.start(first).map(drop)
 }
 
+/// Its records are then only in its checkpoints and in the journal.
+fn unarchived(stage: &mut Stage) -> Outcome {
+    let (archiver, worker) = (stage.archiver()?, stage.workers(1));
+    stage.kill(&archiver)?;
+    stage.hold()?;
+    restart(worker, stage)?;
+    stage.start(&archiver).map(drop)
+}
+
 fn kill_in_rebuild(stage: &mut Stage) -> Outcome {
     let keeper = stage.keepers(1)?;
     stage.kill(&keeper)?;
@@ -202,7 +223,8 @@ fn kill_in_rebuild(stage: &mut Stage) -> Outcome {
 }
 
 fn kill_everything(stage: &mut Stage) -> Outcome {
-    let nodes = [stage.cluster.running("keeper")?, stage.cluster.running("worker")?].concat();
+    let nodes = ["keeper", "worker", "archiver"].map(|role| stage.cluster.running(role));
+    let nodes = nodes.into_iter().collect::<Result<Vec<_>, _>>()?.concat();
     stage.ingress.signal(Signal::KILL)?;
     stage.kill(&nodes)?;
     stage.hold()?;

@@ -86,8 +86,21 @@ pub fn drill(plan: &Plan, stop: &AtomicBool, say: &mut dyn FnMut(&str)) -> Resul
     }
     write(&format!("{}-last.log", record::READER), log)?;
     write(record::STATUS, status.to_string())?;
+    if status["history"]["is_on"] == true {
+        write(record::FLOWS, all_flows(&cluster)?)?;
+    }
     cluster.run(&["down"])?;
     keep_only_logs(&cluster.dir, &plan.record)
+}
+
+fn all_flows(cluster: &Cluster) -> Result<String, Error> {
+    wait_for("the archiver to store all records", || {
+        let status = cluster.status()?;
+        let (history, horizon) = (&status["history"], status["horizon_ns"].as_u64());
+        let is_stored = history["stored_ns"].as_u64() >= horizon;
+        Ok((is_stored && history["archivers"][0].is_object()).then_some(()))
+    })?;
+    cluster.run(&["flows", "--json"])
 }
 
 fn describe(Fault { name, from, until, .. }: &Fault, wall_start: f64) -> String {

@@ -137,6 +137,10 @@ impl<'a> Stage<'a> {
         self.draw("keeper", count, |_| true)
     }
 
+    pub fn archiver(&mut self) -> Result<Vec<Node>, Error> {
+        self.draw("archiver", 1, |_| true)
+    }
+
     /// The keeper that leads control.
     pub fn leader(&mut self) -> Result<Vec<Node>, Error> {
         let status = self.cluster.status()?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
-use seine_drill::{FAULTS, Kind, Plan};
+use seine_drill::{Kind, Plan};
 use seine_trace::Spec;
 
 use super::check::{self, Verdict};
@@ -59,6 +59,10 @@ pub struct Args {
     #[arg(long)]
     shed: bool,
 
+    /// Keep a flow history, put its archiver through faults too, and check its records
+    #[arg(long)]
+    history: bool,
+
     /// Copies of all replicated data, and as many keepers
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..=7))]
     replicas: u8,
@@ -85,8 +89,10 @@ enum Other {
 }
 
 fn kind() -> impl TypedValueParser<Value = &'static Kind> {
-    PossibleValuesParser::new(FAULTS.iter().map(|f| PossibleValue::new(f.name).help(f.about)))
-        .map(|name| FAULTS.iter().find(|kind| kind.name == name).expect("it is a possible value"))
+    let all = Kind::all(true);
+    PossibleValuesParser::new(all.iter().map(|f| PossibleValue::new(f.name).help(f.about))).map(
+        move |name| *all.iter().find(|kind| kind.name == name).expect("it is a possible value"),
+    )
 }
 
 fn seconds(text: &str) -> Result<Duration, &'static str> {
@@ -107,11 +113,17 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         return taps::run(args);
     }
     let record = args.record.context("name a folder for the record")?;
+    let possible = Kind::all(args.history);
+    if let Some(kind) =
+        args.faults.iter().find(|it| possible.iter().all(|kind| kind.name != it.name))
+    {
+        return Err(usage(format!("{} needs --history", kind.name)));
+    }
     make_empty(&record)?;
     let seed = args.seed.unwrap_or(seine_node::random() as u32).into();
     let faults = match args.random {
-        Some(count) => Kind::draw(count.into(), seed),
-        None if args.faults.is_empty() => FAULTS.iter().collect(),
+        Some(count) => Kind::draw(&possible, count.into(), seed),
+        None if args.faults.is_empty() => possible,
         None => args.faults,
     };
     let mut plan = Plan {
@@ -128,6 +140,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         fault_every: args.every,
         hold: args.hold,
     };
+    plan.up.extend(args.history.then(|| "--history=7d".into()));
     let seconds = plan.length().as_secs_f64().ceil();
     plan.source = format!("gen:{}", Spec { seed, seconds, ..args.load });
     eprintln!("Seed {seed}: {} faults in {seconds} s of {}", plan.faults.len(), plan.source);
