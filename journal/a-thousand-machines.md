@@ -55,3 +55,6 @@ Without them, some node was that far behind in 7 and 11% of the readings of two 
 
 So control now counts how often each node is that far behind, over about 30 s. From 12% on, the node gets only the workers for which no other has room, for five minutes. Its shards [move without a pause](moves-without-a-pause.md), and an autoscaler may then stop it.
 Nodes that share a machine are not judged, nor are those with a hot or slow shard. The simulator has the case. It has not run on real machines.
+
+## The third question
+Written before the machines were borrowed. Slow machines are now swapped, and [robbed ones](robbed-machines.md) sooner. Are 960 nodes on time with that? The same 109 machines answer it, and 1,000 are worth borrowing only if they come near.
