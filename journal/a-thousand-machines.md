@@ -58,3 +58,20 @@ Nodes that share a machine are not judged, nor are those with a hot or slow shar
 
 ## The third question
 Written before the machines were borrowed. Slow machines are now swapped, and [robbed ones](robbed-machines.md) sooner. Are 960 nodes on time with that? The same 109 machines answer it, and 1,000 are worth borrowing only if they come near.
+
+One run of db9e4994, for 24 core-hours, with `--seconds 400 --seed 20270123`. No frame of 818M was refused, and all 8,695 attacks were named once. **Alerts were still late, but no longer for worker nodes.**
+
+| Alerts | Median | Slowest | Allowed |
+|---|---|---|---|
+| 450 nodes at work, in the first 14 s | 0.6 s | 1.2 s | 1 s |
+| The pool doubles; the partitions double | 1.4 s; 0.9 s | 1.9 s; 4.5 s | 1 s |
+| 900 nodes, no fault | 0.7 s | 2.3 s | 1 s |
+| A tap is cut off for 30 s: provisional; saved, from its return | 5.3 s; 15.0 s | 21.6 s; 20.7 s | 14 s |
+| 96 nodes are cut off for 15 s. | 1.1 s | 10.3 s | 14 s |
+| A keeper loses power. | 0.7 s | 2.2 s | 14 s |
+
+Control swapped 90 nodes. The last node now typically passed a moment 0.1 to 0.2 s after the median one. The store then took 0.3 s more, over 1 s in the slowest hundredth, and 10 s in the repair.
+The scanner's band took a fifth of a core, on a machine whose one core it shared with 11 other nodes.
+
+## The fourth question
+Written before the machines were borrowed. What is left may come from those shared cores, which no smaller cluster can avoid. Are alerts exact and on time when each of 1,000 machines has one node?
