@@ -112,7 +112,7 @@ fn machines_without_a_spare() -> (Run, String) {
 }
 
 #[test]
-fn a_robbed_machine_with_a_slow_link_loses_its_shards_with_no_handover_and_no_spare() {
+fn a_robbed_machine_with_a_slow_link_loses_its_shards_though_there_is_no_spare() {
     let (mut run, name) = machines_without_a_spare();
     let slow = run.site.world.find(&name).unwrap();
     run.site.world.processes[slow].stolen = run.site.world.now..Duration::MAX;

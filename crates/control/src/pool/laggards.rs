@@ -16,8 +16,8 @@ use seine_model::Time;
 
 use super::balance;
 use super::timers::{
-    FORGIVEN_AFTER, LASTING, LEVEL_WITHIN, SITS_OUT_FOR, STUCK_AFTER, STUCK_LOADING_AFTER,
-    USUAL_OVER,
+    ABANDONED_FROM, FORGIVEN_AFTER, LASTING, LEVEL_WITHIN, SITS_OUT_FOR, STUCK_AFTER,
+    STUCK_LOADING_AFTER, USUAL_OVER,
 };
 use crate::message::control::Node;
 use crate::message::watch::{Heartbeat, NodeId};
@@ -84,6 +84,10 @@ pub(crate) struct Conditions {
     pub has_idle_node: bool,
     /// No node has filled half of its room for state.
     pub has_memory_to_spare: bool,
+    /// That of the alerts.
+    pub lag: Duration,
+    /// The shards of a node that was abandoned.
+    pub is_replaying: bool,
 }
 
 impl Conditions {
@@ -100,7 +104,7 @@ type Spell = (Duration, Option<Time>);
 #[derive(Clone, Copy, PartialEq)]
 enum Shunned {
     HandsOver,
-    /// Alerts are late for it, and it would take long over fresh checkpoints. So others replay the last ones.
+    /// Its handover is too slow to prevent an overload. So others replay its last checkpoints.
     IsAbandoned,
 }
 
@@ -193,7 +197,9 @@ impl Laggards {
             it.often_behind_at.take_if(|at| now - *at >= FORGIVEN_AFTER);
             it.most_share.take_if(|(_, at)| now - *at >= FORGIVEN_AFTER);
             it.out_since.take_if(|since| now - *since >= SITS_OUT_FOR);
-            let is_held = it.often_behind_at.or(it.out_since).is_some() || it.most_share.is_some();
+            let is_held = it.often_behind_at.or(it.out_since).is_some()
+                || it.most_share.is_some()
+                || it.shunned.is_some();
             is_held
                 || it.behind > TOO_OFTEN / 1_000.0
                 || it.strained.is_some()
@@ -207,37 +213,49 @@ impl Laggards {
         self.find_strained(now, nodes, conditions) | self.shun(nodes, conditions)
     }
 
-    /// With even one shard, a slow machine sets the pace of all. Says whether the shunned nodes have changed.
+    /// With even one shard, a slow machine sets the pace of all. It stays out until it is needed, since
+    /// an idle machine does not show whether it has recovered. Says whether the shunned nodes have changed.
     fn shun(&mut self, nodes: &[Progress], conditions: Conditions) -> bool {
         let usual = self.usual.map_or(0.0, |it| it.0);
-        let (mut shunned, mut has_changed) = (0, false);
-        for record in self.records.values_mut() {
-            let is_needed = usual >= SATURATED || !conditions.has_memory_to_spare;
-            has_changed |=
-                record.shunned.take_if(|_| is_needed || record.often_behind_at.is_none()).is_some();
-            shunned += usize::from(record.shunned.is_some());
+        let shunned = self.records.values_mut().filter(|it| it.shunned.is_some());
+        if f64::from(usual) >= RELIEVED_TO || !conditions.has_memory_to_spare {
+            return shunned.map(|it| it.shunned = None).count() > 0;
         }
+        let (mut shunned, mut has_changed) = (shunned.count(), false);
         let (total, count) = (nodes.iter().map(Progress::busy).sum::<f32>(), nodes.len() as f32);
         let all = shunned + nodes.iter().filter(|it| !self.is_shunned(it.beat.id)).count();
-        for node in nodes.iter().filter(|it| it.answers_for_its_lag() && !it.has_hot_shard) {
-            let Some(record) = self.records.get_mut(&node.beat.id) else { continue };
-            let others = (total.max(usual * count) - node.busy()) / (count - 1.0);
-            let lags = record.shunned.is_some()
-                || record.behind >= TOO_OFTEN && record.often_behind_at.is_some();
-            if !lags || others >= AT_EASE || !conditions.has_memory_to_spare {
+        let is_at_ease =
+            |it: &&Progress| (total.max(usual * count) - it.busy()) / (count - 1.0) < AT_EASE;
+        let judged = nodes.iter().filter(|it| it.answers_for_its_lag() && !it.has_hot_shard);
+        let judged = Vec::from_iter(judged.filter(is_at_ease).map(|it| it.beat));
+        for beat in &judged {
+            let lags = |it: &Record| it.behind >= TOO_OFTEN && it.often_behind_at.is_some();
+            if self.is_shunned(beat.id) || !self.records.get(&beat.id).is_some_and(lags) {
                 continue;
             }
-            if record.shunned.is_none() && (shunned + 1) * SHUNNED_ONE_IN <= all {
-                tracing::info!(
-                    node = node.beat.name,
-                    "a worker node is often behind; others take its shards"
-                );
-                (record.shunned, shunned, has_changed) =
-                    (Some(Shunned::HandsOver), shunned + 1, true);
+            if (shunned + 1) * SHUNNED_ONE_IN <= all {
+                shunned += 1;
+            } else {
+                let mut forgiven =
+                    self.records.values_mut().filter(|it| it.often_behind_at.is_none());
+                let Some(_) = forgiven.find_map(|it| it.shunned.take()) else { break };
             }
-            if conditions.backlog(node.beat.time) >= LASTING {
-                record.shunned = record.shunned.and(Some(Shunned::IsAbandoned));
-            }
+            tracing::info!(
+                node = beat.name,
+                "a worker node is often behind; others take its shards"
+            );
+            self.records.entry(beat.id).or_default().shunned = Some(Shunned::HandsOver);
+            has_changed = true;
+        }
+        let times = nodes.iter().filter_map(|it| Some((it.beat.time?, it.beat.id)));
+        if let Some((time, last)) = times.min()
+            && conditions.lag >= ABANDONED_FROM
+            && !conditions.is_replaying
+            && conditions.backlog(Some(time)) >= LASTING
+            && judged.iter().any(|it| it.id == last)
+            && let Some(shunned) = self.records.get_mut(&last).and_then(|it| it.shunned.as_mut())
+        {
+            *shunned = Shunned::IsAbandoned;
         }
         has_changed
     }

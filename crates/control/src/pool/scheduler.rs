@@ -513,6 +513,11 @@ impl Scheduler {
             is_steady: !self.is_recovering(control, now),
             all_groups_led,
             has_idle_node: working.len() == 1 && control.pool.nodes.iter().any(is_idle),
+            lag: pressure.lag,
+            is_replaying: self
+                .overlap
+                .shards(&control.pool)
+                .any(|(_, from)| self.laggards.is_abandoned(from)),
             has_memory_to_spare: working
                 .iter()
                 .filter_map(|id| self.heard.get(id))

@@ -22,6 +22,8 @@ pub const LASTING: Duration = ms(1_500);
 pub const USUAL_OVER: Duration = ms(5_000);
 /// After this, the next change to the pool gives a slow node its full share again.
 pub const FORGIVEN_AFTER: Duration = ms(300_000);
+/// A replay holds all alerts up for about this long, so a slow node is borne until they are as late.
+pub const ABANDONED_FROM: Duration = ms(timing::LONGEST_STALL / 2);
 pub const STUCK_AFTER: Duration = ms(4_000);
 /// Loading many checkpoints shows no progress until it is done.
 pub const STUCK_LOADING_AFTER: Duration = ms(10_000);

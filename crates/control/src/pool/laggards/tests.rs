@@ -10,6 +10,8 @@ const UNPACED: Conditions = Conditions {
     all_groups_led: true,
     has_idle_node: false,
     has_memory_to_spare: true,
+    lag: Duration::ZERO,
+    is_replaying: false,
 };
 
 fn paced(horizon: Time) -> Conditions {
@@ -227,7 +229,8 @@ fn behind(few: NodeId, by: Time, busy: f32) -> (Vec<f64>, Laggards) {
     for tenth in 0..50 {
         let time = timing::span(10_000 + 100 * tenth);
         let beats = (0..6).map(|id| beat(id, busy, Some(time - by * u64::from(id >= 6 - few))));
-        laggards.hear(ms(100 * tenth), &Vec::from_iter(beats), paced(time));
+        let conditions = Conditions { lag: Duration::from_nanos(by), ..paced(time) };
+        laggards.hear(ms(100 * tenth), &Vec::from_iter(beats), conditions);
     }
     (laggards.shares(6), laggards)
 }
@@ -240,8 +243,27 @@ fn a_third_of_an_idle_pool_can_be_left_without_shards_and_none_of_a_busy_one() {
 }
 
 #[test]
-fn only_a_node_that_makes_alerts_late_is_abandoned() {
-    assert_eq!([1, 2].map(|by| behind(1, by * SECOND, 0.2).1.is_abandoned(5)), [false, true]);
+fn only_the_last_node_is_abandoned_and_only_once_a_replay_would_cost_less() {
+    let abandoned = |by| {
+        let (_, laggards) = behind(2, by * SECOND, 0.2);
+        (0..6).filter(|id| laggards.is_abandoned(*id)).count()
+    };
+    assert_eq!([4, 7].map(abandoned), [0, 1]);
+}
+
+#[test]
+fn a_shunned_node_stays_out_until_another_needs_its_place() {
+    let (_, mut laggards) = behind(2, SECOND, 0.2);
+    let mut is_out = |from: u64, behind| {
+        for tenth in 10 * from..10 * from + 50 {
+            let beats =
+                [0, 1, 2, 3].map(|id| beat(id, 0.2, Some(SECOND * u64::from(id != behind))));
+            laggards.hear(ms(100 * tenth), &beats, paced(SECOND));
+        }
+        Vec::from_iter(laggards.shares(6).into_iter().map(|share| u8::from(share == 0.0)))
+    };
+    assert_eq!(is_out(400, 9), [0, 0, 0, 0, 1, 1]);
+    assert_eq!(is_out(410, 0), [1, 0, 0, 0, 0, 1]);
 }
 
 #[test]
