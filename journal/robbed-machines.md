@@ -30,3 +30,39 @@ Both of the simulator's scenes, for keepers and for worker nodes, fail without t
 
 ## The second question
 Written before the machines were borrowed. Does the day now lose no honest frame beside such machines, and what is left of its delays? Only many machines have robbed ones among them. The cluster is the same.
+
+## The second run: nothing honest is refused, but replays do harm (4a97ae79)
+That commit is on the branch `tried/day-4a97ae79`. Seed 20270124, all 600 s, for 85 core-hours. The hosts withheld 50 cores from machines that used 90.
+**All 12,978 attacks were named once, and the 855M refused frames were all the flood's.** But alerts were later than in [the third table](where-the-time-goes.md), whose hosts withheld 40.
+
+| Alerts | Median | Slowest | Allowed |
+|---|---|---|---|
+| While the flows open | 13.7 s | 15.7 s | 1 s |
+| The pool doubles; the partitions double | 5.0 s; 1.0 s | 12.6 s; 2.5 s | 1 s |
+| In the flood | 1.1 s | 5.8 s | 1 s |
+| Four taps are cut off: provisional; saved, from their return | 5.8 s; 17.4 s | 13.0 s; 23.4 s | 14 s |
+| A worker machine freezes. | 8.5 s | 19.7 s | 14 s |
+| A keeper loses power. | 0.8 s | 2.1 s | 14 s |
+| The last quarter | 1.9 s | 13.1 s | 1 s |
+
+| Found | Evidence | What was done (52154dec) |
+|---|---|---|
+| **To abandon a node at 1.5 s was a wrong guess.** A replay costs far more than a second or two. | Nodes were abandoned at about ten moments, once three together, and each time alerts were then 5 to 12 s late. From second 110 to 300 no more could be shunned, and robbed nodes cost only 1 to 4 s. | Only the last node is abandoned, one at a time, and only once alerts are 6.5 s behind. |
+| Forgiving began a round of it. | At second 527 four nodes got shards back, and three were found slow again within 30 s. | A node stays out until the others are busy, or another needs its place. |
+| Robbed ingress machines set the typical delay. | The last tap was 0.4 s behind the median one, and 7 s for half a minute. | Nothing can be. |
+
+### Keepers' handovers
+The groups changed leaders about 700 times. We replayed the keepers' recorded steal through the rule, for 400 random groups of three.
+
+| A worse reading counts; a better one; the limit | Handovers of a group in 10 minutes | Time under a leader that loses over 1.5 times what it gets |
+|---|---|---|
+| No rule | 0 | 6.5% |
+| **1/2; 1/16; 1, as built** | 4.9 | 0.6% |
+| 1/2; 1/64; 1 | 3.4 | 1.1% |
+| 1/4; 1/32; 1 | 3.4 | 0.7% |
+| 1/2; 1/64; 1.3 | 2.5 | 0.7% |
+
+The last looks better, and was not tried. What one handover costs alerts at this size was not measured, and neither was the rule's own gain, since no two runs have the same hosts.
+
+## The third question
+Written before the machines were borrowed. Are the late spells gone with those two changes, and with the store's shorter replays? It is also the only run of the release's code.
