@@ -140,6 +140,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Weighing failures against successes](verdict-rules.md)
 - [Scans as running scores](scan-scores.md)
 - [Login rules as running scores, and verdicts that the packets support](login-scores.md)
+- [Rules for the operator's own hosts](our-hosts.md)
 - [Honest hosts in the generator, and what they found in the rules](honest-hosts.md)
 - [What a break-in is, what excuses a refusal, and which replies count](what-a-break-in-is.md)
 - [Outages, invitations and closed ports](what-the-target-said.md)
