@@ -15,7 +15,8 @@ type Sender = (ConnectionId, Port);
 
 #[derive(Default)]
 pub(super) struct GroupCommit {
-    heard_at: BTreeMap<Sender, Duration>,
+    /// When each was last heard, and how long after the time before.
+    heard: BTreeMap<Sender, (Duration, Duration)>,
     /// While commands wait: until when, and for whom.
     wait: Option<(Duration, BTreeSet<Sender>)>,
 }
@@ -23,11 +24,15 @@ pub(super) struct GroupCommit {
 impl GroupCommit {
     pub fn add(&mut self, now: Duration, sender: Sender) {
         let (_, missing) = self.wait.get_or_insert_with(|| {
-            self.heard_at.retain(|_, at| now < *at + EXPECTED_FOR);
-            (now + ms(timing::GROUP_COMMIT), self.heard_at.keys().copied().collect())
+            self.heard.retain(|_, (at, _)| now < *at + EXPECTED_FOR);
+            // The others have had their turn in this round, so its last command waits for nobody.
+            let until = now + ms(timing::GROUP_COMMIT);
+            let due = self.heard.iter().filter(|(_, (at, pause))| *at + *pause / 2 <= until);
+            (until, due.map(|(sender, _)| *sender).collect())
         });
         missing.remove(&sender);
-        self.heard_at.insert(sender, now);
+        let (at, pause) = self.heard.entry(sender).or_insert((now, Duration::ZERO));
+        (*at, *pause) = (now, now - *at);
     }
 
     /// `None` once the commands should be written.
@@ -52,5 +57,20 @@ mod tests {
         assert_eq!([add(200, 2), add(205, 2), add(206, 1)], [Some(216), Some(216), None]);
         assert_eq!([add(400, 1), add(416, 1)], [Some(416), None]);
         assert_eq!(add(900, 1), None, "the other has gone");
+    }
+
+    #[test]
+    fn the_last_command_of_a_drawn_out_round_waits_for_nobody() {
+        let mut group_commit = GroupCommit::default();
+        let mut round = |start: u64| {
+            [0, 30, 60].map(|after| {
+                let now = ms(start + after);
+                group_commit.add(now, (after, Port::Node));
+                let waits = group_commit.waits_until(now).is_some();
+                assert_eq!(group_commit.waits_until(now + ms(timing::GROUP_COMMIT)), None);
+                waits
+            })
+        };
+        assert_eq!([0, 200, 400, 600].map(&mut round)[2..], [[true, true, false]; 2]);
     }
 }
