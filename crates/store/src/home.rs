@@ -11,7 +11,7 @@ use seine_replica::Replica;
 use super::catalog::Catalog;
 use super::cell::Tier;
 use super::runner::Runner;
-use super::supply::{Customer, Read};
+use super::supply::{Customer, Read, reader};
 use crate::group::Background;
 use crate::group::state_machine::Rejection;
 use crate::message::band::Want;
@@ -66,7 +66,8 @@ impl<T: Tier> Home<T> {
         let may_build = self.has_spare_memory || !self.runners.is_empty() || replica.is_called_on();
         let (is_wanted, leads) =
             (replica.may_lead_soon() && may_build, replica.leading().is_some());
-        let has_more = self.run((is_wanted, leads), &mut |at| Ok(replica.read(at)?), background)?;
+        let has_more =
+            self.run((is_wanted, leads), &mut reader(replica, &self.shape), background)?;
 
         let owned = || (0..self.bands.len()).filter(|band| self.owns(*band));
         let bytes = self.catalog.bytes() * owned().count() as u64 / self.bands.len() as u64;

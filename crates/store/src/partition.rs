@@ -14,7 +14,7 @@ use super::handover::Handover;
 use super::home::{Home, keeping_a_catalog};
 use super::keyed::pack_updates;
 use super::relay::Relay;
-use super::supply::Customer;
+use super::supply::{Customer, reader};
 use super::upload::Uploader;
 use crate::actor::EARLY;
 use crate::actor::calls::Answer;
@@ -187,8 +187,8 @@ impl Partition {
         }
         let most_bytes = map.shape.tuning.message_bytes() / 2;
         let customer = Customer { cells: cells.clone(), need, is_at_home: false, most_bytes };
-        let supply =
-            self.home.catalog.supply(customer, &mut |at| Ok(context.replica.read(at)?))?;
+        let read = &mut reader(context.replica, &map.shape);
+        let supply = self.home.catalog.supply(customer, read)?;
         // The exact run comes first.
         let room = supply.is_none().then_some(most_bytes);
         let (orders, scouted) = leader.orders((band, Some(*node)), results, room);

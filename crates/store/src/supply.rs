@@ -3,16 +3,26 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use seine_replica::Replica;
 
 use super::catalog::Catalog;
 use crate::group::state_machine::Rejection;
 use crate::message::band::{self, Entry, Need, Start, Supply, Want};
-use crate::message::map::in_force;
+use crate::message::map::{Shape, in_force};
 use crate::message::store::{Command, Report, skip_update};
 use crate::message::wire::{self, WireError, pack_to_vec};
 use crate::stored;
 
 pub(super) type Read<'a> = &'a mut dyn FnMut(u64) -> Result<Bytes, Rejection>;
+
+/// A replay wants thousands of small reports in a row, and no page cache has a log's old entries.
+pub(super) fn reader<'a>(
+    replica: &'a mut Replica,
+    shape: &Shape,
+) -> impl FnMut(u64) -> Result<Bytes, Rejection> + use<'a> {
+    let bytes = shape.tuning.transfer_piece_bytes as usize;
+    move |index| Ok(replica.read_ahead(index, bytes)?)
+}
 
 pub(super) struct Customer<'a> {
     pub cells: Range<usize>,

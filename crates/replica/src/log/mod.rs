@@ -12,6 +12,7 @@ mod snapshot;
 mod v1;
 mod wal;
 
+use std::ops::RangeInclusive;
 use std::{collections::BTreeSet, io, time::Duration};
 
 use bytes::Bytes;
@@ -282,15 +283,26 @@ impl LogStore {
         Ok(wanted)
     }
 
-    /// The same for an entry that has been handed out, and that others may want next.
-    pub fn reread_entry(&mut self, index: u64) -> Result<Entry, Error> {
+    /// The same for an entry that has been handed out, and that others may want next. It is the first of
+    /// these committed ones, and those that fit in `max_bytes` with it are cached too.
+    pub fn reread_entry(
+        &mut self,
+        committed: RangeInclusive<u64>,
+        max_bytes: usize,
+    ) -> Result<Entry, Error> {
+        let index = *committed.start();
         if let Some(entry) = self.newest.from(index).next().or(self.read_cache.get(index)) {
             return Ok(entry.clone());
         }
-        let entry = self.entries(index, 0)?.pop().ok_or(Error::NoEntry(index))?;
-        self.reread_bytes += entry.data.len() as u64;
-        self.read_cache.put(index, entry.clone(), self.cache_bytes);
-        Ok(entry)
+        let entries = self.entries(index, max_bytes.min(self.cache_bytes / 4))?;
+        let wanted = entries.first().cloned().ok_or(Error::NoEntry(index))?;
+        for (index, entry) in committed.zip(entries) {
+            self.reread_bytes += entry.data.len() as u64;
+            if self.read_cache.get(index).is_none() {
+                self.read_cache.put(index, entry, self.cache_bytes);
+            }
+        }
+        Ok(wanted)
     }
 
     pub fn snapshot_head(&self) -> Option<&SnapshotHead> {

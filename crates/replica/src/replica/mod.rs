@@ -229,11 +229,16 @@ impl Replica {
 
     /// A committed entry after the snapshot. The group's own entries read as empty.
     pub fn read(&mut self, index: u64) -> Result<Bytes, Error> {
+        self.read_ahead(index, 0)
+    }
+
+    /// The same for a reader that goes on to the next ones. One read of the disk brings so many bytes of them.
+    pub fn read_ahead(&mut self, index: u64, bytes: usize) -> Result<Bytes, Error> {
         let committed = self.consensus.committed().index;
         if index <= self.snapshot_index() || index > committed {
             return Err(Error::NoEntry(index));
         }
-        self.fetch(|store| store.reread_entry(index))
+        self.fetch(|store| store.reread_entry(index..=committed, bytes))
     }
 
     fn fetch(

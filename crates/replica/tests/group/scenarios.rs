@@ -435,6 +435,24 @@ fn an_old_entry_is_fetched_once_for_readers_that_come_together() {
 }
 
 #[test]
+fn a_reader_that_reads_ahead_finds_the_next_entries_in_memory() {
+    let mut group = running(3);
+    let indexes: Vec<_> = (0..50).map(|_| commit(&mut group, 1000)).collect();
+    let replica = group.replica(1);
+    let one_by_one = Vec::from_iter(indexes.iter().map(|&index| replica.read(index).unwrap()));
+    replica.set_cache_bytes(1 << 20);
+    let (first_bytes, mut fetches) = (replica.reread_bytes(), 0);
+    for (&index, entry) in indexes.iter().zip(one_by_one).take(30) {
+        let before = replica.reread_bytes();
+        assert_eq!(replica.read_ahead(index, 10_000).unwrap(), entry);
+        fetches += u64::from(replica.reread_bytes() > before);
+    }
+    // A fetch also ends with its file.
+    assert!((3..=15).contains(&fetches), "{fetches}");
+    assert!((30_000..40_000).contains(&(replica.reread_bytes() - first_bytes)));
+}
+
+#[test]
 fn corruption_found_on_a_read_is_repaired_from_peers() {
     let mut group = running(3);
     let indexes: Vec<_> = (0..50).map(|_| commit(&mut group, 1000)).collect();
