@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::cell::{Tier, compile};
 use super::earlier::Earlier;
 use crate::group::state_machine::Rejection;
+use crate::message::band::BANDS;
 use crate::message::layout::Generation;
 use crate::message::map::{Pressure, in_force};
 use crate::message::store::{
@@ -22,6 +23,8 @@ use crate::stored;
 
 /// Bytes of reports for each byte of image. More would write less, and make a takeover replay more.
 const REPORTS_PER_IMAGE: u64 = 1;
+/// A replay is long if its reports are more than so many transfer pieces, and more than one band's images.
+const SHORT_REPLAY_PIECES: u64 = 32;
 /// What a report costs in the log beyond its updates, for each input that it names.
 const INPUT_BYTES: u64 = 32;
 
@@ -271,11 +274,22 @@ impl Catalog {
     /// Tight disks cannot wait for reports to pay the least price. With no room at all, no report comes,
     /// and only images free the log.
     pub(super) fn may_log_an_image(&self, pressure: &Pressure) -> bool {
-        let image_bytes = || self.bytes() - self.report_bytes;
-        let most =
-            |least: u64| if pressure.is_out_of_disk() { least } else { least + 2 * image_bytes() };
+        let most = |least: u64| {
+            if pressure.is_out_of_disk() { least } else { least + 2 * self.image_bytes() }
+        };
         self.credit_bytes >= 0
             || pressure.trim_after_bytes.is_some_and(|least| self.report_bytes > most(least))
+    }
+
+    /// Reports pay slowly after a burst, whose updates would so stay in each replay for many minutes.
+    pub(super) fn has_long_replay(&self, piece_bytes: usize) -> bool {
+        self.report_bytes > SHORT_REPLAY_PIECES * piece_bytes as u64
+            && self.report_bytes > self.image_bytes() / BANDS as u64
+    }
+
+    pub(super) fn image_bytes(&self) -> u64 {
+        let images: u64 = self.images.iter().flatten().map(|image| image.bytes).sum();
+        images + self.earlier.as_ref().map_or(0, Earlier::bytes)
     }
 
     /// The cell whose image is oldest, and that image's time.
@@ -322,8 +336,7 @@ impl Catalog {
 
     /// What a new runner has to read.
     pub(super) fn bytes(&self) -> u64 {
-        let images: u64 = self.images.iter().flatten().map(|image| image.bytes).sum();
-        self.report_bytes + images + self.earlier.as_ref().map_or(0, Earlier::bytes)
+        self.report_bytes + self.image_bytes()
     }
 
     pub(super) fn report_from(&self, index: u64) -> Option<LoggedReport> {

@@ -342,7 +342,7 @@ impl StateMachine for Central {
         }
         let due = leader.lead_scout(runner, context);
         let due = due.min(leader.progress.forward(catalog, runner, context));
-        leader.uploader.propose(catalog, runner, context);
+        let due = due.min(leader.uploader.propose(catalog, runner, context));
         runner.make_image(context.background);
         let trouble = runner.failed_image.as_ref().map(|(_, error)| error);
         due.min(leader.uploader.tell(catalog, trouble, context))

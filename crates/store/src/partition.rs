@@ -328,7 +328,11 @@ impl StateMachine for Partition {
         if self.home.catalog.is_complete() {
             due = due.min(self.forward(leader, context));
             if !self.hand_over(leader, context) {
-                leader.uploader.propose(&self.home.catalog, &mut leader.bands, context);
+                due = due.min(leader.uploader.propose(
+                    &self.home.catalog,
+                    &mut leader.bands,
+                    context,
+                ));
             }
             due =
                 due.min(leader.uploader.tell(&self.home.catalog, leader.bands.trouble(), context));

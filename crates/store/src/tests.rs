@@ -1,5 +1,7 @@
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -9,7 +11,7 @@ use seine_rules::{Keyed, RuleSet};
 use super::bands::{Bands, Intake};
 use super::cell::Tier;
 use super::home::Home;
-use super::runner::Runner;
+use super::runner::{Image, Runner};
 use super::supply::Customer;
 use super::upload::{Imager, Uploader};
 use super::{Central, Partition};
@@ -280,7 +282,9 @@ fn each_update_is_applied_once_from_a_log_that_stays_short() {
                 }
                 bands.release(bands.applied());
                 let (catalog, most) = (&store.home.catalog, piece_bytes as usize);
-                if let Some(piece) = uploader.next_piece(catalog, &mut bands, &view.clock, most) {
+                if let Some(piece) =
+                    uploader.next_piece(catalog, &mut bands, (&view.clock, Duration::ZERO), most)
+                {
                     quiet_turns = 0;
                     append(&mut store, &mut log, piece);
                 }
@@ -295,6 +299,47 @@ fn each_update_is_applied_once_from_a_log_that_stays_short() {
         }
         assert!(*log.keys().next().unwrap() > 300, "seed {seed}");
     }
+}
+
+/// Cells of 1,000 bytes, which have come to this time.
+struct EvenCells(Time);
+
+impl Imager for EvenCells {
+    fn take_image(&mut self, cell: u16, from: Time) -> Option<Image> {
+        let head = ImageHead { cell, time: self.0, ..ImageHead::default() };
+        (from <= self.0).then(|| Image { head, bytes: vec![0; 1_000].into(), checksum: 0 })
+    }
+
+    fn progress(&self) -> Range<Time> {
+        self.0..self.0
+    }
+}
+
+/// Each second brings reports of about 1,000 bytes, and from the 100th on only 64.
+#[test]
+fn a_burst_leaves_the_replay_within_a_minute_for_a_few_times_the_bytes_of_the_reports() {
+    let (store, log) = (&mut Partition::new(FIRST, 0, &shape(100)), &mut Log::new());
+    let (mut uploader, clock) = (Uploader::default(), Default::default());
+    let mut image_bytes = 0;
+    for second in 0..2_000 {
+        let rules = (second == 0).then(RuleSet::default);
+        let times = vec![second; if second < 100 { 150 } else { 0 }];
+        append(store, log, report((0, second, second + 1), rules, &times));
+        append(store, log, report((1, second, second + 1), None, &[]));
+        for turn in 0..100 {
+            let now = (&clock, Duration::from_millis(1_000 * second + 10 * turn));
+            let cells = &mut EvenCells(second + 1);
+            if let Some(piece) = uploader.next_piece(&store.home.catalog, cells, now, 100) {
+                image_bytes += if second < 200 { 0 } else { 100 };
+                append(store, log, piece);
+            }
+            store.home.catalog.forget(Time::MAX);
+        }
+        let catalog = &store.home.catalog;
+        let replayed_bytes = catalog.bytes() - catalog.image_bytes();
+        assert!(second < 165 || replayed_bytes < 9_000, "{replayed_bytes} at {second}");
+    }
+    assert!(image_bytes < 5 * 64 * 1_800, "{image_bytes}");
 }
 
 #[test]

@@ -1,4 +1,5 @@
-//! A leader logs the stalest cell's image, a piece at a time as reports pay for it.
+//! A leader logs the stalest cell's image, a piece at a time. Reports pay for it, or else time does
+//! while a replay would be long.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -10,9 +11,10 @@ use super::catalog::Catalog;
 use super::runner::Image;
 use crate::group::state_machine::{Context, Notifier};
 use crate::message::control::Note;
-use crate::message::map::Clock;
+use crate::message::map::{Clock, View};
 use crate::message::store::{Command, ImageHead, ImagePiece};
 use crate::message::wire::pack_to_vec;
+use crate::timers::RENEW_IMAGES_OVER;
 
 /// Where a leader gets images.
 pub(super) trait Imager {
@@ -46,19 +48,30 @@ impl Upload {
 #[derive(Default)]
 pub(super) struct Uploader {
     upload: Option<Upload>,
+    /// The uptime at which time has paid for the last piece.
+    paid_at: Duration,
     trouble_notifier: Notifier,
     drain_notifier: Notifier,
 }
 
 impl Uploader {
-    pub fn propose(&mut self, catalog: &Catalog, imager: &mut dyn Imager, context: &mut Context) {
-        let piece_bytes = context.view.map.shape.tuning.transfer_piece_bytes as usize;
+    /// Returns when more is due.
+    pub fn propose(
+        &mut self,
+        catalog: &Catalog,
+        imager: &mut dyn Imager,
+        context: &mut Context,
+    ) -> Duration {
+        let (View { map, clock }, now) = (context.view, context.now.uptime);
+        let piece_bytes = map.shape.tuning.transfer_piece_bytes as usize;
         if context.settled
-            && let Some(piece) = self.next_piece(catalog, imager, &context.view.clock, piece_bytes)
+            && let Some(piece) = self.next_piece(catalog, imager, (clock, now), piece_bytes)
             && !context.propose_packed(piece)
         {
             self.upload = None;
         }
+        let waits = now < self.paid_at && catalog.has_long_replay(piece_bytes);
+        if waits { self.paid_at } else { Duration::MAX }
     }
 
     /// The entry to propose now, if any. All earlier ones must be applied.
@@ -66,14 +79,15 @@ impl Uploader {
         &mut self,
         catalog: &Catalog,
         imager: &mut dyn Imager,
-        clock: &Clock,
+        (clock, now): (&Clock, Duration),
         piece_bytes: usize,
     ) -> Option<Bytes> {
         let (Range { start: safe, end: applied }, (cell, time)) =
             (imager.progress(), catalog.stalest());
         let from = time.saturating_add(1);
         let is_called_for = clock.is_draining && (from..=applied).contains(&clock.horizon);
-        if !is_called_for && !catalog.may_log_an_image(&clock.pressure) {
+        let is_paid = self.paid_at <= now && catalog.has_long_replay(piece_bytes);
+        if !is_called_for && !is_paid && !catalog.may_log_an_image(&clock.pressure) {
             return None;
         }
         if self.upload.is_none() {
@@ -84,6 +98,8 @@ impl Uploader {
         let (piece, bytes) =
             self.upload.as_mut().filter(|it| it.head.time <= safe)?.next_piece(piece_bytes);
         self.upload.take_if(|_| piece.is_last);
+        let share = bytes.len() as f64 / catalog.image_bytes().max(bytes.len() as u64 + 1) as f64;
+        self.paid_at = now + RENEW_IMAGES_OVER.mul_f64(share);
         let mut entry = pack_to_vec(&Command::Image(piece));
         entry.extend_from_slice(&bytes);
         Some(entry.into())
