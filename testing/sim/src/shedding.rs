@@ -357,21 +357,27 @@ fn an_overload_from_before_an_outage_costs_none_of_its_frames() {
     });
 }
 
-/// What the wires call for in an overload, and what is saved.
-fn carried_and_saved<T: Ord>(view: fn(&Alert) -> T) -> [BTreeSet<T>; 2] {
+/// What the wires call for in an overload, and what is saved, but for some rules. The run's random `r0` and `r1` name
+/// the server and the client of every packet. A flow whose start is refused can swap those, so only the receipt can
+/// tell whom they should name.
+fn carried_and_saved<T: Ord>(but: &[&str], view: fn(&Alert) -> T) -> [BTreeSet<T>; 2] {
     let run = overloaded_for(45, 0);
     let (scenario, record) = (&run.site.scenario, &run.site.record.lock());
     check::check(scenario, record).unwrap();
-    let carried = check::alerts_of_the_wires(scenario, record).iter().map(view).collect();
-    [carried, record.alerts.values().map(|(it, _)| view(&it.alert)).collect()]
+    let carried = check::alerts_of_the_wires(scenario, record);
+    let carried = carried.iter().filter(|it| !but.contains(&&*it.rule)).map(view).collect();
+    let saved =
+        record.alerts.values().map(|(it, _)| &it.alert).filter(|it| !but.contains(&&*it.rule));
+    [carried, saved.map(view).collect()]
 }
 
 /// The receipt explains what is missing, but the wires carried those attacks all the same.
 #[test]
 #[should_panic(expected = "never named")]
 fn known_issue_an_overload_costs_alerts() {
-    let [carried, saved] =
-        carried_and_saved(|it| (it.rule.clone(), it.subject.split(' ').next().map(String::from)));
+    let [carried, saved] = carried_and_saved(&["r0", "r1"], |it| {
+        (it.rule.clone(), it.subject.split(' ').next().map(String::from))
+    });
     assert!(saved.is_subset(&carried), "falsely named: {:?}", &saved - &carried);
     assert!(carried.is_subset(&saved), "never named: {:?}", &carried - &saved);
 }
@@ -381,7 +387,7 @@ fn known_issue_an_overload_costs_alerts() {
 #[should_panic(expected = "not on the wires")]
 fn known_issue_an_overload_changes_subjects_that_hold_a_number() {
     let [carried, saved] =
-        carried_and_saved(|it| (it.rule.clone(), it.subject.clone(), it.window_start_s));
+        carried_and_saved(&["r0"], |it| (it.rule.clone(), it.subject.clone(), it.window_start_s));
     let extra = &saved - &carried;
     assert!(extra.iter().all(|(rule, ..)| rule == "r1"), "of other rules: {extra:?}");
     assert!(extra.is_empty(), "not on the wires: {extra:?}");
