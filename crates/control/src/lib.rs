@@ -278,6 +278,7 @@ impl StateMachine for Control {
                 }
                 self.advance(progress, trim, limit)
             }
+            Command::LastRound => self.begin_last_round(),
             Command::Pool(change) => self.pool.apply(change, index)?,
             Command::Rosters(_) | Command::Recall(_) => {}
             Command::Clocks(verdict) => self.clocks = verdict,

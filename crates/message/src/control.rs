@@ -192,6 +192,8 @@ pub enum Command {
     },
     /// Replaces [`Map::bands`](crate::map::Map::bands).
     Bands(BTreeMap<crate::band::Band, NodeId>),
+    /// Moves the horizon by an instant, if the last source has ended just there.
+    LastRound,
 }
 
 /// Only in format 5.

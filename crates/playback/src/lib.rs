@@ -261,13 +261,18 @@ impl Ingress {
 
         let timed = gate != Time::MAX;
         let waited = now.uptime - self.cut_at;
+        // Any frame may be the last. An instant is kept back, so that the close still starts a round,
+        // in which the store reports its last tallies.
+        let is_over = stop == reading::Stop::Ended && !self.stopping;
+        let passed =
+            intake.passed().saturating_sub((stop != reading::Stop::Gate && !is_over).into());
         let promise = match stop {
-            reading::Stop::Full | reading::Stop::Ended => Some(intake.passed()),
-            _ if timed && on_grid(intake.passed()) > intake.promised() && outgoing.keeps_up() => {
-                Some(on_grid(intake.passed()))
+            reading::Stop::Full | reading::Stop::Ended => Some(passed),
+            _ if timed && on_grid(passed) > intake.promised() && outgoing.keeps_up() => {
+                Some(on_grid(passed))
             }
             _ if !outgoing.keeps_up() && self.spool.is_none() => None,
-            _ => (intake.has_news() && waited >= step).then(|| intake.passed()),
+            _ => (intake.has_news() && waited >= step).then_some(passed),
         };
         if let Some(promise) = promise {
             self.cut_batch(now, promise, stop == reading::Stop::Ended);

@@ -49,6 +49,24 @@ impl Control {
         self.is_over() || self.progress.values().any(awaits_file)
     }
 
+    /// The store reports its last tallies in a round at rest. A quiet source that is sealed has no end
+    /// of its own, and so none. One that broke off must be able to go on at its promise, and keeps an instant back.
+    pub(crate) fn lacks_last_round(&self) -> bool {
+        let mut at_horizon = self.progress.values().filter(|it| it.promised == self.horizon);
+        let mut ends = self.map.file_ends.iter().map(|end| end.at_ns.saturating_add(1));
+        self.is_over()
+            && self.progress.values().all(|it| it.end() <= self.horizon)
+            && ends.all(|end| end < self.horizon)
+            && at_horizon.clone().any(|it| it.last.is_some())
+            && at_horizon.all(|it| !it.is_cut)
+    }
+
+    pub(crate) fn begin_last_round(&mut self) {
+        if self.lacks_last_round() && !self.is_draining() {
+            self.horizon += 1;
+        }
+    }
+
     /// The last source may have been quiet, or have refused its last frames, so that it ends at the horizon itself.
     pub(crate) fn past_ends(&self, merged: Time) -> Time {
         // The end of a file that broke off lies further on, and waits for its resumption.

@@ -262,6 +262,10 @@ impl SourceTracker {
         let limit = hold.limit(control, self, present, context);
         self.hold = hold;
         let limit = if control.is_draining() { control.horizon } else { limit };
+        if limit > control.horizon && control.lacks_last_round() {
+            context.propose(&Command::LastRound);
+            return Duration::MAX;
+        }
         let merged =
             merged_time(control.progress.keys().map(|&source| self.latest(control, source)));
         let merged = control.past_ends(merged);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use seine_cluster::status::Status;
 use seine_cluster::{GroupCount, PoolSize, Request, Tier};
 
-use super::wires::scanners;
+use super::wires::{each, scan_of, scanners};
 use super::{EAST, Scene, stage};
 use crate::world::ProcessId;
 
@@ -86,5 +86,23 @@ fn one_cell_to_a_band_gives_the_alerts_of_eight() {
         scene.request(Request::Reshape([(Tier::Partitions, GroupCount(Some(8)))].into()));
         scene.until(9.0, |status| bands(status).iter().sum::<u32>() == 32);
         scene.assert_is_whole_and_on_time();
+    });
+}
+
+/// Its time has passed the second of its last frame, so the seal itself moves no horizon.
+#[test]
+fn the_last_attempts_are_tallied_when_a_quiet_tap_is_sealed() {
+    let scans = stage(3, 2, [each(0.05, 0.0..0.99, |nth| scan_of(40, 1, nth))]);
+    // With such pieces no cell reports in every round.
+    scans.with(|it| it.shape.tuning.transfer_piece_bytes = 32 << 10).play(|scene| {
+        let writer = scene.writer(EAST);
+        scene.at(4.0);
+        scene.kill(&[writer]);
+        scene.pass(1.0);
+        scene.request(Request::Seal { source: "tap0".into(), session: None });
+        scene.pass(15.0);
+        scene.audit();
+        let record = scene.run.site.record.lock();
+        assert_eq!(Vec::from_iter(record.incidents.iter().map(|it| it.attempts)), [40; 20]);
     });
 }

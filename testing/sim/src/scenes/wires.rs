@@ -23,9 +23,13 @@ fn host(net: u8, nth: u32) -> u32 {
 
 /// Just enough unanswered SYNs for one alert.
 pub fn scan(net: u8, nth: u32) -> Vec<Vec<u8>> {
+    scan_of(26, net, nth)
+}
+
+pub fn scan_of(hosts: u32, net: u8, nth: u32) -> Vec<Vec<u8>> {
     let probe =
         |to| segment([(host(net, nth), 40_000), (host(200, to), 23)], tcp::SYN, [1, 0], b"");
-    (0..26).map(probe).collect()
+    (0..hosts).map(probe).collect()
 }
 
 /// The sender, if the frame is a probe of a scan.
