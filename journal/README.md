@@ -172,6 +172,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Many named scanners](many-scanners.md)
 - [Moves without a pause, rounds on all threads, and a spare machine](moves-without-a-pause.md)
 - [A drain after a restart](a-drain-after-a-restart.md)
+- [The store's delay](the-stores-delay.md)
 - [New journals and partitions under load](reshaping.md)
 - [A rule's samples and counts decide its layout too](evidence-and-counts-are-placed-whole.md)
 - [Lists behind NAT64](nat64-and-lists.md)

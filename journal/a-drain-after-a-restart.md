@@ -18,3 +18,5 @@ The first guess was wrong. It blamed `next_piece` in `store/src/upload.rs`, whic
 | Add the drain to the list | The next field that a replica reads would be forgotten in the same way. |
 | Keep the list, and send the rest once a second | A timer, and such a bug would then be a delay that nobody finds. |
 | Give every replica each of control's answers | Chosen, and the list is gone. Journals already got each one. It costs the other replicas three to five turns a second. |
+
+The test then passed 208 times of 208, with 26 copies at once on a machine whose load was up to 450. The same fault had made `seine down` say `not drained` just after a restore or a reshape of an idle cluster: twice in two tries before, and never after.

@@ -59,4 +59,14 @@ Live, beside a tap with planted attacks, in single runs:
 
 ## Tallies between files
 A second reader found that `ingest --more --wait` left the last 10 s of firings unreported, since only a sealed source made the cells report at once. The horizon now also counts as at rest while it waits for a source's next file.
-`files/tallies-are-short-between-files.py` counted 112,001 of 200,000 attempts before, and all in 20 runs afterwards. A close that moves no horizon still starts no round, and so no report.
+`files/tallies-are-short-between-files.py` counted 112,001 of 200,000 attempts before, and all in 20 runs afterwards. 
+## Tallies after a pause
+A close that moved no horizon still started no round, and so no report: a pipe that paused and then broke off or closed with `--more`, and a quiet tap that was sealed. The script's cases `paused` and `paused cut` counted 112,001 of 200,000.
+
+| Option | Verdict |
+|---|---|
+| A report with no step of time | Not built. The central cell has applied all before the horizon, and applies nothing from it on. |
+| Report whenever a pipe is dry | Not built. A live pipe is dry in every round, so each probe would be a report again. |
+| Control always keeps the horizon an instant short | Not built. It moves every horizon off the batches' grid. |
+| A file or pipe promises an instant less until it closes | Chosen. It can still go on at its last frame's time. |
+| Control adds an instant once the last source is sealed at the horizon | Chosen for sources that cannot close themselves. It is a command of its own, so earlier logs keep their effect. |
