@@ -24,11 +24,13 @@
 - The store can outgrow the keepers' memory by what the worker nodes have room for.
 - Many named scanners cost the keepers half as much. With thousands of them, an incident's attempts can be 10 s older than before.
 - A keeper whose machine cannot keep up hands its groups over, and waits ever longer before it leads again. A worker node that loads many shards is no longer taken for dead.
+- A cell's image is renewed within a minute while its replay would be long. Incidents get their last attempts when the last source closes.
 - A lost worker node's shards are recovered on all nodes at once, also where a spare one takes its place. Provisional alerts give way sooner to a repair that they slow.
 
 ### The pool
 - A shard's old owner runs it until the new one is level, so no alert waits for a planned move. A machine that is often behind gives its workers to one that has room.
 - A pool with a range keeps a worker on a second machine, and names `short_of_workers` if it has only one. New: an example of [an autoscaler](../docs/operations.md#following-the-traffic).
+- A worker node is judged by its progress, and not by its cores. A slow one hands its shards over first, and is abandoned only as a last resort. A keeper whose host withholds its time hands its leads over.
 - Hundreds of worker nodes that look for a leader no longer keep the keepers from electing one.
 
 ### Frames
@@ -45,6 +47,7 @@
 - A spool folder that is copied to another machine no longer gives up the original's frames.
 - A file whose last frames were refused has an end, so the bytes that waited in its flows are read.
 - Frames that a full first ring drops while the larger one runs no longer count as dropped too. A standby that has just started lists no gap for drops that it has made up.
+- A flood that is refused in part gets a steady sample, and comes back in only once it would fit twice. One that has fitted still pays first for the disks for 15 minutes. Taps that drift apart no longer empty their spools into an overload.
 - lz4 files with skippable frames, and gzip or bzip2 files that are padded with zeros, are read whole.
 
 ### Answers
@@ -67,6 +70,7 @@
 ### Rules
 - Under many attacks, rules take about two thirds of the CPU and a little over half of the memory. A flood of new sources takes about 6% more memory until it is packed, and packing it 6% more CPU.
 - On x86-64, busy rules run as [machine code](../docs/security.md#machine-code). Keys are packed only once memory is a quarter full, also for a file at full speed if it has a gibibyte of room.
+- After a flood, shards stop packing their keys once memory has room again. Nodes have no spike of CPU once a minute.
 - `seine rules explain` gives the most that an event costs each handler.
 - Nodes, `rules apply` and `lists load` build rules at a low priority, and a change waits for a node that is slow to receive them.
 - Rules can test `ADDR.is_ours`, and get the events `syn_marked`, `try_repeated`, `service_datagram`, `quic_hello`, `http_request` and `dns_resolved`.
