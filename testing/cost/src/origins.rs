@@ -9,6 +9,8 @@ use crate::traffic::PATTERN_PORT;
 /// The connections that the protocols' tests recorded. The file's head gives its format.
 const RECORDED: &str = include_str!("../../../crates/protocols/tests/protocols/recorded.txt");
 
+const INITIALS: &str = include_str!("../../../crates/protocols/tests/protocols/initials.txt");
+
 /// Each turn says whether it is the client's.
 type Conversation = Vec<(bool, Vec<u8>)>;
 
@@ -85,6 +87,8 @@ pub fn all() -> Vec<Origin> {
         b"HEAD / HTTP/1.1\r\nProxy-Authorization: NTLM TlRMTVNTUAADAAAA\r\n\r\n",
         b"HTTP/1.1 407 No\r\n\r\n",
     ];
+    let initials = INITIALS.lines().last().expect("it has lines").split(' ').skip(1);
+    let initials = initials.map(|it| (true, BASE64_STANDARD.decode(it).expect("it is Base64")));
     let ports = [
         ("ftp", 21),
         ("telnet", 23),
@@ -122,6 +126,12 @@ pub fn all() -> Vec<Origin> {
         written("tls", proto::TCP, 443, &[&hello.concat(), b"\x17\x03\x03\0\x01a"]),
         written("pattern", proto::TCP, PATTERN_PORT, &[b"secretive12", b"evi"]),
         written("pattern", proto::UDP, PATTERN_PORT, &[b"secretive123", b"evi"]),
+        Origin {
+            name: "quic",
+            proto: proto::UDP,
+            port: 443,
+            conversations: vec![initials.collect()],
+        },
     ];
     ports.into_iter().map(|(name, port)| recorded(name, "tcp", port)).chain(others).collect()
 }
