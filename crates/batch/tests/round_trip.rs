@@ -519,7 +519,12 @@ fn rules_that_read_no_host_see_none_that_was_shipped_for_others() {
         unpacked.bodies.hides_hosts = hides_hosts;
         unpack_into(unpacked, slice, SECOND).unwrap().0
     };
-    assert!(read(&wide, true) == read(&narrow, true));
+    // A worker thins one that has come whole.
+    let is_spared = |frame: &Frame| !frame.packet.as_ref().unwrap().0.is_thinned;
+    let both = read(&wide, true).into_iter().zip(read(&narrow, true));
+    let (spared, marked): (Vec<_>, Vec<_>) = both.partition(|(wide, _)| is_spared(wide));
+    assert!(marked.iter().all(|(wide, narrow)| wide == narrow));
+    assert!((1..500).contains(&spared.len()), "{}", spared.len());
     let readers = Readers::for_thinning(&with_hosts);
     let promised = payloads(frames.iter().map(|it| shipped(it, &readers, false)).collect());
     assert!(payloads(read(&wide, false)) == promised);
